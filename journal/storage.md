@@ -49,6 +49,22 @@ only when a listed holder fails it.
 it would save at most a few tasks' bytes, and a paused coordinator's late delete could remove a copy
 that its successor had adopted.
 
+**A timeout is not a positive statement.** Workers delete only what etcd says is finished, and we
+believed that made an old etcd harmless. It did not: an old store lists uploads that have become
+datasets since, finds them idle after two minutes, and finishes them. The simulator rolled the store
+back for only 6 s, so it never saw this; we found it by reading. With 150 s, 38 of 3,000 seeds deleted
+a confirmed dataset.
+
+| option | why not, or why |
+|---|---|
+| never time uploads out | every killed load leaks its space until somebody notices |
+| only time out uploads that this coordinator saw begin | leaks after each restart, and misses a rollback between two looks |
+| mark the owner as confirmed on every worker | a message to every worker for each part, and a worker that is down misses it |
+| ask the workers first (chosen) | a part's document is already on three machines before the part is recorded, so the evidence costs nothing until an upload is given up |
+
+An upload with a document is kept, even if its coordinator died before recording it and nobody was
+ever told. It is listed, and the next `add` or an `rm` ends it.
+
 ## When is a copy a copy?
 
 A synced copy on a worker that has since gone silent still counts towards a commit, provided that

@@ -50,7 +50,8 @@ bool ReachedAll(const Counts& totals) {
                                   "rebuild_done",
                                   "repaired",
                                   "runs_given_up",
-                                  "uncommitted_reads_refused"};
+                                  "uncommitted_reads_refused",
+                                  "upload_kept"};
   for (const FaultKind& kind : FaultKinds()) events.push_back(fmt::format("fault_{}", kind.name));
   std::erase_if(events, [&](const std::string& event) { return totals.contains(event); });
   for (const std::string& event : events) fmt::print("never reached: {}\n", event);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/datasets.h"
 #include "sim/users.h"
 
 namespace eshuf::sim {
@@ -76,7 +77,9 @@ class Simulation {
     world_->Log("fault", emptied ? "fault_etcd_emptied" : "fault_etcd_rolled_back", "");
     ledger_.store_is_true = false;
     std::swap(cluster_.etcd.store, old_store_);
-    co_await Race(cluster_.client, users_.WorkBlindly(), cluster_.client.Sleep(6s));
+    // An old store lists uploads that have become datasets since, and in time finds them idle.
+    const Duration lasts = !emptied && world_->dice().Percent(50) ? kUploadIdleMax + 30s : 6s;
+    co_await Race(cluster_.client, users_.WorkBlindly(), cluster_.client.Sleep(lasts));
     for (Server& coordinator : cluster_.coordinators) coordinator.Halt(false);
     std::swap(cluster_.etcd.store, old_store_);
     ledger_.store_is_true = true;

@@ -11,6 +11,7 @@
 #include "catalog/keys.h"
 #include "catalog/quota.h"
 #include "coordinator/read_epochs.h"
+#include "coordinator/uploads.h"
 #include "input/input.h"
 #include "protocol/digests.h"
 #include "protocol/load_blocks.h"
@@ -270,10 +271,10 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   co_return Respond(pb::JoinReply());
 }
 
-Task<HttpResponse> AbandonUpload(CoordinatorContext& coordinator, const ApiCall& call) {
+Task<HttpResponse> GiveUp(CoordinatorContext& coordinator, const ApiCall& call) {
   const auto request = Parse<pb::UploadRequest>(call);
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request);
-  co_await coordinator.catalog.datasets.Abandon(upload->id());
+  co_await AbandonUpload(coordinator, upload->id());
   co_return Respond(pb::Empty());
 }
 
@@ -283,7 +284,7 @@ Task<> ServeLoadApi(CoordinatorContext& coordinator) {
   coordinator.router.Add("POST", "/v1/uploads", Access::kWrite, coordinator, GrantUpload);
   coordinator.router.Add("POST", "/v1/uploads/seal", Access::kWrite, coordinator, SealPart);
   coordinator.router.Add("POST", "/v1/uploads/join", Access::kWrite, coordinator, JoinParts);
-  coordinator.router.Add("POST", "/v1/uploads/abandon", Access::kWrite, coordinator, AbandonUpload);
+  coordinator.router.Add("POST", "/v1/uploads/abandon", Access::kWrite, coordinator, GiveUp);
   co_return;
 }
 

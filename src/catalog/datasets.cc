@@ -172,6 +172,10 @@ Task<> Datasets::Abandon(uint64_t id) {
   if (sign && upload) co_await Unname(*upload, {.conditions = {{sign->key, sign->revision}}});
 }
 
+Task<> Datasets::Keep(uint64_t id) {
+  co_await meta_->Commit({.deletes = {keys::Of(keys::kUploads, id)}});
+}
+
 Task<StoredDataset> Datasets::Get(uint64_t id) {
   const auto dataset = co_await ReadRecord<Record>(*meta_, RecordKey(id));
   if (!dataset) throw Error(ErrorKind::kNotFound, "no dataset with the id {}", IdText(id));

@@ -52,7 +52,11 @@ class Datasets {
   Task<uint64_t> CountParts(uint64_t id);
 
   // Frees an upload's name and space. Does nothing if it has a recorded part, or is gone.
+  // See coordinator/uploads.h for what to find out first.
   Task<> Abandon(uint64_t id);
+
+  // Makes an upload stay until it is removed, as if it had a recorded part.
+  Task<> Keep(uint64_t id);
 
   // In any state, and whoever's it is. Throws kNotFound.
   Task<StoredDataset> Get(uint64_t id);

@@ -5,6 +5,7 @@
 
 #include "catalog/keys.h"
 #include "coordinator/chores.h"
+#include "coordinator/uploads.h"
 
 namespace eshuf {
 namespace {
@@ -16,7 +17,8 @@ constexpr size_t kRemovalsAtOnce = 16;
 class Janitor {
  public:
   Janitor(CoordinatorContext& coordinator, const Board& board, const Presence& presence)
-      : host_(&coordinator.host),
+      : coordinator_(&coordinator),
+        host_(&coordinator.host),
         catalog_(&coordinator.catalog),
         board_(&board),
         presence_(&presence) {}
@@ -97,9 +99,11 @@ class Janitor {
       const auto before = uploads_.find(id);
       const bool idle = before != uploads_.end() && before->second.revision == entry.revision;
       seen[id] = idle ? before->second : Sighting{entry.revision, now};
-      if (now - seen[id].since > kUploadIdleMax) co_await catalog_->datasets.Abandon(id);
     }
     uploads_ = std::move(seen);
+    for (const auto& [id, sighting] : uploads_) {
+      if (now - sighting.since > kUploadIdleMax) co_await AbandonUpload(*coordinator_, id);
+    }
   }
 
   Task<> Compact() {
@@ -107,6 +111,7 @@ class Janitor {
     if (old != 0 && old < compact_next_) co_await catalog_->meta.Compact(old);
   }
 
+  CoordinatorContext* coordinator_;
   Host* host_;
   Catalog* catalog_;
   const Board* board_;

@@ -13,6 +13,8 @@
 namespace eshuf {
 namespace {
 
+constexpr std::string_view kDocumentPrefix = "d-";
+
 using Sender = std::function<Task<>(const pb::Peer&)>;
 
 // Places copies of one blob, all at once. A worker that fails or dawdles gets a rival.
@@ -89,7 +91,7 @@ Task<pb::Blob> SaveDocument(Fleet fleet, uint64_t owner, const Message& document
   const std::string_view piece = bytes;
   pb::Blob blob;
   blob.set_owner(owner);
-  blob.set_name("d-" + Hex(Sha256(bytes).substr(0, 16)));
+  blob.set_name(std::string(kDocumentPrefix) + Hex(Sha256(bytes).substr(0, 16)));
   blob.set_size(bytes.size());
   blob.set_crc(Crc32(bytes));
   const pb::Blob sent = blob;
@@ -99,6 +101,8 @@ Task<pb::Blob> SaveDocument(Fleet fleet, uint64_t owner, const Message& document
   co_await placement.Reach(copies);
   co_return blob;
 }
+
+bool IsDocumentName(std::string_view blob_name) { return blob_name.starts_with(kDocumentPrefix); }
 
 Task<> LoadMessage(Fleet fleet, const pb::Blob& blob, Message& message) {
   const auto known = [&](uint64_t id) { return fleet.roster.IsLive(id); };

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "base/task.h"
 #include "fleet/roster.h"
@@ -23,6 +24,8 @@ struct Fleet {
 // blob named after its bytes. Returns once `copies` machines, or all if there are fewer, have
 // synced it. Throws kUnavailable or kExhausted if they cannot just now.
 Task<pb::Blob> SaveDocument(Fleet fleet, uint64_t owner, const Message& document, uint32_t copies);
+
+bool IsDocumentName(std::string_view blob_name);
 
 // Throws as RemoteBlobStream does.
 Task<> LoadMessage(Fleet fleet, const pb::Blob& blob, Message& message);

@@ -32,6 +32,14 @@ Task<> CopyRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
   co_await rpc.Ask(std::move(worker), request);
 }
 
+Task<std::set<std::string>> ListRemoteBlobs(RpcClient& rpc, pb::Peer worker, uint64_t owner,
+                                            Duration patience) {
+  pb::ListBlobs request;
+  request.set_owner(owner);
+  const auto reply = co_await rpc.Ask<pb::BlobNames>(std::move(worker), request, patience);
+  co_return std::set<std::string>(reply.names().begin(), reply.names().end());
+}
+
 RemoteBlobStream::RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb::Peer> holders,
                                    uint64_t offset, uint64_t size, Duration patience)
     : rpc_(&rpc),

@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -20,6 +22,10 @@ Task<> PutRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
 // Has `worker` fetch its own synced copy from one of `sources`.
 Task<> CopyRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
                       std::span<const pb::Peer> sources);
+
+// The names of the owner's blobs on `worker`.
+Task<std::set<std::string>> ListRemoteBlobs(RpcClient& rpc, pb::Peer worker, uint64_t owner,
+                                            Duration patience);
 
 // Bytes [offset, offset + size) of a blob, from the first of `holders` that has them.
 // If a holder fails part-way, the next one goes on from there.
