@@ -2,6 +2,22 @@
 
 from pathlib import Path
 
+import pytest
+
+
+@pytest.mark.parametrize(
+    "words",
+    [["--seed=", "--json"], ["--seed", "--json"], ["--seed", ""], ["--scratch", "--epoch=3"]],
+)
+def test_a_flag_without_a_value_does_not_take_the_next_word(eshuf, tmp_path, words):
+    error = eshuf.fail("shuffle", "-", "-o", tmp_path / "out", *words, input=b"a\n")
+    assert f"{words[0].rstrip('=')} is given no value" in error
+
+
+def test_a_seed_may_look_like_a_flag(eshuf, tmp_path):
+    result = eshuf.json("shuffle", "-", "-o", tmp_path / "out", "--seed=--json", input=b"a\n")
+    assert result["seed"] == "--json"
+
 
 def test_a_result_that_cannot_be_printed_is_a_failure(eshuf, tmp_path):
     with Path("/dev/full").open("wb") as full:

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/missing_values.h"
 
 namespace {
 
@@ -25,6 +26,7 @@ int Run(int argc, char** argv) {
   FillClosedStreams();
   CLI::App app;
   eshuf::DefineProgram(app);
+  eshuf::RefuseMissingValues(app, {argv, argv + argc});
   CLI11_PARSE(app, argc, argv);
   if (std::fflush(stdout) != 0) throw eshuf::SystemError(errno, "standard output");
   return 0;
