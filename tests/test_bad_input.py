@@ -81,6 +81,13 @@ def test_a_folder_without_files(refusal, tmp_path):
     assert "nothing" in refusal(tmp_path / "nothing")
 
 
+@pytest.mark.parametrize("glob", ["", "*", "**/*.txt"])
+def test_an_earlier_output_among_the_data(refusal, eshuf, tmp_path, glob):
+    data = write_records(tmp_path / "input" / "a.txt", [TEXT])
+    eshuf.run("shuffle", data, "-o", tmp_path / "input" / "epoch-0")
+    assert "epoch-0/ is an earlier output" in refusal(tmp_path / "input" / glob)
+
+
 def rewrite_unnoticeably(path):
     """Changes one byte, but neither the size nor the time."""
     before = path.stat()

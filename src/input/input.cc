@@ -26,13 +26,15 @@ bool IsOwnManifest(const pb::InputFile& file) {
   return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
 }
 
+std::string FolderOf(const pb::InputFile& file) {
+  return file.path().substr(0, file.path().size() - LastComponent(file.path()).size());
+}
+
 // Such a folder has only some of its shards, and nothing else would show it.
 void RefuseUnfinishedOutput(std::span<const pb::InputFile> files) {
   std::set<std::string> folders;
   for (const pb::InputFile& file : files) {
-    const std::string_view name = LastComponent(file.path());
-    if (!name.starts_with("shard-")) continue;
-    folders.insert(file.path().substr(0, file.path().size() - name.size()));
+    if (LastComponent(file.path()).starts_with("shard-")) folders.insert(FolderOf(file));
   }
   for (const std::string& folder : folders) {
     const std::vector<std::string> names = StorageFor(folder).Names(folder);
@@ -44,17 +46,42 @@ void RefuseUnfinishedOutput(std::span<const pb::InputFile> files) {
   }
 }
 
+// The folders of eshuf's output that `files` has shards of. A glob may pass over their manifests.
+std::set<std::string> OutputsAmong(std::span<const pb::InputFile> files) {
+  std::set<std::string> outputs;
+  for (const pb::InputFile& file : files) {
+    if (!LastComponent(file.path()).starts_with("shard-00000.")) continue;
+    const auto manifest = StorageFor(file.path()).Stat(FolderOf(file) + std::string(kManifestName));
+    if (manifest && IsOwnManifest(*manifest)) outputs.insert(FolderOf(file));
+  }
+  return outputs;
+}
+
+// An output that lies among other data was most likely made from it, and would double it.
+void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
+                       Inputs& inputs) {
+  if (files.size() == 1 && files[0].path() == path) return;
+  std::set<std::string> outputs = OutputsAmong(files);
+  outputs.erase(JoinPath(path, ""));
+  if (outputs.empty()) return;
+  const std::string& output = inputs.output_below[path] = *outputs.begin();
+  for (const pb::InputFile& file : files) {
+    if (outputs.contains(FolderOf(file))) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} is an earlier output, and would be read along with {}. Move it out of the "
+                "input, or name the inputs one by one",
+                output, file.path());
+  }
+}
+
 void AddFiles(const std::string& path, Inputs& inputs) {
   Listing listing = StorageFor(path).List(path);
   listing.left_out += std::erase_if(listing.files, [&](const pb::InputFile& file) {
-    if (file.path() == path || !IsOwnManifest(file)) return false;
-    if (file.path() != JoinPath(path, kManifestName)) {
-      inputs.output_below[path] = file.path().substr(0, file.path().rfind('/'));
-    }
-    return true;
+    return file.path() != path && IsOwnManifest(file);
   });
   if (listing.left_out > 0) RefuseUnfinishedOutput(listing.files);
   std::ranges::sort(listing.files, {}, &pb::InputFile::path);
+  CheckOutputsBelow(path, listing.files, inputs);
   std::ranges::move(listing.files, std::back_inserter(inputs.files));
   inputs.files_left_out += listing.left_out;
 }
