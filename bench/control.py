@@ -1,5 +1,10 @@
 #!/usr/bin/env python3
-"""Times the control plane with tiny jobs: one alone, many at once, and a coordinator's takeover."""
+"""Times the control plane with tiny jobs: one alone, many at once, and a coordinator's takeover.
+
+A tiny job is driven by the coordinator that takes it in, so sending the jobs to only the first few
+shows how the rate grows with coordinators. On an existing cluster, takeovers and etcd's size are
+left out.
+"""
 
 import argparse
 import http.client
@@ -11,10 +16,11 @@ import statistics
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
-from dataclasses import dataclass
+from contextlib import ExitStack, closing
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import report
 import workload
@@ -29,6 +35,7 @@ class TinyJobs:
     args: argparse.Namespace
     cluster: Cluster
     folder: Path
+    dataset: str
     addresses: list[str]
 
     def connect(self, client: int) -> closing[http.client.HTTPConnection]:
@@ -42,7 +49,7 @@ class TinyJobs:
         return dict(json.load(connection.getresponse()))
 
     def submit(self, connection: http.client.HTTPConnection, wait: int) -> Job:
-        request = {"datasets": ["tiny"], "seed": os.urandom(8).hex()}
+        request = {"datasets": [self.dataset], "seed": os.urandom(8).hex()}
         return self.ask(connection, f"/v1/jobs?wait={wait}", request)
 
     def one_after_another(self, client: int, count: int) -> list[tuple[Job, float]]:
@@ -72,7 +79,7 @@ class TinyJobs:
             "median_ms": percentiles[49],
             "p99_ms": percentiles[98],
         }
-        report.log_run(f"{clients} clients", figures, warmup=False)
+        report.log_run(f"{clients} clients on {len(self.addresses)}", figures, warmup=False)
         return figures
 
     def soak(self) -> report.Figures:
@@ -109,44 +116,57 @@ class TinyJobs:
         return {"seconds": seconds}
 
 
-def main() -> None:
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     workload.add_arguments(parser)
+    parser.add_argument("--existing", action="store_true", help="use ESHUF_URL and ESHUF_TOKEN")
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--coordinators", type=int, default=3)
-    parser.add_argument("--clients", type=int, default=24)
-    parser.add_argument("--jobs", type=int, default=1200)
+    parser.add_argument("--clients", type=int, default=16, help="for each coordinator in use")
+    parser.add_argument("--jobs", type=int, default=1200, help="in each run")
     parser.add_argument("--soak", type=int, default=0, help="more rounds, watching etcd's size")
     parser.set_defaults(records=1000, files=1, content="random", memory="64MB", copies=None)
-    args = parser.parse_args()
-    runs: dict[str, list[report.Figures]] = {}
-    with tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as name:
-        folder = Path(name)
-        data_bytes = Workload(args).generate(folder / "in")
-        shape = [
-            "--workers",
-            args.workers,
-            "--memory",
-            args.memory,
-            "--coordinators",
-            args.coordinators,
-        ]
-        launcher = Cluster(args.eshuf, dict(os.environ))
-        up = json.loads(
-            launcher.call("cluster", "up", "--dir", folder / "cluster", *shape, "--json")
+    return parser.parse_args()
+
+
+def measure(args: argparse.Namespace, jobs: TinyJobs) -> dict[str, list[report.Figures]]:
+    rounds = range(args.runs)
+    runs = {"alone": [jobs.stream(1, 100) for _ in rounds]}
+    for _ in rounds:
+        for count in sorted({*range(1, len(jobs.addresses), 2), len(jobs.addresses)}):
+            some = replace(jobs, addresses=jobs.addresses[:count])
+            figures = some.stream(args.clients * count, args.jobs)
+            runs.setdefault(f"together, {count} coordinator(s)", []).append(figures)
+    if args.existing:
+        return runs
+    if args.soak:
+        runs["soak"] = [jobs.soak()]
+    for fault in (signal.SIGKILL, signal.SIGSTOP) if args.coordinators > 1 else ():
+        runs[f"takeover after {fault.name}"] = [jobs.takeover(fault) for _ in rounds]
+    return runs
+
+
+def main() -> None:
+    args = parse_arguments()
+    with ExitStack() as stack:
+        folder = Path(
+            stack.enter_context(tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir))
         )
-        with local_cluster(args, folder / "cluster") as cluster:
-            cluster.call("dataset", "add", "tiny", folder / "in")
-            jobs = TinyJobs(
-                args, cluster, folder / "cluster", [c["address"] for c in up["coordinators"]]
-            )
-            rounds = range(args.runs)
-            runs["alone"] = [jobs.stream(1, 100) for _ in rounds]
-            runs["together"] = [jobs.stream(args.clients, args.jobs) for _ in rounds]
-            if args.soak:
-                runs["soak"] = [jobs.soak()]
-            for fault in (signal.SIGKILL, signal.SIGSTOP) if args.coordinators > 1 else ():
-                runs[f"takeover after {fault.name}"] = [jobs.takeover(fault) for _ in rounds]
+        cluster = Cluster(args.eshuf, dict(os.environ))
+        if args.existing:
+            urls = cluster.environment["ESHUF_URL"].split(",")
+        else:
+            shape = [f"--workers={args.workers}", f"--memory={args.memory}"]
+            shape.append(f"--coordinators={args.coordinators}")
+            up = cluster.call("cluster", "up", "--dir", folder / "cluster", *shape, "--json")
+            urls = json.loads(up)["urls"]
+            cluster = stack.enter_context(local_cluster(args, folder / "cluster"))
+        data_bytes = Workload(args).generate(folder / "in")
+        dataset = f"tiny-{workload.fresh_seed()}"
+        cluster.call("dataset", "add", dataset, folder / "in")
+        stack.callback(cluster.call, "dataset", "rm", dataset)
+        addresses = [urlsplit(url).netloc for url in urls]
+        runs = measure(args, TinyJobs(args, cluster, folder / "cluster", dataset, addresses))
     report.summarise(runs, data_bytes, args.json)
 
 

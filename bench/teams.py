@@ -127,6 +127,7 @@ class Mix:
             "small_jobs": len(small),
             "small_alone_seconds": statistics.median(self.alone.values()),
             "small_seconds": statistics.median(job.seconds for job in small),
+            "small_max_seconds": max(job.seconds for job in small),
             "small_p50_to_target": statistics.median(shares),
             "small_p99_to_target": statistics.quantiles(shares, n=100, method="inclusive")[98],
             "readers_alone_mb_s": self.read_rate / 1e6,
@@ -190,7 +191,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--readers", type=int, default=4)
     parser.add_argument("--check-bytes", type=float, default=3e8, help="of each job, read back")
     parser.add_argument("--each", action="store_true", help="log every job's times")
-    parser.add_argument("--pause", type=float, default=0, help="seconds after timing jobs alone")
+    parser.add_argument("--pause", type=float, default=0, help="seconds before each run, for faults")
     parser.set_defaults(files=4, records=8_000_000, copies=None)
     return parser.parse_args()
 
@@ -209,10 +210,10 @@ def main() -> None:
         api = Api(cluster)
         teams = [stack.enter_context(team_of(api, dataset)) for dataset in datasets_of(args)]
         scene = Mix(args, api, teams) if args.mode == "mix" else Full(args, api, teams)
-        report.log_run("ready", {"pause_seconds": args.pause}, warmup=False)
-        time.sleep(args.pause)
         runs = []
         for _ in range(args.runs):
+            report.log_run("ready", {"pause_seconds": args.pause}, warmup=False)
+            time.sleep(args.pause)
             figures, total_bytes = scene.run()
             report.log_run(args.mode, figures, warmup=False)
             runs.append(figures)
