@@ -191,7 +191,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--readers", type=int, default=4)
     parser.add_argument("--check-bytes", type=float, default=3e8, help="of each job, read back")
     parser.add_argument("--each", action="store_true", help="log every job's times")
-    parser.add_argument("--pause", type=float, default=0, help="seconds before each run, for faults")
+    parser.add_argument("--pause", type=float, default=0, help="seconds before each run")
     parser.set_defaults(files=4, records=8_000_000, copies=None)
     return parser.parse_args()
 
