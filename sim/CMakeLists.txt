@@ -3,15 +3,22 @@ add_library(eshuf_fakes STATIC EXCLUDE_FROM_ALL
 target_include_directories(eshuf_fakes PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(eshuf_fakes PUBLIC eshuf_client)
 
-add_executable(simulate EXCLUDE_FROM_ALL
-  faults.cc ledger.cc main.cc reads.cc record_source.cc reference.cc scenario.cc simulation.cc
-  strikes.cc sweep.cc users.cc)
-target_link_libraries(simulate PRIVATE eshuf_fakes)
+add_library(eshuf_simulation STATIC EXCLUDE_FROM_ALL
+  faults.cc ledger.cc reads.cc record_source.cc reference.cc scenario.cc simulation.cc strikes.cc
+  users.cc)
+target_link_libraries(eshuf_simulation PUBLIC eshuf_fakes)
+
+add_executable(simulate EXCLUDE_FROM_ALL main.cc sweep.cc)
+target_link_libraries(simulate PRIVATE eshuf_simulation)
+
+add_executable(scenario_test EXCLUDE_FROM_ALL scenario_test.cc)
+target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
+add_test(NAME scenarios COMMAND scenario_test)
 
 add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc)
 target_link_libraries(full_job PRIVATE eshuf_fakes)
 
-add_dependencies(unit_tests simulate)
+add_dependencies(unit_tests simulate scenario_test)
 if(ESHUF_SANITIZE)
   add_test(NAME simulator COMMAND simulate --seeds 200 --repeats 10)
 else()

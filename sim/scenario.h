@@ -81,6 +81,9 @@ struct Scenario {
 
   Amnesia amnesia = Amnesia::kNone;
   bool loses_two_once_healed = false;
+
+  // How long after the last fault any request may still be without its answer.
+  Duration recovery_max = 45s;
 };
 
 Scenario DrawScenario(uint64_t seed);

@@ -118,7 +118,10 @@ class Simulation {
 }  // namespace
 
 Outcome Simulate(uint64_t seed, bool verbose) {
-  const Scenario scenario = DrawScenario(seed);
+  return Simulate(DrawScenario(seed), seed, verbose);
+}
+
+Outcome Simulate(const Scenario& scenario, uint64_t seed, bool verbose) {
   if (verbose) fmt::print("{}", Describe(scenario));
   World world(seed, verbose);
   Simulation simulation(world, scenario);

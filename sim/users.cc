@@ -13,9 +13,7 @@ namespace {
 
 using Fate = JobPlan::Fate;
 
-// How long after the last fault any request may still be without its answer. Finding out that data
-// is gone for good takes longer.
-constexpr Duration kRecoveryMax = 45s;
+// Finding out that data is gone for good takes longer than any recovery.
 constexpr Duration kDespairMax = 300s;
 
 // A job must ride out trouble that lasts less than this.
@@ -34,6 +32,7 @@ Users::Users(Cluster& cluster, Faults& faults, const Ledger& ledger, const Scena
       host_(&cluster.client),
       faults_(&faults),
       ledger_(&ledger),
+      recovery_max_(scenario.recovery_max),
       api_(cluster.client, cluster.Api()) {
   for (const DatasetPlan& plan : scenario.datasets) {
     records_.emplace_back(plan);
@@ -46,7 +45,7 @@ Users::Users(Cluster& cluster, Faults& faults, const Ledger& ledger, const Scena
 }
 
 Task<> Users::Watchdog(std::string what) {
-  co_await faults_->CalmFor(kRecoveryMax);
+  co_await faults_->CalmFor(recovery_max_);
   if (faults_->losses.overdrawn()) co_await faults_->CalmFor(kDespairMax);
   world_->Fail("no end to {}, long after the last fault", what);
   co_await Forever();

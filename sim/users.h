@@ -75,6 +75,7 @@ class Users {
   Host* host_;
   Faults* faults_;
   const Ledger* ledger_;
+  Duration recovery_max_;
   ApiClient api_;
   std::vector<Records> records_;
   std::vector<Dataset> datasets_;

@@ -36,6 +36,11 @@ bool Crew::Serves(uint64_t worker) const {
   return !relieved_until_.contains(worker) && Trusted(worker);
 }
 
+std::tuple<bool, bool, size_t> Crew::Standing(uint64_t worker) const {
+  if (Serves(worker)) return {};
+  return {true, !Trusted(worker), feuds_.FoesOf(worker)};
+}
+
 const std::vector<const Member*>& Crew::Takers() {
   if (takers_generation_ == generation()) return takers_;
   takers_generation_ = generation();

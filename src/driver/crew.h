@@ -7,8 +7,10 @@
 #include <map>
 #include <optional>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
+#include "driver/feuds.h"
 #include "fleet/fleet.h"
 #include "protocol/exchange.pb.h"
 
@@ -27,10 +29,11 @@ struct Hand {
 
 class Crew {
  public:
-  Crew(Fleet fleet, uint64_t job) : fleet_(fleet), job_(job) {}
+  Crew(Fleet fleet, uint64_t job) : fleet_(fleet), job_(job), feuds_(fleet.roster) {}
 
   Hand& operator[](uint64_t worker) { return hands_[worker]; }
   [[nodiscard]] const std::map<uint64_t, Hand>& hands() const { return hands_; }
+  Feuds& feuds() { return feuds_; }
 
   // It answers, though perhaps slowly.
   [[nodiscard]] bool Reachable(uint64_t worker) const;
@@ -40,6 +43,9 @@ class Crew {
 
   // It is trusted and has not been relieved.
   [[nodiscard]] bool Serves(uint64_t worker) const;
+
+  // Lower for a worker that is a better place for a run. All that serve stand alike.
+  [[nodiscard]] std::tuple<bool, bool, size_t> Standing(uint64_t worker) const;
 
   // The trusted workers that take new data, starting from a place of this job's own.
   const std::vector<const Member*>& Takers();
@@ -73,6 +79,7 @@ class Crew {
 
   Fleet fleet_;
   uint64_t job_;
+  Feuds feuds_;
   std::map<uint64_t, Hand> hands_;
   std::vector<uint64_t> shunned_;
   std::map<uint64_t, Instant> relieved_until_;

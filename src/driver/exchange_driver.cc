@@ -1,8 +1,6 @@
 #include "driver/exchange_driver.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
 #include <utility>
 
 namespace eshuf {
@@ -79,10 +77,7 @@ void ExchangeDriver::Blame(const Attempt& attempt, const Error& failure) {
 void ExchangeDriver::Review() {
   reviewed_ = fleet_.host.Now();
   crew_.Review();
-  if (runs_.complete()) {
-    stragglers_.JudgeComplaints(attempts_, runs_.source_count());
-    ShunStuckPullers();
-  }
+  if (runs_.complete()) stragglers_.JudgeComplaints(attempts_, runs_.source_count());
   for (const Attempt* attempt : stragglers_.Crawling(attempts_)) {
     if (attempt->kind != pb::TaskId::COPY) {
       crew_.ShunSlow(attempt->worker, "its task is far behind the others");
@@ -101,37 +96,6 @@ void ExchangeDriver::Review() {
   const double fraction = (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());
   if (fraction > best_fraction_) disks_full_since_.reset();
   best_fraction_ = std::max(best_fraction_, fraction);
-}
-
-// When two workers cannot reach each other, the source is relieved first. If the puller stays
-// stuck, because the runs cannot move or because it reaches their next home no better, it is its
-// own turn, unless others wait for the same source. The patience grows, so that a task that only
-// waits for a slow source ends some time.
-void ExchangeDriver::ShunStuckPullers() {
-  std::map<uint64_t, std::set<uint64_t>> pullers_by_source;
-  std::set<uint64_t> culprits;
-  for (Attempt* attempt : attempts_.UnderWay()) {
-    if (!attempt->stuck_since) continue;
-    if (!attempt->first_stuck_since) attempt->first_stuck_since = attempt->stuck_since;
-    for (const uint64_t source : attempt->status.stuck_on()) {
-      pullers_by_source[source].insert(attempt->worker);
-    }
-    const bool again = attempt->first_stuck_since != attempt->stuck_since;
-    if (reviewed_ - *attempt->stuck_since >= puller_patience_ / (again ? 4 : 1)) {
-      culprits.insert(attempt->worker);
-    }
-  }
-  if (culprits.empty()) return;
-  puller_patience_ = puller_patience_ * 5 / 4;
-  if (crew_.Takers().size() < 2) crew_.ForgiveSlow();
-  for (const auto& [source, pullers] : pullers_by_source) {
-    if (pullers.size() < 2 || !crew_.Trusted(source)) continue;
-    crew_.ShunSlow(source, "several workers stay stuck on its runs", true);
-    std::erase_if(culprits, [&](uint64_t puller) { return pullers.contains(puller); });
-  }
-  for (const uint64_t puller : culprits) {
-    crew_.ShunSlow(puller, "it stays stuck on the runs of others", true);
-  }
 }
 
 // Order tasks hold memory while they wait for runs. If a run cannot be made for want of that

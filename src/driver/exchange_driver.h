@@ -33,7 +33,6 @@ class ExchangeDriver {
   void Ended(Attempt& attempt);
   void Blame(const Attempt& attempt, const Error& failure);
   void Review();
-  void ShunStuckPullers();
   void MakeRoomForRuns();
   void Report(ShuffleProgress& progress) const;
   Task<> KeepAlive();
@@ -49,7 +48,6 @@ class ExchangeDriver {
   SegmentPlanner segments_;
   Stragglers stragglers_;
 
-  Duration puller_patience_ = 6s;
   Instant reviewed_;
   uint64_t generation_reviewed_ = 0;
   Instant last_busy_;

@@ -75,8 +75,7 @@ uint64_t RunPlanner::ChooseHolder(uint32_t slot) {
   const uint64_t home = slots_->block(slot).home();
   uint64_t best = kNobody;
   const auto cost = [&](uint64_t worker) {
-    return std::tuple(!crew_->Trusted(worker), !crew_->Serves(worker), worker != home,
-                      (*crew_)[worker].partition_bytes);
+    return std::tuple(crew_->Standing(worker), worker != home, (*crew_)[worker].partition_bytes);
   };
   for (const uint64_t holder : slots_->holders(slot)) {
     if (holder == home && crew_->Serves(holder)) return holder;
@@ -187,8 +186,8 @@ void RunPlanner::Ended(const Attempt& attempt) {
 
 // Whether each of its blocks has a holder that stands better than the worker that it is on.
 bool RunPlanner::CanMove(Interval range, uint64_t worker) const {
-  const auto better = [this, trusted = crew_->Trusted(worker)](uint64_t holder) {
-    return trusted ? crew_->Serves(holder) : crew_->Trusted(holder);
+  const auto better = [this, standing = crew_->Standing(worker)](uint64_t holder) {
+    return crew_->Reachable(holder) && crew_->Standing(holder) < standing;
   };
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
     if (!slots_->block(slot).has_in_place() &&

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 namespace eshuf {
@@ -89,6 +90,38 @@ void Stragglers::JudgeComplaints(Attempts& attempts, size_t source_count) {
     }
   }
   ShunRelievedLaggards(attempts);
+  SettleFeuds(attempts);
+}
+
+// When two workers cannot reach each other, the source is relieved first. If the puller stays
+// stuck, because the runs cannot move or because it reaches their next home no better, the end with
+// more foes is shunned. The patience grows, so that a task that only waits for a slow source ends
+// some time.
+void Stragglers::SettleFeuds(Attempts& attempts) {
+  Feuds& feuds = crew_->feuds();
+  std::vector<const Attempt*> overdue;
+  for (Attempt* attempt : attempts.UnderWay()) {
+    if (!attempt->stuck_since) continue;
+    if (!attempt->first_stuck_since) attempt->first_stuck_since = attempt->stuck_since;
+    for (const uint64_t source : attempt->status.stuck_on()) feuds.Note(attempt->worker, source);
+    const bool again = attempt->first_stuck_since != attempt->stuck_since;
+    if (host_->Now() - *attempt->stuck_since >= feud_patience_ / (again ? 4 : 1)) {
+      overdue.push_back(attempt);
+    }
+  }
+  if (overdue.empty()) return;
+  feud_patience_ = feud_patience_ * 5 / 4;
+  if (crew_->Takers().size() < 2) crew_->ForgiveSlow();
+  std::set<uint64_t> culprits;
+  for (const Attempt* attempt : overdue) {
+    for (const uint64_t source : attempt->status.stuck_on()) {
+      const bool worse = feuds.FoesOf(source) > feuds.FoesOf(attempt->worker);
+      culprits.insert(worse && crew_->Trusted(source) ? source : attempt->worker);
+    }
+  }
+  for (const uint64_t culprit : culprits) {
+    crew_->ShunSlow(culprit, "pulls between it and others stay stuck", true);
+  }
 }
 
 // Slow to send and slow to pull is proof enough, before any task has finished to compare with.

@@ -25,10 +25,12 @@ class Stragglers {
 
  private:
   void ShunRelievedLaggards(Attempts& attempts);
+  void SettleFeuds(Attempts& attempts);
 
   Host* host_;
   Crew* crew_;
   Instant judged_;
+  Duration feud_patience_ = 6s;
   std::array<std::vector<double>, pb::TaskId::Kind_ARRAYSIZE> recent_seconds_;
 };
 
