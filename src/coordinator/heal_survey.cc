@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/task_group.h"
-#include "protocol/blobs.pb.h"
+#include "store/remote_blobs.h"
 
 namespace eshuf {
 namespace {
@@ -46,10 +46,7 @@ Task<Survey> Surveyor::Take(std::span<const pb::Blob* const> blobs) {
 }
 
 Task<std::set<std::string>> Surveyor::Names(const Member& worker, uint64_t owner) {
-  pb::ListBlobs request;
-  request.set_owner(owner);
-  const auto reply = co_await fleet_.rpc.Ask<pb::BlobNames>(worker.peer(), request, kListPatience);
-  co_return std::set<std::string>(reply.names().begin(), reply.names().end());
+  return ListRemoteBlobs(fleet_.rpc, worker.peer(), owner, kListPatience);
 }
 
 Task<> Surveyor::Visit(uint64_t worker, std::span<const pb::Blob* const> blobs, Survey& survey) {

@@ -4,8 +4,8 @@
 #include <set>
 #include <utility>
 
-#include "protocol/blobs.pb.h"
 #include "protocol/digests.h"
+#include "store/remote_blobs.h"
 
 namespace eshuf {
 
@@ -66,16 +66,12 @@ Task<> Slots::Rediscover(Fleet fleet, std::vector<uint32_t> slots) {
 
 Task<> Slots::AskHolder(Fleet fleet, pb::Peer worker, uint64_t owner,
                         std::span<const uint32_t> slots) {
-  pb::ListBlobs request;
-  request.set_owner(owner);
-  Result<pb::BlobNames> listed = co_await Try(fleet.rpc.Ask<pb::BlobNames>(worker, request, 2s));
-  if (!listed.ok()) co_return;
-  const std::set<std::string_view> names(listed.value().names().begin(),
-                                         listed.value().names().end());
+  Result<std::set<std::string>> names = co_await Try(ListRemoteBlobs(fleet.rpc, worker, owner, 2s));
+  if (!names.ok()) co_return;
   for (const uint32_t slot : slots) {
     std::vector<uint64_t>& known = rediscovered_.at(slot);
     std::erase(known, worker.id());
-    if (names.contains(block(slot).blob().name())) known.push_back(worker.id());
+    if (names.value().contains(block(slot).blob().name())) known.push_back(worker.id());
   }
 }
 
