@@ -17,6 +17,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -36,9 +37,18 @@ class Cluster:
     def call(self, *words: object) -> bytes:
         return subprocess.check_output([self.program, *map(str, words)], env=self.environment)
 
+    def shuffle(self, dataset: str, seed: str, shards: int | None) -> str:
+        """Returns the committed job."""
+        request = [dataset, "--seed", seed, *option("--shards", shards), "--wait", "--json"]
+        return str(json.loads(self.call("submit", *request))["job"])
+
     def open_shard(self, job: str, shard: int) -> subprocess.Popen[bytes]:
         command = [str(self.program), "cat", job, "--shard", str(shard)]
         return subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE)
+
+    def check_shard(self, data: Workload, job: str, seed: str, shard: int) -> dict[str, Any]:
+        with self.open_shard(job, shard) as reader:
+            return data.check_shard(reader.stdout, seed)
 
     def workers(self) -> list[dict[str, Any]]:
         time.sleep(COUNTER_DELAY_SECONDS)
@@ -83,10 +93,9 @@ class Epochs:
     def run(self) -> tuple[report.Figures, int]:
         """Also returns the bytes of the epoch."""
         seed = workload.fresh_seed()
-        request = [self.dataset, "--seed", seed, *option("--shards", self.args.shards)]
         before = self.cluster.workers()
         start = time.monotonic()
-        job = json.loads(self.cluster.call("submit", *request, "--wait", "--json"))["job"]
+        job = self.cluster.shuffle(self.dataset, seed, self.args.shards)
         commit_seconds = time.monotonic() - start
         after = self.cluster.workers()
 
@@ -115,11 +124,7 @@ class Epochs:
 
     def stream(self, job: str, seed: str) -> tuple[float, int]:
         data = Workload(self.args)
-
-        def check(shard: int) -> dict[str, Any]:
-            with self.cluster.open_shard(job, shard) as reader:
-                return data.check_shard(reader.stdout, seed)
-
+        check = partial(self.cluster.check_shard, data, job, seed)
         start = time.monotonic()
         shards = len(json.loads(self.cluster.call("manifest", job))["shards"])
         with ThreadPoolExecutor(os.cpu_count()) as pool:

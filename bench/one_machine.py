@@ -42,6 +42,12 @@ def measure(command: list[str], stdin: bytes = b"") -> tuple[report.Figures, str
     return {"seconds": seconds, "cpu_seconds": cpu_seconds}, output
 
 
+def copy_in_parallel(source: Path, output: Path) -> report.Figures:
+    output.mkdir()
+    files = b"\0".join(bytes(path) for path in source.iterdir())
+    return measure(["xargs", "-0", "-n1", f"-P{CORES}", "cp", "-t", str(output)], files)[0]
+
+
 @dataclass(frozen=True)
 class Contest:
     args: argparse.Namespace
@@ -53,7 +59,7 @@ class Contest:
         if tool == "eshuf":
             figures = self._eshuf(seed, memory)
         elif tool == "copy":
-            figures = self._copy()
+            figures = copy_in_parallel(self.source, self.output)
         else:
             figures = self._peer(tool, seed, memory)
         Workload(self.args).check_folder(self.output, seed if tool == "eshuf" else None)
@@ -67,11 +73,6 @@ class Contest:
         result = json.loads(output)
         figures["peak_rss_mb"] = result["peak_rss_bytes"] / 1e6
         return figures | {"spilled_gb": result["bytes_spilled"] / 1e9}
-
-    def _copy(self) -> report.Figures:
-        self.output.mkdir()
-        files = b"\0".join(bytes(path) for path in self.source.iterdir())
-        return measure(["xargs", "-0", "-n1", f"-P{CORES}", "cp", "-t", str(self.output)], files)[0]
 
     def _peer(self, peer: str, seed: str, memory: str) -> report.Figures:
         memory_gb, threads = PEER_SETTINGS[memory][peer]
@@ -99,16 +100,14 @@ def main() -> None:
         peers = [peer for peer in args.against if peer in PEER_SETTINGS.get(memory, {})]
         entries += [(tool, memory) for tool in ["eshuf", *peers]]
 
-    runs: dict[str, list[report.Figures]] = {}
     with tempfile.TemporaryDirectory(prefix="eshuf-bench-", dir=args.dir) as folder:
         contest = Contest(args, Path(folder, "in"), Path(folder, "out"))
         data_bytes = Workload(args).generate(contest.source)
-        for round_number in range(-args.warmups, args.runs):
-            for tool, memory in entries:
-                name, figures = f"{tool}, {memory}", contest.run(tool, memory)
-                report.log_run(name, figures, warmup=round_number < 0)
-                if round_number >= 0:
-                    runs.setdefault(name, []).append(figures)
+        runs = report.repeat(
+            args.warmups,
+            args.runs,
+            lambda: ((f"{tool}, {memory}", contest.run(tool, memory)) for tool, memory in entries),
+        )
     report.summarise(runs, data_bytes, args.json)
 
 

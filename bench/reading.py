@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times each way of reading an epoch out of a cluster that it starts on this machine.
+"""Times a load and each way of reading, beside a plain copy, on a cluster that it starts here.
 
 Folders are checked record by record. `cat` and `verify` check the manifest's CRCs themselves, and
 the HTTP readers check CRCs and counts here. Worker CPU is that of all workers together.
@@ -7,6 +7,7 @@ the HTTP readers check CRCs and counts here. Worker CPU is that of all workers t
 
 import argparse
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -14,7 +15,7 @@ import tempfile
 import time
 import urllib.request
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -25,7 +26,8 @@ from typing import Any
 import report
 import workload
 from cluster import Cluster, local_cluster
-from workload import Workload, option
+from one_machine import copy_in_parallel
+from workload import Workload
 
 
 def crc_of_url(url: str) -> str:
@@ -94,10 +96,10 @@ class Readers:
             "shards over HTTP": self.shards,
         }
         ways |= {f"ranks, batches of {n}": partial(self.ranks, n) for n in self.args.batches}
-        return {name: read for name, read in ways.items() if self.args.only in name}
+        return {name: read for name, read in ways.items() if name.startswith(tuple(self.args.only))}
 
 
-def measure(cluster: Cluster, read: Callable[[], None]) -> report.Figures:
+def measure(cluster: Cluster, read: Callable[[], object]) -> report.Figures:
     before = sum(worker["cpu_seconds"] for worker in cluster.workers())
     start = time.monotonic()
     read()
@@ -110,6 +112,30 @@ def measure(cluster: Cluster, read: Callable[[], None]) -> report.Figures:
     }
 
 
+def measure_round(
+    args: argparse.Namespace, cluster: Cluster, scratch: Path
+) -> Iterator[tuple[str, report.Figures]]:
+    source, output = scratch / "in", scratch / "out"
+
+    def copy() -> None:
+        copy_in_parallel(source, output)
+        subprocess.run(["sync", "--file-system", output], check=True)
+
+    os.sync()
+    yield "copy", measure(cluster, copy)
+    shutil.rmtree(output)
+    yield "add", measure(cluster, partial(cluster.call, "dataset", "add", "bench", source))
+    seed = workload.fresh_seed()
+    job = cluster.shuffle("bench", seed, args.shards)
+    for name, read in Readers(args, cluster, job, output).ways().items():
+        yield name, measure(cluster, read)
+        if output.exists():
+            Workload(args).check_folder(output, seed)
+            shutil.rmtree(output)
+    cluster.call("rm", job)
+    cluster.call("dataset", "rm", "bench")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     workload.add_arguments(parser)
@@ -119,38 +145,17 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, default=256)
     parser.add_argument("--batches", type=int, nargs="*", default=[8, 256])
     parser.add_argument("--segments-at-once", type=int, default=32, help="in a rank's request")
-    parser.add_argument("--only", default="", help="the ways whose names hold this text")
+    parser.add_argument("--only", nargs="+", default=[""], help="the ways whose names begin so")
     args = parser.parse_args()
 
-    data = Workload(args)
-    runs: dict[str, list[report.Figures]] = {}
     with (
         tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as scratch,
         local_cluster(args, Path(scratch, "cluster")) as cluster,
     ):
-        data_bytes = data.generate(Path(scratch, "in"))
-        cluster.call("dataset", "add", "bench", Path(scratch, "in"), "--in-place")
-        for round_number in range(-args.warmups, args.runs):
-            seed = workload.fresh_seed()
-            request = [
-                "bench",
-                "--seed",
-                seed,
-                *option("--shards", args.shards),
-                "--wait",
-                "--json",
-            ]
-            job = json.loads(cluster.call("submit", *request))["job"]
-            readers = Readers(args, cluster, job, Path(scratch, "out"))
-            for name, read in readers.ways().items():
-                figures = measure(cluster, read)
-                if readers.output.exists():
-                    data.check_folder(readers.output, seed)
-                    shutil.rmtree(readers.output)
-                report.log_run(name, figures, warmup=round_number < 0)
-                if round_number >= 0:
-                    runs.setdefault(name, []).append(figures)
-            cluster.call("rm", job)
+        data_bytes = Workload(args).generate(Path(scratch, "in"))
+        runs = report.repeat(
+            args.warmups, args.runs, lambda: measure_round(args, cluster, Path(scratch))
+        )
     report.summarise(runs, data_bytes, args.json)
 
 

@@ -3,6 +3,7 @@
 import json
 import statistics
 import sys
+from collections.abc import Callable, Iterable
 
 Figures = dict[str, float]
 
@@ -10,6 +11,19 @@ Figures = dict[str, float]
 def log_run(name: str, figures: Figures, warmup: bool) -> None:
     text = ", ".join(f"{figure} {value:.5g}" for figure, value in figures.items())
     print(f"{name}{' (warm-up)' * warmup}: {text}", file=sys.stderr, flush=True)
+
+
+def repeat(
+    warmups: int, rounds: int, measure_round: Callable[[], Iterable[tuple[str, Figures]]]
+) -> dict[str, list[Figures]]:
+    """Logs every run of every round, and returns those after the warm-ups by name."""
+    runs: dict[str, list[Figures]] = {}
+    for round_number in range(-warmups, rounds):
+        for name, figures in measure_round():
+            log_run(name, figures, warmup=round_number < 0)
+            if round_number >= 0:
+                runs.setdefault(name, []).append(figures)
+    return runs
 
 
 def summarise(runs: dict[str, list[Figures]], data_bytes: int, as_json: bool) -> None:

@@ -121,18 +121,15 @@ def main() -> None:
     if args.records % (args.ranks * args.batch):
         parser.error("the records must be a whole number of global batches")
 
-    runs: dict[str, list[report.Figures]] = {}
     with (
         tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as scratch,
         local_cluster(args, Path(scratch, "cluster")) as cluster,
     ):
         data_bytes = Workload(args).generate(Path(scratch, "in"))
         cluster.call("dataset", "add", "bench", Path(scratch, "in"), "--in-place")
-        for round_number in range(-args.warmups, args.runs):
-            for name, figures in measure_round(args, cluster, Path(scratch, "out")):
-                report.log_run(name, figures, warmup=round_number < 0)
-                if round_number >= 0:
-                    runs.setdefault(name, []).append(figures)
+        runs = report.repeat(
+            args.warmups, args.runs, lambda: measure_round(args, cluster, Path(scratch, "out"))
+        )
     report.summarise(runs, data_bytes, args.json)
 
 

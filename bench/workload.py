@@ -40,9 +40,9 @@ def option(name: str, value: object) -> list[str]:
 class Workload:
     args: argparse.Namespace
 
-    def generate(self, folder: Path) -> int:
+    def generate(self, folder: Path, part: str = "0/1") -> int:
         """Returns the bytes written."""
-        layout = ["--files", str(self.args.files)] + ["--uneven"] * self.args.uneven
+        layout = ["--files", str(self.args.files), "--part", part] + ["--uneven"] * self.args.uneven
         return int(self._run("generate", [folder, *layout])["bytes"])
 
     def check_folder(self, folder: Path, seed: str | None) -> int:
