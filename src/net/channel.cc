@@ -22,8 +22,11 @@ uint32_t TypeIdOf(const Message& message) { return Crc32(message.GetTypeName());
 Channel::Channel(Host& host, std::unique_ptr<Stream> stream, Duration patience)
     : host_(&host), stream_(std::move(stream)), patience_(patience) {}
 
-Channel::Header Channel::HeaderFor(uint32_t type, std::string_view payload) {
-  Header header{.type = type, .size = static_cast<uint32_t>(payload.size()), .crc = Crc32(payload)};
+Channel::Header Channel::HeaderFor(const Frame& frame) {
+  Header header{.type = frame.type,
+                .size = static_cast<uint32_t>(frame.payload.size() + frame.more.size()),
+                .crc = Crc32(frame.payload)};
+  if (!frame.more.empty()) header.crc = Crc32(frame.more, header.crc);
   header.self_crc = header.SelfCrc();
   return header;
 }
@@ -32,16 +35,15 @@ uint32_t Channel::Header::SelfCrc() const {
   return Crc32(BytesOf(std::span(this, 1)).substr(0, offsetof(Header, self_crc)));
 }
 
-Task<> Channel::Write(uint32_t type, std::string_view payload, uint32_t data_type,
-                      std::string_view data) {
+Task<> Channel::Write(Frame first, Frame second) {
   std::array<Header, 2> headers{};
-  std::array pieces{BytesOf(std::span(headers).first(1)), payload,
-                    BytesOf(std::span(headers).last(1)), data};
-  const auto used = std::span(pieces).first(data.empty() ? 2 : 4);
-  size_t left = payload.size() + data.size();
+  std::array pieces{BytesOf(std::span(headers).first(1)), first.payload, first.more,
+                    BytesOf(std::span(headers).last(1)), second.payload};
+  const auto used = std::span(pieces).first(second.payload.empty() ? 3 : 5);
+  size_t left = first.payload.size() + first.more.size() + second.payload.size();
   writing_ = true;
   co_await MoveBytes(*host_, left, [&] {
-    headers = {HeaderFor(type, payload), HeaderFor(data_type, data)};
+    headers = {HeaderFor(first), HeaderFor(second)};
     left = WriteSome(*stream_, used);
   });
   while (left > 0) {
@@ -52,14 +54,19 @@ Task<> Channel::Write(uint32_t type, std::string_view payload, uint32_t data_typ
 }
 
 Task<> Channel::Send(const Message& message, std::string_view data) {
-  co_await Write(TypeIdOf(message), message.SerializeAsString(), kDataType,
-                 data.substr(0, kFrameBytes));
+  const std::string bytes = message.SerializeAsString();
+  co_await Write(Frame(TypeIdOf(message), bytes), Frame(kDataType, data.substr(0, kFrameBytes)));
   if (data.size() > kFrameBytes) co_await SendData(data.substr(kFrameBytes));
+}
+
+Task<> Channel::SendMerged(const Message& message, std::string_view serialized) {
+  const std::string bytes = message.SerializeAsString();
+  co_await Write(Frame(TypeIdOf(message), bytes, serialized));
 }
 
 Task<> Channel::SendData(std::string_view data) {
   for (size_t done = 0; done < data.size(); done += kFrameBytes) {
-    co_await Write(kDataType, data.substr(done, kFrameBytes));
+    co_await Write(Frame(kDataType, data.substr(done, kFrameBytes)));
   }
 }
 
@@ -67,17 +74,19 @@ Task<size_t> Channel::SendFrame(std::span<char> frame, const Message* message) {
   const size_t size = packer_ != nullptr ? co_await packer_->Pack(frame) : frame.size();
   const uint32_t type = size < frame.size() ? kPackedType : kDataType;
   if (message != nullptr) {
-    co_await Write(TypeIdOf(*message), message->SerializeAsString(), type, View(frame.first(size)));
+    const std::string bytes = message->SerializeAsString();
+    co_await Write(Frame(TypeIdOf(*message), bytes), Frame(type, View(frame.first(size))));
   } else {
-    co_await Write(type, View(frame.first(size)));
+    co_await Write(Frame(type, View(frame.first(size))));
   }
   co_return size;
 }
 
-Task<> Channel::SendSignOfLife() { return Write(kDataType, {}); }
+Task<> Channel::SendSignOfLife() { return Write(Frame(kDataType, {})); }
 
 Task<> Channel::SendError(const Error& error) {
-  co_await Write(kErrorType, static_cast<char>(error.kind()) + std::string(error.what()));
+  const std::string bytes = static_cast<char>(error.kind()) + std::string(error.what());
+  co_await Write(Frame(kErrorType, bytes));
 }
 
 void Channel::ReadArrived(std::span<char>& into, uint32_t& crc) {

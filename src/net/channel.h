@@ -38,6 +38,10 @@ class Channel {
   Task<> Send(const Message& message, std::string_view data = {});
   Task<> SendData(std::string_view data);  // Of any size.
 
+  // Sends `message` as if it also had the fields of `serialized`, a message of the same type.
+  // Those are not copied, so a thousand calls at once can share them.
+  Task<> SendMerged(const Message& message, std::string_view serialized);
+
   // Sends one data frame, after `message` if there is one, and returns its size on the wire.
   // It is compressed in place if the channel has a packer and that pays.
   Task<size_t> SendFrame(std::span<char> frame, const Message* message = nullptr);
@@ -80,9 +84,17 @@ class Channel {
     [[nodiscard]] uint32_t SelfCrc() const;
   };
 
-  static Header HeaderFor(uint32_t type, std::string_view payload);
-  Task<> Write(uint32_t type, std::string_view payload, uint32_t data_type = 0,
-               std::string_view data = {});
+  struct Frame {
+    Frame(uint32_t type, std::string_view payload, std::string_view more = {})
+        : type(type), payload(payload), more(more) {}
+
+    uint32_t type;
+    std::string_view payload;
+    std::string_view more;  // Of the payload.
+  };
+
+  static Header HeaderFor(const Frame& frame);
+  Task<> Write(Frame first, Frame second = Frame(0, {}));  // An empty second is left out.
   Task<> ReadHeader();
   Task<> ReadPayload(std::span<char> into);
   Task<uint32_t> Read(std::span<char> into);  // Returns the CRC of what it read.

@@ -67,6 +67,23 @@ class Rpc : public testing::Test {
   pb::Peer read_;
 };
 
+Task<> AskMerged(RpcClient& client, pb::Peer server, const Message& request, std::string shared) {
+  RpcClient::Call call = co_await client.Open(std::move(server), kForever);
+  co_await call->SendMerged(request, shared);
+  pb::Empty reply;
+  co_await call->Receive(reply);
+}
+
+TEST_F(Rpc, AMergedMessageArrivesWithTheFieldsOfBothParts) {
+  pb::Peer shared;
+  shared.set_address(std::string(32 * kKiB, 'a'));
+  RpcClient client(*host_, MakePass(kSecret, ClaimsOf(pb::Claims::READ, kOwner)));
+  const Result<> answer =
+      host_->Run(Try(AskMerged(client, peer_, read_, shared.SerializeAsString())));
+  ASSERT_TRUE(answer.Is(ErrorKind::kConflict));
+  EXPECT_EQ(answer.error().what(), shared.address());
+}
+
 TEST_F(Rpc, OnlyAPeerWithTheSecretIsServed) {
   EXPECT_TRUE(Ask(MakeClusterPass("another secret"), pb::Empty()).Is(ErrorKind::kDenied));
   EXPECT_TRUE(Ask(pb::Pass(), pb::Empty()).Is(ErrorKind::kDenied));
