@@ -1,32 +1,27 @@
 #include "files/in_parallel.h"
 
-#include <algorithm>
-#include <atomic>
 #include <exception>
-#include <thread>
+#include <optional>
 #include <vector>
 
+#include "base/thread_team.h"
 #include "s3/location.h"
 
 namespace eshuf {
 
 void InParallel(size_t count, size_t threads, const std::function<void(size_t)>& step) {
   std::vector<std::exception_ptr> failures(count);
-  std::atomic<size_t> next = 0;
-  const auto work = [&] {
-    for (size_t i = next++; i < count; i = next++) {
+  ThreadTeam team(count);
+  team.Run(threads, [&](unsigned /*thread*/) {
+    while (const std::optional<size_t> job = team.NextJob()) {
       try {
-        step(i);
+        step(*job);
       } catch (const std::exception&) {
-        failures[i] = std::current_exception();
-        next = count;
+        failures[*job] = std::current_exception();
+        team.DropJobsLeft();
       }
     }
-  };
-  std::vector<std::jthread> others;
-  while (others.size() + 1 < std::min(threads, count)) others.emplace_back(work);
-  work();
-  others.clear();
+  });
   for (const std::exception_ptr& failure : failures) {
     if (failure) std::rethrow_exception(failure);
   }

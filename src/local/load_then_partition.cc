@@ -4,9 +4,9 @@
 
 #include "base/bytes.h"
 #include "base/memory.h"
+#include "base/thread_team.h"
 #include "local/first_pass.h"
 #include "local/shared_input.h"
-#include "local/thread_team.h"
 
 namespace eshuf {
 namespace {

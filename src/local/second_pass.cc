@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/memory.h"
-#include "local/thread_team.h"
+#include "base/thread_team.h"
 #include "order/shards.h"
 
 namespace eshuf {

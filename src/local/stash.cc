@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "base/bytes.h"
-#include "local/thread_team.h"
+#include "base/thread_team.h"
 
 namespace eshuf {
 namespace {

@@ -1,4 +1,4 @@
-#include "local/thread_team.h"
+#include "base/thread_team.h"
 
 #include <algorithm>
 #include <thread>

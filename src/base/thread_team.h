@@ -21,6 +21,7 @@ class ThreadTeam {
 
   // Jobs are handed out in order, each once.
   std::optional<size_t> NextJob();
+  void DropJobsLeft() { next_job_ = jobs_; }
 
   // Unwinds the caller if another thread has failed. So do NextJob and Await.
   void StopIfFailed() const;
