@@ -1,4 +1,5 @@
-// A load checks the keys of one WebDataset dataset. This checks those of several together.
+// A load checks the keys of one WebDataset dataset. This has workers check those of several
+// together.
 #pragma once
 
 #include <memory>
@@ -10,8 +11,8 @@
 
 namespace eshuf {
 
-// Throws kInvalid, naming a key that two of the datasets have, and kUnavailable if keys are out of
-// reach. Its memory is bounded: what does not fit goes to a nameless file under TMPDIR.
+// Throws kInvalid, naming a key that two of the datasets have, and kUnavailable if keys or workers
+// are out of reach.
 Task<> RequireDistinctKeys(Fleet fleet,
                            std::span<const std::shared_ptr<const pb::Dataset>> datasets);
 

@@ -6,6 +6,7 @@
 #include "protocol/load_blocks.h"
 #include "protocol/load_proofs.h"
 #include "worker/blob_service.h"
+#include "worker/load_key_check.h"
 #include "worker/load_unit.h"
 #include "worker/services.h"
 
@@ -72,6 +73,8 @@ Task<> ServeLoads(WorkerContext& worker) {
   worker.server.Handle(service, &LoadService::Store);
   worker.server.Handle(service, &LoadService::Copy);
   worker.server.Handle(service, &LoadService::Load);
+  KeyChecks keys(worker);
+  worker.server.Handle(keys, &KeyChecks::Check);
   co_await Forever();
 }
 

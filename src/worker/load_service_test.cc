@@ -4,7 +4,9 @@
 #include "base/test_folder.h"
 #include "io/real_host.h"
 #include "net/rpc.h"
+#include "protocol/load_key_requests.pb.h"
 #include "protocol/load_proofs.h"
+#include "store/remote_blobs.h"
 #include "worker/worker.h"
 
 namespace eshuf {
@@ -21,12 +23,13 @@ pb::Pass UploadPass() {
   return MakePass(kSecret, claims);
 }
 
-pb::Blob BlobNamed(const std::string& name, uint64_t owner = kUpload) {
+pb::Blob BlobNamed(const std::string& name, uint64_t owner = kUpload,
+                   std::string_view bytes = kBytes) {
   pb::Blob blob;
   blob.set_owner(owner);
   blob.set_name(name);
-  blob.set_size(kBytes.size());
-  blob.set_crc(Crc32(kBytes));
+  blob.set_size(bytes.size());
+  blob.set_crc(Crc32(bytes));
   return blob;
 }
 
@@ -54,7 +57,32 @@ class LoadServiceTest : public testing::Test {
 
   const pb::Peer& peer(const std::string& name) { return workers_.at(name); }
 
+  // Has one worker store the keys, and the other check a slice of them. Returns any refusal.
+  std::string CheckKeys(const pb::SampleKeys& keys, uint32_t slice, uint32_t slices) {
+    const Result<> checked = host_->Run(Try(StoreAndCheck(keys, slice, slices)));
+    return checked.ok() ? "" : checked.error().what();
+  }
+
  private:
+  Task<> StoreAndCheck(const pb::SampleKeys& keys, uint32_t slice, uint32_t slices) {
+    RpcClient rpc(*host_, MakeClusterPass(kSecret));
+    const std::string bytes = keys.SerializeAsString();
+    const std::string_view piece = bytes;
+    pb::KeyBlob stored;
+    *stored.mutable_blob() = BlobNamed("keys", kUpload, bytes);
+    *stored.add_holders() = peer("a");
+    co_await PutRemoteBlob(rpc, peer("a"), stored.blob(), {&piece, 1});
+    pb::CheckKeys request;
+    request.set_blobs(1);
+    request.set_slice(slice);
+    request.set_slices(slices);
+    RpcClient::Call call = co_await rpc.Open(peer("b"), 60s);
+    co_await call->Send(request);
+    co_await call->Send(stored);
+    pb::Empty done;
+    co_await call->Receive(done);
+  }
+
   Task<pb::HeartbeatReply> Hear(const pb::Heartbeat& heartbeat) {
     workers_[heartbeat.name()] = heartbeat.peer();
     co_return pb::HeartbeatReply();
@@ -110,6 +138,21 @@ TEST_F(LoadServiceTest, AWorkerFetchesOnlyFromAnAddressThatACoordinatorSigned) {
   }
   source.set_signature(proofs.Address(peer("a")));
   EXPECT_EQ(Ask("b", request), proofs.Copy(request.blob(), peer("b").id()));
+}
+
+TEST_F(LoadServiceTest, ExactlyOneSliceFindsARepeatedKey) {
+  pb::SampleKeys keys;
+  keys.set_version(1);
+  for (const std::string path : {"a.tar", "b.tar"}) {
+    pb::SampleKeys::Run& run = *keys.add_runs();
+    run.set_path(path);
+    for (int key = 0; key < 100; ++key)
+      run.add_keys(key == 50 ? "twin" : path + std::to_string(key));
+  }
+  const std::vector refusals{CheckKeys(keys, 0, 3), CheckKeys(keys, 1, 3), CheckKeys(keys, 2, 3)};
+  EXPECT_THAT(refusals, testing::UnorderedElementsAre("", "", testing::HasSubstr("`twin`")));
+  keys.set_version(2);
+  EXPECT_THAT(CheckKeys(keys, 0, 1), testing::HasSubstr("newer eshuf"));
 }
 
 TEST_F(LoadServiceTest, AClientCannotWidenItsRoots) {
