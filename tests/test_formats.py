@@ -191,6 +191,9 @@ GOOD_TFRECORD = tfrecord(b"good")
         ("a.csv", b"# May 5, 2021\n# Sales\na,b\n1,2\n", [], "comment"),
         ("a.jsonl", b'// Exported today\n{"a": 1}\n', [], "comment"),
         ("a.jsonl", b'```json\n{"a": 1}\n```\n', [], "fence"),
+        ("a.jsonl", b'{"a": 1}\n  # More\n{"a": 2}\n', [], "byte 9: .*comment"),
+        ("a.json", b'{"a": 1}\n{"a": 2}\n// End', [], "byte 18: .*comment"),
+        ("a.csv", b"a,b\n1,2\n" + BOM + b"b,a\n3,4\n", [], "byte 8: .*`b,a` differs"),
         ("a.csv", "a,b\n".encode("utf-16"), [], "UTF-16"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
@@ -270,6 +273,29 @@ def test_csv_rows_stay_whole_under_one_header_a_shard(shuffler, separator):
     assert joined(table[1:] for table in tables) == expected
     assert shuffler.result["blank_lines_skipped"] == 2
     assert "3.csv, byte 0: its header" in shuffler.refusal(files | {"3.csv": b"id,other\n1,2\n"})
+
+
+@pytest.mark.parametrize(
+    ("header", "again"),
+    [
+        (b"id,text\n", b"id,text\n"),
+        (b"id,text\n", BOM + b'"id","text"\r\n'),
+        (b'"id";"a;b"\n', b'"id";"a;b"\n'),
+        (b",text\n", b",text\n"),
+        (b"sep=;\nid;text\n", BOM + b"sep=;\nid;text\n"),
+        (b"word\n", BOM + b"word\n"),
+    ],
+)
+def test_csv_files_that_were_joined_read_as_the_files_would(shuffler, header, again):
+    rows = [b"word\n", b"id,texts\n", b'"id,text"\n', b'"x\nid,text\n"\n']
+    apart = shuffler.shards({"1.csv": header + b"".join(rows), "2.csv": again + b"".join(rows)})
+    assert shuffler.shards({"a.csv": header + b"".join([*rows, again, *rows, again])}) == apart
+    assert (shuffler.result["records"], shuffler.result["headers_skipped"]) == (8, 2)
+
+
+def test_dataset_add_counts_repeated_headers(cluster, name):
+    added = cluster.json("dataset", "add", name, "-", "--format=csv", input=b"a,b\n1,2\n" * 3)
+    assert (added["records"], added["headers_skipped"]) == (3, 2)
 
 
 def test_a_shard_may_begin_as_no_input_could(shuffler):

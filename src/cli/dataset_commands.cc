@@ -78,6 +78,9 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
   if (result.counts.blank_lines_skipped() > 0) {
     fmt::print("Skipped {} blank lines\n", result.counts.blank_lines_skipped());
   }
+  if (result.counts.headers_skipped() > 0) {
+    fmt::print("Skipped {} repeated headers\n", result.counts.headers_skipped());
+  }
   if (result.counts.members_skipped() > 0) {
     fmt::print("Skipped {} tar members that are in no sample\n", result.counts.members_skipped());
   }
@@ -107,6 +110,7 @@ void Add(const Arguments& arguments) {
              {"files", inputs.files.size()},
              {"files_left_out", inputs.files_left_out},
              {"blank_lines_skipped", result.counts.blank_lines_skipped()},
+             {"headers_skipped", result.counts.headers_skipped()},
              {"members_skipped", result.counts.members_skipped()}});
 }
 

@@ -50,6 +50,8 @@ struct PartLoad {
                                    now.blank_lines_skipped());
     counts.set_members_skipped(counts.members_skipped() - before.members_skipped() +
                                now.members_skipped());
+    counts.set_headers_skipped(counts.headers_skipped() - before.headers_skipped() +
+                               now.headers_skipped());
     if (on_progress) on_progress(counts.file_bytes_read());
   }
 

@@ -93,10 +93,74 @@ bool IsTitle(std::string_view header, std::string_view below) {
   return row.find_first_of(begin > 0 ? kSeparators : ",") != std::string::npos;
 }
 
-class CsvCutter final : public Cutter {
+// Files may differ in their line ends, and in whether they quote names that need no quotes.
+std::string IdentityOf(std::string_view header) {
+  std::string identity(header.substr(0, header.find_last_not_of("\r\n") + 1));
+  std::string bare = identity;
+  std::erase(bare, '"');
+  const std::string separators = SeparatorsOf(header);
+  const auto fields = [&](std::string_view row) {
+    return std::ranges::count(FirstRow(row, separators).first, separators[0]);
+  };
+  return fields(bare) == fields(identity) ? bare : identity;
+}
+
+std::string_view WithoutMark(std::string_view row) {
+  return row.substr(row.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+// Recognises the header where it stands again, in files that were joined end to end.
+class RepeatedHeader {
+ public:
+  explicit RepeatedHeader(std::string_view header)
+      : separator_line_(
+            IdentityOf(header.substr(0, NamesSeparator(header) ? header.find('\n') : 0))),
+        names_(IdentityOf(header.substr(NamesSeparator(header) ? header.find('\n') + 1 : 0))),
+        several_names_(FillsSeveralFields(names_, SeparatorsOf(header))) {}
+
+  // Under a single name, a row like it may well be a value, unless a BOM is before it.
+  [[nodiscard]] bool Matches(std::string_view row) const {
+    const bool marked = row.starts_with(kByteOrderMark);
+    row = WithoutMark(row);
+    return IsSeparatorLine(row) ||
+           ((marked || several_names_) && BeginsLikeNames(row) && IdentityOf(row) == names_);
+  }
+
+  [[nodiscard]] bool IsSeparatorLine(std::string_view row) const {
+    return NamesSeparator(row) && IdentityOf(row) == separator_line_;
+  }
+
+  [[nodiscard]] const std::string& names() const { return names_; }
+
+ private:
+  // Cheap, and true of few other rows.
+  [[nodiscard]] bool BeginsLikeNames(std::string_view row) const {
+    size_t at = 0;
+    for (const char byte : names_) {
+      if (byte == '"') continue;
+      while (at < row.size() && row[at] == '"') ++at;
+      if (at == row.size() || row[at] != byte) return false;
+      ++at;
+    }
+    return true;
+  }
+
+  std::string separator_line_;
+  std::string names_;
+  bool several_names_;
+};
+
+std::string FirstBytesOfHeaders(std::string_view header) {
+  return std::string{kByteOrderMark[0], '"'} + std::string(header.substr(0, 1)) +
+         RepeatedHeader(header).names().substr(0, 1);
+}
+
+class CsvCutter final : public SiftingCutter {
  public:
   CsvCutter(const pb::InputFile& file, std::string_view header)
-      : Cutter(file), quoting_(SeparatorsOf(header)) {}
+      : SiftingCutter(file, FirstBytesOfHeaders(header)),
+        quoting_(SeparatorsOf(header)),
+        header_(header) {}
 
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
     const size_t first = head.find_first_not_of(kBlanks);
@@ -139,15 +203,29 @@ class CsvCutter final : public Cutter {
           places[rows++] = place;
         }
       }
-      mutable_skipped().blank_lines +=
-          TakeAllButBlankLines(window, {places.first(rows), chunk_offset});
+      TakeRecordLines(window, {places.first(rows), chunk_offset});
     });
   }
 
   [[nodiscard]] std::string_view Hint() const override { return ". Is a quote never closed?"; }
 
  private:
+  [[nodiscard]] bool IsRecord(std::string_view row) const override {
+    return !row.starts_with(kByteOrderMark) && !header_.Matches(row);
+  }
+
+  void Skip(std::string_view row, uint64_t offset) override {
+    if (!header_.Matches(row)) {
+      Refuse(offset,
+             "a BOM shows that another file was joined on here, and its header `{:.200}` differs "
+             "from the first file's `{:.200}`",
+             IdentityOf(WithoutMark(row)), header_.names());
+    }
+    if (!header_.IsSeparatorLine(WithoutMark(row))) ++mutable_skipped().headers;
+  }
+
   Quoting quoting_;
+  RepeatedHeader header_;
 };
 
 class CsvFormat final : public RecordFormat {
@@ -160,16 +238,8 @@ class CsvFormat final : public RecordFormat {
     return std::make_unique<CsvCutter>(file, header_);
   }
 
-  // Files may differ in their line ends, and in whether they quote names that need no quotes.
   [[nodiscard]] std::string HeaderIdentity(std::string_view header) const override {
-    std::string identity(header.substr(0, header.find_last_not_of("\r\n") + 1));
-    std::string bare = identity;
-    std::erase(bare, '"');
-    const std::string separators = SeparatorsOf(header);
-    const auto fields = [&](std::string_view row) {
-      return std::ranges::count(FirstRow(row, separators).first, separators[0]);
-    };
-    return fields(bare) == fields(identity) ? bare : identity;
+    return IdentityOf(header);
   }
 
   [[nodiscard]] std::string ShardHeader(uint64_t /*records*/) const override { return header_; }

@@ -38,19 +38,19 @@ bool LeavesValueOpen(std::string_view line) {
   return depth > 0;
 }
 
-class JsonlCutter final : public Cutter {
+// The first bytes of comments and code fences. No JSON value begins with one.
+constexpr std::string_view kCommentMarks = "#/`";
+
+class JsonlCutter final : public SiftingCutter {
  public:
   explicit JsonlCutter(const pb::InputFile& file)
-      : Cutter(file), named_json_(DecodedName(file.path()).ends_with(".json")) {}
+      : SiftingCutter(file, kCommentMarks),
+        named_json_(DecodedName(file.path()).ends_with(".json")) {}
 
-  // Refuses one JSON document, which would be torn apart or be a single record, and a heading,
-  // which would land among the records.
+  // Refuses one JSON document, which would be torn apart or be a single record.
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
     const size_t begin = head.find_first_not_of(kBlanks);
     if (begin == std::string::npos) return Preamble{};
-    if (std::string_view("#/`").find(head[begin]) != std::string::npos) {
-      Refuse(begin, "it begins with a comment or a code fence, which is no JSON. Remove that line");
-    }
     if (head[begin] != '[' && head[begin] != '{') return Preamble{};
     may_be_array_ = named_json_ && head[begin] == '[';
     const size_t end = head.find('\n', begin);
@@ -72,8 +72,7 @@ class JsonlCutter final : public Cutter {
   void Cut(Window& window) override {
     ByteFinder finder;
     ForEachChunk(window, [&](std::string_view text, size_t at, uint64_t chunk_offset) {
-      mutable_skipped().blank_lines +=
-          TakeAllButBlankLines(window, {finder.Find(text.substr(at), '\n', '\n'), chunk_offset});
+      TakeRecordLines(window, {finder.Find(text.substr(at), '\n', '\n'), chunk_offset});
     });
   }
 
@@ -82,6 +81,17 @@ class JsonlCutter final : public Cutter {
   }
 
  private:
+  [[nodiscard]] bool IsRecord(std::string_view line) const override {
+    return kCommentMarks.find(line[line.find_first_not_of(kBlanks)]) == std::string::npos;
+  }
+
+  void Skip(std::string_view line, uint64_t offset) override {
+    Refuse(offset,
+           "`{:.40}` is a comment or a code fence, not JSON. Remove such lines, or keep them as "
+           "records with --format lines",
+           line.substr(0, line.find_last_not_of(kBlanks) + 1));
+  }
+
   bool named_json_;
   bool may_be_array_ = false;
 };

@@ -23,6 +23,7 @@ struct Preamble {
 struct Skipped {
   uint64_t blank_lines = 0;
   uint64_t members = 0;
+  uint64_t headers = 0;
 };
 
 // Finds the records of one file, or of a part of one that begins with a record.

@@ -4,11 +4,11 @@
 #include <limits>
 
 #include "format/magic.h"
+#include "format/text_records.h"
 
 namespace eshuf {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr size_t kReadStepBytesMin = 4 * kKiB;
 
 }  // namespace

@@ -21,11 +21,12 @@ struct Inputs {
   pb::Format format;
   std::vector<pb::InputFile> files;  // In the order of their records.
   uint64_t files_left_out = 0;
-  // For an input that has folders of eshuf's output below it, one of those.
+  // For an input that consists of folders of eshuf's output, one of those.
   std::map<std::string, std::string> output_below;
 };
 
-// Expands folders and globs, and settles the format. `format_name` is --format, or empty.
+// Expands folders and globs, and settles the format. `format_name` is --format, or empty. Refuses
+// one that takes in an output of eshuf along with other data.
 Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name);
 
 // The format of `first` followed by `second`, for datasets and parts that are shuffled as one.
@@ -81,7 +82,8 @@ class UnitReader {
 
   [[nodiscard]] virtual uint64_t blank_lines_skipped() const = 0;
   [[nodiscard]] virtual uint64_t members_skipped() const = 0;  // Of a tar, that are in no sample.
-  [[nodiscard]] virtual uint64_t file_bytes_read() const = 0;  // Before decompression.
+  [[nodiscard]] virtual uint64_t headers_skipped() const { return 0; }  // Within a CSV file.
+  [[nodiscard]] virtual uint64_t file_bytes_read() const = 0;           // Before decompression.
 };
 
 // Whether the file's batches can be read again by Reread: it is seekable and not compressed.

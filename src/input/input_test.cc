@@ -85,6 +85,7 @@ void AddTextRecord(MadeFile& file, Random& random, const std::string& format) {
   if (format == "lines") return file.Add(Text(random, {"ab \r\0\"", 6}) + "\n");
   if (random() % 8 == 0) return file.Skip(Text(random, " \t\r") + "\n");
   if (format == "jsonl") return file.Add(Text(random, " ") + "1" + Text(random, "a ") + "\n");
+  if (random() % 20 == 0) return file.Skip("x;\"y\nz\"\r\n");
   file.Add("5,\" disk;\"" + Text(random, "a\n,;") + "\"\"\n\"\r\n");
 }
 
@@ -196,7 +197,8 @@ MadeFile ReadAll(const std::string& path, const std::string& format = "",
       ExpectRereadGives(inputs.format, *batch);
       ledger.Add(KeysOf(inputs.format, *batch));
     }
-    found.skipped += reader->blank_lines_skipped() + reader->members_skipped();
+    found.skipped +=
+        reader->blank_lines_skipped() + reader->members_skipped() + reader->headers_skipped();
     file_bytes += reader->file_bytes_read();
   }
   ledger.CheckDistinct();

@@ -52,6 +52,9 @@ class BatchReader final : public UnitReader {
   [[nodiscard]] uint64_t members_skipped() const override {
     return skipped_.members + (reader_ ? reader_->cutter().skipped().members : 0);
   }
+  [[nodiscard]] uint64_t headers_skipped() const override {
+    return skipped_.headers + (reader_ ? reader_->cutter().skipped().headers : 0);
+  }
   [[nodiscard]] uint64_t file_bytes_read() const override {
     return file_bytes_read_ + (reader_ ? reader_->file_bytes_read() : 0);
   }
@@ -73,7 +76,9 @@ class BatchReader final : public UnitReader {
       }
     }
     if (!reader_->done()) return;
-    skipped_ = {.blank_lines = blank_lines_skipped(), .members = members_skipped()};
+    skipped_ = {.blank_lines = blank_lines_skipped(),
+                .members = members_skipped(),
+                .headers = headers_skipped()};
     file_bytes_read_ = file_bytes_read();
     reader_.reset();
     ++next_extent_;

@@ -50,6 +50,7 @@ class SharedInput::UnitPass {
     }
     input_->blank_lines_skipped_ += source->blank_lines_skipped();
     input_->members_skipped_ += source->members_skipped();
+    input_->headers_skipped_ += source->headers_skipped();
   }
 
   [[nodiscard]] bool failed_in_take() const { return in_take_; }
@@ -105,7 +106,9 @@ Digest SharedInput::Read(const pb::InputUnit& unit, const Reader& reader) {
 
 NonRecords SharedInput::Finish() {
   keys_.CheckDistinct();
-  return {.blank_lines = blank_lines_skipped_, .tar_members = members_skipped_};
+  return {.blank_lines = blank_lines_skipped_,
+          .tar_members = members_skipped_,
+          .csv_headers = headers_skipped_};
 }
 
 }  // namespace eshuf

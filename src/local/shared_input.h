@@ -29,6 +29,7 @@ struct Block {
 struct NonRecords {
   uint64_t blank_lines = 0;
   uint64_t tar_members = 0;
+  uint64_t csv_headers = 0;
 };
 
 class SharedInput {
@@ -63,6 +64,7 @@ class SharedInput {
   PhaseProgress progress_;
   std::atomic<uint64_t> blank_lines_skipped_ = 0;
   std::atomic<uint64_t> members_skipped_ = 0;
+  std::atomic<uint64_t> headers_skipped_ = 0;
 };
 
 }  // namespace eshuf

@@ -56,6 +56,7 @@ pb::ReadCounts CountsOf(const UnitReader& reader) {
   counts.set_file_bytes_read(reader.file_bytes_read());
   counts.set_blank_lines_skipped(reader.blank_lines_skipped());
   counts.set_members_skipped(reader.members_skipped());
+  counts.set_headers_skipped(reader.headers_skipped());
   return counts;
 }
 
