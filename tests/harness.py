@@ -192,3 +192,20 @@ class Cluster(Eshuf):
             response = connection.getresponse()
             response.body = response.read()
         return response
+
+
+class Team(Eshuf):
+    """The command line of a token's holder."""
+
+    def __init__(self, cluster, name, token):
+        super().__init__(ESHUF_URL=cluster.url, ESHUF_TOKEN=token)
+        self.cluster, self.name, self.token = cluster, name, token
+
+    def request(self, method, target, body=None):
+        return self.cluster.request(method, target, body, {"Authorization": f"Bearer {self.token}"})
+
+    def shuffle(self, dataset, seed=1):
+        return self.json("submit", dataset, "--seed", seed, "--wait")["job"]
+
+    def datasets(self):
+        return [dataset["name"] for dataset in self.json("dataset", "list")["datasets"]]

@@ -7,26 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import reference
-from harness import Eshuf, write_records
+from harness import Team, write_records
 
 RECORDS = [b"record %03d\n" % i for i in range(1000)]  # 11,000 bytes.
-
-
-class Team(Eshuf):
-    """The command line of a token's holder."""
-
-    def __init__(self, cluster, name, token):
-        super().__init__(ESHUF_URL=cluster.url, ESHUF_TOKEN=token)
-        self.cluster, self.name, self.token = cluster, name, token
-
-    def request(self, method, target, body=None):
-        return self.cluster.request(method, target, body, {"Authorization": f"Bearer {self.token}"})
-
-    def shuffle(self, dataset, seed=1):
-        return self.json("submit", dataset, "--seed", seed, "--wait")["job"]
-
-    def datasets(self):
-        return [dataset["name"] for dataset in self.json("dataset", "list")["datasets"]]
 
 
 @pytest.fixture

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "api/bearers.h"
 #include "api/load_checks.h"
 #include "api/services.h"
 #include "catalog/keys.h"
@@ -123,6 +124,7 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, pb::Upl
   pb::Claims claims;
   claims.set_scope(pb::Claims::WRITE);
   claims.set_owner(grant.upload());
+  *claims.mutable_bearer() = BearerFor(caller, 0);
   claims.set_expires(coordinator.host.UnixSeconds() + valid.count());
   *grant.mutable_pass() = MakePass(coordinator.options.secret, claims);
   claims.set_scope(pb::Claims::READ);

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "api/bearers.h"
 #include "api/read_services.h"
 #include "base/checksum.h"
 #include "epoch/numbers.h"
@@ -20,8 +21,9 @@ constexpr uint64_t kTicketSecondsMax = 30 * kTicketSecondsDefault;
 constexpr uint64_t kSegmentsListedDefault = 256;
 constexpr uint64_t kSegmentsListedMax = 4096;
 
-std::string Sign(ReadContext& reads, const CommittedEpoch& epoch, uint64_t seconds) {
-  return SignedFolder(reads.coordinator.options.secret, epoch.job.id(),
+std::string Sign(ReadContext& reads, const ApiCall& call, const CommittedEpoch& epoch,
+                 uint64_t seconds) {
+  return SignedFolder(reads.coordinator.options.secret, BearerFor(call.caller, epoch.job.id()),
                       reads.coordinator.host.UnixSeconds() + static_cast<int64_t>(seconds));
 }
 
@@ -92,14 +94,16 @@ Task<HttpResponse> GetManifest(ReadContext& reads, const ApiCall& call) {
 Task<HttpResponse> GetShard(ReadContext& reads, const ApiCall& call) {
   const CommittedEpoch epoch = co_await reads.epochs.Find(call);
   co_return ShardResponse(reads, call.request, epoch, call.arguments[1],
-                          Sign(reads, epoch, kHourSeconds));
+                          Sign(reads, call, epoch, kHourSeconds));
 }
 
 Task<HttpResponse> GetSigned(ReadContext& reads, const ApiCall& call) {
   const std::string& ticket = call.arguments[0];
   const std::string& name = call.arguments[1];
-  const CommittedEpoch epoch = co_await reads.epochs.Get(
-      CheckTicket(reads.coordinator.options.secret, ticket, reads.coordinator.host.UnixSeconds()));
+  const pb::Bearer bearer =
+      CheckTicket(reads.coordinator.options.secret, ticket, reads.coordinator.host.UnixSeconds());
+  co_await ConfirmBearer(reads, bearer);
+  const CommittedEpoch epoch = co_await reads.epochs.Get(bearer.job());
   if (name == "manifest.json") co_return ManifestResponse(call.request, *epoch.layout);
   co_return ShardResponse(reads, call.request, epoch, name, std::string(kSignedPrefix) + ticket);
 }
@@ -111,7 +115,7 @@ Task<HttpResponse> GetTicket(ReadContext& reads, const ApiCall& call) {
     throw Error(ErrorKind::kInvalid, "an address can last from 1 to {} seconds (30 days)",
                 kTicketSecondsMax);
   }
-  co_return JsonResponse({{"path", Sign(reads, epoch, seconds)}, {"seconds", seconds}});
+  co_return JsonResponse({{"path", Sign(reads, call, epoch, seconds)}, {"seconds", seconds}});
 }
 
 Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
@@ -134,7 +138,7 @@ Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
                         {"holders", LiveUrls(reads.coordinator.fleet.roster, segment.blob())}});
   }
   co_return JsonResponse({{"records", epoch.layout->records()},
-                          {"path", Sign(reads, epoch, kHourSeconds) + "/records"},
+                          {"path", Sign(reads, call, epoch, kHourSeconds) + "/records"},
                           {"segments", std::move(segments)}});
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "api/bearers.h"
 #include "api/read_services.h"
 #include "base/bytes.h"
 #include "epoch/numbers.h"
@@ -47,6 +48,11 @@ class Places {
     co_return pb::Empty();
   }
 
+  Task<pb::Empty> Confirm(const pb::Bearer& bearer) {
+    co_await ConfirmBearer(*reads_, bearer);
+    co_return pb::Empty();
+  }
+
   Task<pb::ShardPlace> LocateShard(const pb::LocateShard& request) {
     const CommittedEpoch epoch = co_await reads_->epochs.Get(request.job());
     co_return epoch.layout->Place(epoch.layout->ShardNamed(request.name()));
@@ -84,6 +90,7 @@ class Places {
     pb::Claims claims;
     claims.set_scope(pb::Claims::READ);
     claims.set_owner(job);
+    *claims.mutable_bearer() = BearerFor(call.caller, job);
     claims.set_expires(reads_->coordinator.host.UnixSeconds() + kPassSeconds);
     *plan.mutable_pass() = MakePass(reads_->coordinator.options.secret, claims);
     co_return HttpResponse{.headers = {{"content-type", "application/x-protobuf"}},
@@ -150,6 +157,7 @@ Task<> ServePlaces(ReadContext& reads) {
   Places places(reads);
   CoordinatorContext& coordinator = reads.coordinator;
   coordinator.server.Handle(places, &Places::ConfirmCommitted);
+  coordinator.server.Handle(places, &Places::Confirm);
   coordinator.server.Handle(places, &Places::LocateShard);
   coordinator.server.Handle(places, &Places::LocateSegments);
   coordinator.router.Add("GET", "/v1/jobs/{}/plan", Access::kRead, places, &Places::GetPlan);

@@ -69,8 +69,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
   Gatekeeper gatekeeper(host, catalog.teams, options.secret);
   Metrics counters;
   Router router(gatekeeper, counters);
-  CoordinatorContext coordinator{host,   fleet,  catalog,  documents,
-                                 server, router, counters, std::move(options)};
+  CoordinatorContext coordinator{host,       fleet,  catalog,  documents,         server,
+                                 gatekeeper, router, counters, std::move(options)};
   Board board(host, meta, roster);
   const HostAndPort api{SplitAddress(coordinator.options.address).host,
                         SplitAddress(http_listener.address()).port};

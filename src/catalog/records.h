@@ -30,6 +30,7 @@ struct Principal {
   pb::TeamRecord team;
   bool admin = false;
   bool read_only = false;
+  std::string token_hash;  // Empty for the administrator.
 
   template <typename Record>
   [[nodiscard]] bool Owns(const Record& record) const {

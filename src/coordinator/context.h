@@ -3,6 +3,7 @@
 
 #include "catalog/catalog.h"
 #include "coordinator/documents.h"
+#include "coordinator/gatekeeper.h"
 #include "coordinator/metrics.h"
 #include "coordinator/options.h"
 #include "coordinator/router.h"
@@ -18,6 +19,7 @@ struct CoordinatorContext {
   Catalog& catalog;
   Documents& documents;
   RpcServer& server;
+  Gatekeeper& gatekeeper;
   Router& router;
   Metrics& counters;
   CoordinatorOptions options;

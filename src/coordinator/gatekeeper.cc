@@ -29,12 +29,16 @@ Task<std::optional<Principal>> Gatekeeper::Identify(std::string token) {
     co_return admin;
   }
   if (!IsSigned(token, secret_)) co_return std::nullopt;
-  const std::string hash = HashOfToken(token);
+  co_return co_await HolderOf(HashOfToken(token));
+}
+
+Task<std::optional<Principal>> Gatekeeper::HolderOf(std::string hash) {
   const Instant now = host_->Now();
   const auto known = known_.find(hash);
   if (known != known_.end() && now - known->second.asked < kTrustFor)
     co_return known->second.holder;
   std::optional<Principal> holder = co_await teams_->Identify(hash);
+  if (holder) holder->token_hash = hash;
   if (known_.size() == kKnownTokensMax) known_.clear();
   known_[hash] = {holder, now};
   co_return holder;

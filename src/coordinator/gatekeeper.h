@@ -26,6 +26,9 @@ class Gatekeeper {
   // No value if the token is not valid.
   Task<std::optional<Principal>> Identify(std::string token);
 
+  // The same for a team's token, by its hash.
+  Task<std::optional<Principal>> HolderOf(std::string hash);
+
   // Counts a request. False if the caller's team is past its rate.
   bool Admit(const Principal& caller);
 

@@ -11,36 +11,36 @@ namespace {
 
 constexpr size_t kSignatureBytes = 16;
 
-// "JOB-EXPIRES-SIGNATURE".
-std::string MakeTicket(std::string_view secret, uint64_t job, uint64_t expires) {
-  const std::string claim = fmt::format("{}-{}-", job, expires);
-  return claim + Hex(HmacSha256(secret, "eshuf-ticket-1:" + claim).substr(0, kSignatureBytes));
+// "JOB-EXPIRES-TOKEN_HASH-SIGNATURE".
+std::string MakeTicket(std::string_view secret, const pb::Bearer& bearer, uint64_t expires) {
+  const std::string claim = fmt::format("{}-{}-{}-", bearer.job(), expires, bearer.token_hash());
+  return claim + Hex(HmacSha256(secret, "eshuf-ticket-2:" + claim).substr(0, kSignatureBytes));
 }
 
-uint64_t TakeNumber(std::string_view& text) {
+std::string_view TakeField(std::string_view& text) {
   const size_t dash = text.find('-');
-  const uint64_t value = ParseWholeNumber(text.substr(0, dash)).value_or(0);
-  text = text.substr(dash + 1);
-  return value;
+  return std::exchange(text, text.substr(dash + 1)).substr(0, dash);
 }
 
 }  // namespace
 
-std::string SignedFolder(std::string_view secret, uint64_t job, int64_t expires) {
-  return std::string(kSignedPrefix) + MakeTicket(secret, job, expires);
+std::string SignedFolder(std::string_view secret, const pb::Bearer& bearer, int64_t expires) {
+  return std::string(kSignedPrefix) + MakeTicket(secret, bearer, expires);
 }
 
-uint64_t CheckTicket(std::string_view secret, std::string_view ticket, int64_t unix_seconds) {
+pb::Bearer CheckTicket(std::string_view secret, std::string_view ticket, int64_t unix_seconds) {
   std::string_view rest = ticket;
-  const uint64_t job = TakeNumber(rest);
-  const uint64_t expires = TakeNumber(rest);
-  if (!SecretsEqual(ticket, MakeTicket(secret, job, expires))) {
+  pb::Bearer bearer;
+  bearer.set_job(ParseWholeNumber(TakeField(rest)).value_or(0));
+  const uint64_t expires = ParseWholeNumber(TakeField(rest)).value_or(0);
+  bearer.set_token_hash(std::string(TakeField(rest)));
+  if (!SecretsEqual(ticket, MakeTicket(secret, bearer, expires))) {
     throw Error(ErrorKind::kDenied, "this address was not signed by this cluster");
   }
   if (std::cmp_less(expires, unix_seconds)) {
     throw Error(ErrorKind::kDenied, "this address has expired; `eshuf urls` gives new ones");
   }
-  return job;
+  return bearer;
 }
 
 }  // namespace eshuf

@@ -8,8 +8,11 @@ namespace eshuf {
 namespace {
 
 TEST(Ticket, OpensOneJobOfOneClusterUntilItExpires) {
-  const std::string ticket = SignedFolder("secret", 77, 1000).substr(kSignedPrefix.size());
-  EXPECT_EQ(CheckTicket("secret", ticket, 1000), 77);
+  pb::Bearer bearer;
+  bearer.set_job(77);
+  bearer.set_token_hash("c0ffee");
+  const std::string ticket = SignedFolder("secret", bearer, 1000).substr(kSignedPrefix.size());
+  EXPECT_EQ(CheckTicket("secret", ticket, 1000).SerializeAsString(), bearer.SerializeAsString());
   EXPECT_THROW(CheckTicket("secret", ticket, 1001), Error);
   EXPECT_THROW(CheckTicket("other", ticket, 1000), Error);
   for (size_t i = 0; i < ticket.size(); ++i) {

@@ -153,6 +153,7 @@ Task<> RpcServer::ServeCalls(Channel& channel) {
     if (handler == handlers_.end()) {
       throw Error(ErrorKind::kUnavailable, "this process does not know the request");
     }
+    if (claims.has_bearer() && check_bearer_) co_await check_bearer_(claims.bearer());
     co_await handler->second({.channel = channel, .claims = claims});
   }
 }

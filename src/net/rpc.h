@@ -126,6 +126,10 @@ class RpcServer {
   // Lets Channel::SendFrame compress for callers on other machines.
   void set_packer(FramePacker& packer) { packer_ = &packer; }
 
+  // Awaited before each call whose pass names a bearer. What it throws refuses the call.
+  using BearerCheck = std::function<Task<>(pb::Bearer)>;
+  void set_bearer_check(BearerCheck check) { check_bearer_ = std::move(check); }
+
   // Serves until cancelled.
   Task<> Serve(Listener& listener);
 
@@ -160,6 +164,7 @@ class RpcServer {
   uint64_t id_;
   std::function<int64_t()> unix_seconds_;
   FramePacker* packer_ = nullptr;
+  BearerCheck check_bearer_;
   std::map<uint32_t, Handler> handlers_;
 };
 

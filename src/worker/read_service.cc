@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/task_group.h"
 #include "epoch/ticket.h"
+#include "worker/bearer_leases.h"
 #include "worker/read_records.h"
 #include "worker/services.h"
 
@@ -19,7 +20,9 @@ constexpr uint64_t kConnectionsMax = 8192;
 class ReadService {
  public:
   explicit ReadService(EpochAccess& epochs)
-      : epochs_(&epochs), worker_(&epochs.worker()), records_(epochs) {}
+      : epochs_(&epochs), worker_(&epochs.worker()), records_(epochs), bearers_(epochs) {
+    worker_->server.set_bearer_check(std::bind_front(&BearerLeases::Confirm, &bearers_));
+  }
 
   Task<> Answer(const HttpRequest& request, HttpReply& reply) {
     std::string_view path = request.path;
@@ -28,11 +31,14 @@ class ReadService {
     }
     path.remove_prefix(kSignedPrefix.size());
     const size_t slash = path.find('/');
-    const uint64_t job =
+    const pb::Bearer bearer =
         CheckTicket(worker_->secret, path.substr(0, slash), worker_->coordinators.UnixSeconds());
     const std::string name(path.substr(slash + 1));
-    co_await (name == "records" ? records_.Send(job, request, reply)
-                                : SendShard(*epochs_, job, name, request, reply));
+    co_await bearers_.Confirm(bearer);
+    co_await Race(worker_->host,
+                  name == "records" ? records_.Send(bearer.job(), request, reply)
+                                    : SendShard(*epochs_, bearer.job(), name, request, reply),
+                  bearers_.AwaitDenial(bearer));
   }
 
   Task<> Check(const pb::CheckBlob& request, Caller caller) {
@@ -57,6 +63,7 @@ class ReadService {
   EpochAccess* epochs_;
   WorkerContext* worker_;
   RecordService records_;
+  BearerLeases bearers_;
 };
 
 }  // namespace

@@ -1,0 +1,94 @@
+"""What was obtained with a token ends with it, or with the share that allowed it."""
+
+import http.client
+import json
+import time
+import urllib.parse
+
+import pytest
+
+from harness import Team, wait_until
+
+# More than `cat` reads ahead, or than sockets hold.
+LARGE = (b"x" * 9_999 + b"\n") * 12_000
+
+
+def add_team(cluster, name):
+    return Team(cluster, name, cluster.json("team", "add", name)["token"])
+
+
+def addresses(team, job):
+    """A shard's at a coordinator and at a worker, and that of some records."""
+    signed = team.json("urls", job)["urls"][0]
+    listing = json.loads(team.request("GET", f"/v1/jobs/{job}/segments").body)
+    records = f"{listing['segments'][0]['holders'][0]}{listing['path']}?begin=0&end=1"
+    return [signed, team.request("GET", signed).headers["location"], records]
+
+
+def statuses(cluster, urls):
+    return [cluster.request("HEAD", url, headers={}).status for url in urls]
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("end", ["revoke", "unshare", "team rm"])
+def test_signed_addresses_end(cluster, name, end):
+    owner, reader = add_team(cluster, f"{name}-a"), add_team(cluster, f"{name}-b")
+    owner.run("dataset", "add", "text", "-", input=b"a\nb\n")
+    job = owner.shuffle("text")
+    owner.run("share", "job", job, reader.name)
+    ending, lasting = addresses(reader, job), addresses(owner, job)
+    assert statuses(cluster, ending) == [200] * 3
+    commands = {
+        "revoke": ("team", "revoke", reader.name, reader.token),
+        "unshare": ("unshare", "job", job, reader.name),
+        "team rm": ("team", "rm", reader.name),
+    }
+    cluster.run(*commands[end])
+    wait_until(lambda: statuses(cluster, ending) == [403] * 3, "the addresses are refused")
+    assert statuses(cluster, lasting) == [200] * 3
+
+
+def test_reads_that_are_under_way_end_and_others_go_on(cluster, name):
+    team = add_team(cluster, name)
+    trainer = Team(cluster, name, team.json("team", "token", name, "--read-only")["token"])
+    team.run("dataset", "add", "large", "-", input=LARGE)
+    job = team.shuffle("large")
+    urls = addresses(trainer, job)
+    shard = urllib.parse.urlsplit(urls[1])
+    connection = http.client.HTTPConnection(shard.netloc)
+    connection.request("GET", shard.path)
+    download = connection.getresponse()
+    with trainer.start("cat", job) as ending, team.start("cat", job) as lasting:
+        assert ending.stdout.read(1) == lasting.stdout.read(1) == download.read(1) == b"x"
+        team.run("team", "revoke", name, trainer.token)
+        wait_until(lambda: statuses(cluster, urls) == [403] * 3, "the addresses are refused")
+        # Slowly, so that every worker's lease runs out first.
+        for stream in (download, ending.stdout):
+            size = 1
+            while piece := stream.read(100_000):
+                size += len(piece)
+                time.sleep(0.02 if stream is download else 0.004)
+            assert size < len(LARGE)
+        assert "revoked" in ending.stderr.read().decode()
+        same = lasting.stdout.read() == LARGE[1:]
+        assert same
+    assert (ending.returncode, lasting.returncode) == (1, 0)
+    team.run("rm", job)
+    team.run("dataset", "rm", "large")
+
+
+def test_a_worker_that_cannot_ask_serves_no_address(start_cluster):
+    cluster = start_cluster(workers=1)
+    team = add_team(cluster, "a")
+    team.run("dataset", "add", "text", "-", input=b"a\nb\n")
+    urls = addresses(team, team.shuffle("text"))[1:]
+    assert statuses(cluster, urls) == [200] * 2
+    cluster.workers[0].pause()
+    cluster.run("team", "revoke", "a", team.token)
+    time.sleep(2)
+    for coordinator in cluster.coordinators:
+        coordinator.kill()
+    cluster.workers[0].resume()
+    assert statuses(cluster, urls) == [503] * 2
+    cluster.up()
+    assert statuses(cluster, urls) == [403] * 2
