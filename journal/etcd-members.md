@@ -40,8 +40,36 @@ the key that the other two lacked.
 With exactly a majority running, a leader needs every vote, that of the longest log too. etcd does not
 serve its status without a quorum, so the launcher reads the end of the write-ahead log itself, and tells
 it to the other launchers on the peer port, under the same certificates. That ties us to six fields of
-etcd's format. If a member stays away for 10 s, the rest start without it: a dead machine and a power loss
-must not need an operator, and that case cannot be told from a slow boot.
+etcd's format.
+
+## When a member stays away
+
+At first the rest started without it after 10 s, since a dead machine and a power loss should need no
+operator. The docs admitted the price: run the test above with B paused instead of killed, and A and C
+elect a leader that lacks the write. Rereading that caveat, we also found that the 10 s counted from the
+first majority, so a member that came late made all three start at once, without the rule of the longest log.
+
+A and C see the same disks in two worlds: all three stopped together, or C stopped, A and B went on, and A
+was put back to the moment when C stopped. Only something outside those two disks can tell them apart. We
+weighed these, and built only the last.
+
+| option | what it leaves open |
+|---|---|
+| workers remember the highest revision in their heartbeats | the writes of the last half second, unless every commit waits for a worker's disk. In a cluster of three machines, the witnesses are A, B and C again |
+| stored documents name their revision | they are written before the commit that matters, and a revoke or a removal has none |
+| trust a disk whose files are unchanged since this boot | nothing after a power loss, and a volume swapped for its snapshot looks unchanged |
+| go on if the two logs end alike | that is the very case above, on an idle cluster |
+| remove a silent member, so that the other two hold every write | helps only if it died well before. If it was merely cut off, losing a second leaves no quorum where there would have been one |
+| wait until one old disk among those that answer can hide no write | a dead host of three and a restart of another need a replacement machine, or an operator |
+
+Waiting is the only one that is right by argument and not by odds, and it costs time, which the promises
+allow. A write is on a majority, so it survives if those away and one more are fewer than that: none may be
+away of three, and one of five. A power loss, an empty disk, an old disk and a dead host each still need
+no operator; a dead host and a restart together now do, or five members. The operator's `resume-anyway`
+is the old rule, chosen by someone who knows whether a disk was put back.
+
+With B paused for over 12 s, the test failed 12 times of 12 under the old rule, and passed 12 of 12 under
+the new one, at a load of 100 to 200.
 
 ## Founding
 

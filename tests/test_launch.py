@@ -9,6 +9,7 @@ import random
 import shutil
 import ssl
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -266,6 +267,30 @@ class TestEtcdMembers:
         small.up()
         assert all(etcd_has(member, b"known to two") for member in small.etcd)
         assert sum(logged(small, member, "etcd_rejoining") for member in (old, lagging)) == 1
+
+    def test_old_disk_and_lagging_member_wait_for_the_newest_however_long(self, small, tmp_path):
+        old, lagging, newest = small.etcd
+        copy_disk(old, tmp_path / "old")
+        lagging.kill()
+        etcd_put(newest, b"known to two")
+        newest.pause()
+        roll_back(old, tmp_path / "old")
+        with small.start("cluster", "up", "--dir", small.folder):
+            wait_until(lambda: logged(small, old, "etcd_waiting"), "the members wait")
+            time.sleep(12)  # Longer than any wait that ends by itself.
+            newest.resume()
+        small.up()
+        assert all(etcd_has(member, b"known to two") for member in small.etcd)
+
+    def test_two_go_on_without_the_third_when_an_operator_says_so(self, small):
+        etcd_put(small.etcd[0], b"fact")
+        small.etcd[2].pause()
+        for member in small.etcd[:2]:
+            member.kill()
+            (member.dir / "resume-anyway").touch()
+        small.up()
+        assert etcd_has(small.etcd[0], b"fact")
+        assert not list(small.folder.glob("*/resume-anyway"))
 
     def test_sole_survivors_log_is_taken_up_when_an_operator_says_so(self, small):
         survivor = small.etcd[2]

@@ -22,8 +22,9 @@ constexpr Duration kSurveyPause = 25ms;
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kLearnerTurn = 60s;
 
-// An operator makes this file in an empty member's folder. It counts for one start.
+// An operator makes one of these files in a member's folder. It counts for one start.
 constexpr const char* kVoteEmptyFile = "vote-empty";
+constexpr const char* kResumeAnywayFile = "resume-anyway";
 
 // What a waiting launcher answers on its peer port, where etcd would list its members.
 json WaitingReply(const MemberView& self) {
@@ -78,6 +79,7 @@ class EtcdMember {
       Result<std::vector<std::string>> peer_urls = co_await Try(Enter(start));
       if (peer_urls.ok()) {
         disk_->Remove(kVoteEmptyFile);
+        disk_->Remove(kResumeAnywayFile);
         co_return Arguments(start == EtcdStart::kFound ? "new" : "existing", peer_urls.value());
       }
       Say("etcd_start_delayed", peer_urls.error().what());
@@ -96,14 +98,16 @@ class EtcdMember {
 
   Task<EtcdStart> AwaitStart() {
     const Instant began = host_->Now();
-    Instant majority_since = began;
+    Instant steady_since = began;
     while (true) {
       MemberView& self = members_[self_];
       self.may_vote_empty = !self.log && fs::exists(folder_ / kVoteEmptyFile);
+      self.may_resume_anyway = fs::exists(folder_ / kResumeAnywayFile);
+      const size_t away_before = Away();
       co_await Survey();
       self.saw_all_new |= AllAreNew(members_);
-      if (!ReachesMajority(members_)) majority_since = host_->Now();
-      const EtcdStart start = ChooseEtcdStart(members_, self_, host_->Now() - majority_since);
+      if (Away() != away_before) steady_since = host_->Now();
+      const EtcdStart start = ChooseEtcdStart(members_, self_, host_->Now() - steady_since);
       if (start != EtcdStart::kWait) co_return start;
       const bool long_wait = host_->Now() - began > kQuorumWait / 2;
       if (long_wait) Say("etcd_waiting", WhyWaiting());
@@ -111,12 +115,21 @@ class EtcdMember {
     }
   }
 
+  [[nodiscard]] size_t Away() const {
+    return std::ranges::count(members_, MemberState::kAway, &MemberView::state);
+  }
+
   [[nodiscard]] std::string WhyWaiting() const {
-    return fmt::format("{}; {}",
-                       members_[self_].log ? "for the other members"
-                                           : "this disk is empty, so the other members must have a "
-                                             "quorum, or all be up with empty disks",
-                       last_failure_);
+    if (!members_[self_].log) {
+      return "this disk is empty, so the other members must have a quorum, or all be up with empty "
+             "disks; " +
+             last_failure_;
+    }
+    if (Away() == 0) return "for the other members to elect a leader";
+    return fmt::format(
+        "for members that may hold the latest writes; {}. Start or replace them. If most are up, "
+        "and no disk was rolled back, `touch {}` goes on without the rest",
+        last_failure_, (folder_ / kResumeAnywayFile).string());
   }
 
   Task<> Survey() {

@@ -40,7 +40,7 @@ bool MayVoteEmpty(Members members, size_t self) {
 // vote, so members that are behind cannot elect one of their own, whatever their disks forgot.
 bool IsAmongFirstToResume(Members members, size_t self) {
   const std::optional<LogEnd>& own = members[self].log;
-  size_t before = members.size() - Count(members, MemberState::kWaiting);
+  size_t before = Count(members, MemberState::kLeaderless);
   size_t equal_and_before = 0;
   for (size_t other = 0; other < members.size(); ++other) {
     if (members[other].log > own) ++before;
@@ -50,23 +50,30 @@ bool IsAmongFirstToResume(Members members, size_t self) {
   return before == 0 || before + equal_and_before < Majority(members);
 }
 
+// A committed write is on a majority. It may be only on those that are away and on one whose disk
+// has since been rolled back, if together they make one.
+bool AnswersHoldEveryWrite(Members members) {
+  const size_t away = Count(members, MemberState::kAway);
+  return away == 0 || away + 1 < Majority(members);
+}
+
 }  // namespace
 
 bool AllAreNew(Members members) { return std::ranges::all_of(members, IsNew); }
 
-bool ReachesMajority(Members members) {
-  return members.size() - Count(members, MemberState::kAway) >= Majority(members);
-}
-
-EtcdStart ChooseEtcdStart(Members members, size_t self, Duration majority_for) {
+EtcdStart ChooseEtcdStart(Members members, size_t self, Duration steady_for) {
   if (Count(members, MemberState::kInQuorum) > 0) return EtcdStart::kRejoin;
   if (members[self].saw_all_new) return MayFound(members) ? EtcdStart::kFound : EtcdStart::kWait;
   if (!members[self].log)
     return MayVoteEmpty(members, self) ? EtcdStart::kVoteEmpty : EtcdStart::kWait;
   // The others may have a quorum out of this member's sight, and it could not make one anyway.
-  if (!ReachesMajority(members)) return EtcdStart::kWait;
-  const bool safe = Count(members, MemberState::kAway) == 0 && IsAmongFirstToResume(members, self);
-  return safe || majority_for >= kQuorumWait ? EtcdStart::kResume : EtcdStart::kWait;
+  const size_t away = Count(members, MemberState::kAway);
+  if (members.size() - away < Majority(members)) return EtcdStart::kWait;
+  if (!AnswersHoldEveryWrite(members)) {
+    return members[self].may_resume_anyway ? EtcdStart::kResume : EtcdStart::kWait;
+  }
+  const int waits = (away > 0 ? 1 : 0) + (IsAmongFirstToResume(members, self) ? 0 : 1);
+  return steady_for >= waits * kQuorumWait ? EtcdStart::kResume : EtcdStart::kWait;
 }
 
 }  // namespace eshuf

@@ -51,11 +51,30 @@ TEST(EtcdStart, MemberThatIsCutOffWaitsForEver) {
   EXPECT_EQ(Choose({WithLog(9), kLeaderless, kAway, kAway, kAway}, 1h), kWait);
 }
 
-TEST(EtcdStart, MajorityWaitsAWhileForAnElectionOrAMissingMember) {
-  for (const MemberView& third : {kLeaderless, kAway}) {
-    EXPECT_EQ(Choose({WithLog(9), kLeaderless, third}), kWait);
-    EXPECT_EQ(Choose({WithLog(9), kLeaderless, third}, kQuorumWait), kResume);
+TEST(EtcdStart, LastMemberWaitsAWhileForTheOthersElection) {
+  EXPECT_EQ(Choose({WithLog(9), kLeaderless, kLeaderless}), kWait);
+  EXPECT_EQ(Choose({WithLog(9), kLeaderless, kLeaderless}, kQuorumWait), kResume);
+}
+
+TEST(EtcdStart, BareMajorityResumesOnlyWhenToldTo) {
+  MemberView told = WithLog(9);
+  told.may_resume_anyway = true;
+  for (const MemberView& other : {WithLog(9), kLeaderless}) {
+    EXPECT_EQ(Choose({WithLog(9), other, kAway}, 1h), kWait);
+    EXPECT_EQ(Choose({WithLog(9), other, other, kAway, kAway}, 1h), kWait);
+    EXPECT_EQ(Choose({told, other, kAway}), kResume);
   }
+  EXPECT_EQ(Choose({told, kAway, kAway}, 1h), kWait);
+}
+
+TEST(EtcdStart, FourOfFiveResumeAfterAWhileWithTheLongestLogAmongThree) {
+  const std::vector members{WithLog(1), WithLog(1), WithLog(1), WithLog(9), kAway};
+  std::vector<EtcdStart> choices;
+  for (size_t self = 0; self < 4; ++self) {
+    EXPECT_EQ(ChooseEtcdStart(members, self, {}), kWait);
+    choices.push_back(ChooseEtcdStart(members, self, kQuorumWait));
+  }
+  EXPECT_EQ(choices, (std::vector{kResume, kResume, kWait, kResume}));
 }
 
 TEST(EtcdStart, EmptyMemberVotesOnlyWhenToldToAndThereIsNoOtherWay) {
