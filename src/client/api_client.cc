@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/task_group.h"
+#include "io/backoff.h"
 
 namespace eshuf {
 namespace {
@@ -69,7 +70,7 @@ Task<> ApiClient::FavourOneThatAnswers() {
 Task<HttpResponse> ApiClient::Send(HttpRequest request, Duration patience) {
   request.headers["authorization"] = "Bearer " + options_.token;
   const Instant began = host_->Now();
-  Duration pause = 25ms;
+  Backoff pauses(25ms, 1s);
   bool timed_out = false;
   for (size_t tries = 1;; ++tries) {
     co_await FavourOneThatAnswers();
@@ -94,8 +95,7 @@ Task<HttpResponse> ApiClient::Send(HttpRequest request, Duration patience) {
     }
     // Asking a busy cluster again as impatiently would only keep it busy.
     if (std::exchange(timed_out, false) && patience < kPatienceAmple) patience *= 2;
-    co_await host_->Sleep(pause);
-    pause = std::min<Duration>(2 * pause, 1s);
+    co_await host_->Sleep(pauses.Next());
   }
 }
 

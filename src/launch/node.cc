@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "io/address.h"
+#include "io/backoff.h"
 #include "io/real_host.h"
 #include "launch/children.h"
 #include "launch/process_lock.h"
@@ -22,18 +23,18 @@ constexpr Duration kRestartPauseMax = 5s;
 
 struct Restarts {
   Instant next_start;
-  Duration pause = kRestartPauseMin;  // Doubles while the process keeps ending soon.
+  Backoff pauses{kRestartPauseMin,
+                 kRestartPauseMax};  // They grow while the process keeps ending soon.
 };
 
 Task<> Supervise(Host& host, Children& children, std::vector<ProcessId> processes) {
   std::map<ProcessId, Restarts> restarts;
   const auto postpone = [&](ProcessId process, std::string_view why) {
     Restarts& its = restarts[process];
-    if (host.Now() - its.next_start > 2 * kRestartPauseMax) its.pause = kRestartPauseMin;
-    host.Log("process_ended", "{} {}; restarting in {:.1f} s", process.Name(), why,
-             Seconds(its.pause));
-    its.next_start = host.Now() + its.pause;
-    its.pause = std::min(2 * its.pause, kRestartPauseMax);
+    if (host.Now() - its.next_start > 2 * kRestartPauseMax) its = {};
+    const Duration pause = its.pauses.Next();
+    host.Log("process_ended", "{} {}; restarting in {:.1f} s", process.Name(), why, Seconds(pause));
+    its.next_start = host.Now() + pause;
   };
   while (true) {
     for (const auto& [process, how] : children.Reap()) postpone(process, how);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/crypto.h"
+#include "io/backoff.h"
 #include "net/tls.h"
 #include "net/url.h"
 #include "s3/signature.h"
@@ -143,7 +144,7 @@ Task<HttpDownload> S3Connection::Open(const S3Request& request) {
 }
 
 Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()> attempt) {
-  Duration pause = kPauseFirst;
+  Backoff pauses(kPauseFirst, kPauseMax);
   for (int attempts = 1;; ++attempts) {
     const Result<> outcome = co_await Try(attempt());
     if (outcome.ok()) co_return;
@@ -151,8 +152,8 @@ Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()>
         (attempts >= kAttemptsBeforeAnyAnswer && !TheShared().ever_answered)) {
       throw Error(outcome.error().kind(), "{}: {}", location.Url(), outcome.error().what());
     }
+    const Duration pause = pauses.Next();
     co_await host_->Sleep(pause / 2 + Duration(host_->Random() % (pause / 2).count()));
-    pause = std::min(2 * pause, kPauseMax);
   }
 }
 
