@@ -36,7 +36,7 @@ def test_parquet_rows_become_json_lines(pa, cluster, name, tmp_path):
     first = {
         "text": pa.array(["é\n\u2028"]).dictionary_encode(),
         "id": pa.array([2**64 - 1], pa.uint64()),
-        "scores": [[1.5, float("nan"), None]],
+        "scores": [[1.5, float("nan"), float("-inf"), None]],
         "image": [b"\xff\0"],
         "price": [decimal.Decimal("1.10")],
         "day": [datetime.date(2020, 2, 29)],
@@ -51,10 +51,20 @@ def test_parquet_rows_become_json_lines(pa, cluster, name, tmp_path):
     (tmp_path / "_SUCCESS").touch()
     result = load_parquet(cluster, name, tmp_path)
     assert result.returncode == 0, result.stderr
-    plain = {"text": "é\n\u2028", "id": 2**64 - 1, "scores": [1.5, None, None], "image": "/wA="}
+    plain = {"text": "é\n\u2028", "id": 2**64 - 1, "scores": [1.5, "NaN", "-Infinity", None]}
+    plain |= {"image": "/wA="}
     plain |= {"price": "1.10", "day": "2020-02-29", "tags": [["a", 1]], "took": "1500"}
     plain |= {"events": [{"at": "1970-01-01 00:00:01.000000001"}]}
     assert values_of(cluster, name) == reference.shuffle([plain, *rows], 7)
+
+
+def test_a_partitioned_table_keeps_all_its_rows_and_columns(pa, cluster, name, tmp_path):
+    rows = [{"n": 0, "lang": None}, {"n": 1, "lang": "en/us"}, {"n": 2, "lang": "fr"}]
+    table = pa.Table.from_pylist(rows)
+    pa.parquet.write_to_dataset(table, tmp_path, ["lang"], basename_template="00000{i}_0")
+    result = load_parquet(cluster, name, tmp_path)
+    assert result.returncode == 0, result.stderr
+    assert values_of(cluster, name) == reference.shuffle(rows, 7)
 
 
 @pytest.mark.parametrize("bad", ["a.parquet", "z.parquet"])

@@ -11,21 +11,23 @@ import sys
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import unquote
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 _BATCH_BYTES = 4 << 20
 _BATCH_ROWS_MAX = 1024
+_PARTITION_OF_NULLS = "__HIVE_DEFAULT_PARTITION__"
 
 
 def files_in(inputs: list[Path]) -> list[Path]:
-    """A folder stands for its .parquet files at any depth, in bytewise order of their paths."""
+    """A folder stands for its Parquet files at any depth, in bytewise order of their paths."""
     files = []
     for path in inputs:
         found = sorted(_files_below(path), key=os.fsencode) if path.is_dir() else [path]
         if not found:
-            raise ValueError(f"{path} has no .parquet files")
+            raise ValueError(f"{path} has no Parquet files")
         files += found
     return files
 
@@ -36,8 +38,20 @@ def _files_below(folder: Path) -> Iterator[Path]:
             continue
         if path.is_dir():
             yield from _files_below(path)
-        elif path.suffix.lower() == ".parquet":
+        elif path.suffix.lower() == ".parquet" or _begins_as_parquet(path):
             yield path
+
+
+def _begins_as_parquet(path: Path) -> bool:
+    """Hive and Athena give their files no extension."""
+    with path.open("rb") as file:
+        return file.read(4) == b"PAR1"
+
+
+def _partition_columns(path: Path) -> dict[str, str | None]:
+    """Writers move the columns that they partition by into folder names, as `lang=en`."""
+    pairs = (map(unquote, name.split("=", 1)) for name in path.parent.parts if "=" in name)
+    return {key: None if value == _PARTITION_OF_NULLS else value for key, value in pairs}
 
 
 def json_lines(files: list[Path]) -> Iterator[bytes]:
@@ -46,18 +60,21 @@ def json_lines(files: list[Path]) -> Iterator[bytes]:
         try:
             with pq.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False) as file:
                 for group in range(file.num_row_groups):
-                    yield from _group_lines(file, group)
+                    yield from _group_lines(file, group, _partition_columns(path))
         except (pa.ArrowException, OSError, ValueError) as error:
             raise ValueError(f"{path}: {error}") from error
 
 
-def _group_lines(file: pq.ParquetFile, group: int) -> Iterator[bytes]:
+def _group_lines(
+    file: pq.ParquetFile, group: int, shared: dict[str, str | None]
+) -> Iterator[bytes]:
     sizes = file.metadata.row_group(group)
     rows = _BATCH_BYTES * sizes.num_rows // max(1, sizes.total_byte_size)
     schema = pa.schema(map(_with_times_as_text, file.schema_arrow))
     encode = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
     for batch in file.iter_batches(max(1, min(rows, _BATCH_ROWS_MAX)), [group], use_threads=False):
-        yield "".join(encode(_plain(row)) + "\n" for row in batch.cast(schema).to_pylist()).encode()
+        values = (_plain(shared | row) for row in batch.cast(schema).to_pylist())
+        yield "".join(encode(value) + "\n" for value in values).encode()
 
 
 def _with_times_as_text(field: pa.Field) -> pa.Field:
@@ -79,7 +96,7 @@ def _plain(value: object) -> object:
         case str() | int() | None:
             return value
         case float():
-            return value if math.isfinite(value) else None
+            return value if math.isfinite(value) else json.dumps(value)
         case dict():
             return {name: _plain(item) for name, item in value.items()}
         case list() | tuple():
