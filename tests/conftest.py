@@ -1,6 +1,7 @@
 """Fixtures of the black-box tests. ESHUF_BINARY names the program; the default is build/eshuf."""
 
 import contextlib
+import os
 import signal
 import uuid
 
@@ -14,6 +15,13 @@ from harness import Cluster, Eshuf  # noqa: E402
 def pytest_configure():
     # A shell's background jobs ignore SIGINT, and the commands under test would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def pytest_sessionfinish(session):
+    reporter = session.config.pluginmanager.get_plugin("terminalreporter")
+    if "ESHUF_SKIP_NOTHING" in os.environ and reporter and reporter.stats.get("skipped"):
+        reporter.write_line("\nFAILED: tests were skipped, and ESHUF_SKIP_NOTHING is set")
+        session.exitstatus = pytest.ExitCode.TESTS_FAILED
 
 
 @contextlib.contextmanager
