@@ -30,5 +30,54 @@ TEST(Scenario, AJobFindsItsWayRoundAMachineThatReachesOnlyHalfOfTheOthers) {
   }
 }
 
+struct Healing {
+  double job_seconds;  // Both are counted from the loss.
+  double repair_seconds;
+};
+
+// Machines are lost as a job of 24 MB begins, on a dataset of 1 MB. The links say how long it
+// lasts.
+Healing LoseMachinesBesideAJob(uint64_t machines, uint64_t link_bytes_per_second) {
+  Scenario scenario{
+      .cluster = {.machines = 6, .links = {.bytes_per_second = link_bytes_per_second}},
+      .datasets = {{.records = 4000, .record_bytes_max = 500, .blocks = 20}},
+      .jobs = {{.datasets = std::vector<size_t>(24), .seed = "1"}},
+      .loses_two_once_healed = true,
+      .recovery_max = 1000s};
+  for (uint64_t aim = 1; aim <= machines; ++aim) {
+    scenario.faults.push_back({.kind = KindNamed("machine_destroyed"), .aim = aim});
+  }
+  const Outcome outcome = Simulate(scenario, 1, false);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_EQ(outcome.counts.at("fault_machine_destroyed"), machines);
+  const Instant lost = outcome.first_logged.at("fault_machine_destroyed");
+  return {.job_seconds = Seconds(outcome.first_logged.at("job_left") - lost),
+          .repair_seconds = Seconds(outcome.first_logged.at("repaired") - lost)};
+}
+
+TEST(Scenario, RepairBeginsAfterFifteenSecondsIfNoJobRuns) {
+  const Healing healing = LoseMachinesBesideAJob(1, 10'000'000);
+  ASSERT_LT(healing.job_seconds, 15);
+  EXPECT_NEAR(healing.repair_seconds, 19, 5);
+}
+
+TEST(Scenario, RepairWaitsForARunningJob) {
+  const Healing healing = LoseMachinesBesideAJob(1, 200'000);
+  ASSERT_NEAR(healing.job_seconds, 42, 18);
+  EXPECT_NEAR(healing.repair_seconds, healing.job_seconds + 5, 5);
+}
+
+TEST(Scenario, RepairWaitsForAJobNoLongerThanAMinute) {
+  const Healing healing = LoseMachinesBesideAJob(1, 100'000);
+  ASSERT_GT(healing.job_seconds, 69);
+  EXPECT_NEAR(healing.repair_seconds, 64, 5);
+}
+
+TEST(Scenario, ABlockThatIsDownToOneCopyWaitsForNoJob) {
+  const Healing healing = LoseMachinesBesideAJob(2, 200'000);
+  ASSERT_GT(healing.job_seconds, 24);
+  EXPECT_NEAR(healing.repair_seconds, 19, 5);
+}
+
 }  // namespace
 }  // namespace eshuf::sim

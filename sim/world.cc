@@ -47,6 +47,7 @@ void World::Run() {
 void World::Log(std::string_view who, std::string_view event, std::string_view detail) {
   if (stopped_) return;
   Count(event);
+  outcome_.first_logged.try_emplace(std::string(event), now_);
   Trace(Crc32(detail));
   if (on_logged) on_logged(event);
   if (!verbose_) return;

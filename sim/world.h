@@ -21,6 +21,7 @@ struct Outcome {
   std::string violation;  // The first broken promise, or empty.
   uint64_t trace = 0;     // A hash of every event and its time.
   Counts counts;
+  std::map<std::string, Instant, std::less<>> first_logged;  // By event.
 };
 
 class World {
