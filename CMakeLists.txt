@@ -28,7 +28,7 @@ enable_testing()
 
 # Each layer may include only the layers before it.
 eshuf_layers(base order io net s3 format files input output exchange meta protocol store epoch
-             worker fleet driver catalog coordinator api client local audit launch cli)
+             worker fleet driver catalog coordinator heal api client local audit launch cli)
 
 add_executable(eshuf src/cli/main.cc)
 target_link_libraries(eshuf PRIVATE eshuf_cli)

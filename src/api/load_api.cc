@@ -11,7 +11,6 @@
 #include "api/services.h"
 #include "catalog/keys.h"
 #include "catalog/quota.h"
-#include "coordinator/read_epochs.h"
 #include "coordinator/uploads.h"
 #include "input/input.h"
 #include "protocol/digests.h"

@@ -1,7 +1,7 @@
 #include "api/read_services.h"
 #include "api/services.h"
 #include "base/task_group.h"
-#include "coordinator/heal_service.h"
+#include "heal/service.h"
 
 namespace eshuf {
 

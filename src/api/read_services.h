@@ -2,10 +2,10 @@
 // until cancelled.
 #pragma once
 
+#include "api/read_epochs.h"
 #include "base/task.h"
 #include "coordinator/context.h"
-#include "coordinator/heal_rebuilder.h"
-#include "coordinator/read_epochs.h"
+#include "heal/rebuilder.h"
 
 namespace eshuf {
 

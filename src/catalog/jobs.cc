@@ -196,4 +196,12 @@ Task<> Jobs::TrimSeries(Record job) {
   }
 }
 
+StoredJob RequireCommitted(uint64_t id, std::optional<StoredJob> job) {
+  if (!job) throw Error(ErrorKind::kNotFound, "there is no job {}", IdText(id));
+  if (job->record.state() != pb::JobRecord::COMMITTED) {
+    throw Error(ErrorKind::kConflict, "job {} is not committed", IdText(id));
+  }
+  return std::move(*job);
+}
+
 }  // namespace eshuf

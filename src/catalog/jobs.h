@@ -80,4 +80,7 @@ class Jobs {
   Owners* owners_;
 };
 
+// Throws kNotFound or kConflict.
+StoredJob RequireCommitted(uint64_t id, std::optional<StoredJob> job);
+
 }  // namespace eshuf

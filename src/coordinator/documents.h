@@ -44,4 +44,12 @@ class Documents {
   uint64_t bytes_ = 0;
 };
 
+// Loads a document. Its loss is kUnavailable, since kNotFound would say that its owner is gone.
+template <typename Document>
+Task<Document> OrUnavailable(Task<Document> load) {
+  Result<Document> document = co_await Try(std::move(load));
+  if (!document.ok()) throw Error(ErrorKind::kUnavailable, "{}", document.error().what());
+  co_return std::move(document.value());
+}
+
 }  // namespace eshuf

@@ -1,4 +1,4 @@
-#include "coordinator/heal_repair.h"
+#include "heal/repair.h"
 
 #include <algorithm>
 #include <utility>

@@ -9,7 +9,7 @@
 
 #include "base/task.h"
 #include "coordinator/context.h"
-#include "coordinator/heal_survey.h"
+#include "heal/survey.h"
 
 namespace eshuf {
 

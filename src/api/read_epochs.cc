@@ -1,16 +1,8 @@
-#include "coordinator/read_epochs.h"
+#include "api/read_epochs.h"
 
 #include <utility>
 
 namespace eshuf {
-
-StoredJob RequireCommitted(uint64_t id, std::optional<StoredJob> job) {
-  if (!job) throw Error(ErrorKind::kNotFound, "there is no job {}", IdText(id));
-  if (job->record.state() != pb::JobRecord::COMMITTED) {
-    throw Error(ErrorKind::kConflict, "job {} is not committed", IdText(id));
-  }
-  return std::move(*job);
-}
 
 Task<CommittedEpoch> CommittedEpochs::Find(const ApiCall& call) {
   StoredJob job = co_await coordinator_->catalog.jobs.FindCommitted(call.caller, call.arguments[0]);

@@ -1,4 +1,4 @@
-#include "coordinator/heal_claim.h"
+#include "heal/claim.h"
 
 #include <utility>
 

@@ -4,8 +4,8 @@
 
 #include "base/task.h"
 #include "coordinator/context.h"
-#include "coordinator/heal_rebuilder.h"
-#include "coordinator/heal_survey.h"
+#include "heal/rebuilder.h"
+#include "heal/survey.h"
 
 namespace eshuf {
 

@@ -1,4 +1,4 @@
-#include "coordinator/heal_service.h"
+#include "heal/service.h"
 
 #include <algorithm>
 #include <map>
@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "catalog/keys.h"
-#include "coordinator/heal_claim.h"
-#include "coordinator/heal_drain.h"
-#include "coordinator/heal_repair.h"
+#include "heal/claim.h"
+#include "heal/drain.h"
+#include "heal/repair.h"
 
 namespace eshuf {
 namespace {

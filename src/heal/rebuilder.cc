@@ -1,14 +1,13 @@
-#include "coordinator/heal_rebuilder.h"
+#include "heal/rebuilder.h"
 
 #include <algorithm>
 #include <memory>
 #include <string>
 #include <utility>
 
-#include "coordinator/heal_claim.h"
-#include "coordinator/heal_inventory.h"
 #include "coordinator/job_run.h"
-#include "coordinator/read_epochs.h"
+#include "heal/claim.h"
+#include "heal/inventory.h"
 
 namespace eshuf {
 namespace {

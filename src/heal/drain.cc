@@ -1,4 +1,4 @@
-#include "coordinator/heal_drain.h"
+#include "heal/drain.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "coordinator/heal_survey.h"
+#include "heal/survey.h"
 
 #include <algorithm>
 #include <utility>

@@ -7,8 +7,8 @@
 
 #include "base/task.h"
 #include "coordinator/context.h"
-#include "coordinator/heal_inventory.h"
-#include "coordinator/heal_survey.h"
+#include "heal/inventory.h"
+#include "heal/survey.h"
 
 namespace eshuf {
 

@@ -10,22 +10,11 @@
 
 #include "base/task.h"
 #include "coordinator/context.h"
-#include "coordinator/heal_rebuilder.h"
 #include "epoch/fresh_answers.h"
 #include "epoch/layout.h"
+#include "heal/rebuilder.h"
 
 namespace eshuf {
-
-// Throws kNotFound or kConflict.
-StoredJob RequireCommitted(uint64_t id, std::optional<StoredJob> job);
-
-// Loads a document. Its loss is kUnavailable, since kNotFound would say that its owner is gone.
-template <typename Document>
-Task<Document> OrUnavailable(Task<Document> load) {
-  Result<Document> document = co_await Try(std::move(load));
-  if (!document.ok()) throw Error(ErrorKind::kUnavailable, "{}", document.error().what());
-  co_return std::move(document.value());
-}
 
 struct CommittedEpoch {
   pb::JobRecord job;

@@ -1,11 +1,10 @@
-#include "coordinator/heal_inventory.h"
+#include "heal/inventory.h"
 
 #include <algorithm>
 #include <iterator>
 #include <utility>
 
 #include "catalog/keys.h"
-#include "coordinator/read_epochs.h"
 
 namespace eshuf {
 namespace {

@@ -8,8 +8,8 @@
 #include "base/task.h"
 #include "base/task_group.h"
 #include "coordinator/context.h"
-#include "coordinator/heal_survey.h"
 #include "driver/shuffle.h"
+#include "heal/survey.h"
 
 namespace eshuf {
 
