@@ -19,6 +19,24 @@ constexpr int kOverdueFactor = 4;
 // When all calls are slow, only a new grant tells whether their workers are dead.
 constexpr Duration kAskIfDeadAfter = 3s;
 
+// Packing is in place, and the bytes may be needed again.
+Task<> SendPacked(Channel& channel, std::string_view bytes) {
+  std::string frame;
+  for (size_t done = 0; done < bytes.size(); done += kFrameBytes) {
+    frame = bytes.substr(done, kFrameBytes);
+    co_await channel.SendFrame(frame);
+  }
+}
+
+Task<> Ask(RpcClient& rpc, const pb::Peer& worker, Duration patience, const Message& request,
+           std::string_view bytes, pb::Receipt& receipt) {
+  RpcClient::Call call = co_await rpc.Open(worker, patience);
+  co_await call->Send(request);
+  co_await (call->has_packer() ? SendPacked(call.channel(), bytes) : call->SendData(bytes));
+  co_await call->Receive(receipt);
+  call.Finish();
+}
+
 }  // namespace
 
 Task<std::optional<Placer::Choice>> Setbacks::Choose(const pb::Blob& blob) {
@@ -109,22 +127,16 @@ Task<> BlockSender::AddCopy(uint64_t worker, pb::LoadedBlock& loaded, std::strin
 Task<> BlockSender::Call(uint64_t worker, const pb::Blob& blob, std::string_view bytes,
                          Duration patience, pb::Receipt& receipt) {
   const Placer& placer = session_->placer();
-  RpcClient::Call call = co_await session_->rpc().Open(placer.Address(worker).peer(), patience);
-  if (bytes.empty()) {
-    pb::CopyBlock request;
-    *request.mutable_blob() = blob;
-    for (const uint64_t holder : blob.holders() | std::views::reverse) {
-      *request.add_sources() = placer.Address(holder);
-    }
-    co_await call->Send(request);
-  } else {
-    pb::StoreBlock request;
-    *request.mutable_blob() = blob;
-    co_await call->Send(request);
-    co_await call->SendData(bytes);
+  const pb::Peer peer = placer.Address(worker).peer();
+  pb::StoreBlock store;
+  pb::CopyBlock copy;
+  *store.mutable_blob() = *copy.mutable_blob() = blob;
+  for (const uint64_t holder : blob.holders() | std::views::reverse) {
+    *copy.add_sources() = placer.Address(holder);
   }
-  co_await call->Receive(receipt);
-  call.Finish();
+  const Message& request = bytes.empty() ? static_cast<const Message&>(copy) : store;
+  co_await session_->bulk().Run(
+      worker, [&](RpcClient& rpc) { return Ask(rpc, peer, patience, request, bytes, receipt); });
 }
 
 Task<> BlockSender::ThrowWhenOverdue(uint64_t worker, const Setbacks& setbacks) {

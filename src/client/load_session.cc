@@ -14,8 +14,8 @@ constexpr Duration kRenewalPatience = 2500ms;
 constexpr Duration kSealPatience = 8s;
 constexpr Duration kRenewalGapMin = 500ms;
 
-// With the calls under way, this stays well within the usual 1,024 descriptors.
-constexpr size_t kIdleConnectionsMax = 384;
+// With those of ParallelRpc and the calls under way, this stays within the usual 1,024 descriptors.
+constexpr size_t kIdleConnectionsMax = 32;
 
 }  // namespace
 
@@ -23,6 +23,7 @@ UploadSession::UploadSession(ApiClient& api, pb::UploadRequest request)
     : api_(&api),
       request_(std::move(request)),
       rpc_(api.host(), pb::Pass()),
+      bulk_(api.host(), pb::Pass()),
       placer_(api.host(), request_) {
   rpc_.set_idle_max(kIdleConnectionsMax);
 }
@@ -37,6 +38,7 @@ Task<> UploadSession::Renew() {
   }
   request_.set_upload(grant.upload());
   if (grant.pass().key() != grant_.pass().key()) rpc_.set_pass(grant.pass());
+  bulk_.set_pass(grant.pass());
   placer_.Offer(grant);
   grant_ = std::move(grant);
 }

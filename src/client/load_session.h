@@ -7,6 +7,7 @@
 #include "base/task.h"
 #include "client/api_client.h"
 #include "client/load_placer.h"
+#include "net/parallel_rpc.h"
 #include "net/rpc.h"
 #include "protocol/limits.h"
 #include "protocol/load_messages.pb.h"
@@ -52,6 +53,7 @@ class UploadSession {
   [[nodiscard]] bool sending() const { return sending_; }
 
   RpcClient& rpc() { return rpc_; }
+  ParallelRpc& bulk() { return bulk_; }
   Placer& placer() { return placer_; }
 
  private:
@@ -63,6 +65,7 @@ class UploadSession {
   WorkerMemory memory_{};
   bool sending_ = true;
   RpcClient rpc_;
+  ParallelRpc bulk_;
   Placer placer_;
   Error last_failure_{ErrorKind::kUnavailable, "too few workers are running"};
   bool complained_ = false;

@@ -50,8 +50,9 @@ JobReader::JobReader(ApiClient& api, std::string job, JobReaderOptions options, 
       input_digest_(plan.input()),
       layout_(std::make_shared<pb::Epoch>(plan.epoch())),
       rpc_(api.host(), plan.pass()),
+      bulk_(api.host(), plan.pass()),
       reader_(rpc_, std::bind_front(&JobReader::Locate, this),
-              {.job = plan.job(), .outage_max = options.outage_max}) {
+              {.job = plan.job(), .outage_max = options.outage_max, .bulk = &bulk_}) {
   reader_.SetPage(PageOf(std::move(plan)));
 }
 
@@ -61,6 +62,7 @@ Task<pb::SegmentPage> JobReader::Locate(pb::LocateSegments place) {
   if (place.failed()) query["failed"] = "1";
   pb::ReadPlan plan = co_await FetchPlan(*api_, job_, std::move(query));
   rpc_.set_pass(plan.pass());
+  bulk_.set_pass(plan.pass());
   co_return PageOf(std::move(plan));
 }
 
@@ -73,7 +75,7 @@ Task<> JobReader::ReadShards(uint64_t begin, uint64_t end, ByteSink sink) {
   const Pages memory(options_.lanes * options_.lane_bytes);
   const Lanes lanes{.memory = memory.bytes(), .count = options_.lanes};
   const PortionSink check_and_pass_on = [&](const Portion& portion) {
-    crc = Crc32(portion.bytes, crc);
+    crc = CombineCrc32(crc, portion.crc, portion.bytes.size());
     return sink(portion.bytes);
   };
   co_await StreamBytes(reader_, layout_.ShardByte(begin), layout_.ShardByte(end), lanes,

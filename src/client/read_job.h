@@ -15,6 +15,7 @@
 #include "epoch/layout.h"
 #include "epoch/reader.h"
 #include "epoch/streaming.h"
+#include "net/parallel_rpc.h"
 #include "net/rpc.h"
 #include "output/output_draft.h"
 
@@ -73,6 +74,7 @@ class JobReader {
   pb::Digest input_digest_;
   EpochLayout layout_;
   RpcClient rpc_;
+  ParallelRpc bulk_;
   EpochReader reader_;
 };
 

@@ -26,6 +26,12 @@ std::map<uint64_t, const pb::Peer*> ById(
   return by_id;
 }
 
+Task<> Fetch(RpcClient& rpc, const pb::Peer& holder, const pb::Blob& blob, uint64_t offset,
+             std::span<char> into, Duration patience) {
+  RemoteBlobStream stream(rpc, blob, {holder}, offset, into.size(), patience);
+  co_await stream.ReadAll(into);
+}
+
 }  // namespace
 
 // Paces the attempts at one read, and ends them.
@@ -187,10 +193,12 @@ Task<> EpochReader::ReadFrom(const pb::Peer& holder, const pb::Blob& blob, uint6
                              std::span<char> into, Duration patience) {
   if (holder.id() == options_.worker) {
     co_await host().Offload([&] { BlobReader(*options_.store, blob).Read(offset, into); });
-  } else {
-    RemoteBlobStream stream(*rpc_, blob, {holder}, offset, into.size(), patience);
-    co_await stream.ReadAll(into);
+    co_return;
   }
+  const auto fetch = [&](RpcClient& rpc) {
+    return Fetch(rpc, holder, blob, offset, into, patience);
+  };
+  co_await (options_.bulk != nullptr ? options_.bulk->Run(holder.id(), fetch) : fetch(*rpc_));
 }
 
 }  // namespace eshuf

@@ -13,6 +13,7 @@
 #include "base/task.h"
 #include "epoch/layout.h"
 #include "io/host.h"
+#include "net/parallel_rpc.h"
 #include "net/rpc.h"
 #include "protocol/read_requests.pb.h"
 #include "store/blob_store.h"
@@ -46,6 +47,9 @@ struct EpochReaderOptions {
   // A worker's own store and id.
   BlobStore* store = nullptr;
   uint64_t worker = 0;
+
+  // A client's, which then carries the bytes.
+  ParallelRpc* bulk = nullptr;
 };
 
 // Many tasks may use one reader at once. Every byte has been checked. A call throws kUnavailable

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/checksum.h"
 #include "base/signal.h"
 #include "base/task_group.h"
 #include "format/manifest.h"
@@ -34,8 +35,9 @@ class Pipeline {
     buffer = buffer.first(std::min<uint64_t>(buffer.size(), end_ - begin));
     taken_ += buffer.size();
     co_await reader_->ReadBytes(begin, buffer);
+    Portion portion{.bytes = View(buffer)};
+    co_await MoveBytes(reader_->host(), buffer.size(), [&] { portion.crc = Crc32(portion.bytes); });
     co_await TurnOf(begin);
-    const Portion portion{.bytes = View(buffer)};
     co_await sink_(portion);
     PassTurn(buffer.size());
   }

@@ -20,6 +20,7 @@ namespace eshuf {
 struct Portion {
   std::string_view bytes;
   std::span<const RecordRow> rows;
+  uint32_t crc = 0;  // Of the bytes, from StreamBytes alone.
 };
 
 using PortionSink = std::function<Task<>(const Portion&)>;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/intrusive/set.hpp>
 #include <csignal>
@@ -110,6 +111,8 @@ class AsioHost final : public RealHost {
     signals.async_wait([caught](boost::system::error_code, int) { caught->NotifyAll(); });
     co_await caught->Wait();
   }
+
+  void Post(std::function<void()> act) override { asio::post(loop_, std::move(act)); }
 
  private:
   void RunToEnd(Task<> task) override {

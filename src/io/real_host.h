@@ -1,6 +1,7 @@
 // The operating system as a Host and a Disk.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -34,6 +35,9 @@ class RealHost : public Host {
   // Returns at the next SIGINT or SIGTERM. Race it with work that must clean up after itself.
   // While nobody waits here, those signals end the process.
   virtual Task<> Interrupted() = 0;
+
+  // Has the loop call `act` between two tasks, in the order posted. Any thread may call this.
+  virtual void Post(std::function<void()> act) = 0;
 
  private:
   virtual void RunToEnd(Task<> task) = 0;

@@ -70,6 +70,7 @@ class Channel {
   // False if a frame was left half sent.
   [[nodiscard]] bool between_frames() const { return !writing_; }
 
+  [[nodiscard]] bool has_packer() const { return packer_ != nullptr; }
   void set_packer(FramePacker* packer) { packer_ = packer; }
   void set_patience(Duration patience) { patience_ = patience; }
   void set_message_bytes_max(uint32_t bytes) { message_bytes_max_ = bytes; }

@@ -75,7 +75,7 @@ Task<RpcClient::Call> RpcClient::Open(pb::Peer peer, Duration patience) {
   }
   pb::Hello hello;
   hello.set_remote(IsRemote(address_, peer.address()));
-  channel->set_packer(&packer_);
+  if (hello.remote()) channel->set_packer(&packer_);
   hello.set_claims(pass_.claims());
   hello.set_proof(ProofFor(pass_.key(), challenge.nonce(), peer.id()));
   Call call(*this, std::move(key), std::move(channel));
