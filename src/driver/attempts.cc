@@ -18,7 +18,7 @@ pb::TaskId IdOf(Attempts::Key key) {
 }  // namespace
 
 Attempts::Attempts(Fleet fleet, Crew& crew, pb::ExchangeJob job, Signal& news)
-    : fleet_(fleet), crew_(&crew), job_(std::move(job)), news_(&news), cancels_(fleet.host) {}
+    : fleet_(fleet), crew_(&crew), job_(std::move(job)), news_(&news) {}
 
 void Attempts::Start(TaskKind kind, Interval range, const Member& worker, pb::RunTask details) {
   const Instant now = fleet_.host.Now();
@@ -42,13 +42,15 @@ Task<pb::TaskStatus> Attempts::Ask(const Attempt& attempt, const pb::RunTask* de
   request.set_only_ask(details == nullptr);
   *request.mutable_job() = job_;
   *request.mutable_id() = IdOf({attempt.kind, attempt.range});
+  std::shared_ptr<const std::string> sources;
   if (attempt.kind == pb::TaskId::ORDER && hand.sources_version != sources_version_) {
-    request.set_sources(packed_sources_);
+    sources = sources_;
     hand.sources_version = sources_version_;
   }
   const pb::Peer& worker = fleet_.roster.Find(attempt.worker)->peer();
   RpcClient::Call call = co_await fleet_.rpc.Open(worker, kCallPatience);
-  co_await call->Send(std::exchange(request, {}));
+  const std::string_view shared = sources ? std::string_view(*sources) : "";
+  co_await call->SendMerged(std::exchange(request, {}), shared);
   pb::TaskStatus status;
   co_await call->Receive(status);
   call.Finish();
@@ -90,15 +92,11 @@ Attempt Attempts::Remove(Key key) {
 void Attempts::Cancel(Key key) {
   if (!Has(key)) return;
   std::erase(ended_, key);
-  cancels_.Spawn(SendCancel(fleet_.roster.Find(Remove(key).worker)->peer(), key));
-}
-
-// If it is lost, the worker drops the task a little later by itself.
-Task<> Attempts::SendCancel(pb::Peer worker, Key key) {
+  // If it is lost, the worker drops the task a little later by itself.
   pb::CancelTask request;
   request.set_job(job_.id());
   *request.mutable_id() = IdOf(key);
-  (void)co_await Try(fleet_.rpc.Ask(std::move(worker), request, kCallPatience));
+  fleet_.rpc.Tell(fleet_.roster.Find(Remove(key).worker)->peer(), request, kCallPatience);
 }
 
 std::vector<Attempt> Attempts::TakeEnded() {
@@ -117,7 +115,9 @@ std::vector<Attempt*> Attempts::UnderWay() {
 void Attempts::Publish(pb::RunSources sources) {
   sources_version_ = fleet_.host.Random() | 1;
   sources.set_version(sources_version_);
-  packed_sources_ = PackSources(sources);
+  pb::RunTask shared;
+  shared.set_sources(PackSources(sources));
+  sources_ = std::make_shared<const std::string>(shared.SerializeAsString());
 }
 
 }  // namespace eshuf

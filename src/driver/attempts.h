@@ -75,19 +75,17 @@ class Attempts {
 
   Task<> Follow(Attempt& attempt, pb::RunTask details);
   Task<pb::TaskStatus> Ask(const Attempt& attempt, const pb::RunTask* details);
-  Task<> SendCancel(pb::Peer worker, Key key);
   Attempt Remove(Key key);
 
   Fleet fleet_;
   Crew* crew_;
   pb::ExchangeJob job_;
   Signal* news_;
-  std::string packed_sources_;
+  std::shared_ptr<const std::string> sources_;  // A serialized RunTask with nothing else.
   uint64_t sources_version_ = 0;
   std::array<size_t, pb::TaskId::Kind_ARRAYSIZE> counts_{};
   std::vector<Key> ended_;
   std::map<Key, Entry> entries_;
-  TaskGroup cancels_;
 };
 
 }  // namespace eshuf

@@ -130,30 +130,24 @@ void ExchangeDriver::Report(ShuffleProgress& progress) const {
 Task<> ExchangeDriver::KeepAlive() {
   while (true) {
     co_await fleet_.host.Sleep(kKeepAliveInterval);
-    co_await TellAll(false);
+    TellAll(false);
   }
 }
 
 // Those that miss it drop the job a little later by themselves, so nobody is waited for.
-Task<> ExchangeDriver::Release() {
+void ExchangeDriver::Release() {
   keep_alive_.Cancel();
-  co_await Race(fleet_.host, TellAll(true), fleet_.host.Sleep(kReviewInterval));
+  TellAll(true);
 }
 
-Task<> ExchangeDriver::TellAll(bool release) {
+void ExchangeDriver::TellAll(bool release) {
   pb::KeepJob request;
   request.set_job(job_.id());
   request.set_release(release);
-  TaskGroup calls(fleet_.host);
   for (const auto& [worker, hand] : crew_.hands()) {
-    if (hand.partition_bytes > 0 || hand.answered) calls.Spawn(Tell(worker, request));
+    if ((hand.partition_bytes == 0 && !hand.answered) || !crew_.Reachable(worker)) continue;
+    fleet_.rpc.Tell(fleet_.roster.Find(worker)->peer(), request, 3s);
   }
-  co_await calls.Join();
-}
-
-Task<> ExchangeDriver::Tell(uint64_t worker, const pb::KeepJob& request) {
-  if (!crew_.Reachable(worker)) co_return;
-  (void)co_await Try(fleet_.rpc.Ask(fleet_.roster.Find(worker)->peer(), request, 3s));
 }
 
 }  // namespace eshuf

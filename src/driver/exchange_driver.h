@@ -27,7 +27,7 @@ class ExchangeDriver {
   void DropHolder(Interval range, uint64_t holder) { segments_.DropHolder(range, holder); }
 
   // Tells the workers that they may drop the job's runs.
-  Task<> Release();
+  void Release();
 
  private:
   void Ended(Attempt& attempt);
@@ -36,8 +36,7 @@ class ExchangeDriver {
   void MakeRoomForRuns();
   void Report(ShuffleProgress& progress) const;
   Task<> KeepAlive();
-  Task<> TellAll(bool release);
-  Task<> Tell(uint64_t worker, const pb::KeepJob& request);
+  void TellAll(bool release);
 
   Fleet fleet_;
   pb::ExchangeJob job_;

@@ -135,7 +135,7 @@ Task<pb::Epoch> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress
     if (!shards) continue;
     epoch.mutable_segments()->Add(segments.begin(), segments.end());
     epoch.mutable_shards()->Add(shards->begin(), shards->end());
-    co_await driver.Release();
+    driver.Release();
     co_return epoch;
   }
 }
@@ -150,7 +150,7 @@ Task<std::vector<pb::Segment>> Rebuild(Fleet fleet, ShuffleSpec spec,
   ExchangeDriver driver(fleet, JobOf(spec, slots), slots, sizing, std::move(goal), {});
   std::vector<pb::Segment> made;
   co_await Race(fleet.host, RunInto(driver, progress, made), ThrowWhenAlone(fleet.roster));
-  co_await driver.Release();
+  driver.Release();
 
   for (pb::Segment& segment : lost) {
     const pb::Segment& again =

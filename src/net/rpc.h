@@ -72,6 +72,12 @@ class RpcClient {
     co_return reply;
   }
 
+  // Asks in the background, and drops the answer or the failure.
+  template <typename Request>
+  void Tell(pb::Peer peer, Request request, Duration patience) {
+    told_.Spawn(AskAndForget(std::move(peer), std::move(request), patience));
+  }
+
   // For a pass that is about to expire.
   void set_pass(pb::Pass pass);
 
@@ -86,6 +92,11 @@ class RpcClient {
   [[nodiscard]] Host& host() const { return *host_; }
 
  private:
+  template <typename Request>
+  Task<> AskAndForget(pb::Peer peer, Request request, Duration patience) {
+    (void)co_await Try(Ask(std::move(peer), request, patience));
+  }
+
   Host* host_;
   pb::Pass pass_;
   std::string address_;
@@ -93,6 +104,7 @@ class RpcClient {
   uint64_t pass_changes_ = 0;
   size_t idle_max_ = SIZE_MAX;
   std::multimap<Call::PeerKey, std::unique_ptr<Channel>> idle_;
+  TaskGroup told_{*host_};
 };
 
 // What a handler knows of its caller.
