@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -39,35 +40,63 @@ MemoryPool::MemoryPool(size_t capacity_bytes) : pages_(capacity_bytes / kGrantSt
   free_.emplace(pages_.bytes().data(), capacity());
 }
 
-Task<MemoryPool::Grant> MemoryPool::Take(size_t bytes, uint64_t rank) {
-  if (Footprint(bytes) > capacity()) {
-    throw Error(ErrorKind::kInvalid,
-                "this needs {} of memory and only {} can be had; raise --memory", FormatSize(bytes),
-                FormatSize(capacity()));
-  }
-  TurnLine::Place place(line_, rank);
-  while (true) {
-    if (place.first()) {
-      if (std::optional<Grant> grant = TryTake(bytes)) co_return std::move(*grant);
-    }
-    co_await place.Wait();
+size_t MemoryPool::FootprintWithin(size_t bytes) const {
+  if (Footprint(bytes) <= capacity()) return Footprint(bytes);
+  throw Error(ErrorKind::kInvalid, "this needs {} of memory and only {} can be had; raise --memory",
+              FormatSize(bytes), FormatSize(capacity()));
+}
+
+Task<MemoryPool::Grant> MemoryPool::Take(size_t bytes, uint64_t rank, size_t below) {
+  const size_t footprint = FootprintWithin(bytes);
+  for (TurnLine::Place place(bottom_.line, rank);; co_await place.Wait()) {
+    if (!place.first()) continue;
+    bottom_.first_bytes = footprint;
+    const size_t end = std::max(footprint, std::min(below, capacity() - top_.Awaited()));
+    if (std::optional<Grant> grant = TryTake(bytes, end)) co_return std::move(*grant);
   }
 }
 
-std::optional<MemoryPool::Grant> MemoryPool::TryTake(size_t bytes) {
+Task<MemoryPool::Grant> MemoryPool::TakeFromTop(size_t bytes) {
+  const size_t footprint = FootprintWithin(bytes);
+  for (TurnLine::Place place(top_.line, 0);; co_await place.Wait()) {
+    if (!place.first()) continue;
+    top_.first_bytes = footprint;
+    const size_t above = std::min(bottom_.Awaited(), capacity() - footprint);
+    if (std::optional<Grant> grant = TryTakeFromTop(bytes, above)) co_return std::move(*grant);
+  }
+}
+
+std::optional<MemoryPool::Grant> MemoryPool::TryTake(size_t bytes, size_t below) {
   const size_t footprint = Footprint(bytes);
   const auto gap =
       std::ranges::find_if(free_, [&](const auto& free) { return free.second >= footprint; });
   if (gap == free_.end()) return std::nullopt;
-  const auto [start, size] = *gap;
-  free_.erase(gap);
-  if (size > footprint) free_.emplace(start + footprint, size - footprint);
-  return Grant(*this, {start, bytes});
+  if (std::cmp_greater(gap->first + footprint - pages_.bytes().data(), below)) return std::nullopt;
+  return Cut(gap, gap->first, bytes);
+}
+
+std::optional<MemoryPool::Grant> MemoryPool::TryTakeFromTop(size_t bytes, size_t above) {
+  const size_t footprint = Footprint(bytes);
+  const auto gap = std::find_if(free_.rbegin(), free_.rend(),
+                                [&](const auto& free) { return free.second >= footprint; });
+  if (gap == free_.rend()) return std::nullopt;
+  char* const start = gap->first + gap->second - footprint;
+  if (start < pages_.bytes().data() + above) return std::nullopt;
+  return Cut(std::prev(gap.base()), start, bytes);
+}
+
+MemoryPool::Grant MemoryPool::Cut(Gaps::iterator gap, char* start, size_t bytes) {
+  char* const end = start + Footprint(bytes);
+  const size_t after = gap->first + gap->second - end;
+  gap->second = start - gap->first;
+  if (gap->second == 0) free_.erase(gap);
+  if (after > 0) free_.emplace(end, after);
+  return {*this, {start, bytes}};
 }
 
 void MemoryPool::GiveBack(std::span<char> bytes) {
   const auto gap = free_.emplace(bytes.data(), Footprint(bytes.size())).first;
-  const auto join_next = [this](std::map<char*, size_t>::iterator first) {
+  const auto join_next = [this](Gaps::iterator first) {
     const auto next = std::next(first);
     if (next == free_.end() || first->first + first->second != next->first) return;
     first->second += next->second;
@@ -75,7 +104,8 @@ void MemoryPool::GiveBack(std::span<char> bytes) {
   };
   join_next(gap);
   if (gap != free_.begin()) join_next(std::prev(gap));
-  line_.WakeFirst();
+  top_.line.WakeFirst();
+  bottom_.line.WakeFirst();
 }
 
 }  // namespace eshuf

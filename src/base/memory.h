@@ -62,20 +62,40 @@ class MemoryPool {
 
   explicit MemoryPool(size_t capacity_bytes);
 
-  // Waits for room. Lower ranks are served first, and equal ones in order of arrival.
+  // Waits for room within the first `below` bytes of the pool, or as few more as will do. Lower
+  // ranks are served first, and equal ones in order of arrival.
   // Throws kInvalid if `bytes` passes the capacity. Never wait while holding a grant of this pool.
-  Task<Grant> Take(size_t bytes, uint64_t rank = 0);
+  Task<Grant> Take(size_t bytes, uint64_t rank = 0, size_t below = SIZE_MAX);
+
+  // As Take, but from the other end, and in a line of its own. Each line keeps clear of the room
+  // that the first of the other waits for, so neither starves unless the two do not fit together.
+  Task<Grant> TakeFromTop(size_t bytes);
+
+  // Heeds no line.
+  std::optional<Grant> TryTake(size_t bytes, size_t below = SIZE_MAX);
 
   [[nodiscard]] size_t capacity() const { return pages_.bytes().size(); }
-  [[nodiscard]] bool contended() const { return !line_.empty(); }
+  [[nodiscard]] bool contended() const { return !bottom_.line.empty(); }
 
  private:
-  std::optional<Grant> TryTake(size_t bytes);
+  using Gaps = std::map<char*, size_t>;
+
+  struct End {
+    [[nodiscard]] size_t Awaited() const { return line.empty() ? 0 : first_bytes; }
+
+    TurnLine line;
+    size_t first_bytes = 0;
+  };
+
+  [[nodiscard]] size_t FootprintWithin(size_t bytes) const;
+  std::optional<Grant> TryTakeFromTop(size_t bytes, size_t above);
+  Grant Cut(Gaps::iterator gap, char* start, size_t bytes);
   void GiveBack(std::span<char> bytes);
 
   Pages pages_;
-  std::map<char*, size_t> free_;
-  TurnLine line_;
+  Gaps free_;
+  End bottom_;
+  End top_;
 };
 
 }  // namespace eshuf

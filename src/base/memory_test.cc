@@ -21,10 +21,12 @@ constexpr size_t kCapacityBytes = 64 * kKiB;
 class MemoryPoolTest : public testing::Test {
  protected:
   // Holder `id` keeps its grant, filled with its id, until it is dropped.
-  void Ask(char id, size_t bytes, uint64_t rank = 0) {
-    holders_.try_emplace(id, queue_).first->second.Spawn(Hold(id, bytes, rank));
+  void Ask(char id, Task<MemoryPool::Grant> taking) {
+    holders_.try_emplace(id, queue_).first->second.Spawn(Hold(id, std::move(taking)));
     Settle();
   }
+
+  void Ask(char id, size_t bytes, uint64_t rank = 0) { Ask(id, pool_.Take(bytes, rank)); }
 
   void Drop(char id) {
     holders_.erase(id);
@@ -37,8 +39,8 @@ class MemoryPoolTest : public testing::Test {
     }
   }
 
-  Task<> Hold(char id, size_t bytes, uint64_t rank) {
-    Result<MemoryPool::Grant> grant = co_await Try(pool_.Take(bytes, rank));
+  Task<> Hold(char id, Task<MemoryPool::Grant> taking) {
+    Result<MemoryPool::Grant> grant = co_await Try(std::move(taking));
     served_ += grant.ok() ? id : '!';
     std::ranges::fill(held_[id] = grant.value().bytes(), id);
     co_await never_.Wait();
@@ -72,6 +74,32 @@ TEST_F(MemoryPoolTest, SmallRequestsWaitBehindALargeOneUntilItIsCancelled) {
   EXPECT_EQ(served_, "ac");
 }
 
+TEST_F(MemoryPoolTest, TheTopIsFreeHoweverManyWaitToStayBelowIt) {
+  for (const char id : {'a', 'b', 'c'}) Ask(id, pool_.Take(30 * kKiB, 0, 56 * kKiB));
+  Ask('s', pool_.TakeFromTop(8 * kKiB));
+  EXPECT_EQ(served_, "as");
+}
+
+TEST_F(MemoryPoolTest, AStreamFromTheTopDoesNotStarveALargeRequest) {
+  for (char id = 'a'; id <= 'h'; ++id) Ask(id, pool_.TakeFromTop(8 * kKiB));
+  Ask('L', 56 * kKiB);
+  for (char id = 'a'; id <= 'h'; ++id) {
+    Ask(static_cast<char>(id + 8), pool_.TakeFromTop(8 * kKiB));
+    Drop(id);
+  }
+  EXPECT_EQ(served_, "abcdefghiL");
+}
+
+TEST_F(MemoryPoolTest, AStreamFromTheBottomDoesNotStarveTheTop) {
+  for (char id = 'a'; id <= 'h'; ++id) Ask(id, 8 * kKiB);
+  Ask('T', pool_.TakeFromTop(16 * kKiB));
+  for (char id = 'a'; id <= 'h'; ++id) {
+    Ask(static_cast<char>(id + 8), 8 * kKiB);
+    Drop(id);
+  }
+  EXPECT_EQ(served_, "abcdefghijklmnT");
+}
+
 TEST_F(MemoryPoolTest, RefusesMoreThanItsCapacityInsteadOfWaitingForEver) {
   Ask('a', kCapacityBytes + 1);
   EXPECT_EQ(served_, "!");
@@ -83,7 +111,8 @@ TEST_F(MemoryPoolTest, GrantsNeverOverlapAndAllComeBack) {
   for (int step = 0; step < 2000; ++step) {
     const auto id = static_cast<char>(random() % kHolders);
     Drop(id);
-    Ask(id, random() % (kCapacityBytes / 4), random() % 3);
+    const size_t bytes = random() % (kCapacityBytes / 4);
+    Ask(id, random() % 2 == 0 ? pool_.Take(bytes, random() % 3) : pool_.TakeFromTop(bytes));
     for (const auto& [holder, bytes] : held_) {
       ASSERT_EQ(View(bytes), std::string(bytes.size(), holder)) << "step " << step;
       ASSERT_EQ(reinterpret_cast<uintptr_t>(bytes.data()) % 64, 0);

@@ -48,6 +48,12 @@ std::vector<const Record*> Dispatcher::AllJobs() const {
   return jobs;
 }
 
+uint64_t Dispatcher::BytesBesides(uint64_t job) const {
+  uint64_t bytes = 0;
+  for (const Record* other : AllJobs()) bytes += other->id() == job ? 0 : other->bytes();
+  return bytes;
+}
+
 std::vector<const Record*> Dispatcher::LargeLine() const {
   std::vector<const Record*> line = AllJobs();
   std::erase_if(line, [](const Record* job) { return !job->large(); });
@@ -210,7 +216,7 @@ Task<> Dispatcher::Drive(StoredJob job, JobRun& run) {
   run.claimed = true;
   host.Log("job_started", "job {} of team {}, {}, attempt {}", IdText(id), job->team(),
            FormatSize(job->bytes()), job->attempts());
-  const bool crowded = job->large() && LargeLine().size() > 1;
+  const bool crowded = IsLarge(capacity(), BytesBesides(id));
   const auto ended =
       co_await DriveJob(*coordinator_, *presence_, std::move(job), crowded, run.progress);
   if (!ended) {

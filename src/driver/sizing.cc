@@ -47,7 +47,7 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
 
   const uint64_t task_wanted = std::max(workers.size() * kPieceBytesWanted, 4 * kMiB);
   const uint64_t at_once = std::clamp<uint64_t>(room / task_wanted, 1, cores + 1);
-  const uint64_t task_max = std::min(((room / at_once) - OrderBytesFixed()) / 32 * 31,
+  const uint64_t task_max = std::min(((room / at_once) - OrderBytesFixed()) / 16 * 15,
                                      std::max(2 * task_wanted, kTaskBytesAmple));
   const uint64_t total = OrderBytes(records, bytes);
   const uint64_t share = DivideUp(total, workers.size());
@@ -55,12 +55,15 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
       std::max(DivideUp(share, task_max), std::min(4 * at_once, share / task_wanted));
 
   // Every order task pulls from every source, so a job of middling size does not use all workers.
-  // Its tasks still fit beside large ones, unless other jobs keep the rest of the workers busy.
+  // Its tasks still fit beside large ones. But if other jobs keep the workers busy, only a small
+  // job's do: the rest are made as cheap as leaves room for two of those.
   const uint64_t sources = std::min<uint64_t>(workers.size(), bytes / memory.BlockBytes());
   const uint64_t beside_large = (memory.WorkBytes() - room - OrderBytesFixed()) / 8 * 7;
-  const uint64_t task_min = std::max(
-      std::min(kTaskBytesMin, room / 32),
-      std::min(task_max, crowded ? task_wanted : std::min(sources * kPieceBytesMin, beside_large)));
+  const bool small = share <= room / 32;
+  const uint64_t task_least = crowded && !small
+                                  ? std::min(task_wanted, task_max / 8 * 7)
+                                  : std::min({task_max, sources * kPieceBytesMin, beside_large});
+  const uint64_t task_min = std::max(std::min(kTaskBytesMin, room / 32), task_least);
 
   const uint64_t partitions_at_once = std::clamp<uint64_t>(room / kTaskBytesAmple, 1, cores);
   return {

@@ -30,8 +30,7 @@ TEST_P(Sizes, KeepTheTasksOfAWorkerWithinItsMemory) {
       EXPECT_GE(ChooseCells(cluster.roster, records, job.bytes()), sizing.order_tasks);
       job.set_cells(sizing.order_tasks);
       EXPECT_LE(sizing.order_tasks_at_once * OrderBytesMin(job, 1), room);
-      // The allowance for chance may take tasks a little over their share, and then one waits.
-      EXPECT_LE((sizing.order_tasks_at_once - 1) * OrderBytesWanted(job, 1), room);
+      EXPECT_LE(sizing.order_tasks_at_once * OrderBytesWanted(job, 1), room);
       EXPECT_LE(sizing.partition_tasks_at_once * sizing.partition_bytes_max, room);
     }
   }
@@ -41,6 +40,22 @@ INSTANTIATE_TEST_SUITE_P(, Sizes,
                          testing::Combine(testing::Values(1, 5, 200),
                                           testing::Values(kWorkerMemoryMin, 64'000'000, 8 * kGiB),
                                           testing::Values(1, 8), testing::Values(8, 100, 4096)));
+
+TEST(Sizing, InACrowdOnlySmallJobsHaveSmallTasks) {
+  constexpr WorkerMemory kMemory{64'000'000};
+  TestFleet cluster;
+  for (uint64_t id = 1; id <= 800; ++id) cluster.AddWorker(id, kMemory.total_bytes);
+  const auto has_small_tasks = [&](uint64_t bytes, bool crowded) {
+    pb::ExchangeJob job;
+    job.set_records(bytes / 300);
+    job.set_bytes(bytes);
+    job.set_cells(SizeJob(cluster.roster, job.records(), bytes, crowded).order_tasks);
+    return IsSmallTask(kMemory, OrderBytesWanted(job, 1));
+  };
+  EXPECT_TRUE(has_small_tasks(500'000'000, true));
+  EXPECT_TRUE(has_small_tasks(1'000'000'000, false));
+  EXPECT_FALSE(has_small_tasks(1'000'000'000, true));
+}
 
 TEST(Sizing, FollowsTheSmallestWorkerAndNeedsOne) {
   TestFleet cluster;

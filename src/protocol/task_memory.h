@@ -11,6 +11,9 @@ namespace eshuf {
 
 // Large tasks together leave the rest of the work pool to those of small jobs.
 constexpr uint64_t LargeTaskBytesMax(WorkerMemory memory) { return memory.WorkBytes() / 8 * 7; }
+constexpr bool IsSmallTask(WorkerMemory memory, uint64_t bytes) {
+  return bytes <= memory.WorkBytes() - LargeTaskBytesMax(memory);
+}
 
 inline ExchangePlan PlanOf(const pb::ExchangeJob& job) {
   return {.job_key = job.key(), .records = job.records(), .cells = job.cells()};

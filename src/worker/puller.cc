@@ -4,12 +4,14 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "protocol/task_memory.h"
 
 namespace eshuf {
 namespace {
 
 constexpr size_t kPullsMin = 2;
 constexpr size_t kPullsMax = 24;
+constexpr size_t kSmallPullsMax = 96;
 
 constexpr Duration kPullPatience = 15s;
 constexpr Duration kOverdueMin = 300ms;
@@ -29,8 +31,12 @@ Puller::Puller(TaskContext& task, CellRange range, std::span<char> memory)
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
   const uint64_t piece_bytes = (memory_.size() / sources_total_) + 1;
-  return std::clamp(worker.memory.PullWindowBytes() / worker.counters.pullers / piece_bytes,
-                    kPullsMin, kPullsMax);
+  const uint64_t pieces = worker.memory.PullWindowBytes() / piece_bytes;
+  // A small task's time is its number of round trips, and it is soon over.
+  if (IsSmallTask(worker.memory, task_->granted_bytes)) {
+    return std::clamp(pieces, kPullsMin, kSmallPullsMax);
+  }
+  return std::clamp(pieces / worker.counters.pullers, kPullsMin, kPullsMax);
 }
 
 Task<> Puller::Run() {

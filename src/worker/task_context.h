@@ -17,7 +17,7 @@
 namespace eshuf {
 
 // Shares the work pool between teams by the bytes that their tasks take (start-time fair queuing).
-// Small tasks go first: they fit beside the large ones, so they delay nobody.
+// Large tasks leave the top of the pool to small ones, so neither kind waits for the other.
 class FairMemory {
  public:
   explicit FairMemory(WorkerContext& worker) : worker_(&worker) {}
