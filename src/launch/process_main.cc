@@ -99,6 +99,7 @@ void RunCoordinatorProcess(Process& process) {
   const auto http = WithTls(host->network().Listen(settings.ListenAddress(base)), settings);
   process.lock.Publish(base);
   EtcdAccess etcd(*host, process.secret, settings.etcd);
+  etcd.gateway.Prefer(process.index);
   EtcdMetaStore meta(etcd.gateway);
   TaskGroup tasks(*host);
   tasks.Spawn(RunCoordinator(*host, meta, *rpc, *http, options));

@@ -14,6 +14,7 @@ constexpr Duration kCallPatience = 4s;
 constexpr Duration kHeadStart = 300ms;
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kTrustedFor = 200ms;
+constexpr Duration kReturnPeriod = 5s;
 
 // Each call at once needs a connection, and each new one a TLS handshake. Without a bound, a burst
 // of requests has etcd doing nothing but handshakes for callers that have given up.
@@ -69,10 +70,13 @@ Task<json> EtcdGateway::FirstAnswer(std::string method, json request) {
   const Instant began = host_->Now();
   const Duration head_start = std::clamp(4 * usual_latency_, kHeadStart, kCallPatience / 2);
   Reading reading{.method = std::move(method), .request = std::move(request)};
+  const bool returning = preferred_ && began >= next_return_;
+  if (returning) next_return_ = began + kReturnPeriod;
+  const size_t first = returning ? *preferred_ : favourite_;
   TaskGroup askers(*host_);
-  // The favourite starts last, so that the others are listening if it fails at once.
+  // The first starts last, so that the others are listening if it fails at once.
   for (size_t rank = members_.size(); rank-- > 0;) {
-    askers.Spawn(KeepAsking(reading, (favourite_ + rank) % members_.size(),
+    askers.Spawn(KeepAsking(reading, (first + rank) % members_.size(),
                             rank == 0 ? Duration::zero() : head_start));
   }
   askers.Spawn(host_->Sleep(kCallPatience));
@@ -90,8 +94,9 @@ Task<> EtcdGateway::KeepAsking(Reading& reading, size_t member, Duration head_st
     Result<json> reply =
         co_await Try(Ask(members_[member], reading.method, reading.request, kCallPatience));
     if (!reply.Is(ErrorKind::kUnavailable) && !reply.Is(ErrorKind::kDenied)) {
-      favourite_ = member;
-      favourite_trusted_until_ = host_->Now() + kTrustedFor;
+      // An answer that was long on its way does not undo a return to the preferred member.
+      if (favourite_ != preferred_ || head_start > Duration::zero()) favourite_ = member;
+      if (favourite_ == member) favourite_trusted_until_ = host_->Now() + kTrustedFor;
       reading.outcome.emplace(std::move(reply));
       co_return;
     }

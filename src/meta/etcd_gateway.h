@@ -21,6 +21,10 @@ class EtcdGateway {
   // `members` are origins, such as "https://HOST:PORT".
   EtcdGateway(Host& host, HttpClient& http, std::vector<std::string> members);
 
+  // Calls go to this member while it answers. One on the same machine saves a round trip, and
+  // callers that each have their own spread the work.
+  void Prefer(size_t member) { preferred_ = member % members_.size(); }
+
   // For a request that is harmless to repeat: the first answer of any member. A slow member is
   // overtaken, and an election is waited out.
   Task<nlohmann::json> Read(std::string method, nlohmann::json request);
@@ -46,6 +50,8 @@ class EtcdGateway {
   std::vector<std::string> members_;
   Semaphore turns_;
   Duration usual_latency_{};
+  std::optional<size_t> preferred_;
+  Instant next_return_;  // To the preferred one.
   size_t favourite_;
   Instant favourite_trusted_until_;
 };

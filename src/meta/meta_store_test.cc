@@ -220,9 +220,10 @@ class EtcdMetaStoreTest : public MetaStoreTest {};
 
 TEST_P(EtcdMetaStoreTest, PassesDeadAndSilentMembers) {
   const auto silent = host_->network().Listen(EtcdProcess::Address(0));
-  for (int round = 0; round < 6; ++round) {  // Each round begins with a member drawn at random.
+  for (int round = 0; round < 6; ++round) {
     Connect({EtcdProcess::Url(EtcdProcess::kClientPort + 2), "http://" + silent->address(),
              EtcdProcess::Url(EtcdProcess::kClientPort)});
+    if (round < 3) gateway_->Prefer(round);  // The others begin with a member drawn at random.
     EXPECT_TRUE(Commit(
         {.conditions = {{std::to_string(round), 0}}, .puts = {{std::to_string(round), ""}}}));
   }
