@@ -78,7 +78,7 @@ pb::PartSummary SummaryOf(const pb::Dataset& dataset) {
 }
 
 Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, uint64_t upload,
-                               std::shared_ptr<pb::Dataset> dataset) {
+                               std::shared_ptr<pb::Dataset> dataset, bool whole) {
   co_await coordinator.host.Offload([&] { ChooseHomes(*dataset); });
   pb::DatasetContents contents;
   *contents.mutable_document() = co_await SaveDocument(coordinator.fleet, upload, *dataset,
@@ -89,7 +89,7 @@ Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, uint64_t upload,
   contents.set_bytes(digest.bytes());
   contents.set_in_place(std::ranges::any_of(dataset->blocks(), &pb::Block::has_in_place));
   contents.set_files(dataset->files().size());
-  coordinator.documents.Remember(contents.document(), std::move(dataset));
+  if (whole) coordinator.documents.Remember(contents.document(), std::move(dataset));
   co_return contents;
 }
 
@@ -224,7 +224,8 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
   pb::PartRecord part;
   part.set_index(index);
   part.set_fingerprint(summary.SerializeAsString());
-  *part.mutable_contents() = co_await Save(coordinator, upload->id(), std::move(dataset));
+  *part.mutable_contents() =
+      co_await Save(coordinator, upload->id(), std::move(dataset), upload->parts() == 1);
   Result<> recorded = co_await Try(datasets.RecordPart(upload->id(), std::move(part)));
   if (!recorded.Is(ErrorKind::kConflict)) recorded.value();
   const pb::SealReply reply = co_await Arrived(coordinator, upload, index);
@@ -254,6 +255,9 @@ Task<std::shared_ptr<pb::Dataset>> FetchWhole(Fleet fleet,
 Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& call) {
   const auto request = Parse<pb::JoinRequest>(call);
   Datasets& datasets = coordinator.catalog.datasets;
+  // Parts that end together all ask for this. The first does it, and the rest find it done.
+  Semaphore::Permit turn;
+  if (request.upload().parts() > 1) turn = co_await coordinator.joining.Acquire();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
   if (upload->state() == pb::DatasetRecord::READY) co_return Respond(pb::JoinReply());
   const std::vector<pb::PartRecord> parts = co_await datasets.Parts(upload->id());
@@ -266,7 +270,7 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
     std::shared_ptr<pb::Dataset> whole = co_await FetchWhole(coordinator.fleet, parts);
     *reply.mutable_keys_to_check() = whole->keys();
     if (!reply.keys_to_check().empty() && !request.keys_checked()) co_return Respond(reply);
-    contents = co_await Save(coordinator, upload->id(), std::move(whole));
+    contents = co_await Save(coordinator, upload->id(), std::move(whole), true);
   }
   co_await datasets.Seal(upload->id(), std::move(contents));
   co_return Respond(pb::JoinReply());

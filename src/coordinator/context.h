@@ -23,6 +23,7 @@ struct CoordinatorContext {
   Router& router;
   Metrics& counters;
   CoordinatorOptions options;
+  Semaphore joining{1};  // Of an upload's parts, which takes as much memory as its whole index.
 };
 
 }  // namespace eshuf
