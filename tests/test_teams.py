@@ -56,6 +56,17 @@ def test_a_team_sees_only_its_own_and_what_is_shared(add_team, text, tmp_path):
     assert_hidden()
 
 
+def test_a_job_shuffles_what_its_dataset_name_means_now(add_team, tmp_path):
+    team = add_team("a")
+    for seed, record in enumerate((b"old\n", b"new\n")):
+        team.run("dataset", "add", "text", write_records(tmp_path / f"{seed}.txt", [record]))
+        first = team.run("submit", "text", "--seed", seed, "--wait").decode().strip()
+        assert team.run("submit", "text", "--seed", seed, "--wait").decode().strip() == first
+        assert team.run("cat", first) == record
+        team.run("dataset", "rm", "text")
+        assert "no dataset named" in team.fail("submit", "text", "--seed", 9)
+
+
 def test_a_later_team_of_the_same_name_inherits_no_share(cluster, add_team, text):
     owner, other = add_team("a"), add_team("b")
     owner.run("dataset", "add", "text", text)

@@ -88,20 +88,33 @@ class JobApi {
     nlohmann::json body = call.Json();
     KeepDigitsOfSeed(call.request.body, body);
     const Instant deadline = DeadlineOf(call);
+    Result<std::optional<StoredJob>> quick = co_await Try(CreateUnread(call.caller, body));
     std::optional<StoredJob> job;
+    if (quick.ok() || quick.Is(ErrorKind::kUnavailable)) job = std::move(quick.value());
     while (!job) job = co_await FindOrCreate(call.caller, body);
     co_return co_await Answer(call.caller, std::move(*job), deadline);
   }
 
+  // Storing a job checks that it is new and that its datasets are as they were, so a request like
+  // an earlier one needs no reads. Only success means anything.
+  Task<std::optional<StoredJob>> CreateUnread(const Principal& caller, const nlohmann::json& body) {
+    auto request = RecallJobRequest(coordinator_->catalog.datasets, caller, body);
+    if (!request) co_return std::nullopt;
+    co_return co_await Create(caller, std::move(*request));
+  }
+
   Task<std::optional<StoredJob>> FindOrCreate(const Principal& caller, const nlohmann::json& body) {
-    Catalog& catalog = coordinator_->catalog;
-    JobRequest request = co_await ReadJobRequest(catalog.datasets, caller, body);
+    JobRequest request = co_await ReadJobRequest(coordinator_->catalog.datasets, caller, body);
+    if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) co_return same;
+    co_return co_await Create(caller, std::move(request));
+  }
+
+  Task<std::optional<StoredJob>> Create(const Principal& caller, JobRequest request) {
     Record& job = request.job;
-    if (std::optional<StoredJob> same = co_await jobs_->FindSame(job)) co_return same;
     job.set_copies(coordinator_->options.copies);
     job.set_submitted(coordinator_->host.UnixSeconds());
     const Usage more{.stored_bytes = job.bytes(), .jobs = 1};
-    MetaTransaction quota = co_await CheckQuota(catalog.meta, caller.team, more);
+    MetaTransaction quota = co_await CheckQuota(coordinator_->catalog.meta, caller.team, more);
     co_return co_await dispatcher_->Submit(std::move(request), caller.team, std::move(quota));
   }
 
@@ -122,6 +135,10 @@ class JobApi {
       const Instant asked = host.Now();
       co_await dispatcher_->Watch(job.record, std::min(deadline - asked, kRereadPeriod));
       const int64_t watched = job.revision;
+      if (const StoredJob* const ended = dispatcher_->JustEnded(job->id())) {
+        job = *ended;
+        break;
+      }
       job = co_await jobs_->Find(caller, IdText(job->id()));
       // Nobody has the job just now, and Watch returns at once.
       if (job.revision == watched && host.Now() - asked < 50ms) co_await host.Sleep(50ms);
@@ -191,6 +208,7 @@ class JobApi {
       MarkEnded(job.record, Record::CANCELLED, presence_->LatestTime());
       if (co_await jobs_->Replace(job)) {
         Stop(job.record);
+        dispatcher_->CountEnd(job.record);
         co_return JsonResponse(Describe(job.record));
       }
     }

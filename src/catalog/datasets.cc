@@ -12,9 +12,14 @@ namespace {
 using Record = pb::DatasetRecord;
 
 constexpr Duration kLately = 2s;
+constexpr size_t kRecalledMax = 256;
 
 void ForgetOld(auto& times, Instant now) {
   std::erase_if(times, [now](const auto& time) { return now - time.second > kLately; });
+}
+
+std::string WithTeam(const Principal& caller, const std::string& name) {
+  return name.find('/') == std::string::npos ? caller.team.name() + '/' + name : name;
 }
 
 std::string RecordKey(uint64_t id) { return keys::Of(keys::kDatasets, id); }
@@ -183,16 +188,26 @@ Task<StoredDataset> Datasets::Get(uint64_t id) {
 }
 
 Task<StoredDataset> Datasets::Find(const Principal& caller, std::string name) {
-  const size_t slash = name.find('/');
-  const std::string team = slash == std::string::npos ? caller.team.name() : name.substr(0, slash);
-  const std::string own_name = name.substr(slash + 1);
+  const std::string full_name = WithTeam(caller, name);
+  const std::string team = full_name.substr(0, full_name.find('/'));
+  const std::string own_name = full_name.substr(team.size() + 1);
   CheckName("team", team);
   CheckName("dataset", own_name);
   const std::optional<StoredDataset> dataset = co_await Named(team, own_name);
+  found_.erase(full_name);
   if (!dataset || !caller.Sees(dataset->record)) {
     throw Error(ErrorKind::kNotFound, "no dataset named {}", name);
   }
+  if (found_.size() == kRecalledMax) found_.clear();
+  if (dataset->record.state() == Record::READY) found_.emplace(full_name, *dataset);
   co_return *dataset;
+}
+
+std::optional<StoredDataset> Datasets::Recall(const Principal& caller,
+                                              const std::string& name) const {
+  const auto found = found_.find(WithTeam(caller, name));
+  if (found == found_.end() || !caller.Sees(found->second.record)) return std::nullopt;
+  return found->second;
 }
 
 Task<std::vector<StoredDataset>> Datasets::List(const Principal& caller) {

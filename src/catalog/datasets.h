@@ -65,6 +65,11 @@ class Datasets {
   // caller may see it.
   Task<StoredDataset> Find(const Principal& caller, std::string name);
 
+  // What Find last found under this name, if that was whole and the caller may see it. It may have
+  // changed since, so whatever is done with it must be on condition of its revision.
+  [[nodiscard]] std::optional<StoredDataset> Recall(const Principal& caller,
+                                                    const std::string& name) const;
+
   // The named ones that the caller may see.
   Task<std::vector<StoredDataset>> List(const Principal& caller);
 
@@ -85,6 +90,7 @@ class Datasets {
   Host* host_;
   MetaStore* meta_;
   Owners* owners_;
+  std::map<std::string, StoredDataset> found_;  // By "TEAM/NAME".
 
   // All parts of an upload ask at once to begin it and to keep it alive. One write does for all.
   Semaphore beginning_{1};

@@ -14,8 +14,9 @@ using Record = pb::JobRecord;
 constexpr int kActiveJobsDefault = 1000;
 
 constexpr Duration kWatchPatience = 1s;
+constexpr size_t kJustEndedMax = 64;
 
-constexpr Metric kEnded{"eshuf_jobs_ended_total", "state", "Jobs driven to their end here."};
+constexpr Metric kEnded{"eshuf_jobs_ended_total", "state", "Jobs that were ended here."};
 constexpr Metric kEndedBytes{"eshuf_ended_bytes_total", "state", "Record bytes of those jobs."};
 
 }  // namespace
@@ -102,7 +103,7 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
   Place(job);
   arrivals_.push_back(arrival);
   auto stored = co_await coordinator_->catalog.jobs.Create(job, request.inputs, std::move(quota));
-  if (stored) Adopt(*stored);
+  if (stored) Adopt(*stored, std::move(request.inputs));
   co_return stored;
 }
 
@@ -139,11 +140,11 @@ void Dispatcher::MarkRunning(Record& job) const {
   job.set_attempts(job.attempts() + 1);
 }
 
-void Dispatcher::Adopt(const StoredJob& job) {
+void Dispatcher::Adopt(const StoredJob& job, std::vector<StoredDataset> inputs) {
   board_->Note(job.record);
   if (job->state() != Record::RUNNING) return;
   JobRun& run = runs_.try_emplace(job->id(), coordinator_->host).first->second;
-  run.task.Spawn(Drive(job, run));
+  run.task.Spawn(Drive(job, std::move(inputs), run));
 }
 
 Task<> Dispatcher::Run() {
@@ -207,31 +208,41 @@ Task<> Dispatcher::ClaimAndDrive(Record seen, MetaTransaction admission, JobRun&
   const StoredJob& claimed = *job.value();
   board_->Note(claimed.record);
   if (claimed->large()) board_->Nudge();
-  co_await Drive(claimed, run);
+  co_await Drive(claimed, std::vector<StoredDataset>(), run);
 }
 
-Task<> Dispatcher::Drive(StoredJob job, JobRun& run) {
+Task<> Dispatcher::Drive(StoredJob job, std::vector<StoredDataset> inputs, JobRun& run) {
   Host& host = coordinator_->host;
   const uint64_t id = job->id();
   run.claimed = true;
   host.Log("job_started", "job {} of team {}, {}, attempt {}", IdText(id), job->team(),
            FormatSize(job->bytes()), job->attempts());
-  const bool crowded = IsLarge(capacity(), BytesBesides(id));
+  JobStart start{.inputs = std::move(inputs), .crowded = IsLarge(capacity(), BytesBesides(id))};
   const auto ended =
-      co_await DriveJob(*coordinator_, *presence_, std::move(job), crowded, run.progress);
+      co_await DriveJob(*coordinator_, *presence_, std::move(job), std::move(start), run.progress);
   if (!ended) {
     board_->NoteGone(id);
     co_return;
   }
   board_->Note(ended->record);
-  if (const Record& record = ended->record; !IsActive(record)) {
-    const std::string state(StateName(record));
-    coordinator_->counters.Add(kEnded, record.team(), state, 1);
-    coordinator_->counters.Add(kEndedBytes, record.team(), state,
-                               static_cast<double>(record.bytes()));
+  if (!IsActive(ended->record) && ended->record.state() != Record::CANCELLED) {
+    CountEnd(ended->record);
+    if (just_ended_.size() == kJustEndedMax) just_ended_.pop_back();
+    just_ended_.push_front(*ended);
   }
   host.Log("job_left", "job {} is {} after {:.3f} s {}", IdText(id), StateName(ended->record),
            Seconds(host.Now() - run.began), ended->record.error());
+}
+
+void Dispatcher::CountEnd(const Record& job) {
+  const std::string state(StateName(job));
+  coordinator_->counters.Add(kEnded, job.team(), state, 1);
+  coordinator_->counters.Add(kEndedBytes, job.team(), state, static_cast<double>(job.bytes()));
+}
+
+const StoredJob* Dispatcher::JustEnded(uint64_t job) const {
+  const auto found = std::ranges::find(just_ended_, job, [](auto& ended) { return ended->id(); });
+  return found == just_ended_.end() ? nullptr : &*found;
 }
 
 Task<> Dispatcher::UntilNotMine(uint64_t job) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -40,6 +41,12 @@ class Dispatcher {
   // `wait`. If that coordinator does not answer, the progress is empty.
   Task<pb::JobProgress> Watch(const pb::JobRecord& job, Duration wait);
 
+  // The record with which this coordinator has ended the job, if that was a moment ago.
+  [[nodiscard]] const StoredJob* JustEnded(uint64_t job) const;
+
+  // For the metrics. Whoever stores a job's end calls it.
+  void CountEnd(const pb::JobRecord& job);
+
   // What each queued job waits for.
   std::map<uint64_t, std::string> Reasons();
 
@@ -64,7 +71,7 @@ class Dispatcher {
   const Capacity& capacity();
   void CheckRoom(const pb::JobRecord& job, const pb::TeamRecord& team);
   void Place(pb::JobRecord& job);
-  void Adopt(const StoredJob& job);
+  void Adopt(const StoredJob& job, std::vector<StoredDataset> inputs);
   [[nodiscard]] std::vector<const pb::JobRecord*> AllJobs() const;
   [[nodiscard]] uint64_t BytesBesides(uint64_t job) const;
   [[nodiscard]] bool IsMine(uint64_t job) const;
@@ -79,7 +86,7 @@ class Dispatcher {
   void MarkRunning(pb::JobRecord& job) const;
   Task<std::optional<StoredJob>> Claim(pb::JobRecord seen, MetaTransaction admission);
   Task<> ClaimAndDrive(pb::JobRecord seen, MetaTransaction admission, JobRun& run);
-  Task<> Drive(StoredJob job, JobRun& run);
+  Task<> Drive(StoredJob job, std::vector<StoredDataset> inputs, JobRun& run);
   Task<pb::JobProgress> WatchHere(const pb::WatchJob& watch);
   Task<> UntilNotMine(uint64_t job);
 
@@ -91,6 +98,7 @@ class Dispatcher {
       capacity_measured_at_;                                 // Look and roster generation.
   std::optional<std::pair<uint64_t, uint64_t>> last_offer_;  // A large job, and to whom.
   UnlinkingList<Arrival> arrivals_;
+  std::deque<StoredJob> just_ended_;
   std::map<uint64_t, JobRun> runs_;
 };
 

@@ -47,35 +47,57 @@ void CheckFormats(const std::vector<StoredDataset>& inputs) {
   }
 }
 
-}  // namespace
-
-Task<JobRequest> ReadJobRequest(Datasets& datasets, const Principal& caller,
-                                const nlohmann::json& body) {
+// With the names of its datasets, but nothing else of them.
+JobRequest ReadBody(const Principal& caller, const nlohmann::json& body) {
   CheckFields(body, {"datasets", "seed", "epoch", "shards", "expire_after_seconds", "keep_last"});
   JobRequest request{.job = ReadOptions(body)};
-  pb::JobRecord& job = request.job;
-  job.set_team(caller.team.name());
+  request.job.set_team(caller.team.name());
   const auto names = TextsField(body, "datasets").value_or(std::vector<std::string>());
   if (names.empty() || names.size() > kJobDatasetsMax) {
     throw Error(ErrorKind::kInvalid, "datasets must name 1 to {} datasets", kJobDatasetsMax);
   }
-  for (const std::string& name : names) {
-    StoredDataset dataset = co_await datasets.Find(caller, name);
-    if (dataset->state() != pb::DatasetRecord::READY) {
-      throw Error(ErrorKind::kConflict,
-                  "dataset {} is not whole yet: {} of its {} part(s) have arrived", name,
-                  (co_await datasets.Parts(dataset->id())).size(), dataset->parts());
-    }
-    pb::JobRecord::Input& input = *job.add_datasets();
-    input.set_id(dataset->id());
-    input.set_name(name);
+  for (const std::string& name : names) request.job.add_datasets()->set_name(name);
+  return request;
+}
+
+JobRequest Completed(JobRequest request) {
+  CheckFormats(request.inputs);
+  pb::JobRecord& job = request.job;
+  for (int index = 0; const StoredDataset& dataset : request.inputs) {
+    job.mutable_datasets(index++)->set_id(dataset->id());
     job.set_records(job.records() + dataset->contents().records());
     job.set_bytes(job.bytes() + dataset->contents().bytes());
+  }
+  if (job.shards() == 0) job.set_shards(DefaultShardCount(job.records(), job.bytes()));
+  return request;
+}
+
+}  // namespace
+
+Task<JobRequest> ReadJobRequest(Datasets& datasets, const Principal& caller,
+                                const nlohmann::json& body) {
+  JobRequest request = ReadBody(caller, body);
+  for (const pb::JobRecord::Input& input : request.job.datasets()) {
+    StoredDataset dataset = co_await datasets.Find(caller, input.name());
+    if (dataset->state() != pb::DatasetRecord::READY) {
+      throw Error(ErrorKind::kConflict,
+                  "dataset {} is not whole yet: {} of its {} part(s) have arrived", input.name(),
+                  (co_await datasets.Parts(dataset->id())).size(), dataset->parts());
+    }
     request.inputs.push_back(std::move(dataset));
   }
-  CheckFormats(request.inputs);
-  if (job.shards() == 0) job.set_shards(DefaultShardCount(job.records(), job.bytes()));
-  co_return request;
+  co_return Completed(std::move(request));
+}
+
+std::optional<JobRequest> RecallJobRequest(const Datasets& datasets, const Principal& caller,
+                                           const nlohmann::json& body) {
+  JobRequest request = ReadBody(caller, body);
+  for (const pb::JobRecord::Input& input : request.job.datasets()) {
+    std::optional<StoredDataset> dataset = datasets.Recall(caller, input.name());
+    if (!dataset) return std::nullopt;
+    request.inputs.push_back(std::move(*dataset));
+  }
+  return Completed(std::move(request));
 }
 
 void KeepDigitsOfSeed(std::string_view text, nlohmann::json& body) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <vector>
 
 #include "base/task.h"
@@ -19,6 +20,11 @@ struct JobRequest {
 // is not whole yet.
 Task<JobRequest> ReadJobRequest(Datasets& datasets, const Principal& caller,
                                 const nlohmann::json& body);
+
+// The same from Datasets::Recall alone, so it may be wrong, and so may what it throws. No value if
+// a dataset is not recalled.
+std::optional<JobRequest> RecallJobRequest(const Datasets& datasets, const Principal& caller,
+                                           const nlohmann::json& body);
 
 // A parsed integer of more than 64 bits has been rounded. This puts the seed's own digits, from the
 // body's `text`, in its place.

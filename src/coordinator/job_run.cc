@@ -39,11 +39,14 @@ Task<T> Persist(CoordinatorContext& coordinator, ShuffleProgress& progress,
 }
 
 // Returns the stored epoch's document.
-Task<pb::Blob> MakeEpoch(CoordinatorContext& coordinator, const Record& job, bool crowded,
+Task<pb::Blob> MakeEpoch(CoordinatorContext& coordinator, const Record& job, JobStart start,
                          ShuffleProgress& progress) {
-  const auto load = [&] { return SpecOf(coordinator, job); };
+  // A second try reads the datasets again, since their documents may have moved.
+  const auto load = [&] {
+    return SpecOf(coordinator, job,
+                  {.inputs = std::exchange(start.inputs, {}), .crowded = start.crowded});
+  };
   ShuffleSpec spec = co_await Persist<ShuffleSpec>(coordinator, progress, load);
-  spec.crowded = crowded;
   const auto check = [&] { return RequireDistinctKeys(coordinator.fleet, spec.datasets); };
   co_await Persist<void>(coordinator, progress, check);
   const auto epoch =
@@ -59,7 +62,7 @@ Task<pb::Blob> MakeEpoch(CoordinatorContext& coordinator, const Record& job, boo
 
 }  // namespace
 
-Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job) {
+Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart start) {
   ShuffleSpec spec{.job = job.id(),
                    .team = job.team(),
                    .seed = job.seed(),
@@ -68,9 +71,14 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job) {
                    .copies = job.copies(),
                    .cells = job.cells(),
                    .attempt = job.attempts(),
-                   .resumed = job.attempts() > 1};
+                   .resumed = job.attempts() > 1,
+                   .crowded = start.crowded};
   for (const Record::Input& input : job.datasets()) {
-    const StoredDataset dataset = co_await coordinator.catalog.datasets.Get(input.id());
+    const size_t index = spec.datasets.size();
+    if (index == start.inputs.size()) {
+      start.inputs.push_back(co_await coordinator.catalog.datasets.Get(input.id()));
+    }
+    const StoredDataset& dataset = start.inputs[index];
     auto document = co_await Try(coordinator.documents.Dataset(dataset->contents().document()));
     if (!document.ok()) {
       throw Error(document.error().kind(), "the index of dataset {}: {}", input.name(),
@@ -92,11 +100,12 @@ void MarkEnded(Record& job, Record::State state, int64_t unix_seconds) {
 }
 
 Task<std::optional<StoredJob>> DriveJob(CoordinatorContext& coordinator, const Presence& presence,
-                                        StoredJob job, bool crowded, ShuffleProgress& progress) {
+                                        StoredJob job, JobStart start, ShuffleProgress& progress) {
   Host& host = coordinator.host;
   Jobs& jobs = coordinator.catalog.jobs;
   const Instant began = host.Now();
-  Result<pb::Blob> document = co_await Try(MakeEpoch(coordinator, job.record, crowded, progress));
+  Result<pb::Blob> document =
+      co_await Try(MakeEpoch(coordinator, job.record, std::move(start), progress));
   const double seconds = Seconds(host.Now() - began);
 
   // A write without an answer may have been applied. Writing again at the same revision is safe,

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/task.h"
 #include "catalog/jobs.h"
@@ -12,8 +13,13 @@
 
 namespace eshuf {
 
+struct JobStart {
+  std::vector<StoredDataset> inputs;  // If they were current a moment ago; otherwise none.
+  bool crowded = false;               // As in ShuffleSpec.
+};
+
 // With the datasets' documents loaded. Throws as LoadDocument does.
-Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, pb::JobRecord job);
+Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, pb::JobRecord job, JobStart start);
 
 // Gives the job its final state, and the time at which it is to be removed.
 void MarkEnded(pb::JobRecord& job, pb::JobRecord::State state, int64_t unix_seconds);
@@ -21,6 +27,6 @@ void MarkEnded(pb::JobRecord& job, pb::JobRecord::State state, int64_t unix_seco
 // Shuffles a job that this coordinator has claimed, and commits or fails it. Returns once the job
 // has ended or has another driver, with its record, or with no value if it has been removed.
 Task<std::optional<StoredJob>> DriveJob(CoordinatorContext& coordinator, const Presence& presence,
-                                        StoredJob job, bool crowded, ShuffleProgress& progress);
+                                        StoredJob job, JobStart start, ShuffleProgress& progress);
 
 }  // namespace eshuf

@@ -123,7 +123,7 @@ Task<ShuffleSpec> Rebuilder::FeasibleSpec(const pb::JobRecord& job) {
       continue;
     throw Error(ErrorKind::kUnavailable, "a part of dataset {} is out of reach", input.name());
   }
-  ShuffleSpec spec = co_await SpecOf(*coordinator_, job);
+  ShuffleSpec spec = co_await SpecOf(*coordinator_, job, JobStart());
   spec.copies = 1;  // Readers are waiting. The others are made in the background.
   spec.resumed = false;
   co_return spec;
