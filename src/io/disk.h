@@ -22,6 +22,9 @@ class File {
 
   // Makes the bytes, though not the name, survive a power loss.
   virtual void Sync() = 0;
+
+  // A hint that the synced bytes will not be read soon, so that their memory can be reused now.
+  virtual void Evict() {}
 };
 
 struct DiskSpace {

@@ -66,6 +66,7 @@ class RealFile final : public File {
   }
 
   void Sync() override { Checked(fdatasync(descriptor_.get())); }
+  void Evict() override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
  private:
   size_t Checked(ssize_t result) {

@@ -52,6 +52,12 @@ std::optional<Trailer> ReadTrailer(File& file) {
   return last_crc == trailer.crc ? std::optional(trailer) : std::nullopt;
 }
 
+// Blobs would otherwise push runs out of the page cache, and a page that is reused costs less than
+// a new one. Small blobs take little room, and somebody is usually waiting for them.
+void EvictIfLarge(File& file, uint64_t size) {
+  if (size >= kMiB) file.Evict();
+}
+
 }  // namespace
 
 BlobWriter::BlobWriter(BlobStore& store, uint64_t owner, std::string name)
@@ -95,6 +101,8 @@ void BlobWriter::Commit() {
   draft_path_.clear();
   store_->SyncNames(blob_.owner());
 }
+
+void BlobWriter::Evict() { EvictIfLarge(*file_, blob_.size()); }
 
 BlobReader::BlobReader(BlobStore& store, const pb::Blob& blob)
     : store_(&store),
@@ -154,6 +162,8 @@ uint32_t BlobReader::PrefixCrc(uint64_t size) {
   char last = 0;
   return ReadChecked(size - 1, {&last, 1});
 }
+
+void BlobReader::Evict() { EvictIfLarge(*file_, size_); }
 
 BlobStore::BlobStore(Disk& disk) : disk_(&disk) {
   disk.Remove(kDrafts);

@@ -36,6 +36,9 @@ class BlobWriter {
   // When this returns, the blob survives a power loss.
   void Commit();
 
+  // After Commit, for a blob that will not be read soon. See File::Evict.
+  void Evict();
+
  private:
   BlobStore* store_;
   pb::Blob blob_;
@@ -56,6 +59,9 @@ class BlobReader {
 
   // The CRC-32 of the blob's first `size` bytes.
   uint32_t PrefixCrc(uint64_t size);
+
+  // For a blob that will not be read again soon.
+  void Evict();
 
  private:
   // Returns the CRC of the blob up to the end of what was read.

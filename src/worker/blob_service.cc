@@ -27,7 +27,10 @@ Task<> StoreFrames(WorkerContext& worker, const pb::Blob& blob, FrameSource next
   if (writer.blob().crc() != blob.crc()) {
     throw Error(ErrorKind::kCorrupt, "{} arrived with the wrong checksum", blob.name());
   }
-  co_await worker.host.Offload([&] { writer.Commit(); });
+  co_await worker.host.Offload([&] {
+    writer.Commit();
+    writer.Evict();
+  });
 }
 
 Task<> AwaitFrame(Channel& channel) { co_await channel.PeekType(); }
@@ -58,8 +61,8 @@ class BlobService {
   Task<> Read(const pb::ReadBlob& request, Caller caller) {
     caller.Require(pb::Claims::READ, request.blob().owner());
     // A client that stops reading must not hold up the cluster's own traffic.
-    MemoryPool& pool =
-        caller.claims.scope() == pb::Claims::CLUSTER ? worker_->transfers : worker_->readers;
+    const bool is_peer = caller.claims.scope() == pb::Claims::CLUSTER;
+    MemoryPool& pool = is_peer ? worker_->transfers : worker_->readers;
     caller.channel.set_patience(kFrameHoldPatience);
     BlobReader reader(worker_->blobs, request.blob());
     for (uint64_t done = 0; done < request.size();) {
@@ -71,6 +74,9 @@ class BlobService {
       const size_t wire_bytes = co_await caller.channel.SendFrame(frame.bytes());
       worker_->counters.bytes_sent += wire_bytes;
       done += frame.bytes().size();
+    }
+    if (is_peer && request.size() == request.blob().size() && request.size() > kFrameBytes) {
+      co_await worker_->host.Offload([&] { reader.Evict(); });  // It has been copied.
     }
   }
 
