@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -97,13 +98,17 @@ class RpcClient {
     (void)co_await Try(Ask(std::move(peer), request, patience));
   }
 
+  struct HashOfId {
+    size_t operator()(const Call::PeerKey& peer) const { return peer.first; }
+  };
+
   Host* host_;
   pb::Pass pass_;
   std::string address_;
   FramePacker packer_;
   uint64_t pass_changes_ = 0;
   size_t idle_max_ = SIZE_MAX;
-  std::multimap<Call::PeerKey, std::unique_ptr<Channel>> idle_;
+  std::unordered_multimap<Call::PeerKey, std::unique_ptr<Channel>, HashOfId> idle_;
   TaskGroup told_{*host_};
 };
 
