@@ -67,7 +67,8 @@ def admin_of(cluster):
 
 
 def logged(folder, event):
-    return sum(log.read_text(errors="replace").count(event) for log in folder.rglob("*.log"))
+    logs = [*folder.glob("*.log"), *folder.glob("logs/*.log")]  # Data folders come and go.
+    return sum(log.read_text(errors="replace").count(event) for log in logs)
 
 
 def blobs(*folders):
