@@ -75,7 +75,9 @@ class Machine(Namespace):
 
     def limit_link(self, mbit_per_second: float | None) -> None:
         """Limits each direction, behind a queue of 200 ms."""
-        queue = f"tbf rate {mbit_per_second}mbit burst 16k latency 200ms"
+        # A burst that holds the kernel's largest packet spares a fast link most of its CPU time.
+        burst = "80k" if (mbit_per_second or 0) >= 32 else "16k"
+        queue = f"tbf rate {mbit_per_second}mbit burst {burst} latency 200ms"
         queue = queue if mbit_per_second else "pfifo"
         self.shell(f"tc qdisc replace dev eth0 root {queue}")
         self._switch.shell(f"tc qdisc replace dev {self._port} root {queue}")
@@ -99,9 +101,12 @@ class Machine(Namespace):
 
 
 class Lab:
-    """Three named hosts without data, and machines of one worker each. Nothing runs yet."""
+    """Three named hosts without data, and machines of workers. Nothing runs yet."""
 
-    def __init__(self, stack: ExitStack, program: Path, folder: Path, workers: int) -> None:
+    def __init__(
+        self, stack: ExitStack, program: Path, folder: Path, workers: int, workers_each: int
+    ) -> None:
+        self._worker_count = workers * workers_each
         self.switch = Namespace(stack)
         self.switch.shell("""ip link add name switch type bridge; ip link set switch up
                              ip address add 192.168.0.1/16 dev switch; ip link set lo up""")
@@ -116,7 +121,7 @@ class Lab:
             machine.command = [
                 *(str(program), "node", f"--dir={machine.folder}", f"--secret-file={secret}"),
                 f"--coordinators={','.join(host.address for host in self.named)}",
-                *(f"--workers={int(machine in self.workers)}", "--memory=64MB"),
+                *(f"--workers={workers_each * (machine in self.workers)}", "--memory=64MB"),
             ]
         token = subprocess.check_output([program, "token", "--secret-file", secret], text=True)
         urls = [f"http://{host.address}:7400" for host in self.named]
@@ -139,7 +144,7 @@ class Lab:
     def _ready(self, url: str) -> bool:
         workers = self.admin.http("GET", f"{url}/v1/workers").json().get("workers", [])
         live = sum(worker["live"] for worker in workers)
-        return live >= len(self.workers) and self.admin.http("GET", f"{url}/readyz").ok
+        return live >= self._worker_count and self.admin.http("GET", f"{url}/readyz").ok
 
 
 @contextmanager
@@ -158,9 +163,9 @@ def _joined(namespace: Namespace) -> Iterator[None]:
 
 
 @contextmanager
-def open_lab(program: Path, folder: Path, workers: int) -> Iterator[Lab]:
+def open_lab(program: Path, folder: Path, workers: int, workers_each: int = 1) -> Iterator[Lab]:
     """Meanwhile this thread, and the threads and processes it starts, are on the lab's network."""
     with ExitStack() as stack:
-        lab = Lab(stack, program, folder, workers)
+        lab = Lab(stack, program, folder, workers, workers_each)
         stack.enter_context(_joined(lab.switch))
         yield lab

@@ -33,7 +33,7 @@ bool Crew::Trusted(uint64_t worker) const {
 }
 
 bool Crew::Serves(uint64_t worker) const {
-  return !relieved_until_.contains(worker) && Trusted(worker);
+  return !relieved_until_.contains(worker) && !fleet_.roster.Lags(worker) && Trusted(worker);
 }
 
 std::tuple<bool, bool, size_t> Crew::Standing(uint64_t worker) const {
@@ -51,6 +51,11 @@ const std::vector<const Member*>& Crew::Takers() {
   }
   std::erase_if(takers_, [this](const Member* member) { return Shunned(member->id()); });
   return takers_;
+}
+
+bool Crew::IsTaker(const Member& worker) const {
+  return worker.live && !fleet_.roster.IsDraining(worker) && !fleet_.roster.Lags(worker.id()) &&
+         Shunned(worker.id()) == nullptr;
 }
 
 void Crew::Shun(uint64_t worker, Duration duration, bool failing, std::string_view why) {
@@ -76,7 +81,9 @@ void Crew::ShunFailing(uint64_t worker, std::string_view why) {
 void Crew::ShunSlow(uint64_t worker, std::string_view why, bool surely) {
   const size_t takers = Takers().size();
   if (!Trusted(worker) || takers < 2) return;
-  if (surely || shunned_.size() <= takers / 8) Shun(worker, kSlowShun, false, why);
+  if (!surely && shunned_.size() > takers / 8) return;
+  Shun(worker, kSlowShun, false, why);
+  fleet_.roster.BlameForSlowness(worker);
 }
 
 void Crew::Relieve(uint64_t worker) {
@@ -86,6 +93,7 @@ void Crew::Relieve(uint64_t worker) {
   ++generation_;
   fleet_.host.Log("worker_relieved", "job {:016x}: others wait for the runs of {}", job_,
                   NameOf(worker));
+  fleet_.roster.BlameForSlowness(worker);
 }
 
 void Crew::Review() {

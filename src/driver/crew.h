@@ -41,7 +41,7 @@ class Crew {
   // It answers and is not shunned.
   [[nodiscard]] bool Trusted(uint64_t worker) const;
 
-  // It is trusted and has not been relieved.
+  // It is trusted, has not been relieved, and does not lag.
   [[nodiscard]] bool Serves(uint64_t worker) const;
 
   // Lower for a worker that is a better place for a run. All that serve stand alike.
@@ -49,9 +49,7 @@ class Crew {
 
   // The trusted workers that take new data, starting from a place of this job's own.
   const std::vector<const Member*>& Takers();
-  [[nodiscard]] bool IsTaker(const Member& worker) const {
-    return worker.live && !fleet_.roster.IsDraining(worker) && Shunned(worker.id()) == nullptr;
-  }
+  [[nodiscard]] bool IsTaker(const Member& worker) const;
 
   // For a short time, which doubles with each failure.
   void ShunFailing(uint64_t worker, std::string_view why);
@@ -70,7 +68,9 @@ class Crew {
   void ForgiveSlow();
 
   // Changes whenever trust in a worker may have.
-  [[nodiscard]] uint64_t generation() const { return generation_ + fleet_.roster.generation(); }
+  [[nodiscard]] uint64_t generation() const {
+    return generation_ + fleet_.roster.usable_generation();
+  }
 
  private:
   [[nodiscard]] const Hand* Shunned(uint64_t worker) const;

@@ -14,6 +14,7 @@ constexpr Duration kTick = kHeartbeatInterval / 2;
 constexpr int64_t kSilentTicksMax = 2500ms / kTick;
 constexpr int64_t kForgottenTicks = 10min / kTick;
 constexpr Duration kSettlingTime = 3 * kHeartbeatInterval;
+constexpr size_t kMachinesForEachLaggard = 8;
 
 }  // namespace
 
@@ -43,6 +44,7 @@ Task<> Roster::Run() {
   while (true) {
     co_await host_->Sleep(kTick);
     if (++ticks_ == kForgottenTicks) Changed();
+    if (laggards_.Pardon(host_->Now())) ++lag_changes_;
     for (auto& [id, member] : members_) {
       ++member.silent_ticks;
       if (member.silent_ticks == kForgottenTicks) Changed();
@@ -75,7 +77,7 @@ bool Roster::IsLive(uint64_t id) const {
 }
 
 const Roster::Census& Roster::census() const {
-  if (census_.generation == generation_) return census_;
+  if (census_.generation == usable_generation()) return census_;
   std::set<std::string_view> heard;
   std::set<std::string_view> known;
   std::map<std::string_view, size_t> usable_on;
@@ -87,11 +89,18 @@ const Roster::Census& Roster::census() const {
     known.insert(machine);
     if (member.live) interleaved[{usable_on[machine]++, machine}] = &member;
   }
-  census_ = {.generation = generation_,
+  census_ = {.generation = usable_generation(),
              .machines_heard = static_cast<uint32_t>(heard.size()),
              .machines_known = static_cast<uint32_t>(known.size()),
              .machines_usable = static_cast<uint32_t>(usable_on.size())};
-  for (const auto& [place, member] : interleaved) census_.usable.push_back(member);
+  const bool can_spare = kMachinesForEachLaggard * laggards_.size() <= usable_on.size();
+  for (const auto& [place, member] : interleaved) {
+    if (can_spare && laggards_.Has(place.second)) {
+      census_.lagging.insert(member->id());
+    } else {
+      census_.usable.push_back(member);
+    }
+  }
   return census_;
 }
 
@@ -140,6 +149,17 @@ const Member* Roster::Place(uint64_t bytes, std::span<const uint64_t> holders,
   }
   return nullptr;
 }
+
+void Roster::BlameForSlowness(uint64_t worker) {
+  const Member* const member = Find(worker);
+  if (member == nullptr) return;
+  if (kMachinesForEachLaggard * (laggards_.size() + 1) > census().machines_usable) return;
+  if (!laggards_.Blame(member->said.machine(), host_->Now())) return;
+  ++lag_changes_;
+  host_->Log("machine_lags", "{} gets no new work for a while", member->said.machine());
+}
+
+bool Roster::Lags(uint64_t worker) const { return census().lagging.contains(worker); }
 
 void Roster::SetDraining(std::set<std::string> names) {
   if (names == draining_) return;

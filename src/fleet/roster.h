@@ -11,6 +11,7 @@
 
 #include "base/signal.h"
 #include "base/task.h"
+#include "fleet/laggards.h"
 #include "io/host.h"
 #include "net/rpc.h"
 #include "protocol/membership.pb.h"
@@ -45,6 +46,7 @@ class Roster {
   [[nodiscard]] bool IsLive(uint64_t id) const;
 
   // The live workers that take new data, so that neighbours are on different machines.
+  // Those that lag are left out.
   [[nodiscard]] std::vector<const Member*> Usable() const;
 
   // The blob's holders that have been heard of, the live ones first.
@@ -74,9 +76,18 @@ class Roster {
   void SetDraining(std::set<std::string> names);
   [[nodiscard]] bool IsDraining(const Member& member) const;
 
+  // For a job that has found the worker slow. A machine that is blamed often lags for a while.
+  void BlameForSlowness(uint64_t worker);
+
+  // None does while that would leave out more than one machine in eight.
+  [[nodiscard]] bool Lags(uint64_t worker) const;
+
   // Counts the changes to who is live, and the restarts. Each one is signalled.
   [[nodiscard]] uint64_t generation() const { return generation_; }
   Signal& changed() { return changed_; }
+
+  // Counts the changes to who lags as well.
+  [[nodiscard]] uint64_t usable_generation() const { return generation_ + lag_changes_; }
 
  private:
   struct Census {
@@ -85,6 +96,7 @@ class Roster {
     uint32_t machines_known = 0;
     uint32_t machines_usable = 0;
     std::vector<const Member*> usable;
+    std::set<uint64_t> lagging;
   };
 
   [[nodiscard]] const Census& census() const;
@@ -95,6 +107,8 @@ class Roster {
   Instant started_;
   std::map<uint64_t, Member> members_;
   std::set<std::string> draining_;
+  Laggards laggards_;
+  uint64_t lag_changes_ = 0;
   mutable Census census_;
   uint32_t machines_remembered_ = 0;
   int64_t ticks_ = 0;
