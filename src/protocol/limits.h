@@ -38,9 +38,14 @@ struct WorkerMemory {
   [[nodiscard]] constexpr uint64_t CrowdBytes() const {
     return std::clamp<uint64_t>(total_bytes / 8, 4'000'000, 8'000'000) - 4'000'000;
   }
+  // Runs that are kept off the disk. A small worker needs all that it has for its tasks.
+  [[nodiscard]] constexpr uint64_t RunBytes() const {
+    return (total_bytes - std::min(total_bytes, 512 * kMiB)) / 2;
+  }
   // Records being loaded, partitioned, ordered or exported.
   [[nodiscard]] constexpr uint64_t WorkBytes() const {
-    return total_bytes - (3 * FramePoolBytes()) - 14'000'000 - (total_bytes / 10) - CrowdBytes();
+    return total_bytes - (3 * FramePoolBytes()) - 14'000'000 - (total_bytes / 10) - CrowdBytes() -
+           RunBytes();
   }
 
   [[nodiscard]] constexpr uint64_t RecordBytesMax() const {

@@ -35,7 +35,10 @@ struct Job {
 class ExchangeService {
  public:
   explicit ExchangeService(WorkerContext& worker)
-      : worker_(&worker), memory_(worker), drops_(worker.host) {}
+      : worker_(&worker),
+        memory_(worker),
+        run_memory_(worker.memory.RunBytes()),
+        drops_(worker.host) {}
 
   Task<pb::TaskStatus> Run(const pb::RunTask& request) {
     const RunningTask* const task = FindOrStart(request);
@@ -55,7 +58,9 @@ class ExchangeService {
     if (Find(request.job()) != nullptr && request.release()) {
       std::map<Interval, RunFile> runs = std::move(jobs_.at(request.job()).state.runs);
       jobs_.erase(request.job());
-      for (auto& [slots, run] : runs) spares_.Give(std::move(run).GiveUpFile());
+      for (auto& [slots, run] : runs) {
+        if (run.on_disk()) spares_.Give(std::move(run).GiveUpFile());
+      }
       SweepSpares();
     }
     co_return {};
@@ -139,8 +144,11 @@ class ExchangeService {
       job.state.news.NotifyAll();
     }
     if (request.only_ask() && !job.tasks.contains(KeyOf(request.id()))) return nullptr;
-    TaskContext context{
-        .worker = *worker_, .memory = memory_, .spares = spares_, .state = job.state};
+    TaskContext context{.worker = *worker_,
+                        .memory = memory_,
+                        .spares = spares_,
+                        .run_memory = run_memory_,
+                        .state = job.state};
     RunningTask& task =
         job.tasks.try_emplace(KeyOf(request.id()), std::move(context), request).first->second;
     job.idle_sweeps = task.idle_sweeps = 0;
@@ -198,6 +206,7 @@ class ExchangeService {
   WorkerContext* worker_;
   FairMemory memory_;
   SpareFiles spares_;
+  RunMemory run_memory_;
   std::map<uint64_t, Job> jobs_;
   TaskGroup drops_;
 };

@@ -80,13 +80,16 @@ Task<> RunPartitionTask(TaskContext& task, const pb::RunTask& request) {
   }
 
   std::optional<RunFile> run;
-  std::shared_ptr<File> file = task.spares.Take(bytes);
+  // A run is smaller than the memory in which it is made.
+  std::shared_ptr<File> file = task.run_memory.TryCreate(bytes);
+  const bool on_disk = !file;
+  if (on_disk) file = task.spares.Take(bytes);
   co_await task.worker.host.Offload([&] {
     if (!file) file = task.worker.disk.CreateScratch();
-    run.emplace(std::move(file), PlanOf(request.job()), blocks, memory);
+    run.emplace(file, on_disk, PlanOf(request.job()), blocks, memory);
   });
   CHECK(run.has_value());
-  task.worker.counters.bytes_spilled += run->bytes();
+  if (on_disk) task.worker.counters.bytes_spilled += run->bytes();
   task.state.runs.insert_or_assign(slots, std::move(*run));
 }
 

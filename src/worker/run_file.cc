@@ -14,9 +14,9 @@ Error Damaged() { return {ErrorKind::kCorrupt, "a run was damaged on disk"}; }
 
 }  // namespace
 
-RunFile::RunFile(std::shared_ptr<File> file, const ExchangePlan& plan,
+RunFile::RunFile(std::shared_ptr<File> file, bool on_disk, const ExchangePlan& plan,
                  std::span<const NumberedBlock> blocks, std::span<char> scratch)
-    : file_(std::move(file)), cells_(plan.cells) {
+    : file_(std::move(file)), cells_(plan.cells), on_disk_(on_disk) {
   const std::span<const RunMark> marks =
       Partition(plan, blocks, scratch, [this](std::string_view chunk) {
         file_->Write(bytes_, chunk);

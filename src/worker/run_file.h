@@ -1,5 +1,5 @@
-// A run on a worker's disk: its bytes and then its marks, in a file that dies with the process.
-// It is never synced, because it can be made again.
+// A run on a worker's disk or in its memory: its bytes and then its marks, in a file that dies with
+// the process. It is never synced, because it can be made again.
 #pragma once
 
 #include <cstdint>
@@ -36,13 +36,14 @@ class RunFile {
   };
 
   // Writes over whatever `file` holds.
-  RunFile(std::shared_ptr<File> file, const ExchangePlan& plan,
+  RunFile(std::shared_ptr<File> file, bool on_disk, const ExchangePlan& plan,
           std::span<const NumberedBlock> blocks, std::span<char> scratch);
 
   // The piece may outlive the run. Throws kCorrupt.
   [[nodiscard]] Piece PieceOf(CellRange range) const;
 
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  [[nodiscard]] bool on_disk() const { return on_disk_; }
 
   std::shared_ptr<File> GiveUpFile() && { return std::move(file_); }
 
@@ -50,6 +51,7 @@ class RunFile {
   std::shared_ptr<File> file_;
   uint64_t bytes_ = 0;
   uint32_t cells_;
+  bool on_disk_;
 };
 
 }  // namespace eshuf

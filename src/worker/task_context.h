@@ -12,6 +12,7 @@
 #include "protocol/intervals.h"
 #include "worker/context.h"
 #include "worker/run_file.h"
+#include "worker/run_memory.h"
 #include "worker/spare_files.h"
 
 namespace eshuf {
@@ -41,6 +42,7 @@ struct TaskContext {
   WorkerContext& worker;
   FairMemory& memory;
   SpareFiles& spares;
+  RunMemory& run_memory;
   JobState& state;
 
   pb::TaskStatus status;
