@@ -17,6 +17,11 @@ using ByteSink = std::function<void(std::string_view)>;
 
 inline constexpr size_t kChunkBytes = 256 * kKiB;
 
+// How many records ahead to prefetch. Short ones go by faster, and memory takes as long.
+constexpr size_t PrefetchDistance(uint64_t records, uint64_t bytes) {
+  return bytes < 32 * records ? 48 : 8;
+}
+
 // Asks for the start of a record that will be copied a few records from now.
 inline void PrefetchRecord(const char* record, size_t size) {
   const size_t bytes = std::min<size_t>(size, 1024);

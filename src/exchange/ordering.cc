@@ -13,8 +13,6 @@
 namespace eshuf {
 namespace {
 
-constexpr size_t kPrefetchRecords = 8;
-
 // Where a labelled record is, in one word: an address or an offset in the spill file, with a hint
 // of how much to prefetch.
 class Place {
@@ -86,6 +84,7 @@ class SortedRange::Orderer {
 
   void Sort(CellRange range) {
     FindRecords();
+    distance_ = PrefetchDistance(count_, bytes_);
     const std::span<Keyed> items = room_.first(count_);
     ComputeKeys(items);
     SortByKey(items, room_.subspan(count_, count_));
@@ -137,12 +136,12 @@ class SortedRange::Orderer {
     const auto ahead = [&](size_t count) {
       return Place(coming[std::min(count, coming.size() - 1)].value);
     };
-    const Place soon = ahead(kPrefetchRecords);
+    const Place soon = ahead(distance_);
     if (!soon.is_reference()) {
       soon.Prefetch();
       return;
     }
-    __builtin_prefetch(ahead(3 * kPrefetchRecords).label());
+    __builtin_prefetch(ahead(3 * distance_).label());
     const RecordRow row = labels_.Read(soon.label());
     PrefetchRecord(RecordAt(soon, row), row.size);
   }
@@ -154,6 +153,7 @@ class SortedRange::Orderer {
     if (size > bytes_left || row.number >= plan_->records || 2 * (count_ + 1) > room_.size()) {
       throw Error(ErrorKind::kCorrupt, "a piece of a run does not hold the records it should");
     }
+    bytes_ += row.size;
     room_[count_++] = {.key = row.number, .value = place.word()};
     return size;
   }
@@ -250,6 +250,8 @@ class SortedRange::Orderer {
   std::span<char> chunk_;
   std::span<Keyed> room_;  // An item for each record, and as many again for sorting.
   size_t count_ = 0;
+  uint64_t bytes_ = 0;
+  size_t distance_ = 0;
 };
 
 SortedRange::SortedRange(const ExchangePlan& plan, CellRange range, const Pieces& pieces,

@@ -13,8 +13,6 @@
 namespace eshuf {
 namespace {
 
-constexpr size_t kPrefetchRecords = 8;
-
 struct RecordPlace {
   uint32_t block;
   uint32_t index;
@@ -102,7 +100,12 @@ std::span<const RunMark> Partition(const ExchangePlan& plan, std::span<const Num
                                    std::span<char> scratch, const ByteSink& sink,
                                    const PartitionOptions& options) {
   size_t records = 0;
-  for (const NumberedBlock& block : blocks) records += block.sizes.size();
+  size_t bytes = 0;
+  for (const NumberedBlock& block : blocks) {
+    records += block.sizes.size();
+    bytes += block.bytes.size();
+  }
+  const size_t distance = PrefetchDistance(records, bytes);
   const auto cell_of = Carve<uint32_t>(scratch, records);
   const auto places = Carve<RecordPlace>(scratch, records);
   const auto cell_ends = Carve<uint32_t>(scratch, plan.cells);
@@ -131,7 +134,7 @@ std::span<const RunMark> Partition(const ExchangePlan& plan, std::span<const Num
         run.out().Append(BytesOf(std::span(&record, 1)));
         continue;
       }
-      const RecordPlace& soon = places[std::min(next + kPrefetchRecords, records - 1)];
+      const RecordPlace& soon = places[std::min(next + distance, records - 1)];
       PrefetchRecord(bytes_of(soon), soon.size);
       run.out().Append({record, place.size});
     }

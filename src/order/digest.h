@@ -17,7 +17,7 @@ struct Digest {
   uint64_t sum = 0;       // Of the records' hashes, modulo 2^64.
   uint64_t weighted = 0;  // Of hash times number, modulo 2^64.
 
-  void Add(uint64_t number, std::string_view record) {
+  [[gnu::always_inline]] void Add(uint64_t number, std::string_view record) {
     AddHashed(number, record.size(), XXH3_64bits(record.data(), record.size()));
   }
 
