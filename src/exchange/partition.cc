@@ -6,19 +6,10 @@
 
 #include "base/checksum.h"
 #include "base/memory.h"
-#include "exchange/cells.h"
-#include "exchange/record_label.h"
 #include "order/job_key.h"
 
 namespace eshuf {
 namespace {
-
-struct RecordPlace {
-  uint32_t block;
-  uint32_t index;
-  uint32_t offset;
-  uint32_t size;
-};
 
 void ChooseCells(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
                  std::span<uint32_t> cell_of) {
@@ -96,46 +87,48 @@ size_t PartitionScratchBytes(uint64_t records, uint32_t cells) {
          ((cells + 1) * (sizeof(uint32_t) + sizeof(RunMark))) + kChunkBytes + 64;
 }
 
-std::span<const RunMark> Partition(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
-                                   std::span<char> scratch, const ByteSink& sink,
-                                   const PartitionOptions& options) {
+RunIndex::RunIndex(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
+                   std::span<char>& scratch)
+    : blocks(blocks) {
   size_t records = 0;
   size_t bytes = 0;
   for (const NumberedBlock& block : blocks) {
     records += block.sizes.size();
     bytes += block.bytes.size();
   }
-  const size_t distance = PrefetchDistance(records, bytes);
+  prefetch_distance = PrefetchDistance(records, bytes);
   const auto cell_of = Carve<uint32_t>(scratch, records);
-  const auto places = Carve<RecordPlace>(scratch, records);
-  const auto cell_ends = Carve<uint32_t>(scratch, plan.cells);
-  const auto marks = Carve<RunMark>(scratch, plan.cells + 1);
+  places = Carve<RecordPlace>(scratch, records);
+  cell_ends = Carve<uint32_t>(scratch, plan.cells);
   ChooseCells(plan, blocks, cell_of);
   SortByCell(blocks, cell_of, cell_ends, places);
+}
+
+std::span<const RunMark> Partition(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
+                                   std::span<char> scratch, const ByteSink& sink,
+                                   const PartitionOptions& options) {
+  const RunIndex index(plan, blocks, scratch);
+  const auto marks = Carve<RunMark>(scratch, plan.cells + 1);
   if (!options.cell_records.empty()) {
-    std::adjacent_difference(cell_ends.begin(), cell_ends.end(), options.cell_records.begin());
+    std::adjacent_difference(index.cell_ends.begin(), index.cell_ends.end(),
+                             options.cell_records.begin());
   }
 
   const RecordLabels labels(plan.records);
   RunWriter run(Carve<char>(scratch, kChunkBytes), sink);
-  const auto bytes_of = [&](const RecordPlace& place) {
-    return blocks[place.block].bytes.data() + place.offset;
-  };
   marks[0] = run.Mark();
   size_t next = 0;
   for (uint32_t cell = 0; cell < plan.cells; ++cell) {
-    for (; next < cell_ends[cell]; ++next) {
-      const RecordPlace& place = places[next];
-      labels.Write(run.out().Room(RecordLabels::kBytesMax),
-                   {.number = blocks[place.block].first_number + place.index, .size = place.size});
+    for (; next < index.cell_ends[cell]; ++next) {
+      const RecordPlace& place = index.places[next];
+      labels.Write(run.out().Room(RecordLabels::kBytesMax), index.RowOf(place));
       run.out().Advance(labels.BytesFor(place.size));
-      const char* const record = bytes_of(place);
+      const char* const record = index.BytesAt(place);
       if (options.by_reference) {
         run.out().Append(BytesOf(std::span(&record, 1)));
         continue;
       }
-      const RecordPlace& soon = places[std::min(next + distance, records - 1)];
-      PrefetchRecord(bytes_of(soon), soon.size);
+      index.PrefetchAfter(next);
       run.out().Append({record, place.size});
     }
     marks[cell + 1] = run.Mark();

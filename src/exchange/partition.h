@@ -2,13 +2,16 @@
 // A run is a pure function of the plan and the blocks, so anyone can make any part of it again.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <string_view>
 
+#include "exchange/cells.h"
 #include "exchange/chunk_writer.h"
 #include "exchange/plan.h"
+#include "exchange/record_label.h"
 
 namespace eshuf {
 
@@ -31,7 +34,38 @@ struct PartitionOptions {
   std::span<uint32_t> cell_records;  // Unless it is empty, it gets each cell's count.
 };
 
-// The scratch memory that Partition needs.
+struct RecordPlace {
+  uint32_t block;
+  uint32_t index;
+  uint32_t offset;
+  uint32_t size;
+};
+
+// The records of some blocks in the order of their run, but still where the blocks have them.
+struct RunIndex {
+  // Takes its arrays off `scratch`. The blocks must outlive it.
+  RunIndex(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
+           std::span<char>& scratch);
+
+  [[nodiscard]] RecordRow RowOf(const RecordPlace& place) const {
+    return {.number = blocks[place.block].first_number + place.index, .size = place.size};
+  }
+  [[nodiscard]] const char* BytesAt(const RecordPlace& place) const {
+    return blocks[place.block].bytes.data() + place.offset;
+  }
+  // For one who is about to copy places[next], and then the following ones.
+  void PrefetchAfter(size_t next) const {
+    const RecordPlace& soon = places[std::min(next + prefetch_distance, places.size() - 1)];
+    PrefetchRecord(BytesAt(soon), soon.size);
+  }
+
+  std::span<const NumberedBlock> blocks;
+  std::span<RecordPlace> places;
+  std::span<uint32_t> cell_ends;  // Among the places.
+  size_t prefetch_distance;
+};
+
+// The scratch memory that Partition needs. It is enough for a RunIndex and a mark for each cell.
 size_t PartitionScratchBytes(uint64_t records, uint32_t cells);
 
 // Sends the run to `sink`, and returns plan.cells + 1 marks, which live in `scratch`.

@@ -56,11 +56,9 @@ class ExchangeService {
 
   Task<pb::Empty> Keep(const pb::KeepJob& request) {
     if (Find(request.job()) != nullptr && request.release()) {
-      std::map<Interval, RunFile> runs = std::move(jobs_.at(request.job()).state.runs);
+      const auto runs = std::move(jobs_.at(request.job()).state.runs);
       jobs_.erase(request.job());
-      for (auto& [slots, run] : runs) {
-        if (run.on_disk()) spares_.Give(std::move(run).GiveUpFile());
-      }
+      for (const auto& [slots, run] : runs) spares_.Give(run->GiveUpFile());
       SweepSpares();
     }
     co_return {};
@@ -175,14 +173,17 @@ class ExchangeService {
 
   Task<> SendPieces(const pb::Pull& request, Channel& channel) {
     const Job* const job = Find(request.job());
-    std::vector<RunFile::Piece> pieces;
+    std::vector<std::unique_ptr<KeptRun::Piece>> pieces;
     pb::PullReply reply;
     for (const pb::SlotRange& slots : request.runs()) {
       if (job == nullptr || !job->state.runs.contains(IntervalOf(slots))) {
         throw Error(ErrorKind::kNotFound, "the run is not here");
       }
-      pieces.push_back(job->state.runs.at(IntervalOf(slots)).PieceOf(IntervalOf(request)));
-      reply.set_bytes(reply.bytes() + pieces.back().left());
+      if (request.begin() > request.end() || request.end() > job->state.job.cells()) {
+        throw Error(ErrorKind::kInvalid, "the run has only {} cells", job->state.job.cells());
+      }
+      pieces.push_back(job->state.runs.at(IntervalOf(slots))->PieceOf(IntervalOf(request)));
+      reply.set_bytes(reply.bytes() + pieces.back()->left());
     }
 
     auto piece = pieces.begin();
@@ -192,8 +193,8 @@ class ExchangeService {
           std::min(worker_->memory.SendFrameBytes(), reply.bytes() - sent));
       co_await MoveBytes(worker_->host, grant.bytes().size(), [&] {
         for (std::span<char> room = grant.bytes(); !room.empty();) {
-          room = room.subspan(piece->Read(room));
-          if (piece->left() == 0) ++piece;
+          room = room.subspan((*piece)->Read(room));
+          if ((*piece)->left() == 0) ++piece;
         }
       });
       const size_t wire_bytes =
@@ -206,7 +207,7 @@ class ExchangeService {
   WorkerContext* worker_;
   FairMemory memory_;
   SpareFiles spares_;
-  RunMemory run_memory_;
+  MemoryPool run_memory_;
   std::map<uint64_t, Job> jobs_;
   TaskGroup drops_;
 };

@@ -1,5 +1,6 @@
 // Reads some blocks, from this worker's disk if it can, and makes their run.
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -8,6 +9,8 @@
 #include "input/input.h"
 #include "protocol/task_memory.h"
 #include "store/remote_blobs.h"
+#include "worker/run_file.h"
+#include "worker/run_memory.h"
 #include "worker/task_context.h"
 
 namespace eshuf {
@@ -56,6 +59,18 @@ Task<> ReadBlock(WorkerContext& worker, const pb::BlockSource& source, const Blo
   if (!read.ok()) throw Error(ErrorKind::kNotFound, "{}", read.error().what());
 }
 
+Task<std::shared_ptr<KeptRun>> WriteRun(TaskContext& task, std::span<const NumberedBlock> blocks,
+                                        std::span<char> scratch, uint64_t bytes_max) {
+  std::shared_ptr<RunFile> run;
+  std::shared_ptr<File> file = task.spares.Take(bytes_max);
+  co_await task.worker.host.Offload([&] {
+    if (!file) file = task.worker.disk.CreateScratch();
+    run = std::make_shared<RunFile>(std::move(file), PlanOf(task.state.job), blocks, scratch);
+  });
+  task.worker.counters.bytes_spilled += run->bytes();
+  co_return run;
+}
+
 }  // namespace
 
 Task<> RunPartitionTask(TaskContext& task, const pb::RunTask& request) {
@@ -68,7 +83,10 @@ Task<> RunPartitionTask(TaskContext& task, const pb::RunTask& request) {
   uint64_t bytes = PartitionBytesFixed(request.job());
   for (const pb::BlockSource& source : request.blocks()) bytes += PartitionBytesFor(source.block());
   const MemoryPool::Grant grant = co_await task.Begin(bytes);
-  std::span<char> memory = grant.bytes();
+  // With room to keep its blocks, the task has its grant only as its turn, and never touches it.
+  std::optional<MemoryPool::Grant> room = task.run_memory.TryTake(bytes);
+  const auto kept = room ? std::make_shared<MemoryPool::Grant>(std::move(*room)) : nullptr;
+  std::span<char> memory = kept ? kept->bytes() : grant.bytes();
 
   std::vector<NumberedBlock> blocks;
   for (const pb::BlockSource& source : request.blocks()) {
@@ -79,18 +97,15 @@ Task<> RunPartitionTask(TaskContext& task, const pb::RunTask& request) {
     task.status.set_fraction(0.5 * static_cast<double>(blocks.size()) / slots.size());
   }
 
-  std::optional<RunFile> run;
-  // A run is smaller than the memory in which it is made.
-  std::shared_ptr<File> file = task.run_memory.TryCreate(bytes);
-  const bool on_disk = !file;
-  if (on_disk) file = task.spares.Take(bytes);
-  co_await task.worker.host.Offload([&] {
-    if (!file) file = task.worker.disk.CreateScratch();
-    run.emplace(file, on_disk, PlanOf(request.job()), blocks, memory);
-  });
-  CHECK(run.has_value());
-  if (on_disk) task.worker.counters.bytes_spilled += run->bytes();
-  task.state.runs.insert_or_assign(slots, std::move(*run));
+  std::shared_ptr<KeptRun> run;
+  if (kept) {
+    co_await task.worker.host.Offload([&] {
+      run = std::make_shared<RunInMemory>(kept, PlanOf(request.job()), std::move(blocks), memory);
+    });
+  } else {
+    run = co_await WriteRun(task, blocks, memory, bytes);
+  }
+  task.state.runs.insert_or_assign(slots, std::move(run));
 }
 
 }  // namespace eshuf

@@ -1,26 +1,37 @@
-// Where a large worker keeps runs instead of on its disk, for as long as there is room.
-//
-// It is a pool of its own that nobody waits for, so the runs of one job cannot hold up another.
+// A run in a worker's memory. It is only its blocks and an index: a pull copies each record
+// straight from its block into a frame.
 #pragma once
 
 #include <cstdint>
 #include <memory>
+#include <span>
+#include <vector>
 
 #include "base/memory.h"
-#include "io/disk.h"
+#include "exchange/partition.h"
+#include "worker/kept_run.h"
 
 namespace eshuf {
 
-class RunMemory {
+class RunInMemory final : public KeptRun, public std::enable_shared_from_this<RunInMemory> {
  public:
-  explicit RunMemory(uint64_t bytes) : pool_(bytes) {}
+  // Blocks. The blocks and `scratch` lie in `grant`, so only the host's thread may end its last
+  // use.
+  RunInMemory(std::shared_ptr<MemoryPool::Grant> grant, const ExchangePlan& plan,
+              std::vector<NumberedBlock> blocks, std::span<char> scratch);
+  RunInMemory(const RunInMemory&) = delete;
+  RunInMemory& operator=(const RunInMemory&) = delete;
 
-  // A scratch file that can grow to `bytes`, or null if there is no room. Any thread may use it,
-  // but only the host's may destroy it, and it must not outlive this.
-  std::shared_ptr<File> TryCreate(uint64_t bytes);
+  [[nodiscard]] std::unique_ptr<Piece> PieceOf(CellRange range) const override;
 
  private:
-  MemoryPool pool_;
+  class Gatherer;
+
+  std::shared_ptr<MemoryPool::Grant> grant_;
+  std::vector<NumberedBlock> blocks_;
+  RunIndex index_;
+  RecordLabels labels_;
+  std::span<uint64_t> cell_offsets_;  // In the run's bytes, and then their end.
 };
 
 }  // namespace eshuf

@@ -12,7 +12,7 @@ std::shared_ptr<File> SpareFiles::Take(uint64_t bytes) {
 }
 
 void SpareFiles::Give(std::shared_ptr<File> file) {
-  if (file.use_count() > 1) return;
+  if (file.use_count() != 1) return;
   const uint64_t size = file->Size();
   by_size_.emplace(size, Spare{.file = std::move(file)});
 }

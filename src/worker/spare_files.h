@@ -20,7 +20,7 @@ class SpareFiles {
   // The largest file of at most `bytes`, or null. Its contents are arbitrary.
   std::shared_ptr<File> Take(uint64_t bytes);
 
-  // A file that is still being read elsewhere is left to its reader.
+  // Null is ignored. A file that is still being read elsewhere is left to its reader.
   void Give(std::shared_ptr<File> file);
 
   // Returns the files to close: those that have had their sweeps, or all if space is getting short.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -11,8 +12,7 @@
 #include "protocol/exchange.pb.h"
 #include "protocol/intervals.h"
 #include "worker/context.h"
-#include "worker/run_file.h"
-#include "worker/run_memory.h"
+#include "worker/kept_run.h"
 #include "worker/spare_files.h"
 
 namespace eshuf {
@@ -33,7 +33,7 @@ class FairMemory {
 
 struct JobState {
   pb::ExchangeJob job;
-  std::map<Interval, RunFile> runs;
+  std::map<Interval, std::shared_ptr<KeptRun>> runs;
   pb::RunSources sources;
   Signal news;  // The sources changed, or a pull ended.
 };
@@ -42,7 +42,7 @@ struct TaskContext {
   WorkerContext& worker;
   FairMemory& memory;
   SpareFiles& spares;
-  RunMemory& run_memory;
+  MemoryPool& run_memory;  // Nobody waits for it, so the runs of one job never hold up another.
   JobState& state;
 
   pb::TaskStatus status;
