@@ -9,7 +9,7 @@ namespace eshuf {
 
 class IdleMeter {
  public:
-  // From 0 to 1, over the time since it last looked, which it does at most every 50 ms.
+  // From 0 to 1, over the time since it last looked, which it does at most every 100 ms.
   double Share(Instant now);
 
  private:

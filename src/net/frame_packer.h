@@ -1,5 +1,6 @@
 // Compresses data frames for the wire, when that pays: the data shrinks, and the machine has cores
-// to spare, which means that something other than they is what it waits for.
+// to spare, which means that something other than they is what it waits for. The more it has to
+// spare, the harder it tries.
 #pragma once
 
 #include <cstddef>
