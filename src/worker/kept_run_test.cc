@@ -51,7 +51,7 @@ class KeptRunTest : public testing::Test {
 TEST_F(KeptRunTest, MemoryGivesTheBytesThatDiskGivesWhateverTheFrames) {
   const TestFolder folder;
   const Pages scratch(pool_.capacity());
-  const RunFile on_disk(OpenRealDisk(folder.path())->CreateScratch(), plan_, blocks_,
+  const RunFile on_disk(OpenRealDisk(folder.Path(""))->CreateScratch(), plan_, blocks_,
                         scratch.bytes());
   const std::shared_ptr<KeptRun> in_memory = InMemory();
   for (const CellRange range : {CellRange{0, 300}, {0, 1}, {17, 17}, {17, 120}, {299, 300}}) {
