@@ -23,6 +23,7 @@ pb::ExchangeJob JobOf(const ShuffleSpec& spec, const Slots& slots) {
   job.set_slots(slots.size());
   job.set_team(spec.team);
   job.set_attempt(spec.attempt);
+  job.set_copies(spec.copies);
   return job;
 }
 
