@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <queue>
@@ -15,6 +16,7 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
+#include "files/in_parallel.h"
 #include "files/posix_files.h"
 #include "files/storage.h"
 #include "format/tar.h"
@@ -68,23 +70,21 @@ class RunCursor {
   size_t used_ = 0;
 };
 
-}  // namespace
+// A slice with less memory would spill more runs than it can merge.
+constexpr size_t kSliceBytesMin = 4 * kMiB;
 
-class KeyLedger::State {
+// The keys of one range of hashes.
+class Slice {
  public:
-  State(std::string scratch_folder, size_t memory_bytes)
-      : scratch_folder_(std::move(scratch_folder)), memory_bytes_(memory_bytes) {}
+  Slice(std::string scratch_folder, size_t memory_bytes, const std::vector<std::string>& paths)
+      : scratch_folder_(std::move(scratch_folder)), memory_bytes_(memory_bytes), paths_(&paths) {}
 
-  void Add(const pb::SampleKeys::Run& run, uint64_t list) {
+  void Add(std::span<Entry> entries) {
     const std::scoped_lock lock(mutex_);
-    const auto [known, fresh] =
-        files_.try_emplace({run.path(), run.namesakes(), run.part(), list}, paths_.size());
-    if (fresh) paths_.push_back(run.path());
-    if (!added_.emplace(known->second, run.offset()).second) return;
     entries_.reserve(memory_bytes_ / sizeof(Entry) + 1);  // Untouched until it is used.
-    for (const std::string& key : run.keys()) {
-      entries_.push_back({XXH3_64bits(key.data(), key.size()), key, known->second});
-      held_bytes_ += sizeof(Entry) + key.size() + kEntryHeadBytes;
+    for (Entry& entry : entries) {
+      held_bytes_ += sizeof(Entry) + entry.key.size() + kEntryHeadBytes;
+      entries_.push_back(std::move(entry));
       if (held_bytes_ >= memory_bytes_) Spill();
     }
   }
@@ -147,7 +147,7 @@ class KeyLedger::State {
 
   void CheckDiffer(const Entry& one, const Entry& other) const {
     if (one.hash != other.hash || one.key != other.key) return;
-    const auto [first, second] = std::minmax(paths_[one.file], paths_[other.file]);
+    const auto [first, second] = std::minmax((*paths_)[one.file], (*paths_)[other.file]);
     throw Error(ErrorKind::kInvalid,
                 "the key `{}` is in {} and again in {}, so a shuffle could merge two samples. To "
                 "give all samples new keys, use --format webdataset:rekey",
@@ -156,15 +156,59 @@ class KeyLedger::State {
 
   std::string scratch_folder_;
   size_t memory_bytes_;
+  const std::vector<std::string>* paths_;
+  std::mutex mutex_;
+  std::vector<Entry> entries_;
+  size_t held_bytes_ = 0;
+  std::optional<posix::OpenFile> spill_;
+  std::vector<uint64_t> run_bounds_ = {0};
+};
+
+}  // namespace
+
+class KeyLedger::State {
+ public:
+  State(const std::string& scratch_folder, size_t memory_bytes, size_t threads) {
+    const size_t count = std::clamp<size_t>(memory_bytes / kSliceBytesMin, 1, threads);
+    while (slices_.size() < count)
+      slices_.emplace_back(scratch_folder, memory_bytes / count, paths_);
+  }
+
+  void Add(const pb::SampleKeys::Run& run, uint64_t list) {
+    const std::optional<uint32_t> file = FileOfNewRun(run, list);
+    if (!file) return;
+    std::vector<std::vector<Entry>> dealt(slices_.size());
+    for (const std::string& key : run.keys()) {
+      const uint64_t hash = XXH3_64bits(key.data(), key.size());
+      dealt[ShareStart(dealt.size(), hash >> 32, 1ULL << 32)].push_back({hash, key, *file});
+    }
+    for (size_t slice = 0; slice < dealt.size(); ++slice) {
+      if (!dealt[slice].empty()) slices_[slice].Add(dealt[slice]);
+    }
+  }
+
+  void CheckDistinct() {
+    InParallel(slices_.size(), slices_.size(),
+               [&](size_t slice) { slices_[slice].CheckDistinct(); });
+  }
+
+ private:
+  // No value if the run was added before.
+  std::optional<uint32_t> FileOfNewRun(const pb::SampleKeys::Run& run, uint64_t list) {
+    const std::scoped_lock lock(mutex_);
+    const auto [known, fresh] =
+        files_.try_emplace({run.path(), run.namesakes(), run.part(), list}, paths_.size());
+    if (fresh) paths_.push_back(run.path());
+    if (!added_.emplace(known->second, run.offset()).second) return std::nullopt;
+    return known->second;
+  }
+
   std::mutex mutex_;
   std::map<std::tuple<std::string, uint32_t, uint32_t, uint64_t>, uint32_t>
       files_;  // Into `paths_`.
   std::vector<std::string> paths_;
   std::set<std::pair<uint32_t, uint64_t>> added_;  // A file, and an offset in it.
-  std::vector<Entry> entries_;
-  size_t held_bytes_ = 0;
-  std::optional<posix::OpenFile> spill_;
-  std::vector<uint64_t> run_bounds_ = {0};
+  std::deque<Slice> slices_;
 };
 
 bool HasKeys(const pb::Format& format) { return format.name() == "webdataset"; }
@@ -187,8 +231,8 @@ pb::SampleKeys KeysOf(const pb::Format& format, const RecordBatch& batch) {
   return keys;
 }
 
-KeyLedger::KeyLedger(std::string scratch_folder, size_t memory_bytes)
-    : state_(std::make_unique<State>(std::move(scratch_folder), memory_bytes)) {}
+KeyLedger::KeyLedger(const std::string& scratch_folder, size_t memory_bytes, size_t threads)
+    : state_(std::make_unique<State>(scratch_folder, memory_bytes, threads)) {}
 
 KeyLedger::~KeyLedger() = default;
 

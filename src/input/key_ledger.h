@@ -21,7 +21,8 @@ pb::SampleKeys KeysOf(const pb::Format& format, const RecordBatch& batch);
 // to a file without a name in `scratch_folder`. Calls block.
 class KeyLedger {
  public:
-  KeyLedger(std::string scratch_folder, size_t memory_bytes);
+  // Up to `threads` share the sorting.
+  KeyLedger(const std::string& scratch_folder, size_t memory_bytes, size_t threads = 1);
   KeyLedger(const KeyLedger&) = delete;
   KeyLedger& operator=(const KeyLedger&) = delete;
   ~KeyLedger();

@@ -18,7 +18,7 @@ TEST(KeyLedger, FindsTheOneRepeatWhetherOrNotItSpills) {
   for (const size_t memory_bytes : {4 * kKiB, 300 * kKiB, 64 * kMiB}) {
     for (const uint64_t second : {19'999, 20'000}) {
       const TestFolder scratch;
-      KeyLedger ledger(scratch.Path(), memory_bytes);
+      KeyLedger ledger(scratch.Path(), memory_bytes, 4);
       ledger.Add(Keys("a.tar", 0, 20'000));
       ledger.Add(Keys("b.tar", second, 20'000));
       EXPECT_TRUE(std::filesystem::is_empty(scratch.Path()));

@@ -82,7 +82,7 @@ SharedInput::SharedInput(const Inputs& inputs, const Budget& budget,
                          const std::string& scratch_folder, const ProgressSink& progress)
     : format_(&inputs.format),
       large_limits_(budget.large_limits()),
-      keys_(scratch_folder, budget.key_ledger_bytes()),
+      keys_(scratch_folder, budget.key_ledger_bytes(), budget.threads()),
       progress_(progress, "reading", FileBytesIfKnown(inputs)) {}
 
 Digest SharedInput::Read(const pb::InputUnit& unit, const Reader& reader) {
