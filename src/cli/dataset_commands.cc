@@ -17,6 +17,7 @@
 #include "cli/table.h"
 #include "client/load_upload.h"
 #include "input/input.h"
+#include "launch/machine.h"
 #include "s3/location.h"
 
 namespace eshuf {
@@ -39,7 +40,10 @@ AddOptions OptionsFor(const Arguments& arguments) {
   if (slash == std::string_view::npos || !part || !parts || *part >= *parts) {
     throw Error(ErrorKind::kInvalid, "--part {}: give I/N, with I from 0 to N-1", text);
   }
-  return {.dataset = arguments.name, .part = *part, .parts = *parts};
+  const auto is_own = [](const std::string& host) {
+    return std::ranges::any_of(Resolve(host), IsOwnAddress);
+  };
+  return {.dataset = arguments.name, .part = *part, .parts = *parts, .is_own_host = is_own};
 }
 
 void MakeAbsolute(Inputs& inputs) {

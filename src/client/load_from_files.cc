@@ -10,6 +10,7 @@
 namespace eshuf {
 namespace {
 
+constexpr uint64_t kUnitBytesMin = 12 * kMiB;
 constexpr size_t kUnitsPerWorker = 4;
 constexpr size_t kUnitsAtOnceMax = 256;
 constexpr size_t kCopiesAtOnce = 256;
@@ -40,11 +41,16 @@ std::vector<pb::InputUnit> FitToRequests(const std::vector<pb::InputUnit>& units
 
 class FileSource : public BatchSource {
  public:
-  explicit FileSource(const Inputs& inputs) : inputs_(&inputs) {}
+  FileSource(const Inputs& inputs, unsigned cores) : inputs_(&inputs), cores_(cores) {}
 
   [[nodiscard]] pb::Format format() const override { return inputs_->format; }
 
   size_t Plan(uint64_t unit_bytes) override {
+    uint64_t total_bytes = 0;
+    for (const pb::InputFile& file : inputs_->files) total_bytes += file.size();
+    // Compressed files are never split, so a few of them in one unit would leave cores idle.
+    unit_bytes =
+        std::min(unit_bytes, std::max(total_bytes / (4 * uint64_t{cores_}), kUnitBytesMin));
     units_ = FitToRequests(PlanUnits(*inputs_, unit_bytes));
     return units_.size();
   }
@@ -62,6 +68,7 @@ class FileSource : public BatchSource {
 
  private:
   const Inputs* inputs_;
+  unsigned cores_;
   std::vector<pb::InputUnit> units_;
 };
 
@@ -71,7 +78,7 @@ class FileLoader : public UnitLoader {
       : part_(&part),
         session_(&part.session),
         in_place_(in_place),
-        source_(inputs),
+        source_(inputs, part.session.host().cores()),
         here_(MakeSourceLoader(part, source_)) {}
 
   Task<size_t> Plan() override { return here_->Plan(); }

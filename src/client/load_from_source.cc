@@ -12,7 +12,7 @@
 namespace eshuf {
 namespace {
 
-// For blocks being read, and as much again for blocks being sent.
+// For blocks being sent. Each core also has one that is being read.
 constexpr uint64_t kBufferBytes = 512 * kMiB;
 
 // Any reader may have the window that zstd allows by default, and two at a time that of --long=31.
@@ -65,7 +65,7 @@ class Pass {
         tasks_(*host_) {}
 
   Task<> Run() {
-    const size_t readers = std::min({units_.size(), blocks_max_, size_t{host_->cores()}});
+    const size_t readers = std::min<size_t>(units_.size(), host_->cores());
     for (size_t reader = 0; reader < readers; ++reader) tasks_.Spawn(ReadUnits());
     co_await tasks_.Join();
   }

@@ -19,14 +19,17 @@ constexpr size_t kLagFactor = 4;
 Placer::Placer(Host& host, const pb::UploadRequest& upload)
     : host_(&host),
       start_(LoadAs<uint64_t>(Sha256(upload.dataset()).data()) +
-             ShareStart(kWhole, upload.part(), upload.parts())) {}
+             ShareStart(kWhole, upload.part(), upload.parts())),
+      parts_(upload.parts()) {}
 
 void Placer::Offer(const pb::UploadGrant& grant) {
   for (auto& [id, worker] : workers_) worker.offered = false;
   lines_ = {};
   const uint64_t count = grant.workers().size();
   uint64_t turn = count - ShareStart(count, start_, kWhole);
+  std::set<std::string_view> machines;
   for (const pb::UploadGrant::Worker& said : grant.workers()) {
+    machines.insert(said.machine());
     const uint64_t id = said.address().peer().id();
     const auto [entry, is_new] = workers_.try_emplace(id);
     Worker& worker = entry->second;
@@ -37,18 +40,33 @@ void Placer::Offer(const pb::UploadGrant& grant) {
     lines_[0].insert(worker.ranks[0]);
     lines_[1].insert(worker.ranks[1]);
   }
+  // Uneven parts then make first copies uneven, and only further copies let a job even that out.
+  may_keep_first_ = parts_ >= machines.size() && grant.copies() > 1;
+}
+
+Placer::Worker* Placer::NextInLine(bool first,
+                                   const std::function<bool(const std::string&)>& machine_fits) {
+  const std::set<Rank>& line = lines_[first ? 1 : 0];
+  Worker* chosen = nullptr;
+  for (const auto& [bytes, tie, id] : line) {
+    Worker& worker = workers_.at(id);
+    if (IsShunned(worker) || !machine_fits(worker.said.machine())) continue;
+    if (chosen == nullptr || worker.calls < chosen->calls) chosen = &worker;
+    if (worker.calls < kLagFactor * DivideUp(calls_ + 1, line.size())) break;
+  }
+  return chosen;
 }
 
 std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob) {
   const bool first = blob.holders().empty();
-  const std::set<Rank>& line = lines_[first ? 1 : 0];
   const std::set<std::string_view> taken = MachinesOf(blob);
   Worker* chosen = nullptr;
-  for (const auto& [bytes, tie, id] : line) {
-    Worker& worker = workers_.at(id);
-    if (IsShunned(worker) || taken.contains(worker.said.machine())) continue;
-    if (chosen == nullptr || worker.calls < chosen->calls) chosen = &worker;
-    if (worker.calls < kLagFactor * DivideUp(calls_ + 1, line.size())) break;
+  if (first && own_machine_ && may_keep_first_) {
+    chosen = NextInLine(first, [&](const std::string& machine) { return machine == own_machine_; });
+  }
+  if (chosen == nullptr) {
+    chosen =
+        NextInLine(first, [&](const std::string& machine) { return !taken.contains(machine); });
   }
   if (chosen == nullptr) return std::nullopt;
   ++chosen->calls;

@@ -3,11 +3,14 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <string_view>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "io/host.h"
@@ -31,6 +34,10 @@ class Placer {
 
   // Makes the grant's workers the ones to choose from.
   void Offer(const pb::UploadGrant& grant);
+
+  // The client runs on this machine. If every machine can be expected to load a part, first copies
+  // stay there, which saves one trip over the wire in three.
+  void SetOwnMachine(std::string machine) { own_machine_ = std::move(machine); }
 
   // A worker on a machine that holds no copy of the blob yet, if one is not failing just now.
   // Report each choice's outcome to Settle.
@@ -68,11 +75,15 @@ class Placer {
     Instant shunned_until;
   };
 
+  Worker* NextInLine(bool first, const std::function<bool(const std::string&)>& machine_fits);
   [[nodiscard]] bool IsShunned(const Worker& worker) const;
   void Give(Worker& worker, bool first, int64_t bytes);
 
   Host* host_;
   uint64_t start_;  // Where this part begins its round, as a fraction of 2^64.
+  uint32_t parts_;
+  std::optional<std::string> own_machine_;
+  bool may_keep_first_ = false;
   std::map<uint64_t, Worker> workers_;
   std::array<std::set<Rank>, 2> lines_;  // Of the offered workers.
   size_t calls_ = 0;

@@ -50,6 +50,24 @@ class PlacerTest : public testing::Test {
   std::unique_ptr<RealHost> host_ = RealHost::Make();
 };
 
+TEST_F(PlacerTest, FirstCopiesStayOnTheClientsMachineOnlyIfOthersEvenThatOut) {
+  for (const auto& [parts, copies, machines] :
+       {std::tuple(4, 3, 1), std::tuple(3, 3, 4), std::tuple(4, 1, 4)}) {
+    pb::UploadGrant grant = GrantOf(16, 4);
+    grant.set_copies(copies);
+    Placer placer = MakePlacer(grant, 0, parts);
+    placer.SetOwnMachine("2");
+    std::set<uint64_t> firsts;
+    for (int block = 0; block < 32; ++block) {
+      const pb::Blob blob = Place(placer, copies);
+      EXPECT_EQ(placer.MachinesOf(blob).size(), copies);
+      firsts.insert(blob.holders(0));
+    }
+    EXPECT_EQ(firsts.size(), 4 * machines);
+    EXPECT_TRUE(firsts.contains(2));
+  }
+}
+
 TEST_F(PlacerTest, SmallPartsThatKnowNothingOfEachOtherAreEvenTogether) {
   std::map<uint64_t, int> blocks;
   for (uint32_t part = 0; part < 50; ++part) {

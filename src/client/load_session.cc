@@ -1,9 +1,11 @@
 #include "client/load_session.h"
 
 #include <chrono>
+#include <map>
 #include <utility>
 
 #include "base/bytes.h"
+#include "io/address.h"
 #include "store/remote_blobs.h"
 
 namespace eshuf {
@@ -41,6 +43,20 @@ Task<> UploadSession::Renew() {
   bulk_.set_pass(grant.pass());
   placer_.Offer(grant);
   grant_ = std::move(grant);
+}
+
+Task<> UploadSession::FindOwnMachine(const std::function<bool(const std::string&)>& is_own_host) {
+  std::map<std::string, std::string> addresses;  // One for each machine.
+  for (const pb::UploadGrant::Worker& worker : grant_.workers()) {
+    addresses.try_emplace(worker.machine(), worker.address().peer().address());
+  }
+  co_await host().Offload([&] {
+    std::erase_if(addresses,
+                  [&](const auto& entry) { return !is_own_host(SplitAddress(entry.second).host); });
+  });
+  if (addresses.empty()) co_return;
+  bulk_.set_address(addresses.begin()->second);
+  if (addresses.size() == 1) placer_.SetOwnMachine(addresses.begin()->first);
 }
 
 Task<> UploadSession::KeepRenewing() {

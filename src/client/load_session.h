@@ -1,6 +1,7 @@
 // One upload's dealings with the coordinators: the grant, its renewal and the seal.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/signal.h"
@@ -20,6 +21,9 @@ class UploadSession {
 
   // Begins the upload, or renews its pass and the list of workers.
   Task<> Renew();
+
+  // After the first grant: looks for workers on this machine. See AddOptions::is_own_host.
+  Task<> FindOwnMachine(const std::function<bool(const std::string&)>& is_own_host);
 
   // Renews until cancelled: in good time, and soon after Complain. Outlasts absent coordinators,
   // but throws if the upload was removed or the token revoked.

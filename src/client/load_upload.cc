@@ -43,8 +43,9 @@ class Upload {
     result_.summary.set_in_place(in_place);
   }
 
-  Task<AddResult> Run() {
+  Task<AddResult> Run(const AddOptions& options) {
     co_await session_->Renew();
+    if (options.is_own_host) co_await session_->FindOwnMachine(options.is_own_host);
     Result<> outcome =
         co_await Try(Race(session_->host(), LoadAndSeal(), session_->KeepRenewing()));
     if (!outcome.ok()) co_await session_->Abandon();
@@ -153,14 +154,14 @@ Task<AddResult> AddFromSource(ApiClient& api, AddOptions options, BatchSource& s
   PartLoad part(api, RequestFor(options), source.format(), std::move(options.on_progress));
   const std::unique_ptr<UnitLoader> loader = MakeSourceLoader(part, source);
   Upload upload(part, *loader);
-  co_return co_await upload.Run();
+  co_return co_await upload.Run(options);
 }
 
 Task<AddResult> AddFiles(ApiClient& api, AddOptions options, const Inputs& inputs, bool in_place) {
   PartLoad part(api, RequestFor(options), inputs.format, std::move(options.on_progress));
   const std::unique_ptr<UnitLoader> loader = MakeFileLoader(part, inputs, in_place);
   Upload upload(part, *loader, in_place ? HashOfPlaces(inputs) : 0);
-  co_return co_await upload.Run();
+  co_return co_await upload.Run(options);
 }
 
 }  // namespace eshuf

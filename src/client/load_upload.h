@@ -38,6 +38,9 @@ struct AddOptions {
   uint32_t part = 0;
   uint32_t parts = 1;
   std::function<void(uint64_t file_bytes_read)> on_progress;
+
+  // Whether a host's name or address is this machine's. It may block, and may be left empty.
+  std::function<bool(const std::string&)> is_own_host;
 };
 
 struct AddResult {
