@@ -10,6 +10,8 @@ import shutil
 import ssl
 import subprocess
 import time
+import urllib.parse
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -402,6 +404,28 @@ class TestNode:
         nodes.launch(0)
         wait_until(lambda: len(voters(witness) - {old_id}) == 3, "three members vote")
         assert_epoch(nodes, job, tmp_path)
+
+    def test_a_reader_is_sent_to_a_worker_on_its_own_machine(self, make_nodes, tmp_path):
+        nodes = make_nodes(named=1)
+        for index in range(4):
+            nodes.launch(index)
+        nodes.await_workers(4)
+        job = commit_epoch(nodes, tmp_path)
+        url = nodes.run("urls", job).decode().strip()
+
+        def server_for(host, headers):
+            connection = http.client.HTTPConnection(nodes.host(0), 7400, source_address=(host, 0))
+            with contextlib.closing(connection):
+                connection.request("GET", urllib.parse.urlsplit(url).path, headers=headers)
+                location = connection.getresponse().headers["Location"]
+            with urllib.request.urlopen(location) as response:
+                assert response.read() == nodes.run("cat", job)
+            return urllib.parse.urlsplit(location).hostname
+
+        hosts = [nodes.host(index) for index in range(4)]
+        assert [server_for(host, {}) for host in hosts] == hosts
+        holders = {server_for(host, {"X-Forwarded-For": "192.0.2.1"}) for host in hosts}
+        assert len(holders) <= 2
 
     def test_five_members_take_back_two_empty_ones(self, make_nodes, tmp_path):
         nodes = make_nodes(named=5)

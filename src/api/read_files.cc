@@ -11,6 +11,7 @@
 #include "epoch/numbers.h"
 #include "epoch/shard_range.h"
 #include "epoch/ticket.h"
+#include "io/address.h"
 
 namespace eshuf {
 namespace {
@@ -58,7 +59,34 @@ HttpResponse ManifestResponse(const HttpRequest& request, const EpochLayout& lay
           .body = json.substr(range.begin, range.end - range.begin)};
 }
 
-// Sends a GET on to a holder of the first record that it asks for, and answers all else here.
+// The live workers on the machine that the request came from, unless a proxy passed it on.
+std::vector<std::string> UrlsBeside(const Roster& roster, const HttpRequest& request) {
+  if (request.peer.empty() || request.headers.contains("forwarded") ||
+      request.headers.contains("x-forwarded-for")) {
+    return {};
+  }
+  const std::string ip = SplitAddress(request.peer).host;
+  std::vector<std::string> urls;
+  for (const Member* const worker : roster.Usable()) {
+    if (std::ranges::count(worker->said.ips(), ip) > 0) urls.push_back(worker->said.url());
+  }
+  return urls;
+}
+
+// A worker fetches what it does not hold, so only through one on the reader's machine does a byte
+// cross the wire just once. Holders of the first bytes come next.
+std::string ChooseServer(ReadContext& reads, const HttpRequest& request, const pb::Blob& first) {
+  const Roster& roster = reads.coordinator.fleet.roster;
+  std::vector<std::string> urls = LiveUrls(roster, first);
+  if (const std::vector<std::string> beside = UrlsBeside(roster, request); !beside.empty()) {
+    std::erase_if(urls,
+                  [&](const std::string& url) { return std::ranges::count(beside, url) == 0; });
+    if (urls.empty()) urls = beside;
+  }
+  return urls[reads.coordinator.host.Random() % urls.size()];
+}
+
+// Sends a GET for records on to a worker, and answers all else here.
 HttpResponse ShardResponse(ReadContext& reads, const HttpRequest& request,
                            const CommittedEpoch& epoch, const std::string& name,
                            const std::string& signed_folder) {
@@ -79,9 +107,8 @@ HttpResponse ShardResponse(ReadContext& reads, const HttpRequest& request,
     response.headers["content-length"] = std::to_string(range.end - range.begin);
     return response;
   }
-  const std::vector<std::string> urls =
-      LiveUrls(reads.coordinator.fleet.roster, epoch.layout->epoch().segments(first).blob());
-  const std::string& url = urls[reads.coordinator.host.Random() % urls.size()];
+  const std::string url =
+      ChooseServer(reads, request, epoch.layout->epoch().segments(first).blob());
   return {.status = 307,
           .headers = {{"location", fmt::format("{}{}/{}", url, signed_folder, name)},
                       {"cache-control", "no-store"}}};

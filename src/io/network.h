@@ -31,6 +31,9 @@ class Stream {
   // Return once the matching call may make progress. They may return early.
   virtual Task<> Readable() = 0;
   virtual Task<> Writable() = 0;
+
+  // The other end's "HOST:PORT", if that is known.
+  [[nodiscard]] virtual std::string_view peer() const { return {}; }
 };
 
 class Listener {

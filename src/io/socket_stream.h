@@ -23,6 +23,7 @@ class SocketStream final : public Stream {
   size_t TryWrite(std::span<const std::string_view> pieces) override;
   Task<> Readable() override;
   Task<> Writable() override;
+  [[nodiscard]] std::string_view peer() const override { return peer_; }
 
   [[nodiscard]] int descriptor() const;
 

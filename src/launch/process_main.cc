@@ -72,13 +72,17 @@ void RunWorkerProcess(Process& process) {
   };
   const auto rpc = listen(0);
   const auto http = WithTls(listen(1), settings);
+  const auto report = [ips = Resolve(settings.advertised_host)](pb::Heartbeat& heartbeat) {
+    ReportUsage(heartbeat);
+    heartbeat.mutable_ips()->Add(ips.begin(), ips.end());
+  };
   WorkerOptions options{.name = process.name,
                         .machine = settings.local ? process.name : settings.machine,
                         .secret = process.secret,
                         .memory_bytes = settings.memory_bytes,
                         .address = advertised(*rpc),
                         .url = settings.UrlOf(advertised(*http)),
-                        .report_usage = ReportUsage};
+                        .report_usage = report};
   for (const std::string& base : settings.coordinators) {
     options.coordinators.push_back(AddressAt(base, kRpcPort));
   }

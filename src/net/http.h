@@ -25,6 +25,7 @@ struct HttpRequest {
   HttpQuery query;
   HttpHeaders headers;
   std::string body;
+  std::string peer;  // On a server: as Stream::peer.
 };
 
 struct HttpResponse {

@@ -176,7 +176,8 @@ class Server {
   Task<bool> Answer(HttpMessage message, Reply& reply) {
     HttpResponse failure;
     try {
-      const HttpRequest request = RequestOf(std::move(message));
+      HttpRequest request = RequestOf(std::move(message));
+      request.peer = reply.stream().peer();
       co_await handler_(request, reply);
       if (reply.begun()) co_return true;
       failure = InternalError("the handler gave no answer");

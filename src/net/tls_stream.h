@@ -39,6 +39,7 @@ class TlsStream final : public Stream {
   size_t TryWrite(std::span<const std::string_view> pieces) override;
   Task<> Readable() override;
   Task<> Writable() override;
+  [[nodiscard]] std::string_view peer() const override { return plain_->peer(); }
 
  private:
   static const BIO_METHOD* Transport();
