@@ -212,6 +212,22 @@ def test_a_second_writer_is_refused_and_an_interrupt_cleans_up(eshuf, proxy, buc
     assert not bucket.list_keys()
 
 
+@pytest.mark.parametrize("number", [signal.SIGKILL])
+def test_an_upload_that_was_cut_off_leaves_no_parts(eshuf, proxy, bucket, tmp_path, number):
+    path = write_records(tmp_path / "a.txt", lines(20_000))
+    command = ["shuffle", path, "-o", bucket.url("out"), "--shards=1"]
+    proxy.meddle = lambda request: "throttle" if "partNumber=2" in request.path else None
+    with eshuf.start(*command) as first:
+        wait_until(lambda: any(fault for *_, fault in proxy.requests), "one part is stored")
+        assert bucket.unfinished_uploads("out/shard-00000.txt")
+        first.send_signal(number)
+    if number == signal.SIGKILL:
+        proxy.meddle = lambda request: None
+        bucket.server.call("DELETE", f"/{bucket.name}/out/.eshuf-draft")
+        eshuf.run(*command)
+    assert not bucket.unfinished_uploads("out/shard-00000.txt")
+
+
 @pytest.mark.sanitized
 def test_workers_load_and_export_objects_through_every_fault(s3_cluster, proxy, bucket, tmp_path):
     records = fill(bucket)

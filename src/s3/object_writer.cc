@@ -32,15 +32,6 @@ ObjectWriter::ObjectWriter(S3Location location)
   CHECK(EVP_DigestInit(sha256_.get(), EVP_sha256()) == 1);
 }
 
-ObjectWriter::~ObjectWriter() {
-  if (upload_id_.empty()) return;
-  // One attempt: the failure that led here must not be held up, or hidden.
-  const S3Connection::Lease s3 = S3Connection::Borrow();
-  const S3Request abort{
-      .method = "DELETE", .location = location_, .query = {{"uploadId", upload_id_}}};
-  std::ignore = s3->Run(Try(Within(s3->host(), 5s, "aborting an upload", s3->Open(abort))));
-}
-
 void ObjectWriter::Append(std::string_view bytes) {
   while (!bytes.empty()) {
     if (spooled_bytes_ == S3PartBytes(part_etags_.size())) SendPart();
@@ -54,13 +45,13 @@ void ObjectWriter::Append(std::string_view bytes) {
 }
 
 void ObjectWriter::Commit() {
-  if (upload_id_.empty()) {
+  if (!upload_) {
     SendSpool({});
     return;
   }
   SendPart();
   Complete();
-  upload_id_.clear();
+  upload_->NoteCompleted();
 }
 
 HttpResponse ObjectWriter::Send(std::string method, HttpQuery query, HttpHeaders headers,
@@ -98,18 +89,24 @@ void ObjectWriter::SendPart() {
   if (part_etags_.size() == kS3PartsMax) {
     throw Error(ErrorKind::kInvalid, "{}: too large for S3; use more shards", location_.Url());
   }
-  if (upload_id_.empty()) {
+  if (!upload_) {
     mark_ = Hex(SecureRandomBytes(16));
     const HttpResponse begun =
         Send("POST", {{"uploads", ""}}, {{std::string(kMarkHeader), mark_}}, "");
-    upload_id_ = TextAt(ParseXml(begun.body), "InitiateMultipartUploadResult.UploadId");
-    if (upload_id_.empty()) {
+    std::string id = TextAt(ParseXml(begun.body), "InitiateMultipartUploadResult.UploadId");
+    if (id.empty()) {
       throw Error(ErrorKind::kInvalid, "{}: the endpoint began no upload", location_.Url());
     }
+    upload_.emplace(location_, std::move(id));
   }
-  const HttpResponse sent =
-      SendSpool({{"partNumber", std::to_string(part_etags_.size() + 1)}, {"uploadId", upload_id_}});
-  part_etags_.emplace_back(HeaderOf(sent.headers, "etag"));
+  try {
+    const HttpResponse sent = SendSpool(
+        {{"partNumber", std::to_string(part_etags_.size() + 1)}, {"uploadId", upload_->id()}});
+    part_etags_.emplace_back(HeaderOf(sent.headers, "etag"));
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kNotFound) throw;
+    throw Error(ErrorKind::kUnavailable, "{}: another attempt ended this upload", location_.Url());
+  }
 }
 
 void ObjectWriter::Complete() {
@@ -120,7 +117,7 @@ void ObjectWriter::Complete() {
     part.put("ETag", part_etags_[index]);
   }
   try {
-    const HttpResponse done = Send("POST", {{"uploadId", upload_id_}}, {}, FormatXml(xml));
+    const HttpResponse done = Send("POST", {{"uploadId", upload_->id()}}, {}, FormatXml(xml));
     if (ParseXml(done.body).count("CompleteMultipartUploadResult") > 0) return;
   } catch (const Error& error) {
     // The upload is gone also if an attempt completed it, and the answer was lost.

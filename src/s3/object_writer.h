@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "base/bytes.h"
 #include "io/disk.h"
 #include "s3/connection.h"
+#include "s3/open_uploads.h"
 
 namespace eshuf {
 
@@ -25,9 +27,6 @@ constexpr uint64_t S3PartBytes(uint64_t index) { return (8 * kMiB) << (index / 1
 class ObjectWriter {
  public:
   explicit ObjectWriter(S3Location location);
-  ObjectWriter(const ObjectWriter&) = delete;
-  ObjectWriter& operator=(const ObjectWriter&) = delete;
-  ~ObjectWriter();  // Aborts an unfinished upload.
 
   void Append(std::string_view bytes);
   void Commit();
@@ -43,7 +42,7 @@ class ObjectWriter {
   uint64_t spooled_bytes_ = 0;
   std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> sha256_;
   std::string mark_;  // Random, and kept with a multipart object, so that it can be told as ours.
-  std::string upload_id_;
+  std::optional<OpenUpload> upload_;
   std::vector<std::string> part_etags_;
 };
 
