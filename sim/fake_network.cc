@@ -42,7 +42,7 @@ class FakeStream final : public Stream {
   std::optional<size_t> TryRead(std::span<char> into) override {
     size_t count = 0;
     while (count < into.size() && !in_->packets.empty() && Arrived()) {
-      const std::string& bytes = in_->packets.front().bytes;
+      const Pipe::Bytes& bytes = in_->packets.front().bytes;
       const size_t copied = bytes.copy(&into[count], into.size() - count, in_->front_read);
       count += copied;
       in_->front_read += copied;
@@ -63,7 +63,7 @@ class FakeStream final : public Stream {
     for (const std::string_view piece : pieces) size += piece.size();
     size = std::min(size, board_->speeds.window_bytes - out_->unread);
     if (size == 0) return 0;
-    std::string bytes;
+    Pipe::Bytes bytes;
     bytes.reserve(size);
     for (const std::string_view piece : pieces) bytes += piece.substr(0, size - bytes.size());
     MaybeFlip(bytes);
@@ -102,7 +102,7 @@ class FakeStream final : public Stream {
     return out_->last_arrival = std::max(out_->last_arrival, earliest) + on_the_wire;
   }
 
-  void MaybeFlip(std::string& bytes) {
+  void MaybeFlip(Pipe::Bytes& bytes) {
     const int chance = std::max(out_->from->flip_percent, out_->to->flip_percent);
     Dice& dice = world_->dice();
     if (chance == 0 || !connection_->checksummed || !dice.Percent(chance)) return;

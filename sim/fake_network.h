@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <ext/malloc_allocator.h>
 #include <list>
 #include <map>
 #include <memory>
@@ -29,9 +30,11 @@ class FakeListener;
 
 // Bytes on their way in one direction.
 struct Pipe {
+  // On a real machine these are the kernel's, so they bypass operator new and the meter of heaps.
+  using Bytes = std::basic_string<char, std::char_traits<char>, __gnu_cxx::malloc_allocator<char>>;
   struct Packet {
     Instant arrives;
-    std::string bytes;
+    Bytes bytes;
   };
   enum class End : uint8_t { kOpen, kClosed, kReset, kVanished };
 
