@@ -61,6 +61,9 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
                       CoordinatorOptions options) {
   if (options.address.empty()) options.address = rpc_listener.address();
   RpcClient rpc(host, MakeClusterPass(options.secret));
+  // Large jobs keep calls open to every worker, so one idle connection each would leave none, and
+  // every step of a small job would begin with two round trips for a new one.
+  rpc.set_spare_max(4096);
   RpcServer server(host, options.secret, 0, [&host] { return host.UnixSeconds(); });
   Roster roster(host, server);
   const Fleet fleet{host, rpc, roster};

@@ -126,7 +126,7 @@ Task<pb::Epoch> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress
       std::exchange(surveys, {}));
 
   while (true) {
-    const std::vector<pb::Segment> segments = co_await driver.Run(progress);
+    std::vector<pb::Segment> segments = co_await driver.Run(progress);
     progress.phase = "committing";
     CheckWhole(segments, spec.cells, input);
     const std::optional<std::vector<pb::Shard>> shards = co_await CutShards(
@@ -134,7 +134,7 @@ Task<pb::Epoch> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress
           driver.DropHolder(IntervalOf(segment), holder);
         });
     if (!shards) continue;
-    epoch.mutable_segments()->Add(segments.begin(), segments.end());
+    for (pb::Segment& segment : segments) *epoch.add_segments() = std::move(segment);
     epoch.mutable_shards()->Add(shards->begin(), shards->end());
     driver.Release();
     co_return epoch;

@@ -13,9 +13,6 @@ constexpr Duration kServerPatience = 30s;
 constexpr size_t kChallengeBytes = 16;
 constexpr uint32_t kHelloBytesMax = 256;
 
-// Beyond this many idle connections, only one is kept for each peer.
-constexpr size_t kSpareConnectionsMax = 256;
-
 std::string KeyFor(std::string_view secret, std::string_view claims) {
   return HmacSha256(secret, fmt::format("eshuf-pass-1:{}", claims));
 }
@@ -48,7 +45,7 @@ pb::Pass MakeClusterPass(std::string_view secret) {
 void RpcClient::Call::Finish() {
   auto& idle = client_->idle_;
   if (pass_changes_ == client_->pass_changes_ && idle.size() < client_->idle_max_ &&
-      (idle.size() < kSpareConnectionsMax || !idle.contains(peer_))) {
+      (idle.size() < client_->spare_max_ || !idle.contains(peer_))) {
     idle.emplace(std::move(peer_), std::move(channel_));
   }
   channel_.reset();

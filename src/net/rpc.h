@@ -89,6 +89,9 @@ class RpcClient {
   // For a process with few descriptors to spare.
   void set_idle_max(size_t connections) { idle_max_ = connections; }
 
+  // Beyond this many idle connections, only one is kept for each peer.
+  void set_spare_max(size_t connections) { spare_max_ = connections; }
+
   FramePacker& packer() { return packer_; }
   [[nodiscard]] Host& host() const { return *host_; }
 
@@ -108,6 +111,7 @@ class RpcClient {
   FramePacker packer_;
   uint64_t pass_changes_ = 0;
   size_t idle_max_ = SIZE_MAX;
+  size_t spare_max_ = 256;
   std::unordered_multimap<Call::PeerKey, std::unique_ptr<Channel>, HashOfId> idle_;
   TaskGroup told_{*host_};
 };

@@ -14,6 +14,10 @@ namespace {
 using FrameSource = std::function<Task<std::string_view>(std::span<char>)>;
 using Progress = std::function<Task<>(uint64_t)>;
 
+// Up to here, appending only copies to the page cache. On a busy machine two switches of thread
+// for each frame would take far longer.
+constexpr uint64_t kSmallBlobBytes = 4'000'000;
+
 // Memory is held for a frame at a time, so that any number of blobs can be arriving.
 Task<> StoreFrames(WorkerContext& worker, const pb::Blob& blob, FrameSource next, Progress moved) {
   BlobWriter writer(worker.blobs, blob.owner(), blob.name());
@@ -22,7 +26,11 @@ Task<> StoreFrames(WorkerContext& worker, const pb::Blob& blob, FrameSource next
     const MemoryPool::Grant frame =
         co_await worker.intake.Take(std::min(kFrameBytes, blob.size() - writer.blob().size()));
     const std::string_view bytes = co_await next(frame.bytes());
-    co_await worker.host.Offload([&] { writer.Append(bytes); });
+    if (blob.size() <= kSmallBlobBytes) {
+      co_await MoveBytes(worker.host, bytes.size(), [&] { writer.Append(bytes); });
+    } else {
+      co_await worker.host.Offload([&] { writer.Append(bytes); });
+    }
   }
   if (writer.blob().crc() != blob.crc()) {
     throw Error(ErrorKind::kCorrupt, "{} arrived with the wrong checksum", blob.name());
