@@ -1,15 +1,18 @@
 #include "worker/read_body.h"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-constexpr Duration kHoldMax = 20ms;    // Of a buffer, while the socket is full.
-constexpr Duration kStallMax = 1h;     // Of a reader.
-constexpr Duration kOutageMax = 120s;  // Of the body's source.
+constexpr Duration kHoldMax = 20ms;     // Of a buffer, while the socket is full.
+constexpr Duration kHoldSpareMax = 1s;  // Of one that nothing else has a use for.
+constexpr Duration kStallMax = 1h;      // Of a reader.
+constexpr Duration kOutageMax = 120s;   // Of the body's source.
 constexpr Duration kOutagePause = 500ms;
 
 class Sender {
@@ -36,23 +39,34 @@ class Sender {
     }
   }
 
+  std::optional<MemoryPool::Grant> TakeSpare() {
+    const uint64_t bytes = std::min({wanted_bytes_, end_ - offset_, body_->buffer_bytes_max()});
+    if (bytes <= body_->buffer_bytes() || worker_->work.contended()) return std::nullopt;
+    return worker_->work.TryTake(bytes);
+  }
+
   // Whether the reader left some of the bytes untaken.
   Task<bool> FillAndWrite() {
-    const MemoryPool::Grant grant = co_await worker_->readers.Take(body_->buffer_bytes());
+    std::optional<MemoryPool::Grant> spare = TakeSpare();
+    MemoryPool& pool = spare ? worker_->work : worker_->readers;
+    const Duration hold_max = spare ? kHoldSpareMax : kHoldMax;
+    const MemoryPool::Grant grant =
+        spare ? std::move(*spare) : co_await pool.Take(body_->buffer_bytes());
     filling_ = true;
     std::string_view bytes =
         co_await body_->Fill(offset_, std::min(wanted_bytes_, end_ - offset_), grant.bytes());
     filling_ = false;
 
     const uint64_t start = offset_;
-    const Instant deadline = worker_->host.Now() + kHoldMax;
+    const Instant deadline = worker_->host.Now() + hold_max;
     while (true) {
       const size_t written = stream_->TryWrite(std::span(&bytes, 1));
       bytes.remove_prefix(written);
       offset_ += written;
       const Duration left = deadline - worker_->host.Now();
-      if (bytes.empty() || worker_->readers.contended() || left <= 0s) break;
-      co_await Race(worker_->host, stream_->Writable(), worker_->host.Sleep(left));
+      if (bytes.empty() || pool.contended() || left <= 0s) break;
+      co_await Race(worker_->host, stream_->Writable(),
+                    worker_->host.Sleep(std::min(left, kHoldMax)));
     }
     // What a slow reader leaves is read again, so offer it little more than it took.
     wanted_bytes_ = std::max(64 * kKiB, (offset_ - start) * (bytes.empty() ? 2 : 1));

@@ -19,6 +19,9 @@ class ShardBody : public Body {
 
   [[nodiscard]] size_t buffer_bytes() const override { return buffer_bytes_; }
 
+  // Each buffer of bytes that lie elsewhere costs a round trip.
+  [[nodiscard]] size_t buffer_bytes_max() const override { return 2 * kMiB; }
+
   Task<> Probe(uint64_t byte) {
     std::array<char, 1> one{};
     co_await reader_.ReadBytes(byte, one);
