@@ -30,7 +30,7 @@ from workload import Workload
 
 RAW_STREAMS = 16
 RAW_SECONDS = 3.0
-SHARDS_A_READER = 8
+SHARDS_A_READER = 4
 
 Runs = Iterator[tuple[str, report.Figures]]
 

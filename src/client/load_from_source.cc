@@ -7,6 +7,7 @@
 
 #include "base/memory.h"
 #include "client/load_units.h"
+#include "net/transfer_window.h"
 #include "protocol/load_blocks.h"
 
 namespace eshuf {
@@ -20,35 +21,6 @@ constexpr uint64_t kUsualWindowBytes = 128 * kMiB;
 constexpr uint64_t kLongWindowBytes = 2 * kGiB;
 constexpr size_t kLongWindowsAtOnce = 2;
 
-// How many blocks are on their way at once. It grows while they arrive promptly and shrinks when
-// they do not, so that a slow link, or many clients at once, build no queues that outlast timeouts.
-class Window {
- public:
-  Window(Host& host, size_t blocks_max) : host_(&host), size_max_(std::max(kSizeMin, blocks_max)) {}
-
-  Task<> Enter() {
-    while (inside_ >= size_) co_await left_.Wait();
-    ++inside_;
-  }
-
-  void Leave(Instant entered) {
-    const bool prompt = host_->Now() - entered < kPrompt;
-    size_ = std::clamp(prompt ? size_ + 1 : size_ - 1, kSizeMin, size_max_);
-    --inside_;
-    left_.NotifyAll();
-  }
-
- private:
-  static constexpr size_t kSizeMin = 8;
-  static constexpr Duration kPrompt = 500ms;
-
-  Host* host_;
-  size_t size_max_;
-  size_t size_ = kSizeMin;
-  size_t inside_ = 0;
-  Signal left_;
-};
-
 // One pass over some of the units.
 class Pass {
  public:
@@ -61,7 +33,7 @@ class Pass {
         blocks_max_(std::min<size_t>(kBufferBytes / limits_.batch_bytes, 128)),
         pool_(std::max(blocks_max_ * limits_.batch_bytes,
                        BlockBlobBytesMax(part.session.memory()) + kMiB)),
-        window_(*host_, blocks_max_),
+        window_(blocks_max_),
         tasks_(*host_) {}
 
   Task<> Run() {
@@ -123,20 +95,20 @@ class Pass {
 
   // The batch is copied, so that its reader can go on.
   Task<> StartSending(pb::LoadedBlock& loaded, const RecordBatch& batch) {
-    co_await window_.Enter();
+    TransferWindow::Place place = co_await window_.Enter();
     MemoryPool::Grant room = co_await pool_.Take(loaded.block().blob().size());
     co_await host_->Offload([&] {
       std::ranges::copy(batch.bytes, room.bytes().begin());
       std::ranges::copy(BytesOf(batch.sizes), room.bytes().subspan(batch.bytes.size()).begin());
     });
-    tasks_.Spawn(Send(loaded, std::move(room)));
+    tasks_.Spawn(Send(loaded, std::move(place), std::move(room)));
   }
 
-  Task<> Send(pb::LoadedBlock& loaded, MemoryPool::Grant room) {
+  Task<> Send(pb::LoadedBlock& loaded, TransferWindow::Place /*place*/, MemoryPool::Grant room) {
     const Instant began = host_->Now();
     co_await part_->sender.Store(loaded, View(room.bytes().first(loaded.block().blob().size())));
     part_->session.CountSent(loaded.block().digest().bytes());
-    window_.Leave(began);
+    if (2 * room.bytes().size() >= limits_.batch_bytes) window_.Note(host_->Now() - began);
   }
 
   PartLoad* part_;
@@ -147,7 +119,7 @@ class Pass {
   ReadLimits limits_;
   size_t blocks_max_;
   MemoryPool pool_;
-  Window window_;
+  TransferWindow window_;
   Semaphore long_windows_{kLongWindowsAtOnce};
   std::set<std::string> started_;  // Names of blocks, since a unit may be begun twice.
   TaskGroup tasks_;

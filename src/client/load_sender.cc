@@ -117,8 +117,11 @@ Task<> BlockSender::AddCopy(uint64_t worker, pb::LoadedBlock& loaded, std::strin
   const Instant began = host.Now();
   pb::Blob& blob = *loaded.mutable_block()->mutable_blob();
   pb::Receipt receipt;
-  co_await Race(host, Call(worker, blob, bytes, setbacks.Stretch(kCallPatience), receipt),
-                ThrowWhenOverdue(worker, setbacks));
+  const Duration patience = setbacks.Stretch(kCallPatience);
+  co_await Race(host, Call(worker, blob, bytes, patience, receipt),
+                Race(host, CallWhenLate(worker, blob, bytes, patience, receipt),
+                     ThrowWhenOverdue(worker, setbacks)));
+  lateness_[bytes.empty() ? 0 : 1].Note(host.Now() - began);
   slow_call_ = std::max(host.Now() - began, slow_call_.value_or(0s) * 63 / 64);
   blob.add_holders(worker);
   loaded.add_receipts(receipt.signature());
@@ -135,8 +138,22 @@ Task<> BlockSender::Call(uint64_t worker, const pb::Blob& blob, std::string_view
     *copy.add_sources() = placer.Address(holder);
   }
   const Message& request = bytes.empty() ? static_cast<const Message&>(copy) : store;
+  pb::Receipt answer;  // Its own, since a second call may end at the same time.
   co_await session_->bulk().Run(
-      worker, [&](RpcClient& rpc) { return Ask(rpc, peer, patience, request, bytes, receipt); });
+      worker, [&](RpcClient& rpc) { return Ask(rpc, peer, patience, request, bytes, answer); });
+  receipt = answer;
+}
+
+// The same worker is asked again, since the fault is more often a connection's than its own.
+Task<> BlockSender::CallWhenLate(uint64_t worker, const pb::Blob& blob, std::string_view bytes,
+                                 Duration patience, pb::Receipt& receipt) {
+  Host& host = session_->host();
+  const Lateness& lateness = lateness_[bytes.empty() ? 0 : 1];
+  for (const Instant began = host.Now(); host.Now() < began + lateness.limit();) {
+    co_await host.Sleep(began + lateness.limit() - host.Now());
+  }
+  const Semaphore::Permit turn = co_await second_calls_.Acquire();
+  co_await Call(worker, blob, bytes, patience, receipt);
 }
 
 Task<> BlockSender::ThrowWhenOverdue(uint64_t worker, const Setbacks& setbacks) {

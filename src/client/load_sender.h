@@ -1,12 +1,14 @@
 // Gets the copies of blocks onto workers, whichever of them fail on the way.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 #include <string_view>
 
 #include "base/task.h"
 #include "client/load_session.h"
+#include "net/transfer_window.h"
 
 namespace eshuf {
 
@@ -54,10 +56,14 @@ class BlockSender {
                  const Setbacks& setbacks);
   Task<> Call(uint64_t worker, const pb::Blob& blob, std::string_view bytes, Duration patience,
               pb::Receipt& receipt);
+  Task<> CallWhenLate(uint64_t worker, const pb::Blob& blob, std::string_view bytes,
+                      Duration patience, pb::Receipt& receipt);
   Task<> ThrowWhenOverdue(uint64_t worker, const Setbacks& setbacks);
 
   UploadSession* session_;
-  Semaphore relays_{8};                // Each holds a block in memory.
+  Semaphore relays_{8};               // Each holds a block in memory.
+  Semaphore second_calls_{2};         // Few, so that they add little to a link that is merely slow.
+  std::array<Lateness, 2> lateness_;  // Of calls that fetch a block, and of those that send one.
   std::optional<Duration> slow_call_;  // Near the longest of the recent successful calls.
 };
 

@@ -19,6 +19,9 @@ constexpr Duration kDistrust = 60s;
 // Holders share a segment by stripes that are long enough for their disks to read ahead.
 constexpr uint64_t kStripeBytes = 16 * kMiB;
 
+// Smaller reads take about a round trip, whatever else is under way.
+constexpr size_t kLargeReadBytes = 512 * kKiB;
+
 std::map<uint64_t, const pb::Peer*> ById(
     const google::protobuf::RepeatedPtrField<pb::Peer>& peers) {
   std::map<uint64_t, const pb::Peer*> by_id;
@@ -26,10 +29,15 @@ std::map<uint64_t, const pb::Peer*> ById(
   return by_id;
 }
 
-Task<> Fetch(RpcClient& rpc, const pb::Peer& holder, const pb::Blob& blob, uint64_t offset,
-             std::span<char> into, Duration patience) {
+// Takes what has come off `into`, and adds it to `offset`, so that another call can go on.
+Task<> Receive(RpcClient& rpc, const pb::Peer& holder, const pb::Blob& blob, uint64_t& offset,
+               std::span<char>& into, Duration patience) {
   RemoteBlobStream stream(rpc, blob, {holder}, offset, into.size(), patience);
-  co_await stream.ReadAll(into);
+  while (!into.empty()) {
+    const size_t count = (co_await stream.Next(into)).size();
+    offset += count;
+    into = into.subspan(count);
+  }
 }
 
 }  // namespace
@@ -195,10 +203,24 @@ Task<> EpochReader::ReadFrom(const pb::Peer& holder, const pb::Blob& blob, uint6
     co_await host().Offload([&] { BlobReader(*options_.store, blob).Read(offset, into); });
     co_return;
   }
-  const auto fetch = [&](RpcClient& rpc) {
-    return Fetch(rpc, holder, blob, offset, into, patience);
+  const bool large = into.size() >= kLargeReadBytes;
+  TransferWindow::Place place;
+  if (large) place = co_await window_.Enter();
+  const Instant began = host().Now();
+  co_await Race(host(), Fetch(holder, blob, offset, into, patience),
+                host().Sleep(lateness_.limit()));
+  if (!into.empty()) co_await Fetch(holder, blob, offset, into, patience);
+  if (!large) co_return;
+  window_.Note(host().Now() - began);
+  lateness_.Note(host().Now() - began);
+}
+
+Task<> EpochReader::Fetch(const pb::Peer& holder, const pb::Blob& blob, uint64_t& offset,
+                          std::span<char>& into, Duration patience) {
+  const auto receive = [&](RpcClient& rpc) {
+    return Receive(rpc, holder, blob, offset, into, patience);
   };
-  co_await (options_.bulk != nullptr ? options_.bulk->Run(holder.id(), fetch) : fetch(*rpc_));
+  co_await (options_.bulk != nullptr ? options_.bulk->Run(holder.id(), receive) : receive(*rpc_));
 }
 
 }  // namespace eshuf

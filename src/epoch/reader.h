@@ -15,6 +15,7 @@
 #include "io/host.h"
 #include "net/parallel_rpc.h"
 #include "net/rpc.h"
+#include "net/transfer_window.h"
 #include "protocol/read_requests.pb.h"
 #include "store/blob_store.h"
 #include "store/segment.h"
@@ -88,11 +89,15 @@ class EpochReader {
   Task<> ReadFromAny(const PlacedSegment& placed, uint64_t offset, std::span<char> into);
   Task<> ReadFrom(const pb::Peer& holder, const pb::Blob& blob, uint64_t offset,
                   std::span<char> into, Duration patience);
+  Task<> Fetch(const pb::Peer& holder, const pb::Blob& blob, uint64_t& offset,
+               std::span<char>& into, Duration patience);
 
   RpcClient* rpc_;
   SegmentLocator locator_;
   EpochReaderOptions options_;
   uint64_t salt_;
+  TransferWindow window_{128};
+  Lateness lateness_;
 
   Semaphore asking_{1};
   uint64_t pages_ = 0;

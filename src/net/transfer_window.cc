@@ -1,0 +1,27 @@
+#include "net/transfer_window.h"
+
+namespace eshuf {
+namespace {
+
+constexpr Duration kLateMin = 100ms;
+constexpr Duration kLateAtFirst = 500ms;
+constexpr Duration kQueueing = 100ms;
+
+}  // namespace
+
+Duration Lateness::limit() const { return usual_ ? std::max(kLateMin, *usual_ * 3) : kLateAtFirst; }
+
+Task<TransferWindow::Place> TransferWindow::Enter() {
+  TurnLine::Place place(line_, 0);
+  while (inside_ >= size_ || !place.first()) co_await place.Wait();
+  ++inside_;
+  co_return Place(this);
+}
+
+void TransferWindow::Note(Duration took) {
+  quickest_ = std::min(quickest_, took);
+  const bool prompt = took < (2 * quickest_) + kQueueing;
+  size_ = std::clamp(prompt ? size_ + 1 : size_ - 1, kSizeMin, size_max_);
+}
+
+}  // namespace eshuf
