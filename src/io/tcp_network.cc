@@ -24,6 +24,9 @@ constexpr int kBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
 constexpr size_t kLookupThreadsMax = 4;
 constexpr Duration kAcceptPause = 100ms;
 
+// The kernel repeats a lost handshake only after a second, and a job waits for its last worker.
+constexpr Duration kRedialPause = 200ms;
+
 // An idle connection to a machine that vanished breaks after three minutes.
 constexpr int kKeepAliveIdleSeconds = 120;
 constexpr int kKeepAliveGapSeconds = 10;
@@ -155,6 +158,19 @@ class TcpNetwork final : public Network {
   }
 
   Task<std::unique_ptr<Stream>> ConnectTo(const Endpoint& endpoint, const std::string& address) {
+    std::unique_ptr<Stream> stream;
+    co_await Race(*host_, Dial(endpoint, address, stream), DialAgain(endpoint, address, stream));
+    co_return stream;
+  }
+
+  Task<> DialAgain(const Endpoint& endpoint, const std::string& address,
+                   std::unique_ptr<Stream>& stream) {
+    co_await host_->Sleep(kRedialPause);
+    if (!stream) co_await Dial(endpoint, address, stream);
+  }
+
+  Task<> Dial(const Endpoint& endpoint, const std::string& address,
+              std::unique_ptr<Stream>& stream) {
     Descriptor socket = OpenSocket(endpoint);
     if (connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
       throw SystemError(errno, address);
@@ -168,7 +184,7 @@ class TcpNetwork final : public Network {
     if (code == 0 && LocalEndpoint(pending.descriptor()) == endpoint) code = ECONNREFUSED;
     if (code != 0) throw SystemError(code, address);
     // Asio never forgets an interest in writing, which would wake the loop once more for each read.
-    co_return std::make_unique<SocketStream>(*loop_, pending.Release(), address);
+    stream = std::make_unique<SocketStream>(*loop_, pending.Release(), address);
   }
 
   Host* host_;
