@@ -50,6 +50,10 @@ class Workload:
         files = sorted(p for p in folder.iterdir() if p.name[0] not in "._" and p.suffix != ".json")
         return int(self._run("check", [*files, *option("--seed", seed)])["bytes"])
 
+    def check_files(self, files: list[Path]) -> dict[str, Any]:
+        """For some of the records, in any order."""
+        return self._run("check", [*files, "--partial"])
+
     def check_shard(self, shard: IO[bytes] | None, seed: str) -> dict[str, Any]:
         return self._run("check", ["-", "--partial", "--seed", seed], shard)
 

@@ -54,6 +54,7 @@ void Join(Stretch& whole, const Stretch& next, const std::string& path) {
   }
   whole.records += next.records;
   whole.bytes += next.bytes;
+  whole.hash_sum += next.hash_sum;
 }
 
 class Checker {
@@ -98,6 +99,7 @@ class Checker {
     Stretch stretch{.records = numbers.size(), .bytes = lines.size()};
     if (!output_.seed) {
       for (const uint64_t number : numbers) {
+        stretch.hash_sum += std::hash<std::string>()(std::to_string(number));
         if (seen_[number].exchange(true)) Fail(fmt::format("{}: record {} repeats", path, number));
       }
     } else if (!numbers.empty()) {

@@ -21,6 +21,7 @@ struct Output {
 struct Stretch {
   uint64_t records = 0;
   uint64_t bytes = 0;
+  uint64_t hash_sum = 0;  // Without a seed, this adds up to the input's instead, modulo 2^64.
   std::string first_key;
   std::string last_key;
 };

@@ -58,9 +58,10 @@ int Run(int argc, char** argv) {
     if (layout.folder != "-") fmt::print("{{\"bytes\": {}}}\n", bytes);
   } else {
     const Stretch found = Check(spec, output);
-    fmt::print(R"({{"records": {}, "bytes": {}, "first_key": "{}", "last_key": "{}"}})"
-               "\n",
-               found.records, found.bytes, found.first_key, found.last_key);
+    fmt::print(
+        R"({{"records": {}, "bytes": {}, "hash_sum": {}, "first_key": "{}", "last_key": "{}"}})"
+        "\n",
+        found.records, found.bytes, found.hash_sum, found.first_key, found.last_key);
   }
   return 0;
 }

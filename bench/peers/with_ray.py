@@ -1,4 +1,7 @@
-"""Ray Data's random_shuffle. The memory is its object store's; its workers' heaps come on top."""
+"""Ray Data's random_shuffle. The memory is its object store's; its workers' heaps come on top.
+
+Ray reads its settings when it is imported, so that waits until `prepare` has been called.
+"""
 
 import os
 import tempfile
@@ -8,8 +11,25 @@ from typing import IO, Any
 from peer_job import PeerJob
 
 
-def shuffle_with_ray(job: PeerJob, home: str) -> None:
-    # Ray reads its settings when it is imported.
+def prepare(home: str) -> None:
+    # Without this file Ray looks for a cloud's metadata server, even with statistics off.
+    Path(home, "ray_bootstrap_config.yaml").write_text("{}")
+    os.environ["HOME"] = home
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+    os.environ["RAY_USAGE_STATS_ENABLED"] = "0"
+    os.environ["RAY_DATA_DISABLE_PROGRESS_BARS"] = "1"
+
+
+def configure(form: str) -> None:
+    """`form` is pull or push."""
+    from ray.data.context import DataContext, ShuffleStrategy
+
+    context = DataContext.get_current()
+    context.execution_options.preserve_order = True
+    context.shuffle_strategy = ShuffleStrategy(f"sort_shuffle_{form}_based")
+
+
+def shuffle(files: list[str], output: str, seed: int) -> None:
     import ray
     from pyarrow import compute, csv, string
     from ray.data.datasource import BlockBasedFileDatasink
@@ -21,17 +41,20 @@ def shuffle_with_ray(job: PeerJob, home: str) -> None:
                 size = compute.sum(compute.binary_length(lines), min_count=0).as_py()
                 file.write(lines.buffers()[2][:size])
 
-    def shuffle() -> None:
-        ray.data.read_csv(
-            job.files,
-            file_extensions=None,
-            override_num_blocks=len(job.files),
-            read_options=csv.ReadOptions(
-                use_threads=False, block_size=2**24, column_names=["line"]
-            ),
-            parse_options=csv.ParseOptions(delimiter="\t", quote_char=False),
-            convert_options=csv.ConvertOptions(column_types={"line": string()}),
-        ).random_shuffle(seed=job.seed).write_datasink(Lines(job.output, file_format="txt"))
+    ray.data.read_csv(
+        files,
+        file_extensions=None,
+        override_num_blocks=len(files),
+        read_options=csv.ReadOptions(use_threads=False, block_size=2**24, column_names=["line"]),
+        parse_options=csv.ParseOptions(delimiter="\t", quote_char=False),
+        convert_options=csv.ConvertOptions(column_types={"line": string()}),
+    ).random_shuffle(seed=seed).write_datasink(Lines(output, file_format="txt"))
+
+
+def shuffle_here(job: PeerJob, home: str) -> None:
+    os.environ["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"  # It then takes loopback as its address.
+    prepare(home)
+    import ray
 
     ray.init(
         address="local",
@@ -44,19 +67,12 @@ def shuffle_with_ray(job: PeerJob, home: str) -> None:
         _node_ip_address="127.0.0.1",
         _temp_dir=home,
     )
-    ray.data.DataContext.get_current().execution_options.preserve_order = True
-    job.time(shuffle)
+    configure("pull")
+    job.time(lambda: shuffle(job.files, job.output, job.seed))
     ray.shutdown()
 
 
-# A short path, because Ray puts sockets there.
-with tempfile.TemporaryDirectory(dir="/tmp") as folder:
-    # Without this file Ray looks for a cloud's metadata server, even with statistics off.
-    Path(folder, "ray_bootstrap_config.yaml").write_text("{}")
-    os.environ["HOME"] = folder
-    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-    os.environ["RAY_USAGE_STATS_ENABLED"] = "0"
-    os.environ["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"  # It then takes loopback as its address.
-    os.environ["RAY_DATA_DISABLE_PROGRESS_BARS"] = "1"
-    os.environ["RAY_DATA_DEFAULT_SHUFFLE_STRATEGY"] = "sort_shuffle_pull_based"
-    shuffle_with_ray(PeerJob(), folder)
+if __name__ == "__main__":
+    # A short path, because Ray puts sockets there.
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        shuffle_here(PeerJob(), folder)

@@ -1,0 +1,92 @@
+#!/usr/bin/env python3
+"""Times eshuf, Spark and Ray Data in turn on the same machines, with one copy of the output.
+
+Run it with the peers' Python (see install) on every machine at once, with the same arguments but
+for --index. The first machine prints the results. Every machine gets all of the input under --dir,
+which stands in for storage that is local to any task; outputs and spills go there too. Only eshuf
+syncs. Ray listens on all of a machine's addresses and asks for no password: use a closed network.
+"""
+
+import argparse
+import os
+import shutil
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+
+import report
+import workload
+from engines import Engine, Eshuf, Ray, Spark
+from machines import Machines
+
+ENGINES: dict[str, type[Eshuf | Spark | Ray]] = {"eshuf": Eshuf, "spark": Spark, "ray": Ray}
+ENTRIES = ["eshuf:large", "eshuf:small", "spark:raw", "spark:lz4", "ray:pull", "ray:push"]
+
+# So that no run starts amid the last one's clean-up, or on memory that it has just freed.
+REST_SECONDS = 3
+
+
+def time_once(engine: Engine) -> report.Figures:
+    machines = engine.machines
+    os.sync()
+    time.sleep(REST_SECONDS)
+    seed = machines.gather(workload.fresh_seed())[0]
+    start = time.monotonic()
+    if machines.first:
+        engine.shuffle(seed)
+    seconds = machines.gather(time.monotonic() - start)[0]
+    engine.check_and_remove(seed)
+    return {"seconds": seconds}
+
+
+def take_turn(
+    args: argparse.Namespace, machines: Machines, entry: str
+) -> Iterator[tuple[str, report.Figures]]:
+    """The engines do not fit in memory together, so each starts afresh and then has its runs."""
+    name, form = entry.split(":")
+    files = sorted((args.dir / "in").iterdir())
+    for file in files:
+        file.read_bytes()  # Into the page cache.
+    with ENGINES[name](args, machines, files) as engine:
+        if figures := engine.start(form):
+            yield f"{entry}, before any job", figures
+        for run in range(-args.warmups, args.runs):
+            yield entry + ", warm-up" * (run < 0), time_once(engine)
+        machines.gather()
+    machines.gather()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    workload.add_arguments(parser)
+    parser.set_defaults(dir=Path("/var/tmp/eshuf-peers"))
+    parser.add_argument("--hosts", required=True, help="all machines, with commas")
+    parser.add_argument("--index", type=int, required=True, help="this machine's place in them")
+    parser.add_argument("--entries", nargs="+", default=ENTRIES, choices=ENTRIES)
+    parser.add_argument("--rounds", type=int, default=2, help="turns that each entry gets")
+    parser.add_argument("--memory-gb", type=int, default=5, help="on each machine")
+    parser.add_argument("--partitions-a-core", type=int, default=4, help="for Spark")
+    args = parser.parse_args()
+    hosts = args.hosts.split(",")
+    if args.files % len(hosts):
+        parser.error("--files must be a multiple of the number of hosts")
+
+    machines = Machines(hosts, args.index)
+    args.data_seed = machines.gather(args.data_seed)[0]
+    args.dir.mkdir()
+    data_bytes = workload.Workload(args).generate(args.dir / "in")
+    runs = report.repeat(
+        0,
+        args.rounds,
+        lambda: (run for entry in args.entries for run in take_turn(args, machines, entry)),
+    )
+    shutil.rmtree(args.dir)
+    if machines.first:
+        report.summarise(runs, data_bytes, args.json)
+
+
+if __name__ == "__main__":
+    main()
