@@ -36,7 +36,7 @@ class ExchangeService {
  public:
   explicit ExchangeService(WorkerContext& worker)
       : worker_(&worker),
-        memory_(worker),
+        memory_(worker.work, worker.memory),
         run_memory_(worker.memory.RunBytes()),
         drops_(worker.host) {}
 

@@ -5,31 +5,17 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <string>
 
 #include "base/memory.h"
 #include "base/signal.h"
 #include "protocol/exchange.pb.h"
 #include "protocol/intervals.h"
 #include "worker/context.h"
+#include "worker/fair_memory.h"
 #include "worker/kept_run.h"
 #include "worker/spare_files.h"
 
 namespace eshuf {
-
-// Shares the work pool between teams by the bytes that their tasks take (start-time fair queuing).
-// Large tasks leave the top of the pool to small ones, so neither kind waits for the other.
-class FairMemory {
- public:
-  explicit FairMemory(WorkerContext& worker) : worker_(&worker) {}
-
-  Task<MemoryPool::Grant> Take(std::string team, uint64_t bytes);
-
- private:
-  WorkerContext* worker_;
-  uint64_t served_rank_ = 1;
-  std::map<std::string, uint64_t> next_ranks_;
-};
 
 struct JobState {
   pb::ExchangeJob job;
