@@ -24,20 +24,15 @@ from workload import Workload
 PATIENCE_SECONDS = 120
 
 
-class Parts(Workload):
-    def generate_part(self, folder: str, part: str) -> None:
-        self._run("generate", [folder, "--files", str(self.args.files), "--part", part])
-
-
 @dataclass(frozen=True)
 class Dataset:
     name: str
-    data: Parts
+    data: Workload
 
     @staticmethod
     def of(args: argparse.Namespace, records: int, name: str | None = None) -> "Dataset":
         name = name or f"{args.content}-{args.sizes}-{args.data_seed}-{records}"
-        return Dataset(name, Parts(argparse.Namespace(**vars(args) | {"records": records})))
+        return Dataset(name, Workload(argparse.Namespace(**vars(args) | {"records": records})))
 
 
 @dataclass(frozen=True)

@@ -44,7 +44,7 @@ def load(args: argparse.Namespace, cluster: Cluster, machine: int, machines: int
         part, dealt = (machine - dealt) % machines, dealt + parts
         if part < parts:
             with tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as folder:
-                dataset.data.generate_part(folder, f"{part}/{parts}")
+                dataset.data.generate(Path(folder), f"{part}/{parts}")
                 cluster.call("dataset", "add", dataset.name, folder, "--part", f"{part}/{parts}")
 
 
