@@ -18,7 +18,6 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, pb::ExchangeJob job, Slots& slots, c
                                SegmentGoal goal, const std::vector<WorkerSurvey>& surveys)
     : fleet_(fleet),
       job_(std::move(job)),
-      order_tasks_(goal.ranges.size()),
       crew_(fleet, job_.id()),
       attempts_(fleet, crew_, job_, news_),
       runs_(fleet, crew_, attempts_, slots, job_, sizing),
@@ -38,19 +37,12 @@ Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
       Review();
       Report(progress);
     }
-    if (!CopiesGiveWay()) segments_.DispatchCopies();
+    segments_.DispatchCopies();
     if (segments_.complete()) co_return segments_.segments();
     if (segments_.needs_runs()) runs_.Dispatch();
     if (runs_.complete()) segments_.DispatchOrders();
     co_await WaitAtMost(fleet_.host, news_, kReviewInterval);
   }
-}
-
-// With a single round of order tasks, copies have no later pulls to overlap with. They would only
-// fill the queues in the way of the last pulls, whose own copies then end the job late.
-bool ExchangeDriver::CopiesGiveWay() const {
-  return order_tasks_ <= fleet_.roster.members().size() &&
-         attempts_.Count(pb::TaskId::ORDER) > order_tasks_ / 16;
 }
 
 void ExchangeDriver::Ended(Attempt& attempt) {

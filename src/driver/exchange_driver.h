@@ -30,7 +30,6 @@ class ExchangeDriver {
   void Release();
 
  private:
-  [[nodiscard]] bool CopiesGiveWay() const;
   void Ended(Attempt& attempt);
   void Blame(const Attempt& attempt, const Error& failure);
   void Review();
@@ -41,7 +40,6 @@ class ExchangeDriver {
 
   Fleet fleet_;
   pb::ExchangeJob job_;
-  size_t order_tasks_;  // If all goes well.
   Signal news_;
   Crew crew_;
   Attempts attempts_;
