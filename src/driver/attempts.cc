@@ -15,6 +15,10 @@ pb::TaskId IdOf(Attempts::Key key) {
   return id;
 }
 
+bool IsWholeCopy(Attempts::Key key) {
+  return key.first == pb::TaskId::COPY && key.second.size() > 1;
+}
+
 }  // namespace
 
 Attempts::Attempts(Fleet fleet, Crew& crew, pb::ExchangeJob job, Signal& news)
@@ -32,6 +36,7 @@ void Attempts::Start(TaskKind kind, Interval range, const Member& worker, pb::Ru
                                                 .calls = std::make_unique<TaskGroup>(fleet_.host)});
   CHECK(is_new);
   ++(*crew_)[worker.id()].tasks.at(kind);
+  if (IsWholeCopy(entry->first)) ++(*crew_)[worker.id()].whole_copies;
   ++counts_.at(kind);
   entry->second.calls->Spawn(Follow(entry->second.attempt, std::move(details)));
 }
@@ -84,7 +89,9 @@ Task<> Attempts::Follow(Attempt& attempt, pb::RunTask details) {
 Attempt Attempts::Remove(Key key) {
   auto entry = entries_.extract(key);
   entry.mapped().calls.reset();
-  --(*crew_)[entry.mapped().attempt.worker].tasks.at(key.first);
+  Hand& hand = (*crew_)[entry.mapped().attempt.worker];
+  --hand.tasks.at(key.first);
+  if (IsWholeCopy(key)) --hand.whole_copies;
   --counts_.at(key.first);
   return std::move(entry.mapped().attempt);
 }

@@ -34,7 +34,7 @@ const Member* CopyDestinations::Choose(std::span<const uint64_t> holders,
 CopyDestinations::Load CopyDestinations::LoadOf(uint64_t worker) const {
   const auto hand = crew_->hands().find(worker);
   if (hand == crew_->hands().end()) return {};
-  return {hand->second.tasks[pb::TaskId::COPY], hand->second.copy_bytes};
+  return {hand->second.whole_copies, hand->second.tasks[pb::TaskId::COPY], hand->second.copy_bytes};
 }
 
 }  // namespace eshuf

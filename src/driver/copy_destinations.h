@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 #include <span>
-#include <utility>
+#include <tuple>
 
 #include "driver/crew.h"
 
@@ -28,7 +28,9 @@ class CopyDestinations {
                                      const std::set<uint64_t>& failed) const;
 
  private:
-  using Load = std::pair<uint32_t, uint64_t>;  // Copies under way, and bytes given so far.
+  // Whole copies under way, all copies under way, and bytes given so far. The copies of single
+  // cells that follow a fault must not drive two whole ones onto one link.
+  using Load = std::tuple<uint32_t, uint32_t, uint64_t>;
   using ByLoad = std::multimap<Load, const Member*>;
 
   [[nodiscard]] Load LoadOf(uint64_t worker) const;

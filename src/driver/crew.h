@@ -20,6 +20,7 @@ struct Hand {
   std::array<uint32_t, pb::TaskId::Kind_ARRAYSIZE> tasks{};  // Under way, by kind.
   uint64_t partition_bytes = 0;                              // Given so far. So is the next.
   uint64_t copy_bytes = 0;
+  uint32_t whole_copies = 0;     // Those under way that are of more than one cell.
   uint64_t sources_version = 0;  // The latest that it is known to have.
   std::optional<Instant> answered;
   Instant shunned_until;
