@@ -19,7 +19,9 @@ ClusterPlan DrawCluster(Dice& dice) {
           .coordinators = dice.OneOf({1U, 2U, 2U, 2U, 3U}),
           .copies = dice.OneOf({1U, 2U, 2U, 2U, 2U, 2U, 2U, 2U, 2U, 3U}),
           // All sizes follow from memory, so with little of it small data takes many tasks.
-          .worker_memory_bytes = dice.OneOf({19'500'000U, 19'500'000U, 22'000'000U, 32'000'000U}),
+          // The largest workers keep their first 4 MB of runs in memory.
+          .worker_memory_bytes =
+              dice.OneOf({19'500'000U, 19'500'000U, 22'000'000U, 32'000'000U, 545'000'000U}),
           .links = {.delay = dice.Magnitude(20us, 10ms),
                     .bytes_per_second = dice.Magnitude(2'000'000, 1'000'000'000),
                     .window_bytes = dice.Magnitude(16 * kKiB, kMiB)},
