@@ -3,25 +3,29 @@
 namespace eshuf {
 
 void CopyDestinations::Rebuild() {
-  by_load_.clear();
-  places_.clear();
-  for (const Member* worker : crew_->Takers()) {
-    places_[worker->id()] = by_load_.emplace(LoadOf(worker->id()), worker);
+  for (Ranking& ranking : rankings_) {
+    ranking.by_load.clear();
+    ranking.places.clear();
+    for (const Member* worker : crew_->Takers()) {
+      ranking.places[worker->id()] = ranking.by_load.emplace(LoadOf(worker->id(), ranking), worker);
+    }
   }
 }
 
 void CopyDestinations::LoadChanged(uint64_t worker) {
-  const auto place = places_.find(worker);
-  if (place == places_.end()) return;
-  auto entry = by_load_.extract(place->second);
-  entry.key() = LoadOf(worker);
-  place->second = by_load_.insert(std::move(entry));
+  for (Ranking& ranking : rankings_) {
+    const auto place = ranking.places.find(worker);
+    if (place == ranking.places.end()) return;
+    auto entry = ranking.by_load.extract(place->second);
+    entry.key() = LoadOf(worker, ranking);
+    place->second = ranking.by_load.insert(std::move(entry));
+  }
 }
 
 const Member* CopyDestinations::Choose(std::span<const uint64_t> holders,
-                                       const std::set<uint64_t>& failed) const {
+                                       const std::set<uint64_t>& failed, uint32_t cells) const {
   for (const bool has_failed : {false, true}) {
-    for (const auto& [load, worker] : by_load_) {
+    for (const auto& [load, worker] : rankings_.at(cells > 1 ? 1 : 0).by_load) {
       if (failed.contains(worker->id()) == has_failed &&
           !roster_->SharesMachine(*worker, holders)) {
         return worker;
@@ -31,10 +35,11 @@ const Member* CopyDestinations::Choose(std::span<const uint64_t> holders,
   return nullptr;
 }
 
-CopyDestinations::Load CopyDestinations::LoadOf(uint64_t worker) const {
+CopyDestinations::Load CopyDestinations::LoadOf(uint64_t worker, const Ranking& ranking) const {
   const auto hand = crew_->hands().find(worker);
   if (hand == crew_->hands().end()) return {};
-  return {hand->second.whole_copies, hand->second.tasks[pb::TaskId::COPY], hand->second.copy_bytes};
+  return {ranking.for_whole_segments ? hand->second.whole_copies : 0,
+          hand->second.tasks[pb::TaskId::COPY], hand->second.copy_bytes};
 }
 
 }  // namespace eshuf

@@ -2,6 +2,7 @@
 // a look at every worker.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <set>
@@ -25,20 +26,25 @@ class CopyDestinations {
   // The taker with the least to copy on a machine that none of `holders` is on. One that has
   // `failed` is chosen only if there is no other. Null if there is none at all.
   [[nodiscard]] const Member* Choose(std::span<const uint64_t> holders,
-                                     const std::set<uint64_t>& failed) const;
+                                     const std::set<uint64_t>& failed, uint32_t cells = 1) const;
 
  private:
-  // Whole copies under way, all copies under way, and bytes given so far. The copies of single
-  // cells that follow a fault must not drive two whole ones onto one link.
   using Load = std::tuple<uint32_t, uint32_t, uint64_t>;
   using ByLoad = std::multimap<Load, const Member*>;
 
-  [[nodiscard]] Load LoadOf(uint64_t worker) const;
+  // A fault brings many copies of single cells. They must spread, but count for little when a
+  // whole segment is placed, or two of those would meet on one link.
+  struct Ranking {
+    bool for_whole_segments;
+    ByLoad by_load;
+    std::map<uint64_t, ByLoad::iterator> places;
+  };
+
+  [[nodiscard]] Load LoadOf(uint64_t worker, const Ranking& ranking) const;
 
   const Roster* roster_;
   Crew* crew_;
-  ByLoad by_load_;
-  std::map<uint64_t, ByLoad::iterator> places_;
+  std::array<Ranking, 2> rankings_{{{.for_whole_segments = false}, {.for_whole_segments = true}}};
 };
 
 }  // namespace eshuf

@@ -8,7 +8,7 @@
 namespace eshuf {
 namespace {
 
-TEST(CopyDestinations, CopiesOfSingleCellsDoNotDriveTwoWholeOnesOntoOneWorker) {
+TEST(CopyDestinations, SingleCellsSpreadButDoNotDriveTwoWholeSegmentsOntoOneWorker) {
   TestFleet workers;
   for (const uint64_t id : {1, 2}) workers.AddWorker(id);
   Crew crew(workers.fleet(), 1);
@@ -19,11 +19,12 @@ TEST(CopyDestinations, CopiesOfSingleCellsDoNotDriveTwoWholeOnesOntoOneWorker) {
   attempts.Start(pb::TaskId::COPY, {.begin = 9, .end = 10}, *workers.roster.Find(2));
   CopyDestinations destinations(workers.roster, crew);
   destinations.Rebuild();
-  EXPECT_EQ(destinations.Choose({}, {})->id(), 2);
+  EXPECT_EQ(destinations.Choose({}, {}, 8)->id(), 2);
+  EXPECT_EQ(destinations.Choose({}, {}, 1)->id(), 1);
 
   attempts.Cancel({pb::TaskId::COPY, {.begin = 0, .end = 8}});
   destinations.LoadChanged(1);
-  EXPECT_EQ(destinations.Choose({}, {})->id(), 1);
+  EXPECT_EQ(destinations.Choose({}, {}, 8)->id(), 1);
 }
 
 }  // namespace
