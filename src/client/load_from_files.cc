@@ -135,7 +135,7 @@ class FileLoader : public UnitLoader {
       const bool answered = read.ok() || read.Is(ErrorKind::kNotFound);
       session_->placer().Settle(*choice, answered ? Result<>(std::monostate()) : read);
       if (answered) co_return static_cast<void>(read.value());
-      setbacks.Note(read.error());
+      setbacks.Note(read.error(), choice->worker);
     }
   }
 

@@ -57,17 +57,22 @@ Placer::Worker* Placer::NextInLine(bool first,
   return chosen;
 }
 
-std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob) {
+std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob,
+                                             std::span<const uint64_t> failed) {
   const bool first = blob.holders().empty();
   const std::set<std::string_view> taken = MachinesOf(blob);
+  std::set<std::string_view> avoided = taken;
+  for (const uint64_t worker : failed) avoided.insert(workers_.at(worker).said.machine());
+  const auto next_outside = [&](const std::set<std::string_view>& machines) {
+    return NextInLine(first,
+                      [&](const std::string& machine) { return !machines.contains(machine); });
+  };
   Worker* chosen = nullptr;
-  if (first && own_machine_ && may_keep_first_) {
+  if (first && own_machine_ && may_keep_first_ && failed.empty()) {
     chosen = NextInLine(first, [&](const std::string& machine) { return machine == own_machine_; });
   }
-  if (chosen == nullptr) {
-    chosen =
-        NextInLine(first, [&](const std::string& machine) { return !taken.contains(machine); });
-  }
+  if (chosen == nullptr) chosen = next_outside(avoided);
+  if (chosen == nullptr && !failed.empty()) chosen = next_outside(taken);
   if (chosen == nullptr) return std::nullopt;
   ++chosen->calls;
   ++calls_;

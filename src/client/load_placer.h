@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -40,8 +41,9 @@ class Placer {
   void SetOwnMachine(std::string machine) { own_machine_ = std::move(machine); }
 
   // A worker on a machine that holds no copy of the blob yet, if one is not failing just now.
-  // Report each choice's outcome to Settle.
-  std::optional<Choice> Choose(const pb::Blob& blob);
+  // Report each choice's outcome to Settle. The machines of the workers that have `failed` with
+  // this blob come last, since one that is stuck has several workers with the fewest bytes.
+  std::optional<Choice> Choose(const pb::Blob& blob, std::span<const uint64_t> failed = {});
   void Settle(const Choice& choice, const Result<>& outcome);
 
   // These take any worker that was ever offered. One is present if it is offered now, and its last

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "io/real_host.h"
 
@@ -66,6 +67,17 @@ TEST_F(PlacerTest, FirstCopiesStayOnTheClientsMachineOnlyIfOthersEvenThatOut) {
     EXPECT_EQ(firsts.size(), 4 * machines);
     EXPECT_TRUE(firsts.contains(2));
   }
+}
+
+TEST_F(PlacerTest, ABlockTriesEveryOtherMachineBeforeOneThatHasFailedIt) {
+  Placer placer = MakePlacer(GrantOf(32, 4));
+  pb::Blob blob;
+  const std::vector<uint64_t> failed{0, 5, 10};
+  for (int block = 0; block < 20; ++block) {
+    EXPECT_EQ(placer.Choose(blob, failed).value_or(Placer::Choice{}).worker % 4, 3);
+  }
+  blob.add_holders(3);
+  EXPECT_TRUE(placer.Choose(blob, failed).has_value());
 }
 
 TEST_F(PlacerTest, SmallPartsThatKnowNothingOfEachOtherAreEvenTogether) {

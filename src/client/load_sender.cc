@@ -40,7 +40,7 @@ Task<> Ask(RpcClient& rpc, const pb::Peer& worker, Duration patience, const Mess
 }  // namespace
 
 Task<std::optional<Placer::Choice>> Setbacks::Choose(const pb::Blob& blob) {
-  if (const std::optional<Placer::Choice> choice = session_->placer().Choose(blob))
+  if (const std::optional<Placer::Choice> choice = session_->placer().Choose(blob, failed_workers_))
     co_return choice;
   GiveUpIfLate();
   session_->Complain();
@@ -54,6 +54,11 @@ void Setbacks::Note(const Error& error) {
   session_->host().Log("load_retry", "{}", error.what());
   session_->Complain(error);
   GiveUpIfLate();
+}
+
+void Setbacks::Note(const Error& error, uint64_t worker) {
+  failed_workers_.push_back(worker);
+  Note(error);
 }
 
 Duration Setbacks::Stretch(Duration limit) const { return limit * (1 << std::min(failures_, 3)); }
@@ -108,7 +113,7 @@ Task<> BlockSender::TryNextWorker(pb::LoadedBlock& loaded, std::string_view byte
   if (!choice) co_return;
   const Result<> added = co_await Try(AddCopy(choice->worker, loaded, bytes, setbacks));
   session_->placer().Settle(*choice, added);
-  if (!added.ok()) setbacks.Note(added.error());
+  if (!added.ok()) setbacks.Note(added.error(), choice->worker);
 }
 
 Task<> BlockSender::AddCopy(uint64_t worker, pb::LoadedBlock& loaded, std::string_view bytes,
@@ -160,7 +165,11 @@ Task<> BlockSender::ThrowWhenOverdue(uint64_t worker, const Setbacks& setbacks) 
   Host& host = session_->host();
   const Instant began = host.Now();
   co_await host.Sleep(setbacks.Stretch(kOverdueMin));
-  while (!slow_call_ || host.Now() - began < setbacks.Stretch(*slow_call_ * kOverdueFactor)) {
+  // A few calls that crawled to a stuck machine must not set the measure for all.
+  const auto measure = [&] {
+    return std::min(slow_call_.value_or(0s), std::max(lateness_[0].limit(), lateness_[1].limit()));
+  };
+  while (!slow_call_ || host.Now() - began < setbacks.Stretch(measure() * kOverdueFactor)) {
     if (host.Now() - began > kAskIfDeadAfter) session_->Complain();
     if (!session_->placer().IsOffered(worker)) break;
     co_await host.Sleep(250ms);

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/task.h"
 #include "client/load_session.h"
@@ -22,6 +23,7 @@ class Setbacks {
 
   // Throws if another try cannot help.
   void Note(const Error& error);
+  void Note(const Error& error, uint64_t worker);
 
   // A time limit, made longer after each failure in case the cluster is only slow.
   [[nodiscard]] Duration Stretch(Duration limit) const;
@@ -32,6 +34,7 @@ class Setbacks {
 
   UploadSession* session_;
   int failures_ = 0;
+  std::vector<uint64_t> failed_workers_;
   std::optional<Instant> since_;
 };
 

@@ -19,6 +19,7 @@ class LoadService {
 
   Task<> Store(const pb::StoreBlock& request, Caller caller) {
     RequireBlock(request.blob(), caller);
+    caller.channel.set_patience(kFrameHoldPatience);
     co_await ReceiveBlob(*worker_, request.blob(), caller.channel);
     co_await SendReceipt(request.blob(), caller);
   }
