@@ -46,7 +46,8 @@ Task<StoredDataset> FindUpload(CoordinatorContext& coordinator, const Principal&
   Datasets& datasets = coordinator.catalog.datasets;
   if (request.upload() == 0) {
     CheckName("dataset", request.dataset());
-    co_return co_await datasets.OpenUpload(caller.team.name(), request.dataset(), request.parts());
+    co_return co_await datasets.OpenUpload(caller.team.name(), request.dataset(), request.parts(),
+                                           request.run());
   }
   Result<StoredDataset> found = co_await Try(datasets.Get(request.upload()));
   if (found.Is(ErrorKind::kNotFound) || !caller.Owns(found.value().record) ||
@@ -279,7 +280,7 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
 Task<HttpResponse> GiveUp(CoordinatorContext& coordinator, const ApiCall& call) {
   const auto request = Parse<pb::UploadRequest>(call);
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request);
-  co_await AbandonUpload(coordinator, upload->id());
+  co_await AbandonUpload(coordinator, upload->id(), request.run());
   co_return Respond(pb::Empty());
 }
 

@@ -115,6 +115,15 @@ TEST_F(CatalogTest, OnlyAnUploadWithoutARecordedPartIsAbandoned) {
   EXPECT_THROW(Run(catalog_.datasets.RecordPart(empty, {})), Error);
 }
 
+TEST_F(CatalogTest, AFailedRunCannotAbandonTheUploadThatALaterOneHasResumed) {
+  const uint64_t id = Run(catalog_.datasets.OpenUpload("team", "a", 1, 7))->id();
+  EXPECT_EQ(Run(catalog_.datasets.OpenUpload("team", "a", 1, 9))->id(), id);
+  Run(catalog_.datasets.Abandon(id, 7));
+  EXPECT_FALSE(IsFinished(id));
+  Run(catalog_.datasets.Abandon(id, 9));
+  EXPECT_TRUE(IsFinished(id));
+}
+
 TEST_F(CatalogTest, AWriteWhoseAnswerWasLostIsFoundAndItsIdNotUsedAgain) {
   const StoredDataset dataset = AddDataset("a");
   store_.LoseNextAnswer();

@@ -48,7 +48,8 @@ Task<std::optional<StoredDataset>> Datasets::Named(std::string team, std::string
   co_return dataset;
 }
 
-Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uint32_t parts) {
+Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uint32_t parts,
+                                         uint64_t run) {
   CheckName("dataset", name);
   if (parts == 0 || parts > kPartsMax) {
     throw Error(ErrorKind::kInvalid, "a dataset has 1 to {} parts, not {}", kPartsMax, parts);
@@ -58,12 +59,12 @@ Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uin
   record.set_name(name);
   record.set_parts(parts);
   record.set_created(host_->UnixSeconds());
-  const auto begin = [&record](uint64_t id) {
+  const auto begin = [&record, run](uint64_t id) {
     record.set_id(id);
     return MetaTransaction{.conditions = {{NameKey(record), 0}},
                            .puts = {{NameKey(record), IdText(id)},
                                     {RecordKey(id), Encode(record)},
-                                    {keys::Of(keys::kUploads, id), ""}}};
+                                    {keys::Of(keys::kUploads, id), IdText(run)}}};
   };
   for (;;) {
     const Instant looked = host_->Now();
@@ -74,6 +75,7 @@ Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uin
                     "`eshuf dataset rm {0}`",
                     name, found->record.parts(), parts);
       }
+      if (run != 0 && !co_await TakeOver(found->record.id(), run)) continue;
       co_await KeepAlive(found->record.id());
       co_return *found;
     }
@@ -85,6 +87,15 @@ Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uin
     begun_lately_[NameKey(record)] = host_->Now();
     if (revision) co_return StoredDataset{record, *revision};
   }
+}
+
+// False if the upload changed meanwhile, or is gone.
+Task<bool> Datasets::TakeOver(uint64_t id, uint64_t run) {
+  const std::optional<MetaEntry> sign = co_await meta_->Get(keys::Of(keys::kUploads, id));
+  if (!sign) co_return (co_await Try(GetUpload(id))).ok();
+  MetaTransaction take{.conditions = {{sign->key, sign->revision}},
+                       .puts = {{sign->key, IdText(run)}}};
+  co_return (co_await meta_->Commit(std::move(take))).has_value();
 }
 
 Task<StoredDataset> Datasets::GetUpload(uint64_t id) {
@@ -101,7 +112,7 @@ Task<> Datasets::KeepAlive(uint64_t id) {
   ForgetOld(kept_alive_lately_, host_->Now());
   if (kept_alive_lately_.try_emplace(id, host_->Now()).second) {
     if (const std::optional<MetaEntry> sign = co_await meta_->Get(key)) {
-      co_await meta_->Commit({.conditions = {{key, sign->revision}}, .puts = {{key, ""}}});
+      co_await meta_->Commit({.conditions = {{key, sign->revision}}, .puts = {{key, sign->value}}});
     }
   }
   co_await GetUpload(id);
@@ -171,10 +182,11 @@ Task<uint64_t> Datasets::CountParts(uint64_t id) {
   co_return (co_await meta_->Glimpse(keys::Under(keys::kParts, id))).count;
 }
 
-Task<> Datasets::Abandon(uint64_t id) {
+Task<> Datasets::Abandon(uint64_t id, uint64_t run) {
   const std::optional<MetaEntry> sign = co_await meta_->Get(keys::Of(keys::kUploads, id));
   const auto upload = co_await ReadRecord<Record>(*meta_, RecordKey(id));
-  if (sign && upload) co_await Unname(*upload, {.conditions = {{sign->key, sign->revision}}});
+  if (!sign || !upload || (run != 0 && sign->value != IdText(run))) co_return;
+  co_await Unname(*upload, {.conditions = {{sign->key, sign->revision}}});
 }
 
 Task<> Datasets::Keep(uint64_t id) {

@@ -30,7 +30,9 @@ class Datasets {
 
   // The team's upload of this name, which is begun if there is none. It may be READY already.
   // Its id is the owner for blobs. Throws kConflict if it has another number of parts.
-  Task<StoredDataset> OpenUpload(std::string team, std::string name, uint32_t parts);
+  // A `run` other than 0 takes the upload over from earlier ones.
+  Task<StoredDataset> OpenUpload(std::string team, std::string name, uint32_t parts,
+                                 uint64_t run = 0);
 
   // Throws kNotFound if the upload was abandoned or removed. So do the next two.
   Task<> KeepAlive(uint64_t id);
@@ -53,7 +55,8 @@ class Datasets {
 
   // Frees an upload's name and space. Does nothing if it has a recorded part, or is gone.
   // See coordinator/uploads.h for what to find out first.
-  Task<> Abandon(uint64_t id);
+  // A `run` that has been taken over from does nothing either: its request may come very late.
+  Task<> Abandon(uint64_t id, uint64_t run = 0);
 
   // Makes an upload stay until it is removed, as if it had a recorded part.
   Task<> Keep(uint64_t id);
@@ -85,6 +88,7 @@ class Datasets {
  private:
   Task<std::optional<StoredDataset>> Named(std::string team, std::string name);
   Task<StoredDataset> GetUpload(uint64_t id);
+  Task<bool> TakeOver(uint64_t id, uint64_t run);
   Task<bool> Unname(StoredDataset dataset, MetaTransaction transaction);
 
   Host* host_;

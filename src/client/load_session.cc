@@ -28,6 +28,7 @@ UploadSession::UploadSession(ApiClient& api, pb::UploadRequest request)
       bulk_(api.host(), pb::Pass()),
       placer_(api.host(), request_) {
   rpc_.set_idle_max(kIdleConnectionsMax);
+  if (request_.parts() <= 1) request_.set_run(host().Random() | 1);
 }
 
 Task<> UploadSession::Renew() {
