@@ -14,6 +14,7 @@ constexpr size_t kPullsMax = 24;
 constexpr size_t kSmallPullsMax = 96;
 
 constexpr Duration kPullPatience = 15s;
+constexpr Duration kFirstAnswerPatience = 4s;
 constexpr Duration kOverdueMin = 300ms;
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kReportInterval = 100ms;
@@ -107,8 +108,9 @@ std::optional<Duration> Puller::UsualPullTime() const {
 
 bool Puller::IsLate(const Source& source, Instant now) const {
   const std::optional<Duration> usual = UsualPullTime();
+  const Duration at_first = source.answering ? kPullPatience : kFirstAnswerPatience;
   return source.busy() &&
-         now - source.asked > (usual ? std::max<Duration>(1s, 6 * *usual) : kPullPatience);
+         now - source.asked > (usual ? std::max<Duration>(1s, 6 * *usual) : at_first);
 }
 
 bool Puller::IsOverdue(const Source& source, Instant now) const {
