@@ -26,7 +26,7 @@ class CopyDestinations {
   // The taker with the least to copy on a machine that none of `holders` is on. One that has
   // `failed` is chosen only if there is no other. Null if there is none at all.
   [[nodiscard]] const Member* Choose(std::span<const uint64_t> holders,
-                                     const std::set<uint64_t>& failed, uint32_t cells = 1) const;
+                                     const std::set<uint64_t>& failed, uint32_t cells) const;
 
  private:
   using Load = std::tuple<uint32_t, uint32_t, uint64_t>;

@@ -136,7 +136,7 @@ void SegmentPlanner::DispatchCopies() {
     SetBacklog(made, HoldersOf(made.segment));
     FollowTakers();
     if (const Member* destination =
-            destinations_.Choose(HoldersOf(made.segment), made.failed_destinations)) {
+            destinations_.Choose(HoldersOf(made.segment), made.failed_destinations, range.size())) {
       made.last_destination = destination->id();
       StartCopy(made.segment, *destination);
     } else {
