@@ -13,22 +13,29 @@ size_t KindNamed(std::string_view name) {
   return std::ranges::find(FaultKinds(), name, &FaultKind::name) - FaultKinds().begin();
 }
 
-// On five machines most blocks have a copy on the one at fault, and on some of its foes.
-TEST(Scenario, AJobFindsItsWayRoundAMachineThatReachesOnlyHalfOfTheOthers) {
+void ExpectJobsToEndBesideAFeud(uint64_t records, uint64_t blocks, Duration within) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     const Scenario scenario{
         .cluster = {.workers_per_machine = 2, .worker_memory_bytes = 22'000'000},
-        .datasets = {{.seed = seed, .records = 750, .record_bytes_max = 500, .blocks = 13}},
+        .datasets = {{.seed = seed, .records = records, .record_bytes_max = 500, .blocks = blocks}},
         .jobs = {{.datasets = {0}, .seed = "1", .submit_after = 1s}},
         .faults = {{.kind = KindNamed("machine_feuding_for_good"),
                     .moment = Moment::kDatasetConfirmed,
                     .aim = seed}},
-        .recovery_max = 20s};
+        .recovery_max = within};
     const Outcome outcome = Simulate(scenario, seed, false);
     EXPECT_EQ(outcome.violation, "") << "seed " << seed;
     EXPECT_TRUE(outcome.counts.contains("fault_machine_feuding_for_good"));
   }
 }
+
+// On five machines most blocks have a copy on the one at fault, and on some of its foes.
+TEST(Scenario, AJobFindsItsWayRoundAMachineThatReachesOnlyHalfOfTheOthers) {
+  ExpectJobsToEndBesideAFeud(750, 13, 20s);
+}
+
+// Its puller has no other pull to compare a stuck one with.
+TEST(Scenario, SoDoesAJobOfOneBlock) { ExpectJobsToEndBesideAFeud(10, 1, 30s); }
 
 struct Healing {
   double job_seconds;  // Both are counted from the loss.
