@@ -142,7 +142,7 @@ RC_GTEST_PROP(KeySort, SortsAnyKeys, (const std::vector<uint64_t>& keys)) {
   std::vector<Keyed> expected = items;
   std::ranges::sort(expected, {}, &Keyed::key);
   std::vector<Keyed> scratch(items.size());
-  SortByKey(items, scratch);
+  SortByKey(items, BoundsOf(items), scratch);
   RC_ASSERT(std::ranges::equal(items, expected, {}, &Keyed::key, &Keyed::key));
 }
 

@@ -13,14 +13,10 @@ constexpr size_t kGroupItems = 1024;
 constexpr size_t kGroupsMax = 2048;
 
 // Spreads `from` over ends.size() bins of equal key width in `to`, and notes where each bin ends.
-void Spread(std::span<const Keyed> from, std::span<Keyed> to, std::span<uint32_t> ends) {
-  uint64_t low = UINT64_MAX;
-  uint64_t high = 0;
-  for (const Keyed& item : from) {
-    low = std::min(low, item.key);
-    high = std::max(high, item.key);
-  }
-  const __uint128_t width = __uint128_t{std::max<uint64_t>(high - low, ends.size())} + 1;
+void Spread(std::span<const Keyed> from, KeyBounds bounds, std::span<Keyed> to,
+            std::span<uint32_t> ends) {
+  const uint64_t low = bounds.low;
+  const __uint128_t width = __uint128_t{std::max<uint64_t>(bounds.high - low, ends.size())} + 1;
   const auto scale = static_cast<uint64_t>((__uint128_t{ends.size()} << 64) / width);
   const auto bin_of = [&](const Keyed& item) {
     return static_cast<size_t>((__uint128_t{item.key - low} * scale) >> 64);
@@ -42,10 +38,16 @@ void InsertionSort(std::span<Keyed> items) {
 
 }  // namespace
 
-void SortByKey(std::span<Keyed> items, std::span<Keyed> scratch) {
+KeyBounds BoundsOf(std::span<const Keyed> items) {
+  KeyBounds bounds;
+  for (const Keyed& item : items) bounds.Add(item.key);
+  return bounds;
+}
+
+void SortByKey(std::span<Keyed> items, KeyBounds bounds, std::span<Keyed> scratch) {
   if (items.empty()) return;
   std::vector<uint32_t> group_ends(std::min((items.size() / kGroupItems) + 1, kGroupsMax));
-  Spread(items, scratch, group_ends);
+  Spread(items, bounds, scratch, group_ends);
   std::vector<uint32_t> bin_ends;
   size_t begin = 0;
   for (const size_t end : group_ends) {
@@ -53,7 +55,8 @@ void SortByKey(std::span<Keyed> items, std::span<Keyed> scratch) {
     // With two bins an item, few items are left out of place.
     const std::span<Keyed> group = items.subspan(begin, end - begin);
     bin_ends.resize(2 * group.size());
-    Spread(scratch.subspan(begin, group.size()), group, bin_ends);
+    const std::span<const Keyed> unsorted = scratch.subspan(begin, group.size());
+    Spread(unsorted, BoundsOf(unsorted), group, bin_ends);
     InsertionSort(group);
     begin = end;
   }

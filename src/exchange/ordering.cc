@@ -13,6 +13,8 @@
 namespace eshuf {
 namespace {
 
+constexpr size_t kKeysAtOnce = 256;
+
 // Where a labelled record is, in one word: an address or an offset in the spill file, with a hint
 // of how much to prefetch.
 class Place {
@@ -86,10 +88,12 @@ class SortedRange::Orderer {
     FindRecords();
     distance_ = PrefetchDistance(count_, bytes_);
     const std::span<Keyed> items = room_.first(count_);
-    ComputeKeys(items);
-    SortByKey(items, room_.subspan(count_, count_));
-    SettleTies(items);
-    CheckAscending(items, range);
+    ComputeKeys();
+    SortByKey(items, bounds_, room_.subspan(count_, count_));
+    if (!SettleTies(items) || !Within(items, range)) {
+      throw Error(ErrorKind::kCorrupt, "the keys of cells {} to {} do not ascend within them",
+                  range.begin, range.end);
+    }
   }
 
   [[nodiscard]] uint64_t size() const { return count_; }
@@ -155,6 +159,7 @@ class SortedRange::Orderer {
     }
     bytes_ += row.size;
     room_[count_++] = {.key = row.number, .value = place.word()};
+    if (count_ - keyed_ == kKeysAtOnce) ComputeKeys();
     return size;
   }
 
@@ -184,41 +189,40 @@ class SortedRange::Orderer {
     }
   }
 
-  void ComputeKeys(std::span<Keyed> items) {
-    std::array<uint64_t, 256> keys{};
-    while (!items.empty()) {
-      const size_t count = std::min(items.size(), keys.size());
-      for (size_t i = 0; i < count; ++i) keys[i] = items[i].key;
-      cipher_.ToKeyPrefixes(std::span(keys).first(count));
-      for (size_t i = 0; i < count; ++i) items[i].key = keys[i];
-      items = items.subspan(count);
-    }
+  // Turns the newest items' numbers into keys, while they are still in the cache.
+  void ComputeKeys() {
+    const std::span<Keyed> items = room_.subspan(keyed_, count_ - keyed_);
+    std::array<uint64_t, kKeysAtOnce> keys;
+    std::ranges::transform(items, keys.begin(), &Keyed::key);
+    cipher_.ToKeyPrefixes(std::span(keys).first(items.size()));
+    KeyBounds bounds = bounds_;
+    for (size_t i = 0; i < items.size(); ++i) bounds.Add(items[i].key = keys[i]);
+    bounds_ = bounds;
+    keyed_ = count_;
   }
 
   RecordKey WholeKey(const Keyed& item) { return cipher_.KeyOf(RowAt(Place(item.value)).number); }
 
   // Among 40 billion records, some 43 pairs share the high half of their keys.
-  void SettleTies(std::span<Keyed> items) {
+  // False unless the whole keys then strictly ascend.
+  bool SettleTies(std::span<Keyed> items) {
+    const auto whole = [this](const Keyed& item) { return WholeKey(item); };
     auto tie = items.begin();
-    while ((tie = std::ranges::adjacent_find(tie, items.end(), {}, &Keyed::key)) != items.end()) {
+    while ((tie = std::ranges::adjacent_find(tie, items.end(), std::greater_equal(),
+                                             &Keyed::key)) != items.end()) {
+      if (tie->key != std::next(tie)->key) return false;
       const auto end =
           std::find_if(tie, items.end(), [&](const Keyed& item) { return item.key != tie->key; });
-      std::ranges::sort(tie, end, {}, [this](const Keyed& item) { return WholeKey(item); });
-      tie = end;
+      std::ranges::sort(tie, end, {}, whole);
+      if (std::ranges::adjacent_find(tie, end, {}, whole) != end) return false;
+      tie = std::prev(end);
     }
+    return true;
   }
 
-  void CheckAscending(std::span<const Keyed> items, CellRange range) {
-    if (items.empty()) return;
-    const auto out_of_order = [this](const Keyed& a, const Keyed& b) {
-      return a.key != b.key ? a.key > b.key : WholeKey(a) >= WholeKey(b);
-    };
-    if (std::ranges::adjacent_find(items, out_of_order) != items.end() ||
-        CellOf(items.front().key, plan_->cells) < range.begin ||
-        CellOf(items.back().key, plan_->cells) >= range.end) {
-      throw Error(ErrorKind::kCorrupt, "the keys of cells {} to {} do not ascend within them",
-                  range.begin, range.end);
-    }
+  [[nodiscard]] bool Within(std::span<const Keyed> sorted, CellRange range) const {
+    return sorted.empty() || (CellOf(sorted.front().key, plan_->cells) >= range.begin &&
+                              CellOf(sorted.back().key, plan_->cells) < range.end);
   }
 
   void CopySpilled(uint64_t offset, RecordRow row, Digest& digest, ChunkWriter& out) {
@@ -250,6 +254,8 @@ class SortedRange::Orderer {
   std::span<char> chunk_;
   std::span<Keyed> room_;  // An item for each record, and as many again for sorting.
   size_t count_ = 0;
+  size_t keyed_ = 0;  // The items after these still hold their numbers.
+  KeyBounds bounds_;
   uint64_t bytes_ = 0;
   size_t distance_ = 0;
 };
