@@ -20,6 +20,7 @@ constexpr uint64_t kThreadBytesMax = kGiB;  // With the largest record, a run st
 constexpr unsigned kThreadsMax = 256;
 constexpr uint64_t kBatchBytes = 256 * kKiB;
 constexpr uint64_t kThreadBytesPerCell = 128;
+constexpr uint64_t kShortRecordBytes = 24;
 
 // Sizes of the pieces in which a range is gathered from the runs.
 constexpr uint64_t kResidentPieceBytes = 4 * kKiB;
@@ -96,7 +97,7 @@ Budget::Budget(const Request& request)
 
 Layout Budget::ForLoading() const { return Share(work_bytes_, threads_, kThreadBytesMin, 0); }
 
-Layout Budget::ForExchange(uint64_t records, uint64_t record_bytes) const {
+Layout Budget::ForExchange(uint64_t records, uint64_t record_bytes, uint64_t usual_bytes) const {
   // Loading has ended, so no decoder is left.
   const uint64_t work_bytes = work_bytes_ + large_limits_.decoder_bytes_max;
   const uint64_t footprint = OrderFootprint(records, record_bytes);
@@ -112,7 +113,10 @@ Layout Budget::ForExchange(uint64_t records, uint64_t record_bytes) const {
     throw Error(ErrorKind::kInvalid, "{} of records need more memory than this; raise --memory",
                 FormatSize(record_bytes));
   }
-  layout.cells = cells;
+  layout.resident_range_bytes =
+      layout.resident_step_bytes / (usual_bytes < kShortRecordBytes ? 4 : 1);
+  layout.cells = std::clamp(DivideUp(record_bytes, layout.resident_range_bytes), cells,
+                            layout.thread_bytes / kThreadBytesPerCell);
   return layout;
 }
 

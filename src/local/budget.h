@@ -18,6 +18,7 @@ struct Layout {
   // caches. Through a disk they are large, so that the pieces where they cross are worth a read.
   uint64_t resident_step_bytes = 0;
   uint64_t spilled_step_bytes = 0;
+  uint64_t resident_range_bytes = 0;  // Less than a step if sorting takes more room than records.
 };
 
 class Budget {
@@ -50,7 +51,9 @@ class Budget {
   [[nodiscard]] Layout ForLoading() const;
 
   // Throws kInvalid if two passes cannot shuffle so much in this memory.
-  [[nodiscard]] Layout ForExchange(uint64_t records, uint64_t record_bytes) const;
+  // `usual_bytes` is the likely size of a record, and only a hint.
+  [[nodiscard]] Layout ForExchange(uint64_t records, uint64_t record_bytes,
+                                   uint64_t usual_bytes) const;
 
  private:
   unsigned threads_;

@@ -153,7 +153,8 @@ Partitioned LoadThenPartition(const FirstPass& pass) {
   const Loaded loaded = Load(pass, *stash);
 
   const Digest& input = loaded.digest;
-  const Layout layout = pass.budget.ForExchange(input.records, input.bytes);
+  const Layout layout = pass.budget.ForExchange(input.records, input.bytes,
+                                                input.bytes / std::max<uint64_t>(input.records, 1));
   const uint64_t run_memory_bytes =
       pass.budget.stash_bytes() - block_memory_bytes + stash->memory_bytes_left();
   auto runs =

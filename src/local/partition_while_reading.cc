@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/memory.h"
 #include "base/thread_team.h"
+#include "input/extent_reader.h"
 #include "local/first_pass.h"
 #include "local/shared_input.h"
 
@@ -146,6 +147,21 @@ class RunDraft {
   uint64_t footprint_ = 0;  // At the end of the last unit.
 };
 
+// Whatever keeps this from reading them is left for the pass itself to judge.
+uint64_t FirstRecordsMeanBytes(const Inputs& inputs) {
+  const ReadLimits limits{.batch_bytes = 16 * kKiB, .record_bytes_max = 16 * kKiB};
+  const Pages buffer(limits.BufferBytes());
+  pb::InputUnit unit;
+  *unit.add_extents() = MakeExtent(inputs.files.front(), 0, inputs.files.front().size());
+  try {
+    const auto reader = UnitReader::Open(inputs.format, unit, limits, buffer.bytes());
+    const std::optional<RecordBatch> batch = reader->Next();
+    return batch ? batch->bytes.size() / batch->sizes.size() : limits.record_bytes_max;
+  } catch (const Error&) {
+    return limits.record_bytes_max;
+  }
+}
+
 Partitioned PartitionUnits(const FirstPass& pass, const Layout& layout, uint64_t records_max) {
   // The list of units must not outgrow the memory, nor a unit a thread's share of it.
   const uint64_t unit_bytes =
@@ -196,7 +212,9 @@ std::optional<Budget::PlainInput> MeasurePlainInput(const Inputs& inputs) {
 }
 
 Partitioned PartitionWhileReading(const FirstPass& pass, const Budget::PlainInput& plain) {
-  const Layout guess = pass.budget.ForExchange(plain.bytes / kRecordBytesGuess, plain.bytes);
+  const uint64_t usual_bytes = FirstRecordsMeanBytes(pass.inputs);
+  const Layout guess =
+      pass.budget.ForExchange(plain.bytes / kRecordBytesGuess, plain.bytes, usual_bytes);
   Partitioned result = PartitionUnits(pass, guess, plain.bytes);
   const Digest found = result.digest;
   if (OrderFootprint(found.records / guess.cells, found.bytes / guess.cells) <=
@@ -204,7 +222,8 @@ Partitioned PartitionWhileReading(const FirstPass& pass, const Budget::PlainInpu
     return result;
   }
   result = {};
-  return PartitionUnits(pass, pass.budget.ForExchange(found.records, found.bytes), plain.bytes);
+  return PartitionUnits(pass, pass.budget.ForExchange(found.records, found.bytes, usual_bytes),
+                        plain.bytes);
 }
 
 }  // namespace eshuf

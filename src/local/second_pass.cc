@@ -72,7 +72,7 @@ class SecondPass {
   [[nodiscard]] CellRange RangeFrom(uint64_t position, uint64_t end, bool crowded) const {
     const Layout& layout = runs_->layout();
     const uint64_t footprint_max = layout.thread_bytes / (crowded ? 2 : 1);
-    const uint64_t step_bytes = runs_->stash().spilled_bytes() == 0 ? layout.resident_step_bytes
+    const uint64_t step_bytes = runs_->stash().spilled_bytes() == 0 ? layout.resident_range_bytes
                                                                     : layout.spilled_step_bytes;
     const uint64_t records_max =
         ShareStart(plan_->records(), std::min(step_bytes, footprint_max), plan_->record_bytes());
