@@ -80,6 +80,7 @@ void RunWorkerProcess(Process& process) {
                         .machine = settings.local ? process.name : settings.machine,
                         .secret = process.secret,
                         .memory_bytes = settings.memory_bytes,
+                        .link_users = settings.workers,
                         .address = advertised(*rpc),
                         .url = settings.UrlOf(advertised(*http)),
                         .report_usage = report};

@@ -43,6 +43,7 @@ struct WorkerContext {
   MemoryPool& readers;
 
   WorkerMemory memory;
+  uint32_t link_users;
   uint64_t id;
   std::string secret;
 };

@@ -13,6 +13,9 @@ constexpr size_t kPullsMin = 2;
 constexpr size_t kPullsMax = 24;
 constexpr size_t kSmallPullsMax = 96;
 
+// The window widens only to what arrives in this time, so that a slow link's queue stays short.
+constexpr Duration kWideWindowTime = 300ms;
+
 constexpr Duration kPullPatience = 15s;
 constexpr Duration kFirstAnswerPatience = 4s;
 constexpr Duration kOverdueMin = 300ms;
@@ -27,7 +30,8 @@ Puller::Puller(TaskContext& task, CellRange range, std::span<char> memory)
       range_(range),
       spill_frame_(memory.last(kFrameBytes)),
       memory_(memory.first(memory.size() - kFrameBytes)),
-      rotation_(host_->Random() | 1) {}
+      rotation_(host_->Random() | 1),
+      begun_(host_->Now()) {}
 
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
@@ -37,7 +41,11 @@ size_t Puller::Width() const {
   if (IsSmallTask(worker.memory, task_->granted_bytes)) {
     return std::clamp(pieces, kPullsMin, kSmallPullsMax);
   }
-  return std::clamp(pieces / worker.counters.pullers, kPullsMin, kPullsMax);
+  const uint64_t pieces_max = worker.memory.PullWindowBytesMax(worker.link_users) / piece_bytes;
+  const uint64_t soon_in = pulls_done_ * kWideWindowTime / (host_->Now() - begun_ + 1ms);
+  const uint64_t pullers = worker.counters.pullers;
+  return std::clamp(std::clamp(soon_in, pieces / pullers, pieces_max / pullers), kPullsMin,
+                    kPullsMax);
 }
 
 Task<> Puller::Run() {

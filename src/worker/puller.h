@@ -77,6 +77,7 @@ class Puller {
   IntervalSet have_;
   uint64_t sources_version_ = 0;
   uint64_t rotation_;
+  Instant begun_;
   size_t sources_total_ = 1;
   size_t pulls_done_ = 0;
   Duration pull_time_{};

@@ -102,6 +102,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
                        .intake = intake,
                        .readers = readers,
                        .memory = memory,
+                       .link_users = options.link_users,
                        .id = id,
                        .secret = options.secret};
   host.Log("worker_started", "id {:016x} at {}", id, options.address);

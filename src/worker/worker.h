@@ -19,6 +19,7 @@ struct WorkerOptions {
   std::string secret;
   std::vector<std::string> coordinators;  // Their RPC addresses.
   uint64_t memory_bytes = 0;
+  uint32_t link_users = 1;  // The workers on this host.
 
   // How others reach the two listeners: "HOST:PORT" and "http://HOST:PORT".
   std::string address;
