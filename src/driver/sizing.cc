@@ -46,10 +46,7 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
   const uint64_t room = LargeTaskBytesMax(memory);
 
   const uint64_t task_wanted = std::max(workers.size() * kPieceBytesWanted, 4 * kMiB);
-  // A second task keeps the link busy while the first awaits its last pieces, which is worth
-  // pieces of half the size.
-  const uint64_t at_once =
-      room < task_wanted ? 1 : std::clamp<uint64_t>(room / task_wanted, 2, cores + 1);
+  const uint64_t at_once = std::clamp<uint64_t>(room / task_wanted, 1, cores + 1);
   const uint64_t task_max = std::min(((room / at_once) - OrderBytesFixed()) / 16 * 15,
                                      std::max(2 * task_wanted, kTaskBytesAmple));
   const uint64_t total = OrderBytes(records, bytes);
