@@ -79,6 +79,56 @@ from the work pool to the reserve, and the 72-job mix then peaked at 59.8 MB whe
 63.7. The smaller pool has a price: the 800-worker job took 5.8 s in its one run afterwards, against
 4.5 to 4.9, although that run overlapped a fault.
 
+## New pages are dear
+
+A profile of the eight machines without a cap put 37% of all busy time in `pwrite`, nearly all of it
+in clearing new pages. These virtual machines give free memory back to their host after 2 s, so a new
+page of the page cache is a fault in the host. `dd` of 1 GB cost 2.4 to 2.7 CPU-seconds into new pages,
+0.3 to 0.4 into pages just freed, and 0.06 to 0.24 with `O_DIRECT`. A job wrote three times its data
+into new pages: runs, segments and copies.
+
+| seconds, after a first run; 4 s between jobs | 8 machines of 4 cores, 3.84 GB | 8 of one core, 2.4 GB |
+|---|---|---|
+| before | 4.11, 4.06, 3.99 | 8.18, 8.71 |
+| a blob leaves the cache once it is synced and copied (kept) | 3.99, 3.90, 3.58 | 7.21, 7.40 |
+| and run files are reused on disk too | 4.65, 3.66, 3.86 | 7.16, 7.30 |
+| and CUBIC instead of BBR | 3.82, 3.87, 4.90 | 6.23, 6.08 |
+| and `SCHED_BATCH` | 3.67, 3.81, 3.45, 3.71 | 6.00, 6.28, 6.11 |
+
+These runs were not read back. I expected a third off, and the four-core machines gave 5%: with the
+faults gone their cores were a quarter idle, and the tunnel was the limit. Eviction is one
+`posix_fadvise` and needs no aligned buffers, so `O_DIRECT` was not built. Its price is that an epoch's
+first reader reads the disk, as it would at full size anyway. CUBIC helps where a core binds, but
+Debian lets only root choose it for a socket unless it is the default, so it stays the operator's choice.
+
+## Lossy links
+
+200 one-core machines, a worker of 64 MB on each, 12 GB, 1% loss, MTU 1,500. One run of each, not
+read back; the wire is the mean of ten machines.
+
+| | 100 Mbit/s, wire 8.7 MB/s | 40 Mbit/s, wire 4.1 MB/s |
+|---|---|---|
+| a window of 0.5 MB, one task at a time | 22.9, 21.2 s (64% of the wire) | 41.2 s (72%) |
+| 2 MB | 20.3 s (69%) | |
+| 2 MB, two tasks at once with pieces of half the size | 19.0 s (74%) | 38.0 s (78%) |
+| the same with 1 MB | 20.4 s | |
+| the same with 0.5 MB, and overdue pulls making way after 60 ms | 21.3 s | |
+| the same with 2 MB, and an unanswered pull asked again after 250 ms | 19.4 s | |
+| the same with 2 MB, a new connection for each copy, and three segments allowed to pile up | 18.8 s | 36.1 s (82%), with pieces of a quarter |
+
+My guess had been stalls after lost packets, and in namespaces on one machine it held: smaller tasks and
+a wider window took 64 workers from 18.2 to 13.8 s. On the real machines the one core was 75 to 99% busy
+at 100 Mbit/s, with the tunnel's small packets, so that row is mostly a test of the processor.
+
+Two tasks at once (`4a32f3f`, taken back in `1f2ec57`) cost 22% more processor time on 160 local workers,
+for 6% here. The wider window is free, but it is what flooded the 1 Gbit/s links above. The two cases
+differ in how many workers share a link and how fast it is, so the window now widens only up to 4 MB a
+machine, and only to what has been arriving in 300 ms.
+
+The namespaces also showed whole jobs standing still for their first second. Among so many new
+connections one handshake is always lost, and the kernel repeats it after a second. A second dial after
+200 ms ended that.
+
 ## What is left
 
 On these machines the traffic goes through tunnels that use the same cores as the workers, so
