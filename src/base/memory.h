@@ -75,7 +75,7 @@ class MemoryPool {
   std::optional<Grant> TryTake(size_t bytes, size_t below = SIZE_MAX);
 
   [[nodiscard]] size_t capacity() const { return pages_.bytes().size(); }
-  [[nodiscard]] bool contended() const { return !bottom_.line.empty(); }
+  [[nodiscard]] bool contended() const { return !bottom_.line.empty() || !top_.line.empty(); }
 
  private:
   using Gaps = std::map<char*, size_t>;

@@ -93,6 +93,7 @@ TEST_F(MemoryPoolTest, AStreamFromTheTopDoesNotStarveALargeRequest) {
 TEST_F(MemoryPoolTest, AStreamFromTheBottomDoesNotStarveTheTop) {
   for (char id = 'a'; id <= 'h'; ++id) Ask(id, 8 * kKiB);
   Ask('T', pool_.TakeFromTop(16 * kKiB));
+  EXPECT_TRUE(pool_.contended());
   for (char id = 'a'; id <= 'h'; ++id) {
     Ask(static_cast<char>(id + 8), 8 * kKiB);
     Drop(id);
