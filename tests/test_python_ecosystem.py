@@ -61,10 +61,11 @@ def test_parquet_rows_become_json_lines(pa, cluster, name, tmp_path):
 def test_a_partitioned_table_keeps_all_its_rows_and_columns(pa, cluster, name, tmp_path):
     rows = [{"n": 0, "lang": None}, {"n": 1, "lang": "en/us"}, {"n": 2, "lang": "fr"}]
     table = pa.Table.from_pylist(rows)
-    pa.parquet.write_to_dataset(table, tmp_path, ["lang"], basename_template="00000{i}_0")
-    result = load_parquet(cluster, name, tmp_path)
+    root = tmp_path / "user=al" / "table"
+    pa.parquet.write_to_dataset(table, root, ["lang"], basename_template="00000{i}_0")
+    result = load_parquet(cluster, name, root, root / "lang=fr")
     assert result.returncode == 0, result.stderr
-    assert values_of(cluster, name) == reference.shuffle(rows, 7)
+    assert values_of(cluster, name) == reference.shuffle([*rows, rows[2]], 7)
 
 
 @pytest.mark.parametrize("bad", ["a.parquet", "z.parquet"])

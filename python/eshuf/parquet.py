@@ -21,15 +21,12 @@ _BATCH_ROWS_MAX = 1024
 _PARTITION_OF_NULLS = "__HIVE_DEFAULT_PARTITION__"
 
 
-def files_in(inputs: list[Path]) -> list[Path]:
+def _files_in(given: Path) -> list[Path]:
     """A folder stands for its Parquet files at any depth, in bytewise order of their paths."""
-    files = []
-    for path in inputs:
-        found = sorted(_files_below(path), key=os.fsencode) if path.is_dir() else [path]
-        if not found:
-            raise ValueError(f"{path} has no Parquet files")
-        files += found
-    return files
+    found = sorted(_files_below(given), key=os.fsencode) if given.is_dir() else [given]
+    if not found:
+        raise ValueError(f"{given} has no Parquet files")
+    return found
 
 
 def _files_below(folder: Path) -> Iterator[Path]:
@@ -48,19 +45,23 @@ def _begins_as_parquet(path: Path) -> bool:
         return file.read(4) == b"PAR1"
 
 
-def _partition_columns(path: Path) -> dict[str, str | None]:
+def _partition_columns(given: Path, path: Path) -> dict[str, str | None]:
     """Writers move the columns that they partition by into folder names, as `lang=en`."""
-    pairs = (map(unquote, name.split("=", 1)) for name in path.parent.parts if "=" in name)
+    root = given.absolute() if given.is_dir() else given.absolute().parent
+    while "=" in root.name:  # One partition was given, or a file of one.
+        root = root.parent
+    names = path.absolute().parent.relative_to(root).parts
+    pairs = (map(unquote, name.split("=", 1)) for name in names if "=" in name)
     return {key: None if value == _PARTITION_OF_NULLS else value for key, value in pairs}
 
 
-def json_lines(files: list[Path]) -> Iterator[bytes]:
+def json_lines(inputs: list[Path]) -> Iterator[bytes]:
     """Yields whole lines, a few megabytes at a time."""
-    for path in files:
+    for given, path in [(given, path) for given in inputs for path in _files_in(given)]:
         try:
             with pq.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False) as file:
                 for group in range(file.num_row_groups):
-                    yield from _group_lines(file, group, _partition_columns(path))
+                    yield from _group_lines(file, group, _partition_columns(given, path))
         except (pa.ArrowException, OSError, ValueError) as error:
             raise ValueError(f"{path}: {error}") from error
 
@@ -132,7 +133,7 @@ def main() -> None:
     args = parser.parse_args()
     flags = ["--format=jsonl", *([f"--part={args.part}"] if args.part else [])]
     try:
-        lines = json_lines(files_in(args.inputs))
+        lines = json_lines(args.inputs)
         sys.exit(load([args.eshuf, "dataset", "add", *flags, "--", args.name, "-"], lines))
     except (OSError, ValueError) as error:
         sys.exit(f"eshuf-parquet: {error}")
