@@ -293,6 +293,12 @@ def test_csv_files_that_were_joined_read_as_the_files_would(shuffler, header, ag
     assert (shuffler.result["records"], shuffler.result["headers_skipped"]) == (8, 2)
 
 
+@pytest.mark.parametrize("header", [b"0,1\n", b'"0";"1.5"\n', b",0,1\n"])
+def test_rows_that_equal_a_header_of_numbers_are_data(shuffler, header):
+    shuffler.shards({"a.csv": header * 4 + BOM + header})
+    assert (shuffler.result["records"], shuffler.result["headers_skipped"]) == (3, 1)
+
+
 def test_dataset_add_counts_repeated_headers(cluster, name):
     added = cluster.json("dataset", "add", name, "-", "--format=csv", input=b"a,b\n1,2\n" * 3)
     assert (added["records"], added["headers_skipped"]) == (3, 2)

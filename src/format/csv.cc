@@ -109,6 +109,12 @@ std::string_view WithoutMark(std::string_view row) {
   return row.substr(row.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
 }
 
+// A row may well equal a single name, or the numbers that pandas gives to columns without names.
+bool IsUnlikeData(std::string_view names, const std::string& separators) {
+  return FillsSeveralFields(names, separators) &&
+         names.find_first_not_of(separators + "0123456789+-.eE\" ") != std::string::npos;
+}
+
 // Recognises the header where it stands again, in files that were joined end to end.
 class RepeatedHeader {
  public:
@@ -116,14 +122,13 @@ class RepeatedHeader {
       : separator_line_(
             IdentityOf(header.substr(0, NamesSeparator(header) ? header.find('\n') : 0))),
         names_(IdentityOf(header.substr(NamesSeparator(header) ? header.find('\n') + 1 : 0))),
-        several_names_(FillsSeveralFields(names_, SeparatorsOf(header))) {}
+        unlike_data_(IsUnlikeData(names_, SeparatorsOf(header))) {}
 
-  // Under a single name, a row like it may well be a value, unless a BOM is before it.
   [[nodiscard]] bool Matches(std::string_view row) const {
     const bool marked = row.starts_with(kByteOrderMark);
     row = WithoutMark(row);
     return IsSeparatorLine(row) ||
-           ((marked || several_names_) && BeginsLikeNames(row) && IdentityOf(row) == names_);
+           ((marked || unlike_data_) && BeginsLikeNames(row) && IdentityOf(row) == names_);
   }
 
   [[nodiscard]] bool IsSeparatorLine(std::string_view row) const {
@@ -147,7 +152,7 @@ class RepeatedHeader {
 
   std::string separator_line_;
   std::string names_;
-  bool several_names_;
+  bool unlike_data_;
 };
 
 std::string FirstBytesOfHeaders(std::string_view header) {
