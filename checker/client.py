@@ -25,6 +25,7 @@ class Answer:
     whole: bool = False  # Whether the client was told that the body is complete.
     headers: dict[str, str] = field(default_factory=dict)
     error: str = ""
+    url: str = ""  # Where the last redirect led.
 
     @property
     def ok(self) -> bool:
@@ -47,9 +48,12 @@ class Client:
     def http(self, method: str, target: str, body: object = None, **headers: str) -> Answer:
         """`target` is a URL, or a path at any coordinator. Follows a redirect."""
         url = urllib.parse.urljoin(random.choice(self.urls), target)
-        answer = _exchange(method, url, body, headers | {"Authorization": f"Bearer {self.token}"})
+        token = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        answer = _exchange(method, url, body, headers | token)
         if answer.status == 307:
-            return _exchange(method, answer.headers["location"], body, headers)
+            url = answer.headers["location"]
+            answer = _exchange(method, url, body, headers)
+        answer.url = url
         return answer
 
     def command(self, *words: object) -> Answer:

@@ -12,13 +12,17 @@ _RECORD_BYTES_MAX = 200_000
 _FILLER = random.Random(0).randbytes(2 * _RECORD_BYTES_MAX).replace(b"\n", b" ")
 
 
+def count(data: Data) -> int:
+    return max(1, data[1] // 1000)
+
+
 @lru_cache(maxsize=16)
 def records(data: Data) -> list[bytes]:
     """Distinct lines of about 1 kB, with a long tail."""
-    label, size = data
+    label = data[0]
     draw = random.Random(label)
     lines = []
-    for number in range(max(1, size // 1000)):
+    for number in range(count(data)):
         length = min(int(draw.lognormvariate(6.2, 1.2)), _RECORD_BYTES_MAX)
         start = draw.randrange(_RECORD_BYTES_MAX)
         lines.append(b"%s %d %s\n" % (label.encode(), number, _FILLER[start : start + length]))

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 FINAL_STATES = ("committed", "failed", "cancelled")
+ADDRESS_GRACE_S = 2  # How long a signed address may outlast what it was obtained with.
 
 _BOOT_TIME = time.time() - time.monotonic()
 
@@ -31,8 +32,12 @@ class Event:
     manifest                                           text
     read             shard or null, first, last;       bytes, sha256, etag
                      or positions: begin, end, stride
+    locate           position                          record
+    withdraw         (the token or share in `grant`)
     fault            name
     calm             (faults are over for this team, which now reads all that it has)
+
+    Datasets NAME#1 and NAME#2 had the same name, one after the other.
     """
 
     kind: str
@@ -40,7 +45,8 @@ class Event:
     begin: float
     end: float
     job: str = ""
-    via: str = "http"  # Or a command's name.
+    via: str = "http"  # Or "address" for a signed one, or a command's name.
+    grant: str = ""  # The path of the token or share by which the team let someone else ask.
     status: int = 0  # As in client.Answer.
     ok: bool = False
     error: str = ""

@@ -2,7 +2,6 @@
 
 import random
 import threading
-import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -11,7 +10,9 @@ from functools import partial
 from typing import Any
 
 from checker.client import Client
-from checker.history import FINAL_STATES, Event, Recorder, now
+from checker.endings import Endings
+from checker.history import FINAL_STATES, Event, Recorder
+from checker.patience import Patience
 from checker.session import Session
 
 DATASETS_KEPT = 3
@@ -42,18 +43,18 @@ class Team:
     shape: Shape
     number: int
     stop: threading.Event
+    patience: Patience
     everyones_jobs: list[Job]
     datasets: list[str] = field(default_factory=list)
     jobs: list[Job] = field(default_factory=list)  # Those that it has not tried to remove.
     past_jobs: list[Job] = field(default_factory=list)
-    deadline: float = float("inf")
 
     def __post_init__(self) -> None:
         self.draw = random.Random(f"{self.shape.seed} {self.number}")
         self.size = self.shape.largest_bytes // (self.number + 1)
 
     def prepare(self) -> None:
-        self._until_ok(partial(self.session.add, COMMON, 0, 1, (COMMON, 100_000)))
+        self.patience.until_ok(partial(self.session.add, COMMON, 0, 1, (COMMON, 100_000)))
         self._add_dataset(self.size)
 
     def write(self) -> None:
@@ -71,6 +72,10 @@ class Team:
             if jobs := draw.choice(lists)[-50:]:
                 self._read_somehow(draw.choice(jobs), draw)
 
+    def end_things(self, guest: Session) -> None:
+        draw = random.Random(f"{self.shape.seed} {self.number} endings")
+        Endings(self.session, guest, self.patience, draw).run(self.stop)
+
     def finish(self) -> None:
         """Shuffles each dataset once more, then reads and removes every epoch."""
         self.session.note_calm()
@@ -79,23 +84,12 @@ class Team:
         for job in self.jobs:
             self._follow(job)
             if job.state == "committed":
-                self._until_ok(partial(self.session.manifest, job.name))
-                self._until_ok(partial(self.session.cat, job.name))
+                self.patience.until_ok(partial(self.session.manifest, job.name))
+                self.patience.until_ok(partial(self.session.cat, job.name))
         for job in self.jobs[:]:
             self._remove(job)
         for dataset in [COMMON, *self.datasets]:
-            self._until_answered(partial(self.session.remove_dataset, dataset))
-
-    def _repeat(self, request: Callable[[], Event], done: Callable[[Event], bool]) -> Event:
-        while not done(event := request()) and now() < self.deadline:
-            time.sleep(0.2)
-        return event
-
-    def _until_ok(self, request: Callable[[], Event]) -> Event:
-        return self._repeat(request, lambda event: event.ok)
-
-    def _until_answered(self, request: Callable[[], Event]) -> Event:
-        return self._repeat(request, lambda event: event.ok or event.status in (400, 404, 409))
+            self.patience.until_answered(partial(self.session.remove_dataset, dataset))
 
     def _add_dataset(self, size: int) -> None:
         name, parts = f"data-{self.draw.getrandbits(32):08x}", self.draw.choice([1, 2, 3])
@@ -105,11 +99,11 @@ class Team:
             return self.session.add(name, part, parts, (f"{label}.{part}", size // parts))
 
         for part in others:
-            self._until_ok(partial(send, part))
+            self.patience.until_ok(partial(send, part))
         if others:
             self.session.submit({"datasets": [name], "seed": "early", "epoch": 0, "shards": 1})
             send(others[0], self.draw.choice([name, "different"]))
-        if self._until_ok(partial(send, last)).ok:
+        if self.patience.until_ok(partial(send, last)).ok:
             self.datasets.append(name)
 
     def _draw_request(self) -> dict[str, Any]:
@@ -126,7 +120,7 @@ class Team:
         }
 
     def _submit(self, request: dict[str, Any]) -> Job | None:
-        event = self._until_answered(partial(self.session.submit, request))
+        event = self.patience.until_answered(partial(self.session.submit, request))
         if not event.ok:
             return None
         if known := next((job for job in self.jobs if job.name == event.job), None):
@@ -144,22 +138,19 @@ class Team:
             self._remove(job)
             return
         if luck < 0.2:
-            self._until_answered(partial(self.session.cancel, job.name))
+            self.patience.until_answered(partial(self.session.cancel, job.name))
         self._read_somehow(job, self.draw)
         self._follow(job)
         self.session.manifest(job.name)
 
     def _follow(self, job: Job) -> None:
-        event = self._repeat(
-            partial(self.session.status, job.name, wait_seconds=1),
-            lambda event: event.status == 404 or event.got.get("state") in FINAL_STATES,
-        )
+        event = self.patience.until_ended(self.session, job.name)
         job.state = event.got.get("state", "unknown")
 
     def _remove(self, job: Job) -> None:
         self.jobs.remove(job)
         job.state = job.state if job.state in FINAL_STATES else "removed"
-        self._until_answered(partial(self.session.remove, job.name))
+        self.patience.until_answered(partial(self.session.remove, job.name))
 
     def _trim(self) -> None:
         """An epoch is read whole before it goes, so that removing it hides no loss."""
@@ -168,7 +159,7 @@ class Team:
             if job.state != "committed" or self.session.cat(job.name).ok:
                 self._remove(job)
         if len(self.datasets) > DATASETS_KEPT:
-            self._until_answered(partial(self.session.remove_dataset, self.datasets.pop(1)))
+            self.patience.until_answered(partial(self.session.remove_dataset, self.datasets.pop(1)))
 
     def _read_somehow(self, job: Job, draw: random.Random) -> None:
         session, shard = self.session, draw.randrange(job.request["shards"])
@@ -183,11 +174,13 @@ class Team:
             partial(session.fetch, shard=shard, span=span),
             partial(session.pick, position=draw.randrange(20), stride=draw.choice([1, 7])),
         ]
-        draw.choice(reads)(job.name)
+        read = draw.choice(reads)(job.name)
+        if read.kind == "manifest":
+            session.locate(job.name, first % 5)
 
 
-def _add_team(admin: Client, recorder: Recorder, number: int) -> Session:
-    name = f"check-{number}-{random.getrandbits(32):08x}"
+def _add_team(admin: Client, recorder: Recorder, label: object) -> Session:
+    name = f"check-{label}-{random.getrandbits(32):08x}"
     answer = admin.command("team", "add", name, "--json")
     if not answer.ok:
         raise RuntimeError(f"cannot add a team: {answer.error}")
@@ -197,25 +190,24 @@ def _add_team(admin: Client, recorder: Recorder, number: int) -> Session:
 @contextmanager
 def running(admin: Client, recorder: Recorder, shape: Shape) -> Iterator[list[Team]]:
     """Runs new teams during the block, which must leave no fault in force when it ends."""
-    stop = threading.Event()
+    stop, patience = threading.Event(), Patience()
     jobs: list[Job] = []
-    teams = [Team(_add_team(admin, recorder, n), shape, n, stop, jobs) for n in shape.teams]
+    add_team = partial(_add_team, admin, recorder)
+    teams = [Team(add_team(n), shape, n, stop, patience, jobs) for n in shape.teams]
+    guest = add_team("guest")
 
-    def allow(seconds: float) -> None:
-        for team in teams:
-            team.deadline = now() + seconds
-
-    with ThreadPoolExecutor(len(teams) * (1 + shape.readers)) as pool:
-        allow(shape.patience_seconds)
+    with ThreadPoolExecutor(len(teams) * (2 + shape.readers)) as pool:
+        patience.allow(shape.patience_seconds)
         list(pool.map(Team.prepare, teams))
-        allow(float("inf"))
+        patience.allow(float("inf"))
         loops = [pool.submit(team.write) for team in teams]
+        loops += [pool.submit(team.end_things, guest) for team in teams]
         loops += [pool.submit(team.read, n) for team in teams for n in range(shape.readers)]
         try:
             yield teams
-            allow(shape.patience_seconds)
+            patience.allow(shape.patience_seconds)
         except BaseException:
-            allow(0)
+            patience.allow(0)
             raise
         finally:
             stop.set()

@@ -13,7 +13,7 @@ from itertools import chain, pairwise
 from typing import Any
 
 from checker import expected
-from checker.history import FINAL_STATES, Event
+from checker.history import ADDRESS_GRACE_S, FINAL_STATES, Event
 
 NEVER = float("inf")
 COMMAND_PATIENCE_S = 60
@@ -36,9 +36,13 @@ def _first_end(events: Iterable[Event]) -> float:
 
 def _state_shown(event: Event) -> str | None:
     """Being served data shows a commit as well as being told of it does."""
-    if event.kind in ("read", "manifest"):
+    if event.kind in ("read", "manifest", "locate"):
         return "committed" if event.ok or event.got.get("bytes") else None
     return event.got.get("state")
+
+
+def _is_after(event: Event, ending: float) -> bool:
+    return event.begin > ending + (ADDRESS_GRACE_S if event.via == "address" else 0)
 
 
 @dataclass
@@ -60,6 +64,9 @@ class Dataset:
 
     def earliest_removal(self) -> float:
         return _first_begin(e for e in self.events if e.kind == "remove-dataset")
+
+    def surely_removed(self) -> float:
+        return _first_end(e for e in self.events if e.kind == "remove-dataset" and e.ok)
 
 
 class Job:
@@ -90,13 +97,24 @@ class History:
         self.calm = {event.team: event.begin for event in events if event.kind == "calm"}
         self.faults = [event for event in events if event.kind == "fault"]
         self.datasets: dict[tuple[str, str], Dataset] = defaultdict(Dataset)
+        self.withdrawals: dict[str, list[Event]] = defaultdict(list)
+        for event in events:
+            if event.kind == "withdraw":
+                self.withdrawals[event.grant].append(event)
         by_job = defaultdict(list)
         for event in events:
-            if event.job:
+            if event.job and not self._is_rightly_refused(event):
                 by_job[event.job].append(event)
             if "dataset" in event.sent:
                 self.datasets[event.team, event.sent["dataset"]].events.append(event)
         self.jobs = [Job(its) for its in by_job.values()]
+
+    def _is_rightly_refused(self, event: Event) -> bool:
+        return not _state_shown(event) and event.end > _first_begin(self.withdrawals[event.grant])
+
+    def is_too_late(self, event: Event) -> bool:
+        """Whether its token or share had surely ended."""
+        return _is_after(event, _first_end(e for e in self.withdrawals[event.grant] if e.ok))
 
     def inputs(self, submit: Event) -> list[Dataset]:
         return [self.datasets[submit.team, name] for name in submit.sent["datasets"]]
@@ -129,6 +147,7 @@ class History:
             "reads served": sum(read.ok for read in reads),
             "reads refused as uncommitted": sum(read.status == 409 for read in reads),
             "reads cut short": sum(not e.ok and bool(e.got.get("bytes")) for e in reads),
+            "reads after a withdrawal": sum(map(self.is_too_late, reads)),
             "bytes read": sum(read.got.get("bytes", 0) for read in reads),
         }
 
@@ -173,11 +192,20 @@ def _check_content(history: History, job: Job) -> Iterator[Violation]:
             yield Violation(5, f"a read ended well after {size} of {len(wanted)} bytes", event)
 
 
+def _check_locations(history: History, job: Job) -> Iterator[Violation]:
+    if located := [event for event in job.of("locate") if event.ok]:
+        inputs, seed, epoch, _ = history.recipe(job)
+        order = expected.order(sum(map(expected.count, inputs)), seed, epoch)
+        for event in located:
+            if [event.got["record"]] != order[event.sent["position"] :][:1]:
+                yield Violation(1, "a position was traced to another record", event)
+
+
 def _check_refusals(_: History, job: Job) -> Iterator[Violation]:
     uncommitted = job.showing("queued", "running", "failed", "cancelled")
     last_uncommitted = max((event.begin for event in uncommitted), default=-NEVER)
     never_committed = bool(job.showing("failed", "cancelled"))
-    for read in job.of("read", "manifest"):
+    for read in job.of("read", "manifest", "locate"):
         if _state_shown(read) and (never_committed or read.end < last_uncommitted):
             yield Violation(3, "an uncommitted job was read", read)
 
@@ -215,8 +243,16 @@ def _check_visibility(_: History, job: Job) -> Iterator[Violation]:
         if _state_shown(event) or event.status in (409, 416):
             yield Violation(9, "another team saw the job", event)
     for event in job.events:
-        if _state_shown(event) and event.begin > job.surely_removed:
+        if _state_shown(event) and _is_after(event, job.surely_removed):
             yield Violation(9, "a removed job was seen again", event)
+
+
+def _check_rights(history: History, job: Job) -> Iterator[Violation]:
+    for event in job.events:
+        if history.is_too_late(event):
+            yield Violation(12, "a token, share or address worked after its end", event)
+        if event.status in (401, 403) and event.end < job.earliest_removal:
+            yield Violation(12, "a token, share or address was refused before its end", event)
 
 
 def _check_job_ends(history: History, job: Job) -> Iterator[Violation]:
@@ -253,6 +289,14 @@ def _check_datasets(history: History) -> Iterator[Violation]:
                     yield Violation(7, "a different part was accepted", event)
 
 
+def _check_removed_datasets(history: History) -> Iterator[Violation]:
+    first_asked: dict[tuple[str, str], float] = {}
+    for submit in (event for event in history.events if event.kind == "submit"):
+        begin = first_asked.setdefault((submit.team, json.dumps(submit.sent)), submit.begin)
+        if submit.ok and any(x.surely_removed() < begin for x in history.inputs(submit)):
+            yield Violation(7, "a removed dataset was given a new job", submit)
+
+
 def _check_submissions(history: History) -> Iterator[Violation]:
     by_request = defaultdict(list)
     for job in history.jobs:
@@ -272,7 +316,7 @@ def _check_commands(history: History) -> Iterator[Violation]:
         read
         for job in history.jobs
         for read in job.of("read")
-        if read.via != "http"
+        if read.via in ("cat", "get")
         and job.surely_committed < read.begin <= read.end < job.earliest_removal
     ]
     for dataset in history.datasets.values():
@@ -294,15 +338,18 @@ def _check_teams_finish(history: History) -> Iterator[Violation]:
 
 _JOB_CHECKS = (
     _check_content,
+    _check_locations,
     _check_refusals,
     _check_finality,
     _check_job_is_kept,
     _check_visibility,
+    _check_rights,
     _check_job_ends,
 )
 _HISTORY_CHECKS = (
     _check_repeatability,
     _check_datasets,
+    _check_removed_datasets,
     _check_submissions,
     _check_commands,
     _check_teams_finish,

@@ -3,7 +3,7 @@
 import hashlib
 import random
 import tempfile
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,7 @@ class Session:
     team: str
     client: Client
     recorder: Recorder
+    grant: str = ""  # As in Event.
 
     def add(self, dataset: str, part: int, parts: int, data: expected.Data) -> Event:
         with tempfile.NamedTemporaryFile(prefix="eshuf-checker-", suffix=".txt") as file:
@@ -24,16 +25,17 @@ class Session:
             file.flush()
             flags = [f"--part={part}/{parts}"] if parts > 1 else []
             begin = now()
-            answer = self.client.command("dataset", "add", dataset, file.name, *flags)
+            answer = self.client.command("dataset", "add", _name(dataset), file.name, *flags)
         sent = {"dataset": dataset, "part": part, "parts": parts, "data": data}
         return self._record("add", begin, answer, via="add", sent=sent)
 
     def remove_dataset(self, dataset: str) -> Event:
-        begin, answer = now(), self.client.http("DELETE", f"/v1/datasets/{dataset}")
+        begin, answer = now(), self.client.http("DELETE", f"/v1/datasets/{_name(dataset)}")
         return self._record("remove-dataset", begin, answer, sent={"dataset": dataset})
 
     def submit(self, request: dict[str, Any]) -> Event:
-        begin, answer = now(), self.client.http("POST", "/v1/jobs", request)
+        body = request | {"datasets": list(map(_name, request["datasets"]))}
+        begin, answer = now(), self.client.http("POST", "/v1/jobs", body)
         job = answer.json().get("job", "")
         return self._record("submit", begin, answer, job=job, sent=request, got=_state(answer))
 
@@ -90,14 +92,53 @@ class Session:
         sent, got = {"shard": None}, _content(answer)
         return self._record("read", begin, answer, job=job, via="get", sent=sent, got=got)
 
+    def locate(self, job: str, position: int) -> Event:
+        begin, answer = now(), self.client.http("GET", f"/v1/jobs/{job}/positions/{position}")
+        sent = {"position": position}
+        return self._record("locate", begin, answer, job=job, sent=sent, got=answer.json())
+
+    def lend_token(self) -> "Session | None":
+        """The session of a new read-only token, if the cluster answers."""
+        path = f"/v1/teams/{self.team}/tokens"
+        if not (made := self.client.http("POST", path, {"read_only": True}).json()):
+            return None
+        client = replace(self.client, token=made["token"])
+        return replace(self, client=client, grant=f"{path}/{made['token_id']}")
+
+    def share(self, job: str, guest: "Session") -> "Session | None":
+        """The guest's session for this job, if the cluster answers."""
+        path = f"/v1/jobs/{job}/shares/{guest.team}"
+        shared = self.client.http("PUT", path).ok
+        return replace(self, client=guest.client, grant=path) if shared else None
+
+    def withdraw(self, grant: str) -> Event:
+        begin, answer = now(), self.client.http("DELETE", grant)
+        return replace(self, grant=grant)._record("withdraw", begin, answer)
+
+    def addresses(self, job: str) -> list[str]:
+        """The first shard's signed addresses, at a coordinator and at a worker."""
+        if not (ticket := self.client.http("GET", f"/v1/jobs/{job}/ticket").json()):
+            return []
+        path = f"{ticket['path'].rstrip('/')}/shard-00000.txt"
+        return [path, self.client.http("GET", path).url]
+
+    def fetch_signed(self, job: str, address: str) -> Event:
+        begin, answer = now(), replace(self.client, token="").http("GET", address)
+        sent, got = {"shard": 0}, _content(answer)
+        return self._record("read", begin, answer, job=job, via="address", sent=sent, got=got)
+
     def note_calm(self) -> None:
         self._record("calm", now(), Answer())
 
     def _record(self, kind: str, begin: float, answer: Answer, **fields: Any) -> Event:  # noqa: ANN401
         outcome: dict[str, Any] = {"status": answer.status, "ok": answer.ok, "error": answer.error}
-        event = Event(kind, self.team, begin, now(), **outcome, **fields)
+        event = Event(kind, self.team, begin, now(), grant=self.grant, **outcome, **fields)
         self.recorder.add(event)
         return event
+
+
+def _name(dataset: str) -> str:
+    return dataset.partition("#")[0]
 
 
 def _state(answer: Answer) -> dict[str, Any]:

@@ -106,7 +106,9 @@ def lab(tmp_path):
     assert logged(tmp_path, "CHECK") == 0
 
 
-def test_workers_killed_restarted_and_paused(cluster, tmp_path):
+@pytest.mark.parametrize("memory", ["64MB", "1GB"])  # The larger keep their runs in memory.
+def test_workers_killed_restarted_and_paused(start_cluster, tmp_path, memory):
+    cluster = start_cluster(workers=6, coordinators=3, memory=memory)
     with under_load(admin_of(cluster), tmp_path) as trial:
         for number in (0, 1, 0):
             trial.strike("worker restarted")
