@@ -2,8 +2,9 @@
 
 import argparse
 import os
+import signal
 import sys
-import time
+import threading
 from pathlib import Path
 
 from checker import history, load
@@ -21,9 +22,11 @@ def run(args: argparse.Namespace) -> None:
         pause_seconds=args.pause,
         seed=args.seed,
     )
+    faults_are_over = threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: faults_are_over.set())
     with load.running(admin, history.Recorder(args.history), shape):
         print("The first datasets are in: faults may begin.", file=sys.stderr, flush=True)
-        time.sleep(args.seconds)
+        faults_are_over.wait(args.seconds)
 
 
 def fault(args: argparse.Namespace) -> None:
@@ -49,7 +52,7 @@ def main() -> None:
     command.set_defaults(action=run)
     command.add_argument("history", type=Path)
     command.add_argument("--eshuf", type=Path, default="eshuf")
-    command.add_argument("--seconds", type=float, default=60, help="faults must be over by then")
+    command.add_argument("--seconds", type=float, default=60, help="for faults; SIGUSR1 ends it")
     command.add_argument("--teams", type=int, default=30, help="on all client machines together")
     command.add_argument("--client", default="0/1", metavar="I/N", help="this one, of N machines")
     command.add_argument("--largest-mb", type=float, default=100, help="team n has 1/n of this")
