@@ -16,8 +16,9 @@ namespace {
 constexpr Duration kShortPatience = 2s;
 constexpr Duration kDistrust = 60s;
 
-// Holders share a segment by stripes that are long enough for their disks to read ahead.
-constexpr uint64_t kStripeBytes = 16 * kMiB;
+// Holders share a segment by stripes, each long enough to be worth a disk's seek. Longer ones
+// would leave some links idle while several readers wait for one.
+constexpr uint64_t kStripeBytes = 2 * kMiB;
 
 // Smaller reads take about a round trip, whatever else is under way.
 constexpr size_t kLargeReadBytes = 512 * kKiB;
