@@ -30,3 +30,15 @@ reading the code again.
 
 Rebuilding at once for a reader can be wasted on workers that were only restarting. Waiting out the
 15 s of grace would stall every trainer for that long, and the waste is bounded by the lost segments.
+
+## Testing that repair waits for jobs
+
+The rule spans a minute, which is too long for a test on real processes, so `sim/scenario_test.cc` has it. Slow
+links set how long the job lasts, and each test first asserts that it lasted as meant. With the rule switched
+off, two of the four fail. My first way to lengthen the job, naming the dataset more often, did not work: 64
+times took less long than 32.
+
+## A layer of its own
+
+The healer was seven files with a prefix among the coordinator's, and it and the cache of committed epochs included
+each other. Nothing in `coordinator` needs it, so it became the layer above (ebb9055), and the cache went to `api`.

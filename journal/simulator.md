@@ -85,6 +85,34 @@ a request that did not end in time. Five came from one change made for busy clus
 its patience after each timeout, up to a minute, so a coordinator that then lost power cost it all of
 that. With the doubling stopped at 15 s (`20ca72a`) those five pass.
 
-Seed 49406 still fails. Machines feud for good, and the driver relieves or shuns one end after the other,
-with a patience that grows by a quarter each round: 40 s after the last other fault the job is at 98.5%.
-It has no notion of which pairs fail, and keeping one is the likely cure. Not built.
+The sixth, seed 49406, had a machine that reached only half of the others, for good.
+
+## Machines that cannot reach each other
+
+One stuck pull does not say which end is at fault, and the driver tried one end after the other, with a patience
+that grew by a quarter each round. The seed's log showed why that took 47 s. Two innocent workers were shunned
+first. They held the other copies of the bad machine's blocks, so when its turn came its runs had nowhere better to
+go, and the last cell was passed from one of its foes to the next.
+
+The driver now notes which machines have been in a stuck pull together (35f6900). It shuns the end with more
+foes, and among shunned holders a run goes to the one with the fewest. The seed's job takes 4 s. I also thought of
+shunning a least vertex cover of the pairs, but did not build it: it needs a second rule for runs that cannot move.
+
+A scenario written by hand, five machines with one such feud, was run with 1,000 choices of foes:
+
+| runs with a job that took over | 10 s | 15 s | 20 s | 30 s | 45 s |
+|---|---|---|---|---|---|
+| before | 289 | 87 | 26 | 10 | 5 |
+| after | 232 | 49 | 0 | 0 | 0 |
+
+So the drawn seeds had hidden a failure of one in 200 such feuds. `scenario_test.cc` keeps 100 of them, at 20 s.
+
+The next 100,000 seeds (9fd116d) had three new failures:
+
+| seeds | what happened | cause | fix |
+|---|---|---|---|
+| 45732 | a job of one block did not end | a puller with one source never has a usual time, so it reported each unreachable one only after 15 s | no answer at all is late after 4 s (6607688) |
+| 39528, 82062 | an upload was "removed" just after it began | the user's earlier try had failed, and a paused coordinator read its request to abandon only after the next try had resumed the upload | only the latest run may abandon it (ec74542) |
+
+With one block, 13 of 100 feuds took over 30 s before and none after. Some still take over 20 s, since each of
+three rounds waits 4 s for the report and up to 6 s for the verdict.
