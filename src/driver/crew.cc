@@ -33,8 +33,7 @@ bool Crew::Trusted(uint64_t worker) const {
 }
 
 bool Crew::Serves(uint64_t worker) const {
-  return !relieved_until_.contains(worker) && !avoided_.contains(worker) &&
-         !fleet_.roster.Lags(worker) && Trusted(worker);
+  return !relieved_until_.contains(worker) && !fleet_.roster.Lags(worker) && Trusted(worker);
 }
 
 std::tuple<bool, bool, size_t> Crew::Standing(uint64_t worker) const {
@@ -50,15 +49,13 @@ const std::vector<const Member*>& Crew::Takers() {
     const uint64_t start = ((job_ * 0x9e3779b97f4a7c15) >> 32) % takers_.size();
     std::ranges::rotate(takers_, takers_.begin() + static_cast<ptrdiff_t>(start));
   }
-  std::erase_if(takers_, [this](const Member* member) {
-    return Shunned(member->id()) != nullptr || avoided_.contains(member->id());
-  });
+  std::erase_if(takers_, [this](const Member* member) { return Shunned(member->id()); });
   return takers_;
 }
 
 bool Crew::IsTaker(const Member& worker) const {
   return worker.live && !fleet_.roster.IsDraining(worker) && !fleet_.roster.Lags(worker.id()) &&
-         !avoided_.contains(worker.id()) && Shunned(worker.id()) == nullptr;
+         Shunned(worker.id()) == nullptr;
 }
 
 void Crew::Shun(uint64_t worker, Duration duration, bool failing, std::string_view why) {
@@ -110,7 +107,6 @@ void Crew::Review() {
 }
 
 void Crew::ForgiveSlow() {
-  generation_ += std::exchange(avoided_, {}).size();
   generation_ += std::erase_if(shunned_, [&](uint64_t worker) { return !hands_[worker].failing; });
 }
 

@@ -6,10 +6,8 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <string_view>
 #include <tuple>
-#include <utility>
 #include <vector>
 
 #include "driver/feuds.h"
@@ -32,9 +30,7 @@ struct Hand {
 
 class Crew {
  public:
-  // The `avoided` neither serve nor take, until the slow are forgiven.
-  Crew(Fleet fleet, uint64_t job, std::set<uint64_t> avoided = {})
-      : fleet_(fleet), job_(job), avoided_(std::move(avoided)), feuds_(fleet.roster) {}
+  Crew(Fleet fleet, uint64_t job) : fleet_(fleet), job_(job), feuds_(fleet.roster) {}
 
   Hand& operator[](uint64_t worker) { return hands_[worker]; }
   [[nodiscard]] const std::map<uint64_t, Hand>& hands() const { return hands_; }
@@ -84,7 +80,6 @@ class Crew {
 
   Fleet fleet_;
   uint64_t job_;
-  std::set<uint64_t> avoided_;
   Feuds feuds_;
   std::map<uint64_t, Hand> hands_;
   std::vector<uint64_t> shunned_;

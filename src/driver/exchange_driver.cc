@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "fleet/congestion.h"
-
 namespace eshuf {
 namespace {
 
@@ -20,8 +18,7 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, pb::ExchangeJob job, Slots& slots, c
                                SegmentGoal goal, const std::vector<WorkerSurvey>& surveys)
     : fleet_(fleet),
       job_(std::move(job)),
-      crew_(fleet, job_.id(),
-            sizing.small_in_crowd ? CongestedWorkers(fleet.roster) : std::set<uint64_t>()),
+      crew_(fleet, job_.id()),
       attempts_(fleet, crew_, job_, news_),
       runs_(fleet, crew_, attempts_, slots, job_, sizing),
       segments_(fleet, crew_, attempts_, sizing, std::move(goal), surveys),

@@ -16,7 +16,6 @@ struct Sizing {
   uint32_t partition_tasks_at_once;  // On one worker. So is the next.
   uint32_t order_tasks_at_once;
   uint64_t order_tasks;
-  bool small_in_crowd;
 };
 
 // Throws kUnavailable if no worker is usable.

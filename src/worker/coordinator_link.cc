@@ -23,13 +23,9 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
                                          const std::function<pb::Heartbeat()>& describe) {
   Host& host = rpc_->host();
   for (bool was_heard = true;;) {
-    pb::Heartbeat heartbeat = describe();
-    heartbeat.set_round_trip_seconds(Seconds(round_trip_));
-    const Instant sent = host.Now();
     Result<pb::HeartbeatReply> reply =
-        co_await Try(rpc_->Ask<pb::HeartbeatReply>(peers_[index], heartbeat, 3s));
+        co_await Try(rpc_->Ask<pb::HeartbeatReply>(peers_[index], describe(), 3s));
     if (reply.ok()) {
-      round_trip_ += (host.Now() - sent - round_trip_) / 4;
       clock_offsets_[index] =
           std::chrono::seconds(reply.value().unix_seconds()) - host.Now().time_since_epoch();
     } else if (was_heard) {

@@ -41,7 +41,6 @@ class CoordinatorLink {
   RpcClient* rpc_;
   std::vector<pb::Peer> peers_;
   size_t favourite_;
-  Duration round_trip_{};
   std::vector<Duration> clock_offsets_;  // Each coordinator's Unix time less our Now().
 };
 
