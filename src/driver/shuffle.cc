@@ -120,6 +120,7 @@ Task<pb::Epoch> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress
   if (spec.resumed) surveys = co_await SurveyWorkers(fleet, spec);
   if (fleet.roster.CopiesPossible(spec.copies) < spec.copies) co_await fleet.roster.Settled();
   const Sizing sizing = co_await SizeOnceStaffed(fleet, input, spec.crowded, progress);
+  if (sizing.small && spec.crowded) fleet.roster.MakeWayForSmallJob();
   ExchangeDriver driver(
       fleet, JobOf(spec, slots), slots, sizing,
       {.ranges = EvenRanges(spec.cells, sizing.order_tasks), .copies = spec.copies},

@@ -72,7 +72,8 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
                                        std::max(share / partitions_at_once, kTaskBytesAmple / 2)}),
       .partition_tasks_at_once = static_cast<uint32_t>(partitions_at_once),
       .order_tasks_at_once = static_cast<uint32_t>(at_once),
-      .order_tasks = std::min(tasks_each * workers.size(), DivideUp(total, task_min))};
+      .order_tasks = std::min(tasks_each * workers.size(), DivideUp(total, task_min)),
+      .small = small};
 }
 
 uint32_t ChooseCells(const Roster& roster, uint64_t records, uint64_t bytes) {

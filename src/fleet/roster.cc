@@ -37,6 +37,7 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   member = {.said = heartbeat, .heard = host_->Now(), .live = true};
   pb::HeartbeatReply reply;
   reply.set_unix_seconds(host_->UnixSeconds());
+  reply.set_make_way(host_->Now() < make_way_until_);
   co_return reply;
 }
 

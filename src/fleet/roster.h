@@ -82,6 +82,9 @@ class Roster {
   // None does while that would leave out more than one machine in eight.
   [[nodiscard]] bool Lags(uint64_t worker) const;
 
+  // Has all workers keep their links' queues short for a few seconds, since more may follow.
+  void MakeWayForSmallJob() { make_way_until_ = host_->Now() + 2s; }
+
   // Counts the changes to who is live, and the restarts. Each one is signalled.
   [[nodiscard]] uint64_t generation() const { return generation_; }
   Signal& changed() { return changed_; }
@@ -105,6 +108,7 @@ class Roster {
 
   Host* host_;
   Instant started_;
+  Instant make_way_until_;
   std::map<uint64_t, Member> members_;
   std::set<std::string> draining_;
   Laggards laggards_;

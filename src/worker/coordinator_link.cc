@@ -26,6 +26,7 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
     Result<pb::HeartbeatReply> reply =
         co_await Try(rpc_->Ask<pb::HeartbeatReply>(peers_[index], describe(), 3s));
     if (reply.ok()) {
+      if (reply.value().make_way()) make_way_until_ = host.Now() + (2 * kHeartbeatInterval);
       clock_offsets_[index] =
           std::chrono::seconds(reply.value().unix_seconds()) - host.Now().time_since_epoch();
     } else if (was_heard) {

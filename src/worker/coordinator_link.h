@@ -35,12 +35,16 @@ class CoordinatorLink {
   // By the coordinators' clock, so that a worker with a wrong one still honours passes.
   [[nodiscard]] int64_t UnixSeconds() const;
 
+  // Whether a coordinator says that small jobs are arriving among large ones.
+  [[nodiscard]] bool MustMakeWay() const { return rpc_->host().Now() < make_way_until_; }
+
  private:
   Task<> SendHeartbeatsTo(size_t index, const std::function<pb::Heartbeat()>& describe);
 
   RpcClient* rpc_;
   std::vector<pb::Peer> peers_;
   size_t favourite_;
+  Instant make_way_until_;
   std::vector<Duration> clock_offsets_;  // Each coordinator's Unix time less our Now().
 };
 

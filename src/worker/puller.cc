@@ -44,8 +44,10 @@ size_t Puller::Width() const {
   const uint64_t pieces_max = worker.memory.PullWindowBytesMax(worker.link_users) / piece_bytes;
   const uint64_t soon_in = pulls_done_ * kWideWindowTime / (host_->Now() - begun_ + 1ms);
   const uint64_t pullers = worker.counters.pullers;
-  return std::clamp(std::clamp(soon_in, pieces / pullers, pieces_max / pullers), kPullsMin,
-                    kPullsMax);
+  const size_t width =
+      std::clamp(std::clamp(soon_in, pieces / pullers, pieces_max / pullers), kPullsMin, kPullsMax);
+  // What large tasks have in flight is the queue that every step of a small job stands in.
+  return worker.coordinators.MustMakeWay() ? DivideUp(width, 2) : width;
 }
 
 Task<> Puller::Run() {
