@@ -6,7 +6,7 @@ A coordinator may be killed or paused at any moment, and its job should lose at 
 should commit in 100 ms, 200 times a second. Thirty teams share the cluster. And space must come
 back, although an emptied or restored etcd must never make a worker delete.
 
-All figures are from `bench/control.py`: 1,000-record jobs, 16 workers and three etcd members on one
+Unless they say otherwise, figures are from `bench/control.py`: 1,000-record jobs, 16 workers and three etcd members on one
 disk of a 32-core machine. Other work kept that machine at a load of 27 to 100 throughout, so they
 are pessimistic and noisy.
 
@@ -44,6 +44,33 @@ Three clusters ran side by side, with 1, 2 and 3 coordinators, at a load of 190 
 in three rounds were 53, 102, 80; then 61, 137, 81; then 63, 133, 88. The machine decided these too: they
 do not show that more coordinators give more jobs. In 16 rounds of 720 jobs, each removed again, one
 member's database grew from 2.7 to 6.4 MB by the eleventh and stayed there.
+
+Separate machines did show it: five with a coordinator and an etcd member each, and five with workers.
+
+| jobs a second, with 16 clients for each coordinator in use | 1 | 3 | 5 | one alone |
+|---|---|---|---|---|
+| seven calls to etcd for a job, at a member drawn at random | 251 | 461 | 598 | 48 ms |
+| two calls, at the member on the coordinator's machine; other machines | 264, 325 | 571, 531 | 615, 611 | 41, 41 ms |
+
+The five reads went because the creating transaction already checks what three of them found out: that
+the request is new and its datasets unchanged. So a coordinator first tries with the datasets as it
+last saw them, and reads only if that fails. The other two read what it had just checked or written. I
+expected a larger gain here, and did not find out what holds five coordinators at 600. The gain is on a
+busy cluster, where each call took 25 to 45 ms.
+
+## A coordinator's heap
+
+Driving the full job on 800 stand-ins took 514 MB. Sampling `operator new` by call stack found:
+
+| cause | size | now |
+|---|---|---|
+| each call copied the list of runs twice | 103 MB at 400 workers, and quadratic | all calls share one copy |
+| simulated packets were charged to their sender | 88 MB at 500 workers | not counted: a fault of the meter, and no saving |
+| every part that ended last joined the whole upload | a peak of 903 MB in a load by 400 | one join at a time, and the rest find it done |
+| the dataset's parsed document | 61 MB at 500 workers | unchanged |
+
+The job now takes 266 MB at 800 workers and 327 MB at 1,000, against a target of 200. Reaching it needs
+blocks and segments in flat arrays rather than as messages, which was not built.
 
 ## Proof that an owner is finished
 

@@ -38,13 +38,76 @@ full 128 KiB, since the other jobs use the workers that it leaves.
 
 A compile ran beside part of the first series, so the gain is overstated by an unknown amount.
 
-## What still misses
+## Where a small job's time goes
 
-- **Small jobs** take up to 2 s against a target of 1 s when all 72 arrive in one instant: about 0.7 s
-  pass before they start, and 0.8 s while they run. They go first for memory, but have no priority for
-  cores or links.
-- **Readers** kept 41 to 43% of their rate (16 workers, two readers, 1.4 GB/s alone). Over loopback they are
-  bound by the same cores as the jobs, and nothing reserves any for them.
+With 800 workers on 100 machines, small jobs took 0.2 s alone, but 2.5 s in the median of the mix and
+6.3 s at the 99th percentile. They had priority for memory only. I expected them to wait for cores and
+for fsyncs. Figures in this section are from 80 workers on ten machines of 4 cores, with a tenth of the
+data, and a build (not committed) that logged the steps of every task.
+
+A small job took 0.99 s in the median, against 0.11 s alone. A commit of a segment, with its fsyncs, took
+5 ms. The job was simply a long chain of round trips, most of which wait for the slowest of many workers:
+
+| step | alone, ms | in the mix, ms |
+|---|---|---|
+| outside the driver: token, dataset, duplicate, create, answer | 36 | 380 |
+| reading the dataset's record again | 5 | 37 |
+| runs; orders; copies | 6; 26; 19 | 78; 208; 84 |
+| telling workers to drop the runs | 4 | 54 |
+| saving the epoch's document; the commit | 3; 5 | 30; 44 |
+
+So the chain was shortened: [two calls to etcd](control-plane.md) instead of seven, no wait for the runs
+to be dropped, spare connections at the coordinator, and no switch of thread for each frame of a small
+copy. That gave the 0.60 and 0.68 s below, though on other machines.
+
+Arithmetic, not a trace, showed two more causes at 800 workers. The mix's 20 jobs of 0.6 to 1.3 GB made
+about 6,000 tasks of the small kind, seven for each worker, and small jobs stood in line behind those.
+Their 3 million tiny pulls were also about 4% of all CPU time. And two large tasks could fill the whole
+pool. Now such jobs get large tasks in a crowd, the pool's top eighth is kept for small tasks, and a
+small task asks up to 96 sources at once instead of 24.
+
+## Priority, or shorter queues
+
+First the system's scheduler, changed on the running workers, before the chain was shortened. One run each:
+
+| | small jobs: median, 99th percentile, s | last commit against the ideal | readers keep |
+|---|---|---|---|
+| as it was | 0.90, 1.88 | 1.21 | 78% |
+| time slices of 0.3 ms for the loop, 20 ms for offloads | 0.99, 2.20 | 1.08 | 80% |
+| offloads at nice 10 | 0.94, 2.10 | 1.15 | 56% |
+| the loop at nice 10, offloads at 19 | 0.77, 1.87 | 1.38 | 64% |
+| both at nice 10 | 0.72, 2.02 | 1.25 | 74% |
+
+Only etcd, which shared three of the machines, got quicker. A machine that I watched was idle for a fifth
+of the time or more. A bare TCP connect, which no worker has a part in, took 9 ms in the median and 27 ms
+at the 90th percentile. So the queue was in the links, where eshuf can give no priority. It can only put
+less into them. Seven runs on one cluster, in this order, switched while it ran:
+
+| | small jobs: median, 99th percentile, s | last commit against the ideal | readers keep |
+|---|---|---|---|
+| the shorter chain alone | 0.60, 1.79 | 1.17 | 81% |
+| A: small jobs avoid the machines with the slowest heartbeats (`dde062f`) | 0.59, 1.23 | 1.06 | 94% |
+| A and B: large tasks keep one pull in flight instead of two | 0.38, 0.95 | 1.14 | 91% |
+| A, and workers at nice 5 where they share a machine with etcd | 0.51, 1.45 | 1.04 | 91% |
+| B | 0.39, 0.67 | 1.06 | 97% |
+| A, B, and large tasks' frames last in the worker's loop (not committed) | 0.33, 0.62 | 1.00 | 150% |
+| the shorter chain alone | 0.68, 1.29 | 0.93 | 120% |
+
+The cluster grew quicker from run to run, and the rates alone were taken before the first, so the last
+two columns flatter the later rows. Against its neighbours B costs about 5%. It took a bare connect to
+4 ms, and is the only change that stands out from the spread. It was kept, but only for as long as small
+jobs arrive in a crowd, so that a large job alone pays nothing: coordinators say so in their answers to
+heartbeats. That form has run on one machine only. A was removed, though it may matter more among a
+hundred machines than among ten.
+
+## What is left
+
+- A lost packet costs a small job 200 ms or more, and each machine counted 36 to 136 retransmission
+  timeouts in its first two minutes. With hundreds of sources, nearly every small job may meet one.
+- A run with 800 workers on 100 one-core machines never got to the mix. Two machines reached the kernel's
+  limit of TCP memory during the load, and every part failed on them. That build lacked `a30fe90`, which
+  leads blocks around such a machine.
+- Over loopback, readers are bound by the same cores as the jobs, and nothing reserves any for them.
 
 ## Naming the slowest worker
 
