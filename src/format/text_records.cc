@@ -24,7 +24,8 @@ size_t TakeLines(Window& window, RecordEnds ends) {
 
 SiftingCutter::SiftingCutter(const pb::InputFile& file, std::string_view first_bytes)
     : Cutter(file) {
-  for (const unsigned char byte : std::string(kBlanks).append(first_bytes)) in_doubt_[byte] = true;
+  for (const unsigned char byte : std::string(kBlanks) + std::string(first_bytes))
+    in_doubt_[byte] = true;
 }
 
 size_t SiftingCutter::LeadingRecords(const Window& window, RecordEnds ends) const {
