@@ -57,7 +57,8 @@ def _partition_columns(given: Path, path: Path) -> dict[str, str | None]:
 
 def json_lines(inputs: list[Path]) -> Iterator[bytes]:
     """Yields whole lines, a few megabytes at a time."""
-    for given, path in [(given, path) for given in inputs for path in _files_in(given)]:
+    files = [(given, path) for given in inputs for path in _files_in(given)]
+    for given, path in files:
         try:
             with pq.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False) as file:
                 for group in range(file.num_row_groups):
