@@ -54,17 +54,50 @@ commit (6135b22), so its shares leave repair out, and the first table's do not.
 **A killed worker was tried again.** Its first shun lasted 2 s and the roster misses it after 2.5 s. In between
 it was the idlest worker, and was given a copy. The first shun is now 3 s.
 
+## The two misses, traced
+
+Twenty rounds on 6135b22 left two: one kill at half time took 1.25 times, and one killed coordinator 3.4 s more. My
+guesses were slow flows at the end, and two whole copies on one worker. This time every run logged each task's end.
+
+**The kill was the second guess, and no accident.** At 0.4 to 0.45 of the job, when copies begin, 10 of the 18 kills of
+the trials below that had one task a worker and BBR took 32.3 to 34.3 s, and no kill at another moment did. Destinations
+were ranked by their number of copies, so a worker that had two of the lost worker's single cells looked busier than one
+with a whole segment. The three that I read all ended with two whole copies on one link.
+
+| destinations are ranked by | what happened |
+|---|---|
+| copies under way | as above |
+| whole copies first (9e962f8) | all 16 single cells went to the one worker without a whole copy. Two pauses took 36.6 and 38.4 s |
+| whole copies first for a whole segment, and all copies for a cell (kept, bff984a) | five kills at 0.4 to 0.5 took at most 30.5 s, and the worst of all 12 took 31.3 |
+
+**The coordinator's miss is the spread of any job.** It came again, with 32.9 s. The last order task ended at 16.9 s, before
+the kill, and its copy took 16.0 s and ran on through the takeover. Two tails add up:
+
+- *Copies* take 10 s in the median and up to 17. `ss` showed why. A BBR flow that has measured its least round trip on an
+  empty link, 0.05 ms, keeps a window of 28 to 40 packets while its acknowledgements wait 100 ms behind the receiver's own
+  sending. It runs at half the link's rate until that measurement expires, after 10 s.
+- *Order tasks* end at 12.5 s in the median and up to 20. I thought that a copy arriving at the same worker delayed them, but
+  when that began made no difference. With all copies held back they ended by 14.0 s, so it is the copies
+  that their sources are sending.
+
+Each of these ran on 8 cores of its own. Before them, 20 jobs without a fault had taken 26.4 to 31.2 s.
+
+| trial | jobs without a fault, seconds | why it was not kept |
+|---|---|---|
+| copies wait until 15 in 16 order tasks have ended (384bedf, taken back in c0e1cad) | 28.0 to 31.1 in 14 | the last sixteenth is as late as ever |
+| a pull makes way for another after 1.3 times the usual time, not 4 | 26.3 to 30.9 in 16 | no narrower |
+| both | 27.4 to 30.4 in 16 | no narrower |
+| CUBIC, and copies wait | 24.2 to 30.6 in 8 | no narrower, and the choice is the system's |
+| two order tasks for each worker | 26.5 to 28.6 in 8 | the best, since two flows share each link. But it halves the pieces, which costs CPU on fast links |
+
+Holding every copy until the last order task had ended gave 28.0 to 28.3 s in 4 jobs on the shared machine. I left it,
+since one paused worker would then hold up all copies.
+
 ## What remains
 
-- **Two misses.** The first 12 rounds met every target but the coordinator's. I ran 8 more, and one kill, at half time, took
-  35.7 s, or 1.25 times. The table has all 20. The other miss is a killed coordinator's 3.4 s more. Those
-  runs had no log of tasks, and neither shunned a healthy worker, so the next two points are only the likely causes.
-- **The tail is TCP's.** Without any fault the median copy takes 10 s and the slowest 13 to 17, mostly with no
-  other copy at either end. `ss` showed slow flows under BBR with a least round trip of 0.02 to 0.2 ms, a real one of
-  100 to 120 ms and a window of 20 to 28 packets, which is 2 to 3 Mbit/s of the link's 8. Their acknowledgements
-  probably queue behind the receiver's own sending. I did not try another congestion control, or two
-  connections for a copy.
-- **Two whole copies can meet on one worker,** because destinations are chosen by the number of copies under way and
-  the copy of one cell counts as much as that of eight. I saw it once, in a job of 32.2 s, and left it.
+- **Now and then a job is 3 s over the median by bad luck:** 1 of the last 24 that lost no worker.
+  Making a lagging segment again in parts
+  would cap that, for a share and a half of extra bytes each time. It was not built.
+- **The last whole copy can still meet another,** if its own holder is the only worker without one.
 - **A pause costs 2.5 s more than a kill** before anything is done, since no connection is refused.
-- None of these changes has been timed on real machines or with full shares.
+- None of these changes has been timed on real links or with full shares.
