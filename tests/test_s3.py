@@ -212,7 +212,7 @@ def test_a_second_writer_is_refused_and_an_interrupt_cleans_up(eshuf, proxy, buc
     assert not bucket.list_keys()
 
 
-@pytest.mark.parametrize("number", [signal.SIGKILL])
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
 def test_an_upload_that_was_cut_off_leaves_no_parts(eshuf, proxy, bucket, tmp_path, number):
     path = write_records(tmp_path / "a.txt", lines(20_000))
     command = ["shuffle", path, "-o", bucket.url("out"), "--shards=1"]

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "s3/open_uploads.h"
 
 namespace eshuf {
 namespace {
@@ -27,6 +28,7 @@ void Watch(const std::function<void()>& clean_up) {
   }
   if (caught == 0) return;
   clean_up();
+  OpenUpload::AbortAll();
   std::signal(caught, SIG_DFL);
   std::raise(caught);
 }

@@ -10,7 +10,7 @@ namespace eshuf {
 
 // While it lives, a signal that would end the process first has `clean_up` run, on a thread of
 // its own while the others go on. A write past `ulimit -f` fails instead of raising one.
-// A process has one guard at a time.
+// Open uploads to S3 are aborted too. A process has one guard at a time.
 class InterruptGuard {
  public:
   explicit InterruptGuard(std::function<void()> clean_up);
