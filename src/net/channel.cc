@@ -35,22 +35,29 @@ uint32_t Channel::Header::SelfCrc() const {
   return Crc32(BytesOf(std::span(this, 1)).substr(0, offsetof(Header, self_crc)));
 }
 
-Task<> Channel::Write(Frame first, Frame second) {
-  std::array<Header, 2> headers{};
-  std::array pieces{BytesOf(std::span(headers).first(1)), first.payload, first.more,
-                    BytesOf(std::span(headers).last(1)), second.payload};
-  const auto used = std::span(pieces).first(second.payload.empty() ? 3 : 5);
-  size_t left = first.payload.size() + first.more.size() + second.payload.size();
+void Channel::StartWrite(Outgoing& out, Frame first, Frame second) {
+  out.headers = {HeaderFor(first), HeaderFor(second)};
+  const std::span headers(out.headers);
+  out.pieces = {BytesOf(headers.first(1)), first.payload, first.more,
+                BytesOf(headers.last(second.payload.empty() ? 0 : 1)), second.payload};
   writing_ = true;
-  co_await MoveBytes(*host_, left, [&] {
-    headers = {HeaderFor(first), HeaderFor(second)};
-    left = WriteSome(*stream_, used);
-  });
-  while (left > 0) {
+  out.left = WriteSome(*stream_, out.pieces);
+  writing_ = out.left > 0;
+}
+
+Task<> Channel::FinishWrite(Outgoing& out) {
+  while (out.left > 0) {
     co_await Patiently(*host_, patience_, stream_->Writable());
-    co_await MoveBytes(*host_, left, [&] { left = WriteSome(*stream_, used); });
+    co_await MoveBytes(*host_, out.left, [&] { out.left = WriteSome(*stream_, out.pieces); });
   }
   writing_ = false;
+}
+
+Task<> Channel::Write(Frame first, Frame second) {
+  Outgoing out;
+  co_await MoveBytes(*host_, first.payload.size() + first.more.size() + second.payload.size(),
+                     [&] { StartWrite(out, first, second); });
+  if (out.left > 0) co_await FinishWrite(out);
 }
 
 Task<> Channel::Send(const Message& message, std::string_view data) {
@@ -70,15 +77,29 @@ Task<> Channel::SendData(std::string_view data) {
   }
 }
 
-Task<size_t> Channel::SendFrame(std::span<char> frame, const Message* message) {
-  const size_t size = packer_ != nullptr ? co_await packer_->Pack(frame) : frame.size();
-  const uint32_t type = size < frame.size() ? kPackedType : kDataType;
-  if (message != nullptr) {
-    const std::string bytes = message->SerializeAsString();
-    co_await Write(Frame(TypeIdOf(*message), bytes), Frame(type, View(frame.first(size))));
+Task<size_t> Channel::SendFrame(std::span<char> frame, const Message* message,
+                                std::function<void()> fill) {
+  const std::string bytes = message != nullptr ? message->SerializeAsString() : "";
+  Outgoing out;
+  size_t size = frame.size();
+  const auto send = [&](size_t packed_size) {
+    size = packed_size;
+    const Frame data(size < frame.size() ? kPackedType : kDataType, View(frame.first(size)));
+    if (message != nullptr) {
+      StartWrite(out, Frame(TypeIdOf(*message), bytes), data);
+    } else {
+      StartWrite(out, data, Frame(0, {}));
+    }
+  };
+  if (packer_ != nullptr && packer_->Pays(size)) {
+    co_await packer_->Pack(frame, fill, send);
   } else {
-    co_await Write(Frame(type, View(frame.first(size))));
+    co_await MoveBytes(*host_, size, [&] {
+      fill();
+      send(size);
+    });
   }
+  if (out.left > 0) co_await FinishWrite(out);
   co_return size;
 }
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -43,8 +44,10 @@ class Channel {
   Task<> SendMerged(const Message& message, std::string_view serialized);
 
   // Sends one data frame, after `message` if there is one, and returns its size on the wire.
-  // It is compressed in place if the channel has a packer and that pays.
-  Task<size_t> SendFrame(std::span<char> frame, const Message* message = nullptr);
+  // `fill` makes its bytes, maybe on another thread, which then also compresses them in place if
+  // the channel has a packer and that pays, and starts to send them.
+  Task<size_t> SendFrame(
+      std::span<char> frame, const Message* message = nullptr, std::function<void()> fill = [] {});
 
   Task<> SendError(const Error& error);
 
@@ -94,7 +97,15 @@ class Channel {
     std::string_view more;  // Of the payload.
   };
 
+  struct Outgoing {
+    std::array<Header, 2> headers{};
+    std::array<std::string_view, 5> pieces;  // What is left of them.
+    size_t left = 0;
+  };
+
   static Header HeaderFor(const Frame& frame);
+  void StartWrite(Outgoing& out, Frame first, Frame second);  // Writes what it can without waiting.
+  Task<> FinishWrite(Outgoing& out);
   Task<> Write(Frame first, Frame second = Frame(0, {}));  // An empty second is left out.
   Task<> ReadHeader();
   Task<> ReadPayload(std::span<char> into);

@@ -56,11 +56,12 @@ bool FramePacker::Pays(size_t size) {
   return false;
 }
 
-Task<size_t> FramePacker::Pack(std::span<char> frame) {
+Task<> FramePacker::Pack(std::span<char> frame, std::function<void()> fill,
+                         std::function<void(size_t)> send) {
   size_t size = frame.size();
-  if (!Pays(size)) co_return size;
   const int level = host_->IdleShare() >= kIdleShareToSeek ? 1 : ZSTD_minCLevel();
   co_await InLane([&](Lane& lane) {
+    fill();
     ZSTD_CCtx* const packer = lane.packer.get();
     ZSTD_CCtx_reset(packer, ZSTD_reset_session_only);
     ZSTD_CCtx_setParameter(packer, ZSTD_c_compressionLevel, level);
@@ -68,9 +69,9 @@ Task<size_t> FramePacker::Pack(std::span<char> frame) {
     const size_t packed =
         ZSTD_compress2(packer, lane.packed.data(), size / 8 * 7, frame.data(), size);
     if (ZSTD_isError(packed) == 0) size = lane.packed.copy(frame.data(), packed);
+    send(size);
   });
   if (size == frame.size()) frames_to_skip_ = kFramesSkipped;
-  co_return size;
 }
 
 Task<size_t> FramePacker::Unpack(std::span<char> frame, size_t packed_size) {

@@ -24,8 +24,12 @@ class FramePacker {
   FramePacker& operator=(const FramePacker&) = delete;
   ~FramePacker();
 
-  // Packs the frame in place and returns its new size, or leaves it and returns its size.
-  Task<size_t> Pack(std::span<char> frame);
+  // Whether to try the next frame, which has this size.
+  bool Pays(size_t size);
+
+  // Calls `fill`, packs the frame in place if it shrinks, and calls `send` with its size: all on
+  // one thread, since each hand-over waits for a busy core.
+  Task<> Pack(std::span<char> frame, std::function<void()> fill, std::function<void(size_t)> send);
 
   // Unpacks the first `packed_size` bytes of `frame` in place, and returns their true size.
   // Throws kUnavailable if they are malformed or do not fit.
@@ -34,7 +38,6 @@ class FramePacker {
  private:
   struct Lane;
 
-  bool Pays(size_t size);
   Task<> InLane(std::function<void(Lane&)> work);
 
   Host* host_;

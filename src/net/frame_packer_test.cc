@@ -30,7 +30,10 @@ class IdleHost final : public Host {
 };
 
 Task<> RoundTrip(FramePacker& packer, std::string& frame, size_t& packed_size) {
-  packed_size = co_await packer.Pack(frame);
+  packed_size = frame.size();
+  if (packer.Pays(frame.size())) {
+    co_await packer.Pack(frame, [] {}, [&](size_t size) { packed_size = size; });
+  }
   if (packed_size < frame.size()) frame.resize(co_await packer.Unpack(frame, packed_size));
 }
 

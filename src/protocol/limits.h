@@ -34,9 +34,9 @@ struct WorkerMemory {
   [[nodiscard]] constexpr uint64_t PullWindowBytesMax(uint64_t link_users) const {
     return std::max(PullWindowBytes(), std::min(total_bytes / 32, 4'000'000 / link_users));
   }
-  // Frames being compressed at once, at 1 MB each.
+  // Frames being compressed at once, at 1 MB each. A lane stands idle while threads take turns.
   [[nodiscard]] constexpr uint64_t PackerLanes(uint64_t cores) const {
-    return std::clamp<uint64_t>(total_bytes / (64 * kMiB), 1, cores);
+    return std::clamp<uint64_t>(total_bytes / (64 * kMiB), 1, cores == 1 ? 1 : 3 * cores);
   }
   // For the bookkeeping of many jobs at once among a thousand peers. The smallest workers cannot
   // spare it, and are not for clusters of that size.

@@ -77,9 +77,8 @@ class BlobService {
       const uint64_t offset = request.offset() + done;
       const MemoryPool::Grant frame = co_await pool.Take(std::min(
           worker_->memory.SendFrameBytes() - (offset % kPageBytes), request.size() - done));
-      co_await MoveBytes(worker_->host, frame.bytes().size(),
-                         [&] { reader.Read(offset, frame.bytes()); });
-      const size_t wire_bytes = co_await caller.channel.SendFrame(frame.bytes());
+      const auto fill = [&] { reader.Read(offset, frame.bytes()); };
+      const size_t wire_bytes = co_await caller.channel.SendFrame(frame.bytes(), nullptr, fill);
       worker_->counters.bytes_sent += wire_bytes;
       done += frame.bytes().size();
     }

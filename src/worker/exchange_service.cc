@@ -191,14 +191,14 @@ class ExchangeService {
     do {
       const MemoryPool::Grant grant = co_await worker_->transfers.Take(
           std::min(worker_->memory.SendFrameBytes(), reply.bytes() - sent));
-      co_await MoveBytes(worker_->host, grant.bytes().size(), [&] {
+      const auto fill = [&] {
         for (std::span<char> room = grant.bytes(); !room.empty();) {
           room = room.subspan((*piece)->Read(room));
           if ((*piece)->left() == 0) ++piece;
         }
-      });
+      };
       const size_t wire_bytes =
-          co_await channel.SendFrame(grant.bytes(), sent == 0 ? &reply : nullptr);
+          co_await channel.SendFrame(grant.bytes(), sent == 0 ? &reply : nullptr, fill);
       worker_->counters.bytes_sent += wire_bytes;
       sent += grant.bytes().size();
     } while (sent < reply.bytes());
