@@ -96,3 +96,59 @@ such reads now take turns by the memory outside the pools: 60.7, 60.4 and 60.7 M
 Workers use their own credentials, under the team's roots. Sending the client's would put them on
 connections that are authenticated but not encrypted, and the client's endpoint would again be an
 address of its choosing. What workers may not read, the client reads, so the command works either way.
+
+## Between machines
+
+The figures above hid two costs that only real links showed. Eight machines of 4 cores had 8 workers of
+64 MB each, and a ninth was the lone client. Each client loaded 450 MB of incompressible lines in three
+copies (`bench/in_and_out.py`). Raw TCP gave 913 MB/s out of the client and 364 all to all, or 125 and
+120 with links of 1 Gbit/s. MB/s of records for each client, every run:
+
+| | one client | every machine | one client, 1 Gbit/s | every machine, 1 Gbit/s |
+|---|---|---|---|---|
+| `8bffbd6` | 253 | 66 | not run | not run |
+| several event loops, first copies at home (`9d031cd`) | 289, 213 | 98, 88 | 99 | 45 |
+
+**A third of the traffic was needless.** A machine sent its first copies away although it runs workers
+itself. Now they stay (`46c0da2`), but only if there are as many parts as machines, and more than one
+copy. A lone client would otherwise fill its own machine, and with one copy uneven parts would make
+uneven jobs. The client finds its machine by its own interfaces. Asking the coordinator which address it
+sees would have been less code, but behind a proxy all clients would have picked one machine.
+
+**Loads ended with an idle second.** One client's link ran at 125 MB/s, or 750 uncapped, and then stood
+still. I suspected syncs, the seal, and then BBR. No thread waited for a disk, a load of 1,000 lines took
+0.27 s, and with CUBIC four loads took 1.9 to 2.3 s as before. Sockets showed one or two connections
+waiting to resend their last packets, and the client waiting for one copy. The window had aimed at
+half a second of queue, which is also what overran the links in [the exchange](filling-the-wire.md).
+Since `7267ca2` it aims at twice the quickest block plus 100 ms, and a late call is made a second time to
+the same worker. Giving the worker up sooner was set aside on paper: one that has failed a call is taken
+for absent at the seal, and all its blocks would be copied again.
+
+That did not help when every machine loads at 1 Gbit/s. On other machines the slowest part then took
+11.0 s, and 10.2 s with 400 ms in place of 100, against 10.0 s before (one run each; the bytes need 7.5).
+In network namespaces on a busy machine, 100 ms took 11.5, 12.1 and 12.1 s, and 400 ms took 12.6, 10.4, 10.1 s, which
+settles nothing. The final code's full run between machines was cut off by a time limit, and its figures were lost.
+Sampled twice a second at `9d031cd`, each link wandered between 60 and 125 MB/s, and each client spent its last second
+nearly idle. The likely cause is that copies pick their links by chance, so that some queue while others
+idle. Sending along fixed chains, which loads every link alike, was not built: neighbours would be
+mirrors of each other.
+
+On one machine of 32 cores, with 160 workers, the event loops took a load of 9.6 GB from 3.31 s (3.11 to
+3.40) to 2.04 (1.87 to 2.05). A profile of a busy machine was mostly the kernel's new pages and copies.
+
+## A machine that is stuck but alive
+
+Twice, loads from 100 one-core machines failed altogether after one or two of them ran out of TCP memory.
+Their heartbeats were fine. By the code, a stuck machine's eight workers have the fewest bytes, so a block
+that one of them failed went to the next, and the calls that did crawl through stretched the time limit to
+33 s. Since `a30fe90` a block tries every other machine first, and the limit follows the mean call.
+
+That run was not repeated. With `net.ipv4.tcp_mem` set to 400 pages on one of eight machines, the other
+seven loaded their parts in 4.7 to 11.5 s. That machine's own part had not ended when it was stopped
+after 22 s.
+
+## Keys across datasets
+
+A coordinator used to sort all WebDataset keys of a job on several datasets. Now workers do (`77ac8c9`),
+each a slice of at most eight times its memory, and each reads all the keys to find its own. Storing them
+sorted would avoid that, at the price of a new stored format. Neither was timed.

@@ -100,3 +100,41 @@ of three.
 Their ratio there is 5.6, but only because the 300-byte runs were slower; the two commits were not
 timed side by side, so the aim of 6 is not shown to be met. Such records make a range of 35 MB with
 its sorting space, so finer cells for them are the next thing to try.
+
+## Short records
+
+A profile of 8-byte records put 70% of gathering and 36% of partitioning on one load each. Prefetching 8
+records ahead is 25 ns when records go by that fast. The rest was passes over 16 bytes of key for each 8 of
+record, in ranges too large for the cache. 1.2 billion records, three runs each, on two idle machines:
+
+| | seconds | 300-byte records | ratio of medians |
+|---|---|---|---|
+| `8bffbd6` | 8.82, 8.19, 7.80 | 1.19, 1.12, 1.11 | 7.3 |
+| 48 records ahead (`7267ca2`) | 7.47, 7.41, 7.51 | 1.14, 1.11, 1.18 | 6.6 |
+| `8bffbd6`, second machine | 7.85, 7.56, 6.65 | 1.11, 1.10, 1.02 | 6.9 |
+| also three passes fewer, and ranges of a quarter (`8ec3b1e`) | 5.81, 6.03, 5.46 | 1.04, 1.10, 0.99 | 5.6 |
+
+I first dismissed smaller ranges, since halving or doubling them changed nothing on 8 threads. They paid only with
+32, which share the cache: 74 to 76 s of user time against 81 to 84, on a busy machine. Halving the runs as well
+gave 75 to 85. Cells are chosen before the records are counted, so the first 16 KiB are read for a hint.
+
+## Many threads for one file
+
+A throwaway program wrote 6 GB to `/dev/shm`, and 2 GB to ext4 with a sync. Seconds, one run each, on a busy machine:
+
+| | memory, 8 threads | memory, 32 | ext4, 8 |
+|---|---|---|---|
+| a file for each thread | 0.50 | 0.37 | 0.62 |
+| one file, `pwrite` | 4.55 | 4.40 | 0.96 |
+| one file, pages mapped in by all threads, then `pwrite` | 2.56 | 7.11 | 1.81 |
+| one file, mapped piece by piece | 2.62 | 6.19 | 1.75 |
+| one file, mapped whole | 1.39 | 1.99 | 1.38 |
+
+Threads gain nothing with `pwrite`, which holds the file's lock. Mapping is two or three times as fast in memory,
+but slower on a disk, and a full disk then comes as a signal. So one shard is still written by one thread at a time.
+
+## WebDataset
+
+It took 1.41 and 1.52 times as long as lines for only 1.22 times the processor time, so part of it was serial. One
+thread sorted all keys between the passes. With a slice for each thread (`3229c51`) it takes 1.32 times as long.
+Tar files also cannot be split, so they are loaded before they are partitioned.

@@ -61,3 +61,58 @@ job and coordinator.
 
 They point at a coordinator and not at a holder, which would take its addresses down with it. The
 ticket is in the path, so that an address ends in the file's name and one pattern covers an epoch.
+
+## One loop was the client's limit
+
+On an idle machine of 32 cores, `get` of 9.6 GB from 160 workers took over five seconds, and in a profile
+more than half of the cores were idle. Every frame of 128 KiB went from the one event loop to a thread and back.
+Taking several frames in one trip would have kept the trips, and a connection for each thread would have
+meant a handshake for nearly each request. So calls now go whole to one of up to 16 further loops, chosen by
+worker (`8716631`). Only the cancelling is new: it waits until the other loop has let go.
+
+| three runs, seconds | `8bffbd6` | `7267ca2` |
+|---|---|---|
+| `get` | 6.19, 5.58, 5.15 | 1.84, 1.87, 1.82 |
+| `cat` | 5.95, 6.26, 6.37 | 3.26, 3.14, 3.51 |
+| all shards over HTTP, 32 at once | 1.57, 1.45, 1.34 | 1.48, 1.36, 1.39 |
+
+`cat` reads in order, so its 64 MB lie on a few workers at a time; that is the likely reason why it trails
+`get`. A plain copy moves each byte once and these move it four times, so 80% of a copy in memory is out of
+reach over sockets. Handing a client the workers' files was not built: it would help only on one machine,
+where `eshuf shuffle` is the better tool.
+
+## Between machines
+
+Machines and data are as for [loading](loading.md#between-machines), in shards of 56 MB. Raw TCP into the
+client gave 538 MB/s. MB/s for each reader, every run:
+
+| | `8bffbd6` | `9d031cd` | `9d031cd`, 1 Gbit/s |
+|---|---|---|---|
+| one client, `cat` | 330 | 338, 270 | 108 |
+| one client, `get` | 288 | 285, 233 | 118 |
+| one client, HTTP, 8 at once | 273 | 255, 192 | 121 |
+| one client, HTTP, one at a time | 47 | | |
+| every machine, `cat --shard` | 115 | 130, 126 | 56 |
+| every machine, HTTP, 8 at once | 71 | 166, 176 | 93 |
+
+- The further loops gained nothing on four cores. Reads there stood still for up to 0.8 s at a time
+  with an idle client, under CUBIC as under BBR. As for loads, I put that down to lost last packets, so a late
+  request now goes on from the same byte on a new connection, and the window follows the delay (`7267ca2`).
+  The uncapped runs were not repeated with it, so its gain is not shown.
+- A worker streams in what it lacks, so most bytes crossed the wire twice. A reader that shares a machine
+  with workers is now sent to one of those (`9d031cd`), which gave the last row.
+- One download made a round trip of 2 ms for each 256 KiB. Keeping a stream open to the holder would waste
+  what is in flight whenever the reader pauses. Instead a download borrows 2 MiB of work memory while no task
+  wants it (`a1f143d`).
+
+With `cat --shard` on every machine at 1 Gbit/s, and shards of 112 MB, the bytes need 3.3 s. The slowest
+reader, in one run each:
+
+| | seconds |
+|---|---|
+| a holder for each 16 MiB, so one for a whole segment | 5.98 |
+| for each 2 MiB (kept, `c6388c8`) | 5.33 |
+| that, with 128 MB of buffers in place of 64 | 5.64 |
+| that, with 400 ms of queue in place of 100 | 5.97 |
+
+What is left is probably that each command starts afresh and ends on its slowest holder.
