@@ -194,6 +194,7 @@ class Ray(Peer):
         with_ray.prepare(home)
         import ray
 
+        (self.folder / "spill").mkdir()
         head = f"{machines.addresses[0]}:6379"
         role = ["--head", "--include-dashboard=false", f"--temp-dir={home}"]
         if not machines.first:
