@@ -126,8 +126,8 @@ for absent at the seal, and all its blocks would be copied again.
 
 That did not help when every machine loads at 1 Gbit/s. On other machines the slowest part then took
 11.0 s, and 10.2 s with 400 ms in place of 100, against 10.0 s before (one run each; the bytes need 7.5).
-In network namespaces on a busy machine, 100 ms took 11.5, 12.1 and 12.1 s, and 400 ms took 12.6, 10.4, 10.1 s, which
-settles nothing. The final code's full run between machines was cut off by a time limit, and its figures were lost.
+In network namespaces on a busy machine, 100 ms took 11.5, 12.1 and 12.1 s, and 400 ms took 12.6, 10.4, 10.1 s, so
+loads now allow 400 ms, which undoes most of that change; the second call stays. The final code's full run between machines was cut off by a time limit, and its figures were lost.
 Sampled twice a second at `9d031cd`, each link wandered between 60 and 125 MB/s, and each client spent its last second
 nearly idle. The likely cause is that copies pick their links by chance, so that some queue while others
 idle. Sending along fixed chains, which loads every link alike, was not built: neighbours would be

@@ -16,6 +16,9 @@ namespace {
 // For blocks being sent. Each core also has one that is being read.
 constexpr uint64_t kBufferBytes = 512 * kMiB;
 
+// A block waits at several links in turn, and with less some of them run dry.
+constexpr Duration kQueueing = 400ms;
+
 // Any reader may have the window that zstd allows by default, and two at a time that of --long=31.
 constexpr uint64_t kUsualWindowBytes = 128 * kMiB;
 constexpr uint64_t kLongWindowBytes = 2 * kGiB;
@@ -33,7 +36,7 @@ class Pass {
         blocks_max_(std::min<size_t>(kBufferBytes / limits_.batch_bytes, 128)),
         pool_(std::max(blocks_max_ * limits_.batch_bytes,
                        BlockBlobBytesMax(part.session.memory()) + kMiB)),
-        window_(blocks_max_),
+        window_(blocks_max_, kQueueing),
         tasks_(*host_) {}
 
   Task<> Run() {

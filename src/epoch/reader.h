@@ -96,7 +96,7 @@ class EpochReader {
   SegmentLocator locator_;
   EpochReaderOptions options_;
   uint64_t salt_;
-  TransferWindow window_{128};
+  TransferWindow window_{128, 100ms};
   Lateness lateness_;
 
   Semaphore asking_{1};

@@ -5,7 +5,6 @@ namespace {
 
 constexpr Duration kLateMin = 100ms;
 constexpr Duration kLateAtFirst = 500ms;
-constexpr Duration kQueueing = 100ms;
 
 }  // namespace
 
@@ -20,7 +19,7 @@ Task<TransferWindow::Place> TransferWindow::Enter() {
 
 void TransferWindow::Note(Duration took) {
   quickest_ = std::min(quickest_, took);
-  const bool prompt = took < (2 * quickest_) + kQueueing;
+  const bool prompt = took < (2 * quickest_) + queueing_;
   size_ = std::clamp(prompt ? size_ + 1 : size_ - 1, kSizeMin, size_max_);
 }
 

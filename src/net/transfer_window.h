@@ -35,7 +35,9 @@ class TransferWindow {
   };
   using Place = std::unique_ptr<TransferWindow, Leave>;
 
-  explicit TransferWindow(size_t size_max) : size_max_(std::max(size_max, kSizeMin)) {}
+  // A transfer may take twice as long as the quickest, and `queueing` more.
+  TransferWindow(size_t size_max, Duration queueing)
+      : size_max_(std::max(size_max, kSizeMin)), queueing_(queueing) {}
 
   // In order of arrival.
   Task<Place> Enter();
@@ -47,6 +49,7 @@ class TransferWindow {
   static constexpr size_t kSizeMin = 8;
 
   size_t size_max_;
+  Duration queueing_;
   size_t size_ = kSizeMin;
   size_t inside_ = 0;
   Duration quickest_ = Duration::max();
