@@ -64,7 +64,7 @@ On machines of four cores, one worker of 512 MB took 3.7 to 4.5 s where eight of
 and its one loop thread read, checked and sent every byte. Frames of 64 KiB or more now go to other
 threads when a worker has more than one core (7b9cfad).
 
-No gain has been shown yet. Two workers of 4 GB, two copies and 2.4 GB took 2.3 to 2.6 s before and
+No gain was shown then. Two workers of 4 GB, two copies and 2.4 GB took 2.3 to 2.6 s before and
 1.1 to 2.4 s after; repeated under heavier load, 2.7 to 4.8 s before and 2.9 to 5.5 s after, with a
 tenth more processor time. Thirty-two small workers took 0.75 to 0.89 s under that load. On the
 fresh machine four workers of 4 GB took 6.2 to 6.3 s for 9.6 GB and two copies, and kept 19 of the
@@ -82,3 +82,75 @@ Fresh machine, `--workers 32 --copies 1`, medians of three, against 1.9 GB of 30
 | `--sizes heavy` | 0.65 | 1.1 |
 | `--uneven` | 0.61 | 1.0 |
 | `--sizes tiny`, 0.96 GB | 1.32 | 4.5 |
+
+## Against Spark on eight machines
+
+The rest of this entry is on 8 machines of 4 cores, with 7.68 GB of text and one copy. The target is
+three times Spark's speed, and eight workers of 64 MB a machine had reached 1.8. Three sets of
+machines were used, A, B and C. B and C were about half again as slow as A, so compare only within a
+set. Settings were switched by throwaway code, and those runs' outputs were checked only by the
+commit's digest.
+
+A profile showed that the cores of the slowest machine bind, and that the tunnel is only a part of
+their work. So the aim became fewer CPU-seconds. The first suspect, the disk, wrote about 2 GB/s.
+
+### A cheaper compression
+
+| on the benchmark's text, frames of 256 kB | share left | CPU-seconds a GB, both ways |
+|---|---|---|
+| zstd level 1 | 0.32 | 3.6 |
+| zstd level -3 | 0.44 | 3.2 |
+| LZ4 | 0.52 | 2.4 |
+| zstd that seeks no repeats, and only Huffman-codes the bytes | 0.53 | 1.2 |
+
+I had expected LZ4 to win. On 12 MB of real prose and source code it does leave less (0.39 against
+0.57), for 2.4 CPU-seconds against 1.6. The packer now has three steps (`0c08b14`): raw when the
+machine has under 2% idle, Huffman only up to 30%, and level 1 above. On A, four workers a machine
+took 1.9 to 2.2 s with Huffman only, and 2.3 to 2.4 s at level 1. The new steps were not timed on
+capped links, nor on a network that costs the cores little.
+
+### Runs in memory, and segments out of the page cache
+
+A worker above 512 MiB gives half of the excess to a pool for runs. Nobody waits for that pool, so a
+job that fills it only sends other jobs' runs to disk.
+
+The first form wrote a run into memory as into a file (`d4a3ac0`). On A it gained nothing: 1.9 to
+2.2 s with it, and 1.9 to 2.0 s without. Those jobs followed each other at once, so the page cache
+probably reused the pages just freed. The second form keeps the blocks and an index, and a pull
+gathers records straight into its frame (`9fe22e3`). That saves two copies and two checksums.
+
+| C, one worker of 5 GB a machine | seconds | CPU-seconds a machine |
+|---|---|---|
+| as built, with a rest of 2.5 s before each job | 2.96, 3.11, 3.03 | 8.7 |
+| runs on disk | 4.14, 4.05, 3.87 | 12.1 |
+| segments left in the page cache (before `59fd05d`) | 3.40, 3.55, 3.51 | 10.5 |
+| as built, without the rest | 2.95, 2.90, 2.93 | 8.5 |
+| frames not compressed | 3.83, 3.65, 3.74 | 8.6 |
+| tasks of 24 MB, eight at once, and receiving on the loop's thread (not kept) | 2.89, 2.82, 2.72 | 8.7 |
+| four workers of 1.25 GB | 2.83, 2.75, 2.83 | 8.7 |
+
+Writing segments with `O_DIRECT` was as fast on A as evicting them (2.15 to 2.25 s against 2.18 to
+2.28, with other settings changed too), and needs aligned buffers. It was not committed.
+
+### The large worker again
+
+It handed each frame to another thread three times: to read, to pack and to send. Now it does so
+once (`f14847f`). On a busy local machine a trial of that took 0.69 to 0.83 s where the old form took
+0.75 to 0.85; the two were not compared on real machines. The price is that a frame is read from
+disk while it holds a packer's lane. A worker under 128 MiB has one lane, on its loop's thread, so
+with several cores and a cold cache its reads no longer overlap.
+
+A lower priority for the pool's threads, a shorter time slice for the loop, a window of 64 MB and
+larger partition tasks each changed less than the noise.
+
+With 3.84 GB of incompressible records in two copies on C, one worker of 8 GB a machine now takes
+3.42, 3.55 and 3.70 s, and eight of 64 MB take 3.91, 3.99 and 3.88 s. The large one was the slower.
+
+### The result
+
+`bench/peers/many_machines.py` on B, with every output checked, gave medians of 2.73 s for eshuf,
+6.94 s for Spark and 18.0 s for Ray Data. That is 2.5 times Spark, so the target is missed. The
+cores are about three quarters busy; on A, a third of their work was compression and a fifth the
+tunnel. Records that were compressed once, at loading, would avoid the first, and that is the design
+to try next. Not built either: overlapping partitioning with the exchange, since in a local trace it
+was under a tenth of the job; and passing a worker's own pieces around the socket.
