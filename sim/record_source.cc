@@ -34,8 +34,7 @@ class Reader final : public UnitReader {
     return batch;
   }
 
-  [[nodiscard]] uint64_t blank_lines_skipped() const override { return 0; }
-  [[nodiscard]] uint64_t members_skipped() const override { return 0; }
+  [[nodiscard]] Skipped skipped() const override { return {}; }
   [[nodiscard]] uint64_t file_bytes_read() const override { return bytes_read_; }
 
  private:

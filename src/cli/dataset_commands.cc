@@ -88,7 +88,7 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
   if (result.counts.members_skipped() > 0) {
     fmt::print("Skipped {} tar members that are in no sample\n", result.counts.members_skipped());
   }
-  if (result.parts_missing > 0) fmt::print("{} parts are still to come\n", result.parts_missing);
+  if (result.parts_missing > 0) fmt::print("Parts still to come: {}\n", result.parts_missing);
 }
 
 void Add(const Arguments& arguments) {

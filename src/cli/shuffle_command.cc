@@ -57,8 +57,8 @@ void PrintJson(const LocalShuffleResult& result, const std::string& output, doub
                                     {"files", result.files},
                                     {"files_left_out", result.files_left_out},
                                     {"blank_lines_skipped", result.skipped.blank_lines},
-                                    {"headers_skipped", result.skipped.csv_headers},
-                                    {"members_skipped", result.skipped.tar_members},
+                                    {"headers_skipped", result.skipped.headers},
+                                    {"members_skipped", result.skipped.members},
                                     {"bytes_spilled", result.bytes_spilled},
                                     {"seconds", seconds},
                                     {"cpu_seconds", usage.cpu_seconds},
@@ -76,11 +76,11 @@ void PrintSummary(const LocalShuffleResult& result, const std::string& output, d
   if (result.skipped.blank_lines > 0) {
     fmt::print("Blank lines skipped: {}\n", result.skipped.blank_lines);
   }
-  if (result.skipped.csv_headers > 0) {
-    fmt::print("Repeated headers skipped: {}\n", result.skipped.csv_headers);
+  if (result.skipped.headers > 0) {
+    fmt::print("Repeated headers skipped: {}\n", result.skipped.headers);
   }
-  if (result.skipped.tar_members > 0) {
-    fmt::print("Tar members in no sample: {}\n", result.skipped.tar_members);
+  if (result.skipped.members > 0) {
+    fmt::print("Tar members in no sample: {}\n", result.skipped.members);
   }
 }
 

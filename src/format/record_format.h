@@ -10,6 +10,7 @@
 
 #include "format/format.pb.h"
 #include "format/refusal.h"
+#include "format/skipped.h"
 #include "format/window.h"
 
 namespace eshuf {
@@ -18,12 +19,6 @@ namespace eshuf {
 struct Preamble {
   size_t bytes = 0;
   std::string header;  // As in pb::Format. Empty if the file has none.
-};
-
-struct Skipped {
-  uint64_t blank_lines = 0;
-  uint64_t members = 0;
-  uint64_t headers = 0;
 };
 
 // Finds the records of one file, or of a part of one that begins with a record.

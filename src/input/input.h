@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "format/format.pb.h"
+#include "format/skipped.h"
 
 namespace eshuf {
 
@@ -80,10 +81,8 @@ class UnitReader {
   // The next batch, which is never empty; no value at the end of the unit.
   virtual std::optional<RecordBatch> Next() = 0;
 
-  [[nodiscard]] virtual uint64_t blank_lines_skipped() const = 0;
-  [[nodiscard]] virtual uint64_t members_skipped() const = 0;  // Of a tar, that are in no sample.
-  [[nodiscard]] virtual uint64_t headers_skipped() const { return 0; }  // Within a CSV file.
-  [[nodiscard]] virtual uint64_t file_bytes_read() const = 0;           // Before decompression.
+  [[nodiscard]] virtual Skipped skipped() const = 0;
+  [[nodiscard]] virtual uint64_t file_bytes_read() const = 0;  // Before decompression.
 };
 
 // Whether the file's batches can be read again by Reread: it is seekable and not compressed.

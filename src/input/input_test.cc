@@ -197,8 +197,7 @@ MadeFile ReadAll(const std::string& path, const std::string& format = "",
       ExpectRereadGives(inputs.format, *batch);
       ledger.Add(KeysOf(inputs.format, *batch));
     }
-    found.skipped +=
-        reader->blank_lines_skipped() + reader->members_skipped() + reader->headers_skipped();
+    found.skipped += reader->skipped().total();
     file_bytes += reader->file_bytes_read();
   }
   ledger.CheckDistinct();

@@ -46,14 +46,10 @@ class BatchReader final : public UnitReader {
     return batch;
   }
 
-  [[nodiscard]] uint64_t blank_lines_skipped() const override {
-    return skipped_.blank_lines + (reader_ ? reader_->cutter().skipped().blank_lines : 0);
-  }
-  [[nodiscard]] uint64_t members_skipped() const override {
-    return skipped_.members + (reader_ ? reader_->cutter().skipped().members : 0);
-  }
-  [[nodiscard]] uint64_t headers_skipped() const override {
-    return skipped_.headers + (reader_ ? reader_->cutter().skipped().headers : 0);
+  [[nodiscard]] Skipped skipped() const override {
+    Skipped all = skipped_;
+    if (reader_) all += reader_->cutter().skipped();
+    return all;
   }
   [[nodiscard]] uint64_t file_bytes_read() const override {
     return file_bytes_read_ + (reader_ ? reader_->file_bytes_read() : 0);
@@ -76,9 +72,7 @@ class BatchReader final : public UnitReader {
       }
     }
     if (!reader_->done()) return;
-    skipped_ = {.blank_lines = blank_lines_skipped(),
-                .members = members_skipped(),
-                .headers = headers_skipped()};
+    skipped_ = skipped();
     file_bytes_read_ = file_bytes_read();
     reader_.reset();
     ++next_extent_;

@@ -23,8 +23,8 @@ constexpr Duration kRestartPauseMax = 5s;
 
 struct Restarts {
   Instant next_start;
-  Backoff pauses{kRestartPauseMin,
-                 kRestartPauseMax};  // They grow while the process keeps ending soon.
+  // They grow while the process keeps ending soon.
+  Backoff pauses{kRestartPauseMin, kRestartPauseMax};
 };
 
 Task<> Supervise(Host& host, Children& children, std::vector<ProcessId> processes) {

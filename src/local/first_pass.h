@@ -30,7 +30,7 @@ struct Partitioned {
   std::unique_ptr<Runs> runs;
   std::unique_ptr<Stash> blocks;  // That the runs refer to, unless their own stash has them.
   Digest digest;
-  NonRecords skipped;
+  Skipped skipped;
 };
 
 // No value unless threads can read the input in short units, and its size bounds its records'.

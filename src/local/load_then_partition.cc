@@ -27,7 +27,7 @@ struct StashedBlock {
 struct Loaded {
   std::vector<StashedBlock> blocks;
   Digest digest;
-  NonRecords skipped;
+  Skipped skipped;
 };
 
 StashedBlock Put(Stash& stash, unsigned thread, const Block& block, uint64_t first_number) {

@@ -48,9 +48,8 @@ class SharedInput::UnitPass {
       const uint64_t file_bytes = std::max(file_bytes_, source->file_bytes_read());
       input_->progress_.Add(file_bytes - std::exchange(file_bytes_, file_bytes));
     }
-    input_->blank_lines_skipped_ += source->blank_lines_skipped();
-    input_->members_skipped_ += source->members_skipped();
-    input_->headers_skipped_ += source->headers_skipped();
+    const std::scoped_lock lock(input_->skipped_mutex_);
+    input_->skipped_ += source->skipped();
   }
 
   [[nodiscard]] bool failed_in_take() const { return in_take_; }
@@ -104,11 +103,9 @@ Digest SharedInput::Read(const pb::InputUnit& unit, const Reader& reader) {
   return pass.digest();
 }
 
-NonRecords SharedInput::Finish() {
+Skipped SharedInput::Finish() {
   keys_.CheckDistinct();
-  return {.blank_lines = blank_lines_skipped_,
-          .tar_members = members_skipped_,
-          .csv_headers = headers_skipped_};
+  return skipped_;
 }
 
 }  // namespace eshuf

@@ -3,7 +3,6 @@
 // fails there is read again within the true ones, by one thread at a time.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <mutex>
@@ -23,13 +22,6 @@ namespace eshuf {
 struct Block {
   std::string_view bytes;
   std::span<const uint32_t> sizes;
-};
-
-// What the input held beside records.
-struct NonRecords {
-  uint64_t blank_lines = 0;
-  uint64_t tar_members = 0;
-  uint64_t csv_headers = 0;
 };
 
 class SharedInput {
@@ -52,7 +44,7 @@ class SharedInput {
   Digest Read(const pb::InputUnit& unit, const Reader& reader);
 
   // After the last Read. Throws kInvalid if two samples have one key.
-  NonRecords Finish();
+  Skipped Finish();
 
  private:
   class UnitPass;
@@ -62,9 +54,8 @@ class SharedInput {
   std::mutex large_turn_;
   KeyLedger keys_;
   PhaseProgress progress_;
-  std::atomic<uint64_t> blank_lines_skipped_ = 0;
-  std::atomic<uint64_t> members_skipped_ = 0;
-  std::atomic<uint64_t> headers_skipped_ = 0;
+  std::mutex skipped_mutex_;
+  Skipped skipped_;
 };
 
 }  // namespace eshuf

@@ -30,7 +30,7 @@ struct LocalShuffleResult {
   pb::OutputPlan plan;
   uint64_t files = 0;
   uint64_t files_left_out = 0;
-  NonRecords skipped;
+  Skipped skipped;
   uint64_t bytes_spilled = 0;
 };
 

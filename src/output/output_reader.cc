@@ -103,8 +103,7 @@ std::string ReadShard(const std::string& folder, const pb::OutputPlan& plan,
   }
   const pb::WrittenShard found = summer.Finish(trailer);
   if (found.bytes() != entry.bytes || found.crc32() != entry.crc32 ||
-      summer.records() != entry.records ||
-      reader->blank_lines_skipped() + reader->members_skipped() > 0) {
+      summer.records() != entry.records || reader->skipped().total() > 0) {
     throw Damaged(file.path(),
                   "it has {} records, {} bytes and the CRC {:08x}, but the manifest says {}, {} "
                   "and {:08x}",

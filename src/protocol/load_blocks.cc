@@ -54,9 +54,9 @@ pb::Block DescribeBytes(std::string_view bytes, const pb::UploadRequest& upload,
 pb::ReadCounts CountsOf(const UnitReader& reader) {
   pb::ReadCounts counts;
   counts.set_file_bytes_read(reader.file_bytes_read());
-  counts.set_blank_lines_skipped(reader.blank_lines_skipped());
-  counts.set_members_skipped(reader.members_skipped());
-  counts.set_headers_skipped(reader.headers_skipped());
+  counts.set_blank_lines_skipped(reader.skipped().blank_lines);
+  counts.set_members_skipped(reader.skipped().members);
+  counts.set_headers_skipped(reader.skipped().headers);
   return counts;
 }
 

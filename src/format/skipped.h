@@ -1,0 +1,23 @@
+// What an input holds beside its records.
+#pragma once
+
+#include <cstdint>
+
+namespace eshuf {
+
+struct Skipped {
+  uint64_t blank_lines = 0;
+  uint64_t members = 0;  // Of a tar, that are in no sample.
+  uint64_t headers = 0;  // Of a CSV file, where they stand again.
+
+  Skipped& operator+=(const Skipped& more) {
+    blank_lines += more.blank_lines;
+    members += more.members;
+    headers += more.headers;
+    return *this;
+  }
+
+  [[nodiscard]] uint64_t total() const { return blank_lines + members + headers; }
+};
+
+}  // namespace eshuf
