@@ -32,7 +32,7 @@ struct WorkerMemory {
   // What it may ask for if pulls come fast, and few workers share its machine's link. Packets that
   // are lost hold up some pulls, and the rest then fill the link.
   [[nodiscard]] constexpr uint64_t PullWindowBytesMax(uint64_t link_users) const {
-    return std::max(PullWindowBytes(), std::min(total_bytes / 32, 4'000'000 / link_users));
+    return std::max(PullWindowBytes(), std::min(total_bytes / 32, 8'000'000 / link_users));
   }
   // Frames being compressed at once, at 1 MB each. A lane stands idle while threads take turns.
   [[nodiscard]] constexpr uint64_t PackerLanes(uint64_t cores) const {

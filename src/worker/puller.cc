@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kPullsMin = 2;
 constexpr size_t kPullsMax = 24;
+constexpr size_t kWidePullsMax = 48;
 constexpr size_t kSmallPullsMax = 96;
 
 // The window widens only to what arrives in this time, so that a slow link's queue stays short.
@@ -41,13 +42,13 @@ size_t Puller::Width() const {
   if (IsSmallTask(worker.memory, task_->granted_bytes)) {
     return std::clamp(pieces, kPullsMin, kSmallPullsMax);
   }
+  const uint64_t pullers = worker.counters.pullers;
+  const size_t narrow = std::clamp(pieces / pullers, kPullsMin, kPullsMax);
+  // What large tasks have in flight is the queue that every step of a small job stands in.
+  if (worker.coordinators.MustMakeWay()) return DivideUp(narrow, 2);
   const uint64_t pieces_max = worker.memory.PullWindowBytesMax(worker.link_users) / piece_bytes;
   const uint64_t soon_in = pulls_done_ * kWideWindowTime / (host_->Now() - begun_ + 1ms);
-  const uint64_t pullers = worker.counters.pullers;
-  const size_t width =
-      std::clamp(std::clamp(soon_in, pieces / pullers, pieces_max / pullers), kPullsMin, kPullsMax);
-  // What large tasks have in flight is the queue that every step of a small job stands in.
-  return worker.coordinators.MustMakeWay() ? DivideUp(width, 2) : width;
+  return std::max(narrow, std::min({soon_in, pieces_max / pullers, kWidePullsMax}));
 }
 
 Task<> Puller::Run() {
