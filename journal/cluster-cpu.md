@@ -1,8 +1,8 @@
 # Where a local cluster's processor time goes
 
-All runs are on 32-core virtual machines (AMD EPYC), with the folders in `/dev/shm`. Two were used:
-a *shared* one that was busy with builds and tests, and a *fresh* one that ran nothing else but
-proved about half as fast. Compare figures only within one machine.
+Up to the comparison with Spark, runs are on 32-core virtual machines (AMD EPYC), with the folders
+in `/dev/shm`. Two were used: a *shared* one that was busy with builds and tests, and a *fresh* one
+that ran nothing else but proved about half as fast. Compare figures only within one machine.
 
 ## The first profile
 

@@ -1,9 +1,9 @@
 # Getting an epoch out of the cluster
 
-All figures are from one virtual machine of 32 cores that other builds and tests kept at a load of
-45 to 95, with 16 workers of 64 MB, two copies, files in memory, and text records of 300 bytes. Wall
-times there vary threefold, so choices were judged by the workers' CPU-seconds. Nothing here was
-measured between machines.
+Unless a section says otherwise, figures are from one virtual machine of 32 cores that other builds
+and tests kept at a load of 45 to 95, with 16 workers of 64 MB, two copies, files in memory, and
+text records of 300 bytes. Wall times there vary threefold, so choices were judged by the workers'
+CPU-seconds.
 
 `bench/reading.py --records 5000000 --warmups 0` (1.5 GB), at 0b33d75, three runs:
 
