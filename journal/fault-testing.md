@@ -22,7 +22,7 @@ clients see, and had to run unchanged on one machine and on many.
 ## What it found
 
 No wrong byte, lost commit or early read: not in the 17 tests, in five random mixes of faults of 100 to
-150 s on ten machines in namespaces, or on real machines (docs/guarantees.md has the counts).
+150 s on ten machines in namespaces, or on real machines (the last sections have the runs).
 
 - **A load stalled when two of four machines were lost.** `BlockSender::Store` waited for a third machine
   and never looked at the grant that had come down to two copies. It stood for 88 s, until the machines were
@@ -82,3 +82,39 @@ with a slow worker that took 108 s.
 21 one-core machines with 42 workers and 30 teams went through 16 faults, among them three power losses
 of all machines, three destroyed machines, flapping partitions and clocks a day behind. There were 1,989
 jobs, 12,366 reads and no violation, and no stored data was left once all was removed.
+
+## The first run at 800 workers
+
+At `6e0cac7`, 100 machines and 30 teams went through 12 faults in 215 s: 5,562 jobs, 22,944 reads and no
+violation. Only 63 jobs were under way at a fault, and all were of 200 MB or less, so none was in the
+scheduler's line for large jobs.
+
+## The check on the final code
+
+Speed work had since added things that can go stale: coordinators take fewer looks at etcd, and workers
+honour a token for a while without asking. The checker knew nothing of tokens, shares, signed addresses,
+`locate`, or a dataset name used twice. It would also have let a valid token or address be refused.
+
+- **A name is used again only after clean answers.** A removal that got no answer may still arrive, and
+  take the second dataset. That is allowed, so the load gives up such a name, and the check stays exact.
+  For the same reason a job is shared only once.
+- **A guest's reads are recorded as its host's,** with the token or share beside them. Every older check then
+  applies to them, and one clock still orders the withdrawal and the read.
+- **Large jobs ran beside the checker, not in it.** It holds an epoch in memory, and needed over six
+  minutes for the 94 GB as it was. Their check was the benchmarks' own, which streams.
+
+| on one machine, in namespaces | faults | jobs | reads | violations |
+|---|---|---|---|---|
+| random faults, workers of 64 MB, at `1f2ec57` and `14043e6` | 36 | 2,293 | 13,317 | 0 |
+| the same with 1 GB, enough to keep runs in memory | 39 | 2,260 | 13,154 | 0 |
+| a worker's or a named host's clock two hours off, each way, by libfaketime | 4 | 727 | 3,828 | 0 |
+
+I expected the last to fail, since a signed address is good for an hour. None was refused.
+
+docs/guarantees.md has the run on real machines. It broke no numbered promise, and showed two things that
+no client sees:
+
+- One worker's RSS passed 64 MB by 0.8%. Four of the five highest peaks were on one machine, which had been
+  cut off for 3 s shortly before. The cause was not looked for, and it is not fixed.
+- The healer logged `repair_failed` 2,393 times for jobs and datasets that had been removed meanwhile, and
+  once for a real reason, which such noise hides.
