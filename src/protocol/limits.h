@@ -41,7 +41,7 @@ struct WorkerMemory {
   // For the bookkeeping of many jobs at once among a thousand peers. The smallest workers cannot
   // spare it, and are not for clusters of that size.
   [[nodiscard]] constexpr uint64_t CrowdBytes() const {
-    return std::clamp<uint64_t>(total_bytes / 8, 4'000'000, 8'000'000) - 4'000'000;
+    return (std::clamp<uint64_t>(total_bytes, 32'000'000, 64'000'000) - 32'000'000) / 32 * 7;
   }
   // Runs that are kept off the disk. A small worker needs all that it has for its tasks.
   [[nodiscard]] constexpr uint64_t RunBytes() const {
