@@ -123,11 +123,43 @@ at 100 Mbit/s, with the tunnel's small packets, so that row is mostly a test of 
 Two tasks at once (`4a32f3f`, taken back in `1f2ec57`) cost 22% more processor time on 160 local workers,
 for 6% here. The wider window is free, but it is what flooded the 1 Gbit/s links above. The two cases
 differ in how many workers share a link and how fast it is, so the window now widens only up to 4 MB a
-machine, and only to what has been arriving in 300 ms.
+machine (later 8), and only to what has been arriving in 300 ms.
 
 The namespaces also showed whole jobs standing still for their first second. Among so many new
 connections one handshake is always lost, and the kernel repeats it after a second. A second dial after
 200 ms ended that.
+
+## A thousand workers
+
+125 machines of 4 cores, 60 GB, a wire of 307 MB/s. Each worker made three order tasks, so three pulls
+of 20 kB from every other. I was sure that the number of pulls was the cost, and had sketched a design
+that fetches all three ranges at once and keeps two on disk. Before building it I tried its cheap form:
+tasks larger than memory, which spill the rest. Throwaway switches, one run each, in mixed order and
+not read back:
+
+| tasks a worker | pulls in flight | seconds |
+|---|---|---|
+| 3 | 24 | 6.62, 5.91, 5.79 |
+| 2.5 | 24 | 7.31 |
+| 2, spilling a sixth | 24 | 6.12, 5.51 |
+| 1, spilling most | 24 | 7.78 |
+| 2 | 48, 64 | 5.87, 5.59 |
+| 3 | 48 (kept) | 5.06 |
+| 3 | 64 | 5.36, 5.24 |
+| 3 | 96 | 5.12, 5.32 |
+
+Fewer pulls bought nothing that stands out, and a single task lost the overlap with copies. The machine
+that I watched was a quarter idle: workers were waiting for round trips. So the window may now reach 8 MB
+a machine (`1c428a2`). Checked runs of that took 6.92, 5.64, 4.90 and 5.58 s, so the gain is less sure
+than this table says. On 1 Gbit/s links 800 workers take 11.1 s, as they did before.
+
+On one machine, where there is only one pull for each pair, a flat profile offered the tree of idle
+connections (3%, now a hash table), `epoll_ctl` (4%) and `malloc` (4%). With the first done, and a quarter
+more data, 1,000 workers still cost 1.7 times as much a byte as 160.
+
+Memory outside the pools grew again with these changes: under thirty teams and faults one worker of 800
+reached 64.5 MB. Three more megabytes went from the work pool to the reserve (`e540cf6`). That is about
+the last that can go before a 60 MB share needs a fourth task.
 
 ## What is left
 

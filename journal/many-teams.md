@@ -100,6 +100,14 @@ jobs arrive in a crowd, so that a large job alone pays nothing: coordinators say
 heartbeats. That form has run on one machine only. A was removed, though it may matter more among a
 hundred machines than among ten.
 
+## At 800 workers
+
+On 100 machines of 4 cores the triggered form took small jobs from 2.5 s to 0.6 in the median, and the
+slowest from 6.3 s to 1.2 and 1.4. The last commit went from 1.15 times the ideal to 1.20 and 1.29, on
+other machines. Thirty large jobs with no small ones beside them reach 0.92, so the narrower pulls are
+the likely price; it was not measured with them switched off. Both targets are missed narrowly, where one
+was missed sixfold, and that trade was kept. With a machine dead and one slow the mix went from 2.1 to 1.18.
+
 ## What is left
 
 - A lost packet costs a small job 200 ms or more, and each machine counted 36 to 136 retransmission
