@@ -22,7 +22,8 @@ clients see, and had to run unchanged on one machine and on many.
 ## What it found
 
 No wrong byte, lost commit or early read: not in the 17 tests, in five random mixes of faults of 100 to
-150 s on ten machines in namespaces, or on real machines (the last sections have the runs).
+150 s on ten machines in namespaces, or on real machines (the last sections have the runs, and the three
+reads that were wrongly refused).
 
 - **A load stalled when two of four machines were lost.** `BlockSender::Store` waited for a third machine
   and never looked at the grant that had come down to two copies. It stood for 88 s, until the machines were
@@ -89,7 +90,7 @@ At `6e0cac7`, 100 machines and 30 teams went through 12 faults in 215 s: 5,562 j
 violation. Only 63 jobs were under way at a fault, and all were of 200 MB or less, so none was in the
 scheduler's line for large jobs.
 
-## The check on the final code
+## The check after the speed work
 
 Speed work had since added things that can go stale: coordinators take fewer looks at etcd, and workers
 honour a token for a while without asking. The checker knew nothing of tokens, shares, signed addresses,
@@ -111,10 +112,38 @@ honour a token for a while without asking. The checker knew nothing of tokens, s
 
 I expected the last to fail, since a signed address is good for an hour. None was refused.
 
-docs/guarantees.md has the run on real machines. It broke no numbered promise, and showed two things that
-no client sees:
+On real machines, at `1c428a2`, 800 workers and 30 teams went through 23 faults in six minutes:
 
-- One worker's RSS passed 64 MB by 0.8%. Four of the five highest peaks were on one machine, which had been
-  cut off for 3 s shortly before. The cause was not looked for, and it is not fixed.
+| jobs | committed | under way at a fault | failed | reads | served | bytes read | violations |
+|---|---|---|---|---|---|---|---|
+| 7,193 | 6,238 | 485 | 0 | 36,648 | 20,941 | 94.3 GB | 0 |
+
+Beside them 58 jobs of 4.8 GB all committed, 15 through a fault; 12 were read whole and were right. The run
+showed two things that no client sees:
+
+- One worker of 792 peaked at 64.5 MB of RSS, the next at 62.6 MB and the median at 57.9 MB. Four of the
+  five highest peaks were on one machine, which had been cut off for 3 s shortly before. The cause was not
+  looked for; `e540cf6` took 3 MB from the work pool.
 - The healer logged `repair_failed` 2,393 times for jobs and datasets that had been removed meanwhile, and
   once for a real reason, which such noise hides.
+
+## The same check with a smaller work pool
+
+docs/guarantees.md has this run, at `e540cf6`. It had the same load and the same 23 kinds of fault in the same
+order; their targets and lengths were chosen anew. It was run once, and neither finding is fixed.
+
+- **The smaller pool moved the median and not the worst.** The median fell by 3.4 MB, and the highest peak
+  rose, to 65,052,672 bytes. No worker had passed 55.6 MB before either power loss of all. After the second came two
+  destroyed machines, three brief partitions, a pause of all named hosts and the closing reads, and 43
+  workers passed 60 MB. Afterwards the worst held 36.2 MB in its pools, 13.6 MB of files and 13.0 MB of
+  `malloc` heap, so the excess is outside the pools. Each of the 49 highest had a descriptor table of 4,096
+  entries. Connections are a guess at the cause; the other workers' tables were not looked at.
+- **Three fresh signed addresses were refused as expired,** which breaks promise 12. They began within 0.1 s
+  of each other, as a named host's clock was set two hours back. A coordinator signs by its own clock, and a
+  worker judges by the slowest coordinator's clock as it last heard it (`worker/coordinator_link.cc`). So an
+  address signed just after the jump looks an hour stale until the worker next hears from that coordinator.
+  That is from reading the code, and was not reproduced. The earlier run had the same fault and no refusal.
+- **38 blobs outlasted the clean-up,** and were no leak. A submit sent before its dataset was whole timed out
+  while a named host was paused. It was applied as the host woke, by when the last part had arrived, and its team
+  never learnt the job's name. That is the limit "No answer". The job passed `eshuf verify`, and 20 s after its
+  removal no blob was left.
