@@ -28,6 +28,11 @@ std::string SignedFolder(std::string_view secret, const pb::Bearer& bearer, int6
   return std::string(kSignedPrefix) + MakeTicket(secret, bearer, expires);
 }
 
+int64_t ClaimedExpiry(std::string_view ticket) {
+  TakeField(ticket);
+  return static_cast<int64_t>(ParseWholeNumber(TakeField(ticket)).value_or(0));
+}
+
 pb::Bearer CheckTicket(std::string_view secret, std::string_view ticket, int64_t unix_seconds) {
   std::string_view rest = ticket;
   pb::Bearer bearer;

@@ -13,6 +13,7 @@ TEST(Ticket, OpensOneJobOfOneClusterUntilItExpires) {
   bearer.set_token_hash("c0ffee");
   const std::string ticket = SignedFolder("secret", bearer, 1000).substr(kSignedPrefix.size());
   EXPECT_EQ(CheckTicket("secret", ticket, 1000).SerializeAsString(), bearer.SerializeAsString());
+  EXPECT_EQ(ClaimedExpiry(ticket), 1000);
   EXPECT_THROW(CheckTicket("secret", ticket, 1001), Error);
   EXPECT_THROW(CheckTicket("other", ticket, 1000), Error);
   for (size_t i = 0; i < ticket.size(); ++i) {

@@ -10,6 +10,7 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kServerPatience = 30s;
+constexpr Duration kClockNewsTime = 1s;
 constexpr size_t kChallengeBytes = 16;
 constexpr uint32_t kHelloBytesMax = 256;
 
@@ -102,6 +103,11 @@ void RpcServer::Add(const Message& request, Handler handler) {
   CHECK(is_new);
 }
 
+Task<int64_t> RpcServer::TimeToJudge(int64_t expires) {
+  if (expires < unix_seconds_()) co_await host_->Sleep(kClockNewsTime);
+  co_return unix_seconds_();
+}
+
 Task<> RpcServer::Serve(Listener& listener) {
   TaskGroup connections(*host_);
   while (true) connections.Spawn(ServeConnection(co_await listener.Accept()));
@@ -144,7 +150,7 @@ Task<> RpcServer::ServeCalls(Channel& channel) {
     channel.set_patience(kForever);
     const auto handler = handlers_.find(co_await channel.PeekType());
     channel.set_patience(kServerPatience);
-    if (claims.expires() != 0 && claims.expires() < unix_seconds_()) {
+    if (claims.expires() != 0 && claims.expires() < co_await TimeToJudge(claims.expires())) {
       throw Error(ErrorKind::kDenied, "the pass has expired");
     }
     if (handler == handlers_.end()) {

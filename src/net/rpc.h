@@ -144,6 +144,10 @@ class RpcServer {
     Add(Request(), [&service, method](Caller caller) { return Converse(service, method, caller); });
   }
 
+  // The time by which to judge what lasts until `expires`. A worker hears of a clock that was set
+  // back only with its next heartbeat, so this waits for that before it gives a later time.
+  Task<int64_t> TimeToJudge(int64_t expires);
+
   // Lets Channel::SendFrame compress for callers on other machines.
   void set_packer(FramePacker& packer) { packer_ = &packer; }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <string>
+#include <utility>
 
 #include "base/task_group.h"
 #include "io/real_host.h"
@@ -114,6 +115,18 @@ TEST_F(Rpc, APassExpiresAlsoOnAConnectionThatIsOpen) {
   EXPECT_TRUE(Ask(client, read_).ok());
   unix_seconds_ = 151;
   EXPECT_TRUE(Ask(client, read_).Is(ErrorKind::kDenied));
+}
+
+TEST_F(Rpc, APassFromAClockThatWasJustSetBackIsHonoured) {
+  // The server's first look at the clock is the last before it hears of the change.
+  RpcServer server(*host_, std::string(kSecret), kServerId,
+                   [this] { return std::exchange(unix_seconds_, 10); });
+  server.Handle<Rpc>(*this, &Rpc::ForReaders);
+  const std::unique_ptr<Listener> listener = host_->network().Listen("127.0.0.1:0");
+  TaskGroup serving(*host_);
+  serving.Spawn(server.Serve(*listener));
+  peer_.set_address(listener->address());
+  EXPECT_TRUE(Ask(MakePass(kSecret, ClaimsOf(pb::Claims::READ, kOwner, 50)), read_).ok());
 }
 
 TEST_F(Rpc, AStrangerAtAWorkersAddressIsNotAsked) {

@@ -31,8 +31,9 @@ class ReadService {
     }
     path.remove_prefix(kSignedPrefix.size());
     const size_t slash = path.find('/');
-    const pb::Bearer bearer =
-        CheckTicket(worker_->secret, path.substr(0, slash), worker_->coordinators.UnixSeconds());
+    const std::string_view ticket = path.substr(0, slash);
+    const int64_t now = co_await worker_->server.TimeToJudge(ClaimedExpiry(ticket));
+    const pb::Bearer bearer = CheckTicket(worker_->secret, ticket, now);
     const std::string name(path.substr(slash + 1));
     co_await bearers_.Confirm(bearer);
     co_await Race(worker_->host,
