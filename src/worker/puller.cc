@@ -13,9 +13,10 @@ constexpr size_t kPullsMin = 2;
 constexpr size_t kPullsMax = 24;
 constexpr size_t kWidePullsMax = 48;
 constexpr size_t kSmallPullsMax = 96;
+constexpr uint64_t kNarrowBytesMax = 2 * kMiB;
 
 // The window widens only to what arrives in this time, so that a slow link's queue stays short.
-constexpr Duration kWideWindowTime = 300ms;
+constexpr Duration kWideWindowTime = 150ms;
 
 constexpr Duration kPullPatience = 15s;
 constexpr Duration kFirstAnswerPatience = 4s;
@@ -37,7 +38,7 @@ Puller::Puller(TaskContext& task, CellRange range, std::span<char> memory)
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
   const uint64_t piece_bytes = (memory_.size() / sources_total_) + 1;
-  const uint64_t pieces = worker.memory.PullWindowBytes() / piece_bytes;
+  const uint64_t pieces = std::min(worker.memory.PullWindowBytes(), kNarrowBytesMax) / piece_bytes;
   // A small task's time is its number of round trips, and it is soon over.
   if (IsSmallTask(worker.memory, task_->granted_bytes)) {
     return std::clamp(pieces, kPullsMin, kSmallPullsMax);
