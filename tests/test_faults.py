@@ -7,17 +7,20 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
+import reference
 from checker import history, load
 from checker.client import Client
 from checker.lab import open_lab
 from checker.promises import History
-from harness import BINARY, PATIENCE_S, wait_until, write_records
+from harness import BINARY, PATIENCE_S, Eshuf, wait_until, write_records
 
 SHAPE = load.Shape(largest_bytes=12_000_000, patience_seconds=PATIENCE_S / 3, seed=1)
 PAST_TIMEOUTS_S = 5  # Longer than a worker may be silent, and than a coordinator's lease.
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
 class Trial:
@@ -237,6 +240,46 @@ def test_etcd_members_back_with_an_empty_and_an_old_disk(cluster, tmp_path):
     assert logged(cluster.folder, "etcd_rejoining") >= 2
 
 
+def restart_with_a_clock(cluster, process, file):
+    """Returns a function that sets the process's wall clock so many hours ahead."""
+
+    def set_clock(hours):
+        file.with_suffix(".next").write_text(f"{hours:+}h")
+        file.with_suffix(".next").replace(file)
+
+    set_clock(0)
+    process.kill()
+    usual = cluster.environment
+    cluster.environment = usual | {
+        "LD_PRELOAD": str(FAKETIME),
+        "FAKETIME_TIMESTAMP_FILE": str(file),
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    }
+    cluster.up()
+    cluster.environment = usual
+    return set_clock
+
+
+@pytest.mark.skipif(not FAKETIME, reason="needs libfaketime")
+def test_clocks_set_hours_wrong(cluster, tmp_path):
+    set_worker = restart_with_a_clock(cluster, cluster.workers[0], tmp_path / "worker")
+    set_coordinator = restart_with_a_clock(cluster, cluster.coordinators[0], tmp_path / "host")
+    cluster.run("dataset", "add", "probe", write_records(tmp_path / "probe.txt", [b"a\n"]))
+
+    def coordinator_hours_ahead():
+        submitted = cluster.json("submit", "probe", "--wait")["submitted"]
+        return round((submitted - time.time()) / 3600)
+
+    with under_load(admin_of(cluster), tmp_path) as trial:
+        for hours in (-2, 2, 0):
+            trial.strike("clocks set")
+            set_worker(-hours)
+            set_coordinator(hours)
+            trial.go_on(PAST_TIMEOUTS_S)
+            assert coordinator_hours_ahead() == hours
+
+
 @pytest.mark.parametrize("gone", ["files", "copies"])
 def test_a_job_whose_input_is_gone_for_good_fails_clearly(start_cluster, tmp_path, gone):
     cluster = start_cluster()
@@ -298,6 +341,17 @@ def test_flapping_links(lab, tmp_path):
         trial.go_on()
 
 
+def test_a_slow_link(lab, tmp_path):
+    lab.start()
+    with under_load(lab.admin, tmp_path) as trial:
+        trial.strike("slow link")
+        lab.workers[0].limit_link(2)
+        wait_until(lambda: logged(tmp_path, "worker_shunned"), "a job goes on without it")
+        trial.go_on(PAST_TIMEOUTS_S)
+        lab.workers[0].limit_link(None)
+        trial.go_on()
+
+
 def test_bytes_garbled_on_the_wire(lab, tmp_path):
     """Only on eshuf's own protocol: plain HTTP has TCP's checksum alone, and virtual links none."""
     lab.start()
@@ -330,3 +384,32 @@ def test_full_disks(lab, tmp_path):
         for machine in full:
             machine.shell(f"rm {machine.folder}/filler")
         trial.go_on()
+
+
+def test_a_job_waits_for_room_on_the_disks_unless_it_can_never_fit(lab, tmp_path):
+    for machine in lab.workers:
+        machine.shell(f"mount -t tmpfs -o size=20m disk {machine.folder}")
+    lab.start()
+    client = Eshuf(ESHUF_URL=",".join(lab.admin.urls), ESHUF_TOKEN=lab.admin.token)
+    records = [b"%0999d\n" % number for number in range(5000)]
+    client.run("dataset", "add", "text", write_records(tmp_path / "text.txt", records))
+    assert "can never fit" in client.fail("submit", *["text"] * 8, "--seed", 1)
+
+    for machine in lab.workers:
+        machine.shell(f"cat /dev/zero > {machine.folder}/filler 2>/dev/null || true")
+    for url in lab.admin.urls:
+        wait_until(
+            lambda url=url: (
+                not any(
+                    worker["disk_free_bytes"]
+                    for worker in lab.admin.http("GET", f"{url}/v1/workers").json()["workers"]
+                )
+            ),
+            "the disks are known to be full",
+        )
+    job = client.json("submit", "text", "--seed", 1)["job"]
+    wait_until(lambda: "disk space" in str(client.json("status", job)), "it says why it waits")
+    for machine in lab.workers:
+        machine.shell(f"rm {machine.folder}/filler")
+    client.run("wait", job)
+    assert client.run("cat", job) == b"".join(reference.shuffle(records, 1))
