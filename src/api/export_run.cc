@@ -104,7 +104,8 @@ const Member* ExportRun::ChooseWorker(uint64_t shard) {
   const EpochLayout& layout = *epoch_.layout;
   const uint64_t middle = (layout.ShardByte(shard) + layout.ShardByte(shard + 1)) / 2;
   if (const std::optional<int> segment = layout.segments().AtByte(middle)) {
-    for (const uint64_t holder : layout.epoch().segments(*segment).blob().holders()) {
+    const pb::Segment there = epoch_.document->item(*segment);
+    for (const uint64_t holder : there.blob().holders()) {
       const Member* const member = fleet_.roster.Find(holder);
       if (member != nullptr && IsFree(*member)) return member;
     }

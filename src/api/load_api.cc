@@ -68,28 +68,28 @@ std::pair<WorkerMemory, WorkerMemory> MemoryRange(const Roster& roster) {
   return {{least->said.memory_bytes()}, {most->said.memory_bytes()}};
 }
 
-pb::PartSummary SummaryOf(const pb::Dataset& dataset) {
-  Digest digest;
-  for (const pb::Block& block : dataset.blocks()) digest.Append(FromMessage(block.digest()));
+pb::PartSummary SummaryOf(const PackedDataset& dataset) {
   pb::PartSummary summary;
-  *summary.mutable_format() = dataset.format();
+  *summary.mutable_format() = dataset.rest().format();
   summary.mutable_format()->clear_extension();
-  *summary.mutable_digest() = ToMessage(digest);
+  *summary.mutable_digest() = ToMessage(DigestOf(dataset));
   return summary;
 }
 
 Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, uint64_t upload,
-                               std::shared_ptr<pb::Dataset> dataset, bool whole) {
-  co_await coordinator.host.Offload([&] { ChooseHomes(*dataset); });
+                               std::shared_ptr<const PackedDataset> dataset, bool whole) {
   pb::DatasetContents contents;
-  *contents.mutable_document() = co_await SaveDocument(coordinator.fleet, upload, *dataset,
+  co_await coordinator.host.Offload([&] {
+    dataset = std::make_shared<const PackedDataset>(WithHomes(*dataset));
+    const Digest digest = DigestOf(*dataset);
+    contents.set_records(digest.records);
+    contents.set_bytes(digest.bytes);
+    contents.set_in_place(std::ranges::any_of(dataset->items(), &pb::Block::has_in_place));
+  });
+  *contents.mutable_document() = co_await SaveDocument(coordinator.fleet, upload, dataset->bytes(),
                                                        coordinator.options.DocumentCopies());
-  *contents.mutable_format() = dataset->format();
-  const pb::Digest digest = SummaryOf(*dataset).digest();
-  contents.set_records(digest.records());
-  contents.set_bytes(digest.bytes());
-  contents.set_in_place(std::ranges::any_of(dataset->blocks(), &pb::Block::has_in_place));
-  contents.set_files(dataset->files().size());
+  *contents.mutable_format() = dataset->rest().format();
+  contents.set_files(dataset->rest().files().size());
   if (whole) coordinator.documents.Remember(contents.document(), std::move(dataset));
   co_return contents;
 }
@@ -113,7 +113,7 @@ Task<> RequireIntact(CoordinatorContext& coordinator, const StoredDataset& uploa
       (upload->has_contents() ? upload->contents() : part.contents()).document();
   RequireHolder(document, coordinator.fleet.roster, upload->name());
   const auto dataset = co_await OrUnavailable(coordinator.documents.Dataset(document));
-  for (const pb::Block& block : dataset->blocks()) {
+  for (const pb::Block& block : dataset->items()) {
     if (!block.has_in_place())
       RequireHolder(block.blob(), coordinator.fleet.roster, upload->name());
   }
@@ -171,8 +171,9 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, const ApiCall& c
 }
 
 // Null if the list or one of its blocks lacks copies.
-Task<std::shared_ptr<pb::Dataset>> FetchPart(CoordinatorContext& coordinator, uint64_t upload,
-                                             const pb::SealRequest& request) {
+Task<std::shared_ptr<const PackedDataset>> FetchPart(CoordinatorContext& coordinator,
+                                                     uint64_t upload,
+                                                     const pb::SealRequest& request) {
   const std::string& secret = coordinator.options.secret;
   const pb::Blob& blob = request.list().block().blob();
   if (blob.size() > kListBytesMax) {
@@ -181,15 +182,16 @@ Task<std::shared_ptr<pb::Dataset>> FetchPart(CoordinatorContext& coordinator, ui
   pb::BlockList list;
   if (blob.size() > 0) {
     CheckReceipts(request.list(), secret, upload);
-    if (!(co_await Try(LoadMessage(coordinator.fleet, blob, list))).ok()) co_return nullptr;
+    Result<std::string> bytes = co_await Try(LoadBytes(coordinator.fleet, blob));
+    if (!bytes.ok() || !list.ParseFromString(bytes.value())) co_return nullptr;
   }
   const Roster& roster = coordinator.fleet.roster;
   const WorkerMemory memory = MemoryRange(roster).second;
-  auto dataset = std::make_shared<pb::Dataset>();
-  co_await coordinator.host.Offload([&] {
-    *dataset = CheckedDataset(std::move(list), request.format(), secret, upload, memory);
-  });
-  co_return HasCopies(*dataset, roster, coordinator.options.DocumentCopies()) ? dataset : nullptr;
+  pb::Dataset dataset;
+  co_await coordinator.host.Offload(
+      [&] { dataset = CheckedDataset(std::move(list), request.format(), secret, upload, memory); });
+  if (!HasCopies(dataset, roster, coordinator.options.DocumentCopies())) co_return nullptr;
+  co_return std::make_shared<const PackedDataset>(dataset);
 }
 
 // A part that cannot be joined is refused now, while another can still take its place. The recorded
@@ -213,13 +215,13 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
   Datasets& datasets = coordinator.catalog.datasets;
   co_await coordinator.fleet.roster.Settled();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
-  std::shared_ptr<pb::Dataset> dataset = co_await FetchPart(coordinator, upload->id(), request);
+  auto dataset = co_await FetchPart(coordinator, upload->id(), request);
   if (!dataset) {
     pb::SealReply reply;
     reply.set_copies_missing(true);
     co_return Respond(reply);
   }
-  co_await RequireJoinable(datasets, upload->id(), index, dataset->format());
+  co_await RequireJoinable(datasets, upload->id(), index, dataset->rest().format());
   pb::PartSummary summary = SummaryOf(*dataset);
   summary.set_in_place(request.in_place());
   pb::PartRecord part;
@@ -234,22 +236,30 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
   co_return Respond(reply);
 }
 
+Task<> FetchPiece(Fleet fleet, const pb::PartRecord& part,
+                  std::shared_ptr<const PackedDataset>& piece) {
+  piece = co_await LoadDocument<PackedDataset>(fleet, part.contents().document());
+}
+
 // The parts as one.
-Task<std::shared_ptr<pb::Dataset>> FetchWhole(Fleet fleet,
-                                              const std::vector<pb::PartRecord>& parts) {
-  std::vector<pb::Dataset> pieces(parts.size());
-  co_await ForEach(fleet.host, parts.size(), kPartsFetchedAtOnce, [&](size_t index) {
-    return LoadDocument(fleet, parts[index].contents().document(), pieces[index]);
-  });
-  auto whole = std::make_shared<pb::Dataset>();
-  whole->set_version(pieces.front().version());
-  *whole->mutable_format() = pieces.front().format();
-  for (pb::Dataset& piece : pieces) {
-    *whole->mutable_format() = JoinFormats(whole->format(), piece.format());
-    for (pb::Block& block : *piece.mutable_blocks()) *whole->add_blocks() = std::move(block);
-    whole->mutable_files()->MergeFrom(piece.files());
-    whole->mutable_keys()->MergeFrom(piece.keys());
+Task<std::shared_ptr<const PackedDataset>> FetchWhole(Fleet fleet,
+                                                      const std::vector<pb::PartRecord>& parts) {
+  std::vector<std::shared_ptr<const PackedDataset>> pieces(parts.size());
+  co_await ForEach(fleet.host, parts.size(), kPartsFetchedAtOnce,
+                   [&](size_t index) { return FetchPiece(fleet, parts[index], pieces[index]); });
+  pb::Dataset rest;
+  rest.set_version(kDocumentVersion);
+  *rest.mutable_format() = pieces.front()->rest().format();
+  for (const auto& piece : pieces) {
+    *rest.mutable_format() = JoinFormats(rest.format(), piece->rest().format());
+    rest.mutable_files()->MergeFrom(piece->rest().files());
+    rest.mutable_keys()->MergeFrom(piece->rest().keys());
   }
+  const auto all_blocks = [&](const PackedDataset::Sink& add) {
+    for (const auto& piece : pieces) std::ranges::for_each(piece->items(), add);
+  };
+  std::shared_ptr<const PackedDataset> whole;
+  co_await fleet.host.Offload([&] { whole = std::make_shared<PackedDataset>(rest, all_blocks); });
   co_return whole;
 }
 
@@ -268,8 +278,8 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   pb::DatasetContents contents = parts.front().contents();
   if (parts.size() > 1) {
     pb::JoinReply reply;
-    std::shared_ptr<pb::Dataset> whole = co_await FetchWhole(coordinator.fleet, parts);
-    *reply.mutable_keys_to_check() = whole->keys();
+    auto whole = co_await FetchWhole(coordinator.fleet, parts);
+    *reply.mutable_keys_to_check() = whole->rest().keys();
     if (!reply.keys_to_check().empty() && !request.keys_checked()) co_return Respond(reply);
     contents = co_await Save(coordinator, upload->id(), std::move(whole), true);
   }

@@ -1,9 +1,10 @@
 #include "api/load_checks.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
+#include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "base/crypto.h"
 #include "fleet/fleet.h"
@@ -38,6 +39,33 @@ void CheckSizes(const pb::Block& block, WorkerMemory memory) {
               digest.bytes() <= size &&
               digest.bytes() + (digest.records() * sizeof(uint32_t)) == size,
           "has a block whose size does not fit its records");
+}
+
+// It starts from the first copies, which are nearly even, and each move makes the shares more so.
+std::vector<uint64_t> ChooseHomes(const PackedDataset& dataset) {
+  std::vector<uint64_t> homes;
+  homes.reserve(dataset.size());
+  std::unordered_map<uint64_t, uint64_t> bytes_at_home;
+  for (const pb::Block& block : dataset.items()) {
+    homes.push_back(block.has_in_place() ? block.home() : block.blob().holders(0));
+    if (!block.has_in_place()) bytes_at_home[homes.back()] += block.blob().size();
+  }
+  bool moved = true;
+  for (int round = 0; round < kHomeRounds && std::exchange(moved, false); ++round) {
+    auto next = homes.begin();
+    for (const pb::Block& block : dataset.items()) {
+      uint64_t& home = *next++;
+      if (block.has_in_place()) continue;
+      bytes_at_home[home] -= block.blob().size();
+      for (const uint64_t holder : block.blob().holders()) {
+        if (bytes_at_home[holder] >= bytes_at_home[home]) continue;
+        home = holder;
+        moved = true;
+      }
+      bytes_at_home[home] += block.blob().size();
+    }
+  }
+  return homes;
 }
 
 }  // namespace
@@ -100,27 +128,15 @@ void RequireHolder(const pb::Blob& blob, const Roster& roster, std::string_view 
               dataset, lost ? "has been lost" : "is only on workers that do not answer");
 }
 
-// It starts from the first copies, which are nearly even, and each move makes the shares more so.
-void ChooseHomes(pb::Dataset& dataset) {
-  std::map<uint64_t, uint64_t> bytes_at_home;
-  for (pb::Block& block : *dataset.mutable_blocks()) {
-    if (block.has_in_place()) continue;
-    block.set_home(block.blob().holders(0));
-    bytes_at_home[block.home()] += block.blob().size();
-  }
-  bool moved = true;
-  for (int round = 0; round < kHomeRounds && std::exchange(moved, false); ++round) {
-    for (pb::Block& block : *dataset.mutable_blocks()) {
-      if (block.has_in_place()) continue;
-      bytes_at_home[block.home()] -= block.blob().size();
-      for (const uint64_t holder : block.blob().holders()) {
-        if (bytes_at_home[holder] >= bytes_at_home[block.home()]) continue;
-        block.set_home(holder);
-        moved = true;
-      }
-      bytes_at_home[block.home()] += block.blob().size();
-    }
-  }
+PackedDataset WithHomes(const PackedDataset& dataset) {
+  const std::vector<uint64_t> homes = ChooseHomes(dataset);
+  return {dataset.rest(), [&](const PackedDataset::Sink& add) {
+            auto home = homes.begin();
+            for (pb::Block block : dataset.items()) {
+              block.set_home(*home++);
+              add(block);
+            }
+          }};
 }
 
 }  // namespace eshuf

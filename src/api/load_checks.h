@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "fleet/packed.h"
 #include "fleet/roster.h"
 #include "protocol/limits.h"
 #include "protocol/load_messages.pb.h"
@@ -26,6 +27,6 @@ bool HasCopies(const pb::Dataset& dataset, const Roster& roster, uint32_t copies
 void RequireHolder(const pb::Blob& blob, const Roster& roster, std::string_view dataset);
 
 // Makes each stored block's home the holder with the fewest bytes at home.
-void ChooseHomes(pb::Dataset& dataset);
+PackedDataset WithHomes(const PackedDataset& dataset);
 
 }  // namespace eshuf

@@ -83,7 +83,7 @@ TEST(CheckedDataset, TakesOnlyWhatWorkersHaveSignedFor) {
   }
 }
 
-TEST(ChooseHomes, EvensOutSharesThatTheFirstCopiesLeftUneven) {
+TEST(WithHomes, EvensOutSharesThatTheFirstCopiesLeftUneven) {
   constexpr uint64_t kWorkers = 20;
   pb::Dataset dataset;
   uint64_t total = 0;
@@ -94,9 +94,9 @@ TEST(ChooseHomes, EvensOutSharesThatTheFirstCopiesLeftUneven) {
     for (const uint64_t holder : {index % 3, index % kWorkers, index / 45})
       blob.add_holders(holder);
   }
-  ChooseHomes(dataset);
+  const PackedDataset homed = WithHomes(PackedDataset(dataset));
   std::map<uint64_t, uint64_t> bytes;
-  for (const pb::Block& block : dataset.blocks()) {
+  for (const pb::Block& block : homed.items()) {
     EXPECT_GT(std::ranges::count(block.blob().holders(), block.home()), 0);
     bytes[block.home()] += block.blob().size();
   }

@@ -18,7 +18,8 @@ namespace eshuf {
 
 struct CommittedEpoch {
   pb::JobRecord job;
-  std::shared_ptr<const EpochLayout> layout;
+  std::shared_ptr<const PackedEpoch> document;
+  std::shared_ptr<const EpochLayout> layout;  // Its segments have only their counts.
 };
 
 // Calls throw kUnavailable while the epoch's document cannot be had.
@@ -37,11 +38,11 @@ class CommittedEpochs {
   Task<CommittedEpoch> Get(uint64_t job);
 
   // In the order of the job's records.
-  Task<std::vector<std::shared_ptr<const pb::Dataset>>> Datasets(const pb::JobRecord& job);
+  Task<std::vector<std::shared_ptr<const PackedDataset>>> Datasets(const pb::JobRecord& job);
 
  private:
   struct KeptLayout {
-    std::weak_ptr<const pb::Epoch> epoch;
+    std::weak_ptr<const PackedEpoch> epoch;
     std::shared_ptr<const EpochLayout> layout;
   };
 

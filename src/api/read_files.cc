@@ -40,7 +40,7 @@ std::vector<std::string> LiveUrls(const Roster& roster, const pb::Blob& blob) {
 void RequireCopies(ReadContext& reads, const CommittedEpoch& epoch, int first, int last) {
   const Roster& roster = reads.coordinator.fleet.roster;
   for (int index = first; index <= last; ++index) {
-    const pb::Segment& segment = epoch.layout->epoch().segments(index);
+    const pb::Segment segment = epoch.document->item(index);
     const auto is_live = [&](uint64_t holder) { return roster.IsLive(holder); };
     if (segment.digest().records() == 0 || std::ranges::any_of(segment.blob().holders(), is_live)) {
       continue;
@@ -107,8 +107,7 @@ HttpResponse ShardResponse(ReadContext& reads, const HttpRequest& request,
     response.headers["content-length"] = std::to_string(range.end - range.begin);
     return response;
   }
-  const std::string url =
-      ChooseServer(reads, request, epoch.layout->epoch().segments(first).blob());
+  const std::string url = ChooseServer(reads, request, epoch.document->item(first).blob());
   return {.status = 307,
           .headers = {{"location", fmt::format("{}{}/{}", url, signed_folder, name)},
                       {"cache-control", "no-store"}}};
@@ -157,7 +156,7 @@ Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
 
   nlohmann::json segments = nlohmann::json::array();
   for (int i = first; i < index.size() && segments.size() < limit; ++i) {
-    const pb::Segment& segment = epoch.layout->epoch().segments(i);
+    const pb::Segment segment = epoch.document->item(i);
     if (segment.digest().records() == 0) continue;
     segments.push_back({{"begin", index.first_position(i)},
                         {"end", index.first_position(i + 1)},

@@ -23,10 +23,10 @@ constexpr int64_t kPassSeconds = 600;
 
 // Names the dataset and the file that hold an input record.
 void AddOrigin(const pb::JobRecord& job,
-               const std::vector<std::shared_ptr<const pb::Dataset>>& datasets, uint64_t record,
+               const std::vector<std::shared_ptr<const PackedDataset>>& datasets, uint64_t record,
                nlohmann::json& answer) {
   for (size_t i = 0; i < datasets.size(); ++i) {
-    for (const pb::DatasetFile& file : datasets[i]->files()) {
+    for (const pb::DatasetFile& file : datasets[i]->rest().files()) {
       if (record < file.records()) {
         answer["dataset"] = job.datasets(static_cast<int>(i)).name();
         answer["file"] = file.path();
@@ -69,7 +69,7 @@ class Places {
     page.set_first_byte(index.first_byte(first));
     for (int i = first; i < std::min(first + kPageSegmentsMax, index.size()); ++i) {
       if (index.first_byte(i) - page.first_byte() >= kPageBytesEnough) break;
-      *page.add_segments() = epoch.layout->epoch().segments(i);
+      *page.add_segments() = epoch.document->item(i);
     }
     *page.mutable_holders() = HoldersOf(request.job(), page.segments());
     co_return page;
@@ -84,8 +84,7 @@ class Places {
       *plan.mutable_input() = ToMessage(co_await InputDigest(epoch.job));
     }
     plan.set_job(job);
-    *plan.mutable_epoch() = epoch.layout->epoch();
-    *plan.mutable_holders() = HoldersOf(job, plan.epoch().segments());
+    *plan.mutable_holders() = HoldersOf(job, epoch.document->items());
 
     pb::Claims claims;
     claims.set_scope(pb::Claims::READ);
@@ -93,8 +92,10 @@ class Places {
     *claims.mutable_bearer() = BearerFor(call.caller, job);
     claims.set_expires(reads_->coordinator.host.UnixSeconds() + kPassSeconds);
     *plan.mutable_pass() = MakePass(reads_->coordinator.options.secret, claims);
+    std::string body = plan.SerializeAsString();
+    AppendField(body, pb::ReadPlan::kEpochFieldNumber, epoch.document->bytes());
     co_return HttpResponse{.headers = {{"content-type", "application/x-protobuf"}},
-                           .body = plan.SerializeAsString()};
+                           .body = std::move(body)};
   }
 
   Task<HttpResponse> GetOrigin(const ApiCall& call) {
@@ -128,12 +129,12 @@ class Places {
   Task<Digest> InputDigest(const pb::JobRecord& job) {
     Digest digest;
     for (const auto& dataset : co_await reads_->epochs.Datasets(job)) {
-      for (const pb::Block& block : dataset->blocks()) digest.Append(FromMessage(block.digest()));
+      digest.Append(DigestOf(*dataset));
     }
     co_return digest;
   }
 
-  [[nodiscard]] pb::Whereabouts HoldersOf(uint64_t job, const Segments& segments) const {
+  [[nodiscard]] pb::Whereabouts HoldersOf(uint64_t job, const auto& segments) const {
     std::set<uint64_t> ids;
     for (const pb::Segment& segment : segments) {
       ids.insert(segment.blob().holders().begin(), segment.blob().holders().end());

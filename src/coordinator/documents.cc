@@ -5,7 +5,7 @@
 namespace eshuf {
 namespace {
 
-// Of documents as they are stored. Parsed, they take about five times as much.
+// Of documents as they are stored. Their lists of files and shards take a little more.
 constexpr uint64_t kCacheBytes = 64 * kMiB;
 
 // So that a great many tiny documents are bounded too.
@@ -26,21 +26,20 @@ Task<std::shared_ptr<const Document>> Documents::Load(pb::Blob blob) {
     co_return std::static_pointer_cast<const Document>(found->second->document);
   }
   co_await fleet_.roster.Settled();
-  const auto document = std::make_shared<Document>();
-  co_await LoadDocument(fleet_, blob, *document);
+  const auto document = co_await LoadDocument<Document>(fleet_, blob);
   Remember(blob, document);
   co_return document;
 }
 
-Task<std::shared_ptr<const pb::Dataset>> Documents::Dataset(pb::Blob blob) {
-  return Load<pb::Dataset>(std::move(blob));
+Task<std::shared_ptr<const PackedDataset>> Documents::Dataset(pb::Blob blob) {
+  return Load<PackedDataset>(std::move(blob));
 }
 
-Task<std::shared_ptr<const pb::Epoch>> Documents::Epoch(pb::Blob blob) {
-  return Load<pb::Epoch>(std::move(blob));
+Task<std::shared_ptr<const PackedEpoch>> Documents::Epoch(pb::Blob blob) {
+  return Load<PackedEpoch>(std::move(blob));
 }
 
-void Documents::Remember(const pb::Blob& blob, std::shared_ptr<const Message> document) {
+void Documents::Keep(const pb::Blob& blob, std::shared_ptr<const void> document) {
   const Key key(blob.owner(), blob.name());
   if (index_.contains(key)) return;
   recent_.push_front({key, blob.size() + kEntryBytes, std::move(document)});

@@ -11,7 +11,7 @@
 #include "base/signal.h"
 #include "base/task.h"
 #include "fleet/fleet.h"
-#include "protocol/stored.pb.h"
+#include "fleet/packed.h"
 
 namespace eshuf {
 
@@ -20,22 +20,27 @@ class Documents {
   explicit Documents(Fleet fleet) : fleet_(fleet) {}
 
   // Callers that want the same document share one fetch. Throws as LoadDocument does.
-  Task<std::shared_ptr<const pb::Dataset>> Dataset(pb::Blob blob);
-  Task<std::shared_ptr<const pb::Epoch>> Epoch(pb::Blob blob);
+  Task<std::shared_ptr<const PackedDataset>> Dataset(pb::Blob blob);
+  Task<std::shared_ptr<const PackedEpoch>> Epoch(pb::Blob blob);
 
   // For a document that has just been saved as `blob`.
-  void Remember(const pb::Blob& blob, std::shared_ptr<const Message> document);
+  template <typename Document, typename Item, int kField>
+  void Remember(const pb::Blob& blob,
+                std::shared_ptr<const Packed<Document, Item, kField>> document) {
+    Keep(blob, std::move(document));
+  }
 
  private:
   using Key = std::pair<uint64_t, std::string>;
   struct Entry {
     Key key;
     uint64_t bytes;
-    std::shared_ptr<const Message> document;
+    std::shared_ptr<const void> document;
   };
 
   template <typename Document>
   Task<std::shared_ptr<const Document>> Load(pb::Blob blob);
+  void Keep(const pb::Blob& blob, std::shared_ptr<const void> document);
 
   Fleet fleet_;
   std::list<Entry> recent_;  // The last used first.

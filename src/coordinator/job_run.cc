@@ -49,11 +49,12 @@ Task<pb::Blob> MakeEpoch(CoordinatorContext& coordinator, const Record& job, Job
   ShuffleSpec spec = co_await Persist<ShuffleSpec>(coordinator, progress, load);
   const auto check = [&] { return RequireDistinctKeys(coordinator.fleet, spec.datasets); };
   co_await Persist<void>(coordinator, progress, check);
-  const auto epoch =
-      std::make_shared<pb::Epoch>(co_await Shuffle(coordinator.fleet, std::move(spec), progress));
+  const auto epoch = std::make_shared<const PackedEpoch>(
+      co_await Shuffle(coordinator.fleet, std::move(spec), progress));
   progress.phase = "committing";
   const auto save = [&] {
-    return SaveDocument(coordinator.fleet, job.id(), *epoch, coordinator.options.DocumentCopies());
+    return SaveDocument(coordinator.fleet, job.id(), epoch->bytes(),
+                        coordinator.options.DocumentCopies());
   };
   pb::Blob document = co_await Persist<pb::Blob>(coordinator, progress, save);
   coordinator.documents.Remember(document, epoch);

@@ -17,10 +17,10 @@ constexpr Duration kWorkerPatience = 3s;
 
 class KeyCheck {
  public:
-  KeyCheck(Fleet fleet, std::span<const std::shared_ptr<const pb::Dataset>> datasets)
+  KeyCheck(Fleet fleet, std::span<const std::shared_ptr<const PackedDataset>> datasets)
       : fleet_(fleet), workers_(fleet.roster.Usable()), start_(fleet.host.Random() >> 1) {
     for (uint32_t index = 0; index < datasets.size(); ++index) {
-      for (const pb::Blob& blob : datasets[index]->keys()) blobs_.emplace_back(&blob, index);
+      for (const pb::Blob& blob : datasets[index]->rest().keys()) blobs_.emplace_back(&blob, index);
     }
   }
 
@@ -77,8 +77,8 @@ class KeyCheck {
 }  // namespace
 
 Task<> RequireDistinctKeys(Fleet fleet,
-                           std::span<const std::shared_ptr<const pb::Dataset>> datasets) {
-  if (datasets.size() < 2 || !HasKeys(datasets.front()->format())) co_return;
+                           std::span<const std::shared_ptr<const PackedDataset>> datasets) {
+  if (datasets.size() < 2 || !HasKeys(datasets.front()->rest().format())) co_return;
   co_await fleet.roster.Settled();
   KeyCheck check(fleet, datasets);
   co_await check.Run();

@@ -7,13 +7,13 @@
 
 #include "base/task.h"
 #include "fleet/fleet.h"
-#include "protocol/stored.pb.h"
+#include "fleet/packed.h"
 
 namespace eshuf {
 
 // Throws kInvalid, naming a key that two of the datasets have, and kUnavailable if keys or workers
 // are out of reach.
 Task<> RequireDistinctKeys(Fleet fleet,
-                           std::span<const std::shared_ptr<const pb::Dataset>> datasets);
+                           std::span<const std::shared_ptr<const PackedDataset>> datasets);
 
 }  // namespace eshuf

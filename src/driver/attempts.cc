@@ -21,10 +21,15 @@ bool IsWholeCopy(Attempts::Key key) {
 
 }  // namespace
 
-Attempts::Attempts(Fleet fleet, Crew& crew, pb::ExchangeJob job, Signal& news)
-    : fleet_(fleet), crew_(&crew), job_(std::move(job)), news_(&news) {}
+Attempts::Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news)
+    : fleet_(fleet), crew_(&crew), job_id_(job.id()), news_(&news) {
+  pb::RunTask shared;
+  *shared.mutable_job() = job;
+  job_ = shared.SerializeAsString();
+}
 
-void Attempts::Start(TaskKind kind, Interval range, const Member& worker, pb::RunTask details) {
+void Attempts::Start(TaskKind kind, Interval range, const Member& worker,
+                     const pb::RunTask& details) {
   const Instant now = fleet_.host.Now();
   const auto [entry, is_new] =
       entries_.try_emplace({kind, range}, Entry{.attempt = {.kind = kind,
@@ -38,14 +43,14 @@ void Attempts::Start(TaskKind kind, Interval range, const Member& worker, pb::Ru
   ++(*crew_)[worker.id()].tasks.at(kind);
   if (IsWholeCopy(entry->first)) ++(*crew_)[worker.id()].whole_copies;
   ++counts_.at(kind);
-  entry->second.calls->Spawn(Follow(entry->second.attempt, std::move(details)));
+  entry->second.calls->Spawn(Follow(entry->second.attempt, job_ + details.SerializeAsString()));
 }
 
-Task<pb::TaskStatus> Attempts::Ask(const Attempt& attempt, const pb::RunTask* details) {
+// Without `details`, it only asks. Those of an order task are just the job.
+Task<pb::TaskStatus> Attempts::Ask(const Attempt& attempt, const std::string* details) {
   Hand& hand = (*crew_)[attempt.worker];
-  pb::RunTask request = details != nullptr ? *details : pb::RunTask();
+  pb::RunTask request;
   request.set_only_ask(details == nullptr);
-  *request.mutable_job() = job_;
   *request.mutable_id() = IdOf({attempt.kind, attempt.range});
   std::shared_ptr<const std::string> sources;
   if (attempt.kind == pb::TaskId::ORDER && hand.sources_version != sources_version_) {
@@ -54,8 +59,8 @@ Task<pb::TaskStatus> Attempts::Ask(const Attempt& attempt, const pb::RunTask* de
   }
   const pb::Peer& worker = fleet_.roster.Find(attempt.worker)->peer();
   RpcClient::Call call = co_await fleet_.rpc.Open(worker, kCallPatience);
-  const std::string_view shared = sources ? std::string_view(*sources) : "";
-  co_await call->SendMerged(std::exchange(request, {}), shared);
+  const std::string& rest = sources ? *sources : (details != nullptr ? *details : job_);
+  co_await call->SendMerged(request, rest);
   pb::TaskStatus status;
   co_await call->Receive(status);
   call.Finish();
@@ -64,7 +69,7 @@ Task<pb::TaskStatus> Attempts::Ask(const Attempt& attempt, const pb::RunTask* de
   co_return status;
 }
 
-Task<> Attempts::Follow(Attempt& attempt, pb::RunTask details) {
+Task<> Attempts::Follow(Attempt& attempt, std::string details) {
   bool known = false;
   for (int failures = 0; !attempt.status.done() && !attempt.failure;) {
     Result<pb::TaskStatus> status = co_await Try(Ask(attempt, known ? nullptr : &details));
@@ -101,7 +106,7 @@ void Attempts::Cancel(Key key) {
   std::erase(ended_, key);
   // If it is lost, the worker drops the task a little later by itself.
   pb::CancelTask request;
-  request.set_job(job_.id());
+  request.set_job(job_id_);
   *request.mutable_id() = IdOf(key);
   fleet_.rpc.Tell(fleet_.roster.Find(Remove(key).worker)->peer(), request, kCallPatience);
 }
@@ -124,7 +129,7 @@ void Attempts::Publish(pb::RunSources sources) {
   sources.set_version(sources_version_);
   pb::RunTask shared;
   shared.set_sources(PackSources(sources));
-  sources_ = std::make_shared<const std::string>(shared.SerializeAsString());
+  sources_ = std::make_shared<const std::string>(job_ + shared.SerializeAsString());
 }
 
 }  // namespace eshuf

@@ -49,10 +49,10 @@ class Attempts {
   using Key = std::pair<TaskKind, Interval>;
 
   // `news` is notified whenever an attempt ends.
-  Attempts(Fleet fleet, Crew& crew, pb::ExchangeJob job, Signal& news);
+  Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news);
 
   // `details` has what the kind needs beside the job and the id.
-  void Start(TaskKind kind, Interval range, const Member& worker, pb::RunTask details = {});
+  void Start(TaskKind kind, Interval range, const Member& worker, const pb::RunTask& details = {});
   void Cancel(Key key);
 
   // Those that have ended since the last call. They are no longer under way.
@@ -73,15 +73,19 @@ class Attempts {
     std::unique_ptr<TaskGroup> calls;
   };
 
-  Task<> Follow(Attempt& attempt, pb::RunTask details);
-  Task<pb::TaskStatus> Ask(const Attempt& attempt, const pb::RunTask* details);
+  Task<> Follow(Attempt& attempt, std::string details);
+  Task<pb::TaskStatus> Ask(const Attempt& attempt, const std::string* details);
   Attempt Remove(Key key);
 
   Fleet fleet_;
   Crew* crew_;
-  pb::ExchangeJob job_;
+  uint64_t job_id_;
   Signal* news_;
-  std::shared_ptr<const std::string> sources_;  // A serialized RunTask with nothing else.
+
+  // Serialized RunTasks that all calls share: with the job alone, and with the sources too.
+  std::string job_;
+  std::shared_ptr<const std::string> sources_;
+
   uint64_t sources_version_ = 0;
   std::array<size_t, pb::TaskId::Kind_ARRAYSIZE> counts_{};
   std::vector<Key> ended_;

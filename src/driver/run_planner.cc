@@ -61,8 +61,7 @@ void RunPlanner::Dispatch() {
            (*crew_)[worker].tasks[pb::TaskId::PARTITION] <= sizing_.partition_tasks_at_once) {
       pb::RunTask details;
       slots_->Describe(fleet_.roster, ranges.front(), worker, details);
-      attempts_->Start(pb::TaskId::PARTITION, ranges.front(), *fleet_.roster.Find(worker),
-                       std::move(details));
+      attempts_->Start(pb::TaskId::PARTITION, ranges.front(), *fleet_.roster.Find(worker), details);
       ranges.pop_front();
     }
   }
@@ -72,7 +71,7 @@ void RunPlanner::Dispatch() {
 // The block's home if all is well, and otherwise the holder with the least to do.
 uint64_t RunPlanner::ChooseHolder(uint32_t slot) {
   if (doubted_.contains(slot)) return kNobody;
-  const uint64_t home = slots_->block(slot).home();
+  const uint64_t home = slots_->home(slot);
   uint64_t best = kNobody;
   const auto cost = [&](uint64_t worker) {
     return std::tuple(crew_->Standing(worker), worker != home, (*crew_)[worker].partition_bytes);
@@ -89,7 +88,7 @@ void RunPlanner::Assign(Interval gap) {
   std::erase_if(takers, [this](const Member* taker) { return !crew_->Serves(taker->id()); });
   uint64_t in_place_bytes = 0;
   for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
-    if (slots_->block(slot).has_in_place()) in_place_bytes += slots_->block(slot).blob().size();
+    if (slots_->in_place(slot)) in_place_bytes += slots_->bytes(slot);
   }
   // Blocks left in place can be read by anyone, so they are dealt out in equal stretches.
   const uint64_t stretch = std::max(DivideUp(in_place_bytes, std::max(takers.size(), 1UL)), kMiB);
@@ -98,18 +97,17 @@ void RunPlanner::Assign(Interval gap) {
   Interval range{.begin = gap.begin, .end = gap.begin};
   uint64_t range_worker = kNobody;
   for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
-    const pb::Block& block = slots_->block(slot);
     uint64_t worker = kNobody;
-    if (!block.has_in_place()) {
+    if (!slots_->in_place(slot)) {
       worker = ChooseHolder(slot);
     } else if (!takers.empty()) {
       worker = takers[(next_taker_ + (dealt / stretch)) % takers.size()]->id();
-      dealt += block.blob().size();
+      dealt += slots_->bytes(slot);
     }
     if (worker == kNobody) {
       homeless_.push_back(slot);
     } else {
-      (*crew_)[worker].partition_bytes += block.blob().size();
+      (*crew_)[worker].partition_bytes += slots_->bytes(slot);
     }
     if (worker != range_worker) {
       AddRuns(range, range_worker);
@@ -133,9 +131,9 @@ void RunPlanner::AddRuns(Interval range, uint64_t worker) {
                                  : sizing_.partition_bytes_max;
   for (Interval run{.end = range.begin}; run.end < range.end;) {
     run.begin = run.end;
-    uint64_t bytes = PartitionBytesFixed(*job_) + PartitionBytesFor(slots_->block(run.end++));
+    uint64_t bytes = PartitionBytesFixed(*job_) + slots_->partition_bytes(run.end++);
     while (run.end < range.end) {
-      bytes += PartitionBytesFor(slots_->block(run.end));
+      bytes += slots_->partition_bytes(run.end);
       if (bytes > std::min(bytes_max, sizing_.partition_bytes_max)) break;
       ++run.end;
     }
@@ -154,8 +152,7 @@ void RunPlanner::SeekHomeless() {
   };
   for (const uint32_t slot : homeless_) {
     const bool lost = std::ranges::none_of(slots_->holders(slot), may_return);
-    if (slots_->block(slot).has_in_place() ||
-        waited < (lost ? kLostBlockPatience : kSilentHolderPatience)) {
+    if (slots_->in_place(slot) || waited < (lost ? kLostBlockPatience : kSilentHolderPatience)) {
       continue;
     }
     throw Error(ErrorKind::kNotFound,
@@ -190,8 +187,7 @@ bool RunPlanner::CanMove(Interval range, uint64_t worker) const {
     return crew_->Reachable(holder) && crew_->Standing(holder) < standing;
   };
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
-    if (!slots_->block(slot).has_in_place() &&
-        std::ranges::none_of(slots_->holders(slot), better)) {
+    if (!slots_->in_place(slot) && std::ranges::none_of(slots_->holders(slot), better)) {
       return false;
     }
   }

@@ -152,7 +152,7 @@ void SegmentPlanner::StartCopy(const pb::Segment& segment, const Member& destina
     if (crew_->Trusted(holder.id())) *details.add_holders() = std::move(holder);
   }
   (*crew_)[destination.id()].copy_bytes += segment.blob().size();
-  attempts_->Start(pb::TaskId::COPY, IntervalOf(segment), destination, std::move(details));
+  attempts_->Start(pb::TaskId::COPY, IntervalOf(segment), destination, details);
   destinations_.LoadChanged(destination.id());
 }
 

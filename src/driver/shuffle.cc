@@ -91,9 +91,9 @@ pb::Epoch EpochOf(const ShuffleSpec& spec) {
   epoch.set_seed(spec.seed);
   epoch.set_epoch(spec.epoch);
   epoch.set_cells(spec.cells);
-  *epoch.mutable_format() = spec.datasets.at(0)->format();
+  *epoch.mutable_format() = spec.datasets.at(0)->rest().format();
   for (const auto& dataset : spec.datasets) {
-    *epoch.mutable_format() = JoinFormats(epoch.format(), dataset->format());
+    *epoch.mutable_format() = JoinFormats(epoch.format(), dataset->rest().format());
   }
   return epoch;
 }

@@ -9,6 +9,7 @@
 
 #include "base/task.h"
 #include "fleet/fleet.h"
+#include "fleet/packed.h"
 #include "protocol/stored.pb.h"
 
 namespace eshuf {
@@ -16,7 +17,7 @@ namespace eshuf {
 struct ShuffleSpec {
   uint64_t job = 0;  // The owner of the segments.
   std::string team;
-  std::vector<std::shared_ptr<const pb::Dataset>> datasets;
+  std::vector<std::shared_ptr<const PackedDataset>> datasets;
   std::string seed;
   uint64_t epoch = 0;
   uint64_t shards = 0;  // 0 for the default.

@@ -5,40 +5,54 @@
 #include <utility>
 
 #include "protocol/digests.h"
+#include "protocol/task_memory.h"
 #include "store/remote_blobs.h"
 
 namespace eshuf {
 
-Slots::Slots(std::vector<std::shared_ptr<const pb::Dataset>> datasets)
+Slots::Slots(std::vector<std::shared_ptr<const PackedDataset>> datasets)
     : datasets_(std::move(datasets)) {
-  for (const auto& dataset : datasets_) {
-    for (const pb::Block& block : dataset->blocks()) {
-      slots_.push_back(
-          {.block = &block, .format = &dataset->format(), .first_number = digest_.records});
+  size_t blocks = 0;
+  for (const auto& dataset : datasets_) blocks += dataset->size();
+  slots_.reserve(blocks);
+  for (uint32_t dataset = 0; dataset < datasets_.size(); ++dataset) {
+    uint32_t index = 0;
+    for (const pb::Block& block : datasets_[dataset]->items()) {
+      slots_.push_back({.home = block.home(),
+                        .first_number = digest_.records,
+                        .bytes = block.blob().size(),
+                        .partition_bytes = PartitionBytesFor(block),
+                        .index = index++,
+                        .dataset = dataset,
+                        .in_place = block.has_in_place()});
       digest_.Append(FromMessage(block.digest()));
     }
   }
-  std::ranges::sort(slots_, {}, [](const Slot& slot) {
-    return std::pair(slot.block->home(), slot.first_number);
-  });
+  std::ranges::sort(slots_, {},
+                    [](const Slot& slot) { return std::pair(slot.home, slot.first_number); });
 }
 
-std::span<const uint64_t> Slots::holders(uint32_t slot) const {
-  const auto found = rediscovered_.find(slot);
-  if (found != rediscovered_.end()) return found->second;
-  const auto& listed = block(slot).blob().holders();
-  return {listed.data(), static_cast<size_t>(listed.size())};
+pb::Block Slots::BlockOf(uint32_t slot) const {
+  pb::Block block = datasets_[slots_[slot].dataset]->item(slots_[slot].index);
+  if (const auto found = rediscovered_.find(slot); found != rediscovered_.end()) {
+    block.mutable_blob()->mutable_holders()->Assign(found->second.begin(), found->second.end());
+  }
+  return block;
+}
+
+std::vector<uint64_t> Slots::holders(uint32_t slot) const {
+  const pb::Block block = BlockOf(slot);
+  return {block.blob().holders().begin(), block.blob().holders().end()};
 }
 
 void Slots::Describe(const Roster& roster, Interval range, uint64_t reader,
                      pb::RunTask& request) const {
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
     pb::BlockSource& source = *request.add_blocks();
-    *source.mutable_block() = block(slot);
+    *source.mutable_block() = BlockOf(slot);
     source.set_first_number(first_number(slot));
-    if (block(slot).has_in_place()) *source.mutable_format() = *slots_[slot].format;
+    if (in_place(slot)) *source.mutable_format() = datasets_[slots_[slot].dataset]->rest().format();
     pb::Blob& blob = *source.mutable_block()->mutable_blob();
-    blob.mutable_holders()->Assign(holders(slot).begin(), holders(slot).end());
     for (pb::Peer& peer : roster.Holders(blob)) {
       if (peer.id() != reader) *source.add_holders() = std::move(peer);
     }
@@ -47,11 +61,12 @@ void Slots::Describe(const Roster& roster, Interval range, uint64_t reader,
 }
 
 Task<> Slots::Rediscover(Fleet fleet, std::vector<uint32_t> slots) {
-  std::map<uint64_t, std::vector<uint32_t>> by_owner;
+  std::map<uint64_t, std::vector<Sought>> by_owner;
   for (const uint32_t slot : slots) {
-    if (block(slot).has_in_place()) continue;
-    by_owner[block(slot).blob().owner()].push_back(slot);
-    rediscovered_.try_emplace(slot, holders(slot).begin(), holders(slot).end());
+    if (in_place(slot)) continue;
+    const pb::Block block = BlockOf(slot);
+    by_owner[block.blob().owner()].push_back({.slot = slot, .name = block.blob().name()});
+    rediscovered_[slot] = holders(slot);
   }
   std::vector<pb::Peer> workers;
   for (const auto& [id, member] : fleet.roster.members()) {
@@ -65,13 +80,13 @@ Task<> Slots::Rediscover(Fleet fleet, std::vector<uint32_t> slots) {
 }
 
 Task<> Slots::AskHolder(Fleet fleet, pb::Peer worker, uint64_t owner,
-                        std::span<const uint32_t> slots) {
+                        std::span<const Sought> blocks) {
   Result<std::set<std::string>> names = co_await Try(ListRemoteBlobs(fleet.rpc, worker, owner, 2s));
   if (!names.ok()) co_return;
-  for (const uint32_t slot : slots) {
+  for (const auto& [slot, name] : blocks) {
     std::vector<uint64_t>& known = rediscovered_.at(slot);
     std::erase(known, worker.id());
-    if (names.value().contains(block(slot).blob().name())) known.push_back(worker.id());
+    if (names.value().contains(name)) known.push_back(worker.id());
   }
 }
 

@@ -7,9 +7,11 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "fleet/fleet.h"
+#include "fleet/packed.h"
 #include "order/digest.h"
 #include "protocol/exchange.pb.h"
 #include "protocol/intervals.h"
@@ -18,13 +20,18 @@ namespace eshuf {
 
 class Slots {
  public:
-  explicit Slots(std::vector<std::shared_ptr<const pb::Dataset>> datasets);
+  explicit Slots(std::vector<std::shared_ptr<const PackedDataset>> datasets);
 
   [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(slots_.size()); }
   [[nodiscard]] const Digest& digest() const { return digest_; }
-  [[nodiscard]] const pb::Block& block(uint32_t slot) const { return *slots_[slot].block; }
+  [[nodiscard]] bool in_place(uint32_t slot) const { return slots_[slot].in_place; }
+  [[nodiscard]] uint64_t bytes(uint32_t slot) const { return slots_[slot].bytes; }
+  [[nodiscard]] uint64_t partition_bytes(uint32_t slot) const {
+    return slots_[slot].partition_bytes;
+  }
+  [[nodiscard]] uint64_t home(uint32_t slot) const { return slots_[slot].home; }
   [[nodiscard]] uint64_t first_number(uint32_t slot) const { return slots_[slot].first_number; }
-  [[nodiscard]] std::span<const uint64_t> holders(uint32_t slot) const;
+  [[nodiscard]] std::vector<uint64_t> holders(uint32_t slot) const;
 
   // Adds the blocks of `range` to a request for `reader`.
   void Describe(const Roster& roster, Interval range, uint64_t reader, pb::RunTask& request) const;
@@ -33,15 +40,26 @@ class Slots {
   Task<> Rediscover(Fleet fleet, std::vector<uint32_t> slots);
 
  private:
+  // What planning reads of every block. The rest is parsed when it is needed.
   struct Slot {
-    const pb::Block* block;
-    const pb::Format* format;
+    uint64_t home;
     uint64_t first_number;
+    uint64_t bytes;
+    uint64_t partition_bytes;  // The memory that it takes in a partition task.
+    uint32_t index;            // In its dataset.
+    uint32_t dataset : 31;
+    uint32_t in_place : 1;
   };
 
-  Task<> AskHolder(Fleet fleet, pb::Peer worker, uint64_t owner, std::span<const uint32_t> slots);
+  struct Sought {
+    uint32_t slot;
+    std::string name;
+  };
 
-  std::vector<std::shared_ptr<const pb::Dataset>> datasets_;
+  [[nodiscard]] pb::Block BlockOf(uint32_t slot) const;  // With its holders as last known.
+  Task<> AskHolder(Fleet fleet, pb::Peer worker, uint64_t owner, std::span<const Sought> blocks);
+
+  std::vector<std::shared_ptr<const PackedDataset>> datasets_;
   std::vector<Slot> slots_;
   Digest digest_;
   std::map<uint32_t, std::vector<uint64_t>> rediscovered_;

@@ -86,9 +86,7 @@ class Placement {
 
 }  // namespace
 
-Task<pb::Blob> SaveDocument(Fleet fleet, uint64_t owner, const Message& document, uint32_t copies) {
-  const std::string bytes = document.SerializeAsString();
-  const std::string_view piece = bytes;
+Task<pb::Blob> SaveDocument(Fleet fleet, uint64_t owner, std::string_view bytes, uint32_t copies) {
   pb::Blob blob;
   blob.set_owner(owner);
   blob.set_name(std::string(kDocumentPrefix) + Hex(Sha256(bytes).substr(0, 16)));
@@ -96,7 +94,7 @@ Task<pb::Blob> SaveDocument(Fleet fleet, uint64_t owner, const Message& document
   blob.set_crc(Crc32(bytes));
   const pb::Blob sent = blob;
   Placement placement(fleet, blob, [&](const pb::Peer& worker) {
-    return PutRemoteBlob(fleet.rpc, worker, sent, {&piece, 1});
+    return PutRemoteBlob(fleet.rpc, worker, sent, {&bytes, 1});
   });
   co_await placement.Reach(copies);
   co_return blob;
@@ -104,7 +102,7 @@ Task<pb::Blob> SaveDocument(Fleet fleet, uint64_t owner, const Message& document
 
 bool IsDocumentName(std::string_view blob_name) { return blob_name.starts_with(kDocumentPrefix); }
 
-Task<> LoadMessage(Fleet fleet, const pb::Blob& blob, Message& message) {
+Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob) {
   const auto known = [&](uint64_t id) { return fleet.roster.IsLive(id); };
   if (std::ranges::none_of(blob.holders(), known)) co_await fleet.roster.Settled();
   std::string bytes(blob.size(), '\0');
@@ -116,9 +114,10 @@ Task<> LoadMessage(Fleet fleet, const pb::Blob& blob, Message& message) {
                 read.error().what());
   }
   read.value();
-  if (Crc32(bytes) != blob.crc() || !message.ParseFromString(bytes)) {
+  if (Crc32(bytes) != blob.crc()) {
     throw Error(ErrorKind::kCorrupt, "{} does not hold what it should", blob.name());
   }
+  co_return bytes;
 }
 
 Task<> AddCopies(Fleet fleet, pb::Blob& blob, uint32_t copies) {

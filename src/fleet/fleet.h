@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "base/task.h"
+#include "fleet/packed.h"
 #include "fleet/roster.h"
 #include "io/host.h"
 #include "net/channel.h"
@@ -20,27 +22,28 @@ struct Fleet {
   Roster& roster;
 };
 
-// Stores a message too large for the metadata store, such as a pb::Dataset or a pb::Epoch, as a
-// blob named after its bytes. Returns once `copies` machines, or all if there are fewer, have
-// synced it. Throws kUnavailable or kExhausted if they cannot just now.
-Task<pb::Blob> SaveDocument(Fleet fleet, uint64_t owner, const Message& document, uint32_t copies);
+// Stores a serialized message too large for the metadata store, such as a pb::Dataset or a
+// pb::Epoch, as a blob named after its bytes. Returns once `copies` machines, or all if there are
+// fewer, have synced it. Throws kUnavailable or kExhausted if they cannot just now.
+Task<pb::Blob> SaveDocument(Fleet fleet, uint64_t owner, std::string_view bytes, uint32_t copies);
 
 bool IsDocumentName(std::string_view blob_name);
 
-// Throws as RemoteBlobStream does.
-Task<> LoadMessage(Fleet fleet, const pb::Blob& blob, Message& message);
+// Throws as RemoteBlobStream does, and kCorrupt if the bytes are not the blob's.
+Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob);
 
 // Of a pb::Dataset, and so of its blocks, and of a pb::Epoch.
 inline constexpr uint32_t kDocumentVersion = 1;
 
-// As LoadMessage, and throws kInvalid for a document of another version.
+// Of a PackedDataset or a PackedEpoch. Throws as LoadBytes does, and kInvalid for another version.
 template <typename Document>
-Task<> LoadDocument(Fleet fleet, const pb::Blob& blob, Document& document) {
-  co_await LoadMessage(fleet, blob, document);
-  if (document.version() != kDocumentVersion) {
+Task<std::shared_ptr<const Document>> LoadDocument(Fleet fleet, const pb::Blob& blob) {
+  auto document = std::make_shared<const Document>(co_await LoadBytes(fleet, blob));
+  if (document->rest().version() != kDocumentVersion) {
     throw Error(ErrorKind::kInvalid, "the document {} has version {}, and needs a newer eshuf",
-                blob.name(), document.version());
+                blob.name(), document->rest().version());
   }
+  co_return document;
 }
 
 // Has further workers fetch the blob from its holders, and adds them to those, until it has

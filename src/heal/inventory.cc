@@ -1,7 +1,7 @@
 #include "heal/inventory.h"
 
 #include <algorithm>
-#include <iterator>
+#include <memory>
 #include <utility>
 
 #include "catalog/keys.h"
@@ -9,27 +9,7 @@
 namespace eshuf {
 namespace {
 
-// Blocks left in place are not among them.
-std::vector<const pb::Blob*> BlobsOf(const pb::Dataset& dataset) {
-  std::vector<const pb::Blob*> blobs;
-  for (const pb::Block& block : dataset.blocks()) {
-    if (block.blob().holders_size() > 0) blobs.push_back(&block.blob());
-  }
-  for (const pb::Blob& keys : dataset.keys()) blobs.push_back(&keys);
-  return blobs;
-}
-
-std::vector<const pb::Blob*> BlobsOf(const pb::Epoch& epoch) {
-  std::vector<const pb::Blob*> blobs;
-  for (const pb::Segment& segment : epoch.segments()) {
-    if (segment.blob().holders_size() > 0) blobs.push_back(&segment.blob());
-  }
-  return blobs;
-}
-
 struct DatasetKind {
-  using Document = pb::Dataset;
-
   static Task<StoredDataset> Get(Catalog& catalog, uint64_t id) { return catalog.datasets.Get(id); }
   static Task<bool> Replace(Catalog& catalog, StoredDataset changed) {
     return catalog.datasets.Replace(std::move(changed));
@@ -47,8 +27,6 @@ struct DatasetKind {
 };
 
 struct EpochKind {
-  using Document = pb::Epoch;
-
   static Task<StoredJob> Get(Catalog& catalog, uint64_t id) {
     co_return RequireCommitted(id, co_await catalog.jobs.Get(id));
   }
@@ -83,16 +61,26 @@ bool Apply(const HolderChanges& changes, pb::Blob& blob) {
   return true;
 }
 
-bool Apply(const HolderChanges& changes, pb::Dataset& dataset) {
-  bool changed = false;
-  for (pb::Block& block : *dataset.mutable_blocks())
-    changed |= Apply(changes, *block.mutable_blob());
-  for (pb::Blob& keys : *dataset.mutable_keys()) changed |= Apply(changes, keys);
-  return changed;
+void ApplyToRest(const HolderChanges& changes, pb::Dataset& rest) {
+  for (pb::Blob& keys : *rest.mutable_keys()) Apply(changes, keys);
 }
 
-void Apply(const HolderChanges& changes, pb::Epoch& epoch) {
-  for (pb::Segment& segment : *epoch.mutable_segments()) Apply(changes, *segment.mutable_blob());
+void ApplyToRest(const HolderChanges& /*changes*/, pb::Epoch& /*rest*/) {}
+
+template <typename Document>
+Task<std::shared_ptr<const Document>> Changed(Host& host, const Document& document,
+                                              const HolderChanges& changes) {
+  auto rest = document.rest();
+  ApplyToRest(changes, rest);
+  const auto changed_items = [&](const typename Document::Sink& add) {
+    for (auto item : document.items()) {
+      if (item.has_blob()) Apply(changes, *item.mutable_blob());
+      add(item);
+    }
+  };
+  std::shared_ptr<const Document> changed;
+  co_await host.Offload([&] { changed = std::make_shared<Document>(rest, changed_items); });
+  co_return changed;
 }
 
 template <typename Kind>
@@ -101,17 +89,16 @@ Task<Inventory> Take(CoordinatorContext& coordinator, uint64_t owner) {
   const pb::Blob& pointer = Kind::Pointer(stored.record);
   const auto document = co_await OrUnavailable(Kind::Load(coordinator.documents, pointer));
   co_return Inventory{.pointer = pointer,
-                      .messages = {document},
-                      .blobs = BlobsOf(*document),
+                      .blobs = BlobList(document),
                       .copies = Kind::Copies(coordinator, stored.record)};
 }
 
 // False if the record has changed since it was read.
-template <typename Kind, typename Record>
+template <typename Kind, typename Record, typename Document>
 Task<bool> Swap(CoordinatorContext& coordinator, Stored<Record> stored,
-                std::shared_ptr<const Message> document) {
+                std::shared_ptr<const Document> document) {
   pb::Blob& pointer = Kind::Pointer(stored.record);
-  pointer = co_await SaveDocument(coordinator.fleet, stored->id(), *document,
+  pointer = co_await SaveDocument(coordinator.fleet, stored->id(), document->bytes(),
                                   Kind::DocumentCopies(coordinator));
   coordinator.documents.Remember(pointer, std::move(document));
   co_return co_await Kind::Replace(coordinator.catalog, std::move(stored));
@@ -123,14 +110,13 @@ Task<> Publish(CoordinatorContext& coordinator, uint64_t owner, HolderChanges ch
     auto stored = co_await Kind::Get(coordinator.catalog, owner);
     const auto current =
         co_await OrUnavailable(Kind::Load(coordinator.documents, Kind::Pointer(stored.record)));
-    const auto changed = std::make_shared<typename Kind::Document>(*current);
-    Apply(changes, *changed);
+    const auto changed = co_await Changed(coordinator.host, *current, changes);
     if (co_await Swap<Kind>(coordinator, std::move(stored), changed)) co_return;
   }
 }
 
-Task<std::shared_ptr<const pb::Dataset>> LoadPart(CoordinatorContext& coordinator,
-                                                  const pb::PartRecord& part) {
+Task<std::shared_ptr<const PackedDataset>> LoadPart(CoordinatorContext& coordinator,
+                                                    const pb::PartRecord& part) {
   return OrUnavailable(coordinator.documents.Dataset(part.contents().document()));
 }
 
@@ -138,11 +124,8 @@ Task<std::shared_ptr<const pb::Dataset>> LoadPart(CoordinatorContext& coordinato
 Task<Inventory> TakeParts(CoordinatorContext& coordinator, uint64_t upload) {
   Inventory inventory{.copies = coordinator.options.DocumentCopies()};
   for (const pb::PartRecord& part : co_await coordinator.catalog.datasets.Parts(upload)) {
-    const auto pointer = std::make_shared<const pb::Blob>(part.contents().document());
-    const auto document = co_await LoadPart(coordinator, part);
-    inventory.messages.insert(inventory.messages.end(), {pointer, document});
-    inventory.blobs.push_back(pointer.get());
-    std::ranges::copy(BlobsOf(*document), std::back_inserter(inventory.blobs));
+    inventory.blobs.Append(BlobList(part.contents().document()));
+    inventory.blobs.Append(BlobList(co_await LoadPart(coordinator, part)));
   }
   co_return inventory;
 }
@@ -151,10 +134,11 @@ Task<Inventory> TakeParts(CoordinatorContext& coordinator, uint64_t upload) {
 Task<> PublishParts(CoordinatorContext& coordinator, uint64_t upload, HolderChanges changes) {
   MetaStore& meta = coordinator.catalog.meta;
   for (auto& part : co_await ListRecords<pb::PartRecord>(meta, keys::Under(keys::kParts, upload))) {
-    pb::Dataset document = *co_await LoadPart(coordinator, part.record);
+    const auto current = co_await LoadPart(coordinator, part.record);
+    const auto changed = co_await Changed(coordinator.host, *current, changes);
     pb::Blob& pointer = *part.record.mutable_contents()->mutable_document();
-    if (Apply(changes, document)) {
-      pointer = co_await SaveDocument(coordinator.fleet, upload, document,
+    if (changed->bytes() != current->bytes()) {
+      pointer = co_await SaveDocument(coordinator.fleet, upload, changed->bytes(),
                                       coordinator.options.DocumentCopies());
     } else if (!Apply(changes, pointer)) {
       continue;
@@ -192,7 +176,7 @@ Task<> PublishHolders(CoordinatorContext& coordinator, Holding holding, HolderCh
 }
 
 Task<> PublishEpoch(CoordinatorContext& coordinator, uint64_t job, pb::Epoch epoch) {
-  const auto document = std::make_shared<const pb::Epoch>(std::move(epoch));
+  const auto document = std::make_shared<const PackedEpoch>(std::exchange(epoch, {}));
   while (!co_await Swap<EpochKind>(coordinator, co_await EpochKind::Get(coordinator.catalog, job),
                                    document)) {
   }

@@ -5,14 +5,13 @@
 #include <compare>
 #include <cstdint>
 #include <map>
-#include <memory>
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "base/task.h"
 #include "coordinator/context.h"
+#include "heal/blob_list.h"
 #include "protocol/stored.pb.h"
 
 namespace eshuf {
@@ -27,9 +26,8 @@ struct Holding {
 
 struct Inventory {
   std::optional<pb::Blob> pointer;  // The document's own blob. Those of parts are among `blobs`.
-  std::vector<std::shared_ptr<const Message>> messages;
-  std::vector<const pb::Blob*> blobs;  // Within those messages.
-  uint32_t copies = 0;                 // Wanted of each of those.
+  BlobList blobs;
+  uint32_t copies = 0;  // Wanted of each of those.
 };
 
 struct HolderChange {

@@ -1,6 +1,5 @@
 #include "heal/rebuilder.h"
 
-#include <algorithm>
 #include <memory>
 #include <string>
 #include <utility>
@@ -55,12 +54,12 @@ Task<> Rebuilder::Restore(uint64_t id) {
     const StoredJob job = RequireCommitted(id, co_await catalog.jobs.Get(id));
     auto epoch = co_await Try(coordinator_->documents.Epoch(job->document()));
     std::vector<pb::Segment> lost;
-    if (epoch.ok()) lost = co_await LostSegments(*epoch.value());
-    std::vector<const pb::Blob*> document{&job->document()};
+    if (epoch.ok()) lost = co_await LostSegments(epoch.value());
+    const BlobList document(job->document());
     if (epoch.ok() ? lost.empty() : co_await AllReadable(document)) co_return;
 
     ShuffleSpec spec = co_await FeasibleSpec(job.record);
-    if (epoch.ok()) spec.cells = epoch.value()->cells();
+    if (epoch.ok()) spec.cells = epoch.value()->rest().cells();
     const Mark mark(*this, id);
     if (co_await WhileClaiming(host, catalog.meta, key, MakeAgain(job.revision, spec, lost)))
       co_return;
@@ -81,7 +80,7 @@ Task<> Rebuilder::MakeAgain(int64_t revision, ShuffleSpec spec, std::vector<pb::
     pb::Epoch epoch = co_await Shuffle(coordinator.fleet, spec, progress);
     // If the document was only out of reach, replacing it would break reads under way for nothing.
     const StoredJob job = RequireCommitted(id, co_await coordinator.catalog.jobs.Get(id));
-    std::vector<const pb::Blob*> document{&job->document()};
+    const BlobList document(job->document());
     if (co_await AllReadable(document)) co_return;
     co_await PublishEpoch(coordinator, id, std::move(epoch));
   } else {
@@ -96,22 +95,22 @@ Task<> Rebuilder::MakeAgain(int64_t revision, ShuffleSpec spec, std::vector<pb::
   coordinator.host.Log("rebuild_done", "job {}", IdText(id));
 }
 
-Task<std::vector<pb::Segment>> Rebuilder::LostSegments(const pb::Epoch& epoch) {
-  std::vector<const pb::Blob*> blobs;
-  for (const pb::Segment& segment : epoch.segments()) blobs.push_back(&segment.blob());
+Task<std::vector<pb::Segment>> Rebuilder::LostSegments(std::shared_ptr<const PackedEpoch> epoch) {
+  const BlobList blobs(epoch);
   const Survey survey = co_await surveyor_->Take(blobs);
   std::vector<pb::Segment> lost;
-  for (const pb::Segment& segment : epoch.segments()) {
+  for (const pb::Segment& segment : epoch->items()) {
     const pb::Blob& blob = segment.blob();
     if (blob.holders_size() > 0 && !survey.Of(blob).readable()) lost.push_back(segment);
   }
   co_return lost;
 }
 
-Task<bool> Rebuilder::AllReadable(std::vector<const pb::Blob*> blobs) {
+Task<bool> Rebuilder::AllReadable(BlobList blobs) {
   const Survey survey = co_await surveyor_->Take(blobs);
-  co_return std::ranges::all_of(blobs,
-                                [&](const pb::Blob* blob) { return survey.Of(*blob).readable(); });
+  bool readable = true;
+  blobs.ForEach([&](const pb::Blob& blob) { readable = readable && survey.Of(blob).readable(); });
+  co_return readable;
 }
 
 // A rebuild that cannot end is not begun, or its readers would wait for ever.

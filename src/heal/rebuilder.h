@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -32,8 +33,8 @@ class Rebuilder {
 
   Task<> RestoreForReaders(uint64_t job);
   Task<> MakeAgain(int64_t revision, ShuffleSpec spec, std::vector<pb::Segment> lost);
-  Task<std::vector<pb::Segment>> LostSegments(const pb::Epoch& epoch);
-  Task<bool> AllReadable(std::vector<const pb::Blob*> blobs);
+  Task<std::vector<pb::Segment>> LostSegments(std::shared_ptr<const PackedEpoch> epoch);
+  Task<bool> AllReadable(BlobList blobs);
   Task<ShuffleSpec> FeasibleSpec(const pb::JobRecord& job);
 
   CoordinatorContext* coordinator_;

@@ -25,15 +25,17 @@ class Repairer {
       : coordinator_(&coordinator), fleet_(coordinator.fleet), inventory_(std::move(inventory)) {}
 
   Task<Shortfall> Run(Surveyor& surveyor, Holding holding) {
-    std::vector<const pb::Blob*> blobs = inventory_.blobs;
-    if (inventory_.pointer) blobs.push_back(&*inventory_.pointer);
-    survey_ = co_await surveyor.Take(blobs);
-    blobs.resize(inventory_.blobs.size());
+    BlobList surveyed = inventory_.blobs;
+    if (inventory_.pointer) surveyed.Append(BlobList(*inventory_.pointer));
+    survey_ = co_await surveyor.Take(surveyed);
 
-    std::erase_if(blobs, [&](const pb::Blob* blob) { return IsWhole(*blob); });
+    std::vector<pb::Blob> blobs;
+    inventory_.blobs.ForEach([&](const pb::Blob& blob) {
+      if (!IsWhole(blob)) blobs.push_back(blob);
+    });
     const size_t width = std::clamp(fleet_.roster.Usable().size() / kWorkersPerTransfer,
                                     kTransfersMin, kTransfersMax);
-    co_await ForEach(fleet_.host, blobs.size(), width, [&](size_t i) { return Mend(*blobs[i]); });
+    co_await ForEach(fleet_.host, blobs.size(), width, [&](size_t i) { return Mend(blobs[i]); });
 
     if (!changes_.empty() || (inventory_.pointer && MustSaveAgain(*inventory_.pointer))) {
       co_await PublishHolders(*coordinator_, holding, std::move(changes_));

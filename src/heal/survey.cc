@@ -30,18 +30,26 @@ Copies Survey::Of(const pb::Blob& blob) const {
   return copies;
 }
 
-Task<Survey> Surveyor::Take(std::span<const pb::Blob* const> blobs) {
+// What the documents say that each worker holds.
+struct Surveyor::Listed {
+  uint64_t owner = 0;
+  std::string names;                                // Each ends with a NUL.
+  std::map<uint64_t, std::vector<size_t>> held_by;  // Where names begin.
+};
+
+Task<Survey> Surveyor::Take(const BlobList& blobs) {
   co_await fleet_.roster.Settled();
-  std::map<uint64_t, std::vector<const pb::Blob*>> by_holder;
-  for (const pb::Blob* const blob : blobs) {
-    for (const uint64_t holder : blob->holders()) by_holder[holder].push_back(blob);
-  }
-  Survey survey;
-  auto next = by_holder.begin();
-  co_await ForEach(fleet_.host, by_holder.size(), kVisitsAtOnce, [&](size_t) {
-    const auto& [holder, held] = *next++;
-    return Visit(holder, held, survey);
+  Listed listed;
+  blobs.ForEach([&](const pb::Blob& blob) {
+    listed.owner = blob.owner();
+    for (const uint64_t holder : blob.holders())
+      listed.held_by[holder].push_back(listed.names.size());
+    listed.names.append(blob.name()).push_back('\0');
   });
+  Survey survey;
+  auto next = listed.held_by.begin();
+  co_await ForEach(fleet_.host, listed.held_by.size(), kVisitsAtOnce,
+                   [&](size_t) { return Visit(next++->first, listed, survey); });
   co_return survey;
 }
 
@@ -49,16 +57,17 @@ Task<std::set<std::string>> Surveyor::Names(const Member& worker, uint64_t owner
   return ListRemoteBlobs(fleet_.rpc, worker.peer(), owner, kListPatience);
 }
 
-Task<> Surveyor::Visit(uint64_t worker, std::span<const pb::Blob* const> blobs, Survey& survey) {
+Task<> Surveyor::Visit(uint64_t worker, const Listed& listed, Survey& survey) {
   const Member* const member = fleet_.roster.Find(worker);
   if (member != nullptr && member->live) {
-    Result<std::set<std::string>> names = co_await Try(Names(*member, blobs.front()->owner()));
+    Result<std::set<std::string>> names = co_await Try(Names(*member, listed.owner));
     if (names.ok()) {
       unanswered_since_.erase(worker);
       survey.standing_[worker] =
           fleet_.roster.IsDraining(*member) ? &Copies::leaving : &Copies::good;
-      for (const pb::Blob* const blob : blobs) {
-        if (!names.value().contains(blob->name())) survey.lacking_[worker].insert(blob->name());
+      for (const size_t start : listed.held_by.at(worker)) {
+        const std::string name(&listed.names[start]);
+        if (!names.value().contains(name)) survey.lacking_[worker].insert(name);
       }
       co_return;
     }

@@ -4,12 +4,13 @@
 #include <cstdint>
 #include <map>
 #include <set>
-#include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/task.h"
 #include "fleet/fleet.h"
+#include "heal/blob_list.h"
 #include "protocol/stored.pb.h"
 
 namespace eshuf {
@@ -32,7 +33,7 @@ class Survey {
  private:
   friend class Surveyor;
 
-  std::map<uint64_t, std::vector<uint64_t> Copies::*> standing_;
+  std::unordered_map<uint64_t, std::vector<uint64_t> Copies::*> standing_;
   std::map<uint64_t, std::set<std::string>> lacking_;
   std::set<uint64_t> spared_;  // Gone, but only away for a blob that has copies to spare.
 };
@@ -42,7 +43,7 @@ class Surveyor {
   explicit Surveyor(Fleet fleet) : fleet_(fleet) {}
 
   // The blobs have one owner. Costs one request for each live holder.
-  Task<Survey> Take(std::span<const pb::Blob* const> blobs);
+  Task<Survey> Take(const BlobList& blobs);
 
   // While jobs run, a silent worker is given longer to return, so that repairs keep off their
   // links. That never holds for a blob that is down to one copy.
@@ -52,7 +53,9 @@ class Surveyor {
   Task<std::set<std::string>> Names(const Member& worker, uint64_t owner);
 
  private:
-  Task<> Visit(uint64_t worker, std::span<const pb::Blob* const> blobs, Survey& survey);
+  struct Listed;
+
+  Task<> Visit(uint64_t worker, const Listed& listed, Survey& survey);
 
   Fleet fleet_;
   bool jobs_running_ = false;
