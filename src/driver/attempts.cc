@@ -40,6 +40,7 @@ void Attempts::Start(TaskKind kind, Interval range, const Member& worker,
                                                             .begun = now},
                                                 .calls = std::make_unique<TaskGroup>(fleet_.host)});
   CHECK(is_new);
+  in_order_.reset();
   ++(*crew_)[worker.id()].tasks.at(kind);
   if (IsWholeCopy(entry->first)) ++(*crew_)[worker.id()].whole_copies;
   ++counts_.at(kind);
@@ -94,6 +95,7 @@ Task<> Attempts::Follow(Attempt& attempt, std::string details) {
 Attempt Attempts::Remove(Key key) {
   auto entry = entries_.extract(key);
   entry.mapped().calls.reset();
+  in_order_.reset();
   Hand& hand = (*crew_)[entry.mapped().attempt.worker];
   --hand.tasks.at(key.first);
   if (IsWholeCopy(key)) --hand.whole_copies;
@@ -118,10 +120,11 @@ std::vector<Attempt> Attempts::TakeEnded() {
 }
 
 std::vector<Attempt*> Attempts::UnderWay() {
-  std::vector<Attempt*> attempts;
-  attempts.reserve(entries_.size());
-  for (auto& [key, entry] : entries_) attempts.push_back(&entry.attempt);
-  return attempts;
+  if (!in_order_) {
+    in_order_.emplace().reserve(entries_.size());
+    for (auto& [key, entry] : entries_) in_order_->push_back(&entry.attempt);
+  }
+  return *in_order_;
 }
 
 void Attempts::Publish(pb::RunSources sources) {

@@ -89,6 +89,7 @@ class Attempts {
   uint64_t sources_version_ = 0;
   std::array<size_t, pb::TaskId::Kind_ARRAYSIZE> counts_{};
   std::vector<Key> ended_;
+  std::optional<std::vector<Attempt*>> in_order_;  // A review walks them many times.
   std::map<Key, Entry> entries_;
 };
 

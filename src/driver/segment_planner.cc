@@ -4,14 +4,13 @@
 #include <utility>
 
 namespace eshuf {
-namespace {
 
-std::span<const uint64_t> HoldersOf(const pb::Segment& segment) {
-  const auto& holders = segment.blob().holders();
-  return {holders.data(), static_cast<size_t>(holders.size())};
+pb::Segment SegmentPlanner::Made::Parse() const {
+  pb::Segment parsed;
+  CHECK(parsed.ParseFromString(segment));
+  parsed.mutable_blob()->mutable_holders()->Add(holders.begin(), holders.end());
+  return parsed;
 }
-
-}  // namespace
 
 SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const Sizing& sizing,
                                SegmentGoal goal, const std::vector<WorkerSurvey>& surveys)
@@ -44,7 +43,7 @@ void SegmentPlanner::Adopt(const std::vector<WorkerSurvey>& surveys, IntervalSet
         attempts_->Start(pb::TaskId::ORDER, range, *worker);
       } else if (task.kind() == pb::TaskId::COPY && made_.contains(range) &&
                  !attempts_->Has({pb::TaskId::COPY, range})) {
-        StartCopy(made_.at(range).segment, *worker);
+        StartCopy(made_.at(range).Parse(), *worker);
       }
     }
   }
@@ -52,12 +51,15 @@ void SegmentPlanner::Adopt(const std::vector<WorkerSurvey>& surveys, IntervalSet
 
 void SegmentPlanner::Accept(pb::Segment segment, uint64_t holder) {
   const Interval range = IntervalOf(segment);
-  segment.mutable_blob()->clear_holders();
-  const auto [made, is_new] = made_.try_emplace(range, Made{.segment = std::move(segment)});
-  if (is_new) cells_made_ += range.size();
-  pb::Segment& kept = made->second.segment;
-  if (!fleet_.roster.SharesMachine(*fleet_.roster.Find(holder), HoldersOf(kept))) {
-    kept.mutable_blob()->add_holders(holder);
+  const auto [entry, is_new] = made_.try_emplace(range);
+  Made& made = entry->second;
+  if (is_new) {
+    segment.mutable_blob()->clear_holders();
+    made.segment = segment.SerializeAsString();
+    cells_made_ += range.size();
+  }
+  if (!fleet_.roster.SharesMachine(*fleet_.roster.Find(holder), made.holders)) {
+    made.holders.push_back(holder);
   }
   unsettled_.insert(range);
 }
@@ -68,12 +70,12 @@ void SegmentPlanner::FollowTakers() {
   destinations_.Rebuild();
 }
 
-void SegmentPlanner::SetBacklog(Made& made, std::span<const uint64_t> holders) {
+void SegmentPlanner::SetBacklog(Made& made, const Holders& holders) {
   for (const uint64_t holder : made.backlog_of) {
     --uncopied_[holder];
     freed_.insert(holder);
   }
-  made.backlog_of.assign(holders.begin(), holders.end());
+  made.backlog_of = holders;
   for (const uint64_t holder : holders) ++uncopied_[holder];
 }
 
@@ -104,17 +106,16 @@ void SegmentPlanner::DispatchOrders() {
 
 // A synced copy counts even if its worker has since fallen silent: that is no different from its
 // falling silent just after the commit. But one copy must be within reach.
-bool SegmentPlanner::IsSettled(const pb::Segment& segment) const {
+bool SegmentPlanner::IsSettled(const Made& made) const {
   const auto kept = [this](uint64_t holder) { return !fleet_.roster.Find(holder)->replaced; };
   const auto reachable = [this](uint64_t holder) { return crew_->Reachable(holder); };
-  return std::ranges::any_of(HoldersOf(segment), reachable) &&
-         std::ranges::count_if(HoldersOf(segment), kept) >=
-             fleet_.roster.CopiesPossible(goal_.copies);
+  return std::ranges::any_of(made.holders, reachable) &&
+         std::ranges::count_if(made.holders, kept) >= fleet_.roster.CopiesPossible(goal_.copies);
 }
 
 // Whether its copy was lost with a worker so near the end that another would finish last, alone.
-bool SegmentPlanner::IsLateToCopyAgain(const Made& made) {
-  const uint32_t cells = IntervalOf(made.segment).size();
+bool SegmentPlanner::IsLateToCopyAgain(Interval range, const Made& made) {
+  const uint32_t cells = range.size();
   return made.last_destination && !crew_->Trusted(*made.last_destination) && goal_.may_split &&
          cells > 1 && waiting_.size() + cells <= crew_->Takers().size();
 }
@@ -125,20 +126,22 @@ void SegmentPlanner::DispatchCopies() {
     Made& made = made_.at(range);
     const auto trusted = [this](uint64_t holder) { return crew_->Trusted(holder); };
     SetBacklog(made, {});
-    if (IsSettled(made.segment)) continue;
-    if (std::ranges::none_of(HoldersOf(made.segment), trusted) || IsLateToCopyAgain(made)) {
+    if (IsSettled(made)) continue;
+    if (std::ranges::none_of(made.holders, trusted) || IsLateToCopyAgain(range, made)) {
       // Making it again, in parts, is quicker than waiting for one link to carry all of it.
       made_.erase(range);
+      failed_destinations_.erase(range);
       cells_made_ -= range.size();
       Requeue(range);
       continue;
     }
-    SetBacklog(made, HoldersOf(made.segment));
+    SetBacklog(made, made.holders);
     FollowTakers();
-    if (const Member* destination =
-            destinations_.Choose(HoldersOf(made.segment), made.failed_destinations, range.size())) {
+    std::set<uint64_t> failed;
+    if (!IsFirstCopyTry(range)) failed = failed_destinations_.at(range);
+    if (const Member* destination = destinations_.Choose(made.holders, failed, range.size())) {
       made.last_destination = destination->id();
-      StartCopy(made.segment, *destination);
+      StartCopy(made.Parse(), *destination);
     } else {
       unsettled_.insert(range);
     }
@@ -168,24 +171,23 @@ void SegmentPlanner::Ended(Attempt& attempt) {
   } else if (attempt.kind == pb::TaskId::ORDER) {
     Requeue(attempt.range);
   } else if (attempt.failure->kind() == ErrorKind::kNotFound) {
-    made_.at(attempt.range).segment.mutable_blob()->clear_holders();
+    made_.at(attempt.range).holders.clear();
   } else if (!attempt.unreachable && attempt.failure->kind() != ErrorKind::kExhausted) {
     CopyFailed(attempt.range, attempt.worker);
   }
 }
 
 void SegmentPlanner::CopyFailed(Interval range, uint64_t destination) {
-  Made& made = made_.at(range);
-  const bool again = !made.failed_destinations.empty();
-  made.failed_destinations.insert(destination);
+  const bool again = !IsFirstCopyTry(range);
+  failed_destinations_[range].insert(destination);
   if (!again) return;
-  for (const uint64_t holder : HoldersOf(made.segment)) {
+  for (const uint64_t holder : made_.at(range).holders) {
     crew_->ShunFailing(holder, "two tries to copy from it failed");
   }
 }
 
 void SegmentPlanner::DropHolder(Interval range, uint64_t holder) {
-  auto& holders = *made_.at(range).segment.mutable_blob()->mutable_holders();
+  Holders& holders = made_.at(range).holders;
   holders.erase(std::ranges::remove(holders, holder).begin(), holders.end());
   unsettled_.insert(range);
 }
@@ -235,14 +237,13 @@ void SegmentPlanner::Review() {
   const auto trusted = [this](uint64_t worker) { return crew_->Trusted(worker); };
   for (const Attempt* attempt : attempts_->UnderWay()) {
     if (attempt->kind == pb::TaskId::PARTITION) continue;
-    const bool has_source =
-        attempt->kind == pb::TaskId::ORDER ||
-        std::ranges::any_of(HoldersOf(made_.at(attempt->range).segment), trusted);
+    const bool has_source = attempt->kind == pb::TaskId::ORDER ||
+                            std::ranges::any_of(made_.at(attempt->range).holders, trusted);
     if (!trusted(attempt->worker) || !has_source) Recall(*attempt);
   }
   if (std::exchange(generation_seen_, crew_->generation()) == crew_->generation()) return;
   for (const auto& [range, made] : made_) {
-    if (!IsSettled(made.segment)) unsettled_.insert(range);
+    if (!IsSettled(made)) unsettled_.insert(range);
   }
 }
 
@@ -260,7 +261,7 @@ double SegmentPlanner::fraction() const {
 std::vector<pb::Segment> SegmentPlanner::segments() const {
   std::vector<pb::Segment> segments;
   segments.reserve(made_.size());
-  for (const auto& [range, made] : made_) segments.push_back(made.segment);
+  for (const auto& [range, made] : made_) segments.push_back(made.Parse());
   return segments;
 }
 

@@ -7,7 +7,8 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <span>
+#include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "driver/attempts.h"
@@ -48,7 +49,7 @@ class SegmentPlanner {
   void CopyFailed(Interval range, uint64_t destination);
 
   [[nodiscard]] bool IsFirstCopyTry(Interval range) const {
-    return made_.at(range).failed_destinations.empty();
+    return !failed_destinations_.contains(range);
   }
 
   // For a holder that turns out not to have its copy.
@@ -64,11 +65,16 @@ class SegmentPlanner {
   [[nodiscard]] std::vector<pb::Segment> segments() const;  // In order.
 
  private:
+  using Holders = std::vector<uint64_t>;
+
+  // A full job makes 70,000, so each is kept small.
   struct Made {
-    pb::Segment segment;
-    std::set<uint64_t> failed_destinations;
+    std::string segment;  // Serialized, without holders.
+    Holders holders;
+    Holders backlog_of;  // Those in whose `uncopied_` it counts.
     std::optional<uint64_t> last_destination;
-    std::vector<uint64_t> backlog_of;  // The holders in whose `uncopied_` it counts.
+
+    [[nodiscard]] pb::Segment Parse() const;  // With holders.
   };
 
   void Adopt(const std::vector<WorkerSurvey>& surveys, IntervalSet& covered);
@@ -76,9 +82,9 @@ class SegmentPlanner {
   void Requeue(Interval range, bool in_parts = true);
   void SplitWaitingShare();
   void FollowTakers();
-  void SetBacklog(Made& made, std::span<const uint64_t> holders);
-  [[nodiscard]] bool IsSettled(const pb::Segment& segment) const;
-  [[nodiscard]] bool IsLateToCopyAgain(const Made& made);
+  void SetBacklog(Made& made, const Holders& holders);
+  [[nodiscard]] bool IsSettled(const Made& made) const;
+  [[nodiscard]] bool IsLateToCopyAgain(Interval range, const Made& made);
   void StartCopy(const pb::Segment& segment, const Member& destination);
 
   Fleet fleet_;
@@ -93,13 +99,14 @@ class SegmentPlanner {
 
   std::deque<Interval> waiting_;
   std::map<Interval, Made> made_;
+  std::map<Interval, std::set<uint64_t>> failed_destinations_;  // Of those made, if any.
   std::set<Interval> unsettled_;  // Those that may lack a copy, and have none under way.
 
   // These let one task's end be handled without a look at every worker.
   uint64_t takers_generation_ = 0;
   bool any_may_be_free_ = true;
   std::set<uint64_t> freed_;
-  std::map<uint64_t, uint32_t> uncopied_;  // Segments that wait for a copy, by holder.
+  std::unordered_map<uint64_t, uint32_t> uncopied_;  // Segments that wait for a copy, by holder.
   CopyDestinations destinations_;
 };
 

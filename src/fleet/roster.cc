@@ -26,6 +26,7 @@ Roster::Roster(Host& host, RpcServer& server)
 Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   Member& member = members_[heartbeat.peer().id()];
   if (!member.live || member.said.run() != heartbeat.run()) {
+    by_id_[heartbeat.peer().id()] = &member;
     for (auto& [id, other] : members_) {
       if (other.said.name() != heartbeat.name()) continue;
       other.live = false;
@@ -68,8 +69,8 @@ Task<> Roster::Settled() {
 }
 
 const Member* Roster::Find(uint64_t id) const {
-  const auto member = members_.find(id);
-  return member == members_.end() ? nullptr : &member->second;
+  const auto member = by_id_.find(id);
+  return member == by_id_.end() ? nullptr : member->second;
 }
 
 bool Roster::IsLive(uint64_t id) const {
@@ -109,6 +110,7 @@ std::vector<const Member*> Roster::Usable() const { return census().usable; }
 
 std::vector<pb::Peer> Roster::Holders(const pb::Blob& blob) const {
   std::vector<pb::Peer> peers;
+  peers.reserve(blob.holders_size());
   for (const bool live : {true, false}) {
     for (const uint64_t id : blob.holders()) {
       const Member* const member = Find(id);

@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/signal.h"
@@ -110,6 +111,7 @@ class Roster {
   Instant started_;
   Instant make_way_until_;
   std::map<uint64_t, Member> members_;
+  std::unordered_map<uint64_t, const Member*> by_id_;  // Only to find them sooner.
   std::set<std::string> draining_;
   Laggards laggards_;
   uint64_t lag_changes_ = 0;

@@ -34,7 +34,7 @@ Task<bool> DrainWatch::JobsHaveEnded(const Member& worker, const std::set<uint64
 
 Task<bool> DrainWatch::HoldsAny(const Member& worker, const std::set<uint64_t>& owners) {
   for (const uint64_t owner : owners) {
-    if (worker.live && !(co_await surveyor_->Names(worker, owner)).empty()) co_return true;
+    if (worker.live && (co_await surveyor_->Names(worker, owner)).names_size() > 0) co_return true;
   }
   co_return false;
 }

@@ -1,10 +1,12 @@
 #include "heal/survey.h"
 
 #include <algorithm>
+#include <string>
+#include <string_view>
 #include <utility>
 
 #include "base/task_group.h"
-#include "store/remote_blobs.h"
+#include "order/digest.h"
 
 namespace eshuf {
 namespace {
@@ -14,13 +16,16 @@ constexpr Duration kGraceBesideJobs = 60s;
 constexpr Duration kListPatience = 5s;
 constexpr size_t kVisitsAtOnce = 32;
 
+// A full dataset has over a million copies, so names are compared by 64 bits of hash.
+uint64_t HashOf(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
+
 }  // namespace
 
 Copies Survey::Of(const pb::Blob& blob) const {
   Copies copies;
   for (const uint64_t holder : blob.holders()) {
     const auto lacking = lacking_.find(holder);
-    if (lacking != lacking_.end() && lacking->second.contains(blob.name())) continue;
+    if (lacking != lacking_.end() && lacking->second.contains(HashOf(blob.name()))) continue;
     (copies.*standing_.at(holder)).push_back(holder);
   }
   if (copies.good.size() < 2) return copies;
@@ -30,44 +35,44 @@ Copies Survey::Of(const pb::Blob& blob) const {
   return copies;
 }
 
-// What the documents say that each worker holds.
-struct Surveyor::Listed {
-  uint64_t owner = 0;
-  std::string names;                                // Each ends with a NUL.
-  std::map<uint64_t, std::vector<size_t>> held_by;  // Where names begin.
-};
-
 Task<Survey> Surveyor::Take(const BlobList& blobs) {
   co_await fleet_.roster.Settled();
-  Listed listed;
+  uint64_t owner = 0;
+  std::map<uint64_t, std::vector<uint64_t>> by_holder;
   blobs.ForEach([&](const pb::Blob& blob) {
-    listed.owner = blob.owner();
-    for (const uint64_t holder : blob.holders())
-      listed.held_by[holder].push_back(listed.names.size());
-    listed.names.append(blob.name()).push_back('\0');
+    owner = blob.owner();
+    const uint64_t name = HashOf(blob.name());
+    for (const uint64_t holder : blob.holders()) by_holder[holder].push_back(name);
   });
   Survey survey;
-  auto next = listed.held_by.begin();
-  co_await ForEach(fleet_.host, listed.held_by.size(), kVisitsAtOnce,
-                   [&](size_t) { return Visit(next++->first, listed, survey); });
+  auto next = by_holder.begin();
+  co_await ForEach(fleet_.host, by_holder.size(), kVisitsAtOnce, [&](size_t) {
+    const auto& [holder, listed] = *next++;
+    return Visit(holder, owner, listed, survey);
+  });
   co_return survey;
 }
 
-Task<std::set<std::string>> Surveyor::Names(const Member& worker, uint64_t owner) {
-  return ListRemoteBlobs(fleet_.rpc, worker.peer(), owner, kListPatience);
+Task<pb::BlobNames> Surveyor::Names(const Member& worker, uint64_t owner) {
+  pb::ListBlobs request;
+  request.set_owner(owner);
+  co_return co_await fleet_.rpc.Ask<pb::BlobNames>(worker.peer(), request, kListPatience);
 }
 
-Task<> Surveyor::Visit(uint64_t worker, const Listed& listed, Survey& survey) {
+Task<> Surveyor::Visit(uint64_t worker, uint64_t owner, std::span<const uint64_t> listed,
+                       Survey& survey) {
   const Member* const member = fleet_.roster.Find(worker);
   if (member != nullptr && member->live) {
-    Result<std::set<std::string>> names = co_await Try(Names(*member, listed.owner));
+    Result<pb::BlobNames> names = co_await Try(Names(*member, owner));
     if (names.ok()) {
       unanswered_since_.erase(worker);
       survey.standing_[worker] =
           fleet_.roster.IsDraining(*member) ? &Copies::leaving : &Copies::good;
-      for (const size_t start : listed.held_by.at(worker)) {
-        const std::string name(&listed.names[start]);
-        if (!names.value().contains(name)) survey.lacking_[worker].insert(name);
+      std::vector<uint64_t> held;
+      for (const std::string& name : names.value().names()) held.push_back(HashOf(name));
+      std::ranges::sort(held);
+      for (const uint64_t name : listed) {
+        if (!std::ranges::binary_search(held, name)) survey.lacking_[worker].insert(name);
       }
       co_return;
     }

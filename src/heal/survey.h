@@ -4,13 +4,14 @@
 #include <cstdint>
 #include <map>
 #include <set>
-#include <string>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
 #include "base/task.h"
 #include "fleet/fleet.h"
 #include "heal/blob_list.h"
+#include "protocol/blobs.pb.h"
 #include "protocol/stored.pb.h"
 
 namespace eshuf {
@@ -34,7 +35,7 @@ class Survey {
   friend class Surveyor;
 
   std::unordered_map<uint64_t, std::vector<uint64_t> Copies::*> standing_;
-  std::map<uint64_t, std::set<std::string>> lacking_;
+  std::unordered_map<uint64_t, std::set<uint64_t>> lacking_;  // Hashes of names.
   std::set<uint64_t> spared_;  // Gone, but only away for a blob that has copies to spare.
 };
 
@@ -50,12 +51,10 @@ class Surveyor {
   void set_jobs_running(bool running) { jobs_running_ = running; }
 
   // The names of the owner's blobs on one worker. Throws kUnavailable.
-  Task<std::set<std::string>> Names(const Member& worker, uint64_t owner);
+  Task<pb::BlobNames> Names(const Member& worker, uint64_t owner);
 
  private:
-  struct Listed;
-
-  Task<> Visit(uint64_t worker, const Listed& listed, Survey& survey);
+  Task<> Visit(uint64_t worker, uint64_t owner, std::span<const uint64_t> listed, Survey& survey);
 
   Fleet fleet_;
   bool jobs_running_ = false;
