@@ -1,5 +1,6 @@
 #include "driver/attempts.h"
 
+#include "driver/pacing.h"
 #include "protocol/run_sources.h"
 
 namespace eshuf {
@@ -87,6 +88,8 @@ Task<> Attempts::Follow(Attempt& attempt, std::string details) {
     if (const uint32_t kind = attempt.status.failure_kind(); kind != 0) {
       attempt.failure = Error(static_cast<ErrorKind>(kind), "{}", attempt.status.failure());
     }
+    attempt.pause = PauseAfter(attempt.kind, attempt.status, size());
+    if (attempt.pause > 0s) co_await fleet_.host.Sleep(attempt.pause);
   }
   ended_.emplace_back(attempt.kind, attempt.range);
   news_->NotifyAll();

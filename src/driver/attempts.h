@@ -32,6 +32,7 @@ struct Attempt {
 
   pb::TaskStatus status;  // The latest, and when it came.
   Instant heard;
+  Duration pause{};                          // From then until it is asked again.
   std::optional<Instant> stuck_since;        // On the latest sources.
   std::optional<Instant> first_stuck_since;  // On any.
   double fraction_judged = 0;
@@ -61,6 +62,7 @@ class Attempts {
   // In the order of kinds and ranges.
   std::vector<Attempt*> UnderWay();
   [[nodiscard]] bool Has(Key key) const { return entries_.contains(key); }
+  [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] size_t Count(TaskKind kind) const { return counts_.at(kind); }
 
   // Order tasks get these with their next call.

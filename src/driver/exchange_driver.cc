@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "driver/pacing.h"
+
 namespace eshuf {
 namespace {
 
-constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kKeepAliveInterval = 4s;
 constexpr Duration kIdleMax = 2s;
 constexpr Duration kRunMemoryPatience = 3s;
@@ -32,7 +33,8 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, pb::ExchangeJob job, Slots& slots, c
 Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
   while (true) {
     for (Attempt& attempt : attempts_.TakeEnded()) Ended(attempt);
-    if (fleet_.host.Now() - reviewed_ >= kReviewInterval ||
+    const Duration review_interval = ReviewInterval(attempts_.size());
+    if (fleet_.host.Now() - reviewed_ >= review_interval ||
         generation_reviewed_ != crew_.generation()) {
       Review();
       Report(progress);
@@ -41,7 +43,7 @@ Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
     if (segments_.complete()) co_return segments_.segments();
     if (segments_.needs_runs()) runs_.Dispatch();
     if (runs_.complete()) segments_.DispatchOrders();
-    co_await WaitAtMost(fleet_.host, news_, kReviewInterval);
+    co_await WaitAtMost(fleet_.host, news_, review_interval);
   }
 }
 
@@ -89,7 +91,7 @@ void ExchangeDriver::Review() {
   runs_.Review();
   segments_.Review();
   MakeRoomForRuns();
-  if (!attempts_.UnderWay().empty()) last_busy_ = reviewed_;
+  if (attempts_.size() > 0) last_busy_ = reviewed_;
   if (reviewed_ - last_busy_ > kIdleMax) crew_.ForgiveSlow();
   generation_reviewed_ = crew_.generation();
 

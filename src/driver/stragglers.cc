@@ -156,8 +156,10 @@ std::vector<const Attempt*> Stragglers::Crawling(Attempts& attempts) {
     const std::optional<double>& usual_seconds = usual.at(attempt->kind);
     if (std::exchange(attempt->waits_for_others, false)) attempt->waited += passed;
     if (!usual_seconds || status.seconds() == 0) continue;
+    // A task that is not being asked is not to blame for the lack of news.
+    const Duration silence = std::max(now - attempt->heard - attempt->pause, Duration());
     const double seconds =
-        std::min(status.seconds() + Seconds(now - attempt->heard), Seconds(now - attempt->begun)) -
+        std::min(status.seconds() + Seconds(silence), Seconds(now - attempt->begun)) -
         Seconds(attempt->waited);
     const double left = (seconds / std::max(status.fraction(), 0.05)) - seconds;
     const bool far_to_go =
