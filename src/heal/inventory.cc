@@ -160,6 +160,16 @@ HolderChange ChangeBetween(const pb::Blob& before, const pb::Blob& after) {
   return change;
 }
 
+// A removed dataset's record stays, and it is repaired, for as long as an epoch needs it.
+Task<bool> IsRemoved(CoordinatorContext& coordinator, Holding holding) {
+  Catalog& catalog = coordinator.catalog;
+  if (holding.kind == Holding::kEpoch) {
+    auto job = co_await Try(catalog.jobs.Get(holding.owner));
+    co_return job.ok() && !job.value();
+  }
+  co_return (co_await Try(catalog.datasets.Get(holding.owner))).Is(ErrorKind::kNotFound);
+}
+
 Task<Inventory> TakeInventory(CoordinatorContext& coordinator, Holding holding) {
   if (holding.kind == Holding::kUpload) return TakeParts(coordinator, holding.owner);
   return holding.kind == Holding::kDataset ? Take<DatasetKind>(coordinator, holding.owner)

@@ -40,6 +40,9 @@ using HolderChanges = std::map<std::string, HolderChange>;
 
 HolderChange ChangeBetween(const pb::Blob& before, const pb::Blob& after);
 
+// Whether the owner has certainly been removed, which explains any failure to repair it.
+Task<bool> IsRemoved(CoordinatorContext& coordinator, Holding holding);
+
 // Throws kNotFound if the owner is gone, and kUnavailable if its document cannot be had.
 Task<Inventory> TakeInventory(CoordinatorContext& coordinator, Holding holding);
 

@@ -40,8 +40,10 @@ void Rebuilder::Urge(uint64_t job) {
 Task<> Rebuilder::RestoreForReaders(uint64_t job) {
   Host& host = coordinator_->host;
   const Result<> restored = co_await Try(Restore(job));
-  if (!restored.ok())
+  const Holding epoch{Holding::kEpoch, job};
+  if (!restored.ok() && !co_await IsRemoved(*coordinator_, epoch)) {
     host.Log("rebuild_failed", "job {}: {}", IdText(job), restored.error().what());
+  }
   co_await host.Sleep(restored.ok() ? kPause : kPauseAfterFailure);
   urged_.erase(job);
 }

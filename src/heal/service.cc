@@ -105,6 +105,10 @@ class Healer {
     if (!changed && host_->Now() < finding.next_look) co_return;
 
     const Result<> healed = co_await Try(Heal(holding, finding));
+    if (!healed.ok() && co_await IsRemoved(*coordinator_, holding)) {
+      findings_.erase(holding);
+      co_return;
+    }
     if (healed.ok()) {
       finding.failing_since.reset();
     } else if (!finding.failing_since) {
