@@ -48,48 +48,50 @@ void Attempts::Start(TaskKind kind, Interval range, const Member& worker,
   entry->second.calls->Spawn(Follow(entry->second.attempt, job_ + details.SerializeAsString()));
 }
 
-// Without `details`, it only asks. Those of an order task are just the job.
-Task<pb::TaskStatus> Attempts::Ask(const Attempt& attempt, const std::string* details) {
+// Keeps one connection throughout, also while it pauses.
+Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Line& line) {
   Hand& hand = (*crew_)[attempt.worker];
+  const bool orders = attempt.kind == pb::TaskId::ORDER;
   pb::RunTask request;
-  request.set_only_ask(details == nullptr);
   *request.mutable_id() = IdOf({attempt.kind, attempt.range});
-  std::shared_ptr<const std::string> sources;
-  if (attempt.kind == pb::TaskId::ORDER && hand.sources_version != sources_version_) {
-    sources = sources_;
-    hand.sources_version = sources_version_;
-  }
-  const pb::Peer& worker = fleet_.roster.Find(attempt.worker)->peer();
-  RpcClient::Call call = co_await fleet_.rpc.Open(worker, kCallPatience);
-  const std::string& rest = sources ? *sources : (details != nullptr ? *details : job_);
-  co_await call->SendMerged(request, rest);
-  pb::TaskStatus status;
-  co_await call->Receive(status);
-  call.Finish();
-  hand.answered = fleet_.host.Now();
-  if (attempt.kind == pb::TaskId::ORDER) hand.sources_version = status.sources_version();
-  co_return status;
-}
-
-Task<> Attempts::Follow(Attempt& attempt, std::string details) {
-  bool known = false;
-  for (int failures = 0; !attempt.status.done() && !attempt.failure;) {
-    Result<pb::TaskStatus> status = co_await Try(Ask(attempt, known ? nullptr : &details));
-    if (!status.ok()) {
-      fleet_.rpc.CloseIdle(fleet_.roster.Find(attempt.worker)->peer());
-      attempt.unreachable = ++failures == kCallFailuresMax;
-      if (attempt.unreachable) attempt.failure = status.error();
-      continue;
+  std::optional<RpcClient::Call> call;
+  while (true) {
+    request.set_only_ask(line.known);
+    // They can stand in for an order task's details, which are just the job.
+    std::shared_ptr<const std::string> sources;
+    if (orders && std::exchange(hand.sources_version, sources_version_) != sources_version_) {
+      sources = sources_;
     }
-    failures = 0;
-    known = !status.value().unknown();
-    attempt.status = std::move(status.value());
-    attempt.heard = fleet_.host.Now();
+    if (!call) {
+      const pb::Peer& worker = fleet_.roster.Find(attempt.worker)->peer();
+      call.emplace(co_await fleet_.rpc.Open(worker, kCallPatience));
+    }
+    const std::string& rest = line.known ? job_ : details;
+    co_await call->channel().SendMerged(request, sources ? *sources : rest);
+    pb::TaskStatus status;
+    co_await call->channel().Receive(status);
+
+    line = {.known = !status.unknown()};
+    hand.answered = attempt.heard = fleet_.host.Now();
+    if (orders) hand.sources_version = status.sources_version();
+    attempt.status = std::move(status);
     if (const uint32_t kind = attempt.status.failure_kind(); kind != 0) {
       attempt.failure = Error(static_cast<ErrorKind>(kind), "{}", attempt.status.failure());
     }
+    if (attempt.status.done() || attempt.failure) break;
     attempt.pause = PauseAfter(attempt.kind, attempt.status, size());
     if (attempt.pause > 0s) co_await fleet_.host.Sleep(attempt.pause);
+  }
+  call->Finish();
+}
+
+Task<> Attempts::Follow(Attempt& attempt, std::string details) {
+  for (Line line; !attempt.failure;) {
+    const Result<> asked = co_await Try(AskUntilEnded(attempt, details, line));
+    if (asked.ok()) break;
+    fleet_.rpc.CloseIdle(fleet_.roster.Find(attempt.worker)->peer());
+    attempt.unreachable = ++line.failures == kCallFailuresMax;
+    if (attempt.unreachable) attempt.failure = asked.error();
   }
   ended_.emplace_back(attempt.kind, attempt.range);
   news_->NotifyAll();

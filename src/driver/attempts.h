@@ -75,8 +75,14 @@ class Attempts {
     std::unique_ptr<TaskGroup> calls;
   };
 
+  // How the calls about one attempt stand.
+  struct Line {
+    bool known = false;  // Whether the worker has the task.
+    int failures = 0;    // In a row.
+  };
+
   Task<> Follow(Attempt& attempt, std::string details);
-  Task<pb::TaskStatus> Ask(const Attempt& attempt, const std::string* details);
+  Task<> AskUntilEnded(Attempt& attempt, const std::string& details, Line& line);
   Attempt Remove(Key key);
 
   Fleet fleet_;

@@ -36,10 +36,10 @@ const Member* CopyDestinations::Choose(std::span<const uint64_t> holders,
 }
 
 CopyDestinations::Load CopyDestinations::LoadOf(uint64_t worker, const Ranking& ranking) const {
-  const auto hand = crew_->hands().find(worker);
-  if (hand == crew_->hands().end()) return {};
-  return {ranking.for_whole_segments ? hand->second.whole_copies : 0,
-          hand->second.tasks[pb::TaskId::COPY], hand->second.copy_bytes};
+  const Hand* const hand = crew_->Find(worker);
+  if (hand == nullptr) return {};
+  return {ranking.for_whole_segments ? hand->whole_copies : 0, hand->tasks[pb::TaskId::COPY],
+          hand->copy_bytes};
 }
 
 }  // namespace eshuf

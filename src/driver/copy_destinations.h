@@ -8,6 +8,7 @@
 #include <set>
 #include <span>
 #include <tuple>
+#include <unordered_map>
 
 #include "driver/crew.h"
 
@@ -37,7 +38,7 @@ class CopyDestinations {
   struct Ranking {
     bool for_whole_segments;
     ByLoad by_load;
-    std::map<uint64_t, ByLoad::iterator> places;
+    std::unordered_map<uint64_t, ByLoad::iterator> places;
   };
 
   [[nodiscard]] Load LoadOf(uint64_t worker, const Ranking& ranking) const;

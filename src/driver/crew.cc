@@ -15,6 +15,11 @@ constexpr Duration kSlowShun = 60s;
 
 }  // namespace
 
+const Hand* Crew::Find(uint64_t worker) const {
+  const auto hand = hands_.find(worker);
+  return hand != hands_.end() ? &hand->second : nullptr;
+}
+
 const Hand* Crew::Shunned(uint64_t worker) const {
   return std::ranges::find(shunned_, worker) != shunned_.end() ? &hands_.at(worker) : nullptr;
 }
@@ -22,10 +27,8 @@ const Hand* Crew::Shunned(uint64_t worker) const {
 bool Crew::Reachable(uint64_t worker) const {
   if (const Hand* hand = Shunned(worker); hand != nullptr && hand->failing) return false;
   if (fleet_.roster.IsLive(worker)) return true;
-  const auto hand = hands_.find(worker);
-  if (hand == hands_.end()) return false;
-  const std::optional<Instant>& answered = hand->second.answered;
-  return answered && fleet_.host.Now() - *answered < kAnswerLasts;
+  const Hand* const hand = Find(worker);
+  return hand != nullptr && hand->answered && fleet_.host.Now() - *hand->answered < kAnswerLasts;
 }
 
 bool Crew::Trusted(uint64_t worker) const {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string_view>
 #include <tuple>
+#include <unordered_map>
 #include <vector>
 
 #include "driver/feuds.h"
@@ -33,7 +34,7 @@ class Crew {
   Crew(Fleet fleet, uint64_t job) : fleet_(fleet), job_(job), feuds_(fleet.roster) {}
 
   Hand& operator[](uint64_t worker) { return hands_[worker]; }
-  [[nodiscard]] const std::map<uint64_t, Hand>& hands() const { return hands_; }
+  [[nodiscard]] const Hand* Find(uint64_t worker) const;  // Null if it has had no part yet.
   Feuds& feuds() { return feuds_; }
 
   // It answers, though perhaps slowly.
@@ -81,7 +82,7 @@ class Crew {
   Fleet fleet_;
   uint64_t job_;
   Feuds feuds_;
-  std::map<uint64_t, Hand> hands_;
+  std::unordered_map<uint64_t, Hand> hands_;
   std::vector<uint64_t> shunned_;
   std::map<uint64_t, Instant> relieved_until_;
   uint64_t generation_ = 1;

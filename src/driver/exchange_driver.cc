@@ -146,9 +146,10 @@ void ExchangeDriver::TellAll(bool release) {
   pb::KeepJob request;
   request.set_job(job_.id());
   request.set_release(release);
-  for (const auto& [worker, hand] : crew_.hands()) {
-    if ((hand.partition_bytes == 0 && !hand.answered) || !crew_.Reachable(worker)) continue;
-    fleet_.rpc.Tell(fleet_.roster.Find(worker)->peer(), request, 3s);
+  for (const auto& [id, member] : fleet_.roster.members()) {
+    const Hand* const hand = crew_.Find(id);
+    const bool took_part = hand != nullptr && (hand->partition_bytes > 0 || hand->answered);
+    if (took_part && crew_.Reachable(id)) fleet_.rpc.Tell(member.peer(), request, 3s);
   }
 }
 
