@@ -69,8 +69,8 @@ Driving the full job on 800 stand-ins took 514 MB. Sampling `operator new` by ca
 | every part that ended last joined the whole upload | a peak of 903 MB in a load by 400 | one join at a time, and the rest find it done |
 | the dataset's parsed document | 61 MB at 500 workers | unchanged |
 
-The job now takes 266 MB at 800 workers and 327 MB at 1,000, against a target of 200. Reaching it needs
-blocks and segments in flat arrays rather than as messages, which was not built.
+The job then took 266 MB at 800 workers and 327 MB at 1,000, against a target of 200.
+[A coordinator's heap and CPU](coordinator-heap.md) tells how that was reached.
 
 ## Proof that an owner is finished
 

@@ -1,5 +1,5 @@
 // Datasets and epochs as a coordinator holds them: the bytes that are stored, and where each block
-// or segment begins. Parsed whole, they would take four to five times as much memory.
+// or segment begins. Parsed whole, they would take three to four times as much memory.
 #pragma once
 
 #include <cstddef>
