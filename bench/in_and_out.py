@@ -30,7 +30,6 @@ from workload import Workload
 
 RAW_STREAMS = 16
 RAW_SECONDS = 3.0
-SHARDS_A_READER = 4
 
 Runs = Iterator[tuple[str, report.Figures]]
 
@@ -38,8 +37,8 @@ Runs = Iterator[tuple[str, report.Figures]]
 class Machines:
     """Keeps the machines in step."""
 
-    def __init__(self, hosts: list[str], index: int, port: int) -> None:
-        self.hosts, self.index, self.port = hosts, index, port
+    def __init__(self, hosts: list[str], index: int, port: int, device: str | None) -> None:
+        self.hosts, self.index, self.port, self.device = hosts, index, port, device
         self.nodes = range(len(hosts) - 1)
         self.client = range(len(hosts) - 1, len(hosts))
         self.server = socket.create_server(("", port + index), backlog=4096)
@@ -59,12 +58,28 @@ class Machines:
     def on(self, who: range, work: Callable[[], Any]) -> list[Any]:
         return self.gather([work()] if self.index in who else [])
 
+    def link_bytes(self) -> list[int]:
+        """Received and sent so far."""
+        for line in Path("/proc/net/dev").read_text().splitlines():
+            name, _, counts = line.partition(":")
+            if name.strip() == self.device:
+                return [int(counts.split()[column]) for column in (0, 8)]
+        return [0, 0]
+
     def time(self, who: range, work: Callable[[], Any], data_bytes: int) -> report.Figures:
+        """`crossings` is how often a byte crossed the wire. `busiest_mb_s` is of the link and the
+        direction that carried most: at the wire's rate, nothing could have ended sooner."""
+        before = self.link_bytes()
         self.gather([])
         start = time.monotonic()
         self.on(who, work)
         seconds = time.monotonic() - start
-        return {"seconds": seconds, "mb_s": data_bytes / len(who) / seconds / 1e6}
+        links = self.gather([[b - a for a, b in zip(before, self.link_bytes(), strict=True)]])
+        figures = {"seconds": seconds, "mb_s": data_bytes / len(who) / seconds / 1e6}
+        if self.device:
+            figures["crossings"] = sum(received for received, _ in links) / data_bytes
+            figures["busiest_mb_s"] = max(map(max, links)) / seconds / 1e6
+        return figures
 
     def raw(self, senders: range, receivers: range) -> report.Figures:
         """The rate of a machine on the narrower side."""
@@ -106,15 +121,15 @@ class Side:
         if args.gzip and machines.index in who:
             files = b"\0".join(bytes(path) for path in self.source.iterdir())
             subprocess.run(["xargs", "-0", "-n1", "-P0", "gzip", "-1"], input=files, check=True)
-        first = (machines.index - who.start) * SHARDS_A_READER
-        self.shards = range(first, first + SHARDS_A_READER)
+        first = (machines.index - who.start) * args.shards_each
+        self.shards = range(first, first + args.shards_each)
 
     def measure_round(self, only: tuple[str, ...]) -> Runs:
         machines, call = self.machines, self.cluster.call
         add = partial(call, "dataset", "add", "bench", self.source, "--part", self.part)
         yield "add", machines.time(self.who, lambda: len(add()), self.bytes)
         (seed,) = machines.on(machines.client, workload.fresh_seed)
-        shuffle = partial(self.cluster.shuffle, "bench", seed, SHARDS_A_READER * len(self.who))
+        shuffle = partial(self.cluster.shuffle, "bench", seed, len(self.shards) * len(self.who))
         (job,) = machines.on(machines.client, shuffle)
         for name, read in self.ways(job).items():
             if name.startswith(only):
@@ -145,7 +160,7 @@ class Side:
         if len(self.who) == 1:
             ways["cat"] = partial(run, "cat", job)
             ways["get"] = partial(run, "get", job, "-o", self.folder / "out")
-        return ways | {f"HTTP, {n} at once": partial(download, n) for n in (SHARDS_A_READER, 1)}
+        return ways | {f"HTTP, {n} at once": partial(download, n) for n in (len(self.shards), 1)}
 
     def check(self, job: str, seed: str) -> tuple[int, list[dict[str, Any]]]:
         if (output := self.folder / "out").exists():
@@ -163,12 +178,14 @@ def main() -> None:
     parser.add_argument("--hosts", required=True, help="all machines, with commas")
     parser.add_argument("--index", type=int, required=True, help="this machine's place in them")
     parser.add_argument("--port", type=int, default=7100, help="plus the machine's index")
+    parser.add_argument("--device", help="this machine's link, to count the bytes on it")
+    parser.add_argument("--shards-each", type=int, default=4, help="for a reader")
     parser.add_argument("--gzip", action="store_true", help="compress the input files")
     parser.add_argument("--only", nargs="+", default=[""], help="the reads whose names begin so")
     parser.add_argument("--raw", action=argparse.BooleanOptionalAction, default=True)
     args = parser.parse_args()
 
-    machines = Machines(args.hosts.split(","), args.index, args.port)
+    machines = Machines(args.hosts.split(","), args.index, args.port, args.device)
     client, nodes = machines.client, machines.nodes
     patterns = {"client out": (client, nodes), "client in": (nodes, client), "all": (nodes, nodes)}
     runs = {f"raw: {name}": [machines.raw(*ends)] for name, ends in patterns.items() if args.raw}
