@@ -33,20 +33,21 @@ void Placer::Offer(const pb::UploadGrant& grant) {
     const uint64_t id = said.address().peer().id();
     const auto [entry, is_new] = workers_.try_emplace(id);
     Worker& worker = entry->second;
-    if (is_new) worker.ranks = {Rank(0, host_->Random(), id), Rank(0, turn % count, id)};
+    for (size_t hop = 0; hop < kHops; ++hop) {
+      if (is_new) worker.ranks[hop] = Rank(0, hop == 0 ? turn % count : host_->Random(), id);
+      lines_[hop].insert(worker.ranks[hop]);
+    }
     ++turn;
     worker.said = said;
     worker.offered = true;
-    lines_[0].insert(worker.ranks[0]);
-    lines_[1].insert(worker.ranks[1]);
   }
   // Uneven parts then make first copies uneven, and only further copies let a job even that out.
   may_keep_first_ = parts_ >= machines.size() && grant.copies() > 1;
 }
 
-Placer::Worker* Placer::NextInLine(bool first,
+Placer::Worker* Placer::NextInLine(size_t hop,
                                    const std::function<bool(const std::string&)>& machine_fits) {
-  const std::set<Rank>& line = lines_[first ? 1 : 0];
+  const std::set<Rank>& line = lines_[hop];
   Worker* chosen = nullptr;
   for (const auto& [bytes, tie, id] : line) {
     Worker& worker = workers_.at(id);
@@ -59,25 +60,24 @@ Placer::Worker* Placer::NextInLine(bool first,
 
 std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob,
                                              std::span<const uint64_t> failed) {
-  const bool first = blob.holders().empty();
+  const size_t hop = std::min<size_t>(blob.holders().size(), kHops - 1);
   const std::set<std::string_view> taken = MachinesOf(blob);
   std::set<std::string_view> avoided = taken;
   for (const uint64_t worker : failed) avoided.insert(workers_.at(worker).said.machine());
   const auto next_outside = [&](const std::set<std::string_view>& machines) {
-    return NextInLine(first,
-                      [&](const std::string& machine) { return !machines.contains(machine); });
+    return NextInLine(hop, [&](const std::string& machine) { return !machines.contains(machine); });
   };
   Worker* chosen = nullptr;
-  if (first && own_machine_ && may_keep_first_ && failed.empty()) {
-    chosen = NextInLine(first, [&](const std::string& machine) { return machine == own_machine_; });
+  if (hop == 0 && own_machine_ && may_keep_first_ && failed.empty()) {
+    chosen = NextInLine(hop, [&](const std::string& machine) { return machine == own_machine_; });
   }
   if (chosen == nullptr) chosen = next_outside(avoided);
   if (chosen == nullptr && !failed.empty()) chosen = next_outside(taken);
   if (chosen == nullptr) return std::nullopt;
   ++chosen->calls;
   ++calls_;
-  Give(*chosen, first, static_cast<int64_t>(blob.size()));
-  return Choice{.worker = chosen->said.address().peer().id(), .bytes = blob.size(), .first = first};
+  Give(*chosen, hop, static_cast<int64_t>(blob.size()));
+  return Choice{.worker = chosen->said.address().peer().id(), .bytes = blob.size(), .hop = hop};
 }
 
 void Placer::Settle(const Choice& choice, const Result<>& outcome) {
@@ -89,7 +89,7 @@ void Placer::Settle(const Choice& choice, const Result<>& outcome) {
     worker.failures = 0;
     return;
   }
-  Give(worker, choice.first, -static_cast<int64_t>(choice.bytes));
+  Give(worker, choice.hop, -static_cast<int64_t>(choice.bytes));
   if (host_->Now() < worker.shunned_until) return;  // Calls that fail together count once.
   worker.shunned_until = host_->Now() + 250ms * (1 << std::min(worker.failures++, 5));
 }
@@ -120,12 +120,12 @@ bool Placer::IsShunned(const Worker& worker) const {
   return worker.failures > 0 && (worker.calls > 0 || host_->Now() < worker.shunned_until);
 }
 
-void Placer::Give(Worker& worker, bool first, int64_t bytes) {
-  std::set<Rank>& line = lines_[first ? 1 : 0];
-  Rank& rank = worker.ranks[first ? 1 : 0];
+void Placer::Give(Worker& worker, size_t hop, int64_t bytes) {
+  std::set<Rank>& line = lines_[hop];
+  Rank& rank = worker.ranks[hop];
   line.erase(rank);
   std::get<0>(rank) += bytes;
-  if (!first) std::get<1>(rank) = host_->Random();
+  if (hop > 0) std::get<1>(rank) = host_->Random();
   if (worker.offered) line.insert(rank);
 }
 

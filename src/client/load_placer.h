@@ -20,15 +20,16 @@
 namespace eshuf {
 
 // A copy goes to the worker that has been given the fewest bytes, unless that one is failing or
-// lagging. First copies and further ones are counted apart, so both come out even. Among equals,
-// first copies go round the workers from a place that differs for each part, so that many small
-// parts are even together; further copies go by chance, so that no two workers are mirrors.
+// lagging. First, second and further copies are counted apart, so each kind comes out even, and so
+// does the passing on, which falls to the holder of the copy before. Among equals, first copies go
+// round the workers from a place that differs for each part, so that many small parts are even
+// together; the others go by chance, so that no two workers are mirrors.
 class Placer {
  public:
   struct Choice {
     uint64_t worker;
     uint64_t bytes;
-    bool first;
+    size_t hop;
   };
 
   Placer(Host& host, const pb::UploadRequest& upload);
@@ -65,11 +66,13 @@ class Placer {
   [[nodiscard]] std::vector<pb::Peer> Holders(const pb::Blob& blob) const;
 
  private:
+  static constexpr size_t kHops = 3;  // To the first copy, to the second, and to any other.
+
   using Rank = std::tuple<uint64_t, uint64_t, uint64_t>;  // Bytes given, tie-break, worker.
 
   struct Worker {
     pb::UploadGrant::Worker said;
-    std::array<Rank, 2> ranks;  // For further copies, and for first ones.
+    std::array<Rank, kHops> ranks;
     bool offered = false;
     bool silent = false;
     size_t calls = 0;
@@ -77,9 +80,9 @@ class Placer {
     Instant shunned_until;
   };
 
-  Worker* NextInLine(bool first, const std::function<bool(const std::string&)>& machine_fits);
+  Worker* NextInLine(size_t hop, const std::function<bool(const std::string&)>& machine_fits);
   [[nodiscard]] bool IsShunned(const Worker& worker) const;
-  void Give(Worker& worker, bool first, int64_t bytes);
+  void Give(Worker& worker, size_t hop, int64_t bytes);
 
   Host* host_;
   uint64_t start_;  // Where this part begins its round, as a fraction of 2^64.
@@ -87,7 +90,7 @@ class Placer {
   std::optional<std::string> own_machine_;
   bool may_keep_first_ = false;
   std::map<uint64_t, Worker> workers_;
-  std::array<std::set<Rank>, 2> lines_;  // Of the offered workers.
+  std::array<std::set<Rank>, kHops> lines_;  // Of the offered workers.
   size_t calls_ = 0;
 };
 

@@ -93,6 +93,7 @@ TEST_F(PlacerTest, SmallPartsThatKnowNothingOfEachOtherAreEvenTogether) {
 TEST_F(PlacerTest, FurtherCopiesAreEvenAndScattered) {
   Placer placer = MakePlacer(GrantOf(100, 25));
   std::map<uint64_t, int> copies;
+  std::map<uint64_t, int> passed_on;
   std::map<uint64_t, std::set<uint64_t>> partners;
   for (int block = 0; block < 4500; ++block) {
     const pb::Blob blob = Place(placer, 3);
@@ -103,7 +104,9 @@ TEST_F(PlacerTest, FurtherCopiesAreEvenAndScattered) {
       partners[blob.holders(0)].insert(holder);
     }
     ASSERT_EQ(machines.size(), 3);
+    ++passed_on[blob.holders(1)];
   }
+  for (const auto& [worker, count] : passed_on) EXPECT_NEAR(count, 45, 1);
   for (const auto& [worker, count] : copies) EXPECT_NEAR(count, 135, 2);
   for (const auto& [worker, others] : partners) EXPECT_GT(others.size(), 35);
 }
