@@ -19,6 +19,9 @@ constexpr int kOverdueFactor = 4;
 // When all calls are slow, only a new grant tells whether their workers are dead.
 constexpr Duration kAskIfDeadAfter = 3s;
 
+// With no call ending for this long, the load is waiting for its late ones.
+constexpr Duration kStandstill = 100ms;
+
 // Packing is in place, and the bytes may be needed again.
 Task<> SendPacked(Channel& channel, std::string_view bytes) {
   std::string frame;
@@ -128,6 +131,7 @@ Task<> BlockSender::AddCopy(uint64_t worker, pb::LoadedBlock& loaded, std::strin
                      ThrowWhenOverdue(worker, setbacks)));
   lateness_[bytes.empty() ? 0 : 1].Note(host.Now() - began);
   slow_call_ = std::max(host.Now() - began, slow_call_.value_or(0s) * 63 / 64);
+  last_success_ = host.Now();
   blob.add_holders(worker);
   loaded.add_receipts(receipt.signature());
 }
@@ -149,14 +153,17 @@ Task<> BlockSender::Call(uint64_t worker, const pb::Blob& blob, std::string_view
   receipt = answer;
 }
 
-// The same worker is asked again, since the fault is more often a connection's than its own.
+// The same worker is asked again, since the fault is more often a connection's than its own. While
+// other calls succeed, a late one has mostly met a queue, and a second would only add to that.
 Task<> BlockSender::CallWhenLate(uint64_t worker, const pb::Blob& blob, std::string_view bytes,
                                  Duration patience, pb::Receipt& receipt) {
   Host& host = session_->host();
   const Lateness& lateness = lateness_[bytes.empty() ? 0 : 1];
-  for (const Instant began = host.Now(); host.Now() < began + lateness.limit();) {
-    co_await host.Sleep(began + lateness.limit() - host.Now());
-  }
+  const auto due = [&, began = host.Now()] {
+    const Duration limit = lateness.limit();
+    return std::clamp(last_success_ + kStandstill, began + limit, began + (2 * limit));
+  };
+  while (host.Now() < due()) co_await host.Sleep(due() - host.Now());
   const Semaphore::Permit turn = co_await second_calls_.Acquire();
   co_await Call(worker, blob, bytes, patience, receipt);
 }

@@ -68,6 +68,7 @@ class BlockSender {
   Semaphore second_calls_{2};         // Few, so that they add little to a link that is merely slow.
   std::array<Lateness, 2> lateness_;  // Of calls that fetch a block, and of those that send one.
   std::optional<Duration> slow_call_;  // Near the longest of the recent successful calls.
+  Instant last_success_;
 };
 
 }  // namespace eshuf
