@@ -18,6 +18,11 @@ constexpr uint64_t kBufferBytes = 512 * kMiB;
 
 // A block waits at several links in turn, and with less some of them run dry.
 constexpr Duration kQueueing = 400ms;
+constexpr size_t kBlocksMin = 8;
+
+// Other parts fill the same queues. A client that gave way to them would leave its own link idle,
+// and end alone.
+constexpr Duration kSharedQueueing = 1200ms;
 
 // Any reader may have the window that zstd allows by default, and two at a time that of --long=31.
 constexpr uint64_t kUsualWindowBytes = 128 * kMiB;
@@ -36,7 +41,8 @@ class Pass {
         blocks_max_(std::min<size_t>(kBufferBytes / limits_.batch_bytes, 128)),
         pool_(std::max(blocks_max_ * limits_.batch_bytes,
                        BlockBlobBytesMax(part.session.memory()) + kMiB)),
-        window_(blocks_max_, kQueueing),
+        window_(WindowSize(kBlocksMin, blocks_max_,
+                           part.session.request().parts() > 1 ? kSharedQueueing : kQueueing)),
         tasks_(*host_) {}
 
   Task<> Run() {

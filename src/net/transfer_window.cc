@@ -12,15 +12,15 @@ Duration Lateness::limit() const { return usual_ ? std::max(kLateMin, *usual_ * 
 
 Task<TransferWindow::Place> TransferWindow::Enter() {
   TurnLine::Place place(line_, 0);
-  while (inside_ >= size_ || !place.first()) co_await place.Wait();
+  while (inside_ >= size_.size() || !place.first()) co_await place.Wait();
   ++inside_;
   co_return Place(this);
 }
 
-void TransferWindow::Note(Duration took) {
+void WindowSize::Note(Duration took) {
   quickest_ = std::min(quickest_, took);
   const bool prompt = took < (2 * quickest_) + queueing_;
-  size_ = std::clamp(prompt ? size_ + 1 : size_ - 1, kSizeMin, size_max_);
+  size_ = std::clamp(prompt ? size_ + 1 : size_ - 1, size_min_, size_max_);
 }
 
 }  // namespace eshuf

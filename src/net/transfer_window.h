@@ -25,6 +25,29 @@ class Lateness {
 
 // It grows while transfers take little longer than the quickest did, and shrinks when they take
 // more. Beyond that, more would only fill queues until they drop packets.
+class WindowSize {
+ public:
+  // A transfer may take twice as long as the quickest, and `queueing` more.
+  WindowSize(size_t size_min, size_t size_max, Duration queueing)
+      : size_min_(size_min),
+        size_max_(std::max(size_max, size_min)),
+        queueing_(queueing),
+        size_(size_min) {}
+
+  // For a transfer of full size that has succeeded.
+  void Note(Duration took);
+
+  [[nodiscard]] size_t size() const { return size_; }
+
+ private:
+  size_t size_min_;
+  size_t size_max_;
+  Duration queueing_;
+  size_t size_;
+  Duration quickest_ = Duration::max();
+};
+
+// Lets transfers into a window of that size.
 class TransferWindow {
  public:
   struct Leave {
@@ -35,24 +58,17 @@ class TransferWindow {
   };
   using Place = std::unique_ptr<TransferWindow, Leave>;
 
-  // A transfer may take twice as long as the quickest, and `queueing` more.
-  TransferWindow(size_t size_max, Duration queueing)
-      : size_max_(std::max(size_max, kSizeMin)), queueing_(queueing) {}
+  explicit TransferWindow(WindowSize size) : size_(size) {}
 
   // In order of arrival.
   Task<Place> Enter();
 
-  // For a transfer of full size that has succeeded, before it leaves.
-  void Note(Duration took);
+  // As WindowSize's, before the transfer leaves.
+  void Note(Duration took) { size_.Note(took); }
 
  private:
-  static constexpr size_t kSizeMin = 8;
-
-  size_t size_max_;
-  Duration queueing_;
-  size_t size_ = kSizeMin;
+  WindowSize size_;
   size_t inside_ = 0;
-  Duration quickest_ = Duration::max();
   TurnLine line_;
 };
 

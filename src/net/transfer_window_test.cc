@@ -22,7 +22,7 @@ size_t SizeOf(TransferWindow& window) {
 
 // Each transfer takes a round trip, or as long as the link needs for all that are under way.
 size_t SettledSize(Duration round_trip, Duration each) {
-  TransferWindow window(64, 100ms);
+  TransferWindow window(WindowSize(8, 64, 100ms));
   for (int transfer = 0; transfer < 100; ++transfer) {
     window.Note(std::max(round_trip, each * static_cast<int>(SizeOf(window))));
   }
