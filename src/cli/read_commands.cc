@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <filesystem>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -17,6 +18,7 @@
 #include "cli/progress_bar.h"
 #include "client/read_job.h"
 #include "client/read_verify.h"
+#include "launch/machine.h"
 #include "output/output_reader.h"
 
 namespace eshuf {
@@ -42,8 +44,11 @@ void WriteToStandardOutput(std::string_view bytes) {
 }
 
 std::unique_ptr<JobReader> OpenJob(Connection& cluster, const ReadArguments& arguments) {
-  return cluster.Run(JobReader::Open(cluster.api(), arguments.job,
-                                     {.outage_max = arguments.patience_seconds * 1s}));
+  const JobReaderOptions options{.outage_max = arguments.patience_seconds * 1s,
+                                 .is_own_host = [](const std::string& host) {
+                                   return std::ranges::any_of(Resolve(host), IsOwnAddress);
+                                 }};
+  return cluster.Run(JobReader::Open(cluster.api(), arguments.job, options));
 }
 
 std::string Fetch(Connection& cluster, std::string path, HttpQuery query = {}) {

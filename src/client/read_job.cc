@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/task_group.h"
+#include "io/address.h"
 
 namespace eshuf {
 namespace {
@@ -40,19 +41,31 @@ Task<std::unique_ptr<JobReader>> JobReader::Open(ApiClient& api, std::string job
   HttpQuery query;
   if (options.with_input_digest) query["input"] = "1";
   pb::ReadPlan plan = co_await FetchPlan(api, job, std::move(query));
-  co_return std::make_unique<JobReader>(api, std::move(job), options, std::move(plan));
+  std::set<std::string> hosts;
+  if (options.is_own_host) {
+    for (const pb::Peer& holder : plan.holders().live())
+      hosts.insert(SplitAddress(holder.address()).host);
+    co_await api.host().Offload([&] { std::erase_if(hosts, std::not_fn(options.is_own_host)); });
+  }
+  co_return std::make_unique<JobReader>(api, std::move(job), std::move(options), std::move(plan),
+                                        hosts);
 }
 
-JobReader::JobReader(ApiClient& api, std::string job, JobReaderOptions options, pb::ReadPlan plan)
+JobReader::JobReader(ApiClient& api, std::string job, JobReaderOptions options, pb::ReadPlan plan,
+                     const std::set<std::string>& own_hosts)
     : api_(&api),
       job_(std::move(job)),
-      options_(options),
+      options_(std::move(options)),
       input_digest_(plan.input()),
       layout_(std::make_shared<pb::Epoch>(plan.epoch())),
       rpc_(api.host(), plan.pass()),
       bulk_(api.host(), plan.pass()),
       reader_(rpc_, std::bind_front(&JobReader::Locate, this),
-              {.job = plan.job(), .outage_max = options.outage_max, .bulk = &bulk_}) {
+              {.job = plan.job(),
+               .outage_max = options_.outage_max,
+               .own_hosts = own_hosts,
+               .bulk = &bulk_}) {
+  if (!own_hosts.empty()) bulk_.set_address(JoinAddress({.host = *own_hosts.begin()}));
   reader_.SetPage(PageOf(std::move(plan)));
 }
 

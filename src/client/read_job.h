@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -23,9 +24,12 @@ namespace eshuf {
 
 struct JobReaderOptions {
   Duration outage_max = 120s;  // As in EpochReaderOptions.
-  size_t lane_bytes = 2 * kMiB;
-  size_t lanes = 32;
+  size_t lane_bytes = kMiB;
+  size_t lanes = 64;
   bool with_input_digest = false;
+
+  // Whether a host's name or address is this machine's. It may block, and may be left empty.
+  std::function<bool(const std::string&)> is_own_host;
 };
 
 // Is told of bytes done since its last call.
@@ -42,7 +46,8 @@ class JobReader {
   // Throws kConflict unless the job is committed, and kNotFound if there is none.
   static Task<std::unique_ptr<JobReader>> Open(ApiClient& api, std::string job,
                                                JobReaderOptions options = {});
-  JobReader(ApiClient& api, std::string job, JobReaderOptions options, pb::ReadPlan plan);
+  JobReader(ApiClient& api, std::string job, JobReaderOptions options, pb::ReadPlan plan,
+            const std::set<std::string>& own_hosts);
 
   [[nodiscard]] const EpochLayout& layout() const { return layout_; }
 

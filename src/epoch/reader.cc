@@ -1,27 +1,19 @@
 #include "epoch/reader.h"
 
 #include <algorithm>
-#include <array>
 #include <string>
-#include <tuple>
 #include <utility>
 
-#include "order/digest.h"
 #include "store/remote_blobs.h"
 
 namespace eshuf {
 namespace {
 
-// How long a holder may be silent while there is another to try, and how long it then comes last.
+// How long a holder may be silent while there is another to try.
 constexpr Duration kShortPatience = 2s;
-constexpr Duration kDistrust = 60s;
-
-// Holders share a segment by stripes, each long enough to be worth a disk's seek. Longer ones
-// would leave some links idle while several readers wait for one.
-constexpr uint64_t kStripeBytes = 2 * kMiB;
 
 // Smaller reads take about a round trip, whatever else is under way.
-constexpr size_t kLargeReadBytes = 512 * kKiB;
+constexpr size_t kLargeReadBytes = 128 * kKiB;
 
 std::map<uint64_t, const pb::Peer*> ById(
     const google::protobuf::RepeatedPtrField<pb::Peer>& peers) {
@@ -66,7 +58,10 @@ class EpochReader::Outage {
 };
 
 EpochReader::EpochReader(RpcClient& rpc, SegmentLocator locator, EpochReaderOptions options)
-    : rpc_(&rpc), locator_(std::move(locator)), options_(options), salt_(rpc.host().Random()) {}
+    : rpc_(&rpc),
+      locator_(std::move(locator)),
+      options_(std::move(options)),
+      chooser_(rpc.host(), options_.worker, options_.own_hosts) {}
 
 void EpochReader::SetPage(pb::SegmentPage page) {
   ++pages_;
@@ -162,37 +157,24 @@ Task<SegmentSlice> EpochReader::ReadRows(PlacedSegment& placed, uint64_t positio
   co_return co_await FindRecords(segment, position - placed.first_position, count, read);
 }
 
-// This worker first, then the others that have not failed lately, and the silent ones last.
-std::vector<pb::Peer> EpochReader::Rank(const PlacedSegment& placed, uint64_t offset) const {
-  std::vector<pb::Peer> holders = placed.live;
-  holders.insert(holders.end(), placed.silent.begin(), placed.silent.end());
-  const uint64_t stripe = salt_ ^ placed.segment.blob().crc() ^ (offset / kStripeBytes);
-  const Instant now = host().Now();
-  std::ranges::sort(holders, {}, [&](const pb::Peer& holder) {
-    const auto failed = failed_at_.find(holder.id());
-    const bool distrusted = failed != failed_at_.end() && now - failed->second < kDistrust;
-    const std::array draw{holder.id(), stripe};
-    return std::tuple(holder.id() != options_.worker, silent_.contains(holder.id()), distrusted,
-                      XXH3_64bits(draw.data(), sizeof draw));
-  });
-  return holders;
-}
-
 Task<> EpochReader::ReadFromAny(const PlacedSegment& placed, uint64_t offset,
                                 std::span<char> into) {
-  const std::vector<pb::Peer> holders = Rank(placed, offset);
+  std::vector<Holder> holders;
+  holders.reserve(placed.live.size() + placed.silent.size());
+  for (const pb::Peer& peer : placed.live) holders.push_back({.peer = peer});
+  for (const pb::Peer& peer : placed.silent) holders.push_back({.peer = peer, .silent = true});
   std::string cause = "none of its holders is in the cluster";
-  for (const pb::Peer& holder : holders) {
-    const bool last_hope = &holder == &holders.back() && !silent_.contains(holder.id());
+  while (!holders.empty()) {
+    HolderChooser::Turn turn(chooser_, holders, into.size() >= kLargeReadBytes);
+    const Holder* const holder = co_await turn.Await();
+    const bool last_hope = holders.size() == 1 && !holder->silent;
     const Duration patience = last_hope ? kDefaultPatience : kShortPatience;
     const Result<> read =
-        co_await Try(ReadFrom(holder, placed.segment.blob(), offset, into, patience));
-    if (read.ok()) {
-      failed_at_.erase(holder.id());
-      co_return;
-    }
-    failed_at_[holder.id()] = host().Now();
+        co_await Try(ReadFrom(holder->peer, placed.segment.blob(), offset, into, patience));
+    turn.Settle(read.ok());
+    if (read.ok()) co_return;
     cause = read.error().what();
+    holders.erase(holders.begin() + (holder - holders.data()));
   }
   throw Error(ErrorKind::kUnavailable, "no copy of records {} to {} can be had just now: {}",
               placed.first_position, placed.end_position() - 1, cause);
@@ -204,16 +186,13 @@ Task<> EpochReader::ReadFrom(const pb::Peer& holder, const pb::Blob& blob, uint6
     co_await host().Offload([&] { BlobReader(*options_.store, blob).Read(offset, into); });
     co_return;
   }
-  const bool large = into.size() >= kLargeReadBytes;
-  TransferWindow::Place place;
-  if (large) place = co_await window_.Enter();
-  const Instant began = host().Now();
-  co_await Race(host(), Fetch(holder, blob, offset, into, patience),
-                host().Sleep(lateness_.limit()));
-  if (!into.empty()) co_await Fetch(holder, blob, offset, into, patience);
-  if (!large) co_return;
-  window_.Note(host().Now() - began);
-  lateness_.Note(host().Now() - began);
+  // A connection that stands still is left for a new one. One that is only slow is not, since a
+  // new one would begin slower still.
+  const Duration usual = std::min(patience, chooser_.late_after());
+  Result<> fetched = co_await Try(Fetch(holder, blob, offset, into, usual));
+  if (fetched.Is(ErrorKind::kUnavailable))
+    fetched = co_await Try(Fetch(holder, blob, offset, into, patience));
+  fetched.value();
 }
 
 Task<> EpochReader::Fetch(const pb::Peer& holder, const pb::Blob& blob, uint64_t& offset,

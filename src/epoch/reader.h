@@ -6,16 +6,18 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/signal.h"
 #include "base/task.h"
+#include "epoch/holder_chooser.h"
 #include "epoch/layout.h"
 #include "io/host.h"
 #include "net/parallel_rpc.h"
 #include "net/rpc.h"
-#include "net/transfer_window.h"
 #include "protocol/read_requests.pb.h"
 #include "store/blob_store.h"
 #include "store/segment.h"
@@ -48,6 +50,9 @@ struct EpochReaderOptions {
   // A worker's own store and id.
   BlobStore* store = nullptr;
   uint64_t worker = 0;
+
+  // The reader's machine, as it is named in workers' addresses.
+  std::set<std::string> own_hosts;
 
   // A client's, which then carries the bytes.
   ParallelRpc* bulk = nullptr;
@@ -85,7 +90,6 @@ class EpochReader {
   Task<PlacedSegment> Locate(pb::LocateSegments place);
   Task<PlacedSegment> LocateAfter(uint64_t stale_page, pb::LocateSegments place);
   [[nodiscard]] PlacedSegment Place(int index) const;
-  [[nodiscard]] std::vector<pb::Peer> Rank(const PlacedSegment& placed, uint64_t offset) const;
   Task<> ReadFromAny(const PlacedSegment& placed, uint64_t offset, std::span<char> into);
   Task<> ReadFrom(const pb::Peer& holder, const pb::Blob& blob, uint64_t offset,
                   std::span<char> into, Duration patience);
@@ -95,9 +99,7 @@ class EpochReader {
   RpcClient* rpc_;
   SegmentLocator locator_;
   EpochReaderOptions options_;
-  uint64_t salt_;
-  TransferWindow window_{128, 100ms};
-  Lateness lateness_;
+  HolderChooser chooser_;
 
   Semaphore asking_{1};
   uint64_t pages_ = 0;
@@ -105,7 +107,6 @@ class EpochReader {
   SegmentIndex index_{page_.segments()};
   std::map<uint64_t, const pb::Peer*> live_;
   std::map<uint64_t, const pb::Peer*> silent_;
-  std::map<uint64_t, Instant> failed_at_;
 };
 
 }  // namespace eshuf

@@ -111,6 +111,16 @@ TEST_F(StoredEpoch, AnyStretchOfBytesComesInOrder) {
   }
 }
 
+TEST_F(StoredEpoch, AStreamThatHasEnoughEndsWithoutAGap) {
+  const std::string all = Joined(0, records_.size());
+  memory_.resize(40'000);
+  const Lanes lanes{.memory = memory_, .count = 4, .enough = [&] { return !bytes_.empty(); }};
+  host_->Run(StreamBytes(reader_, 0, all.size(), lanes, sink_));
+  EXPECT_GT(bytes_.size(), 0);
+  EXPECT_LE(bytes_.size(), memory_.size());
+  EXPECT_TRUE(all.starts_with(bytes_));
+}
+
 TEST_F(StoredEpoch, AnyStretchOfRecordsComesWithSizesAndNumbers) {
   for (int round = 0; round < 20; ++round) {
     const uint64_t begin = round == 0 ? 0 : random_() % 1000;

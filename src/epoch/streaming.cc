@@ -26,15 +26,21 @@ class Pipeline {
   Task<> Run(Lanes lanes, Step step) {
     const size_t lane_bytes = lanes.memory.size() / lanes.count;
     co_await ForEach(reader_->host(), lanes.count, lanes.count, [&](size_t lane) {
-      return RunLane(lanes.memory.subspan(lane * lane_bytes, lane_bytes), step);
+      return RunLane(lanes.memory.subspan(lane * lane_bytes, lane_bytes), step, lanes.enough);
     });
   }
 
   Task<> StepOfBytes(std::span<char> buffer) {
     const uint64_t begin = taken_;
-    buffer = buffer.first(std::min<uint64_t>(buffer.size(), end_ - begin));
+    PlacedSegment placed = co_await reader_->AtByte(begin);
+    if (taken_ != begin) co_return;  // Another lane took this step meanwhile.
+
+    // Steps are counted from the segment's start, so that no two of them check the same page.
+    const uint64_t offset = begin - placed.first_byte;
+    buffer = buffer.first(std::min({buffer.size() - (offset % buffer.size()), end_ - begin,
+                                    placed.segment.digest().bytes() - offset}));
     taken_ += buffer.size();
-    co_await reader_->ReadBytes(begin, buffer);
+    co_await reader_->ReadBlob(placed, offset, buffer);
     Portion portion{.bytes = View(buffer)};
     co_await MoveBytes(reader_->host(), buffer.size(), [&] { portion.crc = Crc32(portion.bytes); });
     co_await TurnOf(begin);
@@ -74,8 +80,8 @@ class Pipeline {
   }
 
   // A failure waits for its turn too, so that it does not cancel a sink at work.
-  Task<> RunLane(std::span<char> buffer, Step step) {
-    while (taken_ < end_) {
+  Task<> RunLane(std::span<char> buffer, Step step, const std::function<bool()>& enough) {
+    while (taken_ < end_ && !(enough && enough())) {
       const uint64_t begin = taken_;
       Result<> stepped = co_await Try((this->*step)(buffer));
       if (!stepped.ok()) co_await TurnOf(begin);

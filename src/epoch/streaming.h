@@ -30,6 +30,9 @@ using PortionSink = std::function<Task<>(const Portion&)>;
 struct Lanes {
   std::span<char> memory;
   size_t count = 1;
+
+  // If this is set and says yes, nothing more is asked for, and the stream ends with what was.
+  std::function<bool()> enough = nullptr;
 };
 
 // Delivers record bytes [begin, end), without rows.
