@@ -69,10 +69,13 @@ class ReadService {
 
 }  // namespace
 
-EpochReader EpochAccess::Reader(uint64_t job) {
+EpochReader EpochAccess::Reader(uint64_t job, std::set<std::string> own_hosts) {
   return {worker_->rpc,
           std::bind_front(&EpochAccess::Ask<pb::SegmentPage, pb::LocateSegments>, this),
-          {.job = job, .store = &worker_->blobs, .worker = worker_->id}};
+          {.job = job,
+           .store = &worker_->blobs,
+           .worker = worker_->id,
+           .own_hosts = std::move(own_hosts)}};
 }
 
 Task<> ServeReads(WorkerContext& worker, Listener& http_listener) {

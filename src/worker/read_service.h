@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <set>
 #include <string>
 
 #include "base/signal.h"
@@ -26,12 +28,17 @@ class EpochAccess {
   }
 
   // It uses this worker's own copies where it can, and does not wait out an outage.
-  EpochReader Reader(uint64_t job);
+  EpochReader Reader(uint64_t job, std::set<std::string> own_hosts = {});
 
   [[nodiscard]] WorkerContext& worker() const { return *worker_; }
 
+  // Counts a download for as long as the result lives.
+  [[nodiscard]] std::shared_ptr<void> CountDownload() const { return downloads_; }
+  [[nodiscard]] uint64_t downloads() const { return downloads_.use_count() - 1; }
+
  private:
   WorkerContext* worker_;
+  std::shared_ptr<void> downloads_ = std::make_shared<char>();
   Semaphore turns_{8};
 };
 
