@@ -11,9 +11,11 @@ namespace {
 constexpr Duration kDistrust = 60s;
 constexpr size_t kNearReadsMax = 2;  // At one worker.
 
+// Requests, acknowledgements and handshakes wait in the same queues as data, so these are kept
+// short. A link gets one read for each kWindowMin of the window.
 constexpr size_t kWindowMin = 8;
 constexpr size_t kWindowMax = 128;
-constexpr Duration kQueueing = 100ms;
+constexpr Duration kQueueing = 5ms;
 
 }  // namespace
 
@@ -79,7 +81,7 @@ const HolderChooser::Turn::Way& HolderChooser::BestWay(const Turn& turn) const {
 
 bool HolderChooser::Fits(const Turn::Way& way) const {
   if (way.near) return *way.reads < kNearReadsMax;
-  return in_window_ < window_.size();
+  return in_window_ < window_.size() && *way.reads < window_.size() / kWindowMin;
 }
 
 void HolderChooser::Start(Turn& turn, const Turn::Way& way) {

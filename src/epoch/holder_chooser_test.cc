@@ -74,6 +74,13 @@ TEST_F(HolderChooserTest, AFreeLinkTakesTheOldestReadThatItCanServe) {
   EXPECT_NE(newer.worker, 5);
 }
 
+TEST_F(HolderChooserTest, ALaterReadPassesThoseThatWaitForABusyLink) {
+  std::vector<uint64_t> chosen(3);
+  for (uint64_t& worker : chosen) worker = Ask({2, 3}).worker;
+  EXPECT_THAT(chosen, testing::UnorderedElementsAre(2, 3, kWaiting));
+  EXPECT_EQ(Ask({3, 4}).worker, 4);
+}
+
 TEST_F(HolderChooserTest, ReadsThatAreWaitingHeedAFailure) {
   for (int read = 0; read < 4; ++read) Ask({kOwnMachine, 2});
   End(reads_[0], false);
