@@ -386,11 +386,22 @@ def test_full_disks(lab, tmp_path):
         trial.go_on()
 
 
-def test_a_job_waits_for_room_on_the_disks_unless_it_can_never_fit(lab, tmp_path):
+def start_with_small_disks(lab):
     for machine in lab.workers:
         machine.shell(f"mount -t tmpfs -o size=20m disk {machine.folder}")
     lab.start()
-    client = Eshuf(ESHUF_URL=",".join(lab.admin.urls), ESHUF_TOKEN=lab.admin.token)
+    return Eshuf(ESHUF_URL=",".join(lab.admin.urls), ESHUF_TOKEN=lab.admin.token)
+
+
+def test_a_job_that_can_never_fit_beside_its_input_is_refused(lab, tmp_path):
+    client = start_with_small_disks(lab)
+    records = [b"%0999d\n" % number for number in range(22_000)]
+    client.run("dataset", "add", "text", write_records(tmp_path / "text.txt", records))
+    assert "can never fit" in client.fail("submit", "text", "--seed", 1)
+
+
+def test_a_job_waits_for_room_on_the_disks_unless_it_can_never_fit(lab, tmp_path):
+    client = start_with_small_disks(lab)
     records = [b"%0999d\n" % number for number in range(5000)]
     client.run("dataset", "add", "text", write_records(tmp_path / "text.txt", records))
     assert "can never fit" in client.fail("submit", *["text"] * 8, "--seed", 1)

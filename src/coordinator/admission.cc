@@ -29,6 +29,9 @@ constexpr uint64_t kJobCostBytes = kMiB;
 // In a run, a record's number and size are kept beside it.
 constexpr uint64_t kRunBytesForEachRecord = 8;
 
+// In a block, its size is.
+constexpr uint64_t kBlockBytesForEachRecord = 4;
+
 bool IsRunning(const pb::JobRecord& job) { return job.state() == pb::JobRecord::RUNNING; }
 
 // By host and size, since the workers of one host all report the disk that they share.
@@ -96,6 +99,17 @@ bool IsLarge(const Capacity& capacity, uint64_t bytes) {
 
 uint64_t PeakDiskBytes(const pb::JobRecord& job, uint32_t copies) {
   return (copies + 1) * (job.bytes() + (job.records() * kRunBytesForEachRecord));
+}
+
+uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies) {
+  uint64_t bytes = 0;
+  std::set<uint64_t> counted;
+  for (const StoredDataset& input : inputs) {
+    const pb::DatasetContents& contents = input->contents();
+    if (contents.in_place() || !counted.insert(input->id()).second) continue;
+    bytes += contents.bytes() + (contents.records() * kBlockBytesForEachRecord);
+  }
+  return copies * bytes;
 }
 
 uint64_t NextTurn(Line line, const pb::JobRecord& job) {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "catalog/catalog.pb.h"
+#include "catalog/datasets.h"
 #include "fleet/roster.h"
 
 namespace eshuf {
@@ -34,6 +35,9 @@ bool IsLarge(const Capacity& capacity, uint64_t bytes);
 
 // The disk space that a job takes at its peak: its copies, and the runs that they are made from.
 uint64_t PeakDiskBytes(const pb::JobRecord& job, uint32_t copies);
+
+// The disk space that a job's datasets take. It cannot be freed while the job needs them.
+uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies);
 
 // The queued and running jobs of one line.
 using Line = std::span<const pb::JobRecord* const>;

@@ -113,5 +113,15 @@ TEST_F(Admission, AJobThatNeedsDataRemovedHoldsUpNoOther) {
   EXPECT_TRUE(Runs(Submit("a", 1)));
 }
 
+TEST_F(Admission, AnInputTakesItsSpaceOnceAndNoneInPlace) {
+  StoredDataset stored;
+  stored.record.mutable_contents()->set_bytes(1000);
+  stored.record.mutable_contents()->set_records(10);
+  StoredDataset in_place = stored;
+  in_place.record.set_id(1);
+  in_place.record.mutable_contents()->set_in_place(true);
+  EXPECT_EQ(InputDiskBytes(std::vector{stored, in_place, stored}, 3), 3 * 1040);
+}
+
 }  // namespace
 }  // namespace eshuf

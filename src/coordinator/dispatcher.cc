@@ -99,7 +99,7 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
   job.set_large(IsLarge(capacity(), job.bytes()));
   if (job.large()) co_await board_->Refresh();
   job.set_disk_bytes(PeakDiskBytes(job, coordinator_->fleet.roster.CopiesPossible(job.copies())));
-  CheckRoom(job, team);
+  CheckRoom(job, request.inputs, team);
   Place(job);
   arrivals_.push_back(arrival);
   auto stored = co_await coordinator_->catalog.jobs.Create(job, request.inputs, std::move(quota));
@@ -107,11 +107,16 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
   co_return stored;
 }
 
-void Dispatcher::CheckRoom(const Record& job, const pb::TeamRecord& team) {
-  if (capacity().workers != 0 && job.disk_bytes() > capacity().disk_total_bytes) {
+void Dispatcher::CheckRoom(const Record& job, const std::vector<StoredDataset>& inputs,
+                           const pb::TeamRecord& team) {
+  const uint64_t input_bytes = InputDiskBytes(
+      inputs, coordinator_->fleet.roster.CopiesPossible(coordinator_->options.DocumentCopies()));
+  if (capacity().workers != 0 && job.disk_bytes() + input_bytes > capacity().disk_total_bytes) {
     throw Error(ErrorKind::kInvalid,
-                "the job can never fit: it needs {} of disk, and the workers have {} in all",
-                FormatSize(job.disk_bytes()), FormatSize(capacity().disk_total_bytes));
+                "the job can never fit: it needs {} of disk besides the {} that its input takes, "
+                "and the workers have {} in all",
+                FormatSize(job.disk_bytes()), FormatSize(input_bytes),
+                FormatSize(capacity().disk_total_bytes));
   }
   const auto of_team = [&job](const Record* other) { return other->team() == job.team(); };
   if (team.jobs_max() == 0 && std::ranges::count_if(AllJobs(), of_team) >= kActiveJobsDefault) {

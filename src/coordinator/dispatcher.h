@@ -69,7 +69,8 @@ class Dispatcher {
   };
 
   const Capacity& capacity();
-  void CheckRoom(const pb::JobRecord& job, const pb::TeamRecord& team);
+  void CheckRoom(const pb::JobRecord& job, const std::vector<StoredDataset>& inputs,
+                 const pb::TeamRecord& team);
   void Place(pb::JobRecord& job);
   void Adopt(const StoredJob& job, std::vector<StoredDataset> inputs);
   [[nodiscard]] std::vector<const pb::JobRecord*> AllJobs() const;
