@@ -123,6 +123,9 @@ class Side:
             subprocess.run(["xargs", "-0", "-n1", "-P0", "gzip", "-1"], input=files, check=True)
         first = (machines.index - who.start) * args.shards_each
         self.shards = range(first, first + args.shards_each)
+        self.turns = min(args.turns, len(who))
+        total = args.shards_each * len(who)
+        self.timed_shards = [(first + n) % total for n in range(args.shards_each * self.turns)]
 
     def measure_round(self, only: tuple[str, ...]) -> Runs:
         machines, call = self.machines, self.cluster.call
@@ -133,7 +136,7 @@ class Side:
         (job,) = machines.on(machines.client, shuffle)
         for name, read in self.ways(job).items():
             if name.startswith(only):
-                yield name, machines.time(self.who, read, self.bytes)
+                yield name, machines.time(self.who, read, self.bytes * self.turns)
         checked = machines.on(self.who, partial(self.check, job, seed))
         self.data.join_shards(shard for _, shards in sorted(checked) for shard in shards)
         machines.on(machines.client, lambda: len(call("rm", job) + call("dataset", "rm", "bench")))
@@ -144,7 +147,7 @@ class Side:
             subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
 
         def cat_shards() -> None:
-            for shard in self.shards:
+            for shard in self.timed_shards:
                 run("cat", job, "--shard", shard)
 
         urls = self.cluster.call("urls", job).decode().split()
@@ -152,8 +155,8 @@ class Side:
 
         def download(at_once: int) -> None:
             with ThreadPoolExecutor(at_once) as pool:
-                crcs = list(pool.map(crc_of_url, [urls[shard] for shard in self.shards]))
-            if crcs != [entries[shard]["crc32"] for shard in self.shards]:
+                crcs = list(pool.map(crc_of_url, [urls[shard] for shard in self.timed_shards]))
+            if crcs != [entries[shard]["crc32"] for shard in self.timed_shards]:
                 raise RuntimeError("a shard differs from the manifest")
 
         ways: dict[str, Callable[[], None]] = {"cat": cat_shards}
@@ -180,6 +183,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=7100, help="plus the machine's index")
     parser.add_argument("--device", help="this machine's link, to count the bytes on it")
     parser.add_argument("--shards-each", type=int, default=4, help="for a reader")
+    parser.add_argument("--turns", type=int, default=1, help="readers' shares that each one reads")
     parser.add_argument("--gzip", action="store_true", help="compress the input files")
     parser.add_argument("--only", nargs="+", default=[""], help="the reads whose names begin so")
     parser.add_argument("--raw", action=argparse.BooleanOptionalAction, default=True)
