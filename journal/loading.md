@@ -136,6 +136,35 @@ mirrors of each other.
 On one machine of 32 cores, with 160 workers, the event loops took a load of 9.6 GB from 3.31 s (3.11 to
 3.40) to 2.04 (1.87 to 2.05). A profile of a busy machine was mostly the kernel's new pages and copies.
 
+## Every machine at once
+
+The guess above, that copies pick their links by chance, was only partly right. In
+[the namespaces](../docs/loading.md#speed), the links' counters showed three things.
+
+- **Second calls were 3% of the bytes.** Most were for blocks that had only met a queue. A late call is now
+  repeated at once only if no other call is ending, as at the end of a load (`14d3190`).
+- **One machine sent up to 15% more than it had to.** The second copy's holder sends the third, and the two
+  kinds were evened out only together. Counted apart (`6e78c06`), the busiest sends 3 to 4% more, index included.
+- **One or two clients ended up to a second after the rest.** A machine with a queue on its way in saw slow
+  blocks and shrank its window, so its way out stood half idle. At the end it was alone, with one link.
+
+The first two saved bytes and no time, since the last client set that. Share of the wire, every run, in trials
+with the second calls turned off:
+
+| | |
+|---|---|
+| 400 ms of queue | 76, 81, 72% |
+| that, and passing over a machine with more than its share of calls (never committed) | 79, 83, 75, 75% |
+| 800 ms | 80, 82, 84, 82% |
+| 800 ms, and passing over | 87, 84, 85, 81% |
+| 1,200 ms (kept for parts, `fd77200`) | 86, 87, 85, 87% |
+
+Passing over gained too little for uneven disks. A lone client keeps 400 ms, since its own link is the
+only queue. A long queue could overrun a switch, so I cut the links' buffers from 200 ms to 10, where they
+did drop packets. The old code then reached 77, 77 and 76%, and 1,200 ms 87, 79 and 84%. In the benchmark,
+six runs each, `b79b084` loads 46 MB/s a part (44 to 47), 78% of the wire, and `ecc4811` 52 (50 to 53), 88%.
+More bytes under way also take more TCP memory, which was not measured.
+
 ## A machine that is stuck but alive
 
 Twice, loads from 100 one-core machines failed altogether after one or two of them ran out of TCP memory.

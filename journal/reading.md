@@ -116,3 +116,52 @@ reader, in one run each:
 | that, with 400 ms of queue in place of 100 | 5.97 |
 
 What is left is probably that each command starts afresh and ends on its slowest holder.
+
+## A reader on every machine
+
+That guess was a small part of it. The benchmark assumed that three quarters of the bytes cross the wire,
+and counted nothing. The links' own counters showed 0.86 to 0.94: a reader never asked whether a holder was
+on its own machine. Sampled four times a second, some links were full while others sent nothing. Holders
+were drawn by chance, and a reader's requests lay on two or three segments of 7.6 MB.
+
+In [the namespaces](../docs/loading.md#speed), MB/s for each reader, median and range of three runs, and
+the share of the wire:
+
+| | `cat --shard` | HTTP, one at a time | HTTP, two at once |
+|---|---|---|---|
+| holders by chance (`b79b084`) | 90 (88 to 91): 57% | 66 (64 to 67): 42% | 82 (81 to 83): 52% |
+| own machine first, then the least busy; one window with 100 ms of queue; workers read ahead (`b37cc67`) | 110 (107 to 113): 70% | 92 (89 to 95): 59% | not run |
+| that, with one request for each link and 5 ms of queue (`ecc4811`, kept) | 120 (116 to 120): 77% | 111 (110 to 112): 71% | 121 (118 to 127): 78% |
+
+**Fewer requests were faster.** I expected a larger window to fill the links. But requests, handshakes and
+acknowledgements wait in the same queues as data, and nearly every segment means a new connection. In a
+trace, a piece took about 25 ms on a warm connection and 60 to 170 ms on a new one, while all behind it
+waited. So a link gets more requests only while they take under twice the quickest plus 5 ms. I feared
+that so mild a reader would starve beside other traffic. Beside `bench/wire.py` on every machine it took
+8.1 s, and the old one 14.3 s (one run each).
+
+**Late is not stuck.** With smaller pieces, a lone client received 1.06 times its bytes: slow requests were
+begun again on connections that were slower still. Now only silence does that, and it receives 1.01.
+
+**A download waited on one link at a time,** for 2 MiB, and then sent them. It now runs the client's
+pipeline in idle work memory, so the worker's peak RSS stays: 51.4 to 51.7 MB, against 51.5 to 51.8. What
+was read ahead is lost when a task wants the memory or the reader stalls. After that a download may read
+ahead only a quarter of what its reader has taken since, which bounds the waste. A lone client with two
+downloads lost a little, from 117 (109 to 118) to 111 (101 to 113); with one it gained, from 81 to 103.
+
+Constants that were tried on two shards a reader, three runs each, and never committed:
+
+| | share of the wire |
+|---|---|
+| `cat`, pieces of 256 KiB, 512 KiB and 1 MiB | 72 to 73%, 71 to 76%, 72 to 76%; the largest costs least CPU |
+| `cat`, 128 MiB ahead in place of 64 | 66 to 72% |
+| HTTP, a half, three quarters and 15/16 of work memory | 61 to 62%, 66%, 66 to 70% |
+| never more than one request for a link | 75 to 81% for `cat`, 71 to 74% for HTTP; not kept, since it cannot fill a long or fast link |
+
+The target is still missed. While a `cat` runs, its link carries about 90% of the wire; each command then
+starts afresh, with cold connections. A download sees only the 27 MB that a worker of 64 MB can lend, and
+a quarter of that goes to bytes from its own machine, which need no reading ahead. Links with delay were
+not tried, since this kernel has no `netem`, and neither were workers with large segments.
+
+On one machine nothing changed: `cat` of 2.4 GB from 48 workers on 8 cores took 0.44 to 0.72 s before and
+0.44 to 0.70 s after, and a copy 0.17 to 0.32 s (six runs each).
