@@ -5,25 +5,20 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
 #include <boost/intrusive/set.hpp>
-#include <csignal>
 #include <cstdio>
 #include <exception>
 #include <nlohmann/json.hpp>
 
 #include "io/idle_meter.h"
 #include "io/machine_limits.h"
+#include "io/poller.h"
 #include "io/tcp_network.h"
 #include "io/thread_pool.h"
 
 namespace eshuf {
 namespace {
 
-namespace asio = boost::asio;
 namespace intrusive = boost::intrusive;
 
 // After this many tasks in a row, sockets and timers get a turn.
@@ -54,8 +49,8 @@ Task<> KeepFailure(Task<> task, std::exception_ptr& failure) {
   }
 }
 
-// Nearly every alarm is a timeout that never rings. Asio's timers would cost a system call each to
-// set; these only bound the loop's wait.
+// Nearly every alarm is a timeout that never rings. So they cost no system call to set, and only
+// bound the loop's wait.
 struct Alarm : intrusive::set_base_hook<intrusive::link_mode<intrusive::auto_unlink>> {
   bool operator<(const Alarm& other) const { return due < other.due; }
 
@@ -63,13 +58,13 @@ struct Alarm : intrusive::set_base_hook<intrusive::link_mode<intrusive::auto_unl
   Signal ring;
 };
 
-class AsioHost final : public RealHost {
+class LinuxHost final : public RealHost {
  public:
-  explicit AsioHost(RealHostOptions options)
+  explicit LinuxHost(RealHostOptions options)
       : log_name_(std::move(options.log_name)),
         cores_(options.cores != 0 ? options.cores : CoresAllowed()),
-        pool_(loop_, cores_ + kSpareThreads, ThreadPool::OnCancel::kWait),
-        network_(MakeTcpNetwork(*this, loop_)) {}
+        pool_(poller_, cores_ + kSpareThreads, ThreadPool::OnCancel::kWait),
+        network_(MakeTcpNetwork(*this, poller_)) {}
 
   Instant Now() override { return std::chrono::steady_clock::now(); }
 
@@ -105,19 +100,11 @@ class AsioHost final : public RealHost {
     static_cast<void>(std::fputs(line.c_str(), stderr));  // A full log disk must not stop work.
   }
 
-  Task<> Interrupted() override {
-    const auto caught = std::make_shared<Signal>();
-    asio::signal_set signals(loop_, SIGINT, SIGTERM);
-    signals.async_wait([caught](boost::system::error_code, int) { caught->NotifyAll(); });
-    co_await caught->Wait();
-  }
-
-  void Post(std::function<void()> act) override { asio::post(loop_, std::move(act)); }
+  Task<> Interrupted() override { return WaitForInterrupt(poller_); }
+  void Post(std::function<void()> act) override { poller_.Post(std::move(act)); }
 
  private:
   void RunToEnd(Task<> task) override {
-    const auto stay_open = asio::make_work_guard(loop_);
-    loop_.restart();
     std::exception_ptr failure;
     TaskGroup main(*this);
     main.Spawn(KeepFailure(std::move(task), failure));
@@ -134,11 +121,11 @@ class AsioHost final : public RealHost {
     const Instant now = Now();
     const Instant next_alarm = alarms_.empty() ? Instant::max() : alarms_.begin()->due;
     if (idle() && next_alarm > now) {
-      loop_.run_one_until(next_alarm);
+      poller_.Poll(next_alarm - now);
       return;
     }
     // Sockets go first, so that after a pause an answer that came in time beats its timeout.
-    loop_.poll();
+    poller_.Poll(0s);
     while (!alarms_.empty() && alarms_.begin()->due <= now) {
       alarms_.begin()->ring.NotifyAll();
       alarms_.erase(alarms_.begin());
@@ -148,7 +135,7 @@ class AsioHost final : public RealHost {
   std::string log_name_;
   unsigned cores_;
   IdleMeter idle_meter_;
-  asio::io_context loop_{1};
+  Poller poller_;
   intrusive::multiset<Alarm, intrusive::constant_time_size<false>> alarms_;
   ThreadPool pool_;
   std::unique_ptr<Network> network_;
@@ -158,7 +145,7 @@ class AsioHost final : public RealHost {
 
 std::unique_ptr<RealHost> RealHost::Make(RealHostOptions options) {
   AllowManyDescriptors();
-  return std::make_unique<AsioHost>(std::move(options));
+  return std::make_unique<LinuxHost>(std::move(options));
 }
 
 }  // namespace eshuf

@@ -72,17 +72,18 @@ std::vector<Endpoint> LookUp(const HostAndPort& address) {
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(Host& host, asio::io_context& loop, Descriptor socket, std::string address)
+  TcpListener(Host& host, Poller& poller, Descriptor socket, std::string address)
       : host_(&host),
-        loop_(&loop),
+        poller_(&poller),
         address_(std::move(address)),
-        socket_(loop, std::move(socket), address_) {}
+        socket_(std::move(socket)),
+        watch_(poller, socket_.get()) {}
 
   Task<std::unique_ptr<Stream>> Accept() override {
     while (true) {
       try {
         if (std::unique_ptr<Stream> stream = TryAccept()) co_return stream;
-        co_await socket_.Readable();
+        co_await watch_.Wait(watch_.reading);
         continue;
       } catch (const Error& error) {
         // Mostly a lack of descriptors or memory. The caller stays in the backlog until it passes.
@@ -98,28 +99,30 @@ class TcpListener final : public Listener {
   std::unique_ptr<Stream> TryAccept() {
     Endpoint peer;
     auto size = static_cast<socklen_t>(peer.capacity());
-    const int accepted = accept4(socket_.descriptor(), peer.data(), &size, kSocketFlags);
+    const int accepted = accept4(socket_.get(), peer.data(), &size, kSocketFlags);
+    watch_.reading.ready = accepted >= 0 || errno != EAGAIN;
     if (accepted < 0 && (errno == EAGAIN || errno == ECONNABORTED)) return nullptr;
     Descriptor socket(accepted, address_);
     failing_ = false;
     return std::make_unique<SocketStream>(
-        *loop_, std::move(socket),
+        *poller_, std::move(socket),
         JoinAddress({.host = peer.address().to_string(), .port = peer.port()}));
   }
 
   Host* host_;
-  asio::io_context* loop_;
+  Poller* poller_;
   std::string address_;
-  SocketStream socket_;
+  Descriptor socket_;
+  Poller::Watch watch_;
   bool failing_ = false;
 };
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(Host& host, asio::io_context& loop)
+  TcpNetwork(Host& host, Poller& poller)
       : host_(&host),
-        loop_(&loop),
-        lookups_(loop, kLookupThreadsMax, ThreadPool::OnCancel::kAbandon) {}
+        poller_(&poller),
+        lookups_(poller, kLookupThreadsMax, ThreadPool::OnCancel::kAbandon) {}
 
   std::unique_ptr<Listener> Listen(const std::string& address) override {
     HostAndPort local = SplitAddress(address);
@@ -131,7 +134,7 @@ class TcpNetwork final : public Network {
       throw SystemError(errno, what);
     }
     local.port = LocalEndpoint(socket.get()).port();
-    return std::make_unique<TcpListener>(*host_, *loop_, std::move(socket), JoinAddress(local));
+    return std::make_unique<TcpListener>(*host_, *poller_, std::move(socket), JoinAddress(local));
   }
 
   Task<std::unique_ptr<Stream>> Connect(std::string address) override {
@@ -175,27 +178,26 @@ class TcpNetwork final : public Network {
     if (connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
       throw SystemError(errno, address);
     }
-    SocketStream pending(*loop_, std::move(socket), address);
-    co_await pending.Writable();
+    auto pending = std::make_unique<SocketStream>(*poller_, std::move(socket), address);
+    co_await pending->Writable();
     int code = 0;
     socklen_t size = sizeof code;
-    getsockopt(pending.descriptor(), SOL_SOCKET, SO_ERROR, &code, &size);
+    getsockopt(pending->descriptor(), SOL_SOCKET, SO_ERROR, &code, &size);
     // Dialling a free port of this machine can be lent that very port, and reach itself.
-    if (code == 0 && LocalEndpoint(pending.descriptor()) == endpoint) code = ECONNREFUSED;
+    if (code == 0 && LocalEndpoint(pending->descriptor()) == endpoint) code = ECONNREFUSED;
     if (code != 0) throw SystemError(code, address);
-    // Asio never forgets an interest in writing, which would wake the loop once more for each read.
-    stream = std::make_unique<SocketStream>(*loop_, pending.Release(), address);
+    stream = std::move(pending);
   }
 
   Host* host_;
-  asio::io_context* loop_;
+  Poller* poller_;
   ThreadPool lookups_;
 };
 
 }  // namespace
 
-std::unique_ptr<Network> MakeTcpNetwork(Host& host, asio::io_context& loop) {
-  return std::make_unique<TcpNetwork>(host, loop);
+std::unique_ptr<Network> MakeTcpNetwork(Host& host, Poller& poller) {
+  return std::make_unique<TcpNetwork>(host, poller);
 }
 
 }  // namespace eshuf

@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 
 #include <string>
+#include <thread>
+#include <vector>
 
 #include "base/bytes.h"
 #include "io/address.h"
@@ -34,6 +36,12 @@ class Tcp : public testing::Test {
       all.append(piece, 0, count);
     }
     co_return all;
+  }
+
+  // The loop gets no turn meanwhile, as if the process had been stopped.
+  Task<> AnswerAndPause(std::span<const std::unique_ptr<Stream>> streams, Duration pause) {
+    for (const auto& stream : streams) co_await Write(*stream, "answer");
+    std::this_thread::sleep_for(pause);
   }
 
   Task<> CountTurns(size_t& turns) {
@@ -70,7 +78,7 @@ TEST_F(Tcp, WritesAnyNumberOfPiecesInOrder) {
 TEST_F(Tcp, CancelledWaitsLoseNoData) {
   for (int i = 0; i < 1000; ++i) host_->Run(Race(*host_, server_->Readable(), host_->Sleep(0s)));
   host_->Run(Write(*client_, "late"));
-  host_->Run(host_->Sleep(5ms));  // The abandoned request completes with nobody waiting.
+  host_->Run(host_->Sleep(5ms));  // The edge comes with nobody waiting.
   host_->Run(server_->Readable());
   client_.reset();
   EXPECT_EQ(host_->Run(ReadToEnd(*server_)), "late");
@@ -80,6 +88,25 @@ TEST_F(Tcp, ClosingWithAWaitOutstandingReachesThePeer) {
   host_->Run(Race(*host_, server_->Readable(), host_->Sleep(0s)));
   server_.reset();
   EXPECT_EQ(host_->Run(ReadToEnd(*client_)), "");
+}
+
+TEST_F(Tcp, ACloseThatArrivesWithTheLastBytesIsNotMissed) {
+  host_->Run(WriteAndClose(std::move(client_), "last"));
+  host_->Run(host_->Sleep(5ms));  // One edge tells of both.
+  EXPECT_EQ(host_->Run(Within(*host_, 60s, "the close", ReadToEnd(*server_))), "last");
+}
+
+TEST_F(Tcp, AfterAPauseEveryAnswerThatCameInTimeBeatsItsTimeout) {
+  std::vector<std::unique_ptr<Stream>> callers;
+  std::vector<std::unique_ptr<Stream>> callees;
+  for (int i = 0; i < 400; ++i) {
+    callers.push_back(std::move(Connect(listener_->address()).value()));
+    callees.push_back(host_->Run(listener_->Accept()));
+  }
+  TaskGroup waits(*host_);
+  for (const auto& caller : callers) waits.Spawn(Within(*host_, 1s, "callee", caller->Readable()));
+  waits.Spawn(AnswerAndPause(callees, 1100ms));
+  EXPECT_NO_THROW(host_->Run(waits.Join()));
 }
 
 TEST_F(Tcp, AReaderThatNeverRunsDryLetsOthersRun) {

@@ -1,7 +1,5 @@
 #include "io/thread_pool.h"
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
 #include <exception>
 #include <utility>
 
@@ -116,7 +114,7 @@ void ThreadPool::Work() {
     --busy_threads_;
     lock.unlock();
     job_ended_.notify_one();
-    boost::asio::post(*loop_, [job = std::move(job)] { job->ended.NotifyAll(); });
+    poller_->Post([job = std::move(job)] { job->ended.NotifyAll(); });
   }
 }
 

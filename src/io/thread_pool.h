@@ -3,7 +3,6 @@
 
 #include <pthread.h>
 
-#include <boost/asio/ts/netfwd.hpp>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
@@ -14,6 +13,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "io/poller.h"
 
 namespace eshuf {
 
@@ -26,8 +26,8 @@ class ThreadPool {
     kAbandon,  // Lets it run on, so it must own all that it uses.
   };
 
-  ThreadPool(boost::asio::io_context& loop, size_t threads_max, OnCancel on_cancel)
-      : loop_(&loop), threads_max_(threads_max), on_cancel_(on_cancel) {}
+  ThreadPool(Poller& poller, size_t threads_max, OnCancel on_cancel)
+      : poller_(&poller), threads_max_(threads_max), on_cancel_(on_cancel) {}
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
   ~ThreadPool();
@@ -44,7 +44,7 @@ class ThreadPool {
   void StartThread();
   void Work();
 
-  boost::asio::io_context* loop_;
+  Poller* poller_;
   size_t threads_max_;
   OnCancel on_cancel_;
   std::vector<pthread_t> threads_;
