@@ -102,6 +102,8 @@ class [[nodiscard]] Task {
     if (handle_) handle_.destroy();
   }
 
+  [[nodiscard]] bool done() const { return handle_.done(); }
+
   [[nodiscard]] bool await_ready() const { return false; }
 
   template <typename Promise>

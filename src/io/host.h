@@ -35,6 +35,7 @@ class Host : public RunQueue {
   // Seconds since 1970 by this machine's clock, which may be wrong and may jump.
   virtual int64_t UnixSeconds() = 0;
 
+  // Always waits, even for no time.
   virtual Task<> Sleep(Duration duration) = 0;
 
   // Unpredictable on a real host. It never has a part in the order of records.
@@ -69,17 +70,40 @@ Task<> Keep(Task<T> task, std::optional<Result<T>>& outcome) {
   outcome.emplace(co_await Try(std::move(task)));
 }
 
+// Runs a task beside a sleep, until either ends. It costs less than a Race, which matters because
+// nearly every wait has a limit.
+template <typename T>
+class Limited {
+ public:
+  Limited(Task<T> task, Task<> sleep) : task_(std::move(task)), sleep_(std::move(sleep)) {}
+
+  [[nodiscard]] bool await_ready() const { return false; }
+
+  // Whichever ends first resumes the caller, which must then destroy this before it next waits.
+  template <typename Promise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) {
+    sleep_.await_suspend(caller).resume();
+    return task_.await_suspend(caller);
+  }
+
+  // The task, if it ended in time.
+  Task<T>* await_resume() { return task_.done() ? &task_ : nullptr; }
+
+ private:
+  Task<T> task_;
+  Task<> sleep_;
+};
+
+inline Task<> NextNotice(Signal& signal) { co_await signal.Wait(); }
+
 }  // namespace host_internal
 
 // Runs `task`, but cancels it and throws kUnavailable after `limit`. `what` names it in the error.
 template <typename T>
 Task<T> Within(Host& host, Duration limit, std::string_view what, Task<T> task) {
-  std::optional<Result<T>> outcome;
-  co_await Race(host, host_internal::Keep(std::move(task), outcome), host.Sleep(limit));
-  if (!outcome) {
-    throw Error(ErrorKind::kUnavailable, "{}: no answer in {:.1f} s", what, Seconds(limit));
-  }
-  co_return static_cast<T>(std::move(outcome->value()));
+  host_internal::Limited<T> limited(std::move(task), host.Sleep(limit));
+  if (Task<T>* const ended = co_await limited) co_return ended->await_resume();
+  throw Error(ErrorKind::kUnavailable, "{}: no answer in {:.1f} s", what, Seconds(limit));
 }
 
 // To be awaited at once. Runs `work`, which copies or checks about `bytes`: on another core if
@@ -113,18 +137,10 @@ class [[nodiscard]] MoveBytes {
   std::optional<Task<>> offloaded_;
 };
 
-// Returns at the signal's next notice, and gives one itself after `limit`.
+// Returns at the signal's next notice, or after `limit`.
 inline Task<> WaitAtMost(Host& host, Signal& signal, Duration limit) {
-  // The caller waits on the signal itself, so no notice can slip by before a helper task starts.
-  struct Alarm {
-    static Task<> Ring(Host& host, Signal& signal, Duration limit) {
-      co_await host.Sleep(limit);
-      signal.NotifyAll();
-    }
-  };
-  TaskGroup alarm(host);
-  alarm.Spawn(Alarm::Ring(host, signal, limit));
-  co_await signal.Wait();
+  host_internal::Limited<void> limited(host_internal::NextNotice(signal), host.Sleep(limit));
+  co_await limited;
 }
 
 }  // namespace eshuf

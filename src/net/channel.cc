@@ -199,8 +199,11 @@ Task<> Channel::Drain() {
 }
 
 bool Channel::Quiet() {
+  if (!ahead_.empty()) return false;
   try {
-    return ahead_.empty() && stream_->TryRead(ahead_buffer_) == 0;
+    const std::optional<size_t> count = stream_->TryRead(ahead_buffer_);
+    ahead_ = {ahead_buffer_.data(), count.value_or(0)};
+    return count == 0;
   } catch (const Error&) {
     return false;
   }

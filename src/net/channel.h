@@ -67,6 +67,9 @@ class Channel {
   // For a channel between calls: whether the peer has neither closed it nor sent anything.
   bool Quiet();
 
+  // Waits, without a limit, until it may no longer be quiet.
+  Task<> Arrival() { return stream_->Readable(); }
+
   // Discards all that arrives until the peer closes.
   Task<> Drain();
 

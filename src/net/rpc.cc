@@ -2,6 +2,7 @@
 
 #include <array>
 #include <iterator>
+#include <optional>
 
 #include "base/crypto.h"
 #include "io/stream_io.h"
@@ -113,14 +114,26 @@ Task<> RpcServer::Serve(Listener& listener) {
   while (true) connections.Spawn(ServeConnection(co_await listener.Accept()));
 }
 
+// A worker has a thousand connections that wait here, so all else has its own frame.
 Task<> RpcServer::ServeConnection(std::unique_ptr<Stream> stream) {
   Channel channel(*host_, std::move(stream), kServerPatience);
-  const Result<> served = co_await Try(ServeCalls(channel));
-  if (served.ok() || !channel.between_frames()) co_return;
-  // Closing with unread bytes would reset the connection, and the error might never be read.
-  if ((co_await Try(channel.SendError(served.error()))).ok()) {
-    (void)co_await Try(Within(*host_, kDefaultPatience, "caller", channel.Drain()));
+  std::optional<Error> failure;
+  try {
+    const pb::Claims claims = co_await Authenticate(channel);
+    while (true) {
+      while (channel.Quiet()) co_await channel.Arrival();
+      co_await ServeCall(channel, claims);
+    }
+  } catch (const Error& error) {
+    failure = error;
   }
+  if (channel.between_frames()) (void)co_await Try(Refuse(channel, *failure));
+}
+
+Task<> RpcServer::Refuse(Channel& channel, const Error& error) {
+  co_await channel.SendError(error);
+  // Closing with unread bytes would reset the connection, and the error might never be read.
+  co_await Within(*host_, kDefaultPatience, "caller", channel.Drain());
 }
 
 Task<pb::Claims> RpcServer::Authenticate(Channel& channel) {
@@ -144,21 +157,18 @@ Task<pb::Claims> RpcServer::Authenticate(Channel& channel) {
   co_return claims;
 }
 
-Task<> RpcServer::ServeCalls(Channel& channel) {
-  const pb::Claims claims = co_await Authenticate(channel);
-  while (true) {
-    channel.set_patience(kForever);
-    const auto handler = handlers_.find(co_await channel.PeekType());
-    channel.set_patience(kServerPatience);
-    if (claims.expires() != 0 && claims.expires() < co_await TimeToJudge(claims.expires())) {
-      throw Error(ErrorKind::kDenied, "the pass has expired");
-    }
-    if (handler == handlers_.end()) {
-      throw Error(ErrorKind::kUnavailable, "this process does not know the request");
-    }
-    if (claims.has_bearer() && check_bearer_) co_await check_bearer_(claims.bearer());
-    co_await handler->second({.channel = channel, .claims = claims});
+Task<> RpcServer::ServeCall(Channel& channel, const pb::Claims& claims) {
+  channel.set_patience(kForever);
+  const auto handler = handlers_.find(co_await channel.PeekType());
+  channel.set_patience(kServerPatience);
+  if (claims.expires() != 0 && claims.expires() < co_await TimeToJudge(claims.expires())) {
+    throw Error(ErrorKind::kDenied, "the pass has expired");
   }
+  if (handler == handlers_.end()) {
+    throw Error(ErrorKind::kUnavailable, "this process does not know the request");
+  }
+  if (claims.has_bearer() && check_bearer_) co_await check_bearer_(claims.bearer());
+  co_await handler->second({.channel = channel, .claims = claims});
 }
 
 }  // namespace eshuf

@@ -181,7 +181,8 @@ class RpcServer {
 
   void Add(const Message& request, Handler handler);
   Task<pb::Claims> Authenticate(Channel& channel);
-  Task<> ServeCalls(Channel& channel);
+  Task<> ServeCall(Channel& channel, const pb::Claims& claims);
+  Task<> Refuse(Channel& channel, const Error& error);
   Task<> ServeConnection(std::unique_ptr<Stream> stream);
 
   Host* host_;
