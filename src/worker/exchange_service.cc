@@ -138,7 +138,7 @@ class ExchangeService {
     }
     job.state.job.set_attempt(request.job().attempt());
     if (!request.sources().empty()) {
-      job.state.sources = UnpackSources(request.sources());
+      job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job.slots());
       job.state.news.NotifyAll();
     }
     if (request.only_ask() && !job.tasks.contains(KeyOf(request.id()))) return nullptr;

@@ -32,6 +32,7 @@ Puller::Puller(TaskContext& task, CellRange range, std::span<char> memory)
       range_(range),
       spill_frame_(memory.last(kFrameBytes)),
       memory_(memory.first(memory.size() - kFrameBytes)),
+      have_(task.state.job.slots()),
       rotation_(host_->Random() | 1),
       begun_(host_->Now()) {}
 
@@ -58,7 +59,7 @@ Task<> Puller::Run() {
   const std::unique_ptr<uint64_t, decltype(leave)> counted(&++task_->worker.counters.pullers);
   while (true) {
     if (disk_failure_) throw Error(*disk_failure_);
-    if (have_.size() == state.job.slots()) break;
+    if (slots_in_hand_ == have_.size()) break;
     if (state.sources.version() != sources_version_ && !FollowSources()) {
       StartAfresh();
       continue;
@@ -72,39 +73,57 @@ Task<> Puller::Run() {
   if (spill_used_ > 0) host_->Log("range_spilled", "{} did not fit", FormatSize(spill_used_));
 }
 
+size_t Puller::SlotsInHand(Interval run) const {
+  return std::count(have_.begin() + run.begin, have_.begin() + run.end, true);
+}
+
+std::vector<Interval> Puller::RunsWanted(size_t listed) const {
+  std::vector<Interval> wanted;
+  for (const Interval run : task_->state.sources.runs(listed)) {
+    if (!have_[run.begin]) wanted.push_back(run);
+  }
+  return wanted;
+}
+
 // False if a run is partly in hand, which only a new driver's cuts can bring about.
 bool Puller::FollowSources() {
-  const pb::RunSources& listed = task_->state.sources;
-  std::map<uint64_t, Source> next;
-  for (const pb::RunSources::Source& offer : listed.sources()) {
-    std::vector<Interval> wanted;
-    for (const pb::SlotRange& message : offer.runs()) {
-      const Interval run = IntervalOf(message);
-      const uint32_t in_hand = have_.Overlap(run);
-      if (in_hand == 0) wanted.push_back(run);
-      if (in_hand != 0 && in_hand != run.size()) return false;
+  const SourceList& list = task_->state.sources;
+  std::list<Source> kept;
+  unasked_.clear();
+  for (uint32_t listed = 0; listed < list.size(); ++listed) {
+    for (const Interval run : list.runs(listed)) {
+      if (slots_in_hand_ > 0 && SlotsInHand(run) % run.size() != 0) return false;
     }
-    if (wanted.empty()) continue;
-    // Each puller has its own order, so that no source is asked by all at once.
-    const uint64_t turn = offer.peer().id() * rotation_;
-    const auto known = sources_.find(turn);
-    if (known != sources_.end() && known->second.busy() && !known->second.failed &&
-        std::ranges::includes(wanted, known->second.asking)) {
-      known->second.runs = std::move(wanted);
-      next.insert(sources_.extract(known));
+    const auto known = std::ranges::find(sources_, list.id(listed),
+                                         [](const Source& source) { return source.peer.id(); });
+    if (known != sources_.end() && known->busy() && !known->failed &&
+        std::ranges::includes(RunsWanted(listed), known->asking)) {
+      known->runs = RunsWanted(listed);
+      kept.splice(kept.end(), sources_, known);
     } else {
-      next.emplace(turn, Source{.peer = offer.peer(), .runs = std::move(wanted)});
+      unasked_.push_back(listed);
     }
   }
-  sources_ = std::move(next);
-  sources_version_ = listed.version();
-  sources_total_ = std::max(listed.sources_size(), 1);
+  // Each puller has its own order, so that no source is asked by all at once.
+  std::ranges::sort(unasked_, {}, [&](uint32_t listed) { return list.id(listed) * rotation_; });
+  sources_ = std::move(kept);
+  sources_version_ = list.version();
+  sources_total_ = std::max<size_t>(list.size(), 1);
   return true;
+}
+
+std::list<Puller::Source>::iterator Puller::TakeUpNext() {
+  const auto source = sources_.emplace(sources_.end(), *host_);
+  source->peer = task_->state.sources.peer(unasked_.back());
+  source->runs = RunsWanted(unasked_.back());
+  unasked_.pop_back();
+  return source;
 }
 
 void Puller::StartAfresh() {
   sources_.clear();
-  have_ = {};
+  have_.assign(have_.size(), false);
+  slots_in_hand_ = 0;
   pieces_.in_memory.clear();
   pieces_.spilled.clear();
   spilled_crcs_.clear();
@@ -132,10 +151,10 @@ bool Puller::IsOverdue(const Source& source, Instant now) const {
 }
 
 void Puller::Ask(Source& source) {
-  source.pull = std::make_unique<TaskGroup>(*host_);
+  source.pull.Cancel();
   source.asking = source.runs;
   source.answering = false;
-  source.pull->Spawn(PullFrom(source));
+  source.pull.Spawn(PullFrom(source));
 }
 
 void Puller::StartPulls() {
@@ -143,9 +162,10 @@ void Puller::StartPulls() {
   const size_t width = Width();
   size_t on_time = 0;
   size_t busy = 0;
-  for (auto entry = sources_.begin();
-       entry != sources_.end() && on_time < width && busy < width + kPullsMax;) {
-    Source& source = entry->second;
+  for (auto entry = sources_.begin(); on_time < width && busy < width + kPullsMax;) {
+    if (entry == sources_.end() && unasked_.empty()) return;
+    if (entry == sources_.end()) entry = TakeUpNext();
+    Source& source = *entry;
     if (source.runs.empty() && !source.busy()) {
       entry = sources_.erase(entry);
       continue;
@@ -168,10 +188,10 @@ void Puller::StartPulls() {
 void Puller::Report() {
   reported_ = host_->Now();
   pb::TaskStatus& status = task_->status;
-  status.set_fraction(0.9 * have_.size() / std::max(task_->state.job.slots(), 1U));
+  status.set_fraction(0.9 * slots_in_hand_ / std::max(task_->state.job.slots(), 1U));
   status.clear_stuck_on();
   status.clear_runs_missing();
-  for (const auto& [turn, source] : sources_) {
+  for (const Source& source : sources_) {
     if (source.lacks_runs) {
       for (const Interval run : source.asking) SetInterval(*status.add_runs_missing(), run);
     } else if (source.failed || IsLate(source, reported_)) {
@@ -186,8 +206,9 @@ Task<> Puller::PullFrom(Source& source) {
   source.lacks_runs = received.Is(ErrorKind::kNotFound) || received.Is(ErrorKind::kCorrupt);
   if (received.ok()) {
     for (const Interval run : source.asking) {
-      const bool is_new = have_.Add(run);
-      CHECK(is_new);
+      CHECK(SlotsInHand(run) == 0);
+      std::fill_n(have_.begin() + run.begin, run.size(), true);
+      slots_in_hand_ += run.size();
       std::erase(source.runs, run);
     }
     ++pulls_done_;

@@ -5,7 +5,7 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <list>
 #include <memory>
 #include <optional>
 #include <span>
@@ -34,6 +34,8 @@ class Puller {
 
  private:
   struct Source {
+    explicit Source(Host& host) : pull(host) {}
+
     pb::Peer peer;
     std::vector<Interval> runs;    // Those still wanted.
     std::vector<Interval> asking;  // Those of the latest pull.
@@ -43,12 +45,15 @@ class Puller {
     bool asked_again = false;
     bool failed = false;
     bool lacks_runs = false;
-    std::unique_ptr<TaskGroup> pull;
+    TaskGroup pull;
 
-    [[nodiscard]] bool busy() const { return pull && pull->running() > 0; }
+    [[nodiscard]] bool busy() const { return pull.running() > 0; }
   };
 
+  [[nodiscard]] size_t SlotsInHand(Interval run) const;
+  [[nodiscard]] std::vector<Interval> RunsWanted(size_t listed) const;
   bool FollowSources();
+  std::list<Source>::iterator TakeUpNext();
   void StartAfresh();
   [[nodiscard]] size_t Width() const;
   void StartPulls();
@@ -74,7 +79,8 @@ class Puller {
 
   Pieces pieces_;
   std::vector<uint32_t> spilled_crcs_;
-  IntervalSet have_;
+  std::vector<bool> have_;  // By slot.
+  uint32_t slots_in_hand_ = 0;
   uint64_t sources_version_ = 0;
   uint64_t rotation_;
   Instant begun_;
@@ -83,8 +89,9 @@ class Puller {
   Duration pull_time_{};
   Instant reported_;
 
-  // Those that have runs still wanted, in the order of asking.
-  std::map<uint64_t, Source> sources_;
+  // Those that have runs still wanted. Only the few that are being asked take more than an index.
+  std::vector<uint32_t> unasked_;  // In the job's list; the next is at the back.
+  std::list<Source> sources_;
 };
 
 }  // namespace eshuf

@@ -13,6 +13,7 @@
 #include "worker/context.h"
 #include "worker/fair_memory.h"
 #include "worker/kept_run.h"
+#include "worker/source_list.h"
 #include "worker/spare_files.h"
 
 namespace eshuf {
@@ -20,7 +21,7 @@ namespace eshuf {
 struct JobState {
   pb::ExchangeJob job;
   std::map<Interval, std::shared_ptr<KeptRun>> runs;
-  pb::RunSources sources;
+  SourceList sources;
   Signal news;  // The sources changed, or a pull ended.
 };
 
