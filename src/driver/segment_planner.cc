@@ -90,7 +90,8 @@ void SegmentPlanner::DispatchOrders() {
   if (std::exchange(any_may_be_free_, false)) candidates = takers;
   // Segments that pile up on a worker show that its link out is full, and it gets no more for now.
   const auto load_of = [&](uint64_t worker) {
-    return (*crew_)[worker].tasks[pb::TaskId::ORDER] + std::max(uncopied_[worker], 1U) - 1;
+    return (*crew_)[worker].tasks[pb::TaskId::ORDER] + uncopied_[worker] -
+           std::min(uncopied_[worker], sizing_.uncopied_max);
   };
   // Everyone gets one task before anyone gets two. A task beyond those that fit waits on the
   // worker, ready to go, unless the end is so near that it had better go to whoever is first.

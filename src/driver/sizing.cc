@@ -23,6 +23,11 @@ constexpr uint64_t kPartitionBytesAmple = 256 * kMiB;
 // A lost task is shared out cell by cell.
 constexpr uint64_t kCellsPerTask = 8;
 
+// Several copies at once fill a link better than one. But a worker that runs ahead of its copies by
+// much of its share takes tasks that others would end sooner.
+constexpr uint64_t kUncopiedAmple = 6;
+constexpr uint64_t kTasksForEachUncopied = 3;
+
 // The memory that all of a job's order tasks take together, but for their fixed parts.
 uint64_t OrderBytes(uint64_t records, uint64_t bytes) {
   pb::ExchangeJob job;
@@ -73,13 +78,15 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
       .partition_tasks_at_once = static_cast<uint32_t>(partitions_at_once),
       .order_tasks_at_once = static_cast<uint32_t>(at_once),
       .order_tasks = std::min(tasks_each * workers.size(), DivideUp(total, task_min)),
+      .uncopied_max = static_cast<uint32_t>(
+          std::min(DivideUp(tasks_each, kTasksForEachUncopied), kUncopiedAmple)),
       .small = small};
 }
 
 uint32_t ChooseCells(const Roster& roster, uint64_t records, uint64_t bytes) {
   const Sizing sizing = SizeJob(roster, records, bytes, /*crowded=*/false);
   // Every partition task keeps a mark and a count for each cell, in at most a tenth of its memory.
-  const uint64_t cells_max = std::min(sizing.memory.WorkBytes() / 128, uint64_t{1} << 22);
+  const uint64_t cells_max = std::min(sizing.memory.WorkBytes() / 120, uint64_t{1} << 22);
   const uint64_t per_task = std::clamp<uint64_t>(cells_max / sizing.order_tasks, 1, kCellsPerTask);
   return static_cast<uint32_t>(std::min(sizing.order_tasks * per_task, cells_max));
 }

@@ -16,7 +16,8 @@ struct Sizing {
   uint32_t partition_tasks_at_once;  // On one worker. So is the next.
   uint32_t order_tasks_at_once;
   uint64_t order_tasks;
-  bool small;  // Its tasks fit beside those of large jobs, whatever else runs.
+  uint32_t uncopied_max;  // Segments on a worker, beyond which it is given fewer order tasks.
+  bool small;             // Its tasks fit beside those of large jobs, whatever else runs.
 };
 
 // Throws kUnavailable if no worker is usable.

@@ -39,9 +39,9 @@ struct WorkerMemory {
     return std::clamp<uint64_t>(total_bytes / (64 * kMiB), 1, cores == 1 ? 1 : 3 * cores);
   }
   // For the bookkeeping of many jobs at once among a thousand peers. The smallest workers cannot
-  // spare it, and are not for clusters of that size.
+  // spare it all, and are not for clusters of that size.
   [[nodiscard]] constexpr uint64_t CrowdBytes() const {
-    return (std::clamp<uint64_t>(total_bytes, 32'000'000, 64'000'000) - 32'000'000) / 32 * 7;
+    return (std::clamp<uint64_t>(total_bytes, 24'000'000, 64'000'000) - 24'000'000) / 40 * 7;
   }
   // Runs that are kept off the disk. A small worker needs all that it has for its tasks.
   [[nodiscard]] constexpr uint64_t RunBytes() const {
