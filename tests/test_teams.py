@@ -1,7 +1,10 @@
 """Teams see and use only what is theirs or shared, and stay within their limits."""
 
+import contextlib
 import json
 import socket
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -167,6 +170,52 @@ def test_the_quota_of_bytes_holds_for_jobs_that_arrive_together(cluster, add_tea
     assert "still has" in cluster.fail("team", "rm", team.name)
     team.run("rm", next(json.loads(a.body)["job"] for a in answers if a.status == 200))
     team.shuffle("text", "again")
+
+
+def stored_bytes(team):
+    return team.json("team", "list")["teams"][0]["stored_bytes"]
+
+
+def test_each_part_counts_once_against_the_quota(cluster, add_team, text):
+    team = add_team("a", "--max-stored", "22kB")
+    for part in (0, 1, 1):
+        team.run("dataset", "add", "text", text, f"--part={part}/3")
+    assert stored_bytes(team) == 22_000
+    assert "quota" in team.fail("dataset", "add", "text", text, "--part=2/3")
+    assert "quota" in team.fail("dataset", "add", "more", text)
+    cluster.run("team", "set", team.name, "--max-stored", "33kB")
+    assert team.json("dataset", "add", "text", text, "--part=2/3")["state"] == "ready"
+    assert stored_bytes(team) == 33_000
+
+
+@pytest.mark.parametrize("fitting", [150, 200])
+def test_the_quota_of_bytes_holds_for_parts_that_arrive_together(add_team, text, fitting):
+    team = add_team("a", "--max-stored", 11_000 * fitting)
+
+    def add(part):
+        return team.attempt("dataset", "add", "text", text, f"--part={part}/200")
+
+    with ThreadPoolExecutor(200) as pool:
+        errors = [result.stderr for result in pool.map(add, range(200)) if result.returncode]
+    assert ["quota" in error for error in errors] == [True] * (200 - fitting), errors
+    assert stored_bytes(team) == 11_000 * fitting
+    assert team.datasets() == (["text"] if fitting == 200 else [])
+    team.run("dataset", "rm", "text")
+    assert stored_bytes(team) == 0
+
+
+def test_a_load_past_the_quota_is_ended_while_it_sends(add_team):
+    team = add_team("a", "--max-stored", "1MB")
+    megabytes = 0
+    with team.start("dataset", "add", "text", "-", stdin=subprocess.PIPE, bufsize=0) as load:
+        with contextlib.suppress(BrokenPipeError), load.stdin:
+            while megabytes < 200:
+                load.stdin.write(b"%0999d\n" % megabytes * 1000)
+                megabytes += 1
+                time.sleep(0.1)
+        assert b"quota" in load.stderr.read()
+    assert megabytes < 200
+    assert team.json("dataset", "list") == {"datasets": [], "uploads": []}
 
 
 def test_the_quota_of_jobs_counts_those_that_have_not_ended(start_cluster, text):

@@ -114,8 +114,8 @@ class JobApi {
     job.set_copies(coordinator_->options.copies);
     job.set_submitted(coordinator_->host.UnixSeconds());
     const Usage more{.stored_bytes = job.bytes(), .jobs = 1};
-    MetaTransaction quota = co_await CheckQuota(coordinator_->catalog.meta, caller.team, more);
-    co_return co_await dispatcher_->Submit(std::move(request), caller.team, std::move(quota));
+    Allowance quota = co_await CheckQuota(coordinator_->catalog.meta, caller.team, more);
+    co_return co_await dispatcher_->Submit(std::move(request), caller.team, std::move(quota.guard));
   }
 
   Task<HttpResponse> Get(const ApiCall& call) {

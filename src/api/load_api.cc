@@ -23,6 +23,10 @@ namespace {
 constexpr uint64_t kListBytesMax = 256 * kMiB;
 constexpr size_t kPartsFetchedAtOnce = 32;
 
+// A client renews four times in the life of a grant, and each time its quota is checked.
+constexpr std::chrono::seconds kGrantLifeUnderQuota = 8s;
+constexpr uint32_t kPartsForEachGrantLife = 100;
+
 template <typename Request>
 Request Parse(const ApiCall& call) {
   Request request;
@@ -119,7 +123,8 @@ Task<> RequireIntact(CoordinatorContext& coordinator, const StoredDataset& uploa
   }
 }
 
-void Authorize(CoordinatorContext& coordinator, const Principal& caller, pb::UploadGrant& grant) {
+void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_t parts,
+               pb::UploadGrant& grant) {
   const auto valid = std::chrono::duration_cast<std::chrono::seconds>(kUploadIdleMax);
   pb::Claims claims;
   claims.set_scope(pb::Claims::WRITE);
@@ -129,7 +134,10 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, pb::Upl
   *grant.mutable_pass() = MakePass(coordinator.options.secret, claims);
   claims.set_scope(pb::Claims::READ);
   *grant.mutable_read_pass() = MakePass(coordinator.options.secret, claims);
-  grant.set_valid_seconds(valid.count());
+  // A short grant ends a load soon after it passes the quota. Many parts must each ask less often.
+  const auto brief = kGrantLifeUnderQuota * (1 + (parts / kPartsForEachGrantLife));
+  grant.set_valid_seconds(
+      (caller.team.stored_bytes_max() == 0 ? valid : std::min(valid, brief)).count());
 
   const LoadProofs proofs(coordinator.options.secret, grant.upload());
   for (const Member* member : coordinator.fleet.roster.Usable()) {
@@ -145,6 +153,17 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, pb::Upl
   roots.set_signature(proofs.Roots(roots));
 }
 
+// Ends a load that is past the quota already. What it has sent counts once, also if it is recorded.
+Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, const pb::UploadRequest& request) {
+  if (request.bytes_sent() == 0 || team.stored_bytes_max() == 0) co_return;
+  const Usage more{.stored_bytes = request.bytes_sent()};
+  Result<Allowance> room = co_await Try(CheckQuota(catalog.meta, team, more));
+  if (room.Is(ErrorKind::kExhausted)) {
+    if (co_await catalog.datasets.Part(request.upload(), request.part())) co_return;
+  }
+  room.value();
+}
+
 Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, const ApiCall& call) {
   const auto request = Parse<pb::UploadRequest>(call);
   Roster& roster = coordinator.fleet.roster;
@@ -153,20 +172,17 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, const ApiCall& c
   pb::UploadGrant grant;
   if (request.upload() != 0) {
     co_await coordinator.catalog.datasets.KeepAlive(upload->id());
+    co_await RequireRoom(coordinator.catalog, call.caller.team, request);
   } else if (const auto part = co_await ReadRecord<pb::PartRecord>(
                  coordinator.catalog.meta,
                  keys::Of(keys::kParts, upload->id(), uint64_t{request.part()}))) {
     co_await RequireIntact(coordinator, upload, part->record);
     *grant.mutable_arrived() = co_await Arrived(coordinator, upload, request.part());
   }
-  if (request.bytes_sent() > 0 && upload->state() == pb::DatasetRecord::UPLOADING) {
-    co_await CheckQuota(coordinator.catalog.meta, call.caller.team,
-                        {.stored_bytes = request.bytes_sent()});
-  }
   grant.set_upload(upload->id());
   grant.set_memory_bytes(MemoryRange(roster).first.total_bytes);
   grant.set_copies(roster.CopiesPossible(coordinator.options.DocumentCopies()));
-  Authorize(coordinator, call.caller, grant);
+  Authorize(coordinator, call.caller, upload->parts(), grant);
   co_return Respond(grant);
 }
 
@@ -229,7 +245,8 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
   part.set_fingerprint(summary.SerializeAsString());
   *part.mutable_contents() =
       co_await Save(coordinator, upload->id(), std::move(dataset), upload->parts() == 1);
-  Result<> recorded = co_await Try(datasets.RecordPart(upload->id(), std::move(part)));
+  Result<> recorded =
+      co_await Try(datasets.RecordPart(upload->id(), std::move(part), call.caller.team));
   if (!recorded.Is(ErrorKind::kConflict)) recorded.value();
   const pb::SealReply reply = co_await Arrived(coordinator, upload, index);
   RequireSamePart(request.upload(), reply.summary(), summary);

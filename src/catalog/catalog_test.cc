@@ -7,8 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "base/task_group.h"
 #include "catalog/backup.h"
 #include "catalog/keys.h"
+#include "catalog/quota.h"
 #include "io/real_host.h"
 #include "meta/memory_meta_store.h"
 
@@ -22,14 +24,22 @@ class FragileStore final : public MetaStore {
 
   void Empty() { store_ = std::make_unique<MemoryMetaStore>(*host_); }
   void LoseNextAnswer() { lose_answer_ = true; }
+  [[nodiscard]] size_t commits() const { return commits_; }
+  [[nodiscard]] size_t reads() const { return reads_; }
 
   Task<std::optional<int64_t>> Commit(MetaTransaction transaction) override {
+    ++commits_;
+    co_await host_->Sleep(1ms);  // So that other tasks come between a read and its write.
     const std::optional<int64_t> revision = co_await store_->Commit(std::move(transaction));
     if (std::exchange(lose_answer_, false)) throw Error(ErrorKind::kUnavailable, "no answer");
     co_return revision;
   }
-  Task<std::optional<MetaEntry>> Get(std::string key) override { return store_->Get(key); }
+  Task<std::optional<MetaEntry>> Get(std::string key) override {
+    ++reads_;
+    return store_->Get(key);
+  }
   Task<MetaListing> List(std::string prefix, int64_t changed_after) override {
+    ++reads_;
     return store_->List(prefix, changed_after);
   }
   Task<int64_t> GrantLease(Duration time_to_live) override {
@@ -43,7 +53,29 @@ class FragileStore final : public MetaStore {
   Host* host_;
   std::unique_ptr<MemoryMetaStore> store_;
   bool lose_answer_ = false;
+  size_t commits_ = 0;
+  size_t reads_ = 0;
 };
+
+// A part of 10 bytes. A quota of 0 is none.
+Task<> SendPart(Catalog& catalog, uint64_t upload, uint32_t index, uint64_t quota_bytes) {
+  pb::PartRecord part;
+  part.set_index(index);
+  part.mutable_contents()->set_bytes(10);
+  pb::TeamRecord team;
+  team.set_name("team");
+  team.set_stored_bytes_max(quota_bytes);
+  return catalog.datasets.RecordPart(upload, part, team);
+}
+
+Task<> CountRefusal(Task<> sending, size_t& refused) {
+  Result<> sent = co_await Try(std::move(sending));
+  if (sent.Is(ErrorKind::kExhausted)) {
+    ++refused;
+  } else {
+    sent.value();
+  }
+}
 
 class CatalogTest : public testing::Test {
  protected:
@@ -54,7 +86,7 @@ class CatalogTest : public testing::Test {
 
   StoredDataset AddDataset(const std::string& name) {
     const uint64_t id = Run(catalog_.datasets.OpenUpload("team", name, 1))->id();
-    Run(catalog_.datasets.RecordPart(id, {}));
+    Run(catalog_.datasets.RecordPart(id, {}, {}));
     return Run(catalog_.datasets.Seal(id, {}));
   }
 
@@ -70,6 +102,8 @@ class CatalogTest : public testing::Test {
     job.record.set_state(state);
     return Run(catalog_.jobs.Update(job));
   }
+
+  uint64_t UsedBytes() { return Run(MeasureUsage(store_, "team")).stored_bytes; }
 
   bool IsFinished(uint64_t id) { return Run(catalog_.owners.TakeCensus()).IsFinished(id); }
 
@@ -108,11 +142,52 @@ TEST_F(CatalogTest, ARemovedDatasetLastsAsLongAsItsJobsAndThenLeavesNothing) {
 TEST_F(CatalogTest, OnlyAnUploadWithoutARecordedPartIsAbandoned) {
   const uint64_t empty = Run(catalog_.datasets.OpenUpload("team", "a", 2))->id();
   const uint64_t begun = Run(catalog_.datasets.OpenUpload("team", "b", 2))->id();
-  Run(catalog_.datasets.RecordPart(begun, {}));
+  Run(catalog_.datasets.RecordPart(begun, {}, {}));
   for (const uint64_t id : {empty, begun}) Run(catalog_.datasets.Abandon(id));
   EXPECT_TRUE(IsFinished(empty));
   EXPECT_FALSE(IsFinished(begun));
-  EXPECT_THROW(Run(catalog_.datasets.RecordPart(empty, {})), Error);
+  EXPECT_THROW(Run(catalog_.datasets.RecordPart(empty, {}, {})), Error);
+}
+
+TEST_F(CatalogTest, APartCountsOnceAlsoIfItCameBeforeTheQuota) {
+  const uint64_t id = Run(catalog_.datasets.OpenUpload("team", "a", 4))->id();
+  Run(SendPart(catalog_, id, 0, 30));
+  Run(SendPart(catalog_, id, 1, 0));
+  Run(SendPart(catalog_, id, 2, 30));
+  Run(SendPart(catalog_, id, 2, 30));
+  EXPECT_THROW(Run(SendPart(catalog_, id, 3, 39)), Error);
+  EXPECT_EQ(UsedBytes(), 30);
+  Run(SendPart(catalog_, id, 3, 40));
+  pb::DatasetContents whole;
+  whole.set_bytes(40);
+  Run(catalog_.datasets.Seal(id, whole));
+  EXPECT_EQ(UsedBytes(), 40);
+}
+
+TEST_F(CatalogTest, AnUploadInOnePartIsRemovedIfItPassesTheQuota) {
+  const uint64_t id = Run(catalog_.datasets.OpenUpload("team", "a", 1))->id();
+  EXPECT_THROW(Run(SendPart(catalog_, id, 0, 9)), Error);
+  EXPECT_TRUE(IsFinished(id));
+}
+
+TEST_F(CatalogTest, WithoutAQuotaAPartTakesTwoReadsAndAWrite) {
+  const uint64_t id = Run(catalog_.datasets.OpenUpload("team", "a", 2))->id();
+  const std::pair expected(store_.reads() + 2, store_.commits() + 1);
+  Run(SendPart(catalog_, id, 0, 0));
+  EXPECT_EQ(std::pair(store_.reads(), store_.commits()), expected);
+}
+
+TEST_F(CatalogTest, PartsThatArriveTogetherAtTwoCoordinatorsFillTheQuotaInFewWrites) {
+  const uint64_t id = Run(catalog_.datasets.OpenUpload("team", "a", 600))->id();
+  Catalog other(*host_, store_);
+  size_t refused = 0;
+  Run(ForEach(*host_, 1200, 1200, [&](size_t i) {  // Each is sent twice.
+    return CountRefusal(SendPart(i % 3 == 0 ? other : catalog_, id, i / 2, 5000), refused);
+  }));
+  EXPECT_EQ(refused, 200);
+  EXPECT_EQ(Run(catalog_.datasets.CountParts(id)), 500);
+  EXPECT_EQ(UsedBytes(), 5000);
+  EXPECT_LT(store_.commits(), 100);
 }
 
 TEST_F(CatalogTest, AFailedRunCannotAbandonTheUploadThatALaterOneHasResumed) {

@@ -1,8 +1,10 @@
 #include "catalog/datasets.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
+#include "base/bytes.h"
 #include "catalog/keys.h"
 #include "catalog/quota.h"
 
@@ -13,6 +15,7 @@ using Record = pb::DatasetRecord;
 
 constexpr Duration kLately = 2s;
 constexpr size_t kRecalledMax = 256;
+constexpr size_t kBatchBytesMax = 256 * kKiB;  // A part's record holds its CSV header.
 
 void ForgetOld(auto& times, Instant now) {
   std::erase_if(times, [now](const auto& time) { return now - time.second > kLately; });
@@ -23,6 +26,7 @@ std::string WithTeam(const Principal& caller, const std::string& name) {
 }
 
 std::string RecordKey(uint64_t id) { return keys::Of(keys::kDatasets, id); }
+std::string PartKey(uint64_t id, uint64_t index) { return keys::Of(keys::kParts, id, index); }
 std::string NameKey(const Record& record) {
   return keys::Of(keys::kNames, record.team(), record.name());
 }
@@ -32,10 +36,13 @@ void AddReplacement(const StoredDataset& dataset, MetaTransaction& transaction) 
   transaction.puts.push_back({RecordKey(dataset->id()), Encode(dataset.record)});
 }
 
-Task<MetaTransaction> CheckRoom(MetaStore& meta, std::string team, uint64_t bytes) {
-  const auto limits = co_await ReadRecord<pb::TeamRecord>(meta, keys::Of(keys::kTeams, team));
-  if (!limits) co_return MetaTransaction{};
-  co_return co_await CheckQuota(meta, limits->record, {.stored_bytes = bytes});
+void AddParts(uint64_t id, const std::vector<const pb::PartRecord*>& parts,
+              MetaTransaction& transaction) {
+  for (const pb::PartRecord* part : parts) {
+    transaction.conditions.push_back({PartKey(id, part->index()), 0});
+    transaction.puts.push_back({PartKey(id, part->index()), Encode(*part)});
+  }
+  transaction.deletes.push_back(keys::Of(keys::kUploads, id));
 }
 
 }  // namespace
@@ -118,36 +125,88 @@ Task<> Datasets::KeepAlive(uint64_t id) {
   co_await GetUpload(id);
 }
 
-Task<> Datasets::RecordPart(uint64_t id, pb::PartRecord part) {
-  const std::string key = keys::Of(keys::kParts, id, uint64_t{part.index()});
+// Throws if the upload cannot have it.
+Task<bool> Datasets::HasPart(const StoredDataset& upload, const pb::PartRecord& part) {
+  if (part.index() >= upload->parts()) {
+    throw Error(ErrorKind::kInvalid, "dataset {} has no part {}: they are numbered 0 to {}",
+                upload->name(), part.index(), upload->parts() - 1);
+  }
+  const std::optional<pb::PartRecord> first = co_await Part(upload->id(), part.index());
+  if (first && first->fingerprint() != part.fingerprint()) {
+    throw Error(ErrorKind::kConflict,
+                "dataset {} already exists with different records{}; a dataset never changes",
+                upload->name(),
+                upload->parts() == 1 ? "" : fmt::format(" in part {}", part.index()));
+  }
+  co_return first.has_value();
+}
+
+Task<> Datasets::RecordPart(uint64_t id, pb::PartRecord part, pb::TeamRecord team) {
+  // A refusal stands only if the part is still missing: another sending may have taken the room.
+  std::optional<Error> refusal;
   for (;;) {
     const StoredDataset upload = co_await GetUpload(id);
-    if (part.index() >= upload->parts()) {
-      throw Error(ErrorKind::kInvalid, "dataset {} has no part {}: they are numbered 0 to {}",
-                  upload->name(), part.index(), upload->parts() - 1);
+    if (co_await HasPart(upload, part)) co_return;
+    if (refusal) {
+      if (upload->parts() == 1 && !co_await Remove(upload)) continue;
+      throw Error(*refusal);
     }
-    if (const auto first = co_await ReadRecord<pb::PartRecord>(*meta_, key)) {
-      if (first->record.fingerprint() == part.fingerprint()) co_return;
-      throw Error(ErrorKind::kConflict,
-                  "dataset {} already exists with different records{}; a dataset never changes",
-                  upload->name(),
-                  upload->parts() == 1 ? "" : fmt::format(" in part {}", part.index()));
+    if (team.stored_bytes_max() == 0) {
+      MetaTransaction transaction{.conditions = {{RecordKey(id), upload.revision}}};
+      AddParts(id, {&part}, transaction);
+      if (co_await meta_->Commit(std::move(transaction))) co_return;
+    } else if (Result<> tried = co_await Try(TryWithinQuota(id, part, team));
+               tried.Is(ErrorKind::kExhausted)) {
+      refusal = tried.error();
+    } else {
+      tried.value();
     }
-    MetaTransaction transaction{.conditions = {{RecordKey(id), upload.revision}, {key, 0}},
-                                .puts = {{key, Encode(part)}},
-                                .deletes = {keys::Of(keys::kUploads, id)}};
-    if (co_await meta_->Commit(std::move(transaction))) co_return;
   }
+}
+
+// Returns once a write of the part has been tried. Only the store can say whether it is recorded.
+Task<> Datasets::TryWithinQuota(uint64_t id, const pb::PartRecord& part,
+                                const pb::TeamRecord& team) {
+  WaitingPart waiting{.upload = id, .part = &part};
+  waiting_parts_.push_back(waiting);
+  const Semaphore::Permit turn = co_await recording_.Acquire();
+  if (waiting.tried) co_return;
+  const Usage more{.stored_bytes = StoredBytes(part.contents())};
+  Allowance allowance = co_await CheckQuota(*meta_, team, more);
+  StoredDataset upload = co_await GetUpload(id);
+  pb::PartTally tally = co_await TallyParts(*meta_, upload.record);
+  const std::vector<const pb::PartRecord*> batch = TakeBatch(waiting, allowance.spare_bytes);
+  for (const pb::PartRecord* one : batch) AddToTally(*one, tally);
+  *upload.record.mutable_tally() = tally;
+  AddReplacement(upload, allowance.guard);
+  AddParts(id, batch, allowance.guard);
+  co_await meta_->Commit(std::move(allowance.guard));
+}
+
+// The first, and the waiting parts of its upload that fit beside it. Valid until the next wait.
+std::vector<const pb::PartRecord*> Datasets::TakeBatch(const WaitingPart& first,
+                                                       uint64_t spare_bytes) {
+  std::vector<const pb::PartRecord*> batch = {first.part};
+  std::set<uint32_t> indexes = {first.part->index()};
+  size_t batch_bytes = first.part->ByteSizeLong();
+  for (WaitingPart& other : waiting_parts_) {
+    if (other.tried || other.upload != first.upload) continue;
+    batch_bytes += other.part->ByteSizeLong();
+    if (batch.size() == kBatchEntries || batch_bytes > kBatchBytesMax) break;
+    const uint64_t bytes = StoredBytes(other.part->contents());
+    if (bytes > spare_bytes || !indexes.insert(other.part->index()).second) continue;
+    spare_bytes -= bytes;
+    other.tried = true;
+    batch.push_back(other.part);
+  }
+  return batch;
 }
 
 Task<StoredDataset> Datasets::Seal(uint64_t id, pb::DatasetContents contents) {
   for (;;) {
     StoredDataset upload = co_await GetUpload(id);
     if (upload->state() == Record::READY) co_return upload;
-    Result<MetaTransaction> room =
-        co_await Try(CheckRoom(*meta_, upload->team(), contents.in_place() ? 0 : contents.bytes()));
-    if (room.Is(ErrorKind::kExhausted) && !co_await Remove(upload)) continue;
-    MetaTransaction transaction = std::move(room.value());
+    MetaTransaction transaction;
     upload.record.set_state(Record::READY);
     *upload.record.mutable_contents() = contents;
     AddReplacement(upload, transaction);
@@ -167,8 +226,7 @@ Task<std::vector<pb::PartRecord>> Datasets::Parts(uint64_t id) {
 }
 
 Task<std::optional<pb::PartRecord>> Datasets::Part(uint64_t id, uint32_t index) {
-  const std::string key = keys::Of(keys::kParts, id, uint64_t{index});
-  const auto part = co_await ReadRecord<pb::PartRecord>(*meta_, key);
+  const auto part = co_await ReadRecord<pb::PartRecord>(*meta_, PartKey(id, index));
   co_return part ? std::optional(part->record) : std::nullopt;
 }
 

@@ -38,11 +38,12 @@ class Datasets {
   Task<> KeepAlive(uint64_t id);
 
   // Keeps the first part of each index, also after the seal. Throws kConflict if there is one with
-  // another fingerprint.
-  Task<> RecordPart(uint64_t id, pb::PartRecord part);
+  // another fingerprint. Throws kExhausted if `team` has no room for a new one, and then removes an
+  // upload in one part.
+  Task<> RecordPart(uint64_t id, pb::PartRecord part, pb::TeamRecord team);
 
-  // Makes the upload a dataset. If it is one already, returns that. If the team has no room for
-  // it, removes the upload and throws kExhausted.
+  // Makes the upload a dataset. If it is one already, returns that. This needs no room in the
+  // quota, since the parts count already.
   Task<StoredDataset> Seal(uint64_t id, pb::DatasetContents contents);
 
   // The parts recorded so far, by index.
@@ -86,6 +87,15 @@ class Datasets {
   Task<> Release(uint64_t id);
 
  private:
+  struct WaitingPart : UnlinkingHook {
+    uint64_t upload = 0;
+    const pb::PartRecord* part = nullptr;
+    bool tried = false;  // By the write of another.
+  };
+
+  Task<bool> HasPart(const StoredDataset& upload, const pb::PartRecord& part);
+  Task<> TryWithinQuota(uint64_t id, const pb::PartRecord& part, const pb::TeamRecord& team);
+  std::vector<const pb::PartRecord*> TakeBatch(const WaitingPart& first, uint64_t spare_bytes);
   Task<std::optional<StoredDataset>> Named(std::string team, std::string name);
   Task<StoredDataset> GetUpload(uint64_t id);
   Task<bool> TakeOver(uint64_t id, uint64_t run);
@@ -100,6 +110,10 @@ class Datasets {
   Semaphore beginning_{1};
   std::map<std::string, Instant> begun_lately_;  // By name key: when a try ended.
   std::map<uint64_t, Instant> kept_alive_lately_;
+
+  // Of the writes that one check of a quota allows, only one succeeds. So parts go in batches.
+  Semaphore recording_{1};
+  UnlinkingList<WaitingPart> waiting_parts_;
 };
 
 }  // namespace eshuf

@@ -9,14 +9,26 @@
 namespace eshuf {
 
 struct Usage {
-  uint64_t stored_bytes = 0;  // Of datasets, and of epochs that are committed or on their way.
+  uint64_t stored_bytes = 0;  // Of datasets, recorded parts, and epochs that are made or to be.
   uint64_t jobs = 0;          // Queued or running.
 };
 
+struct Allowance {
+  MetaTransaction guard;     // The beginning of a transaction that fails if the team has grown.
+  uint64_t spare_bytes = 0;  // What a quota of bytes leaves besides.
+};
+
+// What a dataset or a part counts for.
+uint64_t StoredBytes(const pb::DatasetContents& contents);
+
+void AddToTally(const pb::PartRecord& part, pb::PartTally& tally);
+
+// Of all the parts that are recorded now.
+Task<pb::PartTally> TallyParts(MetaStore& meta, pb::DatasetRecord upload);
+
 Task<Usage> MeasureUsage(MetaStore& meta, std::string team);
 
-// Throws kExhausted if the team has no room for `more`. Otherwise returns the beginning of a
-// transaction that fails if the team has grown meanwhile. A team without quotas costs nothing.
-Task<MetaTransaction> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more);
+// Throws kExhausted if the team has no room for `more`. A team without quotas costs nothing.
+Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more);
 
 }  // namespace eshuf
