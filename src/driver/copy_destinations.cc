@@ -1,5 +1,7 @@
 #include "driver/copy_destinations.h"
 
+#include <vector>
+
 namespace eshuf {
 
 void CopyDestinations::Rebuild() {
@@ -24,9 +26,10 @@ void CopyDestinations::LoadChanged(uint64_t worker) {
 
 const Member* CopyDestinations::Choose(std::span<const uint64_t> holders,
                                        const std::set<uint64_t>& failed, uint32_t cells) const {
+  const std::vector<uint64_t> failed_ids(failed.begin(), failed.end());
   for (const bool has_failed : {false, true}) {
     for (const auto& [load, worker] : rankings_.at(cells > 1 ? 1 : 0).by_load) {
-      if (failed.contains(worker->id()) == has_failed &&
+      if (roster_->SharesMachine(*worker, failed_ids) == has_failed &&
           !roster_->SharesMachine(*worker, holders)) {
         return worker;
       }

@@ -89,6 +89,16 @@ void Crew::ShunSlow(uint64_t worker, std::string_view why, bool surely) {
   fleet_.roster.BlameForSlowness(worker);
 }
 
+void Crew::ShunMachineOf(uint64_t worker, std::string_view why) {
+  std::vector<const Member*> there = Takers();
+  const size_t others = std::erase_if(there, [&](const Member* taker) {
+    return !fleet_.roster.SharesMachine(*taker, std::span(&worker, 1));
+  });
+  if (there.empty() || others <= there.size() + shunned_.size()) return;
+  for (const Member* taker : there) Shun(taker->id(), kSlowShun, false, why);
+  fleet_.roster.BlameForSlowness(worker);
+}
+
 void Crew::Relieve(uint64_t worker) {
   const size_t takers = Takers().size();
   if (!Serves(worker) || takers < 2 || relieved_until_.size() > takers / 8) return;

@@ -59,6 +59,10 @@ class Crew {
   // For long. When all are busy some always look slow, so few are shunned unless `surely`.
   void ShunSlow(uint64_t worker, std::string_view why, bool surely = false);
 
+  // Links are cut between machines, so the next worker there would fare no better. Shuns them all
+  // as slow, unless that would leave no more than half of the workers.
+  void ShunMachineOf(uint64_t worker, std::string_view why);
+
   // Its runs are made again elsewhere, which sends nothing, and it keeps its other work.
   // Few are relieved, and never all.
   void Relieve(uint64_t worker);

@@ -33,6 +33,17 @@ TEST_F(Crews, AMachineThatJobsKeepFindingSlowGetsNoNewWorkFromAnyJob) {
   EXPECT_EQ(workers_.roster.CopiesPossible(8), 8);
 }
 
+TEST_F(Crews, AFeudCostsAJobWholeMachinesButNeverHalfOfItsWorkers) {
+  for (uint64_t id = 1; id <= 8; ++id) workers_.AddWorker(id, 0, 1, /*workers_per_machine=*/2);
+  Crew crew(workers_.fleet(), 1);
+  crew.ShunMachineOf(3, "a feud");
+  EXPECT_FALSE(crew.Trusted(4));
+  EXPECT_EQ(crew.Takers().size(), 6);
+  crew.ShunMachineOf(5, "another");
+  EXPECT_EQ(crew.Takers().size(), 6);
+  EXPECT_EQ(other_job_.Takers().size(), 8);
+}
+
 TEST_F(Crews, AtMostOneMachineInEightLags) {
   AddMachines(15);
   RelieveInJobs(5, 4);

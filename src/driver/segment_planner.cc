@@ -181,9 +181,12 @@ void SegmentPlanner::Ended(Attempt& attempt) {
 void SegmentPlanner::CopyFailed(Interval range, uint64_t destination) {
   const bool again = !IsFirstCopyTry(range);
   failed_destinations_[range].insert(destination);
-  if (!again) return;
   for (const uint64_t holder : made_.at(range).holders) {
-    crew_->ShunFailing(holder, "two tries to copy from it failed");
+    crew_->feuds().Note(destination, holder);
+    if (!again) continue;
+    constexpr std::string_view kWhy = "two tries to copy from it failed";
+    if (crew_->feuds().FoesOf(holder) > 1) crew_->ShunMachineOf(holder, kWhy);
+    if (crew_->Trusted(holder)) crew_->ShunFailing(holder, kWhy);
   }
 }
 

@@ -120,7 +120,9 @@ void Stragglers::SettleFeuds(Attempts& attempts) {
     }
   }
   for (const uint64_t culprit : culprits) {
-    crew_->ShunSlow(culprit, "pulls between it and others stay stuck", true);
+    constexpr std::string_view kWhy = "pulls between it and others stay stuck";
+    crew_->ShunMachineOf(culprit, kWhy);
+    crew_->ShunSlow(culprit, kWhy, true);
   }
 }
 

@@ -16,7 +16,8 @@ struct TestFleet {
 
   TestFleet() { serving.Spawn(server.Serve(*listener)); }
 
-  void AddWorker(uint64_t id, uint64_t memory_bytes = 0, uint32_t cores = 1) {
+  void AddWorker(uint64_t id, uint64_t memory_bytes = 0, uint32_t cores = 1,
+                 uint64_t workers_per_machine = 1) {
     pb::Peer coordinator;
     coordinator.set_id(kServerId);
     coordinator.set_address(listener->address());
@@ -24,7 +25,7 @@ struct TestFleet {
     heartbeat.mutable_peer()->set_id(id);
     heartbeat.mutable_peer()->set_address(listener->address());
     heartbeat.set_name(std::to_string(id));
-    heartbeat.set_machine(std::to_string(id));
+    heartbeat.set_machine(std::to_string((id - 1) / workers_per_machine));
     heartbeat.set_memory_bytes(memory_bytes);
     heartbeat.set_cores(cores);
     host->Run(rpc.Ask<pb::HeartbeatReply>(coordinator, heartbeat, kForever));
