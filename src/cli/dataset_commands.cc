@@ -40,10 +40,7 @@ AddOptions OptionsFor(const Arguments& arguments) {
   if (slash == std::string_view::npos || !part || !parts || *part >= *parts) {
     throw Error(ErrorKind::kInvalid, "--part {}: give I/N, with I from 0 to N-1", text);
   }
-  const auto is_own = [](const std::string& host) {
-    return std::ranges::any_of(Resolve(host), IsOwnAddress);
-  };
-  return {.dataset = arguments.name, .part = *part, .parts = *parts, .is_own_host = is_own};
+  return {.dataset = arguments.name, .part = *part, .parts = *parts, .is_own_host = IsOwnHost};
 }
 
 void MakeAbsolute(Inputs& inputs) {

@@ -45,9 +45,7 @@ void WriteToStandardOutput(std::string_view bytes) {
 
 std::unique_ptr<JobReader> OpenJob(Connection& cluster, const ReadArguments& arguments) {
   const JobReaderOptions options{.outage_max = arguments.patience_seconds * 1s,
-                                 .is_own_host = [](const std::string& host) {
-                                   return std::ranges::any_of(Resolve(host), IsOwnAddress);
-                                 }};
+                                 .is_own_host = IsOwnHost};
   return cluster.Run(JobReader::Open(cluster.api(), arguments.job, options));
 }
 

@@ -39,9 +39,11 @@ bool Crew::Serves(uint64_t worker) const {
   return !relieved_until_.contains(worker) && !fleet_.roster.Lags(worker) && Trusted(worker);
 }
 
-std::tuple<bool, bool, size_t> Crew::Standing(uint64_t worker) const {
+std::tuple<bool, bool, int, size_t> Crew::Standing(uint64_t worker) const {
   if (Serves(worker)) return {};
-  return {true, !Trusted(worker), feuds_.FoesOf(worker)};
+  const Hand* const hand = Find(worker);
+  return {true, !Trusted(worker), hand != nullptr ? hand->failures_as_last_resort : 0,
+          feuds_.FoesOf(worker)};
 }
 
 const std::vector<const Member*>& Crew::Takers() {

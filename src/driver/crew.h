@@ -27,6 +27,7 @@ struct Hand {
   Instant shunned_until;
   bool failing = false;  // Why it is shunned: otherwise it is only slow.
   int failures = 0;
+  int failures_as_last_resort = 0;  // Pulls that stayed stuck on it though it was shunned.
 };
 
 class Crew {
@@ -47,7 +48,7 @@ class Crew {
   [[nodiscard]] bool Serves(uint64_t worker) const;
 
   // Lower for a worker that is a better place for a run. All that serve stand alike.
-  [[nodiscard]] std::tuple<bool, bool, size_t> Standing(uint64_t worker) const;
+  [[nodiscard]] std::tuple<bool, bool, int, size_t> Standing(uint64_t worker) const;
 
   // The trusted workers that take new data, starting from a place of this job's own.
   const std::vector<const Member*>& Takers();

@@ -115,6 +115,8 @@ void Stragglers::SettleFeuds(Attempts& attempts) {
   std::set<uint64_t> culprits;
   for (const Attempt* attempt : overdue) {
     for (const uint64_t source : attempt->status.stuck_on()) {
+      // Its runs stay there while their other holders have more foes, but those feuds may be over.
+      if (!crew_->Trusted(source)) ++(*crew_)[source].failures_as_last_resort;
       const bool worse = feuds.FoesOf(source) > feuds.FoesOf(attempt->worker);
       culprits.insert(worse && crew_->Trusted(source) ? source : attempt->worker);
     }

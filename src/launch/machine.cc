@@ -42,6 +42,8 @@ bool IsOwnAddress(const std::string& address) {
   return !socket.open(endpoint.protocol(), failure) && !socket.bind(endpoint, failure);
 }
 
+bool IsOwnHost(const std::string& host) { return std::ranges::any_of(Resolve(host), IsOwnAddress); }
+
 std::string SourceAddressTowards(const std::string& address) {
   asio::io_context loop;
   udp::socket socket(loop);

@@ -19,6 +19,9 @@ std::vector<std::string> Resolve(const std::string& host);
 // Whether one of this machine's interfaces has that numeric address.
 bool IsOwnAddress(const std::string& address);
 
+// Whether `host`, a name or an address, is this machine.
+bool IsOwnHost(const std::string& host);
+
 // The address from which this machine would reach that numeric one, or "". Sends nothing.
 std::string SourceAddressTowards(const std::string& address);
 
