@@ -13,6 +13,15 @@ namespace {
 
 constexpr Duration kPause = 500ms;
 constexpr Duration kPauseAfterFailure = 3s;
+constexpr Duration kRemovalCheckInterval = 2s;
+
+// A removed job's dataset may go too. Its rebuild would then wait for the blocks, and keep its
+// runs.
+Task<> UntilRemoved(CoordinatorContext& coordinator, Holding epoch) {
+  do {
+    co_await coordinator.host.Sleep(kRemovalCheckInterval);
+  } while (!co_await IsRemoved(coordinator, epoch));
+}
 
 }  // namespace
 
@@ -63,8 +72,9 @@ Task<> Rebuilder::Restore(uint64_t id) {
     ShuffleSpec spec = co_await FeasibleSpec(job.record);
     if (epoch.ok()) spec.cells = epoch.value()->rest().cells();
     const Mark mark(*this, id);
-    if (co_await WhileClaiming(host, catalog.meta, key, MakeAgain(job.revision, spec, lost)))
-      co_return;
+    Task<> work = Race(host, MakeAgain(job.revision, spec, lost),
+                       UntilRemoved(*coordinator_, {Holding::kEpoch, id}));
+    if (co_await WhileClaiming(host, catalog.meta, key, std::move(work))) co_return;
     while (co_await catalog.meta.Get(key)) co_await host.Sleep(kPause);
   }
 }
