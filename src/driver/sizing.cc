@@ -16,6 +16,9 @@ constexpr uint64_t kPieceBytesWanted = 128 * kKiB;
 // Below this, the pull itself costs more than its bytes.
 constexpr uint64_t kPieceBytesMin = 32 * kKiB;
 
+// With fewer, a link stands idle between its tasks, and the last ones end long after the rest.
+constexpr uint64_t kTasksForEachLink = 12;
+
 constexpr uint64_t kTaskBytesMin = kMiB;
 constexpr uint64_t kTaskBytesAmple = 64 * kMiB;
 constexpr uint64_t kPartitionBytesAmple = 256 * kMiB;
@@ -44,20 +47,29 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
   if (workers.empty()) throw Error(ErrorKind::kUnavailable, "no worker is live");
   WorkerMemory memory{UINT64_MAX};
   uint64_t cores = UINT64_MAX;
+  uint64_t link_users = 1;
   for (const Member* worker : workers) {
     memory.total_bytes = std::min(memory.total_bytes, worker->said.memory_bytes());
     cores = std::min<uint64_t>(cores, std::max(worker->said.cores(), 1U));
+    link_users = std::max<uint64_t>(link_users, worker->said.link_users());
   }
   const uint64_t room = LargeTaskBytesMax(memory);
 
-  const uint64_t task_wanted = std::max(workers.size() * kPieceBytesWanted, 4 * kMiB);
+  const uint64_t total = OrderBytes(records, bytes);
+  const uint64_t share = DivideUp(total, workers.size());
+
+  // Other workers and other jobs fill a link too. Without them, that is worth smaller pieces.
+  const uint64_t tasks_for_link = crowded ? 0 : kTasksForEachLink / link_users;
+  const uint64_t piece =
+      std::clamp(share / std::max<uint64_t>(tasks_for_link, 1) / workers.size(),
+                 tasks_for_link > 1 ? kPieceBytesMin : kPieceBytesWanted, kPieceBytesWanted);
+  const uint64_t task_wanted = std::max(workers.size() * piece, 4 * kMiB);
   const uint64_t at_once = std::clamp<uint64_t>(room / task_wanted, 1, cores + 1);
   const uint64_t task_max = std::min(((room / at_once) - OrderBytesFixed()) / 16 * 15,
                                      std::max(2 * task_wanted, kTaskBytesAmple));
-  const uint64_t total = OrderBytes(records, bytes);
-  const uint64_t share = DivideUp(total, workers.size());
   const uint64_t tasks_each =
-      std::max(DivideUp(share, task_max), std::min(4 * at_once, share / task_wanted));
+      std::max(DivideUp(share, task_max),
+               std::min(std::max(4 * at_once, tasks_for_link), share / task_wanted));
 
   // Every order task pulls from every source, so a job of middling size does not use all workers.
   // Its tasks still fit beside large ones. But if other jobs keep the workers busy, only a small

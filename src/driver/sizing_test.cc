@@ -64,6 +64,18 @@ TEST(Sizing, OnlyALongJobLetsSeveralSegmentsWaitForTheirCopies) {
   EXPECT_EQ(SizeJob(cluster.roster, 1'600'000'000, 480'000'000'000, false).uncopied_max, 6);
 }
 
+TEST(Sizing, AWorkerAloneOnItsLinkGetsMoreAndSmallerTasks) {
+  const auto tasks_each = [](uint64_t workers_per_machine, bool crowded) {
+    TestFleet cluster;
+    for (uint64_t id = 1; id <= 160; ++id)
+      cluster.AddWorker(id, 64'000'000, 1, workers_per_machine);
+    return SizeJob(cluster.roster, 32'000'000, 9'600'000'000, crowded).order_tasks / 160;
+  };
+  EXPECT_EQ(tasks_each(1, false), 12);
+  EXPECT_EQ(tasks_each(8, false), 3);
+  EXPECT_EQ(tasks_each(1, true), 3);
+}
+
 TEST(Sizing, FollowsTheSmallestWorkerAndNeedsOne) {
   TestFleet cluster;
   EXPECT_THROW(SizeJob(cluster.roster, 1, 1, false), Error);

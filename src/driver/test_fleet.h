@@ -28,6 +28,7 @@ struct TestFleet {
     heartbeat.set_machine(std::to_string((id - 1) / workers_per_machine));
     heartbeat.set_memory_bytes(memory_bytes);
     heartbeat.set_cores(cores);
+    heartbeat.set_link_users(workers_per_machine);
     host->Run(rpc.Ask<pb::HeartbeatReply>(coordinator, heartbeat, kForever));
   }
 

@@ -60,6 +60,7 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   heartbeat.set_run(run);
   heartbeat.set_memory_bytes(options.memory_bytes);
   heartbeat.set_cores(worker.host.cores());
+  heartbeat.set_link_users(options.link_users);
   const DiskSpace space = worker.disk.Space();
   heartbeat.set_disk_total_bytes(space.total_bytes);
   heartbeat.set_disk_free_bytes(space.free_bytes);
