@@ -400,6 +400,21 @@ def test_a_job_that_can_never_fit_beside_its_input_is_refused(lab, tmp_path):
     assert "can never fit" in client.fail("submit", "text", "--seed", 1)
 
 
+def test_a_load_outlasts_disks_that_are_full_for_a_while(lab, tmp_path):
+    client = start_with_small_disks(lab)
+    records = [b"%0999d\n" % number for number in range(1000)]
+    for machine in lab.workers[2:]:
+        machine.shell(f"cat /dev/zero > {machine.folder}/filler 2>/dev/null || true")
+    with client.start("dataset", "add", "text", write_records(tmp_path / "a.txt", records)) as add:
+        with pytest.raises(subprocess.TimeoutExpired):
+            add.wait(15)
+        for machine in lab.workers[2:]:
+            machine.shell(f"rm {machine.folder}/filler")
+        assert add.wait(PATIENCE_S) == 0
+    job = client.run("submit", "text", "--seed", 1, "--wait").decode().strip()
+    assert client.run("cat", job) == b"".join(reference.shuffle(records, 1))
+
+
 def test_a_job_waits_for_room_on_the_disks_unless_it_can_never_fit(lab, tmp_path):
     client = start_with_small_disks(lab)
     records = [b"%0999d\n" % number for number in range(5000)]

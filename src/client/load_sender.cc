@@ -8,7 +8,6 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kGiveUpAfter = 120s;
-constexpr Duration kGiveUpWhenFullAfter = 10s;
 constexpr Duration kCallPatience = 5s;
 
 // A call is given up for another worker once it has taken this long, and this many times as long
@@ -70,11 +69,9 @@ void Setbacks::GiveUpIfLate() {
   const Instant now = session_->host().Now();
   if (!since_) since_ = now;
   const Error& cause = session_->last_failure();
-  const Duration limit =
-      cause.kind() == ErrorKind::kExhausted ? kGiveUpWhenFullAfter : kGiveUpAfter;
-  if (now - *since_ < limit) return;
+  if (now - *since_ < kGiveUpAfter) return;
   throw Error(cause.kind(), "could not store {} copies on different machines in {:.0f} s: {}",
-              session_->grant().copies(), Seconds(limit), cause.what());
+              session_->grant().copies(), Seconds(kGiveUpAfter), cause.what());
 }
 
 Task<> BlockSender::Store(pb::LoadedBlock& loaded, std::string_view bytes) {

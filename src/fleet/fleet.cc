@@ -65,13 +65,9 @@ class Placement {
   }
 
   [[nodiscard]] Error TooFew(size_t wanted) const {
-    const bool full = failure_ && failure_->kind() == ErrorKind::kExhausted;
-    return {full ? ErrorKind::kExhausted : ErrorKind::kUnavailable,
-            "only {} of {} machines could store {} ({})",
-            blob_->holders_size(),
-            wanted,
-            blob_->name(),
-            failure_ ? failure_->what() : "no other is live and has room"};
+    return {ErrorKind::kUnavailable, "only {} of {} machines could store {} ({})",
+            blob_->holders_size(),   wanted,
+            blob_->name(),           failure_ ? failure_->what() : "no other is live and has room"};
   }
 
   Fleet fleet_;
