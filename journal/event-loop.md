@@ -3,6 +3,8 @@
 A test cluster is 1,000 processes with up to 2,000 sockets each, and most of its time goes to the
 kernel. So the loop is judged by system calls for each message and by bytes for each socket.
 
+The loop ran on Asio up to `a0e1392`, and on bare epoll since: see [the last section](#leaving-asio).
+
 ## What Asio 1.81's source showed
 
 - `async_wait` calls `epoll_ctl` every time. In return the kernel looks at the socket afresh, so a

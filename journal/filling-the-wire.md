@@ -168,3 +168,61 @@ without a cap the time is the wire's plus eshuf's own CPU time, not the larger o
 why one-core machines reach about half of the wire. At 1,000 workers a pull is about 20 kB and costs
 about 95 µs, so the cost a byte is 1.7 times that at 160. Relaying over a grid would make pulls 30
 times as large for twice the bytes. It was not built.
+
+## One worker on a link
+
+All of the above has eight workers on a link, or cores that bind. A real cluster has one worker on each
+link, and that case had only been timed where the tunnel's CPU time hid the link. It came up by accident:
+with full shares on links of 40 Mbit/s, `bench/faults.py` took 37 to 40 s for what the links can carry in 25.5.
+
+The trials below are in namespaces with 60 to 250 MB a machine, TCP BBR and queues of 200 ms, with throwaway
+switches and each link sampled a dozen times in a job. Their outputs were checked only by the commit's digest.
+Other work shared the machine. CUBIC could not be compared, since this kernel refuses it to a namespace.
+
+My guess was the pull window, which is two or three pulls here. In a closed loop with K requests a link is busy
+about K/(K+1) of the time, and the links were at two thirds. It was wrong: 6, 10 or 20 pulls raised the plateau from
+70 to 80%, and lengthened the tail by as much.
+
+### How many segments may wait for their copies
+
+A worker got no new order task while two of its segments were uncopied, so its link carried about one copy at a time.
+24 workers of 512 MB, 32 tasks each, two at once, 250 Mbit/s, a wire of 28.2 MB/s:
+
+| segments that may wait | seconds | the links' plateau |
+|---|---|---|
+| 1 | 21.7, and 25.1 as the first job | 77% |
+| 3 | 21.0, 20.3 | 79 to 82% |
+| 6 (kept) | 19.8, 19.5 | 86% |
+| 6, and 16 pulls at once | 19.6, 20.1 | 86% |
+| any number, and 16 pulls | 19.7, 19.4 | 88% |
+
+With only two tasks a worker, and 1% loss, letting three wait was worse: 14.1 and 15.3 s against 11.6 and 13.4. A quick
+worker took a third task, and sent 55 MB where the mean was 44. So the number is a third of a worker's tasks, and at
+most six (`751010d`). The full job has 86 tasks a worker.
+
+### How many tasks a link needs
+
+On real one-core machines with links of 60 Mbit/s (`4ed612c`), 10 machines took 21.6 s and 200 took 28.6. With 1% loss
+the 200 took 29.2. That loss made no difference said that TCP was not the limit. The 10 had eight tasks each, and the
+200 only three, since tasks were sized for pieces of 128 KiB. 128 namespaces at 120 Mbit/s, a wire of 12.3 MB/s, one run each:
+
+| | seconds |
+|---|---|
+| 3 tasks a worker | 13.5, and 15.0 as the first job |
+| and 16 pulls at once | 16.1 |
+| and copies go to whoever has had fewest bytes | 13.1 |
+| and three segments may wait | 12.9 |
+| all three of those | 14.2 |
+| 6 tasks, two at once, 16 pulls, six may wait | 12.3, 12.1 |
+| 12 tasks, two at once, 24 pulls, six may wait | 11.4, 11.7 |
+| as built (`415504e`): 12 tasks, two at once, four may wait, the usual window | 11.6, 11.8, 11.7, and 13.0 as the first job |
+
+Only finer tasks helped. A job ends with an order task and then its copy, alone on their links, and with three tasks that
+tail is a fifth of the job. Eight workers on a link give it 24 tasks between them, which is why they had reached 86 to 89%.
+So a link now gets twelve tasks, as far as pieces stay above 32 KiB, and heartbeats say how many workers share one. Eight
+workers to a link, a local cluster and a job in a crowd are sized as before.
+
+The price is up to four times as many pulls. That had ruled out finer tasks before, and is why they are given only to a worker
+that has its link to itself. Where the cores of such a worker bind, I estimate it at a tenth of its time; it was not measured.
+Writing several segments from one order task would give fine copies without fine pulls, and was not built. The real machines
+were not run again after this change.

@@ -116,3 +116,28 @@ The next 100,000 seeds (9fd116d) had three new failures:
 
 With one block, 13 of 100 feuds took over 30 s before and none after. Some still take over 20 s, since each of
 three rounds waits 4 s for the report and up to 6 s for the verdict.
+
+## Feuds again: machines, not workers
+
+A change to quotas shifted the draws of the one-block scenario, and its seed 59 passed the 30 s. The change was not at
+fault: with 8,000 choices of foes, the engine before it missed that limit too. The logs showed two things. Verdicts
+fell on a worker, so the work went next to its neighbour on the same machine. And a holder that nobody could copy
+from was shunned as failing, which lasts 3 s, so it was back in time to be given the same cells again.
+
+| of 8,000 jobs, those over | 10 s | 15 s | 20 s | 30 s | the longest |
+|---|---|---|---|---|---|
+| one block, before | 912 | 611 | 192 | 11 | 37.5 s |
+| a stuck pull shuns the whole machine | 910 | 258 | 128 | 10 | 37.5 s |
+| so do two failed copies, and the second goes to another machine (kept, `d049921`) | 910 | 106 | 106 | 0 | 20.8 s |
+| 13 blocks, before | 1,686 | 312 | 53 | 4 | not kept |
+| 13 blocks, after | 536 | 11 | 0 | 0 | 19.8 s |
+
+The counts before lack 13 jobs each, whose lines were garbled. Drawn seeds then found two more:
+
+| seed | what happened | cause | fix |
+|---|---|---|---|
+| 79962, in 100,000 | a job did not end | runs stayed on a machine that nobody reached, since their other holders had more foes, from partitions long over. Every puller was shunned in turn | a shunned source that pulls stay stuck on falls behind all other holders (`3754a2a`) |
+| 117999, in 300,000 | a run was never dropped | a job was removed during its rebuild, which then waited 90 s for the blocks of a dataset that was gone | a rebuild ends with its job (`4ed612c`) |
+
+For the first I thought of letting feuds expire. That was not built: runs would then move back and forth between two bad
+holders. After both fixes 300,000 seeds passed.
