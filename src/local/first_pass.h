@@ -10,6 +10,7 @@
 #include "input/input.h"
 #include "io/disk.h"
 #include "local/budget.h"
+#include "local/mapped_input.h"
 #include "local/progress.h"
 #include "local/runs.h"
 #include "local/shared_input.h"
@@ -28,7 +29,8 @@ struct FirstPass {
 
 struct Partitioned {
   std::unique_ptr<Runs> runs;
-  std::unique_ptr<Stash> blocks;  // That the runs refer to, unless their own stash has them.
+  std::unique_ptr<Stash> blocks;        // That the runs refer to, unless their own stash has them.
+  std::unique_ptr<MappedInput> mapped;  // Likewise.
   Digest digest;
   Skipped skipped;
 };

@@ -57,9 +57,10 @@ class Numbering {
 // One thread's blocks, on their way into its next run.
 class RunDraft {
  public:
-  RunDraft(Runs& runs, Numbering& numbering, unsigned thread, std::span<char> memory,
-           uint64_t block_records_max)
+  RunDraft(Runs& runs, const MappedInput* mapped, Numbering& numbering, unsigned thread,
+           std::span<char> memory, uint64_t block_records_max)
       : runs_(&runs),
+        mapped_(mapped),
         numbering_(&numbering),
         thread_(thread),
         memory_(memory),
@@ -72,7 +73,8 @@ class RunDraft {
     units_.push_back(unit);
     NumberedBlock& added =
         blocks_.emplace_back(NumberedBlock{number_in_unit, block.bytes, block.sizes});
-    stay_ = stay_ && MoveToStash(added);
+    stay_ = stay_ && WorthReferring(records_, bytes_) &&
+            (FindMapped(added, block.extent) || MoveToStash(added));
     const uint64_t copy_bytes = (stay_ ? 0 : block.bytes.size()) + block.sizes.size_bytes() + 32;
     if (copy_bytes + ScratchBytes() > free_.size()) {
       Flush();
@@ -114,9 +116,15 @@ class RunDraft {
     return PartitionScratchBytes(records_ + block_records_max_, runs_->plan().cells);
   }
 
+  bool FindMapped(NumberedBlock& block, const pb::Extent* extent) const {
+    if (mapped_ == nullptr || extent == nullptr) return false;
+    const std::optional<std::string_view> mapped = mapped_->Find(*extent, block.bytes);
+    block.bytes = mapped.value_or(block.bytes);
+    return mapped.has_value();
+  }
+
   // This is then the only time that its records are copied before they are written.
   bool MoveToStash(NumberedBlock& block) {
-    if (!WorthReferring(records_, bytes_)) return false;
     Stash& stash = runs_->stash();
     const std::optional<uint64_t> offset = stash.ReserveMemory(thread_, block.bytes.size());
     if (!offset) return false;
@@ -133,6 +141,7 @@ class RunDraft {
   }
 
   Runs* runs_;
+  const MappedInput* mapped_;  // Or null.
   Numbering* numbering_;
   unsigned thread_;
   std::span<char> memory_;
@@ -142,7 +151,7 @@ class RunDraft {
   std::vector<size_t> units_;          // Of each block.
   uint64_t records_ = 0;
   uint64_t bytes_ = 0;
-  bool stay_ = true;  // All the blocks' records are in the stash.
+  bool stay_ = true;  // All the blocks' records are mapped, or in the stash.
   size_t last_unit_ = 0;
   uint64_t footprint_ = 0;  // At the end of the last unit.
 };
@@ -162,14 +171,21 @@ uint64_t FirstRecordsMeanBytes(const Inputs& inputs) {
   }
 }
 
-Partitioned PartitionUnits(const FirstPass& pass, const Layout& layout, uint64_t records_max) {
+Partitioned PartitionUnits(const FirstPass& pass, const Layout& layout, uint64_t input_bytes,
+                           uint64_t usual_bytes) {
   // The list of units must not outgrow the memory, nor a unit a thread's share of it.
   const uint64_t unit_bytes =
       std::clamp(std::min(layout.resident_step_bytes / 4, layout.thread_bytes / 8), kUnitBytesMin,
                  kUnitBytesMax);
   const std::vector<pb::InputUnit> units = PlanUnits(pass.inputs, unit_bytes);
-  auto runs = std::make_unique<Runs>(pass.job_key, records_max, layout, pass.budget.stash_bytes(),
-                                     pass.scratch);
+  // Mapped pages count as memory, and the stash must still hold whatever cannot be referred to.
+  std::unique_ptr<MappedInput> mapped;
+  uint64_t stash_bytes = pass.budget.stash_bytes();
+  if (stash_bytes / 2 >= input_bytes && WorthReferring(1, usual_bytes)) {
+    mapped = std::make_unique<MappedInput>(pass.inputs, input_bytes);
+    stash_bytes -= std::min<uint64_t>(mapped->pages().bytes().size(), input_bytes);
+  }
+  auto runs = std::make_unique<Runs>(pass.job_key, input_bytes, layout, stash_bytes, pass.scratch);
   ReadLimits limits = pass.budget.large_limits();
   limits.record_bytes_max = std::min(limits.record_bytes_max, layout.thread_bytes / 8);
 
@@ -180,7 +196,7 @@ Partitioned PartitionUnits(const FirstPass& pass, const Layout& layout, uint64_t
     const Pages pages(layout.thread_bytes);
     std::span<char> memory = pages.bytes();
     const std::span<char> buffer = Carve<char>(memory, limits.BufferBytes());
-    RunDraft draft(*runs, numbering, thread, memory, limits.batch_bytes / 16);
+    RunDraft draft(*runs, mapped.get(), numbering, thread, memory, limits.batch_bytes / 16);
     while (const std::optional<size_t> unit = team.NextJob()) {
       const SharedInput::Reader reader{
           .limits = limits,
@@ -192,7 +208,10 @@ Partitioned PartitionUnits(const FirstPass& pass, const Layout& layout, uint64_t
     }
     draft.Flush();
   });
-  return {.runs = std::move(runs), .digest = numbering.total(), .skipped = input.Finish()};
+  return {.runs = std::move(runs),
+          .mapped = std::move(mapped),
+          .digest = numbering.total(),
+          .skipped = input.Finish()};
 }
 
 }  // namespace
@@ -215,7 +234,7 @@ Partitioned PartitionWhileReading(const FirstPass& pass, const Budget::PlainInpu
   const uint64_t usual_bytes = FirstRecordsMeanBytes(pass.inputs);
   const Layout guess =
       pass.budget.ForExchange(plain.bytes / kRecordBytesGuess, plain.bytes, usual_bytes);
-  Partitioned result = PartitionUnits(pass, guess, plain.bytes);
+  Partitioned result = PartitionUnits(pass, guess, plain.bytes, usual_bytes);
   const Digest found = result.digest;
   if (OrderFootprint(found.records / guess.cells, found.bytes / guess.cells) <=
       guess.thread_bytes * 7 / 8) {
@@ -223,7 +242,7 @@ Partitioned PartitionWhileReading(const FirstPass& pass, const Budget::PlainInpu
   }
   result = {};
   return PartitionUnits(pass, pass.budget.ForExchange(found.records, found.bytes, usual_bytes),
-                        plain.bytes);
+                        plain.bytes, usual_bytes);
 }
 
 }  // namespace eshuf

@@ -44,7 +44,9 @@ class SharedInput::UnitPass {
       repeats -= dropped;
       if (dropped == batch->sizes.size()) continue;
       input_->keys_.Add(KeysOf(*input_->format_, *batch));
-      Hand(WithoutFirst({.bytes = batch->bytes, .sizes = batch->sizes}, dropped));
+      Block block = WithoutFirst({.bytes = batch->bytes, .sizes = batch->sizes}, dropped);
+      if (dropped == 0 && batch->origins.size() == 1) block.extent = &batch->origins[0].extent;
+      Hand(block);
       const uint64_t file_bytes = std::max(file_bytes_, source->file_bytes_read());
       input_->progress_.Add(file_bytes - std::exchange(file_bytes_, file_bytes));
     }

@@ -22,6 +22,7 @@ namespace eshuf {
 struct Block {
   std::string_view bytes;
   std::span<const uint32_t> sizes;
+  const pb::Extent* extent = nullptr;  // Where they were read, if that is one known place.
 };
 
 class SharedInput {

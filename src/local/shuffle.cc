@@ -83,7 +83,12 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   ShardFolder folder{.path = draft.folder(),
                      .plan = PlanOutput(options, inputs.format, input.digest)};
   folder.written.resize(folder.plan.shards());
-  if (WriteShards(*input.runs, folder, options.progress) != input.digest) {
+  const Digest output = WriteShards(*input.runs, folder, options.progress);
+  if (input.mapped) {
+    input.mapped->CheckUnchanged();
+    ReleaseInParallel(input.mapped->pages().bytes(), budget.threads());
+  }
+  if (output != input.digest) {
     throw Error(ErrorKind::kCorrupt,
                 "the output's records differ from the input's; suspect the memory or the disk");
   }

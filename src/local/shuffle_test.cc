@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -94,6 +96,49 @@ RC_GTEST_PROP(LocalShuffle, AnyFilesShardsAndThreadsGiveTheOrderOfTheKeys, ()) {
   trial.options.memory_bytes = *rc::gen::element(uint64_t{kLeastMemory}, 70'000'000, 1'000'000'000);
   trial.options.zstd = *rc::gen::arbitrary<bool>();
   RC_ASSERT(trial.Matches(lines));
+}
+
+// With this much memory, runs refer to the files themselves.
+class MappedFiles : public testing::Test {
+ protected:
+  MappedFiles() {
+    trial_.AddInputs(lines_, 2, false);
+    trial_.options.memory_bytes = 2'000'000'000;
+  }
+
+  void ExpectRefusalAfter(const std::function<void(const std::string&)>& change) {
+    std::once_flag once;
+    trial_.options.progress = [&](std::string_view phase, uint64_t, uint64_t) {
+      if (phase != "reading") std::call_once(once, change, trial_.options.inputs[1]);
+    };
+    EXPECT_THAT([&] { ShuffleLocally(trial_.options); },
+                testing::ThrowsMessage<Error>(
+                    testing::HasSubstr(trial_.options.inputs[1] + ": the file has changed")));
+    EXPECT_FALSE(fs::exists(trial_.options.output));
+  }
+
+  Lines lines_ = MakeLines(60'000, [](size_t i) { return 20 + (i % 600); });
+  Trial trial_;
+};
+
+TEST_F(MappedFiles, GiveTheSameOrderAlsoWhenNamedTwiceOrLackingTheLastLineFeed) {
+  fs::resize_file(trial_.options.inputs[0], fs::file_size(trial_.options.inputs[0]) - 1);
+  trial_.options.inputs.push_back(trial_.options.inputs[0]);
+  Lines all = lines_;
+  all.insert(all.end(), lines_.begin(), lines_.begin() + 30'000);
+  EXPECT_TRUE(trial_.Matches(all));
+}
+
+TEST_F(MappedFiles, OneThatIsCutShortAfterItWasReadFailsTheShuffleByName) {
+  ExpectRefusalAfter([](const std::string& path) { fs::resize_file(path, 100); });
+}
+
+TEST_F(MappedFiles, SoDoesOneThatIsWrittenOver) {
+  ExpectRefusalAfter([](const std::string& path) {
+    const fs::file_time_type before = fs::last_write_time(path);
+    std::fstream(path, std::ios::in | std::ios::out) << "other";
+    fs::last_write_time(path, before + std::chrono::seconds(1));  // However coarse the clock is.
+  });
 }
 
 class PlainOrGzip : public testing::TestWithParam<bool> {};

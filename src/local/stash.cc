@@ -85,22 +85,25 @@ uint64_t Stash::spilled_bytes() const {
   return bytes;
 }
 
-void Stash::OnEachThread(const std::function<void(unsigned)>& work) {
-  ThreadTeam(shares_.size()).Run(shares_.size(), work);
-}
-
 void Stash::ReleaseFiles() {
-  if (spilled_bytes() > 0) OnEachThread([this](unsigned thread) { shares_[thread].file.reset(); });
+  if (spilled_bytes() == 0) return;
+  ThreadTeam(shares_.size()).Run(shares_.size(), [this](unsigned thread) {
+    shares_[thread].file.reset();
+  });
 }
 
 void Stash::Release() {
   ReleaseFiles();
+  ReleaseInParallel(memory_.bytes().first(used_bytes_), shares_.size());
+}
+
+void ReleaseInParallel(std::span<char> pages, unsigned threads) {
   constexpr uint64_t kSliceBytes = 64 * kMiB;
-  const uint64_t slices = used_bytes_ / kSliceBytes;
-  if (slices == 0) return;
-  OnEachThread([&](unsigned thread) {
-    for (uint64_t slice = thread; slice < slices; slice += shares_.size()) {
-      madvise(InMemory(slice * kSliceBytes), kSliceBytes, MADV_DONTNEED);
+  if (pages.size() < kSliceBytes) return;
+  ThreadTeam team(pages.size() / kSliceBytes);
+  team.Run(threads, [&](unsigned /*thread*/) {
+    while (const std::optional<size_t> slice = team.NextJob()) {
+      madvise(&pages[*slice * kSliceBytes], kSliceBytes, MADV_DONTNEED);
     }
   });
 }

@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -54,7 +53,6 @@ class Stash final : public File {
   };
 
   std::optional<uint64_t> Claim(uint64_t bytes);
-  void OnEachThread(const std::function<void(unsigned)>& work);
 
   Pages memory_;
   uint64_t slab_bytes_;
@@ -62,5 +60,8 @@ class Stash final : public File {
   Disk* scratch_;
   std::vector<Share> shares_;
 };
+
+// Gives most of `pages` back to the kernel, which is slow on one thread.
+void ReleaseInParallel(std::span<char> pages, unsigned threads);
 
 }  // namespace eshuf
