@@ -129,8 +129,9 @@ showed two things that no client sees:
 
 ## The same check with a smaller work pool
 
-docs/guarantees.md has this run, at `e540cf6`. It had the same load and the same 23 kinds of fault in the same
-order; their targets and lengths were chosen anew. It was run once, and neither finding is fixed.
+This run, at `e540cf6`, had the same load and the same 23 kinds of fault in the same order; their targets and
+lengths were chosen anew. It was run once, on 100 machines of 8 workers: 6,046 jobs, 32,049 reads and three
+violations.
 
 - **The smaller pool moved the median and not the worst.** The median fell by 3.4 MB, and the highest peak
   rose, to 65,052,672 bytes. No worker had passed 55.6 MB before either power loss of all. After the second came two
@@ -147,3 +148,26 @@ order; their targets and lengths were chosen anew. It was run once, and neither 
   while a named host was paused. It was applied as the host woke, by when the last part had arrived, and its team
   never learnt the job's name. That is the limit "No answer". The job passed `eshuf verify`, and 20 s after its
   removal no blob was left.
+
+## A load that gave up on a full disk
+
+A small rehearsal of the next run, at `415504e`, had three machines, 24 workers and three teams. Its 577 jobs
+and 2,264 reads held one violation, of promise 11. With one machine's disk full, `dataset add` gave up after
+0.5 s, because its list of blocks could not be stored on three machines. A large cluster hides this, since it
+has a machine to spare. Since `2516068` a load waits out full disks as it does other faults.
+
+## The check after the fixes
+
+docs/guarantees.md has this run, at `2516068`: 7,834 jobs, 39,583 reads and no violation. It had the same load
+and the same 23 kinds of fault in the same order, and was run once. The 800 workers were on 25 machines
+instead of 100, so a machine's fault hit 32 of them, and partitions cut off fewer machines.
+
+- **No address was refused as expired.** In the 36 s that a named host's clock was two hours behind, 541 reads
+  over HTTP were served, 28 of them in about the first second. The run at `1c428a2` also had no refusal, without
+  the fix (`4e202b7`), so one pass says little about that race.
+- **The workers' peak no longer rose late in the run.** The highest was 54.0 MB before the first power loss of
+  all and 54.3 MB at the end, against 55.5 and 65.1 MB. The machines differ too, so this does not show how much
+  of that is the code's doing.
+- **The full disk did not test the fix above,** as 24 machines had room. `tests/test_faults.py` has that case.
+- **Nothing was left over:** no job of a lost answer, and no blob within seconds of the last removal. The logs
+  show five processes that ended, which are the five that were killed singly, and no `repair_failed`.
