@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Times one job, and the wire, on network namespaces behind equal links. Needs root and tc.
+"""Times one job, and the wire, on network namespaces behind equal links. Needs root, tc and nft.
 
-Each namespace is a machine with one worker of 64 MB. With --loss it also needs nftables.
+Each namespace is a machine with one worker of 64 MB. The wire takes a thread for each pair of them.
 """
 
 import argparse
