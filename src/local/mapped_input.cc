@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -24,11 +25,13 @@ constexpr uint64_t kFileStep = 64 * kKiB;  // Whole pages, of any size in use.
 std::atomic<const Pages*> guarded;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 // Touching a page that its file no longer has would end the process without a word.
+// The kernel swaps the page in one step. Its wrapper mmap need not be safe in a signal handler.
 void FillWithZeros(int number, siginfo_t* info, void* /*context*/) {
   const std::span<char> all = guarded.load()->bytes();
   const auto offset = static_cast<uint64_t>(static_cast<char*>(info->si_addr) - all.data());
-  if (offset >= all.size() || mmap(&all[offset / kFileStep * kFileStep], kFileStep, PROT_READ,
-                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
+  if (offset >= all.size() ||
+      syscall(SYS_mmap, &all[offset / kFileStep * kFileStep], kFileStep, PROT_READ,
+              MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0L) == -1) {
     static_cast<void>(std::signal(number, SIG_DFL));
   }
 }
