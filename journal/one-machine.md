@@ -138,3 +138,32 @@ but slower on a disk, and a full disk then comes as a signal. So one shard is st
 It took 1.41 and 1.52 times as long as lines for only 1.22 times the processor time, so part of it was serial. One
 thread sorted all keys between the passes. With a slice for each thread (`3229c51`) it takes 1.32 times as long.
 Tar files also cannot be split, so they are loaded before they are partitioned.
+
+## Mapping the input
+
+On a machine whose host takes back free memory, the default run was slower than one held to 2 GB: 3.35 s against 2.42, and only
+2.2 times as fast as DuckDB. It took 100 CPU-seconds where a warm run takes 35. With ample memory the input was copied once, so a
+run needed 20 GB of new pages where a plain copy needs 10, and each new page there is a fault in the host.
+
+I had kept away from mapping, expecting small pages to make the gathering slow. A first trial on 8 cores and 4.8 GB showed no
+difference either way, because neither form ran cold at that size. At full size:
+
+| seconds | first run after a copy | warm |
+|---|---|---|
+| the input is copied (`2516068`), family 26 | 3.72, 2.47, 3.47 | 1.15 to 1.87 in 9 |
+| a throwaway mapping with no checks | 0.84, 1.11 | 0.87 to 1.19 in 6 |
+| as built (`bc665d3`), which compares each block with what was read | 1.19, 0.99, 1.00 | 0.82 to 1.15 in 9 |
+| copied, on another machine | 3.66, 1.39, 1.17 | 1.30, 1.33, 1.15 |
+| as built, there | 1.38, 1.30, 1.20 | 1.33, 1.21, 1.29 |
+| 4.8 GB on ext4, copied | 2.86 | 2.09 to 2.12 |
+| the same, as built | 2.17 | 1.92 to 2.33 |
+
+So it gains where pages are new, and little or nothing elsewhere. `MADV_RANDOM` on the mapping changed nothing (1.51 to 1.70 s
+against 1.51 to 1.78, straight after making the data). Freeing the copy as the output grows was not built: a range's records lie in
+every block, so no page is free before the end.
+
+The price is that the files must stay as they are until the run ends, not only until they are read. A change is found by looking at
+each file again before the commit. A file that is cut short would end the process with `SIGBUS`, so a handler puts zeros in its
+place and the run then fails by name. Mapped pages count as RSS, and the stash must hold whatever cannot be referred to, so files
+are mapped only with memory for twice the input. A page cache under pressure from other programs would make the gathering read
+from disk at random; that was not measured.

@@ -93,9 +93,19 @@ Each of these ran on 8 cores of its own. Before them, 20 jobs without a fault ha
 Holding every copy until the last order task had ended gave 28.0 to 28.3 s in 4 jobs on the shared machine. I left it,
 since one paused worker would then hold up all copies.
 
+## Two tasks for each worker after all
+
+A worker alone on its link now gets [more tasks](filling-the-wire.md#how-many-tasks-a-link-needs), which here is the two that
+did best above. In 12 rounds at `2516068` the worst kill fell from 1.13 to 1.07 times, the worst pause from 1.21 to 1.05, and
+the worst killed coordinator from 5.1 s more to 1.1.
+
+A first try gave each cluster 4 cores, beside a compile. They were full of the kernel's shaping, coordinators took jobs from each
+other for silence, and 2 of the first 8 jobs took 40 s, one with 32 extra shares. I stopped it and gave each cluster 8 cores. It does show
+a weakness: a driver that has been replaced shuns every worker that turns it away, until it learns of that from etcd.
+
 ## What remains
 
-- **Now and then a job is 3 s over the median by bad luck:** 1 of the last 24 that lost no worker.
+- **Now and then a job is 3 s over the median by bad luck:** 1 of 24 that lost no worker, with one task each.
   Making a lagging segment again in parts
   would cap that, for a share and a half of extra bytes each time. It was not built.
 - **The last whole copy can still meet another,** if its own holder is the only worker without one.
