@@ -16,9 +16,8 @@ from checker.client import Client
 from checker.counts import counts
 from checker.exports import Storage
 from checker.facts import History
+from checker.gate import BEGUN, END, GO_ON, HELD, HOLD
 from checker.patience import Patience
-
-END, HOLD, GO_ON = signal.SIGUSR1, signal.SIGUSR2, signal.SIGCONT
 
 
 def _admin(args: argparse.Namespace) -> Client:
@@ -46,17 +45,18 @@ def run(args: argparse.Namespace) -> None:
         seed=args.seed,
         patience_seconds=args.patience,
         storage=Storage(*args.export) if args.export else None,
+        export_bytes=int(args.export_mb * 1e6),
     )
     signal.pthread_sigmask(signal.SIG_BLOCK, {END, HOLD, GO_ON})
     with load.running(admin, history.Recorder(args.history), shape):
-        _say("The first datasets are in: faults may begin.")
+        _say(BEGUN)
         end = time.monotonic() + args.seconds
         while got := signal.sigtimedwait({END, HOLD, GO_ON}, max(0, end - time.monotonic())):
             if got.si_signo == END:
                 break
             if got.si_signo == HOLD:
                 admin.gate.close()
-                _say("No request is under way, and none begins until SIGCONT.")
+                _say(HELD)
             else:
                 admin.gate.open()
 
@@ -88,7 +88,7 @@ def check(args: argparse.Namespace) -> None:
     for violation in violations:
         print(f"promise {violation.promise}: {violation.what}: {violation.event}")
     for name, count in (counts(seen) | {"violations": len(violations)}).items():
-        print(f"{name:<32}{count:>16,}")
+        print(f"{name:<56}{count:>16,}")
     if violations or not seen.jobs:
         sys.exit(1)
 
@@ -120,8 +120,9 @@ def main() -> None:
         "--export",
         nargs=2,
         metavar=("ROOT", "URL"),
-        help="a folder or bucket, and where to read it",
+        help="a folder or bucket, and where to read and write it",
     )
+    command.add_argument("--export-mb", type=float, default=3, help="the size of an export")
 
     command = recording(drain, "drain machines; success means that they can be stopped for good")
     command.add_argument("machines", nargs="+")

@@ -1,19 +1,26 @@
 """What the administrator does and sees, recorded in the same history as the teams' requests."""
 
+import json
 import os
+import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
 from checker.client import Answer, Client
 from checker.history import Event, Recorder, now
-from checker.patience import Patience
+from checker.patience import Patience, is_answered
 from checker.session import Session
 
 WATCH_INTERVAL_S = 5
+RESTORE_BATCH = 50
 HEALING_FIELDS = ("dataset_copies_missing", "copies_away", "blobs_lost")
+
+
+def _tokens_beside(backup: Path) -> Path:
+    return backup.with_name(f"{backup.name}.tokens")
 
 
 @dataclass(frozen=True)
@@ -34,14 +41,17 @@ class Administrator:
                 got = {name: worst[name] for name in ("name", "peak_rss_bytes", "memory_bytes")}
                 self._session.record("memory", begin, answer, got=got)
 
-    def wait_for_healing(self) -> None:
+    def wait_for_healing(self) -> bool:
         def ask() -> Event:
             begin, answer = now(), self.client.http("GET", "/v1/healing")
             got = {name: answer.json().get(name, 0) for name in HEALING_FIELDS}
             got["outdated"] = not answer.json().get("current")
             return self._session.record("healing", begin, answer, got=got)
 
-        self.patience.until(ask, lambda event: event.ok and not any(event.got.values()))
+        def is_healed(event: Event) -> bool:
+            return event.ok and not any(event.got.values())
+
+        return is_healed(self.patience.until(ask, is_healed))
 
     def drain(self, machines: list[str]) -> bool:
         """Whether all their workers can now be stopped for good."""
@@ -55,10 +65,39 @@ class Administrator:
             return all(list(pool.map(partial(self._command, "drain", flags=("--wait",)), names)))
 
     def back_up(self, file: Path) -> bool:
-        return self._command("backup", str(file))
+        """Then revokes one of two tokens that the backup holds, for `restore` to try."""
+        team = f"check-restored-{random.getrandbits(32):08x}"
+        kept = self.client.command("team", "add", team, "--json").json()
+        revoked = self.client.http("POST", f"/v1/teams/{team}/tokens", {"read_only": True}).json()
+        if not (kept and revoked and self._command("backup", str(file))):
+            return False
+        grant = f"/v1/teams/{team}/tokens/{revoked['token_id']}"
+        _tokens_beside(file).write_text(json.dumps({"": kept["token"], grant: revoked["token"]}))
+        return self.patience.until_ok(partial(self._session.withdraw, grant)).ok
+
+    def restore_half(self, file: Path) -> bool:
+        """Sends what `eshuf restore` has sent if it is killed halfway."""
+        backup = json.loads(file.read_text())
+        half = backup["entries"][: len(backup["entries"]) // 2]
+
+        def send(first: int) -> Event:
+            body = {"sha256": backup["sha256"], "entries": half[first : first + RESTORE_BATCH]}
+            begin, answer = now(), self.client.http("POST", "/v1/restore", body)
+            return self._session.record("half-restore", begin, answer, sent={"target": str(file)})
+
+        batches = range(0, len(half), RESTORE_BATCH)
+        return all(self.patience.until_ok(partial(send, first)).ok for first in batches)
 
     def restore(self, file: Path) -> bool:
-        return self._command("restore", str(file))
+        if not self._command("restore", str(file)):
+            return False
+        for grant, token in json.loads(_tokens_beside(file).read_text()).items():
+            session = replace(self._session, client=replace(self.client, token=token), grant=grant)
+            for url in self.client.urls:
+                self.patience.until(
+                    partial(session.try_token, url), lambda e: is_answered(e) or e.status == 401
+                )
+        return True
 
     def _command(self, kind: str, target: str, flags: tuple[str, ...] = ()) -> bool:
         def run() -> Event:

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import subprocess
+import time
 import urllib.parse
 from contextlib import closing
 from dataclasses import dataclass, field
@@ -59,6 +60,19 @@ class Client:
                 answer = _exchange(method, url, body, headers)
         answer.url = url
         return answer
+
+    def wait_for_workers(self, count: int) -> None:
+        """Returns when every coordinator hears so many workers and has its metadata."""
+        deadline = time.monotonic() + COMMAND_PATIENCE_S
+        for url in self.urls:
+            while not self._is_ready(url, count):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{url} does not hear all workers")
+                time.sleep(0.1)
+
+    def _is_ready(self, url: str, count: int) -> bool:
+        workers = self.http("GET", f"{url}/v1/workers").json().get("workers", [])
+        return sum(x["live"] for x in workers) >= count and self.http("GET", f"{url}/readyz").ok
 
     def command(self, *words: object) -> Answer:
         try:

@@ -1,15 +1,22 @@
 """How much a history holds of each thing that the promises are about."""
 
+from collections import Counter
 from collections.abc import Callable
 
+from checker.expected import TOKENS
 from checker.facts import NEVER, History, Job
 from checker.history import FINAL_STATES
 
 RECENT_S = 2
+SEARCH_S = 20  # How long the search for moved data may usually take after a restore.
 
 
 def _is_mixed(job: Job) -> bool:
     return bool(job.submit.sent.keys() & {"repeat", "weights", "holdout"})
+
+
+def _holds_out_by_content(job: Job) -> bool:
+    return job.submit.sent.get("holdout_by") == "content" and job.submit.sent["holdout"] != "0"
 
 
 def _is_compressed(job: Job) -> bool:
@@ -34,28 +41,47 @@ def _lacked_spares_at(job: Job, time: float) -> bool:
 
 def counts(history: History) -> dict[str, int]:
     reads, faults = history.of("read", "manifest"), [fault.begin for fault in history.faults]
+    restores = [event.end for event in history.of("restore") if event.ok]
+    in_waves = {name for log in history.of("log") for name in log.got["jobs_in_waves"]}
+    waves = [job for job in history.jobs if job.submit.job in in_waves]
 
     def jobs(test: Callable[[Job], object]) -> int:
         return sum(bool(test(job)) for job in history.jobs)
 
     return {
         "teams": len({event.team for event in history.events} - {""}),
-        "requests": len(history.events) - len(history.of("fault", "calm", "disk")),
+        "requests": len(history.events) - len(history.of("fault", "calm", "disk", "log")),
         "datasets": len(history.datasets),
         "jobs": len(history.jobs),
         **{f"jobs {x}": sum(bool(j.showing(x)) for j in history.jobs) for x in FINAL_STATES},
         "mixtures": jobs(_is_mixed),
+        "holdouts by content": jobs(_holds_out_by_content),
+        "jobs after others": jobs(lambda job: "after" in job.submit.sent),
+        "jobs on tokens": jobs(lambda job: history.recipe(job).format() == TOKENS),
+        "jobs in waves": len(waves),
+        "jobs in waves, mixed": sum(map(_is_mixed, waves)),
+        "jobs in waves, compressed": sum(map(_is_compressed, waves)),
+        "jobs in waves, exported": sum(bool(job.of("export")) for job in waves),
+        "jobs in waves at a fault": sum(any(map(job.under_way_at, faults)) for job in waves),
         "jobs on compressed records": jobs(_is_compressed),
         "jobs that waited for space": jobs(_waited_for_space),
         "epochs retired": jobs(_was_retired),
         "epochs exported": jobs(lambda job: job.of("export")),
+        "exports repaired": jobs(lambda job: any(e.sent.get("damaged") for e in job.of("export"))),
         "faults": len(faults),
+        **Counter(f"  {fault.sent['name']}" for fault in history.faults),
         "jobs under way at a fault": jobs(lambda job: any(map(job.under_way_at, faults))),
         "spares still due at a fault": jobs(lambda j: any(_lacked_spares_at(j, x) for x in faults)),
         "workers drained": len({e.sent["target"] for e in history.of("drain") if e.ok}),
-        "restores": sum(event.ok for event in history.of("restore")),
+        "restores interrupted": len({e.sent["target"] for e in history.of("half-restore") if e.ok}),
+        "restores": len(restores),
+        "jobs just after a restore": jobs(
+            lambda job: any(0 < job.submit.end - time < SEARCH_S for time in restores)
+        ),
+        "refusals of a restored token": sum(e.status == 401 for e in history.of("token")),
         "reads": len(reads),
         "reads served": sum(read.ok for read in reads),
+        "reads of tokens served": sum(read.ok and "tokens" in read.sent for read in reads),
         "reads refused as uncommitted": sum(read.status == 409 for read in reads),
         "reads cut short": sum(not e.ok and bool(e.got.get("bytes")) for e in reads),
         "reads after a withdrawal": sum(map(history.is_too_late, reads)),

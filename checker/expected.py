@@ -5,7 +5,8 @@ import math
 import random
 import subprocess
 import zlib
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import cache, lru_cache
 from typing import Any
@@ -14,6 +15,17 @@ Data = tuple[str, int]  # A label, which seeds the records, and about how many b
 
 _BILLION = 10**9
 _RECORD_BYTES_MAX = 200_000
+
+TOKENS = "tokens:uint16:0"
+TOKEN_BYTES = 2
+
+
+def format_of(data: Data) -> str:
+    return TOKENS if data[0].startswith("tokens-") else "lines"
+
+
+def _as_document(line: bytes) -> bytes:
+    return line.replace(b"\0", b" ") + b" " * (len(line) % TOKEN_BYTES) + bytes(TOKEN_BYTES)
 
 
 def count(data: Data) -> int:
@@ -31,7 +43,7 @@ def _text() -> bytes:
 
 @lru_cache(maxsize=16)
 def records(data: Data) -> list[bytes]:
-    """Distinct lines of about 1 kB, with a long tail. Those of half of all labels compress."""
+    """Distinct records of about 1 kB, with a long tail. Those of half of all labels compress."""
     label = data[0].encode()
     draw, is_text = random.Random(label), zlib.crc32(label) % 2
     lines = []
@@ -43,7 +55,7 @@ def records(data: Data) -> list[bytes]:
         else:
             filler = draw.randbytes(length).replace(b"\n", b" ")
         lines.append(b"%s %d %s\n" % (label, number, filler))
-    return lines
+    return list(map(_as_document, lines)) if format_of(data) == TOKENS else lines
 
 
 @dataclass(frozen=True)
@@ -59,7 +71,12 @@ class Recipe:
     size: int = 0
     records: int = 0
     holdout: str = "0"
+    holdout_by: str = "position"
     only_holdout: bool = False
+    consumed: tuple[str, ...] = ()
+
+    def format(self) -> str:
+        return format_of(self.sources[0][0])
 
     def counts(self) -> list[int]:
         return [sum(map(count, parts)) for parts in self.sources]
@@ -77,33 +94,61 @@ class Recipe:
             for weight, amount in zip(weights, amounts, strict=True)
         ]
 
+    def starts(self) -> list[Fraction]:
+        return [Fraction(text) for text in self.consumed] or self.usual_starts()
 
-def _stream(label: str, count: int) -> list[bytes]:
+    def usual_starts(self) -> list[Fraction]:
+        return [self.epoch * repeat for repeat in self.repeats()]
+
+    def after(self, earlier: list["Recipe"]) -> "Recipe":
+        """Each source starts at the highest point that it reached in those epochs."""
+        ends = [
+            (source, start + repeat)
+            for x in earlier
+            for source, start, repeat in zip(x.sources, x.starts(), x.repeats(), strict=True)
+        ]
+        starts = (
+            max((end for x, end in ends if x == source), default=0) for source in self.sources
+        )
+        return replace(self, consumed=tuple(map(str, starts)))
+
+
+def _blocks(label: str, indices: Iterable[int]) -> list[bytes]:
+    """Of the label's AES-256-CTR stream."""
     key = hashlib.sha256(label.encode()).hexdigest()
-    cipher = ["openssl", "enc", "-aes-256-ctr", "-K", key, "-iv", "0" * 32]
-    stream = subprocess.check_output(cipher, input=bytes(16 * count))
+    cipher = ["openssl", "enc", "-aes-256-ecb", "-nopad", "-K", key]
+    stream = subprocess.check_output(cipher, input=b"".join(i.to_bytes(16, "big") for i in indices))
     return [stream[at : at + 16] for at in range(0, len(stream), 16)]
 
 
-def _draws(label: str, count: int) -> list[int]:
-    return [int.from_bytes(block[:8], "big") * _BILLION >> 64 for block in _stream(label, count)]
+def _draws(label: str, indices: Iterable[int]) -> list[int]:
+    return [int.from_bytes(block[:8], "big") * _BILLION >> 64 for block in _blocks(label, indices)]
 
 
 def order(count: int, seed: str, epoch: int) -> list[int]:
-    return sorted(range(count), key=_stream(f"eshuf-order-1:{epoch}:{seed}", count).__getitem__)
+    keys = _blocks(f"eshuf-order-1:{epoch}:{seed}", range(count))
+    return sorted(range(count), key=keys.__getitem__)
 
 
-def _appearances(recipe: Recipe, repeat: Fraction, count: int) -> list[int]:
+def _holdout_draws(recipe: Recipe, source: int) -> list[int]:
+    if recipe.holdout_by == "position":
+        return _draws("eshuf-holdout-1", range(recipe.counts()[source]))
+    lines = (line for data in recipe.sources[source] for line in records(data))
+    return _draws("eshuf-holdout-2", (len(line) * 2**32 + zlib.crc32(line) for line in lines))
+
+
+def _appearances(
+    recipe: Recipe, source: int, start: Fraction, repeat: Fraction, count: int
+) -> list[int]:
     """How often each record of a source appears, by trying each pass as the definition does."""
     times = [1] * count
     if repeat != 1:
-        step = int(repeat * _BILLION)
-        window = range(recipe.epoch * step, (recipe.epoch + 1) * step)
+        window = range(int(start * _BILLION), int((start + repeat) * _BILLION))
         passes = range(window.start // _BILLION, window.stop // _BILLION + 1)
-        offsets = _draws(f"eshuf-mix-1:{recipe.seed}", count)
+        offsets = _draws(f"eshuf-mix-1:{recipe.seed}", range(count))
         times = [sum(p * _BILLION + offset in window for p in passes) for offset in offsets]
     if bound := int(Fraction(recipe.holdout) * _BILLION):
-        held_out = (draw < bound for draw in _draws("eshuf-holdout-1", count))
+        held_out = (draw < bound for draw in _holdout_draws(recipe, source))
         times = [n * (out == recipe.only_holdout) for n, out in zip(times, held_out, strict=True)]
     return times
 
@@ -112,8 +157,9 @@ def origins(recipe: Recipe) -> list[int]:
     """For each position of the output, the record's number in the datasets, end to end."""
     by_number: list[int | None] = []
     first = 0
-    for size, repeat in zip(recipe.counts(), recipe.repeats(), strict=True):
-        times = _appearances(recipe, repeat, size)
+    amounts = zip(recipe.starts(), recipe.repeats(), recipe.counts(), strict=True)
+    for source, (start, repeat, size) in enumerate(amounts):
+        times = _appearances(recipe, source, start, repeat, size)
         for earlier in range(math.ceil(repeat)):
             by_number += [first + i if earlier < n else None for i, n in enumerate(times)]
         first += size
@@ -134,12 +180,13 @@ def mix_field(recipe: Recipe) -> dict[str, Any] | None:
     repeats, holdout = recipe.repeats(), Fraction(recipe.holdout)
     if set(repeats) == {1} and not holdout:
         return None
-    return {
+    has_starts = recipe.starts() != recipe.usual_starts()
+    return ({"holdout_by": "content"} if holdout and recipe.holdout_by == "content" else {}) | {
         "name": "eshuf-mix-1",
         "holdout": holdout,
         "only_holdout": recipe.only_holdout,
         "sources": [
-            {"records": size, "repeat": repeat}
-            for size, repeat in zip(recipe.counts(), repeats, strict=True)
+            {"records": size, "repeat": repeat} | ({"consumed": start} if has_starts else {})
+            for size, repeat, start in zip(recipe.counts(), repeats, recipe.starts(), strict=True)
         ],
     }

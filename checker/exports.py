@@ -3,24 +3,24 @@
 import random
 import threading
 import urllib.error
+import urllib.parse
 import urllib.request
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
 from checker.client import HTTP_PATIENCE_S, Answer
 from checker.history import Event, now
 from checker.patience import Patience
 from checker.session import Session, content, shard_name
 
-DATASET_BYTES = 3_000_000
-
 
 @dataclass(frozen=True)
 class Storage:
-    """A folder or a bucket. Nothing in it is ever deleted, and it must not fail."""
+    """A folder or a bucket. Only the checker may change it, and it must not fail."""
 
     root: str  # As the workers know it.
-    url: str  # Where the checker can read it without credentials, by `file:` or HTTP.
+    url: str  # Where the checker can read and write it without credentials, by `file:` or HTTP.
 
     def read(self, name: str) -> bytes | None:
         try:
@@ -31,6 +31,23 @@ class Storage:
                 return None
             raise
 
+    def damage(self, name: str, draw: random.Random) -> bool:
+        """Deletes the file, cuts it short or changes its last byte, if it is there."""
+        if (body := self.read(name)) is None:
+            return False
+        spoilt = draw.choice([None, body[: len(body) // 2], body[:-1] + b"?"]) if body else None
+        url = f"{self.url}/{name}"
+        path = Path(urllib.parse.unquote(urllib.parse.urlsplit(url).path))
+        if not url.startswith("file:"):
+            method = "DELETE" if spoilt is None else "PUT"
+            request = urllib.request.Request(url, spoilt, method=method)
+            urllib.request.urlopen(request, timeout=10 * HTTP_PATIENCE_S).close()
+        elif spoilt is None:
+            path.unlink()
+        else:
+            path.write_bytes(spoilt)
+        return True
+
 
 @dataclass(frozen=True)
 class Exports:
@@ -40,24 +57,33 @@ class Exports:
     storage: Storage
     pause_seconds: float
 
-    def run(self, stop: threading.Event) -> None:
+    def run(self, stop: threading.Event, dataset_bytes: int) -> None:
         session, name = self.session, f"sent-{self.draw.getrandbits(32):08x}"
-        self.patience.until_ok(partial(session.add, name, 0, 1, (name, DATASET_BYTES)))
+        self.patience.until_ok(partial(session.add, name, 0, 1, (name, dataset_bytes)))
         while not stop.wait(self.draw.uniform(0, 2 * self.pause_seconds)):
             seed, shards = str(self.draw.getrandbits(32)), self.draw.choice([1, 4, 30])
             request = {"datasets": [name], "seed": seed, "epoch": 0, "shards": shards}
             request["spare"] = self.draw.random() < 0.5
             if job := self.patience.until_answered(partial(session.submit, request)).job:
-                self.patience.until(
-                    partial(self._ask_and_look, job, shards),
-                    lambda event: event.status == 404 or event.got.get("export") == "done",
-                )
+                self._export(job, shards, damaged=False)
+                if self.storage.damage(
+                    f"{job}/{shard_name(self.draw.randrange(shards))}", self.draw
+                ):
+                    self._export(job, shards, damaged=True)
                 self.patience.until_answered(partial(session.remove, job))
         self.patience.until_answered(partial(session.remove_dataset, name))
 
-    def _ask_and_look(self, job: str, shards: int) -> Event:
+    def _export(self, job: str, shards: int, damaged: bool) -> None:
+        self.patience.until(
+            partial(self._ask_and_look, job, shards, damaged),
+            lambda event: event.status == 404 or event.got.get("export") == "done",
+        )
+
+    def _ask_and_look(self, job: str, shards: int, damaged: bool) -> Event:
         """A shard claims to be whole by being there, and the manifest claims that all are."""
-        asked = self.session.export(job, f"{self.storage.root}/{job}")
+        asked = self.session.export(job, f"{self.storage.root}/{job}", damaged)
+        if damaged and asked.got.get("export") != "done":
+            return asked
         record = partial(self.session.record, begin=now(), job=job, via="export")
         manifest = self.storage.read(f"{job}/manifest.json")
         if manifest is not None or asked.got.get("export") == "done":

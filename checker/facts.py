@@ -14,7 +14,16 @@ from checker.history import ADDRESS_GRACE_S, FINAL_STATES, Event
 
 NEVER = float("inf")
 EXPIRY_ROUNDING_S = 1
-_AMOUNT_FIELDS = ("repeat", "weights", "size", "records", "holdout", "only_holdout")
+_AMOUNT_FIELDS = (
+    "repeat",
+    "weights",
+    "size",
+    "records",
+    "consumed",
+    "holdout",
+    "holdout_by",
+    "only_holdout",
+)
 
 
 @dataclass(frozen=True)
@@ -51,7 +60,9 @@ def _mixture(request: dict[str, Any]) -> dict[str, Any]:
 def _series(submit: Event) -> str:
     """What the epochs that `keep_last` counts together have in common."""
     sent = submit.sent
-    return json.dumps([submit.team, sent["datasets"], sent["seed"], _mixture(sent)])
+    return json.dumps(
+        [submit.team, sent["datasets"], sent["seed"], _mixture(sent) | {"consumed": ()}]
+    )
 
 
 @dataclass
@@ -143,7 +154,8 @@ class History:
                 by_job[event.job].append(event)
             if "dataset" in event.sent:
                 self.datasets[event.team, event.sent["dataset"]].events.append(event)
-        self.jobs = [Job(its) for its in by_job.values()]
+        self._jobs_by_name = {name: Job(its) for name, its in by_job.items()}
+        self.jobs = list(self._jobs_by_name.values())
         self._retire_jobs()
 
     def of(self, *kinds: str) -> list[Event]:
@@ -171,10 +183,12 @@ class History:
 
     def recipe(self, job: Job) -> expected.Recipe:
         request = job.submit.sent
-        return expected.Recipe(
+        recipe = expected.Recipe(
             sources=tuple(tuple(dataset.data()) for dataset in self.inputs(job.submit)),
             seed=request["seed"],
             epoch=request["epoch"],
             shards=request["shards"],
             **_mixture(request),
         )
+        earlier = [self.recipe(self._jobs_by_name[name]) for name in request.get("after", [])]
+        return recipe.after(earlier) if earlier else recipe

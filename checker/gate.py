@@ -1,8 +1,14 @@
 """Holds back all requests for a while, as between a backup and its restore."""
 
+import signal
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+
+# The signals that a load heeds, and what it says.
+END, HOLD, GO_ON = signal.SIGUSR1, signal.SIGUSR2, signal.SIGCONT
+BEGUN = "The first datasets are in: faults may begin."
+HELD = "No request is under way, and none begins until SIGCONT."
 
 
 class Gate:

@@ -29,17 +29,21 @@ class Event:
     submit           the request                       state, error, waiting_for, all_copies,
     status, cancel                                     expires, bytes, bytes_moved
     remove, verify
-    export                                             export (its state), error
+    export           damaged, if a shard was spoilt    export (its state), error
     manifest                                           text
     read             shard or null, first, last;       bytes, sha256, etag
                      or positions: begin, end, stride
+                     or tokens: the same
     locate           position                          record
     withdraw         (the token or share in `grant`)
+    token            (tried after a restore; `grant` names it if it was revoked)
     drain            target, a worker
     backup, restore  target, a file
+    half-restore     target, a file
     disk             target, a machine's folder        blobs, examples
     healing                                            counts of what is missing, outdated
     memory                                             name, peak_rss_bytes, memory_bytes
+    log              (of one machine)                  jobs_in_waves, crashes
     fault            name, with "clock" if it sets one
     calm             (faults are over for this team, which now reads all that it has)
 

@@ -9,7 +9,6 @@ import re
 import secrets
 import signal
 import subprocess
-import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -122,6 +121,7 @@ class Lab:
                 *(str(program), "node", f"--dir={machine.folder}", f"--secret-file={secret}"),
                 f"--coordinators={','.join(host.address for host in self.named)}",
                 *(f"--workers={workers_each * (machine in self.workers)}", "--memory=64MB"),
+                "--plain-http",
             ]
         token = subprocess.check_output([program, "token", "--secret-file", secret], text=True)
         urls = [f"http://{host.address}:7400" for host in self.named]
@@ -133,18 +133,7 @@ class Lab:
         self.wait_for_workers()
 
     def wait_for_workers(self) -> None:
-        """Returns when every coordinator hears every worker and has its metadata."""
-        deadline = time.monotonic() + 600
-        for url in self.admin.urls:
-            while not self._ready(url):
-                if time.monotonic() > deadline:
-                    raise TimeoutError(f"{url} does not hear all workers")
-                time.sleep(0.1)
-
-    def _ready(self, url: str) -> bool:
-        workers = self.admin.http("GET", f"{url}/v1/workers").json().get("workers", [])
-        live = sum(worker["live"] for worker in workers)
-        return live >= self._worker_count and self.admin.http("GET", f"{url}/readyz").ok
+        self.admin.wait_for_workers(self._worker_count)
 
 
 @contextmanager

@@ -16,6 +16,7 @@ from checker.exports import Exports, Storage
 from checker.history import FINAL_STATES, Event, Recorder
 from checker.patience import Patience
 from checker.retention import Retention
+from checker.sequels import Sequels
 from checker.session import Session
 
 DATASETS_KEPT = 3
@@ -32,6 +33,7 @@ class Shape:
     patience_seconds: float = 300  # For each team to finish, once faults are over.
     seed: int = 0
     storage: Storage | None = None  # For exports.
+    export_bytes: int = 3_000_000
 
 
 @dataclass
@@ -85,7 +87,12 @@ class Team:
     def export(self) -> None:
         if storage := self.shape.storage:
             draw, pause = self._draw_for("exports"), 10 * self.shape.pause_seconds
-            Exports(self.session, self.patience, draw, storage, pause).run(self.stop)
+            exports = Exports(self.session, self.patience, draw, storage, pause)
+            exports.run(self.stop, self.shape.export_bytes)
+
+    def pretrain(self) -> None:
+        draw, pause = self._draw_for("sequels"), 5 * self.shape.pause_seconds
+        Sequels(self.session, self.patience, draw, pause).run(self.stop)
 
     def finish(self) -> None:
         """Shuffles each dataset once more, then reads, verifies and removes every epoch."""
@@ -95,10 +102,7 @@ class Team:
         for job in self.jobs:
             self._follow(job)
             if job.state == "committed":
-                self.patience.until_ok(partial(self.session.manifest, job.name))
-                self.patience.until_ok(partial(self.session.cat, job.name))
-                self.patience.until_all_copies(self.session, job.name)
-                self.patience.until_ok(partial(self.session.verify, job.name))
+                self.patience.read_and_verify(self.session, job.name)
         for job in self.jobs[:]:
             self._remove(job)
         for dataset in [COMMON, *self.datasets]:
@@ -148,14 +152,19 @@ class Team:
         weighted = {"weights": draw.choices(["70", "2.5", "11"], k=sources), "max_repeat": 10**6}
         amounts: list[dict[str, Any]] = [
             {"repeat": repeats},
-            {"repeat": repeats},
+            {"repeat": repeats, "consumed": repeats[::-1]},
             weighted | {"size": self.size // 3},
             weighted | {"records": 1 + self.size // 3000},
             weighted,
         ]
         holdout = draw.choice(["0", "0", "0.1"])
         only_holdout = holdout != "0" and draw.random() < 0.3
-        return draw.choice(amounts) | {"holdout": holdout, "only_holdout": only_holdout}
+        by = draw.choice(["content", "position"])
+        return draw.choice(amounts) | {
+            "holdout": holdout,
+            "holdout_by": by,
+            "only_holdout": only_holdout,
+        }
 
     def _submit(self, request: dict[str, Any]) -> Job | None:
         event = self.patience.until_answered(partial(self.session.submit, request))
@@ -236,12 +245,13 @@ def running(admin: Client, recorder: Recorder, shape: Shape) -> Iterator[list[Te
     guest = add_team("guest")
     administrator = Administrator(admin, recorder, patience)
 
-    with ThreadPoolExecutor(1 + len(teams) * (4 + shape.readers)) as pool:
+    with ThreadPoolExecutor(1 + len(teams) * (5 + shape.readers)) as pool:
         patience.allow(shape.patience_seconds)
         list(pool.map(Team.prepare, teams))
         patience.allow(float("inf"))
         loops = [pool.submit(administrator.watch_memory, stop)]
-        loops += [pool.submit(x) for team in teams for x in (team.write, team.retain, team.export)]
+        tasks = (Team.write, Team.retain, Team.export, Team.pretrain)
+        loops += [pool.submit(task, team) for team in teams for task in tasks]
         loops += [pool.submit(team.end_things, guest) for team in teams]
         loops += [pool.submit(team.read, n) for team in teams for n in range(shape.readers)]
         try:

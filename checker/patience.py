@@ -47,6 +47,12 @@ class Patience:
             lambda event: event.status == 404 or event.got.get("all_copies", False),
         )
 
+    def read_and_verify(self, session: Session, job: str) -> None:
+        self.until_ok(partial(session.manifest, job))
+        self.until_ok(partial(session.cat, job))
+        self.until_all_copies(session, job)
+        self.until_ok(partial(session.verify, job))
+
     def until(self, request: Request, done: Callable[[Event], bool]) -> Event:
         while not done(event := request()) and not self.is_over():
             time.sleep(0.2)

@@ -133,10 +133,21 @@ def _check_administration(history: History) -> Iterator[Violation]:
             yield Violation(16 if event.kind == "drain" else 17, f"no {event.kind} ended", event)
 
 
+def _check_restored_tokens(history: History) -> Iterator[Violation]:
+    for event in history.of("token"):
+        if event.ok and history.is_too_late(event):
+            yield Violation(12, "a restore brought back a revoked token", event)
+        elif event.status == 401 and not event.grant:
+            yield Violation(17, "a token in the backup was refused after the restore", event)
+
+
 def _check_memory(history: History) -> Iterator[Violation]:
     over = [e for e in history.of("memory") if e.got["peak_rss_bytes"] > e.got["memory_bytes"]]
     for event in {event.got["name"]: event for event in over}.values():
         yield Violation(18, "a worker passed its memory", event)
+    for event in history.of("log"):
+        if event.got["crashes"]:  # As a worker does whose allocation meets the limit.
+            yield Violation(18, "a process ended by itself", event)
 
 
 def _check_repeatability(history: History) -> Iterator[Violation]:
@@ -233,6 +244,7 @@ _HISTORY_CHECKS = (
     _check_commands,
     _check_teams_finish,
     _check_administration,
+    _check_restored_tokens,
     _check_memory,
 )
 

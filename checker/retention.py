@@ -32,7 +32,11 @@ class Retention:
         seed, keep = str(self.draw.getrandbits(32)), self.draw.choice([1, 2])
         plain = {"datasets": [dataset], "seed": seed, "epoch": 9, "shards": 1}
         series = plain | {"keep_last": keep}
-        others = [plain, series | {"seed": f"{seed}b"}, series | {"holdout": "0.5"}]
+        others = [
+            plain,
+            series | {"seed": f"{seed}b"},
+            series | {"holdout": "0.5", "holdout_by": "content"},
+        ]
         staying = [self._commit(request) for request in others]
         expiring = self._commit(plain | {"epoch": 8, "expire_after_seconds": EXPIRY_S})
         epochs = [self._commit(series | {"epoch": epoch}) for epoch in range(keep + 2)]

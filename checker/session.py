@@ -24,6 +24,8 @@ class Session:
             file.writelines(expected.records(data))
             file.flush()
             flags = [f"--part={part}/{parts}"] if parts > 1 else []
+            if expected.format_of(data) == expected.TOKENS:
+                flags.append(f"--format={expected.TOKENS}")
             begin = now()
             answer = self.client.command("dataset", "add", _name(dataset), file.name, *flags)
         sent = {"dataset": dataset, "part": part, "parts": parts, "data": data}
@@ -65,9 +67,9 @@ class Session:
         begin, answer = now(), self.client.http("GET", path, **headers)
         return self.record("read", begin, answer, job=job, sent=sent, got=content(answer))
 
-    def pick(self, job: str, position: int, stride: int) -> Event:
-        """Reads every `stride`-th record from `position` to the end of its segment."""
-        listing = f"/v1/jobs/{job}/segments?position={position}&limit=1"
+    def pick(self, job: str, position: int, stride: int, unit: str = "position") -> Event:
+        """Reads every `stride`-th record, or "token", from `position` to the end of its segment."""
+        listing = f"/v1/jobs/{job}/segments?{unit}={position}&limit=1"
         begin, answer = now(), self.client.http("GET", listing)
         end, found = position + 1, answer.json()
         if found and not found["segments"]:
@@ -76,7 +78,7 @@ class Session:
             end, holders = (found["segments"][0][name] for name in ("end", "holders"))
             query = f"begin={position}&end={end}&offset={position % stride}&run=1&stride={stride}"
             answer = self.client.http("GET", f"{random.choice(holders)}{found['path']}?{query}")
-        sent = {"positions": [position, end, stride]}
+        sent = {f"{unit}s": [position, end, stride]}
         return self.record("read", begin, answer, job=job, sent=sent, got=content(answer))
 
     def cat(self, job: str, shard: int | None = None) -> Event:
@@ -95,10 +97,10 @@ class Session:
         sent, got = {"shard": None}, content(answer)
         return self.record("read", begin, answer, job=job, via="get", sent=sent, got=got)
 
-    def export(self, job: str, path: str) -> Event:
+    def export(self, job: str, path: str, damaged: bool) -> Event:
         begin, answer = now(), self.client.http("POST", f"/v1/jobs/{job}/export", {"path": path})
         got = {"export": answer.json().get("state"), "error": answer.json().get("error")}
-        return self.record("export", begin, answer, job=job, got=got)
+        return self.record("export", begin, answer, job=job, sent={"damaged": damaged}, got=got)
 
     def verify(self, job: str) -> Event:
         begin, answer = now(), self.client.command("verify", job)
@@ -132,6 +134,10 @@ class Session:
         begin, answer = now(), self.client.http("DELETE", grant)
         return replace(self, grant=grant).record("withdraw", begin, answer)
 
+    def try_token(self, url: str) -> Event:
+        begin, answer = now(), self.client.http("GET", f"{url}/v1/jobs")
+        return self.record("token", begin, answer)
+
     def addresses(self, job: str) -> list[str]:
         """The first shard's signed addresses, at a coordinator and at a worker."""
         if not (ticket := self.client.http("GET", f"/v1/jobs/{job}/ticket").json()):
@@ -154,8 +160,8 @@ class Session:
         return event
 
 
-def shard_name(number: int) -> str:
-    return f"shard-{number:05}.txt"
+def shard_name(number: int, suffix: str = "txt") -> str:
+    return f"shard-{number:05}.{suffix}"
 
 
 def _name(dataset: str) -> str:

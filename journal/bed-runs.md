@@ -53,7 +53,7 @@ Only eshuf syncs its output and encrypts its traffic.
 ## One machine with a capped disk
 
 2.4 GB with 256 MB of memory: b2596e1 took 39.3 and 39.2 s, and the new engine 39.4 and 38.3. The disk is the limit, and both
-write the data twice. Compressing the spilled runs would help text, and was not built.
+write the data twice. Compressing the spilled runs helps text, and [came later](spilling.md).
 
 ## Faults
 

@@ -90,7 +90,7 @@ These options were argued on paper:
 | a blob of the dataset | a read of an epoch would depend on a second owner's blobs and passes |
 
 So a dataset has one, which its parts agree on through a key that lasts only during the upload, and an epoch's
-document has a copy. A dictionary is at most a thousandth of its dataset. A worker that cannot keep an epoch's
+document had a copy, [until version 3](dictionaries.md). A dictionary is at most a thousandth of its dataset. A worker that cannot keep an epoch's
 dictionaries in memory keeps them in a file, sorts each batch of records by dictionary, and opens each once for
 the batch. With 100 dictionaries of 64 KiB on workers of 64 MB, serving Python took 38 CPU-seconds a GB at first,
 and 21 after two copies were removed and batches were made larger. One dictionary takes about 5 on the same

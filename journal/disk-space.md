@@ -52,6 +52,12 @@ Loads and healing leave a twentieth of each disk free, and at most the worker's 
 a tenth. A cluster that 0.1.0 could load to 94% would then have refused its data. Without the cap, a
 disk of 500 GB that other programs have filled to 96% would take no load at all.
 
+Loads could still overfill small disks, in two ways. Blocks that arrived together each found the same free bytes, and
+together ate the reserve. A worker now counts the blocks under way, and one that is in doubt waits for them; refusing it
+would have failed loads that fit. And a twentieth of a small disk is less than a segment. I first gave loads a fifth of such
+a disk as their reserve, which refused datasets that had fitted before, on clusters with no epoch to rebuild. Now they
+leave room for the largest segment that the worker really holds. Workers that share a disk do not know of each other's blocks.
+
 ## Results
 
 The same burst, run twice: all 40 jobs committed, in 11 s. Disks refused 5 and 9 writes, against 571
@@ -75,7 +81,16 @@ Now they go when too few machines have room for a block.
   workers lost from a cluster that was 80% full, healing left no disk with room for a whole segment in 3 of
   7 runs. A segment counted as lost only when its last holder's grace ended, which can be after the dataset's
   repair has begun. Since `f78a593`, healing leaves room as soon as a segment's holders are silent, and eight
-  runs of eight passed. Loads can still fill such small disks too far.
+  runs of eight passed.
 - A load with three copies on four machines can fail just short of full, when two disks reach their reserve
   before the others. Filling 98% of the room failed once in three runs, on a busy machine.
 - Admission does not know what healing is about to write. Healing wins, and the job gives way.
+
+## Disks that fill unevenly
+
+Once loads kept strictly out of the reserve, a load that needed 95% of four small disks failed now and then: two disks were full
+while the other two had room, and a block needs three. The placer kept first, second and third copies even, but each kind apart,
+so the errors added up. Third copies now even out each worker's total. In 80 pairs of such loads on ample disks, the fullest worker
+got at most 20.7 MB where it had got 22.0, against a mean of 18.4. It got more than such a disk holds in 22 pairs, where it had in
+37. A load still does not know what earlier loads left on each disk, and with 14 blocks to a disk no placement is sure to fit. So
+the test of a full cluster now loads less, and fills the disks as far as before with files of its own.

@@ -39,6 +39,11 @@ the document's holder was only restarting, and the older document that replaced 
 that same worker. Nothing was lost, since the search finds the block again, but the list had got worse. A
 holder that this coordinator has heard now gets ten minutes.
 
+What was added after the backup has ids that the restored metadata has never heard of, so no worker was ever told to
+delete it. Deleting it at the restore would be wrong if the operator had picked too old a backup. So `eshuf orphans` lists
+it, and removes it on request by moving each issuer's watermark past it. That is the workers' usual way to delete, so
+one that is away follows when it returns. It lists no sizes, since that would open every blob.
+
 ## A drained machine hid a missing one
 
 One simulator seed in 100,000 committed a document with one copy where two were owed. A restarted coordinator

@@ -227,13 +227,13 @@ faults in my own scripts ended early.
 
 The check with 800 workers on separate machines was scripted, but no machines could be had. So this version
 has met no real power loss, and its workers' memory at that size is not checked. Instead, 200 workers and 30 teams ran
-on 8 cores, at a load average of up to 234; docs/guarantees.md has the figures. Healing took 80 to 150 s there,
+on 8 cores, at a load average of up to 234; there were 1,976 jobs and 6,521 reads, at `cebdc2a`. Healing took 80 to 150 s there,
 so the time ran out before the partitions, blackouts and tight disks that were also planned.
 
 It found one violation. A job was submitted seconds after the restore, on a dataset whose document had been
 replaced since the backup. The job gave up on the old document after 31 s, and failed. One second later the
 healer found the new one, 38 s after the restore, where the manual said at most 20 s. The job's patience and the
-healer's search are separate clocks. A job should wait for as long as the search goes on; that is **not fixed**.
+healer's search are separate clocks. Since then a job searches for its dataset itself.
 
 ### The simulator's long sweep
 
@@ -250,3 +250,50 @@ At `3c1485f` the first 20,000 seeds passed; the rest were not run again.
 
 An earlier sweep of 12,000 had one failure. Flipped bits had destroyed every copy of a block and of an epoch's
 document, and the healer then tried to shuffle that epoch again every 20 s without end.
+
+## After the rewrite of healing, deletion and scheduling
+
+The checker already had holdouts by content, and submitted jobs the moment that a restore ended; it now counts both.
+Three things were missing: a token revoked between a backup and its restore, an export repeated after a shard was deleted
+or cut short, and a drain beside a reboot. The faults of the last large run had been in a script that was not kept, so they are
+now in `checker/drill.py`. Each run below was made once, with 200 workers and nine faults.
+
+| commit | disks, cores | jobs | large | within 20 s of the restore | holdouts by content | exports repaired | reads | HTTP answers of 503 | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `0887aa4` | one shared disk, 10 | 1,398 | 0 | 54 | 98 | 168 | 4,972 | 18% | 0 |
+| `3b65ccb` | memory, 14 | 2,346 | 14 | 237 | 183 | 170 | 7,257 | 5% | 0 |
+| `f2f6cbd` | memory, 14 | 5,230 | 32 | 886 | 396 | | 14,789 | 1% | 0 |
+
+Other work shared those cores to a varying degree, so the rows do not compare speed.
+
+- **The new probes can fail.** As a control, the drill ran on 0.2.0, without the requests that it does not know. All three
+  coordinators accepted the revoked token after the restore, and damaged exports stayed `failed`. That run was stopped
+  while its teams were still repeating them.
+- **The first run never reached the queue for large jobs,** which begins at 400 MB on this cluster. Two teams were added for
+  it. Even so only three large jobs were under way at a fault in the two later runs, so that part is thinly checked.
+- **A quarter of the first run's requests got 503 for minutes,** also between faults: they had waited 4 s for one of a coordinator's
+  16 calls to etcd. I suspected the new code, but 0.2.0 had the same share on the same cores and disk. The promises allow it. Whether
+  etcd lacked CPU or the disk was not looked at.
+- **Few cores can empty a test.** Only one worker for each core gets tasks. On four cores, a trial that freezes the fifth
+  worker passed because that worker held no only copy. On ten it held 12, and the reader waited 2.8 s.
+
+## One drill for namespaces and for real machines
+
+The drill used to be one process that reached into its namespaces, so a run on real machines needed other code, and
+0.2.0 was released without one. Now every machine plays its own part in each step.
+
+| how machines keep in step | verdict |
+|---|---|
+| a timetable | Not built. A drain took 19 to 97 s. A loss on time, before it has ended, passes the promised two machines and shows nothing. |
+| the end of a step on all machines (kept) | Whoever destroys itself also waits for healing, so the next step is safe. |
+
+- **Faults aim at a job that the machines submit themselves.** At first they watched the list of running jobs. A large job
+  lasts under a second on 800 workers, and the healer's coordinator took 4 s to answer, so one step needed 130 s and another
+  gave up. The same request gives the same job, so each victim submits it, and asks all coordinators at once.
+- **Bad sectors come after the drain.** With two thirds of two machines' blobs damaged, a drain of other machines took 97 s and not
+  20 s. Each damaged copy that is found makes the healer's report outdated, and no worker counts as drained meanwhile.
+- **Seed 5041 of the simulator was the ledger's mistake.** Under an old metadata store, the healer had replaced a dataset's
+  document. The ledger counted only the copies of the recorded one, although eshuf takes the successor if that is lost.
+
+Runs of the drill with 800 small workers and with 8 large ones found no violation. Reading the code of waves found two bugs that no
+run had met: a smaller worker that joined made a job fail, and the CRCs of open segments grew on the heap with the size of the job.

@@ -66,6 +66,23 @@ The simulator made the case worse than it is. Its disk was slow for only one mor
 pays for all its calls at the speed at which it began. I left that as it is. The scattered reads of a block, for
 a small sample or a rebuild, are also one piece of work. The size of a block bounds them, and I left those too.
 
+## Two in 100,000 at `b7747a2`
+
+In 41593 a job was cancelled just after a blackout, by a coordinator that was four weeks behind and heard no other
+clock. Its day of keeping was over as soon as the clock was right. Judging an expiry already waited for two
+machines, but setting one did not. Now it does too, and the janitor sets it later. Refusing the cancel would have
+been less code, but a job must be cancellable while the workers are down.
+
+In 50845 a block of no document stayed past the 90 s. Two machines were destroyed, and a third was drained while it
+was down after a blackout. The restarted coordinator remembered machines, but drains name workers, so it counted
+three silent machines for ten minutes, and three may hide a document. It now remembers each machine's workers too.
+The simulator writes a drain straight to the store. The API would have refused that name as unknown, which was the
+same gap, and now takes it.
+
+Both changes shift the seeds' courses, so each has a scenario test. Seed 4697 then met an older race: an upload's
+parts were joined while a drain's check healed them, and the drain ended with the dataset listing the drained
+worker. A drain now needs a clear check before it lists the writers, as well as one after.
+
 ## Planted bugs
 
 At `0a6ffea` all 15 patches applied, and each made a seed fail. The rarest was reclaiming during a load, with

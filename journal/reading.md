@@ -165,3 +165,24 @@ not tried, since this kernel has no `netem`, and neither were workers with large
 
 On one machine nothing changed: `cat` of 2.4 GB from 48 workers on 8 cores took 0.44 to 0.72 s before and
 0.44 to 0.70 s after, and a copy 0.17 to 0.32 s (six runs each).
+
+## A holder that stays slow
+
+The simulator's seed 18253 did not read 4 MB within its 45 s. One machine was twenty times slower for good.
+The first answer, `b66727e`, gave such reads fewer steps, on the guess that the slow machine had the only
+copy. That guess was wrong, and so was the next, that the reader had not heard of newer copies. A log of each
+request showed two live holders throughout, one answering in about 35 ms and one in 0.3 to 1.6 s. The reader
+tossed a coin between them: it chose by the reads under way, which counts only large reads, and says nothing
+when there is one at a time.
+
+Now a holder comes last if the quickest of its last four reads took over four times as long as another
+holder's. Holders are compared with each other, so a uniformly busy cluster has no slow one. The quickest is
+used in place of a mean, so that one lost packet condemns nobody. Asking two holders at once was not tried,
+since it adds requests. The seed's read now takes 10 s. In `sim/reading_test.cc` a slow holder made a read of
+8 MB take 5.4 to 6.6 s in place of 0.5 to 0.6; the test now holds it to twice the healthy time.
+
+Seed 98679 looked the same, but its slow holder got only 5 of 1,365 requests. It read records through one
+lane of 16 KiB, and each step fetched its mark and its rows anew: three or four round trips of 30 ms. Steps of
+records now fetch rows up to the next mark, and share them through the cache that steps of bytes use. With the
+run unchanged until that read begins, it takes 34 s in place of over 45. A step whose records overflow its
+lane still takes a second request.

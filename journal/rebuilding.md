@@ -75,8 +75,8 @@ With all at once, six rounds began within a second of noticing, and the one that
 9 s among them. Seeds 4, 5 and 6 were not used to choose, and gave 10.5, 4.9 and 8.8 s. So the target of about
 7.3 s is met in three seeds of six.
 
-It helps only a reader that streams a range of several segments, such as `eshuf cat`. Python asks workers for
-short ranges, and gains nothing. It costs up to eight tiny reads a second for each slow reader that knows of no spare.
+That helped only a reader that streams a range of several segments, such as `eshuf cat`.
+[Coordinators now look ahead](silent-machines.md), for every kind of reader.
 
 ## How long a reader waits before it gives up
 

@@ -53,3 +53,5 @@ where 0.1.0 took 12.0. The first job fell from 25 to 16. See [those runs](agains
 A cluster of 1,000 machines with one small worker each gets no relay. Real workers of 16 GB do not need one, as their pieces
 are megabytes. A first job still opens its connections and touches its memory for the first time, and that costs more than the
 requests do.
+
+The relay was later removed, when a few workers on each host took over all tasks. See [seats.md](seats.md).

@@ -82,6 +82,24 @@ My first guess was that stale verdicts kept healthy workers from their order tas
 complete changed nothing. A score of 4 lasts 21 s, and all eight tests of lateness then pass with each of the 20 seeds. The price
 is that a healthy worker which is once judged so is avoided for that long too.
 
+## A machine that wakes during the next job
+
+In `fault_times --bed shared --faults woken`, a job of 4.1 s took 4.8 to 8.7 s. The log showed the healer evening out beside it, so I
+blamed that. But the worst trial still took 8.0 s with no evening out at all, and 7.5 s with none beside the job.
+
+The cause was on the woken workers. Before their first sweep they read the old job's questions, which had lain in their sockets. That
+made the old tasks look wanted, and they kept their memory for 3.0 s more. The new job's tasks there never started, and since a wait for
+memory is excused, they were found late only after 3.6 s.
+
+| ten trials | median, s | worst, s |
+|---|---|---|
+| a question renews any task | 6.3 | 8.7 |
+| a task that nobody has asked about for 10 s is dropped before a question can renew it | 4.8 | 5.6 |
+| the same, and no evening out beside the job | 4.8 | 5.8 |
+
+So evening out stays as it is. In the worst trial, four healthy machines were also found late with their runs, with and without evening
+out. That was not traced.
+
 ## What is left
 
 - The last changes have not run on real machines, nor has the mix of thirty teams.

@@ -56,3 +56,43 @@ JSON lines pay a fifth more instructions, and about a twentieth more time. A wro
   rows, and titles above a table without a header, all read as records. They are refused now. A row of
   totals and a row of empty fields stay records, as they do in pandas, and so do blank lines in `lines`.
   A trailing comma inside a JSON object passes unchanged.
+
+## The guessing grew too far
+
+After those checks, ordinary files were refused. Of 200 made-up chat files in which a tenth of the rows are
+`Hi,Hello`, 0.2.0 refused 13, because a short first record looked like a row of units. So it refused its own
+output too, whenever a shuffle put such a record first. It now refuses none of them, nor any of 1,200 files of
+40 lines of real C and Python source, saved as text, CSV, TSV and JSON lines.
+
+| guess | what became of it |
+|---|---|
+| a second header, or a row of units | Deleted. No rule tells `Ada,unknown` from `,kg`. Such a row is now a record, as it is in pandas |
+| one field above a row with any separator is a title | Deleted. Only a whole table below it counts, and with `;`, `\|` or a tab it must have names above numbers |
+| text that begins as HTML is a failed download | Only if the page spreads over lines, or is the only line |
+| many more CRs than LFs are foreign line ends | Only without any LF, so logs with progress bars pass |
+| five kinds of control characters are binary | Only with NUL among them |
+| a line is judged by the next, under `--format tsv` | Replaced by a rule that no order can change: a line that lacks both a quote and a field |
+| a header of numbers, a TSV header, a one-line error message | Kept. These are truly ambiguous, and a wrong answer is silent |
+
+Titles, error pages and the first JSON line used to be checked whatever the flag. They are doubts now, so naming
+the format ends them. `src/records/format/text/` and the table of magic bytes went from 1,747 lines to 1,717. That
+is less of a saving than expected, since the same change added three checks:
+
+- **UTF-16 without a mark** was told by control characters at every other byte, which missed Chinese, Hindi and
+  Gujarati. Every script has spaces or LFs, so the zero beside those is counted instead.
+- **A whole dataset on one line** cannot be told from a file of one record by size: one record of tokens has more
+  members than a small table. The name decides. A lone object in `.jsonl` passes, and a nested one in `.json` is in doubt.
+- **A separator** was the header's most used, and `Name, Vorname;Wert` is a tie. The rows break it, and then a space
+  after the comma. Readers of a shard see only its header, so the format's name carries the result.
+
+In Shift-JIS, Big5 and GBK a character may end with the byte of a backslash. A line that seems open is read again
+in pairs of bytes. Detecting the file's encoding was the alternative, and would have been one more guess.
+
+### Reading its own output
+
+Making every check blind to the order of records cannot work: a shard of `lines` may begin with `PAR1`, a BOM or
+zstd's magic, and a shard of one JSON array is right. So a file that the manifest beside it lists, at that size, is
+cut with no checks, and in the manifest's format. A shard that was copied away is an ordinary file again.
+
+The samples were saved again in 225 ways. Each was read rightly or refused with its cause, except that rows of
+units, totals or bare separators are records, and so are blank lines in `lines`.

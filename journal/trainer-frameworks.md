@@ -27,6 +27,17 @@ A state from after the last batch is ambiguous. Our documented loop resumes it a
 Lightning loads it into the *next* epoch, which would then be lost. Lightning does call `set_epoch` on
 the sampler, though only after `iter`. So the loader's iterator is lazy, and its state names the loop.
 
+## A loader for each epoch, under Accelerate
+
+Accelerate keeps every loader that it has prepared, and saves their states in files numbered by that order. A
+run that resumes in epoch 5 has made one loader, and is handed the state of epoch 0. Our test had looped twice
+over one loader, and so never saw that.
+
+A new loader could take the old one's place in Accelerate's private list, but it cannot tell a training loader
+from a validation loader. Ignoring a state of another epoch would restart the epoch silently. So under
+Accelerate each state also holds those of the eight latest loaders, and a loader picks the one with its
+manifest. Eight bounds the size, since Accelerate writes a file for every loader.
+
 ## What could not be made right
 
 - `StatefulDataLoader` with workers gives them the same state after the last batch and after the end of

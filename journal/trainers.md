@@ -59,3 +59,16 @@ A pool of receive buffers is the next thing to try.
   from roles and profiles.
 - **A test that flips bits all over `_index`** found that a damaged frame offset became a read of
   negative length. The offsets are now checked when they are loaded.
+
+## A pattern that comes to match more
+
+`Client.epochs("web-*", range(3))` gave 10, 111 and 111 records when a second dataset was added during epoch 0, and ranks
+that submitted on either side of that trained on different epochs. A run now resolves its pattern once, by a dry run.
+
+| way for ranks to agree | verdict |
+|---|---|
+| the cluster keeps a pattern's first match | No: whoever submits again on purpose would silently get the old job. |
+| a collective that compares the jobs | No: it hangs if only some ranks call, as for validation. |
+| the first preview wins, in the store of `torch.distributed` | Chosen. Nobody waits, and nothing fails. |
+
+Only the last was built. Ranks that have no process group when they submit are still on their own.

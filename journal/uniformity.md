@@ -4,7 +4,7 @@
 
 A biased shuffle passes every check of exactness, and a scatter plot of one run shows nothing for
 four of our five biased schemes. So we needed tests that are known to fail on real mistakes, and
-that never fail by chance in CI. The current results are in `docs/uniformity.md`.
+that never fail by chance in CI. The current results are in `docs/internals/uniformity.md`.
 
 ## The suite
 

@@ -1,8 +1,9 @@
 #!/bin/bash
 # Runs an eshuf cluster on a Slurm allocation, until the job is cancelled or its time is up:
 #
-#   sbatch --nodes=32 --time=12:00:00 eshuf.sbatch SECRET_FILE LOCAL_DIR [FLAGS OF eshuf node]
+#   sbatch --nodes=32 --time=12:00:00 eshuf.sbatch SECRET_FILE LOCAL_DIR FLAGS
 #
+# FLAGS are those of `eshuf node`, and include --tls-cert and --tls-key, or else --plain-http.
 # eshuf and etcd must be on PATH and SECRET_FILE readable on every node. LOCAL_DIR is on each
 # node's own disk.
 #SBATCH --job-name=eshuf
@@ -17,7 +18,11 @@ shift 2
 
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 named=("${hosts[@]:0:$((${#hosts[@]} >= 3 ? 3 : 1))}")
-[[ $* == *--tls-cert* ]] && scheme=https || scheme=http
+case $* in
+*--tls-cert*) scheme=https ;;
+*--plain-http*) scheme=http ;;
+*) echo "give --tls-cert and --tls-key, or --plain-http" >&2 && exit 2 ;;
+esac
 urls=$(printf "$scheme://%s:7400," "${named[@]}")
 echo "export ESHUF_URL=${urls%,}"
 echo "export ESHUF_TOKEN=\$(eshuf token --secret-file ${secret_file@Q})"

@@ -11,12 +11,10 @@ target_link_libraries(eshuf_simulation PUBLIC eshuf_fakes)
 add_executable(simulate EXCLUDE_FROM_ALL main.cc sweep.cc)
 target_link_libraries(simulate PRIVATE eshuf_simulation)
 
-add_executable(scenario_test EXCLUDE_FROM_ALL beds.cc full_disks_test.cc healing_test.cc
-  lateness_test.cc scenario_test.cc spill_test.cc)
+add_executable(scenario_test EXCLUDE_FROM_ALL beds.cc expiry_test.cc full_disks_test.cc
+  healing_test.cc lateness_test.cc losses_test.cc reading_test.cc scenario_test.cc script.cc
+  spill_test.cc waves_test.cc)
 target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
-# One test each, since together they would keep one core busy for minutes.
-include(GoogleTest)
-gtest_discover_tests(scenario_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 
 add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc)
 target_link_libraries(full_job PRIVATE eshuf_fakes)
@@ -24,18 +22,31 @@ target_link_libraries(full_job PRIVATE eshuf_fakes)
 add_executable(fault_times EXCLUDE_FROM_ALL beds.cc fault_times.cc)
 target_link_libraries(fault_times PRIVATE eshuf_simulation)
 
+add_executable(crowd EXCLUDE_FROM_ALL beds.cc crowd.cc)
+target_link_libraries(crowd PRIVATE eshuf_simulation)
+
 add_executable(heal_times EXCLUDE_FROM_ALL beds.cc heal_times.cc)
 target_link_libraries(heal_times PRIVATE eshuf_simulation)
 
 add_executable(reader_waits EXCLUDE_FROM_ALL beds.cc reader_waits.cc)
 target_link_libraries(reader_waits PRIVATE eshuf_simulation)
 
-add_dependencies(unit_tests fault_times heal_times reader_waits simulate scenario_test)
+# The simulator has one thread, so the thread sanitizer would take minutes to find nothing in it.
+if(ESHUF_SANITIZE STREQUAL "thread")
+  return()
+endif()
+
+# One test each, since together they would keep one core busy for minutes.
+include(GoogleTest)
+gtest_discover_tests(scenario_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+
+add_dependencies(unit_tests crowd fault_times heal_times reader_waits simulate scenario_test)
 if(ESHUF_SANITIZE)
   add_test(NAME simulator COMMAND simulate --seeds 200 --repeats 10)
 else()
   add_test(NAME simulator COMMAND simulate --seeds 900 --repeats 50 --reach-all)
   # Its meter replaces operator new, as the sanitizers do.
   add_dependencies(unit_tests full_job)
+  add_test(NAME crowd COMMAND crowd)
   add_test(NAME full_job COMMAND full_job --workers 10)
 endif()

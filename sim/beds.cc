@@ -32,7 +32,7 @@ Bed SmallWorkers() {
 Bed LargeWorkers() {
   return {.cluster = {.machines = 16,
                       .coordinators = 3,
-                      .worker_memory_bytes = 577'000'000,
+                      .worker_memory_bytes = 313'000'000,
                       .links = {.delay = 150us, .window_bytes = 256 * kKiB},
                       .compute = {.offload = 200us, .cores = 4},
                       .hardware = HardwareSpeeds{.link_bytes_per_second = 9'400'000,
@@ -45,9 +45,50 @@ Bed LargeWorkers() {
           .blocks = 16 * 72};
 }
 
+// As many workers to a machine as on a real one, and so few bytes that messages and connections
+// take the share of the cores that they do among 800 workers.
+Bed CrowdedWorkers() {
+  Bed bed = SmallWorkers();
+  bed.cluster.machines = 25;
+  bed.cluster.workers_per_machine = 8;
+  bed.cluster.hardware = HardwareSpeeds{.link_bytes_per_second = 24'000'000,
+                                        .disk_bytes_per_second = 32'000'000,
+                                        .core_bytes_per_second = 30'000'000,
+                                        .core_bytes_per_message = 8000,
+                                        .core_bytes_per_connection = 40'000,
+                                        .slice_bytes = 16 * kKiB,
+                                        .cached = true};
+  bed.job_bytes = 200'000'000;
+  bed.blocks = 1000;
+  return bed;
+}
+
+// A sixth of the machines of the 800-worker bed, and an eighth of a worker's task memory, data and
+// speeds. So a job has as few rounds of tasks, and as many of its blocks come from neighbours.
+Bed SharedHosts() {
+  Bed bed = SmallWorkers();
+  bed.cluster.machines = 12;
+  bed.cluster.workers_per_machine = 10;
+  bed.cluster.host_cores = 4;
+  bed.cluster.worker_memory_bytes = 32'000'000;
+  bed.cluster.hardware = HardwareSpeeds{.link_bytes_per_second = 40'000'000,
+                                        .disk_bytes_per_second = 60'000'000,
+                                        .core_bytes_per_second = 140'000'000,
+                                        .core_bytes_per_message = 16'000,
+                                        .slice_bytes = 16 * kKiB,
+                                        .cached = true};
+  bed.job_bytes = 720'000'000;
+  bed.blocks = 3600;
+  return bed;
+}
+
 }  // namespace
 
-Bed BedNamed(std::string_view name) { return name == "small" ? SmallWorkers() : LargeWorkers(); }
+Bed BedNamed(std::string_view name) {
+  if (name == "crowd") return CrowdedWorkers();
+  if (name == "shared") return SharedHosts();
+  return name == "small" ? SmallWorkers() : LargeWorkers();
+}
 
 Task<> AddDataset(ApiClient& api, std::string name, uint64_t bytes, uint64_t blocks,
                   uint64_t record_bytes) {
@@ -63,9 +104,10 @@ Task<> AddDataset(ApiClient& api, std::string name, uint64_t bytes, uint64_t blo
   co_await AddFromSource(api, std::move(options), *source);
 }
 
-Task<double> TimeJob(ApiClient& api, std::string dataset, std::string seed) {
+Task<double> TimeJob(ApiClient& api, std::string dataset, std::string seed, bool spare) {
   const Instant began = api.host().Now();
-  const nlohmann::json request{{"datasets", {std::move(dataset)}}, {"seed", std::move(seed)}};
+  const nlohmann::json request{
+      {"datasets", {std::move(dataset)}}, {"seed", std::move(seed)}, {"spare", spare}};
   nlohmann::json job = co_await api.Post("/v1/jobs", request);
   const HttpRequest wait{.method = "GET",
                          .path = "/v1/jobs/" + job.at("job").get<std::string>(),

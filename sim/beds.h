@@ -17,7 +17,9 @@ struct Bed {
 };
 
 // "small": many small workers, whose cores and messages bind. "large": a few large workers with a
-// cold page cache, whose links and disks bind. See docs/simulator.md.
+// cold page cache, whose links and disks bind. "crowd": hundreds of small workers, for
+// which connections are dear too. "shared": hosts with more workers than cores. See
+// docs/internals/simulator.md.
 Bed BedNamed(std::string_view name);
 
 // Of records that do not compress.
@@ -25,6 +27,6 @@ Task<> AddDataset(ApiClient& api, std::string name, uint64_t bytes, uint64_t blo
                   uint64_t record_bytes = 1000);
 
 // Returns the seconds from the submission until the commit is reported. Throws if it fails.
-Task<double> TimeJob(ApiClient& api, std::string dataset, std::string seed);
+Task<double> TimeJob(ApiClient& api, std::string dataset, std::string seed, bool spare = true);
 
 }  // namespace eshuf::sim

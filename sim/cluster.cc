@@ -18,6 +18,10 @@ Server::Server(Switchboard& board, std::string name, ComputeSpeeds speeds, Progr
   disk.loop = &process;
 }
 
+void Server::ShareHost(std::string_view host, uint32_t index) {
+  rpc_address_ = fmt::format("{}:{}{}", host, index + 1, kRpcPort.substr(1));
+}
+
 void Server::Halt(bool power_lost) {
   ++halts_;
   if (power_lost && power_losses_++ == 0) process.network().SetPower(false);
@@ -50,11 +54,12 @@ Task<> Server::CatchChanging(uint64_t changes) {
 // A process that cannot start for want of its disk is started again, as a supervisor would.
 Task<> Server::Serve() {
   while (true) {
-    const std::unique_ptr<Listener> rpc = process.network().Listen(Address(kRpcPort));
+    const std::unique_ptr<Listener> rpc = process.network().Listen(rpc_address_);
     const std::unique_ptr<Listener> http = process.network().Listen(Address(kHttpPort));
     disk.started = world_->now();
     Result<> ended = co_await Try(program_(*this, *rpc, *http));
-    if (!disk_detached_ && !ended.Is(ErrorKind::kExhausted)) ended.ThrowIfFailed();
+    const bool disk_fails = disk_detached_ || disk.read_failures > 0 || disk.write_bans > 0;
+    if (!disk_fails && !ended.Is(ErrorKind::kExhausted)) ended.ThrowIfFailed();
     co_await process.Sleep(1s);
   }
 }
@@ -81,6 +86,7 @@ Cluster::Cluster(World& world, const ClusterPlan& plan)
       Server& worker = machines[machine].workers.emplace_back(
           board, fmt::format("m{}w{}", machine, index), plan.compute,
           std::bind_front(&Cluster::Work, this, machine));
+      if (plan.host_cores != 0) worker.ShareHost(fmt::format("m{}", machine), index);
       if (machine < plan.disk_bytes.size()) worker.disk.sizes.insert(plan.disk_bytes[machine]);
       worker.disk.hardware = worker.process.network().hardware = hardware;
       if (machines[machine].present) worker.Resume(false);
@@ -114,6 +120,7 @@ Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& ht
                                             ? plan.memory_bytes[machine]
                                             : plan.worker_memory_bytes,
                         .link_users = plan.hardware ? plan.workers_per_machine : 1,
+                        .host_cores = plan.host_cores,
                         .address = rpc.address(),
                         .url = "http://" + http.address()};
   for (const Server& coordinator : coordinators) {

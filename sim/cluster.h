@@ -37,6 +37,9 @@ class Server {
     return process.name() + std::string(port);
   }
 
+  // Before it first starts. It is then called at that host, beside others.
+  void ShareHost(std::string_view host, uint32_t index);
+
   FakeDisk disk;
   Process process;
 
@@ -46,6 +49,7 @@ class Server {
 
   World* world_;
   Program program_;
+  std::string rpc_address_ = Address(kRpcPort);
   int halts_ = 1;
   int power_losses_ = 0;
   bool disk_detached_ = false;

@@ -1,6 +1,7 @@
 #include "sim/fake_disk.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <ranges>
 #include <utility>
 
@@ -56,7 +57,10 @@ void LoseUnsynced(World& world, Inode& inode) {
 }
 
 Inode DeepCopy(const Inode& inode) {
-  Inode copy{.bytes = inode.bytes, .synced_bytes = inode.bytes.size(), .damaged = inode.damaged};
+  Inode copy{.bytes = inode.bytes,
+             .synced_bytes = inode.bytes.size(),
+             .damaged = inode.damaged,
+             .unreadable_byte = inode.unreadable_byte};
   for (const auto& [name, child] : inode.names) {
     copy.names[name] = std::make_shared<Inode>(DeepCopy(*child));
   }
@@ -81,6 +85,12 @@ class FakeDisk::OpenFile final : public File {
     disk_->Call("Read", Use::kRead, into.size());
     if (offset > Size() || into.size() > Size() - offset) {
       throw Error(ErrorKind::kCorrupt, "a file is cut short");
+    }
+    const std::optional<uint64_t> bad = inode_->unreadable_byte;
+    if (disk_->read_failures > 0 || (bad >= offset && bad < offset + into.size())) {
+      if (MustNotWait()) throw WouldWait();
+      disk_->world_->Count("hit_read_failed");
+      throw SystemError(EIO, "a file");
     }
     inode_->bytes.copy(into.data(), into.size(), offset);
   }
@@ -137,6 +147,9 @@ void FakeDisk::Call(std::string_view name, Use use, uint64_t bytes) {
 
 void FakeDisk::Changing() const {
   if (before_change) before_change();
+  if (write_bans == 0) return;
+  world_->Count("hit_write_to_read_only_disk");
+  throw SystemError(EROFS, "a file");
 }
 
 Inode* FakeDisk::Find(std::string_view path) {
@@ -268,6 +281,32 @@ bool FakeDisk::FlipBit() {
   file.bytes[bit / 8] ^= 1 << (bit % 8);
   file.damaged = true;
   return true;
+}
+
+std::vector<std::string> FakeDisk::BlobPaths() const {
+  std::vector<std::string> paths;
+  const auto blobs = root_.names.find("blobs");
+  if (blobs == root_.names.end()) return paths;
+  for (const auto& [owner, folder] : blobs->second->names) {
+    for (const auto& [name, file] : folder->names) {
+      std::string path = fmt::format("blobs/{}/{}", owner, name);
+      if (Durable(path) != nullptr) paths.push_back(std::move(path));
+    }
+  }
+  return paths;
+}
+
+void FakeDisk::SpoilSector(std::string_view path) {
+  Inode& file = Existing(path);
+  file.unreadable_byte = world_->dice().Below(file.bytes.size());
+  file.damaged = true;
+}
+
+void FakeDisk::PlantImpostor(const std::string& path, Inode file) {
+  file.damaged = true;
+  Inode& folder = Existing(FolderOf(path));
+  folder.names[NameOf(path)] = folder.synced_names[NameOf(path)] =
+      std::make_shared<Inode>(std::move(file));
 }
 
 const Inode* FakeDisk::Durable(std::string_view path) const {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,6 +23,7 @@ struct Inode {
   std::string bytes;
   size_t synced_bytes = 0;
   bool damaged = false;
+  std::optional<uint64_t> unreadable_byte;
   Names names;
   Names synced_names;
 };
@@ -51,6 +53,17 @@ class FakeDisk final : public Disk {
   // In any file that is named or open. False if none has a byte.
   bool FlipBit();
 
+  [[nodiscard]] bool Has(std::string_view path) { return Find(path) != nullptr; }
+
+  // Those that are synced, whole and undamaged.
+  [[nodiscard]] std::vector<std::string> BlobPaths() const;
+
+  // Reads of one byte of the file fail from now on.
+  void SpoilSector(std::string_view path);
+
+  // Puts a copy of the file under that path, in a folder that exists, where it counts as damaged.
+  void PlantImpostor(const std::string& path, Inode file);
+
   // The file, if it would survive a power loss whole; otherwise null.
   [[nodiscard]] const Inode* Durable(std::string_view path) const;
   [[nodiscard]] size_t ScratchFilesOpen();
@@ -61,7 +74,9 @@ class FakeDisk final : public Disk {
   int fillers = 0;                // No byte can be written unless this is 0.
   std::multiset<uint64_t> sizes;  // The disk is as large as the least of these, or else ample.
 
-  int hangs = 0;  // No call returns unless this is 0.
+  int read_failures = 0;  // No file can be read unless this is 0.
+  int write_bans = 0;     // Nothing can be changed unless this is 0.
+  int hangs = 0;          // No call returns unless this is 0.
   int64_t microseconds_per_call = 0;
   Hardware* hardware = nullptr;  // Without it, bytes take no time.
 

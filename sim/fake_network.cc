@@ -5,6 +5,8 @@
 #include <optional>
 #include <utility>
 
+#include "runtime/io/address.h"
+
 namespace eshuf::sim {
 namespace {
 
@@ -209,7 +211,7 @@ class FakeListener final : public Listener {
     const auto connection = std::make_shared<Connection>();
     connection->pipes[0].from = connection->pipes[1].to = &caller;
     connection->pipes[0].to = connection->pipes[1].from = endpoint_;
-    connection->checksummed = address_.ends_with(kRpcPort);
+    connection->checksummed = address_.ends_with(kRpcPort.substr(1));
     board.connections.push_back(*connection);
     backlog_.push_back(std::make_unique<FakeStream>(board, connection, 1));
     arrived_.NotifyAll();
@@ -229,12 +231,19 @@ FakeNetwork::FakeNetwork(Switchboard& board, std::string name)
 }
 
 std::unique_ptr<Listener> FakeNetwork::Listen(const std::string& address) {
+  board_->endpoints[address] = this;
   return std::make_unique<FakeListener>(*this, address);
 }
 
 Task<std::unique_ptr<Stream>> FakeNetwork::Connect(std::string address) {
-  FakeNetwork& peer = *board_->endpoints.at(address.substr(0, address.rfind(':')));
+  const bool was_used = board_->endpoints.contains(address);
+  FakeNetwork& peer = *board_->endpoints.at(was_used ? address : std::string(HostOf(address)));
   co_await board_->world.SleepUntil(board_->world.now() + (2 * Delay(peer)));
+  for (Hardware* const end : {hardware, peer.hardware}) {
+    if (end == nullptr || end->speeds.core_bytes_per_connection == 0) continue;
+    co_await board_->world.SleepUntil(
+        end->cores.Serve(board_->world.now(), end->speeds.core_bytes_per_connection));
+  }
   while (!Reaches(peer) || !peer.Reaches(*this)) co_await board_->mended.Wait();
   const auto listener = peer.listeners_.find(address);
   if (listener == peer.listeners_.end()) {

@@ -1,5 +1,5 @@
 // Measures in virtual time what one failing or slow machine costs a job, whenever it fails. Each
-// trial is a fork of one loaded cluster. See docs/simulator.md.
+// trial is a fork of one loaded cluster. See docs/internals/simulator.md.
 #include <malloc.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -225,9 +225,10 @@ class FaultTimes {
 int Main(int argc, char** argv) {
   Options options;
   CLI::App app("Measures, in virtual time, what one failing or slow machine costs a job.");
-  app.add_option("--bed", options.bed, "Many small workers, or a few large ones")
+  app.add_option("--bed", options.bed,
+                 "Small workers, more of them than cores, or a few large ones")
       ->capture_default_str()
-      ->check(CLI::IsMember({"small", "large"}));
+      ->check(CLI::IsMember({"small", "shared", "large"}));
   app.add_option("--faults", options.faults, "Only these rows of the table");
   app.add_option("--trials", options.trials, "For each fault")
       ->capture_default_str()

@@ -3,9 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
+#include "sim/beds.h"
+#include "sim/script.h"
 #include "sim/simulation.h"
 #include "sim/strikes.h"
 
@@ -93,6 +96,48 @@ TEST(FullDisks, JobsThatLoseTheirRoomGiveWayAndResume) {
                                 return scenario;
                               }),
             0);
+}
+
+// The epoch is removed, or the next job would wait for the room that is kept to rebuild it.
+Task<> ShuffleThrough(Cluster& cluster, size_t coordinator) {
+  ApiOptions options = cluster.Api();
+  options.urls = {options.urls.at(coordinator)};
+  ApiClient api(cluster.client, std::move(options));
+  co_await TimeJob(api, "data", std::to_string(coordinator), /*spare=*/false);
+  const nlohmann::json listing = co_await api.Get("/v1/jobs");
+  const auto is_own = [&](const auto& job) {
+    return job.at("seed") == std::to_string(coordinator);
+  };
+  const std::string id = std::ranges::find_if(listing.at("jobs"), is_own)->at("job");
+  const HttpRequest removal{.method = "DELETE", .path = "/v1/jobs/" + id};
+  co_await api.Send(removal);
+}
+
+// The disks that answer have room for four and a half epochs, and three jobs need six for their
+// runs and segments. Each job has a task on a new machine, whose disk hangs before it has a run.
+Task<> HangBesideFullDisks(Cluster& cluster, ApiClient& api) {
+  constexpr uint64_t kBytes = 6'000'000;
+  co_await AddDataset(api, "data", kBytes, 60);
+  const std::vector<Server*> workers = cluster.Workers();
+  for (Server* worker : workers) {
+    worker->disk.sizes.insert(worker->disk.UsedBytes() + (9 * kBytes / 2 / workers.size()));
+  }
+  Server& newcomer = cluster.machines.back().workers.front();
+  newcomer.Resume(false);
+  co_await cluster.client.Sleep(1s);
+  ++newcomer.disk.hangs;
+  const size_t jobs = cluster.coordinators.size();
+  const auto shuffle = [&](size_t job) { return ShuffleThrough(cluster, job); };
+  co_await Within(cluster.client, 60s, "the jobs", ForEach(cluster.client, jobs, jobs, shuffle));
+}
+
+TEST(FullDisks, JobsGiveWayThoughTheyHaveTasksOnAHungDisk) {
+  const ClusterPlan plan{.machines = 6, .coordinators = 3, .worker_memory_bytes = 22'000'000};
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Outcome outcome = Play(seed, plan, HangBesideFullDisks);
+    EXPECT_EQ(outcome.violation, "") << "seed " << seed;
+    EXPECT_GT(outcome.counts["job_gives_way"], 0) << "seed " << seed;
+  }
 }
 
 // Epochs that are committed while their dataset lacks copies get a third one, and those fill the

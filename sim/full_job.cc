@@ -1,5 +1,5 @@
 // Drives the bookkeeping of a job of 15 GB a worker through a real coordinator, with stand-ins for
-// the workers, and prints what each step costs the coordinator. See docs/simulator.md.
+// the workers, and prints what each step costs the coordinator. See docs/internals/simulator.md.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <deque>
@@ -24,7 +24,7 @@ constexpr uint64_t kBlockRecords =
     WorkerMemory{kStandInMemoryBytes}.BlockBytes() / kStandInRecordBytes;
 constexpr size_t kPartsAtOnce = 32;
 constexpr int kCopies = 3;
-constexpr Duration kKillAfter = 18s;  // All runs have been made by then, and some segments.
+constexpr Duration kKillAfter = 10s;  // Most waves have passed by then.
 
 class FullJob {
  public:
@@ -111,6 +111,10 @@ class FullJob {
       pb::Block& block = *loaded.mutable_block();
       block.mutable_digest()->set_records(records);
       block.mutable_digest()->set_bytes(records * kStandInRecordBytes);
+      // Parts must differ. Each pair's marks cancel, since the stand-ins' segments have none.
+      if (first == 0 && (part ^ 1) < workers_.size()) {
+        block.mutable_digest()->set_weighted(part % 2 == 0 ? part + 1 : -part);
+      }
       block.mutable_blob()->set_size(records * (kStandInRecordBytes + sizeof(uint32_t)));
       block.mutable_blob()->set_crc(world_->dice().Next());
       NameBlock(block, upload, fmt::format("{}-{}", part, list.blocks_size() / 8), first % 8);

@@ -14,7 +14,8 @@ struct HardwareSpeeds {
 
   // Of all cores together. A byte counts each time it is read, written, sent or received.
   uint64_t core_bytes_per_second;
-  uint64_t core_bytes_per_message;  // What a message costs besides its bytes.
+  uint64_t core_bytes_per_message;         // What a message costs besides its bytes.
+  uint64_t core_bytes_per_connection = 0;  // To open and close it, at each end.
 
   // What a link or a core does for one user before it turns to the next.
   uint64_t slice_bytes;

@@ -1,5 +1,5 @@
 // Measures in virtual time how fast lost copies come back, and how well that uses the links and
-// disks. See docs/simulator.md.
+// disks. See docs/internals/simulator.md.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -19,6 +19,9 @@ struct Options {
   uint32_t lost = 2;
   bool progress = false;
 };
+
+// More than all workers write meanwhile to test their disks.
+constexpr uint64_t kDiskTestBytes = 1000;
 
 class HealTimes {
  public:
@@ -43,13 +46,14 @@ class HealTimes {
     }
     const Instant lost = host.Now();
     const uint64_t before = BytesWritten();
-    while (BytesWritten() == before) co_await host.Sleep(10ms);
+    while (BytesWritten() < before + kDiskTestBytes) co_await host.Sleep(10ms);
     const Instant began = host.Now();
     Instant copied = began;
     uint64_t written = before;
     for (bool healed = false; !healed; healed = co_await IsHealed()) {
       co_await host.Sleep(10ms);
-      if (std::exchange(written, BytesWritten()) != BytesWritten()) copied = host.Now();
+      if (std::exchange(written, BytesWritten()) + kDiskTestBytes <= BytesWritten())
+        copied = host.Now();
     }
     Print(Seconds(began - lost), Seconds(copied - began), written - before);
     world_->Stop();

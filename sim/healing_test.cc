@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include <cstdint>
-#include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <string>
@@ -12,27 +11,10 @@
 #include "sim/beds.h"
 #include "sim/cluster.h"
 #include "sim/operations.h"
+#include "sim/script.h"
 
 namespace eshuf::sim {
 namespace {
-
-using Script = Task<> (*)(Cluster&, ApiClient&);
-
-Task<> Perform(Script script, Cluster& cluster, ApiClient& api) {
-  co_await cluster.client.Sleep(2s);
-  co_await script(cluster, api);
-  cluster.world.Stop();
-}
-
-Outcome Play(uint64_t seed, const ClusterPlan& plan, Script script) {
-  World world(seed, false);
-  Cluster cluster(world, plan);
-  ApiClient api(cluster.client, cluster.Api());
-  cluster.client.Start(Perform(script, cluster, api));
-  world.Run();
-  cluster.client.Kill();
-  return world.outcome();
-}
 
 uint64_t BytesOn(Machine& machine) { return machine.workers.front().disk.UsedBytes(); }
 
@@ -80,18 +62,6 @@ TEST(Healing, ADeletionThatComesLateTakesNoCopyThatIsNeededAgain) {
   EXPECT_GT(refusals, 0);
 }
 
-std::map<std::string, int> CopiesOfBlocks(Cluster& cluster) {
-  std::map<std::string, int> copies;
-  for (Server* worker : cluster.Workers()) {
-    for (const std::string& folder : worker->disk.List("blobs")) {
-      for (const std::string& name : worker->disk.List("blobs/" + folder)) {
-        if (name.starts_with("block-") && !name.starts_with("block-list-")) ++copies[name];
-      }
-    }
-  }
-  return copies;
-}
-
 Task<bool> IsAllClear(ApiClient& api) {
   Result<nlohmann::json> report = co_await Try(api.Get("/v1/healing"));
   if (!report.ok()) co_return false;
@@ -106,7 +76,7 @@ Task<> EmptyTwoDisks(Cluster& cluster, ApiClient& api) {
   co_await cluster.client.Sleep(5s);
   co_await AddDataset(api, "data", 1'000'000, 200);
   co_await cluster.client.Sleep(dice.Magnitude(10ms, 20s));
-  const std::map<std::string, int> before = CopiesOfBlocks(cluster);
+  const Places before = PlacesOf(cluster, kBlocks);
   EXPECT_FALSE(before.empty());
   const uint64_t way = dice.Below(3);
   for (Server& coordinator : cluster.coordinators) {
@@ -128,8 +98,8 @@ Task<> EmptyTwoDisks(Cluster& cluster, ApiClient& api) {
     co_await cluster.client.Sleep(50ms);
   }
   EXPECT_LT(cluster.world.now(), deadline);
-  std::map<std::string, int> after = CopiesOfBlocks(cluster);
-  for (const auto& [name, copies] : before) EXPECT_GE(after[name], 3) << name;
+  Places after = PlacesOf(cluster, kBlocks);
+  for (const auto& [name, copies] : before) EXPECT_GE(after[name].size(), 3) << name;
 }
 
 TEST(Healing, AnAllClearMeansThatAllCopiesExist) {
@@ -158,6 +128,26 @@ Task<> RestartBesideADrainedMachine(Cluster& cluster, ApiClient& api) {
 
 TEST(Healing, ADrainedMachineDoesNotPassForOneThatIsUnheard) {
   EXPECT_EQ(Play(1, {.machines = 4}, RestartBesideADrainedMachine).violation, "");
+}
+
+// Two of three machines are gone, and the restarted coordinators have never heard them.
+Task<> DrainUnheardMachines(Cluster& cluster, ApiClient& api) {
+  co_await cluster.client.Sleep(5s);
+  for (Machine& machine : cluster.machines | std::views::take(2)) Destroy(machine);
+  for (Server& coordinator : cluster.coordinators) {
+    coordinator.Halt(false);
+    coordinator.Resume(false);
+  }
+  co_await cluster.client.Sleep(5s);
+  for (const char* worker : {"m0w0", "m1w0"}) {
+    const HttpRequest drain{.method = "PUT", .path = fmt::format("/v1/workers/{}/drain", worker)};
+    co_await api.SendForJson(drain);
+  }
+  co_await Within(cluster.client, 20s, "the load", AddDataset(api, "data", 1000, 1));
+}
+
+TEST(Healing, ADrainedMachineIsNotWaitedForThoughItWasNeverHeard) {
+  EXPECT_EQ(Play(1, {.machines = 3}, DrainUnheardMachines).violation, "");
 }
 
 constexpr uint64_t kDiskBytes = 1'000'000;

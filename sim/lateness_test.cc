@@ -155,6 +155,17 @@ TEST(Lateness, AJobDoesNotWaitForSlowCores) {
   EXPECT_TRUE(costs.events.contains("worker_late"));
 }
 
+// It is late only for a moment, since its partition tasks are then taken away.
+TEST(Lateness, AMachineThatWasTooSlowForItsRunsGetsNoOrderTasks) {
+  Hardware* hardware = nullptr;
+  const auto choose = [&](Cluster& cluster, const RunQueue* /*driver*/) {
+    hardware = cluster.machines.front().workers.front().disk.hardware;
+  };
+  const Costs costs = Trial(choose, [&] { hardware->cores.slowness = 50; }).costs;
+  EXPECT_TRUE(costs.events.contains("runs_given_up"));
+  EXPECT_FALSE(costs.events.contains("second_attempts"));
+}
+
 TEST(Lateness, AWorkerThatCannotSendToHalfOfTheOthersIsTheOnlySuspect) {
   const auto cut = [](Cluster& cluster, const RunQueue* /*driver*/) {
     const std::vector<Server*> workers = cluster.Workers();
@@ -203,9 +214,9 @@ TEST(Lateness, AWorkerWhoseDiskHangsKeepsBeatingAndIsWorkedAround) {
 TEST(Lateness, WhenAllDisksSlowDownNobodyIsBlamed) {
   const Costs costs = Trial([](Cluster& cluster, const RunQueue* /*driver*/) {
                         for (Server* one : cluster.Workers())
-                          one->disk.microseconds_per_call = 10'000;
+                          one->disk.microseconds_per_call = 40'000;
                       }).costs;
-  EXPECT_GT(costs.struck.seconds, costs.healthy.seconds);
+  EXPECT_GT(costs.struck.seconds, 1.1 * costs.healthy.seconds);
   EXPECT_FALSE(costs.events.contains("worker_silent"));
   EXPECT_FALSE(costs.events.contains("worker_suspect"));
 }

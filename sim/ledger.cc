@@ -26,6 +26,9 @@ std::string PathOf(const pb::Blob& blob) {
   return fmt::format("{}{}/{}", kBlobs, IdText(blob.owner()), blob.name());
 }
 
+// See the blob's trailer.
+uint64_t ContentBytes(const std::string& file) { return LoadAs<uint64_t>(&file[file.size() - 16]); }
+
 bool IsHolder(const FakeDisk& disk, const pb::Blob& blob) {
   const Inode* const identity = disk.Durable("identity");
   return identity != nullptr && identity->bytes.size() >= sizeof(uint64_t) &&
@@ -110,10 +113,30 @@ std::string Ledger::Exposure(const Job& job, int machines) const {
   if (Shortfall<pb::Epoch>(job.document(), floors, true).empty()) return "";
   std::string found;
   for (const Job::Input& input : job.datasets()) {
-    found += Shortfall<pb::Dataset>(datasets_.at(OwnerId(input.id())).contents().document(), floors,
-                                    true);
+    const OwnerId dataset(input.id());
+    if (lists_may_be_old && HasStandIn(dataset, floors)) continue;
+    found += Shortfall<pb::Dataset>(datasets_.at(dataset).contents().document(), floors, true);
   }
   return found;
+}
+
+// Healing under an old store may have replaced the recorded document, and eshuf then takes another
+// that lists all the blocks.
+bool Ledger::HasStandIn(OwnerId dataset, Floors floors) const {
+  for (const Server* worker : cluster_->Workers()) {
+    for (const std::string& path : worker->disk.BlobPaths()) {
+      pb::Blob document;
+      document.set_owner(dataset);
+      document.set_name(path.substr(path.rfind('/') + 1));
+      const Inode* const file = worker->disk.Durable(path);
+      if (PathOf(document) != path || !IsDocumentName(document.name()) || file == nullptr) continue;
+      document.set_size(ContentBytes(file->bytes));
+      std::set<std::string> lacked = confirmed_.at(dataset);
+      for (const pb::Blob& block : BlobsOf<pb::Dataset>(document)) lacked.erase(PathOf(block));
+      if (lacked.empty() && Shortfall<pb::Dataset>(document, floors, true).empty()) return true;
+    }
+  }
+  return false;
 }
 
 void Ledger::DatasetChanged(const pb::DatasetRecord& dataset) {
@@ -171,7 +194,35 @@ void Ledger::MachineRetired(Instant drain_began) {
     const int one = faults_->losses.CopiesOwed(1);
     found += Shortfall<pb::Epoch>(jobs_.at(id).document(), {one, one}, true);
   }
+  for (const Machine& machine : cluster_->machines) {
+    if (!machine.drained || machine.present) continue;
+    for (const Server& worker : machine.workers) found += BlockLeftShortBy(worker);
+  }
   if (copies_are_owed && !found.empty()) world_->Fail("drained too early: {}", found);
+}
+
+// A write may settle for fewer copies while machines are silent, but a drain may not.
+std::string Ledger::BlockLeftShortBy(const Server& retired) const {
+  for (const std::string& path : retired.disk.BlobPaths()) {
+    const OwnerId owner(StoredId(path.substr(0, path.rfind('/'))));
+    if (datasets_.contains(owner) && IsNeeded(owner) && IsConfirmed(owner, path) &&
+        MachinesWith(path, nullptr) < faults_->losses.CopiesOwedInFull()) {
+      return fmt::format("{} has too few other copies", path);
+    }
+  }
+  return "";
+}
+
+bool Ledger::IsConfirmed(OwnerId owner, const std::string& path) const {
+  return confirmed_.contains(owner) && confirmed_.at(owner).contains(path);
+}
+
+// No value unless it is a whole dataset or a committed epoch, and still needed.
+std::optional<uint32_t> Ledger::CopiesWanted(OwnerId owner) const {
+  if (!IsNeeded(owner)) return std::nullopt;
+  if (committed_.contains(JobId(owner))) return jobs_.at(JobId(owner)).copies();
+  const bool is_whole = datasets_.contains(owner) && datasets_.at(owner).has_contents();
+  return is_whole ? std::optional(cluster_->DocumentCopies()) : std::nullopt;
 }
 
 template <typename Document>
@@ -206,27 +257,28 @@ void Ledger::BeforeRemove(const Server& worker, const std::string& path) {
   }
 }
 
-// An old store may rightly have the job commit again, with other segments. A deletion that follows
-// from that can still be on its way when the true store is back.
+int Ledger::MachinesWith(const std::string& path, const Server* except) const {
+  const auto has_it = [&](const Server& worker) {
+    return &worker != except && worker.disk.Durable(path) != nullptr;
+  };
+  return static_cast<int>(std::ranges::count_if(cluster_->machines, [&](const Machine& machine) {
+    return machine.present && std::ranges::any_of(machine.workers, has_it);
+  }));
+}
+
 void Ledger::BeforeBlobIsRemoved(const Server& worker, const std::string& path) {
   if (worker.disk.Durable(path) == nullptr) return world_->Count("path_damaged_blob_dropped");
   const OwnerId owner(StoredId(path.substr(0, path.rfind('/'))));
   const bool is_epoch = jobs_.contains(JobId(owner));
-  const bool by_old_store =
-      !store_is_true || (true_again_since && world_->now() < *true_again_since + 1s);
-  if (!IsNeeded(owner) || !confirmed_[owner].contains(path) || (is_epoch && by_old_store)) {
+  if (!IsNeeded(owner) || !IsConfirmed(owner, path)) {
     return world_->Count("path_stray_blob_deleted");
   }
   world_->Count("path_surplus_copy_deleted");
-  const auto keeps_it = [&](const Server& other) {
-    return &other != &worker && other.disk.Durable(path) != nullptr;
-  };
-  const auto left = std::ranges::count_if(cluster_->machines, [&](const Machine& machine) {
-    return machine.present && std::ranges::any_of(machine.workers, keeps_it);
-  });
+  const int left = MachinesWith(path, &worker);
   const int owed = faults_->losses.CopiesOwed(is_epoch ? jobs_.at(JobId(owner)).copies()
                                                        : cluster_->DocumentCopies());
-  if (copies_are_owed && left < owed) {
+  // Whatever else is going on, a block cannot be made again.
+  if (left < (copies_are_owed ? owed : std::min(owed, is_epoch ? 0 : 1))) {
     world_->Fail("{} deleted {}, which leaves {} copies", worker.process.name(), path, left);
   }
 }
@@ -237,7 +289,7 @@ std::vector<const Inode*> Ledger::CopiesOf(const pb::Blob& blob, bool drained_co
   for (const Machine& machine : cluster_->machines) {
     if (!machine.present || (machine.drained && !drained_count)) continue;
     const auto holder = std::ranges::find_if(machine.workers, [&](const Server& worker) {
-      return (true_again_since || IsHolder(worker.disk, blob)) &&
+      return (lists_may_be_old || IsHolder(worker.disk, blob)) &&
              worker.disk.Durable(path) != nullptr;
     });
     if (holder != machine.workers.end()) copies.push_back(holder->disk.Durable(path));
@@ -296,20 +348,39 @@ std::string Ledger::MissingCopy() const {
   return found;
 }
 
-// Documents aside, since some old ones are kept for backups.
+std::set<std::string> Ledger::ListedByAnyDocument() const {
+  std::set<std::string> paths;
+  const auto add = [&](auto document, const std::string& file) {
+    CHECK(document.ParseFromArray(file.data(), ContentBytes(file)));
+    for (const auto& item : ItemsOf(document)) paths.insert(PathOf(item.blob()));
+  };
+  for (const Server* worker : cluster_->Workers()) {
+    for (const std::string& path : worker->disk.BlobPaths()) {
+      const size_t slash = path.rfind('/');
+      if (!IsDocumentName(path.substr(slash + 1))) continue;
+      const std::string& file = worker->disk.Durable(path)->bytes;
+      if (jobs_.contains(JobId(StoredId(path.substr(0, slash))))) add(pb::Epoch(), file);
+      if (datasets_.contains(OwnerId(StoredId(path.substr(0, slash))))) add(pb::Dataset(), file);
+    }
+  }
+  return paths;
+}
+
+// Documents aside, since some old ones are kept for backups. So is what only a document that was
+// never recorded lists, since nobody can tell that from one that an old store has forgotten.
 std::string Ledger::SurplusCopy() const {
+  const std::set<std::string> in_a_document = ListedByAnyDocument();
   std::map<std::string, uint32_t> copies;
   for (Server* worker : cluster_->Workers()) {
     for (const std::string& folder : worker->disk.List("blobs")) {
       const OwnerId owner(StoredId(folder));
-      const bool is_whole = datasets_.contains(owner) && datasets_.at(owner).has_contents();
-      if (!IsNeeded(owner) || (!is_whole && !committed_.contains(JobId(owner)))) continue;
-      const uint32_t wanted =
-          is_whole ? cluster_->DocumentCopies() : jobs_.at(JobId(owner)).copies();
+      const std::optional<uint32_t> wanted = CopiesWanted(owner);
+      if (!wanted) continue;
       for (const std::string& name : worker->disk.List(std::string(kBlobs) + folder)) {
         const std::string path = fmt::format("{}{}/{}", kBlobs, folder, name);
-        const bool listed = confirmed_.contains(owner) && confirmed_.at(owner).contains(path);
-        if (IsDocumentName(name) || (listed && ++copies[path] <= wanted)) continue;
+        if (IsDocumentName(name)) continue;
+        if (IsConfirmed(owner, path) ? ++copies[path] <= *wanted : in_a_document.contains(path))
+          continue;
         return fmt::format("{} keeps {}", worker->process.name(), path);
       }
     }

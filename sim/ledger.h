@@ -36,9 +36,9 @@ class Ledger {
   // While the store is not the true one, its changes count for nothing.
   bool store_is_true = true;
 
-  // When the true one replaced an older one. Healing went on meanwhile, so its lists are old.
+  // Once the true one has replaced an older one. Healing went on meanwhile, so its lists are old.
   // The same number of copies is owed, but on any workers, since eshuf looks for them on all.
-  std::optional<Instant> true_again_since;
+  bool lists_may_be_old = false;
 
   // Whether to count the copies of all that is confirmed.
   bool copies_are_owed = true;
@@ -58,6 +58,12 @@ class Ledger {
 
   // Empty if the epoch, or else all that it can be made from, is on that many machines.
   [[nodiscard]] std::string Exposure(const pb::JobRecord& job, int machines) const;
+  [[nodiscard]] bool HasStandIn(OwnerId dataset, Floors floors) const;
+  [[nodiscard]] int MachinesWith(const std::string& path, const Server* except) const;
+  [[nodiscard]] std::string BlockLeftShortBy(const Server& retired) const;
+  [[nodiscard]] std::optional<uint32_t> CopiesWanted(OwnerId owner) const;
+  [[nodiscard]] bool IsConfirmed(OwnerId owner, const std::string& path) const;
+  [[nodiscard]] std::set<std::string> ListedByAnyDocument() const;
   void RequireCopies(const std::string& shortfall);
   [[nodiscard]] bool IsNeeded(OwnerId owner) const;
   void BeforeRemove(const Server& worker, const std::string& path);

@@ -1,4 +1,4 @@
-// The simulator's command line. See docs/simulator.md.
+// The simulator's command line. See docs/internals/simulator.md.
 #include <malloc.h>
 #include <sys/prctl.h>
 
@@ -39,7 +39,11 @@ bool ReachedAll(const Counts& totals) {
                                   "fault_etcd_restored",
                                   "fault_etcd_rolled_back",
                                   "fault_two_machines_lost_once_healed",
+                                  "fault_restore_interrupted",
                                   "hit_disk_filled_up",
+                                  "hit_read_failed",
+                                  "hit_write_to_read_only_disk",
+                                  "hit_wrong_blob_planted",
                                   "hit_unsynced_bytes_lost",
                                   "hit_unsynced_name_lost",
                                   "hit_wire_bit_flipped",

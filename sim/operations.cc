@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/fleet/absence_timing.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf::sim {
@@ -44,6 +45,17 @@ Task<> HoldUpUsers(Strike& strike) {
   --strike.cluster.client.pauses;
 }
 
+// Only where the others are too few for all copies may a drain also wait for a lost machine, until
+// that is no longer expected back.
+Task<bool> AwaitEndOfDrain(Cluster& cluster, Host& host, const Machine& machine) {
+  if (co_await AwaitDrained(cluster, host, machine, kDrainMax)) co_return true;
+  const auto others = std::ranges::count_if(cluster.machines, [&](const Machine& other) {
+    return &other != &machine && other.present && !other.drained;
+  });
+  if (std::cmp_greater_equal(others, cluster.DocumentCopies())) co_return false;
+  co_return co_await AwaitDrained(cluster, host, machine, kAbsenceMax);
+}
+
 // Its disks are gone the moment that the drain allows it. Loads are quick, so the users are often
 // held up meanwhile.
 Task<> StopOnceDrained(Strike& strike, Machine& machine) {
@@ -52,7 +64,7 @@ Task<> StopOnceDrained(Strike& strike, Machine& machine) {
   co_await SetDraining(cluster, machine, true);
   TaskGroup pause(strike.clock);
   if (strike.dice.Percent(50)) pause.Spawn(HoldUpUsers(strike));
-  if (co_await AwaitDrained(cluster, strike.clock, machine, kDrainMax)) {
+  if (co_await AwaitEndOfDrain(cluster, strike.clock, machine)) {
     Log(strike, "path_drained_machine_stopped", machine);
     Destroy(machine);
     cluster.on_machine_retired(began);
@@ -61,6 +73,12 @@ Task<> StopOnceDrained(Strike& strike, Machine& machine) {
     cluster.world.Fail("no end to the drain of {}", machine.workers.front().process.name());
   }
   co_await pause.Join();
+}
+
+Task<> Reboot(Host& clock, Machine& machine, Duration lasts) {
+  for (Server& worker : machine.workers) worker.Halt(false);
+  co_await clock.Sleep(lasts);
+  for (Server& worker : machine.workers) worker.Resume(false);
 }
 
 }  // namespace
@@ -92,7 +110,7 @@ Task<bool> AwaitDrained(Cluster& cluster, Host& host, const Machine& machine, Du
 
 Task<> ReplaceDisks(Cluster& cluster, Machine& machine) {
   co_await SetDraining(cluster, machine, true);
-  if (co_await AwaitDrained(cluster, cluster.client, machine, kDrainMax)) {
+  if (co_await AwaitEndOfDrain(cluster, cluster.client, machine)) {
     for (Server& worker : machine.workers) {
       worker.Halt(false);
       worker.disk.Replace({});
@@ -104,9 +122,9 @@ Task<> ReplaceDisks(Cluster& cluster, Machine& machine) {
   co_await SetDraining(cluster, machine, false);
 }
 
-Task<> Restore(ApiClient& api, const nlohmann::json& backup) {
+Task<> Restore(ApiClient& api, const nlohmann::json& backup, size_t entries_max) {
   const nlohmann::json& entries = backup.at("entries");
-  for (size_t index = 0; index < entries.size(); ++index) {
+  for (size_t index = 0; index < std::min(entries.size(), entries_max); ++index) {
     const nlohmann::json request = {{"sha256", backup.at("sha256")},
                                     {"entries", nlohmann::json::array({entries[index]})},
                                     {"last", index + 1 == entries.size()}};
@@ -133,6 +151,17 @@ Task<> DrainTwiceAndStopMachine(Strike& strike) {
   co_await StopOnceDrained(strike, *machine);
 }
 
+// The reboot outlasts the healer's grace.
+Task<> DrainBesideAReboot(Strike& strike) {
+  Machine* const machine = ChooseLeaver(strike);
+  if (machine == nullptr) co_return;
+  Machine& other = strike.cluster.machines[strike.dice.Below(strike.cluster.plan.machines)];
+  TaskGroup reboot(strike.clock);
+  reboot.Spawn(Reboot(strike.clock, other, strike.dice.Magnitude(20s, 45s)));
+  co_await StopOnceDrained(strike, *machine);
+  co_await reboot.Join();
+}
+
 // Some pauses are so long that the cluster gives their loads up.
 Task<> PauseUsers(Strike& strike) {
   if (strike.dice.Percent(20)) strike.lasts = strike.dice.Magnitude(100s, 200s);
@@ -146,10 +175,7 @@ Task<> RestartMachinesInTurn(Strike& strike) {
   Cluster& cluster = strike.cluster;
   Log(strike, fmt::format("fault_{}", strike.name), cluster.machines.front());
   for (size_t index = 0; index < std::min<size_t>(cluster.plan.machines, kRestartsMax); ++index) {
-    Machine& machine = cluster.machines[index];
-    for (Server& worker : machine.workers) worker.Halt(false);
-    co_await strike.clock.Sleep(strike.dice.Magnitude(10s, 25s));
-    for (Server& worker : machine.workers) worker.Resume(false);
+    co_await Reboot(strike.clock, cluster.machines[index], strike.dice.Magnitude(10s, 25s));
     co_await strike.clock.Sleep(strike.dice.Magnitude(100ms, 6s));
   }
 }

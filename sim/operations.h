@@ -1,6 +1,8 @@
 // What an operator does to a cluster on purpose. None of it may cost a copy that is owed.
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 
 #include "runtime/base/task.h"
@@ -18,13 +20,14 @@ Task<bool> AwaitDrained(Cluster& cluster, Host& host, const Machine& machine, Du
 // Drains the machine, gives it empty disks, and takes it back.
 Task<> ReplaceDisks(Cluster& cluster, Machine& machine);
 
-// As `eshuf restore` does.
-Task<> Restore(ApiClient& api, const nlohmann::json& backup);
+// As `eshuf restore` does, unless it is interrupted after that many entries.
+Task<> Restore(ApiClient& api, const nlohmann::json& backup, size_t entries_max = SIZE_MAX);
 
 // The kinds of fault that operations are.
 Task<> DrainMachine(Strike& strike);
 Task<> DrainAndStopMachine(Strike& strike);
 Task<> DrainTwiceAndStopMachine(Strike& strike);
+Task<> DrainBesideAReboot(Strike& strike);
 Task<> PauseUsers(Strike& strike);
 Task<> RestartMachinesInTurn(Strike& strike);
 

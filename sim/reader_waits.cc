@@ -1,6 +1,6 @@
 // Measures in virtual time how long readers wait when a machine loses power under them. It is
 // bench/faults/reader_wait.py with a hundredth of the data and of the speeds. See
-// docs/simulator.md.
+// docs/internals/simulator.md.
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
@@ -125,7 +125,10 @@ class ReaderWaits {
 
   Duration EndWait(Trainer& trainer) const {
     const Duration waited = world_->now() - std::exchange(trainer.asked, Instant::max());
-    if (waited > kWaitMin) trainer.waits.push_back(Seconds(waited));
+    if (waited <= kWaitMin) return waited;
+    trainer.waits.push_back(Seconds(waited));
+    world_->Log("client", "reader_waited",
+                fmt::format("job {}: {:.1f} s", trainer.job, Seconds(waited)));
     return waited;
   }
 

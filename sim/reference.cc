@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "runtime/base/bytes.h"
+#include "runtime/base/checksum.h"
 
 namespace eshuf::sim {
 namespace {
@@ -18,18 +19,37 @@ using Key = std::array<unsigned char, 16>;
 constexpr uint64_t kBillion = 1'000'000'000;
 constexpr uint64_t kThousandth = kBillion / 1000;
 
-// The blocks of the AES-256-CTR stream whose key is the hash of `text`.
-std::vector<Key> StreamOf(const std::string& text, size_t count) {
+// These blocks of the AES-256-CTR stream whose key is the hash of `text`.
+std::vector<Key> BlocksOf(const std::string& text, const std::vector<uint64_t>& indices) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> job_key{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), job_key.data());
   const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
                                                                           EVP_CIPHER_CTX_free);
-  std::vector<Key> keys(count + 1);
+  std::vector<Key> keys(indices.size() + 1);
+  for (size_t i = 0; i < indices.size(); ++i) {
+    for (size_t byte = 0; byte < 8; ++byte) keys[i].at(15 - byte) = indices[i] >> (8 * byte);
+  }
   unsigned char* const stream = keys.front().data();
-  int size = static_cast<int>(count * sizeof(Key));
-  CHECK(EVP_EncryptInit(cipher.get(), EVP_aes_256_ctr(), job_key.data(), Key{}.data()) == 1);
+  int size = static_cast<int>(indices.size() * sizeof(Key));
+  CHECK(EVP_EncryptInit(cipher.get(), EVP_aes_256_ecb(), job_key.data(), nullptr) == 1);
   CHECK(EVP_EncryptUpdate(cipher.get(), stream, &size, stream, size) == 1);
   return keys;
+}
+
+std::vector<Key> StreamOf(const std::string& text, size_t count) {
+  std::vector<uint64_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  return BlocksOf(text, indices);
+}
+
+std::vector<Key> HoldoutBlocks(const Records& source, const JobPlan& job) {
+  if (!job.holdout_by_content) return StreamOf("eshuf-holdout-1", source.size());
+  std::vector<uint64_t> indices;
+  for (size_t record = 0; record < source.size(); ++record) {
+    const std::string_view bytes = source.Slice(record, record + 1);
+    indices.push_back((bytes.size() << 32) + Crc32(bytes));
+  }
+  return BlocksOf("eshuf-holdout-2", indices);
 }
 
 uint64_t DrawFrom(const Key& block) {
@@ -39,17 +59,17 @@ uint64_t DrawFrom(const Key& block) {
 }
 
 // Gives the source's numbers to its records' appearances. The other numbers get no bytes.
-void AddSource(const Records& source, const JobPlan& job, uint64_t repeat,
+void AddSource(const Records& source, const JobPlan& job, uint64_t repeat, uint64_t start,
                std::vector<std::string_view>& by_number) {
   const std::vector<Key> offsets = StreamOf("eshuf-mix-1:" + job.seed, source.size());
-  const std::vector<Key> holdouts = StreamOf("eshuf-holdout-1", source.size());
+  const std::vector<Key> holdouts = HoldoutBlocks(source, job);
   const size_t first = by_number.size();
   by_number.resize(first + (DivideUp(repeat, kBillion) * source.size()));
   for (size_t record = 0; record < source.size(); ++record) {
     if ((DrawFrom(holdouts[record]) < job.holdout * kThousandth) != job.only_holdout) continue;
     size_t number = first + record;
-    for (uint64_t at = DrawFrom(offsets[record]); at < (job.epoch + 1) * repeat; at += kBillion) {
-      if (at < job.epoch * repeat) continue;
+    for (uint64_t at = DrawFrom(offsets[record]); at < start + repeat; at += kBillion) {
+      if (at < start) continue;
       by_number[number] = source.Slice(record, record + 1);
       number += source.size();
     }
@@ -77,7 +97,9 @@ ExpectedEpoch::ExpectedEpoch(std::span<const Records> datasets, const JobPlan& j
   std::vector<std::string_view> input;
   for (size_t source = 0; source < job.datasets.size(); ++source) {
     const uint64_t repeat = job.repeats.empty() ? kBillion : job.repeats[source] * kThousandth;
-    AddSource(datasets[job.datasets[source]], job, repeat, input);
+    const uint64_t start =
+        job.consumed.empty() ? job.epoch * repeat : job.consumed[source] * kThousandth;
+    AddSource(datasets[job.datasets[source]], job, repeat, start, input);
   }
   const std::vector<Key> keys =
       StreamOf(fmt::format("eshuf-order-1:{}:{}", job.epoch, job.seed), input.size());

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 #include <string_view>
 
 #include "runtime/base/bytes.h"
@@ -11,10 +12,12 @@
 namespace eshuf::sim {
 namespace {
 
+constexpr uint32_t kLargeWorkerBytes = 278'500'000;
+
 // All sizes follow from memory, so with little of it small data takes many tasks.
 // The largest workers keep their first 4 MB of runs in memory.
 uint64_t DrawMemory(Dice& dice) {
-  return dice.OneOf({19'500'000U, 19'500'000U, 22'000'000U, 32'000'000U, 545'000'000U});
+  return dice.OneOf({19'500'000U, 19'500'000U, 22'000'000U, 32'000'000U, kLargeWorkerBytes});
 }
 
 ClusterPlan DrawCluster(Dice& dice) {
@@ -80,6 +83,11 @@ void DrawMixture(Dice& dice, JobPlan& job) {
   }
   job.holdout = dice.OneOf({0U, 0U, 0U, 200U});
   job.only_holdout = job.holdout != 0 && dice.Percent(30);
+  // From dice of their own, so that a seed keeps its faults.
+  Dice more(std::accumulate(job.repeats.begin(), job.repeats.end(), job.epoch + job.shards));
+  job.holdout_by_content = more.Percent(60);
+  job.consumed.resize(more.Percent(30) ? job.repeats.size() : 0);
+  for (uint64_t& consumed : job.consumed) consumed = more.Below(3000);
 }
 
 Moment DrawMoment(Dice& dice, bool first) {
@@ -128,6 +136,20 @@ Fault DrawOperationDuringALoad(Dice& dice, Duration pace) {
           .aim = dice.Next()};
 }
 
+// Large workers, each with several blocks of the first dataset.
+void MakeItGoInWaves(Dice& dice, Scenario& scenario) {
+  ClusterPlan& cluster = scenario.cluster;
+  cluster.machines = std::min(cluster.machines, 6U);
+  cluster.workers_per_machine = 1;
+  cluster.worker_memory_bytes = kLargeWorkerBytes;
+  cluster.memory_bytes = {};
+  DatasetPlan& dataset = scenario.datasets.front();
+  const uint64_t bytes = cluster.machines * dice.Between(300 * kKiB, 600 * kKiB);
+  dataset.record_bytes_max = dice.Magnitude(kKiB, 16 * kKiB);
+  dataset.records = 2 * bytes / dataset.record_bytes_max;
+  dataset.blocks = cluster.machines * dice.Between(3, 12);
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint64_t seed) {
@@ -149,6 +171,7 @@ Scenario DrawScenario(uint64_t seed) {
     if (dice.Percent(25)) DrawMixture(dice, job);
   }
   if (dice.Percent(10)) scenario.faults.push_back(DrawOperationDuringALoad(dice, pace));
+  if (dice.Percent(12)) MakeItGoInWaves(dice, scenario);
   return scenario;
 }
 
@@ -166,9 +189,11 @@ std::string Describe(const Scenario& scenario) {
         dataset.records, dataset.record_bytes_max, dataset.giants, dataset.blocks, dataset.parts);
   }
   for (const JobPlan& job : scenario.jobs) {
-    text += fmt::format("job: datasets {}, {} shards; in thousandths, repeats {} and {} {}\n",
-                        job.datasets, job.shards, job.repeats,
-                        job.only_holdout ? "only the holdout" : "holdout", job.holdout);
+    text += fmt::format(
+        "job: datasets {}, {} shards; in thousandths, repeats {} after {}, and {} {} by {}\n",
+        job.datasets, job.shards, job.repeats, job.consumed,
+        job.only_holdout ? "only the holdout" : "holdout", job.holdout,
+        job.holdout_by_content ? "content" : "position");
   }
   return text;
 }

@@ -13,6 +13,7 @@ namespace eshuf::sim {
 struct ClusterPlan {
   uint32_t machines = 5;  // Of workers. One more is kept spare, to join.
   uint32_t workers_per_machine = 1;
+  uint32_t host_cores = 0;  // If set, a machine's workers share a host, and not all get tasks.
   uint32_t coordinators = 2;
   uint32_t copies = 2;
   uint64_t worker_memory_bytes = 64'000'000;
@@ -36,6 +37,9 @@ struct DatasetPlan {
   Duration interrupt_after{};  // If set, the first upload is killed then, and begun again.
 };
 
+// Every job asks to expire after this, which no run lasts.
+inline constexpr int64_t kEpochLifeSeconds = int64_t{7} * 24 * 3600;
+
 struct JobPlan {
   enum class Fate : uint8_t { kKept, kCancelled, kRemoved };
 
@@ -47,7 +51,9 @@ struct JobPlan {
   std::vector<uint64_t> repeats;  // In thousandths, as is the next. For each dataset, or for none.
   uint64_t holdout = 0;
   bool only_holdout = false;
-  Duration submit_after{};  // Counted from when its datasets are confirmed.
+  bool holdout_by_content = false;
+  std::vector<uint64_t> consumed;  // As `repeats`.
+  Duration submit_after{};         // Counted from when its datasets are confirmed.
   Fate fate = Fate::kKept;
   Duration fate_after{};  // Counted from the submission.
 };

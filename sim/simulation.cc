@@ -95,7 +95,7 @@ class Simulation {
     for (Server& coordinator : cluster_.coordinators) coordinator.Halt(false);
     std::swap(cluster_.etcd.store, old_store_);
     ledger_.store_is_true = true;
-    if (!emptied) ledger_.true_again_since = world_->now();
+    if (!emptied) ledger_.lists_may_be_old = true;
     for (Server& coordinator : cluster_.coordinators) coordinator.Resume(false);
   }
 
@@ -115,9 +115,22 @@ class Simulation {
     std::swap(cluster_.etcd.store, old_store_);
     ledger_.ForgetAbandonedUploadsExcept(abandoned_before);
     for (Server& coordinator : cluster_.coordinators) coordinator.Resume(false);
+    if (world_->dice().Percent(50)) co_await InterruptARestore(api, backup);
     co_await Restore(api, backup);
     co_await users_.ReadEverything();
     co_await Await("copies do not come back", &Ledger::MissingCopy);
+  }
+
+  // Meanwhile some machines are slow to boot.
+  Task<> InterruptARestore(ApiClient& api, const nlohmann::json& backup) {
+    world_->Log("fault", "fault_restore_interrupted", "");
+    Dice& dice = world_->dice();
+    std::vector<Server*> late = cluster_.Workers();
+    std::erase_if(late, [&](const Server*) { return dice.Percent(65); });
+    for (Server* worker : late) worker->Halt(false);
+    co_await Restore(api, backup, dice.Below(backup.at("entries").size() + 1) * 9 / 10);
+    co_await cluster_.client.Sleep(dice.Magnitude(1s, 30s));
+    for (Server* worker : late) worker->Resume(false);
   }
 
   [[nodiscard]] bool CanHealWhole() const {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/catalog/keys.h"
 #include "runtime/base/bytes.h"
 #include "sim/operations.h"
 
@@ -115,6 +116,18 @@ Task<> HangDisks(Strike& strike) {
   return Raise(strike, AMachine(strike), 1, [](Server& one) -> auto& { return one.disk.hangs; });
 }
 
+// As a controller's reset does, or that of a store which many machines share.
+Task<> FailReads(Strike& strike) {
+  Servers victims = strike.dice.Percent(70) ? AMachine(strike) : EveryWorker(strike);
+  return Raise(strike, std::move(victims), 1,
+               [](Server& one) -> auto& { return one.disk.read_failures; });
+}
+
+Task<> BanWrites(Strike& strike) {
+  return Raise(strike, AMachine(strike), 1,
+               [](Server& one) -> auto& { return one.disk.write_bans; });
+}
+
 Task<> SlowLink(Strike& strike) {
   Servers victims = AServer(strike);
   return Raise(strike, std::move(victims), strike.dice.Magnitude(10, 300),
@@ -144,6 +157,18 @@ Task<> StayDown(Strike& strike, Servers victims, bool power_lost) {
 template <Servers (*Aim)(Strike&), bool kPowerLost>
 Task<> Stop(Strike& strike) {
   return StayDown(strike, Aim(strike), kPowerLost);
+}
+
+// Always the same coordinator, since only one clock may be wrong by more than an epoch's life.
+Task<> SkewClockOfLoneCoordinator(Strike& strike) {
+  Servers others;
+  for (Server& coordinator : strike.cluster.coordinators) others.push_back(&coordinator);
+  int64_t& skew = others.front()->process.clock_skew_seconds;
+  others.erase(others.begin());
+  const int64_t amount = strike.dice.OneOf({-4, 4}) * kEpochLifeSeconds;
+  skew += amount;
+  co_await StayDown(strike, std::move(others), false);
+  skew -= amount;
 }
 
 Task<> CrashWhileWriting(Strike& strike) {
@@ -208,6 +233,41 @@ Task<> FlipOnDisk(Strike& strike) {
       strike.cluster.world.Count("hit_disk_bit_flipped");
     }
     co_await strike.clock.Sleep(strike.dice.UpTo(strike.cluster.plan.compute.offload));
+  }
+}
+
+Task<> SpoilSectors(Strike& strike) {
+  Machine& machine = AnyMachine(strike);
+  if (!strike.losses.Spend(machine)) co_return;
+  strike.losses.damage_may_be_hidden = true;
+  Announce(strike, WorkersOf(machine));
+  for (uint64_t left = strike.dice.Magnitude(1, 10); left > 0; --left) {
+    FakeDisk& disk = AnyOf(strike, machine.workers).disk;
+    if (const auto paths = disk.BlobPaths(); !paths.empty()) disk.SpoilSector(AnyOf(strike, paths));
+    co_await strike.clock.Sleep(strike.dice.UpTo(strike.cluster.plan.compute.offload));
+  }
+}
+
+// A worker gets sound blobs under the names of others, which only their true holders have. They
+// are of what is committed, as a rebuild that came out differently would leave them.
+Task<> PlantWrongBlobs(Strike& strike) {
+  const Servers victim = AWorker(strike);
+  Announce(strike, victim);
+  FakeDisk& disk = victim.front()->disk;
+  const std::vector<std::string> own = disk.BlobPaths();
+  for (const std::string& document : own) {
+    const std::string folder = document.substr(0, document.rfind('/') + 1);
+    if (!document.starts_with(folder + "d-")) continue;
+    const uint64_t owner = StoredId(document.substr(0, document.rfind('/')));
+    if (co_await strike.cluster.etcd.store.Get(keys::Of(keys::kActive, owner))) continue;
+    const Inode other_bytes = *disk.Durable(AnyOf(strike, own));
+    const FakeDisk& holder = AWorker(strike).front()->disk;
+    for (const std::string& path : holder.BlobPaths()) {
+      if (!path.starts_with(folder) || disk.Has(path) || !strike.dice.Percent(50)) continue;
+      if (holder.Durable(path)->bytes == other_bytes.bytes) continue;  // As empty segments are.
+      disk.PlantImpostor(path, other_bytes);
+      strike.cluster.world.Count("hit_wrong_blob_planted");
+    }
   }
 }
 
@@ -392,6 +452,7 @@ constexpr auto kKinds = std::to_array<FaultKind>({
     {"machine_drained", 1, DrainMachine},
     {"machine_drained_and_stopped", 4, DrainAndStopMachine},
     {"machine_drained_twice_and_stopped", 3, DrainTwiceAndStopMachine},
+    {"machine_drained_beside_a_reboot", 3, DrainBesideAReboot},
     {"users_paused", 4, PauseUsers},
     {"machines_restarted_in_turn", 2, RestartMachinesInTurn},
     {"cluster_power_lost", 4, Blackout},
@@ -410,8 +471,13 @@ constexpr auto kKinds = std::to_array<FaultKind>({
     {"all_disks_full", 1, FillDisks<EveryWorker>},
     {"disks_cramped", 4, CrampDisks},
     {"bits_flipped_on_disk", 4, FlipOnDisk},
+    {"sectors_unreadable", 3, SpoilSectors},
+    {"reads_failing", 3, FailReads},
+    {"disk_read_only", 3, BanWrites},
+    {"wrong_blobs", 4, PlantWrongBlobs},
     {"bits_flipped_on_wire", 3, FlipOnWire},
     {"clock_skewed", 2, SkewClock},
+    {"clock_weeks_wrong_and_alone", 2, SkewClockOfLoneCoordinator},
     {"etcd_without_quorum", 2, NoQuorum},
     {"etcd_writes_in_doubt", 3, DoubtfulWrites},
     {"etcd_member_stale", 3, StaleReads},
@@ -435,6 +501,12 @@ int LossBudget::CopiesOwed(uint32_t wanted) const {
       cluster_->plan.machines - std::ranges::count_if(cluster_->machines, &Machine::drained);
   const uint64_t written = std::min<uint64_t>(wanted, DivideUp(machines, 2));
   return static_cast<int>(written) - static_cast<int>(lost_.size());
+}
+
+int LossBudget::CopiesOwedInFull() const {
+  const uint64_t machines =
+      cluster_->plan.machines - std::ranges::count_if(cluster_->machines, &Machine::drained);
+  return static_cast<int>(std::min<uint64_t>(cluster_->DocumentCopies(), machines) - lost_.size());
 }
 
 bool LossBudget::Spend(const Machine& machine) {

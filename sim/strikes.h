@@ -21,6 +21,9 @@ class LossBudget {
   // The copies that anything confirmed must have now, if it should have had `wanted`.
   [[nodiscard]] int CopiesOwed(uint32_t wanted) const;
 
+  // The same of a block, for what may not settle for the machines that answer.
+  [[nodiscard]] int CopiesOwedInFull() const;
+
   // Whether confirmed data may be gone for good.
   [[nodiscard]] bool overdrawn() const { return CopiesOwed(cluster_->DocumentCopies()) < 1; }
 

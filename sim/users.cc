@@ -36,15 +36,16 @@ bool HasSmallDisks(const Scenario& scenario) {
 bool IsActive(const std::string& state) { return state == "queued" || state == "running"; }
 
 nlohmann::json RequestFor(const JobPlan& job, const std::vector<std::string>& datasets) {
-  nlohmann::json request = {{"datasets", datasets},
-                            {"seed", job.seed},
-                            {"epoch", job.epoch},
-                            {"shards", job.shards},
-                            {"spare", job.spare}};
+  nlohmann::json request = {{"datasets", datasets}, {"seed", job.seed},
+                            {"epoch", job.epoch},   {"shards", job.shards},
+                            {"spare", job.spare},   {"expire_after_seconds", kEpochLifeSeconds}};
   if (job.repeats.empty()) return request;
   const auto decimal = [](uint64_t thousandths) { return fmt::format("{}e-3", thousandths); };
   for (const uint64_t repeat : job.repeats) request["repeat"].push_back(decimal(repeat));
-  request.update({{"holdout", decimal(job.holdout)}, {"only_holdout", job.only_holdout}});
+  for (const uint64_t consumed : job.consumed) request["consumed"].push_back(decimal(consumed));
+  request.update({{"holdout", decimal(job.holdout)},
+                  {"holdout_by", job.holdout_by_content ? "content" : "position"},
+                  {"only_holdout", job.only_holdout}});
   return request;
 }
 

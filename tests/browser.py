@@ -4,11 +4,10 @@ import base64
 import contextlib
 import json
 import os
-import socket
 import subprocess
 import urllib.request
 
-from harness import PATIENCE_S
+from harness import PATIENCE_S, reserved_port
 
 FLAGS = [
     *("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"),
@@ -44,11 +43,8 @@ def open_browser(profile):
     wishes = {"goog:chromeOptions": {"args": flags}, "timeouts": {"implicit": PATIENCE_S * 1000}}
     with contextlib.ExitStack() as stack:
         # With --port=0, ChromeDriver picks a port that is free for IPv6, and fails if IPv4 has it
-        # in use. This socket keeps a port from all but those who ask for it by its number.
-        holder = stack.enter_context(socket.socket())
-        holder.bind(("127.0.0.1", 0))
-        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        port = holder.getsockname()[1]
+        # in use.
+        port = stack.enter_context(reserved_port())
         command = ["chromedriver", f"--port={port}"]
         driver = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
         stack.callback(driver.terminate)

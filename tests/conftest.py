@@ -3,13 +3,12 @@
 import contextlib
 import os
 import signal
-import uuid
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import Cluster, Eshuf  # noqa: E402
+from harness import Cluster, Eshuf, hold_port, new_name  # noqa: E402
 
 
 def pytest_configure():
@@ -35,6 +34,8 @@ def _clusters(tmp_path_factory):
             stack.callback(_keep_only_logs, folder)
             stack.callback(cluster.down)
             cluster.up()
+            # Holding the last of its 32 ports keeps new clusters off them while it is down.
+            stack.enter_context(hold_port(int(cluster.etcd[0].address.split(":")[1]) | 31))
             return cluster
 
         yield start
@@ -69,4 +70,4 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def name():
     """A dataset name that no other test uses."""
-    return f"data-{uuid.uuid4().hex[:12]}"
+    return new_name()

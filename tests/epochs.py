@@ -21,6 +21,7 @@ def make_records(count, seed=1):
 
 @dataclass
 class Epoch:
+    dataset: str
     job: str
     records: list
     shards: list  # The bytes of each.
@@ -40,7 +41,8 @@ def commit(cluster, folder, name, records, shards=SHARDS):
     cluster.run("dataset", "add", name, folder)
     job = cluster.shuffle(name, "--seed", 7, "--shards", shards)
     cluster.run("wait", job, "--all-copies")
-    return Epoch(job, records, [b"".join(x) for x in reference.shards(records, 7, 0, shards)])
+    expected = [b"".join(x) for x in reference.shards(records, 7, 0, shards)]
+    return Epoch(name, job, records, expected)
 
 
 def fetch(cluster, target, **headers):

@@ -4,11 +4,14 @@ import contextlib
 import http.client
 import json
 import os
+import random
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import urllib.parse
+import uuid
 from pathlib import Path
 
 import reference
@@ -27,11 +30,52 @@ def wait_until(condition, what):
     return value
 
 
+def new_name():
+    """A name that nothing on the shared cluster has. A module's fixtures need one too, since a
+    process that steals tests makes them again."""
+    return f"data-{uuid.uuid4().hex[:12]}"
+
+
+@contextlib.contextmanager
+def reserved_port():
+    """A port that is kept from all but those who ask for it by its number."""
+    with socket.socket() as holder:
+        holder.bind(("127.0.0.1", 0))
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        yield holder.getsockname()[1]
+
+
+def hold_port(port):
+    """A socket that listens on `port`, once nobody else does."""
+
+    def listen():
+        with contextlib.suppress(OSError):
+            return socket.create_server(("127.0.0.1", port))
+
+    return wait_until(listen, f"port {port} is free")
+
+
 def write_records(path, records):
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("wb") as file:
         file.writelines(records)
     return path
+
+
+def flip_a_bit(path):
+    """As a failing disk does: the file keeps its size and its time."""
+    status = path.stat()
+    with path.open("r+b") as file:
+        file.seek(random.Random(1).randrange(status.st_size // 2))
+        byte = file.read(1)[0]
+        file.seek(-1, 1)
+        file.write(bytes([byte ^ 4]))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def logged(folder, event):
+    logs = [*folder.glob("*.log"), *folder.glob("logs/*.log")]  # Data folders come and go.
+    return sum(log.read_text(errors="replace").count(event) for log in logs)
 
 
 def assert_output(folder, records, seed, epoch=0, shard_count=None, extension="txt"):
@@ -98,9 +142,18 @@ class Process:
     def __init__(self, entry):
         self.name, self.pid, self.address = entry["name"], entry["pid"], entry["address"]
         self.dir = Path(entry["dir"])
+        self._start = self._start_of_pid()
+
+    def _start_of_pid(self):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return Path(f"/proc/{self.pid}/stat").read_bytes().rpartition(b")")[2].split()[19]
+        return None
 
     def _status(self):
-        """The fields of /proc/PID/status; none if the process is gone."""
+        """The fields of /proc/PID/status; none if the process is gone, even if its id is in use
+        again, which on a busy machine takes seconds."""
+        if self._start is None or self._start != self._start_of_pid():
+            return {}
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()
             return {name: value.strip() for name, value in (x.split(":", 1) for x in lines)}

@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+import zlib
 from fractions import Fraction
 
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
@@ -11,9 +12,10 @@ import reference
 B = 10**9
 
 
-def draws(label, count):
+def draws(label, indices):
     key = hashlib.sha256(label.encode()).digest()
-    stream = Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor().update(bytes(16 * count))
+    counters = b"".join(index.to_bytes(16, "big") for index in indices)
+    stream = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update(counters)
     firsts = (int.from_bytes(stream[at : at + 8], "big") for at in range(0, len(stream), 16))
     return [v * B // 2**64 for v in firsts]
 
@@ -34,20 +36,34 @@ def repeats_for(weights, sizes, size=None):
     ]
 
 
-def appearances(counts, seed, epoch=0, repeats=None, holdout=0, only_holdout=False):
-    """(number, source, index) in output order, for sources with these counts of records."""
-    longest = max(counts)
-    held_out = [draw < billionths(holdout) for draw in draws("eshuf-holdout-1", longest)]
-    offsets = draws(f"eshuf-mix-1:{seed}", longest)
+def holdout_draws(records, holdout_by):
+    if holdout_by == "position":
+        return draws("eshuf-holdout-1", range(len(records)))
+    return draws("eshuf-holdout-2", (len(each) * 2**32 + zlib.crc32(each) for each in records))
+
+
+def appearances(
+    sources,
+    seed,
+    epoch=0,
+    repeats=None,
+    holdout=0,
+    holdout_by="position",
+    only_holdout=False,
+    consumed=None,
+):
+    """(number, source, index) in output order, for sources that are lists of records."""
+    offsets = draws(f"eshuf-mix-1:{seed}", range(max(map(len, sources))))
     chosen = []
     first = 0
-    for source, (count, repeat) in enumerate(
-        zip(counts, repeats or [1] * len(counts), strict=True)
+    for source, (records, repeat) in enumerate(
+        zip(sources, repeats or [1] * len(sources), strict=True)
     ):
-        start, end = epoch * billionths(repeat), (epoch + 1) * billionths(repeat)
+        start = billionths(consumed[source]) if consumed else epoch * billionths(repeat)
+        end, bound, count = start + billionths(repeat), billionths(holdout), len(records)
         candidates = range(start // B, end // B + 1)
-        for i in range(count):
-            if held_out[i] == only_holdout:
+        for i, draw in enumerate(holdout_draws(records, holdout_by)):
+            if (draw < bound) == only_holdout:
                 times = sum(start <= p * B + offsets[i] < end for p in candidates)
                 chosen += [(first + k * count + i, source, i) for k in range(times)]
         first += math.ceil(Fraction(str(repeat))) * count
@@ -56,6 +72,5 @@ def appearances(counts, seed, epoch=0, repeats=None, holdout=0, only_holdout=Fal
 
 
 def mix(sources, seed, epoch=0, **mixture):
-    """The output, for sources that are lists of records."""
-    order = appearances([len(source) for source in sources], seed, epoch, **mixture)
-    return [sources[source][index] for _, source, index in order]
+    """The output."""
+    return [sources[source][i] for _, source, i in appearances(sources, seed, epoch, **mixture)]

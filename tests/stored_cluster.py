@@ -1,13 +1,16 @@
-"""What the clusters in tests/stored/ hold. Run as a program, it has build/eshuf write a new one."""
+"""What the clusters in tests/stored/ hold. Run as a program, it has build/eshuf write new ones."""
 
 import io
 import json
+import struct
 import sys
 import tarfile
 import tempfile
 from pathlib import Path
 
-from harness import Cluster, write_records
+from token_files import write_megatron
+
+from harness import Cluster, hold_port, write_records
 
 FOLDER = Path(__file__).parent / "stored"
 
@@ -24,6 +27,16 @@ SAMPLE_KEYS = ["a", "b", "c"]
 # Enough to be compressed, from 0.2.0 on. One is too short to shrink, and one is cut into pieces.
 TEXT = [b"%d%s\n" % (number, b" the word %d" % (number % 7) * 200) for number in range(1000)]
 TEXT += [b"\n", b"a long record " * 6000 + b"\n"]
+
+# The rest is from 0.3.0 on. The id 9 ends each of these documents of tokens.
+DOCUMENTS = [struct.pack(f"<{n % 50 + 2}H", n + 10, *[n % 7] * (n % 50), 9) for n in range(400)]
+TOKEN_FORMAT = "tokens:uint16:9"
+HOLDOUT = ["--holdout=0.2", "--holdout-by=content"]
+MIXTURE = ["--seed=stored", "--repeat=0.5", "--consumed=0.25", *HOLDOUT]
+
+# A job goes in waves only if it has many blocks. Naming one dataset many times keeps it small.
+WIDE = [b"%d %s\n" % (number, b"y" * (2000 + number)) for number in range(100)]
+WIDE_TIMES = 60
 
 
 def tar_of(keys):
@@ -63,6 +76,7 @@ def fill(cluster, inputs):
     cluster.run("team", "add", "vision", "--max-stored=1GB")
     names = {
         "token": cluster.json("team", "token", "vision", "--read-only")["token"],
+        "revoked_token": cluster.json("team", "token", "vision")["token"],
         "lines_job": cluster.shuffle("lines", "--seed=stored", "--epoch=1", "--shards=3"),
         "table_job": cluster.shuffle("table", "--seed=stored", "--keep-last=1"),
         "text_job": cluster.shuffle("text", "lines", "--seed=stored", "--shards=2"),
@@ -74,6 +88,63 @@ def fill(cluster, inputs):
     return names
 
 
+def fill_from_format_3(cluster, folder):
+    inputs = folder / "inputs"
+    tokens = write_records(inputs / "tokens.bin", DOCUMENTS)
+    cluster.run("dataset", "add", "tokens", tokens, "--format", TOKEN_FORMAT)
+    cluster.run("dataset", "add", "megatron", write_megatron(inputs / "megatron", DOCUMENTS))
+    cluster.run("dataset", "add", "wide", write_records(inputs / "wide.txt", WIDE))
+    names = {
+        "mixture_job": cluster.shuffle("tokens", *MIXTURE),
+        "megatron_job": cluster.shuffle("megatron", "--seed=stored"),
+    }
+    for job in names.values():
+        cluster.run("wait", job, "--all-copies")
+    cluster.run("get", names["mixture_job"], "-o", folder / "mixture")
+
+    cluster.down()
+    cluster.flags = ["--memory=480MB"]
+    cluster.up()
+    # A spare would be an ordinary blob, and readers might never open the woven one.
+    job = cluster.shuffle("text", *["wide"] * WIDE_TIMES, "--seed=stored", "--no-spare")
+    cluster.down()
+    cluster.flags = ["--memory=64MB"]
+    cluster.up()
+    return names | {"woven_job": job}
+
+
+def fill_with_records(cluster, folder):
+    names = fill(cluster, folder / "inputs") | fill_from_format_3(cluster, folder)
+    shares = [("dataset", "wide"), ("job", names["woven_job"])]
+    for team in ("kept", "ended"):
+        cluster.run("team", "add", team, "--root=/data")
+        for share in shares:
+            cluster.run("share", *share, team)
+    cluster.run("backup", folder / "backup.json")
+    cluster.run("team", "revoke", "vision", names["revoked_token"])
+    cluster.run("team", "set", "ended", "--no-roots")
+    for share in shares:
+        cluster.run("unshare", *share, "ended")
+    return names, ["backup.json", "mixture"]
+
+
+def fill_with_parquet(cluster, folder):
+    from parquet.tables import SEED, of_every_type, write  # It needs pyarrow.
+
+    for part, name in enumerate(["first", "second"]):
+        path = write(folder / f"inputs/part={part}/a.parquet", of_every_type(20, first=20 * part))
+        cluster.run("dataset", "add", name, path.parent)
+    order = ["--seed", SEED, "--shards=2"]
+    names = {
+        "job": cluster.shuffle("first", "second", *order),
+        "holdout_job": cluster.shuffle("first", "second", *order, *HOLDOUT),
+    }
+    for job in names.values():
+        cluster.run("wait", job, "--all-copies")
+    cluster.run("get", names["job"], "-o", folder / "output")
+    return names, ["inputs", "output"]
+
+
 def only_what_lasts(member):
     path = Path(member.name)
     if path.suffix in (".pem", ".tmp") or path.name in ("logs", "locks"):
@@ -81,21 +152,24 @@ def only_what_lasts(member):
     return member
 
 
-def main(archive):
+def store(archive, fill_cluster):
+    """`fill_cluster` returns the names that the cluster has drawn, and the other files to keep."""
     with tempfile.TemporaryDirectory() as temporary:
         folder = Path(temporary)
         cluster = Cluster(folder / "cluster", workers=3, memory="64MB")
         try:
             start_on_fixed_ports(cluster)
-            (folder / "names.json").write_text(json.dumps(fill(cluster, folder / "inputs")))
-            cluster.run("backup", folder / "backup.json")
+            names, files = fill_cluster(cluster, folder)
         finally:
             cluster.down()
-        with tarfile.open(archive, "x:xz") as tar:
-            for name in ("cluster", "names.json", "backup.json"):
+        (folder / "names.json").write_text(json.dumps(names))
+        with tarfile.open(archive, "x:xz", preset=9) as tar:
+            for name in ("cluster", "names.json", *files):
                 tar.add(folder / name, name, filter=only_what_lasts)
 
 
 if __name__ == "__main__":
     [version] = sys.argv[1:]
-    main(FOLDER / f"{version}.tar.xz")
+    with hold_port(GUARD_PORT):
+        store(FOLDER / f"{version}.tar.xz", fill_with_records)
+        store(FOLDER / f"parquet/{version}.tar.xz", fill_with_parquet)

@@ -12,16 +12,16 @@ records.
 
 import argparse
 import json
-import os
 import secrets
 import shutil
 import tempfile
 import time
-import zlib
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +29,7 @@ from bench.common import report, workload
 from bench.common.machines import Machines
 from bench.epoch import bed_machine
 from bench.epoch.bed_machine import METADATA_HOSTS
+from bench.epoch.bed_reading import WAYS, Share
 from bench.epoch.cluster import Cluster
 
 GENERATED = {"random": ("lognormal", 300), "tiny": ("tiny", 8)}  # Sizes, and their mean.
@@ -48,6 +49,12 @@ def make_input(args: argparse.Namespace, data: str, folder: Path, part: str) -> 
     sample = Path(path).resolve()
     for copy in range(round(args.bytes / sample.stat().st_size)):
         (folder / f"{copy:04}{sample.suffix}").symlink_to(sample)
+    # Parts with the same records are refused, so each has another number of the first ones too.
+    count = int(part.split("/")[0]) + 1
+    with sample.open("rb") as file:
+        width = format_name.partition(":")[2]
+        first = file.read(count * int(width)) if width else b"".join(islice(file, count))
+    (folder / f"first{sample.suffix}").write_bytes(first)
     return workload.option("--format", format_name or None)
 
 
@@ -117,23 +124,16 @@ class Bed:
         if self.manifests.setdefault(seed, manifest) != manifest:
             raise RuntimeError(f"two builds gave different manifests for seed {seed}")
         shards = json.loads(manifest)["shards"]
-
-        def check(index: int) -> None:
-            crc = 0
-            with cluster.open_shard(job, index) as reader:
-                assert reader.stdout
-                while chunk := reader.stdout.read(1 << 20):
-                    crc = zlib.crc32(chunk, crc)
-            if reader.returncode or f"{crc:08x}" != shards[index]["crc32"]:
-                raise RuntimeError(f"shard {index} of job {job} is wrong")
-
-        mine = range(self.worker_index, len(shards), self.worker_count)
-        with ThreadPoolExecutor(os.cpu_count()) as pool:
-            _, used = self.timed(lambda: self.worker_index >= 0 and list(pool.map(check, mine)))
-        return {
-            "read_seconds": used["seconds"],
-            "read_cpu_a_gb": 1e9 * used["cpu"] / self.data_bytes,
-        }
+        python_path = self.args.python_paths.get(cluster.program, workload.ROOT / "python")
+        share = Share(cluster, job, shards, self.worker_index, self.worker_count, python_path)
+        figures: report.Figures = {}
+        for way in self.args.ways:
+            if figures and self.args.cache_bytes:
+                bed_machine.drop_page_cache()
+            _, used = self.timed(partial(WAYS[way], share) if self.worker_index >= 0 else bool)
+            figures[f"{way}_seconds"] = used["seconds"]
+            figures[f"{way}_cpu_a_gb"] = 1e9 * used["cpu"] / self.data_bytes
+        return figures
 
     def submit(self, cluster: Cluster, seed: str) -> str:
         """Of several jobs at once, all but the last to commit are removed, to leave disk for it."""
@@ -182,14 +182,14 @@ class Bed:
                     yield f"{name}, {which}", self.epoch(name, cluster, seed)
 
 
-def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
+def parse_arguments(parser: argparse.ArgumentParser, **defaults: object) -> argparse.Namespace:
     workload.add_arguments(parser)
     parser.set_defaults(dir=Path("/var/tmp/eshuf-bed"))
     parser.add_argument("--hosts", required=True, help="all machines, with commas")
     parser.add_argument("--index", type=int, required=True, help="this machine's place in them")
     parser.add_argument("--interface", default="eth0", help="by which it reaches the others")
     parser.add_argument("--programs", nargs="+", required=True, metavar="NAME=PATH")
-    parser.add_argument("--data", default="random", help="random, tiny, or SAMPLE[:FORMAT]")
+    parser.add_argument("--data", default="random", help="random, tiny, or SAMPLE[:fixed:BYTES]")
     parser.add_argument("--bytes", type=float, default=2.4e9, help="of data on each machine")
     parser.add_argument("--workers", type=int, default=1, help="on each machine")
     parser.add_argument("--memory", default="2560MB", help="of each worker")
@@ -205,24 +205,34 @@ def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
     parser.add_argument("--one-team", action="store_true", help="one team submits all those")
     parser.add_argument("--rest", type=float, default=3, help="seconds before each job")
     parser.add_argument("--loaded", type=int, help="keep an earlier run's dataset of so many bytes")
+    parser.add_argument("--ways", nargs="+", choices=WAYS, default=["cat"], help="to read back")
+    parser.add_argument(
+        "--python-paths", nargs="+", default=[], metavar="NAME=PATH", help="if not this tree's"
+    )
+    parser.set_defaults(**defaults)
     args = parser.parse_args()
     args.programs = {n: Path(p).resolve() for n, p in (x.split("=") for x in args.programs)}
+    paths = (each.split("=") for each in args.python_paths)
+    args.python_paths = {args.programs[name]: Path(path) for name, path in paths}
     return args
 
 
-def prepare(args: argparse.Namespace) -> tuple[Bed, dict[str, list[report.Figures]]]:
-    """A bed with its dataset loaded, and what the load cost."""
+def meet(args: argparse.Namespace) -> Machines:
+    """The machines agree on the data, and unless it is loaded, on a new cluster's secret."""
     machines = Machines(args.hosts.split(","), args.index)
     args.data_seed, secret = machines.gather([args.data_seed, secrets.token_hex(32)])[0]
-    bed = Bed(args, machines, args.loaded or 0)
-    runs = {}
     if not args.loaded:
         shutil.rmtree(args.dir, ignore_errors=True)
         args.dir.mkdir(mode=0o700)
         (args.dir / "secret").touch(0o600)
         (args.dir / "secret").write_text(secret)
-        runs = report.repeat(0, 1, lambda: bed.load(args.data))
-    return bed, runs
+    return machines
+
+
+def prepare(args: argparse.Namespace) -> tuple[Bed, dict[str, list[report.Figures]]]:
+    """A bed with its dataset loaded, and what the load cost."""
+    bed = Bed(args, meet(args), args.loaded or 0)
+    return bed, {} if args.loaded else report.repeat(0, 1, lambda: bed.load(args.data))
 
 
 def main() -> None:

@@ -33,15 +33,18 @@ def take_memory(bytes_left: int) -> mmap.mmap:
     return mmap.mmap(-1, available - bytes_left, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
 
 
+def disk_counters(folder: Path) -> Figures:
+    device = folder.stat().st_dev
+    disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
+    return {"read": 512 * int(disk[2]), "written": 512 * int(disk[6])}
+
+
 def counters(args: argparse.Namespace) -> Figures:
     """Of the whole machine: bytes on the link and on the disk of --dir, and busy CPU-seconds."""
-    device = args.dir.stat().st_dev
-    disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
     user, nice, system, _, _, irq, soft_irq = map(int, Path("/proc/stat").read_text().split()[1:8])
     return {
         "sent": int(Path(f"/sys/class/net/{args.interface}/statistics/tx_bytes").read_text()),
-        "read": 512 * int(disk[2]),
-        "written": 512 * int(disk[6]),
+        **disk_counters(args.dir),
         "cpu": (user + nice + system + irq + soft_irq) / os.sysconf("SC_CLK_TCK"),
     }
 
@@ -91,10 +94,13 @@ def running(args: argparse.Namespace, machines: Machines, name: str) -> Iterator
     secret = ["--secret-file", str(args.dir / "secret")]
     node = [program, "node", f"--coordinators={','.join(metadata)}", f"--dir={args.dir / name}"]
     node += [*secret, f"--workers={workers}", f"--memory={args.memory}", *args.node_flags.split()]
+    if "--plain-http" in subprocess.check_output([program, "node", "--help"], text=True):
+        node.append("--plain-http")  # Releases up to 0.2.0, with which we compare, lack the flag.
     address = {
         "ESHUF_URL": ",".join(f"http://{host}:7400" for host in metadata),
         "ESHUF_TOKEN": subprocess.check_output([program, "token", *secret], text=True).strip(),
     }
+    machines.gather()  # Workers that start much later than the others would be given up.
     with (args.dir / f"{name}.log").open("a") as log:
         process = subprocess.Popen([*node, f"--advertise={machines.address}"], stderr=log)
     cluster = Node(program, dict(os.environ) | address, process, args.dir / name)

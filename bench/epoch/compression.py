@@ -77,6 +77,31 @@ def read_in_python(cluster: Cluster, job: str) -> int:
     return crc
 
 
+def read_by_get(cluster: Cluster, job: str) -> Path:
+    folder = Path(tempfile.mkdtemp(prefix="eshuf-bench-", dir="/dev/shm"))
+    cluster.call("get", job, "-o", folder)
+    return folder
+
+
+def crc_of_shards(folder: Path) -> int:
+    """Also removes them."""
+    crc = 0
+    for path in sorted(folder.glob("shard-*")):
+        with path.open("rb") as shard:
+            crc = crc_of(shard.read, crc)
+    shutil.rmtree(folder)
+    return crc
+
+
+# Each gives the CRC of what it read, or the folder that holds it.
+READERS: dict[str, Callable[[Cluster, str], int | Path]] = {
+    "cat": read_by_cat,
+    "get": read_by_get,
+    "http": read_by_http,
+    "python": read_in_python,
+}
+
+
 def expected_crc(cluster: Cluster, inputs: list[object], seed: str, folder: Path) -> int:
     cluster.call("shuffle", *inputs, "-o", folder, "--seed", seed, "--shards", 1)
     [shard] = json.loads((folder / "manifest.json").read_text())["shards"]
@@ -112,13 +137,12 @@ def measure(args: argparse.Namespace, path: Path, folder: Path) -> report.Figure
         blobs = (folder / "cluster").glob("worker-*/blobs/*/*")
         figures["disk_times_input"] = sum(x.stat().st_size for x in blobs) / 1e9 / gigabytes
         expected = expected_crc(cluster, inputs, seed, folder / "expected")
-        for name, read in (
-            ("cat", read_by_cat),
-            ("http", read_by_http),
-            ("python", read_in_python),
-        ):
-            if timed(name, partial(read, cluster, job)) != expected:
+        for name in [step for step in args.only or READERS if step in READERS] or ["cat"]:
+            read = timed(name, partial(READERS[name], cluster, job))
+            if (crc_of_shards(read) if isinstance(read, Path) else read) != expected:
                 raise RuntimeError(f"{name} read other bytes than `eshuf shuffle` writes")
+        if args.only:
+            return {name: x for name, x in figures.items() if name.split("_")[0] in args.only}
         figures["python_mb_a_second"] = 1000 * gigabytes / figures["python_seconds"]
         figures["worker_peak_rss_mb"] = max(x["peak_rss_bytes"] for x in cluster.workers()) / 1e6
     return figures
@@ -134,6 +158,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("files", type=Path, nargs="+", help="a .bin has rows of 8,192 bytes")
     parser.add_argument("--times", type=int, default=10, help="how often a dataset has its file")
+    parser.add_argument("--only", nargs="+", choices=["load", "epoch", *READERS], help="steps")
     parser.add_argument("--eshuf", type=Path, default=workload.ROOT / "build/eshuf")
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--memory", default="1GB")

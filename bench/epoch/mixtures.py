@@ -24,7 +24,8 @@ JOBS = {
     "a and b": ("a b", "", "a and b"),
     "half of two": ("a b", "--repeat 0.5,0.5", "a"),
     "weights": ("a c", "--weights 75,25 --size {size}", "a"),
-    "holdout": ("a", "--holdout 0.01", "a"),
+    "holdout by position": ("a", "--holdout 0.01 --holdout-by position", "a"),
+    "holdout by content": ("a", "--holdout 0.01 --holdout-by content", "a"),
     "sample": ("a b", "--repeat 0.01,0.01", "a and b"),
 }
 

@@ -90,7 +90,7 @@ class Eshuf(Engine):
         )
         self.serve(
             *(program, "node", f"--coordinators={','.join(coordinators)}", "--copies=1"),
-            *(f"--dir={self.folder}/node", f"--secret-file={secret}"),
+            *(f"--dir={self.folder}/node", f"--secret-file={secret}", "--plain-http"),
             *(f"--workers={workers}", f"--memory={memory}", f"--machine={machines.address}"),
             *(f"--listen={machines.address}", f"--advertise={machines.address}"),
         )
@@ -106,7 +106,7 @@ class Eshuf(Engine):
         machines.gather()
         start = time.monotonic()
         own = self.files[len(self.files) * machines.index // count :][: len(self.files) // count]
-        self.cluster.call("dataset", "add", "data", *own, "--part", f"{machines.index}/{count}")
+        self.cluster.call("dataset", "add", f"data-{machines.index}", *own)
         machines.gather()
         return {"load_seconds": time.monotonic() - start}
 
@@ -114,7 +114,10 @@ class Eshuf(Engine):
         return len(json.loads(self.cluster.call("workers", "--json"))["workers"])
 
     def shuffle(self, seed: str) -> None:
-        self.job = self.cluster.shuffle("data", seed, len(self.files))
+        """A dataset for each machine, since parts with the same records are refused."""
+        datasets = [f"data-{index}" for index in range(len(self.machines.addresses))]
+        request = ["--seed", seed, "--shards", str(len(self.files)), "--wait", "--json"]
+        self.job = json.loads(self.cluster.call("submit", *datasets, *request))["job"]
 
     def check_and_remove(self, seed: str) -> None:
         machines = self.machines

@@ -3,7 +3,9 @@
 import argparse
 import itertools
 import json
+import math
 import random
+import re
 import subprocess
 import threading
 import time
@@ -14,12 +16,13 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from http import HTTPStatus
 from typing import Any
 
 from bench.common import workload
 from bench.common.workload import Workload
-from bench.epoch.cluster import Cluster
+from bench.epoch.cluster import COUNTER_DELAY_SECONDS, Cluster
 
 PATIENCE_SECONDS = 120
 
@@ -72,18 +75,34 @@ class Api:
                     raise
             time.sleep(0.05)
 
+    def tallies(self) -> dict[str, float]:
+        """The useful and extra work so far, such as "extra_pulls". Old builds have none."""
+        time.sleep(COUNTER_DELAY_SECONDS)
+        token = {"Authorization": f"Bearer {self.cluster.environment['ESHUF_TOKEN']}"}
+        request = urllib.request.Request(next(self._urls) + "/metrics", headers=token)
+        with urllib.request.urlopen(request, timeout=70) as response:
+            series = re.findall(r'eshuf_(\w+)_total{kind="(\w+)"} (\S+)', response.read().decode())
+        return {f"{kind}_{what}": float(value) for what, kind, value in series}
+
     def check(self, done: Done, bytes_max: float) -> None:
-        """The workers check every copy against the manifest. Up to `bytes_max` of the shards, and
-        at least one, are also read and compared with the generator and the seed's order."""
+        """The workers check every copy against the manifest. Unless the job is a mixture, about
+        `bytes_max` of it is also read and compared with the generator and the seed's order."""
         job, data = done.job, done.dataset.data
         command = [str(self.cluster.program), "verify", job["job"]]
         subprocess.run(command, env=self.cluster.environment, check=True, capture_output=True)
-        count = min(job["shards"], max(1, int(job["shards"] * bytes_max / job["bytes"])))
+        if data.args.repeat != 1:
+            return
+        share = min(1, bytes_max / job["bytes"])
+        count = math.ceil(job["shards"] * share)
+        head = ["head", f"--lines={math.ceil(job['records'] * share)}"]
         checked = []
         for shard in sorted(random.sample(range(job["shards"]), count)):
-            with self.cluster.open_shard(job["job"], shard) as reader:
-                checked.append(data.check_shard(reader.stdout, job["seed"]))
-        if count == job["shards"]:
+            with (
+                self.cluster.open_shard(job["job"], shard) as reader,
+                subprocess.Popen(head, stdin=reader.stdout, stdout=subprocess.PIPE) as start,
+            ):
+                checked.append(data.check_shard(start.stdout, job["seed"]))
+        if share == 1:
             data.join_shards(checked)
         if job["records"] != data.args.records:
             raise RuntimeError(f"job {job['job']} has {job['records']} records")
@@ -105,6 +124,8 @@ class Team:
 
     def shuffle_unless_cancelled(self) -> Done | None:
         request = {"datasets": [f"admin/{self.dataset.name}"], "seed": workload.fresh_seed()}
+        if (repeat := self.dataset.data.args.repeat) != 1:
+            request["repeat"] = [repeat]
         submitted = time.monotonic()
         job = self.api.ask("POST", "/v1/jobs?wait=60", request, self.token)
         while job["state"] in ("queued", "running"):
@@ -141,29 +162,39 @@ class Readers:
         self._shards = api.ask("GET", f"/v1/jobs/{job}/manifest")["shards"]
         self._bytes = [0] * count
         self._stop = threading.Event()
+        self.longest_wait = 0.0  # For one piece, the start of a shard's `cat` included.
 
     @property
     def bytes_read(self) -> int:
         return sum(self._bytes)
 
     @contextmanager
-    def reading(self) -> Iterator[None]:
+    def reading(self, bytes_a_second: float = math.inf) -> Iterator[None]:
+        """Together they read no faster than that, and make up for at most a second's delay."""
         self._stop.clear()
-        with ThreadPoolExecutor(max(1, len(self._bytes))) as pool:
-            ends = pool.map(self._read, range(len(self._bytes)))
+        count = max(1, len(self._bytes))
+        with ThreadPoolExecutor(count) as pool:
+            ends = pool.map(partial(self._read, bytes_a_second / count), range(len(self._bytes)))
             try:
                 time.sleep(1)  # Until each has its stream open.
+                self.longest_wait = 0
                 yield
             finally:
                 self._stop.set()
             list(ends)
 
-    def _read(self, reader: int) -> None:
+    def _read(self, bytes_a_second: float, reader: int) -> None:
+        due = time.monotonic()
         while not self._stop.is_set():
-            shard, crc = random.randrange(len(self._shards)), 0
+            shard, crc, asked = random.randrange(len(self._shards)), 0, time.monotonic()
             with self._cluster.open_shard(self._job, shard) as process:
                 while process.stdout and (piece := process.stdout.read(1 << 20)):
+                    now = time.monotonic()
+                    self.longest_wait = max(self.longest_wait, now - asked)
                     crc = zlib.crc32(piece, crc)
                     self._bytes[reader] += len(piece)
+                    due = max(due, now - 1) + len(piece) / bytes_a_second
+                    self._stop.wait(due - now)
+                    asked = time.monotonic()
             if f"{crc:08x}" != self._shards[shard]["crc32"]:
                 raise RuntimeError(f"shard {shard} of job {self._job} was read wrong")

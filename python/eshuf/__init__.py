@@ -8,6 +8,7 @@ from eshuf.client import Client, Job
 from eshuf.epoch import Epoch
 from eshuf.errors import CorruptError, EshufError, QuotaError, RefusedError, UnavailableError
 from eshuf.folder_epoch import open_folder
+from eshuf.series import Mixture
 
 __all__ = [
     "Batches",
@@ -16,6 +17,7 @@ __all__ = [
     "Epoch",
     "EshufError",
     "Job",
+    "Mixture",
     "QuotaError",
     "RefusedError",
     "State",

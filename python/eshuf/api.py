@@ -14,6 +14,8 @@ from eshuf.errors import NotFoundError, QuotaError, RefusedError, UnavailableErr
 _TIMEOUT_SECONDS_MIN = 1.0
 _TIMEOUT_SECONDS_MAX = 60.0
 _PAUSE_SECONDS_MAX = 1.0
+_REBUILDING_PAUSE_SECONDS = 0.25
+_SILENT_SECONDS = 10.0
 _REFUSALS = {404: NotFoundError, 429: QuotaError}
 
 
@@ -22,11 +24,35 @@ class Answer(NamedTuple):
     headers: http.client.HTTPMessage
     body: bytes
 
+    @classmethod
+    def of(cls, response: http.client.HTTPResponse) -> "Answer":
+        return cls(response.status, response.headers, response.read())
+
     def describe(self) -> str:
         try:
             return f"{json.loads(self.body)['error']} (HTTP {self.status})"
         except (ValueError, KeyError, TypeError):
             return f"HTTP {self.status}"
+
+
+@contextlib.contextmanager
+def responding(
+    url: str,
+    timeout_seconds: float,
+    headers: Mapping[str, str],
+    body: bytes | None = None,
+    method: str = "GET",
+) -> Iterator[http.client.HTTPResponse]:
+    """A request on a connection of its own. Raises UnavailableError."""
+    parts = urllib.parse.urlsplit(url)
+    kind = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
+    try:
+        with contextlib.closing(kind(parts.netloc, timeout=timeout_seconds)) as connection:
+            target = parts._replace(scheme="", netloc="").geturl()
+            connection.request(method, target, body, headers)
+            yield connection.getresponse()
+    except (OSError, http.client.HTTPException) as error:
+        raise UnavailableError(f"{parts.netloc}: {error}") from error
 
 
 def request(
@@ -36,17 +62,8 @@ def request(
     body: bytes | None = None,
     method: str = "GET",
 ) -> Answer:
-    """A request on a connection of its own. Raises UnavailableError."""
-    parts = urllib.parse.urlsplit(url)
-    kind = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
-    try:
-        with contextlib.closing(kind(parts.netloc, timeout=timeout_seconds)) as connection:
-            target = parts._replace(scheme="", netloc="").geturl()
-            connection.request(method, target, body, headers)
-            response = connection.getresponse()
-            return Answer(response.status, response.headers, response.read())
-    except (OSError, http.client.HTTPException) as error:
-        raise UnavailableError(f"{parts.netloc}: {error}") from error
+    with responding(url, timeout_seconds, headers, body, method) as response:
+        return Answer.of(response)
 
 
 class Patience:
@@ -56,20 +73,23 @@ class Patience:
     without that.
     """
 
-    def __init__(self, seconds: float) -> None:
+    def __init__(self, seconds: float, first_timeout_seconds: float = 5.0) -> None:
         self._seconds = seconds
+        self._first_timeout_seconds = first_timeout_seconds
         self._deadline = time.monotonic() + seconds
+        self._pause_seconds_max = _PAUSE_SECONDS_MAX
 
     def note_rebuilding(self) -> None:
         self._deadline = time.monotonic() + max(self._seconds, _PAUSE_SECONDS_MAX)
+        self._pause_seconds_max = _REBUILDING_PAUSE_SECONDS
 
     def attempts(self) -> Iterator[float]:
         """Yields a timeout for each attempt. Timeouts and the pauses between attempts grow."""
-        timeout_seconds, pause_seconds = 5.0, 0.05
+        timeout_seconds, pause_seconds = self._first_timeout_seconds, 0.05
         yield timeout_seconds
         while time.monotonic() < self._deadline:
             time.sleep(random.SystemRandom().uniform(pause_seconds / 2, pause_seconds))
-            pause_seconds = min(2 * pause_seconds, _PAUSE_SECONDS_MAX)
+            pause_seconds = min(2 * pause_seconds, self._pause_seconds_max)
             timeout_seconds = min(2 * timeout_seconds, _TIMEOUT_SECONDS_MAX)
             yield timeout_seconds
 
@@ -89,6 +109,7 @@ class Api:
         self.patience_seconds = patience_seconds
         self._token = token.strip()
         self._urls = _addresses_in(urls, "http")
+        self._silent_until: dict[str, float] = {}
         if not self._urls:
             raise ValueError(f"{urls!r} names no coordinator")
         random.SystemRandom().shuffle(self._urls)
@@ -107,13 +128,18 @@ class Api:
         headers = {} if first_bytes is None else {"Range": f"bytes=0-{first_bytes - 1}"}
         patience = patience or Patience(self.patience_seconds)
         for timeout_seconds in patience.attempts():
-            for url in self._urls:
+            for url in self._worth_asking():
                 timeout = patience.limit(timeout_seconds) + wait_seconds
                 try:
                     return self._ask(method, url, path, timeout, headers, content, patience)
                 except UnavailableError as error:
                     failure = error
         raise patience.give_up(failure)
+
+    def _worth_asking(self) -> list[str]:
+        """One that gave no answer is left alone for a while, or each 503 would lead to it again."""
+        now, urls = time.monotonic(), self._urls
+        return [url for url in urls if self._silent_until.get(url, now) <= now] or urls
 
     def _ask(
         self,
@@ -126,7 +152,12 @@ class Api:
         patience: Patience,
     ) -> bytes:
         token = {"Authorization": f"Bearer {self._token}"}
-        answer = request(url + path, timeout, headers | token, body, method)
+        try:
+            answer = request(url + path, timeout, headers | token, body, method)
+        except UnavailableError:
+            self._silent_until[url] = time.monotonic() + _SILENT_SECONDS
+            raise
+        self._silent_until.pop(url, None)
         scheme = urllib.parse.urlsplit(url).scheme
         named = _addresses_in(answer.headers.get("Eshuf-Coordinators", ""), scheme)
         if "Eshuf-Rebuilding" in answer.headers:

@@ -1,23 +1,29 @@
-"""An epoch on a cluster, read from the workers that hold it. docs/api.md gives the protocol."""
+"""An epoch on a cluster, read from the workers that hold it. See docs/internals/readers.md.
+
+Coordinators judge which workers are silent, and look ahead for lost segments. This only asks them:
+while a request is overdue, after one has failed, and often while segments have no spare.
+"""
 
 import contextlib
-import io
 import itertools
 import json
+import math
 import random
 import struct
 import time
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from concurrent.futures import wait
 from functools import partial
 from typing import Any, NamedTuple, TypeAlias
 
-from eshuf.api import Api, Patience, request
-from eshuf.epoch import Epoch
+from eshuf.api import Answer, Api, Patience, responding
+from eshuf.bodies import Body
+from eshuf.epoch import Epoch, Record
 from eshuf.errors import CorruptError, NotFoundError, UnavailableError
 from eshuf.formats import header_in
-from eshuf.prefetch import prefetched
+from eshuf.prefetch import prefetched, start
 from eshuf.runs import Runs
 
 # A window is what is fetched together. When many ranks share an epoch, a window reaches over many
@@ -28,10 +34,13 @@ _WINDOWS_AHEAD = 2
 _REQUEST_BYTES = 4 << 20
 _REQUEST_STRETCHES_MAX = 32
 _REQUESTS_AHEAD = 3
-_TIMEOUT_SECONDS = 5.0
+_SILENCE_SECONDS = 2.0  # Of a server, while there is another to try.
+_SOLE_SILENCE_SECONDS = 10.0
+_OVERDUE_SECONDS = 1.0
+_ASKING_SECONDS = 0.25
 _AVOID_SECONDS = 60.0
 _LISTING_SECONDS = 60.0
-_RECORD_OVERHEAD_BYTES = 16  # For its size, as sent and as unpacked.
+_SPARELESS_LISTING_SECONDS = 2.0
 
 # Trainers seed `random` alike on all ranks, and count on no one else drawing from it.
 _dice = random.SystemRandom()
@@ -47,9 +56,13 @@ class _Stretch(NamedTuple):
     memory_bytes: int
     holders: list[str]
     path: str
+    listed_at: float
 
 
 class ClusterEpoch(Epoch):
+    _UNIT = "position"  # What runs and listings count.
+    _UNIT_OVERHEAD_BYTES = 16  # For a record's size, as sent and as unpacked.
+
     def __init__(
         self, manifest: bytes, api: Api, job_path: str, reshuffle: Reshuffle | None
     ) -> None:
@@ -57,8 +70,9 @@ class ClusterEpoch(Epoch):
         self._api, self._job_path = api, job_path
         self._reshuffle = reshuffle
         self._avoid_until: dict[str, float] = {}
+        self._failed_at = self._asked_at = -math.inf
 
-    def read(self, runs: Runs) -> Iterator[bytes]:
+    def read(self, runs: Runs) -> Iterator[Record]:
         windows = prefetched(self._windows(runs), _WINDOWS_AHEAD)
         return itertools.chain.from_iterable(itertools.chain.from_iterable(windows))
 
@@ -76,6 +90,14 @@ class ClusterEpoch(Epoch):
             if patience:
                 patience.note_rebuilding()
 
+    def _locate(self, query: str) -> list[dict[str, Any]]:
+        page: dict[str, Any] = {"next": 0}
+        origins = []
+        while "next" in page:
+            page = json.loads(self._call(f"positions?{query}&from={page['next']}"))
+            origins += page["records"]
+        return origins
+
     def _read_header(self) -> bytes:
         shard, size = self.shards[0], 64 << 10
         while shard.bytes > 0:
@@ -87,35 +109,41 @@ class ClusterEpoch(Epoch):
             size *= 8
         return b""
 
-    def _stretches(
-        self, runs: Runs, failed: bool = False, patience: Patience | None = None
-    ) -> Iterator[_Stretch]:
+    def _stretches(self, runs: Runs, patience: Patience, options: str = "") -> Iterator[_Stretch]:
         """Those of one listing, which begins with the first selected record."""
-        query = f"position={runs.next_from(runs.begin)}&failed={failed:d}"
+        query, listed_at = f"{self._UNIT}={runs.next_from(runs.begin)}{options}", time.monotonic()
         listing: dict[str, Any] = json.loads(self._call(f"segments?{query}", patience=patience))
         if not listing["segments"]:
             raise CorruptError(f"{self._job_path} lists no records from {runs.begin} on")
         for segment in listing["segments"]:
             record_bytes = segment["bytes"] / (segment["end"] - segment["begin"])
-            records_max = max(1, int(_REQUEST_BYTES / (record_bytes + _RECORD_OVERHEAD_BYTES)))
+            records_max = max(1, int(_REQUEST_BYTES / (record_bytes + self._UNIT_OVERHEAD_BYTES)))
             rest = runs.within(segment["begin"], segment["end"])
             while len(rest) > 0:
                 part = rest.first(records_max)
-                memory_bytes = int(len(part) * (record_bytes + _RECORD_OVERHEAD_BYTES))
-                yield _Stretch(part, memory_bytes, segment["holders"], listing["path"])
+                memory_bytes = int(len(part) * (record_bytes + self._UNIT_OVERHEAD_BYTES))
+                yield _Stretch(part, memory_bytes, segment["holders"], listing["path"], listed_at)
                 rest = rest.within(part.end, rest.end)
 
     def _windows(self, runs: Runs) -> Iterator[Callable[[], list[Iterator[bytes]]]]:
         """A listing serves several, until its holders and its signature may be out of date."""
         window_bytes = _WINDOW_BYTES_FIRST
         while len(runs) > 0:
-            stretches, stale_at = self._stretches(runs), time.monotonic() + _LISTING_SECONDS
+            stretches = self._stretches(runs, self._patience())
             while window := next(_bundles(stretches, window_bytes), None):
                 yield partial(self._read_window, window)
                 runs = runs.within(window[-1].runs.end, runs.end)
                 window_bytes = min(2 * window_bytes, _WINDOW_BYTES_MAX)
-                if time.monotonic() > stale_at:
+                if self._is_stale(window):
                     break
+
+    def _patience(self) -> Patience:
+        return Patience(self._api.patience_seconds, _SILENCE_SECONDS)
+
+    def _is_stale(self, window: list[_Stretch]) -> bool:
+        spares = all(len(stretch.holders) > 1 for stretch in window)
+        seconds = _LISTING_SECONDS if spares else _SPARELESS_LISTING_SECONDS
+        return window[0].listed_at < max(self._failed_at, time.monotonic() - seconds)
 
     def _read_window(self, window: list[_Stretch]) -> list[Iterator[bytes]]:
         held = defaultdict(list)
@@ -140,8 +168,11 @@ class ClusterEpoch(Epoch):
 
     def _read_bundle(self, holder: str | None, bundle: list[_Stretch]) -> list[Iterator[bytes]]:
         if holder is not None:
+            sole = any(len(stretch.holders) == 1 for stretch in bundle)
             with contextlib.suppress(UnavailableError):
-                return self._fetch(holder, bundle, _TIMEOUT_SECONDS)
+                return self._fetch(
+                    holder, bundle, _SOLE_SILENCE_SECONDS if sole else _SILENCE_SECONDS
+                )
         return [self._read_again(stretch.runs) for stretch in bundle]
 
     def _read_again(self, runs: Runs) -> Iterator[bytes]:
@@ -156,9 +187,9 @@ class ClusterEpoch(Epoch):
     def _read_first_stretch(self, runs: Runs) -> tuple[int, Iterator[bytes]]:
         """Its end and its records, from any copy."""
         failure = UnavailableError("no worker holds them")
-        patience = Patience(self._api.patience_seconds)
+        patience = self._patience()
         for attempt, timeout_seconds in enumerate(patience.attempts()):
-            stretch = next(self._stretches(runs, attempt > 0, patience))
+            stretch = next(self._stretches(runs, patience, f"&limit=1&failed={attempt > 0:d}"))
             for holder in self._best_first(stretch.holders):
                 timeout = patience.limit(timeout_seconds)
                 try:
@@ -176,13 +207,58 @@ class ClusterEpoch(Epoch):
             f"begin={begins}&end={ends}&offset={runs.offset}&run={runs.run}&stride={runs.stride}"
         )
         try:
-            answer = request(f"{holder}{path}?{query}", timeout, {})
-            if answer.status != 200:
-                raise UnavailableError(f"{holder}: {answer.describe()}")
-            return _unpack(answer.body, [len(stretch.runs) for stretch in bundle], holder)
+            send = partial(_download, holder, f"{path}?{query}", timeout)
+            body = self._while_listed(holder, bundle[0], send)
+            return self._unpack(body, [len(stretch.runs) for stretch in bundle], holder)
         except UnavailableError:
-            self._avoid_until[holder] = time.monotonic() + _AVOID_SECONDS
+            self._failed_at = time.monotonic()
+            self._avoid_until[holder] = self._failed_at + _AVOID_SECONDS
             raise
+
+    def _unpack(self, body: Body, counts: list[int], holder: str) -> list[Iterator[Record]]:
+        """Checks at once. Cutting would only compete for the interpreter, so it is done lazily."""
+        start = 4 * sum(counts)
+        if len(body.view) >= start + 4:
+            sizes = [
+                struct.unpack_from(f"<{count}I", body.view, 4 * before)
+                for before, count in zip(itertools.accumulate([0, *counts]), counts, strict=False)
+            ]
+            if len(body.view) == start + sum(map(sum, sizes)) + 4:
+                return body.cut(start, sizes)
+        raise UnavailableError(f"{holder}: its answer has another number of records")
+
+    def _while_listed(self, holder: str, stretch: _Stretch, send: Callable[[], Body]) -> Body:
+        """Gives up a holder once coordinators have, but never one that is only slow."""
+        if stretch.listed_at < self._failed_at:
+            stretch = self._confirm(holder, stretch)
+        answer, overdue_at = start(send), time.monotonic() + _OVERDUE_SECONDS
+        while not wait([answer], _ASKING_SECONDS).done:
+            # Overdue requests take turns to ask, until a failure puts all of them in doubt.
+            its_turn = time.monotonic() > max(overdue_at, self._asked_at + _ASKING_SECONDS)
+            if its_turn or stretch.listed_at < self._failed_at:
+                stretch = self._confirm(holder, stretch)
+        return answer.result()
+
+    def _confirm(self, holder: str, stretch: _Stretch) -> _Stretch:
+        """Raises UnavailableError if a fresh listing lacks the holder."""
+        self._asked_at = time.monotonic()
+        try:
+            fresh = next(self._stretches(stretch.runs, Patience(0), "&limit=1"))
+        except UnavailableError:
+            return stretch
+        if holder not in fresh.holders:
+            raise UnavailableError(f"{holder}: it is silent, or has lost its copy")
+        return stretch._replace(listed_at=fresh.listed_at)
+
+
+def _download(holder: str, path: str, timeout_seconds: float) -> Body:
+    with responding(holder + path, timeout_seconds, {}) as response:
+        if response.status != 200:
+            raise UnavailableError(f"{holder}: {Answer.of(response).describe()}")
+        body = Body(response)
+    if zlib.crc32(body.view[:-4]).to_bytes(4, "little") != body.view[-4:]:
+        raise UnavailableError(f"{holder}: its answer fails its checksum")
+    return body
 
 
 def _bundles(
@@ -197,21 +273,3 @@ def _bundles(
             bundle, size = [], 0
     if bundle:
         yield bundle
-
-
-def _unpack(body: bytes, counts: list[int], holder: str) -> list[Iterator[bytes]]:
-    """Checks at once. Cutting would only compete for the interpreter, so it is done lazily."""
-    start = 4 * sum(counts)
-    crc = zlib.crc32(memoryview(body)[:-4]).to_bytes(4, "little")
-    if len(body) < start + 4 or crc != body[-4:]:
-        raise UnavailableError(f"{holder}: its answer fails its checksum")
-    parts: list[Iterator[bytes]] = []
-    for before, count in zip(itertools.accumulate(counts, initial=0), counts, strict=False):
-        sizes = struct.unpack_from(f"<{count}I", body, 4 * before)
-        stream = io.BytesIO(body)
-        stream.seek(start)
-        parts.append(map(stream.read, sizes))
-        start += sum(sizes)
-    if start + 4 != len(body):
-        raise UnavailableError(f"{holder}: its answer has another number of records")
-    return parts

@@ -1,13 +1,15 @@
 """Parquet rows on a cluster, where they are in an encoding that the program eshuf decodes."""
 
 import contextlib
+import itertools
 import os
 import socket
 import struct
 import subprocess
 import threading
 from collections.abc import Iterator
-from functools import partial
+from functools import cached_property, partial
+from typing import Any
 
 import pyarrow as pa
 
@@ -15,6 +17,7 @@ from eshuf.api import Api
 from eshuf.cluster_epoch import ClusterEpoch, Reshuffle
 from eshuf.errors import RefusedError
 from eshuf.parquet_epoch import ParquetEpoch, open_file
+from eshuf.parquet_lists import shortcut_for
 from eshuf.prefetch import prefetched
 from eshuf.runs import Runs
 
@@ -31,12 +34,30 @@ class ParquetClusterEpoch(ParquetEpoch):
         self._rows = ClusterEpoch(manifest, api, job_path, reshuffle)
         self._rows_header = api.call(f"{job_path}/header")
 
+    def _locate(self, query: str) -> list[dict[str, Any]]:
+        return self._rows._locate(query)
+
     def _read_footer(self) -> bytes:
-        return self._rows_header.partition(b"\n")[2]
+        return self._empty_file
+
+    @cached_property
+    def _empty_file(self) -> bytes:
+        with contextlib.closing(_Decoder(self._rows_header)) as decoder:
+            return bytes(decoder.file_of([]))
 
     def _tables(self, runs: Runs) -> Iterator[pa.Table]:
+        """From the first rows on that the shortcut cannot take, all go to a decoder."""
+        shortcut = shortcut_for(self._rows_header, open_file(pa.BufferReader(self._empty_file)))
+        bundles = _bundles(self._rows.read(runs))
+        for rows in bundles:
+            if (table := shortcut(rows)) is None:
+                yield from self._decoded(itertools.chain([rows], bundles))
+            else:
+                yield table
+
+    def _decoded(self, bundles: Iterator[list[bytes]]) -> Iterator[pa.Table]:
         with contextlib.closing(_Decoder(self._rows_header)) as decoder:
-            reads = (partial(decoder.decode, rows) for rows in _bundles(self._rows.read(runs)))
+            reads = (partial(decoder.decode, rows) for rows in bundles)
             yield from prefetched(reads, _MESSAGES_AHEAD)
 
 
@@ -79,20 +100,25 @@ class _Decoder:
                 ) from error
 
     def decode(self, rows: list[bytes]) -> pa.Table:
+        file = open_file(pa.BufferReader(self.file_of(rows)))
+        groups = range(file.num_row_groups)
+        return pa.concat_tables(file.read_row_group(group, use_threads=False) for group in groups)
+
+    def file_of(self, rows: list[bytes]) -> bytearray:
         sizes = struct.pack(f"<{1 + len(rows)}I", len(rows), *map(len, rows))
         message = b"".join([_SIZE.pack(len(sizes) + sum(map(len, rows))), sizes, *rows])
         with self._lock:
             try:
                 self._socket.sendall(self._unsent + message)
                 self._unsent = b""
-                answer = self._receive(*_SIZE.unpack(self._receive(_SIZE.size)))
+                return self._receive(*_SIZE.unpack(self._receive(_SIZE.size)))
             except OSError as error:
-                self._failure = self._failure or self._process.communicate()[1].strip()
-                cause = self._failure or f"it ended with {self._process.returncode}"
-                raise RefusedError(f"`{' '.join(self._command)}` failed: {cause}") from error
-        file = open_file(pa.BufferReader(answer))
-        groups = range(file.num_row_groups)
-        return pa.concat_tables(file.read_row_group(group, use_threads=False) for group in groups)
+                if not self._failure:  # Its last words can be read only once.
+                    said = self._process.communicate()[1].strip()
+                    self._failure = said or f"it ended with {self._process.returncode}"
+                raise RefusedError(
+                    f"`{' '.join(self._command)}` failed: {self._failure}"
+                ) from error
 
     def _receive(self, size: int) -> bytearray:
         message = bytearray(size)

@@ -1,4 +1,4 @@
-"""Parquet shards in a folder of output, read through its index. docs/formats.md gives the bytes."""
+"""Parquet shards in a folder of output, read through its index. See docs/internals/readers.md."""
 
 import bisect
 import io

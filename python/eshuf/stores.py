@@ -13,6 +13,8 @@ from eshuf.errors import RefusedError
 class Store(Protocol):
     # Bytes that are cheaper to read and drop than another request is.
     gap_bytes: ClassVar[int]
+    # Threads that hide its delay. More would only fight over the interpreter.
+    reads_ahead: ClassVar[int]
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
         """Those bytes of the file, or fewer if it ends before. Any thread may call."""
@@ -22,6 +24,7 @@ class Store(Protocol):
 class DiskStore:
     folder: Path
     gap_bytes: ClassVar[int] = 0
+    reads_ahead: ClassVar[int] = 2
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
         try:
@@ -38,6 +41,7 @@ class S3Store:
     prefix: str  # Empty, or ends in a slash.
     patience_seconds: float
     gap_bytes: ClassVar[int] = 512 << 10
+    reads_ahead: ClassVar[int] = 8
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
         from botocore import exceptions
@@ -76,10 +80,12 @@ def _s3_client(_process: int) -> Any:  # noqa: ANN401
     if session.get_credentials() is None:
         config = config.merge(botocore.config.Config(signature_version=botocore.UNSIGNED))
     # botocore knows only AWS_DEFAULT_REGION. The program, like the AWS CLI, prefers this one.
-    client = session.create_client("s3", os.environ.get("AWS_REGION") or None, config=config)
+    make = functools.partial(session.create_client, "s3", os.environ.get("AWS_REGION") or None)
+    client = make(config=config)
+    amazons = config.merge(botocore.config.Config(ignore_configured_endpoint_urls=True))
     if (
         "endpoint_url" in (client.meta.config.s3 or {})
-        and ".amazonaws." in client.meta.endpoint_url
+        and client.meta.endpoint_url == make(config=amazons).meta.endpoint_url
     ):
         raise RefusedError(
             "the AWS profile has its endpoint_url under `s3 =`, where AWS's tools ignore it; "

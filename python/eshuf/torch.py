@@ -2,14 +2,16 @@
 
 import os
 import sys
+import weakref
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
-from eshuf.batches import Batches, Tail
-from eshuf.epoch import Batch, Epoch
+from eshuf.batches import Batches, Samples, Tail
+from eshuf.epoch import Batch
 
 _LOADER_WORKERS_MAX = 512
 
@@ -62,7 +64,7 @@ class EpochDataset(IterableDataset[Batch]):
 
     def __init__(
         self,
-        epoch: Epoch,
+        epoch: Samples,
         global_batch_size: int,
         *,
         tail: Tail,
@@ -141,6 +143,11 @@ class EpochDataset(IterableDataset[Batch]):
         return [worker.num_workers if worker else 0, self.batches.global_batch_size]
 
 
+# Accelerate saves all loaders that it was ever given, and restores them by their order. A resumed
+# run has not made those of the earlier epochs, so each state also holds the latest ones.
+_latest_loaders: deque["weakref.ref[EpochLoader]"] = deque(maxlen=8)
+
+
 class EpochLoader(DataLoader[Any]):
     """A DataLoader whose state fits any number of ranks and loader workers, and any batch size.
 
@@ -167,6 +174,7 @@ class EpochLoader(DataLoader[Any]):
         self._consumed = dataset._consumed
         self._resuming = False
         self._loop: int | None = None
+        _latest_loaders.appendleft(weakref.ref(self))
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
         # A generator, since Lightning says which loop this is only after it has called `iter`.
@@ -187,11 +195,22 @@ class EpochLoader(DataLoader[Any]):
 
     def state_dict(self) -> dict[str, Any]:
         """A `State` that counts every batch that the loop was given. All ranks have the same."""
+        if not self.dataset._accelerate_runs():
+            return self._own_state()
+        latest = (each() for each in _latest_loaders)
+        states = [each._own_state() for each in latest if each is not None]
+        return self._own_state() | {"latest": states}
+
+    def _own_state(self) -> dict[str, Any]:
         state = dict(self.dataset.batches.state(self._consumed))
         return state if self._loop is None else state | {"loop": self._loop}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         if "turns" in state:
             raise ValueError("this is the state of one loader worker, not that of a loader")
-        self._consumed, self._resuming = self.dataset.batches.consumed_in(state), True
+        batches = self.dataset.batches
+        digest = batches.epoch.digest
+        if state.get("manifest") != digest or batches.count(state["consumed"]) == 0:
+            state = next((s for s in state.get("latest", ()) if s["manifest"] == digest), state)
+        self._consumed, self._resuming = batches.consumed_in(state), True
         self._loop = state.get("loop")

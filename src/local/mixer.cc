@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "records/format/tokens.h"
 #include "records/input/key_ledger.h"
 #include "records/order/appearances.h"
 
@@ -16,22 +17,25 @@ Mixer::Mixer(MixRequest request, std::span<const std::string> names, const Input
       sources_(names.size()) {
   for (const std::string& name : names) sizes_.push_back({.name = name, .named_by = sizes_.size()});
   for (const pb::InputFile& file : inputs.files) sources_[file.source()].file_bytes += file.size();
-  CheckMixRequest(request_, sizes_);
-  if (request_.weights.empty()) mix_ = ResolveMixture(request_, sizes_);
+  CountSizeInBytes(request_, TokenBytesOf(inputs.format));
+  CheckMixRequest(request_, sizes_, seed_);
+  if (request_.weights.empty()) mix_ = ResolveMixture(request_, sizes_, seed_, epoch_);
 }
 
 bool Mixer::NeedsCount(size_t source) const {
-  return !request_.weights.empty() || mix_.sources(static_cast<int>(source)).repeat() > kBillion;
+  return !request_.weights.empty() || NeedsHashes() ||
+         mix_.sources(static_cast<int>(source)).repeat() > kBillion;
 }
 
 void Mixer::Count(size_t source, const Digest& records) {
-  const std::scoped_lock lock(mutex_);
   sources_[source].counted = true;
+  sources_[source].count.Append(records);
+  if (NeedsHashes()) sizes_[source].fingerprint = sources_[source].count.Fingerprint();
   AddTo(sizes_[source].whole, records.records, records.bytes);
 }
 
 void Mixer::Settle() {
-  mix_ = ResolveMixture(request_, sizes_);
+  mix_ = ResolveMixture(request_, sizes_, seed_, epoch_);
   rules_ = MakeMixRules(mix_, seed_, epoch_, has_keys_);
   uint64_t added = 0;
   for (size_t index = 0; const pb::Mixture::Source& source : mix_.sources()) {
@@ -74,38 +78,42 @@ void Mixer::Restart() {
 }
 
 void Mixer::Take(size_t source, uint64_t source_first_number, SourceBlock& block) {
-  const pb::Mixture::Source& mixed = mix_.sources(static_cast<int>(source));
   NumberedBlock& records = block.records;
-  block.place = {.repeat = mixed.repeat(),
-                 .source_records = mixed.records(),
-                 .first_index = records.first_number - source_first_number};
+  block.place = PlaceOf(mix_.sources(static_cast<int>(source)));
+  block.place.first_index = records.first_number - source_first_number;
   records.first_number += sources_[source].numbers_added;
 
+  Digest read;
   Digest taken;
   AppearanceCounter counter(rules_, block.place);
-  counter.VisitNext(records.sizes, [&](const CountedRecord& record) {
-    if (record.count == 0) return;
-    counter.AddTo(taken, record, XXH3_64bits(&records.bytes[record.offset], record.size));
+  counter.VisitNext(records.sizes, records.bytes.data(), [&](const CountedRecord& record) {
+    const uint64_t hash = XXH3_64bits(&records.bytes[record.offset], record.size);
+    read.AddHashed(record.index, record.size, hash);
+    counter.AddTo(taken, record, hash);
   });
+  block.held_out = counter.TakeHeldOut();
   const std::scoped_lock lock(mutex_);
   sources_[source].taken.Merge(taken);
-  AddTo(sources_[source].read, records.sizes.size(), records.bytes.size());
+  sources_[source].read.Merge(read);
 }
 
 Digest Mixer::Finish() {
   for (size_t index = 0; index < sources_.size(); ++index) {
     Source& source = sources_[index];
-    if (source.counted && source.read.records() != sizes_[index].whole.records()) {
+    if (source.counted && source.read.records != source.count.records) {
       throw Error(ErrorKind::kInvalid, "{}: changed while it was read", sizes_[index].name);
     }
     source.counted = true;
-    sizes_[index].whole = source.read;
+    source.count = source.read;
+    sizes_[index].whole = AmountOf(source.read.records, source.read.bytes);
   }
   Settle();
   const std::vector<uint64_t> firsts = FirstNumbers(mix_);
   Digest digest;
   for (size_t index = 0; index < sources_.size(); ++index) {
     digest.Merge(sources_[index].taken, firsts[index]);
+    mix_.mutable_sources(static_cast<int>(index))
+        ->set_fingerprint(sources_[index].read.Fingerprint());
   }
   return digest;
 }
@@ -114,6 +122,7 @@ std::vector<SourceAmount> Mixer::Taken() const {
   std::vector<SourceAmount> amounts(sources_.size());
   for (size_t index = 0; index < sources_.size(); ++index) {
     amounts[index].name = sizes_[index].name;
+    amounts[index].fingerprint = sources_[index].read.Fingerprint();
     AddTo(amounts[index].amount, sources_[index].taken.records, sources_[index].taken.bytes);
   }
   return amounts;

@@ -27,7 +27,7 @@ uint64_t DefaultMemoryBytes() { return std::max(MemoryAllowed() / 2, kWorkerMemo
 
 std::string ScratchFolder(const LocalShuffleOptions& options, const OutputDraft& draft) {
   if (!options.scratch.empty()) return options.scratch;
-  return IsS3Url(options.output) ? std::filesystem::temp_directory_path().string() : draft.folder();
+  return IsS3Url(options.output) ? TemporaryFolder() : draft.folder();
 }
 
 // Writing each epoch into the input's folder would shuffle all earlier epochs in with the data.
@@ -76,8 +76,8 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   // Otherwise each thread's heap would keep the largest window that it has decoded with.
   mallopt(M_MMAP_THRESHOLD, 512 * kKiB);
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
-  const Inputs inputs =
-      (options.mix.empty() ? ListInputs : ListSources)(options.inputs, options.format);
+  const Inputs inputs = (options.mix.empty() ? ListInputs : ListSources)(
+      options.inputs, options.format, options.columns);
   options.on_listed();
   RefuseEarlierOutput(inputs, options.output);
   const std::optional<Budget::PlainInput> plain = MeasurePlainInput(inputs);
@@ -104,7 +104,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   ShardFolder folder{.path = draft.folder(),
                      .plan = PlanOutput(options, inputs.format, input.digest)};
   if (mixer) {
-    if (ChangesAnything(mixer->mix())) *folder.plan.mutable_mix() = mixer->mix();
+    if (IsWorthKeeping(mixer->mix())) *folder.plan.mutable_mix() = mixer->mix();
     input.runs->NoteRenamed(*mixer->Rules());
   }
   folder.written.resize(folder.plan.shards());
@@ -134,12 +134,11 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
 
 LocalShuffleResult PreviewLocally(const LocalShuffleOptions& options) {
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
-  const Inputs inputs = ListSources(options.inputs, options.format);
+  const Inputs inputs = ListSources(options.inputs, options.format, options.columns);
   options.on_listed();
   Mixer mixer(options.mix, options.inputs, inputs, options.seed, options.epoch);
   const Budget budget = MakeBudget(options, inputs, MeasurePlainInput(inputs));
-  const std::string folder =
-      options.scratch.empty() ? std::filesystem::temp_directory_path().string() : options.scratch;
+  const std::string folder = options.scratch.empty() ? TemporaryFolder() : options.scratch;
   const std::unique_ptr<Disk> scratch = OpenRealDisk(folder);
   CountSources({inputs, job_key, budget, folder, *scratch, options.progress, &mixer}, /*all=*/true);
 

@@ -18,6 +18,13 @@
 namespace eshuf {
 namespace {
 
+Ordered Order(const ExchangePlan& plan, CellRange range, const Pieces& pieces,
+              std::span<char> scratch, const ByteSink& sink) {
+  SortedRange sorted(plan, range, pieces, scratch);
+  return sorted.Gather(0, sorted.size(),
+                       [&](std::string_view chunk, auto /*rows*/) { sink(chunk); });
+}
+
 class StringFile : public File {
  public:
   void Read(uint64_t offset, std::span<char> into) override {

@@ -37,6 +37,12 @@ bool IsCertain(const SourcePlace& place, uint64_t appearance) {
   return appearance < place.repeat / kBillion;
 }
 
+auto IsOnWantedSide(const pb::MixRules& mix) {
+  return [bound = mix.holdout(), only = mix.only_holdout()](uint64_t draw) {
+    return (draw < bound) == only;
+  };
+}
+
 // An epoch covers a stretch of the repeat's length, on a line with a point for each appearance,
 // a billion apart. The stretch's last, short step has a point if the first one lies early enough.
 void KeepMixed(const pb::MixRules& mix, const SourcePlace& place, uint64_t appearance,
@@ -44,22 +50,41 @@ void KeepMixed(const pb::MixRules& mix, const SourcePlace& place, uint64_t appea
   Draws draws(mix);
   if (!IsCertain(place, appearance)) {
     const uint64_t step = place.repeat % kBillion;
-    const uint64_t start = mix.epoch() % kBillion * step % kBillion;
+    const uint64_t start = place.start.value_or(mix.epoch() % kBillion * step) % kBillion;
     Sift(
         chosen, [&](size_t done, auto into) { draws.ForRepeat(place.first_index + done, into); },
         [&](uint64_t draw) { return draw + (draw < start ? kBillion : 0) - start < step; });
   }
-  if (HoldsOut(mix)) {
+  if (HoldsOutByPosition(mix)) {
     Sift(
-        chosen, [&](size_t done, auto into) { draws.ForHoldout(place.first_index + done, into); },
-        [bound = mix.holdout(), only = mix.only_holdout()](uint64_t draw) {
-          return (draw < bound) == only;
-        });
+        chosen, [&](size_t done, auto into) { draws.ForPosition(place.first_index + done, into); },
+        IsOnWantedSide(mix));
   }
 }
 
+// Reads only the records that are still chosen.
+void KeepByContent(const pb::MixRules& mix, const SourceBlock& block, std::span<uint8_t> chosen) {
+  if (!block.held_out.empty()) {
+    const bool only = mix.only_holdout();
+    auto held_out = block.held_out.begin();
+    for (uint8_t& flag : chosen) flag &= *held_out++ == only ? 1 : 0;
+    return;
+  }
+  Draws draws(mix);
+  const std::span<const uint32_t> sizes = block.records.sizes;
+  const char* record = block.records.bytes.data();
+  const auto contents = [&](size_t done, std::span<uint64_t> values) {
+    for (uint64_t& value : values) {
+      value = chosen[done] == 0 ? 0 : ContentOf({record, sizes[done]}, block.place.coded);
+      record += sizes[done++];
+    }
+    draws.ForContent(values);
+  };
+  Sift(chosen, contents, IsOnWantedSide(mix));
+}
+
 bool MixLeavesOut(const ExchangePlan& plan, const SourcePlace& place, uint64_t appearance) {
-  return plan.mix && (HoldsOut(*plan.mix) || !IsCertain(place, appearance));
+  return plan.mix && (HoldsOutByPosition(*plan.mix) || !IsCertain(place, appearance));
 }
 
 uint64_t FirstNumberOf(const SourceBlock& block, uint64_t appearance) {
@@ -97,6 +122,7 @@ void ChooseAny(const ExchangePlan& plan, const SourceBlock& block, std::span<uin
 
 std::span<const NumberedBlock> RunParts::Next(std::span<char>& scratch) {
   part_.clear();
+  const bool by_content = plan_->mix && plan_->mix->holdout_by_content();
   uint64_t records = 0;
   uint64_t bytes = 0;
   while (!done() && part_.size() < kPartBlocksMax) {
@@ -110,11 +136,12 @@ std::span<const NumberedBlock> RunParts::Next(std::span<char>& scratch) {
     if (!fits && !part_.empty()) break;
 
     next.first_number = FirstNumberOf(block, appearance_);
-    if (appearances > 1) next.chosen = {};
+    if (appearances > 1 || by_content) next.chosen = {};
     if (next.chosen.empty() &&
-        (!plan_->wanted.all() || MixLeavesOut(*plan_, block.place, appearance_))) {
+        (by_content || !plan_->wanted.all() || MixLeavesOut(*plan_, block.place, appearance_))) {
       const std::span<uint8_t> chosen = Carve<uint8_t>(scratch, next.sizes.size());
       Choose(*plan_, block, appearance_, 0, chosen);
+      if (by_content) KeepByContent(*plan_->mix, block, chosen);
       next.chosen = chosen;
     }
     records -= std::ranges::count(next.chosen, 0);

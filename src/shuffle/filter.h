@@ -1,5 +1,5 @@
-// Which records go into a run. That follows from their numbers alone, so it is known before their
-// bytes are read, and those that are left out need never be.
+// Which records go into a run. But for a holdout by content, that follows from their numbers alone,
+// so it is known before their bytes are read, and those that are left out need never be.
 #pragma once
 
 #include <cstddef>
@@ -17,12 +17,15 @@ namespace eshuf {
 struct SourceBlock {
   NumberedBlock records;  // Numbered as in their first appearance. Any flags are from ChooseAny.
   SourcePlace place{};
+
+  // By content, for each record that may appear, if an AppearanceCounter has drawn that already.
+  std::vector<bool> held_out{};
 };
 
-// Whether the run may leave out some of the block's records.
+// Whether the run may leave out some of the block's records without reading them.
 bool LeavesOutAny(const ExchangePlan& plan, const SourceBlock& block);
 
-// Sets a flag for each record that the run takes at least once.
+// Sets a flag for each record that the run takes at least once, or must read to decide.
 void ChooseAny(const ExchangePlan& plan, const SourceBlock& block, std::span<uint8_t> chosen);
 
 // Gives the blocks that WriteRun takes: one for the records' first appearances, one over the same

@@ -82,8 +82,9 @@ void SortByCell(std::span<const NumberedBlock> blocks, std::span<const uint32_t>
 // Keeps the size and the CRC of all that has been written, including what is still in the buffer.
 class RunWriter {
  public:
-  RunWriter(std::span<char> buffer, const ByteSink& sink)
-      : flushed_([this, &sink](std::string_view chunk) {
+  RunWriter(std::span<char> buffer, const ByteSink& sink, bool with_crc)
+      : with_crc_(with_crc),
+        flushed_([this, &sink](std::string_view chunk) {
           Count(chunk);
           counted_ = 0;
           sink(chunk);
@@ -100,11 +101,12 @@ class RunWriter {
  private:
   void Count(std::string_view chunk) {
     if (chunk.size() == counted_) return;
-    mark_.crc = Crc32(chunk.substr(counted_), mark_.crc);
+    if (with_crc_) mark_.crc = Crc32(chunk.substr(counted_), mark_.crc);
     mark_.offset += chunk.size() - counted_;
     counted_ = chunk.size();
   }
 
+  bool with_crc_;
   RunMark mark_{};
   size_t counted_ = 0;
   ByteSink flushed_;
@@ -161,7 +163,7 @@ std::span<const RunMark> WriteRun(const ExchangePlan& plan, std::span<const Numb
     return blocks[place.block].bytes.data() + place.offset;
   };
   const RecordLabels labels(plan.numbers());
-  RunWriter run(Carve<char>(scratch, kChunkBytes), append);
+  RunWriter run(Carve<char>(scratch, kChunkBytes), append, options.with_crcs);
   marks[0] = run.Mark();
   size_t next = 0;
   for (uint32_t cell = 0; cell < cells; ++cell) {

@@ -34,8 +34,10 @@ struct RunMark {
   uint32_t crc;  // Of the run's records before the offset.
 };
 
-// For runs that stay in this process.
 struct PartitionOptions {
+  // Whether marks have CRCs. Without, damage shows only in the digests of what is made of the run.
+  bool with_crcs = true;
+
   // Each label is followed by its record's address, not its bytes, so the blocks must stay put.
   bool by_reference = false;
   std::span<uint32_t> cell_records;  // Unless it is empty, it gets each cell's count.

@@ -12,7 +12,7 @@ from epochs import fetch
 import eshuf
 import made_up
 import reference
-from harness import assert_output, write_records
+from harness import assert_output, new_name, write_records
 
 SEED, SHARDS = "7", 7
 
@@ -65,10 +65,10 @@ def mixed(cluster, tmp_path_factory):
     first = made_up.prose(30_000, seed=1) + made_up.with_sizes([1, 300, 40_000, 100_000])
     first[20_000:20_000] = made_up.prose(8, seed=1, words=30_000)
     datasets = {
-        "mixed-first": first,
-        "mixed-random": made_up.with_sizes([300] * 9000 + [90_000]),
-        "mixed-second": made_up.prose(1000, seed=2, words=500),
-        "mixed-small": made_up.prose(10),
+        new_name(): first,
+        new_name(): made_up.with_sizes([300] * 9000 + [90_000]),
+        new_name(): made_up.prose(1000, seed=2, words=500),
+        new_name(): made_up.prose(10),
     }
     for name, records in datasets.items():
         add(cluster, name, records, folder)
@@ -76,13 +76,15 @@ def mixed(cluster, tmp_path_factory):
     local = folder / "local"
     cluster.run("shuffle", *inputs, "-o", local, "--seed", SEED, "--shards", SHARDS)
     records = [record for records in datasets.values() for record in records]
-    return SimpleNamespace(job=shuffle(cluster, *datasets), records=records, local=local)
+    job = shuffle(cluster, *datasets)
+    return SimpleNamespace(job=job, datasets=list(datasets), records=records, local=local)
 
 
 def test_only_what_shrinks_is_compressed(cluster, mixed, name, tmp_path):
-    assert share_stored(cluster, "mixed-first") < 0.45
-    assert share_stored(cluster, "mixed-second") < 0.45
-    assert 1.01 < share_stored(cluster, "mixed-random") < 1.02
+    first, noise, second, _ = mixed.datasets
+    assert share_stored(cluster, first) < 0.45
+    assert share_stored(cluster, second) < 0.45
+    assert 1.01 < share_stored(cluster, noise) < 1.02
     assert stored_bytes(cluster, mixed.job) < 0.6 * sum(map(len, mixed.records))
     add(cluster, name, [b"%07d\n" % number for number in range(400_000)], tmp_path)
     assert 1.5 < share_stored(cluster, name) < 1.51
@@ -111,6 +113,23 @@ def test_ranges_and_etags_count_decoded_bytes(cluster, mixed):
             assert response.headers["ETag"] == f'"{entry["crc32"]}-{entry["bytes"]}"'
 
 
+def test_a_large_worker_sends_a_long_shard_and_its_ranges(start_cluster, tmp_path):
+    """It reads ahead in steps whose size depends on how much is asked for."""
+    cluster = start_cluster(workers=2, memory="512MB")
+    records = made_up.prose(5000, seed=1) + made_up.prose(2, seed=1, words=30_000)
+    records *= 1 + 40_000_000 // sum(map(len, records))
+    add(cluster, "long", records, tmp_path)
+    assert share_stored(cluster, "long") < 0.5
+    job = cluster.shuffle("long", "--seed", SEED, "--shards", 1)
+    shard, path = (
+        b"".join(reference.shuffle(records, SEED)),
+        f"/v1/jobs/{job}/shards/shard-00000.txt",
+    )
+    for begin in (0, 12_345_678, 21_000_001):
+        same = fetch(cluster, path, Range=f"bytes={begin}-").body == shard[begin:]
+        assert same, begin
+
+
 def test_locate_tells_a_records_own_size(cluster, mixed):
     order = reference.order(len(mixed.records), SEED)
     for number in (0, 20_003, 30_500, len(order) - 1):
@@ -131,9 +150,11 @@ def test_the_sample_is_not_only_of_the_starts_of_files(cluster, name, tmp_path):
     assert share_stored(cluster, name) < 0.45
 
 
-def dictionaries_of(cluster, job):
-    document = next(cluster.folder.glob(f"worker-*/blobs/{job}/d-*")).read_bytes()
-    return document.count(struct.pack("<I", 0xEC30A437))  # What zstd's begin with.
+def dictionaries_of(cluster, *owners):
+    """How many the documents of these datasets or jobs hold."""
+    documents = [next(cluster.folder.glob(f"worker-*/blobs/{owner}/d-*")) for owner in owners]
+    magic = struct.pack("<I", 0xEC30A437)  # What zstd's begin with.
+    return sum(document.read_bytes().count(magic) for document in documents)
 
 
 def test_parts_share_a_dictionary_if_it_suits_them(cluster, name, tmp_path):
@@ -159,13 +180,29 @@ def test_a_part_is_recognised_however_it_was_compressed(cluster, name, tmp_path)
 
 def test_a_small_worker_serves_more_dictionaries_than_it_keeps_in_memory(start_cluster, tmp_path):
     cluster = start_cluster(workers=2, memory="32MB")
-    datasets = {f"d{seed}": made_up.prose(1000, seed, words=350) for seed in range(12)}
-    for name, records in datasets.items():
-        add(cluster, name, records, tmp_path)
+    datasets = {f"d{seed}": made_up.prose(1000, seed, words=350) for seed in range(30)}
+    for name, records in datasets.items():  # From a pipe, a dataset gets the largest dictionary.
+        cluster.run("dataset", "add", name, "-", input=b"".join(records))
     job = shuffle(cluster, *datasets)
-    assert dictionaries_of(cluster, job) == 12
+    ids = [dataset["id"] for dataset in cluster.json("dataset", "list")["datasets"]]
+    assert (dictionaries_of(cluster, *ids), dictionaries_of(cluster, job)) == (30, 0)
     records = [record for records in datasets.values() for record in records]
     assert_every_reader_gets(cluster, job, records, tmp_path / "out")
+
+
+def test_epochs_find_their_dictionaries_after_their_datasets_are_removed(start_cluster, tmp_path):
+    cluster = start_cluster()
+    datasets = {name: made_up.prose(1000, seed, words=350) for seed, name in enumerate("ab")}
+    for name, records in datasets.items():
+        add(cluster, name, records, tmp_path)
+    jobs = {names: shuffle(cluster, *names) for names in ("ab", "bba")}
+    for name in datasets:
+        cluster.run("dataset", "rm", name)
+    cluster.down()
+    cluster.up()
+    for names, job in jobs.items():
+        records = [record for name in names for record in datasets[name]]
+        assert_every_reader_gets(cluster, job, records, tmp_path / names)
 
 
 def test_lost_segments_are_made_again_byte_for_byte(start_cluster, tmp_path):

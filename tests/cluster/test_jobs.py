@@ -141,8 +141,7 @@ def test_an_epoch_expires_only_when_its_time_has_come(cluster, tmp_path, name):
     assert_reads(cluster, lasting, 1)
 
 
-def test_jobs_say_why_they_wait_can_be_cancelled_and_spread_out(start_cluster, tmp_path):
-    # With less memory, each of the team's jobs would fill the one worker, so none would overlap.
+def test_jobs_say_why_they_wait_can_be_cancelled_and_find_a_driver(start_cluster, tmp_path):
     cluster = start_cluster(coordinators=3, memory="256MB")
     add(cluster, tmp_path, "large", LARGE)
     with ThreadPoolExecutor() as pool:
@@ -169,7 +168,22 @@ def test_jobs_say_why_they_wait_can_be_cancelled_and_spread_out(start_cluster, t
         cluster.run("wait", job)
         assert_reads(cluster, job, seed, records=LARGE)
     assert "already committed" in cluster.fail("cancel", jobs[0])
-    assert len({job["coordinator"] for job in cluster.json("jobs")["jobs"]}) > 1
+
+    # Once all coordinators know of the worker, one of them drives all large jobs. A small job
+    # stays where it was submitted.
+    add(cluster, tmp_path, "small", LARGE[:10])
+    urls = [f"http://{process.address}/readyz" for process in cluster.coordinators]
+    wait_until(lambda: {cluster.request("GET", url).status for url in urls} == {200}, "all know")
+    large = []
+    for process in cluster.coordinators:
+        cluster.environment["ESHUF_URL"] = process.address
+        job = cluster.shuffle("small", "--seed", process.name)
+        assert cluster.json("status", job)["coordinator"] == process.name
+        large.append(cluster.json("submit", "large", "--seed", process.name, "--wait"))
+    for epoch, process in enumerate(3 * cluster.coordinators):  # Also when they come together.
+        cluster.environment["ESHUF_URL"] = process.address
+        large.append(cluster.json("submit", "large", "--seed", "crowd", "--epoch", epoch))
+    assert len({cluster.json("wait", job["job"])["coordinator"] for job in large}) == 1
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -232,6 +246,40 @@ def test_a_waiting_client_outlives_its_only_coordinator_and_the_quorum(start_clu
         cluster.up()
         assert client.wait() == 0
         assert_reads(cluster, client.stdout.read().decode().strip(), 5)
+
+
+def test_what_was_added_after_a_backup_is_listed_and_removed_on_request(start_cluster, tmp_path):
+    """Some of it has an issuer that the backup knows, and some has not."""
+    cluster = start_cluster(coordinators=1)
+    add(cluster, tmp_path, "text")
+    job = cluster.shuffle("text", "--seed", 1)
+    backup = tmp_path / "backup.json"
+    cluster.run("backup", backup)
+    kept = owners(cluster)
+    later = {cluster.shuffle("text", "--seed", seed) for seed in (2, 3)}
+    cluster.down()
+    cluster.up()
+    later |= {cluster.shuffle("text", "--seed", 4)}
+    assert cluster.json("orphans")["orphans"] == []
+
+    for member in cluster.etcd:
+        member.wipe()
+    cluster.up()
+    assert "restore a backup first" in cluster.fail("orphans", "--remove")
+    content = json.loads(backup.read_text())
+    begun = {"sha256": content["sha256"], "entries": content["entries"][:1], "last": False}
+    assert cluster.request("POST", "/v1/restore", begun).status == 200
+    assert "unfinished" in cluster.fail("orphans", "--remove")
+    cluster.run("restore", backup)
+
+    new = cluster.shuffle("text", "--seed", 5)
+    assert {orphan["id"] for orphan in cluster.json("orphans")["orphans"]} == later
+    assert owners(cluster) == kept | later | {new}
+    cluster.run("orphans", "--remove")
+    wait_until(lambda: owners(cluster) == kept | {new}, "the orphans are deleted")
+    assert cluster.json("orphans")["orphans"] == []
+    assert_reads(cluster, job, 1)
+    assert_reads(cluster, new, 5)
 
 
 def test_lost_metadata_deletes_nothing_and_a_backup_brings_it_back(start_cluster, tmp_path):

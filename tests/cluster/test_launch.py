@@ -149,6 +149,31 @@ class TestLocalCluster:
         assert restarted == {"worker-0", "worker-1", "coordinator-0"}
         assert_epoch(cluster, job, tmp_path)
 
+    def test_up_waits_for_a_worker_that_no_coordinator_can_vouch_for(self, start_cluster):
+        """The worker opens its ports, and then waits for its identity, which is a pipe."""
+        cluster = start_cluster(workers=1, coordinators=1)
+        cluster.coordinators[0].pause()
+        cluster.workers[0].wipe()
+        os.mkfifo(cluster.workers[0].dir / "identity")
+        with cluster.start("cluster", "up", "--dir", cluster.folder) as up:
+            with pytest.raises(subprocess.TimeoutExpired):
+                up.wait(2)
+            with (cluster.workers[0].dir / "identity").open("wb"):
+                (cluster.workers[0].dir / "identity").unlink()
+            assert up.wait() == 0
+
+    def test_long_logs_are_moved_aside_and_go_on(self, start_cluster):
+        cluster = start_cluster(workers=1)
+        logs = [cluster.folder / f"logs/{name}.log" for name in ("etcd-1", "coordinator-0")]
+        for log in logs:
+            with log.open("ab") as file:
+                file.write(b"an old line\n" * 1_500_000)
+        wait_until(lambda: max(log.stat().st_size for log in logs) < 1e6, "the logs are short")
+        assert all(b"an old line" in log.with_suffix(".log.1").read_bytes() for log in logs)
+        cluster.workers[0].kill()
+        wait_until(lambda: logged(cluster, cluster.coordinators[0], "worker_silent"), "it logs")
+        assert logs[1].read_bytes().startswith(b"{")
+
     def test_down_ends_paused_processes_and_up_brings_everything_back(
         self, start_cluster, tmp_path
     ):
@@ -465,6 +490,30 @@ class TestNode:
         assert_epoch(nodes, commit_epoch(nodes, tmp_path), tmp_path)
         assert "in use" in nodes.fail(*nodes.command(0))
 
+    def test_an_etcd_that_cannot_join_is_refused_before_its_member_is_touched(
+        self, make_nodes, tmp_path
+    ):
+        nodes = make_nodes(named=3)
+        for index in range(3):
+            nodes.launch(index)
+        nodes.await_workers(3)
+        witness = nodes.processes(1, "etcd")[0]
+        wait_until(lambda: len(voters(witness)) == 3, "three members vote")
+        members = voters(witness)
+        nodes.running[0].terminate()
+        nodes.running[0].wait()
+        member = tmp_path / "n0/etcd-0"
+        files = {path: path.stat().st_mtime_ns for path in member.rglob("*")}
+        command = [*nodes.command(0), "--listen", nodes.host(0)]
+        assert "first upgrade all members to 3.5" in with_etcd(tmp_path, "3.6.4").fail(*command)
+        assert voters(witness) == members
+
+        nodes.stop()
+        assert files == {path: path.stat().st_mtime_ns for path in member.rglob("*")}
+        assert (member / "version").read_text().startswith("3.")
+        (member / "version").write_text("3.5.30")
+        assert "use 3.5 again" in with_etcd(tmp_path, "3.4.23").fail(*command)
+
     def test_mistakes_end_a_node_with_their_cause(self, make_nodes):
         nodes = make_nodes(named=2)
         command, here = nodes.command(0), f"--listen={nodes.host(0)}"
@@ -484,12 +533,17 @@ class TestNode:
         assert token(secret) != token(secret + b"0")
 
 
+def with_etcd(folder, version):
+    """An eshuf beside a program that only claims to be etcd of that version."""
+    eshuf = Eshuf()
+    eshuf.binary = shutil.copy(Eshuf.binary, folder)
+    (folder / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    (folder / "etcd").chmod(0o755)
+    return eshuf
+
+
 @pytest.mark.parametrize("version", ["3.4.16", "3.5.2", "3.7.0", "unknown"])
 def test_an_etcd_of_an_unknown_version_is_refused(tmp_path, version):
-    eshuf = Eshuf()
-    eshuf.binary = shutil.copy(Eshuf.binary, tmp_path)
-    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
-    (tmp_path / "etcd").chmod(0o755)
-    refusal = eshuf.fail("cluster", "up", "--dir", tmp_path / "cluster")
+    refusal = with_etcd(tmp_path, version).fail("cluster", "up", "--dir", tmp_path / "cluster")
     assert version in refusal
     assert "needs etcd 3.4 from 3.4.23" in refusal

@@ -1,10 +1,12 @@
 """`eshuf dataset add`: what goes in is what gets shuffled, whatever fails on the way."""
 
+import glob
 import gzip
 import io
 import json
 import random
 import tarfile
+from pathlib import Path
 
 import pytest
 
@@ -26,7 +28,8 @@ def assert_holds(cluster, name, records, tmp_path):
 
 
 def blocks_of(worker):
-    return {path.name for path in worker.dir.rglob("block-[0-9]*")}
+    """Unlike Path.glob, glob.glob passes over a folder that is deleted meanwhile."""
+    return {Path(path).name for path in glob.glob(f"{worker.dir}/blobs/*/block-[0-9]*")}  # noqa: PTH207
 
 
 def holders_of_blocks(workers):
@@ -166,6 +169,19 @@ def write_tar(path, keys):
         for key in keys:
             tar.addfile(tarfile.TarInfo(f"{key}.txt"))
     return path
+
+
+def test_no_file_is_loaded_as_two_parts(cluster, name, tmp_path):
+    a, b, c = (write_records(tmp_path / f"{tag}.txt", lines(9, tag)) for tag in "abc")
+    add = ["dataset", "add", name]
+    cluster.run(*add, a, "--part=0/3")
+    cluster.run(*add, b, "--part=1/3")
+    assert "same records as part 1" in cluster.fail(*add, "-", "--part=2/3", input=b.read_bytes())
+    assert cluster.json(*add, c, "--part=2/3")["state"] == "ready"
+    cluster.run("dataset", "rm", name)
+    cluster.run(*add, a, b, "--part=0/2")
+    assert "both have b.txt" in cluster.fail(*add, "b.txt", c, "--part=1/2", cwd=tmp_path)
+    assert [entry["state"] for entry in listed(cluster, name)] == ["uploading"]
 
 
 @pytest.mark.parametrize("flags", [[], ["--in-place"]])

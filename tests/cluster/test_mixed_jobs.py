@@ -1,6 +1,8 @@
 """What a cluster does around a mixture. tests/order/test_mixtures.py checks its bytes."""
 
+import itertools
 import json
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 
 import mix_reference
@@ -9,10 +11,20 @@ from test_formats import tar
 
 import eshuf
 import made_up
-from harness import Team, wait_until, write_records
+from harness import Team, new_name, wait_until, write_records
 
 REPEATS = ["0.4", "2.5"]
-FLAGS = ["--repeat", ",".join(REPEATS), "--holdout", "0.05"]
+FLAGS = [
+    "--repeat",
+    ",".join(REPEATS),
+    "--holdout",
+    "0.05",
+    "--holdout-by",
+    "content",
+    "--consumed",
+    "0.9,0.2",
+]
+MIXTURE = {"repeats": REPEATS, "holdout": "0.05", "holdout_by": "content", "consumed": [0.9, 0.2]}
 
 
 @pytest.fixture(scope="module")
@@ -28,7 +40,7 @@ def paths(sources, tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def output(sources):
-    return mix_reference.mix(sources, "7", repeats=REPEATS, holdout="0.05")
+    return mix_reference.mix(sources, "7", **MIXTURE)
 
 
 def add(cluster, name, paths, *flags):
@@ -40,7 +52,7 @@ def add(cluster, name, paths, *flags):
 
 @pytest.fixture(scope="module")
 def names(cluster, paths):
-    return add(cluster, paths[0].parent.name, paths)
+    return add(cluster, new_name(), paths)
 
 
 @pytest.fixture(scope="module")
@@ -92,7 +104,8 @@ def test_the_default_count_of_shards_follows_the_mixture(cluster, name, tmp_path
     names = add(cluster, name, [write_records(tmp_path / "a.txt", made_up.with_sizes([2**20] * 8))])
     assert cluster.json("submit", *names, "--repeat", 100, "--dry-run")["shards"] == 4
     counts = {
-        seed: len(mix_reference.appearances([8], seed, repeats=["32.01"])) for seed in range(100)
+        seed: len(mix_reference.appearances([range(8)], seed, repeats=["32.01"]))
+        for seed in range(100)
     }
     for seed in (min(counts, key=counts.get), max(counts, key=counts.get)):
         request = ["submit", *names, "--repeat", "32.01", "--seed", seed, "--no-spare", "--wait"]
@@ -104,7 +117,7 @@ def test_the_default_count_of_shards_follows_the_mixture(cluster, name, tmp_path
 
 
 def test_locate_names_the_record_of_the_input(cluster, job, names, sources):
-    order = mix_reference.appearances(list(map(len, sources)), "7", 0, REPEATS, "0.05")
+    order = mix_reference.appearances(sources, "7", **MIXTURE)
     for position, (number, source, index) in enumerate(order[:30]):
         found = cluster.json("locate", job, position)
         assert found["record"] == source * len(sources[0]) + index
@@ -127,7 +140,20 @@ def test_the_audit_follows_the_mixture(cluster, job, paths, output, tmp_path):
 def test_the_audit_minds_exactly_the_chosen_records(eshuf, tmp_path):
     records = [b"%04d\n" % n for n in range(20)]
     path, out = write_records(tmp_path / "in.txt", records), tmp_path / "out"
-    eshuf.run("shuffle", path, "-o", out, "--seed", 7, "--repeat", 1.5, "--holdout", 0.3)
+    eshuf.run(
+        "shuffle",
+        path,
+        "-o",
+        out,
+        "--seed",
+        7,
+        "--repeat",
+        1.5,
+        "--holdout",
+        0.3,
+        "--holdout-by",
+        "position",
+    )
     chosen = mix_reference.mix([records], "7", repeats=["1.5"], holdout="0.3")
     assert {chosen.count(record) for record in records} == {0, 1, 2}
     for changed in records:
@@ -149,14 +175,16 @@ def test_a_mixture_is_a_request_and_a_series_of_its_own(cluster, name, tmp_path)
     def submit(*flags, epoch=0):
         return cluster.shuffle(*names, "--seed", 1, "--keep-last", 1, "--epoch", epoch, *flags)
 
-    held_out = ["--holdout", "0.1"]
+    held_out = ["--holdout", "0.1", "--holdout-by", "content"]
     mixtures = [[], ["--repeat", 2], ["--repeat", 0.5], held_out, [*held_out, "--only-holdout"]]
+    mixtures.append([*held_out[:-1], "position"])
     jobs = [submit(*flags) for flags in mixtures]
     assert len(set(jobs)) == len(mixtures)
     assert [submit("--repeat", 1), submit("--weights", 3, "--records", 200)] == jobs[:2]
-    jobs[3], replaced = submit(*held_out, epoch=1), jobs[3]
+    assert submit("--repeat", 0.5, "--consumed", 0) == jobs[2]
+    jobs[3], replaced = submit(*held_out, "--consumed", 0.5), jobs[3]
     wait_until(lambda: cluster.request("GET", f"/v1/jobs/{replaced}").status == 404, "it goes")
-    assert [cluster.request("GET", f"/v1/jobs/{job}").status for job in jobs] == [200] * 5
+    assert [cluster.request("GET", f"/v1/jobs/{job}").status for job in jobs] == [200] * 6
 
 
 def test_the_quota_counts_what_the_mixture_takes(cluster, name, tmp_path):
@@ -174,7 +202,7 @@ def test_python_and_http_take_numbers_as_they_are_written(cluster, names, source
     client = eshuf.Client(cluster.url, cluster.token)
     sizes = [sum(map(len, source)) for source in sources]
     repeats = mix_reference.repeats_for([0.7, 1 / 3], sizes, 2_000_000)
-    options = {"weights": [0.7, 1 / 3], "size": "2MB", "holdout": 1e-2}
+    options = {"weights": [0.7, 1 / 3], "size": "2MB", "holdout": 1e-2, "holdout_by": "position"}
     shown = client.dry_run(names, **options)["sources"]
     assert [source["repeat"] for source in shown] == list(map(float, repeats))
     for number, epoch in enumerate(client.epochs(names, range(2), seed=3, **options)):
@@ -186,13 +214,76 @@ def test_python_and_http_take_numbers_as_they_are_written(cluster, names, source
         assert (refusal.status, next(iter(wrong)).encode() in refusal.body) == (400, True)
 
 
+def test_one_machine_goes_on_after_a_job(cluster, job, paths, tmp_path):
+    flags = ["-o", tmp_path / "out", "--seed", 7, "--after", job]
+    sources = cluster.json("shuffle", *reversed(paths), *flags)["sources"]
+    assert [source["start"] for source in sources] == [2.7, 1.3]
+
+
+def test_each_epoch_of_a_run_has_its_own_mixture_and_replays_nothing(cluster, name, tmp_path):
+    sources = [made_up.typical(500, seed=n) for n in range(2)]
+    names = add(cluster, name, [write_records(tmp_path / f"{n}.txt", sources[n]) for n in range(2)])
+    client = eshuf.Client(cluster.url, cluster.token)
+    phases = [
+        {"weights": [3, 1], "records": 200},
+        {"datasets": names[1], "repeat": [0.4]},
+        {"repeat": [0.7, 0.5]},
+    ]
+
+    def run(numbers, mixture):
+        for epoch in client.epochs(names, numbers, seed=3, mixture=mixture, keep_last=2):
+            yield list(pickle.loads(pickle.dumps(epoch)))
+
+    epochs = list(run(range(3), phases))
+    assert sorted(itertools.chain(*epochs)) == sorted(itertools.chain(*sources))
+    jobs = cluster.json("jobs", "--dataset", names[1])["jobs"]
+    assert sorted(job["epoch"] for job in jobs) == [1, 2]
+    assert list(run([2], lambda number: phases[number])) == epochs[2:]
+    last = client.job(max(jobs, key=lambda job: job["epoch"])["job"])
+    assert [each["start"] for each in client.dry_run(names, seed=3, after=last)["sources"]] == [
+        1,
+        1,
+    ]
+    with pytest.raises(ValueError, match="none for epoch 3"):
+        list(run([3], phases))
+    with pytest.raises(ValueError, match="Give `mixture`"):
+        next(client.epochs(names, range(2), seed=3, after=last))
+
+
+def add_lines(cluster, name, count):
+    cluster.run("dataset", "add", name, "-", input=b"".join(b"%d\n" % n for n in range(count)))
+
+
+def test_a_pattern_stands_for_the_same_datasets_throughout_a_run(cluster, name):
+    for suffix, count in [("-a", 100), ("-b", 200), ("other", 300)]:
+        add_lines(cluster, name + suffix, count)
+    client = eshuf.Client(cluster.url, cluster.token)
+    names, options = [f"{name}-*", f"{name}other"], {"seed": 1, "weights": [3, 1]}
+    expected = [client.submit(names, epoch=n, **options).wait().digest for n in range(3)]
+    epochs = client.epochs(names, range(3), **options)
+    digests = [next(epochs).digest]
+    add_lines(cluster, f"{name}-c", 400)
+    assert digests + [epoch.digest for epoch in epochs] == expected
+
+
+def test_a_run_never_moves_to_another_dataset_of_the_same_name(cluster, name, tmp_path):
+    cluster.run("dataset", "add", name, write_records(tmp_path / "a.txt", made_up.typical(10)))
+    epochs = eshuf.Client(cluster.url, cluster.token).epochs(name, range(3), seed=1)
+    next(epochs)
+    cluster.run("dataset", "rm", name)
+    cluster.run("dataset", "add", name, write_records(tmp_path / "b.txt", made_up.typical(20)))
+    with pytest.raises(eshuf.RefusedError, match="was replaced"):
+        next(epochs)
+    assert {job["records"] for job in cluster.json("jobs", "--dataset", name)["jobs"]} == {10}
+
+
 def test_what_is_left_out_is_never_sent_and_what_is_lost_is_rebuilt(start_cluster, tmp_path):
     sources = [made_up.typical(100_000), made_up.prose(2000)]
     cluster = start_cluster(workers=5)
     paths = [write_records(tmp_path / f"{n}.txt", source) for n, source in enumerate(sources)]
     names = add(cluster, "data", paths)
-    job = cluster.shuffle(*names, "--seed", 7, "--repeat", "0.1,3.5", "--no-spare")
-    output = b"".join(mix_reference.mix(sources, "7", repeats=["0.1", "3.5"]))
+    job = cluster.shuffle(*names, "--seed", 7, "--repeat", "0.1,3.5", *FLAGS[2:], "--no-spare")
+    output = b"".join(mix_reference.mix(sources, "7", **MIXTURE | {"repeats": ["0.1", "3.5"]}))
 
     def spilled():
         workers = json.loads(cluster.request("GET", "/v1/workers").body)["workers"]
@@ -227,6 +318,8 @@ def test_a_pattern_names_two_thousand_datasets(start_cluster, tmp_path):
     assert cluster.json("status", job)["datasets"] == [*names, "code"]
     plain = cluster.shuffle(*names, "--seed", 7)
     assert cluster.shuffle("day-[01]???", "--seed", 7) == plain
+    for words in (["day-000*", "day-0003"], ["day-0003", "day-000[0-4]", "day-000*"]):
+        assert sorted(cluster.json("submit", *words, "--dry-run")["datasets"]) == names[:10]
     assert "no dataset matches night-*" in cluster.fail("submit", "night-*")
     assert "3 value(s) for 2001" in cluster.fail("submit", "day-*", "code", "--repeat", "1,2,3")
 

@@ -11,7 +11,7 @@ import pytest
 from epochs import SHARDS, commit, fetch, finish_download, make_records, start_download
 
 import reference
-from harness import assert_output, wait_until, write_records
+from harness import assert_output, flip_a_bit, new_name, wait_until, write_records
 
 
 def files_of(folder):
@@ -35,7 +35,7 @@ def source(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def epoch(cluster, source):
-    return commit(cluster, source, "read", make_records(100_000))
+    return commit(cluster, source, new_name(), make_records(100_000))
 
 
 @pytest.mark.sanitized
@@ -95,10 +95,24 @@ def test_a_team_exports_only_under_its_roots(cluster, tmp_path, name):
     assert_output(root / "out", records, 7)
 
 
-def test_an_export_that_has_lost_a_shard_is_not_reported_as_done(cluster, epoch, tmp_path):
-    cluster.run("export", epoch.job, tmp_path / "out")
-    (tmp_path / "out" / "shard-00001.txt").unlink()
-    assert "shard-00001.txt" in cluster.fail("export", epoch.job, tmp_path / "out")
+@pytest.mark.sanitized
+@pytest.mark.parametrize("compress", [(), ("--compress", "zstd")], ids=["plain", "zstd"])
+def test_repeating_an_export_writes_only_its_lost_and_damaged_shards_again(
+    cluster, epoch, tmp_path, compress
+):
+    cluster.run("export", epoch.job, tmp_path, *compress)
+    whole = files_of(tmp_path)
+    flipped, zeroed, short, lost, good = sorted(tmp_path.glob("shard-*"))
+    before = good.stat()
+    flip_a_bit(flipped)
+    cluster.run("export", epoch.job, tmp_path, *compress)
+    assert files_of(tmp_path) == whole
+    zeroed.write_bytes(bytes(zeroed.stat().st_size))
+    short.write_bytes(b"other bytes")
+    lost.unlink()
+    cluster.run("export", epoch.job, tmp_path, *compress)
+    assert files_of(tmp_path) == whole
+    assert (good.stat().st_ino, good.stat().st_mtime_ns) == (before.st_ino, before.st_mtime_ns)
 
 
 @pytest.mark.sanitized
@@ -240,7 +254,7 @@ def test_bad_runs_are_refused(cluster, epoch):
 
 
 def test_stalled_readers_hold_up_nobody_and_lose_nothing(cluster, epoch):
-    job = cluster.shuffle("read", "--seed", 7, "--shards", 1)
+    job = cluster.shuffle(epoch.dataset, "--seed", 7, "--shards", 1)
     url = cluster.request("GET", f"/v1/jobs/{job}/shards/shard-00000.txt").headers["Location"]
     whole = b"".join(epoch.shards)
     segment = json.loads(fetch(cluster, f"/v1/jobs/{job}/segments").body)["segments"][0]

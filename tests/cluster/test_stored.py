@@ -1,31 +1,37 @@
 """This version opens what every earlier one stored, and refuses what a later one stores.
 
-The readers in this file follow docs/stored-formats.md, and share no code with eshuf.
+The readers in this file follow docs/internals/stored-formats.md, and share no code with eshuf.
 """
 
-import contextlib
 import hashlib
 import io
 import itertools
 import json
-import socket
 import struct
 import subprocess
 import tarfile
 import zlib
 
+import mix_reference
 import pytest
+from token_files import index_of
 
 import reference
-from harness import Cluster, Eshuf, assert_output, wait_until, write_records
+from harness import Cluster, Eshuf, assert_output, hold_port, wait_until, write_records
 from stored_cluster import (
     CSV_HEADER,
     CSV_ROWS,
+    DOCUMENTS,
     FOLDER,
     GUARD_PORT,
+    HOLDOUT,
     LINES,
+    MIXTURE,
     SAMPLE_KEYS,
     TEXT,
+    TOKEN_FORMAT,
+    WIDE,
+    WIDE_TIMES,
     tar_of,
 )
 
@@ -35,18 +41,13 @@ every_version = pytest.mark.parametrize(
 )
 
 
-def hold_the_ports():
-    with contextlib.suppress(OSError):
-        return socket.create_server(("127.0.0.1", GUARD_PORT))
-
-
 @pytest.fixture
 def stored(request, tmp_path):
     """A stored cluster that has not been started, with the `names` that it drew."""
     subprocess.run(["tar", "--no-same-owner", "-xf", request.param, "-C", tmp_path], check=True)
     cluster = Cluster(tmp_path / "cluster")
     cluster.names = json.loads((tmp_path / "names.json").read_text())
-    with wait_until(hold_the_ports, "no other stored cluster runs"):
+    with hold_port(GUARD_PORT):
         yield cluster
         cluster.down()
 
@@ -55,12 +56,51 @@ def blobs_in(folder, pattern="*"):
     return {path: path.read_bytes() for path in folder.glob(f"worker-*/blobs/*/{pattern}")}
 
 
+def assert_whole_from_format_3(cluster, folder):
+    def mixed(consumed):
+        mixture = {"repeats": [0.5], "holdout": 0.2, "holdout_by": "content"}
+        return b"".join(mix_reference.mix([DOCUMENTS], "stored", consumed=[consumed], **mixture))
+
+    names = cluster.names
+    assert cluster.run("cat", names["mixture_job"]) == mixed(0.25)
+    assert cluster.json("status", names["mixture_job"])["tokens"] == len(mixed(0.25)) // 2
+    assert cluster.shuffle("tokens", *MIXTURE) == names["mixture_job"]
+    again = write_records(folder / "again.bin", DOCUMENTS)
+    cluster.run("dataset", "add", "again", again, "--format", TOKEN_FORMAT)
+    for earlier in (names["mixture_job"], folder / "mixture"):
+        job = cluster.shuffle(
+            "again", "--seed=stored", "--repeat=0.5", *HOLDOUT, "--after", earlier
+        )
+        assert cluster.run("cat", job) == mixed(0.75)
+
+    documents = reference.shuffle(DOCUMENTS, "stored")
+    cluster.run("get", names["megatron_job"], "-o", folder / "megatron")
+    assert (folder / "megatron/shard-00000.bin").read_bytes() == b"".join(documents)
+    assert (folder / "megatron/shard-00000.idx").read_bytes() == index_of(documents)
+
+    for command in (("get", names["woven_job"], "-o"), ("export", names["woven_job"])):
+        cluster.run(*command, folder / command[0])
+        assert_output(folder / command[0], TEXT + WIDE * WIDE_TIMES, "stored")
+    for job in ("mixture_job", "megatron_job", "woven_job"):
+        assert cluster.json("verify", names[job])["copies_bad"] == 0
+        assert cluster.json("audit", names[job])["ok"]
+
+    # The backup still has the shares and the root of the team `ended`.
+    for path in ("datasets/wide", f"jobs/{names['woven_job']}"):
+        assert json.loads(cluster.request("GET", f"/v1/{path}").body)["shared_with"] == ["kept"]
+    roots = {team["name"]: team["roots"] for team in cluster.json("team", "list")["teams"]}
+    assert (roots["kept"], roots["ended"]) == (["/data"], [])
+
+
 def assert_whole(cluster, folder):
     lines_job, table_job = cluster.names["lines_job"], cluster.names["table_job"]
     trainer = Eshuf(ESHUF_URL=cluster.url, ESHUF_TOKEN=cluster.names["token"])
     trainer.run("get", lines_job, "-o", folder / "stored")
     assert_output(folder / "stored", LINES, "stored", epoch=1, shard_count=3)
     assert "no job" in trainer.fail("status", table_job)
+    if "revoked_token" in cluster.names:  # From format 3 on. The backup still has the token.
+        revoked = Eshuf(ESHUF_URL=cluster.url, ESHUF_TOKEN=cluster.names["revoked_token"])
+        assert "revoked" in revoked.fail("jobs")
     assert cluster.run("cat", table_job) == b"".join(
         [CSV_HEADER, *reference.shuffle(CSV_ROWS, "stored")]
     )
@@ -72,10 +112,15 @@ def assert_whole(cluster, folder):
     assert cluster.shuffle("lines", "--seed=stored", "--epoch=1", "--shards=3") == lines_job
     datasets = cluster.json("dataset", "list")["datasets"]
     later = ["text"] * ("text_job" in cluster.names)
-    assert sorted(dataset["name"] for dataset in datasets) == ["lines", "samples", *later]
+    latest = ["megatron", "tokens", "wide"] * ("woven_job" in cluster.names)
+    assert {dataset["name"] for dataset in datasets} == {"lines", "samples", *later, *latest}
+    if latest:
+        assert_whole_from_format_3(cluster, folder)
     if later:
         cluster.run("get", cluster.names["text_job"], "-o", folder / "text")
         assert_output(folder / "text", TEXT + LINES, "stored", shard_count=2)
+        cluster.run("export", cluster.names["text_job"], folder / "decoded by workers")
+        assert_output(folder / "decoded by workers", TEXT + LINES, "stored", shard_count=2)
     cluster.run("dataset", "add", "compressed", write_records(folder / "text.txt", TEXT))
     mixed = cluster.run("cat", cluster.shuffle("compressed", "lines", *later, "--seed=new"))
     assert mixed == b"".join(reference.shuffle(TEXT + LINES + TEXT * len(later), "new"))
@@ -95,10 +140,15 @@ def assert_whole(cluster, folder):
 @pytest.mark.sanitized
 @every_version
 def test_a_stored_cluster_opens_whole(stored, tmp_path):
-    before = blobs_in(stored.folder)
+    """It also stays whole when the healer removes the lists that its loads have left behind."""
+    lists = blobs_in(stored.folder, "block-list-*")
+    lasting = {path: file for path, file in blobs_in(stored.folder).items() if path not in lists}
     stored.up()
     assert_whole(stored, tmp_path)
-    assert before.items() <= blobs_in(stored.folder).items()
+    wait_until(lambda: not any(path.exists() for path in lists), "the lists are removed")
+    assert {path: path.read_bytes() for path in lasting} == lasting
+    identities = [path.read_bytes() for path in stored.folder.glob("worker-*/identity")]
+    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(3,)] * 3
 
 
 @every_version
@@ -113,7 +163,7 @@ def test_a_stored_backup_restores_whole(stored, tmp_path):
 def test_a_stored_epochs_segments_are_made_again_byte_for_byte(stored):
     def segments_of(job):
         files = {path.name: path.read_bytes() for path in stored.folder.glob(f"*/blobs/{job}/s-*")}
-        return {name: file[: struct.unpack("<Q", file[-16:-8])[0]] for name, file in files.items()}
+        return {name: unchecked_contents_of(file) for name, file in files.items()}
 
     jobs = [job for name, job in stored.names.items() if name.endswith("_job")]
     before = [segments_of(job) for job in jobs]
@@ -124,6 +174,36 @@ def test_a_stored_epochs_segments_are_made_again_byte_for_byte(stored):
     for job in jobs:
         assert stored.json("audit", job)["ok"]
     assert [segments_of(job) for job in jobs] == before
+
+
+def unchecked_contents_of(file):
+    stored = file[: struct.unpack("<Q", file[-16:-8])[0]]
+    return unweave(stored) if file.endswith(b"ESW3") else stored
+
+
+def unweave(file):
+    [index] = struct.unpack("<Q", file[-8:])
+    marks = list(struct.iter_unpack("<QIQ", file[index:-28]))
+    assert struct.unpack("<QIQ", file[-28:-8]) == marks[-1]
+    blob = bytearray()
+    for (_, _, begin), (size, crc, end) in itertools.pairwise(marks):
+        cursors, strands, sizes = (varints_of(field_of(file[begin:end], n)) for n in (1, 2, 3))
+        for strand, taken in zip(strands, sizes, strict=True):
+            blob += file[cursors[strand] : cursors[strand] + taken]
+            cursors[strand] += taken
+        assert (len(blob), zlib.crc32(blob)) == (size, crc)
+    return bytes(blob)
+
+
+@pytest.mark.parametrize("stored", [FOLDER / "0.3.0.tar.xz"], indirect=True)
+def test_the_stored_cluster_of_format_3_has_woven_segments_of_coded_records(stored):
+    paths = stored.folder.glob(f"*/blobs/{stored.names['woven_job']}/s-*")
+    files = [path.read_bytes() for path in paths]
+    assert {file[-4:] for file in files} == {b"ESW3"}
+    for file in files:
+        segment = unchecked_contents_of(file)
+        assert segment[-2:] == struct.pack("<H", 2)
+        assert not file.startswith(segment)
 
 
 def blob_file(contents):
@@ -170,7 +250,7 @@ def written(tmp_path, start_cluster):
 def test_a_worker_writes_the_documented_bytes(written):
     [worker] = written.json("workers")["workers"]
     identity = (written.folder / "worker-0/identity").read_bytes()
-    assert identity == identity_file(int(worker["id"], 16), version=2)
+    assert identity == identity_file(int(worker["id"], 16), version=3)
 
     [block] = blobs_in(written.folder, "block-0-*").values()
     assert contents_of(block) == b"".join(LINES) + struct.pack("<6000I", *map(len, LINES))
@@ -179,7 +259,7 @@ def test_a_worker_writes_the_documented_bytes(written):
     assert len(documents) == 2
     for path, file in documents.items():
         assert path.name == "d-" + hashlib.sha256(contents_of(file)).hexdigest()[:32]
-        assert file.startswith(b"\x08\x02")
+        assert file.startswith(b"\x08\x03")
 
     keys, found = reference.keys("1", 0, len(LINES)), []
     segments = blobs_in(written.folder, "s-*")
@@ -194,6 +274,13 @@ def test_a_worker_writes_the_documented_bytes(written):
 def read_varint(stream):
     [byte] = stream.read(1)
     return byte if byte < 128 else byte - 128 + (read_varint(stream) << 7)
+
+
+def varints_of(packed):
+    stream, values = io.BytesIO(packed), []
+    while stream.tell() < len(packed):
+        values.append(read_varint(stream))
+    return values
 
 
 def frames_of(coded):
@@ -221,7 +308,12 @@ def test_a_segment_of_coded_records_has_the_documented_bytes(written, tmp_path):
     written.run("dataset", "add", "text", write_records(tmp_path / "text.txt", TEXT))
     job = written.shuffle("text", "lines", "--seed=1")
     [document] = written.folder.glob(f"worker-0/blobs/{job}/d-*")
-    (tmp_path / "dictionary").write_bytes(field_of(contents_of(document.read_bytes()), 11))
+    [text] = [x["id"] for x in written.json("dataset", "list")["datasets"] if x["name"] == "text"]
+    [dataset] = written.folder.glob(f"worker-0/blobs/{text}/d-*")
+    dictionary = field_of(contents_of(dataset.read_bytes()), 6)
+    place = field_of(contents_of(document.read_bytes()), 12)
+    assert (place[0], field_of(place, 3)) == (3 << 3, len(dictionary))  # Source and index are 0.
+    (tmp_path / "dictionary").write_bytes(dictionary)
     records, numbers = TEXT + LINES, []
     for path in sorted(document.parent.glob("s-*"), key=lambda path: int(path.name.split("-")[2])):
         segment = contents_of(path.read_bytes())
@@ -249,7 +341,7 @@ def test_a_segment_of_coded_records_has_the_documented_bytes(written, tmp_path):
 
 def test_a_later_versions_worker_folder_is_refused_and_kept(written):
     written.down()
-    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=3))
+    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=4))
     for path, file in blobs_in(written.folder).items():
         path.write_bytes(file[:-1] + b"3")
     before = blobs_in(written.folder)
@@ -266,8 +358,8 @@ def test_a_later_versions_settings_are_refused(written):
     path.write_text(settings)
 
 
-def restore_changed(cluster, path, change):
-    """Replaces the metadata by a backup of it, with `change(key, value)` for each value."""
+def stop_with_changed_backup(cluster, path, change):
+    """Leaves a backup in place of the metadata, with `change(key, value)` for each value."""
     cluster.run("backup", path)
     backup = json.loads(path.read_text())
     entries = [[key, change(key, bytes.fromhex(value)).hex()] for key, value in backup["entries"]]
@@ -276,6 +368,9 @@ def restore_changed(cluster, path, change):
     cluster.down()
     for member in cluster.etcd:
         member.wipe()
+
+
+def start_and_restore(cluster, path):
     cluster.up()
     cluster.run("restore", path)
 
@@ -283,10 +378,12 @@ def restore_changed(cluster, path, change):
 def test_a_later_versions_document_is_refused(written, tmp_path):
     [path] = written.folder.glob(f"worker-0/blobs/{written.job}/d-*")
     contents = contents_of(path.read_bytes())
-    later = b"\x08\x03" + contents[2:]
-    path.write_bytes(blob_file(later))
+    later = b"\x08\x04" + contents[2:]
     crcs = [struct.pack("<I", zlib.crc32(document)) for document in (contents, later)]
-    restore_changed(written, tmp_path / "backup.json", lambda _, value: value.replace(*crcs))
+    backup = tmp_path / "backup.json"
+    stop_with_changed_backup(written, backup, lambda _, value: value.replace(*crcs))
+    path.write_bytes(blob_file(later))  # A running coordinator could save the document again.
+    start_and_restore(written, backup)
     assert b"needs a newer eshuf" in written.request("GET", f"/v1/jobs/{written.job}/manifest").body
 
 
@@ -294,7 +391,8 @@ def test_a_later_versions_record_is_refused(written, tmp_path):
     def later(key, value):
         return b"\x08\x02" + value[2:] if key.startswith("catalog/job/") else value
 
-    restore_changed(written, tmp_path / "backup.json", later)
+    stop_with_changed_backup(written, tmp_path / "backup.json", later)
+    start_and_restore(written, tmp_path / "backup.json")
     assert b"from a later eshuf" in written.request("GET", f"/v1/jobs/{written.job}").body
 
 

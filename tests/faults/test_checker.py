@@ -78,6 +78,33 @@ def mixed(reads, repeat=2.0):
     }
 
 
+def sequel(records):
+    """A job that takes 0.3 of the dataset, and one that takes 0.7 after it."""
+    request = {"seed": "s", "shards": 1}
+    return (
+        side_job(6, "a", **request, repeat=["0.3"])
+        | side_job(7, "b", **request, repeat=["0.7"], epoch=1, after=["a"])
+        | {"b's read": read(8, records, job="b")}
+    )
+
+
+def rest_of_the_pass(**start):
+    recipe = expected.Recipe((tuple(PARTS),), "s", 1, 1, ("0.7",), **start)
+    return expected.shards(recipe)[0]
+
+
+def tokens_read(first_bit):
+    """The first nine tokens of an epoch. Only the first one begins a document."""
+    data = ("tokens-a", 3_000)
+    body = b"".join(reference.shuffle(expected.records(data), "42"))[:18] + bytes([first_bit, 0])
+    body += zlib.crc32(body).to_bytes(4, "little")
+    sent = {"dataset": "t", "part": 0, "parts": 1, "data": data}
+    return side_job(6, "t", datasets=["t"]) | {
+        "t's add": event(1, "add", job="", via="add", sent=sent),
+        "t's read": read(8, [body], {"tokens": [0, 9, 1]}, job="t"),
+    }
+
+
 def locate(time, position, record):
     return event(time, "locate", sent={"position": position}, got={"record": record})
 
@@ -124,6 +151,8 @@ RIGHT = {
     "drain fails": administered(1, "drain", 0),
     "drain": administered(2, "drain"),
     "restore": administered(3, "restore"),
+    "kept token": event(17, "token", job="", team=""),
+    "revoked token": event(17, "token", 401, job="", team="", grant="g"),
     "memory": administered(4, "memory", name="w", peak_rss_bytes=64, memory_bytes=64),
     "healing": administered(20, "healing", dataset_copies_missing=0, blobs_lost=0),
     "disk": administered(26, "disk", blobs=0),
@@ -150,6 +179,8 @@ DOCTORED = {
     ),
     "mixture lacks a repeat": (1, mixed(lambda records: records[1:])),
     "mixture misdescribed": (1, mixed(list, repeat=2.000000001)),
+    "sequel starts elsewhere": (1, sequel(rest_of_the_pass())),
+    "start of a document unmarked": (1, tokens_read(first_bit=0)),
     "plain job called a mixture": (1, {"manifest": manifest(9, mix={})}),
     "exported manifest empty": (1, {"manifest": event(9, "manifest", got={"text": ""})}),
     "manifest changes": (2, {"new": manifest(13, indent=1)}),
@@ -211,6 +242,7 @@ DOCTORED = {
     "token outlasts its end": (12, {"guest refused": read(14, grant="g")}),
     "address outlasts its token": (12, {"address refused": read(16, via="address", grant="g")}),
     "guest refused early": (12, {"guest": read(12, [], status=403, grant="g")}),
+    "token back after a restore": (12, {"new": event(17, "token", job="", team="", grant="g")}),
     "own token refused": (12, {"new": read(13, [], status=401)}),
     "never expires": (
         13,
@@ -229,6 +261,8 @@ DOCTORED = {
     "dataset unhealed": (15, {"healing": administered(20, "healing", dataset_copies_missing=1)}),
     "drain never ends": (16, {"drain": None}),
     "restore fails": (17, {"restore": administered(3, "restore", 0)}),
+    "token lost in a restore": (17, {"new": event(17, "token", 401, job="", team="")}),
+    "worker crashes": (18, {"new": administered(4, "log", crashes=["worker-0"])}),
     "memory passed": (
         18,
         {"memory": administered(4, "memory", name="w", peak_rss_bytes=65, memory_bytes=64)},
@@ -251,6 +285,14 @@ def test_the_checkers_mixtures_are_the_published_ones():
     mixed = expected.Recipe(letters, "42", 1, 1, repeat=("0.75", "2.5"))
     assert expected.origins(mixed) == [4, 1, 6, 4, 3, 2, 6, 5, 5, 6, 4]
     held_out = expected.Recipe(digits, "42", 0, 1, ("1",), holdout="0.3", only_holdout=True)
+    assert expected.origins(expected.Recipe(digits, "42", 1, 1, ("0.7",), consumed=("0.3",))) == [
+        7,
+        2,
+        5,
+        6,
+        4,
+        0,
+    ]
     assert expected.origins(held_out) == [5]
 
 
@@ -263,6 +305,11 @@ def test_right_mixtures_and_retirements_pass():
     assert broken_promises(side_job(6, "k", gone=12, **EXPIRING)) == set()
     successor = side_job(7, "l", **SERIES, epoch=1)
     assert broken_promises(side_job(6, "k", gone=9, **SERIES) | successor) == set()
+
+
+def test_right_sequels_and_tokens_pass():
+    assert broken_promises(sequel(rest_of_the_pass(consumed=("0.3",)))) == set()
+    assert broken_promises(tokens_read(first_bit=1)) == set()
 
 
 def test_a_wrong_clock_may_put_an_expiry_off():

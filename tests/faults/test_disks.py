@@ -1,9 +1,11 @@
 """Workers with small disks of their own, which eshuf itself fills."""
 
+import contextlib
 import itertools
 import os
 import random
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -41,6 +43,10 @@ class ClusterOnSmallDisks(Cluster):
         path = write_records(self.folder.parent / f"{name}.bin", records)
         self.run("dataset", "add", name, path, "--format", "fixed:1000")
         return records
+
+    def free_bytes(self, worker):
+        blocks, size = map(int, self.shell(f"stat -fc '%a %S' {worker.dir}").split())
+        return blocks * size
 
     def logged(self, event):
         logs = self.folder.glob("logs/coordinator*")
@@ -87,12 +93,39 @@ def test_workers_on_one_file_system_share_it(cluster):
 def test_empty_workers_rescue_a_full_cluster(cluster):
     cluster.add_workers(4, megabytes=20)
     records = cluster.load("data", 10)
-    cluster.load("other", 15)
+    cluster.load("other", 12)
+    # Blocks cannot be relied on to pack the disks this tightly, so files of our own do the rest.
+    for worker in cluster.workers:
+        filler_bytes = max(1, cluster.free_bytes(worker) - 2_000_000)
+        cluster.shell(f"fallocate -l {filler_bytes} {worker.dir}/filler")
+    wait_until(
+        lambda: all(w["disk_free_bytes"] <= 2_000_000 for w in cluster.json("workers")["workers"]),
+        "the coordinator knows that the disks are full",
+    )
     job = cluster.json("submit", "data", "--seed", 1)["job"]
     wait_until(lambda: cluster.waits_for_space(job), "the job says why it waits")
     cluster.add_workers(3, megabytes=100)
     cluster.run("wait", job)
     assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))
+
+
+def test_loads_at_once_leave_room_for_a_segment_on_small_disks(cluster, tmp_path):
+    cluster.add_workers(3, megabytes=20)
+    cluster.load("data", 6)
+    cluster.run("wait", cluster.shuffle("data", "--seed", 1), "--all-copies")
+    path = write_records(tmp_path / "more.bin", [os.urandom(8_000_000)])
+
+    with contextlib.ExitStack() as stack:
+        for number in range(8):
+            add = cluster.start("dataset", "add", f"more-{number}", path, "--format=fixed:1000")
+            stack.callback(stack.enter_context(add).kill)
+        wait_until(
+            lambda: max(map(cluster.free_bytes, cluster.workers)) < 4e6, "the disks are full"
+        )
+        time.sleep(1)  # The loads go on trying.
+        for worker in cluster.workers:
+            sizes = cluster.shell(f"find {worker.dir}/blobs -name 's-*' -printf '%s '").split()
+            assert cluster.free_bytes(worker) > 0.9 * max(map(int, sizes)) > (20 << 20) / 20
 
 
 def test_a_burst_of_jobs_takes_turns_on_disks_that_hold_few_epochs(cluster):

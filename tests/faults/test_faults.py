@@ -7,15 +7,17 @@ import shutil
 import signal
 import subprocess
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from trial import admin_of, blobs, logged, under_load
+from trial import SHAPE, admin_of, blobs, under_load
 
 import made_up
 import reference
+from checker import history
 from checker.lab import open_lab
-from harness import BINARY, PATIENCE_S, Eshuf, wait_until, write_records
+from harness import BINARY, PATIENCE_S, Eshuf, logged, wait_until, write_records
 
 PAST_TIMEOUTS_S = 5  # Longer than a worker may be silent, and than a coordinator's lease.
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
@@ -69,6 +71,31 @@ def test_workers_killed_restarted_and_paused(start_cluster, tmp_path, memory):
     assert logged(cluster.folder, "worker_silent") > 0
     cluster.up()
     wait_until(lambda: not blobs(*(x.dir for x in cluster.workers)), "all space is back")
+
+
+def test_jobs_in_waves_lose_a_worker_their_driver_and_a_disk(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4, coordinators=3, memory="480MB")
+    shape = replace(SHAPE, teams=[0], largest_bytes=150_000_000, pause_seconds=1)
+
+    def strike(name):
+        before = logged(cluster.folder, "job_in_waves")
+        wait_until(lambda: logged(cluster.folder, "job_in_waves") > before, "a job goes in waves")
+        trial.recorder.note_fault(name, history.now())
+
+    with under_load(admin_of(cluster), tmp_path, shape) as trial:
+        workers, coordinators = cluster.workers, cluster.coordinators
+        strike("worker killed")
+        workers[0].kill()
+        trial.go_on()
+        cluster.up()
+        strike("coordinators killed")
+        for coordinator in coordinators:
+            coordinator.kill()
+        cluster.up()
+        strike("disk lost")
+        workers[1].wipe()
+        trial.go_on()
+        cluster.up()
 
 
 def test_workers_back_with_an_empty_and_an_old_disk(cluster, tmp_path):

@@ -1,13 +1,12 @@
 """Losing workers or copies may cost time, but never a byte of what was committed."""
 
 import json
-import random
 from collections import Counter
 
 import pytest
 from epochs import commit, fetch, finish_download, make_records, start_download
 
-from harness import assert_output, wait_until, write_records
+from harness import assert_output, flip_a_bit, wait_until, write_records
 
 
 @pytest.fixture(scope="module")
@@ -58,14 +57,6 @@ def wait_until_whole(cluster, job, workers, blocks):
     wait_until(whole, "the copies are restored")
 
 
-def flip_a_bit(path):
-    with path.open("r+b") as file:
-        file.seek(random.Random(1).randrange(path.stat().st_size // 2))
-        byte = file.read(1)[0]
-        file.seek(-1, 1)
-        file.write(bytes([byte ^ 4]))
-
-
 def logged(cluster, event):
     logs = (cluster.folder / "logs" / f"{process.name}.log" for process in cluster.coordinators)
     return sum(path.read_text().count(f'"{event}"') for path in logs)
@@ -86,6 +77,23 @@ def test_reads_survive_a_holder_part_way(start_cluster, tmp_path, fault):
         assert first + cat.stdout.read() == epoch.shards[0]
     assert cat.returncode == 0
     assert finish_download(download) == epoch.shards[0]
+
+
+def test_a_loss_ahead_of_a_reader_is_rebuilt_for_it(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4)
+    cluster.run(
+        "dataset", "add", "data", write_records(tmp_path / "data.txt", make_records(20_000))
+    )
+    job = cluster.shuffle("data", "--no-spare")
+    holders = [segment["holders"] for segment in segments_of(cluster, job)]
+    workers_at(cluster, next(each for each in holders if each != holders[0]))[0].pause()
+
+    def is_rebuilding():
+        answer = cluster.request("GET", f"/v1/jobs/{job}/segments?limit=1")
+        assert answer.status == 200
+        return "Eshuf-Rebuilding" in answer.headers
+
+    wait_until(is_rebuilding, "the rebuild is for a reader")
 
 
 @pytest.mark.parametrize("workers", [3, 6])
@@ -179,6 +187,21 @@ def test_with_nothing_to_rebuild_from_reads_are_refused(start_cluster, tmp_path,
     assert cluster.run("cat", epoch.job) == b"".join(epoch.shards)
 
 
+def test_a_dataset_keeps_its_copies_under_a_coordinator_with_fewer(
+    start_cluster, tmp_path, records
+):
+    cluster = start_cluster(workers=4)
+    epoch = commit(cluster, tmp_path, "data", records)
+    blocks = count_blocks(cluster.workers)
+    cluster.down()
+    cluster.flags.append("--copies=1")
+    cluster.up()
+    victim = next(worker for worker in cluster.workers if count_blocks([worker]))
+    victim.wipe()
+    cluster.up()
+    wait_until_whole(cluster, epoch.job, cluster.workers, blocks)
+
+
 @pytest.mark.parametrize("copies", [1, 2])
 def test_drained_workers_can_be_taken_away(start_cluster, tmp_path, records, copies):
     cluster = start_cluster(workers=4, copies=copies)
@@ -202,12 +225,11 @@ def test_an_export_survives_a_worker_and_its_coordinator(start_cluster, tmp_path
     out = tmp_path / "out"
     cluster.workers[0].pause()  # It is given a shard, so the export cannot end just yet.
     with cluster.start("export", epoch.job, out) as export:
-        wait_until(lambda: list(out.glob(".eshuf-export*/[0-9]*")), "a shard is written")
+        wait_until(lambda: list(out.glob("shard-*.txt")), "a shard is written")
         cluster.coordinators[0].kill()
         cluster.workers[0].kill()
         assert not (out / "manifest.json").exists()
-        noted = [int(x.name) for x in out.glob(".eshuf-export*/[0-9]*") if x.name.isdigit()]
-        written = {x: x.stat().st_ino for x in (out / f"shard-{k:05}.txt" for k in noted)}
+        written = {path: path.stat().st_ino for path in out.glob("shard-*.txt")}
         cluster.up()
         assert export.wait() == 0, export.stderr.read()
     assert_output(out, records, 7, shard_count=300)

@@ -51,11 +51,11 @@ class Trial:
 
 
 @contextlib.contextmanager
-def under_load(admin, folder):
+def under_load(admin, folder, shape=SHAPE):
     recorder = history.Recorder(folder / "history.jsonl")
     exports = folder / "exports"
     exports.mkdir()
-    shape = replace(SHAPE, storage=Storage(str(exports), exports.as_uri()))
+    shape = replace(shape, storage=Storage(str(exports), exports.as_uri()))
     with load.running(admin, recorder, shape) as teams:
         trial = Trial(admin, teams, recorder)
         trial.go_on()
@@ -71,11 +71,6 @@ def under_load(admin, folder):
 def admin_of(cluster):
     status = cluster.json("cluster", "status", "--dir", cluster.folder)
     return Client(BINARY, status["urls"], cluster.token)
-
-
-def logged(folder, event):
-    logs = [*folder.glob("*.log"), *folder.glob("logs/*.log")]  # Data folders come and go.
-    return sum(log.read_text(errors="replace").count(event) for log in logs)
 
 
 def blobs(*folders):

@@ -35,24 +35,26 @@ def status_of(cluster, job):
 def freeze_in_phase(cluster, phase):
     """Submits `text` with the seed 42, and lets the workers run a moment at a time up to `phase`.
 
-    Returns the job, with all workers paused.
+    Returns the job, with all workers paused. If a moment was too long, it begins again.
     """
-    for worker in cluster.workers:
-        worker.pause()
-    job = cluster.json("submit", "text", "--seed", "42")["job"]
 
     def step():
+        job = cluster.request("POST", "/v1/jobs", {"datasets": ["text"], "seed": 42})
+        job = json.loads(job.body)["job"]
         for worker in cluster.workers:
             worker.resume()
         time.sleep(0.001)
         for worker in cluster.workers:
             worker.pause()
         status = status_of(cluster, job)
-        assert status["state"] in ("queued", "running"), f"the job was never seen {phase}"
-        return status["phase"] == phase
+        assert status["state"] in ("queued", "running", "committed"), status
+        if status["state"] == "committed":
+            cluster.run("rm", job)
+        return status["phase"] == phase and job
 
-    wait_until(step, f"the job is {phase}")
-    return job
+    for worker in cluster.workers:
+        worker.pause()
+    return wait_until(step, f"a job is {phase}")
 
 
 def assert_refused(cluster, job, status, folder):

@@ -76,7 +76,7 @@ def test_a_mixture_stays_within_memory(start_cluster, tmp_path, repeat):
     path = write_records(tmp_path / "data.txt", records)
     cluster = start_cluster(workers=2, memory="64MB")
     cluster.run("dataset", "add", "data", path)
-    flags = ["--seed", "42", "--repeat", repeat, "--holdout", "0.1"]
+    flags = ["--seed", "42", "--repeat", repeat, "--holdout", "0.1", "--holdout-by", "content"]
     manifest = cluster.run("manifest", cluster.shuffle("data", *flags))
     assert_workers_stayed_within_limit(cluster)
     flags += ["-o", tmp_path / "out", "--memory", "64MB"]

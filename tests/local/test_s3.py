@@ -10,12 +10,14 @@ import sys
 import threading
 import uuid
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Minio, Proxy, is_setting
+from token_files import documents, index_of
 
 import reference
-from harness import Eshuf, assert_output, wait_until, write_records
+from harness import Eshuf, assert_output, logged, wait_until, write_records
 
 KEYS = {"AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
 
@@ -352,6 +354,18 @@ def test_workers_load_and_export_objects_through_every_fault(s3_cluster, proxy, 
     )
 
 
+def test_workers_read_and_write_megatrons_indexes(s3_cluster, bucket, tmp_path):
+    records = documents(25_000, eos=None)
+    bucket.put("in/a.bin", b"".join(records))
+    bucket.put("in/a.idx", index_of(records))
+    assert s3_cluster.json("dataset", "add", "data", bucket.url("in/a"))["read_by"] == "workers"
+    s3_cluster.run("export", s3_cluster.shuffle("data", "--seed=1"), bucket.url("out"))
+    s3_cluster.run("verify", bucket.url("out"))
+    out, shuffled = bucket.download("out/", tmp_path / "out"), reference.shuffle(records, 1)
+    assert (out / "shard-00000.bin").read_bytes() == b"".join(shuffled)
+    assert (out / "shard-00000.idx").read_bytes() == index_of(shuffled)
+
+
 def test_workers_meet_every_fault_of_a_read_themselves(s3_cluster, proxy, bucket):
     """The client goes round the proxy, or its sample of the records would use the faults up."""
     records = fill(bucket)
@@ -378,6 +392,106 @@ def test_an_export_of_many_shards_goes_on_after_a_refusal(s3_cluster, proxy, buc
     assert sum(method == "PUT" and "shard-" in path for method, path, _ in proxy.requests) < 70
     assert hidden_names(bucket) == [".huggingface.yaml"]
     assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=70)
+
+
+class Poller:
+    """Repeats one request for an export, as a program without an `id` does."""
+
+    def __init__(self, cluster, job, folder):
+        self.cluster, self.path, self.folder = cluster, f"/v1/jobs/{job}/export", folder
+        self.answers = 0
+
+    def ask(self, base=""):
+        answer = self.cluster.request("POST", base + self.path, {"path": self.folder})
+        self.answers += 1
+        return json.loads(answer.body)["state"]
+
+    def follow(self):
+        while (state := self.ask()) == "running":
+            pass
+        return state
+
+
+@pytest.mark.parametrize("older_runs", [1, 2])
+def test_an_export_is_done_only_by_a_check_that_began_after_its_first_request(
+    s3_cluster, proxy, bucket, tmp_path, older_runs
+):
+    records = lines(50)
+    s3_cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", records))
+    job = s3_cluster.shuffle("data", "--seed=1", "--shards=1")
+    s3_cluster.run("export", job, bucket.url("out"))
+    early, late = (Poller(s3_cluster, job, bucket.url("out")) for _ in range(2))
+    held, released = [], threading.Event()
+
+    def hold_runs_that_have_checked_and_now_tidy_up(request):
+        if (
+            request.command == "DELETE"
+            and ".eshuf-export" in request.path
+            and not released.is_set()
+        ):
+            held.append(request.path)
+            is_last = len(held) == older_runs
+            wait_until(released.is_set if is_last else lambda: early.answers, "it may go on")
+
+    proxy.meddle = hold_runs_that_have_checked_and_now_tidy_up
+    with ThreadPoolExecutor(2) as pool:
+        first = pool.submit(early.follow)
+        wait_until(lambda: len(held) == older_runs, "a run has found the folder whole")
+        shard = b"".join(reference.shuffle(records, 1))
+        bucket.put("out/shard-00000.txt", shard[:-1] if older_runs == 2 else shard.upper())
+        second = pool.submit(late.follow)
+        wait_until(lambda: late.answers, "the later caller has met that run")
+        released.set()
+        assert second.result() == "done"
+        assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=1)
+        assert first.result() == "done"
+
+
+def test_a_caller_that_never_meets_the_end_of_an_export_is_told_of_it_and_reads_nothing_twice(
+    s3_cluster, proxy, bucket, tmp_path
+):
+    s3_cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", lines(50)))
+    job = s3_cluster.shuffle("data", "--seed=1", "--shards=3")
+    s3_cluster.run("export", job, bucket.url("out"))
+    poller, released = Poller(s3_cluster, job, bucket.url("out")), threading.Event()
+    bases = [f"http://{coordinator.address}" for coordinator in s3_cluster.coordinators]
+
+    def reads():
+        return sum(method == "GET" and "shard-" in path for method, path, _ in proxy.requests)
+
+    assert reads() == 0
+    ended = logged(s3_cluster.folder, "export_ended")
+    proxy.meddle = lambda request: wait_until(released.is_set, "all have been asked") and None
+    assert [poller.ask(base) for base in bases] == ["running"] * len(bases)
+    released.set()
+    wait_until(lambda: logged(s3_cluster.folder, "export_ended") == ended + len(bases), "all end")
+    assert [poller.ask(base) for base in bases] == ["done"] * len(bases)
+    assert reads() == 3 * len(bases)
+
+
+@pytest.mark.parametrize("conditional", [True, False])
+def test_an_export_never_replaces_a_shard_where_the_store_can_see_to_it(
+    s3_cluster, proxy, bucket, tmp_path, conditional
+):
+    records, unconditional = lines(20_000), []
+    s3_cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", records))
+
+    def meddle(request):
+        if "if-none-match" in request.headers:
+            return None if conditional else "not implemented"
+        makes_object = ("uploadId" in request.path) == (request.command == "POST")
+        if "shard-" in request.path and request.command in ("PUT", "POST") and makes_object:
+            unconditional.append(request.path)
+        return None
+
+    proxy.meddle = meddle
+    for shards in (1, 4):
+        job = s3_cluster.shuffle("data", "--seed=1", "--shards", shards)
+        s3_cluster.run("export", job, bucket.url(f"out{shards}"))
+        out = bucket.download(f"out{shards}/", tmp_path / f"out{shards}")
+        assert_output(out, records, 1, shard_count=shards)
+    assert any("uploadId" in path for _, path, _ in proxy.requests)
+    assert len(unconditional) == (0 if conditional else 5)
 
 
 def test_the_workers_credentials_serve_a_team_only_under_its_roots(s3_cluster, bucket):

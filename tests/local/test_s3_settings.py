@@ -76,6 +76,7 @@ KEYS = "aws_access_key_id = file\naws_secret_access_key = x\n"
 PROCESS = (
     """credential_process = echo '{{"Version":1,"AccessKeyId":"run","SecretAccessKey":"x"}}'\n"""
 )
+ROLE = "role_arn = arn:aws:iam::1:role/reader\nsource_profile = default\n"
 PROXY = {"HTTP_PROXY": "http://{proxy}"}
 
 # The config file, the variables, and the server that should be asked.
@@ -95,6 +96,18 @@ CASES = {
     ),
     "regions": (A + KEYS + "region = eu-west-1\n", {"AWS_REGION": "eu-west-2"}, "a"),
     "a process before keys": (A + KEYS + PROCESS, {}, "a"),
+    "a process over two lines": (A + PROCESS.replace("echo ", "echo\n\n  "), {}, "a"),
+    "a file in the home folder": (A + KEYS, {"AWS_CONFIG_FILE": "~/config"}, "a"),
+    "a file named by variables": (
+        A + KEYS,
+        {"AWS_CONFIG_FILE": "$HOME/${{HALF}}fig", "HALF": "con"},
+        "a",
+    ),
+    "variables before a role": (
+        A + ROLE,
+        {"AWS_ACCESS_KEY_ID": "set", "AWS_SECRET_ACCESS_KEY": "x"},
+        "a",
+    ),
     "virtual": (BY_NAME + VIRTUAL, PROXY, "proxy"),
     "virtual with an IP address": (A + VIRTUAL, {}, "a"),
     "a proxy with a password": (BY_NAME + KEYS, {"http_proxy": "me:p%40ss@{proxy}"}, "proxy"),
@@ -117,7 +130,7 @@ def first_requests(servers, folder, config, variables):
     names["a_port"] = servers["a"].server_port
     (folder / "config").write_text(config.format(**names))
     variables = {name: value.format(**names) for name, value in variables.items()}
-    eshuf = Eshuf(**variables, AWS_CONFIG_FILE=folder / "config", PYTHONPATH=ROOT / "python")
+    eshuf = Eshuf(**{"AWS_CONFIG_FILE": folder / "config"} | variables, PYTHONPATH=ROOT / "python")
     seen = servers["a"].seen
     eshuf.fail("verify", "s3://data/out")
     count = len(seen)
@@ -132,6 +145,37 @@ def test_the_program_and_botocore_agree(servers, tmp_path, case):
     ours, theirs = first_requests(servers, tmp_path, config, variables)
     assert ours == theirs
     assert ours["at"] == server
+
+
+@pytest.mark.parametrize(
+    ("setting", "variables"),
+    [
+        (ROLE, {}),
+        ("sso_role_name = reader\n", {}),
+        ("", {"AWS_ROLE_ARN": "role/reader", "AWS_WEB_IDENTITY_TOKEN_FILE": "token"}),
+    ],
+)
+def test_a_role_is_refused_and_not_replaced_by_other_keys(servers, tmp_path, setting, variables):
+    config = A.format(a=f"127.0.0.1:{servers['a'].server_port}") + KEYS + setting
+    (tmp_path / "config").write_text(config)
+    eshuf = Eshuf(AWS_CONFIG_FILE=tmp_path / "config", **variables)
+    assert "reader, and eshuf assumes no role" in eshuf.fail("verify", "s3://data/out")
+    assert not servers["a"].seen
+
+
+def test_a_credential_process_has_the_users_environment_also_for_parquet(servers, tmp_path):
+    pq, pa = pytest.importorskip("pyarrow.parquet"), pytest.importorskip("pyarrow")
+    pq.write_table(pa.table({"a": [1]}), tmp_path / "a.parquet")
+    (tmp_path / "a.txt").write_text("a\n")
+    process = f"credential_process = sh -c 'env | sort > {tmp_path}/seen'\n"
+    (tmp_path / "config").write_text(A.format(a=f"127.0.0.1:{servers['a'].server_port}") + process)
+    eshuf = Eshuf(AWS_CONFIG_FILE=tmp_path / "config", LD_LIBRARY_PATH=tmp_path)
+    seen = []
+    for name in ("a.txt", "a.parquet"):
+        assert "printed no JSON" in eshuf.fail("shuffle", tmp_path / name, "-o", "s3://data/out")
+        seen.append((tmp_path / "seen").read_text().splitlines())
+    assert seen[0] == seen[1]
+    assert f"LD_LIBRARY_PATH={tmp_path}" in seen[1]
 
 
 def test_tls_goes_through_a_tunnel_and_is_checked(servers, tmp_path):

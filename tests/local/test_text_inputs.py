@@ -63,8 +63,10 @@ def only_names(value):
         ("a.csv", b"Sales\na;b\n1;2\n", "title"),
         ("a.csv", b"Sales, May 2021\na,b,c\n1,2,3\n4,5,6\n", "title"),
         ("a.tsv", b"# May 5\n# Sales\n1\t2\n", "comment"),
-        ("a.csv", b"id,price\n,$\n1,2\n3,4\n", "units"),
-        ("a.tsv", b"Keys\tValues\nid\tprice\n1\t2\n3\t4\n", "one header row"),
+        ("a.csv", b"a,b;c\nx,y;z\n", "two separators"),
+        ("a.json", b'{"version": 1, "data": [{"q": 1}, {"q": 2}]}', "one JSON object"),
+        ("a.json", b'{"q":{"0":1,"1":2}}\n\n', "one JSON object"),
+        ("a.jsonl", b'[{"q": 1}, {"q": 2}]\n', "one JSON array"),
         ("a.jsonl", ROW + ROW[:15] + ROW * 9, "byte 21: .*inside"),
         ("a.tsv", b"Sales\na\tb\n1\t2\n", "title"),
     ],
@@ -217,11 +219,88 @@ def test_a_header_of_years_is_settled_by_naming_the_format(shuffler):
     assert all(s.startswith(b"country,") for s in shuffler.shards(files, "--format=csv"))
 
 
-@pytest.mark.parametrize("top", [b"Sales\n", b"Sales,\n,\n", b"# May\n# Sales\n", b"sep=,\n"])
-def test_a_title_is_no_record_of_a_file_without_a_header(shuffler, top):
-    rows = [b"1,a\0b\n", b"2,c\n"]
-    assert "title" in shuffler.refusal({"a.csv": top + b"".join(rows)}, "--format=csv:noheader")
-    shuffler.expect({"a.csv": b"".join(rows)}, rows, "--format=csv:noheader")
+@pytest.mark.parametrize("order", ["le", "be"])
+@pytest.mark.parametrize(
+    "line", ["a", "Это строка текста", "यह एक वाक्य है", "આ એક વાક્ય છે", "上下一心、言之有理。" * 30]
+)
+def test_utf16_without_a_mark_is_refused_in_any_script(shuffler, line, order):
+    assert "UTF-16" in shuffler.refusal({"a.txt": f"{line}\n".encode(f"utf-16-{order}") * 3})
+
+
+SENTENCES = [f"What comes after {n}?,It is followed by {n + 1}.\n" for n in range(9)]
+
+
+@pytest.mark.parametrize(
+    ("name", "header", "lines"),
+    [
+        ("a.csv", "prompt,response\n", ["Hi,Hello\n", *SENTENCES]),
+        ("a.csv", "name,age\n", ["Ada,unknown\n", *(f"P{n},{n}\n" for n in range(9))]),
+        ("a.csv", "text\n", [f"x = {n}; y = x;\n" for n in range(9)]),
+        ("a.csv", "text\n", [f"<|user|> Is it {n}? <|end|>\n" for n in range(9)]),
+        ("a.csv", "text\n", ["Well, yes\n", "No\n", "One, two, three\n"]),
+        ("a.tsv", "", ["Why so?\tIt just is.\n", "Hi\tHello\n", *("a b\tc d\n",) * 9]),
+        ("a.tsv", "", ["1\t\n", "2\t3\n", "4\t5\n"]),
+        ("a.txt", "", [f"<!doctype html><html><p>{n}</p></html>\n" for n in range(9)]),
+        ("a.txt", "", ["<html>" + "x" * 70_000 + "</html>\n"] * 2),
+        ("a.log", "", ["\r1%" * 99 + "\n"] * 3),
+        ("a.log", "", ["\x01\x02\x03\x1d\x1f\x16 styled\n"] * 9),
+        ("a.txt", "", ["\x01\x02\r\x03\x1d\x1f\x1e bytes" * 9 + "\n"]),
+        ("a.json", "", ['{"text": "a \\": [b]"}\n']),
+        ("a.jsonl", "", ['{"messages": [{"role": "user"}]}\n']),
+    ],
+)
+def test_an_ordinary_file_needs_no_flag(shuffler, name, header, lines):
+    shards = shuffler.shards({name: (header + "".join(lines)).encode()})
+    found = "".join(shard.decode().removeprefix(header) for shard in shards)
+    assert found == "".join(reference.shuffle(lines, SEED))
+
+
+@pytest.mark.parametrize(
+    ("text", "encoding"), [("ｱ表", "shift_jis"), ("功", "big5"), ("淺", "gbk")]
+)
+def test_json_lines_whose_characters_end_in_a_backslash(shuffler, text, encoding):
+    values = [{"a": text}, {"a": f'{text}"{text}\n', "b": [text]}, text]
+    lines = [f"{json.dumps(value, ensure_ascii=False)}\n".encode(encoding) for value in values]
+    assert lines[0].endswith(b'\\"}\n')
+    shuffler.expect({"a.jsonl": b"".join(lines)}, lines)
+    assert "inside" in shuffler.refusal({"a.jsonl": b"".join(lines) + lines[0][:-3]})
+
+
+@pytest.mark.parametrize("name", ["Meier, Uta", "Meier"])
+@pytest.mark.parametrize("flags", [[], ["--format=csv"]])
+def test_the_rows_settle_a_separator_that_the_header_leaves_open(shuffler, name, flags):
+    header, rows = ["Name, Vorname", "Wert"], [[name, "two\nlines"], [name, "x"]]
+    shuffler.shards({"a.csv": saved([header, *rows], delimiter=";").encode()}, *flags)
+    assert shuffler.result["format"] == "csv:semicolon"
+    assert_rows(open_folder(shuffler.out), header, rows)
+
+
+@pytest.mark.parametrize(
+    ("variant", "content", "records"),
+    [
+        ("csv", b"Sales\na,b\n1,2\n", 2),
+        ("csv", b"404: Not Found\n", 0),
+        ("csv", b'a, b\n1, "5\n', 1),
+        ("csv:noheader", b"# May\n# Sales\n1,2\n", 3),
+        ("tsv", b'a\tb\n"Go\tsaid he\nthen"\tx\n', 2),
+        ("jsonl", b'[{"q": 1}, {"q": 2}]\n', 1),
+        ("jsonl", b'{"error": "E1"}\n', 1),
+        ("jsonl", b"text\n{}\n", 2),
+    ],
+)
+def test_naming_the_format_ends_the_guessing(shuffler, variant, content, records):
+    files = {f"a.{variant.partition(':')[0]}": content}
+    assert "--format" in shuffler.refusal(files)
+    shuffler.shards(files, "--format", variant)
+    assert shuffler.result["records"] == records
+
+
+def test_a_shard_beside_files_of_another_variant_is_refused(shuffler, eshuf, tmp_path):
+    shuffler.shards({"a.csv": b"x,y\nz,w\nu,v\n"}, "--format=csv:noheader")
+    other = write_records(tmp_path / "b.csv", [b"a,b\n1,2\n"])
+    assert "written as csv:noheader" in eshuf.fail(
+        "shuffle", other, shuffler.out, "-o", tmp_path / "o"
+    )
 
 
 def test_options_of_a_format_are_checked(shuffler):

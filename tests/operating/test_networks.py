@@ -91,11 +91,29 @@ def test_a_node_takes_its_role_once_its_name_leads_to_it(tmp_path):
 
 
 @needs_root
+def test_a_node_beyond_loopback_needs_a_certificate_or_leave_to_do_without(tmp_path):
+    script = """
+        ip address add 10.0.0.2/32 dev lo
+        for flags in meta 'meta --listen 10.0.0.2' 'localhost --listen '{0.0.0.0,::}; do
+            eshuf node --dir n --secret-file secret --coordinators $flags 2>&1 && exit 1
+        done
+        test ! -e n
+        openssl req -x509 -newkey ed25519 -nodes -subj /O=test -addext subjectAltName=DNS:meta \\
+            -out cert -keyout key 2>/dev/null
+        node --coordinators meta --tls-cert cert --tls-key key
+        export SSL_CERT_FILE=cert ESHUF_URL=https://meta:7400
+        until eshuf workers &>/dev/null; do sleep 0.1; done
+    """
+    refusals = run_isolated(tmp_path, "10.0.0.2 meta\n127.0.0.1 localhost\n", script)
+    assert refusals.count(b"give --tls-cert and --tls-key, or --plain-http") == 4
+
+
+@needs_root
 def test_ipv6_needs_no_port_and_a_silent_address_hides_no_other(tmp_path):
     script = """
         ip address add fd00::1/128 dev lo
         ip address add fd00::2/128 dev lo
-        node --coordinators '[fd00::2]'
+        node --coordinators '[fd00::2]' --plain-http
         until ESHUF_URL='http://[fd00::2]:7400' eshuf workers &>/dev/null; do sleep 0.1; done
         nft 'add table ip6 t; add chain ip6 t c { type filter hook input priority 0; }
              add rule ip6 t c ip6 daddr fd00::1 drop'

@@ -136,9 +136,10 @@ def test_a_late_refusal_does_not_make_the_status_page_forget_the_next_token(clus
 
 
 def test_workers_names_the_one_whose_tasks_are_slowest(cluster, tmp_path, name):
-    cluster.shuffle(add(cluster, tmp_path, name, LARGE), "--seed", 1)
+    add(cluster, tmp_path, name, LARGE)
 
     def slowest():
+        cluster.run("rm", cluster.shuffle(name))  # One job need not use every worker.
         listing = cluster.json("workers")
         paces = {worker["name"]: worker["task_seconds_per_byte"] for worker in listing["workers"]}
         return min(paces.values()) > 0 and (listing["slowest"], max(paces, key=paces.get))

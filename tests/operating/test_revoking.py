@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import shutil
 import time
 import urllib.parse
 
@@ -177,3 +178,96 @@ def test_a_worker_that_cannot_ask_serves_no_address(start_cluster):
     assert statuses(cluster, urls) == [503] * 2
     cluster.up()
     assert statuses(cluster, urls) == [403] * 2
+
+
+def test_a_restore_brings_no_revoked_token_back(start_cluster, tmp_path):
+    """The one worker that is left at the restore joined after the revocations."""
+    cluster = start_cluster(workers=1)
+    kept, revoked, removed = (add_team(cluster, name) for name in ("kept", "revoked", "removed"))
+    made = Team(
+        cluster, "revoked", revoked.json("team", "token", "revoked", "--read-only")["token"]
+    )
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.run("team", "revoke", "revoked", revoked.token)
+    cluster.run("team", "rm", "removed")
+    assert (cluster.workers[0].dir / "revoked").stat().st_size == 3 * 64
+    cluster.flags = ["--workers=2"]
+    cluster.up()
+    wait_until((cluster.workers[1].dir / "revoked").exists, "the new worker is told")
+    cluster.down()
+    for process in [cluster.workers[0], *cluster.etcd]:
+        shutil.rmtree(process.dir)
+    cluster.up()
+
+    cluster.run("restore", tmp_path / "backup.json")
+    teams = (kept, revoked, made, removed)
+    assert [team.request("GET", "/v1/jobs").status for team in teams] == [200, 401, 401, 401]
+    assert cluster.request("GET", "/v1/teams/revoked/tokens").body.count(b"token_id") == 0
+
+
+def share_and_back_up(cluster, backup):
+    """A dataset and its job are shared with four teams, and each of those has two roots."""
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+    job = cluster.shuffle("text", "--seed", 1)
+    for team in ("kept", "ended", "again", "removed"):
+        cluster.run("team", "add", team, "--root", "/kept", "--root", "/other")
+        for method in ("PUT",) if team != "again" else ("PUT", "DELETE", "PUT"):
+            set_shares(cluster, method, job, team)
+    for roots in (["/kept"], ["/kept", "/other"]):
+        cluster.run("team", "set", "again", *(f"--root={root}" for root in roots))
+    cluster.run("backup", backup)
+    return job
+
+
+def set_shares(cluster, method, job, team):
+    for path in ("datasets/text", f"jobs/{job}"):
+        assert cluster.request(method, f"/v1/{path}/shares/{team}").status == 200
+
+
+def withdraw(cluster, job):
+    cluster.run("team", "rm", "removed")
+    cluster.run("team", "set", "ended", "--root=/kept")
+    set_shares(cluster, "DELETE", job, "ended")
+
+
+def grants(cluster, job):
+    dataset = json.loads(cluster.request("GET", "/v1/datasets/text").body)
+    roots = {team["name"]: team["roots"] for team in cluster.json("team", "list")["teams"]}
+    return dataset["shared_with"], cluster.json("status", job)["shared_with"], roots
+
+
+BOTH = ["/kept", "/other"]
+LEFT = ["again", "kept"]
+AFTER_WITHDRAWING = (LEFT, LEFT, {"kept": BOTH, "again": BOTH, "ended": ["/kept"], "removed": []})
+
+
+def lose_metadata(cluster):
+    cluster.down()
+    for member in cluster.etcd:
+        shutil.rmtree(member.dir)
+
+
+def test_a_restore_brings_no_withdrawn_share_or_root_back(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    job = share_and_back_up(cluster, tmp_path / "backup.json")
+    withdraw(cluster, job)
+    lose_metadata(cluster)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert grants(cluster, job) == AFTER_WITHDRAWING
+
+
+def test_a_withdrawal_that_only_a_late_worker_knows_takes_effect(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    job = share_and_back_up(cluster, tmp_path / "backup.json")
+    withdraw(cluster, job)
+    lose_metadata(cluster)
+    revoked = cluster.workers[0].dir / "revoked"
+    aside = revoked.rename(tmp_path / "aside")
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert "ended" in grants(cluster, job)[0]
+    cluster.down()
+    aside.rename(revoked)
+    cluster.up()
+    wait_until(lambda: grants(cluster, job) == AFTER_WITHDRAWING, "the worker's list is heard")

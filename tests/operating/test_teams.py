@@ -176,24 +176,35 @@ def stored_bytes(team):
     return team.json("team", "list")["teams"][0]["stored_bytes"]
 
 
-def test_each_part_counts_once_against_the_quota(cluster, add_team, text):
+@pytest.fixture
+def part_of(tmp_path):
+    """The arguments that add a part as large as `text`, with records of its own."""
+
+    def arguments(part, parts):
+        records = [b"%06d%s" % (part, record[6:]) for record in RECORDS]
+        return write_records(tmp_path / f"{part}.txt", records), f"--part={part}/{parts}"
+
+    return arguments
+
+
+def test_each_part_counts_once_against_the_quota(cluster, add_team, text, part_of):
     team = add_team("a", "--max-stored", "22kB")
     for part in (0, 1, 1):
-        team.run("dataset", "add", "text", text, f"--part={part}/3")
+        team.run("dataset", "add", "text", *part_of(part, 3))
     assert stored_bytes(team) == 22_000
-    assert "quota" in team.fail("dataset", "add", "text", text, "--part=2/3")
+    assert "quota" in team.fail("dataset", "add", "text", *part_of(2, 3))
     assert "quota" in team.fail("dataset", "add", "more", text)
     cluster.run("team", "set", team.name, "--max-stored", "33kB")
-    assert team.json("dataset", "add", "text", text, "--part=2/3")["state"] == "ready"
+    assert team.json("dataset", "add", "text", *part_of(2, 3))["state"] == "ready"
     assert stored_bytes(team) == 33_000
 
 
 @pytest.mark.parametrize("fitting", [150, 200])
-def test_the_quota_of_bytes_holds_for_parts_that_arrive_together(add_team, text, fitting):
+def test_the_quota_of_bytes_holds_for_parts_that_arrive_together(add_team, part_of, fitting):
     team = add_team("a", "--max-stored", 11_000 * fitting)
 
     def add(part):
-        return team.attempt("dataset", "add", "text", text, f"--part={part}/200")
+        return team.attempt("dataset", "add", "text", *part_of(part, 200))
 
     with ThreadPoolExecutor(200) as pool:
         errors = [result.stderr for result in pool.map(add, range(200)) if result.returncode]

@@ -12,7 +12,6 @@ from fractions import Fraction
 import mix_reference
 import numpy as np
 import pytest
-import webdataset
 from test_formats import joined, npy, samples, tar, tfrecord
 
 import made_up
@@ -29,15 +28,24 @@ PUBLISHED = [
     (LETTERS, {"repeats": ["0.75", "2.5"]}, 1, "b0 a1 b2 b0 a3 a2 b2 b1 b1 b2 b0"),
     (DIGITS, {"holdout": "0.3"}, 0, "4 1 7 3 8 2 9 6 0"),
     (DIGITS, {"holdout": "0.3", "only_holdout": True}, 0, "5"),
+    (DIGITS, {"holdout": "0.3", "holdout_by": "content"}, 0, "4 1 3 8 2 9 0 5"),
+    (DIGITS, {"holdout": "0.3", "holdout_by": "content", "only_holdout": True}, 0, "7 6"),
+    (DIGITS, {"repeats": ["0.3"]}, 0, "1 3 8 9"),
+    (DIGITS, {"repeats": ["0.7"], "consumed": ["0.3"]}, 1, "7 2 5 6 4 0"),
 ]
 
 
-def flags_for(repeats=None, holdout=None, only_holdout=False):
+def flags_for(repeats=None, holdout=None, holdout_by="position", only_holdout=False, consumed=None):
     return [
         *(["--repeat", ",".join(repeats)] if repeats else []),
-        *(["--holdout", holdout] if holdout else []),
+        *(["--holdout", holdout, "--holdout-by", holdout_by] if holdout else []),
+        *(["--consumed", ",".join(consumed)] if consumed else []),
         *(["--only-holdout"] if only_holdout else []),
     ]
+
+
+def as_lines(words):
+    return [f"{word}\n".encode() for word in words]
 
 
 class Mixer:
@@ -48,7 +56,9 @@ class Mixer:
         self.runs = 0
 
     def sources(self, contents, extension="txt", load_flags=()):
-        paths = [self.folder / f"{self.name}-{n}.{extension}" for n in range(len(contents))]
+        paths = [
+            self.folder / f"{self.name}-{self.runs}-{n}.{extension}" for n in range(len(contents))
+        ]
         for path, content in zip(paths, contents, strict=True):
             write_records(path, content)
             if self.cluster:
@@ -90,19 +100,20 @@ def mixer(request, eshuf, tmp_path, name):
 
 @pytest.mark.parametrize(("sources", "mixture", "epoch", "output"), PUBLISHED)
 def test_the_reference_gives_the_published_outputs(sources, mixture, epoch, output):
-    assert mix_reference.mix(sources, "42", epoch, **mixture) == output.split()
+    assert mix_reference.mix(list(map(as_lines, sources)), "42", epoch, **mixture) == as_lines(
+        output.split()
+    )
 
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize(("sources", "mixture", "epoch", "output"), PUBLISHED)
 def test_the_published_outputs(mixer, sources, mixture, epoch, output):
-    mixer.sources([[f"{word}\n".encode() for word in source] for source in sources])
-    lines = [f"{word}\n".encode() for word in output.split()]
-    mixer.expect(lines, *flags_for(**mixture), "--epoch", epoch)
+    mixer.sources(list(map(as_lines, sources)))
+    mixer.expect(as_lines(output.split()), *flags_for(**mixture), "--epoch", epoch)
 
 
 def test_the_documented_script_of_stock_tools(tmp_path):
-    script = (ROOT / "docs/mixtures.md").read_text().split("```bash\n")[1].split("```")[0]
+    script = (ROOT / "docs/internals/order.md").read_text().split("```bash\n")[1].split("```")[0]
     command = ["bash", "-ec", f'eshuf() {{ "$0" "$@"; }}\n{script}', BINARY]
     by_tools, by_eshuf = subprocess.check_output(command, cwd=tmp_path).splitlines()
     assert by_tools == by_eshuf
@@ -115,6 +126,15 @@ def test_the_documented_script_of_stock_tools(tmp_path):
         ({"repeats": ["0.123456789", "9", "0.000000001", "1.999999999"]}, 2**64 - 1),
         ({"repeats": ["2", "0.5", "0.01", "1"], "holdout": "0.1"}, 5),
         ({"repeats": ["1.5", "1", "1", "1"], "holdout": "0.02", "only_holdout": True}, 1),
+        (
+            {
+                "repeats": ["2.5", "1", "0.6", "1"],
+                "holdout": "0.1",
+                "holdout_by": "content",
+                "consumed": ["0.7", "0", "999999.999999999", "3"],
+            },
+            2,
+        ),
         ({"holdout": "0", "only_holdout": True}, 0),
     ],
 )
@@ -147,7 +167,83 @@ def test_a_repeat_may_be_far_more_than_memory_holds(mixer):
 def test_a_small_sample_of_large_records(mixer):
     sources = [made_up.with_sizes([20_000] * 1000)]
     mixer.sources(sources)
-    mixer.expect(mix_reference.mix(sources, "42", repeats=["0.01"]), "--repeat", "0.01")
+    for holdout in ({}, {"holdout": "0.5", "holdout_by": "content"}):
+        mixture = {"repeats": ["0.01"], **holdout}
+        mixer.expect(mix_reference.mix(sources, "42", **mixture), *flags_for(**mixture))
+
+
+def test_a_record_keeps_its_side_when_the_data_around_it_changes(mixer):
+    records = made_up.prose(2000)
+    flags = flags_for(holdout="0.05", holdout_by="content")
+    mixer.sources([records])
+    held_out = set(reference.lines(b"".join(mixer.shards(*flags, "--only-holdout"))))
+    assert mixer.manifest["mix"]["holdout_by"] == mixer.result["holdout_by"] == "content"
+    assert 60 < len(held_out) < 140
+    changed = [b"new\n", *records[:0:-1], *records[:500]]
+    mixer.sources([changed[at : at + 300] for at in range(0, len(changed), 300)])
+    trained = set(reference.lines(b"".join(mixer.shards(*flags, seed="another"))))
+    assert trained - {b"new\n"} == set(records) - held_out
+
+
+@pytest.mark.parametrize("extension", ["txt", "txt.gz"])
+def test_equal_records_may_all_fall_into_a_tiny_holdout(mixer, extension):
+    lines = [b"%020d\n" % n for n in range(20_000)]
+    _, line = min(zip(mix_reference.holdout_draws(lines, "content"), lines, strict=True))
+    text = line * 1_000_000
+    mixer.sources([[gzip.compress(text, 1) if extension.endswith(".gz") else text]], extension)
+    flags = flags_for(holdout="0.0005", holdout_by="content")
+    memory = [] if mixer.cluster else ["--memory", "32MB"]
+    mixer.expect([line] * 1_000_000, *flags, "--only-holdout", *memory)
+    mixer.expect([], *flags)
+
+
+@pytest.mark.parametrize("extension", ["txt", "txt.gz"])
+def test_an_epoch_goes_on_after_earlier_ones_whatever_its_sources_are_called(mixer, extension):
+    web, code, maths = (made_up.typical(400, seed=n) for n in range(3))
+
+    def epoch(number, sources, repeats, starts, *earlier):
+        packed = [[gzip.compress(b"".join(source))] for source in sources]
+        mixer.sources(packed if extension.endswith(".gz") else sources, extension)
+        records = mix_reference.mix(sources, "42", number, repeats=repeats, consumed=starts)
+        after = [word for each in earlier for word in ("--after", each)]
+        mixer.expect(records, *flags_for(repeats), "--epoch", number, *after)
+        assert [source["start"] for source in mixer.result["sources"]] == starts
+        return mixer.result.get("job", mixer.out), records
+
+    first, seen = epoch(0, [web, code], ["0.3", "0.45"], [0, 0])
+    folder = mixer.out
+    second, new = epoch(1, [code, maths], ["0.55", "0.2"], [0.45, 0], first)
+    assert sorted(set(code).intersection(seen + new)) == sorted(code)
+    assert not set(seen) & set(new)
+    whole, _ = epoch(2, [web], ["1"], [0.3], first, second)
+    assert "mix" not in mixer.manifest
+    sources = [maths, web, code, web[::-1]]
+    epoch(3, sources, ["0.5"] * 4, [0.2, 1.3, 1, 0], whole, folder, second)
+    assert "same seed, '42'" in mixer.refusal("--after", first, "--seed", 43)
+    assert "not both" in mixer.refusal("--after", folder, "--consumed", "1,1,1,1", "--seed", 42)
+
+
+def test_the_folder_of_a_plain_epoch_knows_its_sources_by_contents_as_its_job_does(mixer):
+    web, code, maths, other = (made_up.typical(300, seed=n) for n in range(4))
+    mixer.sources([maths, web[:200], code])
+    mixer.shards("--epoch", 1)
+    folder, plain = mixer.out, mixer.result.get("job", mixer.out)
+    mixer.sources([other])
+    mixer.shards("--repeat", "0.3")
+    sampled = mixer.out
+
+    sources = [code, other, web[:200], web, code[::-1]]
+    repeats, starts = ["0.7"] * len(sources), [2, 0.3, 2, 0, 0]
+    records = mix_reference.mix(sources, "42", repeats=repeats, consumed=starts)
+    mixer.sources(sources)
+    for each in {folder, plain}:
+        mixer.expect(records, *flags_for(repeats), "--after", each, "--after", sampled)
+        assert [source["start"] for source in mixer.result["sources"]] == starts
+
+    assert "same seed, '42'" in mixer.refusal("--after", folder, "--seed", 43)
+    shard = folder / "shard-00000.txt"
+    shard.write_bytes(shard.read_bytes().swapcase())
+    assert "--consumed: 2 for each" in mixer.refusal("--after", folder, "--seed", 42)
 
 
 def test_a_repeat_of_one_changes_nothing_and_two_names_a_source_twice(mixer):
@@ -164,12 +260,15 @@ def test_a_repeat_of_one_changes_nothing_and_two_names_a_source_twice(mixer):
     }
 
 
-def test_successive_epochs_cover_a_source_evenly_and_never_touch_the_holdout(mixer):
+@pytest.mark.parametrize("by", ["content", "position"])
+def test_successive_epochs_cover_a_source_evenly_and_never_touch_the_holdout(mixer, by):
     records = made_up.typical(300)
     mixer.sources([records])
 
     def lines(*flags, seed="42"):
-        return reference.lines(b"".join(mixer.shards("--holdout", "0.1", *flags, seed=seed)))
+        return reference.lines(
+            b"".join(mixer.shards(*flags_for(None, "0.1", by), *flags, seed=seed))
+        )
 
     held_out = lines("--only-holdout", seed="another")
     trained = [record for record in records if record not in held_out]
@@ -204,7 +303,7 @@ def test_weights_give_repeats_in_exact_arithmetic(mixer, weights, flags, measure
 def test_a_dry_run_gives_the_averages_and_makes_nothing(mixer):
     sources = [made_up.with_sizes([100] * 1000), made_up.with_sizes([50] * 200)]
     mixer.sources([[gzip.compress(b"".join(source))] for source in sources], "txt.gz")
-    flags = ["--weights", "3,1", "--size", "80kB", "--holdout", "0.5", "--dry-run"]
+    flags = ["--weights", "3,1", "--size", "80kB", *flags_for(holdout="0.5"), "--dry-run"]
     preview = mixer.answer(*flags)
     assert [
         list(map(source.get, ("repeat", "records", "bytes", "share")))
@@ -238,6 +337,14 @@ def test_a_wrong_request_is_refused_with_its_cause(mixer):
         ("--weights 9,1 --size 0", "more than 0"),
         ("--size 1MB", "go with weights"),
         ("--holdout 5", "less than 1"),
+        ("--weights 9,1 --size 1B", "bytes or billions"),
+        ("--weights 9,1 --size 1", "would be empty"),
+        ("--holdout 0.1", "needs --holdout-by"),
+        ("--holdout 0.1 --holdout-by name", "needs --holdout-by"),
+        ("--holdout-by content", "needs a holdout"),
+        ("--consumed 1", "1 value(s) for 2 source(s)"),
+        ("--consumed 1,-1", "must be a number"),
+        ("--after nowhere", "no finished output"),
         ("--only-holdout", "needs a holdout"),
     ]:
         assert words in mixer.refusal(*flags.split()), flags
@@ -245,7 +352,7 @@ def test_a_wrong_request_is_refused_with_its_cause(mixer):
 
 
 def test_formats_with_headers_and_frames(mixer):
-    mixture = {"repeats": ["0.5", "2.5"], "holdout": "0.1"}
+    mixture = {"repeats": ["0.5", "2.5"], "holdout": "0.1", "holdout_by": "content"}
     rows = [[b"%07d\n" % n for n in range(first, first + 200)] for first in (0, 200)]
 
     def expected(records):
@@ -286,7 +393,7 @@ def test_a_repeated_sample_never_merges_with_its_twin(mixer, dialect):
     mixer.sources([[tar(members, dialect)]], "tar")
     shards = mixer.shards("--repeat", "7.5", "--shards", 2)
 
-    order = mix_reference.appearances([len(source)], "42", repeats=["7.5"])
+    order = mix_reference.appearances([source], "42", repeats=["7.5"])
     order_keys = reference.keys("42", 0, 8 * len(source))
     expected = []
     for number, _, index in order:
@@ -295,6 +402,7 @@ def test_a_repeated_sample_never_merges_with_its_twin(mixer, dialect):
         expected.append((key if number == index else twin_key, parts))
     assert any(a[2] == b[2] for a, b in itertools.pairwise(order)), "no twins meet"
     assert joined(map(samples, shards)) == expected
+    webdataset = pytest.importorskip("webdataset")
     files = webdataset.tariterators.tar_file_expander(
         {"url": "shard", "stream": io.BytesIO(shard)} for shard in shards
     )

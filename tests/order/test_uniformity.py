@@ -1,4 +1,4 @@
-"""The statistical suite passes eshuf's order and rejects the biased ones: docs/uniformity.md."""
+"""The suite of docs/internals/uniformity.md passes eshuf's order and rejects the biased ones."""
 
 import collections
 import itertools

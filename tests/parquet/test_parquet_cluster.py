@@ -23,7 +23,7 @@ from tables import (
 from test_s3 import KEYS
 
 from eshuf import Batches, Client, CorruptError, RefusedError, open_folder
-from harness import BINARY
+from harness import BINARY, flip_a_bit
 
 pytestmark = needs_arrow
 
@@ -64,7 +64,7 @@ def loaded(cluster, tmp_path_factory):
 
 
 def test_a_mixture_of_rows(cluster, loaded, tmp_path):
-    flags = ["--seed", SEED, "--repeat", "1.5", "--holdout", "0.2"]
+    flags = ["--seed", SEED, "--repeat", "1.5", "--holdout", "0.2", "--holdout-by", "position"]
     job = cluster.shuffle(loaded.source.parent.name, *flags)
     cluster.run("get", job, "-o", tmp_path / "got")
     cluster.run("shuffle", loaded.source, "-o", tmp_path / "alone", *flags)
@@ -73,6 +73,11 @@ def test_a_mixture_of_rows(cluster, loaded, tmp_path):
     rows = mix_reference.mix([range(len(inputs))], SEED, repeats=["1.5"], holdout="0.2")
     assert read(shards_in(tmp_path / "got")).drop_columns("part") == inputs.take(rows)
     assert cluster.json("audit", job, "--input", loaded.source)["ok"]
+
+
+def test_an_epoch_goes_on_after_the_folder_of_a_plain_one(cluster, loaded):
+    flags = ["--seed", SEED, "--repeat", "0.5", "--after", loaded.local, "--dry-run"]
+    assert cluster.json("submit", loaded.source.parent.name, *flags)["sources"][0]["start"] == 1
 
 
 def test_get_cat_and_export_give_the_files_of_one_machine(cluster, loaded, tmp_path):
@@ -86,6 +91,9 @@ def test_get_cat_and_export_give_the_files_of_one_machine(cluster, loaded, tmp_p
     assert not cluster.json(*export, "--part=1/2")["finished"]
     assert not (tmp_path / "shared/manifest.json").exists()
     assert [cluster.json(*export)["finished"] for _ in range(2)] == [True, True]
+    assert files_of(tmp_path / "shared") == expected
+    flip_a_bit(tmp_path / "shared/shard-00001.parquet")
+    cluster.run(*export)
     assert files_of(tmp_path / "shared") == expected
 
 
@@ -118,6 +126,39 @@ def test_datasets_and_parts_must_agree_in_their_columns(cluster, name, tmp_path)
     assert "column `n`" in cluster.fail(
         "dataset", "add", name, tmp_path / "c.parquet", "--part=1/2"
     )
+
+
+def test_datasets_and_parts_whose_schemas_unify_give_the_files_of_one_machine(
+    cluster, name, tmp_path
+):
+    def kinds(*values):
+        return pa.array(values).dictionary_encode()
+
+    required = pa.schema([pa.field("n", pa.int64(), nullable=False), ("tags", pa.list_(pa.null()))])
+    tables = [
+        {},
+        pa.table([[1], [[]]], schema=required).append_column("kind", kinds("b")),
+        {"kind": [None], "tags": [None], "n": [None], "extra": [0]},
+        {"kind": kinds("a", "b"), "tags": [[{"by": "x", "at": 1}], None], "n": [3, 4]},
+    ]
+    files = [write(tmp_path / f"{k}.parquet", table) for k, table in enumerate(tables)]
+    order, columns = ["--seed", SEED, "--shards", 2], "--columns=n,tags,kind"
+    cluster.run("shuffle", *files, "-o", tmp_path / "alone", *order, columns)
+    for k, file in enumerate(files):
+        cluster.run("dataset", "add", f"{name}-{k}", file, columns)
+        cluster.run("dataset", "add", name, file, columns, f"--part={k}/4")
+    expected = read(shards_in(tmp_path / "alone"))
+    assert sorted(expected["n"].drop_null().to_pylist()) == [1, 3, 4]
+    for folder, datasets in ("parts", name), ("datasets", f"{name}-*"):
+        job = cluster.shuffle(datasets, *order)
+        cluster.run("get", job, "-o", tmp_path / folder)
+        assert files_of(tmp_path / folder) == files_of(tmp_path / "alone")
+        assert cluster.json("audit", job, "--input", *files)["ok"]
+        epoch = Client(cluster.url, cluster.token).job(job).wait()
+        assert (epoch.schema, list(epoch)) == (expected.schema, expected.to_pylist())
+    other = write(tmp_path / "other.parquet", {"n": [5], "tags": [["x"]], "kind": [None]})
+    cluster.run("dataset", "add", f"{name}-4", other)
+    assert "column `tags[]`" in cluster.fail("submit", f"{name}-*")
 
 
 def test_splits_and_classes_that_differ_are_not_mixed(cluster, name, tmp_path):

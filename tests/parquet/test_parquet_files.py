@@ -30,29 +30,6 @@ from harness import BINARY
 pytestmark = needs_arrow
 
 
-@pytest.fixture
-def shuffle(eshuf, tmp_path):
-    """Shuffles, verifies and audits. Returns the shards."""
-
-    def run(*inputs, flags=(), output="out"):
-        inputs, folder = inputs or [tmp_path / "in"], tmp_path / output
-        run.result = eshuf.json("shuffle", *inputs, "-o", folder, "--seed", SEED, *flags)
-        assert eshuf.json("audit", folder, "--input", *inputs)["ok"]
-        return shards_in(folder)
-
-    return run
-
-
-@pytest.fixture
-def refusal(eshuf, tmp_path):
-    def run(*inputs, **options):
-        said = eshuf.fail("shuffle", *inputs or [tmp_path / "in"], "-o", tmp_path / "no", **options)
-        assert not (tmp_path / "no").exists()
-        return said
-
-    return run
-
-
 @pytest.mark.parametrize(("count", "shards"), [(0, 1), (2, 3), (1500, 3)])
 def test_every_value_and_the_schema_come_out_as_they_went_in(shuffle, tmp_path, count, shards):
     sorted_by_n = {"sorting_columns": [pq.SortingColumn(0)], "row_group_size": 400}
@@ -107,14 +84,21 @@ def test_far_times_and_odd_floats_keep_their_bits(shuffle, tmp_path):
 
 def test_rows_have_the_documented_bytes(shuffle, tmp_path):
     """Clusters store them, and manifests hold their CRC."""
-    kinds = {"n": pa.int32(), "s": pa.string(), "none": pa.bool_(), "list": pa.list_(pa.int16())}
-    row = {"n": [-2], "s": ["x" * 200], "none": [None], "list": [[1, 2, 3, None]]}
-    write(tmp_path / "in/k=v/a.parquet", pa.table(row, pa.schema(kinds)))
+    pair = pa.struct({"y": pa.int8(), "x": pa.int8()})
+    kinds = [pa.field("n", pa.int32(), nullable=False), ("s", pa.string()), ("none", pair)]
+    kinds += [("list", pa.list_(pa.int16())), ("pair", pair)]
+    row = {"n": -2, "s": "x" * 200, "list": [1, 2, 3, None], "pair": {"y": 5}}
+    write(tmp_path / "in/k=v/a.parquet", pa.Table.from_pylist([row], pa.schema(kinds)))
     shuffle()
-    runs = [b"\1\0\3", struct.pack("<i", 1), b"\2\1\3", struct.pack("<2i", 2, 3), b"\1\1\2\0"]
-    encoded = b"".join(
-        [b"\1", struct.pack("<i", -2), b"\1\xc8\1", b"x" * 200, b"\0", *runs, b"\1\1v"]
-    )
+    parts = {
+        "k": b"\1\1v",
+        "list": struct.pack("<Bi3B2i4B", 3, 1, *(2, 1, 3), 2, 3, *(1, 1, 2), 0),
+        "n": struct.pack("<Bi", 1, -2),
+        "none": b"\0",
+        "pair": struct.pack("<BBi", 1, 2, 5),
+        "s": b"\1\xc8\1" + b"x" * 200,
+    }
+    encoded = b"".join(parts.values())
     [shard] = json.loads((tmp_path / "out/manifest.json").read_bytes())["shards"]
     assert (shard["bytes"], shard["crc32"]) == (len(encoded), f"{zlib.crc32(encoded):08x}")
 
@@ -192,9 +176,9 @@ FIRST = {"a": [1], "b": pa.array([1], pa.duration("s"))}
     [
         ("z.parquet", {"a": [1]}, "column `b` is missing"),
         ("z.parquet", FIRST | {"c": [1]}, "column `c` is extra"),
-        ("z.parquet", FIRST | {"a": [1.0]}, "column `a` is `optional DOUBLE`"),
+        ("z.parquet", FIRST | {"a": [1.0]}, "column `a` is double, not int64"),
         ("z.parquet", FIRST | {"b": pa.array([1], pa.duration("ms"))}, r"`b` is .*duration\[ms"),
-        ("z.parquet", {"b": FIRST["b"], "a": [1]}, "column `b` stands in the place of `a`"),
+        ("z.parquet", FIRST | {"a": [[1]]}, "column `a` is list, not int64"),
         ("z.parquet", pa.table([[1], [2]], ["a", "a"]), "two columns are named `a`"),
         ("lang=en/z.parquet", FIRST, "lang"),
     ],

@@ -40,4 +40,10 @@ def test_broken_links_are_found(tmp_path):
 
 def test_the_readme_lists_every_page():
     listed = set(re.findall(r"\]\(docs/([^)#]+\.md)", prose(ROOT / "README.md")))
-    assert listed == {page.name for page in ROOT.glob("docs/*.md")}
+    assert listed == {page.name for page in ROOT.glob("docs/*.md")} | {"internals/README.md"}
+
+
+def test_the_index_of_the_internals_lists_every_other_page():
+    index = ROOT / "docs/internals/README.md"
+    listed = set(re.findall(r"\]\(([^)#/]+\.md)", prose(index)))
+    assert listed | {index.name} == {page.name for page in index.parent.glob("*.md")}

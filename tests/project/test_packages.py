@@ -51,11 +51,9 @@ def test_the_tarball_runs_a_job_with_the_libraries_that_it_brings(tmp_path, star
     assert from_system <= set(base.split())
     assert_runs_a_job(prefix, start_cluster, tmp_path)
     manual = prefix / "share/doc/eshuf"
-    for page in [*manual.glob("*.md"), *manual.glob("docs/*.md")]:
+    for page in [*manual.glob("*.md"), *manual.glob("docs/**/*.md")]:
         for link in re.findall(r"\]\(([^)#:]+)[)#]", page.read_text()):
-            assert (page.parent / link).exists() or link.startswith("../src/"), (
-                f"{page.name} links to {link}"
-            )
+            assert (page.parent / link).exists(), f"{page.name} links to {link}"
 
 
 def test_the_wheel_is_whole_and_has_the_programs_version(eshuf, tmp_path):

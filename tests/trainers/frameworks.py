@@ -84,6 +84,22 @@ def accelerate(folder, log, checkpoint, plain=False):
     accelerator.end_training()
 
 
+def accelerate_epochs(folders, log, checkpoint, first=0):
+    """Makes a loader for each epoch. Saves after three batches of the last, or resumes there."""
+    from accelerate import Accelerator
+
+    accelerator = Accelerator(cpu=True)
+    for folder in folders[first:]:
+        loader = accelerator.prepare(EpochLoader(dataset_of(folder), numbers))
+        if first:
+            accelerator.load_state(checkpoint)
+        for step, batch in enumerate(loader):
+            note(log, accelerator.process_index, batch)
+            if (folder, step, first) == (folders[-1], 2, 0):
+                accelerator.save_state(checkpoint)
+    accelerator.end_training()
+
+
 if __name__ == "__main__":
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
-    {"fit": fit, "accelerate": accelerate}[sys.argv[1]](**json.loads(sys.argv[2]))
+    globals()[sys.argv[1]](**json.loads(sys.argv[2]))

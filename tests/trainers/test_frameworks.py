@@ -3,7 +3,6 @@
 import itertools
 import json
 import os
-import socket
 import subprocess
 import sys
 
@@ -11,7 +10,7 @@ import pytest
 from test_python import plain_batches, shuffled_folder
 
 import reference
-from harness import PATIENCE_S, ROOT
+from harness import PATIENCE_S, ROOT, reserved_port
 
 pytest.importorskip("lightning")
 pytest.importorskip("accelerate")
@@ -47,20 +46,26 @@ def noted(log):
 
 def launch(program, environments=({},), **arguments):
     """Runs a process for each environment, and returns the exit code and errors of the first."""
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        shared = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(probe.getsockname()[1])}
-    shared |= {"PYTHONPATH": str(ROOT / "python"), "OMP_NUM_THREADS": "1"}
+    shared = {
+        "MASTER_ADDR": "127.0.0.1",
+        "PYTHONPATH": str(ROOT / "python"),
+        "OMP_NUM_THREADS": "1",
+    }
     command = [sys.executable, frameworks.__file__, program, json.dumps(arguments, default=str)]
-    processes = [
-        subprocess.Popen(command, env=os.environ | shared | own, stderr=subprocess.PIPE, text=True)
-        for own in environments
-    ]
-    try:
-        errors = processes[0].communicate(timeout=PATIENCE_S)[1]
-    finally:
-        for process in processes:
-            process.kill()
-            process.communicate()
+    with reserved_port() as port:
+        shared["MASTER_PORT"] = str(port)
+        processes = [
+            subprocess.Popen(
+                command, env=os.environ | shared | own, stderr=subprocess.PIPE, text=True
+            )
+            for own in environments
+        ]
+        try:
+            errors = processes[0].communicate(timeout=PATIENCE_S)[1]
+        finally:
+            for process in processes:
+                process.kill()
+                process.communicate()
     return processes[0].returncode, errors
 
 
@@ -120,6 +125,14 @@ def test_accelerate_neither_shards_again_nor_loses_the_state(folders, tmp_path):
         code, errors = accelerate(folder=folders[0], log=log, checkpoint=tmp_path / "saved")
         assert code == 0, errors
         assert noted(log) == batches_of(0, 0)[done:]
+
+
+def test_accelerate_resumes_in_a_later_epoch(folders, tmp_path):
+    places = {"folders": folders, "checkpoint": tmp_path / "saved"}
+    for first, batches in (0, batches_of(0, 1, 2)), (2, batches_of(2)[3:]):
+        code, errors = launch("accelerate_epochs", log=tmp_path / str(first), first=first, **places)
+        assert code == 0, errors
+        assert noted(tmp_path / str(first)) == batches
 
 
 def test_a_loader_that_accelerate_would_shard_again_is_refused(folders, tmp_path):

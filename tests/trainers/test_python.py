@@ -13,7 +13,6 @@ import subprocess
 import sys
 import tarfile
 import time
-import uuid
 
 import numpy as np
 import pytest
@@ -34,7 +33,7 @@ from eshuf import (
     open_folder,
 )
 from eshuf import cluster_epoch as cluster_reader
-from harness import ROOT, Team, wait_until, write_records
+from harness import ROOT, Team, new_name, wait_until, write_records
 
 COUNT = 1500
 
@@ -167,7 +166,7 @@ def test_global_batches_are_the_same_for_any_ranks_from_any_position(eshuf, tmp_
 @pytest.fixture(scope="module")
 def large(cluster, tmp_path_factory):
     records = make_records(60_000)
-    return commit(cluster, tmp_path_factory.mktemp("in"), f"large-{uuid.uuid4().hex}", records)
+    return commit(cluster, tmp_path_factory.mktemp("in"), new_name(), records)
 
 
 @pytest.mark.parametrize(("size", "ranks"), [(7, 1), (64, 16), (1000, 7), (45_000, 2)])
@@ -289,7 +288,7 @@ def test_a_run_reads_on_after_another_run_has_pushed_its_epoch_out(cluster, name
     first = next(slow)
     head = list(first.records(0, 200))
     list(client_of(cluster).epochs(name, [8, 9], seed="s", keep_last=2))
-    wait_until(lambda: 0 not in numbers(), "the first epoch is removed")
+    wait_until(lambda: numbers() == {8, 9}, "the first run's epochs are removed")
     in_loader = pickle.loads(pickle.dumps(first))
     assert head + list(in_loader.records(200)) == reference.shuffle(records, "s", 0)
     assert list(map(list, slow)) == [reference.shuffle(records, "s", n) for n in (1, 2)]
@@ -297,7 +296,7 @@ def test_a_run_reads_on_after_another_run_has_pushed_its_epoch_out(cluster, name
     wait_until(lambda: 0 not in numbers(), "the first epoch is removed again")
     cluster.run("dataset", "rm", name)
     cluster.run("dataset", "add", name, write_records(tmp_path / "new.txt", records[1:]))
-    with pytest.raises(RefusedError, match="another manifest"):
+    with pytest.raises(RefusedError, match="was replaced"):
         list(first)
 
 
@@ -364,6 +363,38 @@ def test_reading_outlasts_a_worker_and_a_coordinator(start_cluster, tmp_path, mo
     assert same
 
 
+def test_a_frozen_holder_is_given_up_once_and_on_the_clusters_word(
+    start_cluster, tmp_path, monkeypatch
+):
+    cluster = start_cluster(workers=4)
+    records = make_records(20_000)
+    cluster.run("dataset", "add", "data", write_records(tmp_path / "data.txt", records))
+    job = client_of(cluster).submit("data", seed=1, spare=False)
+    epoch = job.wait()
+    listing = json.loads(cluster.request("GET", f"/v1/jobs/{job.name}/segments").body)
+    [frozen] = listing["segments"][-1]["holders"]
+    asked, request = [], cluster_reader.responding
+
+    def noting(url, *arguments):
+        asked.append(url.startswith(f"{frozen}/"))
+        return request(url, *arguments)
+
+    monkeypatch.setattr(cluster_reader, "responding", noting)
+    for name in ("_SILENCE_SECONDS", "_SOLE_SILENCE_SECONDS", "_SPARELESS_LISTING_SECONDS"):
+        monkeypatch.setattr(cluster_reader, name, 3600)
+    for name in ("_REQUEST_BYTES", "_WINDOW_BYTES_FIRST", "_WINDOW_BYTES_MAX"):
+        monkeypatch.setattr(cluster_reader, name, sum(map(len, records)) // 200)
+    read = iter(epoch)
+    got = [next(read)]
+    [name] = (each["name"] for each in cluster.json("workers")["workers"] if each["url"] == frozen)
+    next(worker for worker in cluster.workers if worker.name == name).pause()
+    asked.clear()
+    same = [*got, *read] == reference.shuffle(records, "1")
+    assert same
+    # Only what was under way together, and the same again if the first word came too early.
+    assert 0 < sum(asked) <= 12 < len(asked) / 5
+
+
 def test_with_no_copy_left_reading_fails_and_does_not_end_short(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     stored = commit(cluster, tmp_path, "data", made_up.typical(100))
@@ -374,18 +405,16 @@ def test_with_no_copy_left_reading_fails_and_does_not_end_short(start_cluster, t
 
 
 def test_an_answer_damaged_on_its_way_is_fetched_again(cluster, large, monkeypatch):
-    request, damaged = cluster_reader.request, []
+    receive, damaged = cluster_reader.Body, []
 
-    def damage_the_first_three(*arguments):
-        answer = request(*arguments)
+    def damage_the_first_three(response):
+        body = receive(response)
         damaged.append(len(damaged) < 3)
-        return (
-            answer._replace(body=answer.body[:-9] + b"?" + answer.body[-8:])
-            if damaged[-1]
-            else answer
-        )
+        if damaged[-1]:
+            body.view.obj[len(body.view) - 9] ^= 1
+        return body
 
-    monkeypatch.setattr(cluster_reader, "request", damage_the_first_three)
+    monkeypatch.setattr(cluster_reader, "Body", damage_the_first_three)
     same = list(client_of(cluster).job(large.job).wait()) == large.order
     assert same
     assert any(damaged)

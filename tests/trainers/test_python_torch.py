@@ -2,7 +2,6 @@
 
 import itertools
 import signal
-import socket
 import subprocess
 import sys
 
@@ -12,7 +11,7 @@ from test_python import client_of, plain_batches, shuffled_folder
 import made_up
 import reference
 from eshuf import Batches, open_folder
-from harness import PATIENCE_S, ROOT, write_records
+from harness import PATIENCE_S, ROOT, reserved_port, write_records
 
 pytest.importorskip("torchdata")
 
@@ -150,22 +149,27 @@ def test_spawned_workers_read_from_a_cluster(cluster, name, tmp_path):
 
 def train(cluster, *arguments):
     """Runs the example on two ranks. Returns their exit codes, and the lines of rank 0."""
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        world = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(probe.getsockname()[1])}
-    world |= {"WORLD_SIZE": "2", "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+    world = {
+        "MASTER_ADDR": "127.0.0.1",
+        "WORLD_SIZE": "2",
+        "GLOO_SOCKET_IFNAME": "lo",
+        "OMP_NUM_THREADS": "1",
+    }
     environment = cluster.environment | world | {"PYTHONPATH": str(ROOT / "python")}
     command = [sys.executable, ROOT / "examples/train.py", "--loader-workers=0", *arguments]
-    ranks = [
-        subprocess.Popen(
-            command, env=environment | {"RANK": rank}, stdout=subprocess.PIPE, text=True
-        )
-        for rank in "01"
-    ]
-    try:
-        outputs = [rank.communicate(timeout=PATIENCE_S)[0] for rank in ranks]
-    finally:
-        for rank in ranks:
-            rank.kill()
+    with reserved_port() as port:
+        environment["MASTER_PORT"] = str(port)
+        ranks = [
+            subprocess.Popen(
+                command, env=environment | {"RANK": rank}, stdout=subprocess.PIPE, text=True
+            )
+            for rank in "01"
+        ]
+        try:
+            outputs = [rank.communicate(timeout=PATIENCE_S)[0] for rank in ranks]
+        finally:
+            for rank in ranks:
+                rank.kill()
     return [rank.returncode for rank in ranks], outputs[0].splitlines()
 
 
@@ -179,3 +183,28 @@ def test_the_example_killed_and_resumed_ends_as_an_unbroken_run(cluster, name, t
     codes, resumed = train(cluster, name, tmp_path / "run.pt")
     assert (codes, resumed[0]) == ([0, 0], "rank 0 starts after step 20")
     assert resumed[-1] == unbroken[-1]
+
+
+LATE_RANK = """
+import subprocess, sys
+import eshuf, torch.distributed as dist
+
+program, name, store, rank = sys.argv[1:]
+dist.init_process_group("gloo", init_method=f"file://{store}", rank=int(rank), world_size=2)
+client = eshuf.Client()
+for turn in "01":
+    if turn == rank:
+        one = client.submit(f"{name}-*", seed=1, consumed=[0.5], repeat=[2]).wait()
+        print(len(one), len(next(client.epochs(f"{name}-*", [0], seed=2))))
+        add = [program, "dataset", "add", f"{name}-{rank}", "-"]
+        subprocess.run(add, input=b"late\\n", check=True, stdout=subprocess.DEVNULL)
+    dist.barrier()
+"""
+
+
+def test_ranks_agree_on_a_pattern_that_comes_to_match_more_between_them(cluster, name, tmp_path):
+    cluster.run("dataset", "add", f"{name}-first", "-", "--format=lines", input=b"".join(RECORDS))
+    command = [sys.executable, "-c", LATE_RANK, cluster.binary, name, tmp_path / "store"]
+    environment = cluster.environment | {"PYTHONPATH": str(ROOT / "python")}
+    ranks = [subprocess.Popen([*command, r], env=environment, stdout=subprocess.PIPE) for r in "01"]
+    assert [rank.communicate(timeout=PATIENCE_S)[0] for rank in ranks] == [b"206 103\n"] * 2

@@ -1,4 +1,4 @@
-// Tests of many orders of the same few records. They are described in docs/uniformity.md.
+// Tests of many orders of the same few records. They are described in docs/internals/uniformity.md.
 #pragma once
 
 #include <cstddef>

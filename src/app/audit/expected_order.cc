@@ -1,38 +1,17 @@
 #include "app/audit/expected_order.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
-#include <cerrno>
-#include <cstdlib>
-#include <filesystem>
 #include <numeric>
 #include <ranges>
 
+#include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
+#include "runtime/io/real_host.h"
 
 namespace eshuf {
 namespace {
 
 constexpr uint64_t kReadRecordsMin = 16;
-
-std::string ScratchFolder() {
-  const char* const folder = std::getenv("TMPDIR");
-  return folder != nullptr && *folder != '\0' ? folder : "/tmp";
-}
-
-Error ScratchError() {
-  const int code = errno;
-  return SystemError(code, "the audit's scratch file in " + ScratchFolder() + " (set by TMPDIR)");
-}
-
-std::FILE* OpenScratch() {
-  std::string path = ScratchFolder() + "/eshuf-audit-XXXXXX";
-  const int descriptor = mkostemp(path.data(), O_CLOEXEC);
-  if (descriptor < 0) throw ScratchError();
-  std::filesystem::remove(path);
-  return fdopen(descriptor, "w+");
-}
 
 }  // namespace
 
@@ -48,13 +27,12 @@ ExpectedOrder::ExpectedOrder(std::string_view job_key, uint64_t numbers, const M
     : cipher_(job_key),
       run_records_(run_records),
       words_(mixed == nullptr ? 1 : 2),
-      file_(OpenScratch(), &std::fclose) {
+      file_(CreateTemporaryFile()) {
   for (uint64_t first = 0; first < numbers; first += run_records) {
     std::vector<uint32_t> offsets(std::min<uint64_t>(run_records, numbers - first));
     std::iota(offsets.begin(), offsets.end(), 0);
     WriteRun(first, mixed == nullptr ? offsets : mixed->Chosen(first, offsets.size()));
   }
-  if (std::fflush(file_.get()) != 0) throw ScratchError();
   for (uint64_t run = 0; run < runs_.size(); ++run) Advance(run);
 }
 
@@ -79,11 +57,8 @@ void ExpectedOrder::WriteRun(uint64_t first, const std::vector<uint32_t>& offset
   }
   runs_.push_back(
       {.first_rank = records_, .unread_begin = records_, .unread_end = records_ + offsets.size()});
+  file_->Write(words_ * records_ * sizeof(uint32_t), BytesOf(std::span(words)));
   records_ += offsets.size();
-  if (!words.empty() &&
-      std::fwrite(words.data(), sizeof(uint32_t), words.size(), file_.get()) < words.size()) {
-    throw ScratchError();
-  }
 }
 
 void ExpectedOrder::Advance(uint64_t run) {
@@ -93,10 +68,7 @@ void ExpectedOrder::Advance(uint64_t run) {
     const uint64_t share = std::max(kReadRecordsMin, run_records_ / runs_.size());
     std::vector<Record> records(std::min(share, unread_end - unread_begin));
     std::vector<uint32_t> words(words_ * records.size());
-    if (fseeko(file_.get(), words_ * unread_begin * sizeof(uint32_t), SEEK_SET) != 0 ||
-        std::fread(words.data(), sizeof(uint32_t), words.size(), file_.get()) < words.size()) {
-      throw ScratchError();
-    }
+    file_->Read(words_ * unread_begin * sizeof(uint32_t), WritableBytesOf(std::span(words)));
     unread_begin += records.size();
     for (auto word = words.begin(); Record & record : std::views::reverse(records)) {
       record = {.number = (run * run_records_) + *word, .rank = first_rank + word[words_ - 1]};

@@ -3,13 +3,13 @@
 #pragma once
 
 #include <cstdint>
-#include <cstdio>
 #include <memory>
 #include <string_view>
 #include <vector>
 
 #include "app/audit/mixed_epoch.h"
 #include "records/order/job_key.h"
+#include "runtime/io/disk.h"
 
 namespace eshuf {
 
@@ -55,7 +55,7 @@ class ExpectedOrder {
   uint32_t run_records_;
   size_t words_;  // For each record in the file: its number and, if that differs, its rank.
   uint64_t records_ = 0;
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+  std::unique_ptr<File> file_;
   std::vector<Run> runs_;
   std::vector<Entry> heads_;  // A heap with the next entry of each run.
 };

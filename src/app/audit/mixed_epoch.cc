@@ -14,10 +14,15 @@ MixedEpoch::MixedEpoch(const Manifest& manifest)
       rules_(MakeMixRules(mix_, manifest.seed, manifest.epoch,
                           HasKeys(ParseFormatName(manifest.format)))),
       job_key_(MakeJobKey(manifest.seed, manifest.epoch)),
-      firsts_(FirstNumbers(mix_)) {}
+      firsts_(FirstNumbers(mix_)),
+      by_content_(rules_, {}) {
+  if (mix_.holdout_by_content()) admitted_.emplace(numbers());
+}
 
 AppearanceCounter MixedEpoch::CounterAt(int source, uint64_t index) const {
-  return {rules_, {.repeat = mix_.sources(source).repeat(), .first_index = index}};
+  SourcePlace place = PlaceOf(mix_.sources(source));
+  place.first_index = index;
+  return {rules_, place};
 }
 
 std::vector<uint32_t> MixedEpoch::Chosen(uint64_t first, uint32_t count) const {
@@ -29,10 +34,16 @@ std::vector<uint32_t> MixedEpoch::Chosen(uint64_t first, uint32_t count) const {
         {Draws::kBatch, count - done, mix_.sources(next.source).records() - next.index}));
     CounterAt(next.source, next.index).CountNext(counts);
     for (uint32_t i = 0; i < counts.size(); ++i) {
+      if (admitted_ && !admitted_->IsSet(firsts_[next.source] + next.index + i)) continue;
       if (next.earlier < counts[i]) chosen.push_back(done + i);
     }
   }
   return chosen;
+}
+
+// Chosen looks only at first appearances, which have the bytes of the input.
+void MixedEpoch::AddStored(uint64_t number, std::string_view record) {
+  if (number < numbers() && by_content_.Admits(record)) admitted_->Set(number);
 }
 
 void MixedEpoch::AddInput(std::string_view record) {
@@ -42,7 +53,10 @@ void MixedEpoch::AddInput(std::string_view record) {
   }
   if (source_ == mix_.sources_size()) return;
   if (index_ % counts_.size() == 0) CounterAt(source_, index_).CountNext(counts_);
-  for (uint64_t earlier = 0; earlier < counts_.at(index_ % counts_.size()); ++earlier) {
+  uint64_t count = counts_.at(index_ % counts_.size());
+  if (count > 0 && !by_content_.Admits(record)) count = 0;
+  if (count > 0 && admitted_) admitted_->Set(firsts_[source_] + index_);
+  for (uint64_t earlier = 0; earlier < count; ++earlier) {
     const uint64_t number = firsts_[source_] + (earlier * mix_.sources(source_).records()) + index_;
     if (earlier == 0 || rules_.renamed().empty()) {
       digest_.Add(number, record);

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "app/audit/scratch_flags.h"
 #include "records/format/manifest.h"
 #include "records/order/appearances.h"
 
@@ -22,8 +23,12 @@ class MixedEpoch {
 
   [[nodiscard]] uint64_t numbers() const { return firsts_.back(); }
 
-  // Of `count` numbers from `first` on, those that the epoch has, less `first`.
+  // Of `count` numbers from `first` on, those that the epoch has, less `first`. With a holdout by
+  // content, all records must have been added before, in one of the next two ways.
   [[nodiscard]] std::vector<uint32_t> Chosen(uint64_t first, uint32_t count) const;
+
+  // A record of the epoch under its stored number, for an audit that has no input.
+  void AddStored(uint64_t number, std::string_view record);
 
   // The next record of the sources, end to end.
   void AddInput(std::string_view record);
@@ -40,6 +45,8 @@ class MixedEpoch {
   pb::MixRules rules_;
   std::string job_key_;
   std::vector<uint64_t> firsts_;
+  AppearanceCounter by_content_;
+  std::optional<ScratchFlags> admitted_;  // By a holdout by content, under first numbers.
 
   uint64_t input_records_ = 0;
   int source_ = 0;  // Of the next input record. So is the next.

@@ -1,4 +1,4 @@
-// eshuf workers, drain, undrain, backup and restore.
+// eshuf workers, drain, undrain, backup, restore and orphans.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -27,6 +27,7 @@ struct Arguments {
   std::string worker;
   std::string file;
   bool wait = false;
+  bool remove = false;
 };
 
 Task<Json> ListWorkers(ApiClient& api, const Arguments& /*arguments*/) {
@@ -137,12 +138,27 @@ Task<Json> Restore(ApiClient& api, const Arguments& arguments) {
         {"sha256", backup["sha256"]}, {"entries", batch}, {"last", next == entries.size()}};
     co_await api.Post("/v1/restore", request);
   }
-  fmt::print(stderr, "Tokens that were revoked since this backup work again. Revoke them again.\n");
+  fmt::print(stderr, "`eshuf orphans` lists the data that was added since the backup.\n");
   co_return Json{{"file", arguments.file}, {"entries", entries.size()}};
 }
 
 void ShowEntries(const Json& done) {
   fmt::print("{}: {} entries\n", TextAt(done, "file"), TextAt(done, "entries"));
+}
+
+Task<Json> Orphans(ApiClient& api, const Arguments& arguments) {
+  return arguments.remove ? api.Delete("/v1/orphans") : api.Get("/v1/orphans");
+}
+
+void ShowOrphans(const Json& listing) {
+  std::vector<std::vector<std::string>> rows = {{"DATASET OR JOB", "WORKERS"}};
+  for (const Json& orphan : listing["orphans"]) {
+    rows.push_back({orphan["id"], TextAt(orphan, "workers")});
+  }
+  if (rows.size() == 1) return fmt::print("The workers that answer hold no orphans\n");
+  PrintTable(rows);
+  fmt::print("{}\n", listing["removed"] ? "The workers now delete these"
+                                        : "`eshuf orphans --remove` deletes these for good");
 }
 
 }  // namespace
@@ -167,6 +183,10 @@ void AddAdminCommands(CLI::App& app) {
                 Restore, ShowEntries)
       .add_option("FILE", arguments->file, "A file that `eshuf backup` wrote")
       ->required();
+  AddApiCommand(app, "orphans", "List the data that a restore has left without metadata", arguments,
+                Orphans, ShowOrphans)
+      .add_flag("--remove", arguments->remove,
+                "Delete it, so that no later backup can bring it back");
 }
 
 }  // namespace eshuf

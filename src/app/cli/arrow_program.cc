@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "runtime/base/error.h"
+#include "runtime/io/environment.h"
 
 namespace eshuf {
 
@@ -27,10 +28,13 @@ void RunAsArrowProgram(char** arguments) {
                 (folder / "arrow").string());
   }
   // Arrow brings its own OpenSSL, which must trust the same authorities as the system's.
-  setenv(X509_get_default_cert_dir_env(), X509_get_default_cert_dir(), /*replace=*/0);
-  setenv(X509_get_default_cert_file_env(), X509_get_default_cert_file(), /*replace=*/0);
+  const auto set_default = [](const char* name, const char* value) {
+    if (std::getenv(name) == nullptr) SetOwnVariable(name, value);
+  };
+  set_default(X509_get_default_cert_dir_env(), X509_get_default_cert_dir());
+  set_default(X509_get_default_cert_file_env(), X509_get_default_cert_file());
   // This would come before the program's own path to its libraries.
-  unsetenv("LD_LIBRARY_PATH");
+  SetOwnVariable("LD_LIBRARY_PATH", nullptr);
   execv(program.c_str(), arguments);
   throw SystemError(errno, program.string());
 }

@@ -1,12 +1,10 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cerrno>
-#include <filesystem>
 #include <fstream>
 #include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,9 +14,11 @@
 #include "app/cli/commands.h"
 #include "app/cli/connection.h"
 #include "app/cli/progress_bar.h"
-#include "cluster/coordinator/catalog/records.h"
 #include "cluster/protocol/digests.h"
+#include "records/format/format_names.h"
+#include "records/format/parquet_header.h"
 #include "records/output/output_reader.h"
+#include "records/output/parquet_shards.h"
 #include "runtime/base/checksum.h"
 
 namespace eshuf {
@@ -49,21 +49,28 @@ void ReadWithProgress(std::string_view label, const Manifest& manifest, const Re
   });
 }
 
-Digest ReadInputs(const AuditArguments& arguments, const Manifest& manifest) {
-  const Inputs inputs =
-      ListInputs(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format);
+// Null without a mixture.
+std::unique_ptr<MixedEpoch> MixedEpochOf(const Manifest& manifest) {
+  return manifest.mix.sources().empty() ? nullptr : std::make_unique<MixedEpoch>(manifest);
+}
+
+Digest ReadInputs(const AuditArguments& arguments, const Manifest& manifest,
+                  const pb::Format& output, MixedEpoch* mixed) {
+  Inputs inputs =
+      ListInputs(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
+                 HasOldRows(output) ? std::vector<std::string>() : ColumnNames(output));
+  if (IsParquet(output)) inputs.format = output;  // For the version of its rows.
   const auto read = [&](const WholeRecordSink& take) {
     ReadWithProgress("reading the input", manifest,
                      std::bind_front(ForEachInputRecord, std::cref(inputs)), take);
   };
-  if (manifest.mix.sources().empty()) {
+  if (mixed == nullptr) {
     Digest digest;
     read([&](std::string_view record) { digest.Add(digest.records, record); });
     return digest;
   }
-  MixedEpoch mixed(manifest);
-  read(std::bind_front(&MixedEpoch::AddInput, &mixed));
-  return mixed.Finish();
+  read(std::bind_front(&MixedEpoch::AddInput, mixed));
+  return mixed->Finish();
 }
 
 nlohmann::json ToJson(const AuditReport& report) {
@@ -118,12 +125,9 @@ void WriteHeatMap(const std::string& path, const Audit& audit, uint64_t records)
 }
 
 // `input` is looked at only after the output has been read.
-void AuditEpoch(const AuditArguments& arguments, const Manifest& manifest, const Digest& input,
-                const RecordSource& output) {
-  std::optional<MixedEpoch> mixed;
-  if (!manifest.mix.sources().empty()) mixed.emplace(manifest);
-  Audit audit(MakeJobKey(manifest.seed, manifest.epoch), manifest.records,
-              mixed ? &*mixed : nullptr);
+void AuditEpoch(const AuditArguments& arguments, const Manifest& manifest, const MixedEpoch* mixed,
+                const Digest& input, const RecordSource& output) {
+  Audit audit(MakeJobKey(manifest.seed, manifest.epoch), manifest.records, mixed);
   ReadWithProgress("auditing", manifest, output, std::bind_front(&Audit::Add, &audit));
   const AuditReport report = audit.Compare(input);
   if (arguments.json) PrintJson(ToJson(report));
@@ -138,7 +142,14 @@ void AuditFolder(const AuditArguments& arguments) {
   if (arguments.inputs.empty()) {
     throw Error(ErrorKind::kInvalid, "to audit a folder, name what was shuffled with --input");
   }
-  AuditEpoch(arguments, manifest, ReadInputs(arguments, manifest),
+  pb::Format output = ParseFormatName(manifest.format);
+  if (IsParquet(output)) {
+    const std::string shard = JoinPath(arguments.target, manifest.shards.front().name);
+    output.set_header(ParquetHeaderOfShard(StorageFor(shard).Stat(shard).value()));
+  }
+  const auto mixed = MixedEpochOf(manifest);
+  const Digest input = ReadInputs(arguments, manifest, output, mixed.get());
+  AuditEpoch(arguments, manifest, mixed.get(), input,
              std::bind_front(ForEachFolderRecord, arguments.target));
 }
 
@@ -150,8 +161,12 @@ void AuditStoredMixture(const AuditArguments& arguments, const Manifest& manifes
   for (const pb::Shard& shard : job.layout().epoch().shards()) {
     committed_crc = CombineCrc32(committed_crc, shard.crc(), shard.bytes());
   }
+  MixedEpoch mixed(manifest);
+  if (manifest.mix.holdout_by_content()) {
+    cluster.Run(ForEachJobRecord(job, std::bind_front(&MixedEpoch::AddStored, &mixed)));
+  }
   Digest stored;
-  AuditEpoch(arguments, manifest, stored, [&](const WholeRecordSink& take) {
+  AuditEpoch(arguments, manifest, &mixed, stored, [&](const WholeRecordSink& take) {
     uint32_t crc = 0;
     cluster.Run(ForEachJobRecord(job, [&](uint64_t number, std::string_view record) {
       stored.Add(number, record);
@@ -172,9 +187,12 @@ void AuditJob(const AuditArguments& arguments) {
   if (arguments.inputs.empty() && !manifest.mix.sources().empty()) {
     return AuditStoredMixture(arguments, manifest, cluster, *job);
   }
+  const auto mixed = MixedEpochOf(manifest);
   const Digest input =
-      arguments.inputs.empty() ? FromMessage(job->input_digest()) : ReadInputs(arguments, manifest);
-  AuditEpoch(arguments, manifest, input, [&](const WholeRecordSink& take) {
+      arguments.inputs.empty()
+          ? FromMessage(job->input_digest())
+          : ReadInputs(arguments, manifest, job->layout().epoch().format(), mixed.get());
+  AuditEpoch(arguments, manifest, mixed.get(), input, [&](const WholeRecordSink& take) {
     cluster.Run(ForEachJobRecord(*job, [&](uint64_t, std::string_view record) { take(record); }));
   });
 }
@@ -196,9 +214,7 @@ void AddAuditCommand(CLI::App& app) {
       });
   command->add_flag("--json", arguments->json, "Print the report as JSON");
   command->callback([arguments] {
-    const bool is_job =
-        ParseId(arguments->target) && !std::filesystem::is_directory(arguments->target);
-    is_job ? AuditJob(*arguments) : AuditFolder(*arguments);
+    NamesJob(arguments->target) ? AuditJob(*arguments) : AuditFolder(*arguments);
   });
 }
 

@@ -159,6 +159,9 @@ void AddNode(CLI::App& app) {
   CLI::Option* key = node.add_option("--tls-key", flags->tls_key_file, "Its PEM private key");
   certificate->transform(absolute)->needs(key);
   key->transform(absolute)->needs(certificate);
+  node.add_flag("--plain-http", flags->plain_http,
+                "Listen beyond loopback without TLS, so that the network can read tokens")
+      ->excludes(certificate);
   node.callback(
       [flags] { RunNode(LaunchFolder(flags->dir), *flags, ReadSecretFile(flags->secret_file)); });
 }

@@ -2,10 +2,12 @@
 
 #include <boost/algorithm/string.hpp>
 #include <cstdlib>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/catalog/records.h"
 #include "runtime/net/tls.h"
 
 namespace eshuf {
@@ -55,6 +57,10 @@ Connection::Connection()
                     .token = Setting("ESHUF_TOKEN"),
                     .secure = secure_.get(),
                     .on_delay = TellOfDelay}) {}
+
+bool NamesJob(const std::string& word) {
+  return ParseId(word) && !std::filesystem::is_directory(word);
+}
 
 void PrintJson(const nlohmann::json& value) {
   fmt::print("{}\n", value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <string>
 #include <utility>
 
 #include "cluster/client/api_client.h"
@@ -29,6 +30,9 @@ class Connection {
   std::unique_ptr<Network> secure_;
   ApiClient api_;
 };
+
+// Whether a word that may name either means a job, and not a folder.
+bool NamesJob(const std::string& word);
 
 // Prints the one value of --json on standard output. Bytes that are not UTF-8 become U+FFFD.
 void PrintJson(const nlohmann::json& value);

@@ -1,6 +1,6 @@
 #include "app/launch/etcd_member.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <nlohmann/json.hpp>
@@ -8,6 +8,8 @@
 
 #include "app/launch/etcd_access.h"
 #include "app/launch/etcd_start.h"
+#include "app/launch/etcd_version.h"
+#include "cluster/coordinator/meta/etcd_timing.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
@@ -20,7 +22,6 @@ namespace {
 using nlohmann::json;
 namespace fs = std::filesystem;
 
-constexpr Duration kProbePatience = 1500ms;
 constexpr Duration kSurveyPause = 25ms;
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kLearnerTurn = 60s;
@@ -59,10 +60,11 @@ std::vector<std::string> PeerUrlsOf(const json& members) {
 
 class EtcdMember {
  public:
-  EtcdMember(Host& host, const Settings& settings, std::string_view secret, uint32_t index,
-             fs::path folder)
+  EtcdMember(Host& host, const Settings& settings, EtcdProgram program, std::string_view secret,
+             uint32_t index, fs::path folder)
       : host_(&host),
         settings_(&settings),
+        program_(std::move(program)),
         self_(index),
         base_(settings.etcd.at(index)),
         folder_(std::move(folder)),
@@ -86,6 +88,7 @@ class EtcdMember {
       if (peer_urls.ok()) {
         disk_->Remove(kVoteEmptyFile);
         disk_->Remove(kResumeAnywayFile);
+        Save(kEtcdVersionFile, fmt::to_string(fmt::join(program_.version, ".")));
         co_return Arguments(start == EtcdStart::kFound ? "new" : "existing", peer_urls.value());
       }
       Say("etcd_start_delayed", peer_urls.error().what());
@@ -158,15 +161,28 @@ class EtcdMember {
 
   Task<HttpResponse> AskForMembers(size_t member) {
     return etcd_.http.Send(EtcdUrl(settings_->etcd.at(member), kEtcdPeerPort),
-                           {.method = "GET", .path = "/members"}, kProbePatience);
+                           {.method = "GET", .path = "/members"}, kEtcdProbePatience);
   }
 
   [[nodiscard]] size_t FirstIn(MemberState state) const {
     return std::ranges::find(members_, state, &MemberView::state) - members_.begin();
   }
 
+  [[nodiscard]] std::vector<std::string> RunningPeers() const {
+    std::vector<std::string> bases;
+    for (size_t member = 0; member < members_.size(); ++member) {
+      if (members_[member].state > MemberState::kWaiting) bases.push_back(settings_->etcd[member]);
+    }
+    return bases;
+  }
+
   // This and the next two return the peer URLs of the cluster that the member is about to run in.
   Task<std::vector<std::string>> Enter(EtcdStart start) {
+    const EtcdVersions running = co_await AskEtcdVersions(*host_, etcd_, RunningPeers());
+    if (start == EtcdStart::kRejoin && running.cluster == EtcdVersion{}) {
+      throw Error(ErrorKind::kUnavailable, "no member has told the cluster's version of etcd");
+    }
+    RequireFittingEtcd(program_, running, folder_);
     if (start == EtcdStart::kRejoin) co_return co_await Rejoin();
     if (start == EtcdStart::kVoteEmpty) co_return co_await VoteEmpty();
     Say(start == EtcdStart::kFound ? "etcd_founding" : "etcd_resuming", "no peer has a quorum");
@@ -225,9 +241,9 @@ class EtcdMember {
     members_[self_] = {.state = MemberState::kWaiting};
   }
 
-  std::string Save(std::string_view name, std::string_view pem) {
+  std::string Save(std::string_view name, std::string_view text) {
     const fs::path path = folder_ / name;
-    if (!fs::exists(path) || ReadSmallFile(path) != pem) WritePrivateFile(path, pem);
+    if (!fs::exists(path) || ReadSmallFile(path) != text) WritePrivateFile(path, text);
     return path;
   }
 
@@ -273,6 +289,7 @@ class EtcdMember {
 
   Host* host_;
   const Settings* settings_;
+  EtcdProgram program_;
   size_t self_;
   std::string base_;
   fs::path folder_;
@@ -297,9 +314,9 @@ Task<> PromoteOnce(Host& host, EtcdGateway& etcd) {
 }  // namespace
 
 Task<std::vector<std::string>> PrepareEtcdMember(Host& host, const Settings& settings,
-                                                 std::string secret, uint32_t index,
-                                                 fs::path folder) {
-  EtcdMember member(host, settings, secret, index, std::move(folder));
+                                                 EtcdProgram program, std::string secret,
+                                                 uint32_t index, fs::path folder) {
+  EtcdMember member(host, settings, std::move(program), secret, index, std::move(folder));
   co_return co_await member.Prepare();
 }
 
@@ -312,7 +329,7 @@ Task<> PromoteEtcdLearners(Host& host, EtcdGateway& etcd) {
 
 // A learner refuses linearizable reads.
 Task<bool> EtcdMemberVotes(EtcdGateway& etcd, std::string client_url) {
-  co_return (co_await Try(etcd.ConfirmQuorum(std::move(client_url), kProbePatience))).ok();
+  co_return (co_await Try(etcd.ConfirmQuorum(std::move(client_url), kEtcdProbePatience))).ok();
 }
 
 }  // namespace eshuf

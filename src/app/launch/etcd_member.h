@@ -9,6 +9,7 @@
 
 #include "app/launch/settings.h"
 #include "cluster/coordinator/meta/etcd_gateway.h"
+#include "cluster/coordinator/meta/etcd_program.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
 
@@ -18,8 +19,8 @@ namespace eshuf {
 // returns the arguments for etcd. The member must not be running. It may be cut off at any step
 // and begun again.
 Task<std::vector<std::string>> PrepareEtcdMember(Host& host, const Settings& settings,
-                                                 std::string secret, uint32_t index,
-                                                 std::filesystem::path folder);
+                                                 EtcdProgram program, std::string secret,
+                                                 uint32_t index, std::filesystem::path folder);
 
 // Gives each learner its vote once it has caught up, until cancelled.
 Task<> PromoteEtcdLearners(Host& host, EtcdGateway& etcd);

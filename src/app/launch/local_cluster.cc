@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "app/launch/etcd_version.h"
 #include "app/launch/machine.h"
 #include "app/launch/process_lock.h"
 #include "app/launch/startup.h"
@@ -129,6 +130,7 @@ Task<> ClusterUp(Host& host, const LaunchFolder& folder, LocalClusterOptions opt
       stored ? *stored
              : DefaultSettings(ports->first_port, options.workers.value_or(kWorkersDefault)),
       options, running);
+  if (stored && !running) co_await CheckEtcdProgram(host, folder, settings, folder.ReadSecret());
   if (settings != stored) folder.WriteSettings(settings);
 
   Result<> started = co_await Try(StartAndAwaitReady(host, folder));

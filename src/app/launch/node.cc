@@ -6,10 +6,10 @@
 #include <map>
 
 #include "app/launch/children.h"
+#include "app/launch/etcd_version.h"
 #include "app/launch/process_lock.h"
 #include "app/launch/process_main.h"
 #include "app/launch/status.h"
-#include "cluster/coordinator/meta/etcd_program.h"
 #include "runtime/base/bytes.h"
 #include "runtime/io/address.h"
 #include "runtime/io/backoff.h"
@@ -53,7 +53,6 @@ Task<> Supervise(Host& host, Children& children, std::vector<ProcessId> processe
 
 // Mistakes that no restart would cure end the node, with their cause.
 void CheckCanRun(Host& host, const Settings& settings) {
-  if (settings.named_host >= 0) FindEtcdProgram();
   const uint16_t first =
       settings.first_worker_port - (settings.named_host >= 0 ? kPortsPerBase : 0);
   for (uint32_t port = first; port < settings.first_worker_port + (2 * settings.workers); ++port) {
@@ -112,8 +111,9 @@ void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::
   }
   for (bool promoted = true; promoted;) {
     CheckCanRun(*host, settings);
-    Remember(folder, settings, secret);
     const bool named = settings.named_host >= 0;
+    if (named) host->Run(CheckEtcdProgram(*host, folder, settings, secret));
+    Remember(folder, settings, secret);
     host->Log("node_started", "{} workers of {} on machine {}, {}", settings.workers,
               FormatSize(settings.memory_bytes), settings.machine,
               named

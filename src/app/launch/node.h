@@ -24,6 +24,7 @@ struct NodeOptions {
   std::string machine;
   std::string tls_certificate_file;
   std::string tls_key_file;
+  bool plain_http = false;  // Lets a node without a certificate listen beyond loopback.
 };
 
 // Works out whether this machine is one of the named hosts, and its names. Throws kInvalid.

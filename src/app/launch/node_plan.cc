@@ -122,6 +122,13 @@ Settings PlanNode(const NodeOptions& options) {
   settings.advertised_host = AdvertisedHost(hosts, options, settings);
   if (options.listen.empty())
     settings.listen_host = DefaultListenHost(hosts, settings.advertised_host);
+  if (!IsLoopback({settings.listen_host}) && options.tls_key_file.empty() && !options.plain_http) {
+    throw Error(ErrorKind::kInvalid,
+                "this node would listen on {}, and send tokens and records over the network "
+                "unencrypted; give --tls-cert and --tls-key, or --plain-http if everyone who can "
+                "read this network may see them",
+                settings.listen_host);
+  }
   settings.machine = options.machine.empty() ? settings.advertised_host : options.machine;
 
   const uint16_t port = settings.named_host >= 0 ? hosts[settings.named_host].port

@@ -1,5 +1,6 @@
 #include "app/launch/process_main.h"
 
+#include <link.h>
 #include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -7,19 +8,23 @@
 
 #include <algorithm>
 #include <csignal>
+#include <utility>
 
 #include "app/launch/children.h"
 #include "app/launch/etcd_access.h"
 #include "app/launch/etcd_member.h"
+#include "app/launch/logs.h"
 #include "app/launch/machine.h"
 #include "app/launch/process_lock.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/meta/etcd_meta_store.h"
 #include "cluster/coordinator/meta/etcd_program.h"
 #include "cluster/coordinator/meta/etcd_space.h"
+#include "cluster/protocol/limits.h"
 #include "cluster/worker/worker.h"
 #include "records/files/storage.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/memory.h"
 #include "runtime/io/address.h"
 #include "runtime/io/machine_limits.h"
 #include "runtime/io/process_usage.h"
@@ -55,6 +60,20 @@ void LimitMemory([[maybe_unused]] uint64_t bytes) {
 #endif
 }
 
+// Linking, parsing flags and setting up OpenSSL touch megabytes of code and tables that a worker
+// never needs again. Those that it does need come back from the page cache.
+void UnmapCodeUsedAtStart() {
+  const auto unmap = [](dl_phdr_info* library, size_t /*size*/, void* /*unused*/) {
+    for (const auto& segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      ReturnPages({reinterpret_cast<char*>(library->dlpi_addr + segment.p_vaddr), segment.p_memsz});
+    }
+    return 0;
+  };
+  dl_iterate_phdr(unmap, nullptr);
+}
+
 void ReportUsage(pb::Heartbeat& heartbeat) {
   const ProcessUsage usage = MeasureProcessUsage();
   heartbeat.set_peak_rss_bytes(usage.peak_rss_bytes);
@@ -64,8 +83,9 @@ void ReportUsage(pb::Heartbeat& heartbeat) {
 void RunWorkerProcess(Process& process) {
   const Settings& settings = process.settings;
   LimitMemory(settings.memory_bytes);
-  const auto host = RealHost::Make(
-      {.cores = std::max(1U, CoresAllowed() / settings.workers), .log_name = process.name});
+  const unsigned cores = std::clamp<uint64_t>(CoresAllowed() / settings.workers, 1,
+                                              WorkerMemory{settings.memory_bytes}.CoresMax());
+  const auto host = RealHost::Make({.cores = cores, .log_name = process.name});
   const auto listen = [&](uint32_t which) {
     const uint16_t port =
         settings.local ? 0 : settings.first_worker_port + (2 * process.index) + which;
@@ -76,7 +96,14 @@ void RunWorkerProcess(Process& process) {
   };
   const auto rpc = listen(0);
   const auto http = WithTls(listen(1), settings);
-  const auto report = [ips = Resolve(settings.advertised_host)](pb::Heartbeat& heartbeat) {
+  const std::vector<std::string> ips = Resolve(settings.advertised_host);
+  bool published = false;
+  const auto report = [&](pb::Heartbeat& heartbeat) {
+    // By its first heartbeat, the worker has opened its folder and serves.
+    if (!std::exchange(published, true)) {
+      process.lock.Publish(heartbeat.peer().address());
+      UnmapCodeUsedAtStart();
+    }
     ReportUsage(heartbeat);
     heartbeat.set_version(ESHUF_VERSION);
     heartbeat.mutable_ips()->Add(ips.begin(), ips.end());
@@ -86,18 +113,18 @@ void RunWorkerProcess(Process& process) {
                         .secret = process.secret,
                         .memory_bytes = settings.memory_bytes,
                         .link_users = settings.workers,
+                        .host_cores = CoresAllowed(),
                         .address = advertised(*rpc),
                         .url = settings.UrlOf(advertised(*http)),
                         .report_usage = report};
   for (const std::string& base : settings.coordinators) {
     options.coordinators.push_back(AddressAt(base, kRpcPort));
   }
-  process.lock.Publish(options.address);
   const auto disk = OpenRealDisk(process.data);
   host->Run(Race(*host, RunWorker(*host, *disk, *rpc, *http, options), host->Interrupted()));
 }
 
-void RunCoordinatorProcess(Process& process) {
+void RunCoordinatorProcess(Process& process, const LaunchFolder& folder) {
   const Settings& settings = process.settings;
   const std::string& base = settings.coordinators.at(process.index);
   CoordinatorOptions options{.name = process.name,
@@ -117,16 +144,18 @@ void RunCoordinatorProcess(Process& process) {
   tasks.Spawn(RunCoordinator(*host, meta, *rpc, *http, options));
   tasks.Spawn(PromoteEtcdLearners(*host, etcd.gateway));
   tasks.Spawn(KeepClearingSpaceAlarms(*host, etcd.gateway));
+  if (settings.local) tasks.Spawn(KeepLogsShort(*host, folder));
   tasks.Spawn(host->Interrupted());
   host->Run(tasks.JoinAny());
 }
 
 void RunEtcdProcess(Process& process) {
-  const std::string program = FindEtcdProgram();
+  const EtcdProgram found = FindEtcdProgram();
+  const std::string program = found.path;
   process.lock.Publish(AddressAt(process.settings.etcd.at(process.index), kEtcdClientPort));
   auto host = RealHost::Make({.log_name = process.name});
-  std::vector<std::string> arguments = host->Run(
-      PrepareEtcdMember(*host, process.settings, process.secret, process.index, process.data));
+  std::vector<std::string> arguments = host->Run(PrepareEtcdMember(
+      *host, process.settings, found, process.secret, process.index, process.data));
   host.reset();
   arguments.insert(arguments.begin(), program);
   // etcd would take settings from ETCD_* variables, and send its peers' traffic to HTTPS_PROXY.
@@ -162,7 +191,7 @@ void RunProcess(const LaunchFolder& folder, ProcessId process, pid_t parent) {
     case Role::kEtcd:
       return RunEtcdProcess(self);
     case Role::kCoordinator:
-      return RunCoordinatorProcess(self);
+      return RunCoordinatorProcess(self, folder);
     case Role::kWorker:
       return RunWorkerProcess(self);
   }

@@ -42,7 +42,12 @@ class Startup {
       co_await NoteEnded();
       const std::optional<ProcessId> starting = StartMissing();
       const std::optional<ProcessId> unready = starting ? starting : co_await FindUnready();
-      if (!unready) co_return;
+      if (!unready) {
+        // Asking takes time, in which a process may have ended.
+        const std::map<ProcessId, std::string> asked = running_;
+        if (!StartMissing() && running_ == asked) co_return;
+        continue;
+      }
       if (awaited.insert(*unready).second) {
         awaited_since = host_->Now();
       } else if (host_->Now() - awaited_since > kStallMax) {
@@ -95,23 +100,24 @@ class Startup {
       if (process.role == Role::kEtcd) {
         if (!co_await EtcdMemberVotes(etcd_.gateway, "https://" + address)) co_return process;
       } else if (process.role == Role::kCoordinator) {
-        Result<std::set<std::string>> heard = co_await Try(WorkersHeardBy(address));
+        Result<std::map<std::string, std::string>> heard = co_await Try(WorkersHeardBy(address));
         if (!heard.ok()) co_return process;
         for (const auto& [other, its_address] : running_) {
-          if (other.role == Role::kWorker && !heard.value().contains(its_address)) co_return other;
+          if (other.role == Role::kWorker && heard.value()[other.Name()] != its_address)
+            co_return other;
         }
       }
     }
     co_return std::nullopt;
   }
 
-  // By address, which tells a restarted worker from its predecessor.
-  Task<std::set<std::string>> WorkersHeardBy(const std::string& coordinator) {
+  // The address of each by its name. It tells a restarted worker from its predecessor.
+  Task<std::map<std::string, std::string>> WorkersHeardBy(const std::string& coordinator) {
     co_await Get(coordinator, "/readyz");
     const auto listing = nlohmann::json::parse(co_await Get(coordinator, "/v1/workers"));
-    std::set<std::string> addresses;
+    std::map<std::string, std::string> addresses;
     for (const nlohmann::json& worker : listing.at("workers")) {
-      if (worker.at("live")) addresses.insert(worker.at("address"));
+      if (worker.at("live")) addresses.emplace(worker.at("name"), worker.at("address"));
     }
     co_return addresses;
   }

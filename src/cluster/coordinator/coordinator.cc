@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/cleanup/chores.h"
+#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/fleet/machine_count.h"
 #include "runtime/base/bytes.h"
@@ -70,7 +71,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
   rpc.set_spare_max(4096);
   RpcServer server(host, options.secret, 0, [&host] { return host.UnixSeconds(); });
   Roster roster(host, server);
-  const Fleet fleet{host, rpc, roster};
+  Scheduler scheduler(host, roster);
+  const Fleet fleet{host, rpc, roster, scheduler};
   Catalog catalog(host, meta);
   Documents documents(fleet);
   Gatekeeper gatekeeper(host, catalog.teams, options.secret);
@@ -92,6 +94,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
   AddTeamRoutes(coordinator);
   AddWorkerRoutes(coordinator, presence);
   AddBackupRoutes(coordinator);
+  AddOrphanRoutes(coordinator);
 
   TaskGroup services(host);
   services.Spawn(roster.Run());
@@ -101,6 +104,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
   services.Spawn(ServeJobs(coordinator, board, presence));
   services.Spawn(ServeEvents(coordinator));
   services.Spawn(ServeGarbage(coordinator));
+  services.Spawn(KeepExchangingRevocations(coordinator));
   services.Spawn(ServeLoadApi(coordinator));
   services.Spawn(ServeReadApi(coordinator, board));
   services.Spawn(RunJanitor(coordinator, board, presence));

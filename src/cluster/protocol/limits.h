@@ -34,6 +34,8 @@ struct WorkerMemory {
   [[nodiscard]] constexpr uint64_t PullWindowBytesMax(uint64_t link_users) const {
     return std::max(PullWindowBytes(), std::min(total_bytes / 32, 8'000'000 / link_users));
   }
+  // Each thread has a stack and a decoder, outside the pools.
+  [[nodiscard]] constexpr uint64_t CoresMax() const { return total_bytes / 16'000'000; }
   // Frames being compressed at once, at 1 MB each. A lane stands idle while threads take turns.
   [[nodiscard]] constexpr uint64_t PackerLanes(uint64_t cores) const {
     return std::clamp<uint64_t>(total_bytes / (64 * kMiB), 1, cores == 1 ? 1 : 3 * cores);
@@ -49,13 +51,13 @@ struct WorkerMemory {
   }
   // A small worker needs all that it has for its tasks, and so has neither of the next two pools.
   [[nodiscard]] constexpr uint64_t AmpleBytes() const {
-    return total_bytes - std::min(total_bytes, 512 * kMiB);
+    return total_bytes - std::min(total_bytes, 256 * kMiB);
   }
   // Runs that are kept off the disk.
-  [[nodiscard]] constexpr uint64_t RunBytes() const { return AmpleBytes() / 5 * 3; }
+  [[nodiscard]] constexpr uint64_t RunBytes() const { return AmpleBytes() / 5 * 2; }
   // For partition tasks alone, so that order tasks may hold all other memory while they wait for
   // runs.
-  [[nodiscard]] constexpr uint64_t ScanBytes() const { return AmpleBytes() / 12; }
+  [[nodiscard]] constexpr uint64_t ScanBytes() const { return AmpleBytes() / 8; }
   // Records being loaded, partitioned, ordered or exported.
   [[nodiscard]] constexpr uint64_t WorkBytes() const {
     return total_bytes - (3 * FramePoolBytes()) - kProgramBytes - HeapBytes() - CrowdBytes() -

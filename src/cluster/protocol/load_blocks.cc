@@ -34,8 +34,11 @@ pb::Block DescribeBlock(const RecordBatch& batch) {
   pb::Block block;
   *block.mutable_digest() = ToMessage(digest);
   block.mutable_blob()->set_size(batch.bytes.size() + batch.sizes.size_bytes());
-  block.mutable_blob()->set_crc(Crc32(BytesOf(batch.sizes), Crc32(batch.bytes)));
   return block;
+}
+
+uint32_t PlainBlobCrc(const RecordBatch& batch) {
+  return Crc32(BytesOf(batch.sizes), Crc32(batch.bytes));
 }
 
 uint64_t CodedBlobBytesMax(const pb::Block& plain) {

@@ -25,8 +25,11 @@ inline constexpr uint64_t kUsualWindowBytes = 128 * kMiB;
 ReadLimits BlockLimits(WorkerMemory memory, uint64_t decoder_bytes_max);
 uint64_t BlockBlobBytesMax(WorkerMemory memory);
 
-// The batch's digest, and its blob's size and CRC.
+// The batch's digest, and the size of its blob if the records stay as they are.
 pb::Block DescribeBlock(const RecordBatch& batch);
+
+// The CRC of that blob.
+uint32_t PlainBlobCrc(const RecordBatch& batch);
 
 // The most that the blob of that block has once its records are coded.
 uint64_t CodedBlobBytesMax(const pb::Block& plain);

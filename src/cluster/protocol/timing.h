@@ -30,6 +30,9 @@ inline constexpr Duration kReviewInterval = 100ms;
 inline constexpr Duration kTaskCallPatience = 3s;
 inline constexpr Duration kTaskPauseMax = 1s;
 
+// The wait before trying again what has failed, or looking again for a change.
+inline constexpr Duration kPauseBeforeRetry = 200ms;
+
 // A job keeps off a worker for this long after a task has failed there.
 inline constexpr Duration kRestAfterFailure = 3s;
 

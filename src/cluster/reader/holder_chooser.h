@@ -4,12 +4,14 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "cluster/protocol/ids.h"
+#include "cluster/reader/pace.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
@@ -26,13 +28,21 @@ struct Holder {
 // A holder on the reader's machine comes first, since it costs no link anything. Other reads wait
 // for room in a window, and each place goes to the machine with the fewest reads under way. So
 // reads far ahead keep idle links busy, and a link that others crowd gets only what it alone has.
+// A holder that has lately been far slower than another is passed over for that one.
 class HolderChooser {
+  // What the reader has seen of one worker.
+  struct History {
+    std::optional<Instant> failed_at;
+    Pace small_reads;
+    Pace large_reads;
+  };
+
  public:
   // One read's wait for a holder, and then its place until it is destroyed.
   class Turn : public UnlinkingHook {
    public:
-    // Only a `large` read waits. `holders` must not be empty, and must outlast this.
-    Turn(HolderChooser& chooser, std::span<const Holder> holders, bool large);
+    // Only a large read waits. `holders` must not be empty, and must outlast this.
+    Turn(HolderChooser& chooser, std::span<const Holder> holders, size_t bytes);
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
     ~Turn();
@@ -50,10 +60,13 @@ class HolderChooser {
       const Holder* holder;
       bool near;
       size_t* reads;  // Under way on that link, or at that worker if it is near.
+      History* history;
+      Pace* pace;  // For reads like this one.
     };
 
     HolderChooser* chooser_;
     std::vector<Way> ways_;
+    size_t bytes_;
     bool large_;
     const Way* chosen_ = nullptr;
     Instant began_;
@@ -67,7 +80,7 @@ class HolderChooser {
   [[nodiscard]] Duration late_after() const { return call_times_.limit(); }
 
  private:
-  [[nodiscard]] const Turn::Way& BestWay(const Turn& turn) const;
+  [[nodiscard]] const Turn::Way& BestWay(const Turn& turn, Instant now) const;
   [[nodiscard]] bool Fits(const Turn::Way& way) const;
   void Start(Turn& turn, const Turn::Way& way);
   void StartWhatFits();
@@ -79,7 +92,7 @@ class HolderChooser {
   CallTimes call_times_;
   size_t in_window_ = 0;
   std::map<std::string, size_t> reads_;
-  std::map<WorkerId, Instant> failed_at_;
+  std::map<WorkerId, History> histories_;
   UnlinkingList<Turn> waiting_;  // Oldest first.
 };
 

@@ -10,20 +10,21 @@
 #include "cluster/store/failover.h"
 #include "cluster/store/record_reading.h"
 #include "cluster/store/remote_blobs.h"
+#include "cluster/store/segment_layout.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/offload_gate.h"
 
 namespace eshuf {
 namespace {
 
-// A trainer takes longer to get through so many than a rebuild does.
-constexpr int kSegmentsScouted = 8;
-
-// Smaller reads take about a round trip, whatever else is under way.
-constexpr size_t kLargeReadBytes = 128 * kKiB;
+// Spares are made for a whole epoch at about the same time, so a few segments speak for the rest.
+constexpr int kSegmentsWatched = 8;
 
 // So that the rows of a read take a sixteenth as much from the heap as its buffer has.
 constexpr size_t kBufferBytesPerRow = 16 * sizeof(SegmentRow);
+
+// On a busy machine, a thread that yields loses its share of the cores.
+constexpr double kIdleShareToYield = 0.25;
 
 // Decoding a byte takes at least as long as copying or checking four.
 Task<> Decode(Host& host, size_t bytes, std::function<void()> work) {
@@ -132,36 +133,19 @@ Task<> EpochReader::Persist(PlacedSegment& placed, std::function<Task<>()> attem
   co_await Retry([&] { return TryHolders(placed, attempt, std::exchange(again, true)); });
 }
 
-Task<> EpochReader::ReportLossesBetween(pb::LocateSegments from, pb::LocateSegments to) {
-  const std::optional<int> present = index_.At(from);
+Task<> EpochReader::ReportPlace(pb::LocateSegments place) {
+  const std::optional<int> present = index_.At(place);
   if (!present) co_return;
-  const int last = std::min(*present + kSegmentsScouted, index_.At(to).value_or(index_.size() - 1));
-  TaskGroup probes(host());
-  for (int index = *present + 1; index <= last; ++index) {
-    PlacedSegment placed = Place(index);
-    if (placed.live.size() > 1 || placed.segment.blob().holders().empty()) continue;
-    probes.Spawn(ReportIfLost(std::move(placed)));
-  }
-  co_await probes.Join();
-}
-
-Task<> EpochReader::ReportIfLost(PlacedSegment placed) {
-  if (!placed.live.empty()) {
-    if (WorkerId(placed.live.front().id()) == options_.worker) co_return;
-    if ((co_await Try(Probe(placed.live.front(), placed.segment.blob()))).ok()) co_return;
-  }
-  pb::LocateSegments place;
-  place.set_position(placed.first_position);
-  place.set_failed(true);
+  const auto lacks_spare = [this](int index) { return Place(index).live.size() < 2; };
+  const int end = std::min(*present + kSegmentsWatched, index_.size());
+  const bool at_risk = std::ranges::any_of(std::views::iota(*present, end), lacks_spare);
+  if (!at_risk && host().Now() >= doubt_until_) co_return;
+  place.set_position(index_.first_position(*present));
+  place.set_job(options_.job);
   place.set_early(true);
-  (void)co_await Try(LocateAfter(placed.page, std::move(place), placed));
-}
-
-Task<> EpochReader::Probe(const pb::Peer& holder, const pb::Blob& blob) {
-  RpcClient::Call call = co_await OpenRemoteBlob(*rpc_, holder, blob, 0, 1, kHolderSilenceMax);
-  char byte = 0;
-  co_await call->ReceiveFrame({&byte, 1});
-  call.Finish();
+  const uint64_t before = pages_;
+  Result<pb::SegmentPage> page = co_await Try(locator_(std::move(place)));
+  if (page.ok() && pages_ == before && PlaceOfPart(page.value())) SetPage(std::move(page.value()));
 }
 
 // Tells a coordinator that no holder gave the segment, and learns where it is now.
@@ -233,8 +217,7 @@ Task<> EpochReader::ReadBytes(PlacedSegment& placed, uint64_t offset, size_t siz
   if (!IsCoded(placed.segment)) co_return co_await ReadBlob(placed, offset, buffer.first(size));
   const pb::Segment segment = placed.segment;
   const uint64_t rows_max = buffer.size() / kBufferBytesPerRow;
-  const BlobRangeReader read_table =
-      std::bind_front(&TableCache::Read, &tables, BlobOf(placed), segment.blob().name());
+  const BlobRangeReader read_table = TableOf(placed, tables);
   while (size > 0) {
     const SegmentSlice slice = co_await FindBytes(segment, offset, size, rows_max, read_table);
     const uint64_t skip = offset - slice.offset;
@@ -256,6 +239,7 @@ Task<> EpochReader::ReadRecords(PlacedSegment& placed, std::span<const SegmentRo
   if (IsCoded(placed.segment)) {
     co_await Retry([&] { return FetchCodebook(codebook); });
     source.codebook = codebook.get();
+    source.yields = host().IdleShare() > kIdleShareToYield;
     if (source.scratch.size() < kDecodingScratchBytesMin) {
       spare.resize(kDecodingScratchBytesMin);
       source.scratch = spare;
@@ -272,6 +256,10 @@ BlobRangeReader EpochReader::BlobOf(PlacedSegment& placed) {
   return std::bind_front(&EpochReader::ReadBlob, this, std::ref(placed));
 }
 
+BlobRangeReader EpochReader::TableOf(PlacedSegment& placed, TableCache& tables) {
+  return std::bind_front(&TableCache::Read, &tables, BlobOf(placed), placed.segment.blob().name());
+}
+
 Task<> EpochReader::ReadBlob(PlacedSegment& placed, uint64_t offset, std::span<char> into) {
   Rest rest{.offset = offset, .into = into};
   co_await Persist(placed, [&] { return ReadFromAny(placed, rest); });
@@ -280,6 +268,17 @@ Task<> EpochReader::ReadBlob(PlacedSegment& placed, uint64_t offset, std::span<c
 Task<SegmentSlice> EpochReader::ReadRows(PlacedSegment& placed, uint64_t position, uint64_t count) {
   const pb::Segment segment = placed.segment;
   co_return co_await FindRecords(segment, position - placed.first_position, count, BlobOf(placed));
+}
+
+Task<SegmentSlice> EpochReader::ReadRows(PlacedSegment& placed, uint64_t position, uint64_t count,
+                                         TableCache& tables) {
+  const pb::Segment segment = placed.segment;
+  const uint64_t first = position - placed.first_position;
+  const uint64_t end =
+      std::min(RoundUp(first + count, kRecordsPerMark), segment.digest().records());
+  SegmentSlice slice = co_await FindRecords(segment, first, end - first, TableOf(placed, tables));
+  slice.rows.resize(count);
+  co_return slice;
 }
 
 // The holder whose turn it is comes first. Only the last hope is waited for long, and only once a
@@ -295,7 +294,7 @@ Task<> EpochReader::ReadFromAny(const PlacedSegment& placed, Rest& rest) {
   }
   std::optional<HolderChooser::Turn> turn;
   if (!holders.empty()) {
-    turn.emplace(chooser_, holders, rest.into.size() >= kLargeReadBytes);
+    turn.emplace(chooser_, holders, rest.into.size());
     const auto first = peers.begin() + (co_await turn->Await() - holders.data());
     std::rotate(peers.begin(), first, first + 1);
   }
@@ -309,6 +308,7 @@ Task<> EpochReader::ReadFromAny(const PlacedSegment& placed, Rest& rest) {
   };
   const Result<> read = co_await Try(failover.Run(read_from));
   if (turn) turn->Settle(read.ok() && failover.holders_failed() == 0);
+  if (failover.holders_failed() > 0) doubt_until_ = host().Now() + kDeadAfter + kReportInterval;
   // A lost copy is rebuilt, and an expired pass comes anew with the next page.
   if (!read.ok()) throw Error(ErrorKind::kUnavailable, "{}", read.error().what());
 }

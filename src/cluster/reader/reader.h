@@ -98,13 +98,18 @@ class EpochReader {
   // The rows of `count` of the segment's records, from the one at `position` on.
   Task<SegmentSlice> ReadRows(PlacedSegment& placed, uint64_t position, uint64_t count);
 
+  // The same for a stream. It fetches rows up to the next mark, which later steps find in `tables`.
+  Task<SegmentSlice> ReadRows(PlacedSegment& placed, uint64_t position, uint64_t count,
+                              TableCache& tables);
+
   // Repeats `attempt` on the segment's current holders until it throws no kUnavailable. An attempt
   // is also cancelled and begun anew when the segment turns out to have other live holders.
   Task<> Persist(PlacedSegment& placed, std::function<Task<>()> attempt);
 
-  // Tries the next few segments after `from`, as far as `to`, that have no second holder. If one
-  // fails, a coordinator is told, so that it can be rebuilt before it is needed. Never throws.
-  Task<> ReportLossesBetween(pb::LocateSegments from, pb::LocateSegments to);
+  // If the next segments from `place` on lack spares, or a holder has just failed, tells a
+  // coordinator where the reader is, so that lost ones are rebuilt before they are needed, and
+  // learns who is silent. Never throws.
+  Task<> ReportPlace(pb::LocateSegments place);
 
   [[nodiscard]] Host& host() const { return rpc_->host(); }
   Patience& patience() { return patience_; }
@@ -118,6 +123,7 @@ class EpochReader {
   };
 
   BlobRangeReader BlobOf(PlacedSegment& placed);
+  BlobRangeReader TableOf(PlacedSegment& placed, TableCache& tables);
   Task<> ReadBlob(PlacedSegment& placed, uint64_t offset, std::span<char> into);
   Task<> FetchCodebook(std::shared_ptr<const Codebook>& codebook);
   Task<> Retry(std::function<Task<>()> attempt);
@@ -125,8 +131,6 @@ class EpochReader {
   Task<> LocateAfter(uint64_t stale_page, pb::LocateSegments place, PlacedSegment& placed);
   [[nodiscard]] std::optional<int> PlaceOfPart(const pb::SegmentPage& part) const;
   [[nodiscard]] PlacedSegment Place(int index) const;
-  Task<> ReportIfLost(PlacedSegment placed);
-  Task<> Probe(const pb::Peer& holder, const pb::Blob& blob);
   Task<> Refresh(PlacedSegment& placed);
   Task<> TryHolders(PlacedSegment& placed, const std::function<Task<>()>& attempt, bool again);
   Task<> UntilMoved(PlacedSegment known, bool asks, std::optional<PlacedSegment>& moved);
@@ -141,6 +145,8 @@ class EpochReader {
   HolderChooser chooser_;
   Patience patience_;
   bool stored_anew_ = false;
+
+  Instant doubt_until_;  // By then, coordinators know whether a holder that has failed is dead.
 
   Semaphore asking_{1};
   uint64_t pages_ = 0;

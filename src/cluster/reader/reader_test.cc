@@ -83,8 +83,8 @@ class StoredEpoch : public testing::TestWithParam<Storage> {
     for (int range = 0; range < 100; ++range)
       AppendRange(*job_.mutable_coding(), 1 + (random_() % 300), (range + 1) % 3);
     const bool in_file = GetParam() == Storage::kCodedWithDictionariesInAFile;
-    codebook_ =
-        std::make_shared<Codebook>(job_.coding(), in_file ? disk_->CreateScratch() : nullptr);
+    const auto room = std::make_shared<std::atomic<int64_t>>(in_file ? 0 : kMiB);
+    codebook_ = std::make_shared<Codebook>(job_.coding(), room, *disk_);
     for (const Dictionary& dictionary : dictionaries_) codebook_->Add(dictionary.bytes());
   }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/protocol/coding.h"
+#include "cluster/reader/timing.h"
 #include "records/format/manifest.h"
 #include "records/order/shards.h"
 #include "records/output/shard_writer.h"
@@ -17,8 +18,6 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kScoutingInterval = 1s;
-
 // Lanes take steps in order, fetch them side by side, and deliver them in order.
 class Pipeline {
  public:
@@ -28,6 +27,7 @@ class Pipeline {
       : reader_(&reader), taken_(begin), delivered_(begin), end_(end), sink_(std::move(sink)) {}
 
   Task<> Run(Lanes lanes, Step step) {
+    take_crcs_ = lanes.take_crcs;
     const size_t lane_bytes = lanes.memory.size() / lanes.count;
     const auto run_lane = [&](size_t lane) {
       return RunLane(lanes.memory.subspan(lane * lane_bytes, lane_bytes), step, lanes.enough);
@@ -51,7 +51,9 @@ class Pipeline {
     co_await reader_->ReadBytes(placed, offset, size, buffer, tables_);
     buffer = buffer.first(size);
     Portion portion{.bytes = View(buffer)};
-    co_await MoveBytes(reader_->host(), buffer.size(), [&] { portion.crc = Crc32(portion.bytes); });
+    if (take_crcs_) {
+      co_await MoveBytes(reader_->host(), size, [&] { portion.crc = Crc32(portion.bytes); });
+    }
     co_await TurnOf(begin);
     co_await sink_(portion);
     PassTurn(buffer.size());
@@ -62,7 +64,7 @@ class Pipeline {
     PlacedSegment placed = co_await reader_->AtPosition(begin);
     if (taken_ != begin) co_return;  // Another lane took this step meanwhile.
     taken_ = std::min({end_, placed.end_position(), begin + RecordsPerStep(placed, buffer)});
-    const SegmentSlice slice = co_await reader_->ReadRows(placed, begin, taken_ - begin);
+    const SegmentSlice slice = co_await reader_->ReadRows(placed, begin, taken_ - begin, tables_);
 
     uint64_t offset = 0;
     const uint64_t end = slice.bytes();
@@ -82,14 +84,11 @@ class Pipeline {
 
  private:
   Task<> Scout(bool by_bytes) {
-    const auto place = [by_bytes](uint64_t where) {
-      pb::LocateSegments place;
-      by_bytes ? place.set_byte(where) : place.set_position(where);
-      return place;
-    };
     while (true) {
-      co_await reader_->host().Sleep(kScoutingInterval);
-      if (taken_ < end_) co_await reader_->ReportLossesBetween(place(taken_), place(end_ - 1));
+      co_await reader_->host().Sleep(kReportInterval);
+      pb::LocateSegments place;
+      by_bytes ? place.set_byte(taken_) : place.set_position(taken_);
+      if (taken_ < end_) co_await reader_->ReportPlace(std::move(place));
     }
   }
 
@@ -128,6 +127,7 @@ class Pipeline {
   uint64_t delivered_;
   uint64_t end_;
   PortionSink sink_;
+  bool take_crcs_ = false;
   OffloadGate gate_{reader_->host()};
   Signal turn_;
   TableCache tables_;
@@ -154,9 +154,8 @@ Task<> StreamRecords(EpochReader& reader, uint64_t begin, uint64_t end, Lanes la
   co_await pipeline.Run(lanes, &Pipeline::StepOfRecords);
 }
 
-Task<pb::WrittenShard> CopyShard(EpochReader& reader, const pb::ShardTarget& target,
-                                 unsigned threads, Lanes lanes,
-                                 std::function<void(uint64_t)> progress) {
+Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned threads, Lanes lanes,
+                 std::function<void(uint64_t)> progress, ShardCommitter commit) {
   Host& host = reader.host();
   const pb::OutputPlan& plan = target.plan();
   std::unique_ptr<ShardWriter> writer;
@@ -172,17 +171,16 @@ Task<pb::WrittenShard> CopyShard(EpochReader& reader, const pb::ShardTarget& tar
       StreamRecords(reader, ShardStart(plan.records(), target.shard(), plan.shards()),
                     ShardStart(plan.records(), target.shard() + 1, plan.shards()), lanes, sink));
 
-  pb::WrittenShard written;
   co_await host.Offload([&] {
     const std::unique_ptr<ShardWriter> ending = std::move(writer);  // Giving up blocks too.
-    if (copied.ok()) written = ending->Finish();
+    copied.ThrowIfFailed();
+    const pb::WrittenShard written = ending->End();
+    if (written.bytes() != target.bytes() || written.crc32() != target.crc32()) {
+      throw Error(ErrorKind::kCorrupt, "{} differs from the manifest",
+                  ShardName(plan.format(), target.shard()));
+    }
+    commit(written, ending->file());
   });
-  copied.ThrowIfFailed();
-  if (written.bytes() != target.bytes() || written.crc32() != target.crc32()) {
-    throw Error(ErrorKind::kCorrupt, "{} differs from the manifest",
-                ShardName(plan.format(), target.shard()));
-  }
-  co_return written;
 }
 
 }  // namespace eshuf

@@ -12,6 +12,7 @@
 #include "cluster/protocol/export_requests.pb.h"
 #include "cluster/reader/reader.h"
 #include "cluster/store/segment.h"
+#include "records/files/storage.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
@@ -21,7 +22,7 @@ namespace eshuf {
 struct Portion {
   std::string_view bytes;
   std::span<const SegmentRow> rows;
-  uint32_t crc = 0;  // Of the bytes, from StreamBytes alone.
+  uint32_t crc = 0;  // Of the bytes, if the lanes of StreamBytes take it.
 
   [[nodiscard]] std::vector<uint32_t> Sizes() const;  // Of the rows' records.
 };
@@ -36,6 +37,8 @@ struct Lanes {
 
   // If this is set and says yes, nothing more is asked for, and the stream ends with what was.
   std::function<bool()> enough = nullptr;
+
+  bool take_crcs = false;
 };
 
 // Delivers record bytes [begin, end), without rows.
@@ -46,10 +49,12 @@ Task<> StreamBytes(EpochReader& reader, uint64_t begin, uint64_t end, Lanes lane
 Task<> StreamRecords(EpochReader& reader, uint64_t begin, uint64_t end, Lanes lanes,
                      PortionSink sink);
 
+// Makes a shard's file appear. It may block.
+using ShardCommitter = std::function<void(const pb::WrittenShard&, FileWriter&)>;
+
 // Writes one shard's file, compressing on `threads`, and tells `progress` the size of each portion.
-// Throws kCorrupt if the file differs from the manifest.
-Task<pb::WrittenShard> CopyShard(EpochReader& reader, const pb::ShardTarget& target,
-                                 unsigned threads, Lanes lanes,
-                                 std::function<void(uint64_t)> progress);
+// Throws kCorrupt, and commits nothing, if the file differs from the manifest.
+Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned threads, Lanes lanes,
+                 std::function<void(uint64_t)> progress, ShardCommitter commit);
 
 }  // namespace eshuf

@@ -15,6 +15,9 @@ inline constexpr Duration kSoleHolderSilenceMax = 500ms;
 // How often a read that has failed asks whether its segment has other holders by now.
 inline constexpr Duration kAskingInterval = 250ms;
 
+// How often a reader whose next segments are at risk tells a coordinator where it is.
+inline constexpr Duration kReportInterval = 2s;
+
 // A read fails after this long without progress, unless the user says otherwise.
 inline constexpr Duration kReadPatienceDefault = 120s;
 

@@ -1,14 +1,17 @@
 // A blob is the file blobs/OWNER/NAME: its bytes, then for each page the CRC-32 of all bytes
 // up to the page's end, then the trailer. One pass thus gives the checksum of every page, of every
-// prefix and of the whole.
+// prefix and of the whole. In version 3 those bytes are a weave of the blob's; see weave.h.
 #include "cluster/store/blob_store.h"
 
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <functional>
 #include <optional>
 #include <utility>
 
+#include "cluster/store/weave.h"
+#include "records/order/digest.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/error.h"
@@ -19,10 +22,13 @@ namespace {
 constexpr const char* kBlobs = "blobs";
 constexpr const char* kDrafts = "drafts";
 constexpr uint32_t kMagic = 0x32425345;  // "ESB2", where 2 is the version.
+constexpr uint32_t kMagicOfWoven =
+    0x33575345;  // "ESW3", so that no flipped bit turns one into another.
 constexpr uint32_t kMagicOfVersion1 = 0x31425345;
 constexpr uint64_t kPageBytesOfVersion1 = 64 * kKiB;
 constexpr size_t kNameBytesMax = 128;
 constexpr size_t kStepBytes = 256 * kKiB;  // Checked while it is still in the cache.
+constexpr uint64_t kAnnouncedBytesMax = 2 * kMiB;
 
 struct Trailer {
   uint64_t size;
@@ -51,7 +57,8 @@ std::optional<Trailer> ReadTrailer(File& file) {
   file.Read(file_size - sizeof trailer, WritableBytesOf(std::span(&trailer, 1)));
   const uint64_t expected =
       trailer.size + (4 * DivideUp(trailer.size, trailer.page_bytes())) + sizeof trailer;
-  const bool known = trailer.magic == kMagic || trailer.magic == kMagicOfVersion1;
+  const bool known = trailer.magic == kMagic || trailer.magic == kMagicOfVersion1 ||
+                     trailer.magic == kMagicOfWoven;
   if (!known || expected != file_size) return std::nullopt;
   if (trailer.size == 0) return trailer;
   uint32_t last_crc = 0;
@@ -67,17 +74,24 @@ void EvictIfLarge(File& file, uint64_t size) {
 
 }  // namespace
 
+uint64_t HashOfBlobName(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
+
 BlobWriter::BlobWriter(BlobStore& store, OwnerId owner, std::string name)
-    : store_(&store),
-      path_(PathOf(owner, name)),
-      draft_path_(fmt::format("{}/{}", kDrafts, store.drafts_made_++)),
-      file_(store.disk_->Create(draft_path_)) {
+    : store_(&store), path_(PathOf(owner, name)), draft_path_(store.BeginDraft()) {
+  try {
+    file_ = store.disk_->Create(draft_path_);
+  } catch (...) {
+    store.EndDraft(draft_path_);
+    throw;
+  }
   blob_.set_owner(owner);
   blob_.set_name(std::move(name));
 }
 
 BlobWriter::~BlobWriter() {
-  if (!draft_path_.empty()) store_->disk_->Discard(draft_path_);  // Or else the next start does.
+  if (draft_path_.empty()) return;
+  store_->disk_->Discard(draft_path_);
+  store_->EndDraft(draft_path_);
 }
 
 void BlobWriter::Append(std::string_view bytes) {
@@ -98,35 +112,88 @@ void BlobWriter::Rename(std::string name) {
   blob_.set_name(std::move(name));
 }
 
-void BlobWriter::Commit() {
-  std::string tail(BytesOf(std::span(page_crcs_)));
-  AppendAs(tail, Trailer{.size = blob_.size(), .crc = blob_.crc(), .magic = kMagic});
+void BlobWriter::Commit() { CommitAs(kMagic); }
+
+void BlobWriter::CommitWoven(WeaveWriter& weave) {
+  Append(weave.Finish(blob_.size()));
+  CommitAs(kMagicOfWoven);
+}
+
+void BlobWriter::CommitAs(uint32_t magic) {
+  std::string tail;
+  for (const uint32_t crc : std::exchange(page_crcs_, {})) AppendAs(tail, crc);
+  AppendAs(tail, Trailer{.size = blob_.size(), .crc = blob_.crc(), .magic = magic});
   file_->Write(blob_.size(), tail);
   file_->Sync();
   Disk& disk = *store_->disk_;
   disk.MakeFolder(FolderOf(OwnerId(blob_.owner())));
   store_->permits_.Revoke(OwnerId(blob_.owner()));
+  ++store_->names_unsynced_;
   {
     const std::scoped_lock lock(store_->replacing_);
     disk.Rename(draft_path_, path_);
     ++store_->CommitsTo(path_);
   }
-  draft_path_.clear();
+  store_->EndDraft(std::exchange(draft_path_, ""));
+  store_->ForgetFailures(path_);
   store_->SyncNames(OwnerId(blob_.owner()));
+  --store_->names_unsynced_;
 }
 
 void BlobWriter::Evict() { EvictIfLarge(*file_, blob_.size()); }
 
-BlobReader::BlobReader(BlobStore& store, const pb::Blob& blob)
-    : store_(&store),
-      path_(PathOf(OwnerId(blob.owner()), blob.name())),
-      commits_(store.CommitsTo(path_)),
-      size_(blob.size()),
-      file_(store.disk_->Open(path_)) {
-  const std::optional<Trailer> trailer = ReadTrailer(*file_);
+void BlobReader::UseFile(const auto& use) {
+  try {
+    use();
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kNotFound) throw;
+    store_->SetAside(path_, commits_, error);
+  }
+}
+
+void BlobReader::ReadFile(uint64_t offset, std::span<char> into) {
+  UseFile([&] { file_->Read(offset, into); });
+}
+
+BlobReader::BlobReader(BlobStore& store, std::string path)
+    : store_(&store), path_(std::move(path)), commits_(store.CommitsTo(path_)) {
+  std::optional<Trailer> trailer;
+  UseFile([&] {
+    file_ = store.disk_->Open(path_);
+    trailer = ReadTrailer(*file_);
+  });
   if (!trailer) Damaged();
+  size_ = trailer->size;
+  crc_ = trailer->crc;
   page_bytes_ = trailer->page_bytes();
-  if (trailer->size != blob.size() || trailer->crc != blob.crc()) {
+  if (trailer->magic != kMagicOfWoven) return;
+  const auto expect = std::bind_front(&File::Expect, file_.get());
+  weave_ = std::make_unique<WeaveReader>(WeaveReader::Source{
+      .size = size_, .read = std::bind_front(&BlobReader::ReadChecked, this), .expect = expect});
+}
+
+BlobReader::~BlobReader() = default;
+
+uint64_t BlobReader::BlobSize() const { return weave_ ? weave_->size() : size_; }
+
+uint32_t BlobReader::BlobCrc() const { return weave_ ? weave_->crc() : crc_; }
+
+void BlobReader::RequireWithin(uint64_t offset, uint64_t size) const {
+  if (offset > BlobSize() || size > BlobSize() - offset) {
+    throw Error(ErrorKind::kInvalid, "{} ends at byte {}", path_, BlobSize());
+  }
+}
+
+void BlobReader::ExpectScatteredReads() { file_->ExpectScatteredReads(); }
+
+void BlobReader::ExpectReadsUpTo(uint64_t end) {
+  ExpectScatteredReads();
+  expected_end_ = std::min(end, BlobSize());
+}
+
+BlobReader::BlobReader(BlobStore& store, const pb::Blob& blob)
+    : BlobReader(store, PathOf(OwnerId(blob.owner()), blob.name())) {
+  if (BlobSize() != blob.size() || BlobCrc() != blob.crc()) {
     throw Error(ErrorKind::kNotFound, "{} holds other bytes than those asked for", path_);
   }
 }
@@ -135,8 +202,17 @@ void BlobReader::Damaged() { store_->DropDamaged(path_, commits_); }
 
 uint32_t BlobReader::CrcBeforePage(uint64_t page) {
   uint32_t crc = 0;
-  if (page > 0) file_->Read(size_ + (4 * (page - 1)), WritableBytesOf(std::span(&crc, 1)));
+  if (page > 0) ReadFile(size_ + (4 * (page - 1)), WritableBytesOf(std::span(&crc, 1)));
   return crc;
+}
+
+// One call to the kernel costs more than the checksums between the two.
+std::pair<uint32_t, uint32_t> BlobReader::CrcsBeforePages(uint64_t first, uint64_t last) {
+  std::array<uint32_t, 256> crcs;
+  const uint64_t count = last - first + 1;
+  if (first == 0 || count > crcs.size()) return {CrcBeforePage(first), CrcBeforePage(last)};
+  ReadFile(size_ + (4 * (first - 1)), WritableBytesOf(std::span(crcs).first(count)));
+  return {crcs[0], crcs[count - 1]};
 }
 
 // Pages that are wanted only in part are read whole, but only to check them.
@@ -144,38 +220,47 @@ uint32_t BlobReader::CrcOver(uint64_t begin, uint64_t end, uint32_t crc) {
   std::array<char, 16 * kKiB> buffer;
   for (; begin < end; begin += buffer.size()) {
     const auto part = std::span(buffer).first(std::min<uint64_t>(buffer.size(), end - begin));
-    file_->Read(begin, part);
+    ReadFile(begin, part);
     crc = Crc32(View(part), crc);
   }
   return crc;
 }
 
 uint32_t BlobReader::ReadChecked(uint64_t offset, std::span<char> into) {
-  if (offset > size_ || into.size() > size_ - offset) {
-    throw Error(ErrorKind::kInvalid, "{} ends at byte {}", path_, size_);
-  }
   const uint64_t first_page = offset / page_bytes_;
   const uint64_t end = offset + into.size();
   const uint64_t end_page = DivideUp(end, page_bytes_);
-  const uint32_t before = CrcOver(first_page * page_bytes_, offset, CrcBeforePage(first_page));
-  uint32_t crc = before;
+  const auto [at_begin, at_end] = CrcsBeforePages(first_page, end_page);
+  uint32_t crc = CrcOver(first_page * page_bytes_, offset, at_begin);
   for (size_t done = 0; done < into.size(); done += kStepBytes) {
     const std::span<char> step = into.subspan(done, std::min(kStepBytes, into.size() - done));
-    file_->Read(offset + done, step);
+    ReadFile(offset + done, step);
     crc = Crc32(View(step), crc);
   }
-  if (CrcOver(end, std::min(end_page * page_bytes_, size_), crc) != CrcBeforePage(end_page)) {
-    Damaged();
-  }
+  if (CrcOver(end, std::min(end_page * page_bytes_, size_), crc) != at_end) Damaged();
   return crc;
 }
 
-void BlobReader::Read(uint64_t offset, std::span<char> into) { ReadChecked(offset, into); }
+void BlobReader::Read(uint64_t offset, std::span<char> into) {
+  RequireWithin(offset, into.size());
+  uint64_t announced_end = announced_end_;
+  if (offset < expected_end_ && offset + into.size() > announced_end) {
+    const uint64_t size = std::min(expected_end_ - offset, kAnnouncedBytesMax);
+    weave_ ? weave_->Expect(offset, size) : file_->Expect(offset, size);
+    announced_end = offset + size;
+  }
+  if (weave_) {
+    weave_->Read(offset, into);
+  } else {
+    ReadChecked(offset, into);
+  }
+  announced_end_ = announced_end;  // A call that could not wait has given no hint.
+}
 
 void BlobReader::ReadCheckingEveryPage(uint64_t offset, std::span<char> into) {
   std::vector<uint32_t> crcs(DivideUp(into.size(), page_bytes_));
-  file_->Read(size_ + (4 * (offset / page_bytes_)), WritableBytesOf(std::span(crcs)));
-  file_->Read(offset, into);
+  ReadFile(size_ + (4 * (offset / page_bytes_)), WritableBytesOf(std::span(crcs)));
+  ReadFile(offset, into);
   uint32_t crc = CrcBeforePage(offset / page_bytes_);
   for (size_t page = 0; page < crcs.size(); ++page) {
     crc = Crc32(View(into).substr(page * page_bytes_, page_bytes_), crc);
@@ -184,6 +269,8 @@ void BlobReader::ReadCheckingEveryPage(uint64_t offset, std::span<char> into) {
 }
 
 uint32_t BlobReader::PrefixCrc(uint64_t size) {
+  RequireWithin(0, size);
+  if (weave_) return weave_->PrefixCrc(size);
   if (size == 0) return 0;
   char last = 0;
   return ReadChecked(size - 1, {&last, 1});
@@ -201,7 +288,26 @@ BlobStore::BlobStore(Disk& disk) : disk_(&disk) {
   disk.SyncFolder(kBlobs);
 }
 
+std::string BlobStore::BeginDraft() {
+  const std::scoped_lock lock(notes_mutex_);
+  return *drafts_.insert(fmt::format("{}/{}", kDrafts, drafts_made_++)).first;
+}
+
+void BlobStore::EndDraft(const std::string& path) {
+  const std::scoped_lock lock(notes_mutex_);
+  drafts_.erase(path);
+}
+
+void BlobStore::DropOldDrafts() {
+  for (const std::string& name : disk_->List(kDrafts)) {
+    const std::string path = fmt::format("{}/{}", kDrafts, name);
+    if (const std::scoped_lock lock(notes_mutex_); drafts_.contains(path)) continue;
+    disk_->Remove(path);
+  }
+}
+
 void BlobStore::SyncNames(OwnerId owner) {
+  if (names_unsynced_ == 0) return;
   disk_->SyncFolder(FolderOf(owner));
   disk_->SyncFolder(kBlobs);
 }
@@ -216,35 +322,46 @@ std::vector<OwnerId> BlobStore::Owners() {
 
 std::vector<std::string> BlobStore::Names(OwnerId owner) { return disk_->List(FolderOf(owner)); }
 
-void BlobStore::RemoveOwner(OwnerId owner) { disk_->Remove(FolderOf(owner)); }
+uint64_t BlobStore::NameSum(OwnerId owner) {
+  const std::string folder = FolderOf(owner) + "/";
+  uint64_t sum = 0;
+  for (const std::string& name : Names(owner)) {
+    sum += HashOfBlobName(name) + (IsSetAside(folder + name) ? 1 : 0);
+  }
+  return sum;
+}
+
+void BlobStore::RemoveOwner(OwnerId owner) {
+  disk_->Remove(FolderOf(owner));
+  ForgetFailures(FolderOf(owner));
+}
 
 void BlobStore::Remove(OwnerId owner, const std::string& name) {
   disk_->Remove(PathOf(owner, name));
+  ForgetFailures(PathOf(owner, name));
 }
 
 pb::Blob BlobStore::Describe(OwnerId owner, const std::string& name) {
-  const std::string path = PathOf(owner, name);
-  const uint32_t commits = CommitsTo(path);
-  const std::optional<Trailer> trailer = ReadTrailer(*disk_->Open(path));
-  if (!trailer) DropDamaged(path, commits);
+  const BlobReader reader(*this, PathOf(owner, name));
+  if (IsSetAside(reader.path_)) Scrub(owner, name);
   pb::Blob blob;
   blob.set_owner(owner);
   blob.set_name(name);
-  blob.set_size(trailer->size);
-  blob.set_crc(trailer->crc);
+  blob.set_size(reader.BlobSize());
+  blob.set_crc(reader.BlobCrc());
   return blob;
 }
 
 uint64_t BlobStore::Scrub(OwnerId owner, const std::string& name) {
-  const pb::Blob blob = Describe(owner, name);
-  BlobReader reader(*this, blob);
+  BlobReader reader(*this, PathOf(owner, name));
   std::array<char, kPageBytesOfVersion1> buffer;
-  for (uint64_t done = 0; done < blob.size(); done += buffer.size()) {
+  for (uint64_t done = 0; done < reader.size_; done += buffer.size()) {
     const auto part =
-        std::span(buffer).first(std::min<uint64_t>(buffer.size(), blob.size() - done));
+        std::span(buffer).first(std::min<uint64_t>(buffer.size(), reader.size_ - done));
     reader.ReadCheckingEveryPage(done, part);
   }
-  return blob.size();
+  ForgetFailures(reader.path_);
+  return reader.size_;
 }
 
 void BlobStore::Confirm(const pb::Blob& blob) {
@@ -259,11 +376,42 @@ std::atomic<uint32_t>& BlobStore::CommitsTo(const std::string& path) {
 }
 
 void BlobStore::DropDamaged(const std::string& path, uint32_t commits) {
+  const Error damage(ErrorKind::kCorrupt, "{} was damaged on disk", path);
   if (const std::scoped_lock lock(replacing_); CommitsTo(path) == commits) {
+    try {
+      disk_->Remove(path);
+    } catch (const Error&) {
+      SetAside(path, commits, damage);
+    }
+    ForgetFailures(path);
     ++blobs_damaged_;
-    disk_->Remove(path);
   }
-  throw Error(ErrorKind::kCorrupt, "{} was damaged on disk", path);
+  throw Error(damage);
+}
+
+void BlobStore::SetAside(const std::string& path, uint32_t commits, const Error& cause) {
+  const std::scoped_lock lock(notes_mutex_);
+  if (CommitsTo(path) == commits && aside_.insert(path).second) {
+    ++blobs_damaged_;
+    last_failure_ = cause.what();
+  }
+  throw Error(ErrorKind::kCorrupt, "{}", cause.what());
+}
+
+bool BlobStore::IsSetAside(const std::string& path) {
+  const std::scoped_lock lock(notes_mutex_);
+  return aside_.contains(path);
+}
+
+void BlobStore::ForgetFailures(const std::string& path) {
+  const std::scoped_lock lock(notes_mutex_);
+  aside_.erase(path);
+  aside_.erase(aside_.lower_bound(path + '/'), aside_.lower_bound(path + char{'/' + 1}));
+}
+
+std::string BlobStore::ReadFailure() {
+  const std::scoped_lock lock(notes_mutex_);
+  return aside_.empty() ? "" : last_failure_;
 }
 
 }  // namespace eshuf

@@ -4,17 +4,21 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"
 #include "cluster/store/deletion_permits.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/error.h"
 #include "runtime/io/disk.h"
 
 namespace eshuf {
@@ -23,7 +27,12 @@ namespace eshuf {
 // Blobs of version 1 have larger pages.
 inline constexpr uint64_t kPageBytes = 4 * kKiB;
 
+// What a readable blob adds to BlobStore::NameSum.
+uint64_t HashOfBlobName(std::string_view name);
+
 class BlobStore;
+class WeaveReader;
+class WeaveWriter;
 
 // A blob that does not exist until Commit. Destroying the writer before that leaves nothing.
 class BlobWriter {
@@ -44,23 +53,33 @@ class BlobWriter {
   // When this returns, the blob survives a power loss.
   void Commit();
 
-  // After Commit, for a blob that will not be read soon. See File::Evict.
+  // Instead of Commit, if what was appended are the strands of this weave. See weave.h.
+  void CommitWoven(WeaveWriter& weave);
+
+  // For a blob that will not be read soon. See File::Evict.
   void Evict();
 
  private:
+  void CommitAs(uint32_t magic);
+
   BlobStore* store_;
   pb::Blob blob_;
   std::string path_;
   std::string draft_path_;
   std::unique_ptr<File> file_;
-  std::vector<uint32_t> page_crcs_;
+  std::deque<uint32_t> page_crcs_;
 };
 
-// A damaged blob throws kCorrupt and is dropped from the store, so that it gets copied anew.
+// A damaged blob throws kCorrupt, and gets copied anew. One with wrong bytes is dropped from the
+// store. One that the disk fails to read is only set aside, since that may pass, and be so of every
+// copy at once.
 class BlobReader {
  public:
   // Throws kNotFound unless the store has a blob with this owner, name, size and CRC.
   BlobReader(BlobStore& store, const pb::Blob& blob);
+  BlobReader(const BlobReader&) = delete;
+  BlobReader& operator=(const BlobReader&) = delete;
+  ~BlobReader();
 
   // Fills `into` with checked bytes. Throws kInvalid if they pass the blob's end.
   void Read(uint64_t offset, std::span<char> into);
@@ -70,13 +89,30 @@ class BlobReader {
 
   [[nodiscard]] uint64_t page_bytes() const { return page_bytes_; }
 
-  void ExpectScatteredReads() { file_->ExpectScatteredReads(); }
+  // Then neighbouring records lie far apart on disk, and the reader keeps pages itself.
+  [[nodiscard]] bool woven() const { return weave_ != nullptr; }
+
+  void ExpectScatteredReads();
+
+  // A hint that the next reads go through the blob up to here, and no further. The disk then gets a
+  // few large requests at once, however small those reads are.
+  void ExpectReadsUpTo(uint64_t end);
 
   // For a blob that will not be read again soon.
   void Evict();
 
  private:
   friend BlobStore;
+
+  BlobReader(BlobStore& store, std::string path);
+
+  [[nodiscard]] uint64_t BlobSize() const;
+  [[nodiscard]] uint32_t BlobCrc() const;
+  void RequireWithin(uint64_t offset, uint64_t size) const;
+
+  // Sets the blob aside if `use` of its file fails.
+  void UseFile(const auto& use);
+  void ReadFile(uint64_t offset, std::span<char> into);
 
   // For whole pages. Other reads look only at the checksums at their two ends.
   void ReadCheckingEveryPage(uint64_t offset, std::span<char> into);
@@ -85,20 +121,28 @@ class BlobReader {
   uint32_t ReadChecked(uint64_t offset, std::span<char> into);
   uint32_t CrcOver(uint64_t begin, uint64_t end, uint32_t crc);
   uint32_t CrcBeforePage(uint64_t page);
+  std::pair<uint32_t, uint32_t> CrcsBeforePages(uint64_t first, uint64_t last);
   [[noreturn]] void Damaged();
 
   BlobStore* store_;
   std::string path_;
-  uint32_t commits_;  // To its path, before the file was opened.
-  uint64_t size_;
+  uint32_t commits_;   // To its path, before the file was opened.
+  uint64_t size_ = 0;  // Of the bytes as they lie in the file. So is the CRC.
+  uint32_t crc_ = 0;
   uint64_t page_bytes_ = kPageBytes;
   std::unique_ptr<File> file_;
+  std::unique_ptr<WeaveReader> weave_;  // Null if those bytes are the blob's.
+  uint64_t expected_end_ = 0;
+  uint64_t announced_end_ = 0;  // To the disk.
 };
 
 class BlobStore {
  public:
   // Drops the drafts that a crash left behind.
   explicit BlobStore(Disk& disk);
+
+  // Removes the drafts that could not be discarded, as on a disk that was read-only then.
+  void DropOldDrafts();
 
   std::vector<OwnerId> Owners();
   std::vector<std::string> Names(OwnerId owner);
@@ -111,8 +155,12 @@ class BlobStore {
   // Makes sure that a whole, synced copy is here. Throws as BlobReader does.
   void Confirm(const pb::Blob& blob);
 
-  // The size and CRC of a stored blob. Throws as BlobReader does.
+  // The size and CRC of a stored blob. One that was set aside must first be read whole. Throws as
+  // BlobReader does.
   pb::Blob Describe(OwnerId owner, const std::string& name);
+
+  // Changes whenever a blob of the owner comes, goes or is set aside. 0 if it has none.
+  uint64_t NameSum(OwnerId owner);
 
   // Makes sure that the owner's blobs, even one still being committed, survive a power loss.
   void SyncNames(OwnerId owner);
@@ -122,9 +170,15 @@ class BlobStore {
 
   [[nodiscard]] uint64_t blobs_damaged() const { return blobs_damaged_; }
 
+  // Why a blob was last set aside. Empty if none still is.
+  std::string ReadFailure();
+
  private:
   friend BlobWriter;
   friend BlobReader;
+
+  std::string BeginDraft();
+  void EndDraft(const std::string& path);
 
   // It counts those to some other paths too.
   std::atomic<uint32_t>& CommitsTo(const std::string& path);
@@ -132,11 +186,20 @@ class BlobStore {
   // Spares the file if a good copy may have taken the path since it had that many commits.
   [[noreturn]] void DropDamaged(const std::string& path, uint32_t commits);
 
+  [[noreturn]] void SetAside(const std::string& path, uint32_t commits, const Error& cause);
+  bool IsSetAside(const std::string& path);
+  void ForgetFailures(const std::string& path);  // With all below it.
+
   Disk* disk_;
   DeletionPermits permits_;
   std::mutex replacing_;  // Held to commit a blob, or to drop a damaged one.
   std::array<std::atomic<uint32_t>, 512> commits_{};
-  std::atomic<uint64_t> drafts_made_ = 0;
+  std::atomic<uint64_t> names_unsynced_ = 0;  // By commits that are under way, or have failed.
+  std::mutex notes_mutex_;       // For the next four. Never held while the disk is called.
+  std::set<std::string> aside_;  // Their paths.
+  std::string last_failure_;
+  std::set<std::string> drafts_;  // Of the writers that there are.
+  uint64_t drafts_made_ = 0;
   std::atomic<uint64_t> blobs_damaged_ = 0;
 };
 

@@ -13,39 +13,43 @@
 
 namespace eshuf {
 
+// The memory that is left for the dictionaries of all of a process's codebooks.
+using DictionaryRoom = std::shared_ptr<std::atomic<int64_t>>;
+
+// A dictionary that codebooks share. It is in memory if there was room when it was added, or at a
+// later use. Until then it is in a file, and in memory only while it is used.
+class KeptDictionary;
+
+// Whether its file has failed a checksum, so that it must be fetched again.
+bool IsDamaged(const KeptDictionary& dictionary);
+
 // Calls block. Once its dictionaries have been added, threads may share it.
 class Codebook {
  public:
-  // With a `file`, the dictionaries are kept there, and each is in memory only while it is used.
-  explicit Codebook(pb::Coding coding, std::unique_ptr<File> file = nullptr);
+  // All dictionaries stay in memory.
+  explicit Codebook(pb::Coding coding);
 
-  void Add(std::string_view dictionary);
+  // Those that find no room go to a scratch file on `disk`.
+  Codebook(pb::Coding coding, DictionaryRoom room, Disk& disk);
 
-  [[nodiscard]] size_t size() const { return ready_.size() + filed_.size(); }
+  std::shared_ptr<KeptDictionary> Add(std::string_view dictionary);
+  void Share(std::shared_ptr<KeptDictionary> dictionary);  // As Add, and it does not block.
+
+  [[nodiscard]] size_t size() const { return dictionaries_.size(); }
   [[nodiscard]] const pb::Coding& coding() const { return coding_; }
+  [[nodiscard]] bool damaged() const;
 
   // For a dictionary as DictionaryOf counts them. Throws kCorrupt if there is none, and
-  // kUnavailable if the file is damaged.
+  // kUnavailable if its file is damaged.
   [[nodiscard]] Decompressor Open(uint32_t dictionary) const;
 
-  [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
-
-  // Whether the file has failed a checksum, so that the dictionaries must be fetched again.
-  [[nodiscard]] bool damaged() const { return damaged_; }
-
  private:
-  struct Filed {
-    uint64_t offset;
-    uint32_t size;
-    uint32_t crc;
-  };
-
   pb::Coding coding_;
-  std::unique_ptr<File> file_;
-  std::vector<Filed> filed_;
-  std::vector<Decompressor> ready_;
-  uint64_t memory_bytes_;
-  mutable std::atomic<bool> damaged_ = false;
+  DictionaryRoom room_;
+  Disk* disk_ = nullptr;
+  std::shared_ptr<File> file_;
+  uint64_t file_bytes_ = 0;
+  std::vector<std::shared_ptr<KeptDictionary>> dictionaries_;
 };
 
 }  // namespace eshuf

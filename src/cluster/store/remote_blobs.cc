@@ -1,6 +1,7 @@
 #include "cluster/store/remote_blobs.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "cluster/protocol/blobs.pb.h"
@@ -34,14 +35,9 @@ Task<> CopyRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
   co_await rpc.Ask(std::move(worker), request);
 }
 
-uint64_t HashOfBlobName(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
-
-Task<std::set<std::string>> ListRemoteBlobs(RpcClient& rpc, pb::Peer worker, OwnerId owner,
-                                            Duration patience) {
-  pb::ListBlobs request;
-  request.set_owner(owner);
-  const auto reply = co_await rpc.Ask<pb::BlobNames>(std::move(worker), request, patience);
-  co_return std::set<std::string>(reply.names().begin(), reply.names().end());
+uint64_t MarkOf(const pb::Blob& blob) {
+  const uint64_t seed = std::rotl(blob.size(), 32) ^ blob.crc();
+  return XXH3_64bits_withSeed(blob.name().data(), blob.name().size(), seed);
 }
 
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -25,12 +24,8 @@ Task<> PutRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
 Task<> CopyRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
                       std::span<const pb::Peer> sources);
 
-// A full dataset has over a million copies, so their names are compared by this.
-uint64_t HashOfBlobName(std::string_view name);
-
-// The names of the owner's blobs on `worker`.
-Task<std::set<std::string>> ListRemoteBlobs(RpcClient& rpc, pb::Peer worker, OwnerId owner,
-                                            Duration patience);
+// Of its name, size and CRC. A full dataset has over a million copies, which are compared by this.
+uint64_t MarkOf(const pb::Blob& blob);
 
 // One call for bytes [offset, offset + size) of a blob, which then come as frames.
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,

@@ -66,17 +66,17 @@ class Table {
     co_await (*read_)(RowOffset(first), std::span(bytes).first(count * row_width_));
     SegmentSlice slice{.offset = mark.offset};
     uint64_t stored_offset = mark.stored_offset;
-    for (uint64_t i = 0; i < count; ++i) {
+    uint64_t i = 0;
+    for (; i < count; ++i) {
       const SegmentRow row = ParseRow(&bytes[i * row_width_], stored_offset);
+      if (!passes(first + i, slice.offset + row.size)) break;
+      slice.offset += row.size;
       stored_offset += row.stored_size;
-      if (slice.rows.empty()) {
-        if (passes(first + i, slice.offset + row.size)) {
-          slice.offset += row.size;
-          continue;
-        }
-        slice.rows.reserve(count - i);
-      }
-      slice.rows.push_back(row);
+    }
+    slice.rows.resize(count - i);
+    for (SegmentRow& row : slice.rows) {
+      row = ParseRow(&bytes[i++ * row_width_], stored_offset);
+      stored_offset += row.stored_size;
     }
     co_return slice;
   }
@@ -141,6 +141,11 @@ Task<> ReadLocal(BlobReader& blob, uint64_t offset, std::span<char> into) {
 }
 
 uint32_t CrcOf(BlobReader& blob, const SegmentRow& row) {
+  if (!row.coded && row.size <= kPageBytes * 16) {
+    std::string record(row.size, '\0');
+    blob.Read(row.stored_offset, record);
+    return Crc32(record);
+  }
   if (!row.coded) {
     return CombineCrc32(blob.PrefixCrc(row.stored_offset),
                         blob.PrefixCrc(row.stored_offset + row.size), row.size);
@@ -153,7 +158,7 @@ uint32_t CrcOf(BlobReader& blob, const SegmentRow& row) {
 }  // namespace
 
 std::string SegmentName(uint32_t cells, CellRange range) {
-  return fmt::format("s-{}-{}-{}", cells, range.begin, range.end);
+  return fmt::format("{}{}-{}-{}", kSegmentNamePrefix, cells, range.begin, range.end);
 }
 
 std::optional<CellRange> RangeOfSegmentName(uint32_t cells, const std::string& name) {

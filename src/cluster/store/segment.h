@@ -18,6 +18,8 @@
 
 namespace eshuf {
 
+inline constexpr std::string_view kSegmentNamePrefix = "s-";
+
 // "s-CELLS-BEGIN-END", and back. No value if the name is not that of a segment of `cells`.
 std::string SegmentName(uint32_t cells, CellRange range);
 std::optional<CellRange> RangeOfSegmentName(uint32_t cells, const std::string& name);

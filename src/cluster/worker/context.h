@@ -9,6 +9,7 @@
 #include "cluster/store/blob_store.h"
 #include "cluster/worker/coordinator_link.h"
 #include "runtime/base/memory.h"
+#include "runtime/base/tally.h"
 #include "runtime/io/disk.h"
 #include "runtime/io/host.h"
 #include "runtime/net/rpc.h"
@@ -19,7 +20,8 @@ namespace eshuf {
 inline constexpr Duration kFrameHoldPatience = 5s;
 
 struct WorkerCounters {
-  DiskSpace disk_space;  // As last seen. Asking the disk may hang.
+  DiskSpace disk_space;      // As last seen. Asking the disk may hang.
+  std::string disk_failure;  // Of its last test.
   uint64_t bytes_sent = 0;
   uint64_t bytes_spilled = 0;
   uint64_t recycled_bytes = 0;  // In scratch files that are kept for reuse.
@@ -27,6 +29,8 @@ struct WorkerCounters {
   double task_seconds =
       0;  // Of tasks that held memory, the recent ones weighing most. So is the next.
   double task_bytes = 0;
+  Tally tasks;
+  Tally pulls;
 };
 
 struct WorkerContext {

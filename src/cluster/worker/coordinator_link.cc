@@ -11,8 +11,17 @@ namespace eshuf {
 CoordinatorLink::CoordinatorLink(RpcClient& rpc, const std::vector<std::string>& addresses)
     : rpc_(&rpc),
       favourite_(rpc.host().Random() % addresses.size()),
+      heard_at_(addresses.size(), rpc.host().Now()),
       clock_offsets_(addresses.size(), Duration::max()) {
   for (const std::string& address : addresses) peers_.emplace_back().set_address(address);
+}
+
+// It is compared with the others, so none is silent when all are slow, or this worker is.
+Task<> CoordinatorLink::ThrowOnceSilent(size_t index) {
+  while (std::ranges::max(heard_at_) - heard_at_[index] < 3 * kHeartbeatInterval) {
+    co_await rpc_->host().Sleep(kHeartbeatInterval / 2);
+  }
+  throw Error(ErrorKind::kUnavailable, "{}: it answers no heartbeats", peers_[index].address());
 }
 
 Task<> CoordinatorLink::SendHeartbeats(std::function<pb::Heartbeat()> describe) {
@@ -30,7 +39,9 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
     Result<pb::HeartbeatReply> reply =
         co_await Try(rpc_->Ask<pb::HeartbeatReply>(peers_[index], heartbeat, 3s));
     if (reply.ok()) {
+      heard_at_[index] = host.Now();
       score_.RaiseTo(reply.value().score(), host.Now());
+      if (reply.value().has_disk_share_kept()) disk_share_kept_ = reply.value().disk_share_kept();
       if (reply.value().make_way()) make_way_until_ = host.Now() + (2 * kHeartbeatInterval);
       clock_offsets_[index] =
           std::chrono::seconds(reply.value().unix_seconds()) - host.Now().time_since_epoch();

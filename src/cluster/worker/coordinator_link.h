@@ -1,6 +1,7 @@
 // A worker's way to the coordinators, any of which can answer any request.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -10,6 +11,7 @@
 #include "cluster/protocol/membership.pb.h"
 #include "cluster/protocol/score.h"
 #include "runtime/base/task.h"
+#include "runtime/base/task_group.h"
 #include "runtime/net/rpc.h"
 
 namespace eshuf {
@@ -18,15 +20,20 @@ class CoordinatorLink {
  public:
   CoordinatorLink(RpcClient& rpc, const std::vector<std::string>& addresses);
 
-  // Asks one coordinator after another until one gives an answer other than kUnavailable.
+  // Asks one coordinator after another until one gives an answer other than kUnavailable. It does
+  // not wait for one that has stopped answering heartbeats, unless that is the last to ask.
   template <typename Reply = pb::Empty>
   Task<Reply> Ask(const Message& request) {
     for (size_t tries = 1;; ++tries) {
       const size_t asked = favourite_;
-      Result<Reply> reply = co_await Try(rpc_->Ask<Reply>(peers_[asked], request, 5s));
-      if (!reply.Is(ErrorKind::kUnavailable)) co_return std::move(reply.value());
+      const bool last = tries == peers_.size();
+      Reply reply;
+      const Result<> done = co_await Try(Race(rpc_->host(), AskOne(asked, request, reply),
+                                              last ? Forever() : ThrowOnceSilent(asked)));
+      if (done.ok()) co_return reply;
+      if (!done.Is(ErrorKind::kUnavailable)) throw Error(done.error());
       favourite_ = (asked + 1) % peers_.size();
-      if (tries == peers_.size()) throw Error(reply.error());
+      if (last) throw Error(done.error());
     }
   }
 
@@ -39,14 +46,25 @@ class CoordinatorLink {
   // Whether a coordinator says that small jobs are arriving among large ones.
   [[nodiscard]] bool MustMakeWay() const { return rpc_->host().Now() < make_way_until_; }
 
+  // See HeartbeatReply. Any thread may ask.
+  [[nodiscard]] double disk_share_kept() const { return disk_share_kept_; }
+
  private:
+  template <typename Reply>
+  Task<> AskOne(size_t index, const Message& request, Reply& reply) {
+    reply = co_await rpc_->Ask<Reply>(peers_[index], request, 5s);
+  }
+
+  Task<> ThrowOnceSilent(size_t index);
   Task<> SendHeartbeatsTo(size_t index, const std::function<pb::Heartbeat()>& describe);
 
   RpcClient* rpc_;
   std::vector<pb::Peer> peers_;
   size_t favourite_;
+  std::vector<Instant> heard_at_;
   Instant make_way_until_;
   Score score_;
+  std::atomic<double> disk_share_kept_ = 0;
   std::vector<Duration> clock_offsets_;  // Each coordinator's Unix time less our Now().
 };
 

@@ -12,8 +12,9 @@ Task<> ServeStock(WorkerContext& worker);
 Task<> ServeExchange(WorkerContext& worker);
 Task<> ServeLoads(WorkerContext& worker);
 Task<> ServeReads(WorkerContext& worker, Listener& http_listener);
+Task<> ServeRevocations(WorkerContext& worker);
 Task<> CollectGarbage(WorkerContext& worker);
-Task<> DropAbandonedSegments(WorkerContext& worker);
 Task<> ScrubBlobs(WorkerContext& worker);
+Task<> TestDisk(WorkerContext& worker);
 
 }  // namespace eshuf

@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/timing.h"
 #include "cluster/worker/context.h"
 #include "cluster/worker/services.h"
 #include "runtime/base/checksum.h"
+#include "runtime/io/address.h"
 
 namespace eshuf {
 namespace {
@@ -15,7 +17,7 @@ constexpr const char* kIdentityFile = "identity";
 constexpr const char* kIdentityDraft = "identity.new";
 
 // Of the whole folder. A later eshuf's blobs would look damaged to this one, which would drop them.
-constexpr uint32_t kFolderVersion = 2;
+constexpr uint32_t kFolderVersion = 3;
 
 // These bytes stay the same in every version.
 struct Identity {
@@ -39,16 +41,23 @@ void WriteIdentity(Disk& disk, WorkerId id) {
   disk.SyncFolder("");
 }
 
+// Jobs take blocks in the order of their workers' ids. Those of one host begin alike, so that its
+// blocks can share a run.
+WorkerId NewId(Host& host, std::string_view address) {
+  const uint64_t of_host = Crc32(HostOf(address));
+  return WorkerId((of_host << 48) | (host.Random() >> 16) | 1);
+}
+
 // Without a good file, this is a new worker: coordinators then take all copies of the old one for
 // lost, which is never wrong. Throws kInvalid for a folder of a later version.
-WorkerId IdentityOf(Host& host, Disk& disk) {
+WorkerId IdentityOf(Host& host, Disk& disk, std::string_view address) {
   Identity identity{};
   try {
     disk.Open(kIdentityFile)->Read(0, WritableBytesOf(std::span(&identity, 1)));
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kNotFound && error.kind() != ErrorKind::kCorrupt) throw;
   }
-  if (identity.crc != identity.Checksum()) identity = {.id = WorkerId(host.Random() | 1)};
+  if (identity.crc != identity.Checksum()) identity = {.id = NewId(host, address)};
   if (identity.folder_version < kFolderVersion) WriteIdentity(disk, identity.id);
   if (identity.folder_version > kFolderVersion) {
     throw Error(ErrorKind::kInvalid, "the worker's folder has version {}, and needs a newer eshuf",
@@ -57,12 +66,25 @@ WorkerId IdentityOf(Host& host, Disk& disk) {
   return identity.id;
 }
 
-Task<> WatchDiskSpace(WorkerContext& worker) {
-  while (true) {
-    co_await worker.host.Sleep(kHeartbeatInterval / 2);
-    DiskSpace space;
-    co_await worker.host.Offload([&] { space = worker.disk.Space(); });
+Task<> MeasureDiskSpace(WorkerContext& worker) {
+  DiskSpace space;
+  if ((co_await Try(worker.host.Offload([&] { space = worker.disk.Space(); }))).ok()) {
     worker.counters.disk_space = space;
+  }
+}
+
+// A disk that hangs has no room, or jobs would be admitted on the strength of it. The wait is
+// counted in rounds, so that a pause of the whole worker is not taken for it.
+Task<> WatchDiskSpace(WorkerContext& worker) {
+  constexpr auto kRoundsMax = 4 * kDeadAfter / kHeartbeatInterval;
+  TaskGroup measuring(worker.host);
+  for (int64_t rounds = 0;; ++rounds) {
+    co_await worker.host.Sleep(kHeartbeatInterval / 2);
+    if (measuring.running() == 0) {
+      rounds = 0;
+      measuring.Spawn(MeasureDiskSpace(worker));
+    }
+    if (rounds == kRoundsMax) worker.counters.disk_space.free_bytes = 0;
   }
 }
 
@@ -78,9 +100,14 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   heartbeat.set_memory_bytes(options.memory_bytes);
   heartbeat.set_cores(worker.host.cores());
   heartbeat.set_link_users(options.link_users);
+  heartbeat.set_host_cores(options.host_cores);
   const DiskSpace& space = worker.counters.disk_space;
   heartbeat.set_disk_total_bytes(space.total_bytes);
-  heartbeat.set_disk_free_bytes(space.free_bytes);
+  const std::string& failure = worker.counters.disk_failure;
+  heartbeat.set_disk_free_bytes(failure.empty() ? space.free_bytes : 0);
+  heartbeat.set_disk_failure(failure.empty() ? worker.blobs.ReadFailure() : failure);
+  heartbeat.set_disk_share_kept(worker.coordinators.disk_share_kept());
+  heartbeat.set_unix_seconds(worker.host.UnixSeconds());
   heartbeat.set_disk_device(space.device);
   heartbeat.set_disk_recycled_bytes(worker.counters.recycled_bytes);
   heartbeat.set_blobs_damaged(worker.blobs.blobs_damaged());
@@ -88,6 +115,13 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   heartbeat.set_bytes_spilled(worker.counters.bytes_spilled);
   heartbeat.set_task_seconds_per_byte(worker.counters.task_seconds /
                                       std::max(worker.counters.task_bytes, 1.0));
+  const auto report = [](const Tally& tally, pb::Tally& message) {
+    message.set_useful(tally.useful);
+    message.set_extra(tally.extra);
+  };
+  report(worker.counters.tasks, *heartbeat.mutable_tasks());
+  report(worker.counters.pulls, *heartbeat.mutable_pulls());
+  report(worker.rpc.connections(), *heartbeat.mutable_connections());
   if (options.report_usage) options.report_usage(heartbeat);
   return heartbeat;
 }
@@ -96,7 +130,7 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
 
 Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_listener,
                  WorkerOptions options) {
-  const WorkerId id = IdentityOf(host, disk);
+  const WorkerId id = IdentityOf(host, disk, options.address);
   const uint64_t incarnation = host.Random();
   const WorkerMemory memory{options.memory_bytes};
   MemoryPool work(memory.WorkBytes());
@@ -134,7 +168,8 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   services.Spawn(ServeExchange(worker));
   services.Spawn(ServeLoads(worker));
   services.Spawn(ServeReads(worker, http_listener));
-  services.Spawn(DropAbandonedSegments(worker));
+  services.Spawn(ServeRevocations(worker));
+  services.Spawn(TestDisk(worker));
   services.Spawn(ScrubBlobs(worker));
   services.Spawn(WatchDiskSpace(worker));
   services.Spawn(CollectGarbage(worker));

@@ -20,6 +20,7 @@ struct WorkerOptions {
   std::vector<std::string> coordinators;  // Their RPC addresses.
   uint64_t memory_bytes = 0;
   uint32_t link_users = 1;  // The workers on this host.
+  uint32_t host_cores = 0;  // That they share, if that is known.
 
   // How others reach the two listeners: "HOST:PORT" and "http://HOST:PORT".
   std::string address;

@@ -1,5 +1,6 @@
 #include "records/arrow/column_cursor.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -11,18 +12,25 @@ constexpr int64_t kLevelsAtOnce = 256;
 template <typename Physical>
 class TypedCursor final : public ColumnCursor {
  public:
-  explicit TypedCursor(std::shared_ptr<parquet::ColumnReader> reader)
+  TypedCursor(std::shared_ptr<parquet::ColumnReader> reader, const RowLeaf& leaf)
       : reader_(std::static_pointer_cast<parquet::TypedColumnReader<Physical>>(std::move(reader))),
         column_(reader_->descr()),
-        defined_(column_->max_definition_level()),
-        repeated_(column_->max_repetition_level() > 0) {}
+        leaf_(&leaf),
+        defined_(column_->max_definition_level()) {}
 
-  void CopyRow(RowOutput& row) override {
+  int16_t CopyRow(RowOutput& row) override {
     if (AtEnd()) throw parquet::ParquetException("it has fewer rows than its row group");
-    if (repeated_) return CopyRuns(row);
+    if (repetitions_[level_] != 0) throw parquet::ParquetException("it begins within a row");
     const int16_t definition = definitions_[level_++];
-    if (defined_ > 0) row.PutNumber(definition);
+    int16_t highest = leaf_->row_levels.at(definition);
+    if (leaf_->old && leaf_->list_level == 0)
+      row.PutBytes(kOldFirstRun.data(), kOldFirstRun.size());
+    if (leaf_->row_levels.back() > 0) row.PutNumber(highest);
     if (definition == defined_) CopyValues(1, row);
+    if (highest < leaf_->list_level) return highest;
+    while (!AtEnd() && repetitions_[level_] != 0) highest = std::max(highest, CopyRun(row));
+    row.PutNumber(0);
+    return highest;
   }
 
   bool AtEnd() override {
@@ -42,17 +50,8 @@ class TypedCursor final : public ColumnCursor {
     value_ += count;
   }
 
-  void CopyRuns(RowOutput& row) {
-    if (repetitions_[level_] != 0) throw parquet::ParquetException("it begins within a row");
-    bool first = true;
-    do {
-      CopyRun(std::exchange(first, false), row);
-    } while (!AtEnd() && repetitions_[level_] != 0);
-    row.PutNumber(0);
-  }
-
   // A run is as long as it can be, so that a row's bytes do not depend on where pages end.
-  void CopyRun(bool begins_row, RowOutput& row) {
+  int16_t CopyRun(RowOutput& row) {
     LevelRun run{.repetition = repetitions_[level_], .definition = definitions_[level_]};
     const auto continues = [&] {
       return repetitions_[level_] == run.repetition && definitions_[level_] == run.definition;
@@ -60,17 +59,19 @@ class TypedCursor final : public ColumnCursor {
     char* const begin = row.at();
     do {
       const int64_t first = level_++;
-      while (!begins_row && level_ < levels_ && continues()) ++level_;
+      while (level_ < levels_ && continues()) ++level_;
       if (run.definition == defined_) CopyValues(level_ - first, row);
       run.count += level_ - first;
-    } while (!begins_row && !AtEnd() && continues());
+    } while (!AtEnd() && continues());
+    run.definition = leaf_->row_levels.at(run.definition);
     row.InsertRunHead(begin, run);
+    return run.definition;
   }
 
   std::shared_ptr<parquet::TypedColumnReader<Physical>> reader_;
   const parquet::ColumnDescriptor* column_;
-  int16_t defined_;  // The definition level at which there is a value.
-  bool repeated_;
+  const RowLeaf* leaf_;
+  int16_t defined_;  // The file's definition level at which there is a value.
   std::array<int16_t, kLevelsAtOnce> definitions_{};
   std::array<int16_t, kLevelsAtOnce> repetitions_{};
   std::array<Value, kLevelsAtOnce> values_{};  // They may point into the reader's page.
@@ -79,12 +80,53 @@ class TypedCursor final : public ColumnCursor {
   int64_t value_ = 0;
 };
 
+class RepeatingCursor final : public ColumnCursor {
+ public:
+  explicit RepeatingCursor(std::optional<std::string> text) : text_(std::move(text)) {}
+
+  int16_t CopyRow(RowOutput& row) override {
+    row.PutNumber(text_ ? 1 : 0);
+    if (!text_) return 0;
+    row.PutNumber(text_->size());
+    row.PutBytes(text_->data(), text_->size());
+    return 1;
+  }
+
+ private:
+  std::optional<std::string> text_;
+};
+
+class CountingCursor final : public ColumnCursor {
+ public:
+  CountingCursor(uint64_t first, uint64_t step) : next_(first), step_(step) {}
+
+  int16_t CopyRow(RowOutput& row) override {
+    row.PutNumber(1);
+    row.PutBytes(&next_, sizeof next_);
+    next_ += step_;
+    return 1;
+  }
+
+ private:
+  uint64_t next_;
+  uint64_t step_;
+};
+
 }  // namespace
 
-std::unique_ptr<ColumnCursor> ColumnCursor::Make(std::shared_ptr<parquet::ColumnReader> reader) {
+std::unique_ptr<ColumnCursor> ColumnCursor::Repeating(std::optional<std::string> text) {
+  return std::make_unique<RepeatingCursor>(std::move(text));
+}
+
+std::unique_ptr<ColumnCursor> ColumnCursor::Counting(uint64_t first, uint64_t step) {
+  return std::make_unique<CountingCursor>(first, step);
+}
+
+std::unique_ptr<ColumnCursor> ColumnCursor::Make(std::shared_ptr<parquet::ColumnReader> reader,
+                                                 const RowLeaf& leaf) {
   return WithPhysicalType(*reader->descr(),
                           [&]<typename Physical>(Physical) -> std::unique_ptr<ColumnCursor> {
-                            return std::make_unique<TypedCursor<Physical>>(std::move(reader));
+                            return std::make_unique<TypedCursor<Physical>>(std::move(reader), leaf);
                           });
 }
 

@@ -3,22 +3,32 @@
 
 #include <parquet/column_reader.h>
 
+#include <cstdint>
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "records/arrow/row_encoding.h"
+#include "records/arrow/row_layout.h"
 
 namespace eshuf {
 
-// It holds one page, and the column's dictionary. Damage throws parquet::ParquetException.
+// Damage throws parquet::ParquetException.
 class ColumnCursor {
  public:
-  static std::unique_ptr<ColumnCursor> Make(std::shared_ptr<parquet::ColumnReader> reader);
+  // It holds one page, and the column's dictionary. `leaf` must outlive it.
+  static std::unique_ptr<ColumnCursor> Make(std::shared_ptr<parquet::ColumnReader> reader,
+                                            const RowLeaf& leaf);
+  // Columns that the file does not store.
+  static std::unique_ptr<ColumnCursor> Repeating(std::optional<std::string> text);
+  static std::unique_ptr<ColumnCursor> Counting(uint64_t first, uint64_t step);
+
   virtual ~ColumnCursor() = default;
 
-  // Writes this column's part of the next row.
-  virtual void CopyRow(RowOutput& row) = 0;
+  // Writes this column's part of the next row, and returns the highest definition level in it.
+  virtual int16_t CopyRow(RowOutput& row) = 0;
 
-  virtual bool AtEnd() = 0;
+  virtual bool AtEnd() { return true; }
 };
 
 }  // namespace eshuf

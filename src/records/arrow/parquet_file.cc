@@ -9,7 +9,6 @@
 #include <numeric>
 #include <string>
 
-#include "records/arrow/schema.h"
 #include "records/files/storage.h"
 #include "records/format/magic.h"
 #include "records/format/refusal.h"
@@ -108,17 +107,24 @@ ByteRange RangeOf(const parquet::RowGroupMetaData& group) {
   return range;
 }
 
-// By rows, since a footer's offsets are not always in order, and sizes are optional.
-std::vector<uint64_t> GroupStarts(const parquet::FileMetaData& metadata, uint64_t file_bytes) {
-  std::vector<uint64_t> starts;
-  uint64_t rows = 0;
+// And last, all rows.
+std::vector<uint64_t> RowsBefore(const parquet::FileMetaData& metadata) {
+  std::vector<uint64_t> before = {0};
   for (int group = 0; group < metadata.num_row_groups(); ++group) {
     const int64_t more = metadata.RowGroup(group)->num_rows();
-    starts.push_back(rows);
-    if (more < 0 || __builtin_add_overflow(rows, more, &rows)) {
+    uint64_t rows = 0;
+    if (more < 0 || __builtin_add_overflow(before.back(), more, &rows)) {
       throw parquet::ParquetException("its footer has no valid count of rows");
     }
+    before.push_back(rows);
   }
+  return before;
+}
+
+// By rows, since a footer's offsets are not always in order, and sizes are optional.
+std::vector<uint64_t> GroupStarts(std::vector<uint64_t> starts, uint64_t file_bytes) {
+  const uint64_t rows = starts.back();
+  starts.pop_back();
   for (uint64_t& start : starts) start = rows == 0 ? 0 : ShareStart(file_bytes - 1, start, rows);
   return starts;
 }
@@ -134,8 +140,8 @@ Error NoParquet(const pb::InputFile& file, FileReader& reader, std::string_view 
 ParquetFooter ReadFooter(const pb::InputFile& file, const std::shared_ptr<StoredBytes>& bytes) {
   try {
     ParquetFooter footer{.metadata = parquet::ReadMetaData(bytes)};
-    footer.columns = ColumnsOf(*footer.metadata);
-    footer.group_starts = GroupStarts(*footer.metadata, file.size());
+    footer.rows_before = RowsBefore(*footer.metadata);
+    footer.group_starts = GroupStarts(footer.rows_before, file.size());
     return footer;
   } catch (const parquet::ParquetException& error) {
     bytes->reader().CheckUnchanged();

@@ -9,13 +9,13 @@
 #include <memory>
 #include <vector>
 
-#include "records/format/parquet_header.h"
+#include "records/format/format.pb.h"
 
 namespace eshuf {
 
 struct ParquetFooter {
   std::shared_ptr<parquet::FileMetaData> metadata;
-  std::vector<ParquetColumn> columns;
+  std::vector<uint64_t> rows_before;  // For each row group, and last for the end.
 
   // For each row group, about where in the file it begins. They ascend, and are below its size.
   std::vector<uint64_t> group_starts;

@@ -1,5 +1,5 @@
-// A row is, for each leaf column, its levels and its physical values just as Parquet has them. So
-// no value is ever converted. docs/stored-formats.md gives the bytes.
+// A row is, for each leaf column, its levels and its physical values. So no value is ever
+// converted, and equal rows have equal bytes. docs/internals/stored-formats.md gives them.
 #pragma once
 
 #include <parquet/schema.h>
@@ -22,6 +22,9 @@ struct LevelRun {
   int16_t repetition = 0;
   int16_t definition = 0;
 };
+
+// In version 1, a repeated column's first level is a run too: of one level, with no repetition.
+inline constexpr std::string_view kOldFirstRun("\1\0", 2);
 
 class RowTooLarge : public std::exception {};
 

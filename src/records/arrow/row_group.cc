@@ -1,8 +1,11 @@
 #include "records/arrow/row_group.h"
 
+#include <algorithm>
 #include <boost/container/vector.hpp>
+#include <cstring>
 #include <utility>
 
+#include "records/arrow/categories.h"
 #include "records/arrow/row_encoding.h"
 
 namespace eshuf {
@@ -11,7 +14,7 @@ namespace eshuf {
 class ColumnFeed {
  public:
   virtual ~ColumnFeed() = default;
-  virtual void TakeRow(RowInput& row) = 0;
+  virtual int16_t TakeRow(RowInput& row) = 0;  // Returns the highest definition level in it.
   virtual void LetGoOfRows() = 0;
   virtual int64_t Close() = 0;  // Returns the column's size without compression.
 };
@@ -23,20 +26,24 @@ constexpr size_t kBatchLevels = 1024;
 template <typename Physical>
 class TypedFeed final : public ColumnFeed {
  public:
-  explicit TypedFeed(std::shared_ptr<parquet::ColumnWriter> writer)
+  TypedFeed(std::shared_ptr<parquet::ColumnWriter> writer, const RowLeaf& leaf)
       : writer_(std::static_pointer_cast<parquet::TypedColumnWriter<Physical>>(std::move(writer))),
         column_(writer_->descr()),
-        defined_(column_->max_definition_level()),
-        repetition_max_(column_->max_repetition_level()) {}
+        leaf_(&leaf),
+        defined_(leaf.row_levels.back()) {}
 
-  void TakeRow(RowInput& row) override {
-    if (repetition_max_ > 0) {
-      TakeRuns(row);
-    } else {
-      definitions_.push_back(defined_ > 0 ? row.TakeLevel(defined_) : int16_t{0});
-      if (definitions_.back() == defined_) values_.push_back(row.TakeValue<Value>(*column_));
+  int16_t TakeRow(RowInput& row) override {
+    if (leaf_->old && leaf_->list_level == 0) {
+      RowInput::Expect(std::ranges::equal(
+          std::span(row.TakeBytes(kOldFirstRun.size()), kOldFirstRun.size()), kOldFirstRun));
     }
+    int16_t highest = defined_ > 0 ? row.TakeLevel(defined_) : int16_t{0};
+    definitions_.push_back(FileLevel(highest));
+    if (leaf_->list_level != RowLeaf::kNoList) repetitions_.push_back(0);
+    if (highest == defined_) values_.push_back(row.TakeValue<Value>(*column_));
+    if (highest >= leaf_->list_level) highest = std::max(highest, TakeRuns(row));
     if (definitions_.size() >= kBatchLevels) Flush();
+    return highest;
   }
 
   void LetGoOfRows() override {
@@ -51,20 +58,33 @@ class TypedFeed final : public ColumnFeed {
  private:
   using Value = Physical::c_type;
 
-  void TakeRuns(RowInput& row) {
-    const size_t first = repetitions_.size();
+  [[nodiscard]] int16_t FileLevel(int16_t row_level) const {
+    RowInput::Expect(leaf_->file_levels[row_level] >= 0);
+    return leaf_->file_levels[row_level];
+  }
+
+  int16_t TakeRuns(RowInput& row) {
+    int16_t highest = 0;
     while (const uint32_t count = row.TakeNumber()) {
-      const int16_t repetition = row.TakeLevel(repetition_max_);
+      const int16_t repetition = row.TakeLevel(column_->max_repetition_level());
       const int16_t definition = row.TakeLevel(defined_);
-      RowInput::Expect(repetitions_.size() == first ? repetition == 0 && count == 1
-                                                    : repetition > 0);
-      for (uint32_t i = 0; definition == defined_ && i < count; ++i) {
-        values_.push_back(row.TakeValue<Value>(*column_));
-      }
+      RowInput::Expect(repetition > 0);
+      if (definition == defined_) TakeValues(row, count);
       repetitions_.insert(repetitions_.end(), count, repetition);
-      definitions_.insert(definitions_.end(), count, definition);
+      definitions_.insert(definitions_.end(), count, FileLevel(definition));
+      highest = std::max(highest, definition);
     }
-    RowInput::Expect(repetitions_.size() > first);
+    return highest;
+  }
+
+  void TakeValues(RowInput& row, size_t count) {
+    if constexpr (std::is_arithmetic_v<Value> && !std::is_same_v<Value, bool>) {
+      const uint8_t* const bytes = row.TakeBytes(count * sizeof(Value));
+      values_.resize(values_.size() + count, boost::container::default_init);
+      std::memcpy(&values_[values_.size() - count], bytes, count * sizeof(Value));
+    } else {
+      for (size_t i = 0; i < count; ++i) values_.push_back(row.TakeValue<Value>(*column_));
+    }
   }
 
   void Flush() {
@@ -78,32 +98,36 @@ class TypedFeed final : public ColumnFeed {
 
   std::shared_ptr<parquet::TypedColumnWriter<Physical>> writer_;
   const parquet::ColumnDescriptor* column_;
-  int16_t defined_;  // The definition level at which there is a value.
-  int16_t repetition_max_;
+  const RowLeaf* leaf_;
+  int16_t defined_;  // The row's definition level at which there is a value.
   std::vector<int16_t> definitions_;
   std::vector<int16_t> repetitions_;
   boost::container::vector<Value> values_;  // Unlike the standard one, it is an array of bool too.
 };
 
-std::unique_ptr<ColumnFeed> MakeFeed(std::shared_ptr<parquet::ColumnWriter> writer) {
+std::unique_ptr<ColumnFeed> MakeFeed(std::shared_ptr<parquet::ColumnWriter> writer,
+                                     const RowLeaf& leaf) {
   return WithPhysicalType(*writer->descr(),
                           [&]<typename Physical>(Physical) -> std::unique_ptr<ColumnFeed> {
-                            return std::make_unique<TypedFeed<Physical>>(std::move(writer));
+                            return std::make_unique<TypedFeed<Physical>>(std::move(writer), leaf);
                           });
 }
 
 }  // namespace
 
-RowGroup::RowGroup(const parquet::SchemaDescriptor& schema, const ColumnProperties& properties)
-    : footer_(parquet::FileMetaDataBuilder::Make(&schema, properties.front())),
+RowGroup::RowGroup(const parquet::SchemaDescriptor& schema, std::span<const LeafPlan> plans)
+    : plans_(plans),
+      footer_(parquet::FileMetaDataBuilder::Make(&schema, plans.front().properties)),
       metadata_(footer_->AppendRowGroup()),
-      columns_(properties.size()) {
-  for (size_t i = 0; i < columns_.size(); ++i) {
-    Column& column = columns_[i];
-    column.metadata = metadata_->NextColumnChunk();
-    column.properties = properties[i];
-    column.feed = MakeFeed(parquet::ColumnWriter::Make(
-        column.metadata, column.pages.Collector(column.codec()), column.properties.get()));
+      columns_(plans.size()) {
+  for (Column& column : columns_) column.metadata = metadata_->NextColumnChunk();
+  for (const LeafPlan& plan : plans) {
+    Column& column = columns_[plan.leaf.column];
+    column.properties = plan.properties;
+    auto writer = parquet::ColumnWriter::Make(
+        column.metadata, column.pages.Collector(column.codec()), column.properties.get());
+    if (plan.categories != nullptr) PutCategories(*plan.categories, *writer);
+    column.feed = MakeFeed(std::move(writer), plan.leaf);
   }
 }
 
@@ -112,7 +136,18 @@ RowGroup::~RowGroup() = default;
 void RowGroup::Add(std::string_view rows) {
   for (RowInput input(rows); input.left() > 0; ++rows_) {
     const size_t left = input.left();
-    for (const Column& column : columns_) column.feed->TakeRow(input);
+    RowInput last_part = input;
+    int16_t highest = 0;
+    for (const LeafPlan& plan : plans_) {
+      ColumnFeed& feed = *columns_[plan.leaf.column].feed;
+      if (highest >= plan.leaf.shared_level) {
+        last_part = input;
+        highest = feed.TakeRow(input);
+      } else {
+        RowInput again = last_part;
+        feed.TakeRow(again);
+      }
+    }
     RowInput::Expect(input.left() < left);
   }
   for (const Column& column : columns_) column.feed->LetGoOfRows();
@@ -128,7 +163,7 @@ std::unique_ptr<parquet::FileMetaData> RowGroup::Write(
     column.pages.WriteTo(*parquet::PageWriter::Open(file, column.codec(), column.metadata, -1, -1,
                                                     column.properties->memory_pool(),
                                                     /*buffered_row_group=*/false, nullptr, nullptr,
-                                                    /*page_write_checksum_enabled=*/true));
+                                                    column.properties->page_checksum_enabled()));
   }
   metadata_->set_num_rows(rows_);
   metadata_->Finish(uncompressed_bytes_);

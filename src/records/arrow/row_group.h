@@ -6,22 +6,29 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "records/arrow/held_pages.h"
+#include "records/arrow/row_layout.h"
 
 namespace eshuf {
 
 class ColumnFeed;
 
-// For each leaf column.
-using ColumnProperties = std::vector<std::shared_ptr<parquet::WriterProperties>>;
+// How a leaf column is written.
+struct LeafPlan {
+  RowLeaf leaf;
+  std::shared_ptr<parquet::WriterProperties> properties;
+  const pb::ParquetField::Categories* categories = nullptr;
+};
 
 // Row groups share nothing that changes, so each may be on a thread of its own.
 class RowGroup {
  public:
-  RowGroup(const parquet::SchemaDescriptor& schema, const ColumnProperties& properties);
+  // `plans` are in the row's order, and must outlive the group.
+  RowGroup(const parquet::SchemaDescriptor& schema, std::span<const LeafPlan> plans);
   ~RowGroup();
 
   // Throws kCorrupt unless `rows` are whole rows of the schema. Where pages end depends on how
@@ -47,6 +54,7 @@ class RowGroup {
     }
   };
 
+  std::span<const LeafPlan> plans_;
   std::unique_ptr<parquet::FileMetaDataBuilder> footer_;
   parquet::RowGroupMetaDataBuilder* metadata_;
   std::vector<Column> columns_;

@@ -19,38 +19,55 @@ namespace {
 
 constexpr uint64_t kAheadBytesMax = 16 * kMiB;
 
-// The end of each of the file's rows: the values of the columns that its folders stand for.
-std::string FolderValues(const std::vector<ParquetColumn>& expected, const pb::InputFile& file,
-                         std::vector<ParquetColumn> found) {
-  std::string bytes(file.path().size() + (8 * expected.size()), '\0');
-  RowOutput row(bytes);
-  while (found.size() < expected.size()) {
-    const std::optional<Partition> folder = FindPartition(file.path(), expected[found.size()].name);
-    if (!folder) break;
-    found.push_back(FolderColumn(folder->key));
-    row.PutNumber(folder->value ? 1 : 0);
-    if (!folder->value) continue;
-    row.PutNumber(folder->value->size());
-    row.PutBytes(folder->value->data(), folder->value->size());
+// Where a part of each row comes from.
+struct RowPart {
+  std::string name;  // For messages.
+  std::optional<RowLeaf> leaf;
+  std::optional<RangeIndex> index;
+  std::optional<std::string> folder_value;
+};
+
+std::vector<RowPart> PartsOfRows(const pb::ParquetSchema& schema, const std::string& path,
+                                 const std::shared_ptr<parquet::FileMetaData>& metadata) {
+  std::vector<RowPart> parts;
+  const auto add = [&](std::vector<RowLeaf> leaves) {
+    for (RowLeaf& leaf : leaves) {
+      parts.push_back({.name = metadata->schema()->Column(leaf.column)->path()->ToDotString(),
+                       .leaf = std::move(leaf)});
+    }
+  };
+  std::vector<std::string> names;
+  for (const pb::ParquetField& column : schema.row().children()) names.push_back(column.name());
+  const FileSchema own(metadata);
+  const std::optional<RangeIndex> index = FindRangeIndex(own.notes(), metadata->num_rows());
+  if (schema.old_rows()) {
+    add(LeavesOf(metadata, /*old=*/true));
+  } else {
+    std::ranges::sort(names);
   }
-  if (const auto difference = ColumnDifference(expected, found)) {
-    throw Error(ErrorKind::kInvalid, "{}: its schema differs from the first file's: {}",
-                file.path(), *difference);
+  for (const std::string& name : names) {
+    if (const FieldView stored = own.row().Child(name); stored.shape != nullptr) {
+      if (!schema.old_rows()) add(LeavesOf(stored));
+    } else if (index && index->name == name) {
+      if (!schema.old_rows()) parts.push_back({.name = name, .index = index});
+    } else if (const std::optional<Partition> folder = FindPartition(path, name)) {
+      parts.push_back({.name = name, .folder_value = folder->value});
+    } else {
+      throw parquet::ParquetException("column `", name, "` is missing");
+    }
   }
-  bytes.resize(row.at() - bytes.data());
-  return bytes;
+  return parts;
 }
 
 // The rows of one extent.
 class ExtentRows {
  public:
-  ExtentRows(const std::vector<ParquetColumn>& columns, const pb::Extent& extent,
-             const ReadLimits& limits)
-      : extent_(&extent),
+  ExtentRows(const pb::ParquetSchema& schema, const pb::Extent& extent, const ReadLimits& limits)
+      : schema_(&schema),
+        extent_(&extent),
         limits_(&limits),
         pool_(limits.decoder_bytes_max),
         file_(extent.file()),
-        folder_values_(FolderValues(columns, extent.file(), file_.footer().columns)),
         group_(FirstGroupFrom(extent.begin()) - 1),
         end_group_(FirstGroupFrom(extent.end())) {}
 
@@ -61,8 +78,7 @@ class ExtentRows {
         if (!NextGroup()) return std::nullopt;
       }
       RowOutput row(room);
-      for (column_ = 0; column_ < cursors_.size(); ++column_) cursors_[column_]->CopyRow(row);
-      row.PutBytes(folder_values_.data(), folder_values_.size());
+      CopyRow(row);
       --rows_left_;
       return row.at() - room.data();
     } catch (const RowTooLarge&) {
@@ -90,6 +106,26 @@ class ExtentRows {
     return static_cast<int>(std::ranges::lower_bound(starts, offset) - starts.begin());
   }
 
+  void CopyRow(RowOutput& row) {
+    int16_t highest = 0;
+    for (column_ = 0; column_ < cursors_.size(); ++column_) {
+      const std::optional<RowLeaf>& leaf = parts_[column_].leaf;
+      if (!leaf || highest >= leaf->shared_level) {
+        highest = cursors_[column_]->CopyRow(row);
+      } else if (RowOutput left_out = row; cursors_[column_]->CopyRow(left_out) != highest) {
+        throw parquet::ParquetException("it has a value within a struct that is null");
+      }
+    }
+  }
+
+  std::unique_ptr<ColumnCursor> CursorFor(const RowPart& part, parquet::RowGroupReader& group) {
+    if (part.leaf) return ColumnCursor::Make(group.Column(part.leaf->column), *part.leaf);
+    if (!part.index) return ColumnCursor::Repeating(part.folder_value);
+    const uint64_t step = part.index->step;
+    return ColumnCursor::Counting(part.index->start + (file_.footer().rows_before[group_] * step),
+                                  step);
+  }
+
   bool NextGroup() {
     for (column_ = 0; column_ < cursors_.size(); ++column_) {
       if (!cursors_[column_]->AtEnd()) {
@@ -99,35 +135,41 @@ class ExtentRows {
     cursors_.clear();
     file_.CheckUnchanged();
     if (++group_ >= end_group_) return false;
-    const parquet::FileMetaData& metadata = *file_.footer().metadata;
-    const int64_t rows = metadata.RowGroup(group_)->num_rows();
-    if (rows == 0 && metadata.RowGroup(group_)->ColumnChunk(0)->num_values() == 0) return true;
+    const std::shared_ptr<parquet::FileMetaData>& metadata = file_.footer().metadata;
+    const auto counts = metadata->RowGroup(group_);
+    const int64_t rows = counts->num_rows();
+    if (rows == 0 && (counts->num_columns() == 0 || counts->ColumnChunk(0)->num_values() == 0)) {
+      return true;
+    }
+    if (parts_.empty()) parts_ = PartsOfRows(*schema_, extent_->file().path(), metadata);
+    if (parts_.empty()) throw parquet::ParquetException("its rows have no columns");
     const uint64_t ahead_bytes = std::min(limits_->decoder_bytes_max / 4, kAheadBytesMax);
     reader_ = file_.OpenFor(group_, ahead_bytes, pool_);
     const auto group = reader_->RowGroup(group_);
-    for (column_ = 0; std::cmp_less(column_, metadata.num_columns()); ++column_) {
-      cursors_.push_back(ColumnCursor::Make(group->Column(static_cast<int>(column_))));
+    for (column_ = 0; column_ < parts_.size(); ++column_) {
+      cursors_.push_back(CursorFor(parts_[column_], *group));
     }
     rows_left_ = rows;
     return true;
   }
 
   [[nodiscard]] Error Failure(std::string_view cause) const {
-    const parquet::SchemaDescriptor& schema = *file_.footer().metadata->schema();
-    const int column = std::min(static_cast<int>(column_), schema.num_columns() - 1);
+    const std::string column =
+        column_ < parts_.size() ? fmt::format(", column `{}`", parts_[column_].name) : "";
     return {ErrorKind::kInvalid,
-            "{}, row group {}, column `{}`: {}",
+            "{}, row group {}{}: {}",
             extent_->file().path(),
             group_,
-            schema.Column(column)->path()->ToDotString(),
+            column,
             cause};
   }
 
+  const pb::ParquetSchema* schema_;
   const pb::Extent* extent_;
   const ReadLimits* limits_;
   LimitedPool pool_;
   ParquetFile file_;
-  std::string folder_values_;
+  std::vector<RowPart> parts_;
   int group_;
   int end_group_;
   std::unique_ptr<parquet::ParquetFileReader> reader_;
@@ -140,7 +182,7 @@ class RowReader final : public UnitReader {
  public:
   RowReader(std::string_view header, pb::InputUnit unit, const ReadLimits& limits,
             std::span<char> buffer)
-      : columns_(ParquetHeader::Parse(header).columns),
+      : schema_(ParseParquetHeader(header)),
         unit_(std::move(unit)),
         limits_(limits),
         sizes_(Carve<uint32_t>(buffer, std::max<size_t>(limits.batch_bytes / 16, 1))),
@@ -158,7 +200,7 @@ class RowReader final : public UnitReader {
     };
     while (!full() && next_extent_ < unit_.extents_size()) {
       const pb::Extent& extent = unit_.extents(next_extent_);
-      if (!rows_) rows_.emplace(columns_, extent, limits_);
+      if (!rows_) rows_.emplace(schema_, extent, limits_);
       const size_t records_before = records;
       while (!full()) {
         const auto size = rows_->Next(bytes_.subspan(bytes, limits_.record_bytes_max));
@@ -184,7 +226,7 @@ class RowReader final : public UnitReader {
   }
 
  private:
-  std::vector<ParquetColumn> columns_;
+  pb::ParquetSchema schema_;
   pb::InputUnit unit_;
   ReadLimits limits_;
   std::span<uint32_t> sizes_;

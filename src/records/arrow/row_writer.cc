@@ -24,11 +24,14 @@ constexpr uint64_t kSliceBytesPerColumn = kKiB;
 constexpr uint64_t kGroupBytes = 8 * kMiB;
 constexpr int64_t kPageBytes = 192 * kKiB;
 constexpr int64_t kDictionaryBytes = 128 * kKiB;
-constexpr int64_t kVocabularyBytes = kMiB;  // The dictionary of a list of integers.
-constexpr size_t kStatisticBytes = 256;     // A longer minimum or maximum is left out.
+constexpr int64_t kVocabularyBytes =
+    kMiB;  // The dictionary of a list of integers, or of a categorical.
+static_assert(kVocabularyBytes >= 4 * kCategoriesBytesMax);
+constexpr size_t kStatisticBytes = 256;  // A longer minimum or maximum is left out.
 
 // For Arrow's encoders and hash table for one column.
 constexpr uint64_t kColumnOverheadBytes = 64 * kKiB;
+constexpr uint64_t kCategoryOverhead = 16;  // For each byte of the categories.
 constexpr uint64_t kVocabularyOverheadBytes = 16 * kVocabularyBytes;
 
 // Errors of the storage pass through Arrow's Parquet code as exceptions, as its own do.
@@ -78,38 +81,72 @@ bool HoldsTokens(const parquet::ColumnDescriptor& column) {
 }
 
 std::shared_ptr<parquet::WriterProperties> PropertiesFor(const parquet::ColumnDescriptor& column,
-                                                         PageCodec codec) {
+                                                         PageCodec codec, bool categorical) {
   parquet::WriterProperties::Builder builder;
   builder.memory_pool(RecyclingPool())
       ->data_pagesize(kPageBytes)
-      ->dictionary_pagesize_limit(HoldsTokens(column) ? kVocabularyBytes : kDictionaryBytes)
+      ->dictionary_pagesize_limit(categorical || HoldsTokens(column) ? kVocabularyBytes
+                                                                     : kDictionaryBytes)
       ->max_statistics_size(kStatisticBytes)
       ->disable_write_page_index();
   if (codec == PageCodec::kSnappy) builder.compression(parquet::Compression::SNAPPY);
   if (codec == PageCodec::kZstd) builder.compression(parquet::Compression::ZSTD);
-  if (codec == PageCodec::kNone) builder.disable_dictionary()->disable_statistics();
+  if (codec == PageCodec::kNone) {  // Such a file is read at once, and never stored.
+    builder.disable_statistics()->set_size_statistics_level(parquet::SizeStatisticsLevel::None);
+  } else {
+    builder.enable_page_checksum();
+  }
+  if (codec == PageCodec::kNone && !categorical) builder.disable_dictionary();
   // A dictionary compares values, and to it all NaNs are alike, and so are 0 and -0.
   const parquet::Type::type type = column.physical_type();
   if (type == parquet::Type::FLOAT || type == parquet::Type::DOUBLE) builder.disable_dictionary();
   return builder.build();
 }
 
-ColumnProperties PropertiesFor(const parquet::SchemaDescriptor& schema, PageCodec codec) {
-  ColumnProperties properties(schema.num_columns());
-  for (int i = 0; i < schema.num_columns(); ++i)
-    properties[i] = PropertiesFor(*schema.Column(i), codec);
-  return properties;
-}
+// What the header's rows are written as.
+class Model {
+ public:
+  Model(std::string_view header, PageCodec codec) : schema_(ParseParquetHeader(header)) {
+    SettleSchema(schema_);
+    try {
+      metadata_ = MetadataOf(schema_.files(0));
+      for (RowLeaf& leaf : LeavesOf(metadata_, schema_.old_rows())) Plan(std::move(leaf), codec);
+    } catch (const parquet::ParquetException& error) {
+      throw Error(ErrorKind::kInvalid, "not a header of Parquet rows: {}", error.what());
+    }
+  }
+
+  [[nodiscard]] const parquet::SchemaDescriptor& schema() const { return *metadata_->schema(); }
+  [[nodiscard]] std::span<const LeafPlan> plans() const { return plans_; }
+
+  [[nodiscard]] std::unique_ptr<parquet::FileMetaData> EmptyFooter() const {
+    return parquet::FileMetaDataBuilder::Make(&schema(), parquet::default_writer_properties())
+        ->Finish(metadata_->key_value_metadata());
+  }
+
+ private:
+  void Plan(RowLeaf leaf, PageCodec codec) {
+    const pb::ParquetField* top =
+        FindChild(schema_.row(), schema().GetColumnRoot(leaf.column)->name());
+    const bool categorical = top != nullptr && top->has_categories();
+    auto properties = PropertiesFor(*schema().Column(leaf.column), codec, categorical);
+    plans_.push_back({.leaf = std::move(leaf),
+                      .properties = std::move(properties),
+                      .categories = categorical ? &top->categories() : nullptr});
+  }
+
+  pb::ParquetSchema schema_;
+  std::shared_ptr<parquet::FileMetaData> metadata_;
+  std::vector<LeafPlan> plans_;
+};
 
 class RowWriter final : public ParquetWriter {
  public:
   RowWriter(std::string_view header, PageCodec codec, unsigned threads, FileWriter& file)
-      : model_(MetadataOf(header)),
-        properties_(PropertiesFor(*model_->schema(), codec)),
-        footer_(parquet::FileMetaDataBuilder::Make(model_->schema(), properties_.front())
-                    ->Finish(model_->key_value_metadata())),
+      : model_(header, codec),
+        footer_(model_.EmptyFooter()),
         threads_(threads),
-        slice_bytes_(std::max(kSliceBytesMin, model_->num_columns() * kSliceBytesPerColumn)),
+        slice_bytes_(std::max(kSliceBytesMin, model_.plans().size() * kSliceBytesPerColumn)),
         file_(std::make_shared<MarkedFile>(file)) {
     PARQUET_THROW_NOT_OK(file_->Write(kParquetMagic));
   }
@@ -161,7 +198,8 @@ class RowWriter final : public ParquetWriter {
   };
 
   void EndSlice() {
-    if (!draft_.group) draft_.group = std::make_unique<RowGroup>(*model_->schema(), properties_);
+    RowInput::Expect(!model_.plans().empty());
+    if (!draft_.group) draft_.group = std::make_unique<RowGroup>(model_.schema(), model_.plans());
     planned_.pop_front();
     group_bytes_ += arrived_bytes_;
     draft_.slices.push_back(std::exchange(arrived_bytes_, 0));
@@ -189,8 +227,7 @@ class RowWriter final : public ParquetWriter {
     draft_.bytes = std::move(done.bytes);  // For its room.
   }
 
-  std::shared_ptr<parquet::FileMetaData> model_;
-  ColumnProperties properties_;
+  Model model_;
   std::unique_ptr<parquet::FileMetaData> footer_;
   unsigned threads_;
   uint64_t slice_bytes_;
@@ -212,11 +249,15 @@ std::unique_ptr<ParquetWriter> ParquetWriter::Open(std::string_view header, Page
 }
 
 uint64_t ParquetWriter::BytesPerThread(std::string_view header) {
-  const std::shared_ptr<parquet::FileMetaData> model = MetadataOf(header);
+  const Model model(header, PageCodec::kNone);
+  uint64_t bytes = 3 * kGroupBytes;
   bool tokens = false;
-  for (int i = 0; i < model->num_columns(); ++i) tokens |= HoldsTokens(*model->schema()->Column(i));
-  return (3 * kGroupBytes) + (model->num_columns() * kColumnOverheadBytes) +
-         (tokens ? kVocabularyOverheadBytes : 0);
+  for (const LeafPlan& plan : model.plans()) {
+    tokens |= HoldsTokens(*model.schema().Column(plan.leaf.column));
+    bytes += kColumnOverheadBytes;
+    if (plan.categories != nullptr) bytes += kCategoryOverhead * plan.categories->ByteSizeLong();
+  }
+  return bytes + (tokens ? kVocabularyOverheadBytes : 0);
 }
 
 }  // namespace eshuf

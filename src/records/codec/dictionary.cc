@@ -2,75 +2,43 @@
 // frame and of its block would add nine bytes or more, and follow from the two sizes.
 #include "records/codec/dictionary.h"
 
-#define ZDICT_STATIC_LINKING_ONLY  // For training without a search for the best parameters.
-#define ZSTD_STATIC_LINKING_ONLY   // For blocks, their sizes, and tables without a copy.
-#include <zdict.h>
 #include <zstd.h>
 
+#include <algorithm>
+#include <array>
 #include <utility>
-#include <vector>
 
 #include "runtime/base/error.h"
 
 namespace eshuf {
 namespace {
 
-constexpr int kLevel = 3;
-
 constexpr size_t kBlockHeaderBytes = 3;
+constexpr size_t kRoomBehindBytes = 64;
 
 // Of a frame's last block, which is compressed.
 uint32_t BlockHeaderFor(size_t bytes) { return (static_cast<uint32_t>(bytes) << 3) | 0b101; }
 
-// zstd copies each match from a dictionary with a call of memmove, unless the dictionary lies just
-// before the output, which makes decoding a third cheaper. So a thread decodes into a window of
-// its own, behind a copy of the dictionary once enough pieces in a row have had the same one.
-class Window {
- public:
-  Window() { CHECK(context_ != nullptr); }
+// The byte after a frame's magic number says which further fields its header has.
+size_t FrameHeaderBytes(std::string_view frame) {
+  const auto flags = static_cast<uint8_t>(frame[4]);
+  const bool has_window = (flags & 0x20) == 0;
+  const std::array<size_t, 4> dictionary_id{0, 1, 2, 4};
+  const std::array<size_t, 4> content_size{has_window ? 0U : 1U, 2, 4, 8};
+  return 5 + (has_window ? 1 : 0) + dictionary_id.at(flags & 3) + content_size.at(flags >> 6);
+}
 
-  // Empty if `block` is malformed. The view lasts until the next call.
-  std::string_view Decode(const std::shared_ptr<const ZSTD_DDict>& tables,
-                          std::string_view dictionary, std::string_view block) {
-    if (last_.owner_before(tables) || tables.owner_before(last_)) {
-      last_ = tables;
-      pieces_ = 0;
-    }
-    ZSTD_decompressBegin_usingDDict(context_.get(), tables.get());
-    if (++pieces_ >= kPiecesWorthACopy && dictionary.size() <= kDictionaryBytesMax) {
-      char* const copy = output() - dictionary.size();
-      if (pieces_ == kPiecesWorthACopy) dictionary.copy(copy, dictionary.size());
-      ZSTD_insertBlock(context_.get(), copy, dictionary.size());
-    }
-    const size_t size =
-        ZSTD_decompressBlock(context_.get(), output(), kPieceBytesMax, block.data(), block.size());
-    return {output(), ZSTD_isError(size) != 0 ? 0 : size};
-  }
-
- private:
-  static constexpr uint64_t kPiecesWorthACopy = 16;
-
-  char* output() { return &bytes_[kDictionaryBytesMax]; }
-
-  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
-  std::string bytes_ = std::string(kDictionaryBytesMax + kPieceBytesMax, '\0');
-  std::weak_ptr<const ZSTD_DDict> last_;
-  uint64_t pieces_ = 0;  // In a row with `last_`.
-};
+// Puts the headers back. The frame has a window of 128 KiB, and does not state its size.
+// The view lasts until the thread's next call.
+std::string_view FrameAround(std::string_view content) {
+  static thread_local std::string frame;
+  frame.assign("\x28\xb5\x2f\xfd\x00\x38", 6);
+  const uint32_t header = BlockHeaderFor(content.size());
+  frame += BytesOf(std::span(&header, 1)).substr(0, kBlockHeaderBytes);
+  return frame += content;
+}
 
 }  // namespace
-
-std::string TrainDictionary(std::string_view sample, std::span<const uint32_t> sizes,
-                            size_t bytes_max) {
-  const std::vector<size_t> wide_sizes(sizes.begin(), sizes.end());
-  std::string dictionary(bytes_max, '\0');
-  const size_t size = ZDICT_trainFromBuffer_fastCover(
-      dictionary.data(), dictionary.size(), sample.data(), wide_sizes.data(),
-      static_cast<unsigned>(sizes.size()),
-      {.k = 200, .d = 6, .f = 18, .accel = 2, .zParams = {.compressionLevel = kLevel}});
-  dictionary.resize(ZDICT_isError(size) != 0 ? 0 : size);
-  return dictionary;
-}
 
 size_t CompressedSizeOf(std::string_view bytes) {
   std::string frame(bytes.size(), '\0');
@@ -80,7 +48,7 @@ size_t CompressedSizeOf(std::string_view bytes) {
 
 Dictionary::Dictionary(std::string bytes)
     : bytes_(std::move(bytes)),
-      tables_(ZSTD_createCDict(bytes_.data(), bytes_.size(), kLevel), ZSTD_freeCDict) {
+      tables_(ZSTD_createCDict(bytes_.data(), bytes_.size(), kCompressionLevel), ZSTD_freeCDict) {
   if (!tables_) throw Error(ErrorKind::kInvalid, "a dictionary is malformed");
 }
 
@@ -99,8 +67,7 @@ std::string_view Compressor::Compress(std::string_view piece) {
   if (ZSTD_isError(size) != 0) {
     throw Error(ErrorKind::kExhausted, "compressing failed: {}", ZSTD_getErrorName(size));
   }
-  const std::string_view block =
-      View(frame_).substr(0, size).substr(ZSTD_frameHeaderSize(frame_.data(), size));
+  const std::string_view block = View(frame_).substr(0, size).substr(FrameHeaderBytes(frame_));
   const std::string_view content = block.substr(kBlockHeaderBytes);
   const uint32_t header = BlockHeaderFor(content.size());
   const bool usable =
@@ -109,19 +76,11 @@ std::string_view Compressor::Compress(std::string_view piece) {
 }
 
 Decompressor::Decompressor(std::string_view dictionary)
-    : Decompressor(dictionary.size(),
-                   [&](std::span<char> into) { dictionary.copy(into.data(), into.size()); }) {}
-
-Decompressor::Decompressor(size_t size, const std::function<void(std::span<char>)>& fill)
-    : bytes_(new char[size]), size_(size) {
-  fill({bytes_.get(), size});
-  tables_.reset(ZSTD_createDDict_byReference(bytes_.get(), size), ZSTD_freeDDict);
+    : tables_(ZSTD_createDDict(dictionary.data(), dictionary.size()), ZSTD_freeDDict) {
   if (!tables_) throw Error(ErrorKind::kCorrupt, "a dictionary is malformed");
 }
 
-size_t Decompressor::MemoryBytes(size_t dictionary_bytes) {
-  return ZSTD_estimateDDictSize(dictionary_bytes, ZSTD_dlm_byCopy);
-}
+size_t Decompressor::memory_bytes() const { return ZSTD_sizeof_DDict(tables_.get()); }
 
 bool Decompressor::Decompress(std::string_view compressed, std::span<char> piece) const {
   if (piece.size() > kPieceBytesMax || compressed.size() > piece.size()) return false;
@@ -129,10 +88,18 @@ bool Decompressor::Decompress(std::string_view compressed, std::span<char> piece
     compressed.copy(piece.data(), piece.size());
     return true;
   }
-  static thread_local Window window;
-  const std::string_view decoded = window.Decode(tables_, {bytes_.get(), size_}, compressed);
-  decoded.copy(piece.data(), piece.size());
-  return decoded.size() == piece.size();
+  static thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> kContext(
+      ZSTD_createDCtx(), ZSTD_freeDCtx);
+  CHECK(kContext != nullptr);
+  const std::string_view frame = FrameAround(compressed);
+  // Near the end of its output zstd copies with care, and a short piece is mostly end.
+  static thread_local std::string roomy;
+  roomy.resize(std::max(roomy.size(), piece.size() + kRoomBehindBytes));
+  const size_t size = ZSTD_decompress_usingDDict(kContext.get(), roomy.data(), roomy.size(),
+                                                 frame.data(), frame.size(), tables_.get());
+  if (size != piece.size()) return false;
+  roomy.copy(piece.data(), size);
+  return true;
 }
 
 }  // namespace eshuf

@@ -4,7 +4,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -18,13 +17,9 @@ struct ZSTD_DDict_s;
 
 namespace eshuf {
 
+inline constexpr int kCompressionLevel = 3;
 inline constexpr size_t kDictionaryBytesMax = 64 * kKiB;
 inline constexpr size_t kPieceBytesMax = 32 * kKiB;
-
-// A dictionary of at most `bytes_max` for pieces like those of `sample`, which lie end to end.
-// Empty if they are too few or too much alike to make one.
-std::string TrainDictionary(std::string_view sample, std::span<const uint32_t> sizes,
-                            size_t bytes_max);
 
 // How small `bytes` become when they are compressed quickly, as a whole.
 size_t CompressedSizeOf(std::string_view bytes);
@@ -62,18 +57,12 @@ class Decompressor {
  public:
   explicit Decompressor(std::string_view dictionary);  // Throws kCorrupt if that is none.
 
-  // The same without a copy, for the `size` bytes of a dictionary that `fill` gives.
-  Decompressor(size_t size, const std::function<void(std::span<char>)>& fill);
-
-  // What one takes, for a dictionary of that size.
-  static size_t MemoryBytes(size_t dictionary_bytes);
+  [[nodiscard]] size_t memory_bytes() const;
 
   // Undoes Compress into exactly the piece's size. False if the bytes cannot have come from it.
   [[nodiscard]] bool Decompress(std::string_view compressed, std::span<char> piece) const;
 
  private:
-  std::shared_ptr<char[]> bytes_;  // NOLINT(*-avoid-c-arrays): it is not to be zeroed.
-  size_t size_;
   std::shared_ptr<const ZSTD_DDict_s> tables_;
 };
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "records/codec/coded_record.h"
+#include "records/codec/training.h"
 
 namespace eshuf {
 namespace {

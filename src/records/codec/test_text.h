@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "records/codec/dictionary.h"
+#include "records/codec/training.h"
 
 namespace eshuf {
 

@@ -122,6 +122,13 @@ class LocalWriter final : public FileWriter {
     posix::SyncFolder(posix::ParentOf(path_));
   }
 
+  bool CommitUnlessTaken() override {
+    if (fdatasync(fd_.get()) != 0) throw SystemError(errno, path_);
+    const bool named = posix::RenameUnlessTaken(unfinished_, path_);
+    posix::SyncFolder(posix::ParentOf(path_));
+    return named;
+  }
+
  private:
   static constexpr off_t kFlushBytes = 16 * kMiB;
 

@@ -10,6 +10,8 @@
 #include <filesystem>
 #include <thread>
 
+#include "runtime/base/bytes.h"
+#include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
 
 namespace eshuf::posix {
@@ -117,6 +119,13 @@ struct stat OpenFile::Status() const {
   return status;
 }
 
+OpenFile CreateUnnamed(const std::string& folder) {
+  const std::string path = fmt::format("{}/.eshuf-{}", folder, Hex(SecureRandomBytes(8)));
+  OpenFile file(path, O_RDWR | O_CREAT | O_EXCL);
+  Unlink(path);
+  return file;
+}
+
 std::optional<struct stat> Status(const std::string& path) {
   struct stat status{};
   const Pinned pinned(path);
@@ -161,6 +170,18 @@ void MakeFolder(const std::string& path) {
 
 void Rename(const std::string& from, const std::string& to) {
   if (std::rename(Pinned(from).path(), Pinned(to).path()) != 0) throw SystemError(errno, to);
+}
+
+// NFS has no RENAME_NOREPLACE.
+bool RenameUnlessTaken(const std::string& from, const std::string& to) {
+  if (link(Pinned(from).path(), Pinned(to).path()) == 0) {
+    Unlink(from);
+    return true;
+  }
+  if (errno == EEXIST) return false;
+  if (errno != EPERM && errno != ENOTSUP && errno != ENOSYS) throw SystemError(errno, to);
+  Rename(from, to);
+  return true;
 }
 
 void Unlink(const std::string& path) noexcept {

@@ -45,6 +45,9 @@ class OpenFile {
   int value_ = -1;
 };
 
+// A file to write and read, which is gone once it is closed.
+OpenFile CreateUnnamed(const std::string& folder);
+
 // Follows symbolic links. No value if nothing is there.
 std::optional<struct stat> Status(const std::string& path);
 
@@ -56,6 +59,7 @@ std::vector<std::string> Names(const std::string& folder);
 std::string ParentOf(const std::string& path);
 void MakeFolder(const std::string& path);
 void Rename(const std::string& from, const std::string& to);
+bool RenameUnlessTaken(const std::string& from, const std::string& to);  // As FileWriter's.
 void RemoveAll(const std::string& path);        // Fails if the folder stays in use for seconds.
 void Unlink(const std::string& path) noexcept;  // If it can.
 void SyncFolder(const std::string& path);

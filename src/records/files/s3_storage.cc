@@ -90,6 +90,7 @@ class Writer final : public FileWriter {
   void ExpectSize(uint64_t bytes) override { object_.ExpectSize(bytes); }
   void Append(std::string_view bytes) override { object_.Append(bytes); }
   void Commit() override { object_.Commit(); }
+  bool CommitUnlessTaken() override { return object_.CommitUnlessTaken(); }
 
  private:
   ObjectWriter object_;

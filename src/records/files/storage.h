@@ -32,7 +32,6 @@ class FileReader {
 };
 
 // A file that appears under its name, whole and durable, at Commit, or else not at all.
-// Of several writers of one name, the last to commit wins.
 class FileWriter {
  public:
   virtual ~FileWriter() = default;
@@ -41,7 +40,14 @@ class FileWriter {
   virtual void ExpectSize(uint64_t /*bytes*/) {}
 
   virtual void Append(std::string_view bytes) = 0;
-  virtual void Commit() = 0;
+  virtual void Commit() = 0;  // Replaces any file of that name.
+
+  // False, and nothing is changed, if the name is taken. Storage that cannot make that one step,
+  // such as a file system without hard links, replaces the file.
+  virtual bool CommitUnlessTaken() {
+    Commit();
+    return true;
+  }
 };
 
 struct Listing {

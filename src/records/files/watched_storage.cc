@@ -94,6 +94,13 @@ class WatchedWriter final : public FileWriter {
     file_.Use(kLongCallPatience, [](auto& shared) { shared.file->Commit(); });
   }
 
+  bool CommitUnlessTaken() override {
+    const auto named = std::make_shared<bool>();
+    file_.Use(kLongCallPatience,
+              [named](auto& shared) { *named = shared.file->CommitUnlessTaken(); });
+    return *named;
+  }
+
  private:
   Watched<FileWriter> file_;
 };

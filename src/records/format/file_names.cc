@@ -8,6 +8,11 @@ namespace eshuf {
 
 std::string_view LastComponent(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
+std::string_view FolderOf(std::string_view path) {
+  if (path.ends_with('/')) path.remove_suffix(1);
+  return path.substr(0, path.rfind('/') + 1);
+}
+
 std::string DecodedName(std::string_view path) {
   std::string name = boost::to_lower_copy(std::string(LastComponent(path)));
   if (name.ends_with(".tgz")) return name.substr(0, name.size() - 2) + "ar";

@@ -9,6 +9,9 @@ namespace eshuf {
 
 std::string_view LastComponent(std::string_view path);
 
+// With its last slash. That of a folder is the one above it, and that of the topmost is empty.
+std::string_view FolderOf(std::string_view path);
+
 // A file's name in lower case, without its folder and without a suffix such as ".gz".
 std::string DecodedName(std::string_view path);
 

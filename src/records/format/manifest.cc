@@ -5,6 +5,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "records/format/megatron_index.h"
 #include "records/format/record_format.h"
 #include "records/order/job_key.h"
 #include "records/order/mix_request.h"
@@ -37,16 +38,19 @@ ShardEntry ParseShard(const nlohmann::json& json) {
   return shard;
 }
 
+// What eshuf 0.2.0 could make keeps its manifest, so later fields appear only where they are used.
 std::string MixJson(const pb::Mixture& mix) {
-  if (mix.sources().empty()) return "";
+  if (!ChangesAnything(mix)) return "";
   std::string json = fmt::format(
-      "  \"mix\": {{\"name\": \"{}\", \"holdout\": {}, \"only_holdout\": {}, \"sources\": [",
-      kMixName, BillionthsText(mix.holdout()), mix.only_holdout());
+      R"(  "mix": {{"name": "{}", "holdout": {}, {}"only_holdout": {}, "sources": [)", kMixName,
+      BillionthsText(mix.holdout()), mix.holdout_by_content() ? R"("holdout_by": "content", )" : "",
+      mix.only_holdout());
   std::string_view separator;
   for (const pb::Mixture::Source& source : mix.sources()) {
-    json +=
-        fmt::format("{}\n    {{\"records\": {}, \"repeat\": {}}}", std::exchange(separator, ","),
-                    source.records(), BillionthsText(source.repeat()));
+    json += fmt::format("{}\n    {{\"records\": {}, \"repeat\": {}", std::exchange(separator, ","),
+                        source.records(), BillionthsText(source.repeat()));
+    if (source.has_start()) json += ", \"consumed\": " + BillionthsText(source.start());
+    json += '}';
   }
   return json + "\n  ]},\n";
 }
@@ -63,10 +67,14 @@ pb::Mixture ParseMix(const nlohmann::json& json) {
   pb::Mixture mix;
   mix.set_holdout(billionths(json.at("holdout"), "a manifest's holdout"));
   mix.set_only_holdout(json.at("only_holdout"));
+  mix.set_holdout_by_content(json.value("holdout_by", "") == "content");
   for (const nlohmann::json& listed : json.at("sources")) {
     pb::Mixture::Source& source = *mix.add_sources();
     source.set_records(CountAt(listed, "records"));
     source.set_repeat(billionths(listed.at("repeat"), "a manifest's repeat"));
+    if (json.at("sources").front().contains("consumed")) {
+      source.set_start(billionths(listed.at("consumed"), "a manifest's consumed"));
+    }
   }
   CheckMixture(mix);
   return mix;
@@ -84,6 +92,15 @@ std::string ShardTrailer(const pb::Format& format) {
 
 std::string ShardName(const pb::Format& format, uint64_t shard) {
   return fmt::format("shard-{:05}.{}", shard, format.extension());
+}
+
+std::vector<std::string> ShardFileNames(const Manifest& manifest) {
+  std::vector<std::string> names;
+  for (const ShardEntry& shard : manifest.shards) {
+    if (IsMegatron(manifest.format)) names.push_back(MegatronIndexPath(shard.name));
+    names.push_back(shard.name);
+  }
+  return names;
 }
 
 // Laid out here, so that its bytes do not depend on a library's version.

@@ -2,14 +2,79 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "runtime/base/error.h"
 
 namespace eshuf {
 namespace {
 
-// It stands for the encoding of rows too.
-constexpr int kVersion = 1;
+constexpr std::string_view kVersionLine = "{\"version\":2}\n";
+constexpr std::string_view kPickColumns =
+    "`shuffle` and `dataset add` can leave it out with --columns";
+
+// Its columns are known only as texts, which are good for comparing them.
+pb::ParquetSchema ParseFirstVersion(std::string_view header) {
+  const size_t line_end = header.find('\n');
+  const auto line = nlohmann::json::parse(header.substr(0, line_end));
+  if (line.at("version") != 1) {
+    throw Error(ErrorKind::kInvalid, "these Parquet rows need a newer eshuf");
+  }
+  pb::ParquetSchema schema;
+  schema.set_old_rows(true);
+  schema.set_settled(true);
+  schema.add_files(std::string(header.substr(line_end + 1)));
+  for (const auto& column : line.at("columns")) {
+    pb::ParquetField& field = *schema.mutable_row()->add_children();
+    field.set_name(column.at(0).get<std::string>());
+    field.set_type(column.at(1).get<std::string>());
+    if (column.size() > 2) field.set_meaning(" " + column.at(2).get<std::string>());
+  }
+  return schema;
+}
+
+std::string PathOf(const std::string& parent, const pb::ParquetField& child) {
+  if (child.name().empty()) return parent + "[]";
+  return parent.empty() ? child.name() : parent + '.' + child.name();
+}
+
+void RequireChildren(const pb::ParquetField& wanted, const pb::ParquetField& found,
+                     const std::string& path, std::string_view otherwise) {
+  for (const pb::ParquetField& child : wanted.children()) {
+    if (FindChild(found, child.name()) != nullptr) continue;
+    throw Error(ErrorKind::kInvalid, "column `{}` is {}. {}", PathOf(path, child), otherwise,
+                kPickColumns);
+  }
+}
+
+// Arrow cannot read a list of a fixed size that is null, or whose struct is.
+bool MayBeNull(const pb::ParquetField& field) {
+  return field.type() == "struct" ? std::ranges::all_of(field.children(), MayBeNull)
+                                  : !field.fixed_size();
+}
+
+// Returns whether `other` gave a type to anything that was only null.
+bool Widen(pb::ParquetField& field, const pb::ParquetField& other, const std::string& path) {
+  field.set_required(field.required() && other.required());
+  if (other.type() == kNullType && MayBeNull(field)) return false;
+  if (field.type() == kNullType && MayBeNull(other)) {
+    field = other;
+    field.set_required(false);
+    return true;
+  }
+  if (field.type() != other.type() || field.meaning() != other.meaning()) {
+    throw Error(ErrorKind::kInvalid, "column `{}` is {:.300}, not {:.300}. {}", path,
+                other.type() + other.meaning(), field.type() + field.meaning(), kPickColumns);
+  }
+  RequireChildren(field, other, path, "missing");
+  RequireChildren(other, field, path, "extra");
+  JoinCategories(field, other);
+  bool typed = false;
+  for (pb::ParquetField& child : *field.mutable_children()) {
+    typed |= Widen(child, *FindChild(other, child.name()), PathOf(path, child));
+  }
+  return typed;
+}
 
 }  // namespace
 
@@ -20,55 +85,75 @@ void RequireServedShards(std::string_view format_name) {
               "get`, `eshuf export`, `eshuf cat` or the Python package");
 }
 
-ParquetHeader ParquetHeader::Parse(std::string_view bytes) {
-  const size_t line_end = bytes.find('\n');
+pb::ParquetSchema ParseParquetHeader(std::string_view header) {
   try {
-    const auto line = nlohmann::json::parse(bytes.substr(0, line_end));
-    if (line.at("version") != kVersion) {
-      throw Error(ErrorKind::kInvalid, "these Parquet rows need a newer eshuf");
-    }
-    ParquetHeader header{.empty_file = std::string(bytes.substr(line_end + 1))};
-    for (const auto& column : line.at("columns")) {
-      header.columns.push_back({.name = column.at(0), .type = column.at(1)});
-      if (column.size() > 2) header.columns.back().classes = column.at(2);
-    }
-    return header;
+    if (!header.starts_with(kVersionLine)) return ParseFirstVersion(header);
   } catch (const nlohmann::json::exception& error) {
     throw Error(ErrorKind::kInvalid, "not a header of Parquet rows: {}", error.what());
   }
-}
-
-std::string ParquetHeader::Serialize() const {
-  nlohmann::json line = {{"version", kVersion}, {"columns", nlohmann::json::array()}};
-  for (const ParquetColumn& column : columns) {
-    line["columns"].push_back(nlohmann::json::array({column.name, column.type}));
-    if (!column.classes.empty()) line["columns"].back().push_back(column.classes);
+  pb::ParquetSchema schema;
+  if (!schema.ParseFromString(std::string(header.substr(kVersionLine.size()))) ||
+      schema.files().empty()) {
+    throw Error(ErrorKind::kInvalid, "not a header of Parquet rows");
   }
-  return line.dump() + '\n' + empty_file;
+  return schema;
 }
 
-std::optional<std::string> ColumnDifference(const std::vector<ParquetColumn>& expected,
-                                            const std::vector<ParquetColumn>& found) {
-  const auto [wanted, got] = std::ranges::mismatch(expected, found);
-  const auto lacks = [](const std::vector<ParquetColumn>& columns, const std::string& name) {
-    return std::ranges::count(columns, name, &ParquetColumn::name) == 0;
+std::string ParquetHeaderOf(const pb::ParquetSchema& schema) {
+  return std::string(kVersionLine) + schema.SerializeAsString();
+}
+
+bool HasOldRows(const pb::Format& format) {
+  return IsParquet(format) && ParseParquetHeader(format.header()).old_rows();
+}
+
+std::vector<std::string> ColumnNames(const pb::Format& format) {
+  if (!IsParquet(format)) return {};
+  const pb::ParquetSchema schema = ParseParquetHeader(format.header());
+  std::vector<std::string> names;
+  for (const pb::ParquetField& column : schema.row().children()) names.push_back(column.name());
+  return names;
+}
+
+const pb::ParquetField* FindChild(const pb::ParquetField& parent, std::string_view name) {
+  const auto child = std::ranges::find(parent.children(), name, &pb::ParquetField::name);
+  return child == parent.children().end() ? nullptr : &*child;
+}
+
+void JoinCategories(pb::ParquetField& field, const pb::ParquetField& other) {
+  if (!field.has_categories() || !other.has_categories()) return field.clear_categories();
+  pb::ParquetField::Categories& own = *field.mutable_categories();
+  const auto& more = other.categories().values();
+  const bool same = own.values().empty() || more.empty() || std::ranges::equal(own.values(), more);
+  own.set_ordered(same && own.ordered() && other.categories().ordered());
+  if (same && !own.values().empty()) return;
+  std::set<std::string> known(own.values().begin(), own.values().end());
+  for (const std::string& value : more) {
+    if (known.insert(value).second) own.add_values(value);
+  }
+  if (own.ByteSizeLong() > kCategoriesBytesMax) field.clear_categories();
+}
+
+void JoinSchemas(pb::ParquetSchema& schema, const pb::ParquetSchema& other) {
+  if (other.no_rows() && !schema.row().children().empty()) return;
+  if (schema.no_rows()) return schema.CopyFrom(other);
+  if (schema.old_rows() != other.old_rows()) {
+    throw Error(ErrorKind::kInvalid, "one has the rows of eshuf 0.2.0. Add that one again");
+  }
+  const std::string before = schema.SerializeAsString();
+  if (Widen(*schema.mutable_row(), other.row(), "")) {
+    schema.mutable_files()->MergeFrom(other.files());
+  }
+  if (schema.old_rows() && schema.row().SerializeAsString() != other.row().SerializeAsString()) {
+    throw Error(ErrorKind::kInvalid,
+                "eshuf 0.2.0 stored their columns in different orders. Add both again");
+  }
+  auto& notes = *schema.mutable_notes();
+  const auto differs = [&](const auto& note) {
+    return std::ranges::count(other.notes(), note) == 0;
   };
-  if (wanted != expected.end() && lacks(found, wanted->name)) {
-    return fmt::format("column `{}` is missing", wanted->name);
-  }
-  if (got == found.end()) return std::nullopt;
-  if (wanted == expected.end() || lacks(expected, got->name)) {
-    return fmt::format("column `{}` is extra", got->name);
-  }
-  if (wanted->name != got->name) {
-    return fmt::format("column `{}` stands in the place of `{}`", got->name, wanted->name);
-  }
-  if (wanted->type == got->type) {
-    return fmt::format("column `{}` has the class names {:.200}, not {:.200}", got->name,
-                       got->classes.empty() ? "[]" : got->classes,
-                       wanted->classes.empty() ? "[]" : wanted->classes);
-  }
-  return fmt::format("column `{}` is `{:.500}`, not `{:.500}`", got->name, got->type, wanted->type);
+  notes.erase(std::remove_if(notes.begin(), notes.end(), differs), notes.end());
+  if (schema.SerializeAsString() != before) schema.set_settled(false);
 }
 
 }  // namespace eshuf

@@ -1,17 +1,24 @@
 // What every program knows of Parquet, also one without Apache Arrow's library.
 #pragma once
 
-#include <optional>
+#include <cstddef>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "records/format/format.pb.h"
+#include "records/format/parquet_schema.pb.h"
 
 namespace eshuf {
 
 inline constexpr std::string_view kParquetName = "parquet";
 inline constexpr std::string_view kParquetMagic = "PAR1";
+
+// The type of a field that holds only nulls.
+inline constexpr std::string_view kNullType = "null";
+
+// Every row group lists a column's categories. With more than this, it is a plain column.
+inline constexpr size_t kCategoriesBytesMax = size_t{256} * 1024;
 
 inline bool IsParquet(const pb::Format& format) { return format.name() == kParquetName; }
 
@@ -19,26 +26,24 @@ inline bool IsParquet(const pb::Format& format) { return format.name() == kParqu
 // and says what does make them.
 void RequireServedShards(std::string_view format_name);
 
-// A top-level column. Rows of files that agree in these have the same encoding and meaning.
-struct ParquetColumn {
-  std::string name;
-  std::string type;
-  std::string classes;  // The names that its numbers stand for, if the metadata gives any.
+// Between a schema and pb::Format::header. Parsing throws kInvalid.
+pb::ParquetSchema ParseParquetHeader(std::string_view header);
+std::string ParquetHeaderOf(const pb::ParquetSchema& schema);
 
-  bool operator==(const ParquetColumn&) const = default;
-};
+// Whether these are rows of version 1, whose bytes also depend on how their columns were declared.
+bool HasOldRows(const pb::Format& format);
 
-// The content of pb::Format::header. docs/stored-formats.md gives its bytes.
-struct ParquetHeader {
-  std::vector<ParquetColumn> columns;
-  std::string empty_file;  // A Parquet file without rows, which holds the schema and its metadata.
+// Empty for other formats.
+std::vector<std::string> ColumnNames(const pb::Format& format);
 
-  static ParquetHeader Parse(std::string_view bytes);  // Throws kInvalid.
-  [[nodiscard]] std::string Serialize() const;
-};
+// Null if the parent has none of that name.
+const pb::ParquetField* FindChild(const pb::ParquetField& parent, std::string_view name);
 
-// Names the first column in which `found` differs from `expected`, if any does.
-std::optional<std::string> ColumnDifference(const std::vector<ParquetColumn>& expected,
-                                            const std::vector<ParquetColumn>& found);
+// Leaves `field` with the categories of both, the new ones last, or else with none.
+void JoinCategories(pb::ParquetField& field, const pb::ParquetField& other);
+
+// Widens `schema` so that it holds the rows of `other` too. Their bytes need no change for that.
+// Throws kInvalid, naming the column, if no schema holds both.
+void JoinSchemas(pb::ParquetSchema& schema, const pb::ParquetSchema& other);
 
 }  // namespace eshuf

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -21,6 +23,9 @@ struct Preamble {
   std::string header;  // As in pb::Format. Empty if the file has none.
 };
 
+// Fills the span with a file's bytes from the offset on, or throws.
+using RangeReader = std::function<void(uint64_t, std::span<char>)>;
+
 // Finds the records of one file, or of a part of one that begins with a record.
 class Cutter {
  public:
@@ -29,18 +34,23 @@ class Cutter {
 
   // The file is an input that is being loaded, so what would be misread is refused. Records that
   // were once accepted, in a shard or a dataset left in place, are cut without those checks.
-  void BeginInput() { reads_input_ = true; }
+  // Doubts are raised only if the format was `guessed` from names.
+  void BeginInput(bool guessed) {
+    reads_input_ = true;
+    guessed_ = guessed;
+  }
+  [[nodiscard]] bool guessed() const { return guessed_; }
 
-  // Refuses a text whose first kSampleBytes, its BOM included, show that it is not of this format.
-  virtual void CheckSample(std::string_view /*sample*/) const {}
+  // Comes first, for a file that has an index.
+  virtual void OpenIndex(const pb::InputFile& /*index*/, const RangeReader& /*read*/) {}
 
   // Given the start of the file. No value asks for a longer start, unless `at_end`.
   virtual std::optional<Preamble> ReadPreamble(std::string_view /*head*/, bool /*at_end*/) {
     return Preamble{};
   }
 
-  // Refuses an input whose first rows show that `header` is none. `below` may end anywhere.
-  virtual void CheckBelowHeader(std::string_view /*header*/, std::string_view /*below*/) const {}
+  // Refuses a file whose first records put the guess in doubt. `below` may end anywhere.
+  virtual void CheckGuess(std::string_view /*header*/, std::string_view /*below*/) const {}
 
   // Takes records while the window wants them, and leaves pending what it cannot decide on yet.
   // At the end of a text file, the last line has been given its LF.
@@ -61,6 +71,7 @@ class Cutter {
     throw Refusal(path_, offset, cause, std::forward<Args>(args)...);
   }
 
+  [[nodiscard]] const std::string& path() const { return path_; }
   [[nodiscard]] bool reads_input() const { return reads_input_; }
   Skipped& mutable_skipped() { return skipped_; }
 
@@ -68,6 +79,7 @@ class Cutter {
   std::string path_;
   Skipped skipped_;
   bool reads_input_ = false;
+  bool guessed_ = false;
 };
 
 class RecordFormat {
@@ -76,8 +88,10 @@ class RecordFormat {
 
   // Text may begin with a BOM, and may lack its last LF.
   [[nodiscard]] virtual bool is_text() const { return false; }
-  // Whether every LF ends a record, so that a reader may start anywhere.
-  [[nodiscard]] virtual bool splits_at_newlines() const { return false; }
+  // A byte or a token that ends a record wherever it stands, so that a reader may start anywhere.
+  [[nodiscard]] virtual std::string_view terminator() const { return ""; }
+  // Not 0 if records are documents of tokens of this size. A reader may then start at any token.
+  [[nodiscard]] virtual uint64_t token_bytes() const { return 0; }
   // Not 0 if all records have this size.
   [[nodiscard]] virtual uint64_t row_bytes() const { return 0; }
   [[nodiscard]] virtual bool has_header() const { return false; }
@@ -87,6 +101,11 @@ class RecordFormat {
   // The part of a header on which files must agree, for people to read too.
   [[nodiscard]] virtual std::string HeaderIdentity(std::string_view header) const {
     return std::string(header);
+  }
+  // The format's name, with the options that a file's first rows show. Empty if there can be none.
+  [[nodiscard]] virtual std::string FullName(std::string_view /*header*/,
+                                             std::string_view /*below*/) const {
+    return "";
   }
   [[nodiscard]] virtual std::string ShardHeader(uint64_t /*records*/) const { return ""; }
   [[nodiscard]] virtual std::string ShardTrailer() const { return ""; }
@@ -100,6 +119,8 @@ std::unique_ptr<RecordFormat> MakeJsonlFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeCsvFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeFixedFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeNpyFormat(const pb::Format& format);
+std::unique_ptr<RecordFormat> MakeTokensFormat(const pb::Format& format);
+std::unique_ptr<RecordFormat> MakeMegatronFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeParquetFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeTfrecordFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeWebdatasetFormat(const pb::Format& format);

@@ -8,8 +8,8 @@ namespace eshuf {
 struct Skipped {
   uint64_t blank_lines = 0;
   uint64_t members = 0;          // Of a tar, that are in no sample.
-  uint64_t headers = 0;          // Of a CSV file, where they stand again, and of llm.c's files.
-  uint64_t remainder_bytes = 0;  // After the last whole row of each file.
+  uint64_t headers = 0;          // Of a CSV file, where they stand again, and of files of tokens.
+  uint64_t remainder_bytes = 0;  // After the last whole record of each file.
 
   Skipped& operator+=(const Skipped& more) {
     blank_lines += more.blank_lines;

@@ -35,6 +35,7 @@ class Window {
   [[nodiscard]] bool at_end() const { return at_end_; }
   // While this holds, another record may be begun.
   [[nodiscard]] bool wants_record() const { return !full() && offset() < stop_offset_; }
+  [[nodiscard]] uint64_t stop_offset() const { return stop_offset_; }
   [[nodiscard]] size_t open_bytes() const { return kept_ - open_; }
 
   [[nodiscard]] std::span<char> open_record() { return bytes_.subspan(open_, kept_ - open_); }

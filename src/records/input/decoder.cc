@@ -1,7 +1,6 @@
 #include "records/input/decoder.h"
 
 #include <isa-l/igzip_lib.h>
-#define ZSTD_STATIC_LINKING_ONLY  // For ZSTD_getFrameHeader.
 #include <zstd.h>
 
 #include <algorithm>
@@ -50,10 +49,23 @@ class GzipDecoder final : public Decoder {
   bool in_member_ = false;
 };
 
+// What decoding a frame takes (RFC 8878, 3.1.1.1). 0 for one that is skipped, or that will fail.
+uint64_t WindowBytesOf(std::string_view frame) {
+  const uint64_t content = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (content == ZSTD_CONTENTSIZE_ERROR || LoadAs<uint32_t>(frame.data()) != ZSTD_MAGICNUMBER) {
+    return 0;
+  }
+  const bool single_segment = (frame[4] & 0x20) != 0;
+  if (single_segment) return content;
+  const auto descriptor = static_cast<uint8_t>(frame[5]);
+  return std::min(content, uint64_t{8U + (descriptor & 7U)} << (7 + (descriptor >> 3)));
+}
+
 class ZstdDecoder final : public Decoder {
  public:
   explicit ZstdDecoder(const ReadLimits& limits) : limits_(limits) {
-    ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax, ZSTD_WINDOWLOG_MAX);
+    ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax,
+                           ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
   }
 
   void Decode(std::string_view& in, std::span<char>& out) override {
@@ -77,10 +89,8 @@ class ZstdDecoder final : public Decoder {
 
  private:
   void CheckWindowFits(std::string_view frame) const {
-    ZSTD_frameHeader header{};
-    if (ZSTD_getFrameHeader(&header, frame.data(), frame.size()) != 0) return;  // Decoding fails.
-    const uint64_t needed = std::min(header.windowSize, header.frameContentSize);
-    if (header.frameType != ZSTD_frame || needed <= limits_.decoder_bytes_max) return;
+    const uint64_t needed = WindowBytesOf(frame);
+    if (needed <= limits_.decoder_bytes_max) return;
     const uint64_t factor = DivideUp(needed, std::max<size_t>(limits_.decoder_bytes_max, 1));
     throw WindowTooLarge(
         Error(ErrorKind::kInvalid,

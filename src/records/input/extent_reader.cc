@@ -6,6 +6,8 @@
 #include "records/format/magic.h"
 #include "records/format/text/text_checks.h"
 #include "records/format/text/text_records.h"
+#include "records/format/tokens.h"
+#include "records/input/token_files.h"
 
 namespace eshuf {
 namespace {
@@ -28,13 +30,17 @@ ExtentReader::ExtentReader(const pb::Format& format, const pb::Extent& extent,
     throw Refusal(extent.file().path(), extent.begin(), "a range ends before it begins");
   }
   const bool planned = bounds == Bounds::kPlanned;
-  if (planned) cutter_->BeginInput();
+  if (planned && !extent.file().shard()) cutter_->BeginInput(format.guessed());
+  if (const pb::InputFile& index = extent.file().index(); extent.file().has_index()) {
+    index_ = StorageFor(index.path()).Open(index);
+    cutter_->OpenIndex(index, RangesOf(index, *index_));
+  }
   uint64_t offset = compression == Compression::kNone ? extent.begin() : 0;
   if (planned && offset == 0) {
     source_.emplace(extent.file(), limits);
   } else {
-    // The byte before the extent says whether a line begins with it.
-    if (planned && record_format_->splits_at_newlines()) --offset;
+    // What stands before the extent says whether a record begins with it.
+    if (planned) offset -= std::min(offset, record_format_->terminator().size());
     source_.emplace(extent.file(), limits, compression, offset);
   }
   if (!source_->compressed()) source_->ExpectEnd(extent.end());
@@ -55,17 +61,22 @@ std::string ExtentReader::ReadStart() {
     SkipTo(extent_.begin());
   } else if (extent_.begin() == 0) {
     return ReadFileStart();
-  } else if (record_format_->splits_at_newlines()) {
-    SkipLine();
+  } else if (!record_format_->terminator().empty()) {
+    SkipRecord();
   }
   return "";
 }
 
 std::string ExtentReader::ReadFileStart() {
-  const size_t sample_bytes = record_format_->is_text() ? kSampleBytes : kMagicBytes;
+  const bool shard = extent_.file().shard();
+  if (shard && !record_format_->has_header()) return "";
+  const bool sampled = record_format_->is_text() || !record_format_->terminator().empty();
+  const size_t sample_bytes = sampled ? kSampleBytes : kMagicBytes;
   while (window_->pending().size() < sample_bytes && !window_->at_end()) CHECK(ReadMore());
-  if (record_format_->is_text()) {
-    cutter_->CheckSample(window_->pending().substr(0, sample_bytes));
+  if (record_format_->is_text() && !shard) {
+    const bool any_bytes = format_->name() == "lines" && !format_->guessed();
+    const auto cause = WhyNotText(window_->pending().substr(0, sample_bytes), format_->guessed());
+    if (cause && !any_bytes) throw Refusal(extent_.file().path(), 0, "{}{}", *cause, kOrAsLines);
     if (window_->pending().starts_with(kByteOrderMark)) window_->Drop(kByteOrderMark.size());
   }
   while (true) {
@@ -74,7 +85,9 @@ std::string ExtentReader::ReadFileStart() {
       window_->Drop(preamble->bytes);
       // Only the bytes that every reader has seen count, so that all decide alike.
       const size_t below_bytes = sample_bytes - std::min(window_->offset(), sample_bytes);
-      cutter_->CheckBelowHeader(preamble->header, window_->pending().substr(0, below_bytes));
+      if (cutter_->guessed()) {
+        cutter_->CheckGuess(preamble->header, window_->pending().substr(0, below_bytes));
+      }
       return std::move(preamble->header);
     }
     CHECK(!window_->at_end());
@@ -91,12 +104,13 @@ void ExtentReader::SkipTo(uint64_t offset) {
   }
 }
 
-void ExtentReader::SkipLine() {
+void ExtentReader::SkipRecord() {
+  const std::string_view terminator = record_format_->terminator();
   while (window_->wants_record() && !window_->at_end()) {
     CHECK(ReadMore());
-    const size_t newline = window_->pending().find('\n');
-    window_->Drop(newline == std::string::npos ? window_->pending().size() : newline + 1);
-    if (newline != std::string::npos) return;
+    const std::string_view pending = window_->pending();
+    if (const size_t end = EndOfToken(pending, terminator); end > 0) return window_->Drop(end);
+    window_->Drop(pending.size() - (pending.size() % terminator.size()));
   }
 }
 
@@ -114,10 +128,15 @@ void ExtentReader::Fill() {
     if (!started_) CheckHeader(ReadStart());
     CutRecords();
   } catch (const Error&) {
-    source_->CheckUnchanged();  // If it has changed, that is the cause.
+    CheckUnchanged();  // If it has changed, that is the cause.
     throw;
   }
+  CheckUnchanged();
+}
+
+void ExtentReader::CheckUnchanged() {
   source_->CheckUnchanged();
+  if (index_) index_->CheckUnchanged();
 }
 
 void ExtentReader::CutRecords() {
@@ -185,6 +204,7 @@ FileStart ReadFileStart(const pb::Format& format, const pb::InputFile& file, boo
   ExtentReader reader(format, MakeExtent(file, 0, file.size()), limits, window,
                       ExtentReader::Bounds::kPlanned);
   FileStart start{.header = reader.ReadStart(), .records_offset = window.offset()};
+  start.below = window.pending().substr(0, kSampleBytes - std::min(window.offset(), kSampleBytes));
   if (check_length) reader.cutter().CheckLength(file.size());
   return start;
 }

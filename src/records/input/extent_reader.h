@@ -53,9 +53,10 @@ class ExtentReader {
   void CheckHeader(const std::string& header) const;
   std::string ReadFileStart();
   void SkipTo(uint64_t offset);
-  void SkipLine();
+  void SkipRecord();
   bool ReadMore();
   bool EndLastLine();
+  void CheckUnchanged();
   void CheckSize(size_t record_bytes, uint64_t offset) const;
 
   const pb::Format* format_;
@@ -65,6 +66,7 @@ class ExtentReader {
   Window* window_;
   Bounds bounds_;
   std::optional<Source> source_;
+  std::unique_ptr<FileReader> index_;  // Or null.
   std::unique_ptr<Cutter> cutter_;
   uint64_t end_offset_ = Window::kNoStop;  // No byte is read from here on.
   bool started_ = false;
@@ -75,6 +77,7 @@ class ExtentReader {
 struct FileStart {
   std::string header;
   uint64_t records_offset = 0;
+  std::string below;  // The first records. It may end anywhere.
 };
 
 // With `check_length`, the file must be plain, and is refused if its size cannot be right.

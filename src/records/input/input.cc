@@ -8,12 +8,13 @@
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
-#include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
 #include "records/input/extent_reader.h"
 #include "records/input/key_ledger.h"
+#include "records/input/own_output.h"
 #include "records/input/parquet_tables.h"
-#include "records/order/job_key.h"
+#include "records/input/splits.h"
+#include "records/input/token_files.h"
 
 namespace eshuf {
 namespace {
@@ -21,66 +22,11 @@ namespace {
 // So that opening many tiny files is shared among readers too.
 constexpr uint64_t kUnitFilesMax = 512;
 
-bool IsOwnManifest(const pb::InputFile& file) {
-  if (LastComponent(file.path()) != kManifestName) return false;
-  std::string head(256, '\0');
-  head.resize(StorageFor(file.path()).Open(file)->Read(0, head));
-  return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
-}
-
-std::string FolderOf(const pb::InputFile& file) {
-  return file.path().substr(0, file.path().size() - LastComponent(file.path()).size());
-}
-
-// Such a folder has only some of its shards, and nothing else would show it.
-void RefuseUnfinishedOutput(std::span<const pb::InputFile> files) {
-  std::set<std::string> folders;
-  for (const pb::InputFile& file : files) {
-    if (LastComponent(file.path()).starts_with("shard-")) folders.insert(FolderOf(file));
-  }
-  for (const std::string& folder : folders) {
-    const std::vector<std::string> names = StorageFor(folder).Names(folder);
-    const auto has = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
-    if (!has(kManifestName) && (has(kDraftName) || has(kNotesName))) {
-      throw Error(ErrorKind::kInvalid, "{}: this output of eshuf is unfinished: it has no {}",
-                  folder, kManifestName);
-    }
-  }
-}
-
-// The folders of eshuf's output that `files` has shards of. A glob may pass over their manifests.
-std::set<std::string> OutputsAmong(std::span<const pb::InputFile> files) {
-  std::set<std::string> outputs;
-  for (const pb::InputFile& file : files) {
-    if (!LastComponent(file.path()).starts_with("shard-00000.")) continue;
-    const auto manifest = StorageFor(file.path()).Stat(FolderOf(file) + std::string(kManifestName));
-    if (manifest && IsOwnManifest(*manifest)) outputs.insert(FolderOf(file));
-  }
-  return outputs;
-}
-
-// An output that lies among other data was most likely made from it, and would double it.
-void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
-                       Inputs& inputs) {
-  if (files.size() == 1 && files[0].path() == path) return;
-  std::set<std::string> outputs = OutputsAmong(files);
-  outputs.erase(JoinPath(path, ""));
-  if (outputs.empty()) return;
-  const std::string& output = inputs.output_below[path] = *outputs.begin();
-  for (const pb::InputFile& file : files) {
-    if (outputs.contains(FolderOf(file))) continue;
-    throw Error(ErrorKind::kInvalid,
-                "{} is an earlier output, and would be read along with {}. Move it out of the "
-                "input, or name the inputs one by one",
-                output, file.path());
-  }
-}
-
 // Metadata is read only as the sole input, since a shell expands `FOLDER/*` into single files.
-void AddFiles(const std::string& path, bool sole_input, Inputs& inputs) {
-  Listing listing = StorageFor(path).List(path);
+void AddFiles(const std::string& path, std::span<const std::string> all_paths, Inputs& inputs) {
+  Listing listing = ListWithMegatronPrefix(path, all_paths);
   listing.left_out += std::erase_if(listing.files, [&](const pb::InputFile& file) {
-    if (IsMetadataName(file.path())) return file.path() != path || !sole_input;
+    if (IsMetadataName(file.path())) return file.path() != path || all_paths.size() > 1;
     return file.path() != path && IsOwnManifest(file);
   });
   if (listing.left_out > 0) RefuseUnfinishedOutput(listing.files);
@@ -120,22 +66,51 @@ void CountNamesakes(std::span<pb::InputFile> files) {
   for (pb::InputFile& file : files) file.set_namesakes(seen[DecodedName(file.path())]++);
 }
 
-// The first file's that has one. Readers check the others.
-std::string FirstHeader(const Inputs& inputs) {
-  if (!MakeRecordFormat(inputs.format)->has_header()) return "";
+// From the first file that has one. Readers check the others.
+void TakeHeader(Inputs& inputs) {
+  const std::unique_ptr<RecordFormat> format = MakeRecordFormat(inputs.format);
+  if (!format->has_header()) return;
   for (const pb::InputFile& file : inputs.files) {
-    FileStart start = ReadFileStart(inputs.format, file, /*check_length=*/false);
-    if (!start.header.empty()) return std::move(start.header);
+    const FileStart start = ReadFileStart(inputs.format, file, /*check_length=*/false);
+    if (start.header.empty()) continue;
+    inputs.format.set_header(start.header);
+    const std::string name = file.shard() ? "" : format->FullName(start.header, start.below);
+    if (!name.empty()) inputs.format.set_name(name);
+    return;
   }
-  return "";
+}
+
+// Any record may have come first in a shard, so only its manifest can tell what it holds.
+void SettleFormat(std::string_view format_name, const std::vector<std::string>& written,
+                  Inputs& inputs) {
+  const bool only_shards = std::ranges::count(written, written.front()) == std::ssize(written);
+  inputs.format = ChooseFormat(inputs.files,
+                               format_name.empty() && only_shards ? written.front() : format_name);
+  const auto mark_shards = [&] {
+    for (size_t i = 0; i < written.size(); ++i) {
+      inputs.files[i].set_shard(written[i] == inputs.format.name());
+    }
+  };
+  mark_shards();
+  TakeHeader(inputs);
+  mark_shards();
+  for (size_t i = 0; inputs.format.guessed() && i < written.size(); ++i) {
+    if (written[i].empty() || inputs.files[i].shard()) continue;
+    throw Error(
+        ErrorKind::kInvalid,
+        "the inputs disagree: {} was written as {}, but the names of the inputs suggest {}. "
+        "Read all as one format with --format",
+        inputs.files[i].path(), written[i], inputs.format.name());
+  }
 }
 
 // Where the file's extents begin, but for the first.
 std::vector<uint64_t> SplitPoints(const pb::Format& format, const RecordFormat& record_format,
                                   const pb::InputFile& file, uint64_t unit_bytes) {
   // Their readers find the next line or row group themselves.
-  const bool anywhere = record_format.splits_at_newlines() || IsParquet(format);
-  const uint64_t step = anywhere ? 1 : record_format.row_bytes();
+  const bool anywhere = record_format.terminator().size() == 1 || IsParquet(format);
+  const uint64_t step =
+      anywhere ? 1 : std::max(record_format.row_bytes(), record_format.token_bytes());
   if (step == 0 || file.size() <= unit_bytes || !CanReread(file)) return {};
   // In text, no extent may begin within a BOM.
   const uint64_t begin = anywhere
@@ -152,18 +127,22 @@ std::vector<uint64_t> SplitPoints(const pb::Format& format, const RecordFormat& 
 
 // What a reader finds where a writer has put the format's header.
 std::string HeaderReadBack(const pb::Format& format) {
-  if (IsParquet(format)) return ParquetHeader::Parse(format.header()).Serialize();
+  if (IsParquet(format)) {
+    const pb::ParquetSchema schema = ParseParquetHeader(format.header());
+    return schema.old_rows() ? format.header() : ParquetHeaderOf(schema);
+  }
   pb::InputFile shard;
   shard.set_path("a shard of this format");
   const std::unique_ptr<RecordFormat> records = MakeRecordFormat(format);
   return records->MakeCutter(shard)->ReadPreamble(records->ShardHeader(0), true).value().header;
 }
 
-Inputs List(std::span<const std::string> paths, std::string_view format_name, bool as_sources) {
+Inputs List(std::span<const std::string> paths, std::string_view format_name,
+            std::span<const std::string> columns, bool as_sources) {
   Inputs inputs;
   for (size_t index = 0; index < paths.size(); ++index) {
     const size_t first = inputs.files.size();
-    AddFiles(paths[index], paths.size() == 1, inputs);
+    AddFiles(paths[index], paths, inputs);
     if (!as_sources) continue;
     for (pb::InputFile& file : std::span(inputs.files).subspan(first)) file.set_source(index);
   }
@@ -174,25 +153,33 @@ Inputs List(std::span<const std::string> paths, std::string_view format_name, bo
                     : ": metadata, and names that begin with . or _ are left out");
   }
   LeaveOutDescriptions(inputs);
+  const std::string named = SettleTokenFiles(format_name, inputs);
   CheckStreamsDiffer(inputs.files);
-  if (AreParquet(inputs.files, format_name)) {
-    SettleParquet(paths, format_name, inputs);
+  const std::vector<std::string> written = ShardFormats(inputs.files);
+  if (AreParquet(inputs.files, named.empty() ? written.front() : named)) {
+    SettleParquet(paths, named, columns, inputs);
     return inputs;
   }
-  inputs.format = ChooseFormat(inputs.files, format_name);
-  inputs.format.set_header(FirstHeader(inputs));
+  if (!columns.empty()) {
+    throw Error(ErrorKind::kInvalid,
+                "--columns is for Parquet. Other records are kept as they are");
+  }
+  RefuseMixedSplits(paths, inputs.files);
+  SettleFormat(named, written, inputs);
   if (HasKeys(inputs.format)) CountNamesakes(inputs.files);
   return inputs;
 }
 
 }  // namespace
 
-Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name) {
-  return List(paths, format_name, /*as_sources=*/false);
+Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
+                  std::span<const std::string> columns) {
+  return List(paths, format_name, columns, /*as_sources=*/false);
 }
 
-Inputs ListSources(std::span<const std::string> paths, std::string_view format_name) {
-  return List(paths, format_name, /*as_sources=*/true);
+Inputs ListSources(std::span<const std::string> paths, std::string_view format_name,
+                   std::span<const std::string> columns) {
+  return List(paths, format_name, columns, /*as_sources=*/true);
 }
 
 pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {
@@ -206,12 +193,15 @@ pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {
   if (first.extension() != second.extension()) {
     joined.set_extension(ParseFormatName(first.name()).extension());
   }
-  if (first.header().empty() || second.header().empty()) return joined;
+  if (first.header().empty() || second.header().empty() || first.header() == second.header())
+    return joined;
   if (IsParquet(first)) {
-    const auto difference = ColumnDifference(ParquetHeader::Parse(first.header()).columns,
-                                             ParquetHeader::Parse(second.header()).columns);
-    if (!difference) return joined;
-    throw Error(ErrorKind::kInvalid, "the schemas differ: {}", *difference);
+    pb::ParquetSchema schema = ParseParquetHeader(first.header());
+    const std::string before = ParquetHeaderOf(schema);
+    JoinSchemas(schema, ParseParquetHeader(second.header()));
+    // A header of version 1 stays as it is.
+    if (ParquetHeaderOf(schema) != before) joined.set_header(ParquetHeaderOf(schema));
+    return joined;
   }
   const std::unique_ptr<RecordFormat> format = MakeRecordFormat(first);
   const std::string one = format->HeaderIdentity(first.header());

@@ -1,12 +1,9 @@
 #include "records/input/key_ledger.h"
 
 #define XXH_INLINE_ALL
-#include <fcntl.h>
-#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -19,7 +16,6 @@
 #include "records/files/storage.h"
 #include "records/format/tar.h"
 #include "records/format/webdataset.h"
-#include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -102,12 +98,7 @@ class Slice {
 
  private:
   void Spill() {
-    if (!spill_) {
-      const std::string path =
-          JoinPath(scratch_folder_, ".eshuf-keys-" + Hex(SecureRandomBytes(8)));
-      spill_.emplace(path, O_RDWR | O_CREAT | O_EXCL);
-      unlink(path.c_str());
-    }
+    if (!spill_) spill_.emplace(posix::CreateUnnamed(scratch_folder_));
     std::ranges::sort(entries_);
     run_bounds_.push_back(run_bounds_.back());
     std::string bytes;

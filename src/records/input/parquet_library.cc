@@ -5,10 +5,13 @@ namespace eshuf {
 
 void RequireArrow() { throw ArrowNeeded(); }
 
-std::string ReadParquetHeader(const pb::InputFile& /*file*/,
-                              std::span<const std::string> /*folder_keys*/) {
+pb::ParquetSchema ReadParquetSchema(const pb::InputFile& /*file*/,
+                                    std::span<const std::string> /*folder_keys*/,
+                                    std::span<const std::string> /*columns*/) {
   throw ArrowNeeded();
 }
+
+void SettleSchema(pb::ParquetSchema& /*schema*/) { throw ArrowNeeded(); }
 
 std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view /*header*/,
                                             const pb::InputUnit& /*unit*/,
@@ -16,6 +19,8 @@ std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view /*header*/,
                                             std::span<char> /*buffer*/) {
   throw ArrowNeeded();
 }
+
+std::shared_ptr<void> KeepArrowBuffers() { throw ArrowNeeded(); }
 
 std::unique_ptr<ParquetWriter> ParquetWriter::Open(std::string_view /*header*/, PageCodec /*codec*/,
                                                    unsigned /*threads*/, FileWriter& /*file*/) {

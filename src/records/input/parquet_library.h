@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "records/files/storage.h"
+#include "records/format/parquet_schema.pb.h"
 #include "records/input/input.h"
 #include "runtime/base/error.h"
 
@@ -27,13 +28,22 @@ class ArrowNeeded : public Error {
 // A command calls this before it does anything that must not be done twice.
 void RequireArrow();
 
-// The header of the file's rows. Each of `folder_keys` that the file lacks becomes a column.
-std::string ReadParquetHeader(const pb::InputFile& file, std::span<const std::string> folder_keys);
+// Each of `folder_keys` that the file lacks becomes a column. If there are `columns`, only those
+// are kept, in their order.
+pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
+                                    std::span<const std::string> folder_keys,
+                                    std::span<const std::string> columns);
+
+// Puts the one file that shards are modelled on in the place of the schema's files.
+void SettleSchema(pb::ParquetSchema& schema);
 
 // As UnitReader::Open. An extent stands for the row groups that begin in that share of its file.
 // The pages that are being decoded count against `limits.decoder_bytes_max`.
 std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view header, const pb::InputUnit& unit,
                                             const ReadLimits& limits, std::span<char> buffer);
+
+// While this is held, the buffers of a writer that has ended are kept for the next.
+std::shared_ptr<void> KeepArrowBuffers();
 
 enum class PageCodec : uint8_t { kNone, kSnappy, kZstd };
 

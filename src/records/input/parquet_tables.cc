@@ -1,11 +1,8 @@
 #include "records/input/parquet_tables.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <map>
 #include <set>
 #include <vector>
 
@@ -16,21 +13,15 @@
 #include "records/format/parquet_header.h"
 #include "records/input/extent_reader.h"
 #include "records/input/parquet_library.h"
+#include "records/input/splits.h"
 
 namespace eshuf {
 namespace {
 
+constexpr size_t kSchemasAtOnce = 128;
 constexpr std::string_view kPartitionOfNulls = "__HIVE_DEFAULT_PARTITION__";
 constexpr std::array kPictureEndings =
     std::to_array<std::string_view>({".png", ".jpg", ".jpeg", ".gif", ".svg", ".webp"});
-constexpr std::array kSplits =
-    std::to_array<std::string_view>({"train", "validation", "valid", "dev", "test"});
-
-// With its last slash. That of a folder is the one above it, and that of the topmost is empty.
-std::string_view FolderOf(std::string_view path) {
-  if (path.ends_with('/')) path.remove_suffix(1);
-  return path.substr(0, path.rfind('/') + 1);
-}
 
 std::string_view NameOf(std::string_view folder) {
   return LastComponent(folder.substr(0, folder.size() - 1));
@@ -190,49 +181,41 @@ void RefuseLoggedTables(std::span<const pb::InputFile> files, const Roots& roots
   }
 }
 
-// A folder stands for all its files, which nobody wants if some are held out for testing.
-void RefuseMixedSplits(std::span<const pb::InputFile> files, const Roots& roots) {
-  using Examples = std::map<size_t, std::string>;  // Inputs that name files of one of kSplits.
-  std::map<std::string_view, Examples> given;
-  for (const pb::InputFile& file : files) {
-    Examples own;
-    const auto note = [&](std::string_view word, std::string_view example) {
-      const size_t split = std::ranges::find(kSplits, word) - kSplits.begin();
-      if (split < kSplits.size()) own.emplace(split, example);
-    };
-    std::string_view folder = FolderOf(file.path());
-    const std::string name = DecodedName(file.path());
-    const std::string word = name.substr(0, name.find_first_not_of("abcdefghijklmnopqrstuvwxyz"));
-    note(word, file.path().substr(0, folder.size() + word.size()) + "*");
-    for (; !folder.empty(); folder = FolderOf(folder)) {
-      if (roots.IsGiven(folder)) given[folder].insert(own.begin(), own.end());
-      note(DecodedName(NameOf(folder)), folder);
-    }
-  }
-  for (const auto& [folder, examples] : given) {
-    if (examples.size() < 2) continue;
-    std::vector<std::string_view> splits;
-    for (const auto& [split, example] : examples) splits.push_back(kSplits.at(split));
-    throw Error(ErrorKind::kInvalid,
-                "{} holds several splits ({}), whose rows would be mixed. Name the files of one "
-                "split, as in '{}'",
-                folder, fmt::join(splits, ", "), examples.begin()->second);
+// pandas stores the old numbers of a filtered frame's rows, and none for a whole frame's.
+void DropRowNumbersUnlessShared(pb::ParquetSchema& one, pb::ParquetSchema& other) {
+  constexpr std::string_view kNumbers = "__index_level_0__";
+  for (auto [own, others] : {std::pair(&one, &other), std::pair(&other, &one)}) {
+    if (others->no_rows() || FindChild(others->row(), kNumbers) != nullptr) continue;
+    auto& columns = *own->mutable_row()->mutable_children();
+    const auto numbers = std::ranges::find(columns, kNumbers, &pb::ParquetField::name);
+    if (numbers != columns.end()) columns.erase(numbers);
   }
 }
 
-// Readers compare the columns too, but they do not know the first file's name. This costs a read
-// of each footer, so it is done only for data with classes.
-void CompareClasses(std::span<const pb::InputFile> files, std::span<const std::string> keys,
-                    std::string_view header) {
-  const std::vector<ParquetColumn> expected = ParquetHeader::Parse(header).columns;
-  if (std::ranges::all_of(expected, &std::string::empty, &ParquetColumn::classes)) return;
-  InParallel(files.size(), RequestsAtOnce(files.front().path()), [&](size_t i) {
-    const ParquetHeader own = ParquetHeader::Parse(ReadParquetHeader(files[i], keys));
-    if (const auto difference = ColumnDifference(expected, own.columns)) {
-      throw Error(ErrorKind::kInvalid, "{}: its schema differs from that of {}: {}",
-                  files[i].path(), files.front().path(), *difference);
+pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots,
+                              std::span<const std::string> columns) {
+  pb::ParquetSchema joined;
+  joined.set_no_rows(true);
+  std::string first;
+  while (!files.empty()) {
+    std::vector<pb::ParquetSchema> schemas(std::min(files.size(), kSchemasAtOnce));
+    InParallel(schemas.size(), RequestsAtOnce(files.front().path()), [&](size_t i) {
+      schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots), columns);
+    });
+    for (size_t i = 0; i < schemas.size(); ++i) {
+      if (joined.no_rows()) first = files[i].path();
+      try {
+        DropRowNumbersUnlessShared(joined, schemas[i]);
+        JoinSchemas(joined, schemas[i]);
+      } catch (const Error& error) {
+        throw Error(error.kind(), "{}: its schema differs from that of {}: {}", files[i].path(),
+                    first, error.what());
+      }
     }
-  });
+    files = files.subspan(schemas.size());
+  }
+  SettleSchema(joined);
+  return joined;
 }
 
 }  // namespace
@@ -253,7 +236,7 @@ bool AreParquet(std::span<const pb::InputFile> files, std::string_view format_na
 }
 
 void SettleParquet(std::span<const std::string> paths, std::string_view format_name,
-                   Inputs& inputs) {
+                   std::span<const std::string> columns, Inputs& inputs) {
   if (const auto pipe = std::ranges::find_if(inputs.files, &pb::InputFile::stream);
       pipe != inputs.files.end()) {
     throw Refusal(pipe->path(), 0, "Parquet is read from its end, so it cannot come from a pipe");
@@ -261,19 +244,9 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   const Roots roots(paths);
   RefuseLoggedTables(inputs.files, roots, /*settled=*/!format_name.empty());
   LeaveOutCompanions(inputs);
-  RefuseMixedSplits(inputs.files, roots);
-  const pb::InputFile& first = inputs.files.front();
-  const std::vector<std::string> keys = FolderKeys(first.path(), roots);
-  for (const pb::InputFile& file : inputs.files) {
-    const std::vector<std::string> own = FolderKeys(file.path(), roots);
-    if (std::ranges::is_permutation(own, keys)) continue;
-    throw Error(ErrorKind::kInvalid,
-                "{}: its folders stand for the columns {}, but those of {} for {}", file.path(),
-                own, first.path(), keys);
-  }
+  RefuseMixedSplits(paths, inputs.files);
   inputs.format = ParseFormatName(kParquetName);
-  inputs.format.set_header(ReadParquetHeader(first, keys));
-  CompareClasses(inputs.files, keys, inputs.format.header());
+  inputs.format.set_header(ParquetHeaderOf(SchemaOfAll(inputs.files, roots, columns)));
 }
 
 }  // namespace eshuf

@@ -23,9 +23,9 @@ std::optional<Partition> FindPartition(std::string_view path, std::string_view k
 // first file's content.
 bool AreParquet(std::span<const pb::InputFile> files, std::string_view format_name);
 
-// Leaves out the files that accompany the data, and sets the format with its header. `paths` and
-// `format_name` are as for ListInputs. Throws kInvalid if rows would be missed or wrongly included.
+// Leaves out the files that accompany the data, and sets the format with its header. The arguments
+// are as for ListInputs. Throws kInvalid if rows would be missed or wrongly included.
 void SettleParquet(std::span<const std::string> paths, std::string_view format_name,
-                   Inputs& inputs);
+                   std::span<const std::string> columns, Inputs& inputs);
 
 }  // namespace eshuf

@@ -41,6 +41,7 @@ std::unique_ptr<Decoder> MakeDecoder(Compression compression, const ReadLimits& 
 }  // namespace
 
 Compression DetectCompression(const pb::InputFile& file, FileReader& reader) {
+  if (file.shard() && !file.path().ends_with(".zst")) return Compression::kNone;
   std::string head(kZstdMagic.size(), '\0');
   head.resize(reader.Read(0, head));
   if (BeginsAsZstd(head)) return Compression::kZstd;

@@ -1,11 +1,13 @@
 // Counts how often records should appear, for those who check an epoch. It shares nothing but the
-// draws with shuffle/filter.h, which chooses them, so that a fault cannot hide in both.
+// draws with shuffle/filter.h, which chooses them, so that a fault cannot hide in both. Draws by
+// content take a pass over the bytes, so it hands on how they fell.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "records/order/digest.h"
 #include "records/order/mixture.h"
@@ -24,22 +26,32 @@ class AppearanceCounter {
  public:
   AppearanceCounter(const pb::MixRules& rules, const SourcePlace& place);
 
-  // For the next records, of which there are at most Draws::kBatch.
+  // For the next records, of which there are at most Draws::kBatch. A holdout by content is not
+  // yet taken away.
   void CountNext(std::span<uint64_t> counts);
 
+  // False if a holdout by content leaves out this record.
+  bool Admits(std::string_view record);
+
   // Calls `visit` with a CountedRecord for each of the next records, which have these sizes.
-  void VisitNext(std::span<const uint32_t> sizes, const auto& visit) {
+  // Without their `bytes`, the caller must ask Admits.
+  void VisitNext(std::span<const uint32_t> sizes, const char* bytes, const auto& visit) {
     std::array<uint64_t, Draws::kBatch> counts;
+    held_out_.clear();
     for (uint64_t offset = 0; !sizes.empty();) {
       const size_t batch = std::min(sizes.size(), counts.size());
       const uint64_t first_index = next_.first_index;
       CountNext(std::span(counts).first(batch));
+      if (bytes != nullptr) HoldOutByContent(bytes + offset, sizes.first(batch), counts);
       for (size_t i = 0; i < batch; offset += sizes[i++]) {
         visit(CountedRecord{first_index + i, offset, sizes[i], counts[i]});
       }
       sizes = sizes.subspan(batch);
     }
   }
+
+  // After VisitNext with bytes, for SourceBlock::held_out.
+  std::vector<bool> TakeHeldOut() { return std::move(held_out_); }
 
   // Adds all appearances of a record with this XXH3, numbered as if its source began at 0.
   void AddTo(Digest& digest, const CountedRecord& record, uint64_t hash) const {
@@ -50,9 +62,14 @@ class AppearanceCounter {
   }
 
  private:
+  // For records of these sizes that lie end to end. Only those with a count are read.
+  void HoldOutByContent(const char* bytes, std::span<const uint32_t> sizes,
+                        std::span<uint64_t> counts);
+
   const pb::MixRules* rules_;
   SourcePlace next_;
   Draws draws_;
+  std::vector<bool> held_out_;
 };
 
 // All appearances of a source that is taken whole, numbered from 0. `source` is its own digest.

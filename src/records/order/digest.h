@@ -4,6 +4,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 
@@ -39,6 +40,12 @@ struct Digest {
 
   // Adds a set numbered from 0 whose records follow this one's.
   void Append(const Digest& next) { Merge(next, records); }
+
+  // For records that are numbered from 0: tells them from any others, and is never 0.
+  [[nodiscard]] uint64_t Fingerprint() const {
+    const std::array words{records, bytes, sum, weighted};
+    return XXH3_64bits(words.data(), sizeof words) | 1;
+  }
 
   friend bool operator==(const Digest&, const Digest&) = default;
 };

@@ -1,7 +1,10 @@
 #include "records/order/mix_request.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/multiprecision/cpp_int.hpp>
+#include <cctype>
 #include <string_view>
 
 #include "records/order/mixture.h"
@@ -16,6 +19,8 @@ using Integer = boost::multiprecision::number<boost::multiprecision::cpp_int_bac
 constexpr uint64_t kWeightedRepeatMax = 10 * kBillion;
 constexpr size_t kDecimalBytesMax = 40;
 constexpr unsigned kExponentMax = 40;
+constexpr std::string_view kTokensUnit = "tokens";
+constexpr std::string_view kCountSuffixes = "kmbt";
 
 // Every decimal that is accepted is a whole number of units of 10 to the minus this.
 constexpr unsigned kPlaces = kDecimalBytesMax + kExponentMax;
@@ -56,6 +61,20 @@ Integer ParseWeight(const std::string& text) {
     throw Error(ErrorKind::kInvalid, "a weight must be more than 0; leave its source out instead");
   }
   return weight;
+}
+
+// As "2.5B tokens", "300M-tokens" or "1e9tokens".
+uint64_t ParseTokenCount(std::string_view text) {
+  std::string count = boost::to_lower_copy(std::string(text));
+  count.erase(count.size() - kTokensUnit.size());
+  count.erase(count.find_last_not_of(" -_") + 1);
+  const size_t suffix = count.empty() ? std::string::npos : kCountSuffixes.find(count.back());
+  if (suffix != std::string::npos) count.pop_back();
+  const Integer tokens = ParseDecimal(count, "a count of tokens, before its K, M, B or T,") *
+                         PowerOfTen(suffix == std::string::npos ? 0 : 3 * (suffix + 1)) /
+                         PowerOfTen(kPlaces);
+  if (tokens < PowerOfTen(17)) return tokens.convert_to<uint64_t>();
+  throw Error(ErrorKind::kInvalid, "the size '{}' is too large", text);
 }
 
 // For each source, the place of its value among `count`.
@@ -109,6 +128,7 @@ std::vector<uint64_t> RepeatsForWeights(const MixRequest& request,
       request.repeat_max ? ParseRepeat(*request.repeat_max, "max-repeat") : kWeightedRepeatMax;
 
   std::vector<uint64_t> repeats;
+  Integer records = 0;  // In billionths.
   for (size_t i = 0; i < sources.size(); ++i) {
     const Integer& size = sizes[places[i]];
     if (size == 0) {
@@ -117,6 +137,11 @@ std::vector<uint64_t> RepeatsForWeights(const MixRequest& request,
     }
     const Integer repeat = kBillion * weights[places[i]] * wanted / (weights_sum * size);
     repeats.push_back(CheckedRepeat(repeat, limit, sources[i]));
+    records += repeat * sources[i].whole.records();
+  }
+  if (request.size_bytes && 2 * records < kBillion) {
+    throw Error(ErrorKind::kInvalid, "an epoch of {} would be empty, since records are larger",
+                FormatSize(*request.size_bytes));
   }
   return repeats;
 }
@@ -131,9 +156,29 @@ std::vector<uint64_t> RepeatsOf(const MixRequest& request, std::span<const MixSo
   return repeats;
 }
 
+// None unless the request gives them.
+std::vector<uint64_t> StartsOf(const MixRequest& request, std::span<const MixSource> sources) {
+  if (!request.after.empty()) return StartsAfter(request.after, sources);
+  std::vector<uint64_t> starts;
+  if (request.consumed.empty()) return starts;
+  for (const size_t place : ValuePlaces(sources, request.consumed.size(), "consumed")) {
+    starts.push_back(ParseBillionths(request.consumed[place], "consumed"));
+  }
+  return starts;
+}
+
+// Starts that follow from the epoch anyway are left out, so that the job is the same as without.
+void SetStarts(std::span<const uint64_t> starts, uint64_t epoch, pb::Mixture& mix) {
+  bool differ = false;
+  for (size_t i = 0; i < starts.size(); ++i) differ = differ || starts[i] != StartOf(mix, i, epoch);
+  if (!differ) return;
+  for (int index = 0; const uint64_t start : starts) mix.mutable_sources(index++)->set_start(start);
+}
+
 }  // namespace
 
-void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sources) {
+void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sources,
+                     std::string_view seed) {
   const auto refuse_if = [](bool wrong, std::string_view cause) {
     if (wrong) throw Error(ErrorKind::kInvalid, "{}", cause);
   };
@@ -144,29 +189,75 @@ void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sourc
             "size, records and max-repeat go with weights; a single source takes the weight 1");
   refuse_if(request.size_bytes == 0 || request.records == 0, "the size must be more than 0");
   refuse_if(request.only_holdout && !request.holdout, "only-holdout needs a holdout fraction");
-  refuse_if(request.holdout && ParseBillionths(*request.holdout, "the holdout") >= kBillion,
+  const uint64_t holdout = ParseBillionths(request.holdout.value_or("0"), "the holdout");
+  refuse_if(holdout >= kBillion,
             "the holdout is a fraction, such as 0.01, and must be less than 1");
+  refuse_if(request.holdout_by && !request.holdout, "holdout-by needs a holdout fraction");
+  refuse_if(
+      (holdout > 0 || request.holdout_by) && request.holdout_by != "content" &&
+          request.holdout_by != "position",
+      "a holdout needs --holdout-by (holdout_by in HTTP and Python). With `content`, a record "
+      "stays on its side when the data changes. `position` keeps aligned files aligned, and "
+      "holds out what eshuf 0.2.0 did");
+  refuse_if(!request.consumed.empty() && !request.after.empty(),
+            "give consumed or after, not both");
+  for (const EarlierEpoch& earlier : request.after) {
+    if (earlier.seed == seed) continue;
+    throw Error(ErrorKind::kInvalid, "an epoch can go on after {} only with the same seed, '{}'",
+                earlier.name, earlier.seed);
+  }
+  for (const std::string& text : request.consumed) ParseBillionths(text, "consumed");
+  if (!request.consumed.empty()) ValuePlaces(sources, request.consumed.size(), "consumed");
   for (const std::string& text : request.repeats) ParseRepeat(text, "a repeat");
   for (const std::string& text : request.weights) ParseWeight(text);
   if (request.repeat_max) ParseRepeat(*request.repeat_max, "max-repeat");
   if (weighted) ValuePlaces(sources, request.weights.size(), "weights");
 }
 
-pb::Mixture ResolveMixture(const MixRequest& request, std::span<const MixSource> sources) {
-  CheckMixRequest(request, sources);
+pb::Mixture ResolveMixture(const MixRequest& request, std::span<const MixSource> sources,
+                           std::string_view seed, uint64_t epoch) {
+  CheckMixRequest(request, sources, seed);
   pb::Mixture mix;
   if (request.holdout) mix.set_holdout(ParseBillionths(*request.holdout, "the holdout"));
   mix.set_only_holdout(request.only_holdout);
+  mix.set_holdout_by_content(mix.holdout() > 0 && request.holdout_by == "content");
   for (size_t index = 0; const uint64_t repeat : RepeatsOf(request, sources)) {
     pb::Mixture::Source& source = *mix.add_sources();
     source.set_records(sources[index++].whole.records());
     source.set_repeat(repeat);
   }
+  SetStarts(StartsOf(request, sources), epoch, mix);
   CheckMixture(mix);
   return mix;
 }
 
-std::string BillionthsText(uint64_t billionths) {
+void ParseEpochSize(std::string_view text, MixRequest& request) {
+  if (boost::iends_with(text, kTokensUnit)) {
+    request.size_tokens = ParseTokenCount(text);
+    return;
+  }
+  request.size_bytes = ParseSize(text);
+  const size_t unit = text.find_first_not_of("0123456789. ");
+  if (unit == std::string_view::npos || std::tolower(text[unit]) != 'b') return;
+  throw Error(
+      ErrorKind::kInvalid,
+      "the size '{}' could mean bytes or billions. A size counts bytes, as in 2TB or a plain "
+      "number, or tokens, as in 10B-tokens; to count records, use --records",
+      text);
+}
+
+void CountSizeInBytes(MixRequest& request, uint64_t token_bytes) {
+  if (!request.size_tokens) return;
+  if (token_bytes == 0) {
+    throw Error(ErrorKind::kInvalid,
+                "a size in tokens needs documents of tokens: the format tokens:TYPE:EOS, or "
+                "Megatron's files");
+  }
+  request.size_bytes = *request.size_tokens * token_bytes;
+  request.size_tokens.reset();
+}
+
+std::string BillionthsText(__uint128_t billionths) {
   std::string text = fmt::format("{}.{:09}", billionths / kBillion, billionths % kBillion);
   text.erase(text.find_last_not_of('0') + 1);
   if (text.ends_with('.')) text.pop_back();

@@ -10,7 +10,8 @@
 namespace eshuf {
 namespace {
 
-constexpr std::string_view kHoldoutName = "eshuf-holdout-1";
+constexpr std::string_view kByPositionName = "eshuf-holdout-1";
+constexpr std::string_view kByContentName = "eshuf-holdout-2";
 
 // A record's label has 48 bits for its number.
 constexpr uint64_t kNumbersMax = (uint64_t{1} << 48) - 1;
@@ -19,8 +20,7 @@ uint64_t NumbersOf(const pb::Mixture::Source& source) {
   return AppearancesMax(source.repeat()) * source.records();
 }
 
-void Draw(KeyCipher& cipher, uint64_t first_index, std::span<uint64_t> draws) {
-  std::iota(draws.begin(), draws.end(), first_index);
+void Draw(KeyCipher& cipher, std::span<uint64_t> draws) {
   cipher.ToKeyPrefixes(draws);
   for (uint64_t& draw : draws) draw = (static_cast<__uint128_t>(draw) * kBillion) >> 64;
 }
@@ -64,6 +64,7 @@ std::vector<uint64_t> FirstNumbers(const pb::Mixture& mix) {
 
 // Records with one index share their draws, in all sources. So the count is a sum of independent
 // terms, one for each index, of which none exceeds `step`. Bernstein's inequality gives e^-72.
+// A holdout by content may take any number of records to either side, since they may be equal.
 uint64_t MixedRecordsMax(const pb::Mixture& mix) {
   uint64_t certain = 0;
   double mean = 0;
@@ -72,7 +73,9 @@ uint64_t MixedRecordsMax(const pb::Mixture& mix) {
     const uint64_t whole = HoldsOut(mix) ? 0 : source.repeat() / kBillion;
     const uint64_t drawn = source.repeat() - (whole * kBillion);
     certain += whole * source.records();
-    mean += MeanAppearances(mix, drawn) * static_cast<double>(source.records());
+    const double times = mix.holdout_by_content() ? static_cast<double>(drawn) / kBillion
+                                                  : MeanAppearances(mix, drawn);
+    mean += times * static_cast<double>(source.records());
     step += static_cast<double>(AppearancesMax(drawn));
   }
   const double most = std::ceil(mean + (12 * std::sqrt(step * mean)) + (48 * step));
@@ -94,6 +97,7 @@ pb::MixRules MakeMixRules(const pb::Mixture& mix, std::string_view seed, uint64_
   rules.set_epoch(epoch);
   rules.set_holdout(mix.holdout());
   rules.set_only_holdout(mix.only_holdout());
+  rules.set_holdout_by_content(mix.holdout_by_content());
   for (const pb::Mixture::Source& source : mix.sources()) {
     const uint64_t first = rules.numbers();
     rules.set_numbers(first + NumbersOf(source));
@@ -113,14 +117,26 @@ Appearance AppearanceOf(const pb::Mixture& mix, std::span<const uint64_t> firsts
   return {.source = source, .index = within % records, .earlier = within / records};
 }
 
-Draws::Draws(const pb::MixRules& rules) : repeat_(rules.key()), holdout_(Sha256(kHoldoutName)) {}
+SourcePlace PlaceOf(const pb::Mixture::Source& source) {
+  return {.repeat = source.repeat(),
+          .source_records = source.records(),
+          .start = source.has_start() ? std::optional(source.start()) : std::nullopt};
+}
+
+Draws::Draws(const pb::MixRules& rules)
+    : repeat_(rules.key()),
+      holdout_(Sha256(rules.holdout_by_content() ? kByContentName : kByPositionName)) {}
 
 void Draws::ForRepeat(uint64_t first_index, std::span<uint64_t> draws) {
-  Draw(repeat_, first_index, draws);
+  std::iota(draws.begin(), draws.end(), first_index);
+  Draw(repeat_, draws);
 }
 
-void Draws::ForHoldout(uint64_t first_index, std::span<uint64_t> draws) {
-  Draw(holdout_, first_index, draws);
+void Draws::ForPosition(uint64_t first_index, std::span<uint64_t> draws) {
+  std::iota(draws.begin(), draws.end(), first_index);
+  Draw(holdout_, draws);
 }
+
+void Draws::ForContent(std::span<uint64_t> contents) { Draw(holdout_, contents); }
 
 }  // namespace eshuf

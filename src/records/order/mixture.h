@@ -1,15 +1,18 @@
 // `eshuf-mix-1`: how often each record of each source appears in an epoch, and under which numbers.
-// docs/mixtures.md defines it. It never changes.
+// docs/internals/order.md defines it. It never changes.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "records/codec/coded_record.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.pb.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/checksum.h"
 
 namespace eshuf {
 
@@ -27,8 +30,19 @@ inline uint64_t RepeatOf(const pb::Mixture& mix, size_t source) {
   return mix.sources().empty() ? kBillion : mix.sources(static_cast<int>(source)).repeat();
 }
 
-// For a pb::Mixture or pb::MixRules.
+inline bool HasStarts(const pb::Mixture& mix) {
+  return !mix.sources().empty() && mix.sources(0).has_start();
+}
+
+// Where on its line of appearances the epoch begins with a source.
+inline __uint128_t StartOf(const pb::Mixture& mix, size_t source, uint64_t epoch) {
+  if (HasStarts(mix)) return mix.sources(static_cast<int>(source)).start();
+  return static_cast<__uint128_t>(epoch) * RepeatOf(mix, source);
+}
+
+// These two are for a pb::Mixture or pb::MixRules.
 bool HoldsOut(const auto& mix) { return mix.holdout() != 0 || mix.only_holdout(); }
+bool HoldsOutByPosition(const auto& mix) { return HoldsOut(mix) && !mix.holdout_by_content(); }
 
 // Whether every record of a source with this repeat appears equally often, so that none is drawn.
 bool TakesWhole(const auto& mix, uint64_t repeat) {
@@ -46,6 +60,11 @@ bool DrawsAny(const pb::Mixture& mix);
 
 // False if the epoch is that of the sources with no mixture.
 bool ChangesAnything(const pb::Mixture& mix);
+
+// False if the mixture need not be kept, even for a later epoch that goes on after this one.
+inline bool IsWorthKeeping(const pb::Mixture& mix) {
+  return ChangesAnything(mix) || HasStarts(mix);
+}
 
 // Throws kInvalid if a value is out of range, or the sources take too many numbers.
 void CheckMixture(const pb::Mixture& mix);
@@ -88,7 +107,19 @@ struct SourcePlace {
   uint64_t repeat = kBillion;
   uint64_t source_records = 0;  // It matters only if the repeat is more than 1.
   uint64_t first_index = 0;
+  std::optional<uint64_t> start{};  // Unless it follows from the epoch.
+  bool coded = false;               // See records/codec/coded_record.h.
 };
+
+// For the records from the source's first on.
+SourcePlace PlaceOf(const pb::Mixture::Source& source);
+
+// All that a holdout by content knows of a record: its size times 2^32, plus its CRC.
+inline uint64_t ContentOf(std::string_view stored, bool coded) {
+  if (!coded) return (uint64_t{stored.size()} << 32) | Crc32(stored);
+  const CodedHead head = ReadCodedHead(stored);
+  return (uint64_t{head.size} << 32) | head.crc;
+}
 
 // The random numbers of `eshuf-mix-1`, each less than kBillion. Not for two threads at once.
 class Draws {
@@ -99,7 +130,10 @@ class Draws {
 
   // These fill `draws` for the records of a source from `first_index` on.
   void ForRepeat(uint64_t first_index, std::span<uint64_t> draws);
-  void ForHoldout(uint64_t first_index, std::span<uint64_t> draws);
+  void ForPosition(uint64_t first_index, std::span<uint64_t> draws);
+
+  // Replaces each ContentOf by its draw.
+  void ForContent(std::span<uint64_t> contents);
 
  private:
   KeyCipher repeat_;

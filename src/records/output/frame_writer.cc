@@ -14,8 +14,8 @@ class FrameWriter::Frame {
  public:
   // Returns how many of the bytes fitted.
   size_t Add(std::string_view bytes) {
-    plain_.reserve(kFrameBytes);
-    bytes = bytes.substr(0, kFrameBytes - plain_.size());
+    plain_.reserve(kShardFrameBytes);
+    bytes = bytes.substr(0, kShardFrameBytes - plain_.size());
     plain_ += bytes;
     return bytes.size();
   }
@@ -59,7 +59,7 @@ void FrameWriter::Append(std::string_view bytes) {
   while (!bytes.empty()) {
     Frame& frame = frames_[submitted_ % frames_.size()];
     bytes.remove_prefix(frame.Add(bytes));
-    if (frame.plain_bytes() == kFrameBytes) Submit();
+    if (frame.plain_bytes() == kShardFrameBytes) Submit();
   }
 }
 

@@ -1,4 +1,4 @@
-// Writes a file as independent zstd frames of kFrameBytes each.
+// Writes a file as independent zstd frames of kShardFrameBytes each.
 #pragma once
 
 #include <cstdint>

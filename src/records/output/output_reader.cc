@@ -2,17 +2,18 @@
 
 #include <algorithm>
 #include <set>
-#include <thread>
 
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
+#include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/input/unit_reader.h"
 #include "records/output/parquet_shards.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/memory.h"
+#include "runtime/io/machine_limits.h"
 
 namespace eshuf {
 namespace {
@@ -34,11 +35,12 @@ Compression CompressionOf(const pb::OutputPlan& plan) {
 
 // A shard is spared the checks of an input's start: any record may have come first in it.
 std::string HeaderOf(const pb::OutputPlan& plan, const pb::InputFile& shard) {
-  if (IsParquet(plan.format())) return ReadParquetHeader(shard, {});
+  if (IsParquet(plan.format())) return ParquetHeaderOfShard(shard);
   const std::unique_ptr<RecordFormat> format = MakeRecordFormat(plan.format());
   if (!format->has_header()) return "";
   std::string head(kHeaderBytesMax + kWindowSpareBytes, '\0');
-  head.resize(Source(shard, {.decoder_bytes_max = kFrameBytes}, CompressionOf(plan), 0).Read(head));
+  head.resize(
+      Source(shard, {.decoder_bytes_max = kShardFrameBytes}, CompressionOf(plan), 0).Read(head));
   return format->MakeCutter(shard)->ReadPreamble(head, /*at_end=*/true).value().header;
 }
 
@@ -68,7 +70,7 @@ pb::OutputPlan PlanOf(const std::string& folder, const Manifest& manifest) {
 // Checks the bytes around the records, and that the file ends with them.
 void CheckFraming(const pb::InputFile& file, Compression compression, const ShardEntry& entry,
                   std::string_view header, std::string_view trailer) {
-  const ReadLimits limits{.decoder_bytes_max = kFrameBytes};
+  const ReadLimits limits{.decoder_bytes_max = kShardFrameBytes};
   std::string bytes(header.size(), '\0');
   bytes.resize(Source(file, limits, compression, 0).Read(bytes));
   if (bytes != header) throw Damaged(file.path(), "its header is wrong");
@@ -85,7 +87,13 @@ void CheckFraming(const pb::InputFile& file, Compression compression, const Shar
 std::string ReadShard(const std::string& folder, const pb::OutputPlan& plan,
                       const ShardEntry& entry,
                       const std::function<void(const RecordBatch&)>& take) {
-  const pb::InputFile file = FileOf(folder, entry.name);
+  pb::InputFile file = FileOf(folder, entry.name);
+  if (IsMegatron(plan.format().name())) {
+    *file.mutable_index() = FileOf(folder, MegatronIndexPath(entry.name));
+    if (file.index().size() != MegatronIndexBytes(entry.records)) {
+      throw Damaged(file.index().path(), "its size does not fit {} records", entry.records);
+    }
+  }
   if (IsParquet(plan.format())) {
     ReadParquetShard(plan.format().header(), file, entry, take);
     return "";
@@ -97,7 +105,7 @@ std::string ReadShard(const std::string& folder, const pb::OutputPlan& plan,
 
   const ReadLimits limits{.batch_bytes = std::min<uint64_t>(entry.bytes, kReadStepBytes),
                           .record_bytes_max = entry.bytes,
-                          .decoder_bytes_max = kFrameBytes};
+                          .decoder_bytes_max = kShardFrameBytes};
   const Pages buffer(limits.BufferBytes());
   pb::InputUnit unit;
   *unit.add_extents() = MakeExtent(file, header.size(), Window::kNoStop);
@@ -167,16 +175,43 @@ std::vector<uint64_t> PartOffsets(const pb::OutputPlan& plan, const Manifest& ma
 }
 
 void CheckNoOtherData(const std::string& folder, const Manifest& manifest) {
-  std::set<std::string_view> known = {kManifestName, "lost+found"};
-  for (const ShardEntry& shard : manifest.shards) known.insert(shard.name);
+  const std::vector<std::string> shard_files = ShardFileNames(manifest);
+  std::set<std::string_view> known(shard_files.begin(), shard_files.end());
+  known.insert({kManifestName, "lost+found"});
   for (const std::string& name : StorageFor(folder).Names(folder)) {
-    if (!known.contains(name) && !IsHiddenName(name)) {
+    const bool is_megatrons_cache = known.contains(name + ".idx");
+    if (!known.contains(name) && !IsHiddenName(name) && !is_megatrons_cache) {
       throw Damaged(JoinPath(folder, name), "the manifest does not list it");
     }
   }
 }
 
 }  // namespace
+
+void RecallShards(const std::string& folder, const pb::OutputPlan& plan, const Manifest& manifest,
+                  const std::function<void(const pb::WrittenShard&)>& take) {
+  const std::optional<pb::InputFile> index = StorageFor(folder).Stat(JoinPath(folder, kIndexName));
+  if (!index) return;
+  const std::vector<uint64_t> offsets = PartOffsets(plan, manifest, *index);
+  if (offsets.back() != index->size() || std::ranges::adjacent_find(offsets) != offsets.end())
+    return;
+  const std::unique_ptr<FileReader> reader = StorageFor(folder).Open(*index);
+  for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
+    pb::WrittenShard written;
+    written.set_shard(shard);
+    written.set_bytes(manifest.shards[shard].bytes);
+    written.set_crc32(manifest.shards[shard].crc32);
+    std::string& part = *written.mutable_index();
+    part.resize(offsets[shard + 1] - offsets[shard]);
+    reader->Read(offsets[shard], part);
+    // The part of a file that is not stored as it is ends with its size, and in Parquet its CRC.
+    const size_t tail = sizeof(uint64_t) + (IsParquet(plan.format()) ? sizeof(uint32_t) : 0);
+    const bool as_it_is = !plan.zstd() && !IsParquet(plan.format());
+    written.set_stored_bytes(as_it_is ? written.bytes()
+                                      : LoadAs<uint64_t>(&part[part.size() - tail]));
+    take(written);
+  }
+}
 
 Manifest ReadManifest(const std::string& folder) {
   const std::string path = JoinPath(folder, kManifestName);
@@ -190,13 +225,17 @@ Manifest ReadManifest(const std::string& folder) {
   }
 }
 
+pb::Format ReadFolderFormat(const std::string& folder) {
+  return PlanOf(folder, ReadManifest(folder)).format();
+}
+
 Manifest VerifyFolder(const std::string& folder) {
   Manifest manifest = ReadManifest(folder);
   const pb::OutputPlan plan = PlanOf(folder, manifest);
   CheckNoOtherData(folder, manifest);
   const pb::InputFile index = FileOf(folder, kIndexName);
   const std::vector<uint64_t> offsets = PartOffsets(plan, manifest, index);
-  InParallel(manifest.shards.size(), std::thread::hardware_concurrency(), [&](size_t shard) {
+  InParallel(manifest.shards.size(), CoresAllowed(), [&](size_t shard) {
     VerifyShard(folder, plan, manifest.shards[shard], index, offsets[shard],
                 offsets[shard + 1] - offsets[shard]);
   });

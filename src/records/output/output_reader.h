@@ -12,6 +12,9 @@ namespace eshuf {
 // Throws kNotFound if the folder has none, and so is no finished output.
 Manifest ReadManifest(const std::string& folder);
 
+// With the header that its shards have.
+pb::Format ReadFolderFormat(const std::string& folder);
+
 // Checks every shard's size, CRC, record count and part of the index, on all cores, and that the
 // folder holds no other data. Throws kCorrupt, naming the first file at fault.
 Manifest VerifyFolder(const std::string& folder);
@@ -20,5 +23,10 @@ Manifest VerifyFolder(const std::string& folder);
 // the manifest.
 void ReadFolderRecords(const std::string& folder,
                        const std::function<void(const RecordBatch&)>& take);
+
+// Gives `take` what each shard's writer returned, as the index tells it, without looking at the
+// shards. It gives nothing if the index is missing or has the wrong size.
+void RecallShards(const std::string& folder, const pb::OutputPlan& plan, const Manifest& manifest,
+                  const std::function<void(const pb::WrittenShard&)>& take);
 
 }  // namespace eshuf

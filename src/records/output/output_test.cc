@@ -8,6 +8,7 @@
 #include "records/order/shards.h"
 #include "records/output/output_draft.h"
 #include "records/output/output_reader.h"
+#include "records/output/shard_index.h"
 #include "records/output/shard_writer.h"
 #include "records/output/shared_output.h"
 #include "runtime/base/test_folder.h"
@@ -49,6 +50,36 @@ class Lines {
       writer.Append(bytes.substr(at, piece_bytes), {});
     }
     return writer.Finish();
+  }
+
+  // Returns the shards that are still to be written.
+  std::vector<uint64_t> BeginShared(const std::string& folder) const {  // NOLINT(*-use-nodiscard)
+    std::vector<uint64_t> missing;
+    for (uint64_t shard = 0;
+         const uint64_t stamp : BeginSharedOutput(folder, plan_, PlainManifest())) {
+      if (stamp == 0) missing.push_back(shard);
+      ++shard;
+    }
+    return missing;
+  }
+
+  void FinishShared(const std::string& folder) const {
+    FinishSharedOutput(folder, plan_, PlainManifest());
+  }
+
+  // `padding` stands for a compressor of another version.
+  void WriteShared(const std::string& folder, uint64_t shard, std::string_view padding = "") const {
+    ShardWriter writer(folder, plan_, shard);
+    writer.Append(BytesOfShard(shard),
+                  std::span(sizes_).subspan(Start(shard), Start(shard + 1) - Start(shard)));
+    pb::WrittenShard written = writer.End();
+    writer.file().Append(padding);
+    written.set_stored_bytes(written.stored_bytes() + padding.size());
+    if (!padding.empty()) {
+      written.mutable_index()->resize(written.index().size() - sizeof(uint64_t));
+      AppendAs(*written.mutable_index(), written.stored_bytes());
+    }
+    CommitSharedShard(folder, written, writer.file());
   }
 
   void Commit(OutputDraft& draft, size_t piece_bytes = kGiB, unsigned threads = 1) const {
@@ -204,23 +235,75 @@ TEST(SharedOutput, ResumesAndEndsAsADraftDoes) {
   TestFolder folder;
   const std::string shared = folder.Path("shared");
   const Lines lines(5000, 3, true);
-  const auto begin = [&](const Lines& epoch) {
-    return BeginSharedOutput(shared, epoch.plan(), epoch.PlainManifest());
-  };
+  const auto begin = [&](const Lines& epoch) { return epoch.BeginShared(shared); };
   EXPECT_THAT(begin(lines), testing::ElementsAre(0, 1, 2));
-  for (const uint64_t shard : {1, 2}) RecordSharedShard(shared, lines.Write(shared, shard));
+  for (const uint64_t shard : {1, 2}) lines.WriteShared(shared, shard);
   fs::resize_file(JoinPath(shared, "shard-00002.txt.zst"), 5);
   folder.Write(fmt::format("shared/.killed{}", kUnfinishedSuffix), "x");
-  EXPECT_THAT([&] { FinishSharedOutput(shared, lines.plan()); }, FailsWith("shard 0 has not"));
+  EXPECT_THAT([&] { lines.FinishShared(shared); }, FailsWith("shard 0 has not"));
   EXPECT_THAT([&] { begin(Lines(5000, 3)); }, FailsWith("not empty"));
 
   EXPECT_THAT(begin(lines), testing::ElementsAre(0, 2));
-  for (const uint64_t shard : {0, 2}) RecordSharedShard(shared, lines.Write(shared, shard));
-  for (int attempt = 0; attempt < 2; ++attempt) FinishSharedOutput(shared, lines.plan());
+  for (const uint64_t shard : {0, 2}) lines.WriteShared(shared, shard);
+  for (int attempt = 0; attempt < 2; ++attempt) lines.FinishShared(shared);
   EXPECT_THAT(begin(lines), testing::IsEmpty());
   EXPECT_THAT([&] { begin(Lines(4999, 3, true)); }, FailsWith("another manifest"));
   lines.WriteFolder(folder.Path("draft"));
   ExpectSameFolders(shared, folder.Path("draft"));
+}
+
+TEST(SharedOutput, ALateAttemptWithOtherBytesChangesNothing) {
+  const TestFolder folder;
+  const Lines lines(5000, 2, true);
+  lines.BeginShared(folder.Path());
+  lines.WriteShared(folder.Path(), 0);
+  lines.WriteShared(folder.Path(), 0, "other");
+  // This attempt dies between its note and its file.
+  lines.WriteShared(folder.Path(), 1, "other");
+  fs::remove(folder.Path("shard-00001.txt.zst"));
+  lines.WriteShared(folder.Path(), 1);
+  lines.FinishShared(folder.Path());
+  fs::create_directory(folder.Path(std::string(kNotesName)));  // Object stores need no folder.
+  lines.WriteShared(folder.Path(), 1, "later");
+  EXPECT_EQ(VerifyFolder(folder.Path()).shards.size(), 2);
+}
+
+TEST(SharedOutput, BeginningAgainRepairsAFinishedFolder) {
+  for (const bool zstd : {false, true}) {
+    TestFolder folder;
+    const Lines lines(5000, 4, zstd);
+    const auto repair = [&] {
+      const auto missing = lines.BeginShared(folder.Path());
+      for (const uint64_t shard : missing) lines.WriteShared(folder.Path(), shard);
+      lines.FinishShared(folder.Path());
+      VerifyFolder(folder.Path());
+      return missing;
+    };
+    EXPECT_EQ(repair().size(), 4);
+    EXPECT_THAT(repair(), testing::IsEmpty());
+    folder.Write(StoredShardName(lines.plan(), 1), "other bytes");
+    fs::remove(folder.Path(StoredShardName(lines.plan(), 3)));
+    EXPECT_THAT(repair(), testing::ElementsAre(1, 3));
+    fs::remove(folder.Path("_index"));
+    EXPECT_EQ(repair().size(), 4);
+  }
+}
+
+TEST(SharedOutput, AnotherAttemptsTidyingNeverLeavesARepairWithoutAnOwner) {
+  const TestFolder folder;
+  const Lines lines(5000, 3, true);
+  lines.WriteFolder(folder.Path());
+  fs::resize_file(folder.Path("shard-00001.txt.zst"), 5);
+  EXPECT_THAT(lines.BeginShared(folder.Path()), testing::ElementsAre(1));
+  EXPECT_THAT([&] { lines.FinishShared(folder.Path()); }, FailsWith("shard 1 has not"));
+  fs::remove_all(folder.Path(std::string(kNotesName)));
+  EXPECT_THAT(lines.BeginShared(folder.Path()), testing::ElementsAre(1));
+
+  const std::string_view skippable_frame("\x50\x2a\x4d\x18\0\0\0\0", 8);
+  lines.WriteShared(folder.Path(), 1, skippable_frame);
+  EXPECT_THAT(lines.BeginShared(folder.Path()), testing::IsEmpty());
+  lines.FinishShared(folder.Path());
+  EXPECT_EQ(VerifyFolder(folder.Path()).shards.size(), 3);
 }
 
 }  // namespace

@@ -4,7 +4,10 @@
 #include <limits>
 #include <vector>
 
+#include "records/format/file_names.h"
+#include "records/format/parquet_header.h"
 #include "records/input/extent_reader.h"
+#include "records/output/shard_index.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/memory.h"
@@ -12,6 +15,7 @@
 namespace eshuf {
 namespace {
 
+constexpr size_t kRowsVersionOffset = 16;
 constexpr size_t kHeadBytes = 8;
 constexpr size_t kMarkBytes = 12;
 
@@ -53,6 +57,17 @@ void CheckParquetFile(const pb::InputFile& file, const ShardEntry& entry, std::s
     throw Error(ErrorKind::kCorrupt, "{}: its size or its CRCs differ from those in the index",
                 file.path());
   }
+}
+
+std::string ParquetHeaderOfShard(const pb::InputFile& shard) {
+  const std::string path = JoinPath(FolderOf(shard.path()), kIndexName);
+  std::string version = "\2";
+  Storage& storage = StorageFor(path);
+  if (const auto index = storage.Stat(path))
+    storage.Open(*index)->Read(kRowsVersionOffset, version);
+  pb::ParquetSchema schema = ReadParquetSchema(shard, {}, {});
+  schema.set_old_rows(version.front() == 0);
+  return ParquetHeaderOf(schema);
 }
 
 void ReadParquetShard(std::string_view header, const pb::InputFile& file, const ShardEntry& entry,

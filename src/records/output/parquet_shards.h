@@ -31,6 +31,9 @@ size_t ParquetIndexPartBytes(std::string_view index);
 // Throws kCorrupt unless the file has the bytes that this part of the index was made from.
 void CheckParquetFile(const pb::InputFile& file, const ShardEntry& entry, std::string_view part);
 
+// The header of the shard's rows, whose version the index beside it gives.
+std::string ParquetHeaderOfShard(const pb::InputFile& shard);
+
 // Hands over the shard's rows. Throws kCorrupt afterwards if they differ from the manifest's.
 void ReadParquetShard(std::string_view header, const pb::InputFile& file, const ShardEntry& entry,
                       const std::function<void(const RecordBatch&)>& take);

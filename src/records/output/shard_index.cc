@@ -24,13 +24,16 @@ uint64_t Stride(const pb::OutputPlan& plan) {
 // Parquet compresses its pages instead.
 bool HasFrames(const pb::OutputPlan& plan) { return plan.zstd() && !IsParquet(plan.format()); }
 
+uint64_t RowsVersionField(const pb::Format& format) { return HasOldRows(format) ? 0 : 2; }
+
 }  // namespace
 
 std::string IndexHeader(const pb::OutputPlan& plan) {
   std::string header = "eshufidx";
   AppendAs<uint32_t>(header, kIndexVersion);
-  AppendAs<uint32_t>(header, HasFrames(plan) ? kFrameBytes : 0);
-  AppendAs<uint64_t>(header, IsParquet(plan.format()) ? 0 : Stride(plan));
+  AppendAs<uint32_t>(header, HasFrames(plan) ? kShardFrameBytes : 0);
+  AppendAs<uint64_t>(header,
+                     IsParquet(plan.format()) ? RowsVersionField(plan.format()) : Stride(plan));
   AppendAs<uint64_t>(header, plan.shards());
   return header;
 }
@@ -40,7 +43,7 @@ uint64_t MarksBytes(const pb::OutputPlan& plan, const ShardEntry& shard) {
 }
 
 uint64_t FrameOffsetsBytes(const pb::OutputPlan& plan, const ShardEntry& shard) {
-  const uint64_t frames = std::max<uint64_t>(DivideUp(shard.bytes, kFrameBytes), 1);
+  const uint64_t frames = std::max<uint64_t>(DivideUp(shard.bytes, kShardFrameBytes), 1);
   return plan.zstd() ? (frames + 1) * sizeof(uint64_t) : 0;
 }
 

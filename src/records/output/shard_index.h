@@ -1,4 +1,4 @@
-// The sparse index of a folder of output. docs/formats.md gives its bytes.
+// The sparse index of a folder of output. docs/internals/readers.md gives its bytes.
 #pragma once
 
 #include <cstdint>
@@ -17,7 +17,7 @@ inline constexpr std::string_view kIndexName = "_index";
 inline constexpr uint64_t kIndexHeaderBytes = 32;
 
 // Each zstd frame of a shard holds this many decoded bytes, but the last.
-inline constexpr uint64_t kFrameBytes = kMiB;
+inline constexpr uint64_t kShardFrameBytes = kMiB;
 
 std::string IndexHeader(const pb::OutputPlan& plan);
 

@@ -5,8 +5,10 @@
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
+#include "records/order/earlier_epoch.h"
 #include "records/output/dataset_card.h"
 #include "records/output/frame_writer.h"
+#include "records/output/megatron_index_writer.h"
 #include "records/output/parquet_shards.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/error.h"
@@ -33,6 +35,10 @@ class ShardWriter::State {
       parquet_ = ParquetWriter::Open(plan.format().header(), codec, threads, *file_);
       return;
     }
+    if (const std::string& format = plan.format().name(); IsMegatron(format)) {
+      megatron_.emplace(JoinPath(folder, MegatronIndexPath(ShardName(plan.format(), shard))),
+                        MegatronType::OfFormat(format), records_);
+    }
     if (plan.zstd()) frames_.emplace(*file_, threads);
     Write(header_);
   }
@@ -40,12 +46,16 @@ class ShardWriter::State {
   void Append(std::string_view bytes, std::span<const uint32_t> sizes) {
     summer_.Add(bytes, sizes);
     if (parquet_) return parquet_->Append(bytes, sizes);
+    if (megatron_) megatron_->Add(sizes);
     Write(bytes);
   }
 
-  pb::WrittenShard Finish() {
+  FileWriter& file() { return *file_; }
+
+  pb::WrittenShard End() {
     CHECK(summer_.records() == records_);
     if (!parquet_) Write(trailer_);
+    if (megatron_) megatron_->Commit();  // First, so that no shard is ever there without it.
     pb::WrittenShard written = summer_.Finish(trailer_);
     written.set_shard(shard_);
     written.set_stored_bytes(written.bytes());
@@ -59,7 +69,6 @@ class ShardWriter::State {
       written.set_index(ParquetIndexPart(written.crc32(), marks));
       written.set_stored_bytes(marks.back().offset);
     }
-    file_->Commit();
     return written;
   }
 
@@ -80,6 +89,7 @@ class ShardWriter::State {
   std::unique_ptr<FileWriter> file_;
   std::optional<FrameWriter> frames_;
   std::unique_ptr<ParquetWriter> parquet_;
+  std::optional<MegatronIndexWriter> megatron_;
 };
 
 uint64_t ShardWriter::CompressorBytes(const pb::Format& format, bool zstd) {
@@ -97,7 +107,14 @@ void ShardWriter::Append(std::string_view bytes, std::span<const uint32_t> sizes
   state_->Append(bytes, sizes);
 }
 
-pb::WrittenShard ShardWriter::Finish() { return state_->Finish(); }
+pb::WrittenShard ShardWriter::Finish() {
+  pb::WrittenShard written = End();
+  file().Commit();
+  return written;
+}
+
+pb::WrittenShard ShardWriter::End() { return state_->End(); }
+FileWriter& ShardWriter::file() { return state_->file(); }
 
 void WriteIndexAndManifest(const std::string& folder, const pb::OutputPlan& plan,
                            const WrittenShardSource& written) {
@@ -122,6 +139,8 @@ void WriteIndexAndManifest(const std::string& folder, const pb::OutputPlan& plan
   }
   index->Commit();
   WriteFile(JoinPath(folder, kDatasetCardName), DatasetCardYaml(plan.format()));
+  const std::string sources = SourcesJson(plan.mix(), plan.seed(), plan.epoch());
+  if (!sources.empty()) WriteFile(JoinPath(folder, kSourcesName), sources);
   WriteFile(JoinPath(folder, kManifestName), ManifestJson(manifest));
 }
 

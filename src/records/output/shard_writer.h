@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "records/files/storage.h"
 #include "records/format/format.pb.h"
 #include "runtime/base/bytes.h"
 
@@ -37,6 +38,10 @@ class ShardWriter {
 
   // All of the shard's records must have been appended.
   pb::WrittenShard Finish();
+
+  // The same without making the file appear, which is left to a commit of `file`.
+  pb::WrittenShard End();
+  FileWriter& file();
 
  private:
   class State;

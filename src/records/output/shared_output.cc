@@ -6,30 +6,67 @@
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
+#include "records/format/megatron_index.h"
+#include "records/output/output_reader.h"
+#include "records/output/shard_check.h"
 #include "records/output/shard_index.h"
 #include "records/output/shard_writer.h"
+#include "runtime/base/checksum.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
 namespace {
 
-// The folder of notes holds a claim, whose name says which output this is, and one for each shard.
+// The folder of notes holds a claim, whose name says which output this is, and for each shard one
+// note for each version of its bytes.
 constexpr std::string_view kClaimPrefix = "claim-";
 
-std::string NotePath(const std::string& folder, uint64_t shard) {
-  return JoinPath(JoinPath(folder, kNotesName), std::to_string(shard));
+std::string NotePath(const std::string& folder, uint64_t shard, int version) {
+  return JoinPath(JoinPath(folder, kNotesName),
+                  version == 0 ? std::to_string(shard) : fmt::format("{}.{}", shard, version));
 }
 
-// No value unless the shard's note is there and its file fits it.
+std::string ClaimName(std::string_view manifest_json) {
+  return std::string(kClaimPrefix) + Hex(Sha256(manifest_json));
+}
+
+// A shard that lacks its .idx file counts as missing.
+std::optional<uint64_t> SizeOfShard(const std::string& folder, const pb::OutputPlan& plan,
+                                    uint64_t shard) {
+  const std::string path = JoinPath(folder, StoredShardName(plan, shard));
+  if (IsMegatron(plan.format().name())) {
+    const auto index = StorageFor(folder).Stat(MegatronIndexPath(path));
+    if (!index || index->size() != MegatronIndexBytes(ShardRecords(plan, shard)))
+      return std::nullopt;
+  }
+  const auto file = StorageFor(folder).Stat(path);
+  return file ? std::optional(file->size()) : std::nullopt;
+}
+
+// No value unless the shard's file is there, and exactly one of its notes fits it.
 std::optional<pb::WrittenShard> ReadNote(const std::string& folder, const pb::OutputPlan& plan,
                                          uint64_t shard) {
-  const std::optional<std::string> note = ReadFile(NotePath(folder, shard));
-  pb::WrittenShard written;
-  if (!note || !written.ParseFromString(*note)) return std::nullopt;
-  const auto file = StorageFor(folder).Stat(JoinPath(folder, StoredShardName(plan, shard)));
-  if (!file || file->size() != written.stored_bytes()) return std::nullopt;
-  return written;
+  std::optional<std::string> note = ReadFile(NotePath(folder, shard, 0));
+  const std::optional<uint64_t> size = note ? SizeOfShard(folder, plan, shard) : std::nullopt;
+  std::optional<pb::WrittenShard> fitting;
+  for (int version = 1; note && size; note = ReadFile(NotePath(folder, shard, version++))) {
+    pb::WrittenShard written;
+    if (!written.ParseFromString(*note) || written.stored_bytes() != size) continue;
+    if (fitting) return std::nullopt;
+    fitting = std::move(written);
+  }
+  return fitting;
+}
+
+void WriteNote(const std::string& folder, const pb::WrittenShard& shard) {
+  const std::string note = shard.SerializeAsString();
+  for (int version = 0;; ++version) {
+    const std::string path = NotePath(folder, shard.shard(), version);
+    const std::unique_ptr<FileWriter> file = StorageFor(folder).Create(path);
+    file->Append(note);
+    if (file->CommitUnlessTaken() || ReadFile(path) == note) return;
+  }
 }
 
 std::string StoredManifestJson(const pb::OutputPlan& plan, std::string_view manifest_json) {
@@ -50,20 +87,11 @@ std::set<std::string> NamesIn(const std::string& folder) {
   return {names.begin(), names.end()};
 }
 
-void RequireShards(const std::string& folder, const pb::OutputPlan& plan) {
-  const std::set<std::string> names = NamesIn(folder);
-  for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
-    const std::string name = StoredShardName(plan, shard);
-    if (!names.contains(name)) throw Occupied(folder, "this output, but without " + name);
-  }
-}
-
 // Throws kConflict if the folder holds another finished output.
-bool IsFinished(const std::string& folder, const pb::OutputPlan& plan, std::string_view expected) {
+bool IsFinished(const std::string& folder, std::string_view expected) {
   const std::optional<std::string> manifest = ReadFile(JoinPath(folder, kManifestName));
   if (!manifest) return false;
   if (*manifest != expected) throw Occupied(folder, "another manifest");
-  RequireShards(folder, plan);
   return true;
 }
 
@@ -80,11 +108,10 @@ void RequireAlone(const std::string& folder, const std::string& claim) {
   }
 }
 
-// False if this very output has been finished meanwhile.
-bool Claim(const std::string& folder, const pb::OutputPlan& plan, std::string_view expected) {
+void Claim(const std::string& folder, std::string_view expected) {
   Storage& storage = StorageFor(folder);
   const std::string notes = JoinPath(folder, kNotesName);
-  const std::string claim = std::string(kClaimPrefix) + Hex(Sha256(expected));
+  const std::string claim = ClaimName(expected);
   const bool resumed = storage.Stat(JoinPath(notes, claim)).has_value();
   if (!resumed) {
     for (const std::string& name : storage.Names(folder)) {
@@ -95,7 +122,7 @@ bool Claim(const std::string& folder, const pb::OutputPlan& plan, std::string_vi
   }
   try {
     RequireAlone(folder, claim);
-    return !IsFinished(folder, plan, expected);
+    IsFinished(folder, expected);
   } catch (const Error& error) {
     // An earlier attempt may still be writing under the claim.
     if (!resumed && error.kind() == ErrorKind::kConflict) storage.Remove(JoinPath(notes, claim));
@@ -103,22 +130,98 @@ bool Claim(const std::string& folder, const pb::OutputPlan& plan, std::string_vi
   }
 }
 
+enum class Known : uint8_t { kNot, kByNote, kByIndex };
+
+// What tells of each shard's file. Notes are read first, since they go only after the index has
+// taken them in. A note that says what the index says does not count.
+std::vector<Known> Survey(const std::string& folder, const pb::OutputPlan& plan,
+                          std::string_view expected) {
+  const std::set<std::string> names = NamesIn(folder);
+  const std::set<std::string> noted = NamesIn(JoinPath(folder, kNotesName));
+  std::vector<std::optional<uint64_t>> sizes(plan.shards());
+  std::vector<Known> known(plan.shards());
+  std::vector<uint32_t> crcs_of_parts(plan.shards());
+  InParallel(known.size(), RequestsAtOnce(folder), [&](size_t shard) {
+    if (names.contains(StoredShardName(plan, shard)))
+      sizes[shard] = SizeOfShard(folder, plan, shard);
+    if (!sizes[shard] || !noted.contains(std::to_string(shard))) return;
+    if (const std::optional<pb::WrittenShard> note = ReadNote(folder, plan, shard)) {
+      known[shard] = Known::kByNote;
+      crcs_of_parts[shard] = Crc32(note->index());
+    }
+  });
+  if (!IsFinished(folder, expected)) return known;
+  RecallShards(folder, plan, ParseManifest(expected), [&](const pb::WrittenShard& written) {
+    const uint64_t shard = written.shard();
+    if (known[shard] == Known::kByNote ? crcs_of_parts[shard] == Crc32(written.index())
+                                       : sizes[shard] == written.stored_bytes()) {
+      known[shard] = Known::kByIndex;
+    }
+  });
+  return known;
+}
+
+Error NotWritten(const std::string& folder, uint64_t shard) {
+  return {ErrorKind::kNotFound, "{}: shard {} has not been written", folder, shard};
+}
+
+void WriteIndexAndManifestFromNotes(const std::string& folder, const pb::OutputPlan& plan) {
+  std::vector<std::optional<pb::WrittenShard>> ahead(RequestsAtOnce(folder));
+  WriteIndexAndManifest(folder, plan, [&](uint64_t shard) {
+    if (shard % ahead.size() == 0) {
+      InParallel(std::min(ahead.size(), plan.shards() - shard), ahead.size(),
+                 [&](size_t index) { ahead[index] = ReadNote(folder, plan, shard + index); });
+    }
+    if (auto& written = ahead[shard % ahead.size()]) return *std::move(written);
+    throw NotWritten(folder, shard);
+  });
+}
+
+// For a finished folder. It writes the index again if a repair has given a shard other bytes.
+void FitIndexToShards(const std::string& folder, const pb::OutputPlan& plan,
+                      std::string_view expected) {
+  const std::vector<Known> known = Survey(folder, plan, expected);
+  const auto missing = std::ranges::find(known, Known::kNot);
+  if (missing != known.end()) throw NotWritten(folder, missing - known.begin());
+  if (std::ranges::count(known, Known::kByNote) == 0) return;
+  RecallShards(folder, plan, ParseManifest(expected), [&](const pb::WrittenShard& written) {
+    if (known[written.shard()] == Known::kByIndex) WriteNote(folder, written);
+  });
+  WriteIndexAndManifestFromNotes(folder, plan);
+}
+
+// Makes room for another attempt at a shard whose file nothing tells of.
+void RemoveShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
+                 uint64_t stamp) {
+  if (StampOfShard(folder, plan, shard) != stamp) return;
+  Storage& storage = StorageFor(folder);
+  int versions = 0;
+  while (storage.Stat(NotePath(folder, shard, versions))) ++versions;
+  while (versions > 0) storage.Remove(NotePath(folder, shard, --versions));
+  DiscardShard(folder, plan, shard, stamp);
+}
+
 }  // namespace
 
 std::vector<uint64_t> BeginSharedOutput(const std::string& folder, const pb::OutputPlan& plan,
                                         std::string_view manifest_json) {
   const std::string expected = StoredManifestJson(plan, manifest_json);
-  if (IsFinished(folder, plan, expected) || !Claim(folder, plan, expected)) return {};
-  const std::set<std::string> noted = NamesIn(JoinPath(folder, kNotesName));
-  std::vector<uint8_t> done(plan.shards());
-  InParallel(done.size(), RequestsAtOnce(folder), [&](size_t shard) {
-    done[shard] = noted.contains(std::to_string(shard)) && ReadNote(folder, plan, shard) ? 1 : 0;
+  if (!IsFinished(folder, expected)) Claim(folder, expected);
+  const std::set<std::string> names = NamesIn(folder);
+  std::vector<uint64_t> stamps(plan.shards());
+  InParallel(stamps.size(), RequestsAtOnce(folder), [&](size_t shard) {
+    if (!names.contains(StoredShardName(plan, shard))) return;
+    stamps[shard] = StampOfShard(folder, plan, shard);
   });
-  std::vector<uint64_t> missing;
+  const std::vector<Known> known = Survey(folder, plan, expected);
   for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
-    if (done[shard] == 0) missing.push_back(shard);
+    if (known[shard] != Known::kNot) continue;
+    if (stamps[shard] != 0) RemoveShard(folder, plan, shard, stamps[shard]);
+    stamps[shard] = 0;
   }
-  return missing;
+  if (std::ranges::count(stamps, 0) > 0)
+    StorageFor(folder).MakeFolder(JoinPath(folder, kNotesName));
+  return stamps;
 }
 
 bool IsSharedOutputFinished(const std::string& folder) {
@@ -129,26 +232,23 @@ bool HasSharedShard(const std::string& folder, const pb::OutputPlan& plan, uint6
   return ReadNote(folder, plan, shard).has_value();
 }
 
-void RecordSharedShard(const std::string& folder, const pb::WrittenShard& shard) {
-  WriteFile(NotePath(folder, shard.shard()), shard.SerializeAsString());
+bool CommitSharedShard(const std::string& folder, const pb::WrittenShard& shard, FileWriter& file) {
+  WriteNote(folder, shard);
+  return file.CommitUnlessTaken();
 }
 
-void FinishSharedOutput(const std::string& folder, const pb::OutputPlan& plan) {
-  Storage& storage = StorageFor(folder);
-  std::vector<std::optional<pb::WrittenShard>> ahead(RequestsAtOnce(folder));
-  const auto note_of = [&](uint64_t shard) {
-    if (shard % ahead.size() == 0) {
-      InParallel(std::min(ahead.size(), plan.shards() - shard), ahead.size(),
-                 [&](size_t index) { ahead[index] = ReadNote(folder, plan, shard + index); });
-    }
-    if (auto& written = ahead[shard % ahead.size()]) return *std::move(written);
-    throw Error(ErrorKind::kNotFound, "{}: shard {} has not been written", folder, shard);
-  };
+void FinishSharedOutput(const std::string& folder, const pb::OutputPlan& plan,
+                        std::string_view manifest_json) {
+  const std::string expected = StoredManifestJson(plan, manifest_json);
+  bool was_finished = IsFinished(folder, expected);
   try {
-    if (!IsSharedOutputFinished(folder)) WriteIndexAndManifest(folder, plan, note_of);
+    if (!was_finished) WriteIndexAndManifestFromNotes(folder, plan);
   } catch (const Error&) {
-    if (!IsSharedOutputFinished(folder)) throw;  // Or else another attempt has finished meanwhile.
+    was_finished = IsFinished(folder, expected);  // By another attempt, meanwhile.
+    if (!was_finished) throw;
   }
+  if (was_finished) FitIndexToShards(folder, plan, expected);
+  Storage& storage = StorageFor(folder);
   storage.Remove(JoinPath(folder, kNotesName));
   for (const std::string& name : storage.Names(folder)) {
     if (name.ends_with(kUnfinishedSuffix)) storage.Remove(JoinPath(folder, name));

@@ -7,6 +7,9 @@
 #include <unistd.h>
 
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <cctype>
 #include <cerrno>
 #include <chrono>
 #include <csignal>
@@ -18,6 +21,7 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 #include "runtime/io/descriptor.h"
+#include "runtime/io/environment.h"
 
 namespace eshuf {
 namespace {
@@ -37,7 +41,7 @@ std::vector<std::string> WordsOf(const std::string& command) {
   for (size_t i = 0; i < command.size(); ++i) {
     const char letter = command[i];
     const bool was_in_word =
-        std::exchange(in_word, quote != 0 || (letter != ' ' && letter != '\t'));
+        std::exchange(in_word, quote != 0 || std::isspace(static_cast<unsigned char>(letter)) == 0);
     if (!in_word) continue;
     if (!was_in_word) words.emplace_back();
     if (letter == '\\' && quote != '\'' && i + 1 < command.size() &&
@@ -53,19 +57,26 @@ std::vector<std::string> WordsOf(const std::string& command) {
   return words;
 }
 
+// With a null after the last.
+std::vector<char*> PointersTo(std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  for (size_t i = 0; i < strings.size(); ++i) pointers[i] = strings[i].data();
+  return pointers;
+}
+
 // Its standard input is empty, since ours may hold records. Its standard error is ours.
 pid_t Start(const std::string& command, int output) {
   std::vector<std::string> words = WordsOf(command);
   words.insert(words.begin(), {"sh", "-c", kLauncher, "credential_process"});
-  std::vector<char*> arguments(words.size() + 1);
-  for (size_t i = 0; i < words.size(); ++i) arguments[i] = words[i].data();
+  std::vector<std::string> variables = UsersEnvironment();
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_adddup2(&files, output, STDOUT_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
   pid_t pid = 0;
-  const int failure = posix_spawn(&pid, "/bin/sh", &files, nullptr, arguments.data(), environ);
+  const int failure = posix_spawn(&pid, "/bin/sh", &files, nullptr, PointersTo(words).data(),
+                                  PointersTo(variables).data());
   posix_spawn_file_actions_destroy(&files);
   if (failure != 0) throw SystemError(failure, "starting the credential_process");
   return pid;
@@ -104,18 +115,22 @@ std::string OutputOf(const std::string& command) {
   return *output;
 }
 
-// Such as "2030-01-31T12:00:00.5+01:00".
+// The spellings of ISO 8601, of Python's and Go's times, of HTTP and of `date`. Each has a zone.
 int64_t ParseTime(std::string text) {
   if (const size_t dot = text.find('.'); dot != std::string::npos) {
     text.erase(dot, text.find_first_not_of("0123456789", dot + 1) - dot);
   }
-  std::tm time{};
-  const char* const rest = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S%z", &time);
-  if (rest == nullptr || *rest != '\0') {
-    throw Failure("printed an Expiration that is not like 2030-01-31T12:00:00Z");
+  boost::to_upper(text);
+  for (const char* zone : {"UTC", "GMT"}) boost::replace_all(text, zone, "Z");
+  for (const char* format : {"%FT%T %z ", "%F %T %z ", "%FT%R %z ", "%F %R %z ", "%F %T %z Z",
+                             "%Y%m%dT%H%M%S %z ", "%a, %d %b %Y %T %z ", "%a %b %d %T %z %Y "}) {
+    std::tm time{};
+    const char* const rest = strptime(text.c_str(), format, &time);
+    if (rest == nullptr || *rest != '\0') continue;
+    const int64_t offset = time.tm_gmtoff;
+    return timegm(&time) - offset;
   }
-  const int64_t offset = time.tm_gmtoff;
-  return timegm(&time) - offset;
+  throw Failure("printed an Expiration that is not like 2030-01-31T12:00:00Z");
 }
 
 }  // namespace

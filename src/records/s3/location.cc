@@ -1,6 +1,7 @@
 #include "records/s3/location.h"
 
 #include <boost/algorithm/string/replace.hpp>
+#include <utility>
 
 #include "runtime/base/error.h"
 #include "runtime/net/url.h"
@@ -19,11 +20,23 @@ bool IsIpAddress(const Url& url) {
          url.authority.find_first_not_of("0123456789.:") == std::string::npos;
 }
 
+// Each of AWS's partitions has regions with names of their own, and a domain.
+std::string_view DomainOf(std::string_view region) {
+  constexpr std::pair<std::string_view, std::string_view> kDomains[] = {
+      // NOLINT(*-c-arrays)
+      {"cn-", "amazonaws.com.cn"},    {"eusc-", "amazonaws.eu"},
+      {"us-iso-", "c2s.ic.gov"},      {"us-isob-", "sc2s.sgov.gov"},
+      {"eu-isoe-", "cloud.adc-e.uk"}, {"us-isof-", "csp.hci.ic.gov"}};
+  for (const auto& [prefix, domain] : kDomains) {
+    if (region.starts_with(prefix)) return domain;
+  }
+  return "amazonaws.com";
+}
+
 std::string AmazonsUrl(const S3Endpoint& endpoint, std::string_view region) {
   if (!IsHostLabel(region)) throw Error(ErrorKind::kInvalid, "'{}' is not an AWS region", region);
-  return fmt::format("https://s3{}{}.{}.amazonaws.com{}", endpoint.fips ? "-fips" : "",
-                     endpoint.dual_stack ? ".dualstack" : "", region,
-                     region.starts_with("cn-") ? ".cn" : "");
+  return fmt::format("https://s3{}{}.{}.{}", endpoint.fips ? "-fips" : "",
+                     endpoint.dual_stack ? ".dualstack" : "", region, DomainOf(region));
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <utility>
 
 #include "records/s3/xml.h"
@@ -15,13 +14,6 @@ namespace {
 
 constexpr std::string_view kMarkHeader = "x-amz-meta-eshuf-upload";
 constexpr uint64_t kPieceBytes = 128 * kKiB;
-
-std::unique_ptr<File> MakeSpool() {
-  std::error_code error;
-  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
-  if (error) throw SystemError(error.value(), "TMPDIR, which writing to S3 needs");
-  return OpenRealDisk(folder)->CreateScratch();
-}
 
 }  // namespace
 
@@ -43,7 +35,10 @@ std::string ObjectWriter::Hash::Take() {
 }
 
 ObjectWriter::ObjectWriter(S3Location location)
-    : location_(std::move(location)), spool_(MakeSpool()), sha256_(EVP_sha256()), md5_(EVP_md5()) {}
+    : location_(std::move(location)),
+      spool_(CreateTemporaryFile()),
+      sha256_(EVP_sha256()),
+      md5_(EVP_md5()) {}
 
 void ObjectWriter::Append(std::string_view bytes) {
   while (!bytes.empty()) {
@@ -67,14 +62,41 @@ void ObjectWriter::Commit() {
   upload_->NoteCompleted();
 }
 
+bool ObjectWriter::CommitUnlessTaken() {
+  unless_taken_ = true;
+  try {
+    Commit();
+    return true;
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kConflict) throw;
+    return false;
+  }
+}
+
+HttpResponse ObjectWriter::Deliver(S3Request request) {
+  const S3Connection::Lease s3 = S3Connection::Borrow();
+  const bool makes_object =
+      request.method == "PUT" ? request.query.empty() : request.query.contains("uploadId");
+  if (unless_taken_ && makes_object) {
+    S3Request conditional = request;
+    conditional.headers["if-none-match"] = "*";
+    try {
+      return s3->Run(s3->Send(std::move(conditional)));
+    } catch (const Error& error) {
+      // Some stores answer the header with 501. Any other cause shows again without it.
+      if (error.kind() != ErrorKind::kInvalid) throw;
+    }
+  }
+  return s3->Run(s3->Send(std::move(request)));
+}
+
 HttpResponse ObjectWriter::Send(std::string method, HttpQuery query, HttpHeaders headers,
                                 std::string body) {
-  const S3Connection::Lease s3 = S3Connection::Borrow();
-  return s3->Run(s3->Send({.method = std::move(method),
-                           .location = location_,
-                           .query = std::move(query),
-                           .headers = std::move(headers),
-                           .body = std::move(body)}));
+  return Deliver({.method = std::move(method),
+                  .location = location_,
+                  .query = std::move(query),
+                  .headers = std::move(headers),
+                  .body = std::move(body)});
 }
 
 // S3 checks the bytes against the signed hash. Object Lock does not count that, and wants the MD5.
@@ -86,13 +108,12 @@ HttpResponse ObjectWriter::SendSpool(HttpQuery query) {
     spool_->Read(offset, buffer);
     return buffer;
   };
-  const S3Connection::Lease s3 = S3Connection::Borrow();
-  return s3->Run(s3->Send({.method = "PUT",
-                           .location = location_,
-                           .query = std::move(query),
-                           .headers = {{"content-md5", Base64(md5_.Take())}},
-                           .upload = {.size = size, .piece = piece},
-                           .upload_sha256 = sha256_.Take()}));
+  return Deliver({.method = "PUT",
+                  .location = location_,
+                  .query = std::move(query),
+                  .headers = {{"content-md5", Base64(md5_.Take())}},
+                  .upload = {.size = size, .piece = piece},
+                  .upload_sha256 = sha256_.Take()});
 }
 
 void ObjectWriter::SendPart() {

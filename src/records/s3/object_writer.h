@@ -37,6 +37,10 @@ class ObjectWriter {
   void Append(std::string_view bytes);
   void Commit();
 
+  // False if the key is taken, perhaps by this very call if an answer was lost. A store without
+  // conditional writes replaces the object.
+  bool CommitUnlessTaken();
+
  private:
   class Hash {
    public:
@@ -51,6 +55,7 @@ class ObjectWriter {
 
   HttpResponse Send(std::string method, HttpQuery query, HttpHeaders headers, std::string body);
   HttpResponse SendSpool(HttpQuery query);
+  HttpResponse Deliver(S3Request request);
   void SendPart();
   void Complete();
 
@@ -58,6 +63,7 @@ class ObjectWriter {
   std::unique_ptr<File> spool_;
   uint64_t spooled_bytes_ = 0;
   uint64_t part_bytes_ = S3PartBytes(0);
+  bool unless_taken_ = false;
   Hash sha256_;
   Hash md5_;
   std::string mark_;  // Random, and kept with a multipart object, so that it can be told as ours.

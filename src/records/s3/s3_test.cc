@@ -76,6 +76,32 @@ TEST(CredentialProcess, IsSplitByQuotesAndNotExpanded) {
   EXPECT_EQ(keys.expires, 86400);
 }
 
+TEST(CredentialProcess, TakesTheUsualSpellingsOfATime) {
+  const auto expiry = [](const std::string& time) {
+    const std::string keys = R"({"Version": 1, "AccessKeyId": "a", "SecretAccessKey": "s", )";
+    return RunCredentialProcess("echo '" + keys + R"("Expiration": ")" + time + "\"}'").expires;
+  };
+  for (const char* time :
+       {"1970-01-02T00:00:00UTC", "1970-01-02 00:00:00.25+00:00", "1970-01-02t00:00:00z",
+        "1970-01-01T22:30-0130", "19700102T000000Z", "1970-01-02 00:00:00 +0000 UTC",
+        "Fri, 02 Jan 1970 00:00:00 GMT", "Fri Jan  2 00:00:00 UTC 1970"}) {
+    EXPECT_EQ(expiry(time), 86400) << time;
+  }
+  EXPECT_THROW(expiry("1970-01-02T00:00:00"), Error);
+}
+
+TEST(Address, IsInTheDomainOfItsRegionsPartition) {
+  const auto origin = [](const char* region) {
+    return AddressOf({.bucket = "b"}, {}, region).origin;
+  };
+  EXPECT_EQ(origin("us-gov-west-1"), "https://b.s3.us-gov-west-1.amazonaws.com");
+  EXPECT_EQ(origin("eusc-de-east-1"), "https://b.s3.eusc-de-east-1.amazonaws.eu");
+  EXPECT_EQ(origin("us-iso-east-1"), "https://b.s3.us-iso-east-1.c2s.ic.gov");
+  EXPECT_EQ(origin("us-isob-east-1"), "https://b.s3.us-isob-east-1.sc2s.sgov.gov");
+  EXPECT_EQ(origin("eu-isoe-west-1"), "https://b.s3.eu-isoe-west-1.cloud.adc-e.uk");
+  EXPECT_EQ(origin("us-isof-south-1"), "https://b.s3.us-isof-south-1.csp.hci.ic.gov");
+}
+
 TEST(CredentialProcess, FailsWithoutQuotingItsOutput) {
   for (const char* command : {"false", "echo hidden", "echo 'hidden", "yes hidden",
                               R"(echo '{"Version": 2, "SecretAccessKey": "hidden"}')"}) {

@@ -1,9 +1,14 @@
 #include "records/s3/settings.h"
 
+#include <pwd.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <cctype>
 #include <charconv>
 #include <cstdlib>
 #include <fstream>
@@ -28,34 +33,71 @@ std::string SectionNameIn(const std::string& line) {
          boost::trim_copy_if(name.substr(space), boost::is_any_of(" \t\"'"));
 }
 
-// Adds the values that `values` lacks, and tells whether there is such a section.
+// Adds the values that `values` lacks, and tells whether there is such a section. Lines that are
+// indented under a name go on with its value, or make a group if it has none.
 bool ReadSection(const std::string& path, const std::string& section, Section& values) {
   std::ifstream file(path);
   bool found = false;
   bool inside = false;
-  std::string group;
-  size_t group_indent = 0;
+  Section own;
+  std::string above;
+  size_t above_indent = 0;
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
     const size_t indent = line.find_first_not_of(" \t");
     boost::trim(line);
+    if (line.empty() || line.find_first_of("#;") == 0) continue;
+    if (indent <= above_indent) above.clear();
+    if (!above.empty() && !own[above].empty()) {
+      own[above] += '\n' + line;
+      continue;
+    }
     if (line.starts_with('[')) {
       inside = SectionNameIn(line) == section;
       found = found || inside;
-      group.clear();
+      above.clear();
+      continue;
     }
     const size_t equals = line.find_first_of("=:");
-    if (!inside || equals == std::string::npos || line.find_first_of("#;[") == 0) continue;
-    const std::string name = boost::to_lower_copy(boost::trim_copy(line.substr(0, equals)));
-    const std::string value = boost::trim_copy(line.substr(equals + 1));
-    if (indent <= group_indent) group.clear();
-    values.emplace(group + name, value);
-    if (group.empty() && value.empty()) {
-      group = name + '.';
-      group_indent = indent;
+    if (!inside || equals == std::string::npos) continue;
+    std::string name = boost::to_lower_copy(boost::trim_copy(line.substr(0, equals)));
+    if (above.empty()) {
+      above = name;
+      above_indent = indent;
+    } else {
+      name.insert(0, above + '.');
     }
+    own.emplace(name, boost::trim_copy(line.substr(equals + 1)));
   }
+  values.merge(own);
   return found;
+}
+
+// Of the user with this name, or else of this process's. No value if there is no such user.
+std::optional<std::string> HomeOf(const std::string& user, const Environment& environment) {
+  if (user.empty() && environment("HOME")) return environment("HOME");
+  std::array<char, 16384> buffer{};
+  passwd entry{};
+  passwd* found = nullptr;
+  user.empty() ? getpwuid_r(getuid(), &entry, buffer.data(), buffer.size(), &found)
+               : getpwnam_r(user.c_str(), &entry, buffer.data(), buffer.size(), &found);
+  return found == nullptr ? std::nullopt : std::optional<std::string>(entry.pw_dir);
+}
+
+// Replaces $NAME and ${NAME}, and then a leading ~ or ~USER. What is unknown stays as it is.
+std::string Expanded(std::string path, const Environment& environment) {
+  for (size_t at = path.find('$'); at != std::string::npos; at = path.find('$', at)) {
+    const bool braced = path[at + 1] == '{' && path.find('}', at) != std::string::npos;
+    const size_t begin = at + (braced ? 2 : 1);
+    size_t end = braced ? path.find('}', at) : begin;
+    while (std::isalnum(static_cast<unsigned char>(path[end])) != 0 || path[end] == '_') ++end;
+    const std::optional<std::string> value = environment(path.substr(begin, end - begin));
+    if (value) path.replace(at, end + (braced ? 1 : 0) - at, *value);
+    at += value ? value->size() : 1;
+  }
+  if (!path.starts_with('~')) return path;
+  const std::string first = path.substr(0, path.find('/'));
+  return HomeOf(first.substr(1), environment).value_or(first) + path.substr(first.size());
 }
 
 std::string FirstSet(std::initializer_list<std::string> values) {
@@ -72,10 +114,9 @@ std::string ValueIn(const Section& section, const std::string& name) {
 class Sources {
  public:
   explicit Sources(const Environment& environment) : environment_(&environment) {
-    const std::string folder = environment("HOME").value_or("") + "/.aws/";
-    const std::string keys =
-        FirstSet({Variable("shared_credentials_file"), folder + "credentials"});
-    config_ = FirstSet({Variable("config_file"), folder + "config"});
+    const std::string keys = Expanded(
+        FirstSet({Variable("shared_credentials_file"), "~/.aws/credentials"}), environment);
+    config_ = Expanded(FirstSet({Variable("config_file"), "~/.aws/config"}), environment);
     const std::string name =
         FirstSet({Variable("default_profile"), Variable("profile"), "default"});
     const bool in_keys = ReadSection(keys, name, profile_);
@@ -121,19 +162,36 @@ class Sources {
 
 bool IsTrue(const std::string& value) { return boost::iequals(value, "true"); }
 
+// botocore would sign as that role. To use other keys, or none, would be to act as someone else.
+void RefuseRole(const std::string& role) {
+  if (role.empty()) return;
+  throw Error(
+      ErrorKind::kDenied,
+      "the AWS settings name the role {}, and eshuf assumes no role itself. Use another "
+      "profile, with `credential_process = aws configure export-credentials --format process "
+      "--profile` and the name of this one",
+      role);
+}
+
 void ReadCredentials(const Sources& sources, S3Settings& settings) {
   S3Credentials& credentials = settings.credentials;
   credentials = {.access_key = sources.Variable("access_key_id"),
                  .secret_key = sources.Variable("secret_access_key"),
-                 .session_token = sources.Variable("session_token")};
+                 .session_token = FirstSet(
+                     {sources.Variable("security_token"), sources.Variable("session_token")})};
   if (credentials.access_key.empty() && credentials.secret_key.empty()) {
+    RefuseRole(FirstSet({sources.InProfile("role_arn"), sources.InProfile("sso_role_name")}));
     if (!sources.has_credentials_file_keys()) {
       settings.credential_process = sources.InProfile("credential_process");
     }
     if (!settings.credential_process.empty()) return;
     credentials = {.access_key = sources.InProfile("aws_access_key_id"),
                    .secret_key = sources.InProfile("aws_secret_access_key"),
-                   .session_token = sources.InProfile("aws_session_token")};
+                   .session_token = FirstSet({sources.InProfile("aws_security_token"),
+                                              sources.InProfile("aws_session_token")})};
+    if (!credentials.access_key.empty() && !sources.Either("web_identity_token_file").empty()) {
+      RefuseRole(sources.Variable("role_arn"));
+    }
   }
   if (credentials.access_key.empty() != credentials.secret_key.empty()) {
     throw Error(ErrorKind::kInvalid, "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY go together");
@@ -176,6 +234,7 @@ S3Settings ReadS3Settings(const Environment& environment) {
   ReadCredentials(sources, settings);
   settings.region = FirstSet({sources.Variable("region"), sources.Variable("default_region"),
                               sources.InProfile("region"), settings.region});
+  if (settings.region == "aws-global") settings.region = "us-east-1";
   settings.endpoint = {
       .url = ReadEndpointUrl(sources),
       .style = ParseStyle(sources.InProfile("s3.addressing_style")),

@@ -50,7 +50,8 @@ struct S3Settings {
 using Environment = std::function<std::optional<std::string>(const std::string& name)>;
 
 // Variables come before the profile in the credentials file, and that before the config file.
-// Throws kInvalid for half a key pair, a section that is missing, or a malformed value.
+// Throws kInvalid for half a key pair, a section that is missing, or a malformed value, and kDenied
+// for a role.
 S3Settings ReadS3Settings(const Environment& environment);
 S3Settings ReadS3Settings();  // From this process's environment.
 

@@ -1,9 +1,11 @@
 #include "runtime/base/memory.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <iterator>
+#include <memory>
 #include <utility>
 
 #include "runtime/base/bytes.h"
@@ -30,6 +32,14 @@ Pages::Pages(size_t bytes) {
 
 Pages::~Pages() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+}
+
+void ReturnPages(std::span<char> bytes) {
+  const size_t page_bytes = getpagesize();
+  void* start = bytes.data();
+  size_t size = bytes.size();
+  if (std::align(page_bytes, page_bytes, start, size) == nullptr) return;
+  madvise(start, size / page_bytes * page_bytes, MADV_DONTNEED);
 }
 
 MemoryPool::Grant::~Grant() {

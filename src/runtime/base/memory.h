@@ -28,6 +28,10 @@ class Pages {
   std::span<char> bytes_;
 };
 
+// Gives the whole pages within `bytes` back to the kernel, until they are next touched. So the
+// holder of a grant can use as much of the heap instead.
+void ReturnPages(std::span<char> bytes);
+
 // Cuts an array of `count` values off the front of `memory`, which stays aligned to 16 bytes.
 template <typename T>
 std::span<T> Carve(std::span<char>& memory, size_t count) {

@@ -1,6 +1,7 @@
 // The one class by which work is ranked in every queue: for memory, threads, disks and links.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 
@@ -13,6 +14,9 @@ enum class Priority : uint8_t {
   kInteractive = 1,  // Small jobs, readers, and the rebuilds that readers wait for.
   kBackground = 2,   // Spare copies, healing and scrubbing.
 };
+
+inline constexpr std::array kPriorities{Priority::kInteractive, Priority::kBatch,
+                                        Priority::kBackground};
 
 // A queue serves work as if it had arrived this much later than it did. So a lower class takes only
 // what is left, but it never waits for longer than this behind work that came after it.

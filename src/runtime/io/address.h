@@ -15,4 +15,9 @@ struct HostAndPort {
 HostAndPort SplitAddress(std::string_view address);  // Throws kInvalid.
 std::string JoinAddress(const HostAndPort& address);
 
+// All before the port, as it is written: the same for addresses on one host.
+constexpr std::string_view HostOf(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
+}
+
 }  // namespace eshuf

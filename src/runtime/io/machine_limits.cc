@@ -51,6 +51,10 @@ uint64_t CgroupLimit(const std::string& root, std::string_view resource) {
       least = std::min(least, LeastLimit(mount, group, std::string(resource) + ".max"));
     } else if (controllers == "memory" && resource == "memory") {
       least = std::min(least, LeastLimit(mount + "/memory", group, "memory.limit_in_bytes"));
+    } else if ((controllers == "cpu" || controllers == "cpu,cpuacct") && resource == "cpu") {
+      const uint64_t quota = LeastLimit(mount + "/cpu", group, "cpu.cfs_quota_us");
+      const uint64_t period = LeastLimit(mount + "/cpu", group, "cpu.cfs_period_us");
+      if (quota != kNoLimit && period != kNoLimit) least = std::min(least, DivideUp(quota, period));
     }
   }
   return least;

@@ -13,7 +13,7 @@ uint64_t MemoryAllowed(const std::string& root = "");
 // The machine's memory, in use or not, or less under the limit of a cgroup.
 uint64_t MemoryOwned(const std::string& root = "");
 
-// The cores that it may run on, or fewer under the quota of a cgroup of version 2.
+// The cores that it may run on, or fewer under the quota of a cgroup.
 unsigned CoresAllowed(const std::string& root = "");
 
 }  // namespace eshuf

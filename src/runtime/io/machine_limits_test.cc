@@ -21,6 +21,12 @@ TEST(Machine, MemoryAndCoresAreHeldToTheTightestGroupAbove) {
   root.Write("sys/fs/cgroup/jobs/mine/cpu.max", "max 100000\n");
   root.Write("sys/fs/cgroup/jobs/cpu.max", "50000 100000\n");
   EXPECT_EQ(CoresAllowed(root.Path()), 1);
+  root.Write("proc/self/cgroup", "3:cpu,cpuacct:/old\n");
+  root.Write("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1\n");
+  root.Write("sys/fs/cgroup/cpu/old/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(CoresAllowed(root.Path()), CoresAllowed(root.Path() + "/nothing"));
+  root.Write("sys/fs/cgroup/cpu/old/cpu.cfs_quota_us", "100000\n");
+  EXPECT_EQ(CoresAllowed(root.Path()), 1);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 #include <system_error>
 #include <utility>
@@ -87,6 +88,11 @@ class RealFile final : public File {
     Checked(fdatasync(descriptor_.get()));
   }
   void Evict() override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+  void Expect(uint64_t offset, uint64_t size) override {
+    if (MustNotWait() || in_memory_) return;
+    posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                  POSIX_FADV_WILLNEED);
+  }
   void ExpectScatteredReads() override {
     posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
   }
@@ -224,5 +230,15 @@ class RealDisk final : public Disk {
 std::unique_ptr<Disk> OpenRealDisk(const std::string& folder) {
   return std::make_unique<RealDisk>(folder);
 }
+
+std::string TemporaryFolder() {
+  const char* const named = std::getenv("TMPDIR");
+  const char* const folder = named != nullptr && *named != '\0' ? named : "/tmp";
+  if (std::error_code unseen; fs::is_directory(folder, unseen)) return folder;
+  throw Error(ErrorKind::kInvalid,
+              "{}: there is no such folder for scratch files. Set TMPDIR to one", folder);
+}
+
+std::unique_ptr<File> CreateTemporaryFile() { return RealDisk(TemporaryFolder()).CreateScratch(); }
 
 }  // namespace eshuf

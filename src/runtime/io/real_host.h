@@ -50,4 +50,10 @@ void OffLoop(std::function<void()> work);
 // Creates the folder if it is missing.
 std::unique_ptr<Disk> OpenRealDisk(const std::string& folder);
 
+// TMPDIR, or else /tmp. Throws kInvalid if that is no folder.
+std::string TemporaryFolder();
+
+// A file there, which is gone once it is closed.
+std::unique_ptr<File> CreateTemporaryFile();
+
 }  // namespace eshuf

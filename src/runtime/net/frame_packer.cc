@@ -1,6 +1,5 @@
 #include "runtime/net/frame_packer.h"
 
-#define ZSTD_STATIC_LINKING_ONLY  // For ZSTD_c_literalCompressionMode.
 #include <zstd.h>
 
 #include <algorithm>
@@ -13,9 +12,7 @@ namespace {
 
 constexpr size_t kFrameBytesMin = 4 * kKiB;
 
-// Coding single bytes halves text for a third of the time that also seeking repeats takes.
-constexpr double kIdleShareToCode = 0.02;
-constexpr double kIdleShareToSeek = 0.3;
+constexpr double kIdleShareToPack = 0.1;
 
 // After a frame that hardly shrank, this many are not tried.
 constexpr int kFramesSkipped = 32;
@@ -48,7 +45,7 @@ Task<> FramePacker::InLane(std::function<void(Lane&)> work) {
 
 bool FramePacker::Pays(size_t size) {
   if (size < kFrameBytesMin || size > kFrameBytes) return false;
-  if (frames_to_skip_ == 0) return host_->IdleShare() >= kIdleShareToCode;
+  if (frames_to_skip_ == 0) return host_->IdleShare() >= kIdleShareToPack;
   --frames_to_skip_;
   return false;
 }
@@ -56,15 +53,10 @@ bool FramePacker::Pays(size_t size) {
 Task<> FramePacker::Pack(std::span<char> frame, std::function<void()> fill,
                          std::function<void(size_t)> send) {
   size_t size = frame.size();
-  const int level = host_->IdleShare() >= kIdleShareToSeek ? 1 : ZSTD_minCLevel();
   co_await InLane([&](Lane& lane) {
     fill();
-    ZSTD_CCtx* const packer = lane.packer.get();
-    ZSTD_CCtx_reset(packer, ZSTD_reset_session_only);
-    ZSTD_CCtx_setParameter(packer, ZSTD_c_compressionLevel, level);
-    ZSTD_CCtx_setParameter(packer, ZSTD_c_literalCompressionMode, ZSTD_ps_enable);
-    const size_t packed =
-        ZSTD_compress2(packer, lane.packed.data(), size / 8 * 7, frame.data(), size);
+    const size_t packed = ZSTD_compressCCtx(lane.packer.get(), lane.packed.data(), size / 8 * 7,
+                                            frame.data(), size, 1);
     if (ZSTD_isError(packed) == 0) size = lane.packed.copy(frame.data(), packed);
     send(size);
   });

@@ -1,6 +1,5 @@
 // Compresses data frames for the wire, when that pays: the data shrinks, and the machine has cores
-// to spare, which means that something other than they is what it waits for. The more it has to
-// spare, the harder it tries.
+// to spare, which means that something other than they is what it waits for.
 #pragma once
 
 #include <cstddef>

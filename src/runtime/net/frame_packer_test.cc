@@ -57,9 +57,10 @@ double ShareSent(double idle_share) {
   return static_cast<double>(packed_size) / kFrameBytes;
 }
 
-TEST(FramePacker, TriesHarderTheMoreIdleTheMachineIs) {
+TEST(FramePacker, CompressesOnlyOnAMachineWithTimeToSpare) {
   EXPECT_EQ(ShareSent(0), 1);
-  EXPECT_NEAR(ShareSent(0.1), 0.5, 0.02);
+  EXPECT_EQ(ShareSent(0.05), 1);
+  EXPECT_NEAR(ShareSent(0.1), 0.02, 0.015);
   EXPECT_NEAR(ShareSent(0.9), 0.02, 0.015);
 }
 

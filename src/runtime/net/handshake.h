@@ -1,6 +1,6 @@
 // Opens a channel with Bellare and Rogaway's AKEP2: both ends come to share fresh keys, if the
 // caller's pass is this cluster's. The caller's first request travels with its Hello, and the first
-// answer with the server's Welcome. See docs/security.md.
+// answer with the server's Welcome. See docs/internals/protocol.md.
 #pragma once
 
 #include <cstdint>
@@ -16,7 +16,7 @@
 namespace eshuf {
 
 // Raise it when processes can no longer work with those of the last release. 0.1.0 had 1.
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 
 // HTTP requests and answers of this type name the version in this header.
 inline constexpr std::string_view kProtobufType = "application/x-protobuf";

@@ -1,4 +1,4 @@
-// Each end of the handshake against a peer in memory, who is written from docs/security.md.
+// Each end of the handshake against a peer in memory, written from docs/internals/protocol.md.
 #include <gmock/gmock.h>
 
 #include <deque>

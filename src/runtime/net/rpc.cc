@@ -1,9 +1,11 @@
 #include "runtime/net/rpc.h"
 
+#include <algorithm>
 #include <array>
 #include <iterator>
 #include <optional>
 
+#include "runtime/io/address.h"
 #include "runtime/io/stream_io.h"
 #include "runtime/net/handshake.h"
 
@@ -15,8 +17,7 @@ constexpr Duration kClockNewsTime = 1s;
 constexpr Duration kRefusalLogPause = 10s;
 
 bool IsRemote(std::string_view own_address, std::string_view address) {
-  const auto host_of = [](std::string_view text) { return text.substr(0, text.rfind(':')); };
-  return !address.starts_with("127.") && host_of(address) != host_of(own_address);
+  return !address.starts_with("127.") && HostOf(address) != HostOf(own_address);
 }
 
 // Only the cluster's own processes choose theirs.
@@ -28,10 +29,14 @@ Priority PriorityOf(const Channel& channel, const pb::Claims& claims) {
 }  // namespace
 
 void RpcClient::Call::Finish() {
-  auto& idle = client_->idle_;
-  if (pass_changes_ == client_->pass_changes_ && idle.size() < client_->idle_max_ &&
-      (idle.size() < client_->spare_max_ || !idle.contains(peer_))) {
-    idle.emplace(std::move(peer_), std::move(channel_));
+  RpcClient& client = *client_;
+  const bool is_spare = client.idle_.contains(peer_);
+  if (pass_changes_ == client.pass_changes_ && client.idle_.size() < client.idle_max_ &&
+      (!is_spare || client.spares_ < client.spare_max_)) {
+    client.idle_.emplace(std::move(peer_), std::move(channel_));
+    client.spares_ += is_spare ? 1 : 0;
+  } else {
+    ++client.closed_;
   }
   channel_.reset();
 }
@@ -40,6 +45,7 @@ Task<RpcClient::Call> RpcClient::Open(pb::Peer peer, Duration patience) {
   Call::PeerKey key(peer.id(), peer.address());
   for (auto idle = idle_.find(key); idle != idle_.end(); idle = idle_.find(key)) {
     std::unique_ptr<Channel> channel = std::move(idle_.extract(idle).mapped());
+    spares_ -= idle_.contains(key) ? 1 : 0;
     if (!channel->Quiet()) continue;
     channel->set_patience(patience);
     channel->set_priority(host_->priority());
@@ -51,6 +57,7 @@ Task<RpcClient::Call> RpcClient::Open(pb::Peer peer, Duration patience) {
       co_await Within(*host_, patience == kForever ? kDefaultPatience : patience, peer.address(),
                       host_->network().Connect(peer.address())),
       patience);
+  connections_.Add(closed_ > connections_.extra);
   channel->set_priority(host_->priority());
   const bool remote = IsRemote(address_, peer.address());
   if (remote) channel->set_packer(&packer_);
@@ -63,6 +70,11 @@ void RpcClient::set_pass(pb::Pass pass) {
   pass_ = std::move(pass);
   ++pass_changes_;
   idle_.clear();
+  spares_ = 0;
+}
+
+void RpcClient::CloseIdle(const pb::Peer& peer) {
+  spares_ -= std::max<size_t>(idle_.erase({peer.id(), peer.address()}), 1) - 1;
 }
 
 void Caller::Require(pb::Claims::Scope scope, uint64_t owner) const {

@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/base/tally.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
 #include "runtime/net/channel.h"
@@ -29,6 +30,12 @@ class RpcClient {
   // otherwise the connection is closed.
   class Call {
    public:
+    Call(Call&&) = default;
+    Call& operator=(Call&&) = default;
+    ~Call() {
+      if (channel_) ++client_->closed_;
+    }
+
     Channel* operator->() { return channel_.get(); }
     Channel& channel() { return *channel_; }
     void Finish();
@@ -82,13 +89,16 @@ class RpcClient {
 
   // After a failed call. A peer that lost its power has closed none of its connections, and each
   // idle one would cost a call of its own.
-  void CloseIdle(const pb::Peer& peer) { idle_.erase({peer.id(), peer.address()}); }
+  void CloseIdle(const pb::Peer& peer);
 
   // For a process with few descriptors to spare.
   void set_idle_max(size_t connections) { idle_max_ = connections; }
 
-  // Beyond this many idle connections, only one is kept for each peer.
+  // One idle connection is kept for each peer, and so many more for all together.
   void set_spare_max(size_t connections) { spare_max_ = connections; }
+
+  // Those opened so far. One is extra if it takes the place of one that a call closed.
+  [[nodiscard]] const Tally& connections() const { return connections_; }
 
   FramePacker& packer() { return packer_; }
   [[nodiscard]] Host& host() const { return *host_; }
@@ -108,8 +118,11 @@ class RpcClient {
   std::string address_;
   FramePacker packer_;
   uint64_t pass_changes_ = 0;
+  Tally connections_;
+  uint64_t closed_ = 0;
   size_t idle_max_ = SIZE_MAX;
   size_t spare_max_ = 256;
+  size_t spares_ = 0;
   std::unordered_multimap<Call::PeerKey, std::unique_ptr<Channel>, HashOfId> idle_;
   TaskGroup told_{*host_};
 };

@@ -157,6 +157,22 @@ TEST_F(Rpc, AStrangerAtAWorkersAddressIsNotAsked) {
   EXPECT_EQ(served_, 0);
 }
 
+Task<> AskForNothing(RpcClient& client, pb::Peer server) {
+  const pb::Empty request;
+  co_await client.Ask(std::move(server), request, kForever);
+}
+
+TEST_F(Rpc, APeersFirstIdleConnectionIsNoSpare) {
+  RpcClient client(*host_, MakeClusterPass(kSecret));
+  client.set_spare_max(2);
+  const auto ask = [&](size_t /*call*/) { return AskForNothing(client, peer_); };
+  for (int round = 0; round < 3; ++round) host_->Run(ForEach(*host_, 3, 3, ask));
+  EXPECT_EQ(client.connections().useful, 3);
+  EXPECT_EQ(client.connections().extra, 0);
+  for (int round = 0; round < 2; ++round) host_->Run(ForEach(*host_, 4, 4, ask));
+  EXPECT_EQ(client.connections().extra, 1);
+}
+
 TEST_F(Rpc, AHandlersErrorReachesTheCallerWhoCanThenCallAgain) {
   RpcClient client(*host_, MakeClusterPass(kSecret));
   read_.set_address("the cause");

@@ -1,15 +1,15 @@
 #include "cluster/client/load/keys.h"
 
-#include <filesystem>
 #include <utility>
 
 #include "cluster/protocol/load_blocks.h"
+#include "runtime/io/real_host.h"
 
 namespace eshuf {
 namespace {
 
 std::unique_ptr<KeyLedger> NewLedger() {
-  return std::make_unique<KeyLedger>(std::filesystem::temp_directory_path(), 256 * kMiB);
+  return std::make_unique<KeyLedger>(TemporaryFolder(), 256 * kMiB);
 }
 
 }  // namespace

@@ -62,17 +62,19 @@ std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob,
                                              std::span<const WorkerId> failed) {
   const size_t hop = std::min<size_t>(blob.holders().size(), kHops - 1);
   const std::set<std::string_view> taken = MachinesOf(blob);
-  std::set<std::string_view> avoided = taken;
-  for (const WorkerId worker : failed) avoided.insert(workers_.at(worker).listed.machine());
-  const auto next_outside = [&](const std::set<std::string_view>& machines) {
-    return NextInLine(hop, [&](const std::string& machine) { return !machines.contains(machine); });
-  };
   Worker* chosen = nullptr;
   if (hop == 0 && own_machine_ && may_keep_first_ && failed.empty()) {
     chosen = NextInLine(hop, [&](const std::string& machine) { return machine == own_machine_; });
   }
-  if (chosen == nullptr) chosen = next_outside(avoided);
-  if (chosen == nullptr && !failed.empty()) chosen = next_outside(taken);
+  std::multiset<std::string_view> avoided(taken.begin(), taken.end());
+  for (const WorkerId worker : failed) avoided.insert(workers_.at(worker).listed.machine());
+  const auto is_fit = [&](const std::string& machine) { return !avoided.contains(machine); };
+  if (chosen == nullptr) chosen = NextInLine(hop, is_fit);
+  // If all others have failed, the one that did so longest ago is tried again.
+  for (; chosen == nullptr && !failed.empty(); failed = failed.subspan(1)) {
+    avoided.erase(avoided.find(workers_.at(failed.front()).listed.machine()));
+    chosen = NextInLine(hop, is_fit);
+  }
   if (chosen == nullptr) return std::nullopt;
   ++chosen->calls;
   ++calls_;
@@ -122,12 +124,14 @@ bool Placer::IsShunned(const Worker& worker) const {
 }
 
 void Placer::Give(Worker& worker, size_t hop, int64_t bytes) {
-  std::set<Rank>& line = lines_[hop];
-  Rank& rank = worker.ranks[hop];
-  line.erase(rank);
-  std::get<0>(rank) += bytes;
-  if (hop > 0) std::get<1>(rank) = host_->Random();
-  if (worker.offered) line.insert(rank);
+  for (const size_t counted : std::set{hop, kHops - 1}) {
+    std::set<Rank>& line = lines_[counted];
+    Rank& rank = worker.ranks[counted];
+    line.erase(rank);
+    std::get<0>(rank) += bytes;
+    if (counted > 0) std::get<1>(rank) = host_->Random();
+    if (worker.offered) line.insert(rank);
+  }
 }
 
 }  // namespace eshuf

@@ -21,8 +21,9 @@
 namespace eshuf {
 
 // A copy goes to the worker that has been given the fewest bytes, unless that one is failing or
-// lagging. First, second and further copies are counted apart, so each kind comes out even, and so
-// does the passing on, which falls to the holder of the copy before. Among equals, first copies go
+// lagging. First and second copies are counted apart, so each kind comes out even, and so
+// does the passing on, which falls to the holder of the copy before. Further copies even out what a
+// worker has in all, so that disks fill together. Among equals, first copies go
 // round the workers from a place that differs for each part, so that many small parts are even
 // together; the others go by chance, so that no two workers are mirrors.
 class Placer {

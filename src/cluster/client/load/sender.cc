@@ -31,10 +31,11 @@ Task<> SendPacked(Channel& channel, std::string_view bytes) {
 }
 
 Task<> Ask(RpcClient& rpc, const pb::Peer& worker, Duration patience, const Message& request,
-           std::string_view bytes, pb::Receipt& receipt) {
+           std::string_view bytes, bool coded, pb::Receipt& receipt) {
   RpcClient::Call call = co_await rpc.Open(worker, patience);
   co_await call->Send(request);
-  co_await (call->has_packer() ? SendPacked(call.channel(), bytes) : call->SendData(bytes));
+  co_await (call->has_packer() && !coded ? SendPacked(call.channel(), bytes)
+                                         : call->SendData(bytes));
   co_await call->Receive(receipt);
   call.Finish();
 }
@@ -59,6 +60,7 @@ void Setbacks::Note(const Error& error) {
 }
 
 void Setbacks::Note(const Error& error, WorkerId worker) {
+  std::erase(failed_workers_, worker);
   failed_workers_.push_back(worker);
   Note(error);
 }
@@ -122,8 +124,8 @@ Task<> BlockSender::AddCopy(WorkerId worker, pb::LoadedBlock& loaded, std::strin
   pb::Blob& blob = *loaded.mutable_block()->mutable_blob();
   pb::Receipt receipt;
   const Duration patience = setbacks.Stretch(kCallPatience);
-  co_await Race(host, Call(worker, blob, bytes, patience, receipt),
-                Race(host, CallWhenLate(worker, blob, bytes, patience, receipt),
+  co_await Race(host, Call(worker, loaded.block(), bytes, patience, receipt),
+                Race(host, CallWhenLate(worker, loaded.block(), bytes, patience, receipt),
                      ThrowWhenOverdue(worker, setbacks)));
   call_times_[bytes.empty() ? 0 : 1].Note(host.Now() - began);
   slow_call_ = std::max(host.Now() - began, slow_call_.value_or(0s) * 63 / 64);
@@ -132,8 +134,9 @@ Task<> BlockSender::AddCopy(WorkerId worker, pb::LoadedBlock& loaded, std::strin
   loaded.add_receipts(receipt.signature());
 }
 
-Task<> BlockSender::Call(WorkerId worker, const pb::Blob& blob, std::string_view bytes,
+Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, std::string_view bytes,
                          Duration patience, pb::Receipt& receipt) {
+  const pb::Blob& blob = block.blob();
   const Placer& placer = session_->placer();
   const pb::Peer peer = placer.Address(worker).peer();
   pb::StoreBlock store;
@@ -146,14 +149,15 @@ Task<> BlockSender::Call(WorkerId worker, const pb::Blob& blob, std::string_view
   }
   const Message& request = bytes.empty() ? static_cast<const Message&>(copy) : store;
   pb::Receipt answer;  // Its own, since a second call may end at the same time.
-  co_await session_->bulk().Run(
-      worker, [&](RpcClient& rpc) { return Ask(rpc, peer, patience, request, bytes, answer); });
+  co_await session_->bulk().Run(worker, [&](RpcClient& rpc) {
+    return Ask(rpc, peer, patience, request, bytes, block.dictionary() != 0, answer);
+  });
   receipt = answer;
 }
 
 // The same worker is asked again, since the fault is more often a connection's than its own. While
 // other calls succeed, a late one has mostly met a queue, and a second would only add to that.
-Task<> BlockSender::CallWhenLate(WorkerId worker, const pb::Blob& blob, std::string_view bytes,
+Task<> BlockSender::CallWhenLate(WorkerId worker, const pb::Block& block, std::string_view bytes,
                                  Duration patience, pb::Receipt& receipt) {
   Host& host = session_->host();
   const CallTimes& times = call_times_[bytes.empty() ? 0 : 1];
@@ -163,7 +167,7 @@ Task<> BlockSender::CallWhenLate(WorkerId worker, const pb::Blob& blob, std::str
   };
   while (host.Now() < due()) co_await host.Sleep(due() - host.Now());
   const Semaphore::Permit turn = co_await second_calls_.Acquire();
-  co_await Call(worker, blob, bytes, patience, receipt);
+  co_await Call(worker, block, bytes, patience, receipt);
 }
 
 Task<> BlockSender::ThrowWhenOverdue(WorkerId worker, const Setbacks& setbacks) {

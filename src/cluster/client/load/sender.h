@@ -58,9 +58,9 @@ class BlockSender {
   Task<> TryNextWorker(pb::LoadedBlock& loaded, std::string_view bytes, Setbacks& setbacks);
   Task<> AddCopy(WorkerId worker, pb::LoadedBlock& loaded, std::string_view bytes,
                  const Setbacks& setbacks);
-  Task<> Call(WorkerId worker, const pb::Blob& blob, std::string_view bytes, Duration patience,
+  Task<> Call(WorkerId worker, const pb::Block& block, std::string_view bytes, Duration patience,
               pb::Receipt& receipt);
-  Task<> CallWhenLate(WorkerId worker, const pb::Blob& blob, std::string_view bytes,
+  Task<> CallWhenLate(WorkerId worker, const pb::Block& block, std::string_view bytes,
                       Duration patience, pb::Receipt& receipt);
   Task<> ThrowWhenOverdue(WorkerId worker, const Setbacks& setbacks);
 

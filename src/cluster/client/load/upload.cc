@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <numeric>
 #include <set>
 #include <utility>
@@ -10,6 +11,7 @@
 #include "cluster/client/load/units.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
+#include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
@@ -36,10 +38,29 @@ uint64_t HashOfPlaces(const Inputs& inputs) {
   return LoadAs<uint64_t>(Sha256(places).data()) | 1;
 }
 
+// By path. See pb::DatasetFile::identity.
+using Identities = std::map<std::string, uint64_t>;
+
+Identities IdentitiesOf(const Inputs& inputs) {
+  Identities identities;
+  for (const pb::InputFile& file : inputs.files) {
+    if (file.stream()) continue;
+    const std::string path =
+        IsS3Url(file.path()) ? file.path()
+                             : std::filesystem::absolute(file.path()).lexically_normal().string();
+    identities[file.path()] =
+        LoadAs<uint64_t>(Sha256(fmt::format("{}:{}:{}", file.size(), file.version(), path)).data());
+  }
+  return identities;
+}
+
 class Upload {
  public:
-  Upload(PartLoad& part, UnitLoader& loader, uint64_t in_place = 0)
-      : part_(&part), session_(&part.session), loader_(&loader) {
+  Upload(PartLoad& part, UnitLoader& loader, uint64_t in_place = 0, Identities identities = {})
+      : part_(&part),
+        session_(&part.session),
+        loader_(&loader),
+        identities_(std::move(identities)) {
     *result_.summary.mutable_format() = part.format;
     result_.summary.mutable_format()->clear_guessed();  // It makes no part differ from another.
     result_.summary.set_in_place(in_place);
@@ -105,6 +126,9 @@ class Upload {
   [[nodiscard]] pb::BlockList WholeList() const {
     pb::BlockList list;
     for (const LoadedUnit& unit : part_->units) AppendBlocks(list, unit.list);
+    for (pb::DatasetFile& file : *list.mutable_files()) {
+      if (identities_.contains(file.path())) file.set_identity(identities_.at(file.path()));
+    }
     if (const Dictionary* dictionary = part_->dictionary.get())
       list.add_dictionaries(dictionary->bytes());
     if (part_->keys)
@@ -153,6 +177,7 @@ class Upload {
   PartLoad* part_;
   UploadSession* session_;
   UnitLoader* loader_;
+  Identities identities_;
   AddResult result_;
 };
 
@@ -169,7 +194,8 @@ Task<AddResult> AddFiles(ApiClient& api, AddOptions options, const Inputs& input
   PartLoad part(api, RequestFor(options), inputs.format, std::move(options.on_progress));
   if (in_place) part.dictionary.ChooseNone();
   const std::unique_ptr<UnitLoader> loader = MakeFileLoader(part, inputs, in_place);
-  Upload upload(part, *loader, in_place ? HashOfPlaces(inputs) : 0);
+  Upload upload(part, *loader, in_place ? HashOfPlaces(inputs) : 0,
+                options.parts > 1 ? IdentitiesOf(inputs) : Identities());
   co_return co_await upload.Run(options);
 }
 

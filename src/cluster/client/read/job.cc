@@ -16,12 +16,26 @@ namespace {
 // One file takes one thread's writes, so several are written at once.
 constexpr uint64_t kShardsAtOnceMax = 16;
 
+constexpr size_t kLanesWanted = 16;
+constexpr size_t kLanesJoinedMax = 4;
+
 Task<> FetchPlan(ApiClient& api, std::string_view job, HttpQuery query, Patience& patience,
                  pb::ReadPlan& plan) {
   HttpRequest request{.method = "GET", .path = JobPath(job, "plan"), .query = std::move(query)};
   if (!plan.ParseFromString((co_await api.SendOnce(std::move(request), patience)).body)) {
     throw Error(ErrorKind::kUnavailable, "the coordinator's plan for job {} is damaged", job);
   }
+}
+
+// A lane of compressed records holds their stored bytes beside the decoded ones, and so fetches
+// under a third of its size. Such lanes are joined, as long as enough remain.
+// A holder's disk then gets as large requests as for other records.
+JobReaderOptions WithLanesFor(const pb::Epoch& epoch, JobReaderOptions options) {
+  if (epoch.coding().ends().empty()) return options;
+  const size_t joined = std::clamp<size_t>(options.lanes / kLanesWanted, 1, kLanesJoinedMax);
+  options.lane_bytes *= joined;
+  options.lanes /= joined;
+  return options;
 }
 
 pb::SegmentPage PageOf(pb::ReadPlan plan) {
@@ -60,7 +74,8 @@ JobReader::JobReader(ApiClient& api, std::string job, JobReaderOptions options, 
                      const std::set<std::string>& own_hosts)
     : api_(&api),
       job_(std::move(job)),
-      options_(std::move(options)),
+      lanes_max_(options.lanes),
+      options_(WithLanesFor(plan.epoch(), std::move(options))),
       input_digest_(plan.input()),
       layout_(std::make_shared<pb::Epoch>(plan.epoch())),
       rpc_(api.host(), plan.pass()),
@@ -76,10 +91,11 @@ JobReader::JobReader(ApiClient& api, std::string job, JobReaderOptions options, 
   reader_.SetPage(PageOf(std::move(plan)));
 }
 
-// The first page is the whole epoch, so a part of it is asked for again only after a failure.
+// The first page is the whole epoch, so a part of it is asked for again only after a failure, or
+// early.
 Task<pb::SegmentPage> JobReader::Locate(pb::LocateSegments place) {
   HttpQuery query;
-  if (place.failed()) query["failed_at"] = std::to_string(place.position());
+  if (place.failed() || place.early()) query["failed_at"] = std::to_string(place.position());
   if (place.early()) query["early"] = "1";
   pb::ReadPlan plan;
   co_await FetchPlan(*api_, job_, std::move(query), reader_.patience(), plan);
@@ -89,10 +105,17 @@ Task<pb::SegmentPage> JobReader::Locate(pb::LocateSegments place) {
 }
 
 Task<std::shared_ptr<const Codebook>> JobReader::OpenCodebook() {
+  const Semaphore::Permit turn = co_await opening_codebook_.Acquire();
+  const pb::Epoch& epoch = layout_.epoch();
   if (!codebook_) {
-    auto codebook = std::make_shared<Codebook>(layout_.epoch().coding());
-    for (const std::string& dictionary : layout_.epoch().dictionaries()) codebook->Add(dictionary);
-    codebook_ = std::move(codebook);
+    codebook_ = std::make_shared<Codebook>(epoch.coding());
+    for (const std::string& dictionary : epoch.dictionaries()) codebook_->Add(dictionary);
+  }
+  while (std::cmp_less(codebook_->size(), epoch.dictionary_places_size())) {
+    const HttpQuery query{{"dictionaries_from", std::to_string(codebook_->size())}};
+    pb::ReadPlan plan;
+    co_await FetchPlan(*api_, job_, query, reader_.patience(), plan);
+    for (const std::string& each : plan.dictionaries().dictionaries()) codebook_->Add(each);
   }
   co_return codebook_;
 }
@@ -104,7 +127,7 @@ Task<> JobReader::ReadShards(uint64_t begin, uint64_t end, ByteSink sink) {
 
   uint32_t crc = 0;
   const Pages memory(options_.lanes * options_.lane_bytes);
-  const Lanes lanes{.memory = memory.bytes(), .count = options_.lanes};
+  const Lanes lanes{.memory = memory.bytes(), .count = options_.lanes, .take_crcs = true};
   const PortionSink check_and_pass_on = [&](const Portion& portion) {
     crc = CombineCrc32(crc, portion.crc, portion.bytes.size());
     return sink(portion.bytes);
@@ -136,29 +159,32 @@ Task<> JobReader::Download(OutputDraft& draft, bool zstd, ByteCounter progress) 
   std::vector<uint64_t> all(layout_.shards());
   std::iota(all.begin(), all.end(), 0);
   std::vector<pb::WrittenShard> written(all.size());
-  const auto keep = [&](const pb::WrittenShard& shard) { written[shard.shard()] = shard; };
+  const auto keep = [&](const pb::WrittenShard& shard, FileWriter& file) {
+    file.Commit();
+    written[shard.shard()] = shard;
+  };
   co_await WriteShards(std::move(all), draft.folder(), zstd, std::move(progress), keep);
   co_await api_->host().Offload([&] { draft.Commit(layout_.MakeOutputPlan(zstd), written); });
 }
 
 Task<> JobReader::WriteShards(std::vector<uint64_t> shards, std::string folder, bool zstd,
-                              ByteCounter progress, ShardSink done) {
+                              ByteCounter progress, ShardCommitter commit) {
   if (shards.empty()) co_return;
-  MemoryPool pool(options_.lanes * options_.lane_bytes);
-  const size_t at_once = std::min({shards.size(), kShardsAtOnceMax, options_.lanes});
+  // Unlike one stream, several files can use every core for decoding.
+  const size_t lanes = std::clamp<size_t>(api_->host().cores(), options_.lanes, lanes_max_);
+  MemoryPool pool(lanes * options_.lane_bytes);
+  const size_t at_once = std::min({shards.size(), kShardsAtOnceMax, lanes});
   co_await ForEach(api_->host(), shards.size(), at_once, [&](size_t i) {
-    return WriteShard(layout_.MakeTarget(shards[i], folder, zstd), at_once, pool, progress, done);
+    return WriteShard(layout_.MakeTarget(shards[i], folder, zstd), at_once, pool, progress, commit);
   });
 }
 
 Task<> JobReader::WriteShard(pb::ShardTarget target, size_t at_once, MemoryPool& pool,
-                             const ByteCounter& progress, const ShardSink& done) {
-  const size_t lanes = options_.lanes / at_once;
+                             const ByteCounter& progress, const ShardCommitter& commit) {
+  const size_t lanes = pool.capacity() / options_.lane_bytes / at_once;
   const unsigned threads = DivideUp(api_->host().cores(), at_once);
   const MemoryPool::Grant memory = co_await pool.Take(lanes * options_.lane_bytes);
-  const pb::WrittenShard written =
-      co_await CopyShard(reader_, target, threads, {memory.bytes(), lanes}, progress);
-  co_await api_->host().Offload([&] { done(written); });
+  co_await CopyShard(reader_, target, threads, {memory.bytes(), lanes}, progress, commit);
 }
 
 }  // namespace eshuf

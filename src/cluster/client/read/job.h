@@ -65,10 +65,9 @@ class JobReader {
   // Writes the folder that `eshuf shuffle` would, and commits the draft.
   Task<> Download(OutputDraft& draft, bool zstd, ByteCounter progress);
 
-  // Writes these shards into the folder, and calls `done`, which may block, after each.
-  using ShardSink = std::function<void(const pb::WrittenShard&)>;
+  // Writes these shards into the folder.
   Task<> WriteShards(std::vector<uint64_t> shards, std::string folder, bool zstd,
-                     ByteCounter progress, ShardSink done);
+                     ByteCounter progress, ShardCommitter commit);
 
   // Throws kCorrupt unless the records of shards [begin, end) have this CRC by the manifest.
   void CheckCrc(uint64_t begin, uint64_t end, uint32_t crc) const;
@@ -80,14 +79,16 @@ class JobReader {
   Task<pb::SegmentPage> Locate(pb::LocateSegments place);
   Task<std::shared_ptr<const Codebook>> OpenCodebook();
   Task<> WriteShard(pb::ShardTarget target, size_t at_once, MemoryPool& pool,
-                    const ByteCounter& progress, const ShardSink& done);
+                    const ByteCounter& progress, const ShardCommitter& commit);
 
   ApiClient* api_;
   std::string job_;
+  size_t lanes_max_;  // As many as there were before any were joined.
   JobReaderOptions options_;
   pb::Digest input_digest_;
   EpochLayout layout_;
-  std::shared_ptr<const Codebook> codebook_;
+  Semaphore opening_codebook_{1};
+  std::shared_ptr<Codebook> codebook_;
   RpcClient rpc_;
   ParallelRpc bulk_;
   EpochReader reader_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "records/output/parquet_shards.h"
+#include "records/output/shard_check.h"
 #include "records/output/shared_output.h"
 #include "runtime/base/checksum.h"
 
@@ -62,15 +63,26 @@ Task<bool> ExportParquet(JobReader& job, ParquetExport request, ByteCounter prog
   const std::string& folder = request.folder;
   const pb::OutputPlan plan = job.layout().MakeOutputPlan(request.zstd);
   const std::string manifest = ManifestJson(job.layout().MakeManifest());
+  const auto is_own = [&](uint64_t shard) { return shard % request.parts == request.part; };
   std::vector<uint64_t> missing;
-  const auto look = [&] { missing = BeginSharedOutput(folder, plan, manifest); };
-  co_await host.Offload(look);
-  std::erase_if(missing, [&](uint64_t shard) { return shard % request.parts != request.part; });
-  const auto note = [&](const pb::WrittenShard& shard) { RecordSharedShard(folder, shard); };
-  co_await job.WriteShards(missing, folder, request.zstd, std::move(progress), note);
+  const auto look = [&] {
+    const std::vector<uint64_t> stamps = BeginSharedOutput(folder, plan, manifest);
+    missing.clear();
+    for (uint64_t shard = 0; shard < stamps.size(); ++shard) {
+      if (stamps[shard] == 0) missing.push_back(shard);
+    }
+  };
+  co_await host.Offload([&] {
+    look();  // First, since it refuses a folder that holds something else.
+    DiscardDamagedParquet(folder, plan, job.layout().MakeManifest(), is_own);
+    look();
+  });
+  std::erase_if(missing, std::not_fn(is_own));
+  const ShardCommitter commit = std::bind_front(CommitSharedShard, folder);
+  co_await job.WriteShards(missing, folder, request.zstd, std::move(progress), commit);
   co_await host.Offload(look);
   if (!missing.empty() && request.parts > 1) co_return false;
-  co_await host.Offload([&] { FinishSharedOutput(folder, plan); });
+  co_await host.Offload([&] { FinishSharedOutput(folder, plan, manifest); });
   co_return true;
 }
 

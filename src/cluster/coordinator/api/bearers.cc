@@ -1,16 +1,13 @@
 #include "cluster/coordinator/api/bearers.h"
 
-#include <algorithm>
-
+#include "cluster/coordinator/catalog/grants.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
 namespace {
 
 uint64_t ShareOf(const Principal& reader, const pb::JobRecord& job) {
-  const auto share =
-      std::ranges::find(job.shares(), reader.team.name(), &pb::JobRecord::Share::team);
-  return reader.Owns(job) || share == job.shares().end() ? 0 : share->id();
+  return reader.Owns(job) ? 0 : GrantId(job, reader.team.name());
 }
 
 }  // namespace

@@ -1,11 +1,13 @@
 #include "cluster/coordinator/api/copy_check.h"
 
-#include "cluster/coordinator/fleet/redundancy.h"
+#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/heal/report.h"
 
 namespace eshuf {
 namespace {
 
 constexpr Duration kDocumentPatience = 2s;
+constexpr Duration kLackRemembered = 1s;
 constexpr size_t kRememberedMax = 4096;
 
 }  // namespace
@@ -13,17 +15,22 @@ constexpr size_t kRememberedMax = 4096;
 Task<bool> CopyCheck::HasAllCopies(const pb::JobRecord& job) {
   const Fleet& fleet = coordinator_->fleet;
   const std::pair key(JobId(job.id()), job.document().name());
-  if (generation_ != fleet.roster.generation() || !fewest_copies_.contains(key)) {
-    auto epoch = co_await Try(Within(fleet.host, kDocumentPatience, "the list of segments",
-                                     coordinator_->documents.Epoch(job.document())));
-    if (!epoch.ok()) co_return false;
-    const bool stale = generation_ != fleet.roster.generation();
-    generation_ = fleet.roster.generation();
-    if (stale || fewest_copies_.size() == kRememberedMax) fewest_copies_.clear();
-    if (!fewest_copies_.contains(key))
-      fewest_copies_[key] = RedundancyOf(fleet, *epoch.value()).live;
+  const uint64_t workers = HashOfWorkers(fleet.roster);
+  if (std::exchange(workers_, workers) != workers || found_.size() >= kRememberedMax)
+    found_.clear();
+  const uint32_t possible = fleet.roster.CopiesPossible(job.copies());
+  if (const auto known = found_.find(key); known != found_.end()) {
+    // A copy may be made again where it is listed, which changes no document.
+    const auto [copies, when] = known->second;
+    if (copies >= possible || fleet.host.Now() - when < kLackRemembered)
+      co_return copies >= possible;
   }
-  co_return fewest_copies_.at(key) >= fleet.roster.CopiesPossible(job.copies());
+  auto epoch = co_await Try(Within(fleet.host, kDocumentPatience, "the list of segments",
+                                   coordinator_->documents.Epoch(job.document())));
+  if (!epoch.ok()) co_return false;
+  const size_t copies = (co_await RedundancyOf(fleet, BlobList(epoch.value()))).good;
+  if (workers_ == workers) found_[key] = {copies, fleet.host.Now()};
+  co_return copies >= possible;
 }
 
 }  // namespace eshuf

@@ -22,8 +22,10 @@ class CopyCheck {
 
  private:
   CoordinatorContext* coordinator_;
-  uint64_t generation_ = 0;                                          // Of the roster, for the next.
-  std::map<std::pair<JobId, std::string>, uint32_t> fewest_copies_;  // By job and document.
+  uint64_t workers_ = 0;  // Their hash, for the next.
+
+  // By job and document: the fewest copies of a segment, and when they were counted.
+  std::map<std::pair<JobId, std::string>, std::pair<size_t, Instant>> found_;
 };
 
 }  // namespace eshuf

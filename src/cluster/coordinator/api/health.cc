@@ -12,8 +12,8 @@
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/heal/report.h"
-#include "cluster/coordinator/heal/situation.h"
 #include "cluster/protocol/control.pb.h"
+#include "cluster/protocol/timing.h"
 
 namespace eshuf {
 namespace {
@@ -23,7 +23,6 @@ using nlohmann::json;
 constexpr Duration kLookLasts = 2s;
 constexpr Duration kProbePatience = 1500ms;
 constexpr Duration kReportPatience = 2s;
-constexpr Duration kReportPause = 200ms;
 constexpr size_t kNamesShownMax = 5;
 
 // Each step fills in its part of the answer, and adds what is wrong there.
@@ -48,6 +47,12 @@ class Look {
   template <typename... Args>
   void Problem(fmt::format_string<Args...> text, Args&&... args) {
     problems_.insert(fmt::format(text, std::forward<Args>(args)...));
+  }
+
+  void ProblemWith(std::string_view what, std::span<const std::string> names) {
+    if (names.empty()) return;
+    Problem("{}: {}{}", what, fmt::join(names.first(std::min(names.size(), kNamesShownMax)), ", "),
+            names.size() > kNamesShownMax ? ", and more" : "");
   }
 
   Task<> Metadata() {
@@ -108,6 +113,7 @@ class Look {
     uint64_t live = 0;
     uint64_t draining = 0;
     std::vector<std::string> silent;
+    std::vector<std::string> failing;
     std::set<std::string> machines;
     for (const auto& [name, member] : LatestByName(roster)) {
       const bool drains = roster.IsDraining(*member);
@@ -115,15 +121,14 @@ class Look {
       if (!member->live && !drains) silent.push_back(name);
       if (!member->live) continue;
       ++(drains ? draining : live);
+      const std::string& failure = member->heartbeat.disk_failure();
+      if (!failure.empty() && !drains) failing.push_back(fmt::format("{} ({})", name, failure));
       ++versions_[member->heartbeat.version()];
     }
     health_["workers"] = {{"live", live}, {"draining", draining}, {"silent", silent.size()}};
     if (live == 0) Problem("no worker takes data");
-    if (!silent.empty()) {
-      Problem("silent workers: {}{}",
-              fmt::join(std::span(silent).first(std::min(silent.size(), kNamesShownMax)), ", "),
-              silent.size() > kNamesShownMax ? ", and more" : "");
-    }
+    ProblemWith("silent workers", silent);
+    ProblemWith("workers with a failing or read-only disk", failing);
     if (machines.size() < roster.Machines()) {
       Problem("this coordinator has heard from only {} of {} machines", machines.size(),
               roster.Machines());
@@ -147,7 +152,7 @@ class Look {
   Task<json> AwaitReport() {
     Host& host = coordinator_->host;
     for (const Instant deadline = host.Now() + kReportPatience;;
-         co_await host.Sleep(kReportPause)) {
+         co_await host.Sleep(kPauseBeforeRetry)) {
       json report = co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.roster);
       if (report.at("current") == true || host.Now() >= deadline) co_return report;
     }

@@ -148,11 +148,10 @@ class JobApi {
   }
 
   Task<HttpResponse> Preview(const Principal& caller, const nlohmann::json& body) {
-    const JobRequest request =
-        co_await ReadJobRequest(coordinator_->host, coordinator_->catalog.datasets, caller, body);
+    const JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
     const nlohmann::json job = Describe(request.job);
     nlohmann::json preview = DescribeSources(request.job);
-    for (const char* field : {"datasets", "shards", "records", "bytes"}) {
+    for (const char* field : {"datasets", "dataset_ids", "shards", "records", "bytes"}) {
       preview[field] = job.at(field);
     }
     co_return JsonResponse(preview);
@@ -168,8 +167,7 @@ class JobApi {
   }
 
   Task<std::optional<StoredJob>> FindOrCreate(const Principal& caller, const nlohmann::json& body) {
-    JobRequest request =
-        co_await ReadJobRequest(coordinator_->host, coordinator_->catalog.datasets, caller, body);
+    JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
     if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) co_return same;
     if (caller.read_only) co_return co_await FindSameOutput(request.job);
     co_return co_await Create(caller, std::move(request));
@@ -304,7 +302,7 @@ class JobApi {
                     call.arguments[0]);
       }
       if (IsAborted(job.record)) co_return JsonResponse(Describe(job.record));
-      MarkEnded(job.record, Record::CANCELLED, presence_->LatestTime());
+      MarkEnded(job.record, Record::CANCELLED, *presence_);
       if (co_await jobs_->Replace(job, coordinator_->catalog.events.Note(
                                            JobEvent(call.actor(), job.record, "cancelled")))) {
         Stop(job.record);

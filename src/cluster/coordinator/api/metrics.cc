@@ -21,6 +21,23 @@ constexpr Metric kPace{"eshuf_worker_task_seconds_per_byte", "worker", "Of its r
 constexpr Metric kSent{"eshuf_worker_sent_bytes_total", "worker", "Records and blobs sent."};
 constexpr Metric kCpu{"eshuf_worker_cpu_seconds_total", "worker", "CPU time used."};
 constexpr Metric kDamaged{"eshuf_worker_damaged_blobs_total", "worker", "Copies found damaged."};
+constexpr Metric kTasks{"eshuf_tasks_total", "kind", "Tasks begun on workers: useful or extra."};
+constexpr Metric kPulls{"eshuf_pulls_total", "kind", "Pulls between workers: useful or extra."};
+constexpr Metric kConnections{"eshuf_connections_total", "kind",
+                              "Connections that workers opened: useful or extra."};
+
+// Over every worker ever heard of, so that the sums fall only when one restarts.
+void AddTallies(const Roster& roster, Metrics& metrics) {
+  for (const auto& [id, member] : roster.members()) {
+    const auto add = [&](const Metric& metric, const pb::Tally& tally) {
+      metrics.Add(metric, "", "useful", static_cast<double>(tally.useful()));
+      metrics.Add(metric, "", "extra", static_cast<double>(tally.extra()));
+    };
+    add(kTasks, member.heartbeat.tasks());
+    add(kPulls, member.heartbeat.pulls());
+    add(kConnections, member.heartbeat.connections());
+  }
+}
 
 void AddWorkers(const Roster& roster, Metrics& metrics) {
   for (const auto& [name, member] : LatestByName(roster)) {
@@ -47,7 +64,10 @@ Task<HttpResponse> Scrape(CoordinatorContext& coordinator, const Dispatcher& dis
     metrics.Add(kJobs, job->team(), phase, 1);
     metrics.Add(kJobBytes, job->team(), phase, static_cast<double>(job->bytes()));
   }
-  if (call.caller.admin) AddWorkers(coordinator.fleet.roster, metrics);
+  if (call.caller.admin) {
+    AddWorkers(coordinator.fleet.roster, metrics);
+    AddTallies(coordinator.fleet.roster, metrics);
+  }
   co_return HttpResponse{.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
                          .body = metrics.Text(call.caller.admin ? "" : call.caller.team.name())};
 }

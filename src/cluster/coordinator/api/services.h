@@ -25,6 +25,7 @@ void AddSharingRoutes(CoordinatorContext& coordinator);
 void AddTeamRoutes(CoordinatorContext& coordinator);
 void AddWorkerRoutes(CoordinatorContext& coordinator, Presence& presence);
 void AddBackupRoutes(CoordinatorContext& coordinator);
+void AddOrphanRoutes(CoordinatorContext& coordinator);
 
 // A worker that came back with an empty disk has a new id, and stands in for its old self.
 std::map<std::string, const Member*> LatestByName(const Roster& roster);

@@ -1,25 +1,14 @@
 // Sharing a dataset or a job with another team, which may then read it but not change it.
-#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <string>
 
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/grants.h"
+#include "cluster/coordinator/cleanup/revocations.h"
 
 namespace eshuf {
 namespace {
-
-// What was signed under an earlier share must not work under this one.
-void BeginShare(pb::JobRecord& job, const std::string& team, Host& host) {
-  auto& shares = *job.mutable_shares();
-  const auto earlier = std::ranges::find(shares, team, &pb::JobRecord::Share::team);
-  pb::JobRecord::Share& share = earlier == shares.end() ? *shares.Add() : *earlier;
-  share.set_team(team);
-  share.set_id(host.Random() | 1);
-}
-
-// Nothing is signed for a dataset.
-void BeginShare(pb::DatasetRecord& /*dataset*/, const std::string& /*team*/, Host& /*host*/) {}
 
 // `table` is the catalog's datasets or jobs.
 template <auto kEventOf, typename Table>
@@ -33,15 +22,17 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
     std::set<std::string> readers(thing->shared_with().begin(), thing->shared_with().end());
     if (share) {
       co_await teams.Get(team);
-      if (readers.insert(team).second) BeginShare(thing.record, team, coordinator.host);
+      readers.insert(team);
     } else if (readers.erase(team) == 0) {
       co_await teams.Get(team);  // A misspelt name must not look like a success.
     }
-    thing.record.mutable_shared_with()->Assign(readers.begin(), readers.end());
+    const MetaTransaction ended =
+        SetGrants(thing.record, {readers.begin(), readers.end()}, coordinator.host.Random());
     const Event event =
         kEventOf(call.actor(), thing.record, share ? "shared" : "unshared", "with " + team);
-    if (co_await table.Replace(thing, coordinator.catalog.events.Note(event)))
-      co_return JsonResponse({{"shared_with", readers}});
+    if (!co_await table.Replace(thing, coordinator.catalog.events.Note(event, ended))) continue;
+    if (!share) (void)co_await Try(ExchangeRevocations(coordinator));
+    co_return JsonResponse({{"shared_with", readers}});
   }
 }
 

@@ -5,8 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/catalog/tokens.h"
+#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/protocol/roots.h"
 
@@ -26,12 +28,13 @@ nlohmann::json Describe(const pb::TeamRecord& team) {
           {"requests_per_second_max", RequestsPerSecondMax(team)}};
 }
 
-// Changes what the body names, and nothing else.
-void ApplySettings(const nlohmann::json& body, pb::TeamRecord& team) {
+// Changes what the body names, and nothing else. Returns as SetGrants does.
+MetaTransaction ApplySettings(const nlohmann::json& body, pb::TeamRecord& team, Host& host) {
   CheckFields(body, {"name", "roots", "stored_bytes_max", "jobs_max", "requests_per_second_max"});
-  if (const auto roots = TextsField(body, "roots")) {
-    team.clear_roots();
-    for (const std::string& root : *roots) team.add_roots(CheckedRoot(root));
+  MetaTransaction ended;
+  if (auto roots = TextsField(body, "roots")) {
+    for (std::string& root : *roots) root = CheckedRoot(root);
+    ended = SetGrants(team, *roots, host.Random());
   }
   team.set_stored_bytes_max(
       NumberField(body, "stored_bytes_max", 0, std::numeric_limits<int64_t>::max())
@@ -39,6 +42,7 @@ void ApplySettings(const nlohmann::json& body, pb::TeamRecord& team) {
   team.set_jobs_max(NumberField(body, "jobs_max", 0, kJobsQuotaMax).value_or(team.jobs_max()));
   team.set_requests_per_second_max(NumberField(body, "requests_per_second_max", 0, kRateMax)
                                        .value_or(team.requests_per_second_max()));
+  return ended;
 }
 
 // The team in the path, which must be the caller's own unless that is an administrator.
@@ -61,12 +65,13 @@ nlohmann::json Describe(std::string_view hash, const pb::TokenRecord& token) {
 }
 
 MetaTransaction NoteTeam(CoordinatorContext& coordinator, const ApiCall& call, std::string action,
-                         const pb::TeamRecord& team) {
+                         const pb::TeamRecord& team, MetaTransaction with = {}) {
   return coordinator.catalog.events.Note({.by = call.actor(),
                                           .team = team.name(),
                                           .action = std::move(action),
                                           .subject = team.name(),
-                                          .detail = Describe(team).dump()});
+                                          .detail = Describe(team).dump()},
+                                         std::move(with));
 }
 
 Task<nlohmann::json> IssueToken(CoordinatorContext& coordinator, const ApiCall& call,
@@ -92,7 +97,7 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
   const nlohmann::json body = call.Json();
   StoredTeam team;
   team.record.set_name(body.value("name", ""));
-  ApplySettings(body, team.record);
+  ApplySettings(body, team.record, coordinator.host);
   if (!co_await coordinator.catalog.teams.Put(
           team, NoteTeam(coordinator, call, "team.added", team.record))) {
     throw Error(ErrorKind::kConflict,
@@ -106,14 +111,23 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
   co_return JsonResponse(json);
 }
 
+// Returns once no coordinator accepts what was revoked. Workers that miss it now are told
+// later.
+Task<> SettleRevocations(CoordinatorContext& coordinator) {
+  const Instant forgotten = coordinator.host.Now() + kTrustFor;
+  (void)co_await Try(ExchangeRevocations(coordinator));
+  co_await coordinator.host.Sleep(forgotten - coordinator.host.Now());
+}
+
 Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) {
   for (;;) {
     StoredTeam team = co_await coordinator.catalog.teams.Get(call.arguments[0]);
-    ApplySettings(call.Json(), team.record);
+    const MetaTransaction ended = ApplySettings(call.Json(), team.record, coordinator.host);
     if (!co_await coordinator.catalog.teams.Put(
-            team, NoteTeam(coordinator, call, "team.changed", team.record)))
+            team, NoteTeam(coordinator, call, "team.changed", team.record, ended)))
       continue;
-    co_await coordinator.host.Sleep(kTrustFor);
+    co_await (ended.puts.empty() ? coordinator.host.Sleep(kTrustFor)
+                                 : SettleRevocations(coordinator));
     co_return JsonResponse(Describe(team.record));
   }
 }
@@ -141,7 +155,7 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
   const StoredTeam team = co_await coordinator.catalog.teams.Get(call.arguments[0]);
   co_await coordinator.catalog.teams.Remove(
       team->name(), NoteTeam(coordinator, call, "team.removed", team.record));
-  co_await coordinator.host.Sleep(kTrustFor);
+  co_await SettleRevocations(coordinator);
   co_return JsonResponse({{"name", call.arguments[0]}, {"removed", true}});
 }
 
@@ -196,7 +210,7 @@ Task<HttpResponse> Revoke(CoordinatorContext& coordinator, const ApiCall& call) 
                     .detail = keep ? "but not those that it made" : "with any that it made"};
   const std::vector<std::string> made = co_await coordinator.catalog.teams.Revoke(
       OwnTeam(call), call.arguments[1], keep, coordinator.catalog.events.Note(event));
-  co_await coordinator.host.Sleep(kTrustFor);
+  co_await SettleRevocations(coordinator);
   co_return JsonResponse(
       {{"token_id", call.arguments[1]}, {"revoked", true}, {keep ? "kept" : "also_revoked", made}});
 }

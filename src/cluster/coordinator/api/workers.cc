@@ -1,4 +1,5 @@
 // /v1/workers: what the workers last reported, and which of them are being drained.
+#include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -54,7 +55,11 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   const bool drain = call.request.method == "PUT";
   MetaStore& meta = coordinator.catalog.meta;
   co_await coordinator.fleet.roster.Settled();
-  if (!LatestByName(coordinator.fleet.roster).contains(name) && !co_await meta.Get(key)) {
+  const bool is_known =
+      LatestByName(coordinator.fleet.roster).contains(name) ||
+      std::ranges::any_of(coordinator.fleet.roster.MachineNames(),
+                          [&](const auto& machine) { return machine.second.contains(name); });
+  if (!is_known && !co_await meta.Get(key)) {
     throw Error(ErrorKind::kNotFound, "no worker named {}", name);
   }
   // A drain is known by the revision of its key, so asking again leaves that alone.

@@ -31,15 +31,24 @@ std::string MixText(const Record& job) {
   for (const pb::Mixture::Source& source : job.mix().sources()) {
     text += fmt::format(",{}", source.repeat());
   }
+  return job.mix().holdout_by_content() ? text + "/content" : text;
+}
+
+std::string StartsText(const Record& job) {
+  std::string text;
+  for (const pb::Mixture::Source& source : job.mix().sources()) {
+    if (source.has_start()) text += fmt::format("/from,{}", source.start());
+  }
   return text;
 }
 
 std::string RequestKey(const Record& job) {
-  return keys::Of(keys::kRequests,
-                  ShortHash(fmt::format("{}{}{}:{}:{}:{}:{}:{}", TeamAndInputs(job), MixText(job),
-                                        job.no_spare() ? "/no-spare" : "", job.epoch(),
-                                        job.default_shards() ? 0 : job.shards(),
-                                        job.expire_after_seconds(), job.keep_last(), job.seed())));
+  return keys::Of(
+      keys::kRequests,
+      ShortHash(fmt::format("{}{}{}:{}:{}:{}:{}:{}", TeamAndInputs(job),
+                            MixText(job) + StartsText(job), job.no_spare() ? "/no-spare" : "",
+                            job.epoch(), job.default_shards() ? 0 : job.shards(),
+                            job.expire_after_seconds(), job.keep_last(), job.seed())));
 }
 
 // Among the jobs of one team on the same datasets, those of one training run.
@@ -66,6 +75,12 @@ void AddLettingGo(const Record& job, MetaTransaction& transaction) {
   Owners::Finish(OwnerId(job.id()), transaction);
 }
 
+// After its end. 0 for ever.
+int64_t SecondsKept(const Record& job) {
+  constexpr int64_t kAbortedKeptSeconds = 24 * 3600;  // So that users can ask why it failed.
+  return IsAborted(job) ? kAbortedKeptSeconds : static_cast<int64_t>(job.expire_after_seconds());
+}
+
 void AddRecord(const Record& job, MetaTransaction& transaction) {
   transaction.puts.push_back({RecordKey(job), Encode(job)});
   if (IsActive(job)) {
@@ -73,8 +88,9 @@ void AddRecord(const Record& job, MetaTransaction& transaction) {
   } else {
     transaction.deletes.push_back(keys::Of(keys::kActive, job.id()));
   }
-  if (job.expires() != 0) {
-    transaction.puts.push_back({keys::Of(keys::kExpiries, job.id()), IdText(job.expires())});
+  if (!IsActive(job) && SecondsKept(job) != 0) {
+    const int64_t expires = job.expires() != 0 ? job.expires() : kExpiryUnset;
+    transaction.puts.push_back({keys::Of(keys::kExpiries, job.id()), IdText(expires)});
   }
   if (job.keep_last() != 0 && !IsAborted(job)) {
     transaction.puts.push_back({keys::Of(SeriesPrefix(job), job.id()), IdText(job.series_rank())});
@@ -82,6 +98,10 @@ void AddRecord(const Record& job, MetaTransaction& transaction) {
 }
 
 }  // namespace
+
+void SetExpiry(Record& job, int64_t unix_seconds) {
+  if (SecondsKept(job) != 0) job.set_expires(unix_seconds + SecondsKept(job));
+}
 
 std::string_view StateName(const Record& job) {
   constexpr std::array kNames = {"queued", "running", "committed", "failed", "cancelled"};
@@ -106,7 +126,7 @@ Record InBrief(Record job) {
   job.clear_seed();
   job.clear_mix();
   job.clear_shared_with();
-  job.clear_shares();
+  job.clear_grants();
   return job;
 }
 
@@ -198,6 +218,17 @@ Task<std::optional<StoredJob>> Jobs::Update(StoredJob changed, MetaTransaction t
   const std::optional<int64_t> revision = co_await meta_->Commit(std::move(transaction));
   if (!revision) co_return std::nullopt;
   co_return StoredJob{std::move(changed.record), *revision};
+}
+
+Task<bool> Jobs::UpdateAll(std::span<StoredJob> changed, MetaTransaction transaction) {
+  for (const StoredJob& job : changed) {
+    CHECK(IsActive(job.record));
+    transaction.conditions.push_back({RecordKey(job.record), job.revision});
+    AddRecord(job.record, transaction);
+  }
+  const std::optional<int64_t> revision = co_await meta_->Commit(std::move(transaction));
+  for (StoredJob& job : changed) job.revision = revision.value_or(job.revision);
+  co_return revision.has_value();
 }
 
 Task<bool> Jobs::Replace(StoredJob changed, MetaTransaction note) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -30,6 +31,12 @@ inline bool IsActive(const pb::JobRecord& job) {
 inline bool IsAborted(const pb::JobRecord& job) {
   return job.state() == pb::JobRecord::FAILED || job.state() == pb::JobRecord::CANCELLED;
 }
+
+// Under keys::kExpiries, in place of the time of a job that is to expire and has none yet.
+inline constexpr int64_t kExpiryUnset = INT64_MAX;
+
+// Counts the time for which an ended job is kept from `unix_seconds`, unless it is kept for ever.
+void SetExpiry(pb::JobRecord& job, int64_t unix_seconds);
 
 // "queued", "running", "committed", "failed" or "cancelled".
 std::string_view StateName(const pb::JobRecord& job);
@@ -71,6 +78,9 @@ class Jobs {
   // Stores a change, together with `transaction`, and keeps up all that follows from the job's
   // state: an aborted job's space is freed. No value if the record has changed since.
   Task<std::optional<StoredJob>> Update(StoredJob changed, MetaTransaction transaction = {});
+
+  // The same for several jobs that stay active, in one transaction. False if any has changed.
+  Task<bool> UpdateAll(std::span<StoredJob> changed, MetaTransaction transaction);
 
   // Update, for a change to the document pointer or the sharing.
   Task<bool> Replace(StoredJob changed, MetaTransaction note = {});

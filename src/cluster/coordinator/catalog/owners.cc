@@ -7,23 +7,39 @@ namespace {
 
 constexpr uint64_t kSequenceMask = (uint64_t{1} << 24) - 1;
 
-uint64_t IssuerOf(uint64_t id) { return id & ~kSequenceMask; }
-
 }  // namespace
+
+uint64_t IssuerOf(uint64_t id) { return id & ~kSequenceMask; }
 
 Census::Census(const MetaListing& listing) {
   for (const MetaEntry& entry : listing.entries) {
     if (entry.key.starts_with(keys::kLive)) {
       live_.insert(OwnerId(StoredId(entry.key)));
     } else {
-      watermarks_[StoredId(entry.key)] = StoredId(entry.value);
+      watermarks_[StoredId(entry.key)] = {StoredId(entry.value), {entry.key, entry.revision}};
     }
   }
 }
 
 bool Census::IsFinished(OwnerId id) const {
   const auto watermark = watermarks_.find(IssuerOf(id));
-  return watermark != watermarks_.end() && id < watermark->second && !live_.contains(id);
+  return watermark != watermarks_.end() && id < watermark->second.next_id && !live_.contains(id);
+}
+
+// The issuer is closed, as by a restore. Only its own live ids are at stake if the store has
+// changed, and one without a watermark has none.
+MetaTransaction Census::GivingUp(OwnerId orphan) const {
+  const std::string open = keys::Of(keys::kIssuers, IssuerOf(orphan));
+  const std::string closed = keys::Of(keys::kRestored, IssuerOf(orphan));
+  MetaTransaction transaction{.conditions = {{keys::Of(keys::kRestoring), 0}},
+                              .puts = {{closed, IdText(orphan + 1)}, {keys::Of(keys::kFreed), ""}},
+                              .deletes = {open}};
+  if (const auto known = watermarks_.find(IssuerOf(orphan)); known != watermarks_.end()) {
+    transaction.conditions.push_back(known->second.unchanged);
+  } else {
+    transaction.conditions.insert(transaction.conditions.end(), {{open, 0}, {closed, 0}});
+  }
+  return transaction;
 }
 
 Owners::Issuer Owners::TakeIssuer() {
@@ -61,6 +77,10 @@ Task<std::optional<int64_t>> Owners::Create(std::function<MetaTransaction(OwnerI
 void Owners::Finish(OwnerId id, MetaTransaction& transaction) {
   transaction.deletes.push_back(keys::Of(keys::kLive, id));
   transaction.puts.push_back({keys::Of(keys::kFreed), ""});
+}
+
+Task<bool> Owners::IsRestored(OwnerId id) {
+  co_return (co_await meta_->Get(keys::Of(keys::kRestored, IssuerOf(id)))).has_value();
 }
 
 Task<Census> Owners::TakeCensus() {

@@ -3,7 +3,8 @@
 // An id is a random 40-bit issuer and a rising 24-bit sequence number. The transaction that makes
 // an id live also moves its issuer's watermark past it. So an id that is below a known watermark
 // and not live was finished on purpose, while an emptied or restored store knows nothing of the
-// ids that it lost, and says nothing about them.
+// ids that it lost, and says nothing about them. Those are orphans, until an operator gives them
+// up.
 #pragma once
 
 #include <cstdint>
@@ -21,6 +22,8 @@
 
 namespace eshuf {
 
+uint64_t IssuerOf(uint64_t id);
+
 // The owners at one moment.
 class Census {
  public:
@@ -29,8 +32,23 @@ class Census {
 
   [[nodiscard]] bool IsFinished(OwnerId id) const;
 
+  // For an id that had blobs before the census was taken.
+  [[nodiscard]] bool IsOrphan(OwnerId id) const { return !IsFinished(id) && !live_.contains(id); }
+
+  // False for an emptied store, to which all are orphans.
+  [[nodiscard]] bool knows_any() const { return !watermarks_.empty(); }
+
+  // What finishes this orphan, and the earlier ones of its issuer. It applies only to the store
+  // that was counted.
+  [[nodiscard]] MetaTransaction GivingUp(OwnerId orphan) const;
+
  private:
-  std::map<uint64_t, uint64_t> watermarks_;
+  struct Watermark {
+    uint64_t next_id = 0;
+    MetaTransaction::Condition unchanged;
+  };
+
+  std::map<uint64_t, Watermark> watermarks_;
   std::set<OwnerId> live_;
 };
 
@@ -46,6 +64,9 @@ class Owners {
   static void Finish(OwnerId id, MetaTransaction& transaction);
 
   Task<Census> TakeCensus();
+
+  // Whether the id is from a backup.
+  Task<bool> IsRestored(OwnerId id);
 
  private:
   struct Issuer {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/tokens.h"
 
@@ -15,11 +16,12 @@ Task<> UnshareAll(MetaStore& meta, std::string_view prefix, const std::string& t
     done = true;
     for (const MetaEntry& entry : (co_await meta.List(keys::Of(prefix), 0)).entries) {
       Record record = Decode<Record>(entry).record;
-      const auto share = std::ranges::find(record.shared_with(), team);
-      if (share == record.shared_with().end()) continue;
-      record.mutable_shared_with()->erase(share);
-      co_await meta.Commit(
-          {.conditions = {{entry.key, entry.revision}}, .puts = {{entry.key, Encode(record)}}});
+      std::vector<std::string> readers(record.shared_with().begin(), record.shared_with().end());
+      if (std::erase(readers, team) == 0) continue;
+      MetaTransaction change = SetGrants(record, readers, 0);
+      change.conditions.push_back({entry.key, entry.revision});
+      change.puts.push_back({entry.key, Encode(record)});
+      co_await meta.Commit(std::move(change));
       done = false;
     }
   }
@@ -29,7 +31,15 @@ bool EndsWithMaker(const pb::TokenRecord& token) {
   return !token.maker().empty() && token.maker() != kAdminTeam;
 }
 
+bool IsRevoked(const MetaEntry& token) { return Decode<pb::TokenRecord>(token)->team().empty(); }
+
+std::string HashIn(const MetaEntry& token) { return token.key.substr(keys::kTokens.size()); }
+
 }  // namespace
+
+MetaTransaction::Put Revocation(std::string_view hash) {
+  return {keys::Of(keys::kTokens, hash), Encode(pb::TokenRecord())};
+}
 
 Task<StoredTeam> Teams::Get(std::string name) {
   CheckName("team", name);
@@ -52,7 +62,7 @@ Task<bool> Teams::Put(StoredTeam team, MetaTransaction note) {
 }
 
 Task<> Teams::Remove(std::string name, MetaTransaction note) {
-  co_await Get(name);
+  StoredTeam team = co_await Get(name);
   for (const std::string_view prefix : {keys::kNames, keys::kJobs}) {
     if (!(co_await meta_->List(keys::Under(prefix, name), 0)).entries.empty()) {
       throw Error(ErrorKind::kConflict, "team {} still has datasets or jobs: remove them first",
@@ -62,11 +72,12 @@ Task<> Teams::Remove(std::string name, MetaTransaction note) {
   // Shares and tokens go first, so that none can serve a later team of the same name.
   co_await UnshareAll<pb::DatasetRecord>(*meta_, keys::kDatasets, name);
   co_await UnshareAll<pb::JobRecord>(*meta_, keys::kJobs, name);
-  std::vector<MetaEntry> tokens = (co_await meta_->List(keys::Of(keys::kTokens), 0)).entries;
-  std::erase_if(tokens, [&](const MetaEntry& entry) {
-    return Decode<pb::TokenRecord>(entry)->team() != name;
-  });
-  co_await DeleteEntries(*meta_, std::move(tokens));
+  std::vector<std::string> tokens;
+  for (const MetaEntry& entry : (co_await meta_->List(keys::Of(keys::kTokens), 0)).entries) {
+    if (Decode<pb::TokenRecord>(entry)->team() == name) tokens.push_back(HashIn(entry));
+  }
+  co_await MarkRevoked(std::move(tokens));
+  std::ranges::move(SetGrants(team.record, {}, 0).puts, std::back_inserter(note.puts));
   note.deletes = {keys::Of(keys::kTeams, name), keys::Of(keys::kQuotas, name)};
   co_await meta_->Commit(std::move(note));
 }
@@ -83,11 +94,13 @@ Task<> Teams::AddToken(std::string hash, pb::TokenRecord token, MetaTransaction 
 
 Task<std::optional<Principal>> Teams::Identify(std::string hash, int64_t unix_seconds) {
   const auto token = co_await ReadRecord<pb::TokenRecord>(*meta_, keys::Of(keys::kTokens, hash));
-  if (!token) co_return std::nullopt;
+  if (!token || token->record.team().empty()) co_return std::nullopt;
   const pb::TokenRecord& record = token->record;
   if (record.expires() != 0 && record.expires() <= unix_seconds) co_return std::nullopt;
-  if (EndsWithMaker(record) && !co_await meta_->Get(keys::Of(keys::kTokens, record.maker()))) {
-    co_return std::nullopt;
+  if (EndsWithMaker(record)) {
+    const std::optional<MetaEntry> maker =
+        co_await meta_->Get(keys::Of(keys::kTokens, record.maker()));
+    if (!maker || IsRevoked(*maker)) co_return std::nullopt;
   }
   const auto team =
       co_await ReadRecord<pb::TeamRecord>(*meta_, keys::Of(keys::kTeams, record.team()));
@@ -100,17 +113,18 @@ Task<std::vector<std::pair<std::string, pb::TokenRecord>>> Teams::Tokens(std::st
   std::vector<std::pair<std::string, pb::TokenRecord>> tokens;
   for (const MetaEntry& entry : listing.entries) {
     pb::TokenRecord token = Decode<pb::TokenRecord>(entry).record;
-    const bool orphan =
-        EndsWithMaker(token) &&
-        !std::ranges::binary_search(listing.entries, keys::Of(keys::kTokens, token.maker()), {},
-                                    &MetaEntry::key);
-    if (token.team() != team || orphan) continue;
-    tokens.emplace_back(entry.key.substr(keys::kTokens.size()), token);
+    if (token.team() != team) continue;
+    if (EndsWithMaker(token)) {
+      const std::string key = keys::Of(keys::kTokens, token.maker());
+      const auto maker = std::ranges::lower_bound(listing.entries, key, {}, &MetaEntry::key);
+      if (maker == listing.entries.end() || maker->key != key || IsRevoked(*maker)) continue;
+    }
+    tokens.emplace_back(HashIn(entry), token);
   }
   co_return tokens;
 }
 
-// Identify looks for a token's maker, so one deletion ends them all, also one being made just now.
+// Identify looks for a token's maker, so one write ends them all, also one being made just now.
 Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token_id, bool keep_made,
                                              MetaTransaction note) {
   const auto tokens = co_await Tokens(team);
@@ -120,23 +134,43 @@ Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token
     throw Error(ErrorKind::kNotFound, "team {} has no token with the id {}", team, token_id);
   }
   std::vector<std::string> made;
-  std::vector<MetaEntry> ended;
+  std::vector<std::string> ended;
   for (const auto& [hash, token] : tokens) {
     if (token.maker() != revoked->first) continue;
     made.push_back(TokenId(hash));
     const std::string key = keys::Of(keys::kTokens, hash);
     if (!keep_made) {
-      ended.push_back({.key = key});
+      ended.push_back(hash);
     } else if (auto kept = co_await ReadRecord<pb::TokenRecord>(*meta_, key)) {
       kept->record.set_maker(std::string(kAdminTeam));
       co_await meta_->Commit(
           {.conditions = {{key, kept->revision}}, .puts = {{key, Encode(kept->record)}}});
     }
   }
-  note.deletes.push_back(keys::Of(keys::kTokens, revoked->first));
+  note.puts.push_back(Revocation(revoked->first));
   co_await meta_->Commit(std::move(note));
-  co_await DeleteEntries(*meta_, std::move(ended));
+  co_await MarkRevoked(std::move(ended));
   co_return made;
+}
+
+Task<> Teams::MarkRevoked(std::vector<std::string> hashes) {
+  while (!hashes.empty()) {
+    MetaTransaction batch;
+    for (; !hashes.empty() && batch.puts.size() < kBatchEntries; hashes.pop_back()) {
+      batch.puts.push_back(Revocation(hashes.back()));
+    }
+    co_await meta_->Commit(std::move(batch));
+  }
+}
+
+Task<std::optional<std::string>> Teams::Revoked() {
+  const MetaListing listing = co_await meta_->List(keys::Of(keys::kTokens), 0);
+  if (listing.entries.empty()) co_return std::nullopt;
+  std::string hashes;
+  for (const MetaEntry& entry : listing.entries) {
+    if (IsRevoked(entry)) hashes += HashIn(entry);
+  }
+  co_return hashes;
 }
 
 }  // namespace eshuf

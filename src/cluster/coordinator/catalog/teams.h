@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -12,6 +13,10 @@
 namespace eshuf {
 
 using StoredTeam = Stored<pb::TeamRecord>;
+
+// A revoked token keeps a record, without a team, so that a restore does not add it again. So does
+// a grant that has ended: see grants.h.
+MetaTransaction::Put Revocation(std::string_view hash);
 
 class Teams {
  public:
@@ -40,6 +45,11 @@ class Teams {
   // `keep_made`. Throws kNotFound unless the team has a token with this id.
   Task<std::vector<std::string>> Revoke(std::string team, std::string token_id, bool keep_made,
                                         MetaTransaction note = {});
+
+  Task<> MarkRevoked(std::vector<std::string> hashes);
+
+  // Their hashes, end to end. No value if there is no token at all.
+  Task<std::optional<std::string>> Revoked();
 
  private:
   MetaStore* meta_;

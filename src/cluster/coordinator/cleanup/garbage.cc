@@ -18,7 +18,11 @@ class CensusTaker {
   Task<> Update() {
     const std::optional<MetaEntry> freed = co_await catalog_->meta.Get(keys::Of(keys::kFreed));
     const int64_t revision = freed ? freed->revision : 0;
-    if (revision != freed_revision_) census_ = co_await catalog_->owners.TakeCensus();
+    if (revision != freed_revision_) {
+      Census census = co_await catalog_->owners.TakeCensus();
+      // The end of a restore changes the key again.
+      if (!co_await catalog_->meta.Get(keys::Of(keys::kRestoring))) census_ = std::move(census);
+    }
     freed_revision_ = revision;
     updated_ = host_->Now();
   }

@@ -1,5 +1,6 @@
 // The cluster's chores. Each is safe for two coordinators to do at once.
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -89,11 +90,23 @@ class Janitor {
     const MetaListing expiries = co_await List(keys::kExpiries);
     const int64_t now = presence_->EarliestTime();
     std::vector<JobId> due;
+    std::vector<JobId> unset;
     for (const MetaEntry& entry : expiries.entries) {
       if (std::cmp_less(StoredId(entry.value), now)) due.push_back(JobId(StoredId(entry.key)));
+      if (now != 0 && StoredId(entry.value) == kExpiryUnset)
+        unset.emplace_back(StoredId(entry.key));
     }
     co_await ForEach(*host_, due.size(), kRemovalsAtOnce,
                      [&](size_t i) { return RemoveJob(due[i]); });
+    co_await ForEach(*host_, unset.size(), kRemovalsAtOnce,
+                     [&](size_t i) { return SetLateExpiry(unset[i]); });
+  }
+
+  Task<> SetLateExpiry(JobId id) {
+    std::optional<StoredJob> job = co_await catalog_->jobs.Get(id);
+    if (!job || job->record.expires() != 0 || presence_->EarliestTime() == 0) co_return;
+    SetExpiry(job->record, presence_->LatestTime());
+    co_await catalog_->jobs.Replace(*std::move(job));
   }
 
   Task<> RemoveJob(JobId id) {

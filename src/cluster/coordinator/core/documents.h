@@ -5,7 +5,6 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <string>
 #include <utility>
 
 #include "cluster/coordinator/fleet/fleet.h"
@@ -28,26 +27,27 @@ class Documents {
   template <typename Document, typename Item, int kField>
   void Remember(const pb::Blob& blob,
                 std::shared_ptr<const Packed<Document, Item, kField>> document) {
-    Keep(blob, std::move(document));
+    Keep(blob, document->memory_bytes(), document);
   }
 
  private:
-  using Key = std::pair<OwnerId, std::string>;
+  using Key = std::pair<OwnerId, uint64_t>;  // With its mark.
   struct Entry {
     Key key;
-    uint64_t bytes;
+    uint64_t bytes = 0;
     std::shared_ptr<const void> document;
   };
 
   template <typename Document>
   Task<std::shared_ptr<const Document>> Load(pb::Blob blob);
-  void Keep(const pb::Blob& blob, std::shared_ptr<const void> document);
+  void Keep(const pb::Blob& blob, uint64_t bytes, std::shared_ptr<const void> document);
 
   Fleet fleet_;
   std::list<Entry> recent_;  // The last used first.
   std::map<Key, std::list<Entry>::iterator> index_;
   std::map<Key, std::weak_ptr<Semaphore>> fetching_;
   uint64_t bytes_ = 0;
+  Entry oversized_;  // The last one that could never fit.
 };
 
 // Loads a document. Its loss is kUnavailable, since kNotFound would say that its owner is gone.

@@ -32,15 +32,21 @@ Task<std::optional<Principal>> Gatekeeper::Identify(std::string token) {
   co_return co_await HolderOf(HashOfToken(token));
 }
 
+// A token is read once at a time, and those who wait share the outcome. Otherwise, the slower the
+// store answers, the more often it would be asked.
 Task<std::optional<Principal>> Gatekeeper::HolderOf(std::string hash) {
-  const Instant now = host_->Now();
-  const auto known = known_.find(hash);
-  if (known != known_.end() && now - known->second.asked < kTrustFor)
-    co_return known->second.holder;
-  std::optional<Principal> holder = co_await teams_->Identify(hash, host_->UnixSeconds());
-  if (holder) holder->token_hash = hash;
+  const Instant came = host_->Now();
   if (known_.size() == kKnownTokensMax) known_.clear();
-  known_[hash] = {holder, now};
+  if (!known_.contains(hash)) known_[hash] = std::make_shared<Known>();
+  const std::shared_ptr<Known> known = known_[hash];
+  const Semaphore::Permit turn = co_await known->reading.Acquire();
+  if (!known->holder || came - known->asked >= kTrustFor) {
+    const Instant asked = host_->Now();
+    known->holder.emplace(co_await Try(teams_->Identify(hash, host_->UnixSeconds())));
+    known->asked = asked;
+  }
+  std::optional<Principal> holder = known->holder->value();
+  if (holder) holder->token_hash = hash;
   co_return holder;
 }
 

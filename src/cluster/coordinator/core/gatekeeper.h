@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -38,7 +39,8 @@ class Gatekeeper {
 
  private:
   struct Known {
-    std::optional<Principal> holder;
+    Semaphore reading{1};
+    std::optional<Result<std::optional<Principal>>> holder;
     Instant asked;
   };
 
@@ -46,7 +48,7 @@ class Gatekeeper {
   Teams* teams_;
   std::string secret_;
   std::string admin_token_;
-  std::map<std::string, Known> known_;         // By hash.
+  std::map<std::string, std::shared_ptr<Known>> known_;  // By hash.
   std::map<std::string, Instant> paid_until_;  // By team: when its requests so far are within rate.
 };
 

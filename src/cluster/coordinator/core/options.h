@@ -1,6 +1,7 @@
 // What a coordinator is started with.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -18,8 +19,12 @@ struct CoordinatorOptions {
   // The same of all the cluster's coordinators, whether they run or not.
   std::vector<std::string> all_addresses;
 
-  // Of datasets and documents.
-  [[nodiscard]] uint32_t DocumentCopies() const { return copies == 1 ? 1 : copies + 1; }
+  // Of datasets and documents. What was stored with a higher number of `copies` keeps that, so that
+  // one host's mistaken flag deletes nothing.
+  [[nodiscard]] uint32_t DocumentCopies(uint32_t stored_with = 0) const {
+    const uint32_t most = std::max(copies, stored_with);
+    return most == 1 ? 1 : most + 1;
+  }
 };
 
 }  // namespace eshuf

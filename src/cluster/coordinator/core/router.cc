@@ -7,6 +7,7 @@
 #include "cluster/coordinator/catalog/tokens.h"
 #include "runtime/base/bytes.h"
 #include "runtime/io/address.h"
+#include "runtime/io/rank.h"
 #include "runtime/net/handshake.h"
 
 namespace eshuf {
@@ -183,8 +184,7 @@ Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& plac
                 "this team has too many requests open at this coordinator");
   }
   TaskTraits traits = host_->traits();
-  traits.rank =
-      (host_->Now().time_since_epoch() + (place->held() * kDelayForEachOpenRequest)).count();
+  traits.rank = RankAt(host_->Now() + (place->held() * kDelayForEachOpenRequest));
   co_return co_await WithTraits(*host_, traits, route.handler(call));
 }
 

@@ -18,27 +18,43 @@ pb::TaskId TaskIdOf(const AttemptId& attempt) {
   return id;
 }
 
+void NoteStatus(Attempt& attempt, pb::TaskStatus status, Instant now) {
+  if (status.stuck_on().empty() || status.fraction() > attempt.status.fraction())
+    attempt.moved = now;
+  if (status.seconds() == 0) attempt.started.reset();
+  if (status.seconds() > 0 && !attempt.started) {
+    attempt.started = now - std::chrono::duration_cast<Duration>(1s * status.seconds());
+  }
+  attempt.status = std::move(status);
+  if (const uint32_t kind = attempt.status.failure_kind(); kind != 0) {
+    attempt.failure = Error(static_cast<ErrorKind>(kind), "{}", attempt.status.failure());
+  }
+}
+
 }  // namespace
 
 Attempts::Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news)
-    : fleet_(fleet), crew_(&crew), job_id_(job.id()), news_(&news) {
+    : fleet_(fleet), crew_(&crew), job_id_(job.id()), traits_(fleet.host.traits()), news_(&news) {
   pb::RunTask shared;
   *shared.mutable_job() = job;
   job_ = shared.SerializeAsString();
 }
 
-void Attempts::Start(AttemptId id, const pb::RunTask& details) {
+void Attempts::Start(AttemptId id, const pb::RunTask& details, Scheduler::Seat seat) {
   CHECK(!Has(id));
   Entry& entry = entries_[id];
+  entry.seat = std::move(seat);
   static_cast<AttemptId&>(entry.attempt) = id;
   entry.calls = std::make_unique<TaskGroup>(fleet_.host);
   entry.attempt.begun = entry.attempt.moved = fleet_.host.Now();
+  entry.attempt.extra = !given_out_.at(id.kind).Add(id.range);
   in_order_.reset();
   WorkerState& worker = (*crew_)[id.worker];
   if (worker.tasks.at(id.kind)++ == 0) worker.owes_since.at(id.kind) = entry.attempt.begun;
   ++counts_.at(id.kind);
   const bool has_details = details.ByteSizeLong() > 0;
-  entry.calls->Spawn(Follow(entry.attempt, has_details ? job_ + details.SerializeAsString() : ""));
+  std::string request = has_details ? job_ + details.SerializeAsString() : "";
+  entry.calls->Spawn(WithTraits(fleet_.host, traits_, Follow(entry.attempt, std::move(request))));
 }
 
 // Keeps one connection throughout, also while it pauses.
@@ -47,6 +63,7 @@ Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Cal
   const bool orders = attempt.kind == pb::TaskId::ORDER;
   pb::RunTask request;
   *request.mutable_id() = TaskIdOf(attempt);
+  request.set_extra(attempt.extra);
   RpcClient::Call call =
       co_await fleet_.rpc.Open(fleet_.roster.Find(attempt.worker)->peer(), kTaskCallPatience);
   while (true) {
@@ -64,15 +81,7 @@ Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Cal
     calls = {.known = !status.unknown()};
     const Instant now = worker.answered.emplace(fleet_.host.Now());
     if (orders) worker.sources_version = status.sources_version();
-    if (status.stuck_on().empty() || status.fraction() > attempt.status.fraction())
-      attempt.moved = now;
-    if (status.seconds() > 0 && !attempt.started) {
-      attempt.started = now - std::chrono::duration_cast<Duration>(1s * status.seconds());
-    }
-    attempt.status = std::move(status);
-    if (const uint32_t kind = attempt.status.failure_kind(); kind != 0) {
-      attempt.failure = Error(static_cast<ErrorKind>(kind), "{}", attempt.status.failure());
-    }
+    NoteStatus(attempt, std::move(status), now);
     if (attempt.status.done() || attempt.failure) break;
     const Duration pause = PauseAfter(attempt.kind, attempt.status, size());
     if (pause > 0s) co_await fleet_.host.Sleep(pause);

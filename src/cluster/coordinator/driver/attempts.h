@@ -48,6 +48,7 @@ struct Attempt : AttemptId {
   std::optional<Instant> started;  // Its turn on the worker came then.
   Instant moved;  // When it was last seen to get further, or to wait for no source.
   std::optional<Error> failure;
+  bool extra = false;        // Some of its range has been given out before.
   bool unreachable = false;  // Whether the failure is the call's and not the task's.
 };
 
@@ -57,7 +58,7 @@ class Attempts {
   Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news);
 
   // `details` has what the kind needs beside the job and the id.
-  void Start(AttemptId id, const pb::RunTask& details = {});
+  void Start(AttemptId id, const pb::RunTask& details = {}, Scheduler::Seat seat = {});
   void Cancel(AttemptId id);
 
   // One that has ended, and so is no longer under way.
@@ -70,6 +71,7 @@ class Attempts {
   [[nodiscard]] std::vector<AttemptId> Within(TaskKind kind, TaskRange range) const;
 
   [[nodiscard]] bool Has(AttemptId id) const { return entries_.contains(id); }
+  [[nodiscard]] const Attempt& Get(AttemptId id) const { return entries_.at(id).attempt; }
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] size_t Count(TaskKind kind) const { return counts_.at(kind); }
 
@@ -81,6 +83,7 @@ class Attempts {
   struct Entry {
     Attempt attempt;
     std::unique_ptr<TaskGroup> calls;
+    Scheduler::Seat seat;
   };
 
   // How the calls about one attempt stand.
@@ -97,6 +100,7 @@ class Attempts {
   Fleet fleet_;
   Crew* crew_;
   JobId job_id_;
+  TaskTraits traits_;  // The job's, since another job's driver may be the one that calls Start.
   Signal* news_;
 
   // Serialized RunTasks that all calls share: with the job alone, and with the sources too.
@@ -105,6 +109,7 @@ class Attempts {
 
   uint64_t sources_version_ = 0;
   ByKind<size_t> counts_{};
+  ByKind<RangeSet<TaskRange>> given_out_;
   std::deque<AttemptId> ended_;
   std::optional<std::vector<const Attempt*>> in_order_;  // A review walks them many times.
   std::map<AttemptId, Entry> entries_;

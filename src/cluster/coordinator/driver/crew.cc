@@ -5,10 +5,36 @@
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {
+namespace {
+
+// Doing without a late machine may cost a job this part of the time that it has waited for it.
+constexpr int kWaitForEachRest = 4;
+
+// Workers that are late together are on a slow machine, which would also be slow to serve their
+// runs. Those would otherwise be moved only after they have held up every puller.
+Crew::Verdicts WithRunsOfSlowMachines(const Roster& roster, Crew::Verdicts verdicts) {
+  std::map<std::string_view, std::vector<Late*>> by_machine;
+  for (auto& [worker, with] : verdicts) {
+    if (with != Late::kTasks || roster.suspects().contains(worker)) continue;
+    by_machine[roster.Find(worker)->heartbeat.machine()].push_back(&with);
+  }
+  for (const auto& [machine, late] : by_machine) {
+    if (late.size() < 2) continue;
+    for (Late* with : late) *with = Late::kPulls;
+  }
+  return verdicts;
+}
+
+}  // namespace
 
 const WorkerState* Crew::Find(WorkerId worker) const {
   const auto state = states_.find(worker);
   return state != states_.end() ? &state->second : nullptr;
+}
+
+bool Crew::TookPart(WorkerId worker) const {
+  const WorkerState* const state = Find(worker);
+  return state != nullptr && (state->answered || state->tasks != ByKind<uint32_t>{});
 }
 
 bool Crew::Reachable(WorkerId worker) const {
@@ -37,21 +63,28 @@ std::tuple<Late, double> Crew::Rank(WorkerId worker) const {
 const std::vector<const Member*>& Crew::Eligible() {
   if (std::exchange(eligible_generation_, generation()) == generation()) return eligible_;
   eligible_ = fleet_.roster.Usable();
-  if (!eligible_.empty()) {
-    const uint64_t start = ((job_ * 0x9e3779b97f4a7c15) >> 32) % eligible_.size();
-    std::ranges::rotate(eligible_, eligible_.begin() + static_cast<ptrdiff_t>(start));
-  }
   std::erase_if(eligible_, [this](const Member* one) { return failed_.contains(one->id()); });
+  const auto is_small = [this](const Member* one) { return IsTooSmall(*one); };
+  all_small_ = std::ranges::all_of(eligible_, is_small);
+  if (!all_small_) std::erase_if(eligible_, is_small);
   const auto is_late = [this](const Member* one) { return late_.contains(one->id()); };
   all_late_ = std::ranges::all_of(eligible_, is_late);
   if (!all_late_) std::erase_if(eligible_, is_late);
+  eligible_ = KeepSeated(std::move(eligible_));
+  seated_.clear();
+  for (const Member* worker : eligible_) seated_.insert(worker->id());
+  const uint64_t start = ((job_ * 0x9e3779b97f4a7c15) >> 32) % std::max(eligible_.size(), 1UL);
+  std::ranges::rotate(eligible_, eligible_.begin() + static_cast<ptrdiff_t>(start));
   return eligible_;
 }
+
+bool Crew::IsSeated(WorkerId worker) { return !Eligible().empty() && seated_.contains(worker); }
 
 bool Crew::IsEligible(WorkerId worker) {
   const Member& member = *fleet_.roster.Find(worker);
   return !Eligible().empty() && member.live && !fleet_.roster.IsDraining(member) &&
-         !failed_.contains(worker) && (all_late_ || !late_.contains(worker));
+         !failed_.contains(worker) && (all_small_ || !IsTooSmall(member)) &&
+         (all_late_ || !late_.contains(worker));
 }
 
 bool Crew::HasLateNeighbour(const Member& worker) const {
@@ -67,14 +100,40 @@ void Crew::NoteFailure(WorkerId worker, std::string_view why) {
                   fleet_.roster.Find(worker)->heartbeat.name(), why);
 }
 
+Duration Crew::LongestWaitForNew(const Verdicts& verdicts) const {
+  Duration longest{};
+  for (const auto [worker, with] : verdicts) {
+    const WorkerState* const state = Find(worker);
+    if (state == nullptr || with <= LateWith(worker)) continue;
+    for (size_t kind = 0; kind < state->tasks.size(); ++kind) {
+      if (state->tasks.at(kind) == 0) continue;
+      longest = std::max(longest, fleet_.host.Now() - state->owes_since.at(kind));
+    }
+  }
+  return longest;
+}
+
+bool Crew::HasDeliveredSince(WorkerId worker, Instant since) const {
+  const WorkerState* const state = Find(worker);
+  return state != nullptr && std::ranges::max(state->owes_since) > since;
+}
+
 void Crew::Review(const Verdicts& verdicts) {
+  const Verdicts found = WithRunsOfSlowMachines(fleet_.roster, verdicts);
   const Instant now = fleet_.host.Now();
   generation_ += std::erase_if(
       failed_, [&](const auto& failure) { return now - failure.second >= kRestAfterFailure; });
-  generation_ +=
-      std::erase_if(late_, [&](const auto& one) { return !verdicts.contains(one.first); });
-  for (const auto [worker, with] : verdicts) {
-    Late& known = late_.try_emplace(worker, Late::kNothing, now).first->second.with;
+  generation_ += std::erase_if(late_, [&](const auto& one) {
+    const auto& [worker, late] = one;
+    return !found.contains(worker) && (now >= late.until || late.with == Late::kSigns ||
+                                       HasDeliveredSince(worker, late.judged));
+  });
+  const Duration rest =
+      LongestWaitForNew(found) * fleet_.roster.MachinesUsable() / kWaitForEachRest;
+  for (const auto [worker, with] : found) {
+    Lateness& late = late_.try_emplace(worker, Late::kNothing, now, now + rest, now).first->second;
+    late.judged = now;
+    Late& known = late.with;
     if (with != known) ++generation_;
     if (with <= std::exchange(known, with) || fleet_.roster.suspects().contains(worker)) continue;
     constexpr std::array kWhat{"", "its tasks", "its runs", "a sign of life"};

@@ -8,9 +8,11 @@
 #include <string_view>
 #include <tuple>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "cluster/coordinator/driver/job_room.h"
+#include "cluster/coordinator/driver/sizing.h"
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
@@ -25,9 +27,9 @@ using ByKind = std::array<T, pb::TaskId::Kind_ARRAYSIZE>;
 struct WorkerState {
   ByKind<uint32_t> tasks{};      // Under way.
   ByKind<Instant> owes_since{};  // When it last delivered a result, or was given work while idle.
-  uint64_t partition_bytes = 0;  // Given so far.
   uint64_t sources_version = 0;  // The latest that it is known to have.
   std::optional<Instant> answered;
+  bool given_runs = false;
 };
 
 // What a worker is late with. Each includes those before it.
@@ -42,12 +44,22 @@ class Crew {
  public:
   using Verdicts = std::map<WorkerId, Late>;
 
-  Crew(Fleet fleet, JobId job) : fleet_(fleet), job_(job), room_(fleet) {}
+  Crew(Fleet fleet, JobId job, const Sizing& sizing)
+      : fleet_(fleet),
+        job_(job),
+        began_crowded_(sizing.crowded),
+        memory_bytes_(sizing.memory.total_bytes),
+        room_(fleet) {}
 
   WorkerState& operator[](WorkerId worker) { return states_[worker]; }
   [[nodiscard]] const WorkerState* Find(WorkerId worker) const;  // Null if it has had no part yet.
   JobRoom& room() { return room_; }
   [[nodiscard]] const JobRoom& room() const { return room_; }
+
+  // Whether other jobs use the workers too.
+  [[nodiscard]] bool crowded() const { return began_crowded_ || fleet_.scheduler.crowded(); }
+
+  [[nodiscard]] bool TookPart(WorkerId worker) const;
 
   // It answers, though perhaps slowly, and has not just failed.
   [[nodiscard]] bool Reachable(WorkerId worker) const;
@@ -61,9 +73,16 @@ class Crew {
   // Lower for a better worker. All that are on time rank alike.
   [[nodiscard]] std::tuple<Late, double> Rank(WorkerId worker) const;
 
-  // The workers that may be given tasks, starting from a place of this job's own. Late ones are
-  // among them only if there are no others.
+  // The workers that may be given tasks, starting from a place of this job's own. Late ones, and
+  // smaller ones than the job was planned for, are among them only if there are no others. See also
+  // KeepSeated.
   const std::vector<const Member*>& Eligible();
+  [[nodiscard]] bool IsSeated(WorkerId worker);  // Among those.
+  [[nodiscard]] bool IsTooSmall(const Member& worker) const {
+    return worker.heartbeat.memory_bytes() < memory_bytes_;
+  }
+
+  // Whether it is, or would be if its host had more cores.
   [[nodiscard]] bool IsEligible(WorkerId worker);
 
   // Whether a worker on its machine is late. They share a link, and often a disk and cores.
@@ -72,7 +91,9 @@ class Crew {
   // The worker is left alone for a moment.
   void NoteFailure(WorkerId worker, std::string_view why);
 
-  // Call regularly, with all workers that are late now.
+  // Call regularly, with all workers that are late now. One that loses its work to others is not
+  // late any more, and would be again with the next. So it stays late for a while, unless it
+  // delivers a result or was only silent.
   void Review(const Verdicts& verdicts);
 
   [[nodiscard]] bool needs_review() const { return generation_reviewed_ != generation(); }
@@ -86,10 +107,17 @@ class Crew {
   struct Lateness {
     Late with;
     Instant since;
+    Instant until;   // At least.
+    Instant judged;  // When it was last found so.
   };
+
+  [[nodiscard]] Duration LongestWaitForNew(const Verdicts& verdicts) const;
+  [[nodiscard]] bool HasDeliveredSince(WorkerId worker, Instant since) const;
 
   Fleet fleet_;
   JobId job_;
+  bool began_crowded_;
+  uint64_t memory_bytes_;  // Of the smallest worker when the job was planned.
   JobRoom room_;
   std::unordered_map<WorkerId, WorkerState> states_;
   std::map<WorkerId, Lateness> late_;
@@ -98,7 +126,9 @@ class Crew {
   uint64_t generation_reviewed_ = 0;
   bool changed_ = true;
   std::vector<const Member*> eligible_;
+  std::unordered_set<WorkerId> seated_;
   uint64_t eligible_generation_ = 0;
+  bool all_small_ = false;
   bool all_late_ = false;
 };
 

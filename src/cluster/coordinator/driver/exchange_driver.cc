@@ -2,17 +2,16 @@
 
 #include <algorithm>
 #include <optional>
-#include <ranges>
 #include <utility>
 
 #include "cluster/coordinator/driver/pacing.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
 
 constexpr Duration kIdleMax = 2s;
-constexpr Duration kRunMemoryPatience = 3s;
 
 // A block keeps each record's size, and a segment its number too.
 double SegmentBytesForEachCell(const JobBlocks& slots, const pb::ExchangeJob& job) {
@@ -26,13 +25,6 @@ Duration FirstGuess(const Sizing& sizing) {
   return 1s + (1s * std::min(sizing.share_bytes, 256 * kMiB) / (4 * kMiB));
 }
 
-// Waits for users' files say little of the workers, and one team's mount must not mark them for
-// all. Nor must a rebuild, whose tasks are too short to compare.
-bool ReadsOwnDisks(const JobBlocks& slots) {
-  return std::ranges::none_of(std::views::iota(0U, slots.size()),
-                              [&](uint32_t slot) { return slots.in_place(slot); });
-}
-
 }  // namespace
 
 ExchangeDriver::ExchangeDriver(Fleet fleet, pb::ExchangeJob job, JobBlocks& slots,
@@ -40,25 +32,38 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, pb::ExchangeJob job, JobBlocks& slot
                                const std::vector<WorkerSurvey>& surveys)
     : fleet_(fleet),
       job_(std::move(job)),
-      crew_(fleet, JobId(job_.id())),
+      crew_(fleet, JobId(job_.id()), sizing),
       attempts_(fleet, crew_, job_, news_),
-      runs_(fleet, crew_, attempts_, slots, job_, sizing),
-      segments_(fleet, crew_, attempts_, sizing, std::move(goal), surveys,
+      slots_(&slots),
+      waves_(fleet, crew_, job_, sizing.waves_open),
+      runs_(fleet, crew_, attempts_, slots, waves_, job_, sizing),
+      segments_(fleet, crew_, attempts_, waves_, sizing, job_, std::move(goal), surveys,
                 SegmentBytesForEachCell(slots, job_)),
-      lateness_(fleet, crew_, FirstGuess(sizing), ReadsOwnDisks(slots) && job_.wanted().empty()),
+      // Waits for users' files say little of the workers, and one team's mount must not mark them
+      // for all. Nor must a rebuild, whose tasks are too short to compare.
+      lateness_(fleet, crew_, FirstGuess(sizing), slots.all_stored() && job_.wanted().empty()),
       last_busy_(fleet.host.Now()),
       keep_alive_(fleet.host) {
   for (const auto& [worker, found] : surveys) runs_.Adopt(*worker, found);
   keep_alive_.Spawn(KeepAlive());
+  if (!job_.has_waves()) return;
+  lanes_.lanes = sizing.lanes;
+  fleet.scheduler.lanes().Join(lanes_);
+  fleet.host.Log("job_in_waves", "job {:016x}: {}", job_.id(), job_.waves().count());
 }
 
 Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
   for (TakeNews(); !segments_.complete() || !runs_.witnessed(); TakeNews()) {
+    if (job_.has_waves()) {
+      segments_.Dispatch(!WaitsForLane() && !runs_.lacks_room());
+      if (waves_.open().empty()) ReviewWaves();
+    }
     runs_.Dispatch();
-    if (runs_.may_pull()) segments_.Dispatch(runs_.complete());
+    if (!job_.has_waves()) segments_.Dispatch(runs_.complete());
     Report(progress);
-    co_await WaitAtMost(fleet_.host, news_, ReviewInterval(attempts_.size()));
+    co_await WaitAtMost(fleet_.host, news_, ReviewInterval(TickOf(job_), attempts_.size()));
   }
+  lanes_.unlink();
   if (const double again = segments_.attempts_per_cell() - 1; again > 0) {
     fleet_.host.Log("second_attempts", "job {:016x}: at {:.1f}% of its cells", job_.id(),
                     100 * again);
@@ -89,14 +94,19 @@ void ExchangeDriver::TakeNews() {
       segments_.Ended(*attempt);
     }
   }
-  if (fleet_.host.Now() - reviewed_ >= ReviewInterval(attempts_.size()) || crew_.needs_review()) {
+  if (fleet_.host.Now() - reviewed_ >= ReviewInterval(TickOf(job_), attempts_.size()) ||
+      crew_.needs_review()) {
     Review();
   }
 }
 
 void ExchangeDriver::NoteFailure(const Attempt& attempt, const Error& failure) {
   const ErrorKind kind = attempt.unreachable ? ErrorKind::kUnavailable : failure.kind();
-  if (kind == ErrorKind::kInvalid) throw Error(failure);
+  if (kind == ErrorKind::kInvalid && crew_.IsTooSmall(*fleet_.roster.Find(attempt.worker))) {
+    Release();
+    throw Error(ErrorKind::kExhausted, "{}", failure.what());  // It gives way, and is planned anew.
+  }
+  if (kind == ErrorKind::kInvalid || kind == ErrorKind::kConflict) throw Error(failure);
   if (kind == ErrorKind::kExhausted) {
     crew_.room().NoteFull(attempt.worker, failure.what());
   } else if (attempt.kind == pb::TaskId::ORDER || kind != ErrorKind::kNotFound) {
@@ -108,38 +118,50 @@ void ExchangeDriver::NoteFailure(const Attempt& attempt, const Error& failure) {
 
 void ExchangeDriver::Review() {
   reviewed_ = fleet_.host.Now();
-  crew_.Review(lateness_.Judge(attempts_.UnderWay(), !runs_.complete()));
+  const bool waits_for_seats = segments_.waiting() && !crew_.room().refusing();
+  crew_.Review(lateness_.Judge(attempts_.UnderWay(), waves_.LeftBehind(), !runs_.complete(),
+                               waits_for_seats));
   runs_.Review();
   segments_.Review();
-  MakeRoomForRuns();
+  // Order tasks must not keep other jobs out while a block is out of reach, or its run has no room.
+  const bool unreachable = !job_.has_waves() && runs_.unreachable_for() > kRestAfterFailure;
+  if (unreachable || runs_.lacks_room()) segments_.RecallAll();
+  if (job_.has_waves()) ReviewWaves();
   if (attempts_.size() > 0) last_busy_ = reviewed_;
   const double fraction = (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());
   best_fraction_ = std::max(best_fraction_, fraction);
   ReviewRoom();
 }
 
+bool ExchangeDriver::WaitsForLane() const {
+  return lanes_.is_linked() && !fleet_.scheduler.lanes().Serves(lanes_);
+}
+
+void ExchangeDriver::ReviewWaves() {
+  // Its tasks have more to lose than those of one wave, so it waits longer before it makes way.
+  WaveLanes& lanes = fleet_.scheduler.lanes();
+  if (waves_.stalled_for() > kJobIdleMax && lanes.contended() && lanes.Serves(lanes_)) {
+    segments_.RecallAll();
+    lanes.Join(lanes_);
+  }
+  // A driver that has taken over lacks the reports on earlier waves.
+  std::vector<bool> unreported(job_.waves().count());
+  for (uint32_t slot = 0; segments_.complete() && slot < slots_->size(); ++slot) {
+    if (!slots_->witnessed(slot)) unreported[WaveOf(job_.waves(), slot)] = true;
+  }
+  if (waves_.Turn(attempts_.UnderWay(), std::move(unreported), lateness_.Patience()))
+    runs_.FollowWaves();
+}
+
 void ExchangeDriver::ReviewRoom() {
+  const bool all_late = std::ranges::all_of(attempts_.UnderWay(), [this](const Attempt* attempt) {
+    return crew_.LateWith(attempt->worker) != Late::kNothing;
+  });
   try {
-    crew_.room().Review(best_fraction_, attempts_.size() == 0 && runs_.waiting_for().empty());
+    crew_.room().Review(best_fraction_, all_late && runs_.waiting_for().empty());
   } catch (const Error&) {
     Release();
     throw;
-  }
-}
-
-// Order tasks hold memory while they wait for runs. If a run cannot be made for want of that
-// memory, they must let go, or this job, or it and another, would wait for ever.
-void ExchangeDriver::MakeRoomForRuns() {
-  if (runs_.complete() || attempts_.Count(pb::TaskId::ORDER) == 0) return;
-  const std::vector<const Attempt*> under_way = attempts_.UnderWay();
-  const bool starved =
-      !runs_.streams() && std::ranges::any_of(under_way, [](const Attempt* attempt) {
-        return attempt->kind == pb::TaskId::PARTITION && attempt->status.seconds() == 0 &&
-               attempt->moved - attempt->begun > kRunMemoryPatience;
-      });
-  // Nor may they keep other jobs out while a block is out of reach, or its run has no room.
-  if (starved || runs_.unreachable_for() > kRunMemoryPatience || runs_.lacks_room()) {
-    segments_.RecallAll();
   }
 }
 
@@ -147,6 +169,7 @@ void ExchangeDriver::Report(ShuffleProgress& progress) const {
   progress.Enter(runs_.source_count() > 0 ? "exchanging" : "partitioning", fleet_.host.Now());
   progress.fraction = best_fraction_;
   progress.waiting_for = runs_.waiting_for();
+  if (WaitsForLane()) progress.waiting_for = "the large jobs before it";
   if (crew_.room().lacking()) progress.waiting_for = "disk space on the workers";
   if (progress.waiting_for.empty() && reviewed_ - last_busy_ > kIdleMax) {
     progress.waiting_for = last_failure_.empty() ? "enough workers to answer" : last_failure_;
@@ -172,8 +195,8 @@ void ExchangeDriver::TellAll(bool release) {
   request.set_release(release);
   for (const auto& [id, member] : fleet_.roster.members()) {
     const WorkerState* const state = crew_.Find(id);
-    const bool took_part = state != nullptr && (state->partition_bytes > 0 || state->answered);
-    if (took_part && crew_.Reachable(id))
+    const bool has_runs = state != nullptr && state->given_runs;
+    if ((has_runs || crew_.TookPart(id)) && crew_.Reachable(id))
       fleet_.rpc.Tell(member.peer(), request, kTaskCallPatience);
   }
 }

@@ -12,6 +12,7 @@
 #include "cluster/coordinator/driver/run_planner.h"
 #include "cluster/coordinator/driver/segment_planner.h"
 #include "cluster/coordinator/driver/shuffle.h"
+#include "cluster/coordinator/driver/wave_window.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -38,8 +39,9 @@ class ExchangeDriver {
   void TakeNews();
   void NoteFailure(const Attempt& attempt, const Error& failure);
   void Review();
-  void MakeRoomForRuns();
+  void ReviewWaves();
   void ReviewRoom();
+  [[nodiscard]] bool WaitsForLane() const;
   void Report(ShuffleProgress& progress) const;
   Task<> KeepAlive();
   void TellAll(bool release);
@@ -49,6 +51,9 @@ class ExchangeDriver {
   Signal news_;
   Crew crew_;
   Attempts attempts_;
+  const JobBlocks* slots_;
+  WaveWindow waves_;
+  WaveLanes::Claim lanes_;  // Until the segments have first been made.
   RunPlanner runs_;
   SegmentPlanner segments_;
   Lateness lateness_;

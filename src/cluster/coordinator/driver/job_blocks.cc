@@ -1,13 +1,12 @@
 #include "cluster/coordinator/driver/job_blocks.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
+#include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/task_memory.h"
-#include "cluster/store/remote_blobs.h"
 #include "records/order/mixture.h"
 
 namespace eshuf {
@@ -32,6 +31,7 @@ void JobBlocks::AddDataset(uint32_t dataset) {
     slots_.push_back({.home = WorkerId(block.home()),
                       .first_number = first_numbers_.back() + digest.records,
                       .bytes = std::max<uint64_t>(static_cast<uint64_t>(bytes), 1),
+                      .records_max = AppearancesMax(repeat) * block.digest().records(),
                       .partition_bytes = PartitionBytesFor(block) +
                                          PartitionBytesForRepeat(block.digest().records(), repeat),
                       .index = index++,
@@ -45,6 +45,10 @@ void JobBlocks::AddDataset(uint32_t dataset) {
   const pb::Amount likely = ExpectedAmount(mix_, repeat, AmountOf(digest.records, digest.bytes));
   AddTo(input_, digest.records, digest.bytes);
   AddTo(likely_output_, likely.records(), likely.bytes());
+}
+
+bool JobBlocks::all_stored() const {
+  return std::ranges::none_of(slots_, [](const Slot& slot) { return slot.in_place != 0; });
 }
 
 void JobBlocks::AskForWitnesses() {
@@ -94,44 +98,41 @@ void JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader,
       mixed.set_repeat(RepeatOf(mix_, dataset));
       mixed.set_source_records(mix_.sources(static_cast<int>(dataset)).records());
       mixed.set_first_index(first_number(slot) - first_numbers_[dataset]);
+      if (HasStarts(mix_)) mixed.set_start(mix_.sources(static_cast<int>(dataset)).start());
       mixed.set_witnessed(slots_[slot].witnessed != 0);
     }
     if (in_place(slot)) *source.mutable_format() = datasets_[slots_[slot].dataset]->rest().format();
     pb::Blob& blob = *source.mutable_block()->mutable_blob();
-    for (pb::Peer& peer : roster.Holders(blob)) {
-      if (peer.id() != reader) *source.add_holders() = std::move(peer);
+    const std::vector<pb::Peer> holders = roster.Holders(blob);
+    for (const bool near : {true, false}) {
+      for (const pb::Peer& peer : holders) {
+        const bool is_near =
+            roster.Find(WorkerId(peer.id()))->host() == roster.Find(reader)->host();
+        if (peer.id() != reader && is_near == near) *source.add_holders() = peer;
+      }
     }
     blob.clear_holders();
   }
 }
 
 Task<> JobBlocks::Rediscover(Fleet fleet, std::vector<uint32_t> slots) {
-  std::map<OwnerId, std::vector<Sought>> by_owner;
+  std::map<uint64_t, std::map<uint32_t, pb::Blob>> by_owner;
   for (const uint32_t slot : slots) {
     if (in_place(slot)) continue;
-    const pb::Block block = BlockOf(slot);
-    by_owner[OwnerId(block.blob().owner())].push_back({.slot = slot, .name = block.blob().name()});
-    rediscovered_[slot] = holders(slot);
+    const pb::Blob blob = BlockOf(slot).blob();
+    by_owner[blob.owner()][slot] = blob;
   }
-  std::vector<pb::Peer> workers;
-  for (const auto& [id, member] : fleet.roster.members()) {
-    if (member.live) workers.push_back(member.peer());
-  }
-  for (const auto& owned : by_owner) {
-    co_await ForEach(fleet.host, workers.size(), 64, [&](size_t index) {
-      return AskHolder(fleet, workers[index], owned.first, owned.second);
-    });
-  }
-}
-
-Task<> JobBlocks::AskHolder(Fleet fleet, pb::Peer worker, OwnerId owner,
-                            std::span<const Sought> blocks) {
-  Result<std::set<std::string>> names = co_await Try(ListRemoteBlobs(fleet.rpc, worker, owner, 2s));
-  if (!names.ok()) co_return;
-  for (const auto& [slot, name] : blocks) {
-    std::vector<WorkerId>& known = rediscovered_.at(slot);
-    std::erase(known, worker.id());
-    if (names.value().contains(name)) known.push_back(WorkerId(worker.id()));
+  for (const auto& [owner, by_slot] : by_owner) {
+    BlobList blobs;
+    for (const auto& [slot, blob] : by_slot) blobs.Append(BlobList(blob));
+    SurveyScope scope{.everyone = true};
+    const Survey survey = co_await Survey::Take(fleet, std::move(blobs), std::move(scope));
+    for (const auto& [slot, blob] : by_slot) {
+      const Copies copies = survey.Of(blob);
+      std::vector<WorkerId>& known = rediscovered_[slot] = copies.Readable();
+      known.insert(known.end(), copies.away.begin(), copies.away.end());
+      known.insert(known.end(), copies.gone.begin(), copies.gone.end());
+    }
   }
 }
 

@@ -6,8 +6,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <span>
-#include <string>
 #include <vector>
 
 #include "cluster/coordinator/driver/expected_output.h"
@@ -31,8 +29,10 @@ class JobBlocks {
   [[nodiscard]] const pb::Amount& input() const { return input_; }
   [[nodiscard]] const pb::Amount& likely_output() const { return likely_output_; }
 
+  [[nodiscard]] bool all_stored() const;  // None is left in place.
   [[nodiscard]] bool in_place(uint32_t slot) const { return slots_[slot].in_place; }
   [[nodiscard]] uint64_t bytes(uint32_t slot) const { return slots_[slot].bytes; }
+  [[nodiscard]] uint64_t records_max(uint32_t slot) const { return slots_[slot].records_max; }
   [[nodiscard]] uint64_t partition_bytes(uint32_t slot) const {
     return slots_[slot].partition_bytes;
   }
@@ -49,6 +49,10 @@ class JobBlocks {
   // Whether no report is missing.
   [[nodiscard]] bool witnessed() const { return reports_missing_ == 0; }
 
+  [[nodiscard]] bool witnessed(uint32_t slot) const {
+    return slots_[slot].witnessed == slots_[slot].reported;
+  }
+
   // For a partition task that has made the run of `range`.
   void NoteAppearances(SlotRange range, const pb::TaskStatus& status);
 
@@ -64,6 +68,7 @@ class JobBlocks {
     WorkerId home;
     uint64_t first_number;
     uint64_t bytes;            // That the epoch is likely to have of it.
+    uint64_t records_max;      // That it can have.
     uint64_t partition_bytes;  // The memory that it takes in a partition task.
     uint32_t index;            // In its dataset.
     uint32_t dataset : 29;
@@ -72,14 +77,8 @@ class JobBlocks {
     uint32_t reported : 1 = 0;
   };
 
-  struct Sought {
-    uint32_t slot;
-    std::string name;
-  };
-
   void AddDataset(uint32_t dataset);
   [[nodiscard]] pb::Block BlockOf(uint32_t slot) const;  // With its holders as last known.
-  Task<> AskHolder(Fleet fleet, pb::Peer worker, OwnerId owner, std::span<const Sought> blocks);
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
   std::vector<Slot> slots_;

@@ -16,10 +16,14 @@ JobCoding::JobCoding(std::span<const std::shared_ptr<const PackedDataset>> datas
   std::map<std::string_view, uint32_t> by_bytes;
   for (size_t source = 0; const auto& dataset : datasets) {
     std::map<uint64_t, uint32_t> by_id{{0, 0}};
+    pb::DictionaryPlace place;
+    place.set_source(source);
     for (const std::string_view dictionary : dataset->dictionaries()) {
-      const auto [known, fresh] = by_bytes.try_emplace(dictionary, dictionaries_.size() + 1);
-      if (fresh) dictionaries_.push_back(dictionary);
+      const auto [known, fresh] = by_bytes.try_emplace(dictionary, places_.size() + 1);
+      place.set_size(dictionary.size());
+      if (fresh) places_.push_back(place);
       by_id[DictionaryId(dictionary)] = known->second;
+      place.set_index(place.index() + 1);
     }
     pb::Coding once;
     for (const pb::Block& block : dataset->items()) {
@@ -35,10 +39,9 @@ JobCoding::JobCoding(std::span<const std::shared_ptr<const PackedDataset>> datas
 }
 
 void JobCoding::AddTo(pb::Epoch& epoch) const {
-  if (dictionaries_.empty()) return;
+  if (places_.empty()) return;
   *epoch.mutable_coding() = coding_;
-  for (const std::string_view each : dictionaries_)
-    epoch.add_dictionaries(each.data(), each.size());
+  epoch.mutable_dictionary_places()->Add(places_.begin(), places_.end());
 }
 
 void JobCoding::AddTo(pb::ExchangeJob& job) const {
@@ -47,6 +50,14 @@ void JobCoding::AddTo(pb::ExchangeJob& job) const {
     AppendRange(*job.mutable_coding(), end - begin, std::min(DictionaryOf(coding_, begin), 1U));
     begin = end;
   }
+}
+
+void EmbedDictionaries(std::span<const std::shared_ptr<const PackedDataset>> datasets,
+                       pb::Epoch& epoch) {
+  for (const pb::DictionaryPlace& place : epoch.dictionary_places()) {
+    epoch.add_dictionaries(std::string(datasets[place.source()]->dictionaries().at(place.index())));
+  }
+  epoch.clear_dictionary_places();
 }
 
 }  // namespace eshuf

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include "cluster/coordinator/fleet/packed.h"
@@ -15,12 +14,12 @@ namespace eshuf {
 
 class JobCoding {
  public:
-  // The datasets must outlive it. It numbers their records as JobBlocks does.
+  // It numbers the datasets' records as JobBlocks does.
   JobCoding(std::span<const std::shared_ptr<const PackedDataset>> datasets, const pb::Mixture& mix);
 
   // These two add nothing if no record is coded.
 
-  // What readers need: the coding, and each dictionary once.
+  // What readers need: the coding, and where each dictionary is.
   void AddTo(pb::Epoch& epoch) const;
 
   // Tasks need to know only whether a record is coded, so every dictionary is the first.
@@ -28,7 +27,11 @@ class JobCoding {
 
  private:
   pb::Coding coding_;
-  std::vector<std::string_view> dictionaries_;
+  std::vector<pb::DictionaryPlace> places_;
 };
+
+// Gives the epoch copies of its dictionaries, so that it can be read without its datasets.
+void EmbedDictionaries(std::span<const std::shared_ptr<const PackedDataset>> datasets,
+                       pb::Epoch& epoch);
 
 }  // namespace eshuf

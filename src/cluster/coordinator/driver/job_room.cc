@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/coordinator/fleet/absence_timing.h"
+
 namespace eshuf {
 namespace {
 
 // Longer than it takes for room that was freed to be heard of, and for a full disk to be retried.
 constexpr Duration kPatienceMin = 3s;
-constexpr Duration kPatienceMax = 20s;
 
 }  // namespace
 
@@ -26,15 +27,16 @@ void JobRoom::NoteFull(WorkerId worker, std::string_view why) {
 
 void JobRoom::Review(double fraction, bool idle) {
   const Instant now = fleet_.host.Now();
+  const bool refused = refusing();
   const Instant before = std::exchange(reviewed_, now);
   if (fraction > fraction_) {
     fraction_ = fraction;
     moved_ = now;
     starved_ = 0s;
-  } else if (idle && refused_ >= before) {
+  } else if (idle && refused) {
     starved_ += now - before;
   }
-  if (starved_ > std::min(kPatienceMin + (moved_ - began_), kPatienceMax)) {
+  if (starved_ > std::min(kPatienceMin + (moved_ - began_), kRoomPatience)) {
     throw Error(ErrorKind::kExhausted, "the workers' disks are too full for this job ({})", cause_);
   }
 }

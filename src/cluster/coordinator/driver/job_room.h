@@ -29,8 +29,11 @@ class JobRoom {
   // For a task that failed with kExhausted. Its worker still serves what it holds.
   void NoteFull(WorkerId worker, std::string_view why);
 
+  // Whether a task has been refused since the last review.
+  [[nodiscard]] bool refusing() const { return refused_ >= reviewed_; }
+
   // Call regularly with the share of the job that is done, and whether it is idle: it has no task
-  // under way, and waits for nothing else. Throws kExhausted when it must give way.
+  // that is on time, and waits for nothing else. Throws kExhausted when it must give way.
   void Review(double fraction, bool idle);
 
   // Whether the job stands still for want of room.

@@ -20,6 +20,11 @@ constexpr double kPullersForEachVote = 8;
 
 constexpr Duration kPatienceMax = 5s;
 
+// Beside other jobs, a task's time varies with whatever else its machine has been given.
+constexpr int kCrowdSpread = 2;
+constexpr int kCrowdedWaitForEachEffort = 16;
+constexpr Duration kWaitExcusedMax = 10s;
+
 // Beyond this many first guesses, even most of the workers can be late.
 constexpr int kSlowdownMax = 8;
 
@@ -51,19 +56,30 @@ Lateness::Lateness(Fleet fleet, Crew& crew, Duration first_guess, bool keeps_sco
       judged_(began_) {}
 
 void Lateness::NoteDelivered(const Attempt& attempt) {
+  if (attempt.kind == pb::TaskId::ORDER && !attempt.extra) {
+    fleet_.scheduler.extra().Earn(*fleet_.roster.Find(attempt.worker));
+  }
   const Instant now = fleet_.host.Now();
   const Instant since =
       std::max(std::exchange((*crew_)[attempt.worker].owes_since.at(attempt.kind), now),
                could_begin_.at(attempt.kind));
-  const auto note = [](std::deque<Duration>& waits, Duration wait) {
-    waits.push_back(wait);
-    if (waits.size() > kWaitsRemembered) waits.pop_front();
-  };
-  note(waits_.at(attempt.kind).in_all, now - since);
-  note(waits_.at(attempt.kind).at_work, now - std::max(since, attempt.started.value_or(since)));
+  std::deque<Duration>& waits = waits_.at(attempt.kind);
+  waits.push_back(Effort(since, attempt.started.value_or(since)));
+  if (waits.size() > kWaitsRemembered) waits.pop_front();
 }
 
-Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool runs_missing) {
+// For how long a worker has been at a result that it has owed `since` then. Waiting for its turn
+// behind other jobs is not its fault, and counts only so that a line that never moves is noticed.
+Duration Lateness::Effort(Instant since, Instant started) const {
+  const Instant turn = std::max(since, started);
+  const Duration excused = std::min(turn - since, kWaitExcusedMax);
+  return fleet_.host.Now() - since - excused +
+         (excused / (crew_->crowded() ? kCrowdedWaitForEachEffort : 2));
+}
+
+Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way,
+                               const std::set<WorkerId>& left_behind, bool runs_missing,
+                               bool waits_for_seats) {
   const Instant now = fleet_.host.Now();
   if (runs_missing) {
     could_begin_[pb::TaskId::ORDER] = now;
@@ -82,13 +98,13 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool r
       late[worker] = Late::kSigns;
     }
   }
+  for (const WorkerId worker : left_behind) Raise(late, worker, Late::kTasks);
   JudgePulls(under_way, late);
   JudgeTasks(under_way, pb::TaskId::PARTITION, late);
-  JudgeTasks(under_way, pb::TaskId::ORDER, late);
+  if (!waits_for_seats || !crew_->crowded()) JudgeTasks(under_way, pb::TaskId::ORDER, late);
   SpreadOverMachines(late);
-  for (const WorkerId worker : std::exchange(charged_, {})) {
-    machines_late_.insert(fleet_.roster.Find(worker)->heartbeat.machine());
-  }
+  KeepWithinBudget(late);
+  Charge(late);
   judged_ = now;
   return late;
 }
@@ -101,18 +117,20 @@ Duration Lateness::Patience() const {
   return std::min<Duration>(share * (1 + machines_late_.size()), kPatienceMax);
 }
 
-// `so_far` has the present wait for each busy worker. If that is long for a third of all workers,
-// then the whole cluster has slowed down.
+// `so_far` has the present wait for each busy worker. If that is long for a third of the job's
+// workers, then the whole cluster has slowed down.
 Duration Lateness::Usual(const std::deque<Duration>& waits, std::vector<Duration> so_far) const {
-  const Duration earlier = waits.size() < so_far.size() ? first_guess_ : MedianByTime(waits);
-  const size_t third = (crew_->Eligible().size() / 3) + 1;
+  const int spread = crew_->crowded() ? kCrowdSpread : 1;
+  const Duration earlier =
+      waits.size() < so_far.size() ? first_guess_ : spread * MedianByTime(waits);
+  const size_t third = (std::min(crew_->Eligible().size(), waits.size() + so_far.size()) / 3) + 1;
   if (so_far.size() <= third) return earlier;
   std::ranges::nth_element(so_far, so_far.begin() + static_cast<ptrdiff_t>(third), std::greater());
-  return std::clamp(so_far[third], earlier, std::max(earlier, kSlowdownMax * first_guess_));
+  return std::clamp(spread * so_far[third], earlier,
+                    std::max(earlier, kSlowdownMax * first_guess_));
 }
 
-// By the time since its last result, which does not depend on how many tasks it runs at once. Time
-// in line behind other jobs varies more and is seldom its fault, so that may take twice as long.
+// By the time since its last result, which does not depend on how many tasks it runs at once.
 void Lateness::JudgeTasks(std::span<const Attempt* const> under_way, TaskKind kind,
                           Crew::Verdicts& late) {
   const Instant now = fleet_.host.Now();
@@ -123,21 +141,17 @@ void Lateness::JudgeTasks(std::span<const Attempt* const> under_way, TaskKind ki
     first = std::min(first, attempt->started.value_or(now));
   }
   if (first_started.empty()) return;
-  std::vector<Duration> in_all;
-  std::vector<Duration> at_work;
+  std::vector<Duration> efforts;
   for (const auto [worker, started] : first_started) {
     const Instant since = std::max((*crew_)[worker].owes_since.at(kind), could_begin_.at(kind));
-    in_all.push_back(now - since);
-    at_work.push_back(now - std::max(since, started));
+    efforts.push_back(Effort(since, started));
   }
-  const Duration usual = Usual(waits_.at(kind).at_work, at_work);
-  const Duration usual_in_all = Usual(waits_.at(kind).in_all, in_all);
+  const Duration usual = Usual(waits_.at(kind), efforts);
   for (size_t index = 0; const auto [worker, started] : first_started) {
-    if (in_all[index] > LateAfter(2 * usual_in_all) + Patience()) Raise(late, worker, Late::kTasks);
-    if (at_work[index++] <= LateAfter(usual) + Patience()) continue;
+    if (efforts[index++] <= LateAfter(usual) + Patience()) continue;
     Raise(late, worker, Late::kTasks);
     const Duration waited = std::min(now - judged_, kStatusWait);
-    Charge(worker, Seconds(waited) / Seconds(std::max(usual, kLateMargin)), late);
+    charges_[worker] += Seconds(waited) / Seconds(std::max(usual, kLateMargin));
   }
 }
 
@@ -147,10 +161,10 @@ void Lateness::JudgeTasks(std::span<const Attempt* const> under_way, TaskKind ki
 void Lateness::JudgePulls(std::span<const Attempt* const> under_way, Crew::Verdicts& late) {
   const Instant now = fleet_.host.Now();
   std::map<WorkerId, double> votes;
-  double pullers = 0;
+  pullers_ = 0;
   for (const Attempt* attempt : under_way) {
     if (attempt->kind != pb::TaskId::ORDER || !attempt->started) continue;
-    ++pullers;
+    ++pullers_;
     std::set<std::string_view> machines;
     for (const WorkerId source : IdsIn<WorkerId>(attempt->status.stuck_on())) {
       if (const Member* member = fleet_.roster.Find(source))
@@ -161,18 +175,17 @@ void Lateness::JudgePulls(std::span<const Attempt* const> under_way, Crew::Verdi
       votes[source] += (1 + Seconds(now - attempt->moved)) / static_cast<double>(machines.size());
     }
   }
-  const double quorum = std::max(2.0, pullers / kPullersForEachVote);
+  const double quorum = std::max(2.0, pullers_ / kPullersForEachVote);
   std::erase_if(votes, [&](const auto& source) { return source.second < quorum; });
   std::erase_if(waited_for_, [&](const auto& source) { return !votes.contains(source.first); });
   for (const auto& [source, count] : votes) {
     if (now - waited_for_.try_emplace(source, now).first->second < Patience()) continue;
     Raise(late, source, Late::kPulls);
-    if (crew_->LateWith(source) < Late::kPulls) Charge(source, kScoreForLateRuns, late);
   }
 }
 
-// Once a third of a machine's workers are late, the rest would follow one by one, and each would
-// hold up the job anew.
+// Once a third of a machine's workers in the job are late, the rest would follow one by one, and
+// each would hold up the job anew.
 void Lateness::SpreadOverMachines(Crew::Verdicts& late) const {
   if (late.size() < 2) return;
   std::map<std::string_view, std::vector<WorkerId>> workers_on;
@@ -183,20 +196,49 @@ void Lateness::SpreadOverMachines(Crew::Verdicts& late) const {
     if (member.live && machine != workers_on.end()) machine->second.push_back(id);
   }
   for (const auto& [machine, workers] : workers_on) {
+    const auto taking_part =
+        std::ranges::count_if(workers, std::bind_front(&Crew::TookPart, crew_));
     for (const Late with : {Late::kTasks, Late::kPulls}) {
       const auto count = std::ranges::count_if(workers, [&](WorkerId worker) {
         return late.contains(worker) && late.at(worker) >= with;
       });
-      if (count < 2 || std::cmp_less(3 * count, workers.size())) break;
+      if (count < 2 || 3 * count < taking_part) break;
       for (const WorkerId worker : workers) Raise(late, worker, with);
     }
   }
 }
 
-// Every coordinator sees silence for itself, and sees it end.
-void Lateness::Charge(WorkerId worker, double score, const Crew::Verdicts& late) {
-  charged_.push_back(worker);
-  if (keeps_score_ && late.at(worker) != Late::kSigns) fleet_.roster.AddToScore(worker, score);
+// The gravest verdicts are paid for first. One on a worker that has had no part in the job undoes
+// nothing, and is free. So is a suspect, which an earlier verdict has paid for.
+void Lateness::KeepWithinBudget(Crew::Verdicts& late) {
+  for (const Late with : {Late::kSigns, Late::kPulls, Late::kTasks}) {
+    for (auto& [worker, verdict] : late) {
+      if (verdict != with || verdict <= crew_->LateWith(worker) || !crew_->TookPart(worker) ||
+          fleet_.roster.suspects().contains(worker) ||
+          fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(worker))) {
+        continue;
+      }
+      verdict = crew_->LateWith(worker);
+      charges_.erase(worker);
+    }
+  }
+  std::erase_if(late, [](const auto& one) { return one.second == Late::kNothing; });
+}
+
+// Every coordinator sees silence for itself, and sees it end. The few pullers of a small job are
+// poor witnesses against a source.
+void Lateness::Charge(const Crew::Verdicts& late) {
+  const double weight =
+      std::min(1.0, kPullersForEachVote * pullers_ / (crew_->Eligible().size() + 1) / 2);
+  for (const auto [worker, with] : late) {
+    if (with == Late::kPulls && crew_->LateWith(worker) < with) {
+      charges_[worker] += weight * kScoreForLateRuns;
+    }
+  }
+  for (const auto [worker, score] : std::exchange(charges_, {})) {
+    machines_late_.insert(fleet_.roster.Find(worker)->heartbeat.machine());
+    if (keeps_score_ && late.at(worker) != Late::kSigns) fleet_.roster.AddToScore(worker, score);
+  }
 }
 
 }  // namespace eshuf

@@ -1,5 +1,5 @@
 // Finds the workers that are late for one job, and adds to their scores. A wrong verdict costs only
-// a second attempt, since every task gives the same bytes whoever runs it.
+// work, within the budget of ExtraWork, since every task gives the same bytes whoever runs it.
 #pragma once
 
 #include <cstdint>
@@ -24,23 +24,24 @@ class Lateness {
 
   void NoteDelivered(const Attempt& attempt);
 
-  // Order tasks cannot be late while `runs_missing`.
-  Crew::Verdicts Judge(std::span<const Attempt* const> under_way, bool runs_missing);
+  // Order tasks cannot be late while `runs_missing`. In a crowd, where a second attempt finds no
+  // idle worker, they are also left alone while a first `waits_for_seats`.
+  Crew::Verdicts Judge(std::span<const Attempt* const> under_way,
+                       const std::set<WorkerId>& left_behind, bool runs_missing,
+                       bool waits_for_seats);
+
+  // How much longer than usual a machine is worth waiting for.
+  [[nodiscard]] Duration Patience() const;
 
  private:
-  // The recent waits for one worker's next result.
-  struct Waits {
-    std::deque<Duration> in_all;
-    std::deque<Duration> at_work;  // Without the time before the task had its turn.
-  };
-
-  [[nodiscard]] Duration Patience() const;
+  [[nodiscard]] Duration Effort(Instant since, Instant started) const;
   [[nodiscard]] Duration Usual(const std::deque<Duration>& waits,
                                std::vector<Duration> so_far) const;
   void JudgeTasks(std::span<const Attempt* const> under_way, TaskKind kind, Crew::Verdicts& late);
   void JudgePulls(std::span<const Attempt* const> under_way, Crew::Verdicts& late);
   void SpreadOverMachines(Crew::Verdicts& late) const;
-  void Charge(WorkerId worker, double score, const Crew::Verdicts& late);
+  void KeepWithinBudget(Crew::Verdicts& late);
+  void Charge(const Crew::Verdicts& late);
 
   Fleet fleet_;
   Crew* crew_;
@@ -48,10 +49,11 @@ class Lateness {
   bool keeps_score_;
   Instant began_;
   Instant judged_;
-  std::vector<WorkerId> charged_;        // In this review.
+  double pullers_ = 0;                   // At work in this review.
+  std::map<WorkerId, double> charges_;   // To scores, in this review.
   std::set<std::string> machines_late_;  // In earlier ones.
   ByKind<Instant> could_begin_{};
-  ByKind<Waits> waits_;
+  ByKind<std::deque<Duration>> waits_;      // The recent ones for one worker's next result.
   std::map<WorkerId, Instant> waited_for_;  // Since when enough pullers have, by source.
 };
 

@@ -28,7 +28,6 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
   if (bytes < input.bytes()) {
     // A small sample of a large dataset is a long scan.
     const Sizing scan = SizeJob(fleet.roster, input.records(), input.bytes(), spec.crowded);
-    plan.sizing.small = plan.sizing.small && scan.small;
     plan.sizing.share_bytes = scan.share_bytes;
   }
 

@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/driver/exchange_driver.h"
 #include "cluster/coordinator/driver/plan.h"
+#include "cluster/store/remote_blobs.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -35,16 +36,11 @@ Task<> Rebuild(Fleet fleet, const ShuffleSpec& spec, std::span<const pb::Segment
   }
   // Its runs lack most records, so they must never be taken for those of another exchange.
   plan.job.set_id(fleet.host.Random());
-  for (const auto& [range, blob] : expected) SetRange(*plan.job.add_wanted(), range);
-
-  goal.on_made = [&](const pb::Segment& again) {
-    const pb::Blob& blob = *expected.at(CellsOf(again));
-    if (again.blob().size() != blob.size() || again.blob().crc() != blob.crc()) {
-      throw Error(ErrorKind::kCorrupt, "{} came out differently when it was made again",
-                  blob.name());
-    }
-    made(again.blob());
-  };
+  for (const auto& [range, blob] : expected) {
+    SetRange(*plan.job.add_wanted(), range);
+    plan.job.add_wanted_marks(MarkOf(*blob));
+  }
+  goal.on_made = [&](const pb::Segment& again) { made(again.blob()); };
   ExchangeDriver driver(fleet, plan.job, plan.slots, plan.sizing, std::move(goal), {});
   // Nobody takes a rebuild over, so its tasks must stop also if it is cancelled.
   const auto release = [](ExchangeDriver* ending) { ending->Release(); };

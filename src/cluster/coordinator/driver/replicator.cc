@@ -4,55 +4,72 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/fleet/bulk_copy.h"
-#include "cluster/coordinator/fleet/redundancy.h"
+#include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/timing.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
-namespace {
-
-constexpr Duration kRetryPause = 250ms;
-constexpr Duration kRoomPatience = 30s;
-
-}  // namespace
 
 Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, HolderFailed failed) {
   if (goal.wanted == 1) co_return true;
-  co_await Reach(segments, goal.needed);
-  bool enough = true;
-  for (const pb::Segment& segment : segments) {
-    if (!Lacks(segment.blob(), goal.needed)) continue;
-    enough = false;
-    if (!HasPlaceFor(segment.blob())) continue;
-    for (const WorkerId holder : HoldersOf(segment.blob())) failed(segment, holder);
+  const std::set<pb::Segment*> lacking = co_await Reach(segments, goal.needed);
+  for (const pb::Segment* segment : lacking) {
+    if (!HasPlaceFor(segment->blob())) continue;
+    for (const WorkerId holder : HoldersOf(segment->blob())) failed(*segment, holder);
   }
-  co_await (enough ? Reach(segments, goal.wanted) : fleet_.host.Sleep(kRetryPause));
-  co_return enough;
+  if (lacking.empty()) {
+    co_await Reach(segments, goal.wanted);
+  } else {
+    co_await fleet_.host.Sleep(kPauseBeforeRetry);
+  }
+  co_return lacking.empty();
 }
 
-Task<> Replicator::Reach(std::span<pb::Segment> segments, uint32_t copies) {
-  std::vector<pb::Blob> lacking;
-  std::vector<pb::Blob*> places;
+Task<std::set<pb::Segment*>> Replicator::Reach(std::span<pb::Segment> segments, uint32_t copies) {
+  BlobList blobs;
+  std::map<WorkerId, std::vector<pb::Segment*>> by_source;
+  std::set<pb::Segment*> lacking;
   for (pb::Segment& segment : segments) {
     pb::Blob& blob = *segment.mutable_blob();
+    if (blob.holders().empty()) continue;
     for (const WorkerId holder : HoldersOf(copied_[blob.name()])) {
-      const Member& member = *fleet_.roster.Find(holder);
-      if (member.live && !fleet_.roster.SharesMachine(member, HoldersOf(blob))) {
-        blob.add_holders(holder);
-      }
+      if (fleet_.roster.IsLive(holder) && !Lists(blob, holder)) blob.add_holders(holder);
     }
-    if (!Lacks(blob, copies)) continue;
-    lacking.push_back(blob);
-    places.push_back(&blob);
+    blobs.Append(BlobList(blob));
+    by_source[WorkerId(blob.holders(0))].push_back(&segment);
+    lacking.insert(&segment);
   }
-  co_await CopyInBulk(fleet_, lacking, copies);
-  for (size_t index = 0; index < lacking.size(); ++index) {
-    *places[index] = copied_[lacking[index].name()] = lacking[index];
-  }
+  const Survey survey = co_await Survey::Recall(fleet_, std::move(blobs));
+  auto next = by_source.begin();
+  co_await ForEach(fleet_.host, by_source.size(), by_source.size(), [&](size_t) {
+    return SendFromOneWorker(survey, (next++)->second, copies, lacking);
+  });
+  co_return lacking;
 }
 
-bool Replicator::Lacks(const pb::Blob& blob, uint32_t copies) const {
-  return RedundancyOf(fleet_, blob).kept < fleet_.roster.CopiesPossible(copies);
+// Once one cannot be copied, the worker's others are not tried.
+Task<> Replicator::SendFromOneWorker(const Survey& survey, std::span<pb::Segment* const> segments,
+                                     uint32_t copies, std::set<pb::Segment*>& lacking) {
+  (void)co_await Try(ForEach(fleet_.host, segments.size(), kCopiesForEachLink, [&](size_t index) {
+    return Copy(survey, *segments[index], copies, lacking);
+  }));
+}
+
+Task<> Replicator::Copy(const Survey& survey, pb::Segment& segment, uint32_t copies,
+                        std::set<pb::Segment*>& lacking) {
+  pb::Blob& blob = *segment.mutable_blob();
+  Copies found = survey.Of(blob);
+  std::vector<WorkerId> apart = found.good;
+  apart.insert(apart.end(), found.away.begin(), found.away.end());
+  while (apart.size() < fleet_.roster.CopiesPossible(copies)) {
+    const auto worker = co_await copier_.Copy(blob, found.good, apart, Urgency::kCommit);
+    if (!worker) throw Error(ErrorKind::kUnavailable, "{} cannot be copied", blob.name());
+    apart.push_back(*worker);
+    if (!Lists(blob, *worker)) blob.add_holders(*worker);
+    copied_[blob.name()] = blob;
+  }
+  lacking.erase(&segment);
 }
 
 // Throws if the machines that are heard have had no room for long.

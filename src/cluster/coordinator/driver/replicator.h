@@ -4,12 +4,14 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
 #include "cluster/coordinator/driver/shard_cuts.h"
 #include "cluster/coordinator/driver/shuffle.h"
-#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/coordinator/fleet/copier.h"
+#include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/stored.pb.h"
 #include "runtime/base/task.h"
 
@@ -25,11 +27,16 @@ class Replicator {
   Task<bool> Run(std::span<pb::Segment> segments, CopyGoal goal, HolderFailed failed);
 
  private:
-  Task<> Reach(std::span<pb::Segment> segments, uint32_t copies);
-  [[nodiscard]] bool Lacks(const pb::Blob& blob, uint32_t copies) const;
+  // Returns the segments that still have fewer.
+  Task<std::set<pb::Segment*>> Reach(std::span<pb::Segment> segments, uint32_t copies);
+  Task<> SendFromOneWorker(const Survey& survey, std::span<pb::Segment* const> segments,
+                           uint32_t copies, std::set<pb::Segment*>& lacking);
+  Task<> Copy(const Survey& survey, pb::Segment& segment, uint32_t copies,
+              std::set<pb::Segment*>& lacking);
   [[nodiscard]] bool HasPlaceFor(const pb::Blob& blob);
 
   Fleet fleet_;
+  Copier copier_{fleet_};
   std::optional<Instant> full_since_;
   std::map<std::string, pb::Blob> copied_;  // By name.
 };

@@ -5,16 +5,14 @@
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
 
-constexpr WorkerId kNobody(0);
 constexpr Duration kSearchInterval = 1s;
 constexpr uint8_t kMovesCounted = 8;
-
-// While a job streams, its workers hear of new runs in this many steps.
-constexpr uint32_t kListsWhileStreaming = 32;
+constexpr int kSparedForEachWait = 2;
 
 // How long a job waits for a block: if every copy is known to be lost, and if a holder is silent.
 constexpr Duration kLostBlockPatience = 10s;
@@ -32,35 +30,31 @@ void RequireFitsHeap(const pb::RunTask& task, WorkerMemory memory) {
 }  // namespace
 
 RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& slots,
-                       const pb::ExchangeJob& job, const Sizing& sizing)
+                       WaveWindow& waves, const pb::ExchangeJob& job, const Sizing& sizing)
     : fleet_(fleet),
       crew_(&crew),
       attempts_(&attempts),
       slots_(&slots),
+      waves_(&waves),
       job_(&job),
       sizing_(sizing),
       cells_wanted_(PlanOf(job).CellsWanted()),
+      placer_(fleet, crew, slots, sizing, job.has_waves()),
       history_(slots.size()),
-      search_(fleet.host) {
-  for (uint32_t slot = 0; slot < slots.size(); ++slot) {
-    const uint64_t bytes = PartitionBytesFixed(job) + slots.partition_bytes(slot);
-    blocks_fit_scan_ &= 2 * bytes <= sizing.memory.ScanBytes();
-    if (slots.in_place(slot)) continue;
-    crew[slots.home(slot)].partition_bytes += slots.bytes(slot);
-    mean_bytes_ += slots.bytes(slot);
-  }
-  mean_bytes_ /= std::max<size_t>(crew.Eligible().size(), 1);
-}
+      slots_open_(job.has_waves() ? 0 : slots.size()),
+      search_(fleet.host) {}
 
 void RunPlanner::Adopt(const Member& worker, const pb::JobSurvey& survey) {
   const auto adopt = [&](SlotRange range, bool done) {
     const auto next = runs_.lower_bound({.begin = range.end, .end = 0});
     if (next != runs_.begin() && std::prev(next)->first.end > range.begin) return;
+    if (!waves_->Adopt(range)) return;
     runs_[range] = {.worker = worker.id(),
                     .incarnation = worker.heartbeat.incarnation(),
                     .done = done,
                     .placed = fleet_.host.Now()};
-    (*crew_)[worker.id()].partition_bytes += range.size();
+    (*crew_)[worker.id()].given_runs = true;
+    placer_.CountAdopted(worker.id(), range.size());
     if (done) {
       slots_done_ += range.size();
     } else {
@@ -81,28 +75,53 @@ void RunPlanner::Dispatch() {
     lacks_room_ = false;
     RangeSet<SlotRange> covered;
     for (const auto& [range, run] : runs_) covered.Add(range);
-    for (const SlotRange gap : covered.Gaps({.begin = 0, .end = slots_->size()})) Assign(gap);
+    slots_open_ = 0;
+    for (const uint32_t wave : waves_->open()) {
+      for (const SlotRange stripe : StripesOf(*job_, wave)) {
+        slots_open_ += stripe.size();
+        for (const SlotRange gap : covered.Gaps(stripe)) Assign(gap);
+      }
+    }
     SeekUnreachable();
   }
+  // The first wave has the disks to itself, since the links wait for it.
+  const uint32_t at_once =
+      job_->has_waves() && !ever_delivered_ ? 0 : sizing_.partition_tasks_at_once;
   for (const WorkerId worker : std::exchange(to_dispatch_, {})) {
     std::deque<SlotRange>& ranges = queued_[worker];
     // One more than fit, so that the next is ready when memory is.
-    while (!ranges.empty() &&
-           (*crew_)[worker].tasks[pb::TaskId::PARTITION] <= sizing_.partition_tasks_at_once) {
+    while (!ranges.empty() && (*crew_)[worker].tasks[pb::TaskId::PARTITION] <= at_once) {
       pb::RunTask details;
       slots_->Describe(fleet_.roster, ranges.front(), worker, details);
       details.set_run_bytes_to_follow(RunBytesOf(ranges) - RunBytesOf({ranges.front()}));
+      details.set_awaited(!job_->has_waves() && attempts_->Count(pb::TaskId::ORDER) > 0);
+      for (const SlotRange run : std::exchange(used_up_[worker], {}))
+        SetRange(*details.add_runs_used_up(), run);
       RequireFitsHeap(details, sizing_.memory);
       attempts_->Start(PartitionOn(worker, ranges.front()), details);
       ranges.pop_front();
     }
   }
-  const uint32_t step = streams() ? DivideUp(slots_->size(), kListsWhileStreaming) : slots_->size();
-  const bool list_is_old = !published_ || slots_done_ != slots_published_;
-  if (!ever_published_ && !complete() && slots_done_ >= step) {
-    fleet_.host.Log("job_streams", "job {:016x}", job_->id());
+  if (ShouldPublish()) Publish();
+}
+
+// Without waves, order tasks hear only of complete lists. With them, of about one for each wave.
+bool RunPlanner::ShouldPublish() const {
+  if (published_ && slots_unpublished_ == 0) return false;
+  if (complete() || !job_->has_waves()) return complete();
+  return slots_unpublished_ >= slots_->size() / job_->waves().count() ||
+         fleet_.host.Now() - published_at_ >= kStatusWait;
+}
+
+void RunPlanner::FollowWaves() {
+  for (auto next = runs_.begin(); next != runs_.end();) {
+    const auto [range, run] = *next++;
+    if (waves_->IsOpen(WaveOf(job_->waves(), range.begin))) continue;
+    used_up_[run.worker].insert(range);
+    for (uint32_t slot = range.begin; slot < range.end; ++slot) history_[slot].passed = true;
+    Remove(range);
   }
-  if (complete() ? list_is_old : slots_done_ >= slots_published_ + step) Publish();
+  gaps_to_assign_ = true;
 }
 
 // About what the run of these blocks will take. A label is a little longer than a block's note of a
@@ -117,49 +136,6 @@ uint64_t RunPlanner::RunBytesOf(const std::deque<SlotRange>& queued) const {
     for (uint32_t slot = range.begin; slot < range.end; ++slot) bytes += slots_->bytes(slot);
   }
   return RunBytes(bytes);
-}
-
-// The block's home, unless that is late or has more than its share. Then the holder with the least
-// to do, since all order tasks wait for the last run.
-uint64_t RunPlanner::ChooseHolder(uint32_t slot) {
-  if (doubted_.contains(slot)) return kNobody;
-  const WorkerId home = slots_->home(slot);
-  const bool fits_home = (*crew_)[home].partition_bytes < mean_bytes_;
-  WorkerId best = kNobody;
-  const auto cost = [&](WorkerId worker) {
-    return std::tuple(crew_->Rank(worker), worker != home || !fits_home,
-                      (*crew_)[worker].partition_bytes, worker != home);
-  };
-  for (const WorkerId holder : slots_->holders(slot)) {
-    if (crew_->Reachable(holder) && (best == kNobody || cost(holder) < cost(best))) best = holder;
-  }
-  return best;
-}
-
-// The worker that was `chosen` for the slot if it has room for the run. Otherwise another, which
-// reads the block from a holder: that of the slot before, so that runs stay long, or the one with
-// the least to do.
-WorkerId RunPlanner::FindRoom(uint32_t slot, WorkerId chosen, WorkerId previous) {
-  const auto fits = [&](WorkerId worker) {
-    return crew_->room().Has(worker, RunBytes(slots_->bytes(slot)));
-  };
-  if (fits(chosen)) return chosen;
-  if (lacks_room_) return kNobody;
-  if (previous != kNobody && slots_->home(slot) == slots_->home(slot - 1) && fits(previous)) {
-    return previous;
-  }
-  const std::vector<WorkerId> holders = slots_->holders(slot);
-  const auto cost = [&](WorkerId worker) {
-    return std::tuple(crew_->Rank(worker), std::ranges::count(holders, worker) == 0,
-                      (*crew_)[worker].partition_bytes);
-  };
-  WorkerId best = kNobody;
-  for (const Member* other : crew_->Eligible()) {
-    if (fits(other->id()) && (best == kNobody || cost(other->id()) < cost(best)))
-      best = other->id();
-  }
-  lacks_room_ = best == kNobody;
-  return best;
 }
 
 void RunPlanner::Assign(SlotRange gap) {
@@ -177,19 +153,22 @@ void RunPlanner::Assign(SlotRange gap) {
   for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
     WorkerId worker = kNobody;
     if (!slots_->in_place(slot)) {
-      if (std::exchange(history_[slot].counts_for_home, false)) {
-        (*crew_)[slots_->home(slot)].partition_bytes -= slots_->bytes(slot);
-      }
-      worker = WorkerId(ChooseHolder(slot));
+      if (!doubted_.contains(slot))
+        worker = placer_.Choose(slot, range_worker, !history_[slot].passed);
     } else if (!readers.empty()) {
       worker = readers[(next_reader_ + (dealt / stretch)) % readers.size()]->id();
       dealt += slots_->bytes(slot);
     }
+    const uint64_t run_bytes = RunBytes(slots_->bytes(slot));
     if (worker == kNobody) {
       unreachable_.push_back(slot);
-    } else if (worker = FindRoom(slot, worker, range_worker); worker != kNobody) {
-      (*crew_)[worker].partition_bytes += slots_->bytes(slot);
-      crew_->room().Take(worker, RunBytes(slots_->bytes(slot)));
+    } else if (!crew_->room().Has(worker, run_bytes)) {
+      worker = lacks_room_ ? kNobody : placer_.FindRoom(slot, run_bytes, range_worker);
+      lacks_room_ = worker == kNobody;
+    }
+    if (worker != kNobody) {
+      placer_.Give(slot, worker);
+      crew_->room().Take(worker, run_bytes);
     }
     if (worker != range_worker) {
       AddRuns(range, range_worker);
@@ -205,13 +184,12 @@ void RunPlanner::Assign(SlotRange gap) {
 // Cuts a worker's stretch of slots into as few runs as its memory allows.
 void RunPlanner::AddRuns(SlotRange range, WorkerId worker) {
   if (worker == kNobody) return;
+  (*crew_)[worker].given_runs = true;
   to_dispatch_.insert(worker);
-  // Once order tasks hold most of the memory, runs must be made in what they leave.
+  // While order tasks hold most of the memory, runs must be made in what they leave.
   const WorkerMemory memory = sizing_.memory;
   uint64_t bytes_max = sizing_.partition_bytes_max;
-  if (streams()) {
-    bytes_max = std::min(bytes_max, memory.ScanBytes() / 2);
-  } else if (ever_published_) {
+  if (!job_->has_waves() && (ever_published_ || placer_.thin())) {
     bytes_max = std::min(bytes_max, memory.WorkBytes() - LargeTaskBytesMax(memory));
   }
   for (SlotRange run{.end = range.begin}; run.end < range.end;) {
@@ -226,7 +204,9 @@ void RunPlanner::AddRuns(SlotRange range, WorkerId worker) {
     runs_[run] = {.worker = worker,
                   .incarnation = fleet_.roster.Find(worker)->heartbeat.incarnation(),
                   .placed = fleet_.host.Now()};
-    queued_[worker].push_back(run);
+    const bool overdue = job_->has_waves() && history_[run.begin].moves > 0;
+    overdue ? queued_[worker].push_front(run) : queued_[worker].push_back(run);
+    used_up_[worker].erase(run);
   }
 }
 
@@ -263,6 +243,8 @@ void RunPlanner::Ended(const Attempt& attempt) {
   if (!attempt.failure) {
     runs_.at(attempt.slots()).done = true;
     slots_done_ += attempt.slots().size();
+    ever_delivered_ = true;
+    slots_unpublished_ += attempt.slots().size();
     slots_->NoteAppearances(attempt.slots(), attempt.status);
     return;
   }
@@ -281,11 +263,14 @@ bool RunPlanner::IsLost(const Run& run) const {
 // pieces that they have. So a late run just moves. Each time it waits twice as long first, in case
 // it would be late anywhere.
 bool RunPlanner::ShouldMove(SlotRange range, const Run& run) const {
-  if (crew_->LateWith(run.worker) < (run.done ? Late::kPulls : Late::kTasks)) return false;
-  const Duration waited = std::min(crew_->LateFor(run.worker), fleet_.host.Now() - run.placed);
+  Duration waited = fleet_.host.Now() - run.placed;
+  if (run.done || !placer_.Spares(run.worker)) {
+    if (crew_->LateWith(run.worker) < (run.done ? Late::kPulls : Late::kTasks)) return false;
+    waited = std::min(waited, crew_->LateFor(run.worker));
+  }
   if (waited < kLateMargin * ((1 << history_[range.begin].moves) - 1)) return false;
-  const auto better = [&, rank = crew_->Rank(run.worker)](WorkerId other) {
-    return crew_->Reachable(other) && crew_->Rank(other) < rank &&
+  const auto better = [&, rank = placer_.Rank(run.worker)](WorkerId other) {
+    return crew_->Reachable(other) && placer_.Rank(other) < rank &&
            fleet_.roster.disks().HasRoom(other, RunBytes(slots_->bytes(range.begin)),
                                          DiskUse::kWork);
   };
@@ -298,11 +283,46 @@ bool RunPlanner::ShouldMove(SlotRange range, const Run& run) const {
   return false;
 }
 
+// A worker may deliver steadily, and yet set the pace for all. It is spared if it owes a run of one
+// wave while most others have made theirs of a much later one. Half the window is then left to hide
+// the time that others take to make its runs. Says whether there is such a worker.
+bool RunPlanner::SpareOvertaken() {
+  const std::deque<uint32_t>& open = waves_->open();
+  const auto lead = static_cast<ptrdiff_t>(std::max(sizing_.waves_open / 2, 2U));
+  if (std::ssize(open) <= lead) return false;
+  const auto place_of = [&](SlotRange run) {
+    return std::ranges::find(open, WaveOf(job_->waves(), run.begin)) - open.begin();
+  };
+  struct Progress {
+    int64_t surplus = 0;  // Of runs that are made over those that are not.
+    Instant placed = Instant::max();
+  };
+  std::vector<Progress> waves(open.size());
+  for (const auto& [range, run] : runs_) {
+    Progress& wave = waves.at(place_of(range));
+    wave = {wave.surplus + (run.done ? 1 : -1), std::min(wave.placed, run.placed)};
+  }
+  while (!waves.empty() && waves.back().surplus <= 0) waves.pop_back();
+  const Instant now = fleet_.host.Now();
+  bool any = false;
+  for (const auto& [range, run] : runs_) {
+    if (run.done || place_of(range) + lead >= std::ssize(waves) ||
+        run.placed > waves.back().placed ||
+        !fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(run.worker))) {
+      continue;
+    }
+    placer_.Spare(run.worker, now + (kSparedForEachWait * (now - run.placed)));
+    any = true;
+  }
+  return any;
+}
+
 void RunPlanner::Review() {
   std::set<SlotRange> lost;
-  for (const auto& [range, run] : runs_) {
-    if (!crew_->troubled()) break;
-    if (IsLost(run) || ShouldMove(range, run)) lost.insert(range);
+  if (SpareOvertaken() || crew_->troubled()) {
+    for (const auto& [range, run] : runs_) {
+      if (IsLost(run) || ShouldMove(range, run)) lost.insert(range);
+    }
   }
   for (const Attempt* attempt : attempts_->UnderWay()) {
     if (!published_ || attempt->status.sources_version() != attempts_->sources_version()) continue;
@@ -315,22 +335,26 @@ void RunPlanner::Review() {
   if (!unreachable_.empty() || lacks_room_) gaps_to_assign_ = true;
 }
 
-void RunPlanner::Drop(SlotRange range) {
+void RunPlanner::Remove(SlotRange range) {
   const Run run = runs_.extract(range).mapped();
   if (run.done) slots_done_ -= range.size();
-  for (uint32_t slot = range.begin; slot < range.end; ++slot) {
-    history_[slot].moves = std::min<uint8_t>(history_[slot].moves + 1, kMovesCounted);
-  }
-  slots_published_ = std::min(slots_published_, slots_done_);
   std::erase(queued_[run.worker], range);
   to_dispatch_.insert(run.worker);
   attempts_->Cancel(PartitionOn(run.worker, range));
+}
+
+void RunPlanner::Drop(SlotRange range) {
+  Remove(range);
+  for (uint32_t slot = range.begin; slot < range.end; ++slot) {
+    history_[slot].moves = std::min<uint8_t>(history_[slot].moves + 1, kMovesCounted);
+  }
   gaps_to_assign_ = true;
   published_ = false;
 }
 
 void RunPlanner::Publish() {
   pb::RunSources sources;
+  if (!waves_->open().empty()) sources.set_first_wave(waves_->open().front());
   std::map<WorkerId, pb::RunSources::Source*> by_worker;
   for (const auto& [range, run] : runs_) {
     if (!run.done) continue;
@@ -345,7 +369,8 @@ void RunPlanner::Publish() {
   attempts_->Publish(std::move(sources));
   if (ever_published_ && !published_) fleet_.host.Log("runs_replaced", "job {:016x}", job_->id());
   published_ = ever_published_ = true;
-  slots_published_ = slots_done_;
+  slots_unpublished_ = 0;
+  published_at_ = fleet_.host.Now();
   if (unreachable_.empty()) unreachable_since_.reset();
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/protocol/waves.h"
+
 namespace eshuf {
 namespace {
 
@@ -16,16 +18,24 @@ auto FirstFrom(auto& by_range, uint32_t cell) {
 
 }  // namespace
 
-SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const Sizing& sizing,
-                               SegmentGoal goal, const std::vector<WorkerSurvey>& surveys,
-                               double cell_bytes)
+SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const WaveWindow& waves,
+                               const Sizing& sizing, const pb::ExchangeJob& job, SegmentGoal goal,
+                               const std::vector<WorkerSurvey>& surveys, double cell_bytes)
     : fleet_(fleet),
       crew_(&crew),
       attempts_(&attempts),
+      waves_(&waves),
+      job_(&job),
       sizing_(sizing),
       goal_(std::move(goal)),
       cell_bytes_(cell_bytes),
       fewest_workers_(crew.Eligible().size()) {
+  bid_.team = job.team();
+  bid_.priority = fleet.host.priority();
+  bid_.tasks_at_once = sizing.order_tasks_at_once;
+  bid_.task_bytes = static_cast<uint64_t>(cell_bytes * goal_.ranges.front().size());
+  bid_.offer = std::bind_front(&SegmentPlanner::TakeOffer, this);
+  fleet.scheduler.Add(bid_);
   RangeSet<CellRange> covered;
   for (const auto& [worker, found] : surveys) {
     for (const pb::Segment& segment : found.segments()) {
@@ -34,8 +44,9 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, cons
   }
   for (const auto& [worker, found] : surveys) {
     for (const pb::TaskId& task : found.running()) {
-      if (task.kind() == kOrder && covered.Add(CellsOf(task))) {
-        attempts_->Start(OrderOn(worker->id(), CellsOf(task)));
+      if (task.kind() == kOrder && found.in_waves() == job.has_waves() &&
+          covered.Add(CellsOf(task))) {
+        Start(OrderOn(worker->id(), CellsOf(task)));
       }
     }
   }
@@ -59,13 +70,13 @@ bool SegmentPlanner::IsMade(CellRange range) const {
   return true;
 }
 
+std::vector<CellRange> SegmentPlanner::SmallestPartsOf(CellRange range) const {
+  const uint32_t cells = job_->cells();
+  return CutEvenly(range, cells, job_->has_waves() ? job_->waves().segments() : cells);
+}
+
 std::vector<CellRange> SegmentPlanner::PartsOf(CellRange range) const {
-  if (!goal_.may_split) return {range};
-  std::vector<CellRange> cells;
-  for (uint32_t cell = range.begin; cell < range.end; ++cell) {
-    cells.push_back({.begin = cell, .end = cell + 1});
-  }
-  return cells;
+  return cuts_ ? SmallestPartsOf(range) : std::vector{range};
 }
 
 // It takes the place of the segments that it overlaps.
@@ -90,21 +101,22 @@ void SegmentPlanner::Drop(CellRange range) {
 }
 
 void SegmentPlanner::Ended(Attempt& attempt) {
-  freed_.insert(attempt.worker);
   if (attempt.failure) {
     in_doubt_.insert(attempt.cells());
   } else {
-    Accept(std::move(*attempt.status.mutable_segment()), attempt.worker);
+    for (pb::Segment& segment : *attempt.status.mutable_segments())
+      Accept(std::move(segment), attempt.worker);
   }
   if (waiting_.empty() || attempt.failure) PlanSecondAttempts();
 }
 
 void SegmentPlanner::Review() {
   any_may_be_free_ = true;
+  if (in_doubt_.empty()) cuts_ = job_->has_waves() || (goal_.may_split && !crew_->crowded());
   if (crew_->troubled()) {
     SplitWaitingShare();
     for (const Attempt* attempt : attempts_->UnderWay()) {
-      if (attempt->kind == kOrder && !IsOnTime(attempt->worker)) in_doubt_.insert(attempt->cells());
+      if (attempt->kind == kOrder && !IsOnTime(*attempt)) in_doubt_.insert(attempt->cells());
     }
     for (const auto& [range, made] : made_) {
       if (!Holds(made.holder)) in_doubt_.insert(range);
@@ -113,9 +125,10 @@ void SegmentPlanner::Review() {
   PlanSecondAttempts();
 }
 
-bool SegmentPlanner::IsOnTime(WorkerId worker) const {
-  return crew_->Reachable(worker) &&
-         (crew_->LateWith(worker) == Late::kNothing || crew_->IsEligible(worker));
+bool SegmentPlanner::IsOnTime(const Attempt& attempt) const {
+  const WorkerId worker = attempt.worker;
+  return crew_->Reachable(worker) && (crew_->LateWith(worker) == Late::kNothing ||
+                                      crew_->IsEligible(worker) || waves_->KeepsUp(attempt));
 }
 
 void SegmentPlanner::PlanSecondAttempts() {
@@ -125,7 +138,7 @@ void SegmentPlanner::PlanSecondAttempts() {
     std::erase_if(rivals, [&](const AttemptId& rival) {
       const bool beaten = IsMade(rival.cells());
       if (beaten) attempts_->Cancel(rival);
-      return beaten || !IsOnTime(rival.worker);
+      return beaten || !IsOnTime(attempts_->Get(rival));
     });
     for (const CellRange part : PartsOf(range)) {
       const auto covers = [&](const AttemptId& rival) {
@@ -143,7 +156,7 @@ void SegmentPlanner::PlanSecondAttempts() {
 // round of their own, so that share is cut into cells.
 void SegmentPlanner::SplitWaitingShare() {
   const size_t workers = crew_->Eligible().size();
-  if (workers >= fewest_workers_ || workers == 0) return;
+  if (!cuts_ || workers >= fewest_workers_ || workers == 0) return;
   const size_t before = std::exchange(fewest_workers_, workers);
   size_t left = std::min(DivideUp(waiting_.size() * (before - workers), before), workers);
   for (; left > 0; --left) {
@@ -155,7 +168,7 @@ void SegmentPlanner::SplitWaitingShare() {
 void SegmentPlanner::RecallAll() {
   for (const AttemptId attempt : attempts_->Within(kOrder, {.begin = 0, .end = UINT32_MAX})) {
     attempts_->Cancel(attempt);
-    if (attempt.cells().size() > 1 && !in_doubt_.contains(attempt.cells())) {
+    if (SmallestPartsOf(attempt.cells()).size() > 1 && !in_doubt_.contains(attempt.cells())) {
       waiting_.push_front(attempt.cells());
     } else {
       in_doubt_.insert(attempt.cells());
@@ -163,46 +176,63 @@ void SegmentPlanner::RecallAll() {
   }
 }
 
-void SegmentPlanner::Dispatch(bool runs_complete) {
-  std::vector<const Member*> workers;
-  for (const WorkerId id : std::exchange(freed_, {})) {
-    if (crew_->IsEligible(id)) workers.push_back(fleet_.roster.Find(id));
+void SegmentPlanner::Dispatch(bool may_pull) {
+  const bool look_at_all = may_pull && std::exchange(any_may_be_free_, false);
+  if (look_at_all) GiveAtOnce(second_attempts_);
+  if (job_->has_waves()) {
+    if (look_at_all) GiveAtOnce(waiting_);
+    fleet_.scheduler.Fill();
+    return;
   }
-  const bool look_at_all = std::exchange(any_may_be_free_, false);
-  if (look_at_all) workers = crew_->Eligible();
-  // A task beyond those that fit waits on the worker, ready to go, unless the end is so near that
-  // it had better go to whoever is first.
-  const uint32_t fit = sizing_.order_tasks_at_once;
-  Give(waiting_, workers, fit, 0);
-  Give(waiting_, workers, fit + 1, crew_->Eligible().size());
-  if (!look_at_all || !runs_complete || second_attempts_.empty()) return;
+  bid_.tasks_waiting = may_pull ? waiting_.size() : 0;
+  bid_.workers = crew_->Eligible().size();
+  const bool needs_seats = look_at_all && !waiting_.empty();
+  fleet_.scheduler.Fill(needs_seats ? crew_->Eligible() : std::span<const Member* const>());
+}
 
-  // A cell fits beside whole tasks, and must not wait for them, or it would end last.
+bool SegmentPlanner::TakeOffer(const Member& worker) {
+  const bool taken = crew_->IsSeated(worker.id()) && Give(waiting_, worker);
+  bid_.tasks_waiting = waiting_.size();
+  return taken;
+}
+
+// They wait for no seat, or they would end last. Workers with the fewest of the job's tasks go
+// first.
+void SegmentPlanner::GiveAtOnce(std::deque<CellRange>& ranges) {
+  if (ranges.empty()) return;
+  std::vector<const Member*> workers = crew_->Eligible();
   const auto has_late_neighbour = [this](const Member* one) {
     return crew_->HasLateNeighbour(*one);
   };
   if (!std::ranges::all_of(workers, has_late_neighbour)) std::erase_if(workers, has_late_neighbour);
-  Give(second_attempts_, workers, fit + 2, 0);
-}
-
-// Everyone gets one task before anyone gets two.
-void SegmentPlanner::Give(std::deque<CellRange>& ranges, const std::vector<const Member*>& workers,
-                          uint32_t tasks_max, size_t ranges_kept) {
-  for (uint32_t tasks = 0; tasks < tasks_max; ++tasks) {
-    for (const Member* worker : workers) {
-      if (ranges.size() <= ranges_kept) return;
-      const AttemptId attempt = OrderOn(worker->id(), ranges.front());
-      const auto bytes = static_cast<uint64_t>(cell_bytes_ * attempt.cells().size());
-      if ((*crew_)[attempt.worker].tasks[kOrder] != tasks || attempts_->Has(attempt) ||
-          !crew_->room().Has(attempt.worker, bytes)) {
-        continue;
-      }
-      crew_->room().Take(attempt.worker, bytes);
-      attempts_->Start(attempt);
-      cells_begun_ += attempt.cells().size();
-      ranges.pop_front();
+  std::multimap<uint32_t, const Member*> by_load;
+  for (const Member* worker : workers) {
+    by_load.emplace(fleet_.scheduler.LoadOf(worker->id(), bid_.priority), worker);
+  }
+  const uint32_t tasks_max = job_->has_waves() ? UINT32_MAX : sizing_.order_tasks_at_once + 1;
+  for (uint32_t tasks = 0, most = 0; tasks <= std::min(most, tasks_max); ++tasks) {
+    for (const auto& [load, worker] : by_load) {
+      const uint32_t& has = (*crew_)[worker->id()].tasks[kOrder];
+      if (has == tasks) Give(ranges, *worker);
+      most = std::max(most, has);
     }
   }
+}
+
+bool SegmentPlanner::Give(std::deque<CellRange>& ranges, const Member& worker) {
+  if (ranges.empty()) return false;
+  const AttemptId attempt = OrderOn(worker.id(), ranges.front());
+  const auto bytes = static_cast<uint64_t>(cell_bytes_ * attempt.cells().size());
+  if (attempts_->Has(attempt) || !crew_->room().Has(attempt.worker, bytes)) return false;
+  crew_->room().Take(attempt.worker, bytes);
+  Start(attempt);
+  cells_begun_ += attempt.cells().size();
+  ranges.pop_front();
+  return true;
+}
+
+void SegmentPlanner::Start(AttemptId attempt) {
+  attempts_->Start(attempt, {}, fleet_.scheduler.Take(bid_, attempt.worker));
 }
 
 double SegmentPlanner::fraction() const {

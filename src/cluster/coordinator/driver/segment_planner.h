@@ -1,8 +1,12 @@
 // Sees to it that every wanted cell is in exactly one segment, on a worker that answers.
 //
-// Each range is given out once. If its worker is late, or fails, the range is in doubt: its cells
-// get second attempts, one cell each, on the workers that have least to do. Whichever result
-// comes first is kept, and the other attempts are cancelled.
+// Each range is given out once, when the scheduler offers a seat. If its worker is late, or fails,
+// the range is in doubt, and gets a second attempt on a worker that has little to do. A job that is
+// alone shares that among idle workers, one cell each. Whichever result comes first is kept, and
+// the other attempts are cancelled.
+//
+// The tasks of a job in waves all pull together, so all are given out at once. Each makes several
+// segments, and a second attempt makes one.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +20,7 @@
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/sizing.h"
+#include "cluster/coordinator/driver/wave_window.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -36,11 +41,11 @@ struct WorkerSurvey {
 class SegmentPlanner {
  public:
   // Keeps the segments, and the tasks under way, that the surveys show.
-  SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const Sizing& sizing,
-                 SegmentGoal goal, const std::vector<WorkerSurvey>& surveys, double cell_bytes);
+  SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const WaveWindow& waves,
+                 const Sizing& sizing, const pb::ExchangeJob& job, SegmentGoal goal,
+                 const std::vector<WorkerSurvey>& surveys, double cell_bytes);
 
-  // Second attempts wait for all runs, since no first attempt can end before them.
-  void Dispatch(bool runs_complete);
+  void Dispatch(bool may_pull);
   void Ended(Attempt& attempt);
 
   // Finds the ranges that are in doubt.
@@ -53,6 +58,7 @@ class SegmentPlanner {
   void Drop(CellRange range);
 
   [[nodiscard]] bool complete() const { return cells_made_ == cells_wanted_ && in_doubt_.empty(); }
+  [[nodiscard]] bool waiting() const { return !waiting_.empty(); }  // For a seat.
   [[nodiscard]] double fraction() const;
 
   // How many attempts there have been for each cell.
@@ -69,18 +75,23 @@ class SegmentPlanner {
   };
 
   [[nodiscard]] bool Holds(WorkerId worker) const;
-  [[nodiscard]] bool IsOnTime(WorkerId worker) const;
+  [[nodiscard]] bool IsOnTime(const Attempt& attempt) const;
   [[nodiscard]] bool IsMade(CellRange range) const;
+  [[nodiscard]] std::vector<CellRange> SmallestPartsOf(CellRange range) const;
   [[nodiscard]] std::vector<CellRange> PartsOf(CellRange range) const;
   void Accept(pb::Segment segment, WorkerId holder);
   void PlanSecondAttempts();
   void SplitWaitingShare();
-  void Give(std::deque<CellRange>& ranges, const std::vector<const Member*>& workers,
-            uint32_t tasks_max, size_t ranges_kept);
+  void Start(AttemptId attempt);
+  bool Give(std::deque<CellRange>& ranges, const Member& worker);
+  bool TakeOffer(const Member& worker);
+  void GiveAtOnce(std::deque<CellRange>& ranges);
 
   Fleet fleet_;
   Crew* crew_;
   Attempts* attempts_;
+  const WaveWindow* waves_;
+  const pb::ExchangeJob* job_;
   Sizing sizing_;
   SegmentGoal goal_;
   double cell_bytes_;  // What a cell takes on disk, about.
@@ -94,9 +105,10 @@ class SegmentPlanner {
   std::set<CellRange> in_doubt_;
   std::deque<CellRange> second_attempts_;  // That those need now.
 
-  // These let one task's end be handled without a look at every worker.
-  bool any_may_be_free_ = true;
-  std::set<WorkerId> freed_;
+  bool cuts_ = false;  // Whether second attempts take the least that they can.
+
+  bool any_may_be_free_ = true;  // If not, a task's end needs no look at every worker.
+  Scheduler::Bid bid_;
 };
 
 }  // namespace eshuf

@@ -1,6 +1,8 @@
 #include "cluster/coordinator/driver/sizing.h"
 
 #include <algorithm>
+#include <map>
+#include <string_view>
 #include <vector>
 
 #include "cluster/coordinator/driver/shuffle.h"
@@ -13,9 +15,6 @@ namespace {
 // A pull of this size costs little more than its bytes.
 constexpr uint64_t kPieceBytesWanted = 128 * kKiB;
 
-// Below this, the pull itself costs more than its bytes.
-constexpr uint64_t kPieceBytesMin = 32 * kKiB;
-
 // With fewer, a link stands idle between its tasks, and the last ones end long after the rest.
 constexpr uint64_t kTasksForEachLink = 12;
 
@@ -26,8 +25,12 @@ constexpr uint64_t kPartitionBytesAmple = 256 * kMiB;
 // With fewer partition tasks at once, the disk stands idle while they sort.
 constexpr uint64_t kScansAtOnceMin = 3;
 
-// Each takes a connection and about 4 kB of its coordinator's memory.
-constexpr uint64_t kStreamingTasksMax = 20'000;
+// With fewer tasks at once, a host's link, cores and disk take turns in standing idle.
+constexpr uint32_t kSeatedMin = 4;
+
+constexpr uint64_t kWorkBytesForEachSmallByte = 64;
+constexpr uint64_t kWorkersForSmallJobMax = 800;  // A job with more blocks has pulls under 12 kB.
+constexpr uint64_t kAlwaysSmallBytes = 4 * kMiB;
 
 // A lost task is shared out cell by cell.
 constexpr uint64_t kCellsPerTask = 8;
@@ -43,7 +46,8 @@ uint64_t OrderBytes(uint64_t records, uint64_t bytes) {
 
 // A job, and the least that its workers offer.
 struct Setting {
-  uint64_t workers = 0;
+  uint64_t workers = 0;  // Those that get tasks.
+  uint64_t holders = 0;  // All that are usable.
   WorkerMemory memory{UINT64_MAX};
   uint64_t cores = UINT64_MAX;
   uint64_t link_users = 1;
@@ -53,7 +57,7 @@ struct Setting {
 
   [[nodiscard]] uint64_t room() const { return LargeTaskBytesMax(memory); }
   [[nodiscard]] uint64_t share() const { return DivideUp(order_bytes, workers); }
-  [[nodiscard]] bool small() const { return share() <= room() / 32; }
+  [[nodiscard]] bool small() const { return IsSmallJob(input_bytes, holders, memory.WorkBytes()); }
 
   // Other workers and other jobs fill a link too.
   [[nodiscard]] uint64_t TasksForLink() const {
@@ -79,16 +83,14 @@ uint64_t OrderTaskBytesMax(const Setting& job) {
   return std::min(fits, std::max(2 * OrderTaskBytesWanted(job), kTaskBytesAmple));
 }
 
-// Every order task pulls from every source, so a job of middling size does not use all workers.
-// Its tasks still fit beside large ones. But if other jobs keep the workers busy, only a small
-// job's do: the rest are made as cheap as leaves room for two of those.
+// Every order task pulls from every source, so a job of middling size does not use all workers. If
+// other jobs do, its tasks are as cheap as they can be. A small job's must fit beside large ones.
 uint64_t OrderTaskBytesMin(const Setting& job) {
   const uint64_t sources = std::min(job.workers, job.input_bytes / job.memory.BlockBytes());
   const uint64_t beside_large = (job.memory.WorkBytes() - job.room() - OrderBytesFixed()) / 8 * 7;
-  const uint64_t cheap =
-      job.crowded && !job.small()
-          ? std::min(OrderTaskBytesWanted(job), OrderTaskBytesMax(job) / 8 * 7)
-          : std::min({OrderTaskBytesMax(job), sources * kPieceBytesMin, beside_large});
+  const uint64_t piece = job.crowded && !job.small() ? kPieceBytesWanted : kPieceBytesMin;
+  const uint64_t cheap = std::min(
+      {OrderTaskBytesMax(job) / 16 * 15, sources * piece, job.small() ? beside_large : UINT64_MAX});
   return std::max(cheap, std::min(kTaskBytesMin, job.room() / 32));
 }
 
@@ -111,36 +113,47 @@ void SizePartitions(const Setting& job, Sizing& sizing) {
   sizing.partition_tasks_at_once = static_cast<uint32_t>(at_once);
   sizing.partition_bytes_max = std::min({(room / at_once) - 64, kPartitionBytesAmple,
                                          std::max(job.share() / at_once, kTaskBytesAmple / 2)});
+  if (job.small() && !own_pool) {
+    sizing.partition_bytes_max =
+        std::min(sizing.partition_bytes_max, job.memory.WorkBytes() - job.room());
+  }
 }
 
 }  // namespace
 
+bool IsSmallJob(uint64_t bytes, uint64_t workers, uint64_t work_bytes_each) {
+  const uint64_t work_bytes = std::min(workers, kWorkersForSmallJobMax) * work_bytes_each;
+  return bytes <= std::max(kAlwaysSmallBytes, work_bytes / kWorkBytesForEachSmallByte);
+}
+
+std::vector<const Member*> KeepSeated(std::vector<const Member*> workers) {
+  std::map<std::string_view, uint64_t> on_host;
+  std::erase_if(workers, [&](const Member* worker) {
+    const uint32_t cores = worker->heartbeat.host_cores();
+    return cores != 0 && ++on_host[worker->host()] > std::max(cores, kSeatedMin);
+  });
+  return workers;
+}
+
 Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crowded) {
   Setting job{.input_bytes = bytes, .order_bytes = OrderBytes(records, bytes), .crowded = crowded};
   for (const Member* worker : roster.Usable()) {
-    ++job.workers;
+    ++job.holders;
     job.memory.total_bytes = std::min(job.memory.total_bytes, worker->heartbeat.memory_bytes());
     job.cores = std::min<uint64_t>(job.cores, std::max(worker->heartbeat.cores(), 1U));
     job.link_users = std::max<uint64_t>(job.link_users, worker->heartbeat.link_users());
   }
-  if (job.workers == 0) throw Error(ErrorKind::kUnavailable, "no worker is live");
+  if (job.holders == 0) throw Error(ErrorKind::kUnavailable, "no worker is live");
+  job.workers = KeepSeated(roster.Usable()).size();
 
   Sizing sizing{.memory = job.memory,
+                .cores = job.cores,
+                .workers = job.workers,
+                .order_tasks_at_once = static_cast<uint32_t>(OrderTasksAtOnce(job)),
                 .order_tasks = OrderTasks(job),
                 .share_bytes = job.share(),
-                .small = job.small()};
+                .crowded = crowded};
   SizePartitions(job, sizing);
-  // While other jobs keep the links busy, waiting order tasks would only keep memory from them.
-  sizing.streams =
-      !crowded && job.memory.ScanBytes() > 0 && job.share() > job.memory.ScanBytes() / 8;
-  // A job that streams begins as many as fit, since each pulls only a little at a time. A third of
-  // them is enough to keep the links ahead of the disks, and the rest go to whoever is quickest.
-  const uint64_t task_bytes =
-      DivideUp(job.order_bytes, std::max<uint64_t>(sizing.order_tasks, 1)) / 32 * 33;
-  const uint64_t fit = sizing.streams ? job.room() / (task_bytes + OrderBytesFixed()) : 0;
-  const uint64_t begun = std::min(fit, std::min(kStreamingTasksMax / job.workers,
-                                                DivideUp(sizing.order_tasks, 3 * job.workers)));
-  sizing.order_tasks_at_once = static_cast<uint32_t>(std::max(OrderTasksAtOnce(job), begun));
   return sizing;
 }
 

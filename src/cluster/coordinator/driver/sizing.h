@@ -3,23 +3,41 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "cluster/coordinator/fleet/roster.h"
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {
 
+// Below this, a pull itself costs more than its bytes.
+inline constexpr uint64_t kPieceBytesMin = 32 * kKiB;
+
 struct Sizing {
-  WorkerMemory memory;  // Of the smallest worker.
+  WorkerMemory memory;  // Of the smallest worker. So are the cores.
+  uint64_t cores;
+  uint64_t workers;  // That get tasks.
 
   uint64_t partition_bytes_max;
   uint32_t partition_tasks_at_once;  // On one worker. So is the next.
   uint32_t order_tasks_at_once;
   uint64_t order_tasks;
   uint64_t share_bytes;  // Of the job, for one worker.
-  bool streams;  // Order tasks may begin before the runs are made, and pull each as it appears.
-  bool small;    // Its tasks fit beside those of large jobs, whatever else runs.
+  bool crowded;  // Other jobs keep the workers busy, so it is to be cheap rather than quick.
+
+  // Only for a job in waves.
+  uint32_t waves_open;
+  uint32_t lanes;
 };
+
+// A small job's tasks fit beside those of large jobs, whatever else runs. Each is so small, and
+// pulls from so many sources, that a larger job would pay dearly for the same.
+bool IsSmallJob(uint64_t bytes, uint64_t workers, uint64_t work_bytes_each);
+
+// Of a host that has more workers than cores, only one for each core, and the rest just hold data.
+// More tasks at once would only wait for the cores, and each worker that has a task costs every
+// other one a connection, and a pull for each of its tasks.
+std::vector<const Member*> KeepSeated(std::vector<const Member*> workers);
 
 // Throws kUnavailable if no worker is usable.
 Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crowded);

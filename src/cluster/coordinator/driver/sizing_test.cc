@@ -42,7 +42,7 @@ INSTANTIATE_TEST_SUITE_P(, Sizes,
                                           testing::Values(kWorkerMemoryMin, 64'000'000, 8 * kGiB),
                                           testing::Values(1, 8), testing::Values(8, 100, 4096)));
 
-TEST(Sizing, InACrowdOnlySmallJobsHaveSmallTasks) {
+TEST(Sizing, OnlySmallJobsHaveSmallTasks) {
   constexpr WorkerMemory kMemory{64'000'000};
   TestFleet cluster;
   for (uint64_t id = 1; id <= 800; ++id) cluster.AddWorker(WorkerId(id), kMemory.total_bytes);
@@ -53,9 +53,18 @@ TEST(Sizing, InACrowdOnlySmallJobsHaveSmallTasks) {
     job.set_cells(SizeJob(cluster.roster, job.records(), bytes, crowded).order_tasks);
     return IsSmallTask(kMemory, OrderBytesWanted(job, 1));
   };
-  EXPECT_TRUE(has_small_tasks(500'000'000, true));
-  EXPECT_TRUE(has_small_tasks(1'000'000'000, false));
-  EXPECT_FALSE(has_small_tasks(1'000'000'000, true));
+  for (const bool crowded : {false, true}) {
+    EXPECT_TRUE(has_small_tasks(350'000'000, crowded));
+    EXPECT_FALSE(has_small_tasks(500'000'000, crowded));
+  }
+}
+
+TEST(Sizing, PullsGrowWithAJobsBytes) {
+  TestFleet cluster;
+  for (uint64_t id = 1; id <= 800; ++id) cluster.AddWorker(WorkerId(id), 64'000'000, 1, 8);
+  for (uint64_t bytes = 500'000'000; bytes < 100'000'000'000; bytes *= 3) {
+    EXPECT_LT(SizeJob(cluster.roster, bytes / 300, bytes, true).order_tasks, bytes / 15'000'000);
+  }
 }
 
 TEST(Sizing, AWorkerAloneOnItsLinkGetsMoreAndSmallerTasks) {
@@ -68,21 +77,6 @@ TEST(Sizing, AWorkerAloneOnItsLinkGetsMoreAndSmallerTasks) {
   EXPECT_EQ(tasks_each(1, false), 12);
   EXPECT_EQ(tasks_each(8, false), 3);
   EXPECT_EQ(tasks_each(1, true), 3);
-}
-
-TEST(Sizing, OnlyALongJobOnLargeIdleWorkersStreams) {
-  const auto size = [](uint64_t memory_bytes, uint64_t share_bytes, bool crowded) {
-    TestFleet cluster;
-    for (uint64_t id = 1; id <= 16; ++id) cluster.AddWorker(WorkerId(id), memory_bytes, 4);
-    return SizeJob(cluster.roster, 16 * share_bytes / 300, 16 * share_bytes, crowded);
-  };
-  const Sizing streaming = size(2'560'000'000, 2'400'000'000, false);
-  EXPECT_TRUE(streaming.streams);
-  EXPECT_LE(streaming.partition_tasks_at_once * streaming.partition_bytes_max,
-            streaming.memory.ScanBytes());
-  EXPECT_FALSE(size(2'560'000'000, 2'400'000'000, true).streams);
-  EXPECT_FALSE(size(2'560'000'000, 10'000'000, false).streams);
-  EXPECT_FALSE(size(64'000'000, 2'400'000'000, false).streams);
 }
 
 TEST(Sizing, FollowsTheSmallestWorkerAndNeedsOne) {

@@ -17,28 +17,32 @@ inline constexpr Duration kRestartMax = 60s;
 // After this long a worker is no longer expected back, and its machine no longer counts.
 inline constexpr Duration kAbsenceMax = 10min;
 
-// An epoch is rebuilt once its document has been unreadable for this long.
-inline constexpr Duration kDocumentGrace = 15s;
+// A document is given up once its holders have been silent for this long. Another in its place may
+// cut the epoch differently, which fails the reads that are under way.
+inline constexpr Duration kDocumentGrace = 75s;
 
 // One coordinator heals at a time. Its claim ends this long after it last renewed it, and the
 // others try to take it over this often.
 inline constexpr Duration kClaimLife = 6s;
 inline constexpr Duration kClaimPause = 3s;
 
-// A job fails once a document has been out of reach for the first of these. If no listed holder
-// has it, the job waits the second for the healer to find it.
+// A job fails once a document has been out of reach for the first of these, or once all workers
+// have said for the second that they have none.
 inline constexpr Duration kJobDocumentPatience = 120s;
 inline constexpr Duration kJobSearchPatience = 30s;
+
+// A job that gets nowhere for want of disk space gives way after this long at the latest.
+inline constexpr Duration kRoomPatience = 20s;
+
+// A worker has so long for each step of saying what it holds, unless a job waits for the answer.
+inline constexpr Duration kSurveyStepPatience = 5s;
 
 // A worker is missed, then replaced as a holder, and only then forgotten.
 static_assert(kDeadAfter < kHealingGrace && kHealingGrace <= kHealingGraceBesideJobs);
 static_assert(kHealingGraceBesideJobs < kAbsenceMax && kRestartMax < kAbsenceMax);
 
-// A document is not given up sooner than any other blob.
-static_assert(kDocumentGrace >= kHealingGrace);
-
-// A job outwaits a worker's restart, and a new healer's first grace.
-static_assert(kJobDocumentPatience > kRestartMax);
-static_assert(kJobSearchPatience > kClaimLife + kClaimPause + kHealingGrace);
+// A document outwaits a restart, and a job outwaits that and a new coordinator's first grace.
+static_assert(kRestartMax < kDocumentGrace && kDocumentGrace < kJobDocumentPatience);
+static_assert(kJobSearchPatience > kHealingGrace);
 
 }  // namespace eshuf

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/protocol/limits.h"
+#include "runtime/io/address.h"
 
 namespace eshuf {
 
@@ -11,8 +12,8 @@ uint64_t Disks::Account::Room() const {
 }
 
 void Disks::Hear(const pb::Heartbeat& heartbeat) {
-  const std::string& address = heartbeat.peer().address();
-  Account& account = accounts_[{address.substr(0, address.rfind(':')), heartbeat.disk_device()}];
+  const std::string host(HostOf(heartbeat.peer().address()));
+  Account& account = accounts_[{host, heartbeat.disk_device()}];
   Tenant& tenant = tenants_[WorkerId(heartbeat.peer().id())];
   if (tenant.account != nullptr) tenant.account->recycled_bytes -= tenant.recycled_bytes;
   tenant = {.account = &account, .recycled_bytes = heartbeat.disk_recycled_bytes()};
@@ -20,8 +21,9 @@ void Disks::Hear(const pb::Heartbeat& heartbeat) {
 
   const uint64_t total = heartbeat.disk_total_bytes();
   const uint64_t free = std::min(heartbeat.disk_free_bytes() + account.recycled_bytes, total);
+  const auto kept = static_cast<uint64_t>(heartbeat.disk_share_kept() * static_cast<double>(total));
   account.disk = {.total_bytes = total,
-                  .free_bytes = free,
+                  .free_bytes = free - std::min(free, kept),
                   .reserve_bytes = WorkerMemory{heartbeat.memory_bytes()}.DiskReserveBytes(total)};
   account.room_by_latest = static_cast<int64_t>(std::min<uint64_t>(free, INT64_MAX));
   account.room_in_this_interval = std::min(account.room_in_this_interval, account.room_by_latest);

@@ -25,7 +25,9 @@ class Disks {
  public:
   struct Disk {
     uint64_t total_bytes = 0;
-    uint64_t free_bytes = 0;  // As last heard, with the files that workers keep only for reuse.
+    // As last heard, with the files that workers keep only for reuse, and without the share that is
+    // kept for rebuilds.
+    uint64_t free_bytes = 0;
     uint64_t reserve_bytes = 0;
   };
 
@@ -42,7 +44,6 @@ class Disks {
 
   // The same object for workers that share a disk.
   [[nodiscard]] const Disk& Of(WorkerId worker) const { return AccountOf(worker).disk; }
-  [[nodiscard]] bool SameDisk(WorkerId one, WorkerId other) const { return &Of(one) == &Of(other); }
 
   // The share of the disk that is in use or charged, from 0 to 1.
   [[nodiscard]] double Fullness(WorkerId worker) const;

@@ -16,22 +16,11 @@ namespace {
 
 constexpr std::string_view kDocumentPrefix = "d-";
 
-// When so many workers have failed to fetch a blob, the fault is likely with its holders.
-constexpr size_t kFailedFetchesMax = 4;
-
-using Sender = std::function<Task<>(const pb::Peer&)>;
-
-// Places copies of one blob, all at once. A worker that fails or dawdles gets a rival.
+// Sends a document to several workers at once. One that fails or dawdles gets a rival.
 class Placement {
  public:
-  // The first `vital` copies may use the disks' reserve.
-  Placement(Fleet fleet, pb::Blob& blob, uint32_t vital, size_t failures_max, Sender send)
-      : fleet_(fleet),
-        blob_(&blob),
-        vital_(vital),
-        failures_max_(failures_max),
-        send_(std::move(send)),
-        sends_(fleet.host) {}
+  Placement(Fleet fleet, pb::Blob& blob, std::string_view bytes)
+      : fleet_(fleet), blob_(&blob), bytes_(bytes), sends_(fleet.host) {}
 
   Task<> Reach(uint32_t copies) {
     if (fleet_.roster.CopiesPossible(copies) < copies) co_await fleet_.roster.Settled();
@@ -53,12 +42,9 @@ class Placement {
 
  private:
   bool SendToNext() {
-    if (failures_ >= failures_max_) return false;
     std::vector<WorkerId> taken(blob_->holders().begin(), blob_->holders().end());
     taken.insert(taken.end(), sending_.begin(), sending_.end());
-    const DiskUse use =
-        std::cmp_less(blob_->holders_size(), vital_) ? DiskUse::kWork : DiskUse::kStore;
-    const Member* const member = fleet_.roster.Place(blob_->size(), use, taken, tried_);
+    const Member* const member = fleet_.roster.Place(blob_->size(), taken, tried_);
     if (member == nullptr) return false;
     tried_.insert(member->id());
     sending_.insert(member->id());
@@ -67,17 +53,13 @@ class Placement {
   }
 
   Task<> SendTo(pb::Peer worker) {
-    const Result<> sent = co_await Try(send_(worker));
+    const Result<> sent = co_await Try(PutRemoteBlob(fleet_.rpc, worker, *blob_, {&bytes_, 1}));
     sending_.erase(WorkerId(worker.id()));
     if (sent.ok()) {
       blob_->add_holders(worker.id());
     } else {
       failure_ = sent.error();
-      if (sent.Is(ErrorKind::kExhausted)) {
-        fleet_.roster.disks().NoteFull(WorkerId(worker.id()));
-      } else {
-        ++failures_;
-      }
+      if (sent.Is(ErrorKind::kExhausted)) fleet_.roster.disks().NoteFull(WorkerId(worker.id()));
     }
     ended_.NotifyAll();
   }
@@ -90,22 +72,13 @@ class Placement {
 
   Fleet fleet_;
   pb::Blob* blob_;
-  uint32_t vital_;
-  size_t failures_max_;
-  size_t failures_ = 0;  // But for want of room.
-  Sender send_;
+  std::string_view bytes_;
   std::set<WorkerId> tried_;
   std::set<WorkerId> sending_;
   std::optional<Error> failure_;
   Signal ended_;
   TaskGroup sends_;
 };
-
-Task<> ThrowWhenUnheld(Roster& roster, const pb::Blob& blob) {
-  const auto is_live = [&](WorkerId holder) { return roster.IsLive(holder); };
-  while (std::ranges::any_of(HoldersOf(blob), is_live)) co_await roster.changed().Wait();
-  throw Error(ErrorKind::kUnavailable, "no holder of {} is live", blob.name());
-}
 
 }  // namespace
 
@@ -115,10 +88,7 @@ Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, 
   blob.set_name(std::string(kDocumentPrefix) + Hex(Sha256(bytes).substr(0, 16)));
   blob.set_size(bytes.size());
   blob.set_crc(Crc32(bytes));
-  const pb::Blob sent = blob;
-  Placement placement(fleet, blob, copies, SIZE_MAX, [&](const pb::Peer& worker) {
-    return PutRemoteBlob(fleet.rpc, worker, sent, {&bytes, 1});
-  });
+  Placement placement(fleet, blob, bytes);
   co_await placement.Reach(copies);
   co_return blob;
 }
@@ -141,15 +111,6 @@ Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob) {
     throw Error(ErrorKind::kCorrupt, "{} does not hold what it should", blob.name());
   }
   co_return bytes;
-}
-
-Task<> AddCopies(Fleet fleet, pb::Blob& blob, uint32_t copies) {
-  const pb::Blob original = blob;
-  const std::vector<pb::Peer> sources = fleet.roster.Holders(blob);
-  Placement placement(fleet, blob, copies - 1, kFailedFetchesMax, [&](const pb::Peer& worker) {
-    return CopyRemoteBlob(fleet.rpc, worker, original, sources);
-  });
-  co_await Race(fleet.host, placement.Reach(copies), ThrowWhenUnheld(fleet.roster, original));
 }
 
 }  // namespace eshuf

@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/fleet/packed.h"
 #include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/fleet/scheduler.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"
 #include "runtime/base/task.h"
@@ -21,6 +22,7 @@ struct Fleet {
   Host& host;
   RpcClient& rpc;  // With the cluster's pass.
   Roster& roster;
+  Scheduler& scheduler;
 };
 
 // Stores a serialized message too large for the metadata store, such as a pb::Dataset or a
@@ -34,7 +36,7 @@ bool IsDocumentName(std::string_view blob_name);
 Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob);
 
 // Of a pb::Dataset, and so of its blocks, and of a pb::Epoch. Version 1 has no coded records.
-inline constexpr uint32_t kDocumentVersion = 2;
+inline constexpr uint32_t kDocumentVersion = 3;
 
 // Of a PackedDataset or a PackedEpoch. Throws as LoadBytes does, and kInvalid for a later version.
 template <typename Document>
@@ -49,10 +51,5 @@ Task<std::shared_ptr<const Document>> LoadDocument(Fleet fleet, const pb::Blob& 
   }
   co_return document;
 }
-
-// Has further workers fetch the blob from its holders, and adds them to those, until it has
-// `copies` holders or one on every machine. The last of `copies` leaves the disks' reserve alone.
-// Throws as SaveDocument does.
-Task<> AddCopies(Fleet fleet, pb::Blob& blob, uint32_t copies);
 
 }  // namespace eshuf

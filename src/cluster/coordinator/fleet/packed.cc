@@ -51,6 +51,17 @@ std::string_view ValueAt(std::string_view message, size_t start) {
   return message.substr(start + reader.CurrentPosition(), size);
 }
 
+// What is parsed of a document, in messages of a few allocations each.
+uint64_t HeldBeside(const PackedDataset& dataset, uint64_t rest_bytes) {
+  return rest_bytes + (uint64_t{112} * dataset.rest().files_size());
+}
+
+// An epoch that is read also has an outline, with the rest again and each segment's counts.
+uint64_t HeldBeside(const PackedEpoch& epoch, uint64_t rest_bytes) {
+  const uint64_t messages = epoch.rest().shards_size() + epoch.rest().dictionary_places_size();
+  return (2 * (rest_bytes + (56 * messages))) + (192 * epoch.size());
+}
+
 }  // namespace
 
 template <typename Document, typename Item, int kField>
@@ -100,6 +111,8 @@ void Packed<Document, Item, kField>::Index() {
   });
   starts_.shrink_to_fit();
   Require(rest_.ParseFromString(rest));
+  memory_bytes_ =
+      bytes_.capacity() + (starts_.size() * sizeof(uint32_t)) + HeldBeside(*this, rest.size());
 }
 
 template <typename Document, typename Item, int kField>

@@ -34,7 +34,8 @@ class Packed {
 
   [[nodiscard]] const std::string& bytes() const { return bytes_; }
   [[nodiscard]] const Document& rest() const { return rest_; }  // All but items and dictionaries.
-  [[nodiscard]] std::vector<std::string_view> dictionaries() const;  // Within `bytes`.
+  [[nodiscard]] std::vector<std::string_view> dictionaries() const;      // Within `bytes`.
+  [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }  // About.
   [[nodiscard]] size_t size() const { return starts_.size(); }
   [[nodiscard]] Item item(size_t index) const;
   [[nodiscard]] auto items() const {
@@ -49,6 +50,7 @@ class Packed {
   std::vector<uint32_t> starts_;
   std::vector<uint32_t> dictionary_starts_;
   Document rest_;
+  uint64_t memory_bytes_ = 0;
 };
 
 using PackedDataset = Packed<pb::Dataset, pb::Block, pb::Dataset::kBlocksFieldNumber>;

@@ -12,10 +12,9 @@ namespace eshuf {
 namespace {
 
 // Silence is counted in the coordinator's own ticks, so that its own pause is not the workers'.
-constexpr Duration kTick = kReviewInterval;
-constexpr int64_t kSilentTicksMax = kDeadAfter / kTick;
-constexpr int64_t kForgottenTicks = kAbsenceMax / kTick;
-constexpr int64_t kDiskAgeTicks = DivideUp(3 * kHeartbeatInterval / kTick, 2);
+constexpr int64_t kSilentTicksMax = kDeadAfter / kReviewInterval;
+constexpr int64_t kForgottenTicks = kAbsenceMax / kReviewInterval;
+constexpr int64_t kDiskAgeTicks = DivideUp(3 * kHeartbeatInterval / kReviewInterval, 2);
 constexpr Duration kSettlingTime = 3 * kHeartbeatInterval;
 
 }  // namespace
@@ -39,19 +38,28 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   }
   Score score = member.heartbeat.incarnation() == heartbeat.incarnation() ? member.score : Score();
   score.RaiseTo(heartbeat.score(), host_->Now());
-  member = {.heartbeat = heartbeat, .heard = host_->Now(), .score = score, .live = true};
+  const uint64_t last_run = member.heartbeat.incarnation();
+  const bool is_doubted = member.heartbeat.blobs_damaged() != heartbeat.blobs_damaged() ||
+                          (last_run != 0 && last_run != heartbeat.incarnation());
+  member = {.heartbeat = heartbeat,
+            .heard = host_->Now(),
+            .score = score,
+            .live = true,
+            .doubted_until = is_doubted ? host_->Now() + kRestartMax : member.doubted_until,
+            .mute_since = member.live ? member.mute_since : std::nullopt};
   late_changes_ += overdue_.erase(member.id());
   disks_.Hear(heartbeat);
   pb::HeartbeatReply reply;
   reply.set_unix_seconds(host_->UnixSeconds());
   reply.set_make_way(host_->Now() < make_way_until_);
+  if (disk_share_kept_) reply.set_disk_share_kept(*disk_share_kept_);
   reply.set_score(score.At(host_->Now()));
   co_return reply;
 }
 
 Task<> Roster::Run() {
   while (true) {
-    co_await host_->Sleep(kTick);
+    co_await host_->Sleep(kReviewInterval);
     if (++ticks_ == kForgottenTicks) Changed();
     if (ticks_ % kDiskAgeTicks == 0) disks_.Age();
     for (auto& [id, member] : members_) {
@@ -67,7 +75,7 @@ Task<> Roster::Run() {
 }
 
 void Roster::FindLate() {
-  std::set<WorkerId> overdue = FindOverdue(members_, kTick);
+  std::set<WorkerId> overdue = FindOverdue(members_, kReviewInterval);
   for (const WorkerId id : overdue_) {
     if (IsLive(id)) overdue.insert(id);  // Until it is heard.
   }
@@ -102,22 +110,39 @@ bool Roster::IsLive(WorkerId id) const {
   return member != nullptr && member->live;
 }
 
+Duration Roster::Silence(WorkerId id) const {
+  const Member* const member = Find(id);
+  const Instant now = host_->Now();
+  if (member == nullptr) return now - started_;
+  if (member->replaced) return Duration::max();
+  return now - (member->live ? member->mute_since.value_or(now) : member->heard);
+}
+
+void Roster::NoteAnswer(WorkerId id, bool answered) {
+  std::optional<Instant>& since = members_.at(id).mute_since;
+  since = answered ? std::nullopt : std::optional(since.value_or(host_->Now() - 1us));
+}
+
 const Roster::Headcount& Roster::headcount() const {
   if (headcount_.generation == generation_) return headcount_;
-  std::set<std::string_view> heard;
-  std::set<std::string_view> known;
+  WorkersByMachine unheard;
+  if (machines_remembered_ && ticks_ < kForgottenTicks) unheard = *machines_remembered_;
+  std::erase_if(unheard, [&](const auto& machine) {
+    return !machine.second.empty() && std::ranges::includes(draining_, machine.second);
+  });
+  WorkersByMachine known;
   std::map<std::string_view, size_t> usable_on;
   std::map<std::pair<size_t, std::string_view>, const Member*> interleaved;
   for (const auto& [id, member] : members_) {
-    const std::string_view machine = member.heartbeat.machine();
-    heard.insert(machine);
+    const std::string& machine = member.heartbeat.machine();
+    unheard.erase(machine);
     if (member.replaced || IsDraining(member) || member.silent_ticks >= kForgottenTicks) continue;
-    known.insert(machine);
+    known[machine].insert(member.heartbeat.name());
     if (member.live) interleaved[{usable_on[machine]++, machine}] = &member;
   }
+  known.merge(unheard);
   headcount_ = {.generation = generation_,
-                .machines_heard = static_cast<uint32_t>(heard.size()),
-                .machines_known = static_cast<uint32_t>(known.size()),
+                .machines = std::move(known),
                 .machines_usable = static_cast<uint32_t>(usable_on.size())};
   for (const auto& [place, member] : interleaved) headcount_.usable.push_back(member);
   return headcount_;
@@ -140,25 +165,25 @@ std::vector<pb::Peer> Roster::Holders(const pb::Blob& blob) const {
 }
 
 uint32_t Roster::Machines() const {
-  const Headcount& now = headcount();
-  // The remembered count leaves drained machines out, so one of those must not pass for a machine
-  // that has not been heard. But a drain must lower the count once nobody is missing.
-  const uint32_t heard = heard_all_before_a_drain_ ? now.machines_heard : now.machines_known;
-  const bool some_unheard = heard < machines_remembered_ && ticks_ < kForgottenTicks;
-  return some_unheard ? machines_remembered_ : now.machines_known;
+  return machines_remembered_ ? headcount().machines.size() : UINT32_MAX - 1;
+}
+
+void Roster::SetMachinesRemembered(std::optional<WorkersByMachine> names) {
+  machines_remembered_ = std::move(names);
+  headcount_.generation.reset();
 }
 
 uint32_t Roster::CopiesPossible(uint32_t wanted) const {
   return std::clamp(HearsMost() ? headcount().machines_usable : Machines(), 1U, wanted);
 }
 
-const Member* Roster::Place(uint64_t bytes, DiskUse use, std::span<const WorkerId> holders,
+const Member* Roster::Place(uint64_t bytes, std::span<const WorkerId> holders,
                             const std::set<WorkerId>& shunned) {
   const std::vector<const Member*>& usable = headcount().usable;
   for (size_t tries = 0; tries < 2 * usable.size(); ++tries) {
     const Member& member = *usable[next_place_++ % usable.size()];
     if (tries < usable.size() && IsLate(member.id())) continue;
-    if (disks_.HasRoom(member.id(), bytes, use) && !shunned.contains(member.id()) &&
+    if (disks_.HasRoom(member.id(), bytes, DiskUse::kWork) && !shunned.contains(member.id()) &&
         !SharesMachine(member, holders)) {
       disks_.Charge(member.id(), bytes);
       return &member;
@@ -169,8 +194,6 @@ const Member* Roster::Place(uint64_t bytes, DiskUse use, std::span<const WorkerI
 
 void Roster::SetDraining(std::set<std::string> names) {
   if (names == draining_) return;
-  heard_all_before_a_drain_ |=
-      drains_read_ != Instant::min() && headcount().machines_known >= machines_remembered_;
   draining_ = std::move(names);
   Changed();
 }

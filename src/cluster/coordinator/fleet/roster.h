@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -18,10 +19,14 @@
 #include "cluster/protocol/stored.pb.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
+#include "runtime/io/address.h"
 #include "runtime/io/host.h"
 #include "runtime/net/rpc.h"
 
 namespace eshuf {
+
+// All by name. A machine has no workers here if they are not known.
+using WorkersByMachine = std::map<std::string, std::set<std::string>>;
 
 // A job or a load begins with news of drains that is at most this old. So one that begins this long
 // after a worker was drained keeps off it, also on a coordinator that has been paused.
@@ -34,9 +39,12 @@ struct Member {
   Score score;
   bool live = false;
   bool replaced = false;  // Its name came back with an emptied disk.
+  Instant doubted_until;  // After a restart or damage, until the healer has surely seen to it.
+  std::optional<Instant> mute_since;  // It has not said which blobs it has, though it was asked.
 
   [[nodiscard]] WorkerId id() const { return WorkerId(heartbeat.peer().id()); }
   [[nodiscard]] const pb::Peer& peer() const { return heartbeat.peer(); }
+  [[nodiscard]] std::string_view host() const { return HostOf(peer().address()); }
 };
 
 // A Member stays at its address for as long as the roster lives.
@@ -54,6 +62,17 @@ class Roster {
   [[nodiscard]] const Member* Find(WorkerId id) const;  // Null if never heard of.
   [[nodiscard]] bool IsLive(WorkerId id) const;
 
+  // For how long it has not been heard, or has not said what it holds: 0 for one that is well, and
+  // for ever for one that was replaced. An unknown one is silent since this coordinator's start.
+  [[nodiscard]] Duration Silence(WorkerId id) const;
+  void NoteAnswer(WorkerId id, bool answered);
+
+  // Whether it can be taken to have the copies that it once showed.
+  [[nodiscard]] bool IsTrusted(const Member& member) const {
+    return member.live && !member.mute_since && member.heartbeat.disk_failure().empty() &&
+           host_->Now() >= member.doubted_until;
+  }
+
   // The live workers that take new data, so that neighbours are on different machines.
   [[nodiscard]] std::vector<const Member*> Usable() const;
 
@@ -61,13 +80,15 @@ class Roster {
   // ones that are on time.
   [[nodiscard]] std::vector<pb::Peer> Holders(const pb::Blob& blob) const;
 
-  // The machines that take data, silent ones included. While this coordinator has heard of fewer
-  // than are remembered, it takes the rest for silent; see machine_count.h.
-  [[nodiscard]] uint32_t Machines() const;
-  void SetMachinesRemembered(uint32_t machines) { machines_remembered_ = machines; }
+  // The machines that take data: those that are heard, or were until lately, and for a while the
+  // remembered ones that have not been heard at all, nor drained. See machine_count.h.
+  [[nodiscard]] const WorkersByMachine& MachineNames() const { return headcount().machines; }
+  [[nodiscard]] uint32_t Machines() const;  // Ever so many while no names are remembered.
+  [[nodiscard]] uint32_t MachinesUsable() const { return headcount().machines_usable; }
+  void SetMachinesRemembered(std::optional<WorkersByMachine> names);
 
   // If not, this coordinator is likely the one that is cut off.
-  [[nodiscard]] bool HearsMost() const { return 2 * headcount().machines_usable >= Machines(); }
+  [[nodiscard]] bool HearsMost() const { return 2 * MachinesUsable() >= Machines(); }
 
   // How many copies to insist on when `wanted` are asked for: one on each machine if there are
   // fewer machines. Silent machines count too while they are the majority, so that a
@@ -85,11 +106,14 @@ class Roster {
   // The next usable worker in turn with room for `bytes`, on a machine that none of `holders` is
   // on, and not among `shunned`. One that is late is chosen last. Its disk is charged. Null if
   // there is none.
-  const Member* Place(uint64_t bytes, DiskUse use, std::span<const WorkerId> holders,
-                      const std::set<WorkerId>& shunned = {});
+  const Member* Place(uint64_t bytes, std::span<const WorkerId> holders,
+                      const std::set<WorkerId>& shunned);
 
   Disks& disks() { return disks_; }
   [[nodiscard]] const Disks& disks() const { return disks_; }
+
+  // What the workers are told; see HeartbeatReply. No value unless this coordinator is the healer.
+  void set_disk_share_kept(std::optional<double> share) { disk_share_kept_ = share; }
 
   // Workers with these names keep serving what they hold, and get nothing new.
   void SetDraining(std::set<std::string> names);
@@ -106,6 +130,9 @@ class Roster {
   }
   [[nodiscard]] const std::set<WorkerId>& overdue() const { return overdue_; }
   [[nodiscard]] const std::set<WorkerId>& suspects() const { return suspects_; }
+  [[nodiscard]] bool IsLate(WorkerId id) const {
+    return overdue_.contains(id) || suspects_.contains(id);
+  }
 
   // Has all workers keep their links' queues short for a few seconds, since more may follow.
   void MakeWayForSmallJob() { make_way_until_ = host_->Now() + 2s; }
@@ -119,9 +146,8 @@ class Roster {
 
  private:
   struct Headcount {
-    uint64_t generation = 0;
-    uint32_t machines_heard = 0;  // Drained and forgotten ones too.
-    uint32_t machines_known = 0;
+    std::optional<uint64_t> generation;
+    WorkersByMachine machines;
     uint32_t machines_usable = 0;
     std::vector<const Member*> usable;
   };
@@ -130,9 +156,6 @@ class Roster {
   Task<pb::HeartbeatReply> Hear(const pb::Heartbeat& heartbeat);
   void Changed();
   void FindLate();
-  [[nodiscard]] bool IsLate(WorkerId id) const {
-    return overdue_.contains(id) || suspects_.contains(id);
-  }
 
   Host* host_;
   Instant started_;
@@ -143,12 +166,12 @@ class Roster {
   Instant drains_read_ = Instant::min();
   Signal drains_read_again_;
   Disks disks_;
+  std::optional<double> disk_share_kept_;
   std::set<WorkerId> overdue_;
   std::set<WorkerId> suspects_;
   uint64_t late_changes_ = 0;
   mutable Headcount headcount_;
-  uint32_t machines_remembered_ = 0;
-  bool heard_all_before_a_drain_ = false;
+  std::optional<WorkersByMachine> machines_remembered_{std::in_place};
   int64_t ticks_ = 0;
   size_t next_place_;
   uint64_t generation_ = 0;

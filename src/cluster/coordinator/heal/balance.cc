@@ -3,12 +3,17 @@
 #include <algorithm>
 #include <cstdlib>
 #include <numeric>
+#include <set>
+#include <string_view>
 #include <utility>
 
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {
 namespace {
+
+// For uneven placement, for a rebuild's runs, and for epochs that the healer has not seen yet.
+constexpr double kRebuildSlack = 1.25;
 
 // A worker is near enough to its share within a quarter of it and a few blocks.
 uint64_t Tolerance(const Member& worker, const WorkerSpace& space, uint64_t share) {
@@ -39,6 +44,24 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers) {
   return shares;
 }
 
+double ShareToKeepFree(const Roster& roster, uint64_t bytes, uint32_t losses) {
+  if (bytes == 0) return 0;
+  std::map<const Disks::Disk*, double> tenants;
+  for (const Member* worker : roster.Usable()) ++tenants[&roster.disks().Of(worker->id())];
+  std::map<std::string_view, double> by_machine;
+  for (const Member* worker : roster.Usable()) {
+    const Disks::Disk& disk = roster.disks().Of(worker->id());
+    by_machine[worker->heartbeat.machine()] +=
+        static_cast<double>(disk.total_bytes) / tenants[&disk];
+  }
+  std::multiset<double> left;
+  for (const auto& [machine, capacity] : by_machine) left.insert(capacity);
+  double lost = 0;
+  for (; losses > 0 && left.size() > 1; --losses) lost += left.extract(--left.end()).value();
+  const double kept = std::accumulate(left.begin(), left.end(), 1.0);
+  return std::min(kRebuildSlack * static_cast<double>(bytes) * lost / (lost + kept) / kept, 1.0);
+}
+
 bool Balance::Weigh(const StoredBytesByWorker& stored) {
   const std::vector<const Member*> workers = roster_->Usable();
   const Disks& disks = roster_->disks();
@@ -63,6 +86,16 @@ bool Balance::Weigh(const StoredBytesByWorker& stored) {
                                Tolerance(*workers[index], spaces[index], shares[index]));
   }
   return uneven;
+}
+
+bool Balance::IsLopsided() const {
+  double least = 1;
+  double most = 0;
+  for (const Member* worker : roster_->Usable()) {
+    least = std::min(least, roster_->disks().Fullness(worker->id()));
+    most = std::max(most, roster_->disks().Fullness(worker->id()));
+  }
+  return most > 0.8 && least < 0.5;
 }
 
 int64_t Balance::Excess(WorkerId worker) const {

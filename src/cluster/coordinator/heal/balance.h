@@ -25,6 +25,13 @@ struct WorkerSpace {
 // What each should store.
 std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers);
 
+// Which copies may move to even out the workers. A job is quickest if blocks are at their homes.
+enum class Moves : uint8_t { kNone, kAllButHomes, kAll };
+
+// The share of every disk that must stay free, so that the others can take what the `losses`
+// largest machines have of `bytes` that have only one copy.
+double ShareToKeepFree(const Roster& roster, uint64_t bytes, uint32_t losses);
+
 class Balance {
  public:
   struct Move {
@@ -36,6 +43,9 @@ class Balance {
 
   // Returns whether some worker is so far from its share that data should move.
   bool Weigh(const StoredBytesByWorker& stored);
+
+  // Whether one disk fills up long before another.
+  [[nodiscard]] bool IsLopsided() const;
 
   // What a worker stores beyond its share; negative if it stores less.
   [[nodiscard]] int64_t Excess(WorkerId worker) const;

@@ -13,20 +13,6 @@ constexpr const char* kCopying = "its data to be copied to others";
 
 }  // namespace
 
-Task<std::map<std::string, int64_t>> ListDrains(MetaStore& meta) {
-  const MetaListing listing = co_await meta.List(keys::Of(keys::kDraining), 0);
-  std::map<std::string, int64_t> drains;
-  for (const MetaEntry& entry : listing.entries) {
-    drains[entry.key.substr(keys::kDraining.size())] = entry.revision;
-  }
-  co_return drains;
-}
-
-void Dependence::Add(const Dependence& other) {
-  workers.insert(other.workers.begin(), other.workers.end());
-  on_all_silent |= other.on_all_silent;
-}
-
 // The order matters. A writer that is not listed has either ended, so that the check sees its data,
 // or begins so late that it knows of the drain.
 Task<> DrainWatch::Update() {
@@ -45,6 +31,9 @@ Task<> DrainWatch::Update() {
   if (std::ranges::all_of(std::views::values(states_), is_over)) co_return;
   co_await coordinator_->host.Sleep(kDrainNewsAgeMax);
   co_await coordinator_->fleet.roster.DrainsKnown();
+  // A join copies the holders of parts, drained or not, so the parts must be clear before it
+  // begins.
+  const Dependence before = co_await check_();
   const Writers writers = co_await ListWriters();
   const Dependence dependence = co_await check_();
 
@@ -52,6 +41,7 @@ Task<> DrainWatch::Update() {
     if (is_over(state)) continue;
     state.situation = situation;
     state.waits_for = WhyNeeded(name, dependence);
+    if (state.waits_for.empty()) state.waits_for = WhyNeeded(name, before);
     if (!state.waits_for.empty()) {
       state.older_writers.reset();
       continue;
@@ -92,6 +82,11 @@ std::string DrainWatch::WhyNeeded(const std::string& name, const Dependence& dep
     if (member.heartbeat.name() == name && !member.replaced) worker = &member;
   }
   if (worker != nullptr && !roster.IsDraining(*worker)) return kCopying;
+  // Healing settles for one copy on each machine that answers, but a drain must not.
+  const uint32_t copies = coordinator_->options.DocumentCopies();
+  if (roster.MachinesUsable() < std::min(copies, roster.Machines())) {
+    return "silent machines to return or be drained, since the others are too few for all copies";
+  }
   if (dependence.on_all_silent && (worker == nullptr || !worker->live)) {
     return "it to answer, since it may hold data that is missing";
   }

@@ -1,62 +1,76 @@
 #include "cluster/coordinator/heal/healer.h"
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
-#include "cluster/coordinator/heal/reclaim.h"
-#include "cluster/coordinator/heal/repair.h"
+#include "cluster/coordinator/heal/gate.h"
+#include "cluster/coordinator/heal/mend.h"
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {
 namespace {
 
-constexpr Duration kRetryPauseMin = 3s;
 constexpr Duration kRetryPauseMax = 20s;
 constexpr Duration kRetryPauseForEachHolding = 5ms;
+
+constexpr Duration kRebuildPauseMax = 24h;
 
 // Mostly a look comes sooner, because the worker returns or its grace ends.
 constexpr Duration kAwayPause = 20s;
 
+constexpr size_t kHoldingsInAPass = 256;
+constexpr Duration kPassPause = 500ms;
+
 // So that readers and jobs mostly have the new list before a copy on the old one goes.
 constexpr Duration kTidyDelay = 2s;
 
-Instant AfterPause(Healer& healer, Duration& pause) {
-  const Duration most = kRetryPauseMax + (kRetryPauseForEachHolding * healer.findings.all().size());
-  pause = std::clamp<Duration>(2 * pause, kRetryPauseMin, most);
-  return healer.coordinator.host.Now() + pause;
+void Postpone(Healer& healer, Retry& retry) {
+  retry.Postpone(healer.coordinator.host.Now(),
+                 kRetryPauseMax + (kRetryPauseForEachHolding * healer.agenda.all().size()));
 }
 
-Task<Checkup> Examine(Healer& healer, Holding holding) {
-  return Examine(healer.coordinator, healer.surveyor, holding,
-                 healer.stock.Of(holding.owner).workers);
+Task<Sight> SeeAndPlan(Healer& healer, Holding holding, HealingPlan& plan) {
+  SurveyScope scope{.others = healer.stock.Of(holding.owner).workers,
+                    .beside_jobs = healer.jobs_running};
+  Sight sight = co_await See(healer.coordinator, holding, std::move(scope));
+  co_await healer.coordinator.host.Offload([&] { plan = PlanHealing(sight); });
+  co_return sight;
 }
 
-Urgency UrgencyOf(Holding holding, const HealerFinding& finding) {
-  if (holding.kind != Holding::kEpoch) return Urgency::kDataset;
-  return finding.listed.lane == Lane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
+std::vector<OwnerId> SourcesOf(const Sight& sight) {
+  std::vector<OwnerId> datasets;
+  for (const auto& input : sight.inventory.job->datasets()) datasets.emplace_back(input.id());
+  return datasets;
 }
 
-Task<> Heal(Healer& healer, Holding holding, HealerFinding& finding) {
-  Host& host = healer.coordinator.host;
-  const Checkup found = co_await Examine(healer, holding);
-  finding.left = found.left;
-  finding.only_strays_on.reset();
-  finding.copies_possible = found.document_counts.possible;
-  finding.fingerprint = found.survey.fingerprint();
-  if (found.inventory.pointer) finding.revision = found.inventory.revision;
-  finding.stored_bytes.assign(found.stored_bytes.begin(), found.stored_bytes.end());
-  finding.needs_rebuild = holding.kind == Holding::kEpoch && finding.left.blobs_lost > 0;
-  if (holding.kind == Holding::kEpoch) healer.copier.RaiseBytesLost(finding.left.bytes_lost);
-  if (co_await Repair(healer.coordinator, healer.copier, found, UrgencyOf(holding, finding),
-                      finding.left)) {
-    healer.findings.AskForLook(holding);
-  } else if (finding.tidy_fingerprint != finding.fingerprint && !finding.tidy_at &&
-             HasSurplus(found)) {
-    finding.tidy_at = host.Now() + kTidyDelay;
-    if (!found.has_surplus_copies) finding.only_strays_on = found.survey.Workers();
+Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
+  HealingPlan plan;
+  const Sight sight = co_await SeeAndPlan(healer, holding, plan);
+  finding.left = plan.left;
+  finding.only_strays_on.clear();
+  finding.fingerprint = sight.survey.fingerprint();
+  finding.copies_possible = sight.document_counts.possible;
+  finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
+  finding.sources = plan.left.blobs_lost > 0 ? SourcesOf(sight) : std::vector<OwnerId>();
+  if (plan.left.blobs_lost == 0) finding.rebuild = {};
+  if (holding.kind != Holding::kUpload && !sight.inventory.pointers.empty()) {
+    finding.revision = sight.inventory.pointers.front().revision;
+  }
+  Urgency urgency = Urgency::kDataset;
+  if (holding.kind == Holding::kEpoch) {
+    urgency = finding.listed.lane == Lane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
+    healer.copier.RaiseBytesLost(plan.left.bytes_lost);
+  }
+  if (co_await Mend(healer.coordinator, healer.copier, sight, plan, urgency, finding.left)) {
+    healer.agenda.AskForLook(holding);
+  } else if (plan.has_surplus_copies ||
+             (plan.has_leftovers && finding.tidy_fingerprint != finding.fingerprint)) {
+    finding.tidy.at = finding.tidy.at.value_or(healer.coordinator.host.Now() + kTidyDelay);
+    if (!plan.has_surplus_copies) finding.only_strays_on = sight.survey.holders();
   }
 }
 
@@ -69,91 +83,122 @@ bool LacksRoomForBlocks(const CoordinatorContext& coordinator) {
                             DiskUse::kStore);
 }
 
-// Such an epoch may have been given more copies on purpose, since it could not be rebuilt.
-// But on full disks, those copies may be what keeps the dataset from getting its own back.
-Task<bool> LeansOnAShortDataset(Healer& healer, Holding holding) {
-  if (holding.kind != Holding::kEpoch || LacksRoomForBlocks(healer.coordinator)) co_return false;
-  const StoredJob job =
-      RequireCommitted(holding.job(), co_await healer.coordinator.catalog.jobs.Get(holding.job()));
-  co_return std::ranges::any_of(job->datasets(), [&](const pb::JobRecord::Input& input) {
-    const HealerFinding* const dataset =
-        healer.findings.Find({Holding::kDataset, OwnerId(input.id())});
-    return dataset == nullptr || !dataset->checked || !dataset->left.none();
-  });
-}
-
-Task<> RearrangeAndReclaim(Healer& healer, Holding holding, HealerFinding& finding) {
-  const Evening evening = std::exchange(finding.evening, Evening::kNone);
-  auto workers = std::exchange(finding.only_strays_on, std::nullopt);
-  if (workers && evening == Evening::kNone) {
-    finding.tidy_fingerprint =
-        co_await Reclaim(healer.coordinator, healer.surveyor, holding, std::move(*workers));
+Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
+  CoordinatorContext& coordinator = healer.coordinator;
+  const Moves moves = std::exchange(finding.moves, Moves::kNone);
+  if (auto workers = std::exchange(finding.only_strays_on, {});
+      !workers.empty() && moves == Moves::kNone) {
+    finding.tidy_fingerprint = co_await DeleteLeftovers(coordinator, holding, std::move(workers));
     co_return;
   }
-  const Checkup checkup = co_await Examine(healer, holding);
-  if (checkup.has_surplus_copies && co_await LeansOnAShortDataset(healer, holding)) {
-    co_await Reclaim(healer.coordinator, healer.surveyor, holding, checkup.survey.Workers());
-    throw Error(ErrorKind::kUnavailable, "its listed copies stay while a dataset lacks some");
+  HealingPlan plan;
+  const Sight sight = co_await SeeAndPlan(healer, holding, plan);
+  // An epoch may have been given more copies on purpose, since it could not be rebuilt. But on full
+  // disks, those copies may be what keeps its dataset from getting its own back.
+  const bool leans = plan.has_surplus_copies && !LacksRoomForBlocks(coordinator) &&
+                     healer.agenda.AnyOf(SourcesOf(sight), [](const Finding& dataset) {
+                       return !dataset.left.none();
+                     });
+  uint64_t moved = 0;
+  if (!leans && (moves != Moves::kNone || plan.has_surplus_copies)) {
+    moved = co_await Rearrange(coordinator, healer.copier, sight, healer.balance, moves);
+    healer.copies_moved += moved;
+    if (moved > 0) coordinator.host.Log("evened_out", "{}: {}", IdText(holding.owner), moved);
   }
-  const uint64_t moved =
-      co_await Rearrange(healer.coordinator, healer.copier, healer.balance, checkup, evening);
-  healer.copies_moved += moved;
-  if (moved > 0) healer.coordinator.host.Log("evened_out", "{}: {}", IdText(holding.owner), moved);
-  healer.findings.AskForLook(holding);
-  if (moved == 0 && !HasSurplus(checkup)) co_return;
-  finding.tidy_fingerprint =
-      co_await Reclaim(healer.coordinator, healer.surveyor, holding, checkup.survey.Workers());
+  if (moved == 0 && !plan.has_leftovers) co_return;
+  const uint64_t left = co_await DeleteLeftovers(coordinator, holding, sight.survey.holders());
+  if (leans) throw Error(ErrorKind::kUnavailable, "its copies stay while a dataset lacks some");
+  finding.tidy_fingerprint = left;
+}
+
+// Whether some worker is so far from its share that data should move. No value while it is unknown
+// what the workers store, or some of them may be restarting.
+std::optional<bool> Weigh(Healer& healer) {
+  StoredBytesByWorker stored;
+  bool settled = true;
+  for (const auto& [holding, finding] : healer.agenda.all()) {
+    for (const auto& [worker, bytes] : finding.stored_bytes) stored[worker] += bytes;
+    settled &= finding.left.copies_away == 0;
+    if (holding.kind != Holding::kEpoch) settled &= finding.is_idle();
+  }
+  const bool uneven = healer.balance.Weigh(stored);
+  return settled ? std::optional(uneven) : std::nullopt;
+}
+
+// Datasets come first, since they stay for longer; and then those with the most to give.
+void BeginPass(Healer& healer, Moves moves) {
+  std::vector<std::pair<std::pair<bool, uint64_t>, Holding>> givers;
+  for (const auto& [holding, finding] : healer.agenda.all()) {
+    uint64_t bytes = 0;
+    for (const auto& [worker, stored] : finding.stored_bytes) {
+      bytes += std::min<uint64_t>(stored, std::max<int64_t>(healer.balance.Excess(worker), 0));
+    }
+    if (bytes > 0) givers.push_back({{holding.kind != Holding::kEpoch, bytes}, holding});
+  }
+  std::ranges::sort(givers, std::greater());
+  for (const auto& [rank, holding] : givers | std::views::take(kHoldingsInAPass)) {
+    healer.agenda.Find(holding)->moves = moves;
+    healer.agenda.AskForTidying(holding);
+  }
 }
 
 }  // namespace
 
-Task<> Healer::Look(Holding holding, HealerFinding& finding) {
+Task<> Healer::EvenOut() {
+  bool is_moving = false;
+  for (const Moves moves : {Moves::kAllButHomes, Moves::kAll}) {
+    do {
+      std::optional<bool> uneven;
+      while (!(uneven = Weigh(*this))) co_await coordinator.host.Sleep(kPassPause);
+      if (!*uneven && !is_moving) co_return;
+      const uint64_t before = copies_moved;
+      BeginPass(*this, moves);
+      do {
+        co_await coordinator.host.Sleep(kPassPause);
+      } while (agenda.tidyings_due() > 0);
+      is_moving = copies_moved != before;
+    } while (is_moving);
+  }
+}
+
+// A lost blob sets no time to come back: only a change on the workers can bring it back.
+Task<> Healer::Look(Holding holding, Finding& finding) {
   Host& host = coordinator.host;
   finding.begun = host.Now();
   const uint64_t in_stock = stock.Of(holding.owner).fingerprint;
   const Result<> healed = co_await Try(Heal(*this, holding, finding));
-  if (!healed.ok() && co_await IsRemoved(coordinator, holding)) co_return findings.Drop(holding);
+  if (!healed.ok() && co_await IsRemoved(coordinator, holding)) co_return agenda.Drop(holding);
   finding.checked = true;
-  if (healed.ok()) {
-    finding.failing_since.reset();
-  } else {
-    finding.fingerprint = in_stock;
-    if (!finding.failing_since) {
-      finding.failing_since = host.Now();
-      host.Log("repair_failed", "{}: {}", IdText(holding.owner), healed.error().what());
-    }
-    finding.needs_rebuild |=
-        holding.kind == Holding::kEpoch && host.Now() - *finding.failing_since > kDocumentGrace;
+  if (!healed.ok()) finding.fingerprint = in_stock;
+  if (!std::exchange(finding.failing, !healed.ok()) && finding.failing) {
+    host.Log("repair_failed", "{}: {}", IdText(holding.owner), healed.error().what());
   }
-  if (!healed.ok() || finding.left.copies_missing + finding.left.blobs_lost > 0) {
-    finding.retry_at = AfterPause(*this, finding.retry_pause);
-    co_return;
-  }
-  finding.retry_at.reset();
-  finding.retry_pause = {};
-  if (finding.left.copies_away > 0) finding.retry_at = host.Now() + kAwayPause;
+  if (finding.failing || finding.left.copies_missing > 0) co_return Postpone(*this, finding.look);
+  finding.look = {};
+  if (finding.left.copies_away > 0) finding.look.at = host.Now() + kAwayPause;
 }
 
+Task<> Healer::Tidy(Holding holding, Finding& finding) {
+  if ((co_await Try(RearrangeAndDelete(*this, holding, finding))).ok()) {
+    finding.tidy = {};
+  } else {
+    Postpone(*this, finding.tidy);
+  }
+  agenda.AskForLook(holding);
+}
+
+// If the input has changed or is gone, only a reader or a change of workers brings another try.
 Task<> Healer::Rebuild(Holding epoch) {
-  const Semaphore::Permit turn = co_await rebuild_turns.Acquire();
   const Result<> rebuilt = co_await Try(rebuilder.Restore(epoch.job()));
   rebuilding.erase(epoch.job());
-  HealerFinding* const finding = findings.Find(epoch);
+  Finding* const finding = agenda.Find(epoch);
   if (finding == nullptr) co_return;
-  finding->needs_rebuild = false;
-  if (rebuilt.ok()) {
-    findings.AskForLook(epoch);
-  } else if (!std::exchange(finding->rebuild_has_failed, true)) {
+  if (!rebuilt.ok() && !std::exchange(finding->rebuild_has_failed, true)) {
     coordinator.host.Log("repair_failed", "{}: {}", IdText(epoch.owner), rebuilt.error().what());
   }
-}
-
-Task<> Healer::Tidy(Holding holding, HealerFinding& finding) {
-  if ((co_await Try(RearrangeAndReclaim(*this, holding, finding))).ok()) {
-    finding.tidy_pause = {};
-  } else {
-    finding.tidy_at = AfterPause(*this, finding.tidy_pause);
-  }
+  finding->rebuild.Postpone(coordinator.host.Now(), kRebuildPauseMax);
+  if (rebuilt.Is(ErrorKind::kInvalid)) finding->rebuild.at = Instant::max();
+  agenda.AskForLook(epoch);
 }
 
 }  // namespace eshuf

@@ -1,40 +1,41 @@
-// Looks at one dataset, upload or epoch, and puts right what it finds.
+// Takes one dataset, upload or epoch through the three steps: see what exists (see.h), plan
+// (plan.h), and carry out (mend.h and gate.h). service.h decides when.
 #pragma once
 
 #include <cstdint>
 #include <set>
 
 #include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/fleet/copier.h"
+#include "cluster/coordinator/heal/agenda.h"
 #include "cluster/coordinator/heal/balance.h"
-#include "cluster/coordinator/heal/copier.h"
-#include "cluster/coordinator/heal/findings.h"
-#include "cluster/coordinator/heal/rebuilder.h"
-#include "cluster/coordinator/heal/stock.h"
-#include "cluster/coordinator/heal/survey.h"
-#include "cluster/protocol/ids.h"
+#include "cluster/coordinator/heal/rebuild/rebuilder.h"
+#include "cluster/coordinator/heal/see.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
 
 struct Healer {
   // Restores missing copies, and notes in the finding what is left and when to come back.
-  Task<> Look(Holding holding, HealerFinding& finding);
+  Task<> Look(Holding holding, Finding& finding);
+
+  // Moves copies as the finding asks, and deletes the leftovers.
+  Task<> Tidy(Holding holding, Finding& finding);
 
   // Makes an epoch's lost segments again, which may take minutes, and takes it off `rebuilding`.
   Task<> Rebuild(Holding epoch);
 
-  // Moves copies as the finding asks, and deletes the surplus.
-  Task<> Tidy(Holding holding, HealerFinding& finding);
+  // Gives each worker its fair share, in passes until one moves nothing.
+  Task<> EvenOut();
 
   CoordinatorContext& coordinator;
-  Surveyor& surveyor;
   Rebuilder& rebuilder;
-  Findings findings;
+  Agenda agenda;
   Stock stock;
   Copier copier{coordinator.fleet};
   Balance balance{coordinator.fleet.roster};
   std::set<JobId> rebuilding;
-  Semaphore rebuild_turns{64};
+  bool jobs_running = false;
   uint64_t copies_moved = 0;  // To even out the workers.
 };
 

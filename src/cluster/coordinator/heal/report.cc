@@ -1,9 +1,13 @@
 #include "cluster/coordinator/heal/report.h"
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <utility>
+
+#include "cluster/coordinator/catalog/keys.h"
+#include "records/order/digest.h"
 
 namespace eshuf {
 namespace {
@@ -17,7 +21,37 @@ nlohmann::json ToJson(std::optional<Situation> situation) {
   return situation ? nlohmann::json(*situation) : nlohmann::json();
 }
 
+uint64_t HashOf(const std::array<uint64_t, 3>& numbers) {
+  return XXH3_64bits(numbers.data(), sizeof(numbers));
+}
+
 }  // namespace
+
+Task<std::optional<Situation>> ReadSituation(MetaStore& meta, const Roster& roster) {
+  const std::optional<MetaEntry> claim = co_await meta.Get(kHealerKey);
+  if (!claim || co_await meta.Get(keys::Of(keys::kRestoring))) co_return std::nullopt;
+  const MetaGlimpse restored = co_await meta.Glimpse(keys::Of(keys::kRestored));
+  co_return Situation{
+      HashOf({static_cast<uint64_t>(claim->revision), restored.count, HashOfWorkers(roster)})};
+}
+
+uint64_t HashOfWorkers(const Roster& roster) {
+  uint64_t sum = 0;
+  for (const auto& [id, member] : roster.members()) {
+    const pb::Heartbeat& heard = member.heartbeat;
+    if (member.live) sum += HashOf({id, heard.incarnation(), heard.blobs_damaged()});
+  }
+  return sum;
+}
+
+Task<std::map<std::string, int64_t>> ListDrains(MetaStore& meta) {
+  const MetaListing listing = co_await meta.List(keys::Of(keys::kDraining), 0);
+  std::map<std::string, int64_t> drains;
+  for (const MetaEntry& entry : listing.entries) {
+    drains[entry.key.substr(keys::kDraining.size())] = entry.revision;
+  }
+  co_return drains;
+}
 
 Task<> ReportWriter::Write(const HealingReport& report) {
   nlohmann::json drains = nlohmann::json::object();

@@ -2,18 +2,50 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator/heal/checkup.h"
-#include "cluster/coordinator/heal/drain.h"
-#include "cluster/coordinator/heal/situation.h"
+#include "cluster/coordinator/heal/plan.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
+
+inline constexpr const char* kHealerKey = "healing/healer";
+
+// What the healer's findings rest on: those made in one situation say nothing about another. It is
+// a hash of the healer's claim, of the restores, and of each live worker's disk, run and count of
+// damaged copies, and so the same on all coordinators that hear the same workers.
+enum class Situation : uint64_t {};
+
+// No value while there is no healer, or while a backup is being restored.
+Task<std::optional<Situation>> ReadSituation(MetaStore& meta, const Roster& roster);
+
+// The workers' part in it.
+uint64_t HashOfWorkers(const Roster& roster);
+
+// The draining workers by name, each with the revision at which its drain was asked for. That tells
+// it from an earlier drain of the same worker.
+Task<std::map<std::string, int64_t>> ListDrains(MetaStore& meta);
+
+// Jobs, loads and rebuilds: whatever stores blobs that no document lists yet. Each has its key in
+// the metadata store, and a few words for people.
+using Writers = std::map<std::string, std::string>;
+
+struct DrainState {
+  int64_t revision = 0;
+  std::optional<Situation> situation;  // In which the next was found.
+  std::string waits_for;               // Empty once the worker can be stopped.
+
+  // Those that were under way when its last copy had moved. They may have left blobs with it, and
+  // jobs know only the old holders of their datasets.
+  std::optional<Writers> older_writers;
+};
+
+using DrainStates = std::map<std::string, DrainState>;
 
 struct HealingReport {
   std::optional<Situation> situation;  // The latest in which everything has been checked.

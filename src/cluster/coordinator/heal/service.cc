@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <set>
@@ -13,10 +14,9 @@
 #include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/heal/claim.h"
 #include "cluster/coordinator/heal/drain.h"
-#include "cluster/coordinator/heal/evening.h"
 #include "cluster/coordinator/heal/healer.h"
 #include "cluster/coordinator/heal/report.h"
-#include "cluster/coordinator/heal/situation.h"
+#include "cluster/coordinator/jobs/admission.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/bytes.h"
 
@@ -33,28 +33,27 @@ constexpr Duration kStockPauseForEachOwner = 2ms;
 
 constexpr uint64_t kLargeBytes = 256 * kMiB;
 constexpr std::array<size_t, kLanes> kLooksAtOnce = {64, 4, 8, 8};
+constexpr size_t kRebuildsAskedMax = 256;
+constexpr Duration kLopsidedPause = 30s;
 constexpr size_t kTroubledShownMax = 1000;
 
 // A copy may have been lost, or there may be a new place for one, whenever this changes.
 using FleetState = std::array<uint64_t, 3>;
 
-Listed ListedOf(const StoredJob& job) {
-  return {job.revision, job->bytes() < kLargeBytes ? Lane::kSmall : Lane::kLargeEpoch};
-}
+// The team of each job, by its id and how often it has given way.
+using Running = std::map<std::pair<JobId, uint32_t>, std::string>;
 
 // Decides when to look at what. healer.h does the looking.
 class Rounds {
  public:
-  Rounds(CoordinatorContext& coordinator, const Board& board, Surveyor& surveyor,
-         Rebuilder& rebuilder)
+  Rounds(CoordinatorContext& coordinator, const Board& board, Rebuilder& rebuilder)
       : coordinator_(&coordinator),
         host_(&coordinator.host),
         meta_(&coordinator.catalog.meta),
         roster_(&coordinator.fleet.roster),
         board_(&board),
-        healer_{.coordinator = coordinator, .surveyor = surveyor, .rebuilder = rebuilder},
-        findings_(&healer_.findings),
-        evening_(healer_),
+        healer_{.coordinator = coordinator, .rebuilder = rebuilder},
+        agenda_(&healer_.agenda),
         drains_(coordinator, [this] { return CheckAll(); }),
         reports_(*host_, *meta_) {}
 
@@ -70,6 +69,7 @@ class Rounds {
     tasks.Spawn(Repeat(kTick, [this] { return FollowSituation(); }));
     tasks.Spawn(Repeat(kTick, [this] { return drains_.Update(); }));
     tasks.Spawn(Repeat(kTick, [this] { return Review(); }));
+    tasks.Spawn(Repeat(kTick, [this] { return EvenOut(); }));
     for (size_t lane = 0; lane < kLanes; ++lane) {
       for (size_t looks = 0; looks < kLooksAtOnce[lane]; ++looks) {
         tasks.Spawn(AtPriority(*host_, Priority::kBackground, Serve(static_cast<Lane>(lane))));
@@ -87,47 +87,64 @@ class Rounds {
 
   Task<> Serve(Lane lane) {
     while (true) {
-      const Holding holding = co_await findings_->Begin(lane);
-      HealerFinding& finding = *findings_->Find(holding);
+      const Holding holding = co_await agenda_->Begin(lane);
+      Finding& finding = *agenda_->Find(holding);
       co_await (lane == Lane::kTidying ? healer_.Tidy(holding, finding)
                                        : healer_.Look(holding, finding));
-      findings_->End(holding);
+      agenda_->End(holding);
     }
   }
 
-  // An epoch may be committed without its spare copies, so it is looked at as soon as it is seen to
-  // leave the board.
+  // An epoch may be committed without its spare copies, and a job that gives way leaves segments
+  // behind. So each is looked at as soon as it is seen to stop running.
   Task<> FollowJobs() {
-    std::set<JobId> running;
+    Running running;
     bool large = false;
     for (const auto& [id, job] : board_->jobs()) {
       if (job.state() != pb::JobRecord::RUNNING) continue;
-      running.insert(id);
+      running.emplace(std::pair(id, job.gave_way()), job.team());
       large |= job.large();
     }
-    healer_.surveyor.set_jobs_running(!running.empty());
+    healer_.jobs_running = !running.empty();
     healer_.copier.SetLargeJobsRunning(large);
-    for (const JobId id : std::exchange(running_, running)) {
-      if (running.contains(id)) continue;
-      const std::optional<StoredJob> job = co_await coordinator_->catalog.jobs.Get(id);
-      if (job && (*job)->has_document()) findings_->Note({Holding::kEpoch, id}, ListedOf(*job));
+    for (const auto& [run, team] : std::exchange(running_, running)) {
+      if (running.contains(run)) continue;
+      if (const auto job = co_await coordinator_->catalog.jobs.Get(team, run.first)) NoteJob(*job);
     }
   }
 
+  // False if it keeps nothing that the healer has to see to.
+  bool NoteJob(const StoredJob& job) {
+    if (!job->has_document() && (job->gave_way() == 0 || !IsActive(job.record))) return false;
+    const Lane lane = job->bytes() < kLargeBytes ? Lane::kSmall : Lane::kLargeEpoch;
+    const bool is_single = job->has_document() && job->copies() < coordinator_->options.copies;
+    agenda_->Note({Holding::kEpoch, OwnerId(job->id())},
+                  {job.revision, lane, is_single ? PeakDiskBytes(job.record, 0) : 0});
+    return true;
+  }
+
   Task<> FollowCatalog() {
-    co_await host_->Sleep(kListingPause + (kListingPauseForEachHolding * findings_->all().size()));
+    co_await host_->Sleep(kListingPause + (kListingPauseForEachHolding * agenda_->all().size()));
     const uint64_t generation = roster_->generation();
     co_await ListHoldings();
-    evening_.NoteListing(generation);
+    listed_in_ = generation;
+  }
+
+  // After a worker has come or gone, and while one disk fills up long before another.
+  Task<> EvenOut() {
+    const bool is_due = host_->Now() - evened_at_ > kLopsidedPause && healer_.balance.IsLopsided();
+    if (std::exchange(evened_in_, listed_in_) == listed_in_ && !is_due) co_return;
+    evened_at_ = host_->Now();
+    co_await healer_.EvenOut();
   }
 
   Task<> ListHoldings() {
     const Semaphore::Permit turn = co_await listing_.Acquire();
     std::set<Holding> gone;
-    for (const auto& [holding, finding] : findings_->all()) gone.insert(gone.end(), holding);
+    for (const auto& [holding, finding] : agenda_->all()) gone.insert(gone.end(), holding);
     const auto note = [&](Holding holding, Listed listed) {
       gone.erase(holding);
-      findings_->Note(holding, listed);
+      agenda_->Note(holding, listed);
     };
     std::set<OwnerId> loading;
     for (const ListedLoad& load : co_await ListLoads(*meta_)) loading.insert(load.load.upload);
@@ -146,9 +163,9 @@ class Rounds {
       }
     }
     for (const StoredJob& job : co_await coordinator_->catalog.jobs.List("")) {
-      if (job->has_document()) note({Holding::kEpoch, OwnerId(job->id())}, ListedOf(job));
+      if (NoteJob(job)) gone.erase({Holding::kEpoch, OwnerId(job->id())});
     }
-    for (const Holding holding : gone) findings_->Drop(holding);
+    for (const Holding holding : gone) agenda_->Drop(holding);
   }
 
   // The revision at which one of the upload's parts last arrived or changed.
@@ -160,13 +177,23 @@ class Rounds {
   }
 
   [[nodiscard]] FleetState StateOfFleet() const {
+    const auto graces_over = [&](WorkerId worker) {
+      const std::array graces{kHealingGrace, kDocumentGrace,
+                              healer_.jobs_running ? kHealingGraceBesideJobs : kHealingGrace};
+      const Duration silence = roster_->Silence(worker);
+      return std::ranges::count_if(graces, [&](Duration grace) { return silence > grace; });
+    };
     uint64_t damaged = 0;
-    for (const auto& [id, member] : roster_->members()) damaged += member.heartbeat.blobs_damaged();
-    return {roster_->generation(), damaged, healer_.surveyor.Graces()};
+    uint64_t graces = graces_over(WorkerId());  // Of the workers that have not been heard of.
+    for (const auto& [id, member] : roster_->members()) {
+      damaged += member.heartbeat.blobs_damaged();
+      graces += id * graces_over(id);
+    }
+    return {roster_->generation(), damaged, graces};
   }
 
   Task<> FollowFleet() {
-    const Duration pause = kStockPause + (kStockPauseForEachOwner * healer_.stock.owners());
+    const Duration pause = kStockPause + (kStockPauseForEachOwner * healer_.stock.owners().size());
     if (StateOfFleet() != state_ || host_->Now() > healer_.stock.begun() + pause) {
       co_await TakeStock();
     }
@@ -176,26 +203,26 @@ class Rounds {
     const Semaphore::Permit turn = co_await stocktaking_.Acquire();
     const FleetState state = StateOfFleet();
     healer_.stock = co_await Stock::Take(coordinator_->fleet);
-    findings_->Compare(healer_.stock);
+    agenda_->Compare(healer_.stock);
     const bool changed = std::exchange(state_, state) != state;
     const uint32_t possible = roster_->CopiesPossible(coordinator_->options.DocumentCopies());
-    for (auto& [holding, finding] : findings_->all()) {
-      const bool amiss = !finding.left.none() || finding.failing_since;
+    for (auto& [holding, finding] : agenda_->all()) {
+      const bool amiss = !finding.left.none() || finding.failing;
       if (amiss ? !changed : possible <= finding.copies_possible) continue;
-      finding.retry_pause = {};
-      findings_->AskForLook(holding);
+      finding.look = finding.rebuild = {};
+      agenda_->AskForLook(holding);
     }
   }
 
   // Returns once the findings cover all that has happened before the call. A look that is under
   // way may have seen copies that are gone now, which no fingerprint shows yet.
   Task<> Refresh() {
-    for (const auto& [holding, finding] : findings_->all()) {
-      if (finding.is_busy()) findings_->AskForLook(holding);
+    for (const auto& [holding, finding] : agenda_->all()) {
+      if (finding.is_busy()) agenda_->AskForLook(holding);
     }
     co_await TakeStock();
     co_await ListHoldings();
-    co_await findings_->CatchUp();
+    co_await agenda_->CatchUp();
   }
 
   Task<> FollowSituation() {
@@ -206,73 +233,72 @@ class Rounds {
     checked_in_ = situation;
   }
 
-  Task<Dependence> CheckAll() {
-    co_await Refresh();
-    Dependence dependence;
-    std::vector<std::pair<OwnerId, bool>> troubled;
-    for (const auto& [holding, finding] : findings_->all()) {
-      dependence.Add(finding.left.needed);
-      if (finding.failing_since || finding.left.needed.on_all_silent) {
-        troubled.emplace_back(holding.owner, finding.failing_since.has_value());
-      }
-    }
-    for (const auto& [owner, failing] : troubled) {
-      co_await AddPossibleHolders(owner, failing, dependence);
-    }
-    co_return dependence;
-  }
-
   // What is missing may be on any worker that does not answer. And of an owner whose list cannot
   // be read or changed, any blob may be needed.
-  Task<> AddPossibleHolders(OwnerId owner, bool failing, Dependence& dependence) {
-    dependence.on_all_silent = true;
-    for (const auto& [id, member] : roster_->members()) {
-      if (!member.live || !roster_->IsDraining(member)) continue;
-      Result<pb::BlobNames> held = co_await Try(healer_.surveyor.Names(member, owner));
-      if (!held.ok() || (failing && held.value().names_size() > 0)) dependence.workers.insert(id);
+  Task<Dependence> CheckAll() {
+    co_await Refresh();
+    Shortfall left;
+    std::set<WorkerId>& needed = left.needed.workers;
+    for (const auto& [holding, finding] : agenda_->all()) {
+      left.Add(finding.left);
+      if (!finding.failing) continue;
+      left.needed.on_all_silent = true;
+      const std::vector<WorkerId>& holders = healer_.stock.Of(holding.owner).workers;
+      needed.insert(holders.begin(), holders.end());
     }
+    const std::vector<WorkerId>& unanswered = healer_.stock.unanswered();
+    if (left.needed.on_all_silent) needed.insert(unanswered.begin(), unanswered.end());
+    co_return left.needed;
   }
 
-  // They wait for the datasets' copies, which alone cannot be made again.
+  // They wait for the datasets' copies, which alone cannot be made again. None begins that cannot
+  // end.
   void ReviewRebuilds() {
+    const auto has_lost = [](const Finding& one) { return one.failing || one.left.blobs_lost > 0; };
     uint64_t bytes_lost = 0;
+    uint64_t bytes_without_spare = 0;
     bool copying_datasets = false;
-    for (const auto& [holding, finding] : findings_->all()) {
+    for (const auto& [holding, finding] : agenda_->all()) {
       if (holding.kind != Holding::kEpoch) {
         copying_datasets |= finding.is_busy() && finding.left.copies_missing > 0;
         continue;
       }
       bytes_lost += finding.left.bytes_lost;
-      if (finding.needs_rebuild && !copying_datasets &&
+      bytes_without_spare += finding.listed.bytes_without_spare;
+      const bool is_due = !finding.rebuild.at || finding.rebuild.IsDue(host_->Now());
+      if (has_lost(finding) && is_due && !copying_datasets &&
+          healer_.rebuilding.size() < kRebuildsAskedMax &&
+          !agenda_->AnyOf(finding.sources, has_lost) &&
           healer_.rebuilding.insert(holding.job()).second) {
         rebuilds_.Spawn(healer_.Rebuild(holding));
       }
     }
     healer_.copier.set_bytes_lost(bytes_lost);
+    roster_->set_disk_share_kept(
+        ShareToKeepFree(*roster_, bytes_without_spare, coordinator_->options.copies));
   }
 
   Task<> Review() {
     const Instant now = host_->Now();
     HealingReport report{.situation = checked_in_,
-                         .to_check = findings_->looks_due(),
+                         .to_check = agenda_->looks_due(),
                          .bytes_copied = healer_.copier.bytes_copied(),
                          .drains = drains_.states()};
-    for (auto& [holding, finding] : findings_->all()) {
-      if (finding.retry_at && now >= *finding.retry_at) findings_->AskForLook(holding);
-      if (finding.tidy_at && now >= *finding.tidy_at) findings_->AskForTidying(holding);
+    for (auto& [holding, finding] : agenda_->all()) {
+      if (finding.look.IsDue(now)) agenda_->AskForLook(holding);
+      if (finding.tidy.IsDue(now)) agenda_->AskForTidying(holding);
       report.checked += finding.checked ? 1 : 0;
-      report.to_check += finding.failing_since && finding.retry_at ? 1 : 0;
+      report.to_check += finding.failing && finding.look.at ? 1 : 0;
       report.left.Add(finding.left);
       if (holding.kind != Holding::kEpoch) {
         report.dataset_copies_missing += finding.left.copies_missing;
       }
-      const bool troubled = finding.failing_since || finding.left.blobs_lost > 0;
+      const bool troubled = finding.failing || finding.left.blobs_lost > 0;
       if (troubled && report.troubled.size() < kTroubledShownMax) {
         report.troubled.push_back(IdText(holding.owner));
       }
     }
     ReviewRebuilds();
-    evening_.Review(report.left);
     co_await reports_.Write(report);
   }
 
@@ -282,13 +308,15 @@ class Rounds {
   Roster* roster_;
   const Board* board_;
   Healer healer_;
-  Findings* findings_;
-  EveningPlanner evening_;
+  Agenda* agenda_;
   DrainWatch drains_;
   ReportWriter reports_;
   Semaphore listing_{1};
   Semaphore stocktaking_{1};
-  std::set<JobId> running_;
+  Running running_;
+  uint64_t listed_in_ = 0;  // The roster's generation before the last listing. So is the next.
+  uint64_t evened_in_ = 0;
+  Instant evened_at_;
   FleetState state_{};
   std::optional<Situation> checked_in_;
   TaskGroup rebuilds_{*host_};
@@ -300,13 +328,13 @@ Task<HttpResponse> GetReport(CoordinatorContext& coordinator, const ApiCall& /*c
 
 }  // namespace
 
-Task<> ServeHealing(CoordinatorContext& coordinator, const Board& board, Surveyor& surveyor,
-                    Rebuilder& rebuilder) {
+Task<> ServeHealing(CoordinatorContext& coordinator, const Board& board, Rebuilder& rebuilder) {
   coordinator.router.Add("GET", "/v1/healing", Access::kAdmin, coordinator, GetReport);
   while (true) {
-    Rounds rounds(coordinator, board, surveyor, rebuilder);
+    Rounds rounds(coordinator, board, rebuilder);
     (void)co_await Try(
         WhileClaiming(coordinator.host, coordinator.catalog.meta, kHealerKey, rounds.Run()));
+    coordinator.fleet.roster.set_disk_share_kept(std::nullopt);
     co_await coordinator.host.Sleep(kClaimPause * (coordinator.fleet.roster.HearsMost() ? 1 : 3));
   }
 }

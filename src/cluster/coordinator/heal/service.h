@@ -3,15 +3,13 @@
 #pragma once
 
 #include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/heal/rebuilder.h"
-#include "cluster/coordinator/heal/survey.h"
+#include "cluster/coordinator/heal/rebuild/rebuilder.h"
 #include "cluster/coordinator/jobs/board.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
 
 // Runs until cancelled.
-Task<> ServeHealing(CoordinatorContext& coordinator, const Board& board, Surveyor& surveyor,
-                    Rebuilder& rebuilder);
+Task<> ServeHealing(CoordinatorContext& coordinator, const Board& board, Rebuilder& rebuilder);
 
 }  // namespace eshuf

@@ -8,27 +8,23 @@
 #include <string_view>
 #include <utility>
 
+#include "cluster/coordinator/driver/sizing.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
 
-// A line has some slots for anyone, and more for teams that have few jobs running, so that a
-// newcomer need not wait for the end of another team's long jobs. Teams with long queues would keep
-// those filled too, so together they hold no more than the first kind.
-struct JobLimits {
-  size_t for_anyone;
-  size_t in_all;
-  size_t few;
-};
-constexpr JobLimits kLargeJobs{.for_anyone = 4, .in_all = 6, .few = 1};    // In the cluster.
-constexpr JobLimits kSmallJobs{.for_anyone = 16, .in_all = 48, .few = 2};  // At each coordinator.
+// The window of large jobs is as large as the workers' memory for tasks, and each coordinator's
+// window of small jobs is this share of that. Two jobs fill one at the earliest, and so many at the
+// latest. A job just above the limit of small ones has tasks for a twentieth of the workers, and
+// only for half of its time.
+constexpr uint64_t kSmallWindowsInLarge = 16;
+constexpr uint64_t kSmallJobsInWindowMax = 16;
+constexpr uint64_t kLargeJobsInWindowMax = 32;
+constexpr uint64_t kWindowBytesMin = 64 * kMiB;  // So many tiny jobs run on any cluster.
 
-// Cores and links are shared by job, and not by team. So a team whose running jobs are enough to
-// keep the cluster busy starts no further large one.
-constexpr uint64_t kMemoryForEachBusyByte = 8;
-
-constexpr uint64_t kAlwaysSmallBytes = 4 * kMiB;
+// A team with more jobs than this in line has a long queue, and so is not waiting for any one.
+constexpr ptrdiff_t kFewJobs = 4;
 
 // What even an empty job costs, so that every job moves its team's turn on.
 constexpr uint64_t kJobCostBytes = kMiB;
@@ -40,10 +36,6 @@ constexpr uint64_t kRunBytesForEachRecord = 8;
 constexpr uint64_t kBlockBytesForEachRecord = 4;
 
 constexpr size_t kCopiesTold = 8;  // More are judged as this many.
-
-const JobLimits& SlotsFor(const pb::JobRecord& job) {
-  return job.large() ? kLargeJobs : kSmallJobs;
-}
 
 bool IsRunning(const pb::JobRecord& job) { return job.state() == pb::JobRecord::RUNNING; }
 
@@ -69,7 +61,7 @@ bool CopiesFit(const pb::JobRecord& job, const Capacity& capacity) {
   return copies == 0 || PeakDiskBytes(job, 0) <= capacity.output_bytes_max[copies - 1];
 }
 
-// The slots and the space that are left as jobs are admitted.
+// The window and the space that are left as jobs are admitted.
 class Room {
  public:
   Room(JobQueue queue, Capacity capacity) : capacity_(std::move(capacity)) {
@@ -77,10 +69,7 @@ class Room {
   }
 
   void Admit(const pb::JobRecord& job) {
-    ++running_;
-    ++running_by_team_[job.team()];
-    bytes_by_team_[job.team()] += BytesAsStored(job);
-    if (HasLongQueue(job)) ++running_of_long_queues_;
+    running_.push_back(&job);
     reserved_bytes_ += job.disk_bytes();
   }
 
@@ -91,7 +80,7 @@ class Room {
     // A job that needs someone to remove data holds up no others.
     if (job.disk_bytes() > capacity_.disk_free_bytes + returning_bytes_) return Verdict::kNoDisk;
     if (!CopiesFit(job, capacity_)) return Verdict::kNoDiskApart;
-    if (held_ || !HasSlot(job)) return Verdict::kNoSlot;
+    if (held_ || !FitsWindow(job)) return Verdict::kBusy;
     // One that fits when the running jobs have ended must not lose that space to later ones.
     held_ = job.disk_bytes() + reserved_bytes_ + capacity_.disk_promised_bytes >
             capacity_.disk_free_bytes;
@@ -99,25 +88,48 @@ class Room {
   }
 
  private:
-  [[nodiscard]] bool HasLongQueue(const pb::JobRecord& job) const {
-    return jobs_by_team_.at(job.team()) > 2 * SlotsFor(job).few;
+  // Under equal sharing a job waits for no more of another than its own size, and for next to
+  // nothing of a far smaller one. So that much counts against it, and no size can keep another out.
+  //
+  // A team with nothing running may go beyond the window by half. Long queues would keep that
+  // filled too, so together they stay within the window.
+  bool FitsWindow(const pb::JobRecord& job) {
+    const uint64_t bytes = BytesAsStored(job) + kJobCostBytes;
+    const uint64_t window =
+        std::max(capacity_.work_bytes / (job.large() ? 1 : kSmallWindowsInLarge), kWindowBytesMin);
+    const uint64_t jobs_max = job.large() ? kLargeJobsInWindowMax : kSmallJobsInWindowMax;
+    uint64_t in_flight = 0;
+    uint64_t of_long_queues = 0;
+    bool has_none = true;
+    for (const pb::JobRecord* other : running_) {
+      has_none &= other->team() != job.team();
+      const uint64_t other_bytes = BytesAsStored(*other) + kJobCostBytes;
+      if (2 * other_bytes < bytes) continue;
+      const uint64_t counted =
+          std::clamp(std::min(other_bytes, bytes), DivideUp(window, jobs_max), DivideUp(window, 2));
+      in_flight += counted;
+      if (HasLongQueue(*other) && HasLongQueue(job)) of_long_queues += counted;
+    }
+    const bool fits = in_flight < window + (has_none ? window / 2 : 0) && of_long_queues < window &&
+                      2 * bytes < least_refused_bytes_ && !teams_refused_.contains(job.team());
+    if (fits) return true;
+    // Later jobs must not take the room that it waits for.
+    teams_refused_.insert(job.team());
+    if (has_none && of_long_queues < window) {
+      least_refused_bytes_ = std::min(least_refused_bytes_, bytes);
+    }
+    return false;
   }
 
-  bool HasSlot(const pb::JobRecord& job) {
-    const JobLimits& slots = SlotsFor(job);
-    const uint64_t of_team = bytes_by_team_[job.team()];
-    if (job.large() && of_team > capacity_.memory_bytes / kMemoryForEachBusyByte) return false;
-    if (HasLongQueue(job) && running_of_long_queues_ >= slots.for_anyone) return false;
-    const bool has_few = running_by_team_[job.team()] < slots.few;
-    return running_ < (has_few ? slots.in_all : slots.for_anyone);
+  [[nodiscard]] bool HasLongQueue(const pb::JobRecord& job) const {
+    return jobs_by_team_.at(job.team()) > kFewJobs;
   }
 
   Capacity capacity_;
-  std::map<std::string_view, size_t> jobs_by_team_;
-  size_t running_ = 0;
-  size_t running_of_long_queues_ = 0;
-  std::map<std::string_view, size_t> running_by_team_;
-  std::map<std::string_view, uint64_t> bytes_by_team_;  // Of running jobs.
+  std::map<std::string_view, ptrdiff_t> jobs_by_team_;
+  std::vector<const pb::JobRecord*> running_;
+  std::set<std::string_view> teams_refused_;
+  uint64_t least_refused_bytes_ = UINT64_MAX;
   uint64_t reserved_bytes_ = 0;
   uint64_t returning_bytes_ = 0;  // Runs, which are deleted when their job ends.
   bool held_ = false;
@@ -134,7 +146,7 @@ Capacity MeasureCapacity(const Roster& roster) {
   };
   for (const Member* member : roster.Usable()) {
     ++capacity.workers;
-    capacity.memory_bytes += member->heartbeat.memory_bytes();
+    capacity.work_bytes += WorkerMemory{member->heartbeat.memory_bytes()}.WorkBytes();
     const Disks::Disk* const disk = &roster.disks().Of(member->id());
     if (counted.insert(disk).second) capacity.disk_free_bytes += room_on(disk);
     disks_by_machine[member->heartbeat.machine()].insert(disk);
@@ -156,7 +168,8 @@ Capacity MeasureCapacity(const Roster& roster) {
 }
 
 bool IsLarge(const Capacity& capacity, uint64_t bytes) {
-  return bytes > std::max(kAlwaysSmallBytes, capacity.memory_bytes / 32);
+  return !IsSmallJob(bytes, capacity.workers,
+                     capacity.work_bytes / std::max(capacity.workers, 1UL));
 }
 
 uint64_t PeakDiskBytes(const pb::JobRecord& job, uint32_t copies) {
@@ -205,8 +218,7 @@ std::vector<Verdict> Judge(JobQueue queue, const Capacity& capacity) {
 
 Priority PriorityOf(const pb::JobRecord& job, JobQueue all) {
   const auto of_team = [&job](const pb::JobRecord* other) { return other->team() == job.team(); };
-  const bool awaited =
-      !job.large() && std::cmp_less_equal(std::ranges::count_if(all, of_team), 2 * kSmallJobs.few);
+  const bool awaited = !job.large() && std::ranges::count_if(all, of_team) <= kFewJobs;
   return awaited ? Priority::kInteractive : Priority::kBatch;
 }
 
@@ -214,7 +226,7 @@ std::string Explain(const Verdict& verdict, const Capacity& capacity) {
   switch (verdict.kind) {
     case Verdict::kNoWorkers:
       return "workers: none is live and taking data";
-    case Verdict::kNoSlot:
+    case Verdict::kBusy:
       return fmt::format("its turn: {} {} jobs are running or ahead of it", verdict.ahead,
                          verdict.job->large() ? "large" : "small");
     case Verdict::kNoDisk:

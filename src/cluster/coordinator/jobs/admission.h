@@ -1,5 +1,5 @@
-// Which waiting jobs start. Workers share their memory fairly between the jobs that run, so this
-// only bounds how many do, reserves their disk space, and decides who is next.
+// Which waiting jobs start. The scheduler shares the workers fairly between the jobs that run, so
+// this only bounds the work in flight, reserves disk space, and decides who is next.
 //
 // Small and large jobs wait in separate lines. Each line is in order of `turn`, which counts bytes:
 // a job's turn is its size added to the later of the turn now being served and its team's last one
@@ -23,7 +23,7 @@ namespace eshuf {
 // Of the usable workers. A disk that several share counts once.
 struct Capacity {
   uint64_t workers = 0;
-  uint64_t memory_bytes = 0;
+  uint64_t work_bytes = 0;        // Their memory for tasks.
   uint64_t disk_total_bytes = 0;  // Of the others too, which may come back.
   uint64_t disk_free_bytes = 0;   // Without the disks' reserve.
   uint64_t disk_promised_bytes =
@@ -56,7 +56,7 @@ using JobQueue = std::span<const pb::JobRecord* const>;
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job);
 
 struct Verdict {
-  enum Kind : uint8_t { kStart, kNoWorkers, kNoSlot, kNoDisk, kNoDiskApart };
+  enum Kind : uint8_t { kStart, kNoWorkers, kBusy, kNoDisk, kNoDiskApart };
 
   const pb::JobRecord* job;
   Kind kind;

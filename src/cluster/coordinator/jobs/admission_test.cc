@@ -28,10 +28,20 @@ class Admission : public testing::Test {
     return jobs_.back();
   }
 
-  // Ends the job that has run longest, and returns it.
+  // Works as the scheduler does until a job ends, and returns that job: teams get equal bytes, for
+  // their oldest running job.
   pb::JobRecord EndOne() {
-    const pb::JobRecord ended = *running_.front();
-    running_.pop_front();
+    std::map<std::string, const pb::JobRecord*> served;
+    for (const pb::JobRecord* job : running_) served.try_emplace(job->team(), job);
+    const auto left = [this](const pb::JobRecord* job) { return job->bytes() - done_[job->id()]; };
+    const pb::JobRecord* first = running_.front();
+    for (const pb::JobRecord* job : running_) {
+      if (served.at(job->team()) == job && left(job) < left(first)) first = job;
+    }
+    const uint64_t step = left(first);
+    for (const auto& [team, job] : served) done_[job->id()] += step;
+    const pb::JobRecord ended = *first;
+    running_.remove(first);
     jobs_.remove_if([&ended](const pb::JobRecord& job) { return job.id() == ended.id(); });
     StartWhatMay();
     return ended;
@@ -39,8 +49,7 @@ class Admission : public testing::Test {
 
   static bool Runs(const pb::JobRecord& job) { return job.state() == pb::JobRecord::RUNNING; }
 
-  Capacity capacity_{
-      .workers = 10, .memory_bytes = 1000 * kGiB, .disk_free_bytes = 1'000'000 * kGiB};
+  Capacity capacity_{.workers = 10, .work_bytes = 80 * kGiB, .disk_free_bytes = 1'000'000 * kGiB};
   std::list<const pb::JobRecord*> running_;
 
  private:
@@ -59,15 +68,16 @@ class Admission : public testing::Test {
   }
 
   std::list<pb::JobRecord> jobs_;
+  std::map<uint64_t, uint64_t> done_;  // Bytes, by job.
   uint64_t last_id_ = 0;
 };
 
-TEST_F(Admission, ASweepLeavesSlotsForOtherTeams) {
-  for (int i = 0; i < 50; ++i) Submit("sweep", 10);
+TEST_F(Admission, ASweepLeavesRoomForOtherTeams) {
+  for (int i = 0; i < 50; ++i) Submit("sweep", 20);
   EXPECT_EQ(running_.size(), 4);
-  EXPECT_TRUE(Runs(Submit("a", 10)));
-  EXPECT_TRUE(Runs(Submit("b", 10)));
-  EXPECT_FALSE(Runs(Submit("c", 10)));
+  EXPECT_TRUE(Runs(Submit("a", 20)));
+  EXPECT_TRUE(Runs(Submit("b", 20)));
+  EXPECT_FALSE(Runs(Submit("c", 20)));
 }
 
 TEST_F(Admission, JobsThatEachKeepTheClusterBusyRunOneForEachTeam) {
@@ -76,12 +86,27 @@ TEST_F(Admission, JobsThatEachKeepTheClusterBusyRunOneForEachTeam) {
   EXPECT_NE(running_.front()->team(), running_.back()->team());
 }
 
-TEST_F(Admission, LongQueuesOfManyTeamsLeaveSlotsForATeamWithOneJob) {
-  for (int i = 0; i < 200; ++i) Submit(std::to_string(i % 10), 10);
+TEST_F(Admission, BetweenTwoAndThirtyTwoLargeJobsFillTheWindow) {
+  for (const auto& [gibibytes, jobs] : {std::pair(1, 32), {10, 8}, {1000, 2}}) {
+    for (int i = 0; i < 50; ++i) Submit("sweep", gibibytes);
+    EXPECT_EQ(running_.size(), jobs);
+    while (!running_.empty()) EndOne();
+  }
+}
+
+TEST_F(Admission, NoSizeOfJobKeepsAnotherOut) {
+  for (int i = 0; i < 30; ++i) Submit("huge-" + std::to_string(i), 200);
+  EXPECT_EQ(running_.size(), 3);
+  for (int i = 0; i < 30; ++i) EXPECT_EQ(Runs(Submit("tiny", 1)), i < 29) << i;
+  EXPECT_TRUE(Runs(Submit("middling", 10)));
+}
+
+TEST_F(Admission, LongQueuesOfManyTeamsLeaveRoomForATeamWithOneJob) {
+  for (int i = 0; i < 200; ++i) Submit(std::to_string(i % 10), 20);
   for (int i = 0; i < 10; ++i) EndOne();
   EXPECT_EQ(running_.size(), 4);
-  EXPECT_TRUE(Runs(Submit("a", 10)));
-  EXPECT_TRUE(Runs(Submit("b", 10)));
+  EXPECT_TRUE(Runs(Submit("a", 20)));
+  EXPECT_TRUE(Runs(Submit("b", 20)));
 }
 
 TEST_F(Admission, AStreamOfSingleJobsDoesNotStarveALongQueue) {
@@ -114,13 +139,15 @@ TEST_F(Admission, BusyTeamsGetEqualBytesWhateverTheirJobsSizes) {
 
 TEST_F(Admission, SmallerJobsPassAHugeOneButDoNotStarveIt) {
   int teams = 0;
-  for (; teams < 10; ++teams) Submit(std::to_string(teams), 1);
-  const pb::JobRecord& huge = Submit("huge", 50);
+  for (; teams < 10; ++teams) Submit(std::to_string(teams), 30);
+  const pb::JobRecord& huge = Submit("huge", 55);
+  EXPECT_FALSE(Runs(huge));
   for (; !Runs(huge) && teams < 10'000; ++teams) {
-    Submit(std::to_string(teams), 1);
+    EXPECT_TRUE(Runs(Submit(std::to_string(teams) + "-small", 1))) << teams;
+    Submit(std::to_string(teams), 30);
+    EndOne();
     EndOne();
   }
-  EXPECT_GT(teams, 50);
   EXPECT_TRUE(Runs(huge));
 }
 

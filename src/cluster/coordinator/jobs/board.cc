@@ -49,8 +49,7 @@ void Board::Show(const MetaListing& listing) {
   if (std::exchange(draining_, draining) != draining) roster_->SetDraining(draining);
   jobs_ = std::move(jobs);
   coordinators_ = std::move(coordinators);
-  admission_revision_ = admission.revision;
-  admitted_bytes_ = StoredId(admission.value);
+  admissions_ = {.revision = admission.revision, .disk_bytes = StoredId(admission.value)};
   revision_ = listing.revision;
   const Instant now = host_->Now();
   unreserved_at_.emplace_back(now, UnreservedBytes());
@@ -60,15 +59,14 @@ void Board::Show(const MetaListing& listing) {
   for (const auto& [id, job] : noted_during_look_) Apply(id, job);
 }
 
-MetaTransaction Board::AdmissionOf(const pb::JobRecord& job) const {
+MetaTransaction Board::Admissions::Adding(uint64_t more_disk_bytes) const {
   const std::string key = keys::Of(keys::kAdmission);
-  return {.conditions = {{key, admission_revision_}},
-          .puts = {{key, IdText(admitted_bytes_ + job.disk_bytes())}}};
+  return {.conditions = {{key, revision}}, .puts = {{key, IdText(disk_bytes + more_disk_bytes)}}};
 }
 
 // Counted from the total, it includes jobs that came and went between two looks.
 uint64_t Board::UnreservedBytes() const {
-  uint64_t bytes = admitted_bytes_;
+  uint64_t bytes = admissions_.disk_bytes;
   for (const auto& [id, job] : jobs_) {
     if (job.large() && job.state() == pb::JobRecord::RUNNING) bytes -= job.disk_bytes();
   }

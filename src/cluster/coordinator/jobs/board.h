@@ -49,9 +49,16 @@ class Board {
   [[nodiscard]] int64_t revision() const { return revision_; }
   [[nodiscard]] uint64_t looks() const { return looks_ended_; }  // Grows with each one.
 
-  // What the start of a large job must be committed with. It fails if another has started since
-  // the last look, so no slot or space is given out twice.
-  [[nodiscard]] MetaTransaction AdmissionOf(const pb::JobRecord& job) const;
+  // The large jobs that had started at the last look.
+  struct Admissions {
+    int64_t revision = 0;
+    uint64_t disk_bytes = 0;  // Reserved for all of them ever, modulo 2^64.
+
+    // What the start of more must be committed with. It fails if another has started since, so no
+    // room in the window or on the disks is given out twice.
+    [[nodiscard]] MetaTransaction Adding(uint64_t more_disk_bytes) const;
+  };
+  [[nodiscard]] Admissions admissions() const { return admissions_; }
 
   // The space reserved for large jobs that ended so lately that heartbeats may not show its use.
   [[nodiscard]] uint64_t BytesLatelyUnreserved() const;
@@ -70,8 +77,7 @@ class Board {
   std::set<std::string> draining_;
   std::map<JobId, pb::JobRecord> jobs_;
   Coordinators coordinators_;
-  int64_t admission_revision_ = 0;
-  uint64_t admitted_bytes_ = 0;  // Reserved for all large jobs ever, modulo 2^64.
+  Admissions admissions_;
   std::deque<std::pair<Instant, uint64_t>> unreserved_at_;  // At recent looks.
   int64_t revision_ = 0;
   std::map<JobId, std::optional<pb::JobRecord>> noted_during_look_;

@@ -21,7 +21,8 @@ namespace eshuf {
 // An epoch of one small segment gets its spares at once if it can, since that costs less than
 // storing its document a second time.
 //
-// `known` are the job's datasets as they were at its start, or none. They save reading them again.
+// `known` are the job's datasets, or none. They save reading them again, and will do only if no
+// worker has come or gone since they were read: healing may have moved copies to one that is lost.
 // Throws kUnavailable.
 Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::JobRecord& job,
                                   const std::vector<StoredDataset>& known, size_t segments);

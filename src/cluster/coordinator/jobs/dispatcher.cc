@@ -4,7 +4,8 @@
 
 #include "cluster/coordinator/jobs/job_run.h"
 #include "cluster/coordinator/jobs/timing.h"
-#include "cluster/protocol/abandoned_segments.pb.h"
+#include "cluster/protocol/exchange.pb.h"
+#include "cluster/protocol/timing.h"
 #include "records/order/mixture.h"
 #include "runtime/base/bytes.h"
 
@@ -16,21 +17,28 @@ using Record = pb::JobRecord;
 // For a team without a quota of jobs. The board is read whole, so it must stay short.
 constexpr int kActiveJobsDefault = 1000;
 
-constexpr Duration kWatchPatience = 1s;
-constexpr Duration kDropPatience = 10s;
-
 constexpr size_t kJustEndedMax = 64;
+
+// Of the records in one transaction. A job of thousands of datasets then still fits beside them.
+constexpr size_t kClaimBytesAmple = 64 * kKiB;
 
 constexpr Metric kEnded{"eshuf_jobs_ended_total", "state", "Jobs that were ended here."};
 constexpr Metric kEndedBytes{"eshuf_ended_bytes_total", "state", "Record bytes of those jobs."};
 
-template <typename Request>
-void TellAllToDrop(Fleet fleet, const Record& job) {
-  Request request;
+void DropRuns(Fleet fleet, const Record& job) {
+  pb::DropRuns request;
   request.set_job(job.id());
   request.set_cells_below(job.cells());
   for (const auto& [worker, member] : fleet.roster.members()) {
-    if (member.live) fleet.rpc.Tell(member.peer(), request, kDropPatience);
+    if (member.live) fleet.rpc.Tell(member.peer(), request, kTaskCallPatience);
+  }
+}
+
+// No value if the job is no longer as it was seen.
+Task<> ReadJob(Jobs& jobs, const Record& seen, std::optional<StoredJob>& job) {
+  job = co_await jobs.Get(seen.team(), JobId(seen.id()));
+  if (job && (job->record.state() != seen.state() || job->record.attempts() != seen.attempts())) {
+    job.reset();
   }
 }
 
@@ -99,28 +107,22 @@ std::vector<const Record*> Dispatcher::SmallQueue(uint64_t coordinator) const {
   return queue;
 }
 
-// Its driver, or else the one of the fit coordinators that all agree on without a word.
-uint64_t Dispatcher::HeirOf(const Record& job) const {
-  if (presence_->IsFit(job.driver())) return job.driver();
+std::vector<uint64_t> Dispatcher::FitCoordinators() const {
   std::vector<uint64_t> fit;
   for (const auto& [incarnation, record] : board_->coordinators()) {
     if (presence_->IsFit(incarnation)) fit.push_back(incarnation);
   }
-  return fit.empty() ? job.driver() : fit[job.id() % fit.size()];
+  return fit;
 }
 
-// Of the fit coordinators, this one if there is a tie.
-uint64_t Dispatcher::LeastBusy() const {
-  std::map<uint64_t, uint64_t> bytes_driven;
-  for (const Record* job : LargeQueue()) {
-    if (job->state() == Record::RUNNING) bytes_driven[job->driver()] += job->bytes();
-  }
-  uint64_t least = presence_->self();
-  for (const auto& [incarnation, record] : board_->coordinators()) {
-    if (presence_->IsFit(incarnation) && bytes_driven[incarnation] < bytes_driven[least])
-      least = incarnation;
-  }
-  return least;
+// Its driver, or else the one of the fit coordinators that all agree on without a word. For a large
+// job that is the last, since the first does the chores.
+uint64_t Dispatcher::HeirOf(const Record& job) const {
+  const bool stays = !job.large() || job.state() == Record::RUNNING;
+  if (stays && presence_->IsFit(job.driver())) return job.driver();
+  const std::vector<uint64_t> fit = FitCoordinators();
+  if (fit.empty()) return job.driver();
+  return job.large() ? fit.back() : fit[job.id() % fit.size()];
 }
 
 Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::TeamRecord& team,
@@ -198,13 +200,19 @@ Task<> Dispatcher::Run() {
       const DrivenJob& driven = entry.second;
       return driven.task.running() == 0 || (driven.claimed && !IsMine(entry.first));
     });
-    if (presence_->IsFit(presence_->self())) Dispatch();
+    if (presence_->IsFit(presence_->self())) {
+      Dispatch();
+    } else {
+      last_unfit_ = coordinator_->host.Now();
+    }
   }
 }
 
 void Dispatcher::Dispatch() {
+  const bool takes_over = coordinator_->host.Now() - last_unfit_ >= kNewcomerWait;
   for (const auto& [id, job] : board_->jobs()) {
-    if (job.state() == Record::RUNNING && HeirOf(job) == presence_->self()) Start(job);
+    if (job.state() != Record::RUNNING || HeirOf(job) != presence_->self()) continue;
+    if (takes_over || IsMine(id)) Start(job);
   }
   for (const Verdict& verdict : JudgeAmongAll(SmallQueue(presence_->self()))) {
     if (verdict.kind == Verdict::kStart) Start(*verdict.job);
@@ -222,52 +230,80 @@ void Dispatcher::ClearAfterThoseThatGaveWay() {
     const std::tuple occasion(id, job.gave_way(), job.attempts(), fleet.roster.generation());
     cleared_.insert(occasion);
     if (cleared.contains(occasion)) continue;
-    TellAllToDrop<pb::DropRuns>(fleet, job);
-    TellAllToDrop<pb::DropSegments>(fleet, job);
+    DropRuns(fleet, job);
   }
 }
 
+// All that fit start in one transaction. One by one, each would wait for several answers of etcd,
+// and so for several turns of a loop that the running jobs keep busy.
 void Dispatcher::StartLarge() {
-  const std::vector<Verdict> verdicts = JudgeAmongAll(LargeQueue());
-  const auto next = std::ranges::find(verdicts, Verdict::kStart, &Verdict::kind);
-  if (next == verdicts.end()) return;
-  const std::pair offer(JobId(next->job->id()), LeastBusy());
+  if (!being_admitted_.empty()) return;
+  for (const Verdict& verdict : JudgeAmongAll(LargeQueue())) {
+    if (verdict.kind != Verdict::kStart || IsUnderWay(JobId(verdict.job->id()))) continue;
+    being_admitted_.push_back(*verdict.job);
+  }
+  if (being_admitted_.empty()) return;
+  const std::pair offer(JobId(being_admitted_.front().id()), HeirOf(being_admitted_.front()));
   if (offer.second == presence_->self()) {
-    Start(*next->job, board_->AdmissionOf(*next->job));
-  } else if (std::exchange(last_offer_, offer) != offer) {
-    presence_->Nudge(offer.second);
+    admitting_.Spawn(Admit(board_->admissions()));
+    return;
   }
+  being_admitted_.clear();
+  if (std::exchange(last_offer_, offer) != offer) presence_->Nudge(offer.second);
 }
 
-void Dispatcher::Start(const Record& job, MetaTransaction admission) {
-  const auto is_it = [&job](const Arrival& arrival) { return arrival.job.id() == job.id(); };
-  if (std::any_of(arrivals_.begin(), arrivals_.end(), is_it)) return;
-  const auto [entry, added] = driven_.try_emplace(JobId(job.id()), coordinator_->host);
-  if (added) entry->second.task.Spawn(ClaimAndDrive(job, std::move(admission), entry->second));
+bool Dispatcher::IsUnderWay(JobId id) const {
+  const auto is_it = [id](const Record& job) { return job.id() == id; };
+  return driven_.contains(id) || std::ranges::any_of(being_admitted_, is_it) ||
+         std::ranges::any_of(arrivals_, is_it, &Arrival::job);
 }
 
-// No value if the job is no longer as it was seen.
-Task<std::optional<StoredJob>> Dispatcher::Claim(Record seen, MetaTransaction admission) {
+void Dispatcher::Start(const Record& job) {
+  if (IsUnderWay(JobId(job.id()))) return;
+  DrivenJob& driven = driven_.try_emplace(JobId(job.id()), coordinator_->host).first->second;
+  driven.task.Spawn(ClaimAndDrive(job, driven));
+}
+
+// Marks as running those that are still as they were seen, or the first of them. Large jobs that
+// were queued need the `admissions`.
+Task<std::vector<StoredJob>> Dispatcher::Claim(std::vector<Record> seen,
+                                               std::optional<Board::Admissions> admissions) {
   Jobs& jobs = coordinator_->catalog.jobs;
-  std::optional<StoredJob> job = co_await jobs.Get(seen.team(), JobId(seen.id()));
-  if (!job || job->record.state() != seen.state() || job->record.attempts() != seen.attempts()) {
-    co_return std::nullopt;
+  std::vector<std::optional<StoredJob>> found(seen.size());
+  const auto read = [&](size_t index) { return ReadJob(jobs, seen[index], found[index]); };
+  co_await ForEach(coordinator_->host, seen.size(), seen.size(), read);
+  std::vector<StoredJob> claimed;
+  uint64_t disk_bytes = 0;
+  for (size_t record_bytes = 0; std::optional<StoredJob> & job : found) {
+    if (!job || record_bytes > kClaimBytesAmple) continue;
+    record_bytes += job->record.ByteSizeLong();
+    disk_bytes += job->record.disk_bytes();
+    MarkRunning(claimed.emplace_back(std::move(*job)).record);
   }
-  MarkRunning(job->record);
-  co_return co_await jobs.Update(std::move(*job), std::move(admission));
+  MetaTransaction admission = admissions ? admissions->Adding(disk_bytes) : MetaTransaction();
+  if (!claimed.empty() && !co_await jobs.UpdateAll(claimed, std::move(admission))) claimed.clear();
+  co_return claimed;
 }
 
-Task<> Dispatcher::ClaimAndDrive(Record seen, MetaTransaction admission, DrivenJob& driven) {
-  auto job = co_await Try(Claim(std::move(seen), std::move(admission)));
-  if (!job.ok()) co_await coordinator_->host.Sleep(kBoardPeriod);
-  if (!job.ok() || !job.value()) {
-    board_->Nudge();
-    co_return;
-  }
-  const StoredJob& claimed = *job.value();
-  board_->Note(claimed.record);
-  if (claimed->large()) board_->Nudge();
-  co_await Drive(claimed, std::vector<StoredDataset>(), driven);
+// It never throws.
+Task<std::vector<StoredJob>> Dispatcher::TryToClaim(std::vector<Record> seen,
+                                                    std::optional<Board::Admissions> admissions) {
+  auto claimed = co_await Try(Claim(std::move(seen), admissions));
+  if (!claimed.ok()) co_await coordinator_->host.Sleep(kBoardPeriod);
+  if (admissions || !claimed.ok() || claimed.value().empty()) board_->Nudge();
+  co_return claimed.ok() ? std::move(claimed.value()) : std::vector<StoredJob>();
+}
+
+Task<> Dispatcher::Admit(Board::Admissions admissions) {
+  for (const StoredJob& job : co_await TryToClaim(being_admitted_, admissions)) Adopt(job, {});
+  being_admitted_.clear();
+}
+
+Task<> Dispatcher::ClaimAndDrive(Record seen, DrivenJob& driven) {
+  const std::vector<StoredJob> claimed = co_await TryToClaim(std::vector(1, seen), std::nullopt);
+  if (claimed.empty()) co_return;
+  board_->Note(claimed.front().record);
+  co_await Drive(claimed.front(), std::vector<StoredDataset>(), driven);
 }
 
 Task<> Dispatcher::Drive(StoredJob job, std::vector<StoredDataset> inputs, DrivenJob& driven) {
@@ -335,7 +371,7 @@ Task<pb::JobProgress> Dispatcher::Watch(const Record& job, Duration wait) {
   const std::optional<pb::Peer> peer = presence_->PeerOf(job.driver());
   if (!peer) co_return pb::JobProgress();
   auto progress = co_await Try(
-      coordinator_->fleet.rpc.Ask<pb::JobProgress>(*peer, watch, wait + kWatchPatience));
+      coordinator_->fleet.rpc.Ask<pb::JobProgress>(*peer, watch, wait + kColleagueProbePatience));
   co_return progress.ok() ? progress.value() : pb::JobProgress();
 }
 

@@ -1,7 +1,8 @@
 // Decides which jobs this coordinator drives, and drives them.
 //
-// A small job stays with the coordinator that took it in. A large one goes to the coordinator with
-// the least to do. The jobs of a coordinator that is gone go to the others.
+// A small job stays with the coordinator that took it in. All large ones go to the same
+// coordinator, whose scheduler then sees all of the load. The jobs of a coordinator that is gone go
+// to the others.
 #pragma once
 
 #include <cstdint>
@@ -82,16 +83,21 @@ class Dispatcher {
   [[nodiscard]] bool IsMine(JobId job) const;
   [[nodiscard]] std::vector<const pb::JobRecord*> LargeQueue() const;
   [[nodiscard]] std::vector<const pb::JobRecord*> SmallQueue(uint64_t coordinator) const;
-  [[nodiscard]] uint64_t LeastBusy() const;
+  [[nodiscard]] std::vector<uint64_t> FitCoordinators() const;
   [[nodiscard]] uint64_t HeirOf(const pb::JobRecord& job) const;
 
   void Dispatch();
   void StartLarge();
   void ClearAfterThoseThatGaveWay();
-  void Start(const pb::JobRecord& job, MetaTransaction admission = {});
+  [[nodiscard]] bool IsUnderWay(JobId id) const;  // It is being stored, claimed or driven.
+  void Start(const pb::JobRecord& job);
   void MarkRunning(pb::JobRecord& job) const;
-  Task<std::optional<StoredJob>> Claim(pb::JobRecord seen, MetaTransaction admission);
-  Task<> ClaimAndDrive(pb::JobRecord seen, MetaTransaction admission, DrivenJob& driven);
+  Task<std::vector<StoredJob>> Claim(std::vector<pb::JobRecord> seen,
+                                     std::optional<Board::Admissions> admissions);
+  Task<std::vector<StoredJob>> TryToClaim(std::vector<pb::JobRecord> seen,
+                                          std::optional<Board::Admissions> admissions);
+  Task<> Admit(Board::Admissions admissions);
+  Task<> ClaimAndDrive(pb::JobRecord seen, DrivenJob& driven);
   Task<> Drive(StoredJob job, std::vector<StoredDataset> inputs, DrivenJob& driven);
   Task<pb::JobProgress> WatchHere(const pb::WatchJob& watch);
   Task<> UntilNotMine(JobId job);
@@ -99,6 +105,7 @@ class Dispatcher {
   CoordinatorContext* coordinator_;
   Board* board_;
   Presence* presence_;
+  Instant last_unfit_ = coordinator_->host.Now();
   Capacity capacity_;
   std::optional<std::pair<uint64_t, uint64_t>>
       capacity_measured_at_;                              // Look and roster generation.
@@ -108,6 +115,8 @@ class Dispatcher {
   std::deque<StoredJob> just_ended_;
   std::set<std::tuple<JobId, uint32_t, uint32_t, uint64_t>> cleared_;
   std::map<JobId, DrivenJob> driven_;
+  std::vector<pb::JobRecord> being_admitted_;
+  TaskGroup admitting_{coordinator_->host};
 };
 
 }  // namespace eshuf

@@ -4,30 +4,26 @@
 #include <memory>
 #include <utility>
 
+#include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/core/withdrawn_roots.h"
+#include "cluster/coordinator/driver/job_coding.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/jobs/commit_rule.h"
 #include "cluster/coordinator/jobs/job_figures.h"
 #include "cluster/coordinator/jobs/key_check.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/timing.h"
 
 namespace eshuf {
 namespace {
 
 using Record = pb::JobRecord;
 
-// For how long users can still ask why a job failed.
-constexpr int64_t kAbortedKeptSeconds = 24 * 3600;
-
-// For how long a job waits for room for a document before it gives way.
-constexpr Duration kRoomPatience = 10s;
-
 // A job is admitted only when the disks say that they have room. If it must give way this often
 // all the same, they refuse writes for another reason, such as a limit on the size of files.
 constexpr uint32_t kGiveWaysMax = 100;
 
-constexpr Duration kRetryPause = 200ms;
 constexpr size_t kInputsAtOnce = 4;
 constexpr size_t kErrorBytesMax = 4000;
 
@@ -46,21 +42,15 @@ Task<T> Persist(CoordinatorContext& coordinator, ShuffleProgress& progress,
       co_return static_cast<T>(std::move(outcome.value()));
     }
     progress.waiting_for = outcome.error().what();
-    co_await host.Sleep(kRetryPause);
+    co_await host.Sleep(kPauseBeforeRetry);
     // No job fails for an outage of the metadata store, however long.
     if (!(co_await Try(coordinator.catalog.Ping())).ok()) began = host.Now();
   }
 }
 
 Task<> LoadInput(CoordinatorContext& coordinator, const Record::Input& input,
-                 const StoredDataset* known, std::shared_ptr<const PackedDataset>& loaded) {
-  StoredDataset dataset;
-  if (known != nullptr) {
-    dataset = *known;
-  } else {
-    dataset = co_await coordinator.catalog.datasets.Get(OwnerId(input.id()));
-  }
-  auto document = co_await Try(coordinator.documents.Dataset(dataset->contents().document()));
+                 const StoredDataset& dataset, std::shared_ptr<const PackedDataset>& loaded) {
+  auto document = co_await Try(FindDocument(coordinator, dataset));
   if (!document.ok()) {
     throw Error(document.error().kind(), "the index of dataset {}: {}", input.name(),
                 document.error().what());
@@ -88,7 +78,7 @@ Task<pb::Blob> SaveEpoch(CoordinatorContext& coordinator, JobId job, const Packe
 }
 
 // Back in line with its old turn. With one cell more, nothing that it has made is of use any
-// longer, and the workers can delete it; see DropSegments.
+// longer, and it can be deleted.
 void GiveWay(Record& job) {
   job.set_state(Record::QUEUED);
   job.set_gave_way(job.gave_way() + 1);
@@ -125,7 +115,8 @@ class JobDriver {
 
   Task<std::optional<StoredJob>> Run(JobStart start) {
     const Result<> committed = co_await Try(ShuffleAndCommit(std::move(start)));
-    if (committed.ok()) co_return stored_;
+    // A conflict is a worker's word that the job has another driver now.
+    if (committed.ok() || committed.Is(ErrorKind::kConflict)) co_return stored_;
     const std::string cause = committed.error().what();
     if (committed.Is(ErrorKind::kExhausted) && job_.gave_way() < kGiveWaysMax) {
       host_->Log("job_gives_way", "job {}: {}", IdText(job_.id()), cause);
@@ -142,8 +133,9 @@ class JobDriver {
 
   Task<> ShuffleAndCommit(JobStart start) {
     CoordinatorContext& coordinator = *coordinator_;
+    const uint64_t generation = coordinator.fleet.roster.generation();
     co_await coordinator.fleet.roster.DrainsKnown();
-    const std::vector<StoredDataset> inputs = start.inputs;
+    std::vector<StoredDataset> inputs = start.inputs;
     // A second try reads the datasets again, since their documents or their keys may have moved.
     const auto load = [&] {
       return CheckedSpecOf(coordinator, job_,
@@ -152,18 +144,26 @@ class JobDriver {
     ShuffleSpec spec = co_await Persist<ShuffleSpec>(coordinator, *progress_, load);
     spec.copy_goal = [&](size_t segments) {
       const auto judge = [&, segments] {
-        return CopiesBeforeCommit(coordinator, job_, inputs, segments);
+        if (coordinator.fleet.roster.generation() != generation) inputs.clear();
+        return JudgeCopies(inputs, segments);
       };
       return Persist<CopyGoal>(coordinator, *progress_, judge);
     };
-    co_await Race(
-        *host_,
-        Shuffle(coordinator.fleet, spec, *progress_, std::bind_front(&JobDriver::Commit, this)),
-        UntilRootWithdrawn(coordinator, job_, spec.datasets));
+    co_await Race(*host_,
+                  Shuffle(coordinator.fleet, spec, *progress_,
+                          std::bind_front(&JobDriver::Commit, this, std::cref(spec))),
+                  UntilRootWithdrawn(coordinator, job_, spec.datasets));
+  }
+
+  Task<CopyGoal> JudgeCopies(const std::vector<StoredDataset>& inputs, size_t segments) {
+    const CopyGoal goal = co_await CopiesBeforeCommit(*coordinator_, job_, inputs, segments);
+    leans_on_datasets_ = goal.needed == 1;
+    co_return goal;
   }
 
   // Stores the list of segments, and points the job at it with one compare-and-swap.
-  Task<> Commit(pb::Epoch made) {
+  Task<> Commit(const ShuffleSpec& spec, pb::Epoch made) {
+    if (!leans_on_datasets_) EmbedDictionaries(spec.datasets, made);
     const BytesMoved moved(made);
     const auto epoch = std::make_shared<const PackedEpoch>(std::exchange(made, {}));
     const auto save = [&] { return SaveEpoch(*coordinator_, JobId(job_.id()), *epoch); };
@@ -180,7 +180,7 @@ class JobDriver {
   Task<> End(Record::State state, Change add_outcome) {
     const Instant now = host_->Now();
     const auto end = [&](Record& job) {
-      MarkEnded(job, state, presence_->LatestTime());
+      MarkEnded(job, state, *presence_);
       job.set_run_seconds(Seconds(now - began_));
       NotePhases(*progress_, began_, now, job);
       add_outcome(job);
@@ -206,7 +206,7 @@ class JobDriver {
       if (current.ok()) stored_ = current.value();
       if (!updated.ok() || !current.ok()) {
         progress_->waiting_for = "the metadata store";
-        co_await host_->Sleep(kRetryPause);
+        co_await host_->Sleep(kPauseBeforeRetry);
       }
     }
   }
@@ -218,6 +218,7 @@ class JobDriver {
   Record job_;                       // As it was claimed.
   std::optional<StoredJob> stored_;  // As it was last seen. No value once it has been removed.
   Instant began_;
+  bool leans_on_datasets_ = true;  // They have the copies that the epoch's promise needs.
 };
 
 }  // namespace
@@ -233,23 +234,22 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                    .attempt = job.attempts(),
                    .resumed = job.attempts() > 1,
                    .crowded = start.crowded};
+  for (int index = 0; pb::Mixture::Source & source : *spec.mix.mutable_sources()) {
+    source.set_fingerprint(job.datasets(index++).fingerprint());
+  }
+  if (start.inputs.empty()) start.inputs = co_await DatasetsOf(coordinator, job);
   spec.datasets.resize(job.datasets_size());
   co_await ForEach(coordinator.host, spec.datasets.size(), kInputsAtOnce, [&](size_t index) {
-    const StoredDataset* const known = index < start.inputs.size() ? &start.inputs[index] : nullptr;
-    return LoadInput(coordinator, job.datasets(static_cast<int>(index)), known,
+    return LoadInput(coordinator, job.datasets(static_cast<int>(index)), start.inputs[index],
                      spec.datasets[index]);
   });
   co_return spec;
 }
 
-void MarkEnded(Record& job, Record::State state, int64_t unix_seconds) {
+void MarkEnded(Record& job, Record::State state, const Presence& presence) {
   job.set_state(state);
-  job.set_ended(unix_seconds);
-  if (IsAborted(job)) {
-    job.set_expires(unix_seconds + kAbortedKeptSeconds);
-  } else if (job.expire_after_seconds() != 0) {
-    job.set_expires(unix_seconds + static_cast<int64_t>(job.expire_after_seconds()));
-  }
+  job.set_ended(presence.LatestTime());
+  if (presence.EarliestTime() != 0) SetExpiry(job, job.ended());
 }
 
 Task<std::optional<StoredJob>> DriveJob(CoordinatorContext& coordinator, const Presence& presence,

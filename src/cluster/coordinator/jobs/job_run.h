@@ -21,8 +21,9 @@ struct JobStart {
 // With the datasets' documents loaded. Throws as LoadDocument does.
 Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, pb::JobRecord job, JobStart start);
 
-// Gives the job its final state, and the time at which it is to be removed.
-void MarkEnded(pb::JobRecord& job, pb::JobRecord::State state, int64_t unix_seconds);
+// Gives the job its final state, and the time at which it is to be removed. While too few clocks
+// are heard to trust them, that time is left for the janitor to set.
+void MarkEnded(pb::JobRecord& job, pb::JobRecord::State state, const Presence& presence);
 
 // Shuffles a job that this coordinator has claimed, and commits it, fails it, or puts it back in
 // line for want of disk space. Returns then, or once it has another driver, with its record, or

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/protocol/load_key_requests.pb.h"
+#include "cluster/protocol/timing.h"
 #include "records/input/key_ledger.h"
 
 namespace eshuf {
@@ -13,7 +14,6 @@ namespace {
 // A worker can merge the sorted runs of this many times its memory in keys.
 constexpr uint64_t kSliceMemories = 8;
 constexpr size_t kWorkersTriedMax = 3;
-constexpr Duration kWorkerPatience = 3s;
 
 class KeyCheck {
  public:
@@ -53,7 +53,7 @@ class KeyCheck {
     request.set_blobs(blobs_.size());
     request.set_slice(slice);
     request.set_slices(slices_);
-    RpcClient::Call call = co_await fleet_.rpc.Open(std::move(worker), kWorkerPatience);
+    RpcClient::Call call = co_await fleet_.rpc.Open(std::move(worker), kTaskCallPatience);
     co_await call->Send(request);
     for (const auto& [blob, dataset] : blobs_) {
       pb::KeyBlob next;

@@ -1,8 +1,10 @@
 #include "cluster/coordinator/jobs/presence.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/jobs/timing.h"
@@ -87,16 +89,19 @@ Task<> Presence::Register(int64_t& lease) {
   board_->Nudge();
 }
 
+// One that has been evicted must answer before it is evicted again, or two that cannot reach each
+// other would trade jobs for ever. One that refuses at once is dead, and needs no budget.
 Task<> Presence::Watch(uint64_t incarnation, Colleague& colleague) {
   Host& host = coordinator_->host;
-  Instant last_failure = host.Now();
+  ExtraWork& extra = coordinator_->fleet.scheduler.extra();
   for (int failures = 0;;) {
     const Instant asked = host.Now();
     failures = co_await SeemsDead(incarnation, colleague) ? failures + 1 : 0;
-    if (failures > 0) last_failure = host.Now();
-    if (host.Now() - last_failure > kLeftToLease) evicted_.erase(incarnation);
-    if (failures >= kFailuresOfTheDead && !evicted_.contains(incarnation))
+    const bool refused = host.Now() - asked < kColleagueProbePatience;
+    if (failures >= kFailuresOfTheDead && !evicted_.contains(incarnation) &&
+        (refused || extra.TrySpendOnTakeover())) {
       co_await Evict(incarnation);
+    }
     if (!colleague.nudged && host.Now() - asked < kProbePeriod) {
       co_await WaitAtMost(host, colleague.nudge, kProbePeriod);
     }
@@ -121,6 +126,7 @@ Task<bool> Presence::SeemsDead(uint64_t incarnation, Colleague& colleague) {
       coordinator_->fleet.rpc.Ask<pb::ProbeReply>(*peer, probe, kColleagueProbePatience));
   if (!reply.ok()) co_return true;
   colleague.heard = true;
+  evicted_.erase(incarnation);
   colleague.clock_offset = (reply.value().unix_seconds() * 1s) - host.Now().time_since_epoch();
   co_return reply.value().incarnation() != incarnation;
 }
@@ -159,6 +165,16 @@ std::set<int64_t> Presence::Clocks() const {
   for (const auto& [incarnation, colleague] : colleagues_) {
     if (colleague.heard)
       clocks.insert((host.Now().time_since_epoch() + colleague.clock_offset) / 1s);
+  }
+  const Roster& roster = coordinator_->fleet.roster;
+  std::vector<int64_t> of_machines;
+  for (const Member* worker : roster.Usable() | std::views::take(roster.MachinesUsable())) {
+    of_machines.push_back(worker->heartbeat.unix_seconds() + ((host.Now() - worker->heard) / 1s));
+  }
+  std::ranges::sort(of_machines);
+  if (of_machines.size() < std::min(roster.Machines(), 2U)) clocks.insert(0);
+  if (!of_machines.empty()) {
+    clocks.insert({of_machines[(of_machines.size() - 1) / 2], of_machines[of_machines.size() / 2]});
   }
   return clocks;
 }

@@ -44,8 +44,9 @@ class Presence {
   // Returns once every coordinator that answers has read the board anew.
   Task<> HaveAllLook();
 
-  // Unix seconds by the slowest and the fastest of the coordinators' clocks. An expiry is set by
-  // the fastest and judged by the slowest, so one wrong clock removes nothing early.
+  // Unix seconds by the slowest and the fastest of the coordinators' clocks and of the workers'
+  // median one. An expiry is set by the fastest and judged by the slowest, so one wrong clock
+  // removes nothing early. The slowest is 0 while only one of several machines is heard.
   [[nodiscard]] int64_t EarliestTime() const;
   [[nodiscard]] int64_t LatestTime() const;
 

@@ -16,9 +16,9 @@ inline constexpr int kFailuresOfTheDead = 2;
 inline constexpr Duration kProbePeriod = 250ms;
 inline constexpr Duration kColleagueProbePatience = 1s;
 
-// One that comes back was only busy or cut off. It must answer for this long before probes count
-// against it again, or two that cannot reach each other would trade jobs for ever.
-inline constexpr Duration kLeftToLease = 30s;
+// A coordinator that has just come onto the board takes no job over for this long. If all were away
+// together, the others are about to come back too.
+inline constexpr Duration kNewcomerWait = 3 * kLeaseRenewalPeriod;
 
 // How often a coordinator reads the board of unfinished jobs.
 inline constexpr Duration kBoardPeriod = 250ms;
@@ -33,7 +33,6 @@ inline constexpr Duration kSpaceShownWithin = 1500ms;
 // Several lost renewals do not cost a lease, and probes find the dead before their leases end.
 static_assert(kCoordinatorLease >= 4 * kLeaseRenewalPeriod);
 static_assert(kFailuresOfTheDead * (kColleagueProbePatience + kProbePeriod) < kCoordinatorLease);
-static_assert(kLeftToLease > kCoordinatorLease);
 
 // A job is taken over before its workers drop its tasks, and before its old driver stops.
 static_assert(kCoordinatorLease + kBoardPeriod < kTaskIdleMax);

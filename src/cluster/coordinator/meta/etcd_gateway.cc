@@ -4,23 +4,18 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "cluster/coordinator/meta/etcd_timing.h"
 #include "runtime/base/task_group.h"
+#include "runtime/io/rank.h"
 
 namespace eshuf {
 namespace {
 
 using nlohmann::json;
 
-constexpr Duration kCallPatience = 4s;
 constexpr Duration kHeadStart = 300ms;
-constexpr Duration kRetryPause = 50ms;
 constexpr Duration kTrustedFor = 200ms;
 constexpr Duration kReturnPeriod = 5s;
-constexpr Duration kSurveyPatience = 1500ms;
-
-// Each call at once needs a connection, and each new one a TLS handshake. Without a bound, a burst
-// of requests has etcd doing nothing but handshakes for callers that have given up.
-constexpr size_t kCallsAtOnce = 16;
 
 // A write that etcd refuses for lack of space may have been applied all the same.
 ErrorKind KindOfGrpcCode(int code) {
@@ -57,10 +52,17 @@ EtcdGateway::EtcdGateway(Host& host, HttpClient& http, std::vector<std::string> 
       favourite_(host.Random() % members_.size()),
       fresh_(host, members_.size(), std::bind_front(&EtcdGateway::RevisionAt, this)) {}
 
-// Leases never wait in line, so that a busy coordinator does not lose its jobs.
+// Leases never wait in line, so that a busy coordinator does not lose its jobs. Its other
+// work has no rank, and so goes before all requests. Background work must not: it stands in line as
+// a request would that came later by its handicap.
 Task<Semaphore::Permit> EtcdGateway::TurnFor(std::string_view method) {
   if (method.starts_with("lease/")) co_return nullptr;
-  co_return co_await Within(*host_, kCallPatience, "etcd", turns_.Acquire());
+  TaskTraits traits = host_->traits();
+  if (traits.priority == Priority::kBackground) {
+    traits.rank = RankAt(host_->Now() + HandicapOf(traits.priority));
+  }
+  co_return co_await Within(*host_, kEtcdCallPatience, "etcd",
+                            WithTraits(*host_, traits, turns_.Acquire()));
 }
 
 Task<json> EtcdGateway::Read(std::string method, json request, std::optional<size_t> first_member) {
@@ -81,13 +83,14 @@ Task<int64_t> EtcdGateway::ReadKeysInto(json& reply, const json& request,
 }
 
 Task<int64_t> EtcdGateway::RevisionAt(size_t member) {
-  co_return EtcdRevision(co_await Ask(members_[member], "kv/range", QuorumProbe(), kCallPatience));
+  co_return EtcdRevision(
+      co_await Ask(members_[member], "kv/range", QuorumProbe(), kEtcdCallPatience));
 }
 
 Task<json> EtcdGateway::FirstAnswer(std::string method, json request,
                                     std::optional<size_t> first_member) {
   const Instant began = host_->Now();
-  const Duration head_start = std::clamp(4 * usual_latency_, kHeadStart, kCallPatience / 2);
+  const Duration head_start = std::clamp(4 * usual_latency_, kHeadStart, kEtcdCallPatience / 2);
   Reading reading{.method = std::move(method), .request = std::move(request)};
   const bool returning = !first_member && preferred_ && began >= next_return_;
   if (returning) next_return_ = began + kReturnPeriod;
@@ -98,7 +101,7 @@ Task<json> EtcdGateway::FirstAnswer(std::string method, json request,
     askers.Spawn(KeepAsking(reading, (first + rank) % members_.size(),
                             rank == 0 ? Duration::zero() : head_start));
   }
-  askers.Spawn(host_->Sleep(kCallPatience));
+  askers.Spawn(host_->Sleep(kEtcdCallPatience));
   co_await askers.JoinAny();
   if (!reading.outcome) {
     throw Error(ErrorKind::kUnavailable, "etcd has no quorum: {}", reading.last_failure);
@@ -111,7 +114,7 @@ Task<> EtcdGateway::KeepAsking(Reading& reading, size_t member, Duration head_st
   if (head_start > Duration::zero()) co_await WaitAtMost(*host_, reading.failed, head_start);
   while (true) {
     Result<json> reply =
-        co_await Try(Ask(members_[member], reading.method, reading.request, kCallPatience));
+        co_await Try(Ask(members_[member], reading.method, reading.request, kEtcdCallPatience));
     if (!reply.Is(ErrorKind::kUnavailable) && !reply.Is(ErrorKind::kDenied)) {
       // An answer that was long on its way does not undo a return to the preferred member.
       if (favourite_ != preferred_ || head_start > Duration::zero()) favourite_ = member;
@@ -121,7 +124,7 @@ Task<> EtcdGateway::KeepAsking(Reading& reading, size_t member, Duration head_st
     }
     reading.last_failure = reply.error().what();
     reading.failed.NotifyAll();
-    co_await host_->Sleep(kRetryPause);
+    co_await host_->Sleep(kEtcdRetryPause);
   }
 }
 
@@ -129,8 +132,8 @@ Task<json> EtcdGateway::Write(std::string method, json request) {
   const Semaphore::Permit turn = co_await TurnFor(method);
   if (host_->Now() >= favourite_trusted_until_)
     co_await FirstAnswer("kv/range", QuorumProbe(), std::nullopt);
-  Result<json> reply =
-      co_await Try(Ask(members_[favourite_], std::move(method), std::move(request), kCallPatience));
+  Result<json> reply = co_await Try(
+      Ask(members_[favourite_], std::move(method), std::move(request), kEtcdCallPatience));
   if (reply.Is(ErrorKind::kUnavailable)) favourite_trusted_until_ = {};
   co_return std::move(reply.value());
 }
@@ -171,15 +174,15 @@ Task<std::vector<MetaMember>> EtcdGateway::Survey() {
 Task<> EtcdGateway::Examine(MetaMember& member) {
   HttpRequest request{.method = "GET", .path = "/version"};
   Result<HttpResponse> version_reply =
-      co_await Try(http_->Send(member.address, std::move(request), kSurveyPatience));
+      co_await Try(http_->Send(member.address, std::move(request), kEtcdProbePatience));
   const json versions =
       json::parse(version_reply.ok() ? version_reply.value().body : "", nullptr, false);
   if (!versions.is_object()) co_return;
   member.version = versions.value("etcdserver", "");
-  member.votes = (co_await Try(ConfirmQuorum(member.address, kSurveyPatience))).ok();
+  member.votes = (co_await Try(ConfirmQuorum(member.address, kEtcdProbePatience))).ok();
   if (!member.votes) co_return;
   Result<json> status =
-      co_await Try(Ask(member.address, "maintenance/status", json::object(), kSurveyPatience));
+      co_await Try(Ask(member.address, "maintenance/status", json::object(), kEtcdProbePatience));
   if (!status.ok()) co_return;
   member.bytes = EtcdNumber(status.value(), "dbSize");
   member.bytes_in_use = EtcdNumber(status.value(), "dbSizeInUse");

@@ -20,6 +20,10 @@ namespace eshuf {
 // or member, kConflict for a compacted revision, and kUnavailable when the outcome is unknown.
 class EtcdGateway {
  public:
+  // Each call at once needs a connection, and each new one a TLS handshake. Without a bound, a
+  // burst of requests has etcd doing nothing but handshakes for callers that have given up.
+  static constexpr size_t kCallsAtOnce = 16;
+
   // `members` are origins, such as "https://HOST:PORT".
   EtcdGateway(Host& host, HttpClient& http, std::vector<std::string> members);
 

@@ -15,12 +15,10 @@
 namespace eshuf {
 namespace {
 
-using Version = std::array<int, 3>;
-
 // The oldest that eshuf has been run with. 3.7 has dropped a flag that members are started with.
-constexpr Version kOldestOf34{3, 4, 23};
-constexpr Version kOldestOf35{3, 5, 16};
-constexpr Version kTooNew{3, 7, 0};
+constexpr EtcdVersion kOldestOf34{3, 4, 23};
+constexpr EtcdVersion kOldestOf35{3, 5, 16};
+constexpr EtcdVersion kTooNew{3, 7, 0};
 
 std::filesystem::path Locate() {
   std::filesystem::path beside =
@@ -50,13 +48,18 @@ std::string FirstLineOfVersion(const std::filesystem::path& program) {
 
 }  // namespace
 
-std::filesystem::path FindEtcdProgram() {
-  std::filesystem::path program = Locate();
-  const std::string version_line = FirstLineOfVersion(program);
-  Version version{};
+EtcdVersion ParseEtcdVersion(const std::string& text) {
+  EtcdVersion version{};
   char dot = 0;
-  std::istringstream(version_line.substr(version_line.rfind(' ') + 1)) >> version[0] >> dot >>
-      version[1] >> dot >> version[2];
+  std::istringstream(text.substr(text.rfind(' ') + 1)) >> version[0] >> dot >> version[1] >> dot >>
+      version[2];
+  return version;
+}
+
+EtcdProgram FindEtcdProgram() {
+  const std::filesystem::path program = Locate();
+  const std::string version_line = FirstLineOfVersion(program);
+  const EtcdVersion version = ParseEtcdVersion(version_line);
   if (version < (version[1] == 5 ? kOldestOf35 : kOldestOf34) || version >= kTooNew) {
     throw Error(
         ErrorKind::kInvalid,
@@ -64,7 +67,7 @@ std::filesystem::path FindEtcdProgram() {
         "beside eshuf",
         program.string(), version_line);
   }
-  return program;
+  return {program, version};
 }
 
 }  // namespace eshuf

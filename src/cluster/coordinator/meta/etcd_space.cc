@@ -48,6 +48,9 @@ Task<> ClearSpaceAlarm(Host& host, EtcdGateway& etcd) {
   for (size_t index = 0; index < members.size(); ++index) {
     const MetaMember member = (co_await etcd.Survey())[index];
     if (member.bytes_in_use >= member.bytes / 10 * 9) continue;
+    // Before 3.4.38 and 3.5.23, a member that takes in a snapshot meanwhile can corrupt its file.
+    // One that serves a linearizable read has caught up, and needs none.
+    co_await etcd.ConfirmQuorum(member.address, 4s);
     co_await etcd.Ask(member.address, "maintenance/defragment", json::object(), kShrinkPatience);
   }
   json listed = co_await etcd.Write("maintenance/alarm", {{"action", "GET"}});

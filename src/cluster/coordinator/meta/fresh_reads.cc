@@ -1,12 +1,8 @@
 #include "cluster/coordinator/meta/fresh_reads.h"
 
+#include "cluster/coordinator/meta/etcd_timing.h"
+
 namespace eshuf {
-namespace {
-
-constexpr Duration kMajorityPatience = 4s;
-constexpr Duration kRetryPause = 50ms;
-
-}  // namespace
 
 Task<> FreshReads::Run(Read read) {
   const uint64_t call = ++calls_;
@@ -16,7 +12,7 @@ Task<> FreshReads::Run(Read read) {
   }
   const int64_t revision = co_await read(std::nullopt);
   const size_t newest =
-      co_await Within(*host_, kMajorityPatience, "a majority of etcd", NewestOfMajority(call));
+      co_await Within(*host_, kEtcdCallPatience, "a majority of etcd", NewestOfMajority(call));
   const int64_t least = members_[newest].revision;
   if (revision < least && co_await read(newest) < least) {
     throw Error(ErrorKind::kUnavailable, "etcd answers with old data");
@@ -34,8 +30,8 @@ Task<> FreshReads::KeepProbing(size_t index) {
       member.revision = revision.value();
       answered_.NotifyAll();
     } else {
-      co_await host_->Sleep(kRetryPause);
-      if (host_->Now() - last_call_ > 2 * kMajorityPatience) break;
+      co_await host_->Sleep(kEtcdRetryPause);
+      if (host_->Now() - last_call_ > 2 * kEtcdCallPatience) break;
     }
   }
   member.probing = false;

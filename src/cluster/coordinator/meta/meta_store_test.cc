@@ -30,7 +30,7 @@ class EtcdProcess {
         "--listen-peer-urls={3} --initial-advertise-peer-urls={3} --initial-cluster=default={3} "
         "--max-txn-ops={4} "
         "--heartbeat-interval=10 --election-timeout=100 --logger=zap --log-level=fatal >/dev/null",
-        FindEtcdProgram().string(), folder_, Url(port), Url(port + 1),
+        FindEtcdProgram().path.string(), folder_, Url(port), Url(port + 1),
         MetaTransaction::kOperationsMax);
     pid_ = fork();
     CHECK(pid_ >= 0);

@@ -1,6 +1,7 @@
-// Finds damage that no reader has met yet. The store drops a damaged blob, the heartbeat counts it,
-// and a coordinator has it copied anew.
+// Finds damage that no reader or writer has met yet. The heartbeat tells of it, and a coordinator
+// has damaged blobs copied anew.
 #include <algorithm>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace {
 constexpr uint64_t kBytesPerSecond = 4 * kMiB;
 constexpr Duration kFirstRoundAfter = 5min;
 constexpr Duration kRoundPause = 6h;
+constexpr Duration kDiskTestPause = 10s;
 
 // Begins anywhere, so that a worker that often restarts still gets round.
 template <typename Item>
@@ -35,7 +37,28 @@ Task<> ScrubOwner(WorkerContext& worker, OwnerId owner) {
   }
 }
 
+void WriteAndRead(WorkerContext& worker) {
+  worker.blobs.DropOldDrafts();
+  const std::unique_ptr<File> file = worker.disk.CreateScratch();
+  char byte = 0;
+  file->Write(0, {&byte, 1});
+  file->Sync();
+  file->Evict();
+  file->Read(0, {&byte, 1});
+}
+
 }  // namespace
+
+Task<> TestDisk(WorkerContext& worker) {
+  std::string& failure = worker.counters.disk_failure;
+  while (true) {
+    co_await worker.host.Sleep(failure.empty() ? kDiskTestPause : kDiskTestPause / 10);
+    const Result<> tested = co_await Try(worker.host.Offload([&] { WriteAndRead(worker); }));
+    const bool fails = !tested.ok() && !tested.Is(ErrorKind::kExhausted);
+    if (fails && failure.empty()) worker.host.Log("disk_fails", "{}", tested.error().what());
+    failure = fails ? tested.error().what() : "";
+  }
+}
 
 Task<> ScrubBlobs(WorkerContext& worker) {
   co_await worker.host.Sleep(kFirstRoundAfter);

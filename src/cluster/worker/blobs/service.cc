@@ -13,6 +13,9 @@
 namespace eshuf {
 namespace {
 
+// Each may take a seek, and the caller hears a sign of life between the steps.
+constexpr size_t kListedInAStep = 64;
+
 using FrameSource = std::function<Task<std::string_view>(std::span<char>)>;
 using Progress = std::function<Task<>(uint64_t)>;
 
@@ -46,6 +49,16 @@ Task<> ShowLife(Host& host, Channel& caller, Instant& shown) {
   co_await caller.SendSignOfLife();
 }
 
+void Show(BlobStore& blobs, OwnerId owner, const std::string& name, pb::HeldBlobs& held) {
+  try {
+    pb::Blob blob = blobs.Describe(owner, name);
+    blob.clear_owner();
+    *held.add_readable() = std::move(blob);
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kCorrupt) held.add_unreadable(name);
+  }
+}
+
 class BlobService {
  public:
   explicit BlobService(WorkerContext& worker) : worker_(&worker) {}
@@ -76,7 +89,9 @@ class BlobService {
         [&] { reader = std::make_unique<BlobReader>(worker_->blobs, request.blob()); });
     // A reader's next part may come from another holder, so what is read ahead here is often
     // wasted.
-    if (request.size() < request.blob().size()) reader->ExpectScatteredReads();
+    if (request.size() < request.blob().size()) {
+      reader->ExpectReadsUpTo(request.offset() + request.size());
+    }
     for (uint64_t done = 0; done < request.size();) {
       const uint64_t offset = request.offset() + done;
       const MemoryPool::Grant frame = co_await pool.Take(std::min(
@@ -91,16 +106,28 @@ class BlobService {
     }
   }
 
-  Task<pb::BlobNames> List(const pb::ListBlobs& request) {
-    pb::BlobNames reply;
-    co_await worker_->host.Offload([&] {
-      worker_->blobs.permits().Revoke(OwnerId(request.owner()), request.permit());
-      for (std::string& name : worker_->blobs.Names(OwnerId(request.owner()))) {
-        reply.add_names(std::move(name));
+  Task<> List(const pb::ListBlobs& request, Caller caller) {
+    caller.Require(pb::Claims::CLUSTER, 0);
+    const OwnerId owner(request.owner());
+    BlobStore& blobs = worker_->blobs;
+    std::optional<std::vector<std::string>> names;
+    pb::HeldBlobs held;
+    const auto step = [&] {
+      if (!names) {
+        blobs.permits().Revoke(owner, request.permit());
+        held.set_name_sum(blobs.NameSum(owner));
+        names = blobs.Names(owner);
       }
-      if (!reply.names().empty()) worker_->blobs.SyncNames(OwnerId(request.owner()));
-    });
-    co_return reply;
+      for (size_t left = kListedInAStep; left > 0 && !names->empty(); --left, names->pop_back()) {
+        Show(blobs, owner, names->back(), held);
+      }
+      if (names->empty() && !held.readable().empty()) blobs.SyncNames(owner);
+    };
+    for (Instant shown = worker_->host.Now(); !names || !names->empty();) {
+      co_await ShowLife(worker_->host, caller.channel, shown);
+      co_await worker_->host.Offload(step);
+    }
+    co_await caller.channel.Send(held);
   }
 
  private:

@@ -4,7 +4,6 @@
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/store/blob_store.h"
-#include "cluster/store/remote_blobs.h"
 #include "cluster/worker/services.h"
 
 namespace eshuf {
@@ -16,13 +15,6 @@ class StockService {
  public:
   explicit StockService(WorkerContext& worker) : host_(&worker.host), blobs_(&worker.blobs) {}
 
-  Task<pb::Blob> Describe(const pb::DescribeBlob& request) {
-    pb::Blob blob;
-    co_await host_->Offload(
-        [&] { blob = blobs_->Describe(OwnerId(request.owner()), request.name()); });
-    co_return blob;
-  }
-
   Task<pb::StockPage> Take(const pb::TakeStock& request) {
     pb::StockPage page;
     co_await host_->Offload([&] {
@@ -30,10 +22,8 @@ class StockService {
         if (owner <= request.after_owner()) continue;
         page.set_more(page.owners_size() == kPageOwnersMax);
         if (page.more()) break;
-        uint64_t sum = 0;
-        for (const std::string& name : blobs_->Names(owner)) sum += HashOfBlobName(name);
         page.add_owners(owner);
-        page.add_name_sums(sum);
+        page.add_name_sums(blobs_->NameSum(owner));
       }
     });
     co_return page;
@@ -69,7 +59,6 @@ class StockService {
 
 Task<> ServeStock(WorkerContext& worker) {
   StockService service(worker);
-  worker.server.Handle(service, &StockService::Describe);
   worker.server.Handle(service, &StockService::Take);
   worker.server.Handle(service, &StockService::Permit);
   worker.server.Handle(service, &StockService::Delete);

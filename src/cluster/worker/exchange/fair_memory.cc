@@ -1,6 +1,7 @@
 #include "cluster/worker/exchange/fair_memory.h"
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
@@ -20,9 +21,16 @@ Task<MemoryPool::Grant> FairMemory::Take(std::string team, uint64_t bytes) {
   co_return grant;
 }
 
-Task<MemoryPool::Grant> FairMemory::TakeToScan(std::string team, uint64_t bytes) {
-  if (bytes > scan_.capacity()) return Take(std::move(team), bytes);
-  return bytes <= scan_.capacity() / 16 ? scan_.TakeFromTop(bytes) : scan_.Take(bytes);
+Task<MemoryPool::Grant> FairMemory::TakeToScan(std::string team, uint64_t bytes, bool awaited) {
+  if (bytes <= scan_.capacity()) {
+    co_return co_await (bytes <= scan_.capacity() / 16 ? scan_.TakeFromTop(bytes)
+                                                       : scan_.Take(bytes));
+  }
+  if (!awaited) co_return co_await Take(std::move(team), bytes);
+  const auto served = [](int* scans) { --*scans; };
+  const std::unique_ptr<int, decltype(served)> waiting(&++awaited_scans_);
+  co_return co_await (IsSmallTask(memory_, bytes) ? work_->TakeFromTop(bytes)
+                                                  : work_->Take(bytes, 0));
 }
 
 }  // namespace eshuf

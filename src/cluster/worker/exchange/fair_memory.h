@@ -19,12 +19,17 @@ class FairMemory {
   Task<MemoryPool::Grant> Take(std::string team, uint64_t bytes);
 
   // For a partition task: from the pool that only those use, if it is large enough.
-  Task<MemoryPool::Grant> TakeToScan(std::string team, uint64_t bytes);
+  Task<MemoryPool::Grant> TakeToScan(std::string team, uint64_t bytes, bool awaited);
+
+  // Whether a partition task whose run is `awaited` by order tasks waits for the work pool. Those
+  // that stand still must then let go of it, or two jobs could wait for each other for ever.
+  [[nodiscard]] bool IsNeededForRun() const { return awaited_scans_ > 0; }
 
  private:
   MemoryPool* work_;
   MemoryPool scan_;
   WorkerMemory memory_;
+  int awaited_scans_ = 0;
   uint64_t served_rank_ = 1;
   std::map<std::string, uint64_t> next_ranks_;
 };

@@ -7,7 +7,12 @@ namespace eshuf {
 
 RunningTask::RunningTask(TaskContext context, const pb::RunTask& request)
     : context_(std::move(context)), gate_(context_.worker.host), work_(context_.worker.host) {
-  work_.Spawn(gate_.Enclose(Run(request)));
+  context_.extra = request.extra();
+  context_.awaited = request.awaited();
+  context_.worker.counters.tasks.Add(request.extra());
+  Host& host = context_.worker.host;
+  const Priority priority = request.awaited() ? Priority::kInteractive : host.priority();
+  work_.Spawn(AtPriority(host, priority, gate_.Enclose(Run(request))));
 }
 
 RunningTask::~RunningTask() {
@@ -26,8 +31,8 @@ pb::TaskStatus RunningTask::Status() {
 }
 
 void RunningTask::UpdateSeconds() {
-  if (!context_.started) return;
-  context_.status.set_seconds(Seconds(context_.worker.host.Now() - *context_.started));
+  const Instant now = context_.worker.host.Now();
+  context_.status.set_seconds(Seconds(now - context_.started.value_or(now)));
 }
 
 Task<> RunningTask::Work(const pb::RunTask& request) {

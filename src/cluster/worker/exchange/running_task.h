@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "cluster/worker/exchange/task_context.h"
 #include "runtime/base/signal.h"
@@ -21,6 +22,9 @@ class RunningTask {
   [[nodiscard]] bool over() const { return context_.status.done() || failure_; }
   [[nodiscard]] bool stuck() const {
     return !context_.status.stuck_on().empty() || !context_.status.runs_missing().empty();
+  }
+  [[nodiscard]] std::vector<bool> waves_lacked() const {
+    return {context_.status.lacks_wave().begin(), context_.status.lacks_wave().end()};
   }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 

@@ -6,12 +6,11 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/protocol/abandoned_segments.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
-#include "cluster/worker/exchange/relay.h"
+#include "cluster/protocol/waves.h"
 #include "cluster/worker/exchange/running_task.h"
 #include "cluster/worker/exchange/stored_segments.h"
 #include "cluster/worker/exchange/task_context.h"
@@ -38,7 +37,6 @@ struct Job : std::enable_shared_from_this<Job> {
   JobState state;
   int idle_sweeps = 0;
   Tasks tasks;
-  Relay relay;
 };
 
 // A task that was given up, and the job whose state it uses until it has stopped.
@@ -59,12 +57,14 @@ class ExchangeService {
 
   Task<pb::TaskStatus> Run(const pb::RunTask& request) {
     const RunningTask* task = FindOrStart(request);
-    for (Duration held{}; task != nullptr && !task->over() && held < kStatusWait;) {
+    const std::vector<bool> lacked = task != nullptr ? task->waves_lacked() : std::vector<bool>();
+    const Duration tick = TickOf(request.job());
+    for (int ticks = kStatusWait / kReviewInterval; task != nullptr && !task->over() && ticks > 0;
+         --ticks) {
       const std::shared_ptr<Signal> ended = task->ended();
-      co_await WaitAtMost(worker_->host, *ended, kReviewInterval);
-      held += kReviewInterval;
+      co_await WaitAtMost(worker_->host, *ended, tick);
       task = FindTask(JobId(request.job().id()), KeyOf(request.id()));
-      if (task != nullptr && task->stuck()) break;
+      if (task != nullptr && (task->stuck() || task->waves_lacked() != lacked)) break;
     }
     co_return Collect(JobId(request.job().id()), KeyOf(request.id()));
   }
@@ -89,6 +89,7 @@ class ExchangeService {
   Task<pb::JobSurvey> Survey(const pb::SurveyJob& request) {
     pb::JobSurvey survey;
     if (const Job* job = Find(JobId(request.job()))) {
+      survey.set_in_waves(job->state.job.has_waves());
       for (const auto& [slots, run] : job->state.runs) SetRange(*survey.add_runs(), slots);
       for (const auto& [key, task] : job->tasks) {
         if (task.over()) continue;
@@ -109,29 +110,6 @@ class ExchangeService {
       for (const pb::SlotRange& slots : request.runs()) job->state.runs.erase(SlotsOf(slots));
     }
     sent.ThrowIfFailed();
-  }
-
-  Task<> PullSlices(const pb::PullSlices& request, Caller caller) {
-    caller.Require(pb::Claims::CLUSTER, 0);
-    caller.channel.set_patience(kFrameHoldPatience);
-    PieceReader pieces = PiecesFor(request.pull(), /*as_runs=*/true);
-    pb::SlicesReply reply;
-    co_await MoveBytes(worker_->host, 0, [&] { reply.set_bytes(pieces.Locate()); });
-    for (const uint64_t offset : pieces.Offsets()) reply.add_run_offsets(offset);
-    co_await Send(pieces, reply, reply.bytes(), caller.channel);
-  }
-
-  Task<> PullRelayed(const pb::PullRelayed& request, Caller caller) {
-    caller.Require(pb::Claims::CLUSTER, 0);
-    caller.channel.set_patience(kFrameHoldPatience);
-    if (Find(JobId(request.job())) == nullptr)
-      throw Error(ErrorKind::kNotFound, "the job is not here");
-    const std::shared_ptr<Job> job = jobs_.at(JobId(request.job()));
-    PieceReader pieces =
-        co_await job->relay.PiecesFor(*worker_, run_room_, job->state.plan, request);
-    pb::PullReply reply;
-    co_await MoveBytes(worker_->host, 0, [&] { reply.set_bytes(pieces.Locate()); });
-    co_await Send(pieces, reply, reply.bytes(), caller.channel);
   }
 
   Task<pb::SegmentCuts> Cut(const pb::CutSegment& request) { return FindCuts(*worker_, request); }
@@ -175,12 +153,11 @@ class ExchangeService {
   void Release(JobId id) {
     Job& job = *jobs_.at(id);
     GiveUp(job, [](const auto& /*task*/) { return true; });
-    job.relay.TakeBack(run_room_);
     for (auto& [slots, run] : std::exchange(job.state.runs, {})) {
       if (worker_->counters.disk_space.in_memory) run_room_.TakeBack(std::move(run));
     }
     jobs_.erase(id);
-    SweepSpares();
+    worker_->counters.recycled_bytes = spares_.bytes();
   }
 
   // A job that gave way comes back with more cells.
@@ -188,9 +165,22 @@ class ExchangeService {
     if (jobs_.contains(id) && jobs_.at(id)->state.job.cells() < cells_now) Release(id);
   }
 
+  // Not at a job's release: all workers would then free pages at once, under one lock of the
+  // kernel.
   void SweepSpares() {
     if (!spares_.empty()) spares_.Sweep(worker_->counters.disk_space);
     worker_->counters.recycled_bytes = spares_.bytes();
+  }
+
+  // An order task in waves is of no use to a driver without them, or the other way round.
+  void FollowNewDriver(Job& job, const pb::ExchangeJob& now) {
+    pb::ExchangeJob& known = job.state.job;
+    known.set_attempt(now.attempt());
+    if (known.has_waves() != now.has_waves()) {
+      GiveUp(job, [](const auto& task) { return task.first.first == pb::TaskId::ORDER; });
+    }
+    known.clear_waves();
+    if (now.has_waves()) *known.mutable_waves() = now.waves();
   }
 
   RunningTask* FindOrStart(const pb::RunTask& request) {
@@ -208,11 +198,16 @@ class ExchangeService {
     if (request.job().attempt() < job.state.job.attempt()) {
       throw Error(ErrorKind::kConflict, "another coordinator has taken the job over");
     }
-    job.state.job.set_attempt(request.job().attempt());
+    if (request.job().attempt() > job.state.job.attempt()) FollowNewDriver(job, request.job());
+    for (const pb::SlotRange& slots : request.runs_used_up()) job.state.runs.erase(SlotsOf(slots));
     if (!request.sources().empty()) {
-      job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job.slots());
+      job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job);
       job.state.news.NotifyAll();
     }
+    // A paused worker reads old questions on waking, before its next sweep. They revive nothing.
+    GiveUp(job, [now = worker_->host.Now()](const auto& task) {
+      return now - task.second.asked > kTaskIdleMax;
+    });
     if (request.only_ask() && !job.tasks.contains(KeyOf(request.id()))) return nullptr;
     TaskContext context{
         .worker = *worker_, .memory = memory_, .run_room = run_room_, .state = job.state};
@@ -241,14 +236,14 @@ class ExchangeService {
     return status;
   }
 
-  PieceReader PiecesFor(const pb::Pull& request, bool as_runs) {
+  PieceReader PiecesFor(const pb::Pull& request) {
     const Job* const job = Find(JobId(request.job()));
     if (job == nullptr) throw Error(ErrorKind::kNotFound, "the run is not here");
     const ExchangePlan& plan = job->state.plan;
     if (request.end() > plan.cells || !plan.wanted.Wants(CellsOf(request))) {
       throw Error(ErrorKind::kInvalid, "the run does not have these cells");
     }
-    PieceReader pieces(plan, CellsOf(request), as_runs);
+    PieceReader pieces(plan, CellsOf(request));
     for (const pb::SlotRange& slots : request.runs()) {
       const auto run = job->state.runs.find(SlotsOf(slots));
       if (run == job->state.runs.end()) throw Error(ErrorKind::kNotFound, "the run is not here");
@@ -258,13 +253,10 @@ class ExchangeService {
   }
 
   Task<> SendPieces(const pb::Pull& request, Channel& channel) {
-    PieceReader pieces = PiecesFor(request, /*as_runs=*/false);
+    PieceReader pieces = PiecesFor(request);
     pb::PullReply reply;
     co_await MoveBytes(worker_->host, 0, [&] { reply.set_bytes(pieces.Locate()); });
-    co_await Send(pieces, reply, reply.bytes(), channel);
-  }
-
-  Task<> Send(PieceReader& pieces, const Message& reply, uint64_t bytes, Channel& channel) {
+    const uint64_t bytes = reply.bytes();
     uint64_t sent = 0;
     do {
       const MemoryPool::Grant grant = co_await worker_->transfers.Take(
@@ -295,8 +287,6 @@ Task<> ServeExchange(WorkerContext& worker) {
   worker.server.Handle(service, &ExchangeService::Drop);
   worker.server.Handle(service, &ExchangeService::Survey);
   worker.server.Handle(service, &ExchangeService::Pull);
-  worker.server.Handle(service, &ExchangeService::PullSlices);
-  worker.server.Handle(service, &ExchangeService::PullRelayed);
   worker.server.Handle(service, &ExchangeService::Cut);
   co_await service.DropForgotten();
 }

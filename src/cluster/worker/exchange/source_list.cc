@@ -6,37 +6,28 @@
 
 namespace eshuf {
 
-SourceList::SourceList(const pb::RunSources& message, uint32_t slots)
-    : version_(message.version()) {
-  uint64_t listed = 0;
+SourceList::SourceList(const pb::RunSources& message, const pb::ExchangeJob& job)
+    : version_(message.version()), first_wave_(message.first_wave()) {
   entries_.reserve(message.sources_size() + 1);
-  std::vector<const pb::RunSources::Source*> sorted(message.sources().pointer_begin(),
-                                                    message.sources().pointer_end());
-  std::ranges::sort(sorted, {},
-                    [](const auto* one) { return std::string_view(one->peer().address()); });
-  for (const pb::RunSources::Source* next : sorted) {
-    const pb::RunSources::Source& source = *next;
-    addresses_ += source.peer().address();
+  for (const pb::RunSources::Source& source : message.sources()) {
     for (const pb::SlotRange& run : source.runs()) {
-      if (run.begin() >= run.end() || run.end() > slots) {
-        throw Error(ErrorKind::kInvalid, "a run lies outside the job's {} slots", slots);
+      if (run.begin() >= run.end() || run.end() > job.slots()) {
+        throw Error(ErrorKind::kInvalid, "a run lies outside the job's {} slots", job.slots());
       }
       runs_.push_back(SlotsOf(run));
-      listed += runs_.back().size();
+      if (job.has_waves()) EndSource(source.peer());
     }
-    entries_.push_back({.id = WorkerId(source.peer().id()),
-                        .address_end = static_cast<uint32_t>(addresses_.size()),
-                        .runs_end = static_cast<uint32_t>(runs_.size())});
+    if (runs_.size() > entries_.back().runs_end) EndSource(source.peer());
   }
-  whole_ = listed >= slots;
   addresses_.shrink_to_fit();
   runs_.shrink_to_fit();
 }
 
-std::string_view SourceList::host(size_t source) const {
-  const uint32_t begin = entries_[source].address_end;
-  const std::string_view address(&addresses_[begin], entries_[source + 1].address_end - begin);
-  return address.substr(0, address.rfind(':'));
+void SourceList::EndSource(const pb::Peer& peer) {
+  addresses_ += peer.address();
+  entries_.push_back({.id = WorkerId(peer.id()),
+                      .address_end = static_cast<uint32_t>(addresses_.size()),
+                      .runs_end = static_cast<uint32_t>(runs_.size())});
 }
 
 pb::Peer SourceList::peer(size_t source) const {

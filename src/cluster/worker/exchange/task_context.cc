@@ -6,7 +6,7 @@ namespace eshuf {
 
 Task<MemoryPool::Grant> TaskContext::Begin(pb::TaskId::Kind kind, uint64_t bytes) {
   MemoryPool::Grant grant =
-      co_await (kind == pb::TaskId::PARTITION ? memory.TakeToScan(state.job.team(), bytes)
+      co_await (kind == pb::TaskId::PARTITION ? memory.TakeToScan(state.job.team(), bytes, awaited)
                                               : memory.Take(state.job.team(), bytes));
   started = worker.host.Now();
   granted_bytes = bytes;

@@ -24,8 +24,9 @@ namespace eshuf {
 // A job's order tasks on one worker pull and write a few at a time, in turn. All at once they would
 // all end each step together, and the link and the disk would take turns in standing idle.
 struct OrderTurns {
-  Semaphore pulling{2};              // Tasks that pull during the scan need none.
+  Semaphore pulling{2};
   std::optional<Semaphore> writing;  // Until the segment is synced. It depends on the cores.
+  uint32_t wave_tasks_begun = 0;     // Those take no turns, but begin out of step.
 };
 
 struct JobState {
@@ -48,6 +49,8 @@ struct TaskContext {
   pb::TaskStatus status;
   std::optional<Instant> started;
   uint64_t granted_bytes = 0;
+  bool extra = false;    // A second attempt.
+  bool awaited = false;  // By order tasks.
 
   // Waits for the task's turn and memory, and starts its clock.
   Task<MemoryPool::Grant> Begin(pb::TaskId::Kind kind, uint64_t bytes);

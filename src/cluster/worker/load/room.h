@@ -2,19 +2,32 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "cluster/worker/context.h"
+#include "runtime/base/signal.h"
+#include "runtime/base/task.h"
 
 namespace eshuf {
 
-// Throws kExhausted unless that much can be stored beside the reserve. It blocks.
-inline void RequireRoomToLoad(const WorkerContext& worker, uint64_t bytes) {
-  const DiskSpace space = worker.disk.Space();
-  const uint64_t reserve = worker.memory.DiskReserveBytes(space.total_bytes);
-  if (space.free_bytes >= bytes + reserve) return;
-  throw Error(ErrorKind::kExhausted,
-              "No space left on a worker's disk: {} is free, and {} is kept for jobs and rebuilds",
-              FormatSize(space.free_bytes), FormatSize(reserve));
-}
+// Returns the room that is left beside the reserve. Throws kExhausted if that is less than `bytes`.
+// It blocks.
+uint64_t RequireRoomToLoad(const WorkerContext& worker, uint64_t bytes);
+
+// Blocks that arrive together must not all count on the same free bytes.
+class LoadRoom {
+ public:
+  explicit LoadRoom(WorkerContext& worker) : worker_(&worker) {}
+
+  // Hold the result until the block is written. If it is in doubt whether the block fits beside
+  // those under way, this waits for them. Throws as RequireRoomToLoad does.
+  Task<std::shared_ptr<void>> Take(uint64_t bytes);
+
+ private:
+  WorkerContext* worker_;
+  uint64_t taken_bytes_ = 0;  // Ever. So is the next.
+  uint64_t ended_bytes_ = 0;
+  Signal ended_;
+};
 
 }  // namespace eshuf

@@ -18,12 +18,12 @@ namespace {
 
 class LoadService {
  public:
-  explicit LoadService(WorkerContext& worker) : worker_(&worker), units_(worker) {}
+  explicit LoadService(WorkerContext& worker) : worker_(&worker), room_(worker), units_(worker) {}
 
   Task<> Store(const pb::StoreBlock& request, Caller caller) {
     RequireBlock(request.blob(), caller);
     caller.channel.set_patience(kFrameHoldPatience);
-    co_await RequireRoom(request.blob());
+    const std::shared_ptr<void> room = co_await room_.Take(request.blob().size());
     co_await ReceiveBlob(*worker_, request.blob(), caller.channel);
     if (request.last_copy()) co_await Evict(request.blob());
     co_await SendReceipt(request.blob(), caller);
@@ -37,7 +37,7 @@ class LoadService {
       RequireSigned(source.signature(), proofs.Address(source.peer()), "address");
       sources.push_back(source.peer());
     }
-    co_await RequireRoom(request.blob());
+    const std::shared_ptr<void> room = co_await room_.Take(request.blob().size());
     co_await FetchBlob(*worker_, request.blob(), std::move(sources), caller.channel);
     if (request.last_copy()) co_await Evict(request.blob());
     co_await SendReceipt(request.blob(), caller);
@@ -68,10 +68,6 @@ class LoadService {
     }
   }
 
-  Task<> RequireRoom(const pb::Blob& blob) {
-    co_await worker_->host.Offload([&] { RequireRoomToLoad(*worker_, blob.size()); });
-  }
-
   // Any other copy stays in the page cache until the next one has been fetched from it.
   Task<> Evict(const pb::Blob& blob) {
     co_await worker_->host.Offload([&] { BlobReader(worker_->blobs, blob).Evict(); });
@@ -85,6 +81,7 @@ class LoadService {
   }
 
   WorkerContext* worker_;
+  LoadRoom room_;
   UnitLoads units_;
 };
 

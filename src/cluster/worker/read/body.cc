@@ -1,6 +1,7 @@
 #include "cluster/worker/read/body.h"
 
 #include <algorithm>
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -53,7 +54,7 @@ class Sender {
     const uint64_t earned = break_at_ ? (offset_ - *break_at_) / kBytesTakenPerByteAhead : most;
     for (uint64_t bytes = std::min(earned, most); bytes >= kAheadBytesMin && !work.contended();
          bytes /= 2) {
-      const std::optional<MemoryPool::Grant> spare = work.TryTake(bytes);
+      const std::optional<MemoryPool::Grant> spare = work.TryTake(bytes, AheadBytesOfAll(*worker_));
       if (!spare) continue;
       // With less than the most, it soon looks for more.
       const uint64_t count = bytes == most ? left : std::min(left, bytes * kBytesTakenPerByteAhead);
@@ -100,7 +101,7 @@ class Sender {
   Task<> WriteWhole(const Portion& portion) {
     filling_ = false;
     for (std::string_view bytes = portion.bytes;; co_await stream_->Writable()) {
-      WriteSome(bytes);
+      co_await MoveBytes(worker_->host, bytes.size(), [&] { WriteSome(bytes); });
       if (bytes.empty()) break;
     }
     filling_ = true;
@@ -121,7 +122,7 @@ class Sender {
   WorkerContext* worker_;
   Stream* stream_;
   Body* body_;
-  uint64_t offset_;
+  std::atomic<uint64_t> offset_;  // Another thread may be writing to the stream.
   uint64_t end_;
   uint64_t wanted_bytes_ = kFrameBytes;
   std::optional<uint64_t> break_at_;  // Where reading ahead was last cut short.

@@ -14,6 +14,10 @@
 
 namespace eshuf {
 
+// The part of the work pool into which downloads read ahead. Their rows and connections take
+// memory in proportion, on the heap.
+inline uint64_t AheadBytesOfAll(const WorkerContext& worker) { return worker.work.capacity() / 2; }
+
 // Bytes that can be made again, so that none need be kept while the reader is away.
 class Body {
  public:

@@ -4,78 +4,119 @@
 #include <string>
 #include <utility>
 
+#include "cluster/worker/read/service.h"
+
 namespace eshuf {
 namespace {
 
 constexpr Duration kIdleMax = 60s;
+constexpr uint64_t kPageBytesEnough = 96 * kKiB;
 
-// So that the readers of this many epochs never take each other's room.
-constexpr uint64_t kCodebooksMin = 4;
+// Of a worker's memory: for dictionaries that are ready, and for knowing all of them.
+constexpr uint64_t kReadyShare = 32;
+constexpr uint64_t kBookkeepingShare = 48;
 
-// Enough on a worker of 64 MB for an epoch of each of forty teams.
-uint64_t BudgetBytes(WorkerMemory memory) { return memory.total_bytes / 16; }
+// What is kept for a codebook, for each of its dictionaries and ranges, and for each dictionary
+// that any codebook has.
+constexpr uint64_t kCodebookBytes = 512;
+constexpr uint64_t kItemBytes = 24;
+constexpr uint64_t kKnownBytes = 240;
 
 }  // namespace
+
+Codebooks::Codebooks(EpochAccess& epochs)
+    : epochs_(&epochs),
+      room_(std::make_shared<std::atomic<int64_t>>(epochs.worker().memory.total_bytes /
+                                                   kReadyShare)) {}
 
 Task<std::shared_ptr<const Codebook>> Codebooks::Get(JobId job) {
   const auto [place, fresh] = entries_.try_emplace(job);
   if (fresh) place->second = std::make_shared<Entry>();
   const std::shared_ptr<Entry> entry = place->second;
-  entry->used = worker_->host.Now();
+  Host& host = epochs_->worker().host;
+  entry->used = host.Now();
   const Semaphore::Permit turn = co_await entry->fetching.Acquire();
-  if (entry->whole && entry->codebook->damaged()) {
-    entry->codebook.reset();
-    entry->whole = false;
-  }
-  // If this reader leaves, the next one goes on from the same page.
-  while (!entry->whole) {
-    co_await FetchPage(job, *entry);
-    entry->used = worker_->host.Now();
+  if (entry->codebook && entry->codebook->damaged()) entry->codebook.reset();
+  // If this reader leaves, the next one goes on from the same dictionary.
+  while (!entry->codebook || !entry->index.dictionaries().empty()) {
+    const Semaphore::Permit page = co_await pages_.Acquire();
+    if (!entry->codebook) co_await FetchIndex(job, *entry);
+    co_await AddSome(job, *entry);
+    entry->used = host.Now();
     KeepWithinBudget();
   }
   co_return entry->codebook;
 }
 
-Task<> Codebooks::FetchPage(JobId job, Entry& entry) {
+Task<> Codebooks::FetchIndex(JobId job, Entry& entry) {
   pb::GetCodebook request;
   request.set_job(job);
-  request.set_first(entry.codebook ? entry.codebook->size() : 0);
-  const pb::CodebookPage page = co_await ask_(request);
-  if (!entry.codebook) {
-    const uint64_t bytes = page.bytes() + (page.count() * Decompressor::MemoryBytes(0));
-    std::unique_ptr<File> file;
-    if (bytes > BudgetBytes(worker_->memory) / kCodebooksMin) {
-      co_await worker_->host.Offload([&] { file = worker_->disk.CreateScratch(); });
-    }
-    entry.codebook = std::make_shared<Codebook>(page.coding(), std::move(file));
-  }
-  co_await worker_->host.Offload([&] {
-    for (const std::string& dictionary : page.dictionaries()) entry.codebook->Add(dictionary);
-  });
-  entry.whole = entry.codebook->size() == page.count();
+  entry.index = co_await epochs_->Ask<pb::CodebookIndex>(request);
+  entry.bytes = kCodebookBytes +
+                (kItemBytes * (entry.index.dictionaries_size() + entry.index.coding().ends_size()));
+  entry.codebook = std::make_shared<Codebook>(std::move(*entry.index.mutable_coding()), room_,
+                                              epochs_->worker().disk);
 }
 
+// The next dictionaries that are known here, or else a page of those that are not.
+Task<> Codebooks::AddSome(JobId job, Entry& entry) {
+  Codebook& codebook = *entry.codebook;
+  const auto& names = entry.index.dictionaries();
+  int next = static_cast<int>(codebook.size());
+  for (; next < names.size() && Find(names[next]); ++next) codebook.Share(Find(names[next]));
+  if (next == names.size()) {
+    pb::CodebookIndex().Swap(&entry.index);
+    co_return;
+  }
+  pb::GetDictionaries request;
+  request.set_job(job);
+  request.set_begin(next);
+  int end = next;
+  for (uint64_t bytes = 0; end < names.size() && bytes < kPageBytesEnough && !Find(names[end]);) {
+    bytes += names[end++].size();
+  }
+  request.set_end(end);
+  const auto page = co_await epochs_->Ask<pb::DictionaryPage>(request);
+  for (const std::string& dictionary : page.dictionaries()) {
+    const pb::CodebookIndex::Entry& name = names[next++];
+    if (std::shared_ptr<KeptDictionary> meanwhile = Find(name)) {
+      codebook.Share(std::move(meanwhile));
+      continue;
+    }
+    std::shared_ptr<KeptDictionary> kept;
+    co_await epochs_->worker().host.Offload([&] { kept = codebook.Add(dictionary); });
+    known_[{name.owner(), name.index()}] = kept;
+  }
+}
+
+std::shared_ptr<KeptDictionary> Codebooks::Find(const pb::CodebookIndex::Entry& name) const {
+  const auto found = known_.find({name.owner(), name.index()});
+  std::shared_ptr<KeptDictionary> kept = found == known_.end() ? nullptr : found->second.lock();
+  return kept && !IsDamaged(*kept) ? kept : nullptr;
+}
+
+// The one that was used last stays, however large it is.
 void Codebooks::KeepWithinBudget() {
-  const auto bytes_of = [](const Entry& entry) {
-    return entry.whole ? entry.codebook->memory_bytes() : 0;
-  };
+  const uint64_t budget = epochs_->worker().memory.total_bytes / kBookkeepingShare;
   uint64_t bytes = 0;
-  for (const auto& [job, entry] : entries_) bytes += bytes_of(*entry);
-  while (bytes > BudgetBytes(worker_->memory)) {
+  for (const auto& [job, entry] : entries_) bytes += entry->bytes;
+  while (bytes + (known_.size() * kKnownBytes) > budget && entries_.size() > 1) {
     const auto oldest =
         std::ranges::min_element(entries_, {}, [](const auto& each) { return each.second->used; });
-    bytes -= bytes_of(*oldest->second);
+    bytes -= oldest->second->bytes;
     entries_.erase(oldest);
+    std::erase_if(known_, [](const auto& each) { return each.second.expired(); });
   }
 }
 
 Task<> Codebooks::ForgetIdleOnes() {
-  Host& host = worker_->host;
+  Host& host = epochs_->worker().host;
   while (true) {
     co_await host.Sleep(kIdleMax / 4);
     std::erase_if(entries_, [&](const auto& each) {
       return each.second.use_count() == 1 && host.Now() - each.second->used > kIdleMax;
     });
+    std::erase_if(known_, [](const auto& each) { return each.second.expired(); });
   }
 }
 

@@ -1,9 +1,8 @@
 // The codebooks of the epochs that were read here lately, in bounded memory. They come from a
-// coordinator. One that has many dictionaries keeps them in a file.
+// coordinator. Epochs of the same dataset share its dictionaries.
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <memory>
 #include <utility>
@@ -11,17 +10,17 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/read_requests.pb.h"
 #include "cluster/store/codebook.h"
-#include "cluster/worker/context.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
+#include "runtime/io/host.h"
 
 namespace eshuf {
 
+class EpochAccess;
+
 class Codebooks {
  public:
-  using Ask = std::function<Task<pb::CodebookPage>(pb::GetCodebook)>;
-
-  Codebooks(WorkerContext& worker, Ask ask) : worker_(&worker), ask_(std::move(ask)) {}
+  explicit Codebooks(EpochAccess& epochs);
 
   // Hold it only while decoding, and not while waiting for a reader.
   Task<std::shared_ptr<const Codebook>> Get(JobId job);
@@ -33,16 +32,22 @@ class Codebooks {
   struct Entry {
     Semaphore fetching{1};
     std::shared_ptr<Codebook> codebook;
-    bool whole = false;
+    pb::CodebookIndex index;  // Empty once the codebook is whole.
+    uint64_t bytes = 0;       // Without what it shares with others.
     Instant used;
   };
+  using Name = std::pair<uint64_t, uint32_t>;
 
-  Task<> FetchPage(JobId job, Entry& entry);
+  Task<> FetchIndex(JobId job, Entry& entry);
+  Task<> AddSome(JobId job, Entry& entry);
+  [[nodiscard]] std::shared_ptr<KeptDictionary> Find(const pb::CodebookIndex::Entry& name) const;
   void KeepWithinBudget();
 
-  WorkerContext* worker_;
-  Ask ask_;
+  EpochAccess* epochs_;
+  DictionaryRoom room_;
+  Semaphore pages_{4};  // That are in memory at once.
   std::map<JobId, std::shared_ptr<Entry>> entries_;
+  std::map<Name, std::weak_ptr<KeptDictionary>> known_;
 };
 
 }  // namespace eshuf

@@ -1,10 +1,12 @@
-// Writes shards to storage that all workers see.
+// Writes shards to storage that all workers see, and checks those that are there.
 #include <algorithm>
 
 #include "cluster/protocol/export_limits.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/streaming.h"
 #include "cluster/worker/read/service.h"
+#include "records/output/shard_check.h"
+#include "records/output/shard_writer.h"
 #include "records/output/shared_output.h"
 #include "runtime/base/task_group.h"
 
@@ -23,7 +25,7 @@ class ExportService {
   Task<> Export(const pb::ExportShard& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
     Status status;
-    co_await Race(worker_->host, Write(request, status), Tell(caller.channel, status));
+    co_await Race(worker_->host, Work(request, status), Tell(caller.channel, status));
     status.progress.set_done(true);
     co_await caller.channel.Send(status.progress);
   }
@@ -39,21 +41,53 @@ class ExportService {
     }
   };
 
-  Task<> Write(const pb::ExportShard& request, Status& status) {
+  Task<> Work(const pb::ExportShard& request, Status& status) {
     const Semaphore::Permit slot = co_await slots_.Acquire();
+    const size_t lane_bytes = std::clamp(worker_->work.capacity() / 128, kFrameBytes, 4 * kMiB);
+    const size_t heap_bytes = request.target().plan().zstd() ? ShardWriter::kCompressorBytes : 0;
+    const MemoryPool::Grant memory =
+        co_await worker_->work.Take((kLanes * lane_bytes) + heap_bytes);
+    ReturnPages(memory.bytes().last(heap_bytes));
+    const std::span<char> buffer = memory.bytes().first(kLanes * lane_bytes);
+    co_await (request.only_read() ? Read(request.target(), buffer, status)
+                                  : Write(request, buffer, status));
+  }
+
+  Task<> Read(const pb::ShardTarget& target, std::span<char> buffer, Status& status) {
+    std::unique_ptr<ShardCheck> check;
+    co_await worker_->host.Offload([&] {
+      check = std::make_unique<ShardCheck>(target.folder(), target.plan(), target.shard(),
+                                           target.bytes(), target.crc32());
+    });
+    const Result<> read = co_await Try(ReadToEnd(*check, buffer, status));
+    co_await worker_->host.Offload([&] { check.reset(); });  // Closing blocks too.
+    read.ThrowIfFailed();
+  }
+
+  Task<> ReadToEnd(ShardCheck& check, std::span<char> buffer, Status& status) {
+    size_t bytes = 0;
+    do {
+      co_await worker_->host.Offload([&] { bytes = check.Step(buffer); });
+      status.Count(bytes);
+    } while (bytes > 0);
+  }
+
+  Task<> Write(const pb::ExportShard& request, std::span<char> buffer, Status& status) {
     const pb::ShardTarget& target = request.target();
     bool is_there = false;  // If two coordinators were asked for the export, they share the work.
     co_await worker_->host.Offload(
         [&] { is_there = HasSharedShard(target.folder(), target.plan(), target.shard()); });
     if (is_there) co_return;
-    const size_t lane_bytes = std::clamp(worker_->work.capacity() / 128, kFrameBytes, 4 * kMiB);
-    const MemoryPool::Grant memory = co_await worker_->work.Take(kLanes * lane_bytes);
     // It must not wait for a rebuild, which may need this very memory.
     EpochReader reader = epochs_->Reader(JobId(request.job()));
     const auto count = std::bind_front(&Status::Count, &status);
-    const pb::WrittenShard written =
-        co_await CopyShard(reader, target, 1, {memory.bytes(), kLanes}, count);
-    co_await worker_->host.Offload([&] { RecordSharedShard(target.folder(), written); });
+    uint64_t stamp = 0;
+    const ShardCommitter commit = [&](const pb::WrittenShard& written, FileWriter& file) {
+      if (!CommitSharedShard(target.folder(), written, file)) return;
+      stamp = StampOfShard(target.folder(), target.plan(), target.shard());
+    };
+    co_await CopyShard(reader, target, 1, {buffer, kLanes}, count, commit);
+    status.progress.set_stamp(stamp);
   }
 
   // Writing stops itself between portions: cancelling a write to slow storage would hold up the

@@ -19,10 +19,7 @@ namespace eshuf {
 // A worker's way to epochs. Coordinators tell it nothing unless the job is committed.
 class EpochAccess {
  public:
-  explicit EpochAccess(WorkerContext& worker)
-      : worker_(&worker), codebooks_(worker, [this](const pb::GetCodebook& request) {
-          return Ask<pb::CodebookPage>(request);
-        }) {}
+  explicit EpochAccess(WorkerContext& worker) : worker_(&worker), codebooks_(*this) {}
 
   // Questions take turns, since each one under way has a connection to a coordinator.
   template <typename Reply, typename Request>

@@ -9,7 +9,6 @@
 #include "records/format/text/table_sample.h"
 #include "records/format/text/text_checks.h"
 #include "records/format/text/text_records.h"
-#include "records/format/text/torn_rows.h"
 
 namespace eshuf {
 namespace {
@@ -19,18 +18,8 @@ class CsvCutter final : public SiftingCutter {
   CsvCutter(const pb::InputFile& file, const pb::Format& format, const Dialect& dialect)
       : SiftingCutter(file, RepeatedHeader(format.header(), dialect).FirstBytes()),
         dialect_(dialect),
-        guessed_(format.guessed()),
         quoting_(SeparatorsOf(format.header(), dialect), dialect.quotes),
         header_(format.header(), dialect) {}
-
-  void CheckSample(std::string_view sample) const override {
-    if (const auto cause = WhyNotText(sample)) Refuse(0, "{}{}", *cause, kOrAsLines);
-    if (!guessed_) return;
-    if (LooksBinary(sample)) Refuse(0, "{}. If it is CSV, use --format csv", kBinaryData);
-    if (sample = WithoutMark(sample); sample.starts_with("{\"") || sample.starts_with("[{")) {
-      Refuse(0, "this is JSON, not CSV. Use --format jsonl");
-    }
-  }
 
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
     if (!dialect_.header) return Preamble{};
@@ -51,33 +40,40 @@ class CsvCutter final : public SiftingCutter {
                     .header = std::string(text.substr(0, above + row.size))};
   }
 
-  void CheckBelowHeader(std::string_view header, std::string_view below) const override {
-    if (!dialect_.header) {
-      CheckStartWithoutHeader(below);
-      return;
+  void CheckGuess(std::string_view header, std::string_view below) const override {
+    const std::string rows = std::string(header).append(below);
+    if (LooksBinary(rows)) Refuse(0, "{}. If it is CSV, use --format csv", kBinaryData);
+    if (rows.starts_with("{\"") || rows.starts_with("[{")) {
+      Refuse(0, "this is JSON, not CSV. Use --format jsonl");
     }
-    if (IsTitle(header, below, dialect_)) {
+    const std::string likely = LikelySeparators(rows, dialect_);
+    const char own = likely.empty() ? ',' : likely.front();
+    const auto sample = [&](const char& separator) {
+      return TableSample(std::string_view(rows).substr(SeparatorLineBytes(header)), {&separator, 1},
+                         dialect_.quotes);
+    };
+    for (const char separator : kSeparators) {
+      if (!sample(separator).BeginsWithTitle(separator == own)) continue;
       Refuse(0,
-             "its first row looks like a title or a comment, not a header. Remove it. If it is the "
-             "header, name every column, or quote the fields of a file with one column");
+             "its first row looks like a title or a comment. Remove it. If it is the header, use "
+             "--format csv");
     }
-    if (!guessed_) return;
-    const std::string separators = SeparatorsOf(header, dialect_);
-    const std::string rows = std::string(header.substr(SeparatorLineBytes(header))).append(below);
-    const TableSample sample(rows, separators, dialect_.quotes);
-    if (sample.HasSecondHeader()) {
-      Refuse(0, "{}. If that row is data, use --format csv", kSecondHeader);
+    if (likely.size() > 1) {
+      Refuse(0, "two separators fit its header. Name the right one: --format {} or --format {}",
+             dialect_.With(likely[0]).Name(), dialect_.With(likely[1]).Name());
     }
-    if (sample.BeginsWithData()) {
+    if (sample(own).BeginsWithData()) {
+      Dialect without_header = dialect_.With(own);
+      without_header.header = false;
       Refuse(0,
              "its first row looks like data, not a header. For a file without a header, use "
              "--format {}. If it is the header, use --format csv",
-             dialect_.WithoutHeader(separators.front()).Name());
+             without_header.Name());
     }
   }
 
   void Cut(Window& window) override {
-    const Text text{.bytes = UntornText(window), .offset = window.offset()};
+    const Text text{.bytes = window.pending(), .offset = window.offset()};
     quoting_.Restart();
     loose_quotes_ = 0;
     ByteFinder finder;
@@ -121,27 +117,6 @@ class CsvCutter final : public SiftingCutter {
     if (const auto cause = ForeignLineEnds(bytes.substr(from))) Refuse(offset, "{}", *cause);
   }
 
-  void CheckStartWithoutHeader(std::string_view text) const {
-    const std::string separators = SeparatorsOf("", dialect_);
-    CheckLineEnds(FirstRow(text, separators, dialect_.quotes), text, 0);
-    if (SeparatorLineBytes(text) > 0 ||
-        TableSample(text, separators, dialect_.quotes).BeginsWithTitle()) {
-      Refuse(0, "its first row looks like a title or a comment. Remove it");
-    }
-  }
-
-  [[nodiscard]] std::string_view UntornText(const Window& window) const {
-    if (dialect_.quotes != Quotes::kUnstated || !reads_input()) return window.pending();
-    const UntornLines lines = FindTornLine(window.pending(), window.at_end());
-    if (lines.torn) {
-      Refuse(window.offset() + lines.bytes,
-             "a quoted field seems to hold a line break. To keep such rows whole, use --format {}. "
-             "If quotes are plain text here, use --format {}",
-             dialect_.With(Quotes::kDoubled).Name(), dialect_.With(Quotes::kNone).Name());
-    }
-    return window.pending().substr(0, lines.bytes);
-  }
-
   void PassQuote(Text text, size_t at) {
     const Quoting::Quote quote = quoting_.PassQuote(text.bytes, at);
     if (quote == Quoting::Quote::kOpens) {
@@ -151,8 +126,9 @@ class CsvCutter final : public SiftingCutter {
           (!quoting_.EndsField(text.bytes[at + 1]) || text.bytes[at - 1] == '\\')) {
         CheckClosingQuote(text, at);
       }
-    } else if (quote == Quoting::Quote::kText && dialect_.has_quoted_fields() && reads_input()) {
-      CheckQuoteInText(text, at);
+    } else if (quote == Quoting::Quote::kText && reads_input()) {
+      if (guessed()) CheckQuoteInText(text, at);
+      if (dialect_.quotes == Quotes::kUnstated) ++loose_quotes_;
     }
   }
 
@@ -186,10 +162,22 @@ class CsvCutter final : public SiftingCutter {
 
   void EndLooseQuotes(Text text, size_t at) {
     if (std::exchange(loose_quotes_, 0) % 2 == 0) return;
+    if (dialect_.quotes == Quotes::kUnstated) return CheckWhole(text, at);
     RefuseQuoting(
         text.offset + at,
         "this line leaves open a quote that follows a space or another separator. Remove "
         "spaces before quoted fields, or name the separator, as in --format csv:semicolon");
+  }
+
+  // Of the lines of a row with a quoted line break, the first or the last lacks a quote and a tab.
+  void CheckWhole(Text text, size_t end) const {
+    const size_t begin = text.bytes.rfind('\n', end - 1) + 1;
+    const auto tabs = [](std::string_view row) { return std::ranges::count(row, '\t'); };
+    if (tabs(text.bytes.substr(begin, end - begin)) >= tabs(header_.names())) return;
+    Refuse(text.offset + begin,
+           "this line lacks a quote and a field, as if a quoted field held a line break. To keep "
+           "such rows whole, use --format {}. If quotes are plain text here, use --format {}",
+           dialect_.With(Quotes::kDoubled).Name(), dialect_.With(Quotes::kNone).Name());
   }
 
   [[noreturn]] void RefuseQuoting(uint64_t offset, std::string_view cause) const {
@@ -225,7 +213,6 @@ class CsvCutter final : public SiftingCutter {
   }
 
   Dialect dialect_;
-  bool guessed_;
   Quoting quoting_;
   RepeatedHeader header_;
   uint64_t backslash_offset_ = Window::kNoStop;  // Of the first closing quote after a backslash.
@@ -245,6 +232,14 @@ class CsvFormat final : public RecordFormat {
 
   [[nodiscard]] std::string HeaderIdentity(std::string_view header) const override {
     return IdentityOf(header, dialect_);
+  }
+
+  // Whoever reads a shard sees only its header and the format's name.
+  [[nodiscard]] std::string FullName(std::string_view header,
+                                     std::string_view below) const override {
+    const std::string likely = LikelySeparators(std::string(header).append(below), dialect_);
+    const bool shown = likely.empty() || likely.front() == SeparatorsOf(header, dialect_).front();
+    return (shown ? dialect_ : dialect_.With(likely.front())).Name();
   }
 
   [[nodiscard]] std::string ShardHeader(uint64_t /*records*/) const override {

@@ -1,6 +1,7 @@
 #include "records/format/text/csv_header.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "records/format/text/quoting.h"
 #include "records/format/text/table_sample.h"
@@ -16,34 +17,11 @@ bool NamesSeparator(std::string_view header) {
          header.find_first_of("\r\n") == kSeparatorLine.size() + 1;
 }
 
-// Whether a field after the first of this row holds anything. Spreadsheets pad short rows.
-bool FillsSeveralFields(std::string_view row, std::string_view separators) {
-  const size_t second = row.find_first_of(separators);
-  return row.find_first_not_of(std::string(separators).append(kBlanks), second) !=
-         std::string::npos;
-}
-
 // A row may well equal a single name, or the numbers that pandas gives to columns without names.
 bool IsUnlikeData(std::string_view names, const std::string& separators) {
-  return FillsSeveralFields(names, separators) &&
+  const size_t second = names.find_first_of(separators);
+  return names.find_first_not_of(separators + std::string(kBlanks), second) != std::string::npos &&
          names.find_first_not_of(separators + "0123456789+-.eE\" ") != std::string::npos;
-}
-
-// Unless the field is padded with a separator or a blank line follows it, only the likeliest
-// separator counts: the others are common in text.
-bool IsOneFieldAboveSeveral(std::string_view header, std::string_view below,
-                            std::string_view separators, Quotes quotes) {
-  const std::string title = FirstRow(header, separators, quotes).unquoted;
-  if (FillsSeveralFields(title, separators)) return false;
-  const size_t padding = title.find_first_of(separators);
-  const bool padded = padding != std::string::npos;
-  const size_t first =
-      below.find_first_not_of(std::string(kBlanks) + (padded ? title[padding] : ' '));
-  if (first == std::string::npos) return false;
-  const size_t begin = below.rfind('\n', first) + 1;
-  const std::string row = FirstRow(below.substr(begin), separators, quotes).unquoted;
-  if (padded) return FillsSeveralFields(row, title.substr(padding, 1));
-  return row.find_first_of(begin > 0 ? separators : separators.substr(0, 1)) != std::string::npos;
 }
 
 }  // namespace
@@ -74,18 +52,23 @@ std::string IdentityOf(std::string_view header, const Dialect& dialect) {
   return fields(bare) == fields(identity) ? bare : identity;
 }
 
-bool IsTitle(std::string_view header, std::string_view below, const Dialect& dialect) {
-  if (header.starts_with("# ") && below.starts_with("# ")) return true;
-  const std::string separators(
-      dialect.separator || NamesSeparator(header) ? SeparatorsOf(header, dialect) : kSeparators);
-  header.remove_prefix(SeparatorLineBytes(header));
-  if (IsOneFieldAboveSeveral(header, below, separators, dialect.quotes)) return true;
-  const std::string rows = std::string(header).append(below);
-  const bool one_field = FirstRow(header, separators, dialect.quotes).fields.size() == 1;
-  return std::ranges::any_of(separators, [&](const char& separator) {
-    const TableSample sample(rows, {&separator, 1}, dialect.quotes);
-    return sample.HasHeaderBelowTitle() || (one_field && sample.BeginsWithTitle());
-  });
+std::string LikelySeparators(std::string_view rows, const Dialect& dialect) {
+  if (dialect.separator || NamesSeparator(rows)) return SeparatorsOf(rows, dialect);
+  const std::string names = FirstRow(rows, kSeparators, dialect.quotes).unquoted;
+  std::string likely;
+  std::tuple<bool, bool, ptrdiff_t> best{false, false, 1};
+  for (const char separator : kSeparators) {
+    const size_t first = names.find(separator);
+    if (first == std::string::npos) continue;
+    // In a name, a comma has a space after it.
+    const std::tuple merit{TableSample(rows, {&separator, 1}, dialect.quotes).IsTable(),
+                           !names.substr(first + 1).starts_with(' '),
+                           std::ranges::count(names, separator)};
+    if (merit > best) likely.clear();
+    if (merit >= best) likely += separator;
+    best = std::max(best, merit);
+  }
+  return likely;
 }
 
 std::string_view WithoutMark(std::string_view row) {

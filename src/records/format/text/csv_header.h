@@ -19,8 +19,8 @@ std::string SeparatorsOf(std::string_view header, const Dialect& dialect);
 // Files may differ in their line ends, and in whether they quote names that need no quotes.
 std::string IdentityOf(std::string_view header, const Dialect& dialect);
 
-// Whether `header` is a title or a comment, so that the real one would be shuffled as a row.
-bool IsTitle(std::string_view header, std::string_view below, const Dialect& dialect);
+// Those in the header, which begins `rows`, that fit the rows best. Several are a tie.
+std::string LikelySeparators(std::string_view rows, const Dialect& dialect);
 
 std::string_view WithoutMark(std::string_view row);
 

@@ -72,10 +72,9 @@ Dialect Dialect::With(Quotes other) const {
   return changed;
 }
 
-Dialect Dialect::WithoutHeader(char found_separator) const {
+Dialect Dialect::With(char other_separator) const {
   Dialect changed = *this;
-  changed.header = false;
-  if (kSeparators.find(found_separator) != std::string::npos) changed.separator = found_separator;
+  if (kSeparators.find(other_separator) != std::string::npos) changed.separator = other_separator;
   return changed;
 }
 

@@ -15,7 +15,7 @@ enum class Quotes : uint8_t {
   kDoubled,    // RFC 4180.
   kBackslash,  // Spark: within a quoted field, a backslash escapes the next byte.
   kNone,       // A quote is text.
-  kUnstated,   // A quote is text, and a file that looks otherwise is refused.
+  kUnstated,   // A quote is text, but a line that is only a part of a row is refused.
 };
 
 struct Dialect {
@@ -28,7 +28,7 @@ struct Dialect {
     return quotes == Quotes::kDoubled || quotes == Quotes::kBackslash;
   }
   [[nodiscard]] Dialect With(Quotes other) const;
-  [[nodiscard]] Dialect WithoutHeader(char found_separator) const;
+  [[nodiscard]] Dialect With(char other_separator) const;
 
   bool tsv = false;
   Quotes quotes = Quotes::kDoubled;

@@ -25,12 +25,20 @@ std::string_view Trimmed(std::string_view line) {
   return line.substr(0, line.find_last_not_of(kBlanks) + 1);
 }
 
-// The size of the object, array or string that begins `text`. No value if it is left open.
-std::optional<size_t> ValueSize(std::string_view text) {
+// In Shift-JIS, GBK and Big5, the second byte of a character may be a backslash.
+enum class Encoding : uint8_t { kLikeUtf8, kShiftJis, kGbk };
+
+bool BeginsPair(unsigned char byte, Encoding encoding) {
+  const bool kana = encoding == Encoding::kShiftJis && byte >= 0xa0 && byte < 0xe0;
+  return encoding != Encoding::kLikeUtf8 && byte > 0x80 && !kana;
+}
+
+std::optional<size_t> ValueSize(std::string_view text, Encoding encoding) {
   int64_t depth = 0;
   bool in_string = false;
   for (size_t i = 0; i < text.size(); ++i) {
-    if (text[i] == '\\') {
+    if (text[i] == '\\' ||
+        (BeginsPair(text[i], encoding) && !text.substr(i + 1).starts_with('"'))) {
       ++i;
     } else if (text[i] == '"') {
       in_string = !in_string;
@@ -43,10 +51,26 @@ std::optional<size_t> ValueSize(std::string_view text) {
   return std::nullopt;
 }
 
+// The size of the object, array or string that begins `line`. No value if it is left open.
+std::optional<size_t> ValueSize(std::string_view line) {
+  for (const Encoding encoding : {Encoding::kLikeUtf8, Encoding::kShiftJis, Encoding::kGbk}) {
+    if (ValueSize(line, encoding) == line.size()) return line.size();
+  }
+  return ValueSize(line, Encoding::kLikeUtf8);
+}
+
 bool EndsInString(std::string_view line) {
   bool in_string = false;
   for (size_t i = 0; i < line.size(); i += line[i] == '\\' ? 2 : 1) in_string ^= line[i] == '"';
   return in_string;
+}
+
+// Whether an array or an object is the value of a member, as a table's rows or columns are.
+bool HasParts(std::string_view object) {
+  return std::ranges::any_of(std::array{"\":[", "\": [", "\":{", "\": {"}, [&](const char* start) {
+    const size_t at = object.find(start);
+    return at != std::string::npos && !EndsInString(object.substr(0, at + 1));
+  });
 }
 
 bool IsInBraces(std::string_view line) {
@@ -65,15 +89,11 @@ class JsonlCutter final : public SiftingCutter {
   explicit JsonlCutter(const pb::InputFile& file)
       : SiftingCutter(file, ""), named_json_(DecodedName(file.path()).ends_with(".json")) {}
 
-  void CheckSample(std::string_view sample) const override {
-    if (const auto cause = WhyNotText(sample)) Refuse(0, "{}{}", *cause, kOrAsLines);
-  }
-
   // Refuses one JSON document, which would be torn apart or be a single record.
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
     const size_t begin = head.find_first_not_of(kBlanks);
-    if (begin == std::string::npos) return Preamble{};
-    may_be_array_ = named_json_ && head[begin] == '[';
+    if (begin == std::string::npos || !guessed()) return Preamble{};
+    may_be_document_ = head[begin] == '[' || (named_json_ && head[begin] == '{');
     const size_t end = head.find('\n', begin);
     const std::string_view line = Trimmed(head.substr(begin, end - begin));
     if (kOpening.find(line.front()) == std::string::npos) {
@@ -81,18 +101,21 @@ class JsonlCutter final : public SiftingCutter {
       return Preamble{};
     }
     const std::optional<size_t> size = ValueSize(line);
-    if (size && *size < line.size()) CheckWhole(line, begin);
     const bool only_line = head.find_first_not_of(kBlanks, end) == std::string::npos;
-    if (!at_end && (end == std::string::npos || (may_be_array_ && only_line))) return std::nullopt;
-
-    const bool goes_on = !only_line && line[0] != '"' &&
-                         (named_json_ || line.find_last_of("[{,") == line.size() - 1);
-    if (size ? may_be_array_ && only_line : goes_on) {
+    if (size && *size < line.size()) CheckWhole(line, begin);
+    if (!at_end && (end == std::string::npos || (may_be_document_ && only_line)))
+      return std::nullopt;
+    if (size && may_be_document_ && only_line && (line[0] == '[' || HasParts(line))) {
+      Refuse(begin, "this is one JSON {} on one line{}. If it is one record, use --format jsonl",
+             line[0] == '[' ? "array" : "object", Hint());
+    }
+    if (!size && !only_line && line[0] != '"' &&
+        (named_json_ || line.find_last_of("[{,") == line.size() - 1)) {
       Refuse(begin, "this is one JSON {}, not a value a line. Convert it with `jq -c {} FILE`",
              line[0] == '[' ? "array" : "object on several lines", line[0] == '[' ? "'.[]'" : ".");
     }
     CheckWhole(line, begin);
-    may_be_array_ = false;
+    may_be_document_ = false;
     return Preamble{};
   }
 
@@ -117,7 +140,9 @@ class JsonlCutter final : public SiftingCutter {
   }
 
   [[nodiscard]] std::string_view Hint() const override {
-    return may_be_array_ ? ". If this is one JSON array, convert it with `jq -c '.[]' FILE`" : "";
+    return may_be_document_ ? ". If it holds the records, put each on a line, with `jq -c '.[]' "
+                              "FILE` or for example `jq -c '.data[]' FILE`"
+                            : "";
   }
 
  private:
@@ -171,14 +196,14 @@ class JsonlCutter final : public SiftingCutter {
   }
 
   bool named_json_;
-  bool may_be_array_ = false;
+  bool may_be_document_ = false;
   uint64_t last_line_offset_ = Window::kNoStop;
 };
 
 class JsonlFormat final : public RecordFormat {
  public:
   [[nodiscard]] bool is_text() const override { return true; }
-  [[nodiscard]] bool splits_at_newlines() const override { return true; }
+  [[nodiscard]] std::string_view terminator() const override { return "\n"; }
   [[nodiscard]] std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const override {
     return std::make_unique<JsonlCutter>(file);
   }

@@ -15,30 +15,23 @@ constexpr size_t kStrayEnds = 3;
 
 class LinesCutter final : public Cutter {
  public:
-  LinesCutter(const pb::InputFile& file, bool guessed)
+  explicit LinesCutter(const pb::InputFile& file)
       : Cutter(file),
-        guessed_(guessed),
-        tsv_(guessed && DecodedName(file.path()).ends_with(".tsv")),
+        tsv_(DecodedName(file.path()).ends_with(".tsv")),
         named_as_text_(tsv_ || DecodedName(file.path()).ends_with(".txt")) {}
 
-  void CheckSample(std::string_view sample) const override {
-    if (!guessed_) return;
-    if (const auto cause = WhyNotText(sample)) Refuse(0, "{}{}", *cause, kOrAsLines);
-    if (LooksBinary(sample)) {
+  void CheckGuess(std::string_view /*header*/, std::string_view below) const override {
+    if (LooksBinary(below)) {
       if (!named_as_text_) Refuse(0, "{}{}", kBinaryData, kOrAsLines);
-    } else if (const auto cause =
-                   ForeignLineEnds(sample, sample.ends_with('\n') ? kStrayEnds : 0)) {
+    } else if (const auto cause = ForeignLineEnds(below, below.ends_with('\n') ? kStrayEnds : 0)) {
       Refuse(0, "{}{}", *cause, kOrAsLines);
     }
-  }
-
-  void CheckBelowHeader(std::string_view /*header*/, std::string_view below) const override {
     if (!tsv_) return;
-    const TableSample rows(below, "\t", Quotes::kDoubled);
-    if (rows.BeginsWithTitle() || rows.HasHeaderBelowTitle()) {
+    // A first record may well end with empty fields.
+    const bool one_field = below.find('\t') > below.find('\n');
+    if (TableSample(below, "\t", Quotes::kDoubled).BeginsWithTitle(one_field)) {
       Refuse(0, "its first row looks like a title or a comment. Remove it{}", kOrAsLines);
     }
-    if (rows.HasSecondHeader()) Refuse(0, "{}{}", kSecondHeader, kOrAsLines);
     if (TableSample(below, "\t", Quotes::kNone).BeginsWithHeader()) {
       Refuse(0,
              "its first row looks like a header. To keep it at the top of every shard, use "
@@ -48,7 +41,7 @@ class LinesCutter final : public Cutter {
 
   void Cut(Window& window) override {
     std::string_view text = window.pending();
-    if (tsv_ && reads_input()) {
+    if (tsv_ && guessed()) {
       const UntornLines lines = FindTornLine(text, window.at_end());
       if (lines.torn) {
         Refuse(window.offset() + lines.bytes,
@@ -65,29 +58,23 @@ class LinesCutter final : public Cutter {
   }
 
  private:
-  bool guessed_;
   bool tsv_;
   bool named_as_text_;
 };
 
 class LinesFormat final : public RecordFormat {
  public:
-  explicit LinesFormat(bool guessed) : guessed_(guessed) {}
-
   [[nodiscard]] bool is_text() const override { return true; }
-  [[nodiscard]] bool splits_at_newlines() const override { return true; }
+  [[nodiscard]] std::string_view terminator() const override { return "\n"; }
   [[nodiscard]] std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const override {
-    return std::make_unique<LinesCutter>(file, guessed_);
+    return std::make_unique<LinesCutter>(file);
   }
-
- private:
-  bool guessed_;
 };
 
 }  // namespace
 
-std::unique_ptr<RecordFormat> MakeLinesFormat(const pb::Format& format) {
-  return std::make_unique<LinesFormat>(format.guessed());
+std::unique_ptr<RecordFormat> MakeLinesFormat(const pb::Format& /*format*/) {
+  return std::make_unique<LinesFormat>();
 }
 
 }  // namespace eshuf

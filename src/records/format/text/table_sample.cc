@@ -55,17 +55,20 @@ TableSample::TableSample(std::string_view text, std::string_view separators, Quo
   }
 }
 
-int TableSample::HeaderEvidence(std::span<const Fields> rows) {
+bool TableSample::IsTable(std::span<const Fields> rows) {
+  return std::ranges::all_of(
+      rows, [&](const Fields& row) { return row.size() > 1 && row.size() == rows[0].size(); });
+}
+
+int TableSample::HeaderEvidence(std::span<const Fields> rows, bool sentences_count) {
   if (rows.empty()) return 0;
   const Fields& first = rows.front();
   // pandas writes no name above its index, and numbers above columns that have no names.
   if (first.size() > 1 && first[0].empty() && first[1] == "0") return 1;
-  const bool only_names = first.size() > 1 && std::ranges::all_of(first, [](auto field) {
-                            return field.empty() || KindOf(field) == Kind::kName;
-                          });
-  const bool is_table = first.size() > 1 && std::ranges::all_of(rows, [&](const Fields& row) {
-                          return row.size() == first.size();
-                        });
+  const bool only_names =
+      sentences_count && first.size() > 1 && std::ranges::all_of(first, [](auto field) {
+        return field.empty() || KindOf(field) == Kind::kName;
+      });
   int evidence = 0;
   for (size_t column = 0; column < first.size(); ++column) {
     std::array<size_t, 4> counts{};
@@ -78,7 +81,7 @@ int TableSample::HeaderEvidence(std::span<const Fields> rows) {
     const auto [missing, numbers, names, sentences] = counts;
     const Kind kind = KindOf(first[column]);
     if (kind == Kind::kMissing) continue;
-    if (kind == Kind::kNumber ? numbers >= names + sentences : comes_again && is_table) {
+    if (kind == Kind::kNumber ? numbers >= names + sentences : comes_again && IsTable(rows)) {
       --evidence;
     } else if (kind != Kind::kNumber && first[column].size() <= kNameBytesMax) {
       evidence += static_cast<int>((numbers > 0 && names + sentences == 0) ||
@@ -88,31 +91,19 @@ int TableSample::HeaderEvidence(std::span<const Fields> rows) {
   return evidence;
 }
 
-std::span<const TableSample::Fields> TableSample::WiderTableAt(size_t top) const {
-  if (top + 1 >= rows_.size() || Width(rows_.front()) >= Width(rows_[top])) return {};
-  const std::span<const Fields> table = std::span(rows_).subspan(top);
-  const auto other_width = [&](const Fields& row) { return row.size() != table.front().size(); };
-  // One row may differ, such as a note at the foot.
-  return std::ranges::any_of(table.first(std::max<size_t>(2, table.size() - 1)), other_width)
-             ? std::span<const Fields>()
-             : table;
-}
-
-bool TableSample::BeginsWithTitle() const {
+bool TableSample::BeginsWithTitle(bool surely_table) const {
   if (rows_.size() < 2) return false;
   if (rows_[0][0].starts_with("# ") && rows_[1][0].starts_with("# ")) return true;
   // Spreadsheets pad a title with separators.
-  return !WiderTableAt(1).empty() && (first_stands_apart_ ? Width(rows_[0]) : rows_[0].size()) == 1;
-}
-
-bool TableSample::HasSecondHeader() const {
-  return rows_.size() > 3 && rows_[1] != rows_[0] && rows_[1].size() > 1 &&
-         HeaderEvidence(std::span(rows_).subspan(1)) > 0;
-}
-
-bool TableSample::HasHeaderBelowTitle() const {
-  for (size_t top = 1; top <= kTitleRowsMax; ++top) {
-    if (HeaderEvidence(WiderTableAt(top)) > 0) return true;
+  const bool one_field = Width(rows_[0]) == 1;
+  for (size_t top = 1; top <= kTitleRowsMax && top + 1 < rows_.size(); ++top) {
+    const std::span<const Fields> table = std::span(rows_).subspan(top);
+    // The last row may differ, as a note at the foot does.
+    if (Width(rows_[0]) >= Width(table[0]) ||
+        !IsTable(table.first(std::max<size_t>(2, table.size() - 1))))
+      continue;
+    if (top == 1 && one_field && (surely_table || first_stands_apart_)) return true;
+    if (HeaderEvidence(table, surely_table) > 0) return true;
   }
   return false;
 }

@@ -56,51 +56,67 @@ bool IsErrorAnswer(std::string_view sample) {
                              [&](auto answer) { return boost::istarts_with(sample, answer); });
 }
 
-// In most scripts, one byte of each of UTF-16's pairs is the same control character throughout.
-bool IsUtf16WithoutMark(std::string_view sample) {
-  constexpr size_t kPairsMin = 8;
-  sample = sample.substr(0, kMagicBytes);
-  std::array<size_t, 2> controls{};
-  for (size_t at = 0; at < sample.size(); ++at)
-    controls.at(at % 2) += IsControl(sample[at]) ? 1 : 0;
-  const auto [few, many] = std::ranges::minmax(controls);
-  return many >= std::max(kPairsMin, sample.size() * 3 / 8) && few * 4 < many &&
-         (sample.find("\0\n\0"sv) != std::string::npos || sample.find('\n') == std::string::npos) &&
-         sample.find('\0') != std::string::npos;
+// A page spreads over lines, or is the only one. Data has a whole page on each line.
+bool IsOnePage(std::string_view sample) {
+  const std::string_view first = sample.substr(0, sample.find_first_of("\r\n"));
+  if (sample.find_first_not_of(kBlanks, first.size()) == std::string::npos) {
+    return sample.size() + kMagicBytes < kSampleBytes;
+  }
+  return !first.ends_with('>') || first.find("</") == std::string::npos;
 }
 
-}  // namespace
+// Every script has spaces or LFs, which in UTF-16 have a zero beside them, always on one side.
+bool IsUtf16WithoutMark(std::string_view sample) {
+  constexpr size_t kBytesPerBlankMax = 2048;
+  if (sample.size() > 4 && 3 * std::ranges::count(sample, '\0') > std::ssize(sample)) return true;
+  return std::ranges::any_of(std::array{0, 1}, [&](size_t zero) {
+    std::array<size_t, 2> blanks{};
+    for (size_t at = 0; at + 1 < sample.size(); ++at) {
+      const char other = sample[at + 1 - zero];
+      if (sample[at + zero] == '\0' && (other == ' ' || other == '\n')) ++blanks.at(at % 2);
+    }
+    return blanks[0] > 1 + (2 * blanks[1]) + (sample.size() / kBytesPerBlankMax);
+  });
+}
 
-// Text may use a few control characters as separators, and have a stray one here and there.
-// Compressed data has all kinds, at one byte in twelve, and most containers begin with a length.
-bool LooksBinary(std::string_view sample) {
+// Compressed data has control characters of all kinds, at one byte in twelve.
+bool IsFullOfControls(std::string_view sample, bool with_nul) {
   constexpr size_t kKindsMin = 5;
   constexpr size_t kBytesPerControlMax = 50;
-  if (sample.substr(0, 16).find("\0\0"sv) != std::string::npos) return true;
   sample = sample.substr(0, 4 * kKiB);
   std::bitset<' '> kinds;
   size_t controls = 0;
   for (size_t at = 0; at < sample.size(); ++at) {
     if (!IsControl(sample[at])) continue;
     kinds.set(static_cast<unsigned char>(sample[at]));
-    if (++controls * kBytesPerControlMax > at && kinds.count() >= kKindsMin) return true;
+    if (++controls * kBytesPerControlMax > at && (kinds[0] || !with_nul) &&
+        kinds.count() >= kKindsMin) {
+      return true;
+    }
   }
   return false;
 }
 
-std::optional<std::string_view> WhyNotText(std::string_view sample) {
-  if (const auto foreign = ForeignMagicInText(sample)) return foreign;
-  const size_t markup = sample.find_first_not_of(std::string(kBlanks).append(kByteOrderMark));
-  if (markup != std::string::npos && sample[markup] == '<') {
-    if (const auto foreign = ForeignMagicInText(sample.substr(markup))) return foreign;
-  }
+}  // namespace
+
+// Text may use control characters as separators or for colours, but not NUL among them. Most
+// containers begin with a length.
+bool LooksBinary(std::string_view sample) {
+  return sample.substr(0, 16).find("\0\0"sv) != std::string::npos ||
+         IsFullOfControls(sample, /*with_nul=*/true);
+}
+
+std::optional<std::string_view> WhyNotText(std::string_view sample, bool guessed) {
+  const size_t first = sample.find_first_not_of(std::string(kBlanks).append(kByteOrderMark));
+  const bool markup = first != std::string::npos && sample[first] == '<';
+  if (markup) sample.remove_prefix(first);
+  const auto foreign = ForeignMagicInText(sample);
+  if (foreign && (!markup || (guessed && IsOnePage(sample)))) return foreign;
+  if (!guessed) return std::nullopt;
   if (IsErrorAnswer(sample)) return "this is a server's error message. Download the file again";
-  if (sample.starts_with(std::string(16, '\0'))) {
-    return "it begins with zeros, as a binary file or an unfinished download does";
-  }
   if (IsUtf16WithoutMark(sample)) {
-    return "this is UTF-16 text without a mark, or binary data. Convert text with `iconv -f "
-           "UTF-16LE -t UTF-8`, or from UTF-16BE";
+    return "it is full of zeros, as UTF-16 text, binary data and an unfinished download are. "
+           "Convert text with `iconv -f UTF-16LE -t UTF-8`, or from UTF-16BE";
   }
   return std::nullopt;
 }
@@ -116,16 +132,16 @@ std::optional<std::string> ForeignLineEndAtStart(std::string_view text) {
 }
 
 std::optional<std::string> ForeignLineEnds(std::string_view text, size_t tolerated) {
-  constexpr size_t kTimesAsMany = 16;
+  // In a line that has its LF and control characters of all kinds, a CR is one more of those.
+  if (text.ends_with('\n') && IsFullOfControls(text, /*with_nul=*/false)) return std::nullopt;
   // Line ends after the last line show nothing.
   text = text.substr(0, text.find_last_not_of(kBlanks) + 1);
-  const size_t allowed = tolerated + (kTimesAsMany * std::ranges::count(text, '\n'));
-  if (allowed >= text.size()) return std::nullopt;
+  if (text.find('\n') != std::string::npos) return std::nullopt;
   for (const LineEnd& end : kLineEnds) {
     size_t count = 0;
     for (size_t at = text.find(end.bytes); at != std::string::npos;
          at = text.find(end.bytes, at + 1)) {
-      if (++count > allowed) return RefusalOf(end);
+      if (++count > tolerated) return RefusalOf(end);
     }
   }
   return std::nullopt;

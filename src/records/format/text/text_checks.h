@@ -16,13 +16,13 @@ inline constexpr size_t kSampleBytes = 64 * kKiB;
 // Judges by control characters alone, so text in any script and any 8-bit encoding passes.
 bool LooksBinary(std::string_view sample);
 
-// Why this is no text of any format: it has another format's magic bytes, or is a failed download.
-std::optional<std::string_view> WhyNotText(std::string_view sample);
+// Why this is no text of any format. Only magic bytes count, unless the format was `guessed`.
+std::optional<std::string_view> WhyNotText(std::string_view sample, bool guessed);
 
 // The refusal of a text that begins with a line end other than LF or CRLF.
 std::optional<std::string> ForeignLineEndAtStart(std::string_view text);
 
-// The same for a text in which such line ends far outnumber LFs, beyond `tolerated` of them.
+// The same for a text of one line by its LFs, with more than `tolerated` such line ends in it.
 std::optional<std::string> ForeignLineEnds(std::string_view text, size_t tolerated = 0);
 
 }  // namespace eshuf

@@ -2,20 +2,11 @@
 
 #include <algorithm>
 
+#include "records/format/text/quoting.h"
 #include "records/format/text/text_checks.h"
 
 namespace eshuf {
 namespace {
-
-// Where the field that opens at `quote` is closed, or else where the line ends.
-size_t EndOfQuoted(std::string_view up_to_line_end, size_t quote) {
-  while (true) {
-    quote = up_to_line_end.find('"', quote + 1);
-    if (quote == std::string::npos) return up_to_line_end.size();
-    if (!up_to_line_end.substr(quote + 1).starts_with('"')) return quote;
-    ++quote;
-  }
-}
 
 bool Continues(std::string_view line, std::string_view next) {
   if (next.empty()) return false;
@@ -31,20 +22,18 @@ bool Continues(std::string_view line, std::string_view next) {
 }  // namespace
 
 UntornLines FindTornLine(std::string_view text, bool at_end) {
-  size_t line_end = 0;
-  for (size_t at = text.find('"'); at != std::string::npos; at = text.find('"', at + 1)) {
-    if (at > 0 && text[at - 1] != '\t' && text[at - 1] != '\n') continue;
-    const size_t quote = at;
-    if (line_end <= quote) line_end = text.find('\n', quote);
-    if (line_end == std::string::npos) break;
-    at = EndOfQuoted(text.substr(0, line_end), quote);
-    if (at < line_end) continue;
-    const size_t begin = text.rfind('\n', quote) + 1;
+  for (size_t at = text.find('"'); at != std::string::npos; at = text.find('"', at)) {
+    const size_t begin = text.rfind('\n', at) + 1;
+    at = text.find('\n', at);
+    if (at == std::string::npos) break;
+    const std::string_view line = text.substr(begin, at + 1 - begin);
+    if (std::ranges::count(line, '"') % 2 == 0 || FirstRow(line, "\t", Quotes::kDoubled).whole())
+      continue;
     const std::string_view next = text.substr(at + 1, kSampleBytes);
     if (!at_end && next.size() < kSampleBytes && next.find('\n') == std::string::npos) {
       return {.bytes = begin};
     }
-    if (Continues(text.substr(begin, at - begin), next)) return {.bytes = begin, .torn = true};
+    if (Continues(line, next)) return {.bytes = begin, .torn = true};
   }
   return {.bytes = text.size()};
 }

@@ -1,10 +1,13 @@
 // POST /v1/jobs/JOB/export starts an export unless it is running here, and says how it stands.
+//
+// A caller is told `done` only by a run that began after the caller's first request. One that gives
+// an `id` has a run of its own. Any request without one may be a first, so after an older run it
+// waits for another, which reads only the shards whose stamps have changed since.
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
-#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -20,6 +23,11 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kAnswerAfter = 1s;
+constexpr size_t kIdBytesMax = 128;
+
+// An outcome waits this long for its caller. Once it is told, nothing is remembered, so the next
+// request has all shards read again.
+constexpr Duration kOutcomeKept = 24h;
 
 class Exports {
  public:
@@ -28,64 +36,99 @@ class Exports {
   Task<HttpResponse> Post(const ApiCall& call) {
     Host& host = reads_->coordinator.host;
     const nlohmann::json body = call.Json();
-    CheckFields(body, {"path", "compress"});
+    CheckFields(body, {"path", "compress", "id"});
+    const CommittedEpoch epoch = co_await reads_->epochs.Find(call);
+    RequireServedShards(epoch.layout->epoch().format().name());
+    const Key key = co_await KeyOf(call, body, JobId(epoch.job.id()));
+    std::erase_if(runs_, [&](const auto& each) {
+      return each.second->outcome && host.Now() - each.second->ended_at > kOutcomeKept;
+    });
+
+    const bool may_be_older = key.id.empty() && runs_.contains(key);
+    std::shared_ptr<Run> run = JoinOrStart(key, epoch, call, {});
+    if (!run->outcome) co_await WaitAtMost(host, run->ended, kAnswerAfter);
+    if (may_be_older && run->outcome && run->outcome->ok()) {
+      Forget(key, *run);
+      run = JoinOrStart(key, epoch, call, run->state.whole);
+      // For the next request this run would be too old again, so a mere look is awaited.
+      while (!run->outcome && !run->state.uses_workers) {
+        co_await WaitAtMost(host, run->ended, kAnswerAfter);
+      }
+    }
+    if (run->outcome) Forget(key, *run);
+    co_return JsonResponse(Describe(*run, epoch.layout->record_bytes()));
+  }
+
+ private:
+  struct Key {
+    JobId job;
+    std::string folder;
+    bool zstd = false;
+    std::string id;
+
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
+
+  struct Run {
+    ExportState state;
+    std::optional<Result<>> outcome;
+    Instant ended_at;
+    Signal ended;
+  };
+
+  Task<Key> KeyOf(const ApiCall& call, const nlohmann::json& body, JobId job) {
     const std::string compress = body.value("compress", "");
     if (!compress.empty() && compress != "zstd") {
       throw Error(ErrorKind::kInvalid, "`compress` can only be \"zstd\"");
     }
-    CommittedEpoch epoch = co_await reads_->epochs.Find(call);
-    RequireServedShards(epoch.layout->epoch().format().name());
+    const nlohmann::json id = body.value("id", nlohmann::json(""));
+    if (!id.is_string() || id.get<std::string>().size() > kIdBytesMax) {
+      throw Error(ErrorKind::kInvalid, "`id` must be text of at most {} bytes", kIdBytesMax);
+    }
     std::vector<std::string> paths{body.at("path").get<std::string>()};
     if (!paths[0].starts_with('/') && !paths[0].starts_with("s3://")) {
       throw Error(ErrorKind::kInvalid, "`path` must be an absolute folder or s3://BUCKET/PREFIX");
     }
-    const std::string folder = (co_await ConfineToRoots(host, call.caller, paths)).front();
-
-    const Key key(epoch.job.id(), folder, !compress.empty());
-    std::shared_ptr<Export>& slot = running_[key];
-    if (!slot) {
-      slot =
-          std::make_shared<Export>(ExportRun(*reads_, std::move(epoch), folder, !compress.empty()));
-      tasks_.Spawn(Run(key, slot, call.caller.team.name()));
-    }
-    const std::shared_ptr<Export> work = slot;
-    co_await WaitAtMost(host, work->ended, kAnswerAfter);
-    co_return JsonResponse(Describe(*work));
+    paths = co_await ConfineToRoots(reads_->coordinator.host, call.caller, paths);
+    co_return Key{.job = job, .folder = paths.front(), .zstd = !compress.empty(), .id = id};
   }
 
- private:
-  using Key = std::tuple<JobId, std::string, bool>;
+  std::shared_ptr<Run> JoinOrStart(const Key& key, const CommittedEpoch& epoch, const ApiCall& call,
+                                   std::vector<uint64_t> whole) {
+    if (const auto found = runs_.find(key); found != runs_.end()) return found->second;
+    const auto run = std::make_shared<Run>();
+    run->state.whole = std::move(whole);
+    runs_.emplace(key, run);
+    tasks_.Spawn(CarryOut(key, run, epoch, call.caller.team.name()));
+    return run;
+  }
 
-  struct Export {
-    explicit Export(ExportRun run) : run(std::move(run)) {}
+  void Forget(const Key& key, const Run& run) {
+    const auto found = runs_.find(key);
+    if (found != runs_.end() && found->second.get() == &run) runs_.erase(found);
+  }
 
-    ExportRun run;
-    std::optional<Result<>> outcome;
-    Signal ended;
-  };
-
-  static nlohmann::json Describe(const Export& work) {
+  static nlohmann::json Describe(const Run& run, uint64_t bytes) {
     nlohmann::json status{
-        {"state", "running"}, {"bytes", work.run.bytes()}, {"bytes_done", work.run.bytes_done()}};
-    if (work.outcome) status["state"] = work.outcome->ok() ? "done" : "failed";
-    if (work.outcome && !work.outcome->ok()) status["error"] = work.outcome->error().what();
+        {"state", "running"}, {"bytes", bytes}, {"bytes_done", run.state.bytes_done}};
+    if (run.outcome) status["state"] = run.outcome->ok() ? "done" : "failed";
+    if (run.outcome && !run.outcome->ok()) status["error"] = run.outcome->error().what();
     return status;
   }
 
-  // Nothing is remembered of an export that has ended: the next request looks at the folder.
-  Task<> Run(Key key, std::shared_ptr<Export> work, std::string team) {
+  Task<> CarryOut(Key key, std::shared_ptr<Run> run, CommittedEpoch epoch, std::string team) {
     CoordinatorContext& coordinator = reads_->coordinator;
-    work->outcome = co_await Try(
-        Race(coordinator.host, work->run.Run(),
-             UntilRootWithdrawn(coordinator, std::move(team), std::get<std::string>(key))));
-    coordinator.host.Log("export_ended", "job {}: {}", IdText(std::get<JobId>(key)),
-                         work->outcome->ok() ? "done" : work->outcome->error().what());
-    running_.erase(key);
-    work->ended.NotifyAll();
+    ExportRun work(*reads_, std::move(epoch), key.folder, key.zstd, run->state);
+    run->outcome = co_await Try(Race(coordinator.host, work.Run(),
+                                     UntilRootWithdrawn(coordinator, std::move(team), key.folder)));
+    coordinator.host.Log("export_ended", "job {}: {}", IdText(key.job),
+                         run->outcome->ok() ? "done" : run->outcome->error().what());
+    run->ended_at = coordinator.host.Now();
+    run->ended.NotifyAll();
   }
 
   ReadContext* reads_;
-  std::map<Key, std::shared_ptr<Export>> running_;
+  std::map<Key, std::shared_ptr<Run>> runs_;
   TaskGroup tasks_;
 };
 

@@ -125,6 +125,22 @@ pb::Dataset CheckedDataset(pb::BlockList list, const pb::Format& format, std::st
   return dataset;
 }
 
+void RequireDistinct(std::span<const pb::PartRecord> parts,
+                     std::span<const std::shared_ptr<const PackedDataset>> pieces) {
+  std::unordered_map<uint64_t, size_t> first_part;
+  const auto note = [&](uint64_t identity, size_t part, std::string_view what) {
+    if (identity == 0 || first_part.emplace(identity, part).first->second == part) return;
+    throw Error(ErrorKind::kInvalid, "parts {} and {} both have {}. {}, after `eshuf dataset rm`",
+                first_part.at(identity), part, what, kOwnFiles);
+  };
+  for (size_t part = 0; part < parts.size(); ++part) {
+    for (const pb::DatasetFile& file : pieces[part]->rest().files())
+      note(file.identity(), part, file.path());
+    if (parts[part].contents().records() == 0) continue;
+    note(parts[part].contents().fingerprint(), part, "the same records");
+  }
+}
+
 bool HasCopies(const pb::Dataset& dataset, const Roster& roster, uint32_t copies) {
   const uint32_t possible = roster.CopiesPossible(copies);
   return std::ranges::all_of(dataset.blocks(), [&](const pb::Block& block) {

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <span>
 #include <string_view>
 
+#include "cluster/coordinator/catalog/catalog.pb.h"
 #include "cluster/coordinator/fleet/packed.h"
 #include "cluster/coordinator/fleet/roster.h"
 #include "cluster/protocol/ids.h"
@@ -19,6 +22,13 @@ void CheckReceipts(const pb::LoadedBlock& loaded, std::string_view secret, Owner
 // its sizes agree with each other, and its blocks fit a worker with this memory.
 pb::Dataset CheckedDataset(pb::BlockList list, const pb::Format& format, std::string_view secret,
                            OwnerId upload, WorkerMemory memory);
+
+inline constexpr std::string_view kOwnFiles =
+    "--part does not divide the input, so give each part its own files";
+
+// Throws kInvalid if two parts have the same records, or share a file. `pieces` are their lists.
+void RequireDistinct(std::span<const pb::PartRecord> parts,
+                     std::span<const std::shared_ptr<const PackedDataset>> pieces);
 
 // Whether each stored block has live holders on as many machines as `copies` allows just now.
 bool HasCopies(const pb::Dataset& dataset, const Roster& roster, uint32_t copies);

@@ -2,12 +2,14 @@
 
 #include <utility>
 
+#include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 
 namespace eshuf {
 namespace {
 
 constexpr size_t kRecentManifests = 4;
+constexpr size_t kRecentManifestBytesMax = 8 * kMiB;  // A longer one stays until the next.
 
 std::shared_ptr<const pb::Epoch> WithCountsOnly(const PackedEpoch& epoch) {
   auto counted = std::make_shared<pb::Epoch>(epoch.rest());
@@ -20,6 +22,12 @@ std::shared_ptr<const pb::Epoch> WithCountsOnly(const PackedEpoch& epoch) {
 }
 
 }  // namespace
+
+uint64_t RequireTokenBytes(const CommittedEpoch& epoch) {
+  if (epoch.job.token_bytes() > 0) return epoch.job.token_bytes();
+  throw Error(ErrorKind::kInvalid, "an epoch of the format {} has no documents of tokens",
+              epoch.layout->epoch().format().name());
+}
 
 EpochOutline::EpochOutline(const PackedEpoch& epoch) : layout(WithCountsOnly(epoch)) {
   for (const pb::Segment& segment : epoch.items()) {
@@ -67,6 +75,8 @@ Task<std::shared_ptr<const ManifestText>> CommittedEpochs::ManifestOf(const Comm
     text->crc = Crc32(text->json);
   });
   kept.manifest = text;
+  std::erase_if(recent_manifests_,
+                [](const auto& old) { return old->json.size() > kRecentManifestBytesMax; });
   if (recent_manifests_.size() == kRecentManifests) recent_manifests_.pop_front();
   recent_manifests_.push_back(text);
   co_return text;

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/heal/rebuilder.h"
+#include "cluster/coordinator/heal/rebuild/rebuilder.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/fresh_answers.h"
 #include "cluster/reader/layout.h"
@@ -39,6 +39,9 @@ struct CommittedEpoch {
   std::shared_ptr<const EpochOutline> outline;
   const EpochLayout* layout;  // The outline's.
 };
+
+// Throws kInvalid unless its records are documents of tokens.
+uint64_t RequireTokenBytes(const CommittedEpoch& epoch);
 
 // Calls throw kUnavailable while the epoch's document cannot be had.
 class CommittedEpochs {

@@ -6,15 +6,14 @@
 namespace eshuf {
 
 Task<> ServeReadApi(CoordinatorContext& coordinator, const Board& board) {
-  Surveyor surveyor(coordinator.fleet);
-  Rebuilder rebuilder(coordinator, surveyor);
+  Rebuilder rebuilder(coordinator);
   CommittedEpochs epochs(coordinator, rebuilder);
   ReadContext reads{.coordinator = coordinator, .epochs = epochs, .rebuilder = rebuilder};
   AddFileRoutes(reads);
   TaskGroup services(coordinator.host);
   services.Spawn(ServePlaces(reads));
   services.Spawn(ServeExports(reads));
-  services.Spawn(ServeHealing(coordinator, board, surveyor, rebuilder));
+  services.Spawn(ServeHealing(coordinator, board, rebuilder));
   co_await services.Join();
 }
 

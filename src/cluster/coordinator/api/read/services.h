@@ -6,7 +6,8 @@
 
 #include "cluster/coordinator/api/read/epochs.h"
 #include "cluster/coordinator/core/context.h"
-#include "cluster/coordinator/heal/rebuilder.h"
+#include "cluster/coordinator/heal/rebuild/rebuilder.h"
+#include "cluster/reader/reader.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
@@ -23,7 +24,10 @@ void AddReaderRoute(ReadContext& reads, std::string_view what, Router::Handler h
 // For any HTTP client: the manifest, shards, segments and signed addresses.
 void AddFileRoutes(ReadContext& reads);
 
-// For workers and eshuf's own client: where segments lie, and where a record came from.
+// Where records came from.
+void AddOriginRoutes(ReadContext& reads, const SegmentLocator& locator);
+
+// For workers and eshuf's own client: where segments lie. It adds the routes above too.
 Task<> ServePlaces(ReadContext& reads);
 
 // Has the workers write epochs to storage that they share.

@@ -1,35 +1,37 @@
-// Pulls a range of cells, orders it, and stores it as a segment.
+// Pulls a range of cells, orders it, and stores it as segments.
 #include <algorithm>
 #include <functional>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/task_memory.h"
+#include "cluster/protocol/waves.h"
+#include "cluster/store/remote_blobs.h"
 #include "cluster/store/segment.h"
 #include "cluster/store/segment_writer.h"
 #include "cluster/worker/exchange/order/puller.h"
+#include "cluster/worker/exchange/order/wave_task.h"
 #include "cluster/worker/exchange/task_context.h"
 
 namespace eshuf {
 namespace {
 
+// Makes no `writer` if it must start afresh.
 Task<> PullAndWrite(TaskContext& task, CellRange range, std::optional<BlobWriter>& writer,
                     pb::Segment& segment, Semaphore::Permit& write_turn) {
   WorkerContext& worker = task.worker;
   const pb::ExchangeJob& job = task.state.job;
   const ExchangePlan& plan = task.state.plan;
-  Semaphore::Permit pull_turn;
-  if (task.state.sources.whole()) pull_turn = co_await task.state.order_turns.pulling.Acquire();
+  Semaphore::Permit pull_turn = co_await task.state.order_turns.pulling.Acquire();
   const MemoryPool::Grant grant = co_await task.Begin(
       pb::TaskId::ORDER,
       std::max(OrderBytesMin(job, range.size()),
                std::min(OrderBytesWanted(job, range.size()), LargeTaskBytesMax(worker.memory))));
-  std::span<char> memory = grant.bytes();
-  const std::span<char> scratch =
-      Carve<char>(memory, OrderScratchBytes(RecordsInRangeMax(plan, range.size())));
-
-  Puller puller(task, range, memory);
-  co_await puller.Run();
+  PulledPart part(worker, grant.bytes());
+  Puller puller(task, range);
+  if (!co_await puller.Fill(part, part.capacity())) co_return;
   pull_turn.reset();
   std::optional<Semaphore>& writing = task.state.order_turns.writing;
   if (!writing) writing.emplace(std::max(2U, worker.host.cores() * 3 / 4));
@@ -42,43 +44,75 @@ Task<> PullAndWrite(TaskContext& task, CellRange range, std::optional<BlobWriter
       out.emplace(
           writer.emplace(worker.blobs, OwnerId(job.owner()), SegmentName(job.cells(), range)), job,
           range);
-      sorted.emplace(plan, range, puller.pieces(), scratch);
+      sorted.emplace(plan, range, part.pieces(), part.scratch());
     }
     const auto whole = sorted->GatherNext(std::bind_front(&SegmentWriter::Add, &*out));
     if (!whole) return;
     segment = out->Finish(*whole);
-    puller.CheckSpilled();
+    part.CheckSpilled();
   };
   while (!segment.has_blob()) co_await worker.host.Offload(step);
 }
 
-Task<pb::Segment> MakeSegment(TaskContext& task, CellRange range) {
+// Of a segment that is made again.
+void RequireAsRecorded(const pb::ExchangeJob& job, CellRange range, const pb::Blob& blob) {
+  const auto wanted =
+      std::ranges::lower_bound(job.wanted(), range.begin, {}, &pb::CellRange::begin);
+  if (wanted == job.wanted().end()) return;
+  if (job.wanted_marks(static_cast<int>(wanted - job.wanted().begin())) == MarkOf(blob)) return;
+  throw Error(ErrorKind::kInvalid, "{} came out differently when it was made again", blob.name());
+}
+
+// None if it must start afresh.
+Task<std::vector<pb::Segment>> MakeSegment(TaskContext& task, CellRange range) {
   std::optional<BlobWriter> writer;
   pb::Segment segment;
   Semaphore::Permit write_turn;
   co_await PullAndWrite(task, range, writer, segment, write_turn);
+  std::vector<pb::Segment> made;
+  if (!writer) co_return made;
+  RequireAsRecorded(task.state.job, range, segment.blob());
   // The next task has the memory while this one waits for the disk.
-  CHECK(writer.has_value());
   BlobWriter& blob = *writer;
   co_await task.worker.host.Offload([&] {
     blob.Commit();
     blob.Evict();
   });
-  co_return segment;
+  made.push_back(std::move(segment));
+  co_return made;
+}
+
+// None unless all are there.
+Task<std::vector<pb::Segment>> FindMade(TaskContext& task, std::span<const CellRange> ranges) {
+  const pb::ExchangeJob& job = task.state.job;
+  BlobStore& store = task.worker.blobs;
+  std::vector<pb::Segment> made;
+  const Result<> found = co_await Try(task.worker.host.Offload([&] {
+    for (const CellRange range : ranges) {
+      made.push_back(DescribeSegment(store, OwnerId(job.owner()), job.cells(), range));
+      RequireAsRecorded(job, range, made.back().blob());
+    }
+    for (const pb::Segment& segment : made) store.Confirm(segment.blob());
+  }));
+  if (!found.ok()) made.clear();
+  co_return made;
 }
 
 }  // namespace
 
 Task<> RunOrderTask(TaskContext& task, CellRange range) {
-  pb::Segment segment;
-  const Result<> made_before = co_await Try(task.worker.host.Offload([&] {
-    BlobStore& store = task.worker.blobs;
-    segment =
-        DescribeSegment(store, OwnerId(task.state.job.owner()), task.state.job.cells(), range);
-    store.Confirm(segment.blob());
-  }));
-  if (!made_before.ok()) segment = co_await MakeSegment(task, range);
-  *task.status.mutable_segment() = std::move(segment);
+  const pb::ExchangeJob& job = task.state.job;
+  const std::vector<CellRange> ranges = SegmentsOf(job, range);
+  std::vector<pb::Segment> made = co_await FindMade(task, ranges);
+  while (made.empty()) {
+    made = co_await (job.has_waves() ? WeaveSegments(task, ranges) : MakeSegment(task, range));
+    if (!made.empty()) break;
+    task.End();
+    task.status.Clear();
+    task.started.reset();
+    task.extra = true;
+  }
+  task.status.mutable_segments()->Assign(made.begin(), made.end());
 }
 
 }  // namespace eshuf

@@ -1,11 +1,12 @@
 #include "cluster/worker/exchange/order/puller.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
-#include "runtime/base/checksum.h"
+#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
@@ -16,6 +17,8 @@ constexpr size_t kLargeWorkerPullsMin =
 constexpr size_t kPullsMax = 24;
 constexpr size_t kWidePullsMax = 48;
 constexpr size_t kSmallPullsMax = 96;
+constexpr size_t kWavePullsMin = 16;         // Of all tasks on a worker.
+constexpr uint64_t kSlackBytes = 32 * kKiB;  // For pieces that are larger than expected.
 constexpr uint64_t kNarrowBytesMax = 2 * kMiB;
 
 // The window widens only to what arrives in this time, so that a slow link's queue stays short.
@@ -23,24 +26,12 @@ constexpr Duration kWideWindowTime = 150ms;
 
 constexpr Duration kPullPatience = 15s;
 
-// A relay copies every byte once more. With larger pieces or fewer workers on a host, that costs as
-// much as the requests that it spares.
-constexpr uint64_t kRelayedPieceBytesMax = 32 * kKiB;
-constexpr uint32_t kRelayNeighboursMin = 16;
-constexpr size_t kRelayPulls = 4;
-
-// Until enough relays have answered to tell what is usual. The first answer waits for a whole
-// stripe.
-constexpr Duration kRelayPatience = 10s;
-static_assert(kRelayPatience < kPullPatience);
-
 // How many pulls from other workers must have ended, at most, to tell what is usual.
 constexpr size_t kPullsToCompare = 8;
 
 // After a few lost packets TCP waits for seconds. A new connection starts afresh.
 constexpr Duration kReconnectAfter = 1s;
-
-constexpr Duration kRetryPause = 200ms;
+constexpr size_t kPullsForEachRepeat = 50;
 
 uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
   uint64_t slots = 0;
@@ -50,19 +41,24 @@ uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
 
 }  // namespace
 
-Puller::Puller(TaskContext& task, CellRange range, std::span<char> memory)
+Puller::Puller(TaskContext& task, CellRange range)
     : task_(&task),
       host_(&task.worker.host),
       range_(range),
-      spill_frame_(memory.last(kFrameBytes)),
-      memory_(memory.first(memory.size() - kFrameBytes)),
+      waves_(task.state.job.waves()),
       have_(task.state.job.slots()),
       rotation_(host_->Random() | 1),
       begun_(host_->Now()) {}
 
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
-  const uint64_t piece_bytes = (memory_.size() / sources_total_) + 1;
+  if (in_waves()) {
+    const uint64_t pieces =
+        worker.memory.PullWindowBytes() / (PieceBytes() * waves_.stripe_slots());
+    return std::clamp(DivideUp(std::max(pieces, kWavePullsMin), worker.counters.pullers), kPullsMin,
+                      kPullsMax);
+  }
+  const uint64_t piece_bytes = (part_->capacity() / sources_total_) + 1;
   const uint64_t pieces = std::min(worker.memory.PullWindowBytes(), kNarrowBytesMax) / piece_bytes;
   const size_t least = worker.memory.AmpleBytes() > 0 ? kLargeWorkerPullsMin : kPullsMin;
   // A small task's time is its number of round trips, and it is soon over.
@@ -78,69 +74,73 @@ size_t Puller::Width() const {
   return std::max(narrow, std::min({soon_in, pieces_max / pullers, kWidePullsMax}));
 }
 
-Task<> Puller::Run() {
+Task<bool> Puller::Fill(PulledPart& part, uint64_t bytes_wanted) {
   JobState& state = task_->state;
-  const auto leave = [](uint64_t* pullers) { --*pullers; };
-  const std::unique_ptr<uint64_t, decltype(leave)> counted(&++task_->worker.counters.pullers);
-  if (RelaysPay()) co_await PullThroughRelays();
-  while (!disk_failure_ && slots_received_ < have_.size()) {
-    if (state.sources.version() != sources_version_ && !FollowSources()) {
-      StartAfresh();
-      continue;
-    }
+  // However this ends, no pull outlives it, since each writes into the part.
+  const auto leave = [this](uint64_t* pullers) {
+    --*pullers;
+    for (Source& source : sources_) source.pull.Cancel();
+  };
+  const std::unique_ptr<uint64_t, decltype(leave)> counted(&++task_->worker.counters.pullers,
+                                                           leave);
+  moved_ = host_->Now();
+  part_ = &part;
+  part_full_ = false;
+  part_bytes_wanted_ = bytes_wanted;
+  slots_before_part_ = slots_received_;
+  part.Expect(RecordsOfSlots(0));
+  bool goes_on = true;
+  while (!part.failed() && !complete()) {
+    goes_on = (state.sources.version() == sources_version_ || FollowSources()) &&
+              !(task_->memory.IsNeededForRun() && host_->Now() - moved_ > kLateMargin);
+    if (!goes_on) break;
     StartPulls();
-    if (host_->Now() - reported_ >= kReviewInterval) Report();
-    co_await WaitAtMost(*host_, state.news, kReviewInterval);
+    if (part_full_ && std::ranges::none_of(sources_, &Source::busy)) break;
+    if (host_->Now() - reported_ >= TickOf(state.job)) Report();
+    const Instant since = host_->Now();
+    const bool idle = sources_.empty() && unasked_.empty();
+    co_await WaitAtMost(*host_, state.news, TickOf(state.job));
+    pb::TaskStatus& status = task_->status;
+    if (idle) status.set_seconds_idle(status.seconds_idle() + Seconds(host_->Now() - since));
   }
-  sources_.clear();
-  co_await spill_writes_.Join();
-  if (disk_failure_) throw Error(*disk_failure_);
-  pieces_.spill_file = spill_file_.get();
-  Report();
-  if (spill_used_ > 0) host_->Log("range_spilled", "{} did not fit", FormatSize(spill_used_));
+  if (!goes_on || part.failed()) sources_.clear();
+  co_await part.Close();
+  if (goes_on) Report();
+  co_return goes_on;
 }
 
-// A small task's time is its number of round trips, to which a relay adds.
-bool Puller::RelaysPay() const {
-  const WorkerContext& worker = task_->worker;
-  return worker.link_users >= kRelayNeighboursMin &&
-         memory_.size() < task_->state.sources.size() * kRelayedPieceBytesMax &&
-         !IsSmallTask(worker.memory, task_->granted_bytes);
+// A bound on the range's records in so many slots. Without waves, that of all slots.
+uint64_t Puller::RecordsOfSlots(uint64_t slots) const {
+  const pb::ExchangeJob& job = task_->state.job;
+  const uint64_t records = in_waves() ? slots * waves_.slot_max().records() : job.records();
+  return RecordsInRangeMax(std::min(records, job.records()), range_.size(), job.cells());
 }
 
-// What a relay fails to give, or gives late, is left for the sources themselves.
-Task<> Puller::PullThroughRelays() {
-  JobState& state = task_->state;
-  const uint64_t version = state.sources.version();
-  std::vector<RelayRoute> routes = RoutesFor(state.sources, state.job.cells(), range_);
-  std::ranges::sort(routes, {}, [&](const RelayRoute& route) {
-    return state.sources.id(route.relay) * rotation_;
-  });
-  while (state.sources.version() == version && !(routes.empty() && sources_.empty())) {
-    for (; !routes.empty() && sources_.size() < kRelayPulls; routes.pop_back())
-      AskRelay(routes.back());
-    task_->status.set_fraction(0.9 * slots_received_ / std::max(state.job.slots(), 1U));
-    co_await WaitAtMost(*host_, state.news, kReviewInterval);
-    sources_.remove_if([this, now = host_->Now()](const Source& relay) {
-      return !relay.busy() || (pulls_done_ < kPullsToCompare ? now - relay.asked > kRelayPatience
-                                                             : IsLate(relay, now));
-    });
+// False if the part is full. The first pull always goes ahead.
+bool Puller::MakeRoom(const Source& next) {
+  if (!in_waves()) return true;
+  uint64_t slots = slots_received_ - slots_before_part_;
+  uint64_t unanswered = 0;
+  for (const Source& source : sources_) {
+    if (&source == &next || !source.busy()) continue;
+    slots += SlotsIn(source.asking);
+    unanswered += source.answering ? 0 : SlotsIn(source.asking);
   }
-  sources_.clear();
-  pulls_done_ = slots_pulled_ = 0;
-  pull_time_ = {};
+  const bool first = slots == 0 && part_->bytes() == 0;
+  const uint64_t records = RecordsOfSlots(slots + SlotsIn(next.runs));
+  const uint64_t coming = PieceBytes() * (unanswered + SlotsIn(next.runs));
+  const uint64_t bytes = part_->bytes() + coming + OrderScratchBytes(records) + kFrameBytes;
+  if (bytes + (coming / 8) + kSlackBytes > part_bytes_wanted_ && !first) return false;
+  part_->Expect(records);
+  return true;
 }
 
-void Puller::AskRelay(const RelayRoute& route) {
-  const SourceList& list = task_->state.sources;
-  Source& relay = sources_.emplace_back(*host_);
-  relay.peer = list.peer(route.relay);
-  relay.stripe = StripeOf(list, route).SerializeAsString();
-  for (uint32_t listed = route.sources.begin; listed < route.sources.end; ++listed) {
-    relay.runs.insert(relay.runs.end(), list.runs(listed).begin(), list.runs(listed).end());
-  }
-  relay.asked = host_->Now();
-  Ask(relay);
+// The most that one slot is likely to have for this range.
+uint64_t Puller::PieceBytes() const {
+  const pb::Amount& slot = waves_.slot_max();
+  return ShareStart(slot.bytes() + (slot.records() * RecordLabels::kBytesMax), range_.size(),
+                    task_->state.job.cells()) +
+         1;
 }
 
 size_t Puller::SlotsReceived(SlotRange run) const {
@@ -155,7 +155,7 @@ std::vector<SlotRange> Puller::RunsWanted(size_t listed) const {
   return wanted;
 }
 
-// False if a run is partly in hand, which only a new driver's cuts can bring about.
+// False if a run is partly in hand.
 bool Puller::FollowSources() {
   const SourceList& list = task_->state.sources;
   std::list<Source> kept;
@@ -164,40 +164,45 @@ bool Puller::FollowSources() {
     for (const SlotRange run : list.runs(listed)) {
       if (slots_received_ > 0 && SlotsReceived(run) % run.size() != 0) return false;
     }
-    const auto known = std::ranges::find(sources_, list.id(listed),
-                                         [](const Source& source) { return source.peer.id(); });
-    if (known != sources_.end() && known->busy() && !known->failed &&
-        std::ranges::includes(RunsWanted(listed), known->asking)) {
+    const auto known = std::ranges::find_if(sources_, [&](const Source& source) {
+      return source.peer.id() == list.id(listed) && source.busy() && !source.failed &&
+             std::ranges::includes(RunsWanted(listed), source.asking);
+    });
+    if (known != sources_.end()) {
       known->runs = RunsWanted(listed);
       kept.splice(kept.end(), sources_, known);
     } else {
       unasked_.push_back(listed);
     }
   }
-  // Each puller has its own order, so that no source is asked by all at once.
-  std::ranges::sort(unasked_, {}, [&](uint32_t listed) { return list.id(listed) * rotation_; });
+  // Within a wave each puller has its own order, so that no source is asked by all at once.
+  const pb::Waves& waves = task_->state.job.waves();
+  std::ranges::sort(unasked_, std::greater(), [&](uint32_t listed) {
+    const uint32_t wave = WaveOf(waves, list.runs(listed).front().begin);
+    return std::pair(wave - list.first_wave(), list.id(listed) * rotation_);
+  });
   sources_ = std::move(kept);
   sources_version_ = list.version();
   sources_total_ = std::max<size_t>(list.size(), 1);
   return true;
 }
 
+// One run at a time from each worker, or the pulls would gather at the slowest and leave other
+// links idle. Returns the end if there is none.
 std::list<Puller::Source>::iterator Puller::TakeUpNext() {
+  const SourceList& list = task_->state.sources;
+  const auto is_free = [&](uint32_t listed) {
+    return std::ranges::none_of(sources_, [&](const Source& source) {
+      return source.peer.id() == list.id(listed) && !source.runs.empty();
+    });
+  };
+  const auto next = std::ranges::find_if(unasked_.rbegin(), unasked_.rend(), is_free);
+  if (next == unasked_.rend()) return sources_.end();
   const auto source = sources_.emplace(sources_.end(), *host_);
-  source->peer = task_->state.sources.peer(unasked_.back());
-  source->runs = RunsWanted(unasked_.back());
-  unasked_.pop_back();
+  source->peer = list.peer(*next);
+  source->runs = RunsWanted(*next);
+  unasked_.erase(std::next(next).base());
   return source;
-}
-
-void Puller::StartAfresh() {
-  sources_.clear();
-  have_.assign(have_.size(), false);
-  slots_received_ = 0;
-  pieces_.in_memory.clear();
-  pieces_.spilled.clear();
-  spilled_crcs_.clear();
-  memory_used_ = 0;
 }
 
 // Pulls vary widely, so three times their mean counts as usual, and more for one that asks for
@@ -214,6 +219,7 @@ bool Puller::IsLate(const Source& source, Instant now) const {
 
 void Puller::Ask(Source& source) {
   source.pull.Cancel();
+  task_->worker.counters.pulls.Add(task_->extra || !source.asking.empty());
   source.asking = source.runs;
   source.answering = false;
   source.pull.Spawn(PullFrom(source));
@@ -225,8 +231,8 @@ void Puller::StartPulls() {
   size_t on_time = 0;
   size_t busy = 0;
   for (auto entry = sources_.begin(); on_time < width && busy < width + kPullsMax;) {
-    if (entry == sources_.end() && unasked_.empty()) return;
-    if (entry == sources_.end()) entry = TakeUpNext();
+    if (entry == sources_.end() && !part_full_) entry = TakeUpNext();
+    if (entry == sources_.end()) return;
     Source& source = *entry;
     if (source.runs.empty() && !source.busy()) {
       entry = sources_.erase(entry);
@@ -234,9 +240,13 @@ void Puller::StartPulls() {
     }
     if (!source.busy() && now >= source.retry_at) {
       source.asked = now;
-      Ask(source);
+      part_full_ = part_full_ || !MakeRoom(source);
+      if (!part_full_) Ask(source);
     } else if (source.busy() && !source.answering && IsLate(source, now) &&
-               now - source.asked > kReconnectAfter && !std::exchange(source.asked_again, true)) {
+               now - source.asked > kReconnectAfter &&
+               asked_again_ <= 1 + (pulls_done_ / kPullsForEachRepeat) &&
+               !std::exchange(source.asked_again, true)) {
+      ++asked_again_;
       Ask(source);
     }
     // Late pulls make way for others, so that a dead machine's do not stop the rest.
@@ -259,6 +269,14 @@ void Puller::Report() {
       status.add_stuck_on(source.peer.id());
     }
   }
+  const pb::Waves& waves = task_->state.job.waves();
+  status.clear_lacks_wave();
+  status.mutable_lacks_wave()->Resize(static_cast<int>(waves.count()), false);
+  for (uint32_t wave = 0; wave < waves.count(); ++wave) {
+    const auto lacks = [this](SlotRange stripe) { return SlotsReceived(stripe) < stripe.size(); };
+    status.set_lacks_wave(static_cast<int>(wave),
+                          std::ranges::any_of(StripesOf(task_->state.job, wave), lacks));
+  }
 }
 
 Task<> Puller::PullFrom(Source& source) {
@@ -266,6 +284,7 @@ Task<> Puller::PullFrom(Source& source) {
   source.failed = !received.ok();
   source.lacks_runs = received.Is(ErrorKind::kNotFound) || received.Is(ErrorKind::kCorrupt);
   if (received.ok()) {
+    moved_ = host_->Now();
     for (const SlotRange run : source.asking) {
       CHECK(SlotsReceived(run) == 0);
       std::fill_n(have_.begin() + run.begin, run.size(), true);
@@ -278,7 +297,7 @@ Task<> Puller::PullFrom(Source& source) {
       pull_time_ += host_->Now() - source.asked;
     }
   } else {
-    source.retry_at = host_->Now() + kRetryPause;
+    source.retry_at = host_->Now() + kPauseBeforeRetry;
   }
   task_->state.news.NotifyAll();
 }
@@ -289,69 +308,12 @@ Task<> Puller::Receive(Source& source) {
   SetRange(request, range_);
   for (const SlotRange run : source.asking) SetRange(*request.add_runs(), run);
   RpcClient::Call call = co_await task_->worker.rpc.Open(source.peer, kPullPatience);
-  if (source.stripe.empty()) {
-    co_await call->Send(request);
-  } else {
-    pb::PullRelayed relayed;
-    relayed.set_job(request.job());
-    SetRange(relayed, range_);
-    relayed.set_stripe(source.stripe);
-    co_await call->Send(relayed);
-  }
+  co_await call->Send(request);
   pb::PullReply reply;
   co_await call->Receive(reply);
   source.answering = true;
-  if (reply.bytes() <= memory_.size() - memory_used_) {
-    const std::span<char> piece = memory_.subspan(memory_used_, reply.bytes());
-    memory_used_ += piece.size();
-    co_await call->ReceiveData(piece);
-    pieces_.in_memory.push_back(View(piece));
-  } else {
-    co_await Spill(call.channel(), reply.bytes());
-  }
+  co_await part_->Receive(call.channel(), reply.bytes());
   call.Finish();
-}
-
-Task<> Puller::Spill(Channel& channel, uint64_t bytes) {
-  const Pieces::Spilled piece{.offset = std::exchange(spill_used_, spill_used_ + bytes),
-                              .size = bytes};
-  uint32_t crc = 0;
-  for (uint64_t done = 0; done < bytes;) {
-    co_await channel.PeekType();
-    Semaphore::Permit turn = co_await spill_turn_.Acquire();
-    const std::string_view frame =
-        co_await channel.ReceiveFrame(spill_frame_.first(std::min(kFrameBytes, bytes - done)));
-    crc = Crc32(frame, crc);
-    spill_writes_.Spawn(WriteSpilled(std::move(turn), piece.offset + done, frame));
-    done += frame.size();
-  }
-  pieces_.spilled.push_back(piece);
-  spilled_crcs_.push_back(crc);
-}
-
-// A task of its own, because a pull may be cancelled at any time, and a write may not.
-Task<> Puller::WriteSpilled(Semaphore::Permit /*turn*/, uint64_t offset, std::string_view frame) {
-  const Result<> written = co_await Try(host_->Offload([&] {
-    if (!spill_file_) spill_file_ = task_->worker.disk.CreateScratch();
-    spill_file_->Write(offset, frame);
-  }));
-  if (!written.ok()) disk_failure_ = written.error();
-  task_->worker.counters.bytes_spilled += frame.size();
-}
-
-void Puller::CheckSpilled() const {
-  for (size_t index = 0; index < spilled_crcs_.size(); ++index) {
-    const Pieces::Spilled piece = pieces_.spilled[index];
-    uint32_t crc = 0;
-    for (uint64_t done = 0; done < piece.size; done += kFrameBytes) {
-      const std::span<char> frame = spill_frame_.first(std::min(kFrameBytes, piece.size - done));
-      spill_file_->Read(piece.offset + done, frame);
-      crc = Crc32(View(frame), crc);
-    }
-    if (crc != spilled_crcs_[index]) {
-      throw Error(ErrorKind::kCorrupt, "a spilled piece was damaged on disk");
-    }
-  }
 }
 
 }  // namespace eshuf

@@ -6,32 +6,28 @@
 
 #include <cstdint>
 #include <list>
-#include <memory>
-#include <optional>
-#include <span>
 #include <vector>
 
-#include "cluster/worker/exchange/order/relay_route.h"
+#include "cluster/worker/exchange/order/pulled_part.h"
 #include "cluster/worker/exchange/task_context.h"
 #include "runtime/base/task_group.h"
-#include "shuffle/ordering.h"
 
 namespace eshuf {
 
 class Puller {
  public:
-  // Pieces go into `memory` while they fit. It is at least kFrameBytes, which is kept for spilling.
-  Puller(TaskContext& task, CellRange range, std::span<char> memory);
+  Puller(TaskContext& task, CellRange range);
 
-  // Returns once it has every slot. Until then it tries again and again, and names the sources at
-  // fault in the task's status, for the driver to replace. Throws only if its own disk fails.
-  Task<> Run();
+  // Returns once it has every slot or, in a job with waves, once about `bytes_wanted` of the part's
+  // memory are in use. Until then it tries again and again, and names the sources at fault in the
+  // task's status, for the driver to replace. Throws only if its own disk or memory fails it.
+  //
+  // False if the task must start afresh: it stands still while a run needs its memory, or a new
+  // driver has made a run of which it has a part.
+  Task<bool> Fill(PulledPart& part, uint64_t bytes_wanted);
 
-  // Valid while the puller lives.
-  [[nodiscard]] const Pieces& pieces() const { return pieces_; }
-
-  // Blocks. Throws kCorrupt if the disk has changed a spilled piece. Call it after reading them.
-  void CheckSpilled() const;
+  [[nodiscard]] uint64_t slots_left() const { return have_.size() - slots_received_; }
+  [[nodiscard]] bool complete() const { return slots_received_ == have_.size(); }
 
  private:
   struct Source {
@@ -40,7 +36,6 @@ class Puller {
     pb::Peer peer;
     std::vector<SlotRange> runs;    // Those still wanted.
     std::vector<SlotRange> asking;  // Those of the latest pull.
-    std::string stripe;             // If the peer is asked as a relay.
     Instant asked;
     Instant retry_at;
     bool answering = false;
@@ -54,12 +49,12 @@ class Puller {
 
   [[nodiscard]] size_t SlotsReceived(SlotRange run) const;
   [[nodiscard]] std::vector<SlotRange> RunsWanted(size_t listed) const;
-  [[nodiscard]] bool RelaysPay() const;
-  Task<> PullThroughRelays();
-  void AskRelay(const RelayRoute& route);
   bool FollowSources();
   std::list<Source>::iterator TakeUpNext();
-  void StartAfresh();
+  [[nodiscard]] bool in_waves() const { return waves_.count() > 0; }
+  [[nodiscard]] uint64_t RecordsOfSlots(uint64_t slots) const;
+  [[nodiscard]] uint64_t PieceBytes() const;
+  bool MakeRoom(const Source& next);
   [[nodiscard]] size_t Width() const;
   void StartPulls();
   void Report();
@@ -67,32 +62,28 @@ class Puller {
   [[nodiscard]] bool IsLate(const Source& source, Instant now) const;
   Task<> PullFrom(Source& source);
   Task<> Receive(Source& source);
-  Task<> Spill(Channel& channel, uint64_t bytes);
-  Task<> WriteSpilled(Semaphore::Permit turn, uint64_t offset, std::string_view frame);
 
   TaskContext* task_;
   Host* host_;
   CellRange range_;
-  std::span<char> spill_frame_;
-  std::span<char> memory_;
-  size_t memory_used_ = 0;
-  Semaphore spill_turn_{1};
-  std::unique_ptr<File> spill_file_;
-  uint64_t spill_used_ = 0;
-  std::optional<Error> disk_failure_;
-  TaskGroup spill_writes_{*host_};
+  pb::Waves waves_;  // As they were when the task's memory was chosen.
 
-  Pieces pieces_;
-  std::vector<uint32_t> spilled_crcs_;
+  PulledPart* part_ = nullptr;
+  uint64_t part_bytes_wanted_ = 0;
+  uint32_t slots_before_part_ = 0;
+  bool part_full_ = false;
+
   std::vector<bool> have_;  // By slot.
   uint32_t slots_received_ = 0;
   uint64_t sources_version_ = 0;
   uint64_t rotation_;
   Instant begun_;
+  Instant moved_;
   size_t sources_total_ = 1;
   size_t pulls_done_ = 0;  // From other workers. So are the next two.
   uint64_t slots_pulled_ = 0;
   Duration pull_time_{};
+  size_t asked_again_ = 0;
   Instant reported_;
 
   // Those that have runs still wanted. Only the few that are being asked take more than an index.

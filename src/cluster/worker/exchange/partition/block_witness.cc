@@ -5,34 +5,39 @@
 
 namespace eshuf {
 
-// Each read takes a whole page.
+// Each read takes a whole page. A record is read before its content can hold it out.
 bool BlockWitness::ExpectsFew() const {
   const pb::Digest& block = source_->block().digest();
-  const double reads = 2 * MeanAppearances(*rules_, source_->mixed().repeat()) *
-                       static_cast<double>(block.records());
+  const uint64_t repeat = source_->mixed().repeat();
+  const double share = rules_->holdout_by_content() ? static_cast<double>(repeat) / kBillion
+                                                    : MeanAppearances(*rules_, repeat);
+  const double reads = 2 * share * static_cast<double>(block.records());
   return reads * kPageBytes < static_cast<double>(block.bytes());
 }
 
-void BlockWitness::SeeAll(const SourceBlock& records) {
+void BlockWitness::SeeAll(SourceBlock& records) {
   AppearanceCounter counter(*rules_, records.place);
   Digest seen = seen_;
-  counter.VisitNext(records.records.sizes, [&](const CountedRecord& record) {
-    const std::string_view bytes(records.records.bytes.data() + record.offset, record.size);
-    const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
-    seen.AddHashed(seen.records, record.size, hash);
-    Add(counter, record, bytes, hash);
-  });
+  counter.VisitNext(
+      records.records.sizes, records.records.bytes.data(), [&](const CountedRecord& record) {
+        const std::string_view bytes(records.records.bytes.data() + record.offset, record.size);
+        const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+        seen.AddHashed(seen.records, record.size, hash);
+        Add(counter, record, bytes, hash);
+      });
   seen_ = seen;
+  records.held_out = counter.TakeHeldOut();
 }
 
 void BlockWitness::ReadAppearing(const SourceBlock& records, BlobReader& blob, uint64_t offset,
                                  std::span<char> room) {
   blob.ExpectScatteredReads();
   AppearanceCounter counter(*rules_, records.place);
-  counter.VisitNext(records.records.sizes, [&](const CountedRecord& record) {
+  counter.VisitNext(records.records.sizes, nullptr, [&](const CountedRecord& record) {
     if (record.count == 0) return;
     const std::span<char> bytes = room.first(record.size);
     blob.Read(offset + record.offset, bytes);
+    if (!counter.Admits(View(bytes))) return;
     Add(counter, record, View(bytes), XXH3_64bits(bytes.data(), bytes.size()));
   });
   records_passed_ += records.records.sizes.size();

@@ -25,8 +25,8 @@ class BlockWitness {
   // Whether so few records appear that reading them twice costs less than reading all once.
   [[nodiscard]] bool ExpectsFew() const;
 
-  // The records' bytes are all there.
-  void SeeAll(const SourceBlock& records);
+  // The records' bytes are all there. It notes in them which are held out by content.
+  void SeeAll(SourceBlock& records);
 
   // The records begin at `offset` in the blob. `room` is as large as they are. Blocks, and throws
   // as the reader does.

@@ -28,11 +28,13 @@ void RunMaker::Begin(const pb::BlockSource& source, BlockWitness* witness) {
 SourceBlock RunMaker::InSource(const NumberedBlock& records) const {
   if (!source_->has_mixed()) return {.records = records};
   const pb::MixedBlock& mixed = source_->mixed();
-  return {.records = records,
-          .place = {
-              .repeat = mixed.repeat(),
-              .source_records = mixed.source_records(),
-              .first_index = mixed.first_index() + records.first_number - source_->first_number()}};
+  return {
+      .records = records,
+      .place = {.repeat = mixed.repeat(),
+                .source_records = mixed.source_records(),
+                .first_index = mixed.first_index() + records.first_number - source_->first_number(),
+                .start = mixed.has_start() ? std::optional(mixed.start()) : std::nullopt,
+                .coded = source_->block().dictionary() != 0}};
 }
 
 Task<std::span<const uint8_t>> RunMaker::Add(NumberedBlock records) {
@@ -61,7 +63,9 @@ Task<> RunMaker::WritePart(RunParts& parts) {
     bytes = RunBytes(plan, part);
   });
   run_.push_back(co_await task_->run_room.Take(worker.host, bytes, bytes_to_follow_));
-  co_await worker.host.Offload([&] { WriteRun(plan, part, scratch, *run_.back().file, 0); });
+  co_await worker.host.Offload([&] {
+    WriteRun(plan, part, scratch, *run_.back().file, 0, {.with_crcs = run_.back().on_disk});
+  });
   if (run_.back().on_disk) worker.counters.bytes_spilled += bytes;
 }
 

@@ -21,7 +21,6 @@ class RunMaker {
   // Whether there is room for so many more records, their sizes and their bytes.
   [[nodiscard]] bool Fits(uint64_t records, uint64_t bytes) const;
   [[nodiscard]] uint64_t room() const;
-  [[nodiscard]] bool empty() const { return blocks_.empty(); }
 
   // Room for sizes or bytes, which lasts until the next Flush.
   template <typename T>

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "runtime/io/disk.h"
@@ -17,7 +18,6 @@ namespace eshuf {
 // Only the host's thread may end the file's last use, since it may be memory from a pool.
 struct RunPart {
   std::shared_ptr<File> file;
-  uint64_t offset = 0;
   bool on_disk = false;
 };
 
@@ -27,16 +27,12 @@ using KeptRun = std::vector<RunPart>;
 // Locate and Read block, and any thread may call them. A call that throws changes nothing.
 class PieceReader {
  public:
-  // If `as_runs`, each piece follows its marks, and so is itself a run of these cells.
-  PieceReader(ExchangePlan plan, CellRange range, bool as_runs = false);
+  PieceReader(ExchangePlan plan, CellRange range) : plan_(std::move(plan)), range_(range) {}
 
   void Add(const KeptRun& run);
 
   // Once, after the last Add. Returns the bytes of all pieces. Throws kCorrupt.
   uint64_t Locate();
-
-  // After Locate, if `as_runs`: where each begins among the bytes.
-  [[nodiscard]] std::vector<uint64_t> Offsets() const;
 
   // Fills `into` with the next bytes. The call that reads the last byte of a piece throws kCorrupt
   // if the disk damaged any.
@@ -47,15 +43,12 @@ class PieceReader {
     size_t part = 0;
     uint64_t done = 0;
     uint32_t crc = 0;
-    size_t marks_done = 0;
   };
 
   ExchangePlan plan_;
   CellRange range_;
   std::vector<RunPart> parts_;
   std::vector<RunPiece> pieces_;
-  bool as_runs_;
-  std::vector<std::vector<RunMark>> marks_;
   Position position_;
 };
 

@@ -103,26 +103,6 @@ TEST_F(KeptRunTest, AFilteredRunHasTheWantedCellsAndNothingElse) {
   EXPECT_EQ(some.front().file->Size() + some.back().file->Size(), bytes);
 }
 
-TEST_F(KeptRunTest, APieceWithItsMarksIsARunOfItsCells) {
-  const KeptRun run = Make(plan_, 0);
-  const CellRange stripe{40, 200};
-  PieceReader reader(plan_, stripe, /*as_runs=*/true);
-  reader.Add(run);
-  std::string bytes(reader.Locate(), '\0');
-  for (char& byte : bytes) reader.Read({&byte, 1});
-  const std::shared_ptr<File> file = disk_->CreateScratch();
-  file->Write(0, bytes);
-  KeptRun slices;
-  for (const uint64_t offset : reader.Offsets()) {
-    slices.push_back({.file = file, .offset = offset, .on_disk = true});
-  }
-  ExchangePlan narrow = plan_;
-  narrow.wanted = CellFilter({&stripe, 1});
-  for (const CellRange range : {stripe, {40, 41}, {100, 170}, {199, 200}}) {
-    EXPECT_TRUE(Read(narrow, slices, range) == Read(plan_, run, range));
-  }
-}
-
 TEST_F(KeptRunTest, DamageOnDiskIsFound) {
   const KeptRun run = Make(plan_, kGiB);
   run.back().file->Write(50'000, "damage");

@@ -49,11 +49,7 @@ Task<RunPart> RunRoom::Take(Host& host, uint64_t bytes, uint64_t bytes_to_follow
       co_return RunPart{.file = std::make_shared<MemoryFile>(*this, std::move(*grant))};
     }
   }
-  co_return co_await TakeFile(host, bytes + (bytes / 8));
-}
-
-Task<RunPart> RunRoom::TakeFile(Host& host, uint64_t bytes) {
-  RunPart part{.file = spares_->Take(bytes), .on_disk = true};
+  RunPart part{.file = spares_->Take(bytes + (bytes / 8)), .on_disk = true};
   if (!part.file) {
     co_await host.Offload([&] {
       part.file = disk_->CreateScratch();

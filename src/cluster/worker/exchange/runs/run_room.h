@@ -20,9 +20,6 @@ class RunRoom {
   // scan.
   Task<RunPart> Take(Host& host, uint64_t bytes, uint64_t bytes_to_follow);
 
-  // A scratch file, which may be a spare one of up to `bytes`.
-  Task<RunPart> TakeFile(Host& host, uint64_t bytes);
-
   // For the runs of a job that has ended.
   void TakeBack(KeptRun run);
 

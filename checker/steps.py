@@ -1,0 +1,322 @@
+"""One machine's part in a step of a drill: a cluster that goes through faults under load.
+
+Run each step on all machines at once, with the same arguments but for --me, and begin the next when
+all have ended. The first three machines hold the metadata, the last one is the client, and the
+others have the workers. No machine tells another what to do.
+"""
+
+import argparse
+import hashlib
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from checker.administrator import Administrator
+from checker.bucket import Bucket
+from checker.client import Client
+from checker.daemon import Daemon
+from checker.gate import BEGUN, END, GO_ON, HELD, HOLD
+from checker.history import Event, Recorder, now
+from checker.lab import NAMED_HOSTS
+from checker.patience import Patience
+from checker.server import Server, freeze
+from checker.session import Session
+from checker.targets import Targets, is_under_way
+
+LOADS = [
+    *([f"--client={n}/5", "--teams=30", "--largest-mb=60", "--pause=2"] for n in range(5)),
+    # These teams' jobs are large for the scheduler, and go in waves on eight workers of 480 MB.
+    ["--seed=1", "--teams=1", "--largest-mb=600", "--pause=10"],
+    ["--seed=2", "--teams=1", "--largest-mb=600", "--pause=3", "--export-mb=600"],
+]
+WORKER_MACHINES_MIN = 8
+PATIENCE_S = 300
+FAULT_S = 20  # Long enough for the healer to begin.
+MEETING_S = 5
+TIGHT_BYTES = 30_000_000
+SPOILT_SHARE = 0.2
+
+STEPS: dict[str, Callable[["Part"], None]] = {}
+
+
+def _step(action: Callable[["Part"], None]) -> Callable[["Part"], None]:
+    STEPS[action.__name__.replace("_", "-")] = action
+    return action
+
+
+def _require(done: bool, what: str) -> None:
+    if not done:
+        raise RuntimeError(f"{what} did not end well")
+
+
+class Part:
+    """The steps stand in the order in which a drill takes them."""
+
+    def __init__(self, args: argparse.Namespace) -> None:
+        self.args, self.folder, machines = args, args.folder, args.machines.split(",")
+        self.name = machines[args.me]
+        self.named, self.workers = machines[:NAMED_HOSTS], machines[NAMED_HOSTS:-1]
+        if len(self.workers) < WORKER_MACHINES_MIN:
+            raise ValueError(f"a drill needs {WORKER_MACHINES_MIN} machines with workers")
+        self.is_client = self.name == machines[-1]
+        self.victims = random.Random(0).sample(self.workers, len(self.workers))
+        self.drained = self.victims[-min(3, len(self.workers) // 4) :]
+        self.folder.mkdir(parents=True, exist_ok=True)
+
+        token = subprocess.check_output([args.eshuf, "token", "--secret-file", args.secret_file])
+        self.api = Client(
+            args.eshuf, [f"http://{x}:7400" for x in self.named], token.decode().strip()
+        )
+        self.admin = Administrator(self.api, Recorder(self.folder / "steps.jsonl"), Patience())
+        self.admin.patience.allow(PATIENCE_S)
+        self.targets = Targets(Session("admin", self.api, self.admin.recorder), self.admin.patience)
+        self.bucket = Bucket(machines[-1], hashlib.sha256(token).hexdigest()[:32])
+        flags = [
+            *(f"--coordinators={','.join(self.named)}", f"--advertise={self.name}", "--plain-http"),
+            f"--workers={args.workers_each * (self.name in self.workers)}",
+            *(f"--memory={args.memory}", f"--secret-file={args.secret_file}"),
+        ]
+        node = Daemon(self.folder, "node")
+        self.server = Server(args.eshuf, flags, self.bucket.environment, args.disk, node)
+        self.minio = Daemon(self.folder, "minio")
+        self.loads = [Daemon(self.folder, f"load-{n}") for n in range(len(LOADS) * self.is_client)]
+        self.backup = self.folder / "backup.json"
+
+    @_step
+    def start(self) -> None:
+        """Starts the cluster, a bucket and the load."""
+        if not self.is_client:
+            self.server.start()
+            return
+        self.bucket.serve(self.minio, self.args.minio, self.args.disk)
+        self._wait_for_workers()
+        storage = self.bucket.storage
+        for load, flags in zip(self.loads, LOADS, strict=True):
+            command = [sys.executable, "-m", "checker", "run", self.folder / f"{load.name}.jsonl"]
+            command += [f"--eshuf={self.args.eshuf}", "--seconds=3600", *flags]
+            load.start([*command, "--export", storage.root, storage.url], self.api.environment)
+        self.targets.prepare()
+        for load in self.loads:
+            load.wait_for_line(BEGUN, PATIENCE_S)
+
+    @_step
+    def restart(self) -> None:
+        """A machine reboots in the middle of a large job."""
+        self._meet()
+        if self.is_client:
+            self.targets.run("restart")
+        elif self._is_victim(1):
+            self._reboot(self._aim("restart", "a machine rebooted"), 1)
+
+    @_step
+    def pause(self) -> None:
+        """A machine is paused in the middle of a large job, and the job's coordinator is killed."""
+        pids = self.server.pids() if self._is_victim(0) else []
+        self._meet()
+        if self.is_client:
+            self.targets.run("pause")
+        elif self.name in self.named:
+            job = self.targets.follow("pause", is_under_way)
+            if job["attempts"] == 1 and job["coordinator"].startswith(f"{self.name}-"):
+                self._reboot("the driver of large jobs killed", FAULT_S / 2)
+        elif pids:
+            self._note(self._aim("pause", "a machine paused"))
+            freeze(pids)
+            time.sleep(FAULT_S)
+            freeze(pids, signal.SIGCONT)
+
+    @_step
+    def fill(self) -> None:
+        """Half of the disks are full, and then the others are tight too."""
+        if self.name not in self.workers:
+            return
+        is_early = self.victims.index(self.name) % 2 == 0
+        time.sleep(0 if is_early else FAULT_S / 2)
+        self._note("a disk filled")
+        self.server.fill(0 if is_early else TIGHT_BYTES)
+        time.sleep(FAULT_S if is_early else FAULT_S / 2)
+        self.server.free()
+
+    @_step
+    def drain(self) -> None:
+        """Some machines are drained, one of them with bad sectors, while another reboots."""
+        if self.is_client:
+            self._note("machines drained")
+            _require(self.admin.drain(self.drained), "the drain")
+        elif self._is_victim(2):
+            self._reboot("a machine rebooted", FAULT_S / 2)
+        elif self.name == self.drained[0]:
+            self._spoil()
+
+    @_step
+    def spoil(self) -> None:
+        """Two machines get bad sectors, again and again."""
+        for _ in range(5 if self._is_victim(0, 1) else 0):
+            self._spoil()
+            time.sleep(FAULT_S / 5)
+
+    @_step
+    def lose_drained(self) -> None:
+        """The drained machines and the two with bad sectors are destroyed at once."""
+        pids = self.server.pids() if self.name in self.drained or self._is_victim(0, 1) else []
+        self._meet()
+        if self.is_client:
+            self.targets.run("drained")
+        elif pids:
+            self._destroy(self._aim("drained", "a machine destroyed after the drain"), pids)
+
+    @_step
+    def lose_at_commit(self) -> None:
+        """Two machines are destroyed between a large job's commit and its spares."""
+        pids = self.server.pids() if self._is_victim(2, 3) else []
+        self._meet()
+        if self.is_client:
+            self.targets.run("commit")
+        elif pids:
+            when = "after" if self.targets.follow("commit")["all_copies"] else "before"
+            self._destroy(f"a machine destroyed {when} the spares", pids)
+
+    @_step
+    def back_up(self) -> None:
+        """The load is held back, and the metadata is saved."""
+        for load in self.loads:
+            load.signal(HOLD)
+        for load in self.loads:
+            load.wait_for_line(HELD, PATIENCE_S)
+        if self.is_client:
+            _require(self.admin.back_up(self.backup), "the backup")
+
+    @_step
+    def lose_two(self) -> None:
+        """Two machines are destroyed, so that the data moves away from where the backup has it."""
+        if self._is_victim(4, 5):
+            self._destroy("a machine destroyed after the backup", self.server.pids())
+
+    @_step
+    def lose_metadata(self) -> None:
+        """All metadata hosts are destroyed, and a restore stops halfway."""
+        if self.name in self.named:
+            self._reboot("a metadata host destroyed", 3, wipe=True)
+        elif self.is_client:
+            _require(self.admin.restore_half(self.backup), "the first restore")
+            time.sleep(FAULT_S / 2)
+
+    @_step
+    def restore(self) -> None:
+        """The restore is repeated, and the load goes on."""
+        if self.is_client:
+            _require(self.admin.restore(self.backup), "the restore")
+            for load in self.loads:
+                load.signal(GO_ON)
+            time.sleep(FAULT_S / 2)
+
+    @_step
+    def watch(self) -> None:
+        """Counts a fault that has just been made from outside, and waits while it lasts."""
+        if self.is_client:
+            self._note("a fault from outside")
+            time.sleep(FAULT_S)
+
+    @_step
+    def reboot(self) -> None:
+        """All servers are killed, unless they have lost power, and start again."""
+        if self.is_client:
+            time.sleep(FAULT_S / 4)
+            self._wait_for_workers()
+            time.sleep(FAULT_S / 2)
+        else:
+            self._reboot("a machine restarted with all others", 2)
+
+    @_step
+    def finish(self) -> None:
+        """The teams read and remove all that they have."""
+        for load in self.loads:
+            load.signal(END)
+        if self.is_client:
+            self.targets.finish()
+        for load in self.loads:
+            load.wait(2 * PATIENCE_S)
+            _require("Traceback" not in load.log.read_text(), str(load.log))
+
+    @_step
+    def inspect(self) -> None:
+        """Each server waits until its disk is empty, and notes what its log tells."""
+        if not self.is_client:
+            self.admin.wait_for_empty_disks(self.server.folder)
+            self.admin.recorder.add(Event("log", "", now(), now(), got=self.server.read_log()))
+
+    @_step
+    def stop(self) -> None:
+        """Ends all that the steps have started."""
+        for daemon in (*self.loads, self.minio, self.server.node):
+            daemon.kill()
+
+    def _is_victim(self, *numbers: int) -> bool:
+        return self.victims.index(self.name) in numbers if self.name in self.victims else False
+
+    def _note(self, fault: str) -> None:
+        self.admin.recorder.note_fault(fault, now())
+
+    def _wait_for_workers(self) -> None:
+        self.api.wait_for_workers(len(self.workers) * self.args.workers_each)
+
+    def _meet(self) -> None:
+        """Machines begin a step at slightly different times, but their clocks agree."""
+        time.sleep(MEETING_S - time.time() % MEETING_S)
+
+    def _aim(self, seed: str, fault: str) -> str:
+        """Returns in the middle of a large job if it can, and says so in the fault's name."""
+        job = self.targets.follow(seed, is_under_way)
+        return f"{fault} in a large job" if job["state"] == "running" else fault
+
+    def _spoil(self) -> None:
+        hit_woven = self.server.spoil(SPOILT_SHARE)
+        self._note("bad sectors, also in woven blobs" if hit_woven else "bad sectors")
+
+    def _reboot(self, fault: str, seconds: float, wipe: bool = False) -> None:
+        self._note(fault)
+        self.server.node.kill()
+        time.sleep(seconds)
+        if wipe:
+            self.server.wipe()
+        self.server.start()
+
+    def _destroy(self, fault: str, pids: list[int]) -> None:
+        """The machine falls silent, and comes back empty. Returns once the cluster has healed."""
+        freeze(pids)
+        self._note(fault)
+        time.sleep(FAULT_S / 4)
+        self.server.node.kill()
+        self.server.wipe()
+        self.server.start()
+        time.sleep(FAULT_S / 4)
+        _require(self.admin.wait_for_healing(), "healing")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        prog="python3 -m checker.steps",
+        description=__doc__,
+        epilog="\n".join(f"{name:<16}{step.__doc__}" for name, step in STEPS.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("step", choices=STEPS, metavar="STEP")
+    parser.add_argument("--machines", required=True, help="their names, with commas between")
+    parser.add_argument("--me", type=int, required=True, help="this one's place, from 0")
+    parser.add_argument("--secret-file", type=Path, required=True)
+    parser.add_argument("--disk", type=Path, required=True, help="a file system to fill and wipe")
+    parser.add_argument("--folder", type=Path, required=True, help="for logs and histories")
+    parser.add_argument("--workers-each", type=int, default=10)
+    parser.add_argument("--memory", default="64MB")
+    parser.add_argument("--eshuf", type=Path, default="eshuf")
+    parser.add_argument("--minio", type=Path, default="minio")
+    args = parser.parse_args()
+    STEPS[args.step](Part(args))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,77 @@
+"""Large jobs of the administrator, at which machines aim their faults.
+
+A seed names a job. All who submit it get the same job, so each machine learns by itself how far it
+has come. Only the client records what it asks.
+"""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import Any
+
+from checker import history
+from checker.patience import Patience
+from checker.session import Session
+
+DATA = ("aim", 500_000_000)  # The records of this label do not compress.
+READ_AFTER_S = 5
+
+Status = dict[str, Any]
+
+
+def is_under_way(job: Status) -> bool:
+    return bool(job["progress"] > 0.3)
+
+
+def _request(seed: str) -> dict[str, Any]:
+    return {"datasets": [DATA[0]], "seed": seed, "epoch": 0, "shards": 4}
+
+
+@dataclass(frozen=True)
+class Targets:
+    session: Session
+    patience: Patience
+
+    def prepare(self) -> None:
+        self.patience.until_ok(partial(self.session.add, DATA[0], 0, 1, DATA))
+
+    def run(self, seed: str) -> None:
+        """On the client. The epoch is read once the fault has struck."""
+        job = self.patience.until_answered(partial(self.session.submit, _request(seed))).job
+        self.patience.until_ended(self.session, job)
+        time.sleep(READ_AFTER_S)
+        self.patience.until_ok(partial(self.session.cat, job))
+
+    def finish(self) -> None:
+        self.session.note_calm()
+        events = history.load([self.session.recorder.path])
+        for job in {event.job for event in events if event.kind == "submit" and event.ok}:
+            self.patience.read_and_verify(self.session, job)
+            self.patience.until_answered(partial(self.session.remove, job))
+        self.patience.until_answered(partial(self.session.remove_dataset, DATA[0]))
+
+    def follow(self, seed: str, until: Callable[[Status], bool] | None = None) -> Status:
+        """Until the job is so, or has ended. It asks all coordinators, since one may be slow."""
+        seen: list[Status] = []
+
+        def ask(url: str) -> None:
+            client = replace(self.session.client, urls=[url])
+            job: Status = {}
+            while not seen and not self.patience.is_over():
+                if not job:
+                    job = client.http("POST", "/v1/jobs", _request(seed)).json()
+                elif job["state"] in history.FINAL_STATES or (until and until(job)):
+                    seen.append(job)
+                else:
+                    path = f"/v1/jobs/{job['job']}?wait={0 if until else 1}"
+                    job = client.http("GET", path).json() or job
+                time.sleep(0.01)
+
+        pool = ThreadPoolExecutor()
+        wait([pool.submit(ask, url) for url in self.session.client.urls], None, FIRST_COMPLETED)
+        pool.shutdown(wait=False)
+        if not seen:
+            raise TimeoutError(f"the job of seed {seed} was not seen to run")
+        return seen[0]

@@ -1,0 +1,341 @@
+// Ways to lose confirmed data that each take several faults in the right order.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/client/load/upload.h"
+#include "cluster/client/read/job.h"
+#include "cluster/coordinator/catalog/keys.h"
+#include "sim/beds.h"
+#include "sim/operations.h"
+#include "sim/record_source.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+using nlohmann::json;
+using testing::Each;
+using testing::HasSubstr;
+using testing::Pair;
+using testing::SizeIs;
+
+// Returns how often `event` happened in all.
+uint64_t PlaySeeds(uint64_t seeds, const ClusterPlan& plan, const Script& script,
+                   const std::string& event = "") {
+  uint64_t count = 0;
+  for (uint64_t seed = 1; seed <= seeds; ++seed) {
+    SCOPED_TRACE(seed);
+    Outcome outcome = Play(seed, plan, script);
+    EXPECT_EQ(outcome.violation, "");
+    count += outcome.counts[event];
+  }
+  return count;
+}
+
+Server& WorkerOn(Cluster& cluster, size_t machine) {
+  return cluster.machines[machine].workers.front();
+}
+
+// Of the dataset "data". Returns the job as it is after the wait.
+Task<json> Submit(ApiClient& api, json request, std::string wait_seconds = "10") {
+  request["datasets"] = {"data"};
+  const json job = co_await api.Post("/v1/jobs", request);
+  const HttpRequest wait{.method = "GET",
+                         .path = "/v1/jobs/" + job.at("job").get<std::string>(),
+                         .query = {{"wait", std::move(wait_seconds)}}};
+  co_return co_await api.SendForJson(wait);
+}
+
+Task<std::string> Commit(ApiClient& api, bool spare) {
+  const json request{{"seed", "1"}, {"spare", spare}};
+  json job = co_await Submit(api, request);
+  while (job.at("state") == "queued" || job.at("state") == "running")
+    job = co_await Submit(api, request);
+  EXPECT_EQ(job.at("state"), "committed") << job;
+  co_return job.at("job");
+}
+
+// The reader checks the bytes against the manifest.
+Task<> ReadAll(JobReader& reader) {
+  co_await reader.ReadShards(0, reader.layout().shards(),
+                             [](std::string_view) -> Task<> { co_return; });
+}
+
+Task<> Read(ApiClient& api, std::string job) {
+  const auto reader = co_await JobReader::Open(api, std::move(job), {});
+  co_await ReadAll(*reader);
+}
+
+Task<std::string> Problems(ApiClient& api) {
+  co_return (co_await api.Get("/v1/health")).at("problems").dump();
+}
+
+void RestartCoordinators(Cluster& cluster) {
+  for (Server& coordinator : cluster.coordinators) {
+    coordinator.Halt(false);
+    coordinator.Resume(false);
+  }
+}
+
+void EmptyEtcd(Cluster& cluster) {
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+  cluster.etcd.process.Kill();
+  MemoryMetaStore empty(cluster.etcd.process);
+  std::swap(cluster.etcd.store, empty);
+  for (Server& coordinator : cluster.coordinators) coordinator.Resume(false);
+}
+
+std::set<size_t> MachinesWith(const Cluster& cluster, std::string_view text) {
+  std::set<size_t> machines;
+  for (auto& [path, holders] : PlacesOf(cluster, text)) machines.merge(holders);
+  return machines;
+}
+
+// The scrubber meets the sectors of the blocks, and a reader that of the segment.
+Task<> SpoilSectors(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 500'000, 10);
+  const std::string job = co_await Commit(api, false);
+  const auto [segment, holders] = *PlacesOf(cluster, job + "/s-").begin();
+  FakeDisk& disk = WorkerOn(cluster, *holders.begin()).disk;
+  disk.SpoilSector(segment);
+  co_await Read(api, job);
+  for (const auto& [block, machines] : PlacesOf(cluster, kBlocks)) {
+    WorkerOn(cluster, *machines.begin()).disk.SpoilSector(block);
+  }
+  co_await cluster.client.Sleep(6min);
+  EXPECT_THAT(PlacesOf(cluster, kBlocks), Each(Pair(testing::_, SizeIs(3))));
+  EXPECT_THAT(PlacesOf(cluster, segment), SizeIs(1));
+  EXPECT_EQ(co_await Problems(api), "[]");
+}
+
+TEST(Losses, ACopyThatCannotBeReadIsMadeAgain) {
+  EXPECT_GT(PlaySeeds(3, {}, SpoilSectors, "hit_read_failed"), 0);
+}
+
+Task<> FailAllReadsForAWhile(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 500'000, 10);
+  const std::string job = co_await Commit(api, true);
+  const Places before = PlacesOf(cluster, kBlocks);
+  for (Server* worker : cluster.Workers()) ++worker->disk.read_failures;
+  (void)co_await Try(Within(cluster.client, 20s, "the read", Read(api, job)));
+  EXPECT_THAT(co_await Problems(api), HasSubstr("Input/output error"));
+  for (Server* worker : cluster.Workers()) --worker->disk.read_failures;
+  co_await Read(api, job);
+  co_await cluster.client.Sleep(30s);
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), before.size());
+  EXPECT_EQ(co_await Problems(api), "[]");
+
+  ++WorkerOn(cluster, 1).disk.write_bans;
+  co_await cluster.client.Sleep(15s);
+  EXPECT_THAT(co_await Problems(api), HasSubstr("m1w0 (a file: Read-only file system)"));
+}
+
+TEST(Losses, DisksThatFailForAWhileAreReportedAndLoseNothing) {
+  PlaySeeds(3, {}, FailAllReadsForAWhile);
+}
+
+// The machines with the part's document boot late. With `forgotten`, the backup is older than the
+// part, and is restored whole; otherwise the restore stops before the part.
+Task<> RestoreBesideLateMachines(bool forgotten, Cluster& cluster, ApiClient& api) {
+  const DatasetPlan plan{.records = 300, .record_bytes_max = 1000, .blocks = 30};
+  const Records records(plan);
+  const std::unique_ptr<BatchSource> source = MakeSource(records, plan, 0);
+  AddOptions options{.dataset = "data", .part = 0, .parts = 2};
+  co_await AddFromSource(api, std::move(options), *source);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  json backup = co_await api.Get("/v1/backup");
+  json& entries = backup.at("entries");
+  const auto part = std::ranges::find_if(entries, [](const json& entry) {
+    return entry[0].get<std::string>().starts_with(keys::kParts);
+  });
+  const size_t before_the_part = part - entries.begin();
+  if (forgotten) entries.erase(part);
+
+  const std::set<size_t> late = MachinesWith(cluster, "/d-");
+  for (const size_t machine : late) WorkerOn(cluster, machine).Halt(false);
+  EmptyEtcd(cluster);
+  co_await Restore(api, backup, forgotten ? SIZE_MAX : before_the_part);
+  co_await cluster.client.Sleep(40s);
+  for (const size_t machine : late) WorkerOn(cluster, machine).Resume(false);
+  if (!forgotten) co_await Restore(api, backup);
+  co_await cluster.client.Sleep(30s);
+  EXPECT_THAT(PlacesOf(cluster, kBlocks),
+              testing::AllOf(SizeIs(blocks), Each(Pair(testing::_, SizeIs(3)))));
+}
+
+TEST(Losses, ARestoreDeletesNoBlockWhoseDocumentIsOnLateMachines) {
+  for (const bool forgotten : {false, true}) {
+    PlaySeeds(3, {.machines = 10}, std::bind_front(RestoreBesideLateMachines, forgotten));
+  }
+}
+
+// The healer's claim is held by nobody who heals.
+Task<> SubmitJustAfterARestore(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  const json backup = co_await api.Get("/v1/backup");
+  for (const size_t machine : MachinesWith(cluster, "/d-")) {
+    co_await ReplaceDisks(cluster, cluster.machines[machine]);
+  }
+  EmptyEtcd(cluster);
+  MetaTransaction claim{.puts = {{"healing/healer", ""}}};
+  co_await cluster.etcd.store.Commit(std::move(claim));
+  co_await Restore(api, backup);
+  co_await Read(api, co_await Commit(api, true));
+}
+
+TEST(Losses, AJobFindsItsDatasetAfterARestoreWithoutTheHealer) {
+  EXPECT_EQ(PlaySeeds(3, {}, SubmitJustAfterARestore, "document_found"), 3);
+}
+
+Task<> LoseTwoMachinesThatShareNoBlob(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 2'000'000, 6);
+  co_await cluster.client.Sleep(10s);
+  const std::set<size_t> holders = MachinesWith(cluster, kBlocks);
+  std::set<size_t> apart = holders;
+  for (const auto& [path, machines] : PlacesOf(cluster, "/")) {
+    if (!machines.contains(*holders.begin())) continue;
+    for (const size_t machine : machines) apart.erase(machine);
+  }
+  CHECK(!apart.empty());
+  for (const size_t machine : {*holders.begin(), *apart.begin()})
+    Destroy(cluster.machines[machine]);
+  co_await cluster.client.Sleep(4s);
+  const std::string job = co_await Commit(api, false);
+  EXPECT_THAT(PlacesOf(cluster, job + "/s-"), Each(Pair(testing::_, SizeIs(3))));
+}
+
+TEST(Losses, OnlyOneSilentMachineCountsAtACommit) {
+  PlaySeeds(3, {.machines = 16}, LoseTwoMachinesThatShareNoBlob);
+}
+
+Task<> DrainOneOfFourBesideAReboot(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 20);
+  WorkerOn(cluster, 1).Halt(false);
+  co_await SetDraining(cluster, cluster.machines[0], true);
+  EXPECT_FALSE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[0], 90s));
+  WorkerOn(cluster, 1).Resume(false);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[0], 20s));
+  Destroy(cluster.machines[0]);
+  EXPECT_THAT(PlacesOf(cluster, kBlocks), Each(Pair(testing::_, SizeIs(3))));
+}
+
+TEST(Losses, ADrainWaitsForAMachineThatItsCopiesNeed) {
+  PlaySeeds(3, {.machines = 4}, DrainOneOfFourBesideAReboot);
+}
+
+// All other workers have other bytes under the name of a segment, whose one holder is away.
+Task<> PlantImpostors(bool holder_returns, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 500'000, 10);
+  const std::string job = co_await Commit(api, false);
+  const auto [segment, holders] = *PlacesOf(cluster, job + "/s-").begin();
+  const auto [block, block_holders] = *PlacesOf(cluster, kBlocks).begin();
+  const Inode other = *WorkerOn(cluster, *block_holders.begin()).disk.Durable(block);
+  Server& holder = WorkerOn(cluster, *holders.begin());
+  holder.Halt(false);
+  for (Server* worker : cluster.Workers()) {
+    if (worker == &holder) continue;
+    worker->disk.MakeFolder("blobs/" + job);
+    worker->disk.SyncFolder("blobs");
+    worker->disk.PlantImpostor(segment, other);
+  }
+  co_await cluster.client.Sleep(10s);
+  if (!holder_returns) holder.disk.Replace({});
+  holder.Resume(false);
+  co_await cluster.client.Sleep(60s);
+  EXPECT_THAT(PlacesOf(cluster, segment), SizeIs(1));
+  const auto has_the_name = [&](Server* worker) { return worker->disk.Has(segment); };
+  EXPECT_EQ(std::ranges::count_if(cluster.Workers(), has_the_name), 1);
+}
+
+TEST(Losses, OtherBytesUnderABlobsNameAreNoCopy) {
+  EXPECT_EQ(PlaySeeds(3, {}, std::bind_front(PlantImpostors, true), "rebuild_done"), 0);
+  EXPECT_EQ(PlaySeeds(3, {}, std::bind_front(PlantImpostors, false), "rebuild_done"), 3);
+}
+
+Task<> LeaveAWrongClockAlone(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 10'000, 1);
+  const json request{{"seed", "1"}, {"expire_after_seconds", 60}};
+  const std::string path =
+      "/v1/jobs/" + (co_await Submit(api, request)).at("job").get<std::string>();
+  cluster.coordinators[0].process.clock_skew_seconds = 3600;
+  cluster.coordinators[1].Halt(false);
+  co_await cluster.client.Sleep(20s);
+  cluster.coordinators[0].Halt(false);
+  cluster.coordinators[0].Resume(false);
+  co_await cluster.client.Sleep(20s);
+  EXPECT_TRUE((co_await Try(api.Get(path))).ok());
+  co_await cluster.client.Sleep(30s);
+  EXPECT_TRUE((co_await Try(api.Get(path))).Is(ErrorKind::kNotFound));
+}
+
+TEST(Losses, ALoneCoordinatorWithAWrongClockRemovesAnEpochOnTime) {
+  PlaySeeds(1, {}, LeaveAWrongClockAlone);
+}
+
+Task<> WakeAfter(Cluster& cluster, std::set<size_t> machines, Duration pause) {
+  co_await cluster.client.Sleep(pause);
+  for (const size_t machine : machines) --WorkerOn(cluster, machine).process.pauses;
+}
+
+Task<> PauseTheDocumentsHolders(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 1);
+  const std::string job = co_await Commit(api, false);
+  const auto reader = co_await JobReader::Open(api, job, {});
+  std::set<size_t> paused = MachinesWith(cluster, job + "/");
+  for (const size_t machine : paused) ++WorkerOn(cluster, machine).process.pauses;
+  RestartCoordinators(cluster);
+  TaskGroup waking(cluster.client);
+  waking.Spawn(WakeAfter(cluster, paused, 55s));
+  co_await ReadAll(*reader);
+}
+
+TEST(Losses, AnEpochIsNotShuffledAgainWhileItsHoldersArePaused) {
+  EXPECT_EQ(PlaySeeds(3, {.machines = 12}, PauseTheDocumentsHolders, "rebuild_begun"), 0);
+}
+
+Task<> FillDisksWithoutSpares(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 300'000, 30);
+  std::vector<std::string> jobs;
+  while (true) {
+    const json request{{"seed", std::to_string(jobs.size())}, {"spare", false}};
+    const json job = co_await Submit(api, request, "5");
+    if (job.at("state") != "committed") break;
+    jobs.push_back(job.at("job"));
+    co_await cluster.client.Sleep(1s);
+  }
+  EXPECT_GE(jobs.size(), 15);
+  for (Machine& machine : cluster.machines | std::views::take(2)) Destroy(machine);
+  for (const std::string& job : jobs) co_await Read(api, job);
+}
+
+TEST(Losses, EpochsWithoutSparesLeaveRoomToBeRebuilt) {
+  ClusterPlan plan{.machines = 6, .worker_memory_bytes = 22'000'000};
+  plan.disk_bytes.assign(6, 2'000'000);
+  EXPECT_GT(PlaySeeds(3, plan, FillDisksWithoutSpares, "rebuild_done"), 0);
+}
+
+// The epoch has lost a segment, and its dataset a block.
+Task<> LoseMoreThanIsPromised(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  const std::string job = co_await Commit(api, false);
+  for (const std::string& text : {job + "/s-", std::string(kBlocks)}) {
+    const auto [path, holders] = *PlacesOf(cluster, text).begin();
+    for (const size_t machine : holders) WorkerOn(cluster, machine).disk.Remove(path);
+  }
+  co_await cluster.client.Sleep(5min);
+  EXPECT_THAT(co_await Problems(api), HasSubstr("blobs with no copy left: 2"));
+}
+
+TEST(Losses, NoRebuildBeginsThatCannotEnd) {
+  EXPECT_EQ(PlaySeeds(2, {}, LoseMoreThanIsPromised, "rebuild_begun"), 0);
+}
+
+}  // namespace
+}  // namespace eshuf::sim

@@ -1,0 +1,106 @@
+// What a frozen or slow process costs readers, in virtual time.
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "cluster/client/read/job.h"
+#include "sim/beds.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+// Workers ask a coordinator at each request, and each would find the silence out for itself.
+Task<> ReadPastAFrozenCoordinator(Cluster& cluster, ApiClient& api) {
+  Host& host = api.host();
+  co_await AddDataset(api, "data", 600'000, 24);
+  co_await TimeJob(api, "data", "1");
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  const nlohmann::json listing = co_await api.Get(JobPath(job, "segments"));
+  ++cluster.coordinators.front().process.pauses;
+  co_await host.Sleep(3s);
+  for (const nlohmann::json& segment : listing.at("segments")) {
+    const HttpRequest request{
+        .method = "GET",
+        .path = listing.at("path"),
+        .query = {{"begin", segment.at("begin").dump()}, {"end", segment.at("end").dump()}}};
+    const std::string holder = segment.at("holders").at(0);
+    const Instant asked = host.Now();
+    const HttpResponse answer = co_await api.http().Send(holder, request, kDefaultPatience);
+    EXPECT_EQ(answer.status, 200);
+    EXPECT_LT(Seconds(host.Now() - asked), 1);
+  }
+  --cluster.coordinators.front().process.pauses;
+}
+
+TEST(Reading, NoWorkerWaitsForACoordinatorThatAnswersNoHeartbeats) {
+  ClusterPlan plan;
+  plan.machines = 6;
+  plan.coordinators = 2;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_EQ(Play(seed, plan, ReadPastAFrozenCoordinator).violation, "");
+  }
+}
+
+const JobReaderOptions kOneSmallLane{.lane_bytes = 16 * kKiB, .lanes = 1};
+
+Task<> TimeRead(ApiClient& api, std::string job, double& seconds) {
+  const Instant began = api.host().Now();
+  const std::unique_ptr<JobReader> reader =
+      co_await JobReader::Open(api, std::move(job), kOneSmallLane);
+  const JobReader::ByteSink drop = [&](std::string_view) { return api.host().Sleep(0s); };
+  co_await reader->ReadShards(0, reader->layout().shards(), drop);
+  seconds = Seconds(api.host().Now() - began);
+}
+
+// Both machines hold everything, so the slow one could get half of the requests.
+Task<> ReadPastASlowHolder(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 8'000'000, 24);
+  co_await TimeJob(api, "data", "1");
+  co_await api.host().Sleep(30s);  // For the spares.
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  double healthy = 0;
+  co_await TimeRead(api, job, healthy);
+  Process& victim = cluster.machines.front().workers.front().process;
+  victim.slowness = victim.network().slowness = 20;
+  double slowed = 0;
+  co_await TimeRead(api, job, slowed);
+  EXPECT_LT(slowed, 2 * healthy);
+}
+
+TEST(Reading, AReaderLeavesASlowHolderForAHealthyOne) {
+  ClusterPlan plan;
+  plan.machines = 2;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_EQ(Play(seed, plan, ReadPastASlowHolder).violation, "");
+  }
+}
+
+// A step holds about 15 records, so many steps lie between two marks.
+Task<> ReadRecordsInSmallSteps(Cluster& /*cluster*/, ApiClient& api) {
+  co_await AddDataset(api, "data", 4'000'000, 24);
+  co_await TimeJob(api, "data", "1");
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  double as_bytes = 0;
+  co_await TimeRead(api, job, as_bytes);
+  const Instant began = api.host().Now();
+  const std::unique_ptr<JobReader> reader = co_await JobReader::Open(api, job, kOneSmallLane);
+  const PortionSink drop = [&](const Portion&) { return api.host().Sleep(0s); };
+  co_await reader->ReadRecords(0, reader->layout().records(), drop);
+  EXPECT_LT(Seconds(api.host().Now() - began), 2 * as_bytes);
+}
+
+TEST(Reading, StepsOfRecordsShareTheirRows) {
+  ClusterPlan plan;
+  plan.machines = 2;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_EQ(Play(seed, plan, ReadRecordsInSmallSteps).violation, "");
+  }
+}
+
+}  // namespace
+}  // namespace eshuf::sim

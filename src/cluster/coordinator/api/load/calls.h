@@ -1,0 +1,36 @@
+// What the routes of a load share. Their bodies are in cluster/protocol/load_messages.proto.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "cluster/coordinator/api/services.h"
+#include "cluster/protocol/limits.h"
+#include "cluster/protocol/load_messages.pb.h"
+
+namespace eshuf {
+
+template <typename Request>
+Request ParseBody(const ApiCall& call) {
+  Request request;
+  if (!request.ParseFromString(call.request.body)) {
+    throw Error(ErrorKind::kInvalid, "the body is not a {}", request.GetTypeName());
+  }
+  return request;
+}
+
+HttpResponse ProtobufResponse(const Message& reply);
+
+Task<StoredDataset> FindUpload(CoordinatorContext& coordinator, const Principal& caller,
+                               const pb::UploadRequest& request);
+
+Load LoadOf(const StoredDataset& upload, const pb::UploadRequest& request);
+
+// The least and the most that a worker has. Throws kUnavailable if none takes data.
+std::pair<WorkerMemory, WorkerMemory> MemoryRange(const Roster& roster);
+
+// What is recorded of a part that has arrived.
+Task<pb::SealReply> ArrivedPart(CoordinatorContext& coordinator, const StoredDataset& upload,
+                                uint32_t index);
+
+}  // namespace eshuf

@@ -1,0 +1,221 @@
+#include "cluster/coordinator/api/load/parts.h"
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/api/load/calls.h"
+#include "cluster/coordinator/api/load/checks.h"
+#include "cluster/protocol/digests.h"
+#include "cluster/protocol/ids.h"
+#include "cluster/protocol/load_blocks.h"
+#include "records/input/input.h"
+#include "runtime/base/bytes.h"
+
+namespace eshuf {
+namespace {
+
+constexpr uint64_t kListBytesMax = 256 * kMiB;
+constexpr size_t kPartsFetchedAtOnce = 32;
+constexpr size_t kPartsComparedMax = 64;
+
+pb::PartSummary SummaryOf(const PackedDataset& dataset) {
+  pb::PartSummary summary;
+  *summary.mutable_format() = dataset.rest().format();
+  summary.mutable_format()->clear_extension();
+  *summary.mutable_digest() = ToMessage(DigestOf(dataset));
+  return summary;
+}
+
+Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, OwnerId upload,
+                               std::shared_ptr<const PackedDataset> dataset, bool whole) {
+  pb::DatasetContents contents;
+  co_await coordinator.host.Offload([&] {
+    dataset = std::make_shared<const PackedDataset>(WithHomes(*dataset));
+    const Digest digest = DigestOf(*dataset);
+    contents.set_records(digest.records);
+    contents.set_bytes(digest.bytes);
+    contents.set_fingerprint(digest.Fingerprint());
+    if (!dataset->dictionaries().empty()) {
+      for (const pb::Block& block : dataset->items()) {
+        contents.set_coded_bytes(contents.coded_bytes() + block.digest().bytes());
+      }
+    }
+    contents.set_in_place(std::ranges::any_of(dataset->items(), &pb::Block::has_in_place));
+  });
+  *contents.mutable_document() = co_await SaveDocument(coordinator.fleet, upload, dataset->bytes(),
+                                                       coordinator.options.DocumentCopies());
+  *contents.mutable_format() = dataset->rest().format();
+  contents.set_copies(coordinator.options.copies);
+  contents.set_files(dataset->rest().files().size());
+  if (whole) coordinator.documents.Remember(contents.document(), std::move(dataset));
+  co_return contents;
+}
+
+// Null if the list or one of its blocks lacks copies.
+Task<std::shared_ptr<const PackedDataset>> FetchPart(CoordinatorContext& coordinator,
+                                                     OwnerId upload,
+                                                     const pb::SealRequest& request) {
+  const std::string& secret = coordinator.options.secret;
+  const pb::Blob& blob = request.list().block().blob();
+  if (blob.size() > kListBytesMax) {
+    throw Error(ErrorKind::kInvalid, "too many blocks or files for one part: split it with --part");
+  }
+  pb::BlockList list;
+  if (blob.size() > 0) {
+    CheckReceipts(request.list(), secret, upload);
+    Result<std::string> bytes = co_await Try(LoadBytes(coordinator.fleet, blob));
+    if (!bytes.ok() || !list.ParseFromString(bytes.value())) co_return nullptr;
+  }
+  const Roster& roster = coordinator.fleet.roster;
+  const WorkerMemory memory = MemoryRange(roster).second;
+  pb::Dataset dataset;
+  co_await coordinator.host.Offload(
+      [&] { dataset = CheckedDataset(std::move(list), request.format(), secret, upload, memory); });
+  if (!HasCopies(dataset, roster, coordinator.options.DocumentCopies())) co_return nullptr;
+  co_return std::make_shared<const PackedDataset>(dataset);
+}
+
+// A part that cannot be joined is refused now, while another can still take its place. Of very
+// many, one speaks for all, unless this part adds to its header.
+Task<> RequireJoinable(Datasets& datasets, const StoredDataset& upload, uint32_t index,
+                       const pb::PartSummary& summary) {
+  const std::optional<pb::PartRecord> one = co_await datasets.AnyPart(OwnerId(upload->id()));
+  if (!one) co_return;
+  std::vector<pb::PartRecord> others = {*one};
+  pb::Format format = summary.format();
+  if (upload->parts() <= kPartsComparedMax ||
+      JoinFormats(one->contents().format(), format).header() != one->contents().format().header()) {
+    others = co_await datasets.Parts(OwnerId(upload->id()));
+  }
+  const uint64_t fingerprint = FromMessage(summary.digest()).Fingerprint();
+  for (const pb::PartRecord& other : others) {
+    if (other.index() == index) continue;
+    format = JoinFormats(other.contents().format(), format);
+    if (other.contents().records() > 0 && other.contents().fingerprint() == fingerprint) {
+      throw Error(ErrorKind::kInvalid, "part {} has the same records as part {}. {}", index,
+                  other.index(), kOwnFiles);
+    }
+  }
+}
+
+// A part that is refused here leaves no document, which would keep its blocks from being reclaimed.
+Task<> Record(CoordinatorContext& coordinator, const pb::TeamRecord& team,
+              const StoredDataset& upload, Load load, std::shared_ptr<const PackedDataset> dataset,
+              const pb::PartSummary& summary) {
+  Catalog& catalog = coordinator.catalog;
+  if (co_await catalog.datasets.Part(load.upload, load.part)) {
+    co_return co_await catalog.loads.End(load);
+  }
+  co_await coordinator.fleet.roster.DrainsKnown();
+  pb::PartRecord part;
+  part.set_index(load.part);
+  part.set_fingerprint(summary.SerializeAsString());
+  *part.mutable_contents() =
+      co_await Save(coordinator, load.upload, std::move(dataset), upload->parts() == 1);
+  Result<LoadFence> fence = co_await Try(catalog.loads.Fence(load));
+  if (!fence.ok() && co_await catalog.datasets.Part(load.upload, load.part)) co_return;
+  Result<> recorded =
+      co_await Try(catalog.datasets.RecordPart(load.upload, std::move(part), team, fence.value()));
+  if (!recorded.Is(ErrorKind::kConflict)) recorded.ThrowIfFailed();
+}
+
+Task<> FetchPiece(Fleet fleet, const pb::PartRecord& part,
+                  std::shared_ptr<const PackedDataset>& piece) {
+  piece = co_await OrUnavailable(LoadDocument<PackedDataset>(fleet, part.contents().document()));
+}
+
+// The parts as one.
+Task<std::shared_ptr<const PackedDataset>> FetchWhole(Fleet fleet,
+                                                      const std::vector<pb::PartRecord>& parts) {
+  std::vector<std::shared_ptr<const PackedDataset>> pieces(parts.size());
+  co_await ForEach(fleet.host, parts.size(), kPartsFetchedAtOnce,
+                   [&](size_t index) { return FetchPiece(fleet, parts[index], pieces[index]); });
+  RequireDistinct(parts, pieces);
+  pb::Dataset rest;
+  rest.set_version(kDocumentVersion);
+  *rest.mutable_format() = pieces.front()->rest().format();
+  std::vector<std::string_view> dictionaries;
+  for (const auto& piece : pieces) {
+    *rest.mutable_format() = JoinFormats(rest.format(), piece->rest().format());
+    rest.mutable_files()->MergeFrom(piece->rest().files());
+    rest.mutable_keys()->MergeFrom(piece->rest().keys());
+    for (const std::string_view dictionary : piece->dictionaries()) {
+      if (std::ranges::count(dictionaries, dictionary) == 0) dictionaries.push_back(dictionary);
+    }
+  }
+  const auto all_blocks = [&](const PackedDataset::Sink& add) {
+    for (const auto& piece : pieces) std::ranges::for_each(piece->items(), add);
+  };
+  std::shared_ptr<const PackedDataset> whole;
+  co_await fleet.host.Offload(
+      [&] { whole = std::make_shared<PackedDataset>(rest, dictionaries, all_blocks); });
+  co_return whole;
+}
+
+}  // namespace
+
+Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call) {
+  const auto request = ParseBody<pb::SealRequest>(call);
+  CheckFormat(request.format());
+  const uint32_t index = request.upload().part();
+  Datasets& datasets = coordinator.catalog.datasets;
+  co_await coordinator.fleet.roster.Settled();
+  const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
+  auto dataset = co_await FetchPart(coordinator, OwnerId(upload->id()), request);
+  if (!dataset) {
+    pb::SealReply reply;
+    reply.set_copies_missing(true);
+    co_return ProtobufResponse(reply);
+  }
+  pb::PartSummary summary = SummaryOf(*dataset);
+  co_await RequireJoinable(datasets, upload, index, summary);
+  summary.set_in_place(request.in_place());
+  co_await Record(coordinator, call.caller.team, upload, LoadOf(upload, request.upload()),
+                  std::move(dataset), summary);
+  const pb::SealReply reply = co_await ArrivedPart(coordinator, upload, index);
+  RequireSamePart(request.upload(), reply.summary(), summary);
+  co_return ProtobufResponse(reply);
+}
+
+Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& call) {
+  const auto request = ParseBody<pb::JoinRequest>(call);
+  Datasets& datasets = coordinator.catalog.datasets;
+  // Parts that end together all ask for this. The first does it, and the rest find it done.
+  Semaphore::Permit turn;
+  if (request.upload().parts() > 1) turn = co_await coordinator.joining.Acquire();
+  const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
+  if (upload->state() == pb::DatasetRecord::READY) co_return ProtobufResponse(pb::JoinReply());
+  const std::vector<pb::PartRecord> parts = co_await datasets.Parts(OwnerId(upload->id()));
+  if (parts.size() < upload->parts()) {
+    throw Error(ErrorKind::kConflict, "dataset {} still lacks parts", upload->name());
+  }
+  pb::DatasetContents contents = parts.front().contents();
+  std::optional<LoadFence> fence;
+  if (parts.size() > 1) {
+    pb::JoinReply reply;
+    auto whole = co_await FetchWhole(coordinator.fleet, parts);
+    *reply.mutable_keys_to_check() = whole->rest().keys();
+    if (!reply.keys_to_check().empty() && !request.keys_checked())
+      co_return ProtobufResponse(reply);
+    // Until it is recorded, the new document is like a block of a load.
+    const Load joining{.upload = OwnerId(upload->id()),
+                       .part = upload->parts(),
+                       .incarnation = coordinator.host.Random()};
+    co_await coordinator.catalog.loads.Begin(joining);
+    co_await coordinator.fleet.roster.DrainsKnown();
+    contents = co_await Save(coordinator, OwnerId(upload->id()), std::move(whole), true);
+    fence = co_await coordinator.catalog.loads.Fence(joining);
+  }
+  const Event event = DatasetEvent(call.actor(), upload.record, "added",
+                                   fmt::format("{} records", contents.records()));
+  co_await datasets.Seal(OwnerId(upload->id()), std::move(contents), std::move(fence),
+                         coordinator.catalog.events.Note(event));
+  co_return ProtobufResponse(pb::JoinReply());
+}
+
+}  // namespace eshuf

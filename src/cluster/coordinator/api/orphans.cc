@@ -1,0 +1,69 @@
+// /v1/orphans: datasets and epochs that the workers hold and the metadata has forgotten, as after a
+// restore. They are never deleted unasked, since a later backup may still turn up.
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/heal/see.h"
+
+namespace eshuf {
+namespace {
+
+struct Orphans {
+  Census census;
+  std::map<OwnerId, size_t> workers;  // How many have some of each.
+};
+
+// The workers are asked first. An id is live before it has a blob, so then none is too new.
+Task<Orphans> FindOrphans(CoordinatorContext& coordinator) {
+  co_await coordinator.fleet.roster.Settled();
+  const Stock stock = co_await Stock::Take(coordinator.fleet);
+  Orphans orphans{.census = co_await coordinator.catalog.owners.TakeCensus()};
+  if (co_await coordinator.catalog.meta.Get(keys::Of(keys::kRestoring))) {
+    throw Error(ErrorKind::kConflict, "a restore is unfinished; run `eshuf restore` again");
+  }
+  for (const auto& [id, owner] : stock.owners()) {
+    if (orphans.census.IsOrphan(id)) orphans.workers[id] = owner.workers.size();
+  }
+  co_return orphans;
+}
+
+HttpResponse Describe(const Orphans& orphans, bool removed) {
+  nlohmann::json list = nlohmann::json::array();
+  for (const auto [id, workers] : orphans.workers) {
+    list.push_back({{"id", IdText(id)}, {"workers", workers}});
+  }
+  return JsonResponse({{"orphans", list}, {"removed", removed}});
+}
+
+Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
+  co_return Describe(co_await FindOrphans(coordinator), false);
+}
+
+Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) {
+  Catalog& catalog = coordinator.catalog;
+  const Orphans orphans = co_await FindOrphans(coordinator);
+  if (!orphans.workers.empty() && !orphans.census.knows_any()) {
+    throw Error(ErrorKind::kConflict,
+                "the metadata is empty, so this would delete all data; restore a backup first");
+  }
+  for (auto next = orphans.workers.begin(); next != orphans.workers.end();) {
+    const OwnerId id = (next++)->first;
+    if (next != orphans.workers.end() && IssuerOf(next->first) == IssuerOf(id)) continue;
+    const Event event = ClusterEvent(call.actor(), "orphans_removed", "up to " + IdText(id));
+    if (!co_await catalog.meta.Commit(catalog.events.Note(event, orphans.census.GivingUp(id)))) {
+      throw Error(ErrorKind::kUnavailable, "the metadata has changed meanwhile");
+    }
+  }
+  co_return Describe(orphans, true);
+}
+
+}  // namespace
+
+void AddOrphanRoutes(CoordinatorContext& coordinator) {
+  coordinator.router.Add("GET", "/v1/orphans", Access::kAdmin, coordinator, List);
+  coordinator.router.Add("DELETE", "/v1/orphans", Access::kAdmin, coordinator, Remove);
+}
+
+}  // namespace eshuf

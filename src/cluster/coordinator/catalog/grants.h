@@ -1,0 +1,37 @@
+// A grant is a share of a dataset or a job, or a root of a team. One that ends is revoked as a
+// token is, under a hash, so that no backup brings it back. Given again, it has another id and
+// hash.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/coordinator/catalog/records.h"
+
+namespace eshuf {
+
+uint64_t GrantId(const auto& record, std::string_view name) {
+  const auto grant = std::ranges::find(record.grants(), name, &pb::Grant::name);
+  return grant == record.grants().end() ? 0 : grant->id();
+}
+
+// Makes `names` the shares of a pb::DatasetRecord or a pb::JobRecord, or the roots of a
+// pb::TeamRecord. New ones get their id from `random`. The record must be stored together with the
+// result, which revokes those that end.
+template <typename Record>
+MetaTransaction SetGrants(Record& record, const std::vector<std::string>& names, uint64_t random);
+
+// Takes out of any entry of the catalog the grants whose hashes `revoked` has. False if it had
+// none.
+bool DropGrants(std::string_view key, std::string& value, const std::set<std::string>& revoked);
+
+// The same for all that is stored.
+Task<> DropGrants(MetaStore& meta, const std::set<std::string>& revoked);
+
+[[nodiscard]] bool HasGrants(std::string_view key, const std::string& value);
+
+}  // namespace eshuf

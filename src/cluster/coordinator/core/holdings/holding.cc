@@ -1,0 +1,176 @@
+#include "cluster/coordinator/core/holdings/holding.h"
+
+#include <algorithm>
+#include <memory>
+#include <type_traits>
+#include <utility>
+
+#include "cluster/coordinator/catalog/keys.h"
+
+namespace eshuf {
+namespace {
+
+Task<bool> SwapPart(MetaStore& meta, Stored<pb::PartRecord> part, pb::Blob document,
+                    MetaTransaction with) {
+  const std::string key = keys::Of(keys::kParts, document.owner(), uint64_t{part->index()});
+  *part.record.mutable_contents()->mutable_document() = std::move(document);
+  with.conditions.push_back({key, part.revision});
+  with.puts.push_back({key, Encode(part.record)});
+  co_return (co_await meta.Commit(std::move(with))).has_value();
+}
+
+// Without the blobs.
+Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
+  Catalog& catalog = coordinator.catalog;
+  Inventory inventory;
+  uint32_t stored_with = 0;
+  if (holding.kind == Holding::kUpload) {
+    const std::string prefix = keys::Under(keys::kParts, holding.owner);
+    for (const auto& part : co_await ListRecords<pb::PartRecord>(catalog.meta, prefix)) {
+      inventory.pointers.push_back({part->contents().document(), part.revision,
+                                    std::bind_front(SwapPart, std::ref(catalog.meta), part)});
+      stored_with = std::max(stored_with, part->contents().copies());
+    }
+  } else if (holding.kind == Holding::kDataset) {
+    const StoredDataset set = co_await catalog.datasets.Get(holding.owner);
+    const auto swap = [&catalog, set](pb::Blob document, MetaTransaction with) {
+      StoredDataset changed = set;
+      *changed.record.mutable_contents()->mutable_document() = std::move(document);
+      return catalog.datasets.Replace(std::move(changed), std::move(with));
+    };
+    inventory.pointers.push_back({set->contents().document(), set.revision, swap});
+    stored_with = set->contents().copies();
+  } else {
+    const std::optional<StoredJob> job = co_await catalog.jobs.Get(holding.job());
+    if (!job) throw Error(ErrorKind::kNotFound, "there is no job {}", IdText(holding.owner));
+    const auto swap = [&catalog, job = *job](pb::Blob document, MetaTransaction with) {
+      StoredJob changed = job;
+      *changed.record.mutable_document() = std::move(document);
+      return catalog.jobs.Replace(std::move(changed), std::move(with));
+    };
+    if ((*job)->has_document()) inventory.pointers = {{(*job)->document(), job->revision, swap}};
+    stored_with = (*job)->copies();
+    inventory.job = *job;
+  }
+  inventory.document_copies = coordinator.options.DocumentCopies(stored_with);
+  inventory.copies = holding.kind == Holding::kEpoch ? stored_with : inventory.document_copies;
+  co_return inventory;
+}
+
+// A blob without holders would read as one left in place.
+void Apply(const HolderChanges& changes, pb::Blob& blob) {
+  const auto found = changes.find(blob.name());
+  if (found == changes.end()) return;
+  const HolderChange& change = found->second;
+  std::set<WorkerId> holders = change.added;
+  for (const WorkerId holder : HoldersOf(blob)) {
+    if (!change.removed.contains(holder)) holders.insert(holder);
+  }
+  if (!holders.empty()) blob.mutable_holders()->Assign(holders.begin(), holders.end());
+}
+
+// Returns `blob` itself if there is no need to save it.
+template <typename Document>
+Task<pb::Blob> SaveChanged(CoordinatorContext& coordinator, const pb::Blob& blob,
+                           Task<std::shared_ptr<const Document>> load, const HolderChanges& changes,
+                           uint32_t copies) {
+  const auto document = co_await OrUnavailable(std::move(load));
+  auto rest = document->rest();
+  if constexpr (std::is_same_v<Document, PackedDataset>) {
+    for (pb::Blob& keys : *rest.mutable_keys()) Apply(changes, keys);
+  }
+  const auto changed_items = [&](const typename Document::Sink& add) {
+    for (auto item : document->items()) {
+      if (item.has_blob()) Apply(changes, *item.mutable_blob());
+      add(item);
+    }
+  };
+  std::shared_ptr<const Document> changed;
+  co_await coordinator.host.Offload(
+      [&] { changed = std::make_shared<Document>(rest, document->dictionaries(), changed_items); });
+  if (changed->bytes() == document->bytes() && !changes.contains(blob.name())) co_return blob;
+  const pb::Blob saved =
+      co_await SaveDocument(coordinator.fleet, OwnerId(blob.owner()), changed->bytes(), copies);
+  coordinator.documents.Remember(saved, std::move(changed));
+  co_return saved;
+}
+
+// False if the record has changed since it was read.
+Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Pointer& pointer,
+                   const pb::Blob& base, const HolderChanges& changes, uint32_t copies) {
+  Documents& documents = coordinator.documents;
+  pb::Blob saved;
+  if (holding.kind == Holding::kEpoch) {
+    // An epoch can be made again, so it is better served from one machine than not at all.
+    copies = std::clamp(coordinator.fleet.roster.MachinesUsable(), 1U, copies);
+    saved = co_await SaveChanged(coordinator, base, documents.Epoch(base), changes, copies);
+  } else {
+    saved = co_await SaveChanged(coordinator, base, documents.Dataset(base), changes, copies);
+  }
+  if (saved.SerializeAsString() == pointer.document.SerializeAsString()) co_return true;
+  co_return co_await pointer.swap(std::move(saved), {});
+}
+
+}  // namespace
+
+BlobList Inventory::AllBlobs() const {
+  BlobList all = blobs;
+  for (const Pointer& pointer : pointers) all.Append(BlobList(pointer.document));
+  return all;
+}
+
+void NoteChange(const pb::Blob& blob, std::span<const WorkerId> holders, HolderChanges& changes) {
+  HolderChange change{.added = {holders.begin(), holders.end()}};
+  for (const WorkerId holder : HoldersOf(blob)) {
+    if (change.added.erase(holder) == 0) change.removed.insert(holder);
+  }
+  if (!change.added.empty() || !change.removed.empty()) changes[blob.name()] = std::move(change);
+}
+
+// A removed dataset's record stays, and it is repaired, for as long as an epoch needs it.
+Task<bool> IsRemoved(CoordinatorContext& coordinator, Holding holding) {
+  if (holding.kind == Holding::kUpload) holding.kind = Holding::kDataset;
+  co_return (co_await Try(ReadRecords(coordinator, holding))).Is(ErrorKind::kNotFound);
+}
+
+Task<BlobList> BlobsIn(CoordinatorContext& coordinator, Holding holding, pb::Blob document) {
+  Documents& documents = coordinator.documents;
+  if (holding.kind == Holding::kEpoch) co_return BlobList(co_await documents.Epoch(document));
+  co_return BlobList(co_await documents.Dataset(document));
+}
+
+// All parts make one inventory, so that each worker is asked once however many there are.
+Task<Inventory> TakeInventory(CoordinatorContext& coordinator, Holding holding) {
+  Inventory inventory = co_await ReadRecords(coordinator, holding);
+  for (const Pointer& pointer : inventory.pointers) {
+    inventory.blobs.Append(co_await OrUnavailable(BlobsIn(coordinator, holding, pointer.document)));
+  }
+  co_return inventory;
+}
+
+Task<> PublishHolders(CoordinatorContext& coordinator, Holding holding, HolderChanges changes,
+                      std::span<const Pointer> surveyed) {
+  for (bool done = false; !std::exchange(done, true);) {
+    const Inventory records = co_await ReadRecords(coordinator, holding);
+    if (!std::ranges::equal(surveyed, records.pointers, {}, &Pointer::revision,
+                            &Pointer::revision)) {
+      for (auto& [name, change] : changes) change.removed.clear();
+    }
+    for (const Pointer& pointer : records.pointers) {
+      done &= co_await Publish(coordinator, holding, pointer, pointer.document, changes,
+                               records.document_copies);
+    }
+  }
+}
+
+Task<> ReplaceDocument(CoordinatorContext& coordinator, Holding holding, pb::Blob lost,
+                       pb::Blob found, HolderChanges changes) {
+  changes.try_emplace(found.name());
+  const Inventory records = co_await ReadRecords(coordinator, holding);
+  for (const Pointer& pointer : records.pointers) {
+    if (pointer.document.SerializeAsString() != lost.SerializeAsString()) continue;
+    co_await Publish(coordinator, holding, pointer, found, changes, records.document_copies);
+  }
+}
+
+}  // namespace eshuf

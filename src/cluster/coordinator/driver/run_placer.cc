@@ -1,0 +1,113 @@
+#include "cluster/coordinator/driver/run_placer.h"
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+
+namespace eshuf {
+
+RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, const Sizing& sizing,
+                     bool in_waves)
+    : fleet_(fleet), crew_(&crew), slots_(&slots), in_waves_(in_waves), given_(slots.size()) {
+  for (uint32_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots.in_place(slot)) continue;
+    loads_[slots.home(slot)].own += slots.bytes(slot);
+    share_bytes_ += slots.bytes(slot);
+  }
+  std::set<std::string_view> hosts;
+  for (const Member* worker : crew.Eligible()) hosts.insert(worker->host());
+  thin_ = sizing.crowded && hosts.size() < crew.Eligible().size() &&
+          share_bytes_ <= hosts.size() * sizing.partition_bytes_max;
+  share_bytes_ = thin_ ? sizing.partition_bytes_max
+                       : share_bytes_ / std::max<size_t>(crew.Eligible().size(), 1);
+}
+
+bool RunPlacer::Spares(WorkerId worker) const {
+  const auto until = spared_until_.find(worker);
+  return until != spared_until_.end() && fleet_.host.Now() < until->second;
+}
+
+std::tuple<Late, double, bool> RunPlacer::Rank(WorkerId worker) const {
+  return std::tuple_cat(crew_->Rank(worker), std::tuple(Spares(worker)));
+}
+
+WorkerId RunPlacer::Choose(uint32_t slot, WorkerId previous, bool first_lap) {
+  return FindSeated(ChooseHolder(slot, first_lap), previous);
+}
+
+// The block's home, unless that is late or has more than its share. Then the holder with the least
+// to do, since all order tasks wait for the last run.
+WorkerId RunPlacer::ChooseHolder(uint32_t slot, bool first_lap) {
+  const WorkerId home = slots_->home(slot);
+  const uint64_t counted = given_[slot] ? 0 : slots_->bytes(slot);
+  // In a later lap every worker has had its share. Runs would be cut up among all holders.
+  const bool fits_home = loads_[home].own - counted < share_bytes_ || !first_lap;
+  WorkerId best = kNobody;
+  const auto cost = [&](WorkerId worker) {
+    return std::tuple(Rank(worker), worker != home || !fits_home,
+                      LoadOf(worker) - (worker == home ? counted : 0), worker != home);
+  };
+  for (const WorkerId holder : slots_->holders(slot)) {
+    if (crew_->Reachable(holder) && (best == kNobody || cost(holder) < cost(best))) best = holder;
+  }
+  return best;
+}
+
+// A holder that gets no tasks has a neighbour read the block from it: that of the slot before, so
+// that runs stay long, until it has its share, and then the one with the least to do. In a thin job
+// so does any holder.
+WorkerId RunPlacer::FindSeated(WorkerId holder, WorkerId previous) {
+  if (holder == kNobody || !crew_->IsEligible(holder)) return holder;
+  if (crew_->IsSeated(holder) && !thin_) return holder;
+  const auto is_neighbour = [&, host = fleet_.roster.Find(holder)->host()](WorkerId other) {
+    return fleet_.roster.Find(other)->host() == host;
+  };
+  if (crew_->IsSeated(previous) && is_neighbour(previous) && LoadOf(previous) < share_bytes_) {
+    return previous;
+  }
+  if (crew_->IsSeated(holder)) return holder;
+  WorkerId best = holder;
+  for (const Member* other : crew_->Eligible()) {
+    if (is_neighbour(other->id()) && (best == holder || LoadOf(other->id()) < LoadOf(best))) {
+      best = other->id();
+    }
+  }
+  return best;
+}
+
+// It reads the block from a holder. It is the worker of the slot before, so that runs stay long, or
+// the one with the least to do.
+WorkerId RunPlacer::FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previous) {
+  const auto fits = [&](WorkerId worker) { return crew_->room().Has(worker, run_bytes); };
+  if (previous != kNobody && slots_->home(slot) == slots_->home(slot - 1) && fits(previous)) {
+    return previous;
+  }
+  const std::vector<WorkerId> holders = slots_->holders(slot);
+  const auto cost = [&](WorkerId worker) {
+    return std::tuple(Rank(worker), std::ranges::count(holders, worker) == 0, LoadOf(worker));
+  };
+  WorkerId best = kNobody;
+  for (const Member* other : crew_->Eligible()) {
+    if (fits(other->id()) && (best == kNobody || cost(other->id()) < cost(best)))
+      best = other->id();
+  }
+  return best;
+}
+
+// Waves go at the pace of the busiest worker, so one that has missed some must not make up for it.
+// Its blocks go on counting for it.
+void RunPlacer::Give(uint32_t slot, WorkerId worker) {
+  const uint64_t bytes = slots_->bytes(slot);
+  if (slots_->in_place(slot)) {
+    loads_[worker].own += bytes;
+    return;
+  }
+  const WorkerId home = slots_->home(slot);
+  const bool stands_in =
+      in_waves_ && (given_[slot] || !crew_->Reachable(home) || Rank(worker) < Rank(home));
+  (stands_in ? loads_[worker].standing_in : loads_[worker].own) += bytes;
+  if (!stands_in && !given_[slot]) loads_[home].own -= bytes;
+  given_[slot] = true;
+}
+
+}  // namespace eshuf

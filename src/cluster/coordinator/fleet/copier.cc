@@ -1,0 +1,153 @@
+#include "cluster/coordinator/fleet/copier.h"
+
+#include <algorithm>
+#include <string_view>
+#include <tuple>
+#include <utility>
+
+#include "cluster/store/remote_blobs.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kWidthMax = 1024;
+constexpr size_t kHostsForEachTrickle = 32;
+constexpr size_t kDestinationsCompared = 16;
+
+// When so many workers have failed to fetch a blob, the fault is likely with its holders.
+constexpr size_t kTriesMax = 4;
+
+// A rebuild writes a lost segment's records twice: as runs, and as the segment.
+constexpr uint64_t kRebuildWrites = 2;
+
+size_t SendsAtOnce(const Member& worker) {
+  return std::max(2U, kCopiesForEachLink / std::max(worker.heartbeat.link_users(), 1U));
+}
+
+}  // namespace
+
+class Copier::Passage {
+ public:
+  explicit Passage(Gate& gate) : gate_(&gate) { ++gate.load; }
+  Passage(const Passage&) = delete;
+  Passage& operator=(const Passage&) = delete;
+  ~Passage() {
+    --gate_->load;
+    if (entered_) --gate_->running;
+    gate_->line.WakeFirst();
+  }
+
+  Task<> Enter(Urgency urgency) {
+    TurnLine::Place place(gate_->line, static_cast<uint64_t>(urgency));
+    while (gate_->running >= gate_->limit || !place.first()) co_await place.Wait();
+    ++gate_->running;
+    entered_ = true;
+  }
+
+ private:
+  Gate* gate_;
+  bool entered_ = false;
+};
+
+size_t Copier::Width() const {
+  return std::min(2 * kCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
+}
+
+void Copier::SetLargeJobsRunning(bool running) {
+  std::set<std::string_view> hosts;
+  for (const Member* worker : fleet_.roster.Usable()) hosts.insert(worker->host());
+  beside_jobs_.limit = running ? 2 + (hosts.size() / kHostsForEachTrickle) : SIZE_MAX;
+  beside_jobs_.line.WakeFirst();
+}
+
+bool Copier::HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency) const {
+  const Disks& disks = fleet_.roster.disks();
+  if (urgency == Urgency::kLastCopy) return disks.HasRoom(worker.id(), blob.size(), DiskUse::kWork);
+  // A segment is not spread over machines, and can be half as large as a worker's memory.
+  const uint64_t for_rebuilds =
+      std::max(kRebuildWrites * bytes_lost_ / std::max(fleet_.roster.Machines(), 1U),
+               std::min(bytes_lost_, worker.heartbeat.memory_bytes() / 2));
+  return disks.HasRoom(worker.id(), blob.size() + for_rebuilds, DiskUse::kStore);
+}
+
+// Among a few that can take it, one that is on time, receives least, and then is emptiest.
+const Member* Copier::ChooseDestination(const pb::Blob& blob, std::span<const WorkerId> apart,
+                                        const std::set<WorkerId>& tried, Urgency urgency) {
+  const std::vector<const Member*> usable = fleet_.roster.Usable();
+  const size_t start = fleet_.host.Random() >> 1;
+  std::vector<const Member*> fit;
+  for (size_t step = 0; step < usable.size() && fit.size() < kDestinationsCompared; ++step) {
+    const Member& worker = *usable[(start + step) % usable.size()];
+    if (!tried.contains(worker.id()) && !fleet_.roster.SharesMachine(worker, apart) &&
+        HasRoom(worker, blob, urgency)) {
+      fit.push_back(&worker);
+    }
+  }
+  if (fit.empty()) return nullptr;
+  return *std::ranges::min_element(fit, {}, [this](const Member* worker) {
+    const int tenths_full = static_cast<int>(10 * fleet_.roster.disks().Fullness(worker->id()));
+    return std::tuple(fleet_.roster.IsLate(worker->id()), receiving_[worker->id()].load,
+                      tenths_full);
+  });
+}
+
+Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
+                            std::function<const Member*()> choose, Duration limit) {
+  Roster& roster = fleet_.roster;
+  std::erase_if(sources, [&](WorkerId source) { return !roster.IsLive(source); });
+  if (sources.empty()) co_return false;
+  std::ranges::sort(sources, {}, [this](WorkerId source) { return sending_[source].load; });
+  sending_[sources.front()].limit = SendsAtOnce(*roster.Find(sources.front()));
+  Passage out(sending_[sources.front()]);
+  co_await out.Enter(urgency);
+  Passage trickle(beside_jobs_);
+  if (urgency > Urgency::kLastCopy) co_await trickle.Enter(urgency);
+
+  std::vector<pb::Peer> peers;
+  for (const WorkerId source : sources) {
+    if (roster.IsLive(source)) peers.push_back(roster.Find(source)->peer());
+  }
+  const Member* const destination = peers.empty() ? nullptr : choose();
+  if (destination == nullptr) co_return false;
+  // Twice as many, so that a source is seldom idle for want of a destination.
+  receiving_[destination->id()].limit = 2 * SendsAtOnce(*destination);
+  Passage in(receiving_[destination->id()]);
+  co_await in.Enter(urgency);
+  if (!destination->live || !HasRoom(*destination, blob, urgency)) co_return false;
+
+  roster.disks().Charge(destination->id(), blob.size());
+  const Result<> copied = co_await Try(Within(
+      fleet_.host, limit, "a copy", CopyRemoteBlob(fleet_.rpc, destination->peer(), blob, peers)));
+  if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination->id());
+  if (copied.ok()) bytes_copied_ += blob.size();
+  co_return copied.ok();
+}
+
+Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<WorkerId> sources,
+                                           std::vector<WorkerId> apart, Urgency urgency) {
+  const size_t machines = fleet_.roster.MachinesUsable();
+  for (std::set<WorkerId> tried; tried.size() < kTriesMax;) {
+    const Member* destination = nullptr;
+    const auto choose = [&] {
+      return destination = ChooseDestination(blob, apart, tried, urgency);
+    };
+    // The last that could take it is given all the time that it needs.
+    const bool has_rivals =
+        tried.size() + 1 < kTriesMax && tried.size() + apart.size() + 1 < machines;
+    const Duration limit = urgency == Urgency::kCommit && has_rivals
+                               ? (500ms + (1s * blob.size() / kMiB)) * (1 << tried.size())
+                               : kUnhurried;
+    if (co_await Transfer(blob, sources, urgency, choose, limit)) co_return destination->id();
+    if (destination == nullptr) break;
+    tried.insert(destination->id());
+  }
+  co_return std::nullopt;
+}
+
+Task<bool> Copier::CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources,
+                          const Member& destination) {
+  return Transfer(blob, std::move(sources), Urgency::kEvening,
+                  [&destination] { return &destination; });
+}
+
+}  // namespace eshuf

@@ -1,0 +1,86 @@
+// Has workers fetch copies from each other: as many as the links carry, or only a trickle while a
+// large job runs.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/protocol/ids.h"
+#include "runtime/base/signal.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Copies are made in this order.
+enum class Urgency : uint8_t {
+  kCommit,    // A job waits for it, so a worker that dawdles is given up for another.
+  kLastCopy,  // Of a dataset. It waits for no job, and may use the disks' reserve.
+  kDataset,
+  kSmallEpoch,
+  kLargeEpoch,
+  kEvening,
+};
+
+// Several copies at once fill a link better than one, since each also waits for two disks.
+inline constexpr uint32_t kCopiesForEachLink = 4;
+
+class Copier {
+ public:
+  explicit Copier(Fleet fleet) : fleet_(fleet) {}
+
+  // Copies the blob from one of `sources` to a worker with room, on a machine that none of `apart`
+  // is on. Returns that worker, or nothing if none could get it.
+  Task<std::optional<WorkerId>> Copy(const pb::Blob& blob, std::vector<WorkerId> sources,
+                                     std::vector<WorkerId> apart, Urgency urgency);
+
+  // The same to one worker.
+  Task<bool> CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources, const Member& destination);
+
+  // How many copies a caller should ask for at once to keep all links busy.
+  [[nodiscard]] size_t Width() const;
+
+  void SetLargeJobsRunning(bool running);
+
+  // Of segments that have no copy left. Copies leave room to rebuild them.
+  void set_bytes_lost(uint64_t bytes) { bytes_lost_ = bytes; }
+  void RaiseBytesLost(uint64_t at_least) { bytes_lost_ = std::max(bytes_lost_, at_least); }
+
+  [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
+
+ private:
+  static constexpr Duration kUnhurried = 24h;
+
+  // Lets a number of transfers run at once, the most urgent first.
+  struct Gate {
+    size_t limit = SIZE_MAX;
+    size_t running = 0;
+    size_t load = 0;  // Running or waiting.
+    TurnLine line;
+  };
+  class Passage;
+
+  [[nodiscard]] bool HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency) const;
+  const Member* ChooseDestination(const pb::Blob& blob, std::span<const WorkerId> apart,
+                                  const std::set<WorkerId>& tried, Urgency urgency);
+
+  // `choose` is called when a source is free. It names the destination, or null for none.
+  Task<bool> Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
+                      std::function<const Member*()> choose, Duration limit = kUnhurried);
+
+  Fleet fleet_;
+  Gate beside_jobs_;
+  std::map<WorkerId, Gate> sending_;  // By worker. So is the next.
+  std::map<WorkerId, Gate> receiving_;
+  uint64_t bytes_lost_ = 0;
+  uint64_t bytes_copied_ = 0;
+};
+
+}  // namespace eshuf

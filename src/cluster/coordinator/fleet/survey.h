@@ -1,0 +1,116 @@
+// The one meaning of a good copy: a known machine has lately shown that it can read a blob of that
+// name, size and CRC. The commit rule, drains, health, healing and deletion all count by this.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/fleet/blob_list.h"
+#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/protocol/blobs.pb.h"
+#include "cluster/protocol/ids.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Where a blob is. In each list, its listed holders come first.
+struct Copies {
+  std::vector<WorkerId> good;   // Each on a machine of its own.
+  std::vector<WorkerId> other;  // As sound, but on a draining worker or a machine that has one.
+  std::vector<WorkerId> away;   // Listed and silent, but their machines may only be restarting.
+  std::vector<WorkerId> gone;   // The other listed holders that are silent, or cannot read it.
+
+  [[nodiscard]] bool readable() const { return !good.empty() || !other.empty(); }
+  [[nodiscard]] std::vector<WorkerId> Readable() const;
+};
+
+struct SurveyScope {
+  OwnerId owner;                 // Needed only if there is no blob.
+  std::vector<WorkerId> others;  // Workers to ask beside the listed holders.
+  bool everyone = false;         // Asks all live workers.
+  uint64_t permit = 0;           // To delete. The survey leaves it valid, and names all strays.
+  bool beside_jobs = false;      // See kHealingGraceBesideJobs.
+  bool draining_count = false;
+};
+
+// What one worker adds to an owner's fingerprint. That changes if a blob comes, goes or turns out
+// unreadable, and if a worker with one falls silent, restarts or is drained.
+uint64_t FingerprintOf(const Roster& roster, const Member& worker, uint64_t name_sum);
+
+// Of blobs that have one owner. It never changes once it is taken, so any thread may read it.
+class Survey {
+ public:
+  // Costs one request for each live holder. If that leaves a blob without a copy, all other workers
+  // are asked too: the list may be older than the last healing.
+  static Task<Survey> Take(Fleet fleet, BlobList blobs, SurveyScope scope = {});
+
+  // Cheap enough for every job. A holder has shown its copy when it was listed, and its heartbeats
+  // since say that nothing has happened to it, so only doubted ones are asked. Draining workers
+  // count. So does a silent machine if it is the only one, since it cannot be told from one that is
+  // lost a moment later.
+  static Task<Survey> Recall(Fleet fleet, BlobList blobs);
+
+  // `blob` is one of those surveyed.
+  [[nodiscard]] Copies Of(const pb::Blob& blob) const;
+
+  // What is no copy of a surveyed blob, by name: other blobs, and other or unreadable bytes under a
+  // surveyed name. Without a permit, only whether there is any but `documents`.
+  [[nodiscard]] const std::map<std::string, std::vector<WorkerId>>& strays() const {
+    return strays_;
+  }
+  [[nodiscard]] bool has_stray_data() const { return has_stray_data_; }
+
+  // The readable documents among the strays, each with the workers that have it.
+  [[nodiscard]] const std::map<uint64_t, pb::Blob>& documents() const { return documents_; }
+
+  // Whether so many machines are silent, failing or unknown that they may have all of a document.
+  // One is on as many machines as are asked for, or else on half of them at least.
+  [[nodiscard]] bool CouldMissADocument(const Roster& roster, uint32_t copies) const;
+
+  [[nodiscard]] const std::vector<WorkerId>& holders() const { return holders_; }  // Of any blob.
+  [[nodiscard]] bool all_answered() const { return all_answered_; }  // And could read all.
+  [[nodiscard]] uint64_t NameSumOf(WorkerId worker) const { return WorkerOf(worker).name_sum; }
+  [[nodiscard]] uint64_t fingerprint() const { return fingerprint_; }
+
+ private:
+  struct Worker {
+    enum Word : uint8_t { kSilent, kTrusted, kAnswered, kAnsweredDraining };
+    Word word = kSilent;
+    uint64_t machine = 0;  // A hash of its name.
+    Duration silence = Duration::max();
+    uint64_t name_sum = 0;
+    std::set<std::string> unreadable;
+  };
+
+  Task<std::set<WorkerId>> Seek(Host& host, const BlobList& blobs);
+  Task<> AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience);
+  Task<> Ask(Fleet fleet, WorkerId id, Duration patience);
+  void Note(WorkerId worker, pb::HeldBlobs held);
+  [[nodiscard]] const Worker& WorkerOf(WorkerId id) const;
+
+  SurveyScope scope_;
+  Duration grace_{};
+  std::unordered_map<WorkerId, Worker> workers_;
+  std::vector<uint64_t> sought_;                     // Their marks, sorted.
+  std::vector<std::pair<uint64_t, WorkerId>> held_;  // Those found, with the worker; sorted.
+  std::map<std::string, std::vector<WorkerId>> strays_;
+  std::map<uint64_t, pb::Blob> documents_;  // By mark.
+  std::vector<WorkerId> holders_;
+  bool has_stray_data_ = false;
+  bool all_answered_ = true;
+  uint64_t fingerprint_ = 0;
+};
+
+// Of some blobs, the fewest machines that any one is on, by Survey::Recall.
+struct Redundancy {
+  size_t good = SIZE_MAX;
+  size_t with_away = SIZE_MAX;
+};
+Task<Redundancy> RedundancyOf(Fleet fleet, BlobList blobs);
+
+}  // namespace eshuf

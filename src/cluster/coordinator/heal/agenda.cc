@@ -1,0 +1,115 @@
+#include "cluster/coordinator/heal/agenda.h"
+
+namespace eshuf {
+
+Finding* Agenda::Find(Holding holding) {
+  const auto found = findings_.find(holding);
+  return found == findings_.end() ? nullptr : &found->second;
+}
+
+bool Agenda::AnyOf(std::span<const OwnerId> datasets, bool (*ails)(const Finding&)) {
+  return std::ranges::any_of(datasets, [&](OwnerId id) {
+    const Finding* const dataset = Find({Holding::kDataset, id});
+    return dataset == nullptr || !dataset->checked || ails(*dataset);
+  });
+}
+
+void Agenda::Note(Holding holding, Listed listed) {
+  const auto [entry, is_new] = findings_.try_emplace(holding);
+  Finding& finding = entry->second;
+  const bool was_dropped = std::exchange(finding.dropped_, false);
+  const bool is_seen =
+      finding.listed.version == listed.version || finding.revision == listed.version;
+  finding.listed = listed;
+  if (!is_new && !was_dropped && is_seen) return;
+  if (holding.kind == Holding::kUpload) finding.tidy_fingerprint.reset();
+  AskForLook(holding);
+}
+
+void Agenda::Drop(Holding holding) {
+  Finding* const finding = Find(holding);
+  if (finding == nullptr) return;
+  finding->dropped_ = true;
+  if (finding->busy_) return;
+  if (finding->due_) unanswered_.erase(*finding->due_);
+  if (finding->tidying_due_) --tidyings_due_;
+  findings_.erase(holding);
+  answered_.NotifyAll();
+}
+
+// Datasets come first, since they alone cannot be made again.
+void Agenda::Enqueue(Holding holding, Lane lane) {
+  std::deque<Holding>& line = lines_[static_cast<size_t>(lane)];
+  line.insert(holding.kind == Holding::kEpoch ? line.end() : line.begin(), holding);
+  enqueued_[static_cast<size_t>(lane)].NotifyAll();
+}
+
+void Agenda::AskForLook(Holding holding) {
+  Finding& finding = findings_.at(holding);
+  finding.look.at.reset();
+  if (finding.due_) return;
+  finding.due_ = ++requests_;
+  unanswered_.insert(requests_);
+  if (!finding.busy_) Enqueue(holding, finding.listed.lane);
+}
+
+void Agenda::AskForTidying(Holding holding) {
+  Finding& finding = findings_.at(holding);
+  finding.tidy.at.reset();
+  if (std::exchange(finding.tidying_due_, true)) return;
+  ++tidyings_due_;
+  if (!finding.busy_) Enqueue(holding, Lane::kTidying);
+}
+
+void Agenda::Compare(const Stock& stock) {
+  for (auto& [holding, finding] : findings_) {
+    const bool differs = finding.fingerprint != stock.Of(holding.owner).fingerprint;
+    if (differs && finding.begun < stock.begun()) AskForLook(holding);
+  }
+}
+
+// A line may still name a holding that has been served meanwhile.
+bool Agenda::TryToBegin(Finding& finding, Lane lane) {
+  if (finding.busy_) return false;
+  if (lane == Lane::kTidying) {
+    finding.busy_ = !finding.due_ && std::exchange(finding.tidying_due_, false);
+  } else {
+    finding.answering_ = std::exchange(finding.due_, std::nullopt);
+    finding.busy_ = finding.answering_.has_value();
+  }
+  return finding.busy_;
+}
+
+Task<Holding> Agenda::Begin(Lane lane) {
+  std::deque<Holding>& line = lines_[static_cast<size_t>(lane)];
+  while (true) {
+    while (line.empty()) co_await enqueued_[static_cast<size_t>(lane)].Wait();
+    const Holding holding = line.front();
+    line.pop_front();
+    Finding* const finding = Find(holding);
+    if (finding != nullptr && TryToBegin(*finding, lane)) co_return holding;
+  }
+}
+
+void Agenda::End(Holding holding) {
+  Finding& finding = findings_.at(holding);
+  finding.busy_ = false;
+  if (const std::optional<uint64_t> request = std::exchange(finding.answering_, std::nullopt)) {
+    unanswered_.erase(*request);
+    answered_.NotifyAll();
+  } else {
+    --tidyings_due_;
+  }
+  if (finding.dropped_) {
+    Drop(holding);
+  } else if (finding.due_ || finding.tidying_due_) {
+    Enqueue(holding, finding.due_ ? finding.listed.lane : Lane::kTidying);
+  }
+}
+
+Task<> Agenda::CatchUp() {
+  const uint64_t last = requests_;
+  while (!unanswered_.empty() && *unanswered_.begin() <= last) co_await answered_.Wait();
+}
+
+}  // namespace eshuf

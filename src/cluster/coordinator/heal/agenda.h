@@ -1,0 +1,131 @@
+// What the healer knows of each dataset, upload and epoch, and which of them to look at next.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/heal/balance.h"
+#include "cluster/coordinator/heal/plan.h"
+#include "cluster/protocol/ids.h"
+#include "runtime/base/signal.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Each has looks of its own under way, so that a long repair holds up only its like.
+enum class Lane : uint8_t { kSmall, kLargeDataset, kLargeEpoch, kTidying };
+inline constexpr size_t kLanes = 4;
+
+// A holding as the metadata store lists it.
+struct Listed {
+  int64_t version = 0;  // Changes whenever its record or its parts do.
+  Lane lane = Lane::kSmall;
+  uint64_t bytes_without_spare = 0;
+};
+
+// When to try something again. The pause doubles each time.
+struct Retry {
+  std::optional<Instant> at;
+  Duration pause{};
+
+  void Postpone(Instant now, Duration pause_max) {
+    pause = std::clamp<Duration>(2 * pause, 3s, pause_max);
+    at = now + pause;
+  }
+  [[nodiscard]] bool IsDue(Instant now) const { return at && now >= *at; }
+};
+
+class Finding {
+ public:
+  [[nodiscard]] bool is_busy() const { return busy_; }
+  [[nodiscard]] bool is_idle() const {
+    return !busy_ && !due_ && !tidying_due_ && (!tidy.at || tidy.pause > 0s);
+  }
+
+  Listed listed;
+
+  // Of the last look that has ended. One that is under way keeps `left` up to date.
+  bool checked = false;
+  Shortfall left;
+  uint64_t fingerprint = 0;               // See Stock.
+  uint32_t copies_possible = UINT32_MAX;  // Of its document, with the machines that there were.
+  Instant begun = Instant::min();
+  std::optional<int64_t> revision;  // Of the record that it read.
+  bool failing = false;
+  std::vector<std::pair<WorkerId, uint64_t>> stored_bytes;
+  std::vector<OwnerId> sources;  // The datasets of an epoch that has lost segments.
+
+  Retry look;  // While something is amiss.
+  Retry rebuild;
+  bool rebuild_has_failed = false;
+
+  Retry tidy;
+  std::vector<WorkerId> only_strays_on;      // If it has no other leftovers.
+  std::optional<uint64_t> tidy_fingerprint;  // At which there was nothing more to delete.
+  Moves moves = Moves::kNone;                // For its next tidying.
+
+ private:
+  friend class Agenda;
+
+  std::optional<uint64_t> due_;        // The number of the request that it is in line for.
+  std::optional<uint64_t> answering_;  // The same for the look that is under way.
+  bool tidying_due_ = false;
+  bool busy_ = false;
+  bool dropped_ = false;
+};
+
+class Agenda {
+ public:
+  using Map = std::map<Holding, Finding>;
+
+  [[nodiscard]] Map& all() { return findings_; }
+  [[nodiscard]] Finding* Find(Holding holding);
+
+  // Whether one of the datasets is unchecked, or `ails`.
+  [[nodiscard]] bool AnyOf(std::span<const OwnerId> datasets, bool (*ails)(const Finding&));
+
+  // Asks for a look if the holding is new or has changed.
+  void Note(Holding holding, Listed listed);
+
+  // Forgets a holding, once any look at it has ended.
+  void Drop(Holding holding);
+
+  void AskForLook(Holding holding);
+  void AskForTidying(Holding holding);
+
+  // Asks for a look at each holding whose blobs are not what an earlier look found.
+  void Compare(const Stock& stock);
+
+  // The next holding in the lane. No other look at it begins before End.
+  Task<Holding> Begin(Lane lane);
+  void End(Holding holding);
+
+  // Returns once the looks that have been asked for so far have ended.
+  Task<> CatchUp();
+
+  [[nodiscard]] size_t looks_due() const { return unanswered_.size(); }
+  [[nodiscard]] size_t tidyings_due() const { return tidyings_due_; }
+
+ private:
+  void Enqueue(Holding holding, Lane lane);
+  bool TryToBegin(Finding& finding, Lane lane);
+
+  Map findings_;
+  std::array<std::deque<Holding>, kLanes> lines_;
+  std::array<Signal, kLanes> enqueued_;
+  uint64_t requests_ = 0;
+  std::set<uint64_t> unanswered_;
+  size_t tidyings_due_ = 0;  // With those under way.
+  Signal answered_;
+};
+
+}  // namespace eshuf

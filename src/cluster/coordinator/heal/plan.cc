@@ -1,0 +1,132 @@
+#include "cluster/coordinator/heal/plan.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "runtime/base/bytes.h"
+
+namespace eshuf {
+namespace {
+
+// Nearly every epoch has an old document, from before its spare copies. Deleting a tiny one would
+// cost the metadata store more than the whole job did.
+constexpr uint64_t kOldDocumentsBytesMax = 16 * kKiB;
+constexpr uint64_t kFileBytes = 4 * kKiB;
+
+size_t CountListed(const pb::Blob& blob, const std::vector<WorkerId>& workers) {
+  return std::ranges::count_if(workers, [&](WorkerId worker) { return Lists(blob, worker); });
+}
+
+// A worker that is found to be needed stays so, even if the repair replaces it. Only the next
+// survey shows that the change has held.
+void Count(const pb::Blob& blob, const Copies& copies, CopyCounts counts, Shortfall& left) {
+  const bool is_short = copies.good.size() < counts.possible;
+  for (const WorkerId worker : copies.other) {
+    if (is_short || Lists(blob, worker)) left.needed.workers.insert(worker);
+  }
+  if (is_short) left.needed.workers.insert(copies.gone.begin(), copies.gone.end());
+  if (copies.good.size() < counts.wanted) {
+    left.needed.workers.insert(copies.away.begin(), copies.away.end());
+    left.copies_away += copies.away.size();
+  }
+  left.copies_missing += counts.Missing(copies);
+  left.bytes_missing += counts.Missing(copies) * blob.size();
+}
+
+void CountLost(const pb::Blob& blob, const Copies& copies, Shortfall& left) {
+  left.needed.on_all_silent = true;
+  left.needed.workers.insert(copies.away.begin(), copies.away.end());
+  left.needed.workers.insert(copies.gone.begin(), copies.gone.end());
+  left.bytes_lost += blob.size();
+  left.copies_away += copies.away.size();
+  if (copies.away.empty()) ++left.blobs_lost;
+}
+
+}  // namespace
+
+void Shortfall::Add(const Shortfall& other) {
+  copies_missing += other.copies_missing;
+  bytes_missing += other.bytes_missing;
+  copies_away += other.copies_away;
+  blobs_lost += other.blobs_lost;
+  bytes_lost += other.bytes_lost;
+  needed.workers.insert(other.needed.workers.begin(), other.needed.workers.end());
+  needed.on_all_silent |= other.needed.on_all_silent;
+}
+
+HealingPlan PlanHealing(const Sight& sight) {
+  HealingPlan plan;
+  std::deque<std::string> with_a_spare;
+  sight.inventory.blobs.ForEach([&](const pb::Blob& blob) {
+    for (const WorkerId holder : HoldersOf(blob)) plan.stored_bytes[holder] += blob.size();
+    const Copies copies = sight.survey.Of(blob);
+    if (!copies.readable()) return CountLost(blob, copies, plan.left);
+    plan.has_surplus_copies |= copies.good.size() >= sight.counts.wanted &&
+                               copies.good.size() + copies.other.size() > sight.counts.wanted;
+    const size_t listed = CountListed(blob, copies.good);
+    const size_t enough =
+        std::clamp(copies.good.size(), sight.counts.possible, sight.counts.wanted);
+    if (listed >= enough && std::cmp_equal(listed, blob.holders_size())) return;
+    Count(blob, copies, sight.counts, plan.left);
+    (copies.good.size() > 1 ? with_a_spare : plan.to_mend).push_back(blob.SerializeAsString());
+  });
+  std::ranges::move(with_a_spare, std::back_inserter(plan.to_mend));
+
+  for (const Pointer& pointer : sight.inventory.pointers) {
+    const pb::Blob& document = pointer.document;
+    Copies copies = sight.survey.Of(document);
+    plan.has_leftovers |= copies.good.size() + copies.other.size() > sight.document_counts.wanted;
+    copies.good.resize(CountListed(document, copies.good));
+    copies.other.resize(CountListed(document, copies.other));
+    Count(document, copies, sight.document_counts, plan.left);
+    if (!copies.other.empty() || sight.document_counts.Missing(copies) > 0) {
+      plan.to_save[document.name()];
+    }
+  }
+
+  uint64_t old_bytes = 0;
+  for (const auto& [mark, old] : sight.survey.documents()) old_bytes += old.size() + kFileBytes;
+  plan.has_leftovers |=
+      plan.has_surplus_copies || sight.survey.has_stray_data() || old_bytes > kOldDocumentsBytesMax;
+  return plan;
+}
+
+Deletions PlanDeletions(const Sight& sight, const std::function<bool(const std::string&)>& spared) {
+  Deletions deletions;
+  auto strays = sight.survey.strays();
+  const auto condemn = [&](const std::string& name, const std::vector<WorkerId>& workers) {
+    for (const WorkerId worker : workers) deletions[worker].push_back(name);
+  };
+  // Returns whether as many listed copies are good as there can be.
+  const auto trim = [&](const pb::Blob& blob, const Copies& copies, CopyCounts counts) {
+    const auto spoiled = strays.extract(blob.name());
+    const size_t keepers = CountListed(blob, copies.good);
+    if (spoiled && keepers >= counts.possible) condemn(blob.name(), spoiled.mapped());
+    std::vector<WorkerId> unlisted = copies.Readable();
+    std::erase_if(unlisted, [&](WorkerId worker) { return Lists(blob, worker); });
+    if (keepers >= counts.wanted) condemn(blob.name(), unlisted);
+    return keepers >= counts.possible;
+  };
+  bool all_readable = true;
+  sight.inventory.blobs.ForEach([&](const pb::Blob& blob) {
+    const Copies copies = sight.survey.Of(blob);
+    all_readable &= copies.readable();
+    trim(blob, copies, sight.counts);
+  });
+  // An upload keeps all documents. Parts without records have the same one, each with holders of
+  // its own, and a part that an old metadata store has forgotten is known only by its document.
+  bool old_documents_go = false;
+  for (const Pointer& pointer : sight.inventory.pointers) {
+    const Copies copies = sight.survey.Of(pointer.document);
+    all_readable &= copies.readable();
+    if (sight.holding.kind == Holding::kUpload) continue;
+    old_documents_go = trim(pointer.document, copies, sight.document_counts);
+  }
+  for (const auto& [name, workers] : strays) {
+    const bool goes = all_readable && (old_documents_go || !IsDocumentName(name)) && !spared(name);
+    if (goes) condemn(name, workers);
+  }
+  return deletions;
+}
+
+}  // namespace eshuf

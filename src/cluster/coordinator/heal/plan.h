@@ -1,0 +1,61 @@
+// The healer's second step: from what it has seen of a holding, to what is wrong and what to do.
+// These functions call nobody, and any thread may run them.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/heal/see.h"
+#include "cluster/protocol/ids.h"
+
+namespace eshuf {
+
+// The workers that stored data still counts on, though they are draining or silent.
+struct Dependence {
+  std::set<WorkerId> workers;
+  bool on_all_silent = false;  // Something has not been found, and any of them may have it.
+};
+
+// What is wrong with stored data.
+struct Shortfall {
+  uint64_t copies_missing = 0;
+  uint64_t bytes_missing = 0;  // Of those copies.
+  uint64_t copies_away = 0;    // On workers that may only be restarting.
+  uint64_t blobs_lost = 0;     // With no copy left.
+  uint64_t bytes_lost = 0;     // Of those, and of blobs whose only copies are away.
+  Dependence needed;
+
+  [[nodiscard]] bool none() const {
+    return copies_missing + copies_away + blobs_lost + needed.workers.size() == 0;
+  }
+  void Add(const Shortfall& other);
+};
+
+struct HealingPlan {
+  Shortfall left;
+
+  // Blobs that lack copies or are wrongly listed, those with the fewest copies first. They can be
+  // all of an epoch's, so they are serialized.
+  std::deque<std::string> to_mend;
+  HolderChanges to_save;  // Documents are not copied, but saved anew.
+
+  bool has_surplus_copies = false;
+  bool has_leftovers = false;                 // Those, or strays that are worth deleting.
+  std::map<WorkerId, uint64_t> stored_bytes;  // Of listed copies.
+};
+
+HealingPlan PlanHealing(const Sight& sight);
+
+// Names of blobs, by the worker that is to delete them.
+using Deletions = std::map<WorkerId, std::vector<std::string>>;
+
+// Of a sight with a permit. Unlisted copies of a blob go once enough listed ones are good. Other
+// strays go once all that is listed can be read, and unless they are `spared`.
+Deletions PlanDeletions(const Sight& sight, const std::function<bool(const std::string&)>& spared);
+
+}  // namespace eshuf

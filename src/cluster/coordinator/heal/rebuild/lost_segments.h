@@ -1,0 +1,32 @@
+// Finds the segments of an epoch that must be made again, and chooses which to make together.
+//
+// Rebuilding a few segments reads only their records. From about a hundredth of the epoch on, that
+// costs nearly as much as a scan of the whole dataset, which can as well restore all that is lost.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/protocol/stored.pb.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+using SegmentList = std::vector<pb::Segment>;
+
+// Whether no listed holder is live. It asks nobody.
+bool SeemsLost(const Roster& roster, const pb::Segment& segment);
+
+// The segments that seem lost, in the order of a reader that is at `cell` and then starts over.
+SegmentList SeemingLosses(const Roster& roster, const PackedEpoch& epoch, uint32_t cell);
+
+bool CostsAScan(const PackedEpoch& epoch, const SegmentList& segments);
+
+// Those of `suspects` that no worker can give just now. If workers turn out to have copies that are
+// not listed, such as spares that are still being made, it lists them. Throws as PublishHolders
+// does.
+Task<SegmentList> ConfirmLosses(CoordinatorContext& coordinator, SegmentList suspects);
+
+}  // namespace eshuf

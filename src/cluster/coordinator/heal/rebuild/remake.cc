@@ -1,0 +1,160 @@
+#include "cluster/coordinator/heal/rebuild/remake.h"
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "cluster/coordinator/core/holdings/holding.h"
+#include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/coordinator/driver/rebuild.h"
+#include "cluster/coordinator/jobs/job_run.h"
+#include "cluster/protocol/ids.h"
+#include "cluster/protocol/timing.h"
+#include "runtime/base/task_group.h"
+
+namespace eshuf {
+namespace {
+
+constexpr Duration kRemovalCheckInterval = 2s;
+
+// Each listing stores the epoch's document anew, so segments that come close together share one.
+constexpr Duration kListingInterval = 500ms;
+
+// A removed job's dataset may go too. Its rebuild would then wait for the blocks, and keep its
+// runs.
+Task<> UntilRemoved(CoordinatorContext& coordinator, JobId job) {
+  const Holding epoch{Holding::kEpoch, job};
+  do {
+    co_await coordinator.host.Sleep(kRemovalCheckInterval);
+  } while (!co_await IsRemoved(coordinator, epoch));
+}
+
+// The names of the datasets with a block that no live worker is listed for, by id.
+Task<std::map<OwnerId, std::string>> OutOfReach(Fleet fleet, const pb::JobRecord& job,
+                                                const ShuffleSpec& spec) {
+  std::map<OwnerId, std::string> names;
+  for (size_t index = 0; const pb::JobRecord::Input& input : job.datasets()) {
+    const Redundancy found = co_await RedundancyOf(fleet, BlobList(spec.datasets[index++]));
+    if (found.good == 0) names.emplace(input.id(), input.name());
+  }
+  co_return names;
+}
+
+class SegmentRemaker {
+ public:
+  SegmentRemaker(CoordinatorContext& coordinator, ShuffleSpec spec, SegmentList lost)
+      : coordinator_(&coordinator), spec_(std::move(spec)), lost_(std::move(lost)) {}
+
+  Task<> Run() {
+    TaskGroup both(coordinator_->host);
+    both.Spawn(Make());
+    both.Spawn(List());
+    co_await both.Join();
+  }
+
+ private:
+  Task<> Make() {
+    const auto note = [this](const pb::Blob& blob) {
+      unlisted_[blob.name()].added.insert(blob.holders().begin(), blob.holders().end());
+      made_.NotifyAll();
+    };
+    co_await Rebuild(coordinator_->fleet, spec_, lost_, note);
+    done_ = true;
+    made_.NotifyAll();
+    ended_.NotifyAll();
+  }
+
+  // A reader is quicker than the roster, which may still want the document on the lost workers.
+  Task<> Publish(Holding epoch, HolderChanges changes) {
+    Host& host = coordinator_->host;
+    for (const Instant last = host.Now() + (2 * kDeadAfter);; co_await host.Sleep(kLateMargin)) {
+      const Result<> published = co_await Try(PublishHolders(*coordinator_, epoch, changes));
+      if (published.Is(ErrorKind::kUnavailable) && host.Now() < last) continue;
+      co_return published.ThrowIfFailed();
+    }
+  }
+
+  Task<> List() {
+    const Holding epoch{Holding::kEpoch, spec_.job};
+    while (!done_ || !unlisted_.empty()) {
+      if (unlisted_.empty()) {
+        co_await made_.Wait();
+        continue;
+      }
+      co_await Publish(epoch, std::exchange(unlisted_, {}));
+      if (!done_) co_await WaitAtMost(coordinator_->host, ended_, kListingInterval);
+    }
+  }
+
+  CoordinatorContext* coordinator_;
+  ShuffleSpec spec_;
+  SegmentList lost_;
+  HolderChanges unlisted_;
+  bool done_ = false;
+  Signal made_;
+  Signal ended_;
+};
+
+// If the document was only out of reach, replacing it would break reads under way for nothing.
+Task<> PublishUnlessFound(CoordinatorContext& coordinator, pb::Blob lost, pb::Epoch epoch) {
+  if (!co_await IsLost(coordinator.fleet, lost)) co_return;
+  const Holding holding{Holding::kEpoch, OwnerId(lost.owner())};
+  const PackedEpoch made(std::exchange(epoch, {}));
+  const pb::Blob saved = co_await SaveDocument(coordinator.fleet, holding.owner, made.bytes(), 1);
+  co_await ReplaceDocument(coordinator, holding, lost, saved, {});
+}
+
+}  // namespace
+
+Task<ShuffleSpec> SpecForRemaking(CoordinatorContext& coordinator, const pb::JobRecord& job) {
+  if (coordinator.fleet.roster.Usable().empty()) {
+    throw Error(ErrorKind::kUnavailable, "no worker is live");
+  }
+  for (bool searched = false;; searched = true) {
+    ShuffleSpec spec = co_await SpecOf(coordinator, job, JobStart());
+    spec.resumed = false;
+    const auto lacking = co_await OutOfReach(coordinator.fleet, job, spec);
+    if (lacking.empty()) co_return spec;
+    for (const auto& [id, name] : lacking) {
+      if (searched)
+        throw Error(ErrorKind::kUnavailable, "a part of dataset {} is out of reach", name);
+      co_await FindMovedBlobs(coordinator, {Holding::kDataset, id});
+    }
+  }
+}
+
+Task<> RemakeSegments(CoordinatorContext& coordinator, ShuffleSpec spec, SegmentList lost) {
+  Host& host = coordinator.host;
+  const JobId job = spec.job;
+  const size_t count = lost.size();
+  const Instant began = host.Now();
+  host.Log("rebuild_begun", "job {}: {} segments", IdText(job), count);
+  SegmentRemaker remaker(coordinator, std::move(spec), std::move(lost));
+  co_await Race(host, remaker.Run(), UntilRemoved(coordinator, job));
+  host.Log("rebuild_done", "job {}: {} segments in {:.3f} s", IdText(job), count,
+           Seconds(host.Now() - began));
+}
+
+Task<> RemakeEpoch(CoordinatorContext& coordinator, ShuffleSpec spec, pb::Blob lost) {
+  Host& host = coordinator.host;
+  const JobId job = spec.job;
+  // This takes a whole shuffle, so it is worth asking the holders first.
+  for (const auto& dataset : spec.datasets) {
+    const BlobList blocks(dataset);
+    const Survey survey = co_await Survey::Take(coordinator.fleet, blocks);
+    co_await blocks.ForEachInSteps(host, [&](const pb::Blob& blob, WorkerId home) {
+      if (home == WorkerId() || survey.Of(blob).readable()) return;
+      throw Error(ErrorKind::kUnavailable, "no worker has {} of its datasets", blob.name());
+    });
+  }
+  host.Log("rebuild_begun", "job {}: all, since its document is lost", IdText(job));
+  ShuffleProgress progress;
+  const auto publish = [&](pb::Epoch epoch) {
+    return PublishUnlessFound(coordinator, lost, std::move(epoch));
+  };
+  co_await Race(host, Shuffle(coordinator.fleet, std::move(spec), progress, publish),
+                UntilRemoved(coordinator, job));
+  host.Log("rebuild_done", "job {}: all", IdText(job));
+}
+
+}  // namespace eshuf

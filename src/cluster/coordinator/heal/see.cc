@@ -1,0 +1,69 @@
+#include "cluster/coordinator/heal/see.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/coordinator/fleet/absence_timing.h"
+#include "runtime/base/task_group.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kAskedAtOnce = 64;
+
+}  // namespace
+
+Task<Stock> Stock::Take(Fleet fleet) {
+  Stock stock;
+  stock.begun_ = fleet.host.Now();
+  std::vector<const Member*> workers;
+  for (const auto& [id, member] : fleet.roster.members()) {
+    if (member.live) workers.push_back(&member);
+  }
+  co_await ForEach(fleet.host, workers.size(), kAskedAtOnce,
+                   [&](size_t index) { return stock.Ask(fleet, *workers[index]); });
+  co_return stock;
+}
+
+Task<> Stock::Ask(Fleet fleet, const Member& worker) {
+  for (pb::TakeStock request;;) {
+    Result<pb::StockPage> answer =
+        co_await Try(fleet.rpc.Ask<pb::StockPage>(worker.peer(), request, kSurveyStepPatience));
+    if (!answer.ok()) co_return unanswered_.push_back(worker.id());
+    const pb::StockPage& page = answer.value();
+    for (int index = 0; index < page.owners_size(); ++index) {
+      request.set_after_owner(page.owners(index));
+      if (page.name_sums(index) == 0) continue;
+      Owner& owner = owners_[OwnerId(page.owners(index))];
+      owner.fingerprint += FingerprintOf(fleet.roster, worker, page.name_sums(index));
+      owner.workers.push_back(worker.id());
+    }
+    if (!page.more()) co_return;
+  }
+}
+
+const Stock::Owner& Stock::Of(OwnerId owner) const {
+  static const Owner kNowhere;
+  const auto found = owners_.find(owner);
+  return found == owners_.end() ? kNowhere : found->second;
+}
+
+size_t CopyCounts::Missing(const Copies& copies) const {
+  return possible - std::min(copies.good.size() + copies.away.size(), possible);
+}
+
+Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope) {
+  Sight sight{.holding = holding, .inventory = co_await FindInventory(coordinator, holding)};
+  scope.owner = holding.owner;
+  sight.survey =
+      co_await Survey::Take(coordinator.fleet, sight.inventory.AllBlobs(), std::move(scope));
+  const auto counts = [&](uint32_t wanted) {
+    return CopyCounts{wanted, coordinator.fleet.roster.CopiesPossible(wanted)};
+  };
+  sight.counts = counts(sight.inventory.copies);
+  sight.document_counts = counts(sight.inventory.document_copies);
+  co_return sight;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,60 @@
+// The healer's first step: seeing what exists.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <unordered_map>
+#include <vector>
+
+#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/core/holdings/holding.h"
+#include "cluster/coordinator/fleet/survey.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Which owners each worker has blobs of, in short. That takes one request for each worker however
+// many datasets and epochs there are, and tells which of them have changed.
+class Stock {
+ public:
+  struct Owner {
+    uint64_t fingerprint = 0;  // As a Survey's.
+    std::vector<WorkerId> workers;
+  };
+
+  // Of the live workers that answer.
+  static Task<Stock> Take(Fleet fleet);
+
+  [[nodiscard]] const Owner& Of(OwnerId owner) const;
+  [[nodiscard]] const std::vector<WorkerId>& unanswered() const { return unanswered_; }
+  [[nodiscard]] const std::unordered_map<OwnerId, Owner>& owners() const { return owners_; }
+  [[nodiscard]] Instant begun() const { return begun_; }
+
+ private:
+  Task<> Ask(Fleet fleet, const Member& worker);
+
+  Instant begun_ = Instant::min();
+  std::unordered_map<OwnerId, Owner> owners_;
+  std::vector<WorkerId> unanswered_;
+};
+
+struct CopyCounts {
+  size_t wanted = 0;
+  size_t possible = 0;  // With the machines that there are.
+
+  [[nodiscard]] size_t Missing(const Copies& copies) const;
+};
+
+// One holding in full: what is listed, and what the workers have.
+struct Sight {
+  Holding holding;
+  Inventory inventory;
+  Survey survey;
+  CopyCounts counts;
+  CopyCounts document_counts;
+};
+
+// Throws as FindInventory does.
+Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope);
+
+}  // namespace eshuf

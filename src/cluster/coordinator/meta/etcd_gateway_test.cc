@@ -1,0 +1,71 @@
+#include "cluster/coordinator/meta/etcd_gateway.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "runtime/io/rank.h"
+#include "runtime/io/real_host.h"
+#include "runtime/net/http_server.h"
+
+namespace eshuf {
+namespace {
+
+using testing::ElementsAre;
+
+// All turns but one are taken by calls that get no answer, so the others reach the member one by
+// one, in the order of the line.
+class EtcdLineTest : public testing::Test {
+ protected:
+  EtcdLineTest() {
+    serving_.Spawn(ServeHttp(*host_, *listener_, std::bind_front(&EtcdLineTest::Answer, this), {}));
+    for (size_t turn = 1; turn < EtcdGateway::kCallsAtOnce; ++turn) {
+      serving_.Spawn(Call("unanswered"));
+    }
+    Add("under-way", {});
+  }
+
+  void Add(std::string name, TaskTraits traits) {
+    calls_.Spawn(WithTraits(*host_, traits, Call(std::move(name))));
+  }
+
+  std::vector<std::string> Served() {
+    host_->Run(calls_.Join());
+    return served_;
+  }
+
+  std::unique_ptr<RealHost> host_ = RealHost::Make();
+
+ private:
+  Task<> Call(std::string name) { co_await gateway_.Read(std::move(name), nlohmann::json()); }
+
+  Task<> Answer(const HttpRequest& request, HttpReply& reply) {
+    const std::string name = request.path.substr(request.path.rfind('/') + 1);
+    if (name == "unanswered") co_await Forever();
+    served_.push_back(name);
+    co_await reply.Send(JsonResponse(nlohmann::json::object()));
+  }
+
+  std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
+  HttpClient http_{*host_};
+  EtcdGateway gateway_{*host_, http_, {"http://" + listener_->address()}};
+  std::vector<std::string> served_;
+  TaskGroup serving_{*host_};
+  TaskGroup calls_{*host_};
+};
+
+TEST_F(EtcdLineTest, ARequestGoesBeforeTheHealerAndAfterTheCoordinatorsOtherWork) {
+  Add("healer", {.priority = Priority::kBackground});
+  Add("request", {.rank = RankAt(host_->Now() + 100ms)});
+  Add("board", {});
+  EXPECT_THAT(Served(), ElementsAre("under-way", "board", "request", "healer"));
+}
+
+TEST_F(EtcdLineTest, TheHealerGoesBeforeARequestThatStandsFarBack) {
+  Add("request", {.rank = RankAt(host_->Now() + 1min)});
+  Add("healer", {.priority = Priority::kBackground});
+  EXPECT_THAT(Served(), ElementsAre("under-way", "healer", "request"));
+}
+
+}  // namespace
+}  // namespace eshuf

@@ -1,0 +1,17 @@
+// How long etcd is waited for.
+#pragma once
+
+#include "runtime/io/host.h"
+
+namespace eshuf {
+
+// For a call to the store. It outlasts an election.
+inline constexpr Duration kEtcdCallPatience = 4s;
+
+// Before a member that has failed a call is asked again.
+inline constexpr Duration kEtcdRetryPause = 50ms;
+
+// For a question to one member about itself, which may well be down.
+inline constexpr Duration kEtcdProbePatience = 1500ms;
+
+}  // namespace eshuf

@@ -1,0 +1,109 @@
+#include "records/input/own_output.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "records/files/storage.h"
+#include "records/format/file_names.h"
+#include "records/format/manifest.h"
+#include "records/order/job_key.h"
+
+namespace eshuf {
+namespace {
+
+bool HasOwnManifest(std::string_view folder) {
+  const std::string path = JoinPath(folder, kManifestName);
+  const std::optional<pb::InputFile> manifest = StorageFor(path).Stat(path);
+  return manifest && IsOwnManifest(*manifest);
+}
+
+// The folders of eshuf's output that `files` has shards of. A glob may pass over their manifests.
+std::set<std::string_view> OutputsAmong(std::span<const pb::InputFile> files) {
+  std::set<std::string_view> outputs;
+  for (const pb::InputFile& file : files) {
+    if (LastComponent(file.path()).starts_with("shard-00000.") &&
+        HasOwnManifest(FolderOf(file.path()))) {
+      outputs.insert(FolderOf(file.path()));
+    }
+  }
+  return outputs;
+}
+
+struct Output {
+  std::string format;
+  std::map<std::string, uint64_t, std::less<>> shard_bytes;
+};
+
+Output OutputIn(std::string_view folder) {
+  if (!HasOwnManifest(folder)) return {};
+  const std::string path = JoinPath(folder, kManifestName);
+  try {
+    const Manifest manifest = ParseManifest(ReadFile(path).value_or(""));
+    Output output{.format = manifest.format};
+    for (const ShardEntry& shard : manifest.shards) output.shard_bytes[shard.name] = shard.bytes;
+    return output;
+  } catch (const Error& error) {
+    throw Error(error.kind(), "{}: {}", path, error.what());
+  }
+}
+
+}  // namespace
+
+bool IsOwnManifest(const pb::InputFile& file) {
+  if (LastComponent(file.path()) != kManifestName) return false;
+  std::string head(256, '\0');
+  head.resize(StorageFor(file.path()).Open(file)->Read(0, head));
+  return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
+}
+
+void RefuseUnfinishedOutput(std::span<const pb::InputFile> files) {
+  std::set<std::string> folders;
+  for (const pb::InputFile& file : files) {
+    if (LastComponent(file.path()).starts_with("shard-")) folders.emplace(FolderOf(file.path()));
+  }
+  for (const std::string& folder : folders) {
+    const std::vector<std::string> names = StorageFor(folder).Names(folder);
+    const auto has = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
+    if (!has(kManifestName) && (has(kDraftName) || has(kNotesName))) {
+      throw Error(ErrorKind::kInvalid, "{}: this output of eshuf is unfinished: it has no {}",
+                  folder, kManifestName);
+    }
+  }
+}
+
+void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
+                       Inputs& inputs) {
+  if (files.size() == 1 && files[0].path() == path) return;
+  std::set<std::string_view> outputs = OutputsAmong(files);
+  outputs.erase(JoinPath(path, ""));
+  if (outputs.empty()) return;
+  const std::string& output = inputs.output_below[path] = *outputs.begin();
+  for (const pb::InputFile& file : files) {
+    if (outputs.contains(FolderOf(file.path()))) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} is an earlier output, and would be read along with {}. Move it out of the "
+                "input, or name the inputs one by one",
+                output, file.path());
+  }
+}
+
+std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files) {
+  std::map<std::string_view, Output> outputs;
+  std::vector<std::string> formats;
+  for (const pb::InputFile& file : files) {
+    std::string& format = formats.emplace_back();
+    const std::string_view name = LastComponent(file.path());
+    if (!name.starts_with("shard-")) continue;
+    const auto [entry, first] = outputs.try_emplace(FolderOf(file.path()));
+    if (first) entry->second = OutputIn(entry->first);
+    const auto listed = entry->second.shard_bytes.find(name);
+    if (listed == entry->second.shard_bytes.end()) continue;
+    // The frames of a compressed shard have checksums.
+    if (name.ends_with(".zst") || listed->second == file.size()) format = entry->second.format;
+  }
+  return formats;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,25 @@
+// eshuf's own output, where it is among the inputs. Calls block.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "records/input/input.h"
+
+namespace eshuf {
+
+bool IsOwnManifest(const pb::InputFile& file);
+
+// Such a folder has only some of its shards, and nothing else would show it.
+void RefuseUnfinishedOutput(std::span<const pb::InputFile> files);
+
+// An output that lies among other data was most likely made from it, and would double it. `files`
+// are what the input `path` expands to.
+void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
+                       Inputs& inputs);
+
+// For each file that is a shard as the manifest beside it lists it, its format. Empty for others.
+std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files);
+
+}  // namespace eshuf

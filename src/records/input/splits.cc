@@ -1,0 +1,112 @@
+#include "records/input/splits.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <map>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "records/files/storage.h"
+#include "records/format/file_names.h"
+#include "runtime/base/error.h"
+
+namespace eshuf {
+namespace {
+
+// The library lacks `=`, and so would not see the partition `split=test`.
+constexpr std::string_view kBetweenWords = "-._ 0123456789/=";
+constexpr std::array kSplitWords =
+    std::to_array<std::string_view>({"train", "training", "validation", "valid", "dev", "val",
+                                     "test", "testing", "eval", "evaluation"});
+
+bool IsTraining(std::string_view split) { return split == "train" || split == "training"; }
+
+// The splits that a path speaks of, each with an input that takes the file's fellows in it.
+using Splits = std::map<std::string, std::string>;
+
+Splits SplitsIn(std::string_view path, size_t begin, size_t end) {
+  Splits splits;
+  while (begin < end) {
+    const size_t stop = std::min(end, path.find_first_of(kBetweenWords, begin));
+    const std::string word = boost::to_lower_copy(std::string(path.substr(begin, stop - begin)));
+    if (std::ranges::count(kSplitWords, word) > 0) {
+      const bool whole_folder = path.substr(stop).starts_with('/');
+      splits.emplace(word, std::string(path.substr(0, stop)) + (whole_folder ? "/" : "*"));
+    }
+    begin = stop + 1;
+  }
+  return splits;
+}
+
+// As `data/SPLIT-00000-of-00002.parquet`, where a split may have any name.
+Splits NumberedSplitOf(std::string_view path) {
+  const std::string_view name = LastComponent(path);
+  const std::string_view folder = FolderOf(path);
+  const std::string_view stem = name.substr(0, name.find("-of-") + std::size("-of-00000") - 1);
+  const std::string_view split = WithoutShardNumber(stem);
+  if (split == stem || (folder != "data/" && !folder.ends_with("/data/"))) return {};
+  return {{std::string(split), fmt::format("{}{}-*", folder, split)}};
+}
+
+// Files that all have the same words, as `train-dev-0` and `train-dev-1` do, are of one split.
+class SplitsOfFiles {
+ public:
+  void Add(Splits splits) {
+    std::set<std::string> words;
+    for (const auto& [word, input] : splits) words.insert(IsTraining(word) ? "train" : word);
+    by_words_.emplace(std::move(words), std::move(splits));
+  }
+
+  void RefuseIfMixed(std::string_view folder) const {
+    for (const auto& [training_words, training] : by_words_) {
+      const auto train = std::ranges::find_if(training, IsTraining, &Splits::value_type::first);
+      if (train == training.end()) continue;
+      for (const auto& [words, splits] : by_words_) {
+        const auto other = std::ranges::find_if(
+            words, [&](const std::string& word) { return !training_words.contains(word); });
+        if (other == words.end()) continue;
+        throw Error(ErrorKind::kInvalid,
+                    "{0} holds several splits ({1}, {2}), whose records would be mixed. Name the "
+                    "files of one split, as in '{3}'. To mix them all, name '{0}**'",
+                    folder, train->first, *other, train->second);
+      }
+    }
+  }
+
+ private:
+  std::map<std::set<std::string>, Splits> by_words_;
+};
+
+}  // namespace
+
+void RefuseMixedSplits(std::span<const std::string> paths, std::span<const pb::InputFile> files) {
+  struct Views {
+    SplitsOfFiles folders_first;
+    SplitsOfFiles names;
+    SplitsOfFiles numbered;
+  };
+  std::map<std::string, Views, std::less<>> given;
+  for (const std::string& path : paths) given[JoinPath(path, "")];
+  for (const pb::InputFile& file : files) {
+    const std::string_view path = file.path();
+    const size_t name = FolderOf(path).size();
+    for (size_t top = path.find('/') + 1; top > 0; top = path.find('/', top) + 1) {
+      const auto folder = given.find(path.substr(0, top));
+      if (folder == given.end()) continue;
+      const Splits by_folder = SplitsIn(path, top, name);
+      const Splits by_name = SplitsIn(path, name, path.size());
+      folder->second.folders_first.Add(by_folder.empty() ? by_name : by_folder);
+      folder->second.names.Add(by_name);
+      folder->second.numbered.Add(NumberedSplitOf(path));
+    }
+  }
+  for (const auto& [folder, views] : given) {
+    for (const SplitsOfFiles* view : {&views.folders_first, &views.names, &views.numbered}) {
+      view->RefuseIfMixed(folder);
+    }
+  }
+}
+
+}  // namespace eshuf

@@ -1,0 +1,63 @@
+"""eshuf reads whatever it wrote, with no flag, whichever record came first in a shard."""
+
+import random
+
+import pytest
+
+from harness import write_records
+
+BOM = b"\xef\xbb\xbf"
+STARTS = [BOM, b"PAR1", b"\xff\xfe", b"\x28\xb5\x2f\xfd", b"<html>", b"404: ", b"# ", b"\0" * 20]
+FIELDS = [b"Hi", b"a b c", b"12", b"", b"x;y|z", b"[{", b"sep=;", b"<html>", b"# c", b"name"]
+VALUES = [b"[1, 2]", b'{"error": 1}', b'{"data": [{}]}', b"text", b"1", BOM + b"{}"]
+
+
+def row(draw, separator):
+    return separator.join(draw.choices(FIELDS, k=draw.randint(2, 3))) + b"\n"
+
+
+# A first line that any reader takes, and a way to draw records.
+KINDS = {
+    "lines": (b"a\n", lambda draw: draw.choice(STARTS) + draw.choice([b"\r" * 9, b"\t1"]) + b"\n"),
+    "jsonl": (b"{}\n", lambda draw: draw.choice(VALUES) + b"\n"),
+    "csv": (b"name,1\n", lambda draw: row(draw, b",")),
+    "csv:noheader,pipe": (b"a|b\n", lambda draw: draw.choice(STARTS) + row(draw, b"|")),
+    "tsv": (b"a\tb\n", lambda draw: b"x" + row(draw, b"\t")),
+    "tsv:quoted,noheader": (b"a\tb\n", lambda draw: b'"a\nb"\t' + row(draw, b"\t")),
+    "fixed:8": (bytes(8), lambda draw: draw.choice([*STARTS, b"\x93NUMPY"]).ljust(8)[:8]),
+}
+
+
+@pytest.mark.parametrize("shards", [10, 70])
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_output_is_an_input_with_the_same_records(eshuf, tmp_path, kind, shards):
+    draw, (first, record) = random.Random(shards), KINDS[kind]
+    source = write_records(tmp_path / "in", [first, *(record(draw) for _ in range(60))])
+    packing = ["--compress=zstd"] * (shards == 10)
+    out, again = tmp_path / "out", tmp_path / "again"
+    wrote = eshuf.json(
+        "shuffle", source, "-o", out, "--format", kind, "--seed=1", "--shards", shards, *packing
+    )
+    read = eshuf.json("shuffle", out, "-o", again)
+    for key in "format", "records", "bytes":
+        assert read[key] == wrote[key]
+    assert wrote["records"] >= 55
+    one_by_one = eshuf.json("shuffle", *sorted(out.glob("shard-*"))[1:], "-o", tmp_path / "some")
+    assert one_by_one["format"] == kind
+
+
+def test_a_cluster_reads_an_output_too(cluster, name, tmp_path):
+    source = write_records(tmp_path / "in", [b"a\n", *(start + b"\n" for start in STARTS)])
+    cluster.run("shuffle", source, "-o", tmp_path / "out", "--format=lines", "--shards=9")
+    for dataset, flags in (name, []), (name + "-in-place", ["--in-place"]):
+        cluster.run("dataset", "add", dataset, tmp_path / "out", *flags)
+        found = cluster.run("cat", cluster.shuffle(dataset, "--seed=1"))
+        assert sorted(found.split(b"\n")) == sorted(source.read_bytes().split(b"\n"))
+
+
+def test_a_shard_that_was_cut_short_is_checked_like_any_file(eshuf, tmp_path):
+    source = write_records(tmp_path / "a.jsonl", [b'{"a": "b"}\n'] * 3)
+    eshuf.run("shuffle", source, "-o", tmp_path / "out")
+    shard = tmp_path / "out/shard-00000.jsonl"
+    shard.write_bytes(shard.read_bytes()[:-4])
+    assert "cut short" in eshuf.fail("shuffle", tmp_path / "out", "-o", tmp_path / "again")

@@ -1,0 +1,59 @@
+"""A folder that would mix a training split with another is refused, in any format."""
+
+import re
+
+import pytest
+
+from harness import write_records
+
+MIXED = [
+    ("train.tsv", "test.tsv"),
+    ("Training.txt", "Dev_0.txt"),
+    ("wiki.train.raw", "wiki.valid.raw"),
+    ("qa-train2017.csv", "qa-val2017.csv"),
+    ("digits_train.txt.gz", "digits_evaluation.txt.gz"),
+    ("en/partial-train/0.txt", "en/partial-test/0.txt"),
+    ("train/0.txt", "eval.txt"),
+    ("train-data/train.txt", "train-data/testing.txt"),
+    ("dev-talk-train.txt", "dev-talk-test.txt"),
+    ("split=train/0.txt", "split=validation/0.txt"),
+    ("data/train-00000-of-00001-3f2a.txt", "data/unlabelled-00000-of-00001-77b1.txt"),
+]
+OF_ONE_SPLIT = [
+    ("train-0.txt", "training-1.txt", "testimony.txt", "devices/0.txt", "interval.txt"),
+    ("train/0.txt", "train/unit_test.txt"),
+    ("train-dev-0.txt", "train-dev-1.txt"),
+    ("validation.txt", "test.txt"),
+    ("data/en-00000-of-00001.txt", "data/fr-00000-of-00001.txt"),
+]
+
+
+@pytest.fixture
+def folder(tmp_path):
+    def make(names):
+        for name in names:
+            write_records(tmp_path / "test" / name, [b"text\n", b"more\n"])
+        return tmp_path / "test"
+
+    return make
+
+
+@pytest.mark.parametrize("names", MIXED, ids=lambda names: names[1])
+def test_a_folder_of_several_splits_is_refused_with_both_ways_on(eshuf, folder, tmp_path, names):
+    said = eshuf.fail("shuffle", folder(names), "-o", tmp_path / "out")
+    assert "several splits" in said
+    for files, offered in enumerate(re.findall("'(.*?)'", said), 1):
+        assert eshuf.json("shuffle", offered, "-o", tmp_path / str(files))["files"] == files
+    assert files == 2
+
+
+@pytest.mark.parametrize("names", OF_ONE_SPLIT, ids=lambda names: names[1])
+def test_a_folder_without_training_beside_another_split_is_read(eshuf, folder, tmp_path, names):
+    assert eshuf.json("shuffle", folder(names), "-o", tmp_path / "out")["files"] == len(names)
+
+
+def test_a_cluster_takes_splits_only_if_they_are_named(cluster, folder, name):
+    both = folder(MIXED[0])
+    assert "(train, test)" in cluster.fail("dataset", "add", name, both, "--format=lines")
+    added = cluster.json("dataset", "add", name, *sorted(both.iterdir()), "--format=lines")
+    assert added["files"] == 2
