@@ -31,13 +31,13 @@ install(FILES ../LICENSE DESTINATION ${doc} RENAME copyright)
 install(FILES ${PROJECT_BINARY_DIR}/etcd-server/usr/share/doc/etcd-server/copyright
         DESTINATION ${doc}/licenses RENAME etcd)
 foreach(package libcli11-dev libfmt9 libisal2 libprotobuf-lite32 libsnappy-dev
-                libxxhash-dev nlohmann-json3-dev)
+                liburiparser1 libxxhash-dev nlohmann-json3-dev)
   install(FILES /usr/share/doc/${package}/copyright DESTINATION ${doc}/licenses RENAME ${package})
 endforeach()
 
 # The tarball is for users who cannot install packages: it brings the libraries that Debian's base
 # system lacks. The .deb depends on them instead.
-foreach(library libfmt.so.9 libisal.so.2 libprotobuf-lite.so.32)
+foreach(library libfmt.so.9 libisal.so.2 libprotobuf-lite.so.32 liburiparser.so.1)
   file(REAL_PATH /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/${library} file)
   install(FILES ${file} DESTINATION lib/eshuf RENAME ${library} COMPONENT libraries)
 endforeach()

@@ -29,6 +29,13 @@ class HttpTest : public testing::Test {
     co_await WriteAll(*host_, stream, std::span(&bytes, 1), kForever);
   }
 
+  Task<> WriteByteByByte(Stream& stream, std::string_view bytes) {
+    for (const char& byte : bytes) {
+      co_await Write(stream, {&byte, 1});
+      co_await host_->Sleep(1ms);
+    }
+  }
+
   // Reads until the text ends with `end`, or, without one, until the peer closes.
   Task<std::string> Read(Stream& stream, std::string_view end = {}) {
     std::string text;
@@ -144,11 +151,21 @@ TEST_F(HttpServerTest, InvitesAndReadsAChunkedBodySentByteByByte) {
       "POST / HTTP/1.1\r\nExpect: 100-Continue\r\nConnection: close\r\n"
       "Transfer-Encoding: chunked\r\n\r\n");
   EXPECT_EQ(host_->Run(Read(*stream, "\r\n\r\n")), "HTTP/1.1 100 Continue\r\n\r\n");
-  for (const char& byte : std::string_view("2\r\nab\r\n3;x=y\r\ncde\r\n0\r\nT: v\r\n\r\n")) {
-    host_->Run(Write(*stream, {&byte, 1}));
-    host_->Run(host_->Sleep(1ms));
-  }
+  host_->Run(WriteByteByByte(*stream, "2\r\nab\r\n3;x=y\r\ncde\r\n0\r\nT: v\r\n\r\n"));
   EXPECT_THAT(host_->Run(Read(*stream)), EndsWith("\r\n\r\n/abcde"));
+}
+
+TEST_F(HttpServerTest, ReadsAnEmptyChunkedBodySentByteByByte) {
+  Start();
+  const auto stream =
+      Open("POST /empty HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n");
+  host_->Run(WriteByteByByte(*stream, "0\r\n\r\n"));
+  EXPECT_THAT(host_->Run(Read(*stream)), EndsWith("\r\n\r\n/empty"));
+}
+
+TEST_F(HttpServerTest, AnswersATargetWithAnEmptyQueryAndAFragment) {
+  Start();
+  EXPECT_THAT(FirstHeadFor("GET /?#x HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200 "));
 }
 
 TEST_F(HttpServerTest, RefusesWhatIsMalformedOrTooLarge) {
@@ -159,6 +176,7 @@ TEST_F(HttpServerTest, RefusesWhatIsMalformedOrTooLarge) {
       {"\x16\x03\x01 nonsense\r\n\r\n", 400},
       {"GET /?a=%zz HTTP/1.1\r\n\r\n", 400},
       {"GET x HTTP/1.1\r\n\r\n", 400},
+      {"GET http:? HTTP/1.1\r\n\r\n", 400},
       {post + "Content-Length: 1\r\nContent-Length: 2\r\n\r\n", 400},
       {post + "Content-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n", 400},
       {post + "Transfer-Encoding: gzip\r\n\r\n", 400},

@@ -38,6 +38,7 @@ using Text = boost::beast::string_view;
 constexpr uint32_t kHeadBytesMax = 32 * kKiB;
 constexpr size_t kReadBytes = 16 * kKiB;
 constexpr uint64_t kWholeBodyBytesMax = kGiB;
+constexpr std::string_view kEmptyChunkedBody = "0\r\n\r\n";
 
 Error CutShort() {
   return {ErrorKind::kUnavailable, "the connection closed before the message ended"};
@@ -63,7 +64,9 @@ class BeastParser final : public HttpReader::Parser, private http::basic_parser<
   }
 
   bool Take(std::string& bytes, HttpMessage& message) override {
-    if (bytes.empty()) return false;
+    // Beast 1.81 aborts if it is given a part of the shortest chunked body twice.
+    const bool before_chunks = head_done() && this->chunked() && !saw_chunk_;
+    if (bytes.size() < (before_chunks ? kEmptyChunkedBody.size() : 1)) return false;
     message_ = &message;
     error_code failure;
     bytes.erase(0, this->put(boost::asio::const_buffer(bytes.data(), bytes.size()), failure));
@@ -127,11 +130,14 @@ class BeastParser final : public HttpReader::Parser, private http::basic_parser<
   void on_body_init_impl(const boost::optional<uint64_t>& /*length*/,
                          error_code& /*failure*/) override {}
   void on_chunk_header_impl(uint64_t /*size*/, Text /*extensions*/,
-                            error_code& /*failure*/) override {}
+                            error_code& /*failure*/) override {
+    saw_chunk_ = true;
+  }
   void on_finish_impl(error_code& /*failure*/) override {}
 
   uint64_t body_bytes_max_;
   HttpMessage* message_ = nullptr;
+  bool saw_chunk_ = false;
 };
 
 bool IsWord(std::string_view text) {

@@ -1,35 +1,61 @@
 #include "runtime/net/url.h"
 
-#include <boost/url.hpp>
-#include <boost/url/src.hpp>  // Compiles the library here, so that none is needed at run time.
+#include <uriparser/Uri.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <memory>
 
 #include "runtime/base/error.h"
 #include "runtime/io/address.h"
 
 namespace eshuf {
+namespace {
+
+std::string_view TextOf(const UriTextRangeA& range) { return {range.first, range.afterLast}; }
+
+// The library's own function ends a value at its first zero byte.
+HttpQuery ParseQuery(std::string text) {
+  std::ranges::replace(text, '+', ' ');
+  HttpQuery query;
+  for (std::string_view rest = text; !rest.empty();) {
+    const std::string_view pair = rest.substr(0, rest.find('&'));
+    const std::string_view name = pair.substr(0, pair.find('='));
+    const std::string_view value = pair.substr(std::min(name.size() + 1, pair.size()));
+    if (!name.empty()) query[PercentDecode(name)] = PercentDecode(value);
+    rest.remove_prefix(std::min(pair.size() + 1, rest.size()));
+  }
+  return query;
+}
+
+}  // namespace
 
 Url SplitUrl(std::string_view text) {
-  namespace urls = boost::urls;
-  const urls::result<urls::url_view> url = urls::parse_uri(text);
-  if (url && url->has_userinfo()) {
+  UriUriA url{};
+  const bool parsed = uriParseSingleUriExA(&url, text.begin(), text.end(), nullptr) == URI_SUCCESS;
+  const std::unique_ptr<UriUriA, void (*)(UriUriA*)> members(parsed ? &url : nullptr,
+                                                             uriFreeUriMembersA);
+  if (parsed && url.userInfo.first != nullptr) {
     throw Error(ErrorKind::kInvalid, "a URL must not hold a user name or password");
   }
-  const bool secure = url && url->scheme_id() == urls::scheme::https;
-  if (!url || (!secure && url->scheme_id() != urls::scheme::http) || url->encoded_host().empty()) {
+  const bool secure = boost::istarts_with(text, "https://");
+  if (!parsed || (!secure && !boost::istarts_with(text, "http://")) ||
+      TextOf(url.hostText).empty()) {
     throw Error(ErrorKind::kInvalid, "'{}' is not a URL; write it like http://HOST:PORT", text);
   }
 
-  const std::string authority(url->encoded_authority());
+  const std::string scheme = secure ? "https://" : "http://";
+  const std::string_view place = text.substr(0, text.find_first_of("?#")).substr(scheme.size());
+  const std::string authority(place.substr(0, place.find('/')));
+  const std::string_view path = place.substr(authority.size());
   Url result{.secure = secure,
-             .origin = (secure ? "https://" : "http://") + authority,
+             .origin = scheme + authority,
              .authority = authority,
              .address = authority,
-             .path = url->encoded_path().empty() ? "/" : std::string(url->encoded_path())};
-  if (!url->has_port()) result.address += secure ? ":443" : ":80";
+             .path = path.empty() ? "/" : std::string(path),
+             .query = ParseQuery(std::string(TextOf(url.query)))};
+  if (url.portText.first == nullptr) result.address += secure ? ":443" : ":80";
   SplitAddress(result.address);  // Refuses a bad port.
-  for (const urls::param& param : url->params(urls::encoding_opts(/*space_as_plus=*/true))) {
-    if (!param.key.empty()) result.query[param.key] = param.value;
-  }
   return result;
 }
 

@@ -1,6 +1,9 @@
 #include "runtime/net/url.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <vector>
 
 namespace eshuf {
 namespace {
@@ -22,6 +25,24 @@ TEST(Url, RefusesWhatIsNotOne) {
        {"", "http", "a:80", "ftp://a", "http://", "http://a:b", "http://u:p@a", "http://a/b c",
         "http://a\r\n", "http://a?%", "http://a?%4", "http://a?%-1"}) {
     EXPECT_THROW(SplitUrl(text), Error) << text;
+  }
+}
+
+TEST(Url, AnyEndingIsSplitOrRefused) {
+  EXPECT_THAT(SplitUrl("http://a/b?#x").query, testing::IsEmpty());
+  constexpr std::string_view kMarks = "a1:/?#[]@%&=";
+  std::vector<std::string> endings{""};
+  for (size_t i = 0; endings[i].size() < 4; ++i) {
+    for (const char mark : kMarks) endings.push_back(endings[i] + mark);
+  }
+  for (const std::string start : {"", "http:", "http://", "http://a/"}) {
+    for (const std::string& ending : endings) {
+      try {
+        EXPECT_THAT(SplitUrl(start + ending).path, testing::StartsWith("/"));
+      } catch (const Error& error) {
+        EXPECT_EQ(error.kind(), ErrorKind::kInvalid) << start << ending;
+      }
+    }
   }
 }
 
