@@ -17,7 +17,6 @@ from typing import Any
 from checker.daemon import Daemon
 
 SECTOR_BYTES = 512
-WOVEN_MAGIC = b"ESW3"
 
 
 @dataclass(frozen=True)
@@ -67,20 +66,16 @@ class Server:
     def free(self) -> None:
         self._filler.unlink(missing_ok=True)
 
-    def spoil(self, share: float) -> bool:
-        """Garbles a sector in that share of the blobs and drafts. True if a woven one was hit."""
+    def spoil(self, share: float) -> None:
+        """Garbles a sector in that share of the blobs and drafts."""
         walk = (Path(parent, name) for parent, _, names in os.walk(self.folder) for name in names)
         paths = [x for x in walk if {"blobs", "drafts"} & set(x.relative_to(self.folder).parts)]
-        hit_woven = False
         for path in random.sample(paths, round(share * len(paths))):
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                 if (size := file.seek(0, os.SEEK_END)) < SECTOR_BYTES:
                     continue
-                file.seek(size - len(WOVEN_MAGIC))
-                hit_woven |= file.read(len(WOVEN_MAGIC)) == WOVEN_MAGIC
                 file.seek(random.randrange(size // SECTOR_BYTES) * SECTOR_BYTES)
                 file.write(random.randbytes(SECTOR_BYTES))
-        return hit_woven
 
     def read_log(self) -> dict[str, Any]:
         log = self.node.log.read_text(errors="replace")

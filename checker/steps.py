@@ -29,7 +29,7 @@ from checker.targets import Targets, is_under_way
 
 LOADS = [
     *([f"--client={n}/5", "--teams=30", "--largest-mb=60", "--pause=2"] for n in range(5)),
-    # These teams' jobs are large for the scheduler, and go in waves on eight workers of 480 MB.
+    # These teams' jobs are large for the scheduler.
     ["--seed=1", "--teams=1", "--largest-mb=600", "--pause=10"],
     ["--seed=2", "--teams=1", "--largest-mb=600", "--pause=3", "--export-mb=600"],
 ]
@@ -274,8 +274,8 @@ class Part:
         return f"{fault} in a large job" if job["state"] == "running" else fault
 
     def _spoil(self) -> None:
-        hit_woven = self.server.spoil(SPOILT_SHARE)
-        self._note("bad sectors, also in woven blobs" if hit_woven else "bad sectors")
+        self.server.spoil(SPOILT_SHARE)
+        self._note("bad sectors")
 
     def _reboot(self, fault: str, seconds: float, wipe: bool = False) -> None:
         self._note(fault)

@@ -27,6 +27,8 @@ second in clearing huge pages for its sample. The second did not, and we left it
 
 ## One download kept one thread busy
 
+*This tuning of downloads, and that under "One download" below, was taken out before the release of 0.3.0.*
+
 We guessed at the limit of two reads under way at each holder. But the serving worker's event loop ran for nine tenths of
 the download. By `perf`, a third of that was the write to the socket, a fifth was waking other threads, and a tenth was
 parsing rows. A step of 320 kB changed threads for its marks, its rows, its records, its decoding and its CRC.

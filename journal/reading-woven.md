@@ -1,3 +1,5 @@
+*Woven segments and this tuning of reads were taken out before the release of 0.3.0.*
+
 # Reading a woven segment
 
 On eight machines with cold disks, reading back a text epoch that was made in waves took 17.7 s and 18.8 CPU-seconds a GB.

@@ -168,6 +168,8 @@ On one machine nothing changed: `cat` of 2.4 GB from 48 workers on 8 cores took 
 
 ## A holder that stays slow
 
+*The comparison of holders' speeds was taken out before the release of 0.3.0. Steps of records still share their rows.*
+
 The simulator's seed 18253 did not read 4 MB within its 45 s. One machine was twenty times slower for good.
 The first answer, `b66727e`, gave such reads fewer steps, on the guess that the slow machine had the only
 copy. That guess was wrong, and so was the next, that the reader had not heard of newer copies. A log of each

@@ -93,5 +93,3 @@ anybody had shown how fast it was, and the slowest machine set the pace. On 7 ma
 
 The first wave is now at most a third of a worker's tasks, which is what the links need. The first row also falls from run to run,
 so some of its excess may be the machines warming up.
-
-[Waves](waves.md) later replaced streaming.

@@ -1,3 +1,5 @@
+*Waves were taken out before the release of 0.3.0. Jobs [stream](streaming.md), as in 0.2.0.*
+
 # One pass, in waves
 
 ## The problem

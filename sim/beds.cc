@@ -32,7 +32,7 @@ Bed SmallWorkers() {
 Bed LargeWorkers() {
   return {.cluster = {.machines = 16,
                       .coordinators = 3,
-                      .worker_memory_bytes = 313'000'000,
+                      .worker_memory_bytes = 577'000'000,
                       .links = {.delay = 150us, .window_bytes = 256 * kKiB},
                       .compute = {.offload = 200us, .cores = 4},
                       .hardware = HardwareSpeeds{.link_bytes_per_second = 9'400'000,

@@ -24,7 +24,7 @@ constexpr uint64_t kBlockRecords =
     WorkerMemory{kStandInMemoryBytes}.BlockBytes() / kStandInRecordBytes;
 constexpr size_t kPartsAtOnce = 32;
 constexpr int kCopies = 3;
-constexpr Duration kKillAfter = 10s;  // Most waves have passed by then.
+constexpr Duration kKillAfter = 18s;  // All runs have been made by then, and some segments.
 
 class FullJob {
  public:

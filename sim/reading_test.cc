@@ -1,4 +1,4 @@
-// What a frozen or slow process costs readers, in virtual time.
+// What a frozen process and small steps cost readers, in virtual time.
 #include <gtest/gtest.h>
 
 #include <memory>
@@ -55,29 +55,6 @@ Task<> TimeRead(ApiClient& api, std::string job, double& seconds) {
   const JobReader::ByteSink drop = [&](std::string_view) { return api.host().Sleep(0s); };
   co_await reader->ReadShards(0, reader->layout().shards(), drop);
   seconds = Seconds(api.host().Now() - began);
-}
-
-// Both machines hold everything, so the slow one could get half of the requests.
-Task<> ReadPastASlowHolder(Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", 8'000'000, 24);
-  co_await TimeJob(api, "data", "1");
-  co_await api.host().Sleep(30s);  // For the spares.
-  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
-  double healthy = 0;
-  co_await TimeRead(api, job, healthy);
-  Process& victim = cluster.machines.front().workers.front().process;
-  victim.slowness = victim.network().slowness = 20;
-  double slowed = 0;
-  co_await TimeRead(api, job, slowed);
-  EXPECT_LT(slowed, 2 * healthy);
-}
-
-TEST(Reading, AReaderLeavesASlowHolderForAHealthyOne) {
-  ClusterPlan plan;
-  plan.machines = 2;
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
-    EXPECT_EQ(Play(seed, plan, ReadPastASlowHolder).violation, "");
-  }
 }
 
 // A step holds about 15 records, so many steps lie between two marks.

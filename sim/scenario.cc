@@ -12,7 +12,7 @@
 namespace eshuf::sim {
 namespace {
 
-constexpr uint32_t kLargeWorkerBytes = 278'500'000;
+constexpr uint32_t kLargeWorkerBytes = 545'000'000;
 
 // All sizes follow from memory, so with little of it small data takes many tasks.
 // The largest workers keep their first 4 MB of runs in memory.
@@ -137,7 +137,7 @@ Fault DrawOperationDuringALoad(Dice& dice, Duration pace) {
 }
 
 // Large workers, each with several blocks of the first dataset.
-void MakeItGoInWaves(Dice& dice, Scenario& scenario) {
+void MakeItStream(Dice& dice, Scenario& scenario) {
   ClusterPlan& cluster = scenario.cluster;
   cluster.machines = std::min(cluster.machines, 6U);
   cluster.workers_per_machine = 1;
@@ -171,7 +171,7 @@ Scenario DrawScenario(uint64_t seed) {
     if (dice.Percent(25)) DrawMixture(dice, job);
   }
   if (dice.Percent(10)) scenario.faults.push_back(DrawOperationDuringALoad(dice, pace));
-  if (dice.Percent(12)) MakeItGoInWaves(dice, scenario);
+  if (dice.Percent(12)) MakeItStream(dice, scenario);
   return scenario;
 }
 

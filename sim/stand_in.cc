@@ -4,7 +4,6 @@
 
 #include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/timing.h"
-#include "cluster/protocol/waves.h"
 #include "cluster/store/blob_store.h"
 #include "cluster/store/segment.h"
 #include "cluster/worker/coordinator_link.h"
@@ -78,83 +77,56 @@ Task<> StandIn::Serve(std::string address, std::string coordinator) {
 StandIn::Timing StandIn::Begin(const pb::RunTask& request) {
   const pb::TaskId::Kind kind = request.id().kind();
   ++commons_->counts[pb::TaskId::Kind_Name(kind) + " tasks"];
-  Timing timing{.began = host_->Now(), .pulled = host_->Now()};
-  const bool orders = kind == pb::TaskId::ORDER;
-  uint64_t bytes = orders ? SegmentOf(request.job(), CellsOf(request.id())).blob().size() : 0;
+  Timing timing{.began = host_->Now()};
+  if (kind == pb::TaskId::ORDER) {
+    timing.segment = SegmentOf(request.job(), CellsOf(request.id()));
+  }
+  uint64_t bytes = timing.segment.blob().size();
   for (const pb::BlockSource& source : request.blocks()) bytes += source.block().blob().size();
   timing.takes = 1us * bytes / kBytesPerMicrosecond * (90 + host_->Random() % 21) / 100;
-  if (orders) {
-    timing.lacks_wave.assign(std::max(request.job().waves().count(), 1U), true);
-  } else {
-    timing.ends = scanning_until_ = std::max(scanning_until_, timing.began) + timing.takes;
-  }
   return timing;
 }
 
-void StandIn::NoteSources(const pb::ExchangeJob& job, const std::string& packed) {
+void StandIn::NoteSources(const std::string& packed) {
   ++commons_->counts["lists of runs sent"];
   commons_->counts["bytes in a list of runs"] = packed.size();
   if (commons_->packed_sources != packed) {
     const pb::RunSources list = UnpackSources(packed);
     commons_->packed_sources = packed;
     commons_->sources_version = list.version();
-    RangeSet<SlotRange> listed;
+    commons_->slots_listed = 0;
     for (const pb::RunSources::Source& source : list.sources()) {
-      for (const pb::SlotRange& run : source.runs()) listed.Add(SlotsOf(run));
-    }
-    const auto is_listed = [&](SlotRange stripe) {
-      return listed.Overlap(stripe) == stripe.size();
-    };
-    commons_->waves_listed.clear();
-    for (uint32_t count = std::max(job.waves().count(), 1U), turn = 0; turn < count; ++turn) {
-      const uint32_t wave = (list.first_wave() + turn) % count;
-      if (std::ranges::all_of(StripesOf(job, wave), is_listed))
-        commons_->waves_listed.push_back(wave);
+      for (const pb::SlotRange& run : source.runs()) commons_->slots_listed += SlotsOf(run).size();
     }
   }
   sources_version_ = commons_->sources_version;
-  waves_listed_ = commons_->waves_listed;
-}
-
-// A worker's order tasks share its link evenly.
-void StandIn::Pull(const pb::ExchangeJob& job, Timing& timing) {
-  const uint32_t sharing = std::max(job.waves().tasks_each(), 1U);
-  const Duration each = timing.takes * sharing / std::ssize(timing.lacks_wave);
-  for (const uint32_t wave : waves_listed_) {
-    if (!timing.lacks_wave.at(wave)) continue;
-    if (timing.pulled + each > host_->Now()) return;
-    timing.pulled += each;
-    timing.lacks_wave[wave] = false;
-  }
-  timing.pulled = host_->Now();
-  if (std::ranges::count(timing.lacks_wave, true) == 0) timing.ends = timing.pulled;
+  slots_listed_ = commons_->slots_listed;
 }
 
 Task<pb::TaskStatus> StandIn::Run(const pb::RunTask& request) {
-  const pb::ExchangeJob& job = request.job();
-  if (!request.sources().empty()) NoteSources(job, request.sources());
+  if (!request.sources().empty()) NoteSources(request.sources());
   pb::TaskStatus status;
   const TaskKey key(request.id().kind(), TaskRangeOf(request.id()));
   if (!running_.contains(key) && !request.only_ask()) running_.emplace(key, Begin(request));
   status.set_unknown(!running_.contains(key));
   if (status.unknown()) co_return status;
 
-  const std::optional<Instant> ends = running_.at(key).ends;
-  co_await host_->Sleep(ends ? std::min(kStatusWait, *ends - host_->Now()) : kStatusWait);
-  status.set_unknown(!running_.contains(key));
-  if (status.unknown()) co_return status;
-  Timing& timing = running_.at(key);
-  if (!timing.ends) Pull(job, timing);
-  const auto lacked = static_cast<double>(std::ranges::count(timing.lacks_wave, true));
-  status.mutable_lacks_wave()->Add(timing.lacks_wave.begin(), timing.lacks_wave.end());
+  const bool may_end = key.first == pb::TaskId::PARTITION || slots_listed_ == request.job().slots();
+  if (Timing& waiting = running_.at(key); may_end && !waiting.ends) {
+    Instant& busy_until = busy_until_.at(key.first);
+    waiting.ends = busy_until = std::max(busy_until, host_->Now()) + waiting.takes;
+  }
+  const Timing timing = running_.at(key);
+  co_await host_->Sleep(timing.ends ? std::min(kStatusWait, *timing.ends - host_->Now())
+                                    : kStatusWait);
   status.set_seconds(Seconds(host_->Now() - timing.began));
-  status.set_fraction(0.9 * (1 - (lacked / std::max<double>(status.lacks_wave_size(), 1))));
+  status.set_fraction(timing.ends ? status.seconds() / Seconds(*timing.ends - timing.began)
+                                  : 0.9 * slots_listed_ / request.job().slots());
   status.set_sources_version(sources_version_);
   status.set_done(timing.ends && host_->Now() >= *timing.ends);
-  if (status.done() && running_.erase(key) > 0 && key.first == pb::TaskId::ORDER) {
-    for (const CellRange range : SegmentsOf(job, CellsOf(request.id()))) {
-      Hold((*status.add_segments() = SegmentOf(job, range)).blob());
-    }
+  if (status.done() && running_.erase(key) > 0 && key.first != pb::TaskId::PARTITION) {
+    *status.mutable_segment() = timing.segment;
+    Hold(timing.segment.blob());
   }
   co_return status;
 }

@@ -1,13 +1,13 @@
 // Workers that hold no records. They answer a coordinator as real ones would, after about as long.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/exchange.pb.h"
@@ -26,7 +26,7 @@ struct StandInCommons {
   std::map<std::string, uint64_t> counts;
   std::string packed_sources;  // The latest, so that each list is unpacked only once.
   uint64_t sources_version = 0;
-  std::vector<uint32_t> waves_listed;  // Those that it has whole, in turn.
+  uint64_t slots_listed = 0;
 };
 
 class StandIn {
@@ -44,16 +44,14 @@ class StandIn {
   struct Timing {
     Instant began;
     Duration takes;
-    std::optional<Instant> ends;  // An order task has none while it lacks a wave.
-    std::vector<bool> lacks_wave;
-    Instant pulled;  // When it had the last of the others.
+    std::optional<Instant> ends;  // An order task has none while runs are missing.
+    pb::Segment segment;
   };
   using TaskKey = std::pair<pb::TaskId::Kind, TaskRange>;
 
   Task<> Serve(std::string address, std::string coordinator);
   Timing Begin(const pb::RunTask& request);
-  void NoteSources(const pb::ExchangeJob& job, const std::string& packed);
-  void Pull(const pb::ExchangeJob& job, Timing& timing);
+  void NoteSources(const std::string& packed);
 
   Task<pb::TaskStatus> Run(const pb::RunTask& request);
   Task<pb::Empty> Cancel(const pb::CancelTask& request);
@@ -72,8 +70,8 @@ class StandIn {
   StandInCommons* commons_;
   WorkerId id_;
   uint64_t sources_version_ = 0;
-  std::vector<uint32_t> waves_listed_;
-  Instant scanning_until_;
+  uint64_t slots_listed_ = 0;
+  std::array<Instant, 2> busy_until_{};  // With the tasks of each kind, which take turns.
   std::map<OwnerId, std::map<std::string, std::pair<uint64_t, uint32_t>>> held_;  // Size and CRC.
   std::map<TaskKey, Timing> running_;
   TaskGroup tasks_;

@@ -33,10 +33,7 @@ DOCUMENTS = [struct.pack(f"<{n % 50 + 2}H", n + 10, *[n % 7] * (n % 50), 9) for 
 TOKEN_FORMAT = "tokens:uint16:9"
 HOLDOUT = ["--holdout=0.2", "--holdout-by=content"]
 MIXTURE = ["--seed=stored", "--repeat=0.5", "--consumed=0.25", *HOLDOUT]
-
-# A job goes in waves only if it has many blocks. Naming one dataset many times keeps it small.
 WIDE = [b"%d %s\n" % (number, b"y" * (2000 + number)) for number in range(100)]
-WIDE_TIMES = 60
 
 
 def tar_of(keys):
@@ -101,21 +98,12 @@ def fill_from_format_3(cluster, folder):
     for job in names.values():
         cluster.run("wait", job, "--all-copies")
     cluster.run("get", names["mixture_job"], "-o", folder / "mixture")
-
-    cluster.down()
-    cluster.flags = ["--memory=480MB"]
-    cluster.up()
-    # A spare would be an ordinary blob, and readers might never open the woven one.
-    job = cluster.shuffle("text", *["wide"] * WIDE_TIMES, "--seed=stored", "--no-spare")
-    cluster.down()
-    cluster.flags = ["--memory=64MB"]
-    cluster.up()
-    return names | {"woven_job": job}
+    return names | {"wide_job": cluster.shuffle("text", "wide", "--seed=stored", "--no-spare")}
 
 
 def fill_with_records(cluster, folder):
     names = fill(cluster, folder / "inputs") | fill_from_format_3(cluster, folder)
-    shares = [("dataset", "wide"), ("job", names["woven_job"])]
+    shares = [("dataset", "wide"), ("job", names["wide_job"])]
     for team in ("kept", "ended"):
         cluster.run("team", "add", team, "--root=/data")
         for share in shares:

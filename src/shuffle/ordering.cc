@@ -104,11 +104,6 @@ class SortedRange::Orderer {
 
   [[nodiscard]] uint64_t size() const { return count_; }
 
-  [[nodiscard]] uint64_t CountBefore(uint32_t cell) const {
-    const auto is_before = [&](const Keyed& item) { return CellOf(item.key, plan_->cells) < cell; };
-    return std::ranges::partition_point(room_.first(count_), is_before) - room_.begin();
-  }
-
   Ordered Gather(uint64_t first, uint64_t count, const RecordSink& sink) {
     CHECK(first + count <= count_);
     return GatherInto(RowsFor(count), first, sink);
@@ -331,8 +326,6 @@ SortedRange::~SortedRange() = default;
 
 uint64_t SortedRange::size() const { return orderer_->size(); }
 
-uint64_t SortedRange::CountBefore(uint32_t cell) const { return orderer_->CountBefore(cell); }
-
 Ordered SortedRange::Gather(uint64_t first, uint64_t count, const RecordSink& sink) {
   return orderer_->Gather(first, count, sink);
 }
@@ -341,10 +334,10 @@ std::optional<Ordered> SortedRange::GatherNext(const RecordSink& sink) {
   return orderer_->GatherNext(sink);
 }
 
-uint64_t RecordsInRangeMax(uint64_t records, uint32_t range_cells, uint32_t cells) {
+uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells) {
   // Bernstein's inequality gives e^-72.
-  const uint64_t mean = ShareStart(records, range_cells, cells) + 1;
-  return std::min(records, mean + (12 * static_cast<uint64_t>(std::sqrt(mean) + 1)) + 48);
+  const uint64_t mean = ShareStart(plan.records, range_cells, plan.cells) + 1;
+  return std::min(plan.records, mean + (12 * static_cast<uint64_t>(std::sqrt(mean) + 1)) + 48);
 }
 
 size_t OrderScratchBytes(uint64_t records_max) {

@@ -40,7 +40,7 @@ struct Ordered {
 };
 
 // A bound on the records in a range that chance passes less than once in 10^30 times.
-uint64_t RecordsInRangeMax(uint64_t records, uint32_t range_cells, uint32_t cells);
+uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells);
 
 // The scratch memory that Order needs.
 size_t OrderScratchBytes(uint64_t records_max);
@@ -58,9 +58,6 @@ class SortedRange {
   ~SortedRange();
 
   [[nodiscard]] uint64_t size() const;
-
-  // How many of the records lie in cells before this one.
-  [[nodiscard]] uint64_t CountBefore(uint32_t cell) const;
 
   // Sends records [first, first + count) to `sink`. The rows last until the next call.
   Ordered Gather(uint64_t first, uint64_t count, const RecordSink& sink);

@@ -31,7 +31,6 @@ from stored_cluster import (
     TEXT,
     TOKEN_FORMAT,
     WIDE,
-    WIDE_TIMES,
     tar_of,
 )
 
@@ -78,15 +77,15 @@ def assert_whole_from_format_3(cluster, folder):
     assert (folder / "megatron/shard-00000.bin").read_bytes() == b"".join(documents)
     assert (folder / "megatron/shard-00000.idx").read_bytes() == index_of(documents)
 
-    for command in (("get", names["woven_job"], "-o"), ("export", names["woven_job"])):
+    for command in (("get", names["wide_job"], "-o"), ("export", names["wide_job"])):
         cluster.run(*command, folder / command[0])
-        assert_output(folder / command[0], TEXT + WIDE * WIDE_TIMES, "stored")
-    for job in ("mixture_job", "megatron_job", "woven_job"):
+        assert_output(folder / command[0], TEXT + WIDE, "stored")
+    for job in ("mixture_job", "megatron_job", "wide_job"):
         assert cluster.json("verify", names[job])["copies_bad"] == 0
         assert cluster.json("audit", names[job])["ok"]
 
     # The backup still has the shares and the root of the team `ended`.
-    for path in ("datasets/wide", f"jobs/{names['woven_job']}"):
+    for path in ("datasets/wide", f"jobs/{names['wide_job']}"):
         assert json.loads(cluster.request("GET", f"/v1/{path}").body)["shared_with"] == ["kept"]
     roots = {team["name"]: team["roots"] for team in cluster.json("team", "list")["teams"]}
     assert (roots["kept"], roots["ended"]) == (["/data"], [])
@@ -112,7 +111,7 @@ def assert_whole(cluster, folder):
     assert cluster.shuffle("lines", "--seed=stored", "--epoch=1", "--shards=3") == lines_job
     datasets = cluster.json("dataset", "list")["datasets"]
     later = ["text"] * ("text_job" in cluster.names)
-    latest = ["megatron", "tokens", "wide"] * ("woven_job" in cluster.names)
+    latest = ["megatron", "tokens", "wide"] * ("wide_job" in cluster.names)
     assert {dataset["name"] for dataset in datasets} == {"lines", "samples", *later, *latest}
     if latest:
         assert_whole_from_format_3(cluster, folder)
@@ -163,7 +162,7 @@ def test_a_stored_backup_restores_whole(stored, tmp_path):
 def test_a_stored_epochs_segments_are_made_again_byte_for_byte(stored):
     def segments_of(job):
         files = {path.name: path.read_bytes() for path in stored.folder.glob(f"*/blobs/{job}/s-*")}
-        return {name: unchecked_contents_of(file) for name, file in files.items()}
+        return {name: file[: struct.unpack("<Q", file[-16:-8])[0]] for name, file in files.items()}
 
     jobs = [job for name, job in stored.names.items() if name.endswith("_job")]
     before = [segments_of(job) for job in jobs]
@@ -174,36 +173,6 @@ def test_a_stored_epochs_segments_are_made_again_byte_for_byte(stored):
     for job in jobs:
         assert stored.json("audit", job)["ok"]
     assert [segments_of(job) for job in jobs] == before
-
-
-def unchecked_contents_of(file):
-    stored = file[: struct.unpack("<Q", file[-16:-8])[0]]
-    return unweave(stored) if file.endswith(b"ESW3") else stored
-
-
-def unweave(file):
-    [index] = struct.unpack("<Q", file[-8:])
-    marks = list(struct.iter_unpack("<QIQ", file[index:-28]))
-    assert struct.unpack("<QIQ", file[-28:-8]) == marks[-1]
-    blob = bytearray()
-    for (_, _, begin), (size, crc, end) in itertools.pairwise(marks):
-        cursors, strands, sizes = (varints_of(field_of(file[begin:end], n)) for n in (1, 2, 3))
-        for strand, taken in zip(strands, sizes, strict=True):
-            blob += file[cursors[strand] : cursors[strand] + taken]
-            cursors[strand] += taken
-        assert (len(blob), zlib.crc32(blob)) == (size, crc)
-    return bytes(blob)
-
-
-@pytest.mark.parametrize("stored", [FOLDER / "0.3.0.tar.xz"], indirect=True)
-def test_the_stored_cluster_of_format_3_has_woven_segments_of_coded_records(stored):
-    paths = stored.folder.glob(f"*/blobs/{stored.names['woven_job']}/s-*")
-    files = [path.read_bytes() for path in paths]
-    assert {file[-4:] for file in files} == {b"ESW3"}
-    for file in files:
-        segment = unchecked_contents_of(file)
-        assert segment[-2:] == struct.pack("<H", 2)
-        assert not file.startswith(segment)
 
 
 def blob_file(contents):
@@ -274,13 +243,6 @@ def test_a_worker_writes_the_documented_bytes(written):
 def read_varint(stream):
     [byte] = stream.read(1)
     return byte if byte < 128 else byte - 128 + (read_varint(stream) << 7)
-
-
-def varints_of(packed):
-    stream, values = io.BytesIO(packed), []
-    while stream.tell() < len(packed):
-        values.append(read_varint(stream))
-    return values
 
 
 def frames_of(coded):

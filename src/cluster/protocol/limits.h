@@ -51,13 +51,13 @@ struct WorkerMemory {
   }
   // A small worker needs all that it has for its tasks, and so has neither of the next two pools.
   [[nodiscard]] constexpr uint64_t AmpleBytes() const {
-    return total_bytes - std::min(total_bytes, 256 * kMiB);
+    return total_bytes - std::min(total_bytes, 512 * kMiB);
   }
   // Runs that are kept off the disk.
-  [[nodiscard]] constexpr uint64_t RunBytes() const { return AmpleBytes() / 5 * 2; }
+  [[nodiscard]] constexpr uint64_t RunBytes() const { return AmpleBytes() / 5 * 3; }
   // For partition tasks alone, so that order tasks may hold all other memory while they wait for
   // runs.
-  [[nodiscard]] constexpr uint64_t ScanBytes() const { return AmpleBytes() / 8; }
+  [[nodiscard]] constexpr uint64_t ScanBytes() const { return AmpleBytes() / 12; }
   // Records being loaded, partitioned, ordered or exported.
   [[nodiscard]] constexpr uint64_t WorkBytes() const {
     return total_bytes - (3 * FramePoolBytes()) - kProgramBytes - HeapBytes() - CrowdBytes() -

@@ -51,30 +51,14 @@ uint64_t PartitionBytesFixed(const pb::ExchangeJob& job) {
 uint64_t OrderBytesFixed() { return OrderScratchBytes(0) + kFrameBytes; }
 
 uint64_t OrderBytesMin(const pb::ExchangeJob& job, uint32_t range_cells) {
-  return OrderScratchBytes(RecordsInRangeMax(job.records(), range_cells, job.cells())) +
-         kFrameBytes;
+  return OrderScratchBytes(RecordsInRangeMax(PlanOf(job), range_cells)) + kFrameBytes;
 }
 
 uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells) {
-  return OrderBytesWanted(job, range_cells, AmountOf(job.records(), job.bytes()));
-}
-
-uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells,
-                          const pb::Amount& input) {
   const RecordLabels labels(std::max(job.records(), job.mix().numbers()));
-  const uint64_t labelled = input.bytes() + (input.records() * labels.BytesFor(0));
+  const uint64_t labelled = job.bytes() + (job.records() * labels.BytesFor(0));
   const uint64_t mean = ShareStart(labelled, range_cells, job.cells());
-  return OrderScratchBytes(RecordsInRangeMax(input.records(), range_cells, job.cells())) +
-         kFrameBytes + mean + (mean / 16) + (64 * kKiB);
-}
-
-uint64_t WaveTaskBytes(const pb::ExchangeJob& job, uint32_t range_cells) {
-  return std::max(ShareStart(job.waves().part_bytes(), range_cells, job.cells()),
-                  OrderBytesWanted(job, range_cells, job.waves().run_max()));
-}
-
-uint64_t WeavingBytes(uint64_t records) {
-  return OrderScratchBytes(records) + ((records + 1) * (kNoteBytesMax + sizeof(RecordRow)));
+  return OrderBytesMin(job, range_cells) + mean + (mean / 16) + (64 * kKiB);
 }
 
 }  // namespace eshuf

@@ -29,15 +29,4 @@ uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells);
 uint64_t OrderBytesMin(const pb::ExchangeJob& job, uint32_t range_cells);
 uint64_t OrderBytesFixed();
 
-// What it takes to order a range's share of so many of the job's records at once.
-uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells,
-                          const pb::Amount& input);
-
-// What an order task of a job in waves takes while it pulls.
-uint64_t WaveTaskBytes(const pb::ExchangeJob& job, uint32_t range_cells);
-
-// What it takes afterwards to finish a segment of so many records. See SegmentWeaver.
-inline constexpr uint64_t kNoteBytesMax = 32;
-uint64_t WeavingBytes(uint64_t records);
-
 }  // namespace eshuf

@@ -3,14 +3,10 @@
 #include <algorithm>
 #include <tuple>
 
-#include "runtime/base/bytes.h"
 #include "runtime/io/address.h"
 
 namespace eshuf {
 namespace {
-
-// Smaller reads take about a round trip, whatever else is under way.
-constexpr size_t kLargeReadBytes = 128 * kKiB;
 
 constexpr Duration kDistrust = 60s;
 constexpr size_t kNearReadsMax = 2;  // At one worker.
@@ -23,16 +19,14 @@ constexpr Duration kQueueing = 5ms;
 
 }  // namespace
 
-HolderChooser::Turn::Turn(HolderChooser& chooser, std::span<const Holder> holders, size_t bytes)
-    : chooser_(&chooser), bytes_(bytes), large_(bytes >= kLargeReadBytes) {
+HolderChooser::Turn::Turn(HolderChooser& chooser, std::span<const Holder> holders, bool large)
+    : chooser_(&chooser), large_(large) {
   for (const Holder& holder : holders) {
     const std::string& address = holder.peer.address();
     const bool own = holder.peer.id() == chooser.worker_;
     const std::string host = own ? "" : SplitAddress(address).host;
     const bool near = own || chooser.own_hosts_.contains(host);
-    History& history = chooser.histories_[WorkerId(holder.peer.id())];
-    ways_.push_back({&holder, near, &chooser.reads_[near ? address : host], &history,
-                     large_ ? &history.large_reads : &history.small_reads});
+    ways_.push_back({&holder, near, &chooser.reads_[near ? address : host]});
   }
   // So that readers with the same choice spread over it.
   const auto first = static_cast<ptrdiff_t>(chooser.host_->Random() % ways_.size());
@@ -48,8 +42,7 @@ HolderChooser::Turn::~Turn() {
 
 Task<const Holder*> HolderChooser::Turn::Await() {
   if (!large_) {
-    began_ = chooser_->host_->Now();
-    chosen_ = &chooser_->BestWay(*this, began_);
+    chosen_ = &chooser_->BestWay(*this);
     co_return chosen_->holder;
   }
   chooser_->waiting_.push_back(*this);
@@ -60,13 +53,12 @@ Task<const Holder*> HolderChooser::Turn::Await() {
 
 void HolderChooser::Turn::Settle(bool succeeded) {
   const Instant now = chooser_->host_->Now();
+  const WorkerId id(chosen_->holder->peer.id());
   if (!succeeded) {
-    chosen_->history->failed_at = now;
+    chooser_->failed_at_[id] = now;
     return;
   }
-  chosen_->history->failed_at.reset();
-  // Large reads differ in size, so they are compared by the byte.
-  chosen_->pace->Note((now - began_) * kLargeReadBytes / std::max(bytes_, kLargeReadBytes), now);
+  chooser_->failed_at_.erase(id);
   if (!large_ || chosen_->near) return;
   chooser_->window_.Note(now - began_);
   chooser_->call_times_.Note(now - began_);
@@ -78,14 +70,12 @@ HolderChooser::HolderChooser(Host& host, WorkerId worker, std::set<std::string> 
       own_hosts_(std::move(own_hosts)),
       window_(kWindowMin, kWindowMax, kQueueing) {}
 
-const HolderChooser::Turn::Way& HolderChooser::BestWay(const Turn& turn, Instant now) const {
-  return *std::ranges::min_element(turn.ways_, {}, [&](const Turn::Way& way) {
+const HolderChooser::Turn::Way& HolderChooser::BestWay(const Turn& turn) const {
+  return *std::ranges::min_element(turn.ways_, {}, [this](const Turn::Way& way) {
     const WorkerId id(way.holder->peer.id());
-    const std::optional<Instant>& failed_at = way.history->failed_at;
-    const bool distrusted = failed_at && now - *failed_at < kDistrust;
-    const bool slow = std::ranges::any_of(
-        turn.ways_, [&](const Turn::Way& other) { return way.pace->Lags(*other.pace, now); });
-    return std::tuple(id != worker_, way.holder->silent, distrusted, !way.near, slow, *way.reads);
+    const auto failed = failed_at_.find(id);
+    const bool distrusted = failed != failed_at_.end() && host_->Now() - failed->second < kDistrust;
+    return std::tuple(id != worker_, way.holder->silent, distrusted, !way.near, *way.reads);
   });
 }
 
@@ -104,12 +94,11 @@ void HolderChooser::Start(Turn& turn, const Turn::Way& way) {
 }
 
 void HolderChooser::StartWhatFits() {
-  const Instant now = host_->Now();
   while (true) {
     Turn* next = nullptr;
     const Turn::Way* next_way = nullptr;
     for (Turn& turn : waiting_) {
-      const Turn::Way& way = BestWay(turn, now);
+      const Turn::Way& way = BestWay(turn);
       if (!Fits(way) || (next != nullptr && *way.reads >= *next_way->reads)) continue;
       next = &turn;
       next_way = &way;

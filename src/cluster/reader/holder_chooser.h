@@ -4,14 +4,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "cluster/protocol/ids.h"
-#include "cluster/reader/pace.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
@@ -28,21 +26,13 @@ struct Holder {
 // A holder on the reader's machine comes first, since it costs no link anything. Other reads wait
 // for room in a window, and each place goes to the machine with the fewest reads under way. So
 // reads far ahead keep idle links busy, and a link that others crowd gets only what it alone has.
-// A holder that has lately been far slower than another is passed over for that one.
 class HolderChooser {
-  // What the reader has seen of one worker.
-  struct History {
-    std::optional<Instant> failed_at;
-    Pace small_reads;
-    Pace large_reads;
-  };
-
  public:
   // One read's wait for a holder, and then its place until it is destroyed.
   class Turn : public UnlinkingHook {
    public:
-    // Only a large read waits. `holders` must not be empty, and must outlast this.
-    Turn(HolderChooser& chooser, std::span<const Holder> holders, size_t bytes);
+    // Only a `large` read waits. `holders` must not be empty, and must outlast this.
+    Turn(HolderChooser& chooser, std::span<const Holder> holders, bool large);
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
     ~Turn();
@@ -60,13 +50,10 @@ class HolderChooser {
       const Holder* holder;
       bool near;
       size_t* reads;  // Under way on that link, or at that worker if it is near.
-      History* history;
-      Pace* pace;  // For reads like this one.
     };
 
     HolderChooser* chooser_;
     std::vector<Way> ways_;
-    size_t bytes_;
     bool large_;
     const Way* chosen_ = nullptr;
     Instant began_;
@@ -80,7 +67,7 @@ class HolderChooser {
   [[nodiscard]] Duration late_after() const { return call_times_.limit(); }
 
  private:
-  [[nodiscard]] const Turn::Way& BestWay(const Turn& turn, Instant now) const;
+  [[nodiscard]] const Turn::Way& BestWay(const Turn& turn) const;
   [[nodiscard]] bool Fits(const Turn::Way& way) const;
   void Start(Turn& turn, const Turn::Way& way);
   void StartWhatFits();
@@ -92,7 +79,7 @@ class HolderChooser {
   CallTimes call_times_;
   size_t in_window_ = 0;
   std::map<std::string, size_t> reads_;
-  std::map<WorkerId, History> histories_;
+  std::map<WorkerId, Instant> failed_at_;
   UnlinkingList<Turn> waiting_;  // Oldest first.
 };
 

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "cluster/protocol/ids.h"
-#include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/real_host.h"
 
@@ -41,7 +40,7 @@ class HolderChooserTest : public testing::Test {
       peer.set_id(worker);
       peer.set_address(fmt::format("m{}:1", worker));
     }
-    read.turn = std::make_unique<HolderChooser::Turn>(chooser_, read.holders, kMiB);
+    read.turn = std::make_unique<HolderChooser::Turn>(chooser_, read.holders, true);
     tasks_.Spawn(Await(read));
     host_->Run(host_->Sleep(1ms));
     return read;

@@ -20,11 +20,11 @@ namespace {
 // Spares are made for a whole epoch at about the same time, so a few segments speak for the rest.
 constexpr int kSegmentsWatched = 8;
 
+// Smaller reads take about a round trip, whatever else is under way.
+constexpr size_t kLargeReadBytes = 128 * kKiB;
+
 // So that the rows of a read take a sixteenth as much from the heap as its buffer has.
 constexpr size_t kBufferBytesPerRow = 16 * sizeof(SegmentRow);
-
-// On a busy machine, a thread that yields loses its share of the cores.
-constexpr double kIdleShareToYield = 0.25;
 
 // Decoding a byte takes at least as long as copying or checking four.
 Task<> Decode(Host& host, size_t bytes, std::function<void()> work) {
@@ -239,7 +239,6 @@ Task<> EpochReader::ReadRecords(PlacedSegment& placed, std::span<const SegmentRo
   if (IsCoded(placed.segment)) {
     co_await Retry([&] { return FetchCodebook(codebook); });
     source.codebook = codebook.get();
-    source.yields = host().IdleShare() > kIdleShareToYield;
     if (source.scratch.size() < kDecodingScratchBytesMin) {
       spare.resize(kDecodingScratchBytesMin);
       source.scratch = spare;
@@ -294,7 +293,7 @@ Task<> EpochReader::ReadFromAny(const PlacedSegment& placed, Rest& rest) {
   }
   std::optional<HolderChooser::Turn> turn;
   if (!holders.empty()) {
-    turn.emplace(chooser_, holders, rest.into.size());
+    turn.emplace(chooser_, holders, rest.into.size() >= kLargeReadBytes);
     const auto first = peers.begin() + (co_await turn->Await() - holders.data());
     std::rotate(peers.begin(), first, first + 1);
   }

@@ -27,7 +27,6 @@ class Pipeline {
       : reader_(&reader), taken_(begin), delivered_(begin), end_(end), sink_(std::move(sink)) {}
 
   Task<> Run(Lanes lanes, Step step) {
-    take_crcs_ = lanes.take_crcs;
     const size_t lane_bytes = lanes.memory.size() / lanes.count;
     const auto run_lane = [&](size_t lane) {
       return RunLane(lanes.memory.subspan(lane * lane_bytes, lane_bytes), step, lanes.enough);
@@ -51,9 +50,7 @@ class Pipeline {
     co_await reader_->ReadBytes(placed, offset, size, buffer, tables_);
     buffer = buffer.first(size);
     Portion portion{.bytes = View(buffer)};
-    if (take_crcs_) {
-      co_await MoveBytes(reader_->host(), size, [&] { portion.crc = Crc32(portion.bytes); });
-    }
+    co_await MoveBytes(reader_->host(), buffer.size(), [&] { portion.crc = Crc32(portion.bytes); });
     co_await TurnOf(begin);
     co_await sink_(portion);
     PassTurn(buffer.size());
@@ -127,7 +124,6 @@ class Pipeline {
   uint64_t delivered_;
   uint64_t end_;
   PortionSink sink_;
-  bool take_crcs_ = false;
   OffloadGate gate_{reader_->host()};
   Signal turn_;
   TableCache tables_;

@@ -22,7 +22,7 @@ namespace eshuf {
 struct Portion {
   std::string_view bytes;
   std::span<const SegmentRow> rows;
-  uint32_t crc = 0;  // Of the bytes, if the lanes of StreamBytes take it.
+  uint32_t crc = 0;  // Of the bytes, from StreamBytes alone.
 
   [[nodiscard]] std::vector<uint32_t> Sizes() const;  // Of the rows' records.
 };
@@ -37,8 +37,6 @@ struct Lanes {
 
   // If this is set and says yes, nothing more is asked for, and the stream ends with what was.
   std::function<bool()> enough = nullptr;
-
-  bool take_crcs = false;
 };
 
 // Delivers record bytes [begin, end), without rows.

@@ -26,10 +26,9 @@ constexpr uint64_t kCachePageBytesMin = 16 * kKiB;
 // Spares small reads that are close together the checking of the same page again.
 class PageCache {
  public:
-  PageCache(BlobStore& store, const pb::Segment& segment, std::span<char> memory)
-      : reader_(store, segment.blob()),
-        blob_bytes_(segment.blob().size()),
-        cached_from_(reader_.woven() ? segment.digest().bytes() : 0),
+  PageCache(BlobStore& store, const pb::Blob& blob, std::span<char> memory)
+      : reader_(store, blob),
+        blob_bytes_(blob.size()),
         page_bytes_(std::max(reader_.page_bytes(), kCachePageBytesMin)) {
     for (; !memory.empty(); memory = memory.subspan(page_bytes_)) {
       slots_.push_back({.bytes = memory.first(page_bytes_)});
@@ -37,7 +36,7 @@ class PageCache {
   }
 
   void Read(uint64_t offset, std::span<char> into) {
-    if (into.size() >= 2 * page_bytes_ || offset < cached_from_) return reader_.Read(offset, into);
+    if (into.size() >= 2 * page_bytes_) return reader_.Read(offset, into);
     while (!into.empty()) {
       const std::string_view bytes = Page(offset / page_bytes_).substr(offset % page_bytes_);
       const size_t size = bytes.copy(into.data(), into.size());
@@ -68,7 +67,6 @@ class PageCache {
 
   BlobReader reader_;
   uint64_t blob_bytes_;
-  uint64_t cached_from_;
   uint64_t page_bytes_;
   std::vector<Slot> slots_;  // The last used first.
 };
@@ -148,7 +146,7 @@ class StridedRecords::Walk {
       position_ = position;
       return true;
     }
-    if (!cache_) cache_.emplace(*records_->store_, placed->segment, cache_memory_);
+    if (!cache_) cache_.emplace(*records_->store_, placed->segment.blob(), cache_memory_);
     const uint64_t end = positions.stride - positions.width <= kGapRowsMax
                              ? positions.end
                              : positions.GroupEnd(position);

@@ -1,6 +1,6 @@
 // A blob is the file blobs/OWNER/NAME: its bytes, then for each page the CRC-32 of all bytes
 // up to the page's end, then the trailer. One pass thus gives the checksum of every page, of every
-// prefix and of the whole. In version 3 those bytes are a weave of the blob's; see weave.h.
+// prefix and of the whole.
 #include "cluster/store/blob_store.h"
 
 #include <algorithm>
@@ -10,7 +10,6 @@
 #include <optional>
 #include <utility>
 
-#include "cluster/store/weave.h"
 #include "records/order/digest.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
@@ -22,13 +21,10 @@ namespace {
 constexpr const char* kBlobs = "blobs";
 constexpr const char* kDrafts = "drafts";
 constexpr uint32_t kMagic = 0x32425345;  // "ESB2", where 2 is the version.
-constexpr uint32_t kMagicOfWoven =
-    0x33575345;  // "ESW3", so that no flipped bit turns one into another.
 constexpr uint32_t kMagicOfVersion1 = 0x31425345;
 constexpr uint64_t kPageBytesOfVersion1 = 64 * kKiB;
 constexpr size_t kNameBytesMax = 128;
 constexpr size_t kStepBytes = 256 * kKiB;  // Checked while it is still in the cache.
-constexpr uint64_t kAnnouncedBytesMax = 2 * kMiB;
 
 struct Trailer {
   uint64_t size;
@@ -57,8 +53,7 @@ std::optional<Trailer> ReadTrailer(File& file) {
   file.Read(file_size - sizeof trailer, WritableBytesOf(std::span(&trailer, 1)));
   const uint64_t expected =
       trailer.size + (4 * DivideUp(trailer.size, trailer.page_bytes())) + sizeof trailer;
-  const bool known = trailer.magic == kMagic || trailer.magic == kMagicOfVersion1 ||
-                     trailer.magic == kMagicOfWoven;
+  const bool known = trailer.magic == kMagic || trailer.magic == kMagicOfVersion1;
   if (!known || expected != file_size) return std::nullopt;
   if (trailer.size == 0) return trailer;
   uint32_t last_crc = 0;
@@ -112,17 +107,9 @@ void BlobWriter::Rename(std::string name) {
   blob_.set_name(std::move(name));
 }
 
-void BlobWriter::Commit() { CommitAs(kMagic); }
-
-void BlobWriter::CommitWoven(WeaveWriter& weave) {
-  Append(weave.Finish(blob_.size()));
-  CommitAs(kMagicOfWoven);
-}
-
-void BlobWriter::CommitAs(uint32_t magic) {
-  std::string tail;
-  for (const uint32_t crc : std::exchange(page_crcs_, {})) AppendAs(tail, crc);
-  AppendAs(tail, Trailer{.size = blob_.size(), .crc = blob_.crc(), .magic = magic});
+void BlobWriter::Commit() {
+  std::string tail(BytesOf(std::span(page_crcs_)));
+  AppendAs(tail, Trailer{.size = blob_.size(), .crc = blob_.crc(), .magic = kMagic});
   file_->Write(blob_.size(), tail);
   file_->Sync();
   Disk& disk = *store_->disk_;
@@ -166,34 +153,11 @@ BlobReader::BlobReader(BlobStore& store, std::string path)
   size_ = trailer->size;
   crc_ = trailer->crc;
   page_bytes_ = trailer->page_bytes();
-  if (trailer->magic != kMagicOfWoven) return;
-  const auto expect = std::bind_front(&File::Expect, file_.get());
-  weave_ = std::make_unique<WeaveReader>(WeaveReader::Source{
-      .size = size_, .read = std::bind_front(&BlobReader::ReadChecked, this), .expect = expect});
-}
-
-BlobReader::~BlobReader() = default;
-
-uint64_t BlobReader::BlobSize() const { return weave_ ? weave_->size() : size_; }
-
-uint32_t BlobReader::BlobCrc() const { return weave_ ? weave_->crc() : crc_; }
-
-void BlobReader::RequireWithin(uint64_t offset, uint64_t size) const {
-  if (offset > BlobSize() || size > BlobSize() - offset) {
-    throw Error(ErrorKind::kInvalid, "{} ends at byte {}", path_, BlobSize());
-  }
-}
-
-void BlobReader::ExpectScatteredReads() { file_->ExpectScatteredReads(); }
-
-void BlobReader::ExpectReadsUpTo(uint64_t end) {
-  ExpectScatteredReads();
-  expected_end_ = std::min(end, BlobSize());
 }
 
 BlobReader::BlobReader(BlobStore& store, const pb::Blob& blob)
     : BlobReader(store, PathOf(OwnerId(blob.owner()), blob.name())) {
-  if (BlobSize() != blob.size() || BlobCrc() != blob.crc()) {
+  if (size_ != blob.size() || crc_ != blob.crc()) {
     throw Error(ErrorKind::kNotFound, "{} holds other bytes than those asked for", path_);
   }
 }
@@ -204,15 +168,6 @@ uint32_t BlobReader::CrcBeforePage(uint64_t page) {
   uint32_t crc = 0;
   if (page > 0) ReadFile(size_ + (4 * (page - 1)), WritableBytesOf(std::span(&crc, 1)));
   return crc;
-}
-
-// One call to the kernel costs more than the checksums between the two.
-std::pair<uint32_t, uint32_t> BlobReader::CrcsBeforePages(uint64_t first, uint64_t last) {
-  std::array<uint32_t, 256> crcs;
-  const uint64_t count = last - first + 1;
-  if (first == 0 || count > crcs.size()) return {CrcBeforePage(first), CrcBeforePage(last)};
-  ReadFile(size_ + (4 * (first - 1)), WritableBytesOf(std::span(crcs).first(count)));
-  return {crcs[0], crcs[count - 1]};
 }
 
 // Pages that are wanted only in part are read whole, but only to check them.
@@ -227,35 +182,25 @@ uint32_t BlobReader::CrcOver(uint64_t begin, uint64_t end, uint32_t crc) {
 }
 
 uint32_t BlobReader::ReadChecked(uint64_t offset, std::span<char> into) {
+  if (offset > size_ || into.size() > size_ - offset) {
+    throw Error(ErrorKind::kInvalid, "{} ends at byte {}", path_, size_);
+  }
   const uint64_t first_page = offset / page_bytes_;
   const uint64_t end = offset + into.size();
   const uint64_t end_page = DivideUp(end, page_bytes_);
-  const auto [at_begin, at_end] = CrcsBeforePages(first_page, end_page);
-  uint32_t crc = CrcOver(first_page * page_bytes_, offset, at_begin);
+  uint32_t crc = CrcOver(first_page * page_bytes_, offset, CrcBeforePage(first_page));
   for (size_t done = 0; done < into.size(); done += kStepBytes) {
     const std::span<char> step = into.subspan(done, std::min(kStepBytes, into.size() - done));
     ReadFile(offset + done, step);
     crc = Crc32(View(step), crc);
   }
-  if (CrcOver(end, std::min(end_page * page_bytes_, size_), crc) != at_end) Damaged();
+  if (CrcOver(end, std::min(end_page * page_bytes_, size_), crc) != CrcBeforePage(end_page)) {
+    Damaged();
+  }
   return crc;
 }
 
-void BlobReader::Read(uint64_t offset, std::span<char> into) {
-  RequireWithin(offset, into.size());
-  uint64_t announced_end = announced_end_;
-  if (offset < expected_end_ && offset + into.size() > announced_end) {
-    const uint64_t size = std::min(expected_end_ - offset, kAnnouncedBytesMax);
-    weave_ ? weave_->Expect(offset, size) : file_->Expect(offset, size);
-    announced_end = offset + size;
-  }
-  if (weave_) {
-    weave_->Read(offset, into);
-  } else {
-    ReadChecked(offset, into);
-  }
-  announced_end_ = announced_end;  // A call that could not wait has given no hint.
-}
+void BlobReader::Read(uint64_t offset, std::span<char> into) { ReadChecked(offset, into); }
 
 void BlobReader::ReadCheckingEveryPage(uint64_t offset, std::span<char> into) {
   std::vector<uint32_t> crcs(DivideUp(into.size(), page_bytes_));
@@ -269,8 +214,6 @@ void BlobReader::ReadCheckingEveryPage(uint64_t offset, std::span<char> into) {
 }
 
 uint32_t BlobReader::PrefixCrc(uint64_t size) {
-  RequireWithin(0, size);
-  if (weave_) return weave_->PrefixCrc(size);
   if (size == 0) return 0;
   char last = 0;
   return ReadChecked(size - 1, {&last, 1});
@@ -347,8 +290,8 @@ pb::Blob BlobStore::Describe(OwnerId owner, const std::string& name) {
   pb::Blob blob;
   blob.set_owner(owner);
   blob.set_name(name);
-  blob.set_size(reader.BlobSize());
-  blob.set_crc(reader.BlobCrc());
+  blob.set_size(reader.size_);
+  blob.set_crc(reader.crc_);
   return blob;
 }
 

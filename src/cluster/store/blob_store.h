@@ -4,14 +4,12 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <mutex>
 #include <set>
 #include <span>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "cluster/protocol/ids.h"
@@ -31,8 +29,6 @@ inline constexpr uint64_t kPageBytes = 4 * kKiB;
 uint64_t HashOfBlobName(std::string_view name);
 
 class BlobStore;
-class WeaveReader;
-class WeaveWriter;
 
 // A blob that does not exist until Commit. Destroying the writer before that leaves nothing.
 class BlobWriter {
@@ -53,21 +49,16 @@ class BlobWriter {
   // When this returns, the blob survives a power loss.
   void Commit();
 
-  // Instead of Commit, if what was appended are the strands of this weave. See weave.h.
-  void CommitWoven(WeaveWriter& weave);
-
-  // For a blob that will not be read soon. See File::Evict.
+  // After Commit, for a blob that will not be read soon. See File::Evict.
   void Evict();
 
  private:
-  void CommitAs(uint32_t magic);
-
   BlobStore* store_;
   pb::Blob blob_;
   std::string path_;
   std::string draft_path_;
   std::unique_ptr<File> file_;
-  std::deque<uint32_t> page_crcs_;
+  std::vector<uint32_t> page_crcs_;
 };
 
 // A damaged blob throws kCorrupt, and gets copied anew. One with wrong bytes is dropped from the
@@ -77,9 +68,6 @@ class BlobReader {
  public:
   // Throws kNotFound unless the store has a blob with this owner, name, size and CRC.
   BlobReader(BlobStore& store, const pb::Blob& blob);
-  BlobReader(const BlobReader&) = delete;
-  BlobReader& operator=(const BlobReader&) = delete;
-  ~BlobReader();
 
   // Fills `into` with checked bytes. Throws kInvalid if they pass the blob's end.
   void Read(uint64_t offset, std::span<char> into);
@@ -89,14 +77,7 @@ class BlobReader {
 
   [[nodiscard]] uint64_t page_bytes() const { return page_bytes_; }
 
-  // Then neighbouring records lie far apart on disk, and the reader keeps pages itself.
-  [[nodiscard]] bool woven() const { return weave_ != nullptr; }
-
-  void ExpectScatteredReads();
-
-  // A hint that the next reads go through the blob up to here, and no further. The disk then gets a
-  // few large requests at once, however small those reads are.
-  void ExpectReadsUpTo(uint64_t end);
+  void ExpectScatteredReads() { file_->ExpectScatteredReads(); }
 
   // For a blob that will not be read again soon.
   void Evict();
@@ -105,10 +86,6 @@ class BlobReader {
   friend BlobStore;
 
   BlobReader(BlobStore& store, std::string path);
-
-  [[nodiscard]] uint64_t BlobSize() const;
-  [[nodiscard]] uint32_t BlobCrc() const;
-  void RequireWithin(uint64_t offset, uint64_t size) const;
 
   // Sets the blob aside if `use` of its file fails.
   void UseFile(const auto& use);
@@ -121,19 +98,15 @@ class BlobReader {
   uint32_t ReadChecked(uint64_t offset, std::span<char> into);
   uint32_t CrcOver(uint64_t begin, uint64_t end, uint32_t crc);
   uint32_t CrcBeforePage(uint64_t page);
-  std::pair<uint32_t, uint32_t> CrcsBeforePages(uint64_t first, uint64_t last);
   [[noreturn]] void Damaged();
 
   BlobStore* store_;
   std::string path_;
-  uint32_t commits_;   // To its path, before the file was opened.
-  uint64_t size_ = 0;  // Of the bytes as they lie in the file. So is the CRC.
+  uint32_t commits_;  // To its path, before the file was opened.
+  uint64_t size_ = 0;
   uint32_t crc_ = 0;
   uint64_t page_bytes_ = kPageBytes;
   std::unique_ptr<File> file_;
-  std::unique_ptr<WeaveReader> weave_;  // Null if those bytes are the blob's.
-  uint64_t expected_end_ = 0;
-  uint64_t announced_end_ = 0;  // To the disk.
 };
 
 class BlobStore {

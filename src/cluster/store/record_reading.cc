@@ -4,7 +4,6 @@
 #include <array>
 #include <optional>
 #include <string_view>
-#include <thread>
 #include <vector>
 
 #include "cluster/protocol/coding.h"
@@ -12,70 +11,51 @@
 namespace eshuf {
 namespace {
 
-constexpr uint64_t kBytesBetweenYields = 64 * kKiB;
-
-// Short records, from where they are stored end to end to their places in `into`.
-class BatchDecoder {
- public:
-  // A record of the batch.
-  struct Placed {
-    uint32_t dictionary;
-    const SegmentRow* row;
-    size_t stored_at;
-    uint64_t at;
-  };
-
-  BatchDecoder(const SegmentSource& source, uint64_t skip, std::span<char> into)
-      : source_(&source), skip_(skip), into_(into) {}
-
-  // Records of one dictionary are decoded together, since opening it may take as long as thirty do.
-  void DecodeAll(std::span<const SegmentRow> rows) {
-    const pb::Coding& coding = source_->codebook->coding();
-    std::vector<Placed> later;
-    Placed next{};
-    for (const SegmentRow& row : rows) {
-      next.dictionary = row.coded ? DictionaryOf(coding, row.number) : 0;
-      next.row = &row;
-      coding.ends_size() > 1 ? later.push_back(next) : Decode(next);
-      next.stored_at += row.stored_size;
-      next.at += row.size;
-    }
-    std::ranges::sort(later, {}, &Placed::dictionary);
-    for (const Placed& record : later) Decode(record);
-  }
-
- private:
-  void Decode(const Placed& record) {
-    const auto& [dictionary, row, stored_at, at] = record;
-    since_yield_ += row->size;
-    if (source_->yields && since_yield_ >= kBytesBetweenYields) {
-      since_yield_ = 0;
-      std::this_thread::yield();
-    }
-    std::string_view bytes = View(source_->scratch).substr(stored_at, row->stored_size);
-    if (row->coded) {
-      if (!decompressor_ || opened_ != dictionary) {
-        decompressor_ = source_->codebook->Open(opened_ = dictionary);
-      }
-      const bool whole = at >= skip_ && at + row->size <= skip_ + into_.size();
-      const std::span<char> place =
-          whole ? into_.subspan(at - skip_, row->size) : std::span(aside_).first(row->size);
-      DecodeRecord(*decompressor_, bytes, place);
-      if (whole) return;
-      bytes = View(place);
-    }
-    const std::span<char> room = into_.subspan(at - std::min(at, skip_));
-    bytes.substr(skip_ - std::min(at, skip_)).copy(room.data(), room.size());
-  }
-
-  const SegmentSource* source_;
-  uint64_t skip_;
-  std::span<char> into_;
-  std::optional<Decompressor> decompressor_;
-  uint32_t opened_ = 0;
-  uint64_t since_yield_ = 0;
-  std::array<char, kPieceBytesMax> aside_;  // For a record that is wanted in part.
+// A short record of a batch.
+struct Placed {
+  uint32_t dictionary;
+  const SegmentRow* row;
+  size_t stored_at;
+  uint64_t at;
 };
+
+// Records of one dictionary are decoded together, since opening it may take as long as thirty do.
+std::vector<Placed> InOrderOfDictionaries(const pb::Coding& coding,
+                                          std::span<const SegmentRow> rows) {
+  std::vector<Placed> records;
+  records.reserve(rows.size());
+  Placed next{};
+  for (const SegmentRow& row : rows) {
+    records.push_back(
+        {row.coded ? DictionaryOf(coding, row.number) : 0, &row, next.stored_at, next.at});
+    next.stored_at += row.stored_size;
+    next.at += row.size;
+  }
+  if (coding.ends_size() > 1) std::ranges::sort(records, {}, &Placed::dictionary);
+  return records;
+}
+
+void Decode(const Codebook& codebook, std::span<const SegmentRow> rows, std::string_view stored,
+            uint64_t skip, std::span<char> into) {
+  std::optional<Decompressor> decompressor;
+  uint32_t opened = 0;
+  std::array<char, kPieceBytesMax> aside;  // For a record that is wanted in part.
+  for (const auto& [dictionary, row, stored_at, at] :
+       InOrderOfDictionaries(codebook.coding(), rows)) {
+    std::string_view bytes = stored.substr(stored_at, row->stored_size);
+    if (row->coded) {
+      if (!decompressor || opened != dictionary) decompressor = codebook.Open(opened = dictionary);
+      const bool whole = at >= skip && at + row->size <= skip + into.size();
+      const std::span<char> record =
+          whole ? into.subspan(at - skip, row->size) : std::span(aside).first(row->size);
+      DecodeRecord(*decompressor, bytes, record);
+      if (whole) continue;
+      bytes = View(record);
+    }
+    const std::span<char> room = into.subspan(at - std::min(at, skip));
+    bytes.substr(skip - std::min(at, skip)).copy(room.data(), room.size());
+  }
+}
 
 // How many rows at the front lie side by side in the blob.
 size_t CountAdjacent(std::span<const SegmentRow> rows) {
@@ -125,7 +105,7 @@ Task<size_t> ReadShortOnes(const SegmentSource& source, std::span<const SegmentR
     room = room.subspan(StoredBytesOf(adjacent));
     rest = rest.subspan(adjacent.size());
   }
-  const auto decode = [&] { BatchDecoder(source, skip, into).DecodeAll(rows); };
+  const auto decode = [&] { Decode(*source.codebook, rows, View(source.scratch), skip, into); };
   co_await source.compute(bytes, decode);
   co_return into.size();
 }

@@ -22,10 +22,6 @@ struct SegmentSource {
   // Runs work that blocks, bears repeating, and decodes so many bytes.
   std::function<Task<>(size_t, std::function<void()>)> compute;
   std::span<char> scratch;  // For stored bytes. With more of it, there are fewer reads.
-
-  // Whether decoding often lets other threads have its core. In a virtual machine, the kernel may
-  // queue a thread that moves the bytes behind one that decodes, even while other cores are idle.
-  bool yields = false;
 };
 
 // Fills `into` from the records of `rows`, taken end to end, after their first `skip` bytes. They

@@ -66,17 +66,17 @@ class Table {
     co_await (*read_)(RowOffset(first), std::span(bytes).first(count * row_width_));
     SegmentSlice slice{.offset = mark.offset};
     uint64_t stored_offset = mark.stored_offset;
-    uint64_t i = 0;
-    for (; i < count; ++i) {
+    for (uint64_t i = 0; i < count; ++i) {
       const SegmentRow row = ParseRow(&bytes[i * row_width_], stored_offset);
-      if (!passes(first + i, slice.offset + row.size)) break;
-      slice.offset += row.size;
       stored_offset += row.stored_size;
-    }
-    slice.rows.resize(count - i);
-    for (SegmentRow& row : slice.rows) {
-      row = ParseRow(&bytes[i++ * row_width_], stored_offset);
-      stored_offset += row.stored_size;
+      if (slice.rows.empty()) {
+        if (passes(first + i, slice.offset + row.size)) {
+          slice.offset += row.size;
+          continue;
+        }
+        slice.rows.reserve(count - i);
+      }
+      slice.rows.push_back(row);
     }
     co_return slice;
   }
@@ -141,11 +141,6 @@ Task<> ReadLocal(BlobReader& blob, uint64_t offset, std::span<char> into) {
 }
 
 uint32_t CrcOf(BlobReader& blob, const SegmentRow& row) {
-  if (!row.coded && row.size <= kPageBytes * 16) {
-    std::string record(row.size, '\0');
-    blob.Read(row.stored_offset, record);
-    return Crc32(record);
-  }
   if (!row.coded) {
     return CombineCrc32(blob.PrefixCrc(row.stored_offset),
                         blob.PrefixCrc(row.stored_offset + row.size), row.size);

@@ -1,12 +1,12 @@
 // Turns a range's ordered records into the bytes of a segment. See segment_layout.h for those.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string_view>
 
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/store/blob_store.h"
-#include "cluster/store/segment_table.h"
 #include "shuffle/cells.h"
 #include "shuffle/ordering.h"
 
@@ -16,6 +16,7 @@ namespace eshuf {
 class SegmentWriter {
  public:
   SegmentWriter(BlobWriter& blob, const pb::ExchangeJob& job, CellRange range);
+  ~SegmentWriter();
 
   // A RecordSink for the range's stored records, in key order.
   void Add(std::string_view chunk, std::span<const RecordRow> rows);
@@ -23,11 +24,12 @@ class SegmentWriter {
   pb::Segment Finish(const Ordered& ordered);
 
  private:
+  class DecodedTally;
+
   BlobWriter* blob_;
   const pb::ExchangeJob* job_;
   CellRange range_;
-  RecordSummer summer_;
-  SegmentTable table_;
+  std::unique_ptr<DecodedTally> tally_;
 };
 
 }  // namespace eshuf

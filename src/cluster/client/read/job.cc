@@ -16,26 +16,12 @@ namespace {
 // One file takes one thread's writes, so several are written at once.
 constexpr uint64_t kShardsAtOnceMax = 16;
 
-constexpr size_t kLanesWanted = 16;
-constexpr size_t kLanesJoinedMax = 4;
-
 Task<> FetchPlan(ApiClient& api, std::string_view job, HttpQuery query, Patience& patience,
                  pb::ReadPlan& plan) {
   HttpRequest request{.method = "GET", .path = JobPath(job, "plan"), .query = std::move(query)};
   if (!plan.ParseFromString((co_await api.SendOnce(std::move(request), patience)).body)) {
     throw Error(ErrorKind::kUnavailable, "the coordinator's plan for job {} is damaged", job);
   }
-}
-
-// A lane of compressed records holds their stored bytes beside the decoded ones, and so fetches
-// under a third of its size. Such lanes are joined, as long as enough remain.
-// A holder's disk then gets as large requests as for other records.
-JobReaderOptions WithLanesFor(const pb::Epoch& epoch, JobReaderOptions options) {
-  if (epoch.coding().ends().empty()) return options;
-  const size_t joined = std::clamp<size_t>(options.lanes / kLanesWanted, 1, kLanesJoinedMax);
-  options.lane_bytes *= joined;
-  options.lanes /= joined;
-  return options;
 }
 
 pb::SegmentPage PageOf(pb::ReadPlan plan) {
@@ -74,8 +60,7 @@ JobReader::JobReader(ApiClient& api, std::string job, JobReaderOptions options, 
                      const std::set<std::string>& own_hosts)
     : api_(&api),
       job_(std::move(job)),
-      lanes_max_(options.lanes),
-      options_(WithLanesFor(plan.epoch(), std::move(options))),
+      options_(std::move(options)),
       input_digest_(plan.input()),
       layout_(std::make_shared<pb::Epoch>(plan.epoch())),
       rpc_(api.host(), plan.pass()),
@@ -127,7 +112,7 @@ Task<> JobReader::ReadShards(uint64_t begin, uint64_t end, ByteSink sink) {
 
   uint32_t crc = 0;
   const Pages memory(options_.lanes * options_.lane_bytes);
-  const Lanes lanes{.memory = memory.bytes(), .count = options_.lanes, .take_crcs = true};
+  const Lanes lanes{.memory = memory.bytes(), .count = options_.lanes};
   const PortionSink check_and_pass_on = [&](const Portion& portion) {
     crc = CombineCrc32(crc, portion.crc, portion.bytes.size());
     return sink(portion.bytes);
@@ -170,10 +155,8 @@ Task<> JobReader::Download(OutputDraft& draft, bool zstd, ByteCounter progress) 
 Task<> JobReader::WriteShards(std::vector<uint64_t> shards, std::string folder, bool zstd,
                               ByteCounter progress, ShardCommitter commit) {
   if (shards.empty()) co_return;
-  // Unlike one stream, several files can use every core for decoding.
-  const size_t lanes = std::clamp<size_t>(api_->host().cores(), options_.lanes, lanes_max_);
-  MemoryPool pool(lanes * options_.lane_bytes);
-  const size_t at_once = std::min({shards.size(), kShardsAtOnceMax, lanes});
+  MemoryPool pool(options_.lanes * options_.lane_bytes);
+  const size_t at_once = std::min({shards.size(), kShardsAtOnceMax, options_.lanes});
   co_await ForEach(api_->host(), shards.size(), at_once, [&](size_t i) {
     return WriteShard(layout_.MakeTarget(shards[i], folder, zstd), at_once, pool, progress, commit);
   });
@@ -181,7 +164,7 @@ Task<> JobReader::WriteShards(std::vector<uint64_t> shards, std::string folder, 
 
 Task<> JobReader::WriteShard(pb::ShardTarget target, size_t at_once, MemoryPool& pool,
                              const ByteCounter& progress, const ShardCommitter& commit) {
-  const size_t lanes = pool.capacity() / options_.lane_bytes / at_once;
+  const size_t lanes = options_.lanes / at_once;
   const unsigned threads = DivideUp(api_->host().cores(), at_once);
   const MemoryPool::Grant memory = co_await pool.Take(lanes * options_.lane_bytes);
   co_await CopyShard(reader_, target, threads, {memory.bytes(), lanes}, progress, commit);

@@ -83,7 +83,6 @@ class JobReader {
 
   ApiClient* api_;
   std::string job_;
-  size_t lanes_max_;  // As many as there were before any were joined.
   JobReaderOptions options_;
   pb::Digest input_digest_;
   EpochLayout layout_;

@@ -71,7 +71,6 @@ class Attempts {
   [[nodiscard]] std::vector<AttemptId> Within(TaskKind kind, TaskRange range) const;
 
   [[nodiscard]] bool Has(AttemptId id) const { return entries_.contains(id); }
-  [[nodiscard]] const Attempt& Get(AttemptId id) const { return entries_.at(id).attempt; }
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] size_t Count(TaskKind kind) const { return counts_.at(kind); }
 

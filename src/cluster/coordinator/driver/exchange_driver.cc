@@ -6,7 +6,6 @@
 
 #include "cluster/coordinator/driver/pacing.h"
 #include "cluster/protocol/timing.h"
-#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
@@ -34,10 +33,8 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, pb::ExchangeJob job, JobBlocks& slot
       job_(std::move(job)),
       crew_(fleet, JobId(job_.id()), sizing),
       attempts_(fleet, crew_, job_, news_),
-      slots_(&slots),
-      waves_(fleet, crew_, job_, sizing.waves_open),
-      runs_(fleet, crew_, attempts_, slots, waves_, job_, sizing),
-      segments_(fleet, crew_, attempts_, waves_, sizing, job_, std::move(goal), surveys,
+      runs_(fleet, crew_, attempts_, slots, job_, sizing),
+      segments_(fleet, crew_, attempts_, sizing, job_.team(), std::move(goal), surveys,
                 SegmentBytesForEachCell(slots, job_)),
       // Waits for users' files say little of the workers, and one team's mount must not mark them
       // for all. Nor must a rebuild, whose tasks are too short to compare.
@@ -46,24 +43,15 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, pb::ExchangeJob job, JobBlocks& slot
       keep_alive_(fleet.host) {
   for (const auto& [worker, found] : surveys) runs_.Adopt(*worker, found);
   keep_alive_.Spawn(KeepAlive());
-  if (!job_.has_waves()) return;
-  lanes_.lanes = sizing.lanes;
-  fleet.scheduler.lanes().Join(lanes_);
-  fleet.host.Log("job_in_waves", "job {:016x}: {}", job_.id(), job_.waves().count());
 }
 
 Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
   for (TakeNews(); !segments_.complete() || !runs_.witnessed(); TakeNews()) {
-    if (job_.has_waves()) {
-      segments_.Dispatch(!WaitsForLane() && !runs_.lacks_room());
-      if (waves_.open().empty()) ReviewWaves();
-    }
     runs_.Dispatch();
-    if (!job_.has_waves()) segments_.Dispatch(runs_.complete());
+    segments_.Dispatch(runs_.may_pull(), runs_.complete());
     Report(progress);
-    co_await WaitAtMost(fleet_.host, news_, ReviewInterval(TickOf(job_), attempts_.size()));
+    co_await WaitAtMost(fleet_.host, news_, ReviewInterval(attempts_.size()));
   }
-  lanes_.unlink();
   if (const double again = segments_.attempts_per_cell() - 1; again > 0) {
     fleet_.host.Log("second_attempts", "job {:016x}: at {:.1f}% of its cells", job_.id(),
                     100 * again);
@@ -94,8 +82,7 @@ void ExchangeDriver::TakeNews() {
       segments_.Ended(*attempt);
     }
   }
-  if (fleet_.host.Now() - reviewed_ >= ReviewInterval(TickOf(job_), attempts_.size()) ||
-      crew_.needs_review()) {
+  if (fleet_.host.Now() - reviewed_ >= ReviewInterval(attempts_.size()) || crew_.needs_review()) {
     Review();
   }
 }
@@ -119,38 +106,15 @@ void ExchangeDriver::NoteFailure(const Attempt& attempt, const Error& failure) {
 void ExchangeDriver::Review() {
   reviewed_ = fleet_.host.Now();
   const bool waits_for_seats = segments_.waiting() && !crew_.room().refusing();
-  crew_.Review(lateness_.Judge(attempts_.UnderWay(), waves_.LeftBehind(), !runs_.complete(),
-                               waits_for_seats));
+  crew_.Review(lateness_.Judge(attempts_.UnderWay(), !runs_.complete(), waits_for_seats));
   runs_.Review();
   segments_.Review();
   // Order tasks must not keep other jobs out while a block is out of reach, or its run has no room.
-  const bool unreachable = !job_.has_waves() && runs_.unreachable_for() > kRestAfterFailure;
-  if (unreachable || runs_.lacks_room()) segments_.RecallAll();
-  if (job_.has_waves()) ReviewWaves();
+  if (runs_.unreachable_for() > kRestAfterFailure || runs_.lacks_room()) segments_.RecallAll();
   if (attempts_.size() > 0) last_busy_ = reviewed_;
   const double fraction = (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());
   best_fraction_ = std::max(best_fraction_, fraction);
   ReviewRoom();
-}
-
-bool ExchangeDriver::WaitsForLane() const {
-  return lanes_.is_linked() && !fleet_.scheduler.lanes().Serves(lanes_);
-}
-
-void ExchangeDriver::ReviewWaves() {
-  // Its tasks have more to lose than those of one wave, so it waits longer before it makes way.
-  WaveLanes& lanes = fleet_.scheduler.lanes();
-  if (waves_.stalled_for() > kJobIdleMax && lanes.contended() && lanes.Serves(lanes_)) {
-    segments_.RecallAll();
-    lanes.Join(lanes_);
-  }
-  // A driver that has taken over lacks the reports on earlier waves.
-  std::vector<bool> unreported(job_.waves().count());
-  for (uint32_t slot = 0; segments_.complete() && slot < slots_->size(); ++slot) {
-    if (!slots_->witnessed(slot)) unreported[WaveOf(job_.waves(), slot)] = true;
-  }
-  if (waves_.Turn(attempts_.UnderWay(), std::move(unreported), lateness_.Patience()))
-    runs_.FollowWaves();
 }
 
 void ExchangeDriver::ReviewRoom() {
@@ -169,7 +133,6 @@ void ExchangeDriver::Report(ShuffleProgress& progress) const {
   progress.Enter(runs_.source_count() > 0 ? "exchanging" : "partitioning", fleet_.host.Now());
   progress.fraction = best_fraction_;
   progress.waiting_for = runs_.waiting_for();
-  if (WaitsForLane()) progress.waiting_for = "the large jobs before it";
   if (crew_.room().lacking()) progress.waiting_for = "disk space on the workers";
   if (progress.waiting_for.empty() && reviewed_ - last_busy_ > kIdleMax) {
     progress.waiting_for = last_failure_.empty() ? "enough workers to answer" : last_failure_;

@@ -12,7 +12,6 @@
 #include "cluster/coordinator/driver/run_planner.h"
 #include "cluster/coordinator/driver/segment_planner.h"
 #include "cluster/coordinator/driver/shuffle.h"
-#include "cluster/coordinator/driver/wave_window.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -39,9 +38,7 @@ class ExchangeDriver {
   void TakeNews();
   void NoteFailure(const Attempt& attempt, const Error& failure);
   void Review();
-  void ReviewWaves();
   void ReviewRoom();
-  [[nodiscard]] bool WaitsForLane() const;
   void Report(ShuffleProgress& progress) const;
   Task<> KeepAlive();
   void TellAll(bool release);
@@ -51,9 +48,6 @@ class ExchangeDriver {
   Signal news_;
   Crew crew_;
   Attempts attempts_;
-  const JobBlocks* slots_;
-  WaveWindow waves_;
-  WaveLanes::Claim lanes_;  // Until the segments have first been made.
   RunPlanner runs_;
   SegmentPlanner segments_;
   Lateness lateness_;

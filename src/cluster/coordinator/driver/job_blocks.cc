@@ -31,7 +31,6 @@ void JobBlocks::AddDataset(uint32_t dataset) {
     slots_.push_back({.home = WorkerId(block.home()),
                       .first_number = first_numbers_.back() + digest.records,
                       .bytes = std::max<uint64_t>(static_cast<uint64_t>(bytes), 1),
-                      .records_max = AppearancesMax(repeat) * block.digest().records(),
                       .partition_bytes = PartitionBytesFor(block) +
                                          PartitionBytesForRepeat(block.digest().records(), repeat),
                       .index = index++,

@@ -32,7 +32,6 @@ class JobBlocks {
   [[nodiscard]] bool all_stored() const;  // None is left in place.
   [[nodiscard]] bool in_place(uint32_t slot) const { return slots_[slot].in_place; }
   [[nodiscard]] uint64_t bytes(uint32_t slot) const { return slots_[slot].bytes; }
-  [[nodiscard]] uint64_t records_max(uint32_t slot) const { return slots_[slot].records_max; }
   [[nodiscard]] uint64_t partition_bytes(uint32_t slot) const {
     return slots_[slot].partition_bytes;
   }
@@ -49,10 +48,6 @@ class JobBlocks {
   // Whether no report is missing.
   [[nodiscard]] bool witnessed() const { return reports_missing_ == 0; }
 
-  [[nodiscard]] bool witnessed(uint32_t slot) const {
-    return slots_[slot].witnessed == slots_[slot].reported;
-  }
-
   // For a partition task that has made the run of `range`.
   void NoteAppearances(SlotRange range, const pb::TaskStatus& status);
 
@@ -68,7 +63,6 @@ class JobBlocks {
     WorkerId home;
     uint64_t first_number;
     uint64_t bytes;            // That the epoch is likely to have of it.
-    uint64_t records_max;      // That it can have.
     uint64_t partition_bytes;  // The memory that it takes in a partition task.
     uint32_t index;            // In its dataset.
     uint32_t dataset : 29;

@@ -77,8 +77,7 @@ Duration Lateness::Effort(Instant since, Instant started) const {
          (excused / (crew_->crowded() ? kCrowdedWaitForEachEffort : 2));
 }
 
-Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way,
-                               const std::set<WorkerId>& left_behind, bool runs_missing,
+Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool runs_missing,
                                bool waits_for_seats) {
   const Instant now = fleet_.host.Now();
   if (runs_missing) {
@@ -98,7 +97,6 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way,
       late[worker] = Late::kSigns;
     }
   }
-  for (const WorkerId worker : left_behind) Raise(late, worker, Late::kTasks);
   JudgePulls(under_way, late);
   JudgeTasks(under_way, pb::TaskId::PARTITION, late);
   if (!waits_for_seats || !crew_->crowded()) JudgeTasks(under_way, pb::TaskId::ORDER, late);

@@ -26,14 +26,11 @@ class Lateness {
 
   // Order tasks cannot be late while `runs_missing`. In a crowd, where a second attempt finds no
   // idle worker, they are also left alone while a first `waits_for_seats`.
-  Crew::Verdicts Judge(std::span<const Attempt* const> under_way,
-                       const std::set<WorkerId>& left_behind, bool runs_missing,
+  Crew::Verdicts Judge(std::span<const Attempt* const> under_way, bool runs_missing,
                        bool waits_for_seats);
 
-  // How much longer than usual a machine is worth waiting for.
-  [[nodiscard]] Duration Patience() const;
-
  private:
+  [[nodiscard]] Duration Patience() const;
   [[nodiscard]] Duration Effort(Instant since, Instant started) const;
   [[nodiscard]] Duration Usual(const std::deque<Duration>& waits,
                                std::vector<Duration> so_far) const;

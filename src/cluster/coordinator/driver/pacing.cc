@@ -25,8 +25,8 @@ Duration PauseAfter(pb::TaskId::Kind kind, const pb::TaskStatus& status, size_t 
       1s * std::clamp(seconds_left / 2, 0.0, Seconds(kTaskPauseMax)));
 }
 
-Duration ReviewInterval(Duration tick, size_t under_way) {
-  return tick * std::min<size_t>(1 + (under_way / kUnpacedTasksMax), 4);
+Duration ReviewInterval(size_t under_way) {
+  return kReviewInterval * std::min<size_t>(1 + (under_way / kUnpacedTasksMax), 4);
 }
 
 }  // namespace eshuf

@@ -16,6 +16,6 @@ namespace eshuf {
 Duration PauseAfter(pb::TaskId::Kind kind, const pb::TaskStatus& status, size_t under_way);
 
 // A review looks at every task, so among very many it comes less often.
-Duration ReviewInterval(Duration tick, size_t under_way);
+Duration ReviewInterval(size_t under_way);
 
 }  // namespace eshuf

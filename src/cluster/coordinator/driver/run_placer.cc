@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <set>
 #include <string_view>
+#include <tuple>
 
 namespace eshuf {
 
-RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, const Sizing& sizing,
-                     bool in_waves)
-    : fleet_(fleet), crew_(&crew), slots_(&slots), in_waves_(in_waves), given_(slots.size()) {
+RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, const Sizing& sizing)
+    : fleet_(fleet), crew_(&crew), slots_(&slots), given_(slots.size()) {
   for (uint32_t slot = 0; slot < slots.size(); ++slot) {
     if (slots.in_place(slot)) continue;
-    loads_[slots.home(slot)].own += slots.bytes(slot);
+    loads_[slots.home(slot)] += slots.bytes(slot);
     share_bytes_ += slots.bytes(slot);
   }
   std::set<std::string_view> hosts;
@@ -22,30 +22,20 @@ RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, const Sizi
                        : share_bytes_ / std::max<size_t>(crew.Eligible().size(), 1);
 }
 
-bool RunPlacer::Spares(WorkerId worker) const {
-  const auto until = spared_until_.find(worker);
-  return until != spared_until_.end() && fleet_.host.Now() < until->second;
-}
-
-std::tuple<Late, double, bool> RunPlacer::Rank(WorkerId worker) const {
-  return std::tuple_cat(crew_->Rank(worker), std::tuple(Spares(worker)));
-}
-
-WorkerId RunPlacer::Choose(uint32_t slot, WorkerId previous, bool first_lap) {
-  return FindSeated(ChooseHolder(slot, first_lap), previous);
+WorkerId RunPlacer::Choose(uint32_t slot, WorkerId previous) {
+  return FindSeated(ChooseHolder(slot), previous);
 }
 
 // The block's home, unless that is late or has more than its share. Then the holder with the least
 // to do, since all order tasks wait for the last run.
-WorkerId RunPlacer::ChooseHolder(uint32_t slot, bool first_lap) {
+WorkerId RunPlacer::ChooseHolder(uint32_t slot) {
   const WorkerId home = slots_->home(slot);
   const uint64_t counted = given_[slot] ? 0 : slots_->bytes(slot);
-  // In a later lap every worker has had its share. Runs would be cut up among all holders.
-  const bool fits_home = loads_[home].own - counted < share_bytes_ || !first_lap;
+  const bool fits_home = loads_[home] - counted < share_bytes_;
   WorkerId best = kNobody;
   const auto cost = [&](WorkerId worker) {
-    return std::tuple(Rank(worker), worker != home || !fits_home,
-                      LoadOf(worker) - (worker == home ? counted : 0), worker != home);
+    return std::tuple(crew_->Rank(worker), worker != home || !fits_home,
+                      loads_[worker] - (worker == home ? counted : 0), worker != home);
   };
   for (const WorkerId holder : slots_->holders(slot)) {
     if (crew_->Reachable(holder) && (best == kNobody || cost(holder) < cost(best))) best = holder;
@@ -62,13 +52,13 @@ WorkerId RunPlacer::FindSeated(WorkerId holder, WorkerId previous) {
   const auto is_neighbour = [&, host = fleet_.roster.Find(holder)->host()](WorkerId other) {
     return fleet_.roster.Find(other)->host() == host;
   };
-  if (crew_->IsSeated(previous) && is_neighbour(previous) && LoadOf(previous) < share_bytes_) {
+  if (crew_->IsSeated(previous) && is_neighbour(previous) && loads_[previous] < share_bytes_) {
     return previous;
   }
   if (crew_->IsSeated(holder)) return holder;
   WorkerId best = holder;
   for (const Member* other : crew_->Eligible()) {
-    if (is_neighbour(other->id()) && (best == holder || LoadOf(other->id()) < LoadOf(best))) {
+    if (is_neighbour(other->id()) && (best == holder || loads_[other->id()] < loads_[best])) {
       best = other->id();
     }
   }
@@ -84,7 +74,8 @@ WorkerId RunPlacer::FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previou
   }
   const std::vector<WorkerId> holders = slots_->holders(slot);
   const auto cost = [&](WorkerId worker) {
-    return std::tuple(Rank(worker), std::ranges::count(holders, worker) == 0, LoadOf(worker));
+    return std::tuple(crew_->Rank(worker), std::ranges::count(holders, worker) == 0,
+                      loads_[worker]);
   };
   WorkerId best = kNobody;
   for (const Member* other : crew_->Eligible()) {
@@ -94,19 +85,10 @@ WorkerId RunPlacer::FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previou
   return best;
 }
 
-// Waves go at the pace of the busiest worker, so one that has missed some must not make up for it.
-// Its blocks go on counting for it.
 void RunPlacer::Give(uint32_t slot, WorkerId worker) {
   const uint64_t bytes = slots_->bytes(slot);
-  if (slots_->in_place(slot)) {
-    loads_[worker].own += bytes;
-    return;
-  }
-  const WorkerId home = slots_->home(slot);
-  const bool stands_in =
-      in_waves_ && (given_[slot] || !crew_->Reachable(home) || Rank(worker) < Rank(home));
-  (stands_in ? loads_[worker].standing_in : loads_[worker].own) += bytes;
-  if (!stands_in && !given_[slot]) loads_[home].own -= bytes;
+  loads_[worker] += bytes;
+  if (!slots_->in_place(slot) && !given_[slot]) loads_[slots_->home(slot)] -= bytes;
   given_[slot] = true;
 }
 

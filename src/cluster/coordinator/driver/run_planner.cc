@@ -5,14 +5,15 @@
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
-#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
 
 constexpr Duration kSearchInterval = 1s;
 constexpr uint8_t kMovesCounted = 8;
-constexpr int kSparedForEachWait = 2;
+
+// While a job streams, its workers hear of new runs in this many steps.
+constexpr uint32_t kListsWhileStreaming = 32;
 
 // How long a job waits for a block: if every copy is known to be lost, and if a holder is silent.
 constexpr Duration kLostBlockPatience = 10s;
@@ -30,25 +31,27 @@ void RequireFitsHeap(const pb::RunTask& task, WorkerMemory memory) {
 }  // namespace
 
 RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& slots,
-                       WaveWindow& waves, const pb::ExchangeJob& job, const Sizing& sizing)
+                       const pb::ExchangeJob& job, const Sizing& sizing)
     : fleet_(fleet),
       crew_(&crew),
       attempts_(&attempts),
       slots_(&slots),
-      waves_(&waves),
       job_(&job),
       sizing_(sizing),
       cells_wanted_(PlanOf(job).CellsWanted()),
-      placer_(fleet, crew, slots, sizing, job.has_waves()),
+      placer_(fleet, crew, slots, sizing),
       history_(slots.size()),
-      slots_open_(job.has_waves() ? 0 : slots.size()),
-      search_(fleet.host) {}
+      search_(fleet.host) {
+  for (uint32_t slot = 0; slot < slots.size(); ++slot) {
+    const uint64_t bytes = PartitionBytesFixed(job) + slots.partition_bytes(slot);
+    blocks_fit_scan_ &= 2 * bytes <= sizing.memory.ScanBytes();
+  }
+}
 
 void RunPlanner::Adopt(const Member& worker, const pb::JobSurvey& survey) {
   const auto adopt = [&](SlotRange range, bool done) {
     const auto next = runs_.lower_bound({.begin = range.end, .end = 0});
     if (next != runs_.begin() && std::prev(next)->first.end > range.begin) return;
-    if (!waves_->Adopt(range)) return;
     runs_[range] = {.worker = worker.id(),
                     .incarnation = worker.heartbeat.incarnation(),
                     .done = done,
@@ -75,53 +78,29 @@ void RunPlanner::Dispatch() {
     lacks_room_ = false;
     RangeSet<SlotRange> covered;
     for (const auto& [range, run] : runs_) covered.Add(range);
-    slots_open_ = 0;
-    for (const uint32_t wave : waves_->open()) {
-      for (const SlotRange stripe : StripesOf(*job_, wave)) {
-        slots_open_ += stripe.size();
-        for (const SlotRange gap : covered.Gaps(stripe)) Assign(gap);
-      }
-    }
+    for (const SlotRange gap : covered.Gaps({.begin = 0, .end = slots_->size()})) Assign(gap);
     SeekUnreachable();
   }
-  // The first wave has the disks to itself, since the links wait for it.
-  const uint32_t at_once =
-      job_->has_waves() && !ever_delivered_ ? 0 : sizing_.partition_tasks_at_once;
   for (const WorkerId worker : std::exchange(to_dispatch_, {})) {
     std::deque<SlotRange>& ranges = queued_[worker];
     // One more than fit, so that the next is ready when memory is.
-    while (!ranges.empty() && (*crew_)[worker].tasks[pb::TaskId::PARTITION] <= at_once) {
+    while (!ranges.empty() &&
+           (*crew_)[worker].tasks[pb::TaskId::PARTITION] <= sizing_.partition_tasks_at_once) {
       pb::RunTask details;
       slots_->Describe(fleet_.roster, ranges.front(), worker, details);
       details.set_run_bytes_to_follow(RunBytesOf(ranges) - RunBytesOf({ranges.front()}));
-      details.set_awaited(!job_->has_waves() && attempts_->Count(pb::TaskId::ORDER) > 0);
-      for (const SlotRange run : std::exchange(used_up_[worker], {}))
-        SetRange(*details.add_runs_used_up(), run);
+      details.set_awaited(!streams() && attempts_->Count(pb::TaskId::ORDER) > 0);
       RequireFitsHeap(details, sizing_.memory);
       attempts_->Start(PartitionOn(worker, ranges.front()), details);
       ranges.pop_front();
     }
   }
-  if (ShouldPublish()) Publish();
-}
-
-// Without waves, order tasks hear only of complete lists. With them, of about one for each wave.
-bool RunPlanner::ShouldPublish() const {
-  if (published_ && slots_unpublished_ == 0) return false;
-  if (complete() || !job_->has_waves()) return complete();
-  return slots_unpublished_ >= slots_->size() / job_->waves().count() ||
-         fleet_.host.Now() - published_at_ >= kStatusWait;
-}
-
-void RunPlanner::FollowWaves() {
-  for (auto next = runs_.begin(); next != runs_.end();) {
-    const auto [range, run] = *next++;
-    if (waves_->IsOpen(WaveOf(job_->waves(), range.begin))) continue;
-    used_up_[run.worker].insert(range);
-    for (uint32_t slot = range.begin; slot < range.end; ++slot) history_[slot].passed = true;
-    Remove(range);
+  const uint32_t step = streams() ? DivideUp(slots_->size(), kListsWhileStreaming) : slots_->size();
+  const bool list_is_old = !published_ || slots_done_ != slots_published_;
+  if (!ever_published_ && !complete() && slots_done_ >= step) {
+    fleet_.host.Log("job_streams", "job {:016x}", job_->id());
   }
-  gaps_to_assign_ = true;
+  if (complete() ? list_is_old : slots_done_ >= slots_published_ + step) Publish();
 }
 
 // About what the run of these blocks will take. A label is a little longer than a block's note of a
@@ -153,8 +132,7 @@ void RunPlanner::Assign(SlotRange gap) {
   for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
     WorkerId worker = kNobody;
     if (!slots_->in_place(slot)) {
-      if (!doubted_.contains(slot))
-        worker = placer_.Choose(slot, range_worker, !history_[slot].passed);
+      if (!doubted_.contains(slot)) worker = placer_.Choose(slot, range_worker);
     } else if (!readers.empty()) {
       worker = readers[(next_reader_ + (dealt / stretch)) % readers.size()]->id();
       dealt += slots_->bytes(slot);
@@ -189,7 +167,9 @@ void RunPlanner::AddRuns(SlotRange range, WorkerId worker) {
   // While order tasks hold most of the memory, runs must be made in what they leave.
   const WorkerMemory memory = sizing_.memory;
   uint64_t bytes_max = sizing_.partition_bytes_max;
-  if (!job_->has_waves() && (ever_published_ || placer_.thin())) {
+  if (streams()) {
+    bytes_max = std::min(bytes_max, memory.ScanBytes() / 2);
+  } else if (ever_published_ || placer_.thin()) {
     bytes_max = std::min(bytes_max, memory.WorkBytes() - LargeTaskBytesMax(memory));
   }
   for (SlotRange run{.end = range.begin}; run.end < range.end;) {
@@ -204,9 +184,7 @@ void RunPlanner::AddRuns(SlotRange range, WorkerId worker) {
     runs_[run] = {.worker = worker,
                   .incarnation = fleet_.roster.Find(worker)->heartbeat.incarnation(),
                   .placed = fleet_.host.Now()};
-    const bool overdue = job_->has_waves() && history_[run.begin].moves > 0;
-    overdue ? queued_[worker].push_front(run) : queued_[worker].push_back(run);
-    used_up_[worker].erase(run);
+    queued_[worker].push_back(run);
   }
 }
 
@@ -243,8 +221,6 @@ void RunPlanner::Ended(const Attempt& attempt) {
   if (!attempt.failure) {
     runs_.at(attempt.slots()).done = true;
     slots_done_ += attempt.slots().size();
-    ever_delivered_ = true;
-    slots_unpublished_ += attempt.slots().size();
     slots_->NoteAppearances(attempt.slots(), attempt.status);
     return;
   }
@@ -263,14 +239,11 @@ bool RunPlanner::IsLost(const Run& run) const {
 // pieces that they have. So a late run just moves. Each time it waits twice as long first, in case
 // it would be late anywhere.
 bool RunPlanner::ShouldMove(SlotRange range, const Run& run) const {
-  Duration waited = fleet_.host.Now() - run.placed;
-  if (run.done || !placer_.Spares(run.worker)) {
-    if (crew_->LateWith(run.worker) < (run.done ? Late::kPulls : Late::kTasks)) return false;
-    waited = std::min(waited, crew_->LateFor(run.worker));
-  }
+  if (crew_->LateWith(run.worker) < (run.done ? Late::kPulls : Late::kTasks)) return false;
+  const Duration waited = std::min(crew_->LateFor(run.worker), fleet_.host.Now() - run.placed);
   if (waited < kLateMargin * ((1 << history_[range.begin].moves) - 1)) return false;
-  const auto better = [&, rank = placer_.Rank(run.worker)](WorkerId other) {
-    return crew_->Reachable(other) && placer_.Rank(other) < rank &&
+  const auto better = [&, rank = crew_->Rank(run.worker)](WorkerId other) {
+    return crew_->Reachable(other) && crew_->Rank(other) < rank &&
            fleet_.roster.disks().HasRoom(other, RunBytes(slots_->bytes(range.begin)),
                                          DiskUse::kWork);
   };
@@ -283,46 +256,11 @@ bool RunPlanner::ShouldMove(SlotRange range, const Run& run) const {
   return false;
 }
 
-// A worker may deliver steadily, and yet set the pace for all. It is spared if it owes a run of one
-// wave while most others have made theirs of a much later one. Half the window is then left to hide
-// the time that others take to make its runs. Says whether there is such a worker.
-bool RunPlanner::SpareOvertaken() {
-  const std::deque<uint32_t>& open = waves_->open();
-  const auto lead = static_cast<ptrdiff_t>(std::max(sizing_.waves_open / 2, 2U));
-  if (std::ssize(open) <= lead) return false;
-  const auto place_of = [&](SlotRange run) {
-    return std::ranges::find(open, WaveOf(job_->waves(), run.begin)) - open.begin();
-  };
-  struct Progress {
-    int64_t surplus = 0;  // Of runs that are made over those that are not.
-    Instant placed = Instant::max();
-  };
-  std::vector<Progress> waves(open.size());
-  for (const auto& [range, run] : runs_) {
-    Progress& wave = waves.at(place_of(range));
-    wave = {wave.surplus + (run.done ? 1 : -1), std::min(wave.placed, run.placed)};
-  }
-  while (!waves.empty() && waves.back().surplus <= 0) waves.pop_back();
-  const Instant now = fleet_.host.Now();
-  bool any = false;
-  for (const auto& [range, run] : runs_) {
-    if (run.done || place_of(range) + lead >= std::ssize(waves) ||
-        run.placed > waves.back().placed ||
-        !fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(run.worker))) {
-      continue;
-    }
-    placer_.Spare(run.worker, now + (kSparedForEachWait * (now - run.placed)));
-    any = true;
-  }
-  return any;
-}
-
 void RunPlanner::Review() {
   std::set<SlotRange> lost;
-  if (SpareOvertaken() || crew_->troubled()) {
-    for (const auto& [range, run] : runs_) {
-      if (IsLost(run) || ShouldMove(range, run)) lost.insert(range);
-    }
+  for (const auto& [range, run] : runs_) {
+    if (!crew_->troubled()) break;
+    if (IsLost(run) || ShouldMove(range, run)) lost.insert(range);
   }
   for (const Attempt* attempt : attempts_->UnderWay()) {
     if (!published_ || attempt->status.sources_version() != attempts_->sources_version()) continue;
@@ -335,26 +273,22 @@ void RunPlanner::Review() {
   if (!unreachable_.empty() || lacks_room_) gaps_to_assign_ = true;
 }
 
-void RunPlanner::Remove(SlotRange range) {
+void RunPlanner::Drop(SlotRange range) {
   const Run run = runs_.extract(range).mapped();
   if (run.done) slots_done_ -= range.size();
-  std::erase(queued_[run.worker], range);
-  to_dispatch_.insert(run.worker);
-  attempts_->Cancel(PartitionOn(run.worker, range));
-}
-
-void RunPlanner::Drop(SlotRange range) {
-  Remove(range);
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
     history_[slot].moves = std::min<uint8_t>(history_[slot].moves + 1, kMovesCounted);
   }
+  slots_published_ = std::min(slots_published_, slots_done_);
+  std::erase(queued_[run.worker], range);
+  to_dispatch_.insert(run.worker);
+  attempts_->Cancel(PartitionOn(run.worker, range));
   gaps_to_assign_ = true;
   published_ = false;
 }
 
 void RunPlanner::Publish() {
   pb::RunSources sources;
-  if (!waves_->open().empty()) sources.set_first_wave(waves_->open().front());
   std::map<WorkerId, pb::RunSources::Source*> by_worker;
   for (const auto& [range, run] : runs_) {
     if (!run.done) continue;
@@ -369,8 +303,7 @@ void RunPlanner::Publish() {
   attempts_->Publish(std::move(sources));
   if (ever_published_ && !published_) fleet_.host.Log("runs_replaced", "job {:016x}", job_->id());
   published_ = ever_published_ = true;
-  slots_unpublished_ = 0;
-  published_at_ = fleet_.host.Now();
+  slots_published_ = slots_done_;
   if (unreachable_.empty()) unreachable_since_.reset();
 }
 

@@ -1,5 +1,4 @@
-// Sees to it that every slot of the open waves is in exactly one run, on a worker that can serve
-// it.
+// Sees to it that every slot is in exactly one run, on a worker that can serve it.
 #pragma once
 
 #include <cstdint>
@@ -15,14 +14,13 @@
 #include "cluster/coordinator/driver/job_blocks.h"
 #include "cluster/coordinator/driver/run_placer.h"
 #include "cluster/coordinator/driver/sizing.h"
-#include "cluster/coordinator/driver/wave_window.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
 
 class RunPlanner {
  public:
-  RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& slots, WaveWindow& waves,
+  RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& slots,
              const pb::ExchangeJob& job, const Sizing& sizing);
 
   // Keeps the runs that an earlier driver had made or begun on a worker.
@@ -34,14 +32,16 @@ class RunPlanner {
 
   void Ended(const Attempt& attempt);
 
-  // Call when waves have opened or closed.
-  void FollowWaves();
-
   // Gives up runs whose workers are gone, late or restarted, or that a puller found missing.
   void Review();
 
   [[nodiscard]] bool witnessed() const { return slots_->witnessed(); }
-  [[nodiscard]] bool complete() const { return slots_done_ == slots_open_; }
+  [[nodiscard]] bool complete() const { return slots_done_ == slots_->size(); }
+  // Whether order tasks may run. They can then hold no memory that a partition task needs.
+  [[nodiscard]] bool may_pull() const {
+    return complete() || (streams() && ever_published_ && unreachable_.empty() && !lacks_room_);
+  }
+  [[nodiscard]] bool streams() const { return sizing_.streams && blocks_fit_scan_; }
   [[nodiscard]] double fraction() const { return (slots_done_ + 1.0) / (slots_->size() + 1.0); }
   [[nodiscard]] size_t source_count() const { return source_count_; }
   [[nodiscard]] std::string waiting_for() const;
@@ -64,7 +64,6 @@ class RunPlanner {
 
   struct SlotHistory {
     uint8_t moves = 0;
-    bool passed = false;  // Its wave has closed.
 
     // Runs are split but never joined, since a puller cannot use a run that it has a part of.
     bool began_run = false;
@@ -72,14 +71,11 @@ class RunPlanner {
 
   void Assign(SlotRange gap);
   void AddRuns(SlotRange range, WorkerId worker);
-  bool SpareOvertaken();
   [[nodiscard]] bool IsLost(const Run& run) const;
   [[nodiscard]] bool ShouldMove(SlotRange range, const Run& run) const;
   [[nodiscard]] uint64_t RunBytes(uint64_t block_bytes) const;
   [[nodiscard]] uint64_t RunBytesOf(const std::deque<SlotRange>& queued) const;
-  void Remove(SlotRange range);
   void Drop(SlotRange range);
-  [[nodiscard]] bool ShouldPublish() const;
   void Publish();
   void SeekUnreachable();
   Task<> Search(std::vector<uint32_t> slots);
@@ -88,7 +84,6 @@ class RunPlanner {
   Crew* crew_;
   Attempts* attempts_;
   JobBlocks* slots_;
-  WaveWindow* waves_;
   const pb::ExchangeJob* job_;
   Sizing sizing_;
   uint32_t cells_wanted_;
@@ -98,16 +93,13 @@ class RunPlanner {
   std::vector<SlotHistory> history_;
   std::map<WorkerId, std::deque<SlotRange>> queued_;
   std::set<WorkerId> to_dispatch_;  // Workers whose queue or whose tasks have changed.
-  std::map<WorkerId, std::set<SlotRange>> used_up_;  // Runs that their workers have yet to drop.
-  uint32_t slots_open_ = 0;
   uint32_t slots_done_ = 0;
   bool gaps_to_assign_ = true;
   bool lacks_room_ = false;
-  uint32_t slots_unpublished_ = 0;
-  Instant published_at_;
+  bool blocks_fit_scan_ = true;
+  uint32_t slots_published_ = 0;
   bool published_ = false;  // The latest list has no run that was given up since.
   bool ever_published_ = false;
-  bool ever_delivered_ = false;
   size_t source_count_ = 0;
   size_t next_reader_ = 0;
 

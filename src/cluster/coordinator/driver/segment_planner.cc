@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/protocol/waves.h"
-
 namespace eshuf {
 namespace {
 
@@ -18,19 +16,17 @@ auto FirstFrom(auto& by_range, uint32_t cell) {
 
 }  // namespace
 
-SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const WaveWindow& waves,
-                               const Sizing& sizing, const pb::ExchangeJob& job, SegmentGoal goal,
+SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const Sizing& sizing,
+                               std::string team, SegmentGoal goal,
                                const std::vector<WorkerSurvey>& surveys, double cell_bytes)
     : fleet_(fleet),
       crew_(&crew),
       attempts_(&attempts),
-      waves_(&waves),
-      job_(&job),
       sizing_(sizing),
       goal_(std::move(goal)),
       cell_bytes_(cell_bytes),
       fewest_workers_(crew.Eligible().size()) {
-  bid_.team = job.team();
+  bid_.team = std::move(team);
   bid_.priority = fleet.host.priority();
   bid_.tasks_at_once = sizing.order_tasks_at_once;
   bid_.task_bytes = static_cast<uint64_t>(cell_bytes * goal_.ranges.front().size());
@@ -44,8 +40,7 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, cons
   }
   for (const auto& [worker, found] : surveys) {
     for (const pb::TaskId& task : found.running()) {
-      if (task.kind() == kOrder && found.in_waves() == job.has_waves() &&
-          covered.Add(CellsOf(task))) {
+      if (task.kind() == kOrder && covered.Add(CellsOf(task))) {
         Start(OrderOn(worker->id(), CellsOf(task)));
       }
     }
@@ -70,13 +65,13 @@ bool SegmentPlanner::IsMade(CellRange range) const {
   return true;
 }
 
-std::vector<CellRange> SegmentPlanner::SmallestPartsOf(CellRange range) const {
-  const uint32_t cells = job_->cells();
-  return CutEvenly(range, cells, job_->has_waves() ? job_->waves().segments() : cells);
-}
-
 std::vector<CellRange> SegmentPlanner::PartsOf(CellRange range) const {
-  return cuts_ ? SmallestPartsOf(range) : std::vector{range};
+  if (!cuts_) return {range};
+  std::vector<CellRange> cells;
+  for (uint32_t cell = range.begin; cell < range.end; ++cell) {
+    cells.push_back({.begin = cell, .end = cell + 1});
+  }
+  return cells;
 }
 
 // It takes the place of the segments that it overlaps.
@@ -104,19 +99,18 @@ void SegmentPlanner::Ended(Attempt& attempt) {
   if (attempt.failure) {
     in_doubt_.insert(attempt.cells());
   } else {
-    for (pb::Segment& segment : *attempt.status.mutable_segments())
-      Accept(std::move(segment), attempt.worker);
+    Accept(std::move(*attempt.status.mutable_segment()), attempt.worker);
   }
   if (waiting_.empty() || attempt.failure) PlanSecondAttempts();
 }
 
 void SegmentPlanner::Review() {
   any_may_be_free_ = true;
-  if (in_doubt_.empty()) cuts_ = job_->has_waves() || (goal_.may_split && !crew_->crowded());
+  if (in_doubt_.empty()) cuts_ = goal_.may_split && !crew_->crowded();
   if (crew_->troubled()) {
     SplitWaitingShare();
     for (const Attempt* attempt : attempts_->UnderWay()) {
-      if (attempt->kind == kOrder && !IsOnTime(*attempt)) in_doubt_.insert(attempt->cells());
+      if (attempt->kind == kOrder && !IsOnTime(attempt->worker)) in_doubt_.insert(attempt->cells());
     }
     for (const auto& [range, made] : made_) {
       if (!Holds(made.holder)) in_doubt_.insert(range);
@@ -125,10 +119,9 @@ void SegmentPlanner::Review() {
   PlanSecondAttempts();
 }
 
-bool SegmentPlanner::IsOnTime(const Attempt& attempt) const {
-  const WorkerId worker = attempt.worker;
-  return crew_->Reachable(worker) && (crew_->LateWith(worker) == Late::kNothing ||
-                                      crew_->IsEligible(worker) || waves_->KeepsUp(attempt));
+bool SegmentPlanner::IsOnTime(WorkerId worker) const {
+  return crew_->Reachable(worker) &&
+         (crew_->LateWith(worker) == Late::kNothing || crew_->IsEligible(worker));
 }
 
 void SegmentPlanner::PlanSecondAttempts() {
@@ -138,7 +131,7 @@ void SegmentPlanner::PlanSecondAttempts() {
     std::erase_if(rivals, [&](const AttemptId& rival) {
       const bool beaten = IsMade(rival.cells());
       if (beaten) attempts_->Cancel(rival);
-      return beaten || !IsOnTime(attempts_->Get(rival));
+      return beaten || !IsOnTime(rival.worker);
     });
     for (const CellRange part : PartsOf(range)) {
       const auto covers = [&](const AttemptId& rival) {
@@ -168,7 +161,7 @@ void SegmentPlanner::SplitWaitingShare() {
 void SegmentPlanner::RecallAll() {
   for (const AttemptId attempt : attempts_->Within(kOrder, {.begin = 0, .end = UINT32_MAX})) {
     attempts_->Cancel(attempt);
-    if (SmallestPartsOf(attempt.cells()).size() > 1 && !in_doubt_.contains(attempt.cells())) {
+    if (attempt.cells().size() > 1 && !in_doubt_.contains(attempt.cells())) {
       waiting_.push_front(attempt.cells());
     } else {
       in_doubt_.insert(attempt.cells());
@@ -176,14 +169,9 @@ void SegmentPlanner::RecallAll() {
   }
 }
 
-void SegmentPlanner::Dispatch(bool may_pull) {
+void SegmentPlanner::Dispatch(bool may_pull, bool runs_complete) {
   const bool look_at_all = may_pull && std::exchange(any_may_be_free_, false);
-  if (look_at_all) GiveAtOnce(second_attempts_);
-  if (job_->has_waves()) {
-    if (look_at_all) GiveAtOnce(waiting_);
-    fleet_.scheduler.Fill();
-    return;
-  }
+  if (look_at_all && runs_complete) GiveSecondAttempts();
   bid_.tasks_waiting = may_pull ? waiting_.size() : 0;
   bid_.workers = crew_->Eligible().size();
   const bool needs_seats = look_at_all && !waiting_.empty();
@@ -198,8 +186,8 @@ bool SegmentPlanner::TakeOffer(const Member& worker) {
 
 // They wait for no seat, or they would end last. Workers with the fewest of the job's tasks go
 // first.
-void SegmentPlanner::GiveAtOnce(std::deque<CellRange>& ranges) {
-  if (ranges.empty()) return;
+void SegmentPlanner::GiveSecondAttempts() {
+  if (second_attempts_.empty()) return;
   std::vector<const Member*> workers = crew_->Eligible();
   const auto has_late_neighbour = [this](const Member* one) {
     return crew_->HasLateNeighbour(*one);
@@ -209,11 +197,11 @@ void SegmentPlanner::GiveAtOnce(std::deque<CellRange>& ranges) {
   for (const Member* worker : workers) {
     by_load.emplace(fleet_.scheduler.LoadOf(worker->id(), bid_.priority), worker);
   }
-  const uint32_t tasks_max = job_->has_waves() ? UINT32_MAX : sizing_.order_tasks_at_once + 1;
+  const uint32_t tasks_max = sizing_.order_tasks_at_once + 1;
   for (uint32_t tasks = 0, most = 0; tasks <= std::min(most, tasks_max); ++tasks) {
     for (const auto& [load, worker] : by_load) {
       const uint32_t& has = (*crew_)[worker->id()].tasks[kOrder];
-      if (has == tasks) Give(ranges, *worker);
+      if (has == tasks) Give(second_attempts_, *worker);
       most = std::max(most, has);
     }
   }

@@ -4,9 +4,6 @@
 // the range is in doubt, and gets a second attempt on a worker that has little to do. A job that is
 // alone shares that among idle workers, one cell each. Whichever result comes first is kept, and
 // the other attempts are cancelled.
-//
-// The tasks of a job in waves all pull together, so all are given out at once. Each makes several
-// segments, and a second attempt makes one.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +17,6 @@
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/sizing.h"
-#include "cluster/coordinator/driver/wave_window.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -41,11 +37,12 @@ struct WorkerSurvey {
 class SegmentPlanner {
  public:
   // Keeps the segments, and the tasks under way, that the surveys show.
-  SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const WaveWindow& waves,
-                 const Sizing& sizing, const pb::ExchangeJob& job, SegmentGoal goal,
-                 const std::vector<WorkerSurvey>& surveys, double cell_bytes);
+  SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const Sizing& sizing,
+                 std::string team, SegmentGoal goal, const std::vector<WorkerSurvey>& surveys,
+                 double cell_bytes);
 
-  void Dispatch(bool may_pull);
+  // Second attempts wait for all runs, since no first attempt can end before them.
+  void Dispatch(bool may_pull, bool runs_complete);
   void Ended(Attempt& attempt);
 
   // Finds the ranges that are in doubt.
@@ -75,9 +72,8 @@ class SegmentPlanner {
   };
 
   [[nodiscard]] bool Holds(WorkerId worker) const;
-  [[nodiscard]] bool IsOnTime(const Attempt& attempt) const;
+  [[nodiscard]] bool IsOnTime(WorkerId worker) const;
   [[nodiscard]] bool IsMade(CellRange range) const;
-  [[nodiscard]] std::vector<CellRange> SmallestPartsOf(CellRange range) const;
   [[nodiscard]] std::vector<CellRange> PartsOf(CellRange range) const;
   void Accept(pb::Segment segment, WorkerId holder);
   void PlanSecondAttempts();
@@ -85,13 +81,11 @@ class SegmentPlanner {
   void Start(AttemptId attempt);
   bool Give(std::deque<CellRange>& ranges, const Member& worker);
   bool TakeOffer(const Member& worker);
-  void GiveAtOnce(std::deque<CellRange>& ranges);
+  void GiveSecondAttempts();
 
   Fleet fleet_;
   Crew* crew_;
   Attempts* attempts_;
-  const WaveWindow* waves_;
-  const pb::ExchangeJob* job_;
   Sizing sizing_;
   SegmentGoal goal_;
   double cell_bytes_;  // What a cell takes on disk, about.
@@ -105,7 +99,7 @@ class SegmentPlanner {
   std::set<CellRange> in_doubt_;
   std::deque<CellRange> second_attempts_;  // That those need now.
 
-  bool cuts_ = false;  // Whether second attempts take the least that they can.
+  bool cuts_ = false;  // Whether second attempts take one cell each.
 
   bool any_may_be_free_ = true;  // If not, a task's end needs no look at every worker.
   Scheduler::Bid bid_;

@@ -15,6 +15,9 @@ namespace {
 // A pull of this size costs little more than its bytes.
 constexpr uint64_t kPieceBytesWanted = 128 * kKiB;
 
+// Below this, the pull itself costs more than its bytes.
+constexpr uint64_t kPieceBytesMin = 32 * kKiB;
+
 // With fewer, a link stands idle between its tasks, and the last ones end long after the rest.
 constexpr uint64_t kTasksForEachLink = 12;
 
@@ -24,6 +27,9 @@ constexpr uint64_t kPartitionBytesAmple = 256 * kMiB;
 
 // With fewer partition tasks at once, the disk stands idle while they sort.
 constexpr uint64_t kScansAtOnceMin = 3;
+
+// Each takes a connection and about 4 kB of its coordinator's memory.
+constexpr uint64_t kStreamingTasksMax = 20'000;
 
 // With fewer tasks at once, a host's link, cores and disk take turns in standing idle.
 constexpr uint32_t kSeatedMin = 4;
@@ -147,13 +153,21 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
   job.workers = KeepSeated(roster.Usable()).size();
 
   Sizing sizing{.memory = job.memory,
-                .cores = job.cores,
-                .workers = job.workers,
-                .order_tasks_at_once = static_cast<uint32_t>(OrderTasksAtOnce(job)),
                 .order_tasks = OrderTasks(job),
                 .share_bytes = job.share(),
                 .crowded = crowded};
   SizePartitions(job, sizing);
+  // While other jobs keep the links busy, waiting order tasks would only keep memory from them.
+  sizing.streams =
+      !crowded && job.memory.ScanBytes() > 0 && job.share() > job.memory.ScanBytes() / 8;
+  // A job that streams begins as many as fit, since each pulls only a little at a time. A third of
+  // them is enough to keep the links ahead of the disks, and the rest go to whoever is quickest.
+  const uint64_t task_bytes =
+      DivideUp(job.order_bytes, std::max<uint64_t>(sizing.order_tasks, 1)) / 32 * 33;
+  const uint64_t fit = sizing.streams ? job.room() / (task_bytes + OrderBytesFixed()) : 0;
+  const uint64_t begun = std::min(fit, std::min(kStreamingTasksMax / job.workers,
+                                                DivideUp(sizing.order_tasks, 3 * job.workers)));
+  sizing.order_tasks_at_once = static_cast<uint32_t>(std::max(OrderTasksAtOnce(job), begun));
   return sizing;
 }
 

@@ -10,13 +10,8 @@
 
 namespace eshuf {
 
-// Below this, a pull itself costs more than its bytes.
-inline constexpr uint64_t kPieceBytesMin = 32 * kKiB;
-
 struct Sizing {
-  WorkerMemory memory;  // Of the smallest worker. So are the cores.
-  uint64_t cores;
-  uint64_t workers;  // That get tasks.
+  WorkerMemory memory;  // Of the smallest worker.
 
   uint64_t partition_bytes_max;
   uint32_t partition_tasks_at_once;  // On one worker. So is the next.
@@ -24,10 +19,7 @@ struct Sizing {
   uint64_t order_tasks;
   uint64_t share_bytes;  // Of the job, for one worker.
   bool crowded;  // Other jobs keep the workers busy, so it is to be cheap rather than quick.
-
-  // Only for a job in waves.
-  uint32_t waves_open;
-  uint32_t lanes;
+  bool streams;  // Order tasks may begin before the runs are made, and pull each as it appears.
 };
 
 // A small job's tasks fit beside those of large jobs, whatever else runs. Each is so small, and

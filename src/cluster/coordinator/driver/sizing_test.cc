@@ -79,6 +79,21 @@ TEST(Sizing, AWorkerAloneOnItsLinkGetsMoreAndSmallerTasks) {
   EXPECT_EQ(tasks_each(1, true), 3);
 }
 
+TEST(Sizing, OnlyALongJobOnLargeIdleWorkersStreams) {
+  const auto size = [](uint64_t memory_bytes, uint64_t share_bytes, bool crowded) {
+    TestFleet cluster;
+    for (uint64_t id = 1; id <= 16; ++id) cluster.AddWorker(WorkerId(id), memory_bytes, 4);
+    return SizeJob(cluster.roster, 16 * share_bytes / 300, 16 * share_bytes, crowded);
+  };
+  const Sizing streaming = size(2'560'000'000, 2'400'000'000, false);
+  EXPECT_TRUE(streaming.streams);
+  EXPECT_LE(streaming.partition_tasks_at_once * streaming.partition_bytes_max,
+            streaming.memory.ScanBytes());
+  EXPECT_FALSE(size(2'560'000'000, 2'400'000'000, true).streams);
+  EXPECT_FALSE(size(2'560'000'000, 10'000'000, false).streams);
+  EXPECT_FALSE(size(64'000'000, 2'400'000'000, false).streams);
+}
+
 TEST(Sizing, FollowsTheSmallestWorkerAndNeedsOne) {
   TestFleet cluster;
   EXPECT_THROW(SizeJob(cluster.roster, 1, 1, false), Error);

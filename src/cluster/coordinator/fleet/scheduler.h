@@ -19,7 +19,6 @@
 
 #include "cluster/coordinator/fleet/extra_work.h"
 #include "cluster/coordinator/fleet/roster.h"
-#include "cluster/coordinator/fleet/wave_lanes.h"
 #include "runtime/base/priority.h"
 #include "runtime/base/task.h"
 
@@ -67,7 +66,6 @@ class Scheduler {
   [[nodiscard]] bool crowded() const { return !bids_.empty() && &bids_.front() != &bids_.back(); }
 
   ExtraWork& extra() { return extra_; }
-  WaveLanes& lanes() { return lanes_; }
 
  private:
   std::vector<Bid*> Waiting(Priority priority);
@@ -75,7 +73,6 @@ class Scheduler {
 
   const Roster* roster_;
   ExtraWork extra_;
-  WaveLanes lanes_;
   UnlinkingList<Bid> bids_;  // Oldest first.
   std::unordered_map<WorkerId, std::array<uint32_t, kPriorities.size()>> loads_;
   std::set<WorkerId> freed_;

@@ -89,9 +89,7 @@ class BlobService {
         [&] { reader = std::make_unique<BlobReader>(worker_->blobs, request.blob()); });
     // A reader's next part may come from another holder, so what is read ahead here is often
     // wasted.
-    if (request.size() < request.blob().size()) {
-      reader->ExpectReadsUpTo(request.offset() + request.size());
-    }
+    if (request.size() < request.blob().size()) reader->ExpectScatteredReads();
     for (uint64_t done = 0; done < request.size();) {
       const uint64_t offset = request.offset() + done;
       const MemoryPool::Grant frame = co_await pool.Take(std::min(

@@ -3,7 +3,6 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "cluster/worker/exchange/task_context.h"
 #include "runtime/base/signal.h"
@@ -22,9 +21,6 @@ class RunningTask {
   [[nodiscard]] bool over() const { return context_.status.done() || failure_; }
   [[nodiscard]] bool stuck() const {
     return !context_.status.stuck_on().empty() || !context_.status.runs_missing().empty();
-  }
-  [[nodiscard]] std::vector<bool> waves_lacked() const {
-    return {context_.status.lacks_wave().begin(), context_.status.lacks_wave().end()};
   }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 

@@ -10,7 +10,6 @@
 #include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
-#include "cluster/protocol/waves.h"
 #include "cluster/worker/exchange/running_task.h"
 #include "cluster/worker/exchange/stored_segments.h"
 #include "cluster/worker/exchange/task_context.h"
@@ -57,14 +56,12 @@ class ExchangeService {
 
   Task<pb::TaskStatus> Run(const pb::RunTask& request) {
     const RunningTask* task = FindOrStart(request);
-    const std::vector<bool> lacked = task != nullptr ? task->waves_lacked() : std::vector<bool>();
-    const Duration tick = TickOf(request.job());
-    for (int ticks = kStatusWait / kReviewInterval; task != nullptr && !task->over() && ticks > 0;
-         --ticks) {
+    for (Duration held{}; task != nullptr && !task->over() && held < kStatusWait;) {
       const std::shared_ptr<Signal> ended = task->ended();
-      co_await WaitAtMost(worker_->host, *ended, tick);
+      co_await WaitAtMost(worker_->host, *ended, kReviewInterval);
+      held += kReviewInterval;
       task = FindTask(JobId(request.job().id()), KeyOf(request.id()));
-      if (task != nullptr && (task->stuck() || task->waves_lacked() != lacked)) break;
+      if (task != nullptr && task->stuck()) break;
     }
     co_return Collect(JobId(request.job().id()), KeyOf(request.id()));
   }
@@ -89,7 +86,6 @@ class ExchangeService {
   Task<pb::JobSurvey> Survey(const pb::SurveyJob& request) {
     pb::JobSurvey survey;
     if (const Job* job = Find(JobId(request.job()))) {
-      survey.set_in_waves(job->state.job.has_waves());
       for (const auto& [slots, run] : job->state.runs) SetRange(*survey.add_runs(), slots);
       for (const auto& [key, task] : job->tasks) {
         if (task.over()) continue;
@@ -172,17 +168,6 @@ class ExchangeService {
     worker_->counters.recycled_bytes = spares_.bytes();
   }
 
-  // An order task in waves is of no use to a driver without them, or the other way round.
-  void FollowNewDriver(Job& job, const pb::ExchangeJob& now) {
-    pb::ExchangeJob& known = job.state.job;
-    known.set_attempt(now.attempt());
-    if (known.has_waves() != now.has_waves()) {
-      GiveUp(job, [](const auto& task) { return task.first.first == pb::TaskId::ORDER; });
-    }
-    known.clear_waves();
-    if (now.has_waves()) *known.mutable_waves() = now.waves();
-  }
-
   RunningTask* FindOrStart(const pb::RunTask& request) {
     ReleaseIfAbandoned(JobId(request.job().id()), request.job().cells());
     if (!jobs_.contains(JobId(request.job().id()))) {
@@ -198,10 +183,9 @@ class ExchangeService {
     if (request.job().attempt() < job.state.job.attempt()) {
       throw Error(ErrorKind::kConflict, "another coordinator has taken the job over");
     }
-    if (request.job().attempt() > job.state.job.attempt()) FollowNewDriver(job, request.job());
-    for (const pb::SlotRange& slots : request.runs_used_up()) job.state.runs.erase(SlotsOf(slots));
+    job.state.job.set_attempt(request.job().attempt());
     if (!request.sources().empty()) {
-      job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job);
+      job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job.slots());
       job.state.news.NotifyAll();
     }
     // A paused worker reads old questions on waking, before its next sweep. They revive nothing.

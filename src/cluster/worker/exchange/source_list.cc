@@ -6,28 +6,26 @@
 
 namespace eshuf {
 
-SourceList::SourceList(const pb::RunSources& message, const pb::ExchangeJob& job)
-    : version_(message.version()), first_wave_(message.first_wave()) {
+SourceList::SourceList(const pb::RunSources& message, uint32_t slots)
+    : version_(message.version()) {
+  uint64_t listed = 0;
   entries_.reserve(message.sources_size() + 1);
   for (const pb::RunSources::Source& source : message.sources()) {
+    addresses_ += source.peer().address();
     for (const pb::SlotRange& run : source.runs()) {
-      if (run.begin() >= run.end() || run.end() > job.slots()) {
-        throw Error(ErrorKind::kInvalid, "a run lies outside the job's {} slots", job.slots());
+      if (run.begin() >= run.end() || run.end() > slots) {
+        throw Error(ErrorKind::kInvalid, "a run lies outside the job's {} slots", slots);
       }
       runs_.push_back(SlotsOf(run));
-      if (job.has_waves()) EndSource(source.peer());
+      listed += runs_.back().size();
     }
-    if (runs_.size() > entries_.back().runs_end) EndSource(source.peer());
+    entries_.push_back({.id = WorkerId(source.peer().id()),
+                        .address_end = static_cast<uint32_t>(addresses_.size()),
+                        .runs_end = static_cast<uint32_t>(runs_.size())});
   }
+  whole_ = listed >= slots;
   addresses_.shrink_to_fit();
   runs_.shrink_to_fit();
-}
-
-void SourceList::EndSource(const pb::Peer& peer) {
-  addresses_ += peer.address();
-  entries_.push_back({.id = WorkerId(peer.id()),
-                      .address_end = static_cast<uint32_t>(addresses_.size()),
-                      .runs_end = static_cast<uint32_t>(runs_.size())});
 }
 
 pb::Peer SourceList::peer(size_t source) const {

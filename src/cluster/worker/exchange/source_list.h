@@ -18,12 +18,11 @@ class SourceList {
  public:
   SourceList() = default;
 
-  // In a job with waves, each run is listed as a source of its own, so that all of one wave can be
-  // pulled before the next. Throws kInvalid unless every run lies within the job's slots.
-  SourceList(const pb::RunSources& message, const pb::ExchangeJob& job);
+  // Throws kInvalid unless every run lies within `slots`.
+  SourceList(const pb::RunSources& message, uint32_t slots);
 
   [[nodiscard]] uint64_t version() const { return version_; }
-  [[nodiscard]] uint32_t first_wave() const { return first_wave_; }
+  [[nodiscard]] bool whole() const { return whole_; }  // Its runs cover all slots.
   [[nodiscard]] size_t size() const { return entries_.size() - 1; }
 
   [[nodiscard]] WorkerId id(size_t source) const { return entries_[source + 1].id; }
@@ -31,8 +30,6 @@ class SourceList {
   [[nodiscard]] std::span<const SlotRange> runs(size_t source) const;
 
  private:
-  void EndSource(const pb::Peer& peer);
-
   struct Entry {
     WorkerId id;
     uint32_t address_end;
@@ -40,7 +37,7 @@ class SourceList {
   };
 
   uint64_t version_ = 0;
-  uint32_t first_wave_ = 0;
+  bool whole_ = false;
   std::vector<Entry> entries_{Entry{}};  // The first only marks the beginnings.
   std::string addresses_;
   std::vector<SlotRange> runs_;

@@ -21,18 +21,12 @@ void AddSource(pb::RunSources& message, WorkerId id, const char* address,
   for (const SlotRange run : runs) SetRange(*source.add_runs(), run);
 }
 
-pb::ExchangeJob JobOfNineSlots() {
-  pb::ExchangeJob job;
-  job.set_slots(9);
-  return job;
-}
-
 TEST(SourceList, HoldsWhatItsMessageDoes) {
   pb::RunSources message;
   message.set_version(7);
   AddSource(message, WorkerId(11), "a:1", {{0, 2}, {5, 9}});
   AddSource(message, WorkerId(12), "longer:22", {{2, 5}});
-  const SourceList list(message, JobOfNineSlots());
+  const SourceList list(message, 9);
   EXPECT_EQ(list.version(), 7);
   ASSERT_EQ(list.size(), 2);
   EXPECT_EQ(list.peer(0).address(), "a:1");
@@ -47,7 +41,7 @@ TEST(SourceList, RefusesARunThatIsEmptyOrOutsideTheSlots) {
   for (const SlotRange run : {SlotRange{3, 3}, SlotRange{4, 3}, SlotRange{8, 10}}) {
     pb::RunSources message;
     AddSource(message, WorkerId(11), "a:1", {run});
-    EXPECT_THROW(SourceList(message, JobOfNineSlots()), Error);
+    EXPECT_THROW(SourceList(message, 9), Error);
   }
 }
 

@@ -24,9 +24,8 @@ namespace eshuf {
 // A job's order tasks on one worker pull and write a few at a time, in turn. All at once they would
 // all end each step together, and the link and the disk would take turns in standing idle.
 struct OrderTurns {
-  Semaphore pulling{2};
+  Semaphore pulling{2};              // Tasks that pull during the scan need none.
   std::optional<Semaphore> writing;  // Until the segment is synced. It depends on the cores.
-  uint32_t wave_tasks_begun = 0;     // Those take no turns, but begin out of step.
 };
 
 struct JobState {

@@ -1,7 +1,6 @@
 #include "cluster/worker/read/body.h"
 
 #include <algorithm>
-#include <atomic>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -101,7 +100,7 @@ class Sender {
   Task<> WriteWhole(const Portion& portion) {
     filling_ = false;
     for (std::string_view bytes = portion.bytes;; co_await stream_->Writable()) {
-      co_await MoveBytes(worker_->host, bytes.size(), [&] { WriteSome(bytes); });
+      WriteSome(bytes);
       if (bytes.empty()) break;
     }
     filling_ = true;
@@ -122,7 +121,7 @@ class Sender {
   WorkerContext* worker_;
   Stream* stream_;
   Body* body_;
-  std::atomic<uint64_t> offset_;  // Another thread may be writing to the stream.
+  uint64_t offset_;
   uint64_t end_;
   uint64_t wanted_bytes_ = kFrameBytes;
   std::optional<uint64_t> break_at_;  // Where reading ahead was last cut short.

@@ -6,7 +6,6 @@
 #include <string>
 #include <utility>
 
-#include "cluster/protocol/coding.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/shard_range.h"
 #include "cluster/worker/read/body.h"
@@ -17,11 +16,6 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kLaneBytes = 512 * kKiB;
-
-// A lane of compressed records must be larger to fetch as much at a time. Each step also has its
-// rows to fetch and its bytes to decode, and the event loop would spend its time on handing over.
-constexpr size_t kCodedLaneBytesMax = 4 * kLaneBytes;
-constexpr size_t kLanesWanted = 16;
 
 // Reading further ahead reaches more holders at once, and so more links.
 constexpr uint64_t kAheadShareMin = 2 * kMiB;
@@ -50,7 +44,6 @@ class ShardBody : public Body {
   Patience& patience() { return reader_.patience(); }
 
   Task<> Probe(uint64_t byte) {
-    coded_ = IsCoded((co_await reader_.AtByte(byte)).segment);
     std::array<char, 1> one{};
     co_await reader_.ReadSome(byte, 1, one);
   }
@@ -82,9 +75,7 @@ class ShardBody : public Body {
   Task<> ReadAhead(uint64_t begin, uint64_t end, std::span<char> memory,
                    PortionSink sink) override {
     const uint64_t first = place_.first_byte() + begin - place_.header().size();
-    const size_t share = memory.size() / kLanesWanted / kLaneBytes * kLaneBytes;
-    const size_t lane_bytes = std::min(
-        coded_ ? std::clamp(share, kLaneBytes, kCodedLaneBytesMax) : kLaneBytes, memory.size());
+    const size_t lane_bytes = std::min(kLaneBytes, memory.size());
     const size_t count = memory.size() / lane_bytes;
     const Lanes lanes{.memory = memory.first(count * lane_bytes),
                       .count = count,
@@ -98,7 +89,6 @@ class ShardBody : public Body {
   EpochReader reader_;
   pb::ShardPlace place_;
   size_t buffer_bytes_;
-  bool coded_ = false;
 };
 
 }  // namespace

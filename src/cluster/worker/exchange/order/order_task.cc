@@ -1,18 +1,14 @@
-// Pulls a range of cells, orders it, and stores it as segments.
+// Pulls a range of cells, orders it, and stores it as a segment.
 #include <algorithm>
 #include <functional>
 #include <optional>
-#include <span>
-#include <vector>
 
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/task_memory.h"
-#include "cluster/protocol/waves.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/store/segment.h"
 #include "cluster/store/segment_writer.h"
 #include "cluster/worker/exchange/order/puller.h"
-#include "cluster/worker/exchange/order/wave_task.h"
 #include "cluster/worker/exchange/task_context.h"
 
 namespace eshuf {
@@ -24,14 +20,14 @@ Task<> PullAndWrite(TaskContext& task, CellRange range, std::optional<BlobWriter
   WorkerContext& worker = task.worker;
   const pb::ExchangeJob& job = task.state.job;
   const ExchangePlan& plan = task.state.plan;
-  Semaphore::Permit pull_turn = co_await task.state.order_turns.pulling.Acquire();
+  Semaphore::Permit pull_turn;
+  if (task.state.sources.whole()) pull_turn = co_await task.state.order_turns.pulling.Acquire();
   const MemoryPool::Grant grant = co_await task.Begin(
       pb::TaskId::ORDER,
       std::max(OrderBytesMin(job, range.size()),
                std::min(OrderBytesWanted(job, range.size()), LargeTaskBytesMax(worker.memory))));
-  PulledPart part(worker, grant.bytes());
-  Puller puller(task, range);
-  if (!co_await puller.Fill(part, part.capacity())) co_return;
+  PulledPart part(worker, grant.bytes(), OrderScratchBytes(RecordsInRangeMax(plan, range.size())));
+  if (!co_await Puller(task, range, part).Run()) co_return;
   pull_turn.reset();
   std::optional<Semaphore>& writing = task.state.order_turns.writing;
   if (!writing) writing.emplace(std::max(2U, worker.host.cores() * 3 / 4));
@@ -64,13 +60,12 @@ void RequireAsRecorded(const pb::ExchangeJob& job, CellRange range, const pb::Bl
 }
 
 // None if it must start afresh.
-Task<std::vector<pb::Segment>> MakeSegment(TaskContext& task, CellRange range) {
+Task<std::optional<pb::Segment>> MakeSegment(TaskContext& task, CellRange range) {
   std::optional<BlobWriter> writer;
   pb::Segment segment;
   Semaphore::Permit write_turn;
   co_await PullAndWrite(task, range, writer, segment, write_turn);
-  std::vector<pb::Segment> made;
-  if (!writer) co_return made;
+  if (!writer) co_return std::nullopt;
   RequireAsRecorded(task.state.job, range, segment.blob());
   // The next task has the memory while this one waits for the disk.
   BlobWriter& blob = *writer;
@@ -78,41 +73,35 @@ Task<std::vector<pb::Segment>> MakeSegment(TaskContext& task, CellRange range) {
     blob.Commit();
     blob.Evict();
   });
-  made.push_back(std::move(segment));
-  co_return made;
+  co_return segment;
 }
 
-// None unless all are there.
-Task<std::vector<pb::Segment>> FindMade(TaskContext& task, std::span<const CellRange> ranges) {
+Task<std::optional<pb::Segment>> FindMade(TaskContext& task, CellRange range) {
   const pb::ExchangeJob& job = task.state.job;
   BlobStore& store = task.worker.blobs;
-  std::vector<pb::Segment> made;
+  pb::Segment segment;
   const Result<> found = co_await Try(task.worker.host.Offload([&] {
-    for (const CellRange range : ranges) {
-      made.push_back(DescribeSegment(store, OwnerId(job.owner()), job.cells(), range));
-      RequireAsRecorded(job, range, made.back().blob());
-    }
-    for (const pb::Segment& segment : made) store.Confirm(segment.blob());
+    segment = DescribeSegment(store, OwnerId(job.owner()), job.cells(), range);
+    RequireAsRecorded(job, range, segment.blob());
+    store.Confirm(segment.blob());
   }));
-  if (!found.ok()) made.clear();
-  co_return made;
+  if (!found.ok()) co_return std::nullopt;
+  co_return segment;
 }
 
 }  // namespace
 
 Task<> RunOrderTask(TaskContext& task, CellRange range) {
-  const pb::ExchangeJob& job = task.state.job;
-  const std::vector<CellRange> ranges = SegmentsOf(job, range);
-  std::vector<pb::Segment> made = co_await FindMade(task, ranges);
-  while (made.empty()) {
-    made = co_await (job.has_waves() ? WeaveSegments(task, ranges) : MakeSegment(task, range));
-    if (!made.empty()) break;
+  std::optional<pb::Segment> made = co_await FindMade(task, range);
+  if (!made) made = co_await MakeSegment(task, range);
+  while (!made) {
     task.End();
     task.status.Clear();
     task.started.reset();
     task.extra = true;
+    made = co_await MakeSegment(task, range);
   }
-  task.status.mutable_segments()->Assign(made.begin(), made.end());
+  *task.status.mutable_segment() = std::move(*made);
 }
 
 }  // namespace eshuf

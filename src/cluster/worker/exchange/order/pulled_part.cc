@@ -7,20 +7,14 @@
 
 namespace eshuf {
 
-PulledPart::PulledPart(WorkerContext& worker, std::span<char> memory)
+PulledPart::PulledPart(WorkerContext& worker, std::span<char> memory, size_t scratch_bytes)
     : worker_(&worker),
+      scratch_(Carve<char>(memory, scratch_bytes)),
       spill_frame_(memory.last(kFrameBytes)),
-      memory_(memory.first((memory.size() - kFrameBytes) / 16 * 16)) {}
-
-void PulledPart::Expect(uint64_t records) {
-  scratch_bytes_ = OrderScratchBytes(records);
-  if (memory_used_ + scratch_bytes_ > memory_.size()) {
-    throw Error(ErrorKind::kUnavailable, "a run has too many records for the task's memory");
-  }
-}
+      memory_(memory.first(memory.size() - kFrameBytes)) {}
 
 Task<> PulledPart::Receive(Channel& channel, uint64_t bytes) {
-  if (bytes > memory_.size() - scratch_bytes_ - memory_used_) {
+  if (bytes > memory_.size() - memory_used_) {
     co_await Spill(channel, bytes);
     co_return;
   }

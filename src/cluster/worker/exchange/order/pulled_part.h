@@ -1,5 +1,5 @@
-// The pieces of runs that an order task has received and not yet stored. They fill its memory from
-// the front, and leave the room for sorting them at the back. What does not fit is spilled to disk.
+// The pieces of runs that an order task has received. What
+// does not fit is spilled to disk.
 #pragma once
 
 #include <cstdint>
@@ -17,11 +17,8 @@ namespace eshuf {
 
 class PulledPart {
  public:
-  // `memory` is at least kFrameBytes, which is kept for spilling.
-  PulledPart(WorkerContext& worker, std::span<char> memory);
-
-  // Leaves room to sort so many records. Throws kUnavailable if there is none.
-  void Expect(uint64_t records);
+  // `memory` has `scratch_bytes` for sorting, and at least kFrameBytes more for spilling.
+  PulledPart(WorkerContext& worker, std::span<char> memory, size_t scratch_bytes);
 
   // Takes the channel's next bytes as one piece. It may be cancelled.
   Task<> Receive(Channel& channel, uint64_t bytes);
@@ -30,12 +27,11 @@ class PulledPart {
   Task<> Close();
 
   [[nodiscard]] bool failed() const { return disk_failure_.has_value(); }
-  [[nodiscard]] uint64_t capacity() const { return memory_.size() + spill_frame_.size(); }
-  [[nodiscard]] uint64_t bytes() const { return memory_used_ + spill_used_; }
+  [[nodiscard]] uint64_t capacity() const { return memory_.size(); }
 
   // After Close.
   [[nodiscard]] const Pieces& pieces() const { return pieces_; }
-  [[nodiscard]] std::span<char> scratch() const { return memory_.last(scratch_bytes_); }
+  [[nodiscard]] std::span<char> scratch() const { return scratch_; }
 
   // Blocks. Throws kCorrupt if the disk has changed a spilled piece. Call it after reading them.
   void CheckSpilled() const;
@@ -45,10 +41,10 @@ class PulledPart {
   Task<> WriteSpilled(Semaphore::Permit turn, uint64_t offset, std::string_view frame);
 
   WorkerContext* worker_;
+  std::span<char> scratch_;
   std::span<char> spill_frame_;
   std::span<char> memory_;
   size_t memory_used_ = 0;
-  size_t scratch_bytes_ = 0;
   Pieces pieces_;
 
   Semaphore spill_turn_{1};

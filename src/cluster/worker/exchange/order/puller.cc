@@ -1,12 +1,10 @@
 #include "cluster/worker/exchange/order/puller.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
-#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
@@ -17,8 +15,6 @@ constexpr size_t kLargeWorkerPullsMin =
 constexpr size_t kPullsMax = 24;
 constexpr size_t kWidePullsMax = 48;
 constexpr size_t kSmallPullsMax = 96;
-constexpr size_t kWavePullsMin = 16;         // Of all tasks on a worker.
-constexpr uint64_t kSlackBytes = 32 * kKiB;  // For pieces that are larger than expected.
 constexpr uint64_t kNarrowBytesMax = 2 * kMiB;
 
 // The window widens only to what arrives in this time, so that a slow link's queue stays short.
@@ -41,23 +37,18 @@ uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
 
 }  // namespace
 
-Puller::Puller(TaskContext& task, CellRange range)
+Puller::Puller(TaskContext& task, CellRange range, PulledPart& part)
     : task_(&task),
       host_(&task.worker.host),
       range_(range),
-      waves_(task.state.job.waves()),
+      part_(&part),
       have_(task.state.job.slots()),
       rotation_(host_->Random() | 1),
-      begun_(host_->Now()) {}
+      begun_(host_->Now()),
+      moved_(begun_) {}
 
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
-  if (in_waves()) {
-    const uint64_t pieces =
-        worker.memory.PullWindowBytes() / (PieceBytes() * waves_.stripe_slots());
-    return std::clamp(DivideUp(std::max(pieces, kWavePullsMin), worker.counters.pullers), kPullsMin,
-                      kPullsMax);
-  }
   const uint64_t piece_bytes = (part_->capacity() / sources_total_) + 1;
   const uint64_t pieces = std::min(worker.memory.PullWindowBytes(), kNarrowBytesMax) / piece_bytes;
   const size_t least = worker.memory.AmpleBytes() > 0 ? kLargeWorkerPullsMin : kPullsMin;
@@ -74,73 +65,23 @@ size_t Puller::Width() const {
   return std::max(narrow, std::min({soon_in, pieces_max / pullers, kWidePullsMax}));
 }
 
-Task<bool> Puller::Fill(PulledPart& part, uint64_t bytes_wanted) {
+Task<bool> Puller::Run() {
   JobState& state = task_->state;
-  // However this ends, no pull outlives it, since each writes into the part.
-  const auto leave = [this](uint64_t* pullers) {
-    --*pullers;
-    for (Source& source : sources_) source.pull.Cancel();
-  };
-  const std::unique_ptr<uint64_t, decltype(leave)> counted(&++task_->worker.counters.pullers,
-                                                           leave);
-  moved_ = host_->Now();
-  part_ = &part;
-  part_full_ = false;
-  part_bytes_wanted_ = bytes_wanted;
-  slots_before_part_ = slots_received_;
-  part.Expect(RecordsOfSlots(0));
+  const auto leave = [](uint64_t* pullers) { --*pullers; };
+  const std::unique_ptr<uint64_t, decltype(leave)> counted(&++task_->worker.counters.pullers);
   bool goes_on = true;
-  while (!part.failed() && !complete()) {
+  while (!part_->failed() && slots_received_ < have_.size()) {
     goes_on = (state.sources.version() == sources_version_ || FollowSources()) &&
               !(task_->memory.IsNeededForRun() && host_->Now() - moved_ > kLateMargin);
     if (!goes_on) break;
     StartPulls();
-    if (part_full_ && std::ranges::none_of(sources_, &Source::busy)) break;
-    if (host_->Now() - reported_ >= TickOf(state.job)) Report();
-    const Instant since = host_->Now();
-    const bool idle = sources_.empty() && unasked_.empty();
-    co_await WaitAtMost(*host_, state.news, TickOf(state.job));
-    pb::TaskStatus& status = task_->status;
-    if (idle) status.set_seconds_idle(status.seconds_idle() + Seconds(host_->Now() - since));
+    if (host_->Now() - reported_ >= kReviewInterval) Report();
+    co_await WaitAtMost(*host_, state.news, kReviewInterval);
   }
-  if (!goes_on || part.failed()) sources_.clear();
-  co_await part.Close();
+  sources_.clear();
+  co_await part_->Close();
   if (goes_on) Report();
   co_return goes_on;
-}
-
-// A bound on the range's records in so many slots. Without waves, that of all slots.
-uint64_t Puller::RecordsOfSlots(uint64_t slots) const {
-  const pb::ExchangeJob& job = task_->state.job;
-  const uint64_t records = in_waves() ? slots * waves_.slot_max().records() : job.records();
-  return RecordsInRangeMax(std::min(records, job.records()), range_.size(), job.cells());
-}
-
-// False if the part is full. The first pull always goes ahead.
-bool Puller::MakeRoom(const Source& next) {
-  if (!in_waves()) return true;
-  uint64_t slots = slots_received_ - slots_before_part_;
-  uint64_t unanswered = 0;
-  for (const Source& source : sources_) {
-    if (&source == &next || !source.busy()) continue;
-    slots += SlotsIn(source.asking);
-    unanswered += source.answering ? 0 : SlotsIn(source.asking);
-  }
-  const bool first = slots == 0 && part_->bytes() == 0;
-  const uint64_t records = RecordsOfSlots(slots + SlotsIn(next.runs));
-  const uint64_t coming = PieceBytes() * (unanswered + SlotsIn(next.runs));
-  const uint64_t bytes = part_->bytes() + coming + OrderScratchBytes(records) + kFrameBytes;
-  if (bytes + (coming / 8) + kSlackBytes > part_bytes_wanted_ && !first) return false;
-  part_->Expect(records);
-  return true;
-}
-
-// The most that one slot is likely to have for this range.
-uint64_t Puller::PieceBytes() const {
-  const pb::Amount& slot = waves_.slot_max();
-  return ShareStart(slot.bytes() + (slot.records() * RecordLabels::kBytesMax), range_.size(),
-                    task_->state.job.cells()) +
-         1;
 }
 
 size_t Puller::SlotsReceived(SlotRange run) const {
@@ -155,7 +96,7 @@ std::vector<SlotRange> Puller::RunsWanted(size_t listed) const {
   return wanted;
 }
 
-// False if a run is partly in hand.
+// False if a run is partly in hand, which only a new driver's cuts can bring about.
 bool Puller::FollowSources() {
   const SourceList& list = task_->state.sources;
   std::list<Source> kept;
@@ -164,44 +105,29 @@ bool Puller::FollowSources() {
     for (const SlotRange run : list.runs(listed)) {
       if (slots_received_ > 0 && SlotsReceived(run) % run.size() != 0) return false;
     }
-    const auto known = std::ranges::find_if(sources_, [&](const Source& source) {
-      return source.peer.id() == list.id(listed) && source.busy() && !source.failed &&
-             std::ranges::includes(RunsWanted(listed), source.asking);
-    });
-    if (known != sources_.end()) {
+    const auto known = std::ranges::find(sources_, list.id(listed),
+                                         [](const Source& source) { return source.peer.id(); });
+    if (known != sources_.end() && known->busy() && !known->failed &&
+        std::ranges::includes(RunsWanted(listed), known->asking)) {
       known->runs = RunsWanted(listed);
       kept.splice(kept.end(), sources_, known);
     } else {
       unasked_.push_back(listed);
     }
   }
-  // Within a wave each puller has its own order, so that no source is asked by all at once.
-  const pb::Waves& waves = task_->state.job.waves();
-  std::ranges::sort(unasked_, std::greater(), [&](uint32_t listed) {
-    const uint32_t wave = WaveOf(waves, list.runs(listed).front().begin);
-    return std::pair(wave - list.first_wave(), list.id(listed) * rotation_);
-  });
+  // Each puller has its own order, so that no source is asked by all at once.
+  std::ranges::sort(unasked_, {}, [&](uint32_t listed) { return list.id(listed) * rotation_; });
   sources_ = std::move(kept);
   sources_version_ = list.version();
   sources_total_ = std::max<size_t>(list.size(), 1);
   return true;
 }
 
-// One run at a time from each worker, or the pulls would gather at the slowest and leave other
-// links idle. Returns the end if there is none.
 std::list<Puller::Source>::iterator Puller::TakeUpNext() {
-  const SourceList& list = task_->state.sources;
-  const auto is_free = [&](uint32_t listed) {
-    return std::ranges::none_of(sources_, [&](const Source& source) {
-      return source.peer.id() == list.id(listed) && !source.runs.empty();
-    });
-  };
-  const auto next = std::ranges::find_if(unasked_.rbegin(), unasked_.rend(), is_free);
-  if (next == unasked_.rend()) return sources_.end();
   const auto source = sources_.emplace(sources_.end(), *host_);
-  source->peer = list.peer(*next);
-  source->runs = RunsWanted(*next);
-  unasked_.erase(std::next(next).base());
+  source->peer = task_->state.sources.peer(unasked_.back());
+  source->runs = RunsWanted(unasked_.back());
+  unasked_.pop_back();
   return source;
 }
 
@@ -231,8 +157,8 @@ void Puller::StartPulls() {
   size_t on_time = 0;
   size_t busy = 0;
   for (auto entry = sources_.begin(); on_time < width && busy < width + kPullsMax;) {
-    if (entry == sources_.end() && !part_full_) entry = TakeUpNext();
-    if (entry == sources_.end()) return;
+    if (entry == sources_.end() && unasked_.empty()) return;
+    if (entry == sources_.end()) entry = TakeUpNext();
     Source& source = *entry;
     if (source.runs.empty() && !source.busy()) {
       entry = sources_.erase(entry);
@@ -240,8 +166,7 @@ void Puller::StartPulls() {
     }
     if (!source.busy() && now >= source.retry_at) {
       source.asked = now;
-      part_full_ = part_full_ || !MakeRoom(source);
-      if (!part_full_) Ask(source);
+      Ask(source);
     } else if (source.busy() && !source.answering && IsLate(source, now) &&
                now - source.asked > kReconnectAfter &&
                asked_again_ <= 1 + (pulls_done_ / kPullsForEachRepeat) &&
@@ -268,14 +193,6 @@ void Puller::Report() {
     } else if (source.failed || IsLate(source, reported_)) {
       status.add_stuck_on(source.peer.id());
     }
-  }
-  const pb::Waves& waves = task_->state.job.waves();
-  status.clear_lacks_wave();
-  status.mutable_lacks_wave()->Resize(static_cast<int>(waves.count()), false);
-  for (uint32_t wave = 0; wave < waves.count(); ++wave) {
-    const auto lacks = [this](SlotRange stripe) { return SlotsReceived(stripe) < stripe.size(); };
-    status.set_lacks_wave(static_cast<int>(wave),
-                          std::ranges::any_of(StripesOf(task_->state.job, wave), lacks));
   }
 }
 

@@ -16,18 +16,15 @@ namespace eshuf {
 
 class Puller {
  public:
-  Puller(TaskContext& task, CellRange range);
+  Puller(TaskContext& task, CellRange range, PulledPart& part);
 
-  // Returns once it has every slot or, in a job with waves, once about `bytes_wanted` of the part's
-  // memory are in use. Until then it tries again and again, and names the sources at fault in the
-  // task's status, for the driver to replace. Throws only if its own disk or memory fails it.
+  // Returns once the part has every slot. Until then it tries again and again, and names the
+  // sources at fault in the task's status, for the driver to replace. Throws only if its own disk
+  // fails.
   //
   // False if the task must start afresh: it stands still while a run needs its memory, or a new
   // driver has made a run of which it has a part.
-  Task<bool> Fill(PulledPart& part, uint64_t bytes_wanted);
-
-  [[nodiscard]] uint64_t slots_left() const { return have_.size() - slots_received_; }
-  [[nodiscard]] bool complete() const { return slots_received_ == have_.size(); }
+  Task<bool> Run();
 
  private:
   struct Source {
@@ -51,10 +48,6 @@ class Puller {
   [[nodiscard]] std::vector<SlotRange> RunsWanted(size_t listed) const;
   bool FollowSources();
   std::list<Source>::iterator TakeUpNext();
-  [[nodiscard]] bool in_waves() const { return waves_.count() > 0; }
-  [[nodiscard]] uint64_t RecordsOfSlots(uint64_t slots) const;
-  [[nodiscard]] uint64_t PieceBytes() const;
-  bool MakeRoom(const Source& next);
   [[nodiscard]] size_t Width() const;
   void StartPulls();
   void Report();
@@ -66,12 +59,7 @@ class Puller {
   TaskContext* task_;
   Host* host_;
   CellRange range_;
-  pb::Waves waves_;  // As they were when the task's memory was chosen.
-
-  PulledPart* part_ = nullptr;
-  uint64_t part_bytes_wanted_ = 0;
-  uint32_t slots_before_part_ = 0;
-  bool part_full_ = false;
+  PulledPart* part_;
 
   std::vector<bool> have_;  // By slot.
   uint32_t slots_received_ = 0;
