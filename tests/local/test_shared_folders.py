@@ -16,13 +16,19 @@ from harness import assert_output, wait_until, write_records
 RECORDS = [b"%d\n" % number for number in range(300_000)]  # More than a pipe holds.
 
 
-def call_answers(call, code):
+def call_answers(call, code, first_argument_above=0):
     """For `preexec_fn`: a seccomp filter makes the call do nothing, and give this errno."""
-    numbers = {"x86_64": {"flock": 73, "rename": 82}, "aarch64": {"flock": 32, "rename": 38}}
-    load_number, jump_if_equal, answer = 0x20, 0x15, 0x06
+    numbers = {
+        "x86_64": {"close": 3, "flock": 73, "rename": 82},
+        "aarch64": {"close": 57, "flock": 32, "rename": 38},
+    }
+    load, jump_if_equal, jump_if_above, answer = 0x20, 0x15, 0x25, 0x06
+    number_offset, first_argument_offset = 0, 16
     steps = [
-        (load_number, 0, 0, 0),
-        (jump_if_equal, 0, 1, numbers[platform.machine()][call]),
+        (load, 0, 0, number_offset),
+        (jump_if_equal, 0, 3, numbers[platform.machine()][call]),
+        (load, 0, 0, first_argument_offset),
+        (jump_if_above, 0, 1, first_argument_above),
         (answer, 0, 0, 0x00050000 | code),
         (answer, 0, 0, 0x7FFF0000),
     ]

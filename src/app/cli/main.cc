@@ -25,8 +25,19 @@ void FillClosedStreams() {
   }
 }
 
+// A notice that cannot be written, as to a log on a full disk, must not stop the work.
+void IgnoreFailuresOfStandardError() {
+  const auto write_if_possible = [](void* /*cookie*/, const char* bytes, size_t size) {
+    [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, bytes, size);
+    return static_cast<ssize_t>(size);
+  };
+  stderr = fopencookie(nullptr, "w", {.write = write_if_possible});
+  std::setvbuf(stderr, nullptr, _IONBF, 0);
+}
+
 int Run(int argc, char** argv) {
   FillClosedStreams();
+  IgnoreFailuresOfStandardError();
   CLI::App app;
   eshuf::DefineProgram(app);
   eshuf::RefuseUnknownCommands(app, {argv + 1, argv + argc});

@@ -39,7 +39,12 @@ InterruptGuard::InterruptGuard(std::function<void()> clean_up) {
   CHECK(!guarded.exchange(true));
   sem_init(&woken, 0, 0);
   watcher_ = std::thread(Watch, std::move(clean_up));
-  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) Replace(number, OnSignal);
+  // All that end a process and are sent to it, rather than raised by a fault of its own.
+  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGPIPE, SIGALRM, SIGTERM,
+                           SIGSTKFLT, SIGXCPU, SIGVTALRM, SIGPROF, SIGIO, SIGPWR}) {
+    Replace(number, OnSignal);
+  }
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) Replace(number, OnSignal);
   Replace(SIGXFSZ, SIG_IGN);
 }
 

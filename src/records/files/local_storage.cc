@@ -117,13 +117,13 @@ class LocalWriter final : public FileWriter {
   }
 
   void Commit() override {
-    if (fdatasync(fd_.get()) != 0) throw SystemError(errno, path_);
+    fd_.SyncAndClose();
     posix::Rename(unfinished_, path_);
     posix::SyncFolder(posix::ParentOf(path_));
   }
 
   bool CommitUnlessTaken() override {
-    if (fdatasync(fd_.get()) != 0) throw SystemError(errno, path_);
+    fd_.SyncAndClose();
     const bool named = posix::RenameUnlessTaken(unfinished_, path_);
     posix::SyncFolder(posix::ParentOf(path_));
     return named;

@@ -119,6 +119,12 @@ struct stat OpenFile::Status() const {
   return status;
 }
 
+void OpenFile::SyncAndClose() {
+  if (fdatasync(value_) != 0 || close(std::exchange(value_, -1)) != 0) {
+    throw SystemError(errno, name_);
+  }
+}
+
 OpenFile CreateUnnamed(const std::string& folder) {
   const std::string path = fmt::format("{}/.eshuf-{}", folder, Hex(SecureRandomBytes(8)));
   OpenFile file(path, O_RDWR | O_CREAT | O_EXCL);

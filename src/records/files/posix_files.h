@@ -34,6 +34,9 @@ class OpenFile {
   void Write(std::string_view bytes) const;
   [[nodiscard]] struct stat Status() const;
 
+  // Ends the writing. Some file systems store a file only as it is closed, and fail only then.
+  void SyncAndClose();
+
   // What errors call it from now on.
   void set_name(std::string name) { name_ = std::move(name); }
   [[nodiscard]] int get() const { return value_; }

@@ -1,5 +1,7 @@
 #include "records/files/storage.h"
 
+#include <algorithm>
+
 #include "records/files/local_storage.h"
 #include "records/files/s3_storage.h"
 #include "records/files/watched_storage.h"
@@ -39,12 +41,17 @@ std::string JoinPath(std::string_view folder, std::string_view name) {
   return path += name;
 }
 
-std::optional<std::string> ReadFile(const std::string& path) {
+std::optional<std::string> ReadFile(const std::string& path, uint64_t bytes_max) {
   Storage& storage = StorageFor(path);
   const std::optional<pb::InputFile> file = storage.Stat(path);
   if (!file) return std::nullopt;
-  std::string bytes(file->size(), '\0');
-  bytes.resize(storage.Open(*file)->Read(0, bytes));
+  std::string bytes(std::min(file->size(), bytes_max), '\0');
+  try {
+    bytes.resize(storage.Open(*file)->Read(0, bytes));
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kNotFound) throw;
+    return std::nullopt;  // It was removed just now.
+  }
   return bytes;
 }
 

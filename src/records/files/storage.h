@@ -96,8 +96,8 @@ inline bool IsHiddenName(std::string_view name) {
 // Ends the name of a hidden file that a FileWriter leaves behind if its process is killed.
 inline constexpr std::string_view kUnfinishedSuffix = ".eshuf-unfinished";
 
-// For small files. ReadFile has no value if there is no such file.
-std::optional<std::string> ReadFile(const std::string& path);
+// For small files. ReadFile has no value if there is no such file, and cuts a longer one short.
+std::optional<std::string> ReadFile(const std::string& path, uint64_t bytes_max = UINT64_MAX);
 void WriteFile(const std::string& path, std::string_view bytes);
 
 }  // namespace eshuf

@@ -17,7 +17,7 @@ namespace eshuf {
 class FolderDraft;
 class S3Draft;
 
-// The draft is removed by the destructor, and by SIGINT, SIGTERM and SIGHUP, which then end the
+// The draft is removed by the destructor, and by a signal such as SIGTERM, which then ends the
 // process as usual. A process has one draft at a time. See folder_draft.h and s3_draft.h.
 class OutputDraft {
  public:
