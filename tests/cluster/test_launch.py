@@ -162,18 +162,6 @@ class TestLocalCluster:
                 (cluster.workers[0].dir / "identity").unlink()
             assert up.wait() == 0
 
-    def test_long_logs_are_moved_aside_and_go_on(self, start_cluster):
-        cluster = start_cluster(workers=1)
-        logs = [cluster.folder / f"logs/{name}.log" for name in ("etcd-1", "coordinator-0")]
-        for log in logs:
-            with log.open("ab") as file:
-                file.write(b"an old line\n" * 1_500_000)
-        wait_until(lambda: max(log.stat().st_size for log in logs) < 1e6, "the logs are short")
-        assert all(b"an old line" in log.with_suffix(".log.1").read_bytes() for log in logs)
-        cluster.workers[0].kill()
-        wait_until(lambda: logged(cluster, cluster.coordinators[0], "worker_silent"), "it logs")
-        assert logs[1].read_bytes().startswith(b"{")
-
     def test_down_ends_paused_processes_and_up_brings_everything_back(
         self, start_cluster, tmp_path
     ):

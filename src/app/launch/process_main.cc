@@ -13,7 +13,6 @@
 #include "app/launch/children.h"
 #include "app/launch/etcd_access.h"
 #include "app/launch/etcd_member.h"
-#include "app/launch/logs.h"
 #include "app/launch/machine.h"
 #include "app/launch/process_lock.h"
 #include "cluster/coordinator/coordinator.h"
@@ -124,7 +123,7 @@ void RunWorkerProcess(Process& process) {
   host->Run(Race(*host, RunWorker(*host, *disk, *rpc, *http, options), host->Interrupted()));
 }
 
-void RunCoordinatorProcess(Process& process, const LaunchFolder& folder) {
+void RunCoordinatorProcess(Process& process) {
   const Settings& settings = process.settings;
   const std::string& base = settings.coordinators.at(process.index);
   CoordinatorOptions options{.name = process.name,
@@ -144,7 +143,6 @@ void RunCoordinatorProcess(Process& process, const LaunchFolder& folder) {
   tasks.Spawn(RunCoordinator(*host, meta, *rpc, *http, options));
   tasks.Spawn(PromoteEtcdLearners(*host, etcd.gateway));
   tasks.Spawn(KeepClearingSpaceAlarms(*host, etcd.gateway));
-  if (settings.local) tasks.Spawn(KeepLogsShort(*host, folder));
   tasks.Spawn(host->Interrupted());
   host->Run(tasks.JoinAny());
 }
@@ -191,7 +189,7 @@ void RunProcess(const LaunchFolder& folder, ProcessId process, pid_t parent) {
     case Role::kEtcd:
       return RunEtcdProcess(self);
     case Role::kCoordinator:
-      return RunCoordinatorProcess(self, folder);
+      return RunCoordinatorProcess(self);
     case Role::kWorker:
       return RunWorkerProcess(self);
   }
