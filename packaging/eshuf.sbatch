@@ -27,8 +27,8 @@ urls=$(printf "$scheme://%s:7400," "${named[@]}")
 echo "export ESHUF_URL=${urls%,}"
 echo "export ESHUF_TOKEN=\$(eshuf token --secret-file ${secret_file@Q})"
 
-# Each job gets a new folder: another allocation has other hosts, so it is another cluster.
+# Each allocation gets a new folder, also that of a requeued job: other hosts are another cluster.
 exec srun --ntasks-per-node=1 --cpus-per-task="$SLURM_CPUS_ON_NODE" --no-kill \
   --kill-on-bad-exit=0 --wait=0 \
   eshuf node --coordinators "$(IFS=,; echo "${named[*]}")" \
-  --dir "$local_dir/eshuf-$SLURM_JOB_ID" --secret-file "$secret_file" "$@"
+  --dir "$local_dir/eshuf-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}" --secret-file "$secret_file" "$@"

@@ -121,3 +121,22 @@ def test_ipv6_needs_no_port_and_a_silent_address_hides_no_other(tmp_path):
     """
     listed = json.loads(run_isolated(tmp_path, "fd00::1 both\nfd00::2 both\n", script))
     assert listed["jobs"] == []
+
+
+@needs_root
+def test_a_replaced_host_runs_nothing_while_its_name_leads_elsewhere(tmp_path):
+    script = """
+        node --coordinators meta --listen 127.0.0.3
+        export ESHUF_URL=http://meta:7400
+        until eshuf team add kept &>/dev/null || eshuf team list 2>/dev/null | grep -q kept; do
+            sleep 0.1
+        done
+        echo '127.0.0.2 meta' > hosts
+        until grep -q node_replaced log; do sleep 0.1; done
+        eshuf cluster status --dir n --json > status
+        echo '127.0.0.3 meta' > hosts
+        until eshuf team list 2>/dev/null | grep -q kept; do sleep 0.1; done
+        cat status
+    """
+    status = json.loads(run_isolated(tmp_path, "127.0.0.3 meta\n", script))
+    assert [each["state"] for each in status["etcd"] + status["workers"]] == ["down", "down"]

@@ -102,3 +102,20 @@ def test_bash_completes_commands_and_their_flags(typed, offered):
     script = 'source "$0"; COMP_WORDS=("$@") COMP_CWORD=$(($# - 1)); _eshuf; echo "${COMPREPLY[@]}"'
     completion = BINARY.parent / "packaging/eshuf.bash"
     assert output_of("bash", "-c", script, completion, *typed.split(" ")).split() == offered
+
+
+def test_a_requeued_slurm_job_gets_a_new_folder(tmp_path):
+    for name, text in {"scontrol": "echo a", "srun": 'printf "%s\\n" "$@"'}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+
+    def folder(**more):
+        job = {"SLURM_JOB_ID": "42", "SLURM_JOB_NODELIST": "a", "SLURM_CPUS_ON_NODE": "1"}
+        words = subprocess.check_output(
+            ["bash", ROOT / "packaging/eshuf.sbatch", "secret", "local", "--plain-http"],
+            env={"PATH": f"{tmp_path}:/usr/bin:/bin"} | job | more,
+            text=True,
+        ).splitlines()
+        return words[words.index("--dir") + 1]
+
+    assert folder() != folder(SLURM_RESTART_COUNT="1")

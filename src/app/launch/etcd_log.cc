@@ -1,5 +1,7 @@
 #include "app/launch/etcd_log.h"
 
+#include <isa-l/crc.h>
+
 #include <algorithm>
 #include <fstream>
 #include <set>
@@ -39,16 +41,36 @@ LogEnd EndOf(const fs::path& path, LogEnd end) {
   return end;
 }
 
+std::set<fs::path> LogFilesIn(const fs::path& data_folder) {
+  const fs::path folder = data_folder / "member" / "wal";
+  std::set<fs::path> files;
+  if (fs::exists(folder)) files.insert(fs::directory_iterator(folder), {});
+  std::erase_if(files, [](const fs::path& path) { return path.extension() != ".wal"; });
+  return files;
+}
+
 }  // namespace
 
 std::optional<LogEnd> ReadEtcdLogEnd(const fs::path& data_folder) {
-  const fs::path folder = data_folder / "member" / "wal";
-  if (!fs::exists(folder)) return std::nullopt;
   std::optional<LogEnd> end;
-  for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(folder), {})) {
-    if (path.extension() == ".wal") end = EndOf(path, end.value_or(LogEnd{}));
-  }
+  for (const fs::path& path : LogFilesIn(data_folder)) end = EndOf(path, end.value_or(LogEnd{}));
   return end;
+}
+
+// Each file begins with the CRC-32C of all records so far, and then the metadata.
+uint64_t ReadEtcdCluster(const fs::path& data_folder) {
+  for (const fs::path& path : LogFilesIn(data_folder)) {
+    std::ifstream file(path, std::ios::binary);
+    pb::EtcdLogRecord before;
+    pb::EtcdLogRecord record;
+    if (!ReadRecord(file, before) || !ReadRecord(file, record)) continue;
+    std::string& data = *record.mutable_data();
+    const uint32_t crc = ~crc32_iscsi(reinterpret_cast<unsigned char*>(data.data()),
+                                      static_cast<int>(data.size()), ~before.crc());
+    pb::EtcdLogMetadata metadata;
+    if (crc == record.crc() && metadata.ParseFromString(data)) return metadata.cluster();
+  }
+  return 0;
 }
 
 }  // namespace eshuf

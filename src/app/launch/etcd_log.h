@@ -1,4 +1,5 @@
-// How far a stopped etcd member's log goes. etcd itself tells only once it has a quorum.
+// How far a stopped etcd member's log goes, and of which cluster it is. etcd itself tells only once
+// it has a quorum.
 #pragma once
 
 #include <compare>
@@ -18,5 +19,9 @@ struct LogEnd {
 
 // No value if etcd's data folder holds no log. A damaged log ends where the damage begins.
 std::optional<LogEnd> ReadEtcdLogEnd(const std::filesystem::path& data_folder);
+
+// etcd's id of the cluster, which each founding draws anew. 0 if there is no log, or it does not
+// say.
+uint64_t ReadEtcdCluster(const std::filesystem::path& data_folder);
 
 }  // namespace eshuf

@@ -3,14 +3,19 @@
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string/trim.hpp>
+#include <charconv>
+#include <fstream>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <utility>
 
 #include "app/launch/etcd_access.h"
 #include "app/launch/etcd_start.h"
 #include "app/launch/etcd_version.h"
+#include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
 #include "cluster/coordinator/meta/meta_store.h"
+#include "runtime/base/base64.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/real_host.h"
@@ -33,21 +38,34 @@ constexpr const char* kResumeAnywayFile = "resume-anyway";
 // An operator may write the size to which the member's file may grow into this one.
 constexpr const char* kQuotaFile = "quota";
 
+// One line for each start from this disk that has left its log as it was.
+constexpr const char* kFruitlessFile = "fruitless-starts";
+constexpr size_t kFruitlessStartsMax = 3;
+
 // What a waiting launcher answers on its peer port, where etcd would list its members.
 json WaitingReply(const MemberView& self) {
   return {{"log_end", self.log ? json::array({self.log->term, self.log->index}) : json()},
-          {"saw_all_new", self.saw_all_new},
-          {"may_vote_empty", self.may_vote_empty}};
+          {"cluster", self.cluster},
+          {"founding", self.founding},
+          {"may_vote_empty", self.may_vote_empty},
+          {"about_to_vote", self.about_to_vote}};
 }
 
-MemberView ViewOf(const HttpResponse& response) {
-  const json reply = json::parse(response.body, nullptr, false);
-  if (!reply.contains("log_end")) return {.state = MemberState::kLeaderless};
+MemberView WaitingView(const json& reply) {
   const json& end = reply["log_end"];
   return {.state = MemberState::kWaiting,
+          .cluster = reply.value("cluster", uint64_t{0}),
           .log = end.is_null() ? std::nullopt : std::optional(LogEnd{end.at(0), end.at(1)}),
-          .saw_all_new = reply.at("saw_all_new"),
-          .may_vote_empty = reply.at("may_vote_empty")};
+          .founding = reply.value("founding", uint64_t{0}),
+          .may_vote_empty = reply.at("may_vote_empty"),
+          .about_to_vote = reply.value("about_to_vote", false)};
+}
+
+uint64_t ClusterOf(const HttpResponse& response) {
+  const std::string_view hex = HeaderOf(response.headers, "x-etcd-cluster-id");
+  uint64_t cluster = 0;
+  std::from_chars(hex.begin(), hex.end(), cluster, 16);
+  return cluster;
 }
 
 std::string PeerUrlOf(const json& member) { return member.at("peerURLs").at(0); }
@@ -71,7 +89,9 @@ class EtcdMember {
         disk_(OpenRealDisk(folder_)),
         etcd_(host, secret, settings.etcd),
         members_(settings.etcd.size()) {
-    members_[self_] = {.state = MemberState::kWaiting, .log = ReadEtcdLogEnd(folder_ / "data")};
+    members_[self_] = {.state = MemberState::kWaiting,
+                       .cluster = ReadEtcdCluster(folder_ / "data"),
+                       .log = ReadEtcdLogEnd(folder_ / "data")};
   }
 
   Task<std::vector<std::string>> Prepare() {
@@ -108,20 +128,44 @@ class EtcdMember {
   Task<EtcdStart> AwaitStart() {
     const Instant began = host_->Now();
     Instant steady_since = began;
+    // An etcd that keeps ending would keep the others from ever seeing all members at once.
+    const bool goes_last = members_.size() > 1 && FruitlessStarts() >= kFruitlessStartsMax;
     while (true) {
       MemberView& self = members_[self_];
       self.may_vote_empty = !self.log && fs::exists(folder_ / kVoteEmptyFile);
       self.may_resume_anyway = fs::exists(folder_ / kResumeAnywayFile);
       const size_t away_before = Away();
       co_await Survey();
-      self.saw_all_new |= AllAreNew(members_);
+      self.founding = FoundingOf(members_, self_, host_->Random() | 1);
       if (Away() != away_before) steady_since = host_->Now();
       const EtcdStart start = ChooseEtcdStart(members_, self_, host_->Now() - steady_since);
-      if (start != EtcdStart::kWait) co_return start;
+      const bool has_told = std::exchange(self.about_to_vote, start == EtcdStart::kVoteEmpty);
+      if (self.about_to_vote && !has_told) continue;
+      held_back_ =
+          goes_last && start == EtcdStart::kResume && host_->Now() - began < 3 * kQuorumWait;
+      if (start != EtcdStart::kWait && !held_back_) co_return start;
       const bool long_wait = host_->Now() - began > kQuorumWait / 2;
       if (long_wait) Say("etcd_waiting", WhyWaiting());
       co_await host_->Sleep(long_wait ? kRetryPause : kSurveyPause);
     }
+  }
+
+  [[nodiscard]] std::string LogEndLine() const {
+    const LogEnd end = members_[self_].log.value_or(LogEnd{});
+    return fmt::format("{} {}", end.term, end.index);
+  }
+
+  [[nodiscard]] size_t FruitlessStarts() const {
+    std::ifstream file(folder_ / kFruitlessFile);
+    size_t starts = 0;
+    for (std::string line; std::getline(file, line);) starts += line == LogEndLine() ? 1 : 0;
+    return starts;
+  }
+
+  // It may fail, so that a member starts on a full disk.
+  void NoteStart() const {
+    const auto mode = FruitlessStarts() == 0 ? std::ios::trunc : std::ios::app;
+    std::ofstream(folder_ / kFruitlessFile, mode) << LogEndLine() << '\n';
   }
 
   [[nodiscard]] size_t Away() const {
@@ -129,6 +173,14 @@ class EtcdMember {
   }
 
   [[nodiscard]] std::string WhyWaiting() const {
+    if (held_back_) return "etcd keeps ending on this disk, so the other members go first";
+    if (const size_t other = First(IsStranger); other < members_.size()) {
+      return fmt::format(
+          "{} belongs to another cluster, as after a start with a wrong --dir or --coordinators. "
+          "Start the metadata hosts with the right ones. If it is this disk that is no longer "
+          "wanted, stop this node and move {} away",
+          settings_->etcd[other], (folder_ / "data").string());
+    }
     if (!members_[self_].log) {
       return "this disk is empty, so the other members must have a quorum, or all be up with empty "
              "disks; " +
@@ -143,20 +195,48 @@ class EtcdMember {
 
   Task<> Survey() {
     last_failure_ = "all have answered";
-    return ForEach(*host_, members_.size(), members_.size(),
-                   [this](size_t member) { return Probe(member); });
+    learner_urls_.clear();
+    co_await ForEach(*host_, members_.size(), members_.size(),
+                     [this](size_t member) { return Probe(member); });
+    for (size_t member = 0; member < members_.size(); ++member) {
+      members_[member].learner =
+          members_[member].state == MemberState::kLeaderless &&
+          learner_urls_.contains(EtcdUrl(settings_->etcd[member], kEtcdPeerPort));
+    }
   }
 
   Task<> Probe(size_t member) {
     if (member == self_) co_return;
-    Result<HttpResponse> response = co_await Try(AskForMembers(member));
-    if (!response.ok()) last_failure_ = response.error().what();
-    members_[member] = response.ok() ? ViewOf(response.value()) : MemberView{};
-    if (members_[member].state == MemberState::kLeaderless &&
-        co_await EtcdMemberVotes(etcd_.gateway,
-                                 EtcdUrl(settings_->etcd[member], kEtcdClientPort))) {
-      members_[member].state = MemberState::kInQuorum;
+    Result<MemberView> view = co_await Try(ViewOf(member));
+    if (!view.ok()) last_failure_ = view.error().what();
+    members_[member] = view.ok() ? view.value() : MemberView{};
+  }
+
+  Task<MemberView> ViewOf(size_t member) {
+    const HttpResponse response = co_await AskForMembers(member);
+    const json reply = json::parse(response.body, nullptr, false);
+    if (reply.contains("log_end")) co_return WaitingView(reply);
+    const json listed = reply.is_array() ? reply : json::array();
+    for (const json& each : listed) {
+      if (each.value("isLearner", false)) learner_urls_.insert(PeerUrlOf(each));
     }
+    MemberView view{.state = MemberState::kLeaderless, .cluster = ClusterOf(response)};
+    const std::string client_url = EtcdUrl(settings_->etcd[member], kEtcdClientPort);
+    if (co_await EtcdMemberVotes(etcd_.gateway, client_url)) {
+      view.state = MemberState::kInQuorum;
+      // The first list may be from while etcd replayed its log, and found one member after another.
+      view.alone = json::parse((co_await AskForMembers(member)).body, nullptr, false).size() == 1;
+      if (IsStranger(view, members_[self_])) view.restored = co_await HasRestored(client_url);
+    }
+    co_return view;
+  }
+
+  Task<bool> HasRestored(std::string client_url) {
+    const std::string first = keys::Of(keys::kRestored);
+    json range{{"key", Base64(first)}, {"range_end", Base64(first + '\xff')}, {"count_only", true}};
+    const json counted = co_await etcd_.gateway.Ask(std::move(client_url), "kv/range",
+                                                    std::move(range), kEtcdProbePatience);
+    co_return EtcdNumber(counted, "count") > 0;
   }
 
   Task<HttpResponse> AskForMembers(size_t member) {
@@ -164,8 +244,9 @@ class EtcdMember {
                            {.method = "GET", .path = "/members"}, kEtcdProbePatience);
   }
 
-  [[nodiscard]] size_t FirstIn(MemberState state) const {
-    return std::ranges::find(members_, state, &MemberView::state) - members_.begin();
+  [[nodiscard]] size_t First(bool (*holds)(const MemberView& other, const MemberView& self)) const {
+    const auto is_it = [&](const MemberView& other) { return holds(other, members_[self_]); };
+    return std::ranges::find_if(members_, is_it) - members_.begin();
   }
 
   [[nodiscard]] std::vector<std::string> RunningPeers() const {
@@ -185,6 +266,9 @@ class EtcdMember {
     RequireFittingEtcd(program_, running, folder_);
     if (start == EtcdStart::kRejoin) co_return co_await Rejoin();
     if (start == EtcdStart::kVoteEmpty) co_return co_await VoteEmpty();
+    // A log here is of a founding that came to nothing, or is damaged near its start.
+    if (start == EtcdStart::kFound) SetDataAside();
+    NoteStart();
     Say(start == EtcdStart::kFound ? "etcd_founding" : "etcd_resuming", "no peer has a quorum");
     // Peers that started along with this member get to see it waiting, and start with it.
     co_await host_->Sleep(3 * kSurveyPause);
@@ -192,7 +276,10 @@ class EtcdMember {
   }
 
   Task<std::vector<std::string>> VoteEmpty() {
-    const HttpResponse listed = co_await AskForMembers(FirstIn(MemberState::kLeaderless));
+    const auto survivor = std::ranges::find_if(members_, [](const MemberView& member) {
+      return member.state == MemberState::kLeaderless && !member.learner;
+    });
+    const HttpResponse listed = co_await AskForMembers(survivor - members_.begin());
     std::vector<std::string> urls = PeerUrlsOf(json::parse(listed.body));
     if (std::ranges::count(urls, EtcdUrl(base_, kEtcdPeerPort)) == 0) {
       disk_->Remove(kVoteEmptyFile);
@@ -203,8 +290,8 @@ class EtcdMember {
   }
 
   Task<std::vector<std::string>> Rejoin() {
-    const std::string guide =
-        EtcdUrl(settings_->etcd.at(FirstIn(MemberState::kInQuorum)), kEtcdClientPort);
+    const size_t followed = First(MayFollow);
+    const std::string guide = EtcdUrl(settings_->etcd.at(followed), kEtcdClientPort);
     const std::string own_url = EtcdUrl(base_, kEtcdPeerPort);
     json listed = co_await Call(guide, "list", json::object());
     for (const json& member : listed["members"]) {
@@ -215,6 +302,7 @@ class EtcdMember {
     const json learner{{"peerURLs", json::array({own_url})}, {"isLearner", true}};
     json added = co_await Call(guide, "add", learner);
     // Only now is it certain that the cluster no longer counts on this disk.
+    if (members_[self_].cluster != members_[followed].cluster) SetDataAside();
     DropData();
     // etcd asks any one peer for its id. This brings all that answer up to date first.
     co_await Survey();
@@ -231,6 +319,14 @@ class EtcdMember {
 
   Task<json> Call(const std::string& guide, const std::string& verb, json request) {
     return etcd_.gateway.Ask(guide, "cluster/member/" + verb, std::move(request), 5s);
+  }
+
+  void SetDataAside() {
+    if (disk_->List("data").empty()) return;
+    const std::string name = fmt::format("former-{:016x}", host_->Random());
+    disk_->Rename("data", name);
+    disk_->SyncFolder("");
+    host_->Log("etcd_set_aside", "{} holds the data of another cluster", (folder_ / name).string());
   }
 
   void DropData() {
@@ -257,6 +353,7 @@ class EtcdMember {
         "--name=" + name_of(peer_url), "--data-dir=" + (folder_ / "data").string(),
         fmt::format("--initial-cluster={}", fmt::join(peer_urls, ",")),
         fmt::format("--initial-cluster-state={}", state),
+        fmt::format("--initial-cluster-token={:x}", members_[self_].founding),
         "--initial-advertise-peer-urls=" + peer_url,
         "--advertise-client-urls=" + EtcdUrl(base_, kEtcdClientPort),
         "--listen-peer-urls=" + EtcdUrl(listen_base, kEtcdPeerPort),
@@ -297,6 +394,8 @@ class EtcdMember {
   EtcdAccess etcd_;
   std::vector<MemberView> members_;
   std::map<std::string, Instant> learners_;
+  std::set<std::string> learner_urls_;  // As any running member lists them.
+  bool held_back_ = false;
   std::string last_failure_;
   std::string last_said_;
 };

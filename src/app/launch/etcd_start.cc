@@ -1,6 +1,7 @@
 #include "app/launch/etcd_start.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace eshuf {
 namespace {
@@ -19,9 +20,9 @@ bool IsNew(const MemberView& member) {
 }
 
 // A running etcd cannot show that it is new, so none starts before all have seen the others wait.
-bool MayFound(Members members) {
-  const auto still_looking = [](const MemberView& member) {
-    return IsNew(member) && !member.saw_all_new;
+bool MayFound(Members members, size_t self) {
+  const auto still_looking = [&](const MemberView& member) {
+    return IsNew(member) && member.founding != members[self].founding;
   };
   return std::ranges::none_of(members, still_looking) ||
          Count(members, MemberState::kLeaderless) > 0;
@@ -30,10 +31,14 @@ bool MayFound(Members members) {
 // Every log that is left must run in etcd, and be too few for a quorum. Members go one at a time,
 // since two that are starting would wait for each other's answers.
 bool MayVoteEmpty(Members members, size_t self) {
-  const size_t survivors = Count(members, MemberState::kLeaderless);
-  return std::ranges::find_if(members, &MemberView::may_vote_empty) == members.begin() + self &&
-         survivors > 0 && survivors < Majority(members) &&
-         survivors + std::ranges::count_if(members, IsNew) == members.size();
+  const size_t learners = std::ranges::count_if(members, &MemberView::learner);
+  const size_t survivors = Count(members, MemberState::kLeaderless) - learners;
+  const size_t without_vote = learners + std::ranges::count_if(members, IsNew);
+  const bool its_turn =
+      std::ranges::find_if(members, &MemberView::may_vote_empty) == members.begin() + self &&
+      std::ranges::none_of(members.subspan(self + 1), &MemberView::about_to_vote);
+  return its_turn && survivors > 0 && survivors < Majority(members) &&
+         survivors + without_vote == members.size();
 }
 
 // Only a bare majority starts, and it includes the longest log. Its leader then needs that log's
@@ -57,15 +62,7 @@ bool AnswersHoldEveryWrite(Members members) {
   return away == 0 || away + 1 < Majority(members);
 }
 
-}  // namespace
-
-bool AllAreNew(Members members) { return std::ranges::all_of(members, IsNew); }
-
-EtcdStart ChooseEtcdStart(Members members, size_t self, Duration steady_for) {
-  if (Count(members, MemberState::kInQuorum) > 0) return EtcdStart::kRejoin;
-  if (members[self].saw_all_new) return MayFound(members) ? EtcdStart::kFound : EtcdStart::kWait;
-  if (!members[self].log)
-    return MayVoteEmpty(members, self) ? EtcdStart::kVoteEmpty : EtcdStart::kWait;
+EtcdStart ChooseWithLog(Members members, size_t self, Duration steady_for) {
   // The others may have a quorum out of this member's sight, and it could not make one anyway.
   const size_t away = Count(members, MemberState::kAway);
   if (members.size() - away < Majority(members)) return EtcdStart::kWait;
@@ -74,6 +71,56 @@ EtcdStart ChooseEtcdStart(Members members, size_t self, Duration steady_for) {
   }
   const int waits = (away > 0 ? 1 : 0) + (IsAmongFirstToResume(members, self) ? 0 : 1);
   return steady_for >= waits * kQuorumWait ? EtcdStart::kResume : EtcdStart::kWait;
+}
+
+// To this cluster a stranger is an empty disk that will never vote.
+EtcdStart ChooseBesideStrangers(Members members, size_t self, Duration steady_for) {
+  std::vector<MemberView> ours(members.begin(), members.end());
+  size_t with_logs = 0;
+  for (MemberView& member : ours) {
+    if (IsStranger(member, members[self])) member = {.state = MemberState::kWaiting};
+    if (member.log || member.state >= MemberState::kLeaderless) ++with_logs;
+  }
+  if (!members[self].log || with_logs < Majority(members)) return EtcdStart::kWait;
+  return ChooseWithLog(ours, self, steady_for);
+}
+
+}  // namespace
+
+bool AllAreNew(Members members) { return std::ranges::all_of(members, IsNew); }
+
+uint64_t FoundingOf(Members members, size_t self, uint64_t drawn) {
+  if (!AllAreNew(members)) return members[self].founding;
+  const auto first = std::ranges::find_if(members, &MemberView::founding);
+  if (first != members.end()) return first->founding;
+  return self == 0 ? drawn : 0;
+}
+
+// A cluster with several hosts never has fewer than two members.
+bool IsStranger(const MemberView& other, const MemberView& self) {
+  if (other.alone) return true;
+  if (IsNew(self) || IsNew(other)) return false;
+  return other.cluster != 0 && self.cluster != 0 && other.cluster != self.cluster;
+}
+
+bool MayFollow(const MemberView& other, const MemberView& self) {
+  return other.state == MemberState::kInQuorum && !other.alone &&
+         (other.restored || !IsStranger(other, self));
+}
+
+EtcdStart ChooseEtcdStart(Members members, size_t self, Duration steady_for) {
+  const auto any = [&](auto holds) {
+    return std::ranges::any_of(members,
+                               [&](const auto& other) { return holds(other, members[self]); });
+  };
+  if (any(MayFollow)) return EtcdStart::kRejoin;
+  if (any(IsStranger)) return ChooseBesideStrangers(members, self, steady_for);
+  if (members[self].founding != 0) {
+    return MayFound(members, self) ? EtcdStart::kFound : EtcdStart::kWait;
+  }
+  if (AllAreNew(members)) return EtcdStart::kWait;  // For the first member's number.
+  if (members[self].log) return ChooseWithLog(members, self, steady_for);
+  return MayVoteEmpty(members, self) ? EtcdStart::kVoteEmpty : EtcdStart::kWait;
 }
 
 }  // namespace eshuf

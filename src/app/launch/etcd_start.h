@@ -3,6 +3,9 @@
 // Raft trusts a member to remember its votes and its log, and nothing on a disk shows that it is
 // the latest one. So a member's own disk is used only where there is no quorum to copy from,
 // and only once so many members answer that one old disk among them can hide no committed write.
+//
+// Each founding makes a cluster with an id of its own. A member gives up its disk only for a quorum
+// of the same cluster, or of one into which an operator has restored a backup.
 #pragma once
 
 #include <cstdint>
@@ -21,12 +24,18 @@ enum class MemberState : uint8_t {
   kInQuorum,
 };
 
-// All but the state is known only of a waiting member.
 struct MemberView {
   MemberState state = MemberState::kAway;
+  uint64_t cluster = 0;   // That of its log, or 0 if that is not known.
+  bool learner = false;   // It runs, and some member lists it as one without a vote.
+  bool alone = false;     // It runs as the only member of its cluster.
+  bool restored = false;  // It is in a quorum that has restored a backup.
+
+  // The rest is known only of a waiting member.
   std::optional<LogEnd> log;       // None on an empty disk.
-  bool saw_all_new = false;        // AllAreNew has held in its launcher's sight.
+  uint64_t founding = 0;           // See FoundingOf. Not 0 once AllAreNew has held in its sight.
   bool may_vote_empty = false;     // An operator has said that the majority is lost for good.
+  bool about_to_vote = false;      // It votes empty unless its next look shows another that does.
   bool may_resume_anyway = false;  // An operator has said not to wait for those that are away.
 };
 
@@ -44,6 +53,16 @@ inline constexpr Duration kQuorumWait = 10s;
 // Whether every member is waiting, and none has an entry from a leader. A majority of such members
 // would prove nothing: the one that is away may hold everything.
 bool AllAreNew(std::span<const MemberView> members);
+
+// The number from which founders derive their cluster's id, so all must come to have the same.
+// The first member draws it, unless another still has the one that it drew before a restart.
+uint64_t FoundingOf(std::span<const MemberView> members, size_t self, uint64_t drawn);
+
+// Whether `other` belongs to another cluster than the waiting member `self`.
+bool IsStranger(const MemberView& other, const MemberView& self);
+
+// Whether `self` may give up its disk, and join the quorum that `other` is in.
+bool MayFollow(const MemberView& other, const MemberView& self);
 
 // For `members[self]`, which is waiting. `steady_for` is how long as many members have been away.
 EtcdStart ChooseEtcdStart(std::span<const MemberView> members, size_t self, Duration steady_for);

@@ -12,7 +12,7 @@ using enum EtcdStart;
 
 constexpr MemberView kAway{.state = MemberState::kAway};
 constexpr MemberView kBlank{.state = MemberState::kWaiting};
-constexpr MemberView kReadyToFound{.state = MemberState::kWaiting, .saw_all_new = true};
+constexpr MemberView kReadyToFound{.state = MemberState::kWaiting, .founding = 7};
 constexpr MemberView kLeaderless{.state = MemberState::kLeaderless};
 constexpr MemberView kInQuorum{.state = MemberState::kInQuorum};
 
@@ -84,6 +84,52 @@ TEST(EtcdStart, EmptyMemberVotesOnlyWhenToldToAndThereIsNoOtherWay) {
   for (const MemberView& other : {kAway, WithLog(1), kLeaderless}) {
     EXPECT_EQ(Choose({told, other, kLeaderless}, 1h), kWait);
   }
+}
+
+TEST(EtcdStart, OfTwoEmptyMembersThatAreToldAtOnceOnlyOneVotes) {
+  const MemberView told{.state = MemberState::kWaiting, .may_vote_empty = true};
+  MemberView ahead = told;
+  ahead.about_to_vote = true;
+  EXPECT_EQ(Choose({told, ahead, kLeaderless}, 1h), kWait);
+  EXPECT_EQ(Choose({ahead, told, kLeaderless}), kVoteEmpty);
+  EXPECT_EQ(Choose({told, {.state = MemberState::kLeaderless, .learner = true}, kLeaderless}),
+            kVoteEmpty);
+}
+
+TEST(EtcdStart, FoundersAgreeOnTheNumberThatTheFirstDrew) {
+  EXPECT_EQ(FoundingOf(std::vector{kBlank, kBlank, kBlank}, 0, 5), 5);
+  EXPECT_EQ(FoundingOf(std::vector{kBlank, kBlank, kBlank}, 1, 5), 0);
+  EXPECT_EQ(FoundingOf(std::vector{kBlank, kBlank, kReadyToFound}, 0, 5), 7);
+  EXPECT_EQ(FoundingOf(std::vector{kBlank, kReadyToFound, kAway}, 0, 5), 0);
+  const MemberView other_number{.state = MemberState::kWaiting, .founding = 8};
+  EXPECT_EQ(Choose({kReadyToFound, kReadyToFound, other_number}), kWait);
+  EXPECT_EQ(FoundingOf(std::vector{kReadyToFound, kReadyToFound, other_number}, 2, 5), 7);
+}
+
+MemberView Of(uint64_t cluster, MemberView member) {
+  member.cluster = cluster;
+  return member;
+}
+
+TEST(EtcdStart, NoDiskIsGivenUpForAnotherClusterUnlessThatWasRestored) {
+  const MemberView own = Of(1, WithLog(9));
+  MemberView stranger = Of(2, kInQuorum);
+  EXPECT_EQ(Choose({own, stranger, stranger}, 1h), kWait);
+  EXPECT_EQ(Choose({own, own, stranger}), kResume);
+  EXPECT_EQ(Choose({own, Of(1, kInQuorum), stranger}), kRejoin);
+  EXPECT_EQ(Choose({kBlank, stranger, stranger}), kRejoin);
+  stranger.restored = true;
+  EXPECT_EQ(Choose({own, stranger, stranger}), kRejoin);
+  stranger.alone = true;
+  EXPECT_EQ(Choose({own, stranger, kAway}, 1h), kWait);
+  EXPECT_EQ(Choose({kBlank, stranger, kAway}, 1h), kWait);
+}
+
+TEST(EtcdStart, ALongerLogOfAnotherClusterCountsForNothing) {
+  const std::vector members{Of(1, WithLog(9)), Of(2, WithLog(1)), Of(2, WithLog(2))};
+  EXPECT_EQ(ChooseEtcdStart(members, 0, 1h), kWait);
+  EXPECT_EQ(ChooseEtcdStart(members, 1, {}), kResume);
+  EXPECT_EQ(ChooseEtcdStart(members, 2, {}), kResume);
 }
 
 // Lets one member after another decide, and returns the logs of those that started.

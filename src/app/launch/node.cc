@@ -82,9 +82,19 @@ void Remember(const LaunchFolder& folder, const Settings& settings, const std::s
   if (settings != stored) folder.WriteSettings(settings);
 }
 
-// A replacement may start before DNS has given it the name of the machine that it replaces.
-Task<> UntilNamed(Host& host, const NodeOptions& options, Settings& settings) {
-  if (settings.named_host >= 0) co_await Forever();
+// Until this metadata host's name is known to lead to another machine, or known to lead here.
+Task<> UntilNameLeads(bool elsewhere, Host& host, const NodeOptions& options,
+                      const Settings& settings) {
+  for (std::optional<bool> here; here != !elsewhere;) {
+    co_await host.Sleep(kNamesCheckInterval);
+    std::ignore = co_await Try(host.Offload([&] { here = NameLeadsHere(options, settings); }));
+  }
+}
+
+// A replacement may start before DNS has given it the name of the machine that it replaces, and
+// that machine may wake up afterwards.
+Task<> UntilRoleChanges(Host& host, const NodeOptions& options, Settings& settings) {
+  if (settings.named_host >= 0) co_return co_await UntilNameLeads(true, host, options, settings);
   for (Settings now; true;) {
     co_await host.Sleep(kNamesCheckInterval);
     const Result<> planned = co_await Try(host.Offload([&] { now = PlanNode(options); }));
@@ -92,6 +102,11 @@ Task<> UntilNamed(Host& host, const NodeOptions& options, Settings& settings) {
     settings = now;
     co_return;
   }
+}
+
+Task<> NoteInterruption(RealHost& host, bool& interrupted) {
+  co_await host.Interrupted();
+  interrupted = true;
 }
 
 }  // namespace
@@ -109,7 +124,7 @@ void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::
   if (const auto stored = folder.FindSettings(); stored && !stored->local) {
     host->Run(StopProcesses(*host, folder));
   }
-  for (bool promoted = true; promoted;) {
+  for (bool interrupted = false; !interrupted;) {
     CheckCanRun(*host, settings);
     const bool named = settings.named_host >= 0;
     if (named) host->Run(CheckEtcdProgram(*host, folder, settings, secret));
@@ -120,11 +135,18 @@ void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::
                   ? "a coordinator and an etcd member"
                   : "and no coordinator or etcd member while no name in --coordinators leads here");
     Children children(folder, Children::Bond::kAttached);
-    host->Run(Race(*host, Race(*host, host->Interrupted(), UntilNamed(*host, options, settings)),
-                   Supervise(*host, children, settings.Processes())));
+    const std::vector<ProcessId> processes = settings.Processes();
+    host->Run(Race(*host,
+                   Race(*host, NoteInterruption(*host, interrupted),
+                        UntilRoleChanges(*host, options, settings)),
+                   Supervise(*host, children, processes)));
     host->Run(StopProcesses(*host, folder));
     children.Reap();
-    promoted = !named && settings.named_host >= 0;
+    if (interrupted || !named) continue;
+    host->Log("node_replaced", "{} leads to another machine, so nothing runs here while it does",
+              settings.advertised_host);
+    host->Run(Race(*host, NoteInterruption(*host, interrupted),
+                   UntilNameLeads(false, *host, options, settings)));
   }
 }
 

@@ -30,6 +30,9 @@ struct NodeOptions {
 // Works out whether this machine is one of the named hosts, and its names. Throws kInvalid.
 Settings PlanNode(const NodeOptions& options);
 
+// For a metadata host. No value while its name has no address, as when DNS is down.
+std::optional<bool> NameLeadsHere(const NodeOptions& options, const Settings& settings);
+
 // Runs the node's processes, restarting any that ends, until SIGINT or SIGTERM. A node that
 // is no named host becomes one as soon as one of the names leads to it.
 void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::string& secret);

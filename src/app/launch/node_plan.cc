@@ -48,12 +48,19 @@ std::string FirstAddressOf(const std::string& host) {
 }
 
 // `listen` is numeric, or empty.
+bool IsOneAddress(const std::string& listen) { return !listen.empty() && !IsWildcard(listen); }
+
+bool HasThisMachine(const std::vector<std::string>& addresses, const std::string& listen) {
+  return IsOneAddress(listen) ? std::ranges::count(addresses, listen) > 0
+                              : std::ranges::any_of(addresses, IsOwnAddress);
+}
+
 bool IsThisMachine(const std::string& host, const std::string& listen) {
   const std::vector<std::string> addresses = Resolve(host);
-  if (!listen.empty() && !IsWildcard(listen)) return std::ranges::count(addresses, listen) > 0;
   // A name may get into DNS only after its machine has started.
-  if (addresses.empty()) return (host + '.').starts_with(MachineName() + '.');
-  return std::ranges::any_of(addresses, IsOwnAddress);
+  if (addresses.empty() && !IsOneAddress(listen))
+    return (host + '.').starts_with(MachineName() + '.');
+  return HasThisMachine(addresses, listen);
 }
 
 int32_t FindSelf(const std::vector<HostAndPort>& hosts, const NodeOptions& options,
@@ -76,7 +83,7 @@ int32_t FindSelf(const std::vector<HostAndPort>& hosts, const NodeOptions& optio
 
 // An address needs no DNS, and a machine's name often resolves on that machine alone.
 std::string ReachableAddress(const std::vector<HostAndPort>& hosts, const std::string& listen) {
-  if (!listen.empty() && !IsWildcard(listen)) return listen;
+  if (IsOneAddress(listen)) return listen;
   for (const HostAndPort& named : hosts) {
     for (const std::string& address : Resolve(named.host)) {
       if (std::string source = SourceAddressTowards(address); !source.empty()) return source;
@@ -106,6 +113,14 @@ std::string DefaultListenHost(const std::vector<HostAndPort>& hosts,
 }
 
 }  // namespace
+
+std::optional<bool> NameLeadsHere(const NodeOptions& options, const Settings& settings) {
+  const std::string name = SplitAddress(settings.coordinators.at(settings.named_host)).host;
+  if (name == options.advertise) return true;
+  const std::vector<std::string> addresses = Resolve(name);
+  if (addresses.empty()) return std::nullopt;
+  return HasThisMachine(addresses, options.listen.empty() ? "" : settings.listen_host);
+}
 
 Settings PlanNode(const NodeOptions& options) {
   const std::vector<HostAndPort> hosts = ParseNamedHosts(options);

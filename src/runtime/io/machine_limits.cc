@@ -49,6 +49,8 @@ uint64_t CgroupLimit(const std::string& root, std::string_view resource) {
                                            std::getline(groups, group);) {
     if (controllers.empty()) {
       least = std::min(least, LeastLimit(mount, group, std::string(resource) + ".max"));
+      // Above this one a process is not killed, but slowed almost to a halt.
+      if (resource == "memory") least = std::min(least, LeastLimit(mount, group, "memory.high"));
     } else if (controllers == "memory" && resource == "memory") {
       least = std::min(least, LeastLimit(mount + "/memory", group, "memory.limit_in_bytes"));
     } else if ((controllers == "cpu" || controllers == "cpu,cpuacct") && resource == "cpu") {

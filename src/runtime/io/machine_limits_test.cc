@@ -15,6 +15,8 @@ TEST(Machine, MemoryAndCoresAreHeldToTheTightestGroupAbove) {
   EXPECT_EQ(MemoryAllowed(root.Path()), 8000 * 1024);
   root.Write("sys/fs/cgroup/jobs/memory.max", "5000000\n");
   EXPECT_EQ(MemoryAllowed(root.Path()), 5'000'000);
+  root.Write("sys/fs/cgroup/jobs/mine/memory.high", "4000000\n");
+  EXPECT_EQ(MemoryOwned(root.Path()), 4'000'000);
   root.Write("sys/fs/cgroup/memory/memory.limit_in_bytes", "3000000\n");
   EXPECT_EQ(MemoryAllowed(root.Path()), 3'000'000);
   EXPECT_EQ(MemoryOwned(root.Path()), 3'000'000);

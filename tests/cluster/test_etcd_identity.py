@@ -1,0 +1,159 @@
+"""Metadata disks of another founding of the cluster, and members whose etcd cannot start."""
+
+import shutil
+
+import pytest
+from test_launch import Nodes, assert_epoch, commit_epoch, etcd_has, etcd_put, voters
+
+from harness import wait_until
+
+
+class ThreeNodes(Nodes):
+    def __init__(self, folder):
+        super().__init__(folder, named=3)
+
+    def member(self, index):
+        return wait_until(
+            lambda: (
+                (self.folder / f"n{index}/settings.json").exists()
+                and next((each for each in self.processes(index, "etcd") if each.address), None)
+            ),
+            "the member's launcher runs",
+        )
+
+    def launch_all(self):
+        for index in range(3):
+            self.launch(index)
+        self.await_voters()
+
+    def await_voters(self):
+        wait_until(lambda: len(voters(self.member(2))) == 3, "three members vote")
+
+    def halt(self, *indices):
+        for index in indices:
+            node = self.running.pop(index)
+            node.terminate()
+            node.wait()
+
+    def logged(self, index, text):
+        return (self.folder / f"n{index}.log").read_text().count(text)
+
+    def disk(self, index):
+        return self.folder / f"n{index}/etcd-{index}"
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    nodes = ThreeNodes(tmp_path)
+    try:
+        nodes.launch_all()
+        etcd_put(nodes.member(0), b"fact")
+        assert all(etcd_has(nodes.member(index), b"fact") for index in range(3))
+        yield nodes
+    finally:
+        nodes.stop()
+
+
+def test_a_rolling_restart_after_a_start_on_empty_folders_keeps_the_metadata(nodes, tmp_path):
+    nodes.halt(0, 1, 2)
+    for index in range(3):
+        nodes.disk(index).rename(tmp_path / f"disk-{index}")
+    nodes.launch_all()
+    assert not etcd_has(nodes.member(0), b"fact")
+
+    for index, event in enumerate(["etcd_waiting", "etcd_resuming", None]):
+        nodes.halt(index)
+        shutil.rmtree(nodes.disk(index))
+        (tmp_path / f"disk-{index}").rename(nodes.disk(index))
+        (tmp_path / f"n{index}.log").unlink()
+        nodes.launch(index)
+        if event:
+            wait_until(
+                lambda i=index, e=event: nodes.logged(i, e) or nodes.logged(i, "etcd_rejoining"),
+                "the member has decided",
+            )
+            assert not nodes.logged(index, "etcd_rejoining")
+    nodes.await_voters()
+    assert all(etcd_has(nodes.member(index), b"fact") for index in range(3))
+    assert nodes.logged(0, "another cluster")
+
+
+def test_no_member_follows_a_host_that_was_started_with_only_its_own_name(nodes, tmp_path):
+    nodes.halt(0, 1, 2)
+    shutil.rmtree(tmp_path / "n0")
+    hosts, nodes.hosts = nodes.hosts, nodes.hosts[:1]
+    nodes.launch(0)
+    nodes.hosts = hosts
+    assert not etcd_has(nodes.member(0), b"fact")
+
+    nodes.disk(1).rename(tmp_path / "disk")
+    nodes.launch(1)
+    wait_until(
+        lambda: nodes.logged(1, "etcd_waiting") or nodes.logged(1, "etcd_rejoining"),
+        "the member with an empty disk has decided",
+    )
+    nodes.halt(1)
+    shutil.rmtree(nodes.disk(1))
+    (tmp_path / "disk").rename(nodes.disk(1))
+
+    nodes.launch(1)
+    nodes.launch(2)
+    assert etcd_has(nodes.member(1), b"fact")
+    assert etcd_has(nodes.member(2), b"fact")
+    assert len(voters(nodes.member(0))) == 1
+
+
+def test_a_disk_from_before_a_restore_is_set_aside(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    cluster.run("dataset", "add", "first", "-", input=b"a\n")
+    for _ in range(3):  # So that the former cluster's log has the later term.
+        cluster.down()
+        cluster.up()
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.down()
+    cluster.etcd[2].dir.rename(tmp_path / "old")
+    for member in cluster.etcd[:2]:
+        member.wipe()
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    job = commit_epoch(cluster, tmp_path)
+    cluster.down()
+
+    shutil.rmtree(cluster.etcd[2].dir)
+    (tmp_path / "old").rename(cluster.etcd[2].dir)
+    cluster.up()
+    assert_epoch(cluster, job, tmp_path)
+    assert list(cluster.etcd[2].dir.glob("former-*/member/wal/*.wal"))
+
+
+def test_two_sound_members_go_on_beside_one_whose_etcd_keeps_ending(nodes):
+    nodes.halt(2)
+    etcd_put(nodes.member(0), b"known to two")
+    nodes.halt(1, 0)  # The first is then as far as any, and starts first.
+    with (nodes.disk(0) / "data/member/snap/db").open("r+b") as database:
+        database.write(bytes(8192))
+    nodes.launch_all()
+    assert all(etcd_has(nodes.member(index), b"known to two") for index in range(3))
+
+
+def test_vote_empty_works_beside_a_learner(nodes):
+    coordinators = [nodes.processes(index, "coordinators")[0] for index in range(3)]
+    for coordinator in coordinators:
+        coordinator.pause()  # So that nobody promotes the learner.
+    rejoins = nodes.logged(0, "etcd_rejoining")
+    nodes.member(0).kill()
+    wait_until(lambda: nodes.logged(0, "etcd_rejoining") > rejoins, "the first member rejoins")
+    wait_until(lambda: list(nodes.disk(0).glob("data/member/wal/*.wal")), "the learner runs")
+    assert len(voters(nodes.member(2))) == 2
+
+    nodes.running[1].kill()
+    nodes.running.pop(1).wait()
+    wait_until(lambda: not nodes.processes(1, "etcd")[0].pid, "the second member is gone")
+    shutil.rmtree(nodes.disk(1))
+    nodes.disk(1).mkdir()
+    (nodes.disk(1) / "vote-empty").touch()
+    coordinators[0].resume()
+    coordinators[2].resume()
+    nodes.launch(1)
+    nodes.await_voters()
+    assert all(etcd_has(nodes.member(index), b"fact") for index in range(3))
