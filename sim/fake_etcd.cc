@@ -1,5 +1,6 @@
 #include "sim/fake_etcd.h"
 
+#include <map>
 #include <utility>
 
 namespace eshuf::sim {
@@ -9,8 +10,15 @@ constexpr Duration kTimeoutMax = 3s;
 constexpr Duration kLateWriteMax = 8s;
 constexpr size_t kDeposed = 0;  // Also the member that every coordinator asks first.
 
-Task<MetaListing> Answer(FakeEtcd& etcd, size_t member, std::string key,
-                         std::optional<int64_t> changed_after) {
+// One read, as it goes to the members.
+struct Question {
+  std::string key;
+  std::optional<int64_t> changed_after;
+  std::map<int64_t, MetaPage> answers;  // By revision, since the store keeps no history.
+};
+
+Task<MetaPage> Answer(FakeEtcd& etcd, Question& question, size_t member, int64_t revision) {
+  const auto& [key, changed_after, answers] = question;
   MetaListing answer;
   if (member == kDeposed && etcd.deposed) {
     answer.revision = etcd.deposed->revision;
@@ -22,12 +30,15 @@ Task<MetaListing> Answer(FakeEtcd& etcd, size_t member, std::string key,
       if (wanted) answer.entries.push_back(entry);
     }
   } else if (changed_after) {
-    answer = co_await etcd.store.List(std::move(key), *changed_after);
+    answer = co_await etcd.store.List(key, *changed_after);
   } else {
-    if (auto entry = co_await etcd.store.Get(std::move(key))) answer.entries.push_back(*entry);
+    if (auto entry = co_await etcd.store.Get(key)) answer.entries.push_back(*entry);
     answer.revision = etcd.store.revision();
   }
-  co_return answer;
+  if (revision > answer.revision) throw Error(ErrorKind::kConflict, "etcd: a future revision");
+  if (revision != 0) co_return answers.at(revision);
+  co_return question.answers[answer.revision] = {.entries = std::move(answer.entries),
+                                                 .revision = answer.revision};
 }
 
 Task<std::optional<int64_t>> Apply(FakeEtcd& etcd, MetaTransaction transaction) {
@@ -74,21 +85,13 @@ Task<std::optional<int64_t>> FakeEtcdClient::Commit(MetaTransaction transaction)
   co_return co_await Call(Apply(*etcd_, std::move(transaction)));
 }
 
-Task<int64_t> FakeEtcdClient::RevisionAt(size_t member) {
-  co_return (co_await Call(Answer(*etcd_, member, "", std::nullopt))).revision;
-}
-
-Task<int64_t> FakeEtcdClient::ReadInto(MetaListing& answer, Task<MetaListing> request) {
-  answer = co_await Call(std::move(request));
-  co_return answer.revision;
-}
-
 Task<MetaListing> FakeEtcdClient::Read(std::string key, std::optional<int64_t> changed_after) {
-  MetaListing answer;
-  co_await fresh_.Run([&](std::optional<size_t> member) {
-    return ReadInto(answer, Answer(*etcd_, member.value_or(kDeposed), key, changed_after));
+  Question question{.key = std::move(key), .changed_after = changed_after};
+  reads_.BeginWith(kDeposed);
+  MetaPage page = co_await reads_.Run([&](size_t member, int64_t revision) {
+    return Call(Answer(*etcd_, question, member, revision));
   });
-  co_return answer;
+  co_return MetaListing{.entries = std::move(page.entries), .revision = page.revision};
 }
 
 Task<std::optional<MetaEntry>> FakeEtcdClient::Get(std::string key) {

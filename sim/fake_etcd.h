@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/coordinator/meta/fresh_reads.h"
+#include "cluster/coordinator/meta/majority_reads.h"
 #include "cluster/coordinator/meta/memory_meta_store.h"
 #include "sim/process.h"
 
@@ -32,9 +32,7 @@ struct FakeEtcd {
 class FakeEtcdClient final : public MetaStore {
  public:
   FakeEtcdClient(FakeEtcd& etcd, Process& caller)
-      : etcd_(&etcd),
-        caller_(&caller),
-        fresh_(caller, 3, std::bind_front(&FakeEtcdClient::RevisionAt, this)) {}
+      : etcd_(&etcd), caller_(&caller), reads_(caller, 3) {}
 
   Task<std::optional<MetaEntry>> Get(std::string key) override;
   Task<MetaListing> List(std::string prefix, int64_t changed_after) override;
@@ -49,15 +47,13 @@ class FakeEtcdClient final : public MetaStore {
   Task<T> Call(Task<T> request);
   Task<> Travel(FakeNetwork& from, FakeNetwork& to);
   Task<> TimeOut();
-  Task<int64_t> RevisionAt(size_t member);
 
   // `key` is a whole key, or with `changed_after` a prefix.
   Task<MetaListing> Read(std::string key, std::optional<int64_t> changed_after);
-  Task<int64_t> ReadInto(MetaListing& answer, Task<MetaListing> request);
 
   FakeEtcd* etcd_;
   Process* caller_;
-  FreshReads fresh_;
+  MajorityReads reads_;
 };
 
 }  // namespace eshuf::sim

@@ -16,6 +16,7 @@
 #include "app/launch/machine.h"
 #include "app/launch/process_lock.h"
 #include "cluster/coordinator/coordinator.h"
+#include "cluster/coordinator/meta/etcd_damage.h"
 #include "cluster/coordinator/meta/etcd_meta_store.h"
 #include "cluster/coordinator/meta/etcd_program.h"
 #include "cluster/coordinator/meta/etcd_space.h"
@@ -143,6 +144,7 @@ void RunCoordinatorProcess(Process& process) {
   tasks.Spawn(RunCoordinator(*host, meta, *rpc, *http, options));
   tasks.Spawn(PromoteEtcdLearners(*host, etcd.gateway));
   tasks.Spawn(KeepClearingSpaceAlarms(*host, etcd.gateway));
+  tasks.Spawn(KeepRemovingDamagedMembers(*host, etcd.gateway));
   tasks.Spawn(host->Interrupted());
   host->Run(tasks.JoinAny());
 }

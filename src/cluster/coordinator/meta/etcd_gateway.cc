@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "cluster/coordinator/meta/etcd_timing.h"
+#include "runtime/base/base64.h"
+#include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/rank.h"
 
@@ -13,9 +15,12 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kHeadStart = 300ms;
 constexpr Duration kTrustedFor = 200ms;
 constexpr Duration kReturnPeriod = 5s;
+
+// etcd walks the rest of a range for each page, so pages of small entries grow.
+constexpr size_t kPageEntriesMax = 16'000;
+constexpr size_t kSmallPageBytes = kMiB;
 
 // A write that etcd refuses for lack of space may have been applied all the same.
 ErrorKind KindOfGrpcCode(int code) {
@@ -31,10 +36,29 @@ ErrorKind KindOfGrpcCode(int code) {
   }
 }
 
-// A linearizable read of a key that is never written.
+// A linearizable read that gives no key.
 json QuorumProbe() { return {{"key", "AA=="}, {"count_only", true}}; }
 
 }  // namespace
+
+// To etcd, a zero byte as the end means that there is none. As a key it is EtcdMetaStore's own.
+KeyRange KeyRange::Under(std::string prefix) {
+  KeyRange range{.begin = prefix.empty() ? std::string(2, '\0') : prefix, .end = {'\0'}};
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (prefix.empty()) return range;
+  prefix.back() = static_cast<char>(prefix.back() + 1);
+  range.end = std::move(prefix);
+  return range;
+}
+
+bool KeyRange::TurnPage(const MetaPage& page) {
+  if (!page.more) return false;
+  begin = page.entries.back().key + '\0';
+  size_t bytes = 0;
+  for (const MetaEntry& entry : page.entries) bytes += entry.key.size() + entry.value.size();
+  if (bytes < kSmallPageBytes) limit = std::min(2 * limit, kPageEntriesMax);
+  return true;
+}
 
 struct EtcdGateway::Reading {
   std::string method;
@@ -50,7 +74,14 @@ EtcdGateway::EtcdGateway(Host& host, HttpClient& http, std::vector<std::string> 
       members_(std::move(members)),
       turns_(kCallsAtOnce),
       favourite_(host.Random() % members_.size()),
-      fresh_(host, members_.size(), std::bind_front(&EtcdGateway::RevisionAt, this)) {}
+      reads_(host, members_.size()) {
+  reads_.BeginWith(favourite_);
+}
+
+void EtcdGateway::Prefer(size_t member) {
+  preferred_ = member % members_.size();
+  reads_.BeginWith(*preferred_);
+}
 
 // Leases never wait in line, so that a busy coordinator does not lose its jobs. Its other
 // work has no rank, and so goes before all requests. Background work must not: it stands in line as
@@ -65,36 +96,58 @@ Task<Semaphore::Permit> EtcdGateway::TurnFor(std::string_view method) {
                             WithTraits(*host_, traits, turns_.Acquire()));
 }
 
-Task<json> EtcdGateway::Read(std::string method, json request, std::optional<size_t> first_member) {
+Task<json> EtcdGateway::Read(std::string method, json request) {
   const Semaphore::Permit turn = co_await TurnFor(method);
-  co_return co_await FirstAnswer(std::move(method), std::move(request), first_member);
+  co_return co_await FirstAnswer(std::move(method), std::move(request));
 }
 
-Task<json> EtcdGateway::ReadKeys(json request) {
-  json reply;
-  co_await fresh_.Run([&](auto member) { return ReadKeysInto(reply, request, member); });
-  co_return reply;
-}
-
-Task<int64_t> EtcdGateway::ReadKeysInto(json& reply, const json& request,
-                                        std::optional<size_t> first_member) {
-  reply = co_await Read("kv/range", request, first_member);
-  co_return EtcdRevision(reply);
-}
-
-Task<int64_t> EtcdGateway::RevisionAt(size_t member) {
-  co_return EtcdRevision(
-      co_await Ask(members_[member], "kv/range", QuorumProbe(), kEtcdCallPatience));
-}
-
-Task<json> EtcdGateway::FirstAnswer(std::string method, json request,
-                                    std::optional<size_t> first_member) {
+Task<MetaPage> EtcdGateway::ReadKeys(KeyRange range, int64_t revision, bool everyone) {
+  const Semaphore::Permit turn = co_await TurnFor("kv/range");
   const Instant began = host_->Now();
-  const Duration head_start = std::clamp(4 * usual_latency_, kHeadStart, kEtcdCallPatience / 2);
+  reads_.set_head_start(HeadStart());
+  const MajorityReads::Read read =
+      std::bind_front(&EtcdGateway::ReadKeysAt, this, std::cref(range));
+  Result<MetaPage> page = co_await Try(reads_.Run(read, revision, everyone));
+  favourite_ = reads_.first();
+  favourite_trusted_until_ = page.ok() ? host_->Now() + kTrustedFor : Instant();
+  if (page.ok() && !everyone) NoteLatency(began);
+  co_return std::move(page.value());
+}
+
+Task<MetaPage> EtcdGateway::ReadKeysAt(const KeyRange& range, size_t member, int64_t revision) {
+  json request{{"key", Base64(range.begin)},
+               {"range_end", Base64(range.end)},
+               {"limit", range.limit},
+               {"revision", revision},
+               {"min_mod_revision", range.changed_after == 0 ? 0 : range.changed_after + 1}};
+  json reply = co_await Ask(members_[member], "kv/range", std::move(request), kEtcdCallPatience);
+  MetaPage page{.count = static_cast<uint64_t>(EtcdNumber(reply, "count")),
+                .more = reply.value("more", false),
+                .revision = revision != 0 ? revision : EtcdRevision(reply),
+                .author = reply.at("header").value("member_id", "0")};
+  for (const json& pair : reply["kvs"]) {
+    page.entries.push_back({.key = FromBase64(pair.value("key", "")),
+                            .value = FromBase64(pair.value("value", "")),
+                            .revision = EtcdNumber(pair, "mod_revision")});
+  }
+  co_return page;
+}
+
+void EtcdGateway::NoteLatency(Instant began) {
+  usual_latency_ += (host_->Now() - began - usual_latency_) / 16;
+}
+
+Duration EtcdGateway::HeadStart() const {
+  return std::clamp(4 * usual_latency_, kEtcdHeadStart, kEtcdCallPatience / 2);
+}
+
+Task<json> EtcdGateway::FirstAnswer(std::string method, json request) {
+  const Instant began = host_->Now();
+  const Duration head_start = HeadStart();
   Reading reading{.method = std::move(method), .request = std::move(request)};
-  const bool returning = !first_member && preferred_ && began >= next_return_;
+  const bool returning = preferred_ && began >= next_return_;
   if (returning) next_return_ = began + kReturnPeriod;
-  const size_t first = returning ? *preferred_ : first_member.value_or(favourite_);
+  const size_t first = returning ? *preferred_ : favourite_;
   TaskGroup askers(*host_);
   // The first starts last, so that the others are listening if it fails at once.
   for (size_t rank = members_.size(); rank-- > 0;) {
@@ -106,7 +159,7 @@ Task<json> EtcdGateway::FirstAnswer(std::string method, json request,
   if (!reading.outcome) {
     throw Error(ErrorKind::kUnavailable, "etcd has no quorum: {}", reading.last_failure);
   }
-  usual_latency_ += (host_->Now() - began - usual_latency_) / 16;
+  NoteLatency(began);
   co_return std::move(reading.outcome->value());
 }
 
@@ -130,8 +183,7 @@ Task<> EtcdGateway::KeepAsking(Reading& reading, size_t member, Duration head_st
 
 Task<json> EtcdGateway::Write(std::string method, json request) {
   const Semaphore::Permit turn = co_await TurnFor(method);
-  if (host_->Now() >= favourite_trusted_until_)
-    co_await FirstAnswer("kv/range", QuorumProbe(), std::nullopt);
+  if (host_->Now() >= favourite_trusted_until_) co_await FirstAnswer("kv/range", QuorumProbe());
   Result<json> reply = co_await Try(
       Ask(members_[favourite_], std::move(method), std::move(request), kEtcdCallPatience));
   if (reply.Is(ErrorKind::kUnavailable)) favourite_trusted_until_ = {};

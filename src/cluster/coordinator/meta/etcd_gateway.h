@@ -8,13 +8,26 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator/meta/fresh_reads.h"
+#include "cluster/coordinator/meta/majority_reads.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
 #include "runtime/net/http_client.h"
 
 namespace eshuf {
+
+// The keys from `begin` up to `end`, a page at a time. Without an `end`, only `begin`.
+struct KeyRange {
+  static KeyRange Under(std::string prefix);
+
+  // Moves past `page`. False if that was the last.
+  bool TurnPage(const MetaPage& page);
+
+  std::string begin;
+  std::string end;
+  size_t limit = 2000;
+  int64_t changed_after = 0;
+};
 
 // A `method` is a path under /v3/, such as "kv/range". Calls throw kNotFound for an unknown lease
 // or member, kConflict for a compacted revision, and kUnavailable when the outcome is unknown.
@@ -29,15 +42,15 @@ class EtcdGateway {
 
   // Calls go to this member while it answers. One on the same machine saves a round trip, and
   // callers that each have their own spread the work.
-  void Prefer(size_t member) { preferred_ = member % members_.size(); }
+  void Prefer(size_t member);
 
   // For a request that is harmless to repeat: the first answer of any member. A slow member is
   // overtaken, and an election is waited out.
-  Task<nlohmann::json> Read(std::string method, nlohmann::json request,
-                            std::optional<size_t> first_member = std::nullopt);
+  Task<nlohmann::json> Read(std::string method, nlohmann::json request);
 
-  // Reads keys with "kv/range". Unlike Read, it never answers with old data.
-  Task<nlohmann::json> ReadKeys(nlohmann::json request);
+  // As MajorityReads::Run. Unlike Read, it never answers with old or damaged data.
+  Task<MetaPage> ReadKeys(KeyRange range, int64_t revision = 0, bool everyone = false);
+  MajorityReads& reads() { return reads_; }
 
   // Sends the request once at most, to a member that was just seen with a quorum.
   Task<nlohmann::json> Write(std::string method, nlohmann::json request);
@@ -49,18 +62,19 @@ class EtcdGateway {
   // Returns only if `member` follows a leader that a quorum has confirmed.
   Task<> ConfirmQuorum(std::string member, Duration patience);
 
+  [[nodiscard]] Host& host() const { return *host_; }
+
   // Asks every member how it is.
   Task<std::vector<MetaMember>> Survey();
 
  private:
   struct Reading;
   Task<Semaphore::Permit> TurnFor(std::string_view method);
-  Task<nlohmann::json> FirstAnswer(std::string method, nlohmann::json request,
-                                   std::optional<size_t> first_member);
-  Task<int64_t> ReadKeysInto(nlohmann::json& reply, const nlohmann::json& request,
-                             std::optional<size_t> first_member);
+  Task<nlohmann::json> FirstAnswer(std::string method, nlohmann::json request);
+  Task<MetaPage> ReadKeysAt(const KeyRange& range, size_t member, int64_t revision);
+  void NoteLatency(Instant began);
+  [[nodiscard]] Duration HeadStart() const;
   Task<> Examine(MetaMember& member);
-  Task<int64_t> RevisionAt(size_t member);
   Task<> KeepAsking(Reading& reading, size_t member, Duration head_start);
 
   Host* host_;
@@ -72,7 +86,7 @@ class EtcdGateway {
   Instant next_return_;  // To the preferred one.
   size_t favourite_;
   Instant favourite_trusted_until_;
-  FreshReads fresh_;
+  MajorityReads reads_;
 };
 
 // The gateway writes 64-bit numbers as text, and leaves out those that are zero.

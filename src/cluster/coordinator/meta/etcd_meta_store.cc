@@ -1,6 +1,9 @@
 #include "cluster/coordinator/meta/etcd_meta_store.h"
 
+#include <algorithm>
+#include <iterator>
 #include <nlohmann/json.hpp>
+#include <string_view>
 #include <utility>
 
 #include "runtime/base/base64.h"
@@ -10,26 +13,12 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kPageEntries = 2000;
+// A member checks a transaction's conditions by itself, and a damaged one gets them wrong. So a
+// transaction writes its outcome to this key, where a majority can be asked for it.
+constexpr std::string_view kReceiptKey("\0", 1);
 
-MetaEntry EntryOf(const json& pair) {
-  return {.key = FromBase64(pair.value("key", "")),
-          .value = FromBase64(pair.value("value", "")),
-          .revision = EtcdNumber(pair, "mod_revision")};
-}
-
-// The first key past all that begin with `prefix`. To etcd, a zero byte means that there is none.
-std::string PrefixEnd(std::string prefix) {
-  while (prefix.ends_with('\xff')) prefix.pop_back();
-  if (prefix.empty()) return {'\0'};
-  prefix.back() = static_cast<char>(prefix.back() + 1);
-  return prefix;
-}
-
-json RangeOf(const std::string& prefix, size_t limit) {
-  return {{"key", Base64(prefix.empty() ? std::string{'\0'} : prefix)},
-          {"range_end", Base64(PrefixEnd(prefix))},
-          {"limit", limit}};
+json PutOf(std::string_view key, std::string_view value, int64_t lease = 0) {
+  return {{"request_put", {{"key", Base64(key)}, {"value", Base64(value)}, {"lease", lease}}}};
 }
 
 json RequestOf(const MetaTransaction& transaction) {
@@ -39,65 +28,72 @@ json RequestOf(const MetaTransaction& transaction) {
   }
   json changes = json::array();
   for (const auto& [key, value, lease] : transaction.puts) {
-    const json put{{"key", Base64(key)}, {"value", Base64(value)}, {"lease", lease}};
-    changes.push_back({{"request_put", put}});
+    changes.push_back(PutOf(key, value, lease));
   }
   for (const std::string& key : transaction.deletes) {
     changes.push_back({{"request_delete_range", {{"key", Base64(key)}}}});
   }
-  // A member would check a transaction without changes by itself, against what may be old data.
-  if (changes.empty()) changes.push_back({{"request_delete_range", {{"key", Base64({"\0", 1})}}}});
   return {{"compare", std::move(conditions)}, {"success", std::move(changes)}};
 }
 
 }  // namespace
 
 Task<std::optional<MetaEntry>> EtcdMetaStore::Get(std::string key) {
-  const json reply = co_await etcd_->ReadKeys({{"key", Base64(key)}});
-  if (!reply.contains("kvs")) co_return std::nullopt;
-  co_return EntryOf(reply.at("kvs").at(0));
+  const KeyRange range{.begin = std::move(key)};
+  MetaPage page = co_await etcd_->ReadKeys(range);
+  if (page.entries.empty()) co_return std::nullopt;
+  co_return std::move(page.entries.front());
 }
 
 Task<MetaGlimpse> EtcdMetaStore::Glimpse(std::string prefix) {
-  const json reply = co_await etcd_->ReadKeys(RangeOf(prefix, 1));
-  if (!reply.contains("kvs")) co_return MetaGlimpse();
-  co_return MetaGlimpse{.count = static_cast<uint64_t>(EtcdNumber(reply, "count")),
-                        .first = EntryOf(reply.at("kvs").at(0))};
+  KeyRange range = KeyRange::Under(std::move(prefix));
+  range.limit = 1;
+  MetaPage page = co_await etcd_->ReadKeys(range);
+  if (page.entries.empty()) co_return MetaGlimpse();
+  co_return MetaGlimpse{.count = page.count, .first = std::move(page.entries.front())};
 }
 
 Task<MetaListing> EtcdMetaStore::List(std::string prefix, int64_t changed_after) {
-  json request = RangeOf(prefix, kPageEntries);
-  request["min_mod_revision"] = changed_after == 0 ? 0 : changed_after + 1;
+  KeyRange range = KeyRange::Under(std::move(prefix));
+  range.changed_after = changed_after;
   MetaListing listing;
-  while (true) {
-    Result<json> reply = co_await Try(etcd_->ReadKeys(request));
-    if (reply.Is(ErrorKind::kConflict)) {
-      throw Error(ErrorKind::kUnavailable, "etcd was compacted while {} was listed", prefix);
-    }
-    json& page = reply.value();
-    if (listing.revision == 0) listing.revision = EtcdRevision(page);
-    for (const json& pair : page["kvs"]) listing.entries.push_back(EntryOf(pair));
-    if (!page.value("more", false)) co_return listing;
-    request["key"] = Base64(listing.entries.back().key + '\0');
-    request["revision"] = listing.revision;
+  for (bool more = true; more;) {
+    MetaPage page = co_await etcd_->ReadKeys(range, listing.revision);
+    listing.revision = page.revision;
+    more = range.TurnPage(page);
+    std::ranges::move(page.entries, std::back_inserter(listing.entries));
   }
+  co_return listing;
 }
 
 Task<std::vector<MetaEntry>> EtcdMetaStore::ListFirst(std::string prefix, size_t limit) {
-  std::vector<MetaEntry> entries;
-  if (limit == 0) co_return entries;  // To etcd, that is no limit.
-  json reply = co_await etcd_->ReadKeys(RangeOf(prefix, limit));
-  for (const json& pair : reply["kvs"]) entries.push_back(EntryOf(pair));
-  co_return entries;
+  if (limit == 0) co_return std::vector<MetaEntry>();  // To etcd, that is no limit.
+  KeyRange range = KeyRange::Under(std::move(prefix));
+  range.limit = limit;
+  co_return (co_await etcd_->ReadKeys(range)).entries;
 }
 
 Task<std::vector<MetaMember>> EtcdMetaStore::Members() { return etcd_->Survey(); }
 
 Task<std::optional<int64_t>> EtcdMetaStore::Commit(MetaTransaction transaction) {
   transaction.CheckLimits();
-  const json reply = co_await etcd_->Write("kv/txn", RequestOf(transaction));
-  if (!reply.value("succeeded", false)) co_return std::nullopt;
-  co_return EtcdRevision(reply);
+  json request = RequestOf(transaction);
+  if (transaction.conditions.empty()) {
+    co_return EtcdRevision(co_await etcd_->Write("kv/txn", std::move(request)));
+  }
+  const uint64_t mark = etcd_->host().Random();
+  const std::string applied = fmt::format("{:016x}+", mark);
+  const std::string refused = fmt::format("{:016x}-", mark);
+  request["success"].push_back(PutOf(kReceiptKey, applied));
+  request["failure"].push_back(PutOf(kReceiptKey, refused));
+  const int64_t revision = EtcdRevision(co_await etcd_->Write("kv/txn", std::move(request)));
+  const KeyRange range{.begin = std::string(kReceiptKey)};
+  const MetaPage page = co_await etcd_->ReadKeys(range, revision);
+  for (const MetaEntry& receipt : page.entries) {
+    if (receipt.value == applied) co_return receipt.revision;
+    if (receipt.value == refused) co_return std::nullopt;
+  }
+  throw Error(ErrorKind::kUnavailable, "most members of etcd do not confirm a write");
 }
 
 Task<int64_t> EtcdMetaStore::GrantLease(Duration time_to_live) {

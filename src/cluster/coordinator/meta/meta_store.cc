@@ -10,9 +10,9 @@
 namespace eshuf {
 
 void MetaTransaction::CheckLimits() const {
-  if (conditions.size() > kOperationsMax || puts.size() + deletes.size() > kOperationsMax) {
-    throw Error(ErrorKind::kInvalid, "a transaction has more than {} conditions or changes",
-                kOperationsMax);
+  if (conditions.size() > kOperationsMax || puts.size() + deletes.size() >= kOperationsMax) {
+    throw Error(ErrorKind::kInvalid, "a transaction has more than {} conditions or {} changes",
+                kOperationsMax, kOperationsMax - 1);
   }
   size_t bytes = 0;
   for (const Condition& condition : conditions) bytes += condition.key.size();

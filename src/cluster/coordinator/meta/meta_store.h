@@ -17,6 +17,8 @@ struct MetaEntry {
   std::string key;
   std::string value;
   int64_t revision = 0;  // Of its last change.
+
+  bool operator==(const MetaEntry& other) const = default;
 };
 
 struct MetaListing {
@@ -41,7 +43,8 @@ struct MetaMember {
 
 // Applies all its changes if all its conditions hold, and otherwise none.
 struct MetaTransaction {
-  // Of conditions, and of changes. The members of etcd are started with this limit.
+  // Of conditions, and of changes, of which the store needs one for itself. The members of etcd
+  // are started with this limit.
   static constexpr size_t kOperationsMax = 4096;
 
   struct Condition {

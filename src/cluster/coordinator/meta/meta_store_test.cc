@@ -9,6 +9,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "cluster/coordinator/meta/etcd_damage.h"
 #include "cluster/coordinator/meta/etcd_meta_store.h"
 #include "cluster/coordinator/meta/etcd_program.h"
 #include "cluster/coordinator/meta/memory_meta_store.h"
@@ -137,18 +138,20 @@ TEST_P(MetaStoreTest, AppliesAllChangesOrNone) {
   EXPECT_FALSE(Commit({.conditions = {{"a", first}, {"b", first}}, .deletes = {"a"}}));
   EXPECT_THAT(Keys(""), ElementsAre("a"));
 
-  EXPECT_EQ(
-      Commit({.conditions = {{"a", first}, {"b", 0}}, .puts = {{"b", "2"}}, .deletes = {"a"}}),
-      first + 1);
+  const std::optional<int64_t> second =
+      Commit({.conditions = {{"a", first}, {"b", 0}}, .puts = {{"b", "2"}}, .deletes = {"a"}});
+  EXPECT_GT(second, first);
+  EXPECT_EQ(second, Get("b")->revision);
   EXPECT_THAT(Keys(""), ElementsAre("b"));
-  EXPECT_EQ(Commit({.conditions = {{"a", 0}}, .deletes = {"a"}}), first + 1);
+  EXPECT_GE(Commit({.conditions = {{"a", 0}}, .deletes = {"a"}}), second);
+  EXPECT_EQ(second, Get("b")->revision);
 }
 
 TEST_P(MetaStoreTest, RefusesTransactionsPastItsLimits) {
   EXPECT_EQ(FailureOf({.puts = {{"a", std::string(kMiB, 'x')}}}), ErrorKind::kInvalid);
   EXPECT_EQ(FailureOf({.puts = {{"a", "1"}}, .deletes = {"a"}}), ErrorKind::kInvalid);
   MetaTransaction many;
-  for (size_t key = 0; key < MetaTransaction::kOperationsMax; ++key) {
+  for (size_t key = 0; key < MetaTransaction::kOperationsMax - 1; ++key) {
     many.conditions.push_back({std::to_string(key), 0});
     many.puts.push_back({std::to_string(key), ""});
   }
@@ -252,6 +255,57 @@ TEST_P(EtcdMetaStoreTest, DoesNotBelieveAMemberThatMissedAWrite) {
   }
 }
 
+// A second etcd stands for a damaged member. It has had as many writes, but of other bytes.
+class DamagedMemberTest : public MetaStoreTest {
+ protected:
+  void Diverge(const std::string& key, const std::string& value) {
+    revision_ = Put("a", "right");
+    Connect({damaged_});
+    for (int tries = 0; !host_->Run(Try(store_->Get("a"))).ok(); ++tries) ASSERT_LT(tries, 30);
+    ASSERT_EQ(Put(key, value), revision_);
+    Connect({damaged_, sound_, sound_});
+  }
+
+  EtcdProcess process_{EtcdProcess::kClientPort + 4};
+  std::string damaged_ = EtcdProcess::Url(EtcdProcess::kClientPort + 4);
+  std::string sound_ = EtcdProcess::Url(EtcdProcess::kClientPort);
+  int64_t revision_ = 0;
+};
+
+TEST_P(DamagedMemberTest, AWrongValueIsOutvoted) {
+  Diverge("a", "righu");
+  gateway_->Prefer(0);
+  EXPECT_EQ(Get("a")->value, "right");
+  EXPECT_FALSE(host_->Run(EtcdMembersAgree(*gateway_)));
+  EXPECT_EQ(gateway_->reads().TakeOutvoted().size(), 1);
+  Connect({sound_, sound_, sound_});
+  EXPECT_TRUE(host_->Run(EtcdMembersAgree(*gateway_)));
+  EXPECT_THAT(gateway_->reads().TakeOutvoted(), testing::IsEmpty());
+}
+
+TEST_P(DamagedMemberTest, AMissingKeyIsOutvoted) {
+  Diverge("c", "right");
+  gateway_->Prefer(0);
+  EXPECT_THAT(Keys("a"), ElementsAre("a"));
+}
+
+TEST_P(DamagedMemberTest, TwoMembersThatDifferGiveNoAnswer) {
+  Diverge("a", "righu");
+  Connect({damaged_, sound_});
+  EXPECT_TRUE(host_->Run(Try(store_->Get("a"))).Is(ErrorKind::kUnavailable));
+  EXPECT_FALSE(host_->Run(EtcdMembersAgree(*gateway_)));
+  EXPECT_THAT(gateway_->reads().TakeOutvoted(), testing::IsEmpty());
+}
+
+TEST_P(DamagedMemberTest, AWriteThatOnlyItAppliedIsNotConfirmed) {
+  Diverge("c", "right");
+  const MetaTransaction first{.conditions = {{"a", 0}}, .puts = {{"a", "mine"}}};
+  gateway_->Prefer(0);
+  Result<std::optional<int64_t>> written = host_->Run(Try(store_->Commit(first)));
+  EXPECT_TRUE(written.Is(ErrorKind::kUnavailable) || !written.value());
+  EXPECT_EQ(Get("a")->value, "right");
+}
+
 TEST_P(EtcdMetaStoreTest, IsUnavailableWithoutAMember) {
   etcd_.reset();
   EXPECT_TRUE(host_->Run(Try(store_->Get("a"))).Is(ErrorKind::kUnavailable));
@@ -260,6 +314,7 @@ TEST_P(EtcdMetaStoreTest, IsUnavailableWithoutAMember) {
 std::string NameOf(const testing::TestParamInfo<std::string>& store) { return store.param; }
 
 INSTANTIATE_TEST_SUITE_P(Stores, MetaStoreTest, testing::Values("Memory", "Etcd"), NameOf);
+INSTANTIATE_TEST_SUITE_P(Stores, DamagedMemberTest, testing::Values("Etcd"), NameOf);
 INSTANTIATE_TEST_SUITE_P(Stores, EtcdMetaStoreTest, testing::Values("Etcd"), NameOf);
 
 }  // namespace

@@ -1,0 +1,63 @@
+#include "cluster/coordinator/meta/etcd_damage.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "runtime/base/task_group.h"
+
+namespace eshuf {
+namespace {
+
+constexpr Duration kRemovalPeriod = 200ms;
+constexpr Duration kComparisonPeriod = 10s;
+constexpr int kRestForEachComparison = 100;  // So that a large store is not kept busy.
+
+// Each page is compared at a revision of its own, since all of them may outlast the history.
+Task<> CompareMembers(EtcdGateway& etcd) {
+  for (KeyRange range = KeyRange::Under("");;) {
+    const int64_t now = (co_await etcd.ReadKeys({.begin = "any"})).revision;
+    if (!range.TurnPage(co_await etcd.ReadKeys(range, now, true))) co_return;
+  }
+}
+
+Task<> KeepComparing(Host& host, EtcdGateway& etcd) {
+  while (true) {
+    const Instant began = host.Now();
+    const bool done = (co_await Try(CompareMembers(etcd))).ok();
+    // Most of a short one may have been spent waiting for a quorum.
+    const Duration busy = host.Now() - began - kComparisonPeriod / 2;
+    co_await host.Sleep(done ? std::max(kComparisonPeriod, kRestForEachComparison * busy)
+                             : kComparisonPeriod / 2);
+  }
+}
+
+// A majority of all members has just answered without it, so the quorum stays.
+Task<> KeepRemoving(Host& host, EtcdGateway& etcd) {
+  for (;; co_await host.Sleep(kRemovalPeriod)) {
+    for (const std::string& id : etcd.reads().TakeOutvoted()) {
+      // If this fails, the next comparison finds the member again.
+      if ((co_await Try(etcd.Write("cluster/member/remove", {{"ID", id}}))).ok()) {
+        host.Log("etcd_damaged", "member {:x} differed from the others, and was removed",
+                 std::stoull(id));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Task<bool> EtcdMembersAgree(EtcdGateway& etcd) {
+  const uint64_t before = etcd.reads().disagreements();
+  Result<> compared = co_await Try(CompareMembers(etcd));
+  if (etcd.reads().disagreements() != before) co_return false;
+  compared.ThrowIfFailed();
+  co_return true;
+}
+
+Task<> KeepRemovingDamagedMembers(Host& host, EtcdGateway& etcd) {
+  return Race(host, AtPriority(host, Priority::kBackground, KeepComparing(host, etcd)),
+              KeepRemoving(host, etcd));
+}
+
+}  // namespace eshuf
