@@ -393,18 +393,16 @@ def test_a_job_waits_for_room_on_the_disks_unless_it_can_never_fit(lab, tmp_path
     client.run("dataset", "add", "text", write_records(tmp_path / "text.txt", records))
     assert "can never fit" in client.fail("submit", *["text"] * 8, "--seed", 1)
 
-    for machine in lab.workers:
-        machine.shell(f"cat /dev/zero > {machine.folder}/filler 2>/dev/null || true")
-    for url in lab.admin.urls:
-        wait_until(
-            lambda url=url: (
-                not any(
-                    worker["disk_free_bytes"]
-                    for worker in lab.admin.http("GET", f"{url}/v1/workers").json()["workers"]
-                )
-            ),
-            "the disks are known to be full",
+    def known_to_be_full():
+        for machine in lab.workers:  # Each time, since the healer frees what the load left behind.
+            machine.shell(f"cat /dev/zero >> {machine.folder}/filler 2>/dev/null || true")
+        return not any(
+            worker["disk_free_bytes"]
+            for url in lab.admin.urls
+            for worker in lab.admin.http("GET", f"{url}/v1/workers").json()["workers"]
         )
+
+    wait_until(known_to_be_full, "the disks are known to be full")
     job = client.json("submit", "text", "--seed", 1)["job"]
     wait_until(lambda: "disk space" in str(client.json("status", job)), "it says why it waits")
     for machine in lab.workers:

@@ -108,7 +108,15 @@ def test_everything_reads_whole_after_two_workers_are_lost(
     cluster.run("get", epoch.job, "-o", tmp_path / "out")
     assert_output(tmp_path / "out", records, 7, shard_count=5)
     assert logged(cluster, "rebuild_begun") > 0
-    wait_until(lambda: logged(cluster, "rebuild_done"), "the rebuild ends")
+
+    def rebuilt():
+        answer = fetch(cluster, f"/v1/jobs/{epoch.job}/segments")
+        return answer.status == 200 and all(
+            any(worker.alive() for worker in workers_at(cluster, segment["holders"]))
+            for segment in json.loads(answer.body)["segments"]
+        )
+
+    wait_until(rebuilt, "every segment is on a live worker")
     for shard, expected in enumerate(epoch.shards):
 
         def answer(shard=shard):
