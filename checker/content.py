@@ -3,24 +3,21 @@
 import hashlib
 import json
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from fractions import Fraction
-from itertools import accumulate, chain
+from itertools import chain
 from typing import Any
 
 from checker import expected
 from checker.facts import Job, Violation, state_shown
 from checker.session import shard_name
 
-FRAME_TOKENS = 32_768
-
 
 def _manifest_is_right(text: str, recipe: expected.Recipe, shards: list[list[bytes]]) -> bool:
     heading = {"order": "eshuf-order-1", "seed": recipe.seed, "epoch": recipe.epoch}
-    heading |= {"format": recipe.format(), "records": sum(map(len, shards))}
-    suffix = "bin" if recipe.format() == expected.TOKENS else "txt"
+    heading |= {"format": "lines", "records": sum(map(len, shards))}
     entries = [
-        (shard_name(n, suffix), len(x), sum(map(len, x)), f"{zlib.crc32(b''.join(x)):08x}")
+        (shard_name(n), len(x), sum(map(len, x)), f"{zlib.crc32(b''.join(x)):08x}")
         for n, x in enumerate(shards)
     ]
     try:
@@ -32,29 +29,12 @@ def _manifest_is_right(text: str, recipe: expected.Recipe, shards: list[list[byt
     return listed == entries and heading.items() <= manifest.items() and bool(is_mixed_right)
 
 
-def _frames(documents: list[bytes], picked: slice) -> Iterator[bytes]:
-    """Of tokens, each followed by the bits that tell where documents begin."""
-    width, stream = expected.TOKEN_BYTES, b"".join(documents)
-    starts = {0, *accumulate(len(document) // width for document in documents)}
-    places = range(len(stream) // width)[picked]
-    for frame in (places[at : at + FRAME_TOKENS] for at in range(0, len(places), FRAME_TOKENS)):
-        yield b"".join(stream[width * place : width * (place + 1)] for place in frame)
-        bits = sum(1 << bit for bit, place in enumerate(frame) if place in starts)
-        yield bits.to_bytes((len(frame) + 7) // 8, "little")
-
-
-def _with_crc(parts: Iterable[bytes]) -> bytes:
-    body = b"".join(parts)
-    return body + zlib.crc32(body).to_bytes(4, "little")
-
-
 def _body_wanted(sent: dict[str, Any], shards: list[list[bytes]]) -> bytes:
     records = list(chain(*shards)) if sent.get("shard") is None else shards[sent["shard"]]
     if "positions" in sent:
         picked = records[slice(*sent["positions"])]
-        return _with_crc([*(len(record).to_bytes(4, "little") for record in picked), *picked])
-    if "tokens" in sent:
-        return _with_crc(_frames(records, slice(*sent["tokens"])))
+        body = b"".join([*(len(record).to_bytes(4, "little") for record in picked), *picked])
+        return body + zlib.crc32(body).to_bytes(4, "little")
     whole = b"".join(records)
     return whole[sent.get("first", 0) : sent.get("last", len(whole)) + 1]
 

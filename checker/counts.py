@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Callable
 
-from checker.expected import TOKENS
 from checker.facts import NEVER, History, Job
 from checker.history import FINAL_STATES
 
@@ -56,8 +55,6 @@ def counts(history: History) -> dict[str, int]:
         **{f"jobs {x}": sum(bool(j.showing(x)) for j in history.jobs) for x in FINAL_STATES},
         "mixtures": jobs(_is_mixed),
         "holdouts by content": jobs(_holds_out_by_content),
-        "jobs after others": jobs(lambda job: "after" in job.submit.sent),
-        "jobs on tokens": jobs(lambda job: history.recipe(job).format() == TOKENS),
         "jobs in waves": len(waves),
         "jobs in waves, mixed": sum(map(_is_mixed, waves)),
         "jobs in waves, compressed": sum(map(_is_compressed, waves)),
@@ -81,7 +78,6 @@ def counts(history: History) -> dict[str, int]:
         "refusals of a restored token": sum(e.status == 401 for e in history.of("token")),
         "reads": len(reads),
         "reads served": sum(read.ok for read in reads),
-        "reads of tokens served": sum(read.ok and "tokens" in read.sent for read in reads),
         "reads refused as uncommitted": sum(read.status == 409 for read in reads),
         "reads cut short": sum(not e.ok and bool(e.got.get("bytes")) for e in reads),
         "reads after a withdrawal": sum(map(history.is_too_late, reads)),

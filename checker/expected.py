@@ -6,7 +6,7 @@ import random
 import subprocess
 import zlib
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from fractions import Fraction
 from functools import cache, lru_cache
 from typing import Any
@@ -15,17 +15,6 @@ Data = tuple[str, int]  # A label, which seeds the records, and about how many b
 
 _BILLION = 10**9
 _RECORD_BYTES_MAX = 200_000
-
-TOKENS = "tokens:uint16:0"
-TOKEN_BYTES = 2
-
-
-def format_of(data: Data) -> str:
-    return TOKENS if data[0].startswith("tokens-") else "lines"
-
-
-def _as_document(line: bytes) -> bytes:
-    return line.replace(b"\0", b" ") + b" " * (len(line) % TOKEN_BYTES) + bytes(TOKEN_BYTES)
 
 
 def count(data: Data) -> int:
@@ -43,7 +32,7 @@ def _text() -> bytes:
 
 @lru_cache(maxsize=16)
 def records(data: Data) -> list[bytes]:
-    """Distinct records of about 1 kB, with a long tail. Those of half of all labels compress."""
+    """Distinct lines of about 1 kB, with a long tail. Those of half of all labels compress."""
     label = data[0].encode()
     draw, is_text = random.Random(label), zlib.crc32(label) % 2
     lines = []
@@ -55,7 +44,7 @@ def records(data: Data) -> list[bytes]:
         else:
             filler = draw.randbytes(length).replace(b"\n", b" ")
         lines.append(b"%s %d %s\n" % (label, number, filler))
-    return list(map(_as_document, lines)) if format_of(data) == TOKENS else lines
+    return lines
 
 
 @dataclass(frozen=True)
@@ -74,9 +63,6 @@ class Recipe:
     holdout_by: str = "position"
     only_holdout: bool = False
     consumed: tuple[str, ...] = ()
-
-    def format(self) -> str:
-        return format_of(self.sources[0][0])
 
     def counts(self) -> list[int]:
         return [sum(map(count, parts)) for parts in self.sources]
@@ -99,18 +85,6 @@ class Recipe:
 
     def usual_starts(self) -> list[Fraction]:
         return [self.epoch * repeat for repeat in self.repeats()]
-
-    def after(self, earlier: list["Recipe"]) -> "Recipe":
-        """Each source starts at the highest point that it reached in those epochs."""
-        ends = [
-            (source, start + repeat)
-            for x in earlier
-            for source, start, repeat in zip(x.sources, x.starts(), x.repeats(), strict=True)
-        ]
-        starts = (
-            max((end for x, end in ends if x == source), default=0) for source in self.sources
-        )
-        return replace(self, consumed=tuple(map(str, starts)))
 
 
 def _blocks(label: str, indices: Iterable[int]) -> list[bytes]:

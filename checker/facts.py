@@ -154,8 +154,7 @@ class History:
                 by_job[event.job].append(event)
             if "dataset" in event.sent:
                 self.datasets[event.team, event.sent["dataset"]].events.append(event)
-        self._jobs_by_name = {name: Job(its) for name, its in by_job.items()}
-        self.jobs = list(self._jobs_by_name.values())
+        self.jobs = [Job(its) for its in by_job.values()]
         self._retire_jobs()
 
     def of(self, *kinds: str) -> list[Event]:
@@ -183,12 +182,10 @@ class History:
 
     def recipe(self, job: Job) -> expected.Recipe:
         request = job.submit.sent
-        recipe = expected.Recipe(
+        return expected.Recipe(
             sources=tuple(tuple(dataset.data()) for dataset in self.inputs(job.submit)),
             seed=request["seed"],
             epoch=request["epoch"],
             shards=request["shards"],
             **_mixture(request),
         )
-        earlier = [self.recipe(self._jobs_by_name[name]) for name in request.get("after", [])]
-        return recipe.after(earlier) if earlier else recipe

@@ -16,7 +16,6 @@ from checker.exports import Exports, Storage
 from checker.history import FINAL_STATES, Event, Recorder
 from checker.patience import Patience
 from checker.retention import Retention
-from checker.sequels import Sequels
 from checker.session import Session
 
 DATASETS_KEPT = 3
@@ -89,10 +88,6 @@ class Team:
             draw, pause = self._draw_for("exports"), 10 * self.shape.pause_seconds
             exports = Exports(self.session, self.patience, draw, storage, pause)
             exports.run(self.stop, self.shape.export_bytes)
-
-    def pretrain(self) -> None:
-        draw, pause = self._draw_for("sequels"), 5 * self.shape.pause_seconds
-        Sequels(self.session, self.patience, draw, pause).run(self.stop)
 
     def finish(self) -> None:
         """Shuffles each dataset once more, then reads, verifies and removes every epoch."""
@@ -245,13 +240,12 @@ def running(admin: Client, recorder: Recorder, shape: Shape) -> Iterator[list[Te
     guest = add_team("guest")
     administrator = Administrator(admin, recorder, patience)
 
-    with ThreadPoolExecutor(1 + len(teams) * (5 + shape.readers)) as pool:
+    with ThreadPoolExecutor(1 + len(teams) * (4 + shape.readers)) as pool:
         patience.allow(shape.patience_seconds)
         list(pool.map(Team.prepare, teams))
         patience.allow(float("inf"))
         loops = [pool.submit(administrator.watch_memory, stop)]
-        tasks = (Team.write, Team.retain, Team.export, Team.pretrain)
-        loops += [pool.submit(task, team) for team in teams for task in tasks]
+        loops += [pool.submit(x) for team in teams for x in (team.write, team.retain, team.export)]
         loops += [pool.submit(team.end_things, guest) for team in teams]
         loops += [pool.submit(team.read, n) for team in teams for n in range(shape.readers)]
         try:

@@ -24,8 +24,6 @@ class Session:
             file.writelines(expected.records(data))
             file.flush()
             flags = [f"--part={part}/{parts}"] if parts > 1 else []
-            if expected.format_of(data) == expected.TOKENS:
-                flags.append(f"--format={expected.TOKENS}")
             begin = now()
             answer = self.client.command("dataset", "add", _name(dataset), file.name, *flags)
         sent = {"dataset": dataset, "part": part, "parts": parts, "data": data}
@@ -67,9 +65,9 @@ class Session:
         begin, answer = now(), self.client.http("GET", path, **headers)
         return self.record("read", begin, answer, job=job, sent=sent, got=content(answer))
 
-    def pick(self, job: str, position: int, stride: int, unit: str = "position") -> Event:
-        """Reads every `stride`-th record, or "token", from `position` to the end of its segment."""
-        listing = f"/v1/jobs/{job}/segments?{unit}={position}&limit=1"
+    def pick(self, job: str, position: int, stride: int) -> Event:
+        """Reads every `stride`-th record from `position` to the end of its segment."""
+        listing = f"/v1/jobs/{job}/segments?position={position}&limit=1"
         begin, answer = now(), self.client.http("GET", listing)
         end, found = position + 1, answer.json()
         if found and not found["segments"]:
@@ -78,7 +76,7 @@ class Session:
             end, holders = (found["segments"][0][name] for name in ("end", "holders"))
             query = f"begin={position}&end={end}&offset={position % stride}&run=1&stride={stride}"
             answer = self.client.http("GET", f"{random.choice(holders)}{found['path']}?{query}")
-        sent = {f"{unit}s": [position, end, stride]}
+        sent = {"positions": [position, end, stride]}
         return self.record("read", begin, answer, job=job, sent=sent, got=content(answer))
 
     def cat(self, job: str, shard: int | None = None) -> Event:
@@ -160,8 +158,8 @@ class Session:
         return event
 
 
-def shard_name(number: int, suffix: str = "txt") -> str:
-    return f"shard-{number:05}.{suffix}"
+def shard_name(number: int) -> str:
+    return f"shard-{number:05}.txt"
 
 
 def _name(dataset: str) -> str:

@@ -1,5 +1,7 @@
 # Winning back what compression cost where cores bind
 
+*The changes to the Python reader were taken out before the release of 0.3.0.*
+
 All runs were on one machine of 32 cores that other work kept at a load of 5 to 30, with four workers of 3 GB and the
 cluster's files in `/dev/shm`. So CPU-seconds and counts of runnable threads decide, and seconds are only a hint. The
 text is `prose.txt` of `bench/common/real_text.py`, named 15 or 25 times. "Before" is `e716f42`.

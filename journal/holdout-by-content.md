@@ -1,5 +1,7 @@
 # Holding out by content, and going on after an epoch
 
+*`--after`, the file `_sources` and the `mixture` of `Client.epochs` were taken out before the release of 0.3.0.*
+
 ## The problems
 
 The first holdout went by a record's place. Removing one line of 100,000 put 950 of 959 validation records

@@ -1,5 +1,7 @@
 # Joining Parquet schemas, and keeping metadata true
 
+*`--columns` was taken out before the release of 0.3.0.*
+
 ## The problem
 
 Version 0.2.0 stored a row as its file's own levels, in its file's order of columns, and gave the shards the first

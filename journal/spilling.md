@@ -1,5 +1,7 @@
 # Spilling to a slow disk
 
+*This work was taken out before the release of 0.3.0.*
+
 `eshuf shuffle` took 39 s for 2.4 GB of text with 256 MB of memory, on a disk that moves 157 MB/s each way. No shard is final before
 the last record is read, and shards are synced. So the floor is one read and then one write: 30.9 s for the 2.43 GB below, or 0.79 of
 39 s. The aim of 0.75 lies under it.

@@ -1,5 +1,7 @@
 # Documents of tokens, and packed sequences
 
+*This work was taken out before the release of 0.3.0.*
+
 ## The problem
 
 Tried for pre-training, eshuf lost to Megatron's own index. Batches counted documents, so a rank got between 7 thousand and 1.3

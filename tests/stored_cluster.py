@@ -2,13 +2,10 @@
 
 import io
 import json
-import struct
 import sys
 import tarfile
 import tempfile
 from pathlib import Path
-
-from token_files import write_megatron
 
 from harness import Cluster, hold_port, write_records
 
@@ -28,12 +25,10 @@ SAMPLE_KEYS = ["a", "b", "c"]
 TEXT = [b"%d%s\n" % (number, b" the word %d" % (number % 7) * 200) for number in range(1000)]
 TEXT += [b"\n", b"a long record " * 6000 + b"\n"]
 
-# The rest is from 0.3.0 on. The id 9 ends each of these documents of tokens.
-DOCUMENTS = [struct.pack(f"<{n % 50 + 2}H", n + 10, *[n % 7] * (n % 50), 9) for n in range(400)]
-TOKEN_FORMAT = "tokens:uint16:9"
+# The rest is from 0.3.0 on.
+DOCUMENTS = [b"document %d %s\n" % (number, b"z" * (number % 50)) for number in range(400)]
 HOLDOUT = ["--holdout=0.2", "--holdout-by=content"]
 MIXTURE = ["--seed=stored", "--repeat=0.5", "--consumed=0.25", *HOLDOUT]
-WIDE = [b"%d %s\n" % (number, b"y" * (2000 + number)) for number in range(100)]
 
 
 def tar_of(keys):
@@ -85,25 +80,13 @@ def fill(cluster, inputs):
     return names
 
 
-def fill_from_format_3(cluster, folder):
-    inputs = folder / "inputs"
-    tokens = write_records(inputs / "tokens.bin", DOCUMENTS)
-    cluster.run("dataset", "add", "tokens", tokens, "--format", TOKEN_FORMAT)
-    cluster.run("dataset", "add", "megatron", write_megatron(inputs / "megatron", DOCUMENTS))
-    cluster.run("dataset", "add", "wide", write_records(inputs / "wide.txt", WIDE))
-    names = {
-        "mixture_job": cluster.shuffle("tokens", *MIXTURE),
-        "megatron_job": cluster.shuffle("megatron", "--seed=stored"),
-    }
-    for job in names.values():
-        cluster.run("wait", job, "--all-copies")
-    cluster.run("get", names["mixture_job"], "-o", folder / "mixture")
-    return names | {"wide_job": cluster.shuffle("text", "wide", "--seed=stored", "--no-spare")}
-
-
 def fill_with_records(cluster, folder):
-    names = fill(cluster, folder / "inputs") | fill_from_format_3(cluster, folder)
-    shares = [("dataset", "wide"), ("job", names["wide_job"])]
+    names = fill(cluster, folder / "inputs")
+    cluster.run("dataset", "add", "documents", write_records(folder / "inputs/d.txt", DOCUMENTS))
+    names["mixture_job"] = cluster.shuffle("documents", *MIXTURE)
+    cluster.run("wait", names["mixture_job"], "--all-copies")
+    cluster.run("get", names["mixture_job"], "-o", folder / "mixture")
+    shares = [("dataset", "documents"), ("job", names["mixture_job"])]
     for team in ("kept", "ended"):
         cluster.run("team", "add", team, "--root=/data")
         for share in shares:

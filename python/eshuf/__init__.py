@@ -8,7 +8,6 @@ from eshuf.client import Client, Job
 from eshuf.epoch import Epoch
 from eshuf.errors import CorruptError, EshufError, QuotaError, RefusedError, UnavailableError
 from eshuf.folder_epoch import open_folder
-from eshuf.series import Mixture
 
 __all__ = [
     "Batches",
@@ -17,7 +16,6 @@ __all__ = [
     "Epoch",
     "EshufError",
     "Job",
-    "Mixture",
     "QuotaError",
     "RefusedError",
     "State",

@@ -24,35 +24,11 @@ class Answer(NamedTuple):
     headers: http.client.HTTPMessage
     body: bytes
 
-    @classmethod
-    def of(cls, response: http.client.HTTPResponse) -> "Answer":
-        return cls(response.status, response.headers, response.read())
-
     def describe(self) -> str:
         try:
             return f"{json.loads(self.body)['error']} (HTTP {self.status})"
         except (ValueError, KeyError, TypeError):
             return f"HTTP {self.status}"
-
-
-@contextlib.contextmanager
-def responding(
-    url: str,
-    timeout_seconds: float,
-    headers: Mapping[str, str],
-    body: bytes | None = None,
-    method: str = "GET",
-) -> Iterator[http.client.HTTPResponse]:
-    """A request on a connection of its own. Raises UnavailableError."""
-    parts = urllib.parse.urlsplit(url)
-    kind = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
-    try:
-        with contextlib.closing(kind(parts.netloc, timeout=timeout_seconds)) as connection:
-            target = parts._replace(scheme="", netloc="").geturl()
-            connection.request(method, target, body, headers)
-            yield connection.getresponse()
-    except (OSError, http.client.HTTPException) as error:
-        raise UnavailableError(f"{parts.netloc}: {error}") from error
 
 
 def request(
@@ -62,8 +38,17 @@ def request(
     body: bytes | None = None,
     method: str = "GET",
 ) -> Answer:
-    with responding(url, timeout_seconds, headers, body, method) as response:
-        return Answer.of(response)
+    """A request on a connection of its own. Raises UnavailableError."""
+    parts = urllib.parse.urlsplit(url)
+    kind = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
+    try:
+        with contextlib.closing(kind(parts.netloc, timeout=timeout_seconds)) as connection:
+            target = parts._replace(scheme="", netloc="").geturl()
+            connection.request(method, target, body, headers)
+            response = connection.getresponse()
+            return Answer(response.status, response.headers, response.read())
+    except (OSError, http.client.HTTPException) as error:
+        raise UnavailableError(f"{parts.netloc}: {error}") from error
 
 
 class Patience:

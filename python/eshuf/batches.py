@@ -1,23 +1,13 @@
 """One rank's batches of an epoch. They depend on nothing but positions, so any can come first."""
 
-from collections.abc import Iterator, Mapping, Sequence
-from typing import Any, Literal, Protocol, TypedDict, get_args
+from collections.abc import Iterator, Mapping
+from typing import Any, Literal, TypedDict, get_args
 
-from eshuf.epoch import Batch
+from eshuf.epoch import Batch, Epoch
 from eshuf.runs import Runs
 from eshuf.world import Place, place_in_environment, place_in_process_group
 
 Tail = Literal["drop", "pad", "short"]
-
-
-class Samples(Protocol):
-    """An `Epoch`, or its `sequences`, which then take the place of records."""
-
-    digest: str
-
-    def __len__(self) -> int: ...
-    def read_batches(self, runs: Runs, size: int) -> Iterator[Batch]: ...
-    def join(self, batches: Sequence[Batch]) -> Batch: ...
 
 
 class State(TypedDict):
@@ -38,7 +28,7 @@ class Batches:
 
     def __init__(
         self,
-        epoch: Samples,
+        epoch: Epoch,
         global_batch_size: int,
         *,
         tail: Tail,
@@ -84,7 +74,7 @@ class Batches:
         if state.get("manifest") != self.epoch.digest:
             raise ValueError(
                 f"the state is of the manifest {state.get('manifest')}, not of this epoch's, "
-                f"{self.epoch.digest}: the data, seed, epoch, shards or sequences differ"
+                f"{self.epoch.digest}: the data, seed, epoch or shards differ"
             )
         if not 0 <= state["consumed"] <= len(self.epoch):
             raise ValueError(f"{state['consumed']} is no position in {len(self.epoch)} records")

@@ -11,9 +11,9 @@ from typing import Any, Literal, TypedDict, Unpack
 
 from eshuf.api import Api, Patience
 from eshuf.cluster_epoch import ClusterEpoch, Reshuffle
-from eshuf.epoch import Epoch, holds_parquet, holds_tokens
+from eshuf.epoch import Epoch, holds_parquet
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
-from eshuf.series import Mixtures, Series, agreed, has_pattern, pinned
+from eshuf.series import Series, agreed, has_pattern, pinned
 from eshuf.world import place_in_process_group
 
 _POLL_SECONDS = 20
@@ -33,7 +33,6 @@ class JobOptions(TypedDict, total=False):
     holdout_by: Literal["content", "position"]
     only_holdout: bool
     consumed: Sequence[float | str]
-    after: "Job | str | Sequence[Job | str]"
 
 
 class Job:
@@ -77,10 +76,6 @@ class Job:
 
     def _open(self, reshuffle: Reshuffle | None = None) -> Epoch:
         manifest = self._api.call(f"{self._path}/manifest")
-        if holds_tokens(manifest):
-            from eshuf.token_cluster import TokenClusterEpoch
-
-            return TokenClusterEpoch(manifest, self._api, self._path, reshuffle)
         if not holds_parquet(manifest):
             return ClusterEpoch(manifest, self._api, self._path, reshuffle)
         from eshuf.parquet_cluster import ParquetClusterEpoch
@@ -99,20 +94,8 @@ class Job:
         self._api.call(self._path, method="DELETE")
 
 
-def _remove_all(jobs: list[Job]) -> None:
-    for job in jobs:
-        with contextlib.suppress(RefusedError):  # Another rank was first.
-            job.remove()
-
-
-def _names(given: Job | str | Sequence[Job | str]) -> list[str]:
-    several = [given] if isinstance(given, Job | str) else given
-    return [each.name if isinstance(each, Job) else each for each in several]
-
-
-def _named(fields: dict[str, Any]) -> dict[str, Any]:
-    lists = (key for key in ("datasets", "after") if fields.get(key) is not None)
-    return fields | {key: _names(fields[key]) for key in lists}
+def _names(datasets: str | Sequence[str]) -> list[str]:
+    return [datasets] if isinstance(datasets, str) else list(datasets)
 
 
 class Client:
@@ -145,25 +128,21 @@ class Client:
         Under torch.distributed, a pattern matches the same datasets for all ranks. A read-only
         token gets the job if it exists, and is refused otherwise.
         """
-        fields = _named({"datasets": datasets, "seed": str(seed), "epoch": epoch, **options})
+        fields = {"datasets": _names(datasets), "seed": str(seed), "epoch": epoch, **options}
         if has_pattern(fields) and place_in_process_group():
             fields = pinned(fields, agreed(fields, self._post_job(fields | {"dry_run": True})))
         return self.job(self._post_job(fields)["job"])
 
     def dry_run(
-        self,
-        datasets: str | Sequence[str],
-        *,
-        seed: str | int = "any",
-        epoch: int = 0,
-        **options: Unpack[JobOptions],
+        self, datasets: str | Sequence[str], **options: Unpack[JobOptions]
     ) -> dict[str, Any]:
         """What an epoch would hold of each source, as `eshuf submit --dry-run --json` says."""
-        fields = {"datasets": datasets, "seed": str(seed), "epoch": epoch, **options}
-        return self._post_job(fields | {"dry_run": True})
+        return self._post_job(
+            {"datasets": _names(datasets), "seed": "any", "dry_run": True, **options}
+        )
 
     def _post_job(self, fields: dict[str, Any]) -> dict[str, Any]:
-        return dict(json.loads(self._api.call("/v1/jobs", _named(fields), method="POST")))
+        return dict(json.loads(self._api.call("/v1/jobs", fields, method="POST")))
 
     def epochs(
         self,
@@ -171,20 +150,17 @@ class Client:
         numbers: Iterable[int],
         *,
         seed: str | int,
-        mixture: Mixtures | None = None,
         **options: Unpack[JobOptions],
     ) -> Iterator[Epoch]:
         """Yields the epochs with these numbers. While one is in use, the next is shuffled.
 
-        `mixture` gives the `Mixture` of each epoch from 0 on, as a list or as a function of the
-        epoch's number. Each epoch then goes on in each source where those before it ended.
-        A pattern is matched once, or once for each different mixture, and alike for all ranks of
-        torch.distributed. Raises RefusedError if a dataset is replaced by another of the same name.
+        A pattern is matched once, and alike for all ranks of torch.distributed. Raises
+        RefusedError if a dataset is replaced by another of the same name.
         """
         if options.get("keep_last", 2) < 2:
             raise ValueError("keep_last must be 2 or more, or the epoch in use would be removed")
         fields = {"datasets": _names(datasets), "seed": str(seed), **options}
-        series = Series(self._post_job, fields, mixture)
+        series = Series(self._post_job, fields)
         submits = (partial(self._submit_in, series, number) for number in numbers)
         used: list[Job] = []
         submit = next(submits, None)
@@ -193,8 +169,6 @@ class Client:
             spent = used[: 1 - options["keep_last"]] if "keep_last" in options else []
             if "keep_last" in options:
                 job, epoch = self._open_in_series(submit, spent)
-                if mixture is not None:  # The cluster counts each mixture's epochs separately.
-                    _remove_all(spent)
             else:
                 job = self._submit_within_quota(submit, spent)
                 epoch = job.wait()
@@ -232,5 +206,7 @@ class Client:
         for _ in Patience(self._api.patience_seconds).attempts():
             with contextlib.suppress(QuotaError):
                 return submit()
-            _remove_all(spent)
+            for job in spent:
+                with contextlib.suppress(RefusedError):  # Another rank was first.
+                    job.remove()
         return submit()

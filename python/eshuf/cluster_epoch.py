@@ -5,6 +5,7 @@ while a request is overdue, after one has failed, and often while segments have 
 """
 
 import contextlib
+import io
 import itertools
 import json
 import math
@@ -18,9 +19,8 @@ from concurrent.futures import wait
 from functools import partial
 from typing import Any, NamedTuple, TypeAlias
 
-from eshuf.api import Answer, Api, Patience, responding
-from eshuf.bodies import Body
-from eshuf.epoch import Epoch, Record
+from eshuf.api import Api, Patience, request
+from eshuf.epoch import Epoch
 from eshuf.errors import CorruptError, NotFoundError, UnavailableError
 from eshuf.formats import header_in
 from eshuf.prefetch import prefetched, start
@@ -41,6 +41,7 @@ _ASKING_SECONDS = 0.25
 _AVOID_SECONDS = 60.0
 _LISTING_SECONDS = 60.0
 _SPARELESS_LISTING_SECONDS = 2.0
+_RECORD_OVERHEAD_BYTES = 16  # For its size, as sent and as unpacked.
 
 # Trainers seed `random` alike on all ranks, and count on no one else drawing from it.
 _dice = random.SystemRandom()
@@ -60,9 +61,6 @@ class _Stretch(NamedTuple):
 
 
 class ClusterEpoch(Epoch):
-    _UNIT = "position"  # What runs and listings count.
-    _UNIT_OVERHEAD_BYTES = 16  # For a record's size, as sent and as unpacked.
-
     def __init__(
         self, manifest: bytes, api: Api, job_path: str, reshuffle: Reshuffle | None
     ) -> None:
@@ -72,7 +70,7 @@ class ClusterEpoch(Epoch):
         self._avoid_until: dict[str, float] = {}
         self._failed_at = self._asked_at = -math.inf
 
-    def read(self, runs: Runs) -> Iterator[Record]:
+    def read(self, runs: Runs) -> Iterator[bytes]:
         windows = prefetched(self._windows(runs), _WINDOWS_AHEAD)
         return itertools.chain.from_iterable(itertools.chain.from_iterable(windows))
 
@@ -90,14 +88,6 @@ class ClusterEpoch(Epoch):
             if patience:
                 patience.note_rebuilding()
 
-    def _locate(self, query: str) -> list[dict[str, Any]]:
-        page: dict[str, Any] = {"next": 0}
-        origins = []
-        while "next" in page:
-            page = json.loads(self._call(f"positions?{query}&from={page['next']}"))
-            origins += page["records"]
-        return origins
-
     def _read_header(self) -> bytes:
         shard, size = self.shards[0], 64 << 10
         while shard.bytes > 0:
@@ -111,17 +101,17 @@ class ClusterEpoch(Epoch):
 
     def _stretches(self, runs: Runs, patience: Patience, options: str = "") -> Iterator[_Stretch]:
         """Those of one listing, which begins with the first selected record."""
-        query, listed_at = f"{self._UNIT}={runs.next_from(runs.begin)}{options}", time.monotonic()
+        query, listed_at = f"position={runs.next_from(runs.begin)}{options}", time.monotonic()
         listing: dict[str, Any] = json.loads(self._call(f"segments?{query}", patience=patience))
         if not listing["segments"]:
             raise CorruptError(f"{self._job_path} lists no records from {runs.begin} on")
         for segment in listing["segments"]:
             record_bytes = segment["bytes"] / (segment["end"] - segment["begin"])
-            records_max = max(1, int(_REQUEST_BYTES / (record_bytes + self._UNIT_OVERHEAD_BYTES)))
+            records_max = max(1, int(_REQUEST_BYTES / (record_bytes + _RECORD_OVERHEAD_BYTES)))
             rest = runs.within(segment["begin"], segment["end"])
             while len(rest) > 0:
                 part = rest.first(records_max)
-                memory_bytes = int(len(part) * (record_bytes + self._UNIT_OVERHEAD_BYTES))
+                memory_bytes = int(len(part) * (record_bytes + _RECORD_OVERHEAD_BYTES))
                 yield _Stretch(part, memory_bytes, segment["holders"], listing["path"], listed_at)
                 rest = rest.within(part.end, rest.end)
 
@@ -209,25 +199,13 @@ class ClusterEpoch(Epoch):
         try:
             send = partial(_download, holder, f"{path}?{query}", timeout)
             body = self._while_listed(holder, bundle[0], send)
-            return self._unpack(body, [len(stretch.runs) for stretch in bundle], holder)
+            return _unpack(body, [len(stretch.runs) for stretch in bundle], holder)
         except UnavailableError:
             self._failed_at = time.monotonic()
             self._avoid_until[holder] = self._failed_at + _AVOID_SECONDS
             raise
 
-    def _unpack(self, body: Body, counts: list[int], holder: str) -> list[Iterator[Record]]:
-        """Checks at once. Cutting would only compete for the interpreter, so it is done lazily."""
-        start = 4 * sum(counts)
-        if len(body.view) >= start + 4:
-            sizes = [
-                struct.unpack_from(f"<{count}I", body.view, 4 * before)
-                for before, count in zip(itertools.accumulate([0, *counts]), counts, strict=False)
-            ]
-            if len(body.view) == start + sum(map(sum, sizes)) + 4:
-                return body.cut(start, sizes)
-        raise UnavailableError(f"{holder}: its answer has another number of records")
-
-    def _while_listed(self, holder: str, stretch: _Stretch, send: Callable[[], Body]) -> Body:
+    def _while_listed(self, holder: str, stretch: _Stretch, send: Callable[[], bytes]) -> bytes:
         """Gives up a holder once coordinators have, but never one that is only slow."""
         if stretch.listed_at < self._failed_at:
             stretch = self._confirm(holder, stretch)
@@ -251,14 +229,11 @@ class ClusterEpoch(Epoch):
         return stretch._replace(listed_at=fresh.listed_at)
 
 
-def _download(holder: str, path: str, timeout_seconds: float) -> Body:
-    with responding(holder + path, timeout_seconds, {}) as response:
-        if response.status != 200:
-            raise UnavailableError(f"{holder}: {Answer.of(response).describe()}")
-        body = Body(response)
-    if zlib.crc32(body.view[:-4]).to_bytes(4, "little") != body.view[-4:]:
-        raise UnavailableError(f"{holder}: its answer fails its checksum")
-    return body
+def _download(holder: str, path: str, timeout_seconds: float) -> bytes:
+    answer = request(holder + path, timeout_seconds, {})
+    if answer.status != 200:
+        raise UnavailableError(f"{holder}: {answer.describe()}")
+    return answer.body
 
 
 def _bundles(
@@ -273,3 +248,21 @@ def _bundles(
             bundle, size = [], 0
     if bundle:
         yield bundle
+
+
+def _unpack(body: bytes, counts: list[int], holder: str) -> list[Iterator[bytes]]:
+    """Checks at once. Cutting would only compete for the interpreter, so it is done lazily."""
+    start = 4 * sum(counts)
+    crc = zlib.crc32(memoryview(body)[:-4]).to_bytes(4, "little")
+    if len(body) < start + 4 or crc != body[-4:]:
+        raise UnavailableError(f"{holder}: its answer fails its checksum")
+    parts: list[Iterator[bytes]] = []
+    for before, count in zip(itertools.accumulate(counts, initial=0), counts, strict=False):
+        sizes = struct.unpack_from(f"<{count}I", body, 4 * before)
+        stream = io.BytesIO(body)
+        stream.seek(start)
+        parts.append(map(stream.read, sizes))
+        start += sum(sizes)
+    if start + 4 != len(body):
+        raise UnavailableError(f"{holder}: its answer has another number of records")
+    return parts

@@ -7,14 +7,11 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import Any, TypeAlias
 
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.formats import Format, has_header, make_format
 from eshuf.runs import Runs
-
-if TYPE_CHECKING:
-    from eshuf.sequences import Sequences
 
 # `bytes` and a list of them, but for Parquet a dict of typed values and a `pyarrow.Table`.
 Record: TypeAlias = Any
@@ -23,10 +20,6 @@ Batch: TypeAlias = Any
 
 def holds_parquet(manifest: bytes) -> bool:
     return b'\n  "format": "parquet",\n' in manifest
-
-
-def holds_tokens(manifest: bytes) -> bool:
-    return any(b'\n  "format": "%b:' % family in manifest for family in (b"tokens", b"megatron"))
 
 
 @dataclass(frozen=True)
@@ -73,26 +66,9 @@ class Epoch(ABC):
     def records(self, begin: int = 0, end: int | None = None) -> Iterator[Record]:
         """The records at the positions from `begin` up to `end`, with their bytes as stored."""
         end = len(self) if end is None else end
-        self._check(begin, end)
-        return self.read(Runs(begin, end))
-
-    def sequences(self, length: int) -> "Sequences":
-        """Documents of tokens, packed end to end into sequences of `length` tokens."""
-        from eshuf.sequences import Sequences
-
-        return Sequences(self, length)
-
-    def locate(self, begin: int, end: int) -> list[dict[str, Any]]:
-        """Where each record from `begin` up to `end` came from, as `eshuf locate --json` says."""
-        self._check(begin, end)
-        return self._locate(f"begin={begin}&end={end}")
-
-    def _check(self, begin: int, end: int) -> None:
         if not 0 <= begin <= end <= len(self):
             raise ValueError(f"{begin} to {end} are not positions in {len(self)} records")
-
-    def _locate(self, query: str) -> list[dict[str, Any]]:
-        raise RefusedError("a folder does not say where its records came from: ask its job")
+        return self.read(Runs(begin, end))
 
     def decode(self, record: Record) -> Any:  # noqa: ANN401
         """A record's value, whose type follows the format."""

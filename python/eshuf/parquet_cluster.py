@@ -1,7 +1,6 @@
 """Parquet rows on a cluster, where they are in an encoding that the program eshuf decodes."""
 
 import contextlib
-import itertools
 import os
 import socket
 import struct
@@ -9,7 +8,6 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from functools import cached_property, partial
-from typing import Any
 
 import pyarrow as pa
 
@@ -17,7 +15,6 @@ from eshuf.api import Api
 from eshuf.cluster_epoch import ClusterEpoch, Reshuffle
 from eshuf.errors import RefusedError
 from eshuf.parquet_epoch import ParquetEpoch, open_file
-from eshuf.parquet_lists import shortcut_for
 from eshuf.prefetch import prefetched
 from eshuf.runs import Runs
 
@@ -34,9 +31,6 @@ class ParquetClusterEpoch(ParquetEpoch):
         self._rows = ClusterEpoch(manifest, api, job_path, reshuffle)
         self._rows_header = api.call(f"{job_path}/header")
 
-    def _locate(self, query: str) -> list[dict[str, Any]]:
-        return self._rows._locate(query)
-
     def _read_footer(self) -> bytes:
         return self._empty_file
 
@@ -46,18 +40,8 @@ class ParquetClusterEpoch(ParquetEpoch):
             return bytes(decoder.file_of([]))
 
     def _tables(self, runs: Runs) -> Iterator[pa.Table]:
-        """From the first rows on that the shortcut cannot take, all go to a decoder."""
-        shortcut = shortcut_for(self._rows_header, open_file(pa.BufferReader(self._empty_file)))
-        bundles = _bundles(self._rows.read(runs))
-        for rows in bundles:
-            if (table := shortcut(rows)) is None:
-                yield from self._decoded(itertools.chain([rows], bundles))
-            else:
-                yield table
-
-    def _decoded(self, bundles: Iterator[list[bytes]]) -> Iterator[pa.Table]:
         with contextlib.closing(_Decoder(self._rows_header)) as decoder:
-            reads = (partial(decoder.decode, rows) for rows in bundles)
+            reads = (partial(decoder.decode, rows) for rows in _bundles(self._rows.read(runs)))
             yield from prefetched(reads, _MESSAGES_AHEAD)
 
 

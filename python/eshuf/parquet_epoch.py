@@ -8,7 +8,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from eshuf.epoch import Batch, Epoch, Record
-from eshuf.parquet_rows import rows_of
 from eshuf.runs import Runs
 
 
@@ -25,7 +24,7 @@ class ParquetEpoch(Epoch):
         return open_file(pa.BufferReader(self._read_footer())).schema_arrow
 
     def read(self, runs: Runs) -> Iterator[Record]:
-        return (row for table in self._tables(runs) for row in rows_of(table))
+        return (row for table in self._tables(runs) for row in table.to_pylist())
 
     def read_batches(self, runs: Runs, size: int) -> Iterator[Batch]:
         parts: list[pa.Table] = []

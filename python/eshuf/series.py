@@ -1,30 +1,17 @@
-"""The requests for the epochs of one training run: on the same datasets, and never replaying."""
+"""The requests for the epochs of one training run, all on the same datasets."""
 
 import hashlib
 import json
 import sys
-from collections.abc import Callable, Mapping, Sequence
-from decimal import Decimal
-from typing import Any, TypedDict
+from collections.abc import Callable
+from typing import Any
 
 from eshuf.errors import RefusedError
 from eshuf.world import place_in_process_group
 
 Fields = dict[str, Any]
 
-
-class Mixture(TypedDict, total=False):
-    """What one epoch takes. These replace the arguments of `Client.epochs` of the same names."""
-
-    datasets: str | Sequence[str]
-    repeat: Sequence[float | str]
-    weights: Sequence[float | str]
-    size: int | str
-    records: int
-    max_repeat: float | str
-
-
-Mixtures = Callable[[int], Mixture] | Sequence[Mixture] | Mapping[int, Mixture]
+_AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
 
 
 def has_pattern(fields: Fields) -> bool:
@@ -46,7 +33,7 @@ def agreed(fields: Fields, preview: Fields) -> Fields:
 def pinned(fields: Fields, preview: Fields) -> Fields:
     """A request for the job of the preview that stays so if a pattern comes to match more."""
     sources = preview["sources"]
-    request = {name: fields[name] for name in fields.keys() - Mixture.__optional_keys__}
+    request = {name: fields[name] for name in fields.keys() - _AMOUNTS}
     if fields.get("consumed"):
         request["consumed"] = [source["start"] for source in sources]
     return request | {"datasets": preview["datasets"], "repeat": [s["repeat"] for s in sources]}
@@ -55,68 +42,25 @@ def pinned(fields: Fields, preview: Fields) -> Fields:
 class Series:
     """`post` sends the fields of POST /v1/jobs, and `fields` are those that all epochs share."""
 
-    def __init__(
-        self, post: Callable[[Fields], Fields], fields: Fields, mixtures: Mixtures | None
-    ) -> None:
-        if fields.get("consumed") or fields.get("after"):
+    def __init__(self, post: Callable[[Fields], Fields], fields: Fields) -> None:
+        if fields.get("consumed"):
             raise ValueError(
-                "with `consumed` or `after`, every epoch would start at the same place. "
-                "Give `mixture` instead, from which each epoch's start follows"
+                "with `consumed`, every epoch would start at the same place. "
+                "Call `submit` for each epoch instead"
             )
         self._post = post
         self._fields = fields
-        self._mixtures = mixtures
         self._ids: dict[str, str] = {}
-        self._previews: dict[str, Fields] = {}
-        self._requests: list[Fields] = []  # With mixtures: for the epochs from 0 on.
-        self._ends: dict[str, Decimal] = {}  # After those, by the sources' fingerprints.
-
-    def __getstate__(self) -> Fields:
-        """A loader's worker submits only epochs that were submitted, and cannot pickle a lambda."""
-        return self.__dict__ | {"_mixtures": None if self._mixtures is None else {}}
+        if has_pattern(fields):
+            preview = self._post_checked(fields | {"dry_run": True})
+            self._fields = pinned(fields, agreed(fields, preview))
 
     def submit(self, number: int) -> str:
         """The name of the epoch's job."""
-        request = self._request(number)
+        request = self._fields | {"epoch": number}
         if self._ids:  # So that no job is started on the wrong dataset.
             self._post_checked(request | {"dry_run": True})
         return str(self._post_checked(request)["job"])
-
-    def _request(self, number: int) -> Fields:
-        if self._mixtures is None or number < 0:
-            fields = self._fields
-            if has_pattern(fields):
-                fields = pinned(fields, self._preview(fields))
-            return fields | {"epoch": number}
-        while len(self._requests) <= number:
-            self._requests.append(self._plan(len(self._requests), self._mixtures))
-        return self._requests[number]
-
-    def _plan(self, number: int, mixtures: Mixtures) -> Fields:
-        """It depends on no job, so all ranks and any resumed run agree."""
-        try:
-            mixture = mixtures(number) if callable(mixtures) else mixtures[number]
-        except LookupError as error:
-            raise ValueError(
-                f"`mixture` has none for epoch {number}. It needs one for each epoch from 0 on, "
-                "also in a resumed run"
-            ) from error
-        fields = self._fields | dict(mixture)
-        if isinstance(fields["datasets"], str):
-            fields["datasets"] = [fields["datasets"]]
-        preview = self._preview(fields)
-        sources = preview["sources"]
-        starts = [self._ends.get(source["fingerprint"], Decimal(0)) for source in sources]
-        for source, start in zip(sources, starts, strict=True):
-            end = start + Decimal(str(source["repeat"]))
-            self._ends[source["fingerprint"]] = max(end, self._ends.get(source["fingerprint"], end))
-        return pinned(fields, preview) | {"epoch": number, "consumed": [f"{s:f}" for s in starts]}
-
-    def _preview(self, fields: Fields) -> Fields:
-        key = json.dumps(fields, sort_keys=True)
-        if key not in self._previews:
-            self._previews[key] = agreed(fields, self._post_checked(fields | {"dry_run": True}))
-        return self._previews[key]
 
     def _post_checked(self, fields: Fields) -> Fields:
         answer = self._post(fields)

@@ -10,8 +10,8 @@ from typing import Any
 import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
-from eshuf.batches import Batches, Samples, Tail
-from eshuf.epoch import Batch
+from eshuf.batches import Batches, Tail
+from eshuf.epoch import Batch, Epoch
 
 _LOADER_WORKERS_MAX = 512
 
@@ -64,7 +64,7 @@ class EpochDataset(IterableDataset[Batch]):
 
     def __init__(
         self,
-        epoch: Samples,
+        epoch: Epoch,
         global_batch_size: int,
         *,
         tail: Tail,

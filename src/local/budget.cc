@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "local/spill_file.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 #include "shuffle/memory_limits.h"
@@ -12,9 +11,8 @@
 namespace eshuf {
 namespace {
 
-constexpr uint64_t kArrowBytes = 48'000'000;  // Its libraries, once they are loaded.
-// Its stack, small allocations and codec.
-constexpr uint64_t kThreadOverheadBytes = (256 * kKiB) + SpillFile::kThreadBytes;
+constexpr uint64_t kArrowBytes = 48'000'000;           // Its libraries, once they are loaded.
+constexpr uint64_t kThreadOverheadBytes = 256 * kKiB;  // Its stack and small allocations.
 constexpr uint64_t kThreadBytesMin = 8 * kMiB;
 constexpr uint64_t kThreadBytesAmple = 128 * kMiB;
 constexpr uint64_t kThreadBytesMax = kGiB;  // With the largest record, a run stays under 4 GiB.
@@ -86,12 +84,9 @@ uint64_t OrderFootprint(uint64_t records, uint64_t record_bytes) {
 Budget::Budget(const Request& request)
     : threads_(std::min(request.threads, kThreadsMax)),
       compressor_bytes_(request.compressor_bytes),
-      large_limits_(LargeLimits(request)),
-      spill_index_bytes_(request.memory_bytes / 64) {
-  const unsigned stashes = request.plain ? 1 : 2;
+      large_limits_(LargeLimits(request)) {
   const uint64_t spare = request.memory_bytes - OverheadBytes(request) -
-                         (stashes * spill_index_bytes_) - large_limits_.BufferBytes() -
-                         large_limits_.decoder_bytes_max;
+                         large_limits_.BufferBytes() - large_limits_.decoder_bytes_max;
   const uint64_t wanted = request.plain ? WorkBytesWanted(spare, threads_, request.plain->bytes)
                                         : std::min(spare / 2, threads_ * kThreadBytesMax / 4);
   const uint64_t needed = threads_ * (kThreadBytesMin + kThreadOverheadBytes + compressor_bytes_);

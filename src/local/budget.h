@@ -43,9 +43,6 @@ class Budget {
 
   [[nodiscard]] unsigned threads() const { return threads_; }
   [[nodiscard]] uint64_t stash_bytes() const { return stash_bytes_; }
-  [[nodiscard]] uint64_t spill_index_bytes() const {
-    return spill_index_bytes_;
-  }  // For each stash.
 
   // One thread at a time may read with these, or otherwise take as much beyond its own memory.
   [[nodiscard]] const ReadLimits& large_limits() const { return large_limits_; }
@@ -64,7 +61,6 @@ class Budget {
   unsigned threads_;
   uint64_t compressor_bytes_;  // For each thread.
   ReadLimits large_limits_;
-  uint64_t spill_index_bytes_;
   uint64_t work_bytes_ = 0;  // For all threads.
   uint64_t stash_bytes_ = 0;
 };

@@ -15,23 +15,17 @@ void CountSources(const FirstPass& pass, bool all) {
   const Layout layout = pass.budget.ForLoading();
   const ReadLimits limits = pass.budget.LoadingLimits();
   SharedInput input(counted, pass.budget, pass.scratch_folder, pass.progress);
-  std::vector<Digest> digests(units.size());
   ThreadTeam team(units.size());
   team.Run(layout.threads, [&](unsigned /*thread*/) {
     const Pages buffer(limits.BufferBytes());
-    FileWaits waits;
     const SharedInput::Reader reader{.limits = limits,
                                      .buffer = buffer.bytes(),
-                                     .waits = waits,
                                      .take = [&](const Block&, uint64_t) { team.StopIfFailed(); },
-                                     .hashes = pass.mixer->NeedsHashes()};
+                                     .hashes = false};
     while (const std::optional<size_t> unit = team.NextJob()) {
-      digests[*unit] = input.Read(units[*unit], reader);
+      pass.mixer->Count(SourceOf(units[*unit]), input.Read(units[*unit], reader));
     }
   });
-  for (size_t unit = 0; unit < units.size(); ++unit) {
-    pass.mixer->Count(SourceOf(units[unit]), digests[unit]);
-  }
   pass.mixer->Settle();
 }
 

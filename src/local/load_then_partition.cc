@@ -43,12 +43,10 @@ StashedBlock Put(Stash& stash, unsigned thread, const Block& block, uint64_t fir
           .bytes = static_cast<uint32_t>(block.bytes.size())};
 }
 
-NumberedBlock Get(Stash& stash, const StashedBlock& block, std::span<char>& memory,
-                  FileWaits& waits) {
+NumberedBlock Get(Stash& stash, const StashedBlock& block, std::span<char>& memory) {
   const char* stored = stash.InMemory(block.offset);
   if (stored == nullptr) {
     const std::span<char> copy = Carve<char>(memory, block.SizesBytes() + block.bytes);
-    const FileWaits::Call call(waits);
     stash.Read(block.offset, copy);
     stored = copy.data();
   }
@@ -68,7 +66,6 @@ Loaded Load(const FirstPass& pass, Stash& stash) {
   const ReadLimits limits = pass.budget.LoadingLimits();
 
   const bool mixes = pass.mixer != nullptr;
-  const bool hashes = !mixes || pass.mixer->NeedsHashes();
   std::vector<Loaded> parts(units.size());
   SharedInput input(pass.inputs, pass.budget, pass.scratch_folder, pass.progress);
   ThreadTeam team(units.size());
@@ -81,17 +78,15 @@ Loaded Load(const FirstPass& pass, Stash& stash) {
         stashed.source = SourceOf(units[*unit]);
         if (mixes) stashed.crc = CrcOf(block.sizes, block.bytes);
       };
-      parts[*unit].digest = input.Read(units[*unit], {.limits = limits,
-                                                      .buffer = buffer.bytes(),
-                                                      .waits = stash.waits(thread),
-                                                      .take = take,
-                                                      .hashes = hashes});
+      parts[*unit].digest =
+          input.Read(units[*unit],
+                     {.limits = limits, .buffer = buffer.bytes(), .take = take, .hashes = !mixes});
+      if (mixes) pass.mixer->Count(SourceOf(units[*unit]), parts[*unit].digest);
     }
   });
 
   Loaded whole{.skipped = input.Finish()};
-  for (size_t unit = 0; Loaded & part : parts) {
-    if (mixes) pass.mixer->Count(SourceOf(units[unit++]), part.digest);
+  for (Loaded& part : parts) {
     for (StashedBlock block : std::exchange(part.blocks, {})) {
       block.first_number += whole.digest.records;
       whole.source_firsts.try_emplace(block.source, block.first_number);
@@ -152,7 +147,7 @@ void PartitionLoaded(const FirstPass& pass, const Loaded& loaded, Stash& stash, 
       bool stay = true;
       for (const StashedBlock& block : group.blocks) {
         stay = stay && stash.InMemory(block.offset) != nullptr;
-        blocks.push_back({.records = Get(stash, block, memory, runs.stash().waits(thread))});
+        blocks.push_back({.records = Get(stash, block, memory)});
         if (pass.mixer != nullptr) Mix(*pass.mixer, loaded, block, blocks.back());
         progress.Add(block.bytes);
       }
@@ -176,9 +171,7 @@ void PartitionLoaded(const FirstPass& pass, const Loaded& loaded, Stash& stash, 
 Partitioned LoadThenPartition(const FirstPass& pass) {
   // The rest of the memory is for references to what this holds.
   const uint64_t block_memory_bytes = pass.budget.stash_bytes() / 8 * 7;
-  const uint64_t index_bytes = pass.budget.spill_index_bytes();
-  auto stash = std::make_unique<Stash>(Stash::Limits{block_memory_bytes, index_bytes}, pass.scratch,
-                                       pass.budget.threads());
+  auto stash = std::make_unique<Stash>(block_memory_bytes, pass.scratch, pass.budget.threads());
   const Loaded loaded = Load(pass, *stash);
 
   const Digest& input = loaded.digest;
@@ -194,8 +187,7 @@ Partitioned LoadThenPartition(const FirstPass& pass) {
                                                 input.bytes / std::max<uint64_t>(input.records, 1));
   const uint64_t run_memory_bytes =
       pass.budget.stash_bytes() - block_memory_bytes + stash->memory_bytes_left();
-  auto runs = std::make_unique<Runs>(plan, layout, Stash::Limits{run_memory_bytes, index_bytes},
-                                     pass.scratch);
+  auto runs = std::make_unique<Runs>(plan, layout, run_memory_bytes, pass.scratch);
   PartitionLoaded(pass, loaded, *stash, *runs);
   stash->ReleaseFiles();
   return {.runs = std::move(runs),

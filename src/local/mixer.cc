@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "records/format/tokens.h"
 #include "records/input/key_ledger.h"
 #include "records/order/appearances.h"
 
@@ -17,25 +16,22 @@ Mixer::Mixer(MixRequest request, std::span<const std::string> names, const Input
       sources_(names.size()) {
   for (const std::string& name : names) sizes_.push_back({.name = name, .named_by = sizes_.size()});
   for (const pb::InputFile& file : inputs.files) sources_[file.source()].file_bytes += file.size();
-  CountSizeInBytes(request_, TokenBytesOf(inputs.format));
-  CheckMixRequest(request_, sizes_, seed_);
-  if (request_.weights.empty()) mix_ = ResolveMixture(request_, sizes_, seed_, epoch_);
+  CheckMixRequest(request_, sizes_);
+  if (request_.weights.empty()) mix_ = ResolveMixture(request_, sizes_, epoch_);
 }
 
 bool Mixer::NeedsCount(size_t source) const {
-  return !request_.weights.empty() || NeedsHashes() ||
-         mix_.sources(static_cast<int>(source)).repeat() > kBillion;
+  return !request_.weights.empty() || mix_.sources(static_cast<int>(source)).repeat() > kBillion;
 }
 
 void Mixer::Count(size_t source, const Digest& records) {
+  const std::scoped_lock lock(mutex_);
   sources_[source].counted = true;
-  sources_[source].count.Append(records);
-  if (NeedsHashes()) sizes_[source].fingerprint = sources_[source].count.Fingerprint();
   AddTo(sizes_[source].whole, records.records, records.bytes);
 }
 
 void Mixer::Settle() {
-  mix_ = ResolveMixture(request_, sizes_, seed_, epoch_);
+  mix_ = ResolveMixture(request_, sizes_, epoch_);
   rules_ = MakeMixRules(mix_, seed_, epoch_, has_keys_);
   uint64_t added = 0;
   for (size_t index = 0; const pb::Mixture::Source& source : mix_.sources()) {
@@ -83,37 +79,32 @@ void Mixer::Take(size_t source, uint64_t source_first_number, SourceBlock& block
   block.place.first_index = records.first_number - source_first_number;
   records.first_number += sources_[source].numbers_added;
 
-  Digest read;
   Digest taken;
   AppearanceCounter counter(rules_, block.place);
   counter.VisitNext(records.sizes, records.bytes.data(), [&](const CountedRecord& record) {
-    const uint64_t hash = XXH3_64bits(&records.bytes[record.offset], record.size);
-    read.AddHashed(record.index, record.size, hash);
-    counter.AddTo(taken, record, hash);
+    if (record.count == 0) return;
+    counter.AddTo(taken, record, XXH3_64bits(&records.bytes[record.offset], record.size));
   });
   block.held_out = counter.TakeHeldOut();
   const std::scoped_lock lock(mutex_);
   sources_[source].taken.Merge(taken);
-  sources_[source].read.Merge(read);
+  AddTo(sources_[source].read, records.sizes.size(), records.bytes.size());
 }
 
 Digest Mixer::Finish() {
   for (size_t index = 0; index < sources_.size(); ++index) {
     Source& source = sources_[index];
-    if (source.counted && source.read.records != source.count.records) {
+    if (source.counted && source.read.records() != sizes_[index].whole.records()) {
       throw Error(ErrorKind::kInvalid, "{}: changed while it was read", sizes_[index].name);
     }
     source.counted = true;
-    source.count = source.read;
-    sizes_[index].whole = AmountOf(source.read.records, source.read.bytes);
+    sizes_[index].whole = source.read;
   }
   Settle();
   const std::vector<uint64_t> firsts = FirstNumbers(mix_);
   Digest digest;
   for (size_t index = 0; index < sources_.size(); ++index) {
     digest.Merge(sources_[index].taken, firsts[index]);
-    mix_.mutable_sources(static_cast<int>(index))
-        ->set_fingerprint(sources_[index].read.Fingerprint());
   }
   return digest;
 }
@@ -122,7 +113,6 @@ std::vector<SourceAmount> Mixer::Taken() const {
   std::vector<SourceAmount> amounts(sources_.size());
   for (size_t index = 0; index < sources_.size(); ++index) {
     amounts[index].name = sizes_[index].name;
-    amounts[index].fingerprint = sources_[index].read.Fingerprint();
     AddTo(amounts[index].amount, sources_[index].taken.records, sources_[index].taken.bytes);
   }
   return amounts;

@@ -28,10 +28,7 @@ class Mixer {
   // Whether the source must be counted before any record can be taken.
   [[nodiscard]] bool NeedsCount(size_t source) const;
 
-  // Whether those counts must come with their hashes.
-  [[nodiscard]] bool NeedsHashes() const { return !request_.after.empty(); }
-
-  // For each source's records in their order.
+  // Any thread may call.
   void Count(size_t source, const Digest& records);
 
   // After the last Count. The calls below come after it.
@@ -63,9 +60,8 @@ class Mixer {
     uint64_t file_bytes = 0;
     bool counted = false;
     uint64_t numbers_added = 0;  // By the repeats of the sources before it.
-    Digest count;
-    Digest read;
-    Digest taken;  // Numbered as if it were the first source, as the others are.
+    pb::Amount read;
+    Digest taken;  // Numbered as if it were the first source.
   };
 
   MixRequest request_;

@@ -210,8 +210,7 @@ Partitioned PartitionUnits(const FirstPass& pass, const Layout& layout, uint64_t
     mapped = std::make_unique<MappedInput>(pass.inputs, input_bytes);
     stash_bytes -= std::min<uint64_t>(mapped->pages().bytes().size(), input_bytes);
   }
-  auto runs = std::make_unique<Runs>(
-      plan, layout, Stash::Limits{stash_bytes, pass.budget.spill_index_bytes()}, pass.scratch);
+  auto runs = std::make_unique<Runs>(plan, layout, stash_bytes, pass.scratch);
   ReadLimits limits = pass.budget.large_limits();
   limits.record_bytes_max = std::min(limits.record_bytes_max, layout.thread_bytes / 8);
 
@@ -228,7 +227,6 @@ Partitioned PartitionUnits(const FirstPass& pass, const Layout& layout, uint64_t
       const SharedInput::Reader reader{
           .limits = limits,
           .buffer = buffer,
-          .waits = runs->stash().waits(thread),
           .take = [&](const Block& block, uint64_t number) { draft.Add(*unit, block, number); },
           .before_large_turn = [&] { numbering.FirstOf(*unit); },
           .hashes = mixer == nullptr};

@@ -8,10 +8,10 @@
 
 namespace eshuf {
 
-Runs::Runs(ExchangePlan plan, const Layout& layout, Stash::Limits limits, Disk& scratch)
+Runs::Runs(ExchangePlan plan, const Layout& layout, uint64_t memory_bytes, Disk& scratch)
     : plan_(std::move(plan)),
       layout_(layout),
-      stash_(limits, scratch, layout.threads),
+      stash_(memory_bytes, scratch, layout.threads),
       cells_(layout.cells) {
   plan_.cells = layout.cells;
 }
@@ -56,9 +56,9 @@ void Runs::AddRun(unsigned thread, std::span<const NumberedBlock> blocks, bool s
                   std::span<char> scratch) {
   const Run run = Place(thread, blocks, stay);
   std::vector<uint32_t> cell_records(plan_.cells);
-  const std::span<const RunMark> marks = WriteRun(
-      plan_, blocks, scratch, stash_, run.offset,
-      {.with_crcs = false, .by_reference = run.by_reference, .cell_records = cell_records});
+  const std::span<const RunMark> marks =
+      WriteRun(plan_, blocks, scratch, stash_, run.offset,
+               {.by_reference = run.by_reference, .cell_records = cell_records});
 
   const std::scoped_lock lock(mutex_);
   runs_.push_back(run);

@@ -27,7 +27,7 @@ class Runs {
   };
 
   // The plan's cells are taken from the layout.
-  Runs(ExchangePlan plan, const Layout& layout, Stash::Limits limits, Disk& scratch);
+  Runs(ExchangePlan plan, const Layout& layout, uint64_t memory_bytes, Disk& scratch);
 
   [[nodiscard]] const ExchangePlan& plan() const { return plan_; }
   [[nodiscard]] const Layout& layout() const { return layout_; }

@@ -49,14 +49,10 @@ class SharedInput::UnitPass {
 
   // Reads from the unit's start, and hands over the records that no earlier attempt has.
   void Attempt(const ReadLimits& limits, std::span<char> buffer) {
-    std::unique_ptr<UnitReader> source;
-    const auto next = [&] {
-      const FileWaits::Call call(reader_->waits);
-      if (!source) source = UnitReader::Open(*input_->format_, *unit_, limits, buffer);
-      return source->Next();
-    };
+    const std::unique_ptr<UnitReader> source =
+        UnitReader::Open(*input_->format_, *unit_, limits, buffer);
     uint64_t repeats = digest_.records;
-    while (const std::optional<RecordBatch> batch = next()) {
+    while (const std::optional<RecordBatch> batch = source->Next()) {
       const uint64_t dropped = std::min(repeats, batch->sizes.size());
       repeats -= dropped;
       if (dropped == batch->sizes.size()) continue;

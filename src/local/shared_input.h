@@ -13,7 +13,6 @@
 #include <string_view>
 
 #include "local/budget.h"
-#include "local/file_waits.h"
 #include "local/progress.h"
 #include "records/input/input.h"
 #include "records/input/key_ledger.h"
@@ -33,7 +32,6 @@ class SharedInput {
   struct Reader {
     ReadLimits limits;
     std::span<char> buffer;
-    FileWaits& waits;
 
     // Also given the number of the block's first record within its unit.
     std::function<void(const Block&, uint64_t)> take;

@@ -76,8 +76,8 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   // Otherwise each thread's heap would keep the largest window that it has decoded with.
   mallopt(M_MMAP_THRESHOLD, 512 * kKiB);
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
-  const Inputs inputs = (options.mix.empty() ? ListInputs : ListSources)(
-      options.inputs, options.format, options.columns);
+  const Inputs inputs =
+      (options.mix.empty() ? ListInputs : ListSources)(options.inputs, options.format);
   options.on_listed();
   RefuseEarlierOutput(inputs, options.output);
   const std::optional<Budget::PlainInput> plain = MeasurePlainInput(inputs);
@@ -134,7 +134,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
 
 LocalShuffleResult PreviewLocally(const LocalShuffleOptions& options) {
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
-  const Inputs inputs = ListSources(options.inputs, options.format, options.columns);
+  const Inputs inputs = ListSources(options.inputs, options.format);
   options.on_listed();
   Mixer mixer(options.mix, options.inputs, inputs, options.seed, options.epoch);
   const Budget budget = MakeBudget(options, inputs, MeasurePlainInput(inputs));

@@ -21,9 +21,8 @@ struct LocalShuffleOptions {
   std::string seed;
   uint64_t epoch = 0;
   std::optional<uint64_t> shards;
-  MixRequest mix;                    // Each input is a source.
-  std::string format;                // Empty to follow the file names.
-  std::vector<std::string> columns;  // Of Parquet. Empty for all.
+  MixRequest mix;      // Each input is a source.
+  std::string format;  // Empty to follow the file names.
   bool zstd = false;
   std::optional<uint64_t> memory_bytes;  // For the whole process; by default half of what it may.
   std::optional<unsigned> threads;       // By default one for each core.

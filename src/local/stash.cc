@@ -20,10 +20,9 @@ constexpr uint64_t kSlabBytesMax = 16 * kMiB;
 
 }  // namespace
 
-Stash::Stash(Limits limits, Disk& scratch, unsigned threads)
-    : memory_(limits.memory_bytes),
-      slab_bytes_(std::min(std::bit_floor(limits.memory_bytes / threads / 16), kSlabBytesMax)),
-      index_room_(static_cast<int64_t>(limits.index_bytes)),
+Stash::Stash(uint64_t memory_bytes, Disk& scratch, unsigned threads)
+    : memory_(memory_bytes),
+      slab_bytes_(std::min(std::bit_floor(memory_bytes / threads / 16), kSlabBytesMax)),
       scratch_(&scratch),
       shares_(threads) {}
 
@@ -50,7 +49,7 @@ std::optional<uint64_t> Stash::ReserveMemory(unsigned thread, uint64_t bytes) {
 uint64_t Stash::Reserve(unsigned thread, uint64_t bytes) {
   if (const std::optional<uint64_t> offset = ReserveMemory(thread, bytes)) return *offset;
   Share& share = shares_[thread];
-  if (!share.file) share.file.emplace(scratch_->CreateScratch(), index_room_);
+  if (!share.file) share.file = scratch_->CreateScratch();
   const uint64_t offset = std::exchange(share.reserved_bytes, share.reserved_bytes + bytes);
   CHECK(share.reserved_bytes <= kPartBytes);
   return ((thread + 1) * kPartBytes) + offset;
@@ -66,8 +65,8 @@ void Stash::Write(uint64_t offset, std::string_view bytes) {
     return;
   }
   Share& share = shares_[(offset / kPartBytes) - 1];
-  const FileWaits::Call call(share.waits);
-  share.file->Write(offset % kPartBytes, bytes, share.waits.LeaveTimeToSpare());
+  share.file->Write(offset % kPartBytes, bytes);
+  share.written_bytes = std::max(share.written_bytes, (offset % kPartBytes) + bytes.size());
 }
 
 void Stash::Read(uint64_t offset, std::span<char> into) {
@@ -75,7 +74,9 @@ void Stash::Read(uint64_t offset, std::span<char> into) {
     std::memcpy(into.data(), place, into.size());
     return;
   }
-  shares_[(offset / kPartBytes) - 1].file->Read(offset % kPartBytes, into);
+  const Share& share = shares_[(offset / kPartBytes) - 1];
+  offset %= kPartBytes;
+  share.file->Read(offset, into.first(std::min(into.size(), share.written_bytes - offset)));
 }
 
 uint64_t Stash::spilled_bytes() const {

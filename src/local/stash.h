@@ -9,8 +9,6 @@
 #include <string_view>
 #include <vector>
 
-#include "local/file_waits.h"
-#include "local/spill_file.h"
 #include "runtime/base/memory.h"
 #include "runtime/io/disk.h"
 
@@ -19,20 +17,9 @@ namespace eshuf {
 // Its memory and its files make up one sparse File. Each thread spills to a file of its own,
 // because the kernel lets only one write into a file at a time. Nothing is read until all
 // writing has ended.
-//
-// A thread compresses what it spills if files keep it waiting. So a slow disk gets fewer bytes, and
-// busy cores get no more work.
 class Stash final : public File {
  public:
-  struct Limits {
-    uint64_t memory_bytes = 0;
-    uint64_t index_bytes = 0;  // For the lists of what is compressed.
-  };
-
-  Stash(Limits limits, Disk& scratch, unsigned threads);
-
-  // Writes count themselves. The thread adds the reads that bring it what it will write.
-  FileWaits& waits(unsigned thread) { return shares_[thread].waits; }
+  Stash(uint64_t memory_bytes, Disk& scratch, unsigned threads);
 
   // The offset of `bytes` of new room.
   uint64_t Reserve(unsigned thread, uint64_t bytes);
@@ -44,7 +31,7 @@ class Stash final : public File {
   [[nodiscard]] char* InMemory(uint64_t offset) const;
 
   void Write(uint64_t offset, std::string_view bytes) override;
-  void Read(uint64_t offset, std::span<char> into) override;  // Leaves what was never written.
+  void Read(uint64_t offset, std::span<char> into) override;  // Leaves the rest past a part's end.
   uint64_t Size() override { return UINT64_MAX; }
   void Sync() override {}
 
@@ -60,16 +47,15 @@ class Stash final : public File {
   struct Share {
     uint64_t slab_begin = 0;  // Memory that it has claimed and not yet handed out.
     uint64_t slab_end = 0;
-    FileWaits waits;
-    std::optional<SpillFile> file;
+    std::unique_ptr<File> file;
     uint64_t reserved_bytes = 0;
+    uint64_t written_bytes = 0;
   };
 
   std::optional<uint64_t> Claim(uint64_t bytes);
 
   Pages memory_;
   uint64_t slab_bytes_;
-  std::atomic<int64_t> index_room_;
   std::atomic<uint64_t> used_bytes_ = 0;
   Disk* scratch_;
   std::vector<Share> shares_;

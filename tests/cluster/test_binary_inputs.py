@@ -34,7 +34,7 @@ class Route:
             job = self.cluster.shuffle(self.name, "--seed", SEED, "--shards", 1)
             self.cluster.run("get", job, "-o", self.out)
         self.cluster.run("verify", self.out)
-        return min(self.out.glob("shard-*")).read_bytes()
+        return next(self.out.glob("shard-*")).read_bytes()
 
     def refusal(self, files, *flags):
         return self.cluster.fail(*self._command(files, flags))

@@ -1,8 +1,6 @@
 """What a cluster does around a mixture. tests/order/test_mixtures.py checks its bytes."""
 
-import itertools
 import json
-import pickle
 from concurrent.futures import ThreadPoolExecutor
 
 import mix_reference
@@ -214,40 +212,14 @@ def test_python_and_http_take_numbers_as_they_are_written(cluster, names, source
         assert (refusal.status, next(iter(wrong)).encode() in refusal.body) == (400, True)
 
 
-def test_one_machine_goes_on_after_a_job(cluster, job, paths, tmp_path):
-    flags = ["-o", tmp_path / "out", "--seed", 7, "--after", job]
-    sources = cluster.json("shuffle", *reversed(paths), *flags)["sources"]
-    assert [source["start"] for source in sources] == [2.7, 1.3]
-
-
-def test_each_epoch_of_a_run_has_its_own_mixture_and_replays_nothing(cluster, name, tmp_path):
-    sources = [made_up.typical(500, seed=n) for n in range(2)]
-    names = add(cluster, name, [write_records(tmp_path / f"{n}.txt", sources[n]) for n in range(2)])
+def test_python_goes_on_after_what_was_consumed(cluster, name):
+    add_lines(cluster, name, 500)
     client = eshuf.Client(cluster.url, cluster.token)
-    phases = [
-        {"weights": [3, 1], "records": 200},
-        {"datasets": names[1], "repeat": [0.4]},
-        {"repeat": [0.7, 0.5]},
-    ]
-
-    def run(numbers, mixture):
-        for epoch in client.epochs(names, numbers, seed=3, mixture=mixture, keep_last=2):
-            yield list(pickle.loads(pickle.dumps(epoch)))
-
-    epochs = list(run(range(3), phases))
-    assert sorted(itertools.chain(*epochs)) == sorted(itertools.chain(*sources))
-    jobs = cluster.json("jobs", "--dataset", names[1])["jobs"]
-    assert sorted(job["epoch"] for job in jobs) == [1, 2]
-    assert list(run([2], lambda number: phases[number])) == epochs[2:]
-    last = client.job(max(jobs, key=lambda job: job["epoch"])["job"])
-    assert [each["start"] for each in client.dry_run(names, seed=3, after=last)["sources"]] == [
-        1,
-        1,
-    ]
-    with pytest.raises(ValueError, match="none for epoch 3"):
-        list(run([3], phases))
-    with pytest.raises(ValueError, match="Give `mixture`"):
-        next(client.epochs(names, range(2), seed=3, after=last))
+    first = client.submit(name, seed=3, repeat=[0.3]).wait()
+    second = client.submit(name, seed=3, epoch=1, repeat=[0.7], consumed=[0.3]).wait()
+    assert sorted(map(int, [*first, *second])) == list(range(500))
+    with pytest.raises(ValueError, match="same place"):
+        next(client.epochs(name, range(2), seed=3, consumed=[0.3]))
 
 
 def add_lines(cluster, name, count):

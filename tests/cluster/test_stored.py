@@ -14,7 +14,6 @@ import zlib
 
 import mix_reference
 import pytest
-from token_files import index_of
 
 import reference
 from harness import Cluster, Eshuf, assert_output, hold_port, wait_until, write_records
@@ -24,13 +23,10 @@ from stored_cluster import (
     DOCUMENTS,
     FOLDER,
     GUARD_PORT,
-    HOLDOUT,
     LINES,
     MIXTURE,
     SAMPLE_KEYS,
     TEXT,
-    TOKEN_FORMAT,
-    WIDE,
     tar_of,
 )
 
@@ -56,36 +52,17 @@ def blobs_in(folder, pattern="*"):
 
 
 def assert_whole_from_format_3(cluster, folder):
-    def mixed(consumed):
-        mixture = {"repeats": [0.5], "holdout": 0.2, "holdout_by": "content"}
-        return b"".join(mix_reference.mix([DOCUMENTS], "stored", consumed=[consumed], **mixture))
-
-    names = cluster.names
-    assert cluster.run("cat", names["mixture_job"]) == mixed(0.25)
-    assert cluster.json("status", names["mixture_job"])["tokens"] == len(mixed(0.25)) // 2
-    assert cluster.shuffle("tokens", *MIXTURE) == names["mixture_job"]
-    again = write_records(folder / "again.bin", DOCUMENTS)
-    cluster.run("dataset", "add", "again", again, "--format", TOKEN_FORMAT)
-    for earlier in (names["mixture_job"], folder / "mixture"):
-        job = cluster.shuffle(
-            "again", "--seed=stored", "--repeat=0.5", *HOLDOUT, "--after", earlier
-        )
-        assert cluster.run("cat", job) == mixed(0.75)
-
-    documents = reference.shuffle(DOCUMENTS, "stored")
-    cluster.run("get", names["megatron_job"], "-o", folder / "megatron")
-    assert (folder / "megatron/shard-00000.bin").read_bytes() == b"".join(documents)
-    assert (folder / "megatron/shard-00000.idx").read_bytes() == index_of(documents)
-
-    for command in (("get", names["wide_job"], "-o"), ("export", names["wide_job"])):
-        cluster.run(*command, folder / command[0])
-        assert_output(folder / command[0], TEXT + WIDE, "stored")
-    for job in ("mixture_job", "megatron_job", "wide_job"):
-        assert cluster.json("verify", names[job])["copies_bad"] == 0
-        assert cluster.json("audit", names[job])["ok"]
+    job = cluster.names["mixture_job"]
+    mixture = {"repeats": [0.5], "consumed": [0.25], "holdout": 0.2, "holdout_by": "content"}
+    assert cluster.run("cat", job) == b"".join(mix_reference.mix([DOCUMENTS], "stored", **mixture))
+    assert cluster.shuffle("documents", *MIXTURE) == job
+    assert cluster.run("manifest", job) == (folder / "mixture/manifest.json").read_bytes()
+    assert cluster.json("verify", folder / "mixture")["ok"]
+    assert cluster.json("verify", job)["copies_bad"] == 0
+    assert cluster.json("audit", job)["ok"]
 
     # The backup still has the shares and the root of the team `ended`.
-    for path in ("datasets/wide", f"jobs/{names['wide_job']}"):
+    for path in ("datasets/documents", f"jobs/{job}"):
         assert json.loads(cluster.request("GET", f"/v1/{path}").body)["shared_with"] == ["kept"]
     roots = {team["name"]: team["roots"] for team in cluster.json("team", "list")["teams"]}
     assert (roots["kept"], roots["ended"]) == (["/data"], [])
@@ -111,7 +88,7 @@ def assert_whole(cluster, folder):
     assert cluster.shuffle("lines", "--seed=stored", "--epoch=1", "--shards=3") == lines_job
     datasets = cluster.json("dataset", "list")["datasets"]
     later = ["text"] * ("text_job" in cluster.names)
-    latest = ["megatron", "tokens", "wide"] * ("wide_job" in cluster.names)
+    latest = ["documents"] * ("mixture_job" in cluster.names)
     assert {dataset["name"] for dataset in datasets} == {"lines", "samples", *later, *latest}
     if latest:
         assert_whole_from_format_3(cluster, folder)

@@ -83,7 +83,7 @@ def sequel(records):
     request = {"seed": "s", "shards": 1}
     return (
         side_job(6, "a", **request, repeat=["0.3"])
-        | side_job(7, "b", **request, repeat=["0.7"], epoch=1, after=["a"])
+        | side_job(7, "b", **request, repeat=["0.7"], epoch=1, consumed=["0.3"])
         | {"b's read": read(8, records, job="b")}
     )
 
@@ -91,18 +91,6 @@ def sequel(records):
 def rest_of_the_pass(**start):
     recipe = expected.Recipe((tuple(PARTS),), "s", 1, 1, ("0.7",), **start)
     return expected.shards(recipe)[0]
-
-
-def tokens_read(first_bit):
-    """The first nine tokens of an epoch. Only the first one begins a document."""
-    data = ("tokens-a", 3_000)
-    body = b"".join(reference.shuffle(expected.records(data), "42"))[:18] + bytes([first_bit, 0])
-    body += zlib.crc32(body).to_bytes(4, "little")
-    sent = {"dataset": "t", "part": 0, "parts": 1, "data": data}
-    return side_job(6, "t", datasets=["t"]) | {
-        "t's add": event(1, "add", job="", via="add", sent=sent),
-        "t's read": read(8, [body], {"tokens": [0, 9, 1]}, job="t"),
-    }
 
 
 def locate(time, position, record):
@@ -180,7 +168,6 @@ DOCTORED = {
     "mixture lacks a repeat": (1, mixed(lambda records: records[1:])),
     "mixture misdescribed": (1, mixed(list, repeat=2.000000001)),
     "sequel starts elsewhere": (1, sequel(rest_of_the_pass())),
-    "start of a document unmarked": (1, tokens_read(first_bit=0)),
     "plain job called a mixture": (1, {"manifest": manifest(9, mix={})}),
     "exported manifest empty": (1, {"manifest": event(9, "manifest", got={"text": ""})}),
     "manifest changes": (2, {"new": manifest(13, indent=1)}),
@@ -307,9 +294,8 @@ def test_right_mixtures_and_retirements_pass():
     assert broken_promises(side_job(6, "k", gone=9, **SERIES) | successor) == set()
 
 
-def test_right_sequels_and_tokens_pass():
+def test_right_sequels_pass():
     assert broken_promises(sequel(rest_of_the_pass(consumed=("0.3",)))) == set()
-    assert broken_promises(tokens_read(first_bit=1)) == set()
 
 
 def test_a_wrong_clock_may_put_an_expiry_off():

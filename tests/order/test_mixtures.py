@@ -197,53 +197,18 @@ def test_equal_records_may_all_fall_into_a_tiny_holdout(mixer, extension):
     mixer.expect([], *flags)
 
 
-@pytest.mark.parametrize("extension", ["txt", "txt.gz"])
-def test_an_epoch_goes_on_after_earlier_ones_whatever_its_sources_are_called(mixer, extension):
-    web, code, maths = (made_up.typical(400, seed=n) for n in range(3))
+def test_an_epoch_with_other_repeats_goes_on_where_earlier_ones_ended(mixer):
+    web, code = (made_up.typical(400, seed=n) for n in range(2))
+    mixer.sources([web, code])
 
-    def epoch(number, sources, repeats, starts, *earlier):
-        packed = [[gzip.compress(b"".join(source))] for source in sources]
-        mixer.sources(packed if extension.endswith(".gz") else sources, extension)
-        records = mix_reference.mix(sources, "42", number, repeats=repeats, consumed=starts)
-        after = [word for each in earlier for word in ("--after", each)]
-        mixer.expect(records, *flags_for(repeats), "--epoch", number, *after)
-        assert [source["start"] for source in mixer.result["sources"]] == starts
-        return mixer.result.get("job", mixer.out), records
+    def epoch(number, repeats, consumed):
+        shards = mixer.shards(*flags_for(repeats, consumed=consumed), "--epoch", number)
+        assert [str(source["start"]) for source in mixer.result["sources"]] == consumed
+        return reference.lines(b"".join(shards))
 
-    first, seen = epoch(0, [web, code], ["0.3", "0.45"], [0, 0])
-    folder = mixer.out
-    second, new = epoch(1, [code, maths], ["0.55", "0.2"], [0.45, 0], first)
-    assert sorted(set(code).intersection(seen + new)) == sorted(code)
-    assert not set(seen) & set(new)
-    whole, _ = epoch(2, [web], ["1"], [0.3], first, second)
-    assert "mix" not in mixer.manifest
-    sources = [maths, web, code, web[::-1]]
-    epoch(3, sources, ["0.5"] * 4, [0.2, 1.3, 1, 0], whole, folder, second)
-    assert "same seed, '42'" in mixer.refusal("--after", first, "--seed", 43)
-    assert "not both" in mixer.refusal("--after", folder, "--consumed", "1,1,1,1", "--seed", 42)
-
-
-def test_the_folder_of_a_plain_epoch_knows_its_sources_by_contents_as_its_job_does(mixer):
-    web, code, maths, other = (made_up.typical(300, seed=n) for n in range(4))
-    mixer.sources([maths, web[:200], code])
-    mixer.shards("--epoch", 1)
-    folder, plain = mixer.out, mixer.result.get("job", mixer.out)
-    mixer.sources([other])
-    mixer.shards("--repeat", "0.3")
-    sampled = mixer.out
-
-    sources = [code, other, web[:200], web, code[::-1]]
-    repeats, starts = ["0.7"] * len(sources), [2, 0.3, 2, 0, 0]
-    records = mix_reference.mix(sources, "42", repeats=repeats, consumed=starts)
-    mixer.sources(sources)
-    for each in {folder, plain}:
-        mixer.expect(records, *flags_for(repeats), "--after", each, "--after", sampled)
-        assert [source["start"] for source in mixer.result["sources"]] == starts
-
-    assert "same seed, '42'" in mixer.refusal("--after", folder, "--seed", 43)
-    shard = folder / "shard-00000.txt"
-    shard.write_bytes(shard.read_bytes().swapcase())
-    assert "--consumed: 2 for each" in mixer.refusal("--after", folder, "--seed", 42)
+    first = epoch(0, ["0.3", "0.45"], ["0.0", "0.0"])
+    second = epoch(1, ["0.7", "0.55"], ["0.3", "0.45"])
+    assert sorted(first + second) == sorted(web + code)
 
 
 def test_a_repeat_of_one_changes_nothing_and_two_names_a_source_twice(mixer):
@@ -344,7 +309,6 @@ def test_a_wrong_request_is_refused_with_its_cause(mixer):
         ("--holdout-by content", "needs a holdout"),
         ("--consumed 1", "1 value(s) for 2 source(s)"),
         ("--consumed 1,-1", "must be a number"),
-        ("--after nowhere", "no finished output"),
         ("--only-holdout", "needs a holdout"),
     ]:
         assert words in mixer.refusal(*flags.split()), flags

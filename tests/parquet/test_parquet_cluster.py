@@ -75,11 +75,6 @@ def test_a_mixture_of_rows(cluster, loaded, tmp_path):
     assert cluster.json("audit", job, "--input", loaded.source)["ok"]
 
 
-def test_an_epoch_goes_on_after_the_folder_of_a_plain_one(cluster, loaded):
-    flags = ["--seed", SEED, "--repeat", "0.5", "--after", loaded.local, "--dry-run"]
-    assert cluster.json("submit", loaded.source.parent.name, *flags)["sources"][0]["start"] == 1
-
-
 def test_get_cat_and_export_give_the_files_of_one_machine(cluster, loaded, tmp_path):
     expected = files_of(loaded.local)
     assert cluster.run("manifest", loaded.job) == expected["manifest.json"]
@@ -138,15 +133,15 @@ def test_datasets_and_parts_whose_schemas_unify_give_the_files_of_one_machine(
     tables = [
         {},
         pa.table([[1], [[]]], schema=required).append_column("kind", kinds("b")),
-        {"kind": [None], "tags": [None], "n": [None], "extra": [0]},
+        {"kind": [None], "tags": [None], "n": [None]},
         {"kind": kinds("a", "b"), "tags": [[{"by": "x", "at": 1}], None], "n": [3, 4]},
     ]
     files = [write(tmp_path / f"{k}.parquet", table) for k, table in enumerate(tables)]
-    order, columns = ["--seed", SEED, "--shards", 2], "--columns=n,tags,kind"
-    cluster.run("shuffle", *files, "-o", tmp_path / "alone", *order, columns)
+    order = ["--seed", SEED, "--shards", 2]
+    cluster.run("shuffle", *files, "-o", tmp_path / "alone", *order)
     for k, file in enumerate(files):
-        cluster.run("dataset", "add", f"{name}-{k}", file, columns)
-        cluster.run("dataset", "add", name, file, columns, f"--part={k}/4")
+        cluster.run("dataset", "add", f"{name}-{k}", file)
+        cluster.run("dataset", "add", name, file, f"--part={k}/4")
     expected = read(shards_in(tmp_path / "alone"))
     assert sorted(expected["n"].drop_null().to_pylist()) == [1, 3, 4]
     for folder, datasets in ("parts", name), ("datasets", f"{name}-*"):

@@ -373,13 +373,13 @@ def test_a_frozen_holder_is_given_up_once_and_on_the_clusters_word(
     epoch = job.wait()
     listing = json.loads(cluster.request("GET", f"/v1/jobs/{job.name}/segments").body)
     [frozen] = listing["segments"][-1]["holders"]
-    asked, request = [], cluster_reader.responding
+    asked, request = [], cluster_reader.request
 
     def noting(url, *arguments):
         asked.append(url.startswith(f"{frozen}/"))
         return request(url, *arguments)
 
-    monkeypatch.setattr(cluster_reader, "responding", noting)
+    monkeypatch.setattr(cluster_reader, "request", noting)
     for name in ("_SILENCE_SECONDS", "_SOLE_SILENCE_SECONDS", "_SPARELESS_LISTING_SECONDS"):
         monkeypatch.setattr(cluster_reader, name, 3600)
     for name in ("_REQUEST_BYTES", "_WINDOW_BYTES_FIRST", "_WINDOW_BYTES_MAX"):
@@ -405,16 +405,18 @@ def test_with_no_copy_left_reading_fails_and_does_not_end_short(start_cluster, t
 
 
 def test_an_answer_damaged_on_its_way_is_fetched_again(cluster, large, monkeypatch):
-    receive, damaged = cluster_reader.Body, []
+    request, damaged = cluster_reader.request, []
 
-    def damage_the_first_three(response):
-        body = receive(response)
+    def damage_the_first_three(*arguments):
+        answer = request(*arguments)
         damaged.append(len(damaged) < 3)
-        if damaged[-1]:
-            body.view.obj[len(body.view) - 9] ^= 1
-        return body
+        return (
+            answer._replace(body=answer.body[:-9] + b"?" + answer.body[-8:])
+            if damaged[-1]
+            else answer
+        )
 
-    monkeypatch.setattr(cluster_reader, "Body", damage_the_first_three)
+    monkeypatch.setattr(cluster_reader, "request", damage_the_first_three)
     same = list(client_of(cluster).job(large.job).wait()) == large.order
     assert same
     assert any(damaged)

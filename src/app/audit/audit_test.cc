@@ -7,8 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "app/audit/recovered_input.h"
-
 namespace eshuf {
 namespace {
 
@@ -29,29 +27,6 @@ AuditReport AuditOf(const std::vector<uint64_t>& output, uint64_t input_records)
   Audit audit(MakeJobKey("42", 0), output.size());
   for (const uint64_t number : output) audit.Add(Record(number));
   return audit.Compare(input);
-}
-
-TEST(RecoveredInput, HasEveryStretchOfTheInputAndNothingElse) {
-  const std::string job_key = MakeJobKey("tidewater", 3);
-  for (const uint64_t records : {0, 1, 2, 65, 10'000}) {
-    RecoveredInput input(job_key, records);
-    for (const uint64_t number : PlainOrder(job_key, records)) input.Add(Record(number));
-    const auto has = [&](const std::vector<uint64_t>& numbers) {
-      Digest source;
-      for (const uint64_t number : numbers) source.Add(source.records, Record(number));
-      return input.Has(source.records, source.Fingerprint());
-    };
-    for (const uint64_t first : {4097, 0, 9999, 1, 64, 4096, 5000}) {
-      for (const uint64_t count : {1, 2, 64, 5000, 10'000}) {
-        std::vector<uint64_t> numbers(count);
-        std::iota(numbers.begin(), numbers.end(), first);
-        EXPECT_EQ(has(numbers), first + count <= records)
-            << records << " " << first << " " << count;
-        std::swap(numbers.front(), numbers.back());
-        EXPECT_TRUE(count == 1 || !has(numbers));
-      }
-    }
-  }
 }
 
 TEST(ExpectedOrder, IsTheSameForAnySizeOfRuns) {

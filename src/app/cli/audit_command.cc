@@ -57,8 +57,7 @@ std::unique_ptr<MixedEpoch> MixedEpochOf(const Manifest& manifest) {
 Digest ReadInputs(const AuditArguments& arguments, const Manifest& manifest,
                   const pb::Format& output, MixedEpoch* mixed) {
   Inputs inputs =
-      ListInputs(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
-                 HasOldRows(output) ? std::vector<std::string>() : ColumnNames(output));
+      ListInputs(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format);
   if (IsParquet(output)) inputs.format = output;  // For the version of its rows.
   const auto read = [&](const WholeRecordSink& take) {
     ReadWithProgress("reading the input", manifest,

@@ -12,15 +12,12 @@
 #include "app/cli/api_command.h"
 #include "app/cli/commands.h"
 #include "app/cli/connection.h"
-#include "app/cli/option_checks.h"
 #include "app/cli/part.h"
 #include "app/cli/progress_bar.h"
 #include "app/cli/table.h"
 #include "app/launch/machine.h"
 #include "cluster/client/load/upload.h"
-#include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
-#include "records/format/tokens.h"
 #include "records/input/input.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
@@ -35,7 +32,6 @@ struct Arguments {
   std::string name;
   std::vector<std::string> inputs;
   std::string format;
-  std::vector<std::string> columns;
   std::string part = "0/1";
   bool in_place = false;
   bool json = false;
@@ -58,7 +54,6 @@ void MakeAbsolute(Inputs& inputs) {
                   file.path());
     }
     file.set_path(std::filesystem::absolute(file.path()).string());
-    if (file.has_index()) file.mutable_index()->set_path(MegatronIndexPath(file.path()));
   }
 }
 
@@ -82,9 +77,6 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
   fmt::print("{} {}{}: {} records, {}, format {}\n", result.repeated ? "Already have" : "Added",
              part, options.dataset, digest.records(), FormatSize(digest.bytes()),
              inputs.format.name());
-  if (const uint64_t token_bytes = TokenBytesOf(inputs.format); token_bytes > 0) {
-    fmt::print("They hold {} tokens\n", digest.bytes() / token_bytes);
-  }
   if (inputs.files_left_out > 0) {
     fmt::print("Left out {} hidden or metadata files\n", inputs.files_left_out);
   }
@@ -98,7 +90,7 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
     fmt::print("Skipped {} tar members that are in no sample\n", result.counts.members_skipped());
   }
   if (result.counts.remainder_bytes_skipped() > 0) {
-    fmt::print("Skipped {} bytes after the last whole records of files\n",
+    fmt::print("Skipped {} bytes after the last whole rows of files\n",
                result.counts.remainder_bytes_skipped());
   }
   if (result.parts_missing > 0) fmt::print("Parts still to come: {}\n", result.parts_missing);
@@ -107,11 +99,11 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
 void Add(const Arguments& arguments) {
   const AddOptions options = OptionsFor(arguments);
   Connection connection;
-  Inputs inputs = ListInputs(arguments.inputs, arguments.format, arguments.columns);
+  Inputs inputs = ListInputs(arguments.inputs, arguments.format);
   if (IsParquet(inputs.format) && inputs.format.header().size() > kSchemaBytesMax) {
     throw Error(ErrorKind::kInvalid,
-                "{}: its schema and metadata take {}, and a cluster keeps at most {}. Keep fewer "
-                "columns with --columns, or use `eshuf shuffle`",
+                "{}: its schema and metadata take {}, and a cluster keeps at most {}. `eshuf "
+                "shuffle` has no such limit",
                 inputs.files.front().path(), FormatSize(inputs.format.header().size()),
                 FormatSize(kSchemaBytesMax));
   }
@@ -196,7 +188,6 @@ void AddDatasetCommands(CLI::App& app) {
   add->add_option("INPUT", arguments->inputs, "Files, folders, globs, s3:// URLs, or - for stdin")
       ->required();
   add->add_option("--format", arguments->format, "The format, if the file names do not settle it");
-  AddColumnsOption(*add, arguments->columns);
   add->add_flag("--in-place", arguments->in_place,
                 "Only index plain files that all workers see; they must then never change");
   add->add_option("--part", arguments->part, "Add part I of N, with I from 0")->type_name("I/N");

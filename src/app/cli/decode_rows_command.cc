@@ -5,8 +5,8 @@
 // Parquet file of those rows, without compression.
 #include <CLI/CLI.hpp>
 #include <cstdio>
-#include <memory>
 #include <numeric>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,13 +22,13 @@ void Expect(bool valid) {
   if (!valid) throw Error(ErrorKind::kInvalid, "standard input is no series of messages of rows");
 }
 
-// False at the end of the input.
-bool Receive(std::string& message) {
+// No value at the end of the input.
+std::optional<std::string> Receive() {
   uint64_t size = 0;
-  if (std::fread(&size, sizeof size, 1, stdin) != 1) return false;
-  message.resize(size);
+  if (std::fread(&size, sizeof size, 1, stdin) != 1) return std::nullopt;
+  std::string message(size, '\0');
   Expect(std::fread(message.data(), 1, size, stdin) == size);
-  return true;
+  return message;
 }
 
 void Send(std::string_view message) {
@@ -41,20 +41,19 @@ void Send(std::string_view message) {
 
 void DecodeRows() {
   RequireArrow();
-  const std::shared_ptr<void> buffers = KeepArrowBuffers();
-  std::string header;
-  Receive(header);
+  const std::string header = Receive().value_or("");
   FileInMemory file;
-  for (std::string message; Receive(message);) {
-    Expect(message.size() >= sizeof(uint32_t));
-    const uint64_t count = LoadAs<uint32_t>(message.data());
+  while (const std::optional<std::string> message = Receive()) {
+    Expect(message->size() >= sizeof(uint32_t));
+    const uint64_t count = LoadAs<uint32_t>(message->data());
     const uint64_t rows_begin = (1 + count) * sizeof(uint32_t);
-    Expect(rows_begin <= message.size());
+    Expect(rows_begin <= message->size());
     std::vector<uint32_t> sizes(count);
-    message.copy(reinterpret_cast<char*>(sizes.data()), count * sizeof(uint32_t), sizeof(uint32_t));
-    Expect(std::accumulate(sizes.begin(), sizes.end(), rows_begin) == message.size());
+    message->copy(reinterpret_cast<char*>(sizes.data()), count * sizeof(uint32_t),
+                  sizeof(uint32_t));
+    Expect(std::accumulate(sizes.begin(), sizes.end(), rows_begin) == message->size());
     const auto writer = ParquetWriter::Open(header, PageCodec::kNone, 1, file);
-    writer->Append(std::string_view(message).substr(rows_begin), sizes);
+    writer->Append(std::string_view(*message).substr(rows_begin), sizes);
     writer->Finish();
     Send(file.bytes);
     file.bytes.clear();

@@ -1,19 +1,16 @@
 // eshuf submit, status, wait, cancel, rm and jobs.
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "app/cli/api_command.h"
 #include "app/cli/commands.h"
-#include "app/cli/earlier_folder.h"
 #include "app/cli/mix_options.h"
 #include "app/cli/option_checks.h"
 #include "app/cli/progress_bar.h"
 #include "app/cli/table.h"
 #include "records/order/job_key.h"
-#include "records/order/mixture.h"
 #include "records/order/shards.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -40,7 +37,6 @@ struct Arguments {
   std::optional<uint64_t> keep_last;
   uint64_t limit = 100;
   MixRequest mix;
-  std::vector<std::string> after;
   bool dry_run = false;
   bool no_spare = false;
   bool wait = false;
@@ -81,8 +77,7 @@ std::string DatasetsOf(const Json& job) {
 // Whether its sources say more than its totals do.
 bool IsMixed(const Json& job) {
   if (!job.contains("sources")) return false;
-  return job["sources"].size() > 1 || job["sources"][0]["repeat"] != 1 ||
-         job["sources"][0].value("start", job["epoch"]) != job["epoch"] || job.contains("holdout");
+  return job["sources"].size() > 1 || job["sources"][0]["repeat"] != 1 || job.contains("holdout");
 }
 
 std::string RecordsOf(const Json& job) {
@@ -105,44 +100,13 @@ Task<Json> Wait(ApiClient& api, const Arguments& arguments) {
   }
 }
 
-// The cluster cannot read a folder, so here --after becomes --consumed.
-Task<std::vector<std::string>> ConsumedAfter(ApiClient& api, const Arguments& arguments,
-                                             const std::string& seed,
-                                             std::vector<EarlierEpoch> folders) {
-  MixRequest mix{.consumed = arguments.mix.consumed, .after = std::move(folders)};
-  for (const std::string& name : arguments.after) {
-    if (NamesJob(name)) mix.after.push_back(co_await AskEarlierEpoch(api, name));
-  }
-  CheckMixRequest(mix, {}, seed);
-  const Json plain = {{"datasets", arguments.datasets}, {"seed", seed}, {"dry_run", true}};
-  const Json preview = co_await api.Post("/v1/jobs", plain);
-  std::vector<MixSource> sources;
-  for (const Json& source : preview.at("sources")) {
-    sources.push_back(
-        {.whole = AmountOf(source.at("records"), source.at("bytes")),
-         .fingerprint = ParseWholeNumber(TextAt(source, "fingerprint"), 16).value_or(0)});
-  }
-  std::vector<std::string> consumed;
-  for (const uint64_t start : StartsAfter(mix.after, sources))
-    consumed.push_back(BillionthsText(start));
-  co_return consumed;
-}
-
-Task<Json> SubmitAfter(ApiClient& api, const Arguments& arguments,
-                       std::vector<EarlierEpoch> folders) {
+Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
   const std::string seed = arguments.seed.value_or(Hex(SecureRandomBytes(16)));
   MakeJobKey(seed, arguments.epoch);  // A seed that is not UTF-8 cannot be put in JSON.
   if (!arguments.seed && !arguments.dry_run) fmt::print(stderr, "Drew the seed {}\n", seed);
   Json request = {{"datasets", arguments.datasets}, {"seed", seed}, {"epoch", arguments.epoch}};
   if (arguments.shards) request["shards"] = *arguments.shards;
   request.update(MixFields(arguments.mix));
-  if (!folders.empty()) {
-    const std::vector<std::string> consumed =
-        co_await ConsumedAfter(api, arguments, seed, std::move(folders));
-    request["consumed"] = consumed;
-  } else if (!arguments.after.empty()) {
-    request["after"] = arguments.after;
-  }
   if (arguments.dry_run) request["dry_run"] = true;
   if (arguments.no_spare) request["spare"] = false;
   if (arguments.keep_last) request["keep_last"] = *arguments.keep_last;
@@ -154,15 +118,6 @@ Task<Json> SubmitAfter(ApiClient& api, const Arguments& arguments,
   fmt::print(stderr, "Waiting for job {}\n", TextAt(job, "job"));
   const Arguments waiting{.job = job["job"]};
   co_return co_await Wait(api, waiting);
-}
-
-// Folders are read before the task begins, since that blocks, and may throw ArrowNeeded.
-Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
-  std::vector<EarlierEpoch> folders;
-  for (const std::string& name : arguments.after) {
-    if (!NamesJob(name)) folders.push_back(ReadEarlierEpoch(name, arguments.seed.value_or("")));
-  }
-  return SubmitAfter(api, arguments, std::move(folders));
 }
 
 Task<Json> Status(ApiClient& api, const Arguments& arguments) {
@@ -232,7 +187,6 @@ void ShowStatus(const Json& job) {
       {"copies",
        TextAt(job, "copies") +
            (job.value("all_copies", false) ? ", and all exist" : " wanted, and not all exist")}};
-  if (job.contains("tokens")) rows.push_back({"tokens", TextAt(job, "tokens")});
   for (const Json& phase : job.value("phases", Json::array())) {
     rows.push_back({phase["phase"], fmt::format("{:.3f} s", phase.value("seconds", 0.0))});
   }
@@ -294,7 +248,7 @@ void AddSubmit(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
           "Keep only the last N epochs of these datasets, mixture and seed that were submitted "
           "with this option")
       ->transform(WholeNumber(1, UINT32_MAX));
-  AddMixOptions(submit, arguments->mix, arguments->after);
+  AddMixOptions(submit, arguments->mix);
   submit.add_flag("--dry-run", arguments->dry_run,
                   "Show what the epoch would hold, and submit nothing");
   // This halves an epoch's space, and frees the links after its commit. It is off because any

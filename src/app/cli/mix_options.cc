@@ -27,15 +27,14 @@ void AddList(CLI::App& command, const std::string& name, std::vector<std::string
 
 }  // namespace
 
-void AddMixOptions(CLI::App& command, MixRequest& request, std::vector<std::string>& after) {
+void AddMixOptions(CLI::App& command, MixRequest& request) {
   AddList(command, "--repeat", request.repeats,
           "For each source, how often its records appear on average, such as 0.5,2");
   AddList(command, "--weights", request.weights,
           "For each source, its share of the epoch, such as 70,20,10");
   command.add_option_function<std::string>(
-      "--size", [&request](const std::string& size) { ParseEpochSize(size, request); },
-      "With --weights: the epoch's size, such as 2TB or 10B-tokens; by default that of all "
-      "sources");
+      "--size", [&request](const std::string& size) { request.size_bytes = ParseEpochSize(size); },
+      "With --weights: the epoch's size, such as 2TB; by default that of all sources");
   command
       .add_option("--records", request.records,
                   "With --weights: the epoch's count of records, which the weights then share")
@@ -52,16 +51,6 @@ void AddMixOptions(CLI::App& command, MixRequest& request, std::vector<std::stri
   command.add_flag("--only-holdout", request.only_holdout, "Take only the held-out records");
   AddList(command, "--consumed", request.consumed,
           "For each source, the sum of its repeats in earlier epochs, to go on from there");
-  command
-      .add_option("--after", after,
-                  "Go on where this earlier epoch of the same seed ended; may be given many times")
-      ->type_name("JOB|DIR")
-      ->allow_extra_args(false);
-}
-
-Task<EarlierEpoch> AskEarlierEpoch(ApiClient& api, std::string job) {
-  const nlohmann::json status = co_await api.Get("/v1/jobs/" + job);
-  co_return EarlierEpoch::Parse(job, status);
 }
 
 nlohmann::json MixFields(const MixRequest& request) {
@@ -69,7 +58,6 @@ nlohmann::json MixFields(const MixRequest& request) {
   if (!request.repeats.empty()) fields["repeat"] = request.repeats;
   if (!request.weights.empty()) fields["weights"] = request.weights;
   if (request.size_bytes) fields["size"] = *request.size_bytes;
-  if (request.size_tokens) fields["size"] = fmt::format("{} tokens", *request.size_tokens);
   if (request.records) fields["records"] = *request.records;
   if (request.repeat_max) fields["max_repeat"] = *request.repeat_max;
   if (request.holdout) fields["holdout"] = *request.holdout;
@@ -81,15 +69,11 @@ nlohmann::json MixFields(const MixRequest& request) {
 
 void PrintSources(const nlohmann::json& report, std::FILE* to) {
   const std::string about = report.value("estimated", false) ? "about " : "";
-  std::vector<std::vector<std::string>> rows = {
-      {"SOURCE", "REPEAT", "RECORDS", "SIZE", "SHARE", "START"}};
-  if (report.contains("tokens")) rows.back().emplace_back("TOKENS");
+  std::vector<std::vector<std::string>> rows = {{"SOURCE", "REPEAT", "RECORDS", "SIZE", "SHARE"}};
   for (const nlohmann::json& source : report.at("sources")) {
     rows.push_back({source.at("name"), fmt::to_string(source.at("repeat").get<double>()),
                     about + source.at("records").dump(), about + FormatSize(source.at("bytes")),
-                    fmt::format("{:.3g}%", 100 * source.at("share").get<double>()),
-                    fmt::to_string(source.value("start", 0.0))});
-    if (source.contains("tokens")) rows.back().push_back(about + source.at("tokens").dump());
+                    fmt::format("{:.3g}%", 100 * source.at("share").get<double>())});
   }
   PrintTable(rows, to);
   if (!report.contains("holdout")) return;

@@ -9,14 +9,11 @@
 #include <string>
 
 #include "app/cli/commands.h"
-#include "app/cli/connection.h"
-#include "app/cli/earlier_folder.h"
 #include "app/cli/mix_options.h"
 #include "app/cli/option_checks.h"
 #include "app/cli/progress_bar.h"
 #include "local/shuffle.h"
 #include "records/format/format_names.h"
-#include "records/format/tokens.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
 #include "runtime/base/bytes.h"
@@ -30,21 +27,13 @@ struct Arguments {
   LocalShuffleOptions options;
   std::optional<std::string> seed;
   std::optional<std::string> memory;
-  std::vector<std::string> after;
   std::string compress;
   bool dry_run = false;
   bool json = false;
 };
 
-EarlierEpoch FindEarlierEpoch(const std::string& name, std::string_view seed) {
-  if (!NamesJob(name)) return ReadEarlierEpoch(name, seed);
-  Connection cluster;
-  return cluster.Run(AskEarlierEpoch(cluster.api(), name));
-}
-
 nlohmann::json ReportOf(const LocalShuffleResult& result) {
-  return ReportSources(result.plan.mix(), result.plan.epoch(), result.sources,
-                       TokenBytesOf(result.plan.format()));
+  return ReportSources(result.plan.mix(), result.plan.epoch(), result.sources);
 }
 
 LocalShuffleResult ShuffleWithProgress(const Arguments& arguments) {
@@ -57,9 +46,6 @@ LocalShuffleResult ShuffleWithProgress(const Arguments& arguments) {
     options.seed = Hex(SecureRandomBytes(16));
     if (!arguments.dry_run)
       options.on_listed = [&] { fmt::print(stderr, "Drew the seed {}\n", options.seed); };
-  }
-  for (const std::string& name : arguments.after) {
-    options.mix.after.push_back(FindEarlierEpoch(name, options.seed));
   }
   ProgressBar bar;
   options.progress = [&](std::string_view phase, uint64_t done_bytes, uint64_t total_bytes) {
@@ -87,9 +73,6 @@ void PrintJson(const LocalShuffleResult& result, const std::string& output, doub
                               {"seconds", seconds},
                               {"cpu_seconds", usage.cpu_seconds},
                               {"peak_rss_bytes", usage.peak_rss_bytes}};
-  if (const uint64_t token_bytes = TokenBytesOf(result.plan.format()); token_bytes > 0) {
-    json["tokens"] = result.plan.record_bytes() / token_bytes;
-  }
   if (!result.sources.empty()) json.update(ReportOf(result));
   fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
@@ -112,7 +95,7 @@ void PrintSummary(const LocalShuffleResult& result, const std::string& output, d
     fmt::print("Tar members in no sample: {}\n", result.skipped.members);
   }
   if (result.skipped.remainder_bytes > 0) {
-    fmt::print("Bytes after the last whole records of files: {}\n", result.skipped.remainder_bytes);
+    fmt::print("Bytes after the last whole rows of files: {}\n", result.skipped.remainder_bytes);
   }
 }
 
@@ -157,12 +140,11 @@ void AddShuffleCommand(CLI::App& app) {
       ->transform(WholeNumber(0, UINT64_MAX));
   command.add_option("--shards", options.shards, "By default enough for 256 MiB each at most")
       ->transform(WholeNumber(1, kShardsMax));
-  AddMixOptions(command, options.mix, arguments->after);
+  AddMixOptions(command, options.mix);
   command.add_flag("--dry-run", arguments->dry_run,
                    "Count the inputs, show what the epoch would hold, and write nothing");
   command.add_option("--format", options.format,
                      fmt::format("{}; by default it follows the file names", kFormatNames));
-  AddColumnsOption(command, options.columns);
   command.add_option("--compress", arguments->compress, "Compress the shards")
       ->check(CLI::IsMember({"zstd"}));
   command.add_option("--memory", arguments->memory,

@@ -1,8 +1,6 @@
 #include "records/arrow/recycling_pool.h"
 
-#include <arrow/buffer.h>
 #include <malloc.h>
-#include <parquet/exception.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -12,7 +10,6 @@
 #include <unordered_map>
 #include <utility>
 
-#include "records/input/parquet_library.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -109,12 +106,6 @@ class Pool final : public arrow::ProxyMemoryPool {
 arrow::MemoryPool* RecyclingPool() {
   static Pool pool;
   return &pool;
-}
-
-std::shared_ptr<void> KeepArrowBuffers() {
-  PARQUET_ASSIGN_OR_THROW(std::shared_ptr<arrow::Buffer> in_use,
-                          arrow::AllocateBuffer(kBlockStepBytes, RecyclingPool()));
-  return in_use;
 }
 
 }  // namespace eshuf

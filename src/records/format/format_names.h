@@ -8,12 +8,12 @@
 
 namespace eshuf {
 
-// After `fixed:BYTES` or `tokens:TYPE:EOS` in --format.
+// After `fixed:BYTES` in --format.
 inline constexpr std::string_view kDropRemainder = ":drop-remainder";
 
 inline constexpr std::string_view kFormatNames =
-    "lines, jsonl, csv[:OPTIONS], tsv[:OPTIONS], fixed:BYTES[:drop-remainder], npy, "
-    "tokens:TYPE:EOS[:drop-remainder], megatron, parquet, tfrecord or webdataset[:rekey]";
+    "lines, jsonl, csv[:OPTIONS], tsv[:OPTIONS], fixed:BYTES[:drop-remainder], npy, parquet, "
+    "tfrecord or webdataset[:rekey]";
 
 // Whether its name is that of a file that lies among data without being data, such as a README.
 bool IsDocument(const pb::InputFile& file);

@@ -5,7 +5,6 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
-#include "records/format/megatron_index.h"
 #include "records/format/record_format.h"
 #include "records/order/job_key.h"
 #include "records/order/mix_request.h"
@@ -92,15 +91,6 @@ std::string ShardTrailer(const pb::Format& format) {
 
 std::string ShardName(const pb::Format& format, uint64_t shard) {
   return fmt::format("shard-{:05}.{}", shard, format.extension());
-}
-
-std::vector<std::string> ShardFileNames(const Manifest& manifest) {
-  std::vector<std::string> names;
-  for (const ShardEntry& shard : manifest.shards) {
-    if (IsMegatron(manifest.format)) names.push_back(MegatronIndexPath(shard.name));
-    names.push_back(shard.name);
-  }
-  return names;
 }
 
 // Laid out here, so that its bytes do not depend on a library's version.

@@ -12,9 +12,6 @@ namespace eshuf {
 
 inline constexpr std::string_view kManifestName = "manifest.json";
 
-// Beside the manifest of a mixture: see SourcesJson.
-inline constexpr std::string_view kSourcesName = "_sources";
-
 // What an unfinished output holds: that of one process, and that of an export.
 inline constexpr std::string_view kDraftName = ".eshuf-draft";
 inline constexpr std::string_view kNotesName = ".eshuf-export-1";
@@ -41,9 +38,6 @@ struct Manifest {
   pb::Mixture mix;  // Without sources, unless it changes anything.
   std::vector<ShardEntry> shards;
 };
-
-// The shards, and their .idx files if they have any.
-std::vector<std::string> ShardFileNames(const Manifest& manifest);
 
 std::string ManifestJson(const Manifest& manifest);
 Manifest ParseManifest(std::string_view json);  // Throws kInvalid, also for a later version.

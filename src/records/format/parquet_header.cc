@@ -10,8 +10,6 @@ namespace eshuf {
 namespace {
 
 constexpr std::string_view kVersionLine = "{\"version\":2}\n";
-constexpr std::string_view kPickColumns =
-    "`shuffle` and `dataset add` can leave it out with --columns";
 
 // Its columns are known only as texts, which are good for comparing them.
 pb::ParquetSchema ParseFirstVersion(std::string_view header) {
@@ -42,8 +40,7 @@ void RequireChildren(const pb::ParquetField& wanted, const pb::ParquetField& fou
                      const std::string& path, std::string_view otherwise) {
   for (const pb::ParquetField& child : wanted.children()) {
     if (FindChild(found, child.name()) != nullptr) continue;
-    throw Error(ErrorKind::kInvalid, "column `{}` is {}. {}", PathOf(path, child), otherwise,
-                kPickColumns);
+    throw Error(ErrorKind::kInvalid, "column `{}` is {}", PathOf(path, child), otherwise);
   }
 }
 
@@ -63,8 +60,8 @@ bool Widen(pb::ParquetField& field, const pb::ParquetField& other, const std::st
     return true;
   }
   if (field.type() != other.type() || field.meaning() != other.meaning()) {
-    throw Error(ErrorKind::kInvalid, "column `{}` is {:.300}, not {:.300}. {}", path,
-                other.type() + other.meaning(), field.type() + field.meaning(), kPickColumns);
+    throw Error(ErrorKind::kInvalid, "column `{}` is {:.300}, not {:.300}", path,
+                other.type() + other.meaning(), field.type() + field.meaning());
   }
   RequireChildren(field, other, path, "missing");
   RequireChildren(other, field, path, "extra");
@@ -105,14 +102,6 @@ std::string ParquetHeaderOf(const pb::ParquetSchema& schema) {
 
 bool HasOldRows(const pb::Format& format) {
   return IsParquet(format) && ParseParquetHeader(format.header()).old_rows();
-}
-
-std::vector<std::string> ColumnNames(const pb::Format& format) {
-  if (!IsParquet(format)) return {};
-  const pb::ParquetSchema schema = ParseParquetHeader(format.header());
-  std::vector<std::string> names;
-  for (const pb::ParquetField& column : schema.row().children()) names.push_back(column.name());
-  return names;
 }
 
 const pb::ParquetField* FindChild(const pb::ParquetField& parent, std::string_view name) {

@@ -33,9 +33,6 @@ std::string ParquetHeaderOf(const pb::ParquetSchema& schema);
 // Whether these are rows of version 1, whose bytes also depend on how their columns were declared.
 bool HasOldRows(const pb::Format& format);
 
-// Empty for other formats.
-std::vector<std::string> ColumnNames(const pb::Format& format);
-
 // Null if the parent has none of that name.
 const pb::ParquetField* FindChild(const pb::ParquetField& parent, std::string_view name);
 

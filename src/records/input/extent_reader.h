@@ -53,10 +53,9 @@ class ExtentReader {
   void CheckHeader(const std::string& header) const;
   std::string ReadFileStart();
   void SkipTo(uint64_t offset);
-  void SkipRecord();
+  void SkipLine();
   bool ReadMore();
   bool EndLastLine();
-  void CheckUnchanged();
   void CheckSize(size_t record_bytes, uint64_t offset) const;
 
   const pb::Format* format_;
@@ -66,7 +65,6 @@ class ExtentReader {
   Window* window_;
   Bounds bounds_;
   std::optional<Source> source_;
-  std::unique_ptr<FileReader> index_;  // Or null.
   std::unique_ptr<Cutter> cutter_;
   uint64_t end_offset_ = Window::kNoStop;  // No byte is read from here on.
   bool started_ = false;

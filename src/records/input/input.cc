@@ -14,7 +14,6 @@
 #include "records/input/own_output.h"
 #include "records/input/parquet_tables.h"
 #include "records/input/splits.h"
-#include "records/input/token_files.h"
 
 namespace eshuf {
 namespace {
@@ -23,10 +22,10 @@ namespace {
 constexpr uint64_t kUnitFilesMax = 512;
 
 // Metadata is read only as the sole input, since a shell expands `FOLDER/*` into single files.
-void AddFiles(const std::string& path, std::span<const std::string> all_paths, Inputs& inputs) {
-  Listing listing = ListWithMegatronPrefix(path, all_paths);
+void AddFiles(const std::string& path, bool sole_input, Inputs& inputs) {
+  Listing listing = StorageFor(path).List(path);
   listing.left_out += std::erase_if(listing.files, [&](const pb::InputFile& file) {
-    if (IsMetadataName(file.path())) return file.path() != path || all_paths.size() > 1;
+    if (IsMetadataName(file.path())) return file.path() != path || !sole_input;
     return file.path() != path && IsOwnManifest(file);
   });
   if (listing.left_out > 0) RefuseUnfinishedOutput(listing.files);
@@ -108,9 +107,8 @@ void SettleFormat(std::string_view format_name, const std::vector<std::string>& 
 std::vector<uint64_t> SplitPoints(const pb::Format& format, const RecordFormat& record_format,
                                   const pb::InputFile& file, uint64_t unit_bytes) {
   // Their readers find the next line or row group themselves.
-  const bool anywhere = record_format.terminator().size() == 1 || IsParquet(format);
-  const uint64_t step =
-      anywhere ? 1 : std::max(record_format.row_bytes(), record_format.token_bytes());
+  const bool anywhere = record_format.splits_at_newlines() || IsParquet(format);
+  const uint64_t step = anywhere ? 1 : record_format.row_bytes();
   if (step == 0 || file.size() <= unit_bytes || !CanReread(file)) return {};
   // In text, no extent may begin within a BOM.
   const uint64_t begin = anywhere
@@ -137,12 +135,11 @@ std::string HeaderReadBack(const pb::Format& format) {
   return records->MakeCutter(shard)->ReadPreamble(records->ShardHeader(0), true).value().header;
 }
 
-Inputs List(std::span<const std::string> paths, std::string_view format_name,
-            std::span<const std::string> columns, bool as_sources) {
+Inputs List(std::span<const std::string> paths, std::string_view format_name, bool as_sources) {
   Inputs inputs;
   for (size_t index = 0; index < paths.size(); ++index) {
     const size_t first = inputs.files.size();
-    AddFiles(paths[index], paths, inputs);
+    AddFiles(paths[index], paths.size() == 1, inputs);
     if (!as_sources) continue;
     for (pb::InputFile& file : std::span(inputs.files).subspan(first)) file.set_source(index);
   }
@@ -153,33 +150,26 @@ Inputs List(std::span<const std::string> paths, std::string_view format_name,
                     : ": metadata, and names that begin with . or _ are left out");
   }
   LeaveOutDescriptions(inputs);
-  const std::string named = SettleTokenFiles(format_name, inputs);
   CheckStreamsDiffer(inputs.files);
   const std::vector<std::string> written = ShardFormats(inputs.files);
-  if (AreParquet(inputs.files, named.empty() ? written.front() : named)) {
-    SettleParquet(paths, named, columns, inputs);
+  if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
+    SettleParquet(paths, format_name, inputs);
     return inputs;
   }
-  if (!columns.empty()) {
-    throw Error(ErrorKind::kInvalid,
-                "--columns is for Parquet. Other records are kept as they are");
-  }
   RefuseMixedSplits(paths, inputs.files);
-  SettleFormat(named, written, inputs);
+  SettleFormat(format_name, written, inputs);
   if (HasKeys(inputs.format)) CountNamesakes(inputs.files);
   return inputs;
 }
 
 }  // namespace
 
-Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
-                  std::span<const std::string> columns) {
-  return List(paths, format_name, columns, /*as_sources=*/false);
+Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name) {
+  return List(paths, format_name, /*as_sources=*/false);
 }
 
-Inputs ListSources(std::span<const std::string> paths, std::string_view format_name,
-                   std::span<const std::string> columns) {
-  return List(paths, format_name, columns, /*as_sources=*/true);
+Inputs ListSources(std::span<const std::string> paths, std::string_view format_name) {
+  return List(paths, format_name, /*as_sources=*/true);
 }
 
 pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {

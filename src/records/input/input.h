@@ -26,14 +26,12 @@ struct Inputs {
   std::map<std::string, std::string> output_below;
 };
 
-// Expands folders and globs, and settles the format. `format_name` is --format, or empty, and so
-// are `columns` for --columns. Refuses one that takes in an output of eshuf along with other data.
-Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
-                  std::span<const std::string> columns = {});
+// Expands folders and globs, and settles the format. `format_name` is --format, or empty. Refuses
+// one that takes in an output of eshuf along with other data.
+Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name);
 
 // The same for a mixture: each file says which of the paths is its source.
-Inputs ListSources(std::span<const std::string> paths, std::string_view format_name,
-                   std::span<const std::string> columns = {});
+Inputs ListSources(std::span<const std::string> paths, std::string_view format_name);
 
 // The format of `first` followed by `second`, for datasets and parts that are shuffled as one.
 // Throws kInvalid if they disagree.

@@ -6,8 +6,7 @@ namespace eshuf {
 void RequireArrow() { throw ArrowNeeded(); }
 
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& /*file*/,
-                                    std::span<const std::string> /*folder_keys*/,
-                                    std::span<const std::string> /*columns*/) {
+                                    std::span<const std::string> /*folder_keys*/) {
   throw ArrowNeeded();
 }
 
@@ -19,8 +18,6 @@ std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view /*header*/,
                                             std::span<char> /*buffer*/) {
   throw ArrowNeeded();
 }
-
-std::shared_ptr<void> KeepArrowBuffers() { throw ArrowNeeded(); }
 
 std::unique_ptr<ParquetWriter> ParquetWriter::Open(std::string_view /*header*/, PageCodec /*codec*/,
                                                    unsigned /*threads*/, FileWriter& /*file*/) {

@@ -28,11 +28,9 @@ class ArrowNeeded : public Error {
 // A command calls this before it does anything that must not be done twice.
 void RequireArrow();
 
-// Each of `folder_keys` that the file lacks becomes a column. If there are `columns`, only those
-// are kept, in their order.
+// Each of `folder_keys` that the file lacks becomes a column.
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
-                                    std::span<const std::string> folder_keys,
-                                    std::span<const std::string> columns);
+                                    std::span<const std::string> folder_keys);
 
 // Puts the one file that shards are modelled on in the place of the schema's files.
 void SettleSchema(pb::ParquetSchema& schema);
@@ -41,9 +39,6 @@ void SettleSchema(pb::ParquetSchema& schema);
 // The pages that are being decoded count against `limits.decoder_bytes_max`.
 std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view header, const pb::InputUnit& unit,
                                             const ReadLimits& limits, std::span<char> buffer);
-
-// While this is held, the buffers of a writer that has ended are kept for the next.
-std::shared_ptr<void> KeepArrowBuffers();
 
 enum class PageCodec : uint8_t { kNone, kSnappy, kZstd };
 

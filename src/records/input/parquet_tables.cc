@@ -192,15 +192,14 @@ void DropRowNumbersUnlessShared(pb::ParquetSchema& one, pb::ParquetSchema& other
   }
 }
 
-pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots,
-                              std::span<const std::string> columns) {
+pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots) {
   pb::ParquetSchema joined;
   joined.set_no_rows(true);
   std::string first;
   while (!files.empty()) {
     std::vector<pb::ParquetSchema> schemas(std::min(files.size(), kSchemasAtOnce));
     InParallel(schemas.size(), RequestsAtOnce(files.front().path()), [&](size_t i) {
-      schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots), columns);
+      schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots));
     });
     for (size_t i = 0; i < schemas.size(); ++i) {
       if (joined.no_rows()) first = files[i].path();
@@ -236,7 +235,7 @@ bool AreParquet(std::span<const pb::InputFile> files, std::string_view format_na
 }
 
 void SettleParquet(std::span<const std::string> paths, std::string_view format_name,
-                   std::span<const std::string> columns, Inputs& inputs) {
+                   Inputs& inputs) {
   if (const auto pipe = std::ranges::find_if(inputs.files, &pb::InputFile::stream);
       pipe != inputs.files.end()) {
     throw Refusal(pipe->path(), 0, "Parquet is read from its end, so it cannot come from a pipe");
@@ -246,7 +245,7 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   LeaveOutCompanions(inputs);
   RefuseMixedSplits(paths, inputs.files);
   inputs.format = ParseFormatName(kParquetName);
-  inputs.format.set_header(ParquetHeaderOf(SchemaOfAll(inputs.files, roots, columns)));
+  inputs.format.set_header(ParquetHeaderOf(SchemaOfAll(inputs.files, roots)));
 }
 
 }  // namespace eshuf

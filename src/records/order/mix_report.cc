@@ -1,7 +1,5 @@
 #include "records/order/mix_report.h"
 
-#include <fmt/format.h>
-
 #include <nlohmann/json.hpp>
 
 #include "records/order/mixture.h"
@@ -14,11 +12,11 @@ double FromBillionths(__uint128_t billionths) { return static_cast<double>(billi
 }  // namespace
 
 nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
-                             std::span<const SourceAmount> sources, uint64_t token_bytes) {
+                             std::span<const SourceAmount> sources) {
   uint64_t bytes = 0;
   for (const SourceAmount& source : sources) bytes += source.amount.bytes();
   nlohmann::json report = {{"sources", nlohmann::json::array()}};
-  for (size_t index = 0; const auto& [name, amount, fingerprint] : sources) {
+  for (size_t index = 0; const auto& [name, amount] : sources) {
     const __uint128_t start = StartOf(mix, index, epoch);
     const uint64_t repeat = RepeatOf(mix, index++);
     const uint64_t share = bytes == 0 ? 0 : ShareStart(kBillion, amount.bytes(), bytes);
@@ -28,11 +26,7 @@ nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
                                  {"records", amount.records()},
                                  {"bytes", amount.bytes()},
                                  {"share", FromBillionths(share)}});
-    if (token_bytes > 0) report["sources"].back()["tokens"] = amount.bytes() / token_bytes;
-    if (fingerprint != 0)
-      report["sources"].back()["fingerprint"] = fmt::format("{:016x}", fingerprint);
   }
-  if (token_bytes > 0) report["tokens"] = bytes / token_bytes;
   if (HoldsOut(mix)) {
     report.update({{"holdout", FromBillionths(mix.holdout())},
                    {"holdout_by", mix.holdout_by_content() ? "content" : "position"},

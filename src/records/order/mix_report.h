@@ -11,13 +11,12 @@ namespace eshuf {
 
 struct SourceAmount {
   std::string name;
-  pb::Amount amount;         // In the epoch.
-  uint64_t fingerprint = 0;  // Of all of it, if that is known.
+  pb::Amount amount;  // In the epoch.
 };
 
 // An object with `sources`, and with `holdout`, `holdout_by` and `only_holdout` if records are held
-// out. A `mix` without sources takes each once. `token_bytes` is 0 unless records are documents.
+// out. A `mix` without sources takes each once.
 nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
-                             std::span<const SourceAmount> sources, uint64_t token_bytes);
+                             std::span<const SourceAmount> sources);
 
 }  // namespace eshuf

@@ -9,7 +9,6 @@
 #include <string_view>
 #include <vector>
 
-#include "records/order/earlier_epoch.h"
 #include "records/order/mixture.pb.h"
 
 namespace eshuf {
@@ -19,14 +18,12 @@ struct MixRequest {
   std::vector<std::string> repeats;
   std::vector<std::string> weights;
   std::optional<uint64_t> size_bytes;
-  std::optional<uint64_t> size_tokens;  // CountSizeInBytes must come before the calls below.
   std::optional<uint64_t> records;
   std::optional<std::string> holdout;
   std::optional<std::string> holdout_by;
   bool only_holdout = false;
   std::optional<std::string> repeat_max;  // For what weights give. By default 10.
   std::vector<std::string> consumed;
-  std::vector<EarlierEpoch> after{};
 
   friend bool operator==(const MixRequest&, const MixRequest&) = default;
   [[nodiscard]] bool empty() const { return *this == MixRequest(); }
@@ -35,25 +32,19 @@ struct MixRequest {
 struct MixSource {
   std::string name;
   pb::Amount whole;
-  size_t named_by = 0;       // The place of the name or pattern that stands for it. These ascend.
-  uint64_t fingerprint = 0;  // See Digest. It matters only to a request with `after`.
+  size_t named_by = 0;  // The place of the name or pattern that stands for it. These ascend.
 };
 
 // Finds what is wrong whatever the sources hold.
-void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sources,
-                     std::string_view seed);
+void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sources);
 
 // There is a value for each source, or for each name or pattern. Sources that share a value get the
 // same repeat. Their bytes matter only to weights.
 pb::Mixture ResolveMixture(const MixRequest& request, std::span<const MixSource> sources,
-                           std::string_view seed, uint64_t epoch);
+                           uint64_t epoch);
 
-// Reads a count such as "10B tokens", or a size as ParseSize does. It refuses "10B" alone, by
-// which people mean billions.
-void ParseEpochSize(std::string_view text, MixRequest& request);
-
-// `token_bytes` is 0 unless the sources are documents of tokens.
-void CountSizeInBytes(MixRequest& request, uint64_t token_bytes);
+// As ParseSize, but it refuses "10B", by which people mean billions.
+uint64_t ParseEpochSize(std::string_view text);
 
 // "0.75" for 750,000,000.
 std::string BillionthsText(__uint128_t billionths);

@@ -61,7 +61,7 @@ bool DrawsAny(const pb::Mixture& mix);
 // False if the epoch is that of the sources with no mixture.
 bool ChangesAnything(const pb::Mixture& mix);
 
-// False if the mixture need not be kept, even for a later epoch that goes on after this one.
+// Starts are kept even where they change nothing, so that an epoch's report gives them.
 inline bool IsWorthKeeping(const pb::Mixture& mix) {
   return ChangesAnything(mix) || HasStarts(mix);
 }

@@ -5,7 +5,6 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
@@ -80,9 +79,9 @@ void RemoveDraft(const std::string& draft) {
 
 // In the order in which they move up. The manifest is last: without it a folder is no output.
 std::vector<std::string> FilesOf(const std::string& manifest_json) {
-  std::vector<std::string> names = {std::string(kIndexName), std::string(kDatasetCardName),
-                                    std::string(kSourcesName)};
-  std::ranges::move(ShardFileNames(ParseManifest(manifest_json)), std::back_inserter(names));
+  std::vector<std::string> names = {std::string(kIndexName), std::string(kDatasetCardName)};
+  for (ShardEntry& shard : ParseManifest(manifest_json).shards)
+    names.push_back(std::move(shard.name));
   names.emplace_back(kManifestName);
   return names;
 }
@@ -236,7 +235,6 @@ void FolderDraft::MoveUp() {
   CheckEmpty();
   moving_up_ = true;
   for (const std::string& name : FilesOf(ReadFile(JoinPath(draft_, kManifestName)).value_or(""))) {
-    if (name == kSourcesName && !posix::Status(JoinPath(draft_, name))) continue;
     if (name == kManifestName) posix::SyncFolder(path_);
     posix::Rename(JoinPath(draft_, name), JoinPath(path_, name));
   }

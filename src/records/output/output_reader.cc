@@ -7,7 +7,6 @@
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
-#include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/input/unit_reader.h"
 #include "records/output/parquet_shards.h"
@@ -87,13 +86,7 @@ void CheckFraming(const pb::InputFile& file, Compression compression, const Shar
 std::string ReadShard(const std::string& folder, const pb::OutputPlan& plan,
                       const ShardEntry& entry,
                       const std::function<void(const RecordBatch&)>& take) {
-  pb::InputFile file = FileOf(folder, entry.name);
-  if (IsMegatron(plan.format().name())) {
-    *file.mutable_index() = FileOf(folder, MegatronIndexPath(entry.name));
-    if (file.index().size() != MegatronIndexBytes(entry.records)) {
-      throw Damaged(file.index().path(), "its size does not fit {} records", entry.records);
-    }
-  }
+  const pb::InputFile file = FileOf(folder, entry.name);
   if (IsParquet(plan.format())) {
     ReadParquetShard(plan.format().header(), file, entry, take);
     return "";
@@ -175,12 +168,10 @@ std::vector<uint64_t> PartOffsets(const pb::OutputPlan& plan, const Manifest& ma
 }
 
 void CheckNoOtherData(const std::string& folder, const Manifest& manifest) {
-  const std::vector<std::string> shard_files = ShardFileNames(manifest);
-  std::set<std::string_view> known(shard_files.begin(), shard_files.end());
-  known.insert({kManifestName, "lost+found"});
+  std::set<std::string_view> known = {kManifestName, "lost+found"};
+  for (const ShardEntry& shard : manifest.shards) known.insert(shard.name);
   for (const std::string& name : StorageFor(folder).Names(folder)) {
-    const bool is_megatrons_cache = known.contains(name + ".idx");
-    if (!known.contains(name) && !IsHiddenName(name) && !is_megatrons_cache) {
+    if (!known.contains(name) && !IsHiddenName(name)) {
       throw Damaged(JoinPath(folder, name), "the manifest does not list it");
     }
   }
@@ -223,10 +214,6 @@ Manifest ReadManifest(const std::string& folder) {
   } catch (const Error& error) {
     throw Error(error.kind(), "{}: {}", path, error.what());
   }
-}
-
-pb::Format ReadFolderFormat(const std::string& folder) {
-  return PlanOf(folder, ReadManifest(folder)).format();
 }
 
 Manifest VerifyFolder(const std::string& folder) {

@@ -12,9 +12,6 @@ namespace eshuf {
 // Throws kNotFound if the folder has none, and so is no finished output.
 Manifest ReadManifest(const std::string& folder);
 
-// With the header that its shards have.
-pb::Format ReadFolderFormat(const std::string& folder);
-
 // Checks every shard's size, CRC, record count and part of the index, on all cores, and that the
 // folder holds no other data. Throws kCorrupt, naming the first file at fault.
 Manifest VerifyFolder(const std::string& folder);

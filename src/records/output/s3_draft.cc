@@ -150,8 +150,7 @@ void S3Draft::RemoveShards() const {
   if (storage.Stat(JoinPath(folder_, kManifestName))) return;
   std::vector<S3Location> written;
   for (const std::string& name : storage.Names(folder_)) {
-    if (name.starts_with("shard-") || name == kIndexName || name == kDatasetCardName ||
-        name == kSourcesName) {
+    if (name.starts_with("shard-") || name == kIndexName || name == kDatasetCardName) {
       written.push_back(S3Location::Parse(JoinPath(folder_, name)));
     }
   }

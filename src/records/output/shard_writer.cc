@@ -5,10 +5,8 @@
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
-#include "records/order/earlier_epoch.h"
 #include "records/output/dataset_card.h"
 #include "records/output/frame_writer.h"
-#include "records/output/megatron_index_writer.h"
 #include "records/output/parquet_shards.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/error.h"
@@ -35,10 +33,6 @@ class ShardWriter::State {
       parquet_ = ParquetWriter::Open(plan.format().header(), codec, threads, *file_);
       return;
     }
-    if (const std::string& format = plan.format().name(); IsMegatron(format)) {
-      megatron_.emplace(JoinPath(folder, MegatronIndexPath(ShardName(plan.format(), shard))),
-                        MegatronType::OfFormat(format), records_);
-    }
     if (plan.zstd()) frames_.emplace(*file_, threads);
     Write(header_);
   }
@@ -46,7 +40,6 @@ class ShardWriter::State {
   void Append(std::string_view bytes, std::span<const uint32_t> sizes) {
     summer_.Add(bytes, sizes);
     if (parquet_) return parquet_->Append(bytes, sizes);
-    if (megatron_) megatron_->Add(sizes);
     Write(bytes);
   }
 
@@ -55,7 +48,6 @@ class ShardWriter::State {
   pb::WrittenShard End() {
     CHECK(summer_.records() == records_);
     if (!parquet_) Write(trailer_);
-    if (megatron_) megatron_->Commit();  // First, so that no shard is ever there without it.
     pb::WrittenShard written = summer_.Finish(trailer_);
     written.set_shard(shard_);
     written.set_stored_bytes(written.bytes());
@@ -89,7 +81,6 @@ class ShardWriter::State {
   std::unique_ptr<FileWriter> file_;
   std::optional<FrameWriter> frames_;
   std::unique_ptr<ParquetWriter> parquet_;
-  std::optional<MegatronIndexWriter> megatron_;
 };
 
 uint64_t ShardWriter::CompressorBytes(const pb::Format& format, bool zstd) {
@@ -139,8 +130,6 @@ void WriteIndexAndManifest(const std::string& folder, const pb::OutputPlan& plan
   }
   index->Commit();
   WriteFile(JoinPath(folder, kDatasetCardName), DatasetCardYaml(plan.format()));
-  const std::string sources = SourcesJson(plan.mix(), plan.seed(), plan.epoch());
-  if (!sources.empty()) WriteFile(JoinPath(folder, kSourcesName), sources);
   WriteFile(JoinPath(folder, kManifestName), ManifestJson(manifest));
 }
 

@@ -6,7 +6,6 @@
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
-#include "records/format/megatron_index.h"
 #include "records/output/output_reader.h"
 #include "records/output/shard_check.h"
 #include "records/output/shard_index.h"
@@ -31,16 +30,9 @@ std::string ClaimName(std::string_view manifest_json) {
   return std::string(kClaimPrefix) + Hex(Sha256(manifest_json));
 }
 
-// A shard that lacks its .idx file counts as missing.
 std::optional<uint64_t> SizeOfShard(const std::string& folder, const pb::OutputPlan& plan,
                                     uint64_t shard) {
-  const std::string path = JoinPath(folder, StoredShardName(plan, shard));
-  if (IsMegatron(plan.format().name())) {
-    const auto index = StorageFor(folder).Stat(MegatronIndexPath(path));
-    if (!index || index->size() != MegatronIndexBytes(ShardRecords(plan, shard)))
-      return std::nullopt;
-  }
-  const auto file = StorageFor(folder).Stat(path);
+  const auto file = StorageFor(folder).Stat(JoinPath(folder, StoredShardName(plan, shard)));
   return file ? std::optional(file->size()) : std::nullopt;
 }
 

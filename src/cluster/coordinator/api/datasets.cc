@@ -4,7 +4,6 @@
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/protocol/ids.h"
-#include "records/format/tokens.h"
 
 namespace eshuf {
 namespace {
@@ -27,9 +26,6 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
                  {"bytes", contents.bytes()},
                  {"files", contents.files()},
                  {"in_place", contents.in_place()}});
-    if (const uint64_t token_bytes = TokenBytesOf(contents.format()); token_bytes > 0) {
-      json["tokens"] = contents.bytes() / token_bytes;
-    }
   } else {
     const size_t arrived = (co_await datasets.Parts(OwnerId(dataset.id()))).size();
     json["parts_arrived"] = arrived;

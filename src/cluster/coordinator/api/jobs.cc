@@ -148,7 +148,8 @@ class JobApi {
   }
 
   Task<HttpResponse> Preview(const Principal& caller, const nlohmann::json& body) {
-    const JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
+    const JobRequest request =
+        co_await ReadJobRequest(coordinator_->host, coordinator_->catalog.datasets, caller, body);
     const nlohmann::json job = Describe(request.job);
     nlohmann::json preview = DescribeSources(request.job);
     for (const char* field : {"datasets", "dataset_ids", "shards", "records", "bytes"}) {
@@ -167,7 +168,8 @@ class JobApi {
   }
 
   Task<std::optional<StoredJob>> FindOrCreate(const Principal& caller, const nlohmann::json& body) {
-    JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
+    JobRequest request =
+        co_await ReadJobRequest(coordinator_->host, coordinator_->catalog.datasets, caller, body);
     if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) co_return same;
     if (caller.read_only) co_return co_await FindSameOutput(request.job);
     co_return co_await Create(caller, std::move(request));

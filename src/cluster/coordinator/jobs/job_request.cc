@@ -13,7 +13,6 @@
 #include "cluster/coordinator/jobs/mix_fields.h"
 #include "cluster/protocol/ids.h"
 #include "records/format/parquet_header.h"
-#include "records/format/tokens.h"
 #include "records/input/input.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
@@ -25,7 +24,6 @@ namespace {
 
 constexpr uint64_t kExpirySecondsMax = uint64_t{100} * 365 * 24 * 3600;
 constexpr uint64_t kKeepLastMax = 1000;
-constexpr size_t kEarlierJobsMax = 1000;
 constexpr size_t kReadsAtOnce = 8;
 
 std::string SeedOf(const nlohmann::json& body) {
@@ -66,7 +64,6 @@ pb::Format CommonFormat(const std::vector<StoredDataset>& inputs) {
 struct Draft {
   pb::JobRecord job;
   MixRequest mix;
-  std::vector<std::string> after;
   std::vector<MixSource> sources;
   std::vector<StoredDataset> inputs;  // One for each source. Until it is found, its revision is 0.
 };
@@ -83,14 +80,8 @@ void CheckCount(size_t datasets) {
 Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
   CheckFields(body, {"datasets", "seed", "epoch", "shards", "expire_after_seconds", "keep_last",
                      "spare", "repeat", "weights", "size", "records", "max_repeat", "holdout",
-                     "holdout_by", "only_holdout", "consumed", "after", "dry_run"});
+                     "holdout_by", "only_holdout", "consumed", "dry_run"});
   Draft draft{.job = ReadOptions(body), .mix = ReadMixFields(body)};
-  const nlohmann::json after = body.value("after", nlohmann::json());
-  draft.after = after.is_string() ? std::vector<std::string>{after}
-                                  : TextsField(body, "after").value_or(draft.after);
-  if (draft.after.size() > kEarlierJobsMax) {
-    throw Error(ErrorKind::kInvalid, "after may name at most {} jobs", kEarlierJobsMax);
-  }
   draft.job.set_team(caller.team.name());
   const auto names = TextsField(body, "datasets").value_or(std::vector<std::string>());
   CheckCount(names.size());
@@ -151,50 +142,18 @@ Task<> FindWhole(Datasets& datasets, const Principal& caller, const std::string&
               dataset->parts());
 }
 
-// For a dataset of eshuf 0.2.0 or earlier, only the document tells.
-Task<uint64_t> FingerprintOf(CoordinatorContext& coordinator, const StoredDataset& dataset) {
-  if (dataset->contents().fingerprint() != 0) co_return dataset->contents().fingerprint();
-  const auto document =
-      co_await OrUnavailable(coordinator.documents.Dataset(dataset->contents().document()));
-  Digest digest;
-  co_await coordinator.host.Offload([&] { digest = DigestOf(*document); });
-  co_return digest.Fingerprint();
-}
-
-Task<> Identify(CoordinatorContext& coordinator, StoredDataset& dataset) {
-  const uint64_t fingerprint = co_await FingerprintOf(coordinator, dataset);
-  dataset.record.mutable_contents()->set_fingerprint(fingerprint);
-}
-
-Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal& caller,
-                               const std::string& name) {
-  pb::JobRecord job = (co_await coordinator.catalog.jobs.Find(caller, name)).record;
-  for (pb::JobRecord::Input& input : *job.mutable_datasets()) {
-    input.mutable_amount();
-    if (input.fingerprint() != 0 || IsAborted(job)) continue;
-    const StoredDataset dataset = co_await coordinator.catalog.datasets.Get(OwnerId(input.id()));
-    input.set_fingerprint(co_await FingerprintOf(coordinator, dataset));
-  }
-  nlohmann::json report = DescribeSources(job);
-  report.update({{"seed", job.seed()}, {"state", StateName(job)}});
-  co_return EarlierEpoch::Parse(name, report);
-}
-
 JobRequest Completed(Draft draft) {
   const pb::Format format = CommonFormat(draft.inputs);
-  draft.job.set_token_bytes(TokenBytesOf(format));
-  CountSizeInBytes(draft.mix, draft.job.token_bytes());
   if (HasOldRows(format) && draft.mix.holdout_by == "content") {
     throw Error(ErrorKind::kInvalid,
                 "to hold out Parquet rows of eshuf 0.2.0 by content, add their dataset again");
   }
   for (size_t index = 0; const StoredDataset& dataset : draft.inputs) {
-    MixSource& source = draft.sources[index++];
-    source.whole = AmountOf(dataset->contents().records(), dataset->contents().bytes());
-    source.fingerprint = dataset->contents().fingerprint();
+    draft.sources[index++].whole =
+        AmountOf(dataset->contents().records(), dataset->contents().bytes());
   }
   pb::JobRecord& job = draft.job;
-  const pb::Mixture mix = ResolveMixture(draft.mix, draft.sources, job.seed(), job.epoch());
+  const pb::Mixture mix = ResolveMixture(draft.mix, draft.sources, job.epoch());
   if (IsWorthKeeping(mix)) *job.mutable_mix() = mix;
   for (size_t index = 0; index < draft.inputs.size(); ++index) {
     const uint64_t repeat = RepeatOf(mix, index);
@@ -202,7 +161,6 @@ JobRequest Completed(Draft draft) {
     pb::JobRecord::Input& input = *job.add_datasets();
     input.set_id(draft.inputs[index]->id());
     input.set_name(draft.sources[index].name);
-    input.set_fingerprint(draft.sources[index].fingerprint);
     *input.mutable_amount() = ExpectedAmount(mix, repeat, draft.sources[index].whole);
     job.set_records(job.records() + input.amount().records());
     job.set_bytes(job.bytes() + input.amount().bytes());
@@ -218,34 +176,25 @@ JobRequest Completed(Draft draft) {
 
 }  // namespace
 
-Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal& caller,
+Task<JobRequest> ReadJobRequest(RunQueue& queue, Datasets& datasets, const Principal& caller,
                                 const nlohmann::json& body) {
-  Datasets& datasets = coordinator.catalog.datasets;
   Draft draft = ReadBody(caller, body);
   if (std::ranges::any_of(draft.sources, IsPattern)) {
     const std::vector<StoredDataset> visible = co_await datasets.List(caller);
     ExpandPatterns(visible, draft);
   }
-  co_await ForEach(coordinator.host, draft.inputs.size(), kReadsAtOnce, [&](size_t index) {
+  co_await ForEach(queue, draft.inputs.size(), kReadsAtOnce, [&](size_t index) {
     return FindWhole(datasets, caller, draft.sources[index].name, draft.inputs[index]);
   });
-  for (const std::string& name : draft.after) {
-    draft.mix.after.push_back(co_await FindEarlier(coordinator, caller, name));
-  }
-  if (!draft.mix.empty() || body.contains("dry_run")) {
-    co_await ForEach(coordinator.host, draft.inputs.size(), kReadsAtOnce,
-                     [&](size_t index) { return Identify(coordinator, draft.inputs[index]); });
-  }
   co_return Completed(std::move(draft));
 }
 
 std::optional<JobRequest> RecallJobRequest(const Datasets& datasets, const Principal& caller,
                                            const nlohmann::json& body) {
   Draft draft = ReadBody(caller, body);
-  if (!draft.after.empty()) return std::nullopt;
   for (size_t index = 0; const MixSource& source : draft.sources) {
     std::optional<StoredDataset> dataset = datasets.Recall(caller, source.name);
-    if (!dataset || dataset->record.contents().fingerprint() == 0) return std::nullopt;
+    if (!dataset) return std::nullopt;
     draft.inputs[index++] = std::move(*dataset);
   }
   return Completed(std::move(draft));

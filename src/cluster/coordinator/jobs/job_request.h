@@ -7,7 +7,6 @@
 
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/coordinator/catalog/records.h"
-#include "cluster/coordinator/core/context.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
@@ -19,11 +18,11 @@ struct JobRequest {
 
 // Throws kInvalid, kNotFound for a dataset that the caller cannot see, and kConflict for one that
 // is not whole yet.
-Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal& caller,
+Task<JobRequest> ReadJobRequest(RunQueue& queue, Datasets& datasets, const Principal& caller,
                                 const nlohmann::json& body);
 
 // The same from Datasets::Recall alone, so it may be wrong, and so may what it throws. No value if
-// a dataset is not recalled, or the request needs more than that.
+// a dataset is not recalled.
 std::optional<JobRequest> RecallJobRequest(const Datasets& datasets, const Principal& caller,
                                            const nlohmann::json& body);
 

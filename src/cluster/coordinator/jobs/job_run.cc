@@ -234,9 +234,6 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                    .attempt = job.attempts(),
                    .resumed = job.attempts() > 1,
                    .crowded = start.crowded};
-  for (int index = 0; pb::Mixture::Source & source : *spec.mix.mutable_sources()) {
-    source.set_fingerprint(job.datasets(index++).fingerprint());
-  }
   if (start.inputs.empty()) start.inputs = co_await DatasetsOf(coordinator, job);
   spec.datasets.resize(job.datasets_size());
   co_await ForEach(coordinator.host, spec.datasets.size(), kInputsAtOnce, [&](size_t index) {

@@ -8,7 +8,7 @@
 
 namespace eshuf {
 
-// All but `after`. Throws kInvalid, naming the field.
+// Throws kInvalid, naming the field.
 MixRequest ReadMixFields(const nlohmann::json& body);
 
 // As ReportSources, with `estimated`. Empty for a job that eshuf 0.1.0 made.

@@ -92,21 +92,16 @@ class UnitCutter {
  private:
   // From here on a team's files go by their resolved paths, so that turning a link changes nothing.
   void AdmitFiles() {
-    std::vector<pb::InputFile*> files;
-    for (pb::Extent& extent : *unit_.mutable_extents()) {
-      files.push_back(extent.mutable_file());
-      if (extent.file().has_index()) files.push_back(extent.mutable_file()->mutable_index());
-    }
-    std::vector<std::string> paths(files.size());
-    std::ranges::transform(files, paths.begin(), &pb::InputFile::path);
+    std::vector<std::string> paths;
+    for (const pb::Extent& extent : unit_.extents()) paths.push_back(extent.file().path());
     if (const pb::SignedRoots& roots = request_->roots(); !roots.anywhere()) {
       Confine(roots.team(), std::vector(roots.roots().begin(), roots.roots().end()), paths);
     }
     auto resolved = paths.begin();
-    for (pb::InputFile* const file : files) {
-      const std::string given = std::exchange(*file->mutable_path(), *resolved++);
-      given_paths_.emplace(file->path(), given);
-      CheckReadable(*file, given, request_->keep() == pb::LoadUnit::IN_PLACE);
+    for (pb::Extent& extent : *unit_.mutable_extents()) {
+      const std::string given = std::exchange(*extent.mutable_file()->mutable_path(), *resolved++);
+      given_paths_.emplace(extent.file().path(), given);
+      CheckReadable(extent.file(), given, request_->keep() == pb::LoadUnit::IN_PLACE);
     }
   }
 

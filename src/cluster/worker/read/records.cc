@@ -6,18 +6,15 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/protocol/coding.h"
 #include "cluster/reader/numbers.h"
 #include "cluster/reader/strided.h"
 #include "cluster/worker/read/body.h"
-#include "cluster/worker/read/tokens.h"
 
 namespace eshuf {
 namespace {
 
 constexpr size_t kSegmentsKnownMax = 256;
 constexpr size_t kStretchesMax = 32;
-constexpr uint64_t kTokensMax = uint64_t{1} << 60;  // Beyond any epoch.
 constexpr uint64_t kStrideMax = uint64_t{1} << 62;
 
 class RecordsBody : public Body {
@@ -92,13 +89,6 @@ std::vector<StridedPositions> ParsePositions(const HttpRequest& request) {
   return all;
 }
 
-// The segment's first position and the one after its last: of tokens, unless `token_bytes` is 0.
-std::pair<uint64_t, uint64_t> BoundsOf(const PlacedSegment& placed, uint64_t token_bytes) {
-  if (token_bytes == 0) return {placed.first_position, placed.end_position()};
-  const uint64_t end_byte = placed.first_byte + DecodedBytesOf(placed.segment);
-  return {DivideUp(placed.first_byte, token_bytes), end_byte / token_bytes};
-}
-
 }  // namespace
 
 RecordService::RecordService(EpochAccess& epochs)
@@ -110,74 +100,47 @@ Task<pb::Empty> RecordService::ConfirmCommitted(JobId job) {
   return epochs_->Ask<pb::Empty>(request);
 }
 
-RecordService::Segment RecordService::Known(JobId job, uint64_t token_bytes,
-                                            uint64_t position) const {
-  for (auto [known, last] = known_.equal_range(job); known != last; ++known) {
-    const auto [begin, end] = BoundsOf(*known->second, token_bytes);
-    if (begin <= position && position < end) return known->second;
-  }
-  return nullptr;
+RecordService::Segment RecordService::Known(JobId job, uint64_t position) const {
+  const auto next = known_.upper_bound({job, position});
+  const bool found =
+      next != known_.end() && next->first.first == job && next->second->first_position <= position;
+  return found ? next->second : nullptr;
 }
 
-Task<RecordService::Segment> RecordService::SegmentAt(JobId job, uint64_t token_bytes,
-                                                      uint64_t position) {
-  if (const Segment placed = Known(job, token_bytes, position)) co_return placed;
+Task<RecordService::Segment> RecordService::SegmentAt(JobId job, uint64_t position) {
+  if (const Segment placed = Known(job, position)) co_return placed;
   const Semaphore::Permit turn = co_await locating_.Acquire();
-  if (const Segment placed = Known(job, token_bytes, position)) co_return placed;
-  EpochReader reader = epochs_->Reader(job);
-  Task<PlacedSegment> finding = token_bytes == 0
-                                    ? reader.AtPosition(position)
-                                    : reader.AtByte(std::min(position, kTokensMax) * token_bytes);
-  const auto placed = std::make_shared<PlacedSegment>(co_await std::move(finding));
+  if (const Segment placed = Known(job, position)) co_return placed;
+  const auto placed =
+      std::make_shared<PlacedSegment>(co_await epochs_->Reader(job).AtPosition(position));
   if (known_.size() == kSegmentsKnownMax) known_.clear();
-  co_return known_.emplace(job, placed)->second;
+  co_return known_[{job, placed->end_position()}] = placed;
 }
 
-// A refusal, here or for want of a copy, forgets what was known, since the epoch may have been
-// stored anew.
-Task<std::vector<Stretch>> RecordService::Locate(JobId job, uint64_t token_bytes,
-                                                 const HttpRequest& request) {
+// A refusal forgets what was known, since the epoch may have been stored anew.
+Task<> RecordService::Send(JobId job, const HttpRequest& request, HttpReply& reply) {
   co_await committed_.Get(job);
   std::vector<Stretch> stretches;
   for (const StridedPositions& positions : ParsePositions(request)) {
-    stretches.push_back({co_await SegmentAt(job, token_bytes, positions.begin), positions});
-    const uint64_t end = BoundsOf(*stretches.back().placed, token_bytes).second;
+    stretches.push_back({co_await SegmentAt(job, positions.begin), positions});
+    const uint64_t end = stretches.back().placed->end_position();
     if (positions.end <= end) continue;
     known_.clear();
     throw Error(ErrorKind::kInvalid, "the segment that holds {} ends at {}", positions.begin, end);
   }
-  co_return stretches;
-}
-
-void RecordService::RefuseForCopy(const Error& cause) {
-  known_.clear();
-  throw Error(ErrorKind::kUnavailable, "this worker has no good copy: {}", cause.what());
-}
-
-Task<> RecordService::Answer(const HttpRequest& request, HttpReply& reply, HttpHeaders headers,
-                             Body& body, uint64_t body_bytes) {
-  headers["content-type"] = "application/octet-stream";
-  co_await reply.SendHead(200, headers, body_bytes);
+  RecordsBody body(*epochs_, job, std::move(stretches));
+  Result<StridedRecords::Totals> totals = co_await Try(body.Measure());
+  if (!totals.ok()) {
+    known_.clear();
+    throw Error(ErrorKind::kUnavailable, "this worker has no good copy: {}", totals.error().what());
+  }
+  const HttpHeaders headers{{"content-type", "application/octet-stream"},
+                            {"eshuf-records", std::to_string(totals.value().records)}};
+  co_await reply.SendHead(200, headers, totals.value().body_bytes);
   if (request.method == "HEAD") co_return;
   Patience patience(epochs_->worker().host, kReadPatienceDefault);
-  co_await SendBody(epochs_->worker(), reply.stream(), body, 0, body_bytes, patience);
-}
-
-Task<> RecordService::Send(JobId job, const HttpRequest& request, HttpReply& reply) {
-  RecordsBody body(*epochs_, job, co_await Locate(job, 0, request));
-  Result<StridedRecords::Totals> totals = co_await Try(body.Measure());
-  if (!totals.ok()) RefuseForCopy(totals.error());
-  const HttpHeaders headers{{"eshuf-records", std::to_string(totals.value().records)}};
-  co_await Answer(request, reply, headers, body, totals.value().body_bytes);
-}
-
-Task<> RecordService::SendTokens(JobId job, uint64_t token_bytes, const HttpRequest& request,
-                                 HttpReply& reply) {
-  TokensBody body(*epochs_, job, co_await Locate(job, token_bytes, request), token_bytes);
-  Result<uint64_t> bytes = co_await Try(body.Measure());
-  if (!bytes.ok()) RefuseForCopy(bytes.error());
-  const HttpHeaders none;
-  co_await Answer(request, reply, none, body, bytes.value());
+  co_await SendBody(epochs_->worker(), reply.stream(), body, 0, totals.value().body_bytes,
+                    patience);
 }
 
 }  // namespace eshuf

@@ -1,17 +1,15 @@
-// Records or tokens by position over HTTP, from this worker's own copies of segments. See
+// Records by position over HTTP, from this worker's own copies of segments. See
 // docs/internals/readers.md.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <vector>
+#include <utility>
 
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/fresh_answers.h"
 #include "cluster/reader/reader.h"
-#include "cluster/reader/strided.h"
-#include "cluster/worker/read/body.h"
 #include "cluster/worker/read/service.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -26,26 +24,18 @@ class RecordService {
 
   // The job's ticket must have been checked.
   Task<> Send(JobId job, const HttpRequest& request, HttpReply& reply);
-  Task<> SendTokens(JobId job, uint64_t token_bytes, const HttpRequest& request, HttpReply& reply);
 
  private:
   using Segment = std::shared_ptr<const PlacedSegment>;
 
-  // In these, positions count tokens unless `token_bytes` is 0.
-  Task<std::vector<Stretch>> Locate(JobId job, uint64_t token_bytes, const HttpRequest& request);
-  Task<Segment> SegmentAt(JobId job, uint64_t token_bytes, uint64_t position);
-  [[nodiscard]] Segment Known(JobId job, uint64_t token_bytes,
-                              uint64_t position) const;  // Or null.
-
   Task<pb::Empty> ConfirmCommitted(JobId job);
-  [[noreturn]] void RefuseForCopy(const Error& cause);
-  Task<> Answer(const HttpRequest& request, HttpReply& reply, HttpHeaders headers, Body& body,
-                uint64_t body_bytes);
+  Task<Segment> SegmentAt(JobId job, uint64_t position);
+  [[nodiscard]] Segment Known(JobId job, uint64_t position) const;  // Null if it is not.
 
   EpochAccess* epochs_;
   FreshAnswers<pb::Empty> committed_;
   Semaphore locating_{1};
-  std::multimap<JobId, Segment> known_;
+  std::map<std::pair<JobId, uint64_t>, Segment> known_;  // By job and end position.
 };
 
 }  // namespace eshuf
