@@ -177,7 +177,10 @@ class _Relay(http.server.BaseHTTPRequestHandler):
         "expire": (400, "ExpiredToken"),
         "want a checksum": (400, "InvalidRequest"),
         "deny": (403, "AccessDenied"),
+        "miss": (404, "NoSuchKey"),
         "error in a success": (200, "InternalError"),
+        "unknown error in a success": (200, "ServiceUnavailable"),
+        "nothing in a success": (200, ""),
     }
 
     def relay(self):
@@ -188,7 +191,7 @@ class _Relay(http.server.BaseHTTPRequestHandler):
         if fault in self.REFUSALS:
             status, code = self.REFUSALS[fault]
             headers = [("x-amz-bucket-region", "eu-west-1")] if status == 301 else []
-            answer = f" \n<Error><Code>{code}</Code></Error>".encode()
+            answer = f" \n<Error><Code>{code}</Code></Error>".encode() if code else b" \n"
         else:
             if fault == "flip a bit":
                 body = bytes([body[0] ^ 1]) + body[1:]

@@ -36,6 +36,14 @@ def test_any_signal_that_is_sent_to_end_it_removes_the_draft(eshuf, tmp_path, na
     assert not list(tmp_path.iterdir())
 
 
+def test_a_killed_draft_is_removed_also_if_the_folder_was_made_since(eshuf, tmp_path):
+    with start_with_draft(eshuf, tmp_path / "out") as writer:
+        writer.kill()
+    (tmp_path / "out").mkdir()
+    eshuf.run("shuffle", "-", "-o", tmp_path / "out", input=b"a\n")
+    assert not list(tmp_path.rglob(".eshuf*"))
+
+
 def test_a_failure_that_only_closing_a_file_tells_is_a_failure(eshuf, tmp_path):
     loader_spared = call_answers("close", errno.EDQUOT, first_argument_above=3)
     said = eshuf.fail(

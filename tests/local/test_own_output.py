@@ -61,3 +61,18 @@ def test_a_shard_that_was_cut_short_is_checked_like_any_file(eshuf, tmp_path):
     shard = tmp_path / "out/shard-00000.jsonl"
     shard.write_bytes(shard.read_bytes()[:-4])
     assert "cut short" in eshuf.fail("shuffle", tmp_path / "out", "-o", tmp_path / "again")
+
+
+@pytest.mark.parametrize("named", ["", "shard-*", "shard-00000.txt"])
+@pytest.mark.parametrize("fault", ["missing", "cut short", "unfinished"])
+def test_an_incomplete_output_is_refused_however_it_is_named(eshuf, tmp_path, named, fault):
+    out = tmp_path / "out"
+    eshuf.run("shuffle", "-", "-o", out, "--shards=3", input=b"a\n" * 9)
+    if fault == "missing":
+        (out / "shard-00001.txt").unlink()
+    elif fault == "cut short":
+        (out / "shard-00000.txt").write_bytes(b"a\n")
+    else:
+        (out / "manifest.json").unlink()
+        (out / ".eshuf-export-1").mkdir()
+    assert fault in eshuf.fail("shuffle", out / named, "-o", tmp_path / "again")

@@ -8,6 +8,7 @@ import random
 import signal
 import sys
 import threading
+import time
 import uuid
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -534,3 +535,215 @@ def test_tls_is_checked_and_fits_in_a_small_worker(
     cluster.run("export", job, bucket.url("out"), "--compress=zstd")
     assert cluster.json("dataset", "add", "again", bucket.url("out"))["read_by"] == "workers"
     assert cluster.workers[0].peak_rss_bytes() <= 64_000_000
+
+
+def hold(proxy, until):
+    """For `meddle`: keeps this request back, and lets others pass."""
+    proxy.lock.release()
+    try:
+        wait_until(until, "the request may go on")
+    finally:
+        proxy.lock.acquire()
+
+
+def is_put(request, name):
+    return request.command == "PUT" and name in request.path
+
+
+@pytest.mark.parametrize("name", ["shard-00001", "manifest.json"])
+def test_an_upload_that_outlives_an_interrupt_leaves_nothing_misleading(
+    eshuf, proxy, bucket, tmp_path, name
+):
+    records, arrived, ended = lines(100), threading.Event(), threading.Event()
+    path = write_records(tmp_path / "a.txt", records)
+    command = ["shuffle", path, "-o", bucket.url("out"), "--seed=1", "--shards=4"]
+
+    def meddle(request):
+        if is_put(request, name) and not arrived.is_set():
+            arrived.set()
+            hold(proxy, ended.is_set)
+
+    proxy.meddle = meddle
+    with eshuf.start(*command) as writer:
+        wait_until(arrived.is_set, "the upload is under way")
+        writer.terminate()
+    ended.set()
+    wait_until(lambda: any(name in key for key in bucket.list_keys()), "the upload has ended")
+    if name != "manifest.json":
+        for source in bucket.url("out"), bucket.url("out/shard-*"):
+            assert "unfinished" in eshuf.fail("shuffle", source, "-o", tmp_path / "read")
+        eshuf.run(*command)
+    assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=4)
+
+
+def test_a_writer_that_was_killed_while_it_bid_keeps_nobody_out(eshuf, proxy, bucket, tmp_path):
+    command = ["shuffle", write_records(tmp_path / "a.txt", lines(5)), "-o", bucket.url("out")]
+    proxy.meddle = lambda request: "throttle" if request.path.endswith("/.eshuf-draft") else None
+    with eshuf.start(*command) as writer:
+        wait_until(bucket.list_keys, "it has bid")
+        writer.kill()
+    proxy.meddle = lambda request: None
+    eshuf.run(*command)
+    assert hidden_names(bucket) == [".huggingface.yaml"]
+
+
+@pytest.mark.parametrize("fault", ["unknown error in a success", "nothing in a success"])
+def test_completing_an_upload_is_repeated_after_any_failure(eshuf, proxy, bucket, tmp_path, fault):
+    records, faults = lines(10_000), iter([fault])
+    proxy.meddle = lambda r: (
+        next(faults, None) if r.command == "POST" and "uploadId" in r.path else None
+    )
+    path = write_records(tmp_path / "a.txt", records)
+    eshuf.run("shuffle", path, "-o", bucket.url("out"), "--seed=1", "--shards=1")
+    assert not list(faults)
+    assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=1)
+
+
+def test_a_store_may_refuse_to_say_that_a_key_is_missing(eshuf, proxy, bucket, tmp_path):
+    def meddle(request):
+        key = request.path.split("/", 2)[-1]
+        return "deny" if request.command == "HEAD" and key not in bucket.list_keys() else None
+
+    proxy.meddle = meddle
+    path = write_records(tmp_path / "a.txt", lines(5))
+    eshuf.run("shuffle", path, "-o", bucket.url("out"))
+    eshuf.run("verify", bucket.url("out"))
+    proxy.meddle = lambda request: "deny" if request.command == "HEAD" else None
+    assert "403" in eshuf.fail("verify", bucket.url("out"))
+
+
+def add_job(cluster, tmp_path, records, shards):
+    cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", records))
+    return cluster.shuffle("data", "--seed=1", "--shards", shards)
+
+
+@pytest.mark.parametrize("late", ["shard-00000", "_index", ".huggingface", "manifest.json"])
+def test_a_late_upload_never_becomes_part_of_the_next_export(
+    s3_cluster, proxy, bucket, tmp_path, late
+):
+    """It comes just before the next export's upload of that name, and a shard has the same size."""
+    records, uploads = lines(50), []
+    wrong = add_job(s3_cluster, tmp_path, records, shards=1)
+    right = s3_cluster.shuffle("data", "--seed=2", "--shards=1")
+
+    def meddle(request):
+        if is_put(request, late):
+            uploads.append(request)
+            if len(uploads) == 1:
+                hold(proxy, lambda: len(uploads) > 1)
+            elif len(uploads) == 2:
+                hold(proxy, lambda: any(late in key for key in bucket.list_keys()))
+
+    proxy.meddle = meddle
+    with s3_cluster.start("export", wrong, bucket.url("out")) as first:
+        wait_until(lambda: uploads, "the upload is under way")
+        for key in bucket.list_keys():
+            bucket.server.call("DELETE", f"/{bucket.name}/{key}")
+        second = s3_cluster.attempt("export", right, bucket.url("out"))
+        first.communicate()
+    if late == "manifest.json":
+        assert "another manifest" in second.stderr
+        assert "manifest says" in s3_cluster.fail("verify", bucket.url("out"))
+        return
+    assert (first.returncode, second.returncode) == (1, 0), second.stderr
+    s3_cluster.run("get", right, "-o", tmp_path / "got")
+    out = bucket.download("out/", tmp_path / "out")
+    for path in (tmp_path / "got").iterdir():
+        assert (out / path.name).read_bytes() == path.read_bytes(), path.name
+
+
+def test_an_export_to_a_path_that_lists_nothing_writes_nothing(s3_cluster, bucket, tmp_path):
+    bucket.put("web/shard-00001.txt", b"mine\n")
+    job = add_job(s3_cluster, tmp_path, lines(50), shards=2)
+    assert "doubled slash" in s3_cluster.fail("export", job, bucket.url("/web"))
+    assert bucket.list_keys() == ["web/shard-00001.txt"]
+
+
+def test_a_worker_that_the_store_refuses_stops_no_export(s3_cluster, proxy, bucket, tmp_path):
+    records, faults = lines(50), iter(["deny"] * (len(s3_cluster.workers) - 1))
+    job = add_job(s3_cluster, tmp_path, records, shards=1)
+    wait_until(lambda: s3_cluster.attempt("health").returncode == 0, "all workers are heard")
+    proxy.meddle = lambda request: next(faults, None) if is_put(request, "shard-") else None
+    s3_cluster.run("export", job, bucket.url("out"))
+    assert not list(faults)
+    assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=1)
+
+
+def test_an_export_waits_for_workers_that_do_not_see_its_folder_yet(
+    s3_cluster, proxy, bucket, tmp_path
+):
+    records, faults = lines(50), iter(["miss"] * len(s3_cluster.workers))
+    job = add_job(s3_cluster, tmp_path, records, shards=1)
+    proxy.meddle = lambda request: next(faults, None) if is_put(request, "shard-") else None
+    s3_cluster.run("export", job, bucket.url("out"))
+    assert not list(faults)
+
+
+def test_an_export_gives_up_although_some_worker_is_always_trying(
+    start_cluster, proxy, bucket, monkeypatch, tmp_path
+):
+    for variable, value in (KEYS | {"AWS_MAX_ATTEMPTS": "1"}).items():
+        monkeypatch.setenv(variable, value)
+    cluster, uploads = start_cluster(workers=2), []
+    job = add_job(cluster, tmp_path, lines(50), shards=2)
+
+    def fail_once_the_next_has_begun(request):
+        if not is_put(request, "shard-"):
+            return None
+        uploads.append(request)
+        hold(proxy, lambda: uploads[-1] is not request)
+        return "throttle"
+
+    proxy.meddle = fail_once_the_next_has_begun
+    assert "stands still" in cluster.fail("export", job, bucket.url("out"))
+    uploads.append(None)
+
+
+@pytest.mark.large
+def test_an_export_outlives_a_failure_late_in_a_long_shard(s3_cluster, proxy, bucket, tmp_path):
+    records, faults = lines(70_000), iter(["miss"])
+    job = add_job(s3_cluster, tmp_path, records, shards=1)
+    slow = iter(range(7))
+
+    def meddle(request):
+        if not is_put(request, "partNumber"):
+            return None
+        if next(slow, None) is None:
+            return next(faults, None)
+        end = time.monotonic() + 19
+        return hold(proxy, lambda: time.monotonic() > end)
+
+    proxy.meddle = meddle
+    s3_cluster.run("export", job, bucket.url("out"))
+    assert not list(faults)
+    assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=1)
+
+
+def test_a_failure_is_kept_for_a_caller_that_is_away(s3_cluster, proxy, bucket, tmp_path):
+    poller = Poller(s3_cluster, add_job(s3_cluster, tmp_path, lines(5), 1), bucket.url("out"))
+
+    def deny_once_the_caller_has_left(request):
+        if not is_put(request, "shard-"):
+            return None
+        hold(proxy, lambda: poller.answers)
+        return "deny"
+
+    proxy.meddle = deny_once_the_caller_has_left
+    assert poller.ask() == "running"
+    wait_until(lambda: logged(s3_cluster.folder, "export_ended"), "it has failed")
+    proxy.meddle = lambda request: None
+    assert poller.ask() == "failed"
+
+
+def test_verify_has_no_more_readers_than_it_may_use_cores(eshuf, proxy, bucket, tmp_path):
+    path = write_records(tmp_path / "a.txt", lines(50))
+    eshuf.run("shuffle", path, "-o", bucket.url("out"), "--shards=16")
+    asked = []
+
+    def note(request):
+        if "shard-" in request.path:
+            asked.append(request.path)
+
+    proxy.meddle = note
+    eshuf.run("verify", bucket.url("out"), under=["taskset", "-c", min(os.sched_getaffinity(0))])
+    assert asked == sorted(asked) != []

@@ -37,3 +37,34 @@ def test_load_dataset_gives_the_records_in_order(
     loaded = datasets.load_dataset(str(tmp_path / "out"), cache_dir=tmp_path / "cache")
     expected = [values(n) for n in reference.shuffle(NUMBERS, "1")]
     assert [list(record.values()) for record in loaded["train"]] == expected
+
+
+def test_folders_of_one_name_are_different_datasets(eshuf, datasets, tmp_path):
+    path = write_records(tmp_path / "a.txt", [b"%d\n" % n for n in NUMBERS])
+    for seed in "12":
+        out = tmp_path / seed / "out"
+        eshuf.run("shuffle", path, "-o", out, "--seed", seed)
+        loaded = datasets.load_dataset(str(out), split="train", cache_dir=tmp_path / "cache")
+        assert [int(row["text"]) for row in loaded] == reference.shuffle(NUMBERS, seed)
+
+
+@pytest.mark.parametrize("streaming", [False, True])
+def test_shards_may_be_empty(eshuf, datasets, tmp_path, streaming):
+    path = write_records(tmp_path / "a.jsonl", [b'{"n": %d}\n' % n for n in NUMBERS])
+    eshuf.run("shuffle", path, "-o", tmp_path / "out", "--seed=1", "--shards=9")
+    loaded = datasets.load_dataset(
+        str(tmp_path / "out"), split="train", streaming=streaming, cache_dir=tmp_path / "cache"
+    )
+    assert [row["n"] for row in loaded] == reference.shuffle(NUMBERS, "1")
+
+
+def test_backslashes_outside_quotes_are_never_dropped(eshuf, datasets, tmp_path):
+    def load(name, *rows):
+        path = write_records(tmp_path / f"{name}.csv", [b"id,text\n", *rows])
+        eshuf.run("shuffle", path, "-o", tmp_path / name, "--format=csv:backslash", "--shards=2")
+        return datasets.load_dataset(str(tmp_path / name), cache_dir=tmp_path / "cache")["train"]
+
+    bare = [b"1,\\frac\n", b'2,5" in C:\\\n']
+    assert sorted(row["text"] for row in load("bare", *bare)) == ['5" in C:\\', "\\frac"]
+    with pytest.raises(FileNotFoundError, match="would drop the backslashes"):
+        load("both", *bare, b'3,"a \\"b\\""\n')

@@ -28,7 +28,6 @@ void AddFiles(const std::string& path, bool sole_input, Inputs& inputs) {
     if (IsMetadataName(file.path())) return file.path() != path || !sole_input;
     return file.path() != path && IsOwnManifest(file);
   });
-  if (listing.left_out > 0) RefuseUnfinishedOutput(listing.files);
   std::ranges::sort(listing.files, {}, &pb::InputFile::path);
   CheckOutputsBelow(path, listing.files, inputs);
   std::ranges::move(listing.files, std::back_inserter(inputs.files));

@@ -8,6 +8,7 @@
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/manifest.h"
+#include "records/format/parquet_header.h"
 #include "records/order/job_key.h"
 
 namespace eshuf {
@@ -36,17 +37,52 @@ struct Output {
   std::map<std::string, uint64_t, std::less<>> shard_bytes;
 };
 
-Output OutputIn(std::string_view folder) {
-  if (!HasOwnManifest(folder)) return {};
+// None if it may not be listed: keys may be good for single objects only.
+std::optional<std::set<std::string>> NamesIn(std::string_view folder) {
+  try {
+    const std::vector<std::string> names = StorageFor(folder).Names(std::string(folder));
+    return std::set(names.begin(), names.end());
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kDenied) throw;
+    return std::nullopt;
+  }
+}
+
+Error Incomplete(std::string_view folder, std::string_view cause) {
+  return {ErrorKind::kInvalid,
+          "{}: this output of eshuf is incomplete: {}. To read what is there, remove its {}",
+          folder.empty() ? "." : folder, cause, kManifestName};
+}
+
+Manifest ManifestIn(std::string_view folder) {
   const std::string path = JoinPath(folder, kManifestName);
   try {
-    const Manifest manifest = ParseManifest(ReadFile(path).value_or(""));
-    Output output{.format = manifest.format};
-    for (const ShardEntry& shard : manifest.shards) output.shard_bytes[shard.name] = shard.bytes;
-    return output;
+    return ParseManifest(ReadFile(path).value_or(""));
   } catch (const Error& error) {
     throw Error(error.kind(), "{}: {}", path, error.what());
   }
+}
+
+// Empty if the folder is no output of eshuf.
+Output OutputIn(std::string_view folder) {
+  const std::optional<std::set<std::string>> names = NamesIn(folder);
+  const auto has = [&](std::string_view name) { return names->contains(std::string(name)); };
+  if (names && !has(kManifestName) && (has(kDraftName) || has(kNotesName))) {
+    throw Error(ErrorKind::kInvalid, "{}: this output of eshuf is unfinished: it has no {}",
+                folder.empty() ? "." : folder, kManifestName);
+  }
+  if (!HasOwnManifest(folder)) return {};
+  const Manifest manifest = ManifestIn(folder);
+  Output output{.format = manifest.format};
+  for (const ShardEntry& shard : manifest.shards) {
+    output.shard_bytes[shard.name] = shard.bytes;
+    // Users compress and decompress shards.
+    const std::string plain = DecodedName(shard.name);
+    if (names && !has(plain) && !has(plain + ".zst") && !has(plain + ".gz")) {
+      throw Incomplete(folder, shard.name + " is missing");
+    }
+  }
+  return output;
 }
 
 }  // namespace
@@ -56,21 +92,6 @@ bool IsOwnManifest(const pb::InputFile& file) {
   std::string head(256, '\0');
   head.resize(StorageFor(file.path()).Open(file)->Read(0, head));
   return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
-}
-
-void RefuseUnfinishedOutput(std::span<const pb::InputFile> files) {
-  std::set<std::string> folders;
-  for (const pb::InputFile& file : files) {
-    if (LastComponent(file.path()).starts_with("shard-")) folders.emplace(FolderOf(file.path()));
-  }
-  for (const std::string& folder : folders) {
-    const std::vector<std::string> names = StorageFor(folder).Names(folder);
-    const auto has = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
-    if (!has(kManifestName) && (has(kDraftName) || has(kNotesName))) {
-      throw Error(ErrorKind::kInvalid, "{}: this output of eshuf is unfinished: it has no {}",
-                  folder, kManifestName);
-    }
-  }
 }
 
 void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
@@ -101,7 +122,13 @@ std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files) {
     const auto listed = entry->second.shard_bytes.find(name);
     if (listed == entry->second.shard_bytes.end()) continue;
     // The frames of a compressed shard have checksums.
-    if (name.ends_with(".zst") || listed->second == file.size()) format = entry->second.format;
+    if (name.ends_with(".zst") || listed->second == file.size()) {
+      format = entry->second.format;
+    } else if (entry->second.format != kParquetName) {  // Whose manifest gives the rows' size.
+      throw Incomplete(entry->first,
+                       fmt::format("{} has {} bytes, not {}, so it was cut short or changed", name,
+                                   file.size(), listed->second));
+    }
   }
   return formats;
 }

@@ -11,15 +11,13 @@ namespace eshuf {
 
 bool IsOwnManifest(const pb::InputFile& file);
 
-// Such a folder has only some of its shards, and nothing else would show it.
-void RefuseUnfinishedOutput(std::span<const pb::InputFile> files);
-
 // An output that lies among other data was most likely made from it, and would double it. `files`
 // are what the input `path` expands to.
 void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
                        Inputs& inputs);
 
 // For each file that is a shard as the manifest beside it lists it, its format. Empty for others.
+// Throws kInvalid if its output is unfinished or lacks a shard, which nothing else would show.
 std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files);
 
 }  // namespace eshuf

@@ -2,23 +2,90 @@
 
 #include <fmt/format.h>
 
+#include "records/format/parquet_header.h"
 #include "records/format/text/csv_header.h"
 #include "records/format/text/dialect.h"
+#include "records/input/parquet_library.h"
+#include "runtime/base/bytes.h"
+#include "runtime/base/crypto.h"
 
 namespace eshuf {
+namespace {
 
-std::string DatasetCardYaml(const pb::Format& format) {
-  std::string yaml = "configs:\n- config_name: default\n  data_files: \"shard-*\"\n";
-  if (format.extension() != "csv" && format.extension() != "tsv") return yaml;
+// No file has this name, so `datasets` fails, and shows it.
+constexpr std::string_view kRefusal =
+    " \"datasets would drop the backslashes outside quotes here - use eshuf.open_folder\"\n";
+
+std::optional<Dialect> DialectOf(const pb::Format& format) {
+  if (format.extension() != "csv" && format.extension() != "tsv") return std::nullopt;
+  return Dialect::Parse(format.name() == "lines" ? "tsv:noheader" : format.name());
+}
+
+// `datasets` fails on a shard without records, so where there are such the others are listed.
+std::string DataFiles(const Manifest& manifest) {
+  if (manifest.records == 0 || manifest.records >= manifest.shards.size()) return " \"shard-*\"\n";
+  std::string list = "\n";
+  for (const ShardEntry& shard : manifest.shards) {
+    if (shard.records > 0) list += fmt::format("    - \"{}\"\n", shard.name);
+  }
+  return "\n  - split: train\n    path:" + list;
+}
+
+}  // namespace
+
+std::string OutputId(const pb::Format& format, const Manifest& manifest) {
+  std::string description = ManifestJson(manifest);
+  if (IsParquet(format)) {
+    pb::ParquetSchema schema = ParseParquetHeader(format.header());
+    SettleSchema(schema);
+    description += schema.files(0);
+  }
+  return Hex(Sha256(description));
+}
+
+BackslashFinder::BackslashFinder(const pb::Format& format) {
+  const std::optional<Dialect> dialect = DialectOf(format);
+  if (dialect && dialect->quotes == Quotes::kBackslash) {
+    separator_ = SeparatorsOf(format.header(), *dialect).front();
+  }
+}
+
+void BackslashFinder::Add(std::string_view bytes) {
+  if (!separator_) return;
+  for (const char byte : bytes) {
+    if (place_ == Place::kEscaped || (place_ == Place::kFieldStart && byte == '"')) {
+      place_ = Place::kQuoted;
+    } else if (place_ == Place::kQuoted) {
+      if (byte == '"') place_ = Place::kFieldStart;  // Another quote would open it again.
+      if (byte != '\\') continue;
+      place_ = Place::kEscaped;
+      found_ |= kWithinQuotes;
+    } else {
+      place_ = byte == separator_ || byte == '\n' ? Place::kFieldStart : Place::kUnquoted;
+      if (byte == '\\') found_ |= kOutsideQuotes;
+    }
+  }
+}
+
+// `datasets` names its cache by this text and the folder's last name, and never looks at the files.
+std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest,
+                            uint32_t backslashes) {
+  const bool misread =
+      backslashes == (BackslashFinder::kWithinQuotes | BackslashFinder::kOutsideQuotes);
+  std::string yaml = fmt::format(
+      "configs:\n- config_name: default\n  description: \"eshuf output {}\"\n  data_files:{}",
+      OutputId(format, manifest), misread ? std::string(kRefusal) : DataFiles(manifest));
+  const std::optional<Dialect> table = DialectOf(format);
+  if (!table) return yaml;
 
   // These are arguments of pandas.read_csv, which would take each shard's first line for a header.
-  const Dialect dialect = Dialect::Parse(format.name() == "lines" ? "tsv:noheader" : format.name());
+  const Dialect& dialect = *table;
   yaml += fmt::format("  sep: \"\\x{:02x}\"\n",
                       static_cast<unsigned char>(SeparatorsOf(format.header(), dialect).front()));
   if (!dialect.header) yaml += "  header: null\n";
   if (SeparatorLineBytes(format.header()) > 0) yaml += "  skiprows: 1\n";
   if (!dialect.has_quoted_fields()) yaml += "  quoting: 3\n";
-  if (dialect.quotes == Quotes::kBackslash) yaml += "  escapechar: \"\\\\\"\n";
+  if (backslashes == BackslashFinder::kWithinQuotes) yaml += "  escapechar: \"\\\\\"\n";
   return yaml;
 }
 

@@ -5,6 +5,7 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
@@ -169,8 +170,8 @@ void FolderDraft::CheckEmpty() const {
   }
 }
 
-std::vector<std::string> FolderDraft::DraftsNamed(const std::string& prefix) const {
-  const std::string folder = posix::ParentOf(prefix_);
+std::vector<std::string> FolderDraft::DraftsNamed(const std::string& prefix) {
+  const std::string folder = posix::ParentOf(prefix);
   std::vector<std::string> drafts;
   for (const std::string& name : posix::Names(folder)) {
     if (name.starts_with(LastComponent(prefix))) drafts.push_back(JoinPath(folder, name));
@@ -211,7 +212,12 @@ void FolderDraft::Publish() {
   lock_.reset();
   posix::SyncFolder(posix::ParentOf(prefix_));
   // No other draft can be published now. One that cannot be removed does the output no harm.
-  for (const std::string& draft : DraftsNamed(prefix_)) {
+  std::vector<std::string> drafts = DraftsNamed(prefix_);
+  if (inside_ && access(posix::ParentOf(path_).c_str(), R_OK) == 0) {
+    // Those that were begun before the folder was made.
+    std::ranges::move(DraftsNamed(PrefixBeside(path_)), std::back_inserter(drafts));
+  }
+  for (const std::string& draft : drafts) {
     try {
       RemoveDraft(draft);
     } catch (const Error& error) {

@@ -35,7 +35,7 @@ class FolderDraft {
   void Begin();
   void CheckEmpty() const;
   void CheckRenames();
-  [[nodiscard]] std::vector<std::string> DraftsNamed(const std::string& prefix) const;
+  [[nodiscard]] static std::vector<std::string> DraftsNamed(const std::string& prefix);
   void RemoveIfAbandoned(const std::string& draft) const;
   void RecoverMoveUp() const;
   void RenameDraft(const std::string& to);

@@ -1,8 +1,10 @@
 #include "records/output/output_draft.h"
 
 #include "records/files/storage.h"
+#include "records/output/dataset_card.h"
 #include "records/output/folder_draft.h"
 #include "records/output/s3_draft.h"
+#include "records/output/shard_index.h"
 #include "records/output/shard_writer.h"
 #include "records/s3/location.h"
 #include "runtime/base/error.h"
@@ -25,7 +27,13 @@ std::string OutputDraft::folder() const { return s3_ ? s3_->folder() : local_->f
 void OutputDraft::Commit(const pb::OutputPlan& plan, std::span<const pb::WrittenShard> shards) {
   CHECK(shards.size() == plan.shards());
   if (s3_) s3_->CheckClaim();
-  WriteIndexAndManifest(folder(), plan, [&](uint64_t shard) { return shards[shard]; });
+  const std::unique_ptr<FileWriter> index =
+      StorageFor(folder()).Create(JoinPath(folder(), kIndexName));
+  const Descriptions texts =
+      WriteIndex(*index, folder(), plan, [&](uint64_t shard) { return shards[shard]; });
+  index->Commit();
+  WriteFile(JoinPath(folder(), kDatasetCardName), texts.card);
+  WriteFile(JoinPath(folder(), kManifestName), texts.manifest);
   if (s3_) {
     s3_->Publish();
   } else {

@@ -52,20 +52,21 @@ class Lines {
     return writer.Finish();
   }
 
+  [[nodiscard]] SharedOutput Shared(const std::string& folder) const {
+    return {folder, plan_, ParseManifest(PlainManifest())};
+  }
+
   // Returns the shards that are still to be written.
   std::vector<uint64_t> BeginShared(const std::string& folder) const {  // NOLINT(*-use-nodiscard)
     std::vector<uint64_t> missing;
-    for (uint64_t shard = 0;
-         const uint64_t stamp : BeginSharedOutput(folder, plan_, PlainManifest())) {
+    for (uint64_t shard = 0; const uint64_t stamp : Shared(folder).Look()) {
       if (stamp == 0) missing.push_back(shard);
       ++shard;
     }
     return missing;
   }
 
-  void FinishShared(const std::string& folder) const {
-    FinishSharedOutput(folder, plan_, PlainManifest());
-  }
+  void FinishShared(const std::string& folder) const { Shared(folder).Finish(); }
 
   // `padding` stands for a compressor of another version.
   void WriteShared(const std::string& folder, uint64_t shard, std::string_view padding = "") const {
@@ -79,7 +80,7 @@ class Lines {
       written.mutable_index()->resize(written.index().size() - sizeof(uint64_t));
       AppendAs(*written.mutable_index(), written.stored_bytes());
     }
-    CommitSharedShard(folder, written, writer.file());
+    Shared(folder).claim().CommitShard(written, writer.file());
   }
 
   void Commit(OutputDraft& draft, size_t piece_bytes = kGiB, unsigned threads = 1) const {
@@ -264,8 +265,40 @@ TEST(SharedOutput, ALateAttemptWithOtherBytesChangesNothing) {
   lines.WriteShared(folder.Path(), 1);
   lines.FinishShared(folder.Path());
   fs::create_directory(folder.Path(std::string(kNotesName)));  // Object stores need no folder.
-  lines.WriteShared(folder.Path(), 1, "later");
+  EXPECT_THAT([&] { lines.WriteShared(folder.Path(), 1, "later"); }, FailsWith("not there"));
   EXPECT_EQ(VerifyFolder(folder.Path()).shards.size(), 2);
+}
+
+TEST(SharedOutput, AnAttemptWhoseFolderWasEmptiedChangesNothing) {
+  const Lines wrong(5000, 3);
+  const Lines right(4000, 2);
+  for (int written = 0; written <= 3; ++written) {
+    const TestFolder folder;
+    const std::string path = folder.Path("out");
+    SharedOutput late = wrong.Shared(path);
+    late.Look();
+    fs::remove_all(path);
+    if (written > 0) right.BeginShared(path);
+    for (int shard = 0; shard < std::min(written, 2); ++shard) right.WriteShared(path, shard);
+    if (written == 3) right.FinishShared(path);
+
+    const Names before = posix::Names(path);
+    EXPECT_THROW(wrong.WriteShared(path, 2), Error);
+    EXPECT_THROW(late.Look(), Error);
+    EXPECT_THROW(late.Finish(), Error);
+    EXPECT_EQ(posix::Names(path), before);
+    for (const uint64_t shard : right.BeginShared(path)) right.WriteShared(path, shard);
+    right.FinishShared(path);
+    EXPECT_EQ(VerifyFolder(path).records, 4000);
+  }
+}
+
+TEST(SharedOutput, AShardOfAnotherOutputIsNoticed) {
+  TestFolder folder;
+  const Lines lines(50, 2);
+  lines.WriteFolder(folder.Path());
+  folder.Write("shard-00002.txt", "late\n");
+  EXPECT_THAT([&] { lines.FinishShared(folder.Path()); }, FailsWith("shard-00002.txt"));
 }
 
 TEST(SharedOutput, BeginningAgainRepairsAFinishedFolder) {

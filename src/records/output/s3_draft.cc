@@ -19,6 +19,7 @@
 #include "records/format/manifest.h"
 #include "records/output/dataset_card.h"
 #include "records/output/shard_index.h"
+#include "records/s3/connection.h"
 #include "records/s3/objects.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -29,6 +30,7 @@ namespace eshuf {
 namespace {
 
 constexpr int kBidsMax = 6;
+constexpr uint64_t kSignatureBytesMax = 256;
 
 Error Busy(const std::string& folder) {
   return {ErrorKind::kConflict,
@@ -67,6 +69,12 @@ S3Draft::S3Draft(std::string folder)
       signature_(fmt::format("{} {} {}", token_, ProcessSpace(), getpid())),
       guard_([this] {
         mutex_.lock();  // For good: the process is about to end.
+        if (claimed_ && !S3Connection::EndWrites()) {
+          fmt::print(stderr,
+                     "eshuf: an upload is still under way, so the draft stays until this "
+                     "machine writes the folder again\n");
+          return;
+        }
         Release(/*with_shards=*/true);
       }) {
   const std::scoped_lock hold(mutex_);
@@ -86,11 +94,11 @@ void S3Draft::Claim() {
   const std::string claim = JoinPath(folder_, kDraftName);
   const std::string bid = fmt::format("{}-{}", claim, token_);
   for (int bids = 1;; ++bids) {
-    WriteFile(bid, "");
+    WriteFile(bid, signature_);
     claimed_ = true;  // Release removes only what is ours.
     const bool alone = IsOnlyBid(bid);
     // A winner makes its claim before it withdraws its bid, so this looks second.
-    const std::optional<std::string> earlier = ReadFile(claim);
+    const std::optional<std::string> earlier = ReadFile(claim, kSignatureBytesMax);
     if (earlier && !HasEnded(*earlier)) throw Busy(folder_);
     inherited_ = earlier.has_value();
     if (alone && !inherited_) CheckEmpty();  // So no claim ever lies beside shards of others.
@@ -113,7 +121,16 @@ bool S3Draft::IsOnlyBid(const std::string& bid) const {
                 "writers cannot be kept out. Write to a local folder, and copy that",
                 folder_);
   }
-  return bids.size() == 1;
+  bool alone = true;
+  for (const S3Object& other : bids) {
+    if (other.location.key == key) continue;
+    if (HasEnded(ReadFile(other.location.Url(), kSignatureBytesMax).value_or(""))) {
+      DeleteObjects({other.location});
+    } else {
+      alone = false;
+    }
+  }
+  return alone;
 }
 
 bool S3Draft::HoldsClaim() const { return ReadFile(JoinPath(folder_, kDraftName)) == signature_; }

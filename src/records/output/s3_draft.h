@@ -11,8 +11,9 @@ namespace eshuf {
 
 // A hidden object keeps other writers out. It is made without conditional writes, which some
 // servers lack or ignore. Unless the draft is published, the destructor or a signal removes it and
-// the shards. After a crash, or once the keys have expired, they stay. The next draft then removes
-// them if it can tell that their writer has ended, which only the same machine can.
+// the shards. After a crash, once the keys have expired, or if an upload outlasts the signal by
+// seconds, they stay. The next draft then removes them if it can tell that their writer has ended,
+// which only the same machine can.
 class S3Draft {
  public:
   // Throws kConflict if the folder is not empty or another process is writing it.

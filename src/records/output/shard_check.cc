@@ -2,8 +2,6 @@
 
 #include "records/files/storage.h"
 #include "records/order/digest.h"
-#include "records/output/output_reader.h"
-#include "records/output/parquet_shards.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/checksum.h"
 
@@ -27,23 +25,6 @@ void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_
                   uint64_t stamp) {
   if (StampOfShard(folder, plan, shard) != stamp) return;
   StorageFor(folder).Remove(JoinPath(folder, StoredShardName(plan, shard)));
-}
-
-void DiscardDamagedParquet(const std::string& folder, const pb::OutputPlan& plan,
-                           const Manifest& manifest, const std::function<bool(uint64_t)>& chosen) {
-  RecallShards(folder, plan, manifest, [&](const pb::WrittenShard& written) {
-    const uint64_t shard = written.shard();
-    if (!chosen(shard)) return;
-    const uint64_t stamp = StampOfShard(folder, plan, shard);
-    if (stamp == 0) return;
-    try {
-      CheckParquetFile(FileAt(JoinPath(folder, StoredShardName(plan, shard))),
-                       manifest.shards[shard], written.index());
-    } catch (const Error& error) {
-      if (error.kind() != ErrorKind::kCorrupt) throw;
-      DiscardShard(folder, plan, shard, stamp);
-    }
-  });
 }
 
 ShardCheck::ShardCheck(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,

@@ -2,12 +2,10 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <string>
 
 #include "records/format/format.pb.h"
-#include "records/format/manifest.h"
 #include "records/input/source.h"
 
 namespace eshuf {
@@ -15,14 +13,10 @@ namespace eshuf {
 // Changes when the shard's file is written to or replaced. It is 0 if there is no such file.
 uint64_t StampOfShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard);
 
-// Removes a damaged shard's file, so that BeginSharedOutput finds it missing. A file with another
+// Removes a damaged shard's file, so that SharedOutput::Look finds it missing. A file with another
 // stamp stays, since another attempt may have repaired it.
 void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
                   uint64_t stamp);
-
-// Discards those of the chosen shards that differ from the index, if the folder has one.
-void DiscardDamagedParquet(const std::string& folder, const pb::OutputPlan& plan,
-                           const Manifest& manifest, const std::function<bool(uint64_t)>& chosen);
 
 // Compares a shard's file with the manifest, step by step. It is not for Parquet.
 class ShardCheck {

@@ -26,6 +26,7 @@ class ShardWriter::State {
         header_(ShardHeader(plan.format(), records_)),
         trailer_(ShardTrailer(plan.format())),
         summer_(plan, header_),
+        backslashes_(plan.format()),
         file_(StorageFor(folder).Create(JoinPath(folder, StoredShardName(plan, shard)))) {
     file_->ExpectSize(plan.record_bytes() / plan.shards());
     if (IsParquet(plan.format())) {
@@ -50,6 +51,7 @@ class ShardWriter::State {
     if (!parquet_) Write(trailer_);
     pb::WrittenShard written = summer_.Finish(trailer_);
     written.set_shard(shard_);
+    written.set_backslashes(backslashes_.found());
     written.set_stored_bytes(written.bytes());
     if (frames_) {
       const std::vector<uint64_t> offsets = frames_->Finish();
@@ -66,6 +68,7 @@ class ShardWriter::State {
 
  private:
   void Write(std::string_view bytes) {
+    backslashes_.Add(bytes);
     if (frames_) {
       frames_->Append(bytes);
     } else {
@@ -78,6 +81,7 @@ class ShardWriter::State {
   std::string header_;
   std::string trailer_;
   ShardSummer summer_;
+  BackslashFinder backslashes_;
   std::unique_ptr<FileWriter> file_;
   std::optional<FrameWriter> frames_;
   std::unique_ptr<ParquetWriter> parquet_;
@@ -107,16 +111,16 @@ pb::WrittenShard ShardWriter::Finish() {
 pb::WrittenShard ShardWriter::End() { return state_->End(); }
 FileWriter& ShardWriter::file() { return state_->file(); }
 
-void WriteIndexAndManifest(const std::string& folder, const pb::OutputPlan& plan,
-                           const WrittenShardSource& written) {
+Descriptions WriteIndex(FileWriter& index, const std::string& folder, const pb::OutputPlan& plan,
+                        const WrittenShardSource& written) {
   Manifest manifest{.seed = plan.seed(),
                     .epoch = plan.epoch(),
                     .format = plan.format().name(),
                     .records = plan.records(),
                     .mix = plan.mix()};
-  const std::unique_ptr<FileWriter> index = StorageFor(folder).Create(JoinPath(folder, kIndexName));
-  index->ExpectSize(plan.record_bytes() / kRecordBytesPerIndexByte);
-  index->Append(IndexHeader(plan));
+  uint32_t backslashes = 0;
+  index.ExpectSize(plan.record_bytes() / kRecordBytesPerIndexByte);
+  index.Append(IndexHeader(plan));
   for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
     const pb::WrittenShard part = written(shard);
     const ShardEntry& entry = manifest.shards.emplace_back(EntryOf(plan, part));
@@ -126,11 +130,11 @@ void WriteIndexAndManifest(const std::string& folder, const pb::OutputPlan& plan
     if (part.shard() != shard || part.index().size() != part_bytes) {
       throw Error(ErrorKind::kCorrupt, "{}: the notes on shard {} do not fit it", folder, shard);
     }
-    index->Append(part.index());
+    index.Append(part.index());
+    backslashes |= part.backslashes();
   }
-  index->Commit();
-  WriteFile(JoinPath(folder, kDatasetCardName), DatasetCardYaml(plan.format()));
-  WriteFile(JoinPath(folder, kManifestName), ManifestJson(manifest));
+  return {.card = DatasetCardYaml(plan.format(), manifest, backslashes),
+          .manifest = ManifestJson(manifest)};
 }
 
 }  // namespace eshuf

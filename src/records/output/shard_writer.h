@@ -51,8 +51,14 @@ class ShardWriter {
 // Gives what Finish returned for a shard. It is asked for each shard once, in order.
 using WrittenShardSource = std::function<pb::WrittenShard(uint64_t)>;
 
-// Writes the index and the dataset card, and then the manifest.
-void WriteIndexAndManifest(const std::string& folder, const pb::OutputPlan& plan,
-                           const WrittenShardSource& written);
+// The files that are written after the index, in this order.
+struct Descriptions {
+  std::string card;
+  std::string manifest;
+};
+
+// Fills the index of `folder`.
+Descriptions WriteIndex(FileWriter& index, const std::string& folder, const pb::OutputPlan& plan,
+                        const WrittenShardSource& written);
 
 }  // namespace eshuf

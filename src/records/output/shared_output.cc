@@ -5,73 +5,27 @@
 
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
-#include "records/format/manifest.h"
+#include "records/format/parquet_header.h"
+#include "records/output/dataset_card.h"
 #include "records/output/output_reader.h"
+#include "records/output/parquet_shards.h"
 #include "records/output/shard_check.h"
 #include "records/output/shard_index.h"
 #include "records/output/shard_writer.h"
 #include "runtime/base/checksum.h"
-#include "runtime/base/crypto.h"
-#include "runtime/base/error.h"
 
 namespace eshuf {
 namespace {
 
-// The folder of notes holds a claim, whose name says which output this is, and for each shard one
-// note for each version of its bytes.
-constexpr std::string_view kClaimPrefix = "claim-";
-
-std::string NotePath(const std::string& folder, uint64_t shard, int version) {
-  return JoinPath(JoinPath(folder, kNotesName),
-                  version == 0 ? std::to_string(shard) : fmt::format("{}.{}", shard, version));
-}
-
-std::string ClaimName(std::string_view manifest_json) {
-  return std::string(kClaimPrefix) + Hex(Sha256(manifest_json));
-}
-
-std::optional<uint64_t> SizeOfShard(const std::string& folder, const pb::OutputPlan& plan,
-                                    uint64_t shard) {
-  const auto file = StorageFor(folder).Stat(JoinPath(folder, StoredShardName(plan, shard)));
-  return file ? std::optional(file->size()) : std::nullopt;
-}
-
-// No value unless the shard's file is there, and exactly one of its notes fits it.
-std::optional<pb::WrittenShard> ReadNote(const std::string& folder, const pb::OutputPlan& plan,
-                                         uint64_t shard) {
-  std::optional<std::string> note = ReadFile(NotePath(folder, shard, 0));
-  const std::optional<uint64_t> size = note ? SizeOfShard(folder, plan, shard) : std::nullopt;
-  std::optional<pb::WrittenShard> fitting;
-  for (int version = 1; note && size; note = ReadFile(NotePath(folder, shard, version++))) {
-    pb::WrittenShard written;
-    if (!written.ParseFromString(*note) || written.stored_bytes() != size) continue;
-    if (fitting) return std::nullopt;
-    fitting = std::move(written);
-  }
-  return fitting;
-}
-
-void WriteNote(const std::string& folder, const pb::WrittenShard& shard) {
-  const std::string note = shard.SerializeAsString();
-  for (int version = 0;; ++version) {
-    const std::string path = NotePath(folder, shard.shard(), version);
-    const std::unique_ptr<FileWriter> file = StorageFor(folder).Create(path);
-    file->Append(note);
-    if (file->CommitUnlessTaken() || ReadFile(path) == note) return;
-  }
-}
-
-std::string StoredManifestJson(const pb::OutputPlan& plan, std::string_view manifest_json) {
-  Manifest manifest = ParseManifest(manifest_json);
-  for (uint64_t shard = 0; shard < manifest.shards.size(); ++shard) {
-    manifest.shards[shard].name = StoredShardName(plan, shard);
-  }
-  return ManifestJson(manifest);
-}
+constexpr int kTriesOnFinishedFolder = 10;
 
 Error Occupied(const std::string& folder, std::string_view by) {
   return {ErrorKind::kConflict,
           "{}: the output folder is not empty (it holds {}), and is never overwritten", folder, by};
+}
+
+Error NotWritten(const std::string& folder, uint64_t shard) {
+  return {ErrorKind::kNotFound, "{}: shard {} has not been written", folder, shard};
 }
 
 std::set<std::string> NamesIn(const std::string& folder) {
@@ -79,71 +33,124 @@ std::set<std::string> NamesIn(const std::string& folder) {
   return {names.begin(), names.end()};
 }
 
-// Throws kConflict if the folder holds another finished output.
-bool IsFinished(const std::string& folder, std::string_view expected) {
-  const std::optional<std::string> manifest = ReadFile(JoinPath(folder, kManifestName));
-  if (!manifest) return false;
-  if (*manifest != expected) throw Occupied(folder, "another manifest");
+Manifest WithStoredNames(const pb::OutputPlan& plan, Manifest manifest) {
+  for (uint64_t shard = 0; shard < manifest.shards.size(); ++shard) {
+    manifest.shards[shard].name = StoredShardName(plan, shard);
+  }
+  return manifest;
+}
+
+}  // namespace
+
+SharedOutput::SharedOutput(std::string folder, pb::OutputPlan plan, Manifest manifest)
+    : plan_(std::move(plan)),
+      manifest_(WithStoredNames(plan_, std::move(manifest))),
+      manifest_json_(ManifestJson(manifest_)),
+      claim_{.folder = std::move(folder),
+             .name = std::string(kClaimPrefix) + OutputId(plan_.format(), manifest_)} {}
+
+bool SharedOutput::Has(std::string_view name, std::string_view bytes) const {
+  return ReadFile(JoinPath(folder(), name), bytes.size() + 1) == bytes;
+}
+
+// Throws kConflict if the folder holds another finished output. Only the card tells of a schema.
+bool SharedOutput::IsFinished() const {
+  const auto found = ReadFile(JoinPath(folder(), kManifestName), manifest_json_.size() + 1);
+  if (!found) return false;
+  if (*found != manifest_json_) throw Occupied(folder(), "another manifest");
+  if (IsParquet(plan_.format()) &&
+      !Has(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, 0))) {
+    throw Occupied(folder(), "these rows, but perhaps with another schema");
+  }
   return true;
 }
 
-// Every writer shows itself before it looks for others, so of two at least one sees the other. And
-// it writes its manifest before it stops showing itself, so look for that after this.
-void RequireAlone(const std::string& folder, const std::string& claim) {
-  for (const std::string& name : NamesIn(JoinPath(folder, kNotesName))) {
-    if (name.starts_with(kClaimPrefix) && name != claim) {
-      throw Occupied(folder, "another unfinished export");
-    }
-  }
-  for (const std::string& name : NamesIn(folder)) {
-    if (name.starts_with(kDraftName)) throw Occupied(folder, name);
+// The claim goes only once the manifest is there, so it is looked for first.
+void SharedOutput::RequireOurs() const {
+  const bool claimed = claim_.Holds();
+  if (!IsFinished() && !claimed) claim_.Require();
+}
+
+// In S3, a late upload of an earlier export may have left one.
+void SharedOutput::RequireNoOtherShards() const {
+  std::set<std::string> names = NamesIn(folder());
+  for (const ShardEntry& shard : manifest_.shards) names.erase(shard.name);
+  for (const std::string& name : names) {
+    if (name.starts_with("shard-")) throw Occupied(folder(), name);
   }
 }
 
-void Claim(const std::string& folder, std::string_view expected) {
-  Storage& storage = StorageFor(folder);
-  const std::string notes = JoinPath(folder, kNotesName);
-  const std::string claim = ClaimName(expected);
-  const bool resumed = storage.Stat(JoinPath(notes, claim)).has_value();
-  if (!resumed) {
-    for (const std::string& name : storage.Names(folder)) {
-      if (name != kNotesName && name != "lost+found") throw Occupied(folder, name);
+// Shards appear only under a claim, which goes only once the manifest is there. So looking in this
+// order, another attempt's shards are never taken for somebody else's.
+void SharedOutput::ClaimEmptyFolder() const {
+  const std::set<std::string> names = NamesIn(folder());
+  if (!claim_.Holds()) {
+    if (IsFinished()) return;
+    for (const std::string& name : names) {
+      if (name != kNotesName && name != "lost+found") throw Occupied(folder(), name);
     }
-    storage.MakeFolder(notes);
-    WriteFile(JoinPath(notes, claim), "");
+  }
+  // Every writer shows itself before it looks for others, so of two at least one sees the other.
+  PutClaim([&](const std::vector<std::string>& noted) {
+    for (const std::string& name : noted) {
+      if (name.starts_with(kClaimPrefix) && name != claim_.name) {
+        throw Occupied(folder(), "another unfinished export");
+      }
+    }
+    for (const std::string& name : NamesIn(folder())) {
+      if (name.starts_with(kDraftName)) throw Occupied(folder(), name);
+    }
+    static_cast<void>(IsFinished());
+  });
+}
+
+// `check` is given the names beside the claim, and may refuse the folder.
+void SharedOutput::PutClaim(
+    const std::function<void(const std::vector<std::string>&)>& check) const {
+  Storage& storage = StorageFor(folder());
+  const bool resumed = claim_.Holds();
+  if (!resumed) {
+    storage.MakeFolder(claim_.NotesFolder());
+    WriteFile(claim_.Path(), "");
   }
   try {
-    RequireAlone(folder, claim);
-    IsFinished(folder, expected);
+    const std::vector<std::string> noted = storage.Names(claim_.NotesFolder());
+    if (std::ranges::count(noted, claim_.name) == 0 && claim_.Holds()) {
+      throw Error(ErrorKind::kConflict,
+                  "{}: what is written under this path is not listed under it, so the folder may "
+                  "not be empty. Check the path for a doubled slash",
+                  folder());
+    }
+    check(noted);
   } catch (const Error& error) {
     // An earlier attempt may still be writing under the claim.
-    if (!resumed && error.kind() == ErrorKind::kConflict) storage.Remove(JoinPath(notes, claim));
+    if (!resumed && error.kind() == ErrorKind::kConflict) storage.Remove(claim_.Path());
     throw;
   }
 }
 
-enum class Known : uint8_t { kNot, kByNote, kByIndex };
-
 // What tells of each shard's file. Notes are read first, since they go only after the index has
 // taken them in. A note that says what the index says does not count.
-std::vector<Known> Survey(const std::string& folder, const pb::OutputPlan& plan,
-                          std::string_view expected) {
-  const std::set<std::string> names = NamesIn(folder);
-  const std::set<std::string> noted = NamesIn(JoinPath(folder, kNotesName));
-  std::vector<std::optional<uint64_t>> sizes(plan.shards());
-  std::vector<Known> known(plan.shards());
-  std::vector<uint32_t> crcs_of_parts(plan.shards());
-  InParallel(known.size(), RequestsAtOnce(folder), [&](size_t shard) {
-    if (names.contains(StoredShardName(plan, shard)))
-      sizes[shard] = SizeOfShard(folder, plan, shard);
-    if (!sizes[shard] || !noted.contains(std::to_string(shard))) return;
-    if (const std::optional<pb::WrittenShard> note = ReadNote(folder, plan, shard)) {
+std::vector<SharedOutput::Known> SharedOutput::Survey() const {
+  const std::set<std::string> names = NamesIn(folder());
+  const std::set<std::string> noted = NamesIn(claim_.NotesFolder());
+  std::vector<std::optional<uint64_t>> sizes(plan_.shards());
+  std::vector<Known> known(plan_.shards());
+  std::vector<uint32_t> crcs_of_parts(plan_.shards());
+  InParallel(known.size(), RequestsAtOnce(folder()), [&](size_t shard) {
+    const std::string& name = manifest_.shards[shard].name;
+    if (!names.contains(name)) return;
+    if (const auto file = StorageFor(folder()).Stat(JoinPath(folder(), name))) {
+      sizes[shard] = file->size();
+    }
+    if (!noted.contains(std::to_string(shard))) return;
+    if (const std::optional<pb::WrittenShard> note = claim_.ReadNote(plan_, shard)) {
       known[shard] = Known::kByNote;
       crcs_of_parts[shard] = Crc32(note->index());
     }
   });
-  if (!IsFinished(folder, expected)) return known;
-  RecallShards(folder, plan, ParseManifest(expected), [&](const pb::WrittenShard& written) {
+  if (!IsFinished()) return known;
+  RecallShards(folder(), plan_, manifest_, [&](const pb::WrittenShard& written) {
     const uint64_t shard = written.shard();
     if (known[shard] == Known::kByNote ? crcs_of_parts[shard] == Crc32(written.index())
                                        : sizes[shard] == written.stored_bytes()) {
@@ -153,98 +160,138 @@ std::vector<Known> Survey(const std::string& folder, const pb::OutputPlan& plan,
   return known;
 }
 
-Error NotWritten(const std::string& folder, uint64_t shard) {
-  return {ErrorKind::kNotFound, "{}: shard {} has not been written", folder, shard};
-}
-
-void WriteIndexAndManifestFromNotes(const std::string& folder, const pb::OutputPlan& plan) {
-  std::vector<std::optional<pb::WrittenShard>> ahead(RequestsAtOnce(folder));
-  WriteIndexAndManifest(folder, plan, [&](uint64_t shard) {
-    if (shard % ahead.size() == 0) {
-      InParallel(std::min(ahead.size(), plan.shards() - shard), ahead.size(),
-                 [&](size_t index) { ahead[index] = ReadNote(folder, plan, shard + index); });
-    }
-    if (auto& written = ahead[shard % ahead.size()]) return *std::move(written);
-    throw NotWritten(folder, shard);
+std::vector<uint64_t> SharedOutput::Look() {
+  if (!has_looked_ && !IsFinished()) ClaimEmptyFolder();
+  has_looked_ = true;
+  const std::set<std::string> names = NamesIn(folder());
+  std::vector<uint64_t> stamps(plan_.shards());
+  InParallel(stamps.size(), RequestsAtOnce(folder()), [&](size_t shard) {
+    if (!names.contains(manifest_.shards[shard].name)) return;
+    stamps[shard] = StampOfShard(folder(), plan_, shard);
   });
-}
-
-// For a finished folder. It writes the index again if a repair has given a shard other bytes.
-void FitIndexToShards(const std::string& folder, const pb::OutputPlan& plan,
-                      std::string_view expected) {
-  const std::vector<Known> known = Survey(folder, plan, expected);
-  const auto missing = std::ranges::find(known, Known::kNot);
-  if (missing != known.end()) throw NotWritten(folder, missing - known.begin());
-  if (std::ranges::count(known, Known::kByNote) == 0) return;
-  RecallShards(folder, plan, ParseManifest(expected), [&](const pb::WrittenShard& written) {
-    if (known[written.shard()] == Known::kByIndex) WriteNote(folder, written);
-  });
-  WriteIndexAndManifestFromNotes(folder, plan);
-}
-
-// Makes room for another attempt at a shard whose file nothing tells of.
-void RemoveShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
-                 uint64_t stamp) {
-  if (StampOfShard(folder, plan, shard) != stamp) return;
-  Storage& storage = StorageFor(folder);
-  int versions = 0;
-  while (storage.Stat(NotePath(folder, shard, versions))) ++versions;
-  while (versions > 0) storage.Remove(NotePath(folder, shard, --versions));
-  DiscardShard(folder, plan, shard, stamp);
-}
-
-}  // namespace
-
-std::vector<uint64_t> BeginSharedOutput(const std::string& folder, const pb::OutputPlan& plan,
-                                        std::string_view manifest_json) {
-  const std::string expected = StoredManifestJson(plan, manifest_json);
-  if (!IsFinished(folder, expected)) Claim(folder, expected);
-  const std::set<std::string> names = NamesIn(folder);
-  std::vector<uint64_t> stamps(plan.shards());
-  InParallel(stamps.size(), RequestsAtOnce(folder), [&](size_t shard) {
-    if (!names.contains(StoredShardName(plan, shard))) return;
-    stamps[shard] = StampOfShard(folder, plan, shard);
-  });
-  const std::vector<Known> known = Survey(folder, plan, expected);
-  for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
+  RequireOurs();  // So a file that still has its stamp is no other output's, and may be removed.
+  const std::vector<Known> known = Survey();
+  for (uint64_t shard = 0; shard < plan_.shards(); ++shard) {
     if (known[shard] != Known::kNot) continue;
-    if (stamps[shard] != 0) RemoveShard(folder, plan, shard, stamps[shard]);
-    stamps[shard] = 0;
+    const uint64_t stamp = std::exchange(stamps[shard], 0);
+    if (stamp == 0 || StampOfShard(folder(), plan_, shard) != stamp) continue;
+    claim_.RemoveNotes(shard);
+    DiscardShard(folder(), plan_, shard, stamp);
   }
-  if (std::ranges::count(stamps, 0) > 0)
-    StorageFor(folder).MakeFolder(JoinPath(folder, kNotesName));
+  if (std::ranges::count(stamps, 0) > 0 && IsFinished()) {
+    PutClaim([&](const std::vector<std::string>& /*noted*/) {
+      if (!IsFinished()) throw Error(ErrorKind::kConflict, "{}: it was emptied", folder());
+    });
+  }
   return stamps;
 }
 
-bool IsSharedOutputFinished(const std::string& folder) {
-  return StorageFor(folder).Stat(JoinPath(folder, kManifestName)).has_value();
+bool SharedOutput::DiscardDamagedParquet(std::span<const uint64_t> stamps,
+                                         const std::function<bool(uint64_t)>& chosen) const {
+  bool damaged = false;
+  std::vector<bool> checked(stamps.size());
+  const auto is_due = [&](uint64_t shard) {
+    return stamps[shard] != 0 && !checked[shard] && chosen(shard);
+  };
+  const auto check = [&](const pb::WrittenShard& written) {
+    const uint64_t shard = written.shard();
+    if (!is_due(shard)) return;
+    checked[shard] = true;
+    const ShardEntry& entry = manifest_.shards[shard];
+    const auto file = StorageFor(folder()).Stat(JoinPath(folder(), entry.name));
+    try {
+      if (file) return CheckParquetFile(*file, entry, written.index());
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kCorrupt) throw;
+    }
+    DiscardShard(folder(), plan_, shard, stamps[shard]);
+    damaged = true;
+  };
+  for (uint64_t shard = 0; shard < stamps.size(); ++shard) {
+    if (!is_due(shard)) continue;
+    if (const std::optional<pb::WrittenShard> note = claim_.ReadNote(plan_, shard)) check(*note);
+  }
+  if (IsFinished()) RecallShards(folder(), plan_, manifest_, check);
+  return damaged;
 }
 
-bool HasSharedShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard) {
-  return ReadNote(folder, plan, shard).has_value();
+// A file is replaced only after it was found to be there and the folder still ours, so an attempt
+// that is paused at any one step never replaces another output's.
+void SharedOutput::Publish(std::string_view name,
+                           const std::function<void(FileWriter&)>& fill) const {
+  for (const bool replace : {false, true}) {
+    const std::unique_ptr<FileWriter> file = StorageFor(folder()).Create(JoinPath(folder(), name));
+    fill(*file);
+    RequireOurs();
+    if (replace) return file->Commit();
+    if (file->CommitUnlessTaken()) return;
+  }
 }
 
-bool CommitSharedShard(const std::string& folder, const pb::WrittenShard& shard, FileWriter& file) {
-  WriteNote(folder, shard);
-  return file.CommitUnlessTaken();
+void SharedOutput::PublishText(std::string_view name, std::string_view text) const {
+  if (!Has(name, text)) Publish(name, [&](FileWriter& file) { file.Append(text); });
 }
 
-void FinishSharedOutput(const std::string& folder, const pb::OutputPlan& plan,
-                        std::string_view manifest_json) {
-  const std::string expected = StoredManifestJson(plan, manifest_json);
-  bool was_finished = IsFinished(folder, expected);
+// Returns the card.
+std::string SharedOutput::PublishIndexFromNotes() const {
+  std::vector<std::optional<pb::WrittenShard>> ahead(RequestsAtOnce(folder()));
+  const WrittenShardSource noted = [&](uint64_t shard) {
+    if (shard % ahead.size() == 0) {
+      InParallel(std::min(ahead.size(), plan_.shards() - shard), ahead.size(),
+                 [&](size_t index) { ahead[index] = claim_.ReadNote(plan_, shard + index); });
+    }
+    if (auto& written = ahead[shard % ahead.size()]) return *std::move(written);
+    throw NotWritten(folder(), shard);
+  };
+  std::string card;
+  Publish(kIndexName,
+          [&](FileWriter& file) { card = WriteIndex(file, folder(), plan_, noted).card; });
+  return card;
+}
+
+// For a finished folder. It writes the index again if a repair has given a shard other bytes.
+void SharedOutput::FitIndexToShards() const {
+  const std::vector<Known> known = Survey();
+  const auto missing = std::ranges::find(known, Known::kNot);
+  if (missing != known.end()) throw NotWritten(folder(), missing - known.begin());
+  if (std::ranges::count(known, Known::kByNote) == 0) return;
+  RecallShards(folder(), plan_, manifest_, [&](const pb::WrittenShard& written) {
+    if (known[written.shard()] == Known::kByIndex) claim_.WriteNote(written);
+  });
+  static_cast<void>(PublishIndexFromNotes());
+}
+
+void SharedOutput::Finish() const {
+  RequireNoOtherShards();
+  bool was_finished = IsFinished();
   try {
-    if (!was_finished) WriteIndexAndManifestFromNotes(folder, plan);
+    if (!was_finished) {
+      PublishText(kDatasetCardName, PublishIndexFromNotes());
+      PublishText(kManifestName, manifest_json_);
+    }
   } catch (const Error&) {
-    was_finished = IsFinished(folder, expected);  // By another attempt, meanwhile.
+    was_finished = IsFinished();  // By another attempt, meanwhile.
     if (!was_finished) throw;
   }
-  if (was_finished) FitIndexToShards(folder, plan, expected);
-  Storage& storage = StorageFor(folder);
-  storage.Remove(JoinPath(folder, kNotesName));
-  for (const std::string& name : storage.Names(folder)) {
-    if (name.ends_with(kUnfinishedSuffix)) storage.Remove(JoinPath(folder, name));
+  if (was_finished) FitIndexToShards();
+  const std::set<std::string> names = NamesIn(folder());
+  if (!IsFinished()) throw Error(ErrorKind::kConflict, "{}: it was emptied", folder());
+  Storage& storage = StorageFor(folder());
+  storage.Remove(claim_.NotesFolder());
+  for (const std::string& name : names) {
+    if (name.ends_with(kUnfinishedSuffix)) storage.Remove(JoinPath(folder(), name));
   }
+}
+
+void SharedOutput::ThrowUnlessOvertaken(const Error& failure, int earlier_tries) const {
+  const bool lasts =
+      failure.kind() == ErrorKind::kConflict || failure.kind() == ErrorKind::kUnavailable;
+  if ((lasts && earlier_tries > 0) || earlier_tries == kTriesOnFinishedFolder) throw Error(failure);
+  try {
+    if (StorageFor(folder()).Stat(JoinPath(folder(), kManifestName))) return;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the first failure says more.
+  }
+  throw Error(failure);
 }
 
 }  // namespace eshuf

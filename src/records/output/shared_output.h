@@ -2,40 +2,74 @@
 // one, each whole, and the manifest last. All progress is in the folder, so any step may be
 // repeated, by anyone, also while a stale attempt at it is still running.
 //
-// A folder that is finished stays so, also while it is repaired.
-//
-// Attempts may compress a shard into different bytes. So each notes its own before it commits, the
-// first to commit wins, and the note that fits the file counts.
+// A folder that is finished stays so, also while it is repaired. An attempt whose folder has been
+// emptied, or has become another output's, fails. Calls block.
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "records/files/storage.h"
 #include "records/format/format.pb.h"
+#include "records/format/manifest.h"
+#include "records/output/claim.h"
+#include "runtime/base/error.h"
 
 namespace eshuf {
 
-// Claims `folder`, and returns each shard's stamp (see shard_check.h), or 0 if it is still to be
-// written. So is one that has the wrong size, which is removed. `manifest_json` is the epoch's.
-// Throws kConflict if the folder holds anything but this same output, finished or not.
-std::vector<uint64_t> BeginSharedOutput(const std::string& folder, const pb::OutputPlan& plan,
-                                        std::string_view manifest_json);
+// An attempt gives up if a shard is missing after it was written so often.
+inline constexpr int kRoundsOfWritingMax = 5;
 
-// Whether an attempt has finished the folder. That removes the notes and the unfinished files of
-// any other attempt, whose steps may then fail.
-bool IsSharedOutputFinished(const std::string& folder);
+// One attempt.
+class SharedOutput {
+ public:
+  // `manifest` is the epoch's.
+  SharedOutput(std::string folder, pb::OutputPlan plan, Manifest manifest);
 
-// Whether an attempt has written and noted the shard.
-bool HasSharedShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard);
+  // For those who write shards.
+  [[nodiscard]] const Claim& claim() const { return claim_; }
 
-// Notes what ShardWriter::End returned, and commits its file. False if another attempt was first.
-bool CommitSharedShard(const std::string& folder, const pb::WrittenShard& shard, FileWriter& file);
+  // Returns each shard's stamp (see shard_check.h), or 0 if it is still to be written. So is one
+  // that has the wrong size, which is removed. The first call claims the folder.
+  // Throws kConflict if the folder holds anything but this same output, finished or not.
+  std::vector<uint64_t> Look();
 
-// Writes the index and the manifest, and removes the notes. Throws kNotFound if a shard is missing.
-void FinishSharedOutput(const std::string& folder, const pb::OutputPlan& plan,
-                        std::string_view manifest_json);
+  // Reads those of the chosen shards that Look has found. Returns whether any was damaged.
+  bool DiscardDamagedParquet(std::span<const uint64_t> stamps,
+                             const std::function<bool(uint64_t)>& chosen) const;
+
+  // Writes the index and the manifest, and removes the notes. Throws kNotFound if a shard is
+  // missing.
+  void Finish() const;
+
+  // An attempt that finishes the folder removes the claim, the notes and the unfinished files of
+  // all others, whose steps may then fail. This returns if another try may get past `failure`.
+  void ThrowUnlessOvertaken(const Error& failure, int earlier_tries) const;
+
+ private:
+  enum class Known : uint8_t { kNot, kByNote, kByIndex };
+
+  [[nodiscard]] const std::string& folder() const { return claim_.folder; }
+  [[nodiscard]] bool Has(std::string_view name, std::string_view bytes) const;
+  [[nodiscard]] bool IsFinished() const;
+  void RequireOurs() const;
+  void RequireNoOtherShards() const;
+  void ClaimEmptyFolder() const;
+  void PutClaim(const std::function<void(const std::vector<std::string>&)>& check) const;
+  [[nodiscard]] std::vector<Known> Survey() const;
+  void Publish(std::string_view name, const std::function<void(FileWriter&)>& fill) const;
+  void PublishText(std::string_view name, std::string_view text) const;
+  [[nodiscard]] std::string PublishIndexFromNotes() const;
+  void FitIndexToShards() const;
+
+  pb::OutputPlan plan_;
+  Manifest manifest_;
+  std::string manifest_json_;
+  Claim claim_;
+  bool has_looked_ = false;
+};
 
 }  // namespace eshuf

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <condition_variable>
 #include <fstream>
 #include <iterator>
 #include <mutex>
@@ -21,6 +22,7 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kPatience = 30s;
+constexpr Duration kPatienceAtTheEnd = 5s;
 constexpr Duration kPauseFirst = 50ms;
 constexpr Duration kPauseMax = 10s;
 
@@ -32,6 +34,11 @@ struct Shared {
   std::vector<std::unique_ptr<S3Connection>> idle;
   std::atomic<bool> ever_answered = false;
   KeyCache keys{RunCredentialProcess};
+
+  std::condition_variable writes_changed;
+  size_t writes_under_way = 0;
+  bool writes_ended = false;
+  bool write_in_doubt = false;  // Since they ended.
 };
 
 // Never destroyed, since other threads may be using it when the process ends.
@@ -59,6 +66,19 @@ ErrorKind KindOf(int status, std::string_view code) {
   }
   if (status == 404 && code != "NoSuchBucket") return ErrorKind::kNotFound;
   return status == 412 ? ErrorKind::kConflict : ErrorKind::kInvalid;
+}
+
+// Completing an upload can fail after the status 200 has been sent. The body then has an error of
+// any code, or nothing.
+void CheckCompleted(const HttpResponse& response) {
+  const Xml xml = ParseXml(response.body);
+  if (xml.count("CompleteMultipartUploadResult") > 0) return;
+  const std::string code = TextAt(xml, "Error.Code");
+  ErrorKind kind = ErrorKind::kUnavailable;
+  if (code == "PreconditionFailed") kind = ErrorKind::kConflict;
+  if (code == "NoSuchUpload") kind = ErrorKind::kNotFound;
+  throw Error(kind, "the upload was not completed: {:.60} {:.300}", code,
+              TextAt(xml, "Error.Message"));
 }
 
 Error FailureOf(const HttpResponse& response, std::string_view hint) {
@@ -108,21 +128,50 @@ S3Connection::Lease S3Connection::Borrow() {
   return lease;
 }
 
+bool S3Connection::EndWrites() {
+  Shared& shared = TheShared();
+  std::unique_lock lock(shared.mutex);
+  shared.writes_ended = true;
+  return shared.writes_changed.wait_for(lock, kPatienceAtTheEnd, [&] {
+    return shared.writes_under_way == 0;
+  }) && !shared.write_in_doubt;
+}
+
 S3Connection::S3Connection() : host_(RealHost::Make({.cores = 1})), plain_(*host_) {}
 
 Task<HttpResponse> S3Connection::Send(S3Request request) {
   HttpResponse response;
-  co_await Persist(request.location, [&] { return SendOnce(request, response); });
+  const bool writes = request.method == "PUT" || request.method == "POST";
+  co_await Persist(request.location, [&] {
+    return writes ? WriteOnce(request, response) : SendOnce(request, response);
+  });
   co_return response;
+}
+
+Task<> S3Connection::WriteOnce(const S3Request& request, HttpResponse& response) {
+  Shared& shared = TheShared();
+  {
+    std::unique_lock lock(shared.mutex);
+    shared.writes_changed.wait(lock, [&] { return !shared.writes_ended; });
+    ++shared.writes_under_way;
+  }
+  answered_ = false;
+  const Result<> sent = co_await Try(SendOnce(request, response));
+  {
+    const std::scoped_lock lock(shared.mutex);
+    --shared.writes_under_way;
+    shared.write_in_doubt |= shared.writes_ended && !answered_;
+  }
+  shared.writes_changed.notify_all();
+  sent.ThrowIfFailed();
 }
 
 Task<> S3Connection::SendOnce(const S3Request& request, HttpResponse& response) {
   HttpDownload download = co_await Open(request);
   response = co_await download.ReadRest();
-  // Completing an upload can fail after the status 200 has been sent.
-  if (request.method == "POST" && ParseXml(response.body).count("Error") > 0) {
-    throw FailureOf(response, "");
-  }
+  if (request.method != "POST") co_return;
+  if (request.query.contains("uploadId")) CheckCompleted(response);
+  if (ParseXml(response.body).count("Error") > 0) throw FailureOf(response, "");
 }
 
 Task<HttpDownload> S3Connection::Open(const S3Request& request) {
@@ -145,7 +194,7 @@ Task<HttpDownload> S3Connection::Open(const S3Request& request) {
                 credentials, region, host_->UnixSeconds());
   }
   HttpDownload download = co_await Deliver(target, std::move(http), request.upload, settings);
-  TheShared().ever_answered = true;
+  TheShared().ever_answered = answered_ = true;
   if (download.head().status < 300) co_return download;
 
   const HttpResponse refusal = co_await download.ReadRest();

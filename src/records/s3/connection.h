@@ -43,6 +43,10 @@ class S3Connection {
 
   static Lease Borrow();
 
+  // For a process that is about to end: from now on a request that would write waits for ever.
+  // False if one that was under way has got no answer in a few seconds, and so may yet take effect.
+  static bool EndWrites();
+
   template <typename T>
   T Run(Task<T> task) {
     return host_->Run(std::move(task));
@@ -70,6 +74,7 @@ class S3Connection {
 
   S3Connection();
 
+  Task<> WriteOnce(const S3Request& request, HttpResponse& response);
   Task<> SendOnce(const S3Request& request, HttpResponse& response);
   Task<HttpDownload> Deliver(Url target, HttpRequest request, const HttpUpload& upload,
                              const S3Settings& settings);
@@ -79,6 +84,7 @@ class S3Connection {
   // By the proxy's origin, or "". Made at the first need: their authorities take memory.
   std::map<std::string, SecureRoute> secure_;
   HttpClient plain_;
+  bool answered_ = false;                       // The latest write.
   std::map<std::string, std::string> regions_;  // Of the buckets that are not in the set one.
 };
 

@@ -148,8 +148,8 @@ void ObjectWriter::Complete() {
     part.put("ETag", part_etags_[index]);
   }
   try {
-    const HttpResponse done = Send("POST", {{"uploadId", upload_->id()}}, {}, FormatXml(xml));
-    if (ParseXml(done.body).count("CompleteMultipartUploadResult") > 0) return;
+    Send("POST", {{"uploadId", upload_->id()}}, {}, FormatXml(xml));
+    return;
   } catch (const Error& error) {
     // The upload is gone also if an attempt completed it, and the answer was lost.
     if (error.kind() != ErrorKind::kNotFound) throw;

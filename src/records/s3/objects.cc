@@ -40,6 +40,27 @@ void AddPage(const Xml& page, const std::string& bucket, std::vector<S3Object>& 
   }
 }
 
+// Keys are asked for URL-encoded, because XML cannot carry every character that a key can have.
+S3Request ListingOf(const S3Location& prefix) {
+  return {.method = "GET",
+          .location = {.bucket = prefix.bucket},
+          .query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix.key}}};
+}
+
+// A key comes before all others that begin with it.
+bool IsMissingFromListing(S3Connection& s3, const S3Location& location) {
+  S3Request request = ListingOf(location);
+  request.query["max-keys"] = "1";
+  Result<HttpResponse> response = s3.Run(Try(s3.Send(std::move(request))));
+  if (response.Is(ErrorKind::kDenied)) return false;
+  const Xml xml = ParseXml(response.value().body);
+  const auto page = xml.get_child_optional("ListBucketResult");
+  if (!page) throw NotS3(location);
+  std::vector<S3Object> objects;
+  AddPage(*page, location.bucket, objects);
+  return objects.empty() || objects.front().location.key != location.key;
+}
+
 Task<> Delete(S3Connection& connection, const S3Location& location) {
   Result<HttpResponse> response =
       co_await Try(connection.Send({.method = "DELETE", .location = location}));
@@ -53,17 +74,15 @@ std::optional<S3Object> FindObject(const S3Location& location) {
   const S3Connection::Lease s3 = S3Connection::Borrow();
   Result<HttpResponse> response = s3->Run(Try(s3->Send({.method = "HEAD", .location = location})));
   if (response.Is(ErrorKind::kNotFound)) return std::nullopt;
+  // Ceph refuses a missing key to those who may list only under a prefix.
+  if (response.Is(ErrorKind::kDenied) && IsMissingFromListing(*s3, location)) return std::nullopt;
   const HttpHeaders& headers = response.value().headers;
   return MakeObject(location, HeaderOf(headers, "content-length"),
                     std::string(HeaderOf(headers, "etag")));
 }
 
 std::vector<S3Object> ListObjects(const S3Location& prefix, bool one_level) {
-  // Keys are asked for URL-encoded, because XML cannot carry every character that a key can have.
-  S3Request request{
-      .method = "GET",
-      .location = {.bucket = prefix.bucket},
-      .query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix.key}}};
+  S3Request request = ListingOf(prefix);
   if (one_level) request.query["delimiter"] = "/";
   const S3Connection::Lease s3 = S3Connection::Borrow();
   std::vector<S3Object> objects;

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "records/output/parquet_shards.h"
-#include "records/output/shard_check.h"
 #include "records/output/shared_output.h"
 #include "runtime/base/checksum.h"
 
@@ -48,6 +47,41 @@ class ParquetStream {
   uint32_t rows_crc_ = 0;
 };
 
+// It ends after a look at which each of this part's shards is one that it has written or read.
+// Returns whether the folder is finished.
+Task<bool> ExportPart(JobReader& job, const ParquetExport& request, SharedOutput& output,
+                      const ByteCounter& progress) {
+  Host& host = job.reader().host();
+  const auto is_own = [&](uint64_t shard) { return shard % request.parts == request.part; };
+  std::vector<char> written(job.layout().shards());  // Several threads set these.
+  const ShardCommitter commit = [&](const pb::WrittenShard& shard, FileWriter& file) {
+    written[shard.shard()] = static_cast<char>(output.claim().CommitShard(shard, file));
+  };
+  for (int rounds = 0;; ++rounds) {
+    std::vector<uint64_t> stamps;
+    co_await host.Offload([&] {
+      do {
+        stamps = output.Look();
+      } while (output.DiscardDamagedParquet(
+          stamps, [&](uint64_t shard) { return is_own(shard) && written[shard] == 0; }));
+    });
+    std::vector<uint64_t> missing;
+    for (uint64_t shard = 0; shard < stamps.size(); ++shard) {
+      if (stamps[shard] == 0) missing.push_back(shard);
+    }
+    if (missing.empty()) break;
+    std::erase_if(missing, std::not_fn(is_own));
+    if (missing.empty()) co_return false;
+    if (rounds == kRoundsOfWritingMax) {
+      throw Error(ErrorKind::kInvalid, "{}: shard {} does not stay written", request.folder,
+                  missing.front());
+    }
+    co_await job.WriteShards(missing, request.folder, request.zstd, progress, commit);
+  }
+  co_await host.Offload([&] { output.Finish(); });
+  co_return true;
+}
+
 }  // namespace
 
 Task<> ReadParquetShards(JobReader& job, uint64_t begin, uint64_t end, JobReader::ByteSink sink) {
@@ -60,30 +94,13 @@ Task<> ReadParquetShards(JobReader& job, uint64_t begin, uint64_t end, JobReader
 
 Task<bool> ExportParquet(JobReader& job, ParquetExport request, ByteCounter progress) {
   Host& host = job.reader().host();
-  const std::string& folder = request.folder;
-  const pb::OutputPlan plan = job.layout().MakeOutputPlan(request.zstd);
-  const std::string manifest = ManifestJson(job.layout().MakeManifest());
-  const auto is_own = [&](uint64_t shard) { return shard % request.parts == request.part; };
-  std::vector<uint64_t> missing;
-  const auto look = [&] {
-    const std::vector<uint64_t> stamps = BeginSharedOutput(folder, plan, manifest);
-    missing.clear();
-    for (uint64_t shard = 0; shard < stamps.size(); ++shard) {
-      if (stamps[shard] == 0) missing.push_back(shard);
-    }
-  };
-  co_await host.Offload([&] {
-    look();  // First, since it refuses a folder that holds something else.
-    DiscardDamagedParquet(folder, plan, job.layout().MakeManifest(), is_own);
-    look();
-  });
-  std::erase_if(missing, std::not_fn(is_own));
-  const ShardCommitter commit = std::bind_front(CommitSharedShard, folder);
-  co_await job.WriteShards(missing, folder, request.zstd, std::move(progress), commit);
-  co_await host.Offload(look);
-  if (!missing.empty() && request.parts > 1) co_return false;
-  co_await host.Offload([&] { FinishSharedOutput(folder, plan, manifest); });
-  co_return true;
+  SharedOutput output(request.folder, job.layout().MakeOutputPlan(request.zstd),
+                      job.layout().MakeManifest());
+  for (int tries = 0;; ++tries) {
+    Result<bool> finished = co_await Try(ExportPart(job, request, output, progress));
+    if (finished.ok()) co_return finished.value();
+    co_await host.Offload([&] { output.ThrowUnlessOvertaken(finished.error(), tries); });
+  }
 }
 
 }  // namespace eshuf

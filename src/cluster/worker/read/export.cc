@@ -1,13 +1,15 @@
 // Writes shards to storage that all workers see, and checks those that are there.
 #include <algorithm>
+#include <optional>
 
 #include "cluster/protocol/export_limits.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/streaming.h"
+#include "cluster/worker/read/bearer_leases.h"
 #include "cluster/worker/read/service.h"
+#include "records/output/claim.h"
 #include "records/output/shard_check.h"
 #include "records/output/shard_writer.h"
-#include "records/output/shared_output.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -20,12 +22,13 @@ class ExportService {
   explicit ExportService(EpochAccess& epochs)
       : epochs_(&epochs),
         worker_(&epochs.worker()),
+        bearers_(epochs),
         slots_(ExportsAtOnce(worker_->memory.total_bytes, worker_->host.cores())) {}
 
   Task<> Export(const pb::ExportShard& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
     Status status;
-    co_await Race(worker_->host, Work(request, status), Tell(caller.channel, status));
+    co_await Race(worker_->host, Work(request, status), Watch(request, caller.channel, status));
     status.progress.set_done(true);
     co_await caller.channel.Send(status.progress);
   }
@@ -33,10 +36,10 @@ class ExportService {
  private:
   struct Status {
     pb::ExportProgress progress;
-    bool abandoned = false;
+    std::optional<Error> stop;  // Why the work must not go on.
 
     void Count(uint64_t bytes) {
-      if (abandoned) throw Error(ErrorKind::kUnavailable, "the coordinator has left");
+      if (stop) throw Error(*stop);
       progress.set_bytes(progress.bytes() + bytes);
     }
   };
@@ -47,6 +50,7 @@ class ExportService {
     const size_t heap_bytes = request.target().plan().zstd() ? ShardWriter::kCompressorBytes : 0;
     const MemoryPool::Grant memory =
         co_await worker_->work.Take((kLanes * lane_bytes) + heap_bytes);
+    co_await bearers_.Confirm(request.bearer());
     ReturnPages(memory.bytes().last(heap_bytes));
     const std::span<char> buffer = memory.bytes().first(kLanes * lane_bytes);
     co_await (request.only_read() ? Read(request.target(), buffer, status)
@@ -75,15 +79,18 @@ class ExportService {
   Task<> Write(const pb::ExportShard& request, std::span<char> buffer, Status& status) {
     const pb::ShardTarget& target = request.target();
     bool is_there = false;  // If two coordinators were asked for the export, they share the work.
-    co_await worker_->host.Offload(
-        [&] { is_there = HasSharedShard(target.folder(), target.plan(), target.shard()); });
+    const Claim claim{.folder = target.folder(), .name = request.claim()};
+    co_await worker_->host.Offload([&] {
+      claim.Require();
+      is_there = claim.ReadNote(target.plan(), target.shard()).has_value();
+    });
     if (is_there) co_return;
     // It must not wait for a rebuild, which may need this very memory.
     EpochReader reader = epochs_->Reader(JobId(request.job()));
     const auto count = std::bind_front(&Status::Count, &status);
     uint64_t stamp = 0;
     const ShardCommitter commit = [&](const pb::WrittenShard& written, FileWriter& file) {
-      if (!CommitSharedShard(target.folder(), written, file)) return;
+      if (!claim.CommitShard(written, file)) return;
       stamp = StampOfShard(target.folder(), target.plan(), target.shard());
     };
     co_await CopyShard(reader, target, 1, {buffer, kLanes}, count, commit);
@@ -92,16 +99,23 @@ class ExportService {
 
   // Writing stops itself between portions: cancelling a write to slow storage would hold up the
   // whole worker until that returned.
-  Task<> Tell(Channel& channel, Status& status) {
-    do {
-      co_await worker_->host.Sleep(1s);
-    } while ((co_await Try(channel.Send(status.progress))).ok());
-    status.abandoned = true;
+  Task<> Watch(const pb::ExportShard& request, Channel& channel, Status& status) {
+    const Result<> ended = co_await Try(
+        Race(worker_->host, Tell(channel, status), bearers_.AwaitDenial(request.bearer())));
+    status.stop = ended.error();
     co_await Forever();
+  }
+
+  Task<> Tell(Channel& channel, Status& status) {
+    while (true) {
+      co_await worker_->host.Sleep(1s);
+      co_await channel.Send(status.progress);
+    }
   }
 
   EpochAccess* epochs_;
   WorkerContext* worker_;
+  BearerLeases bearers_;
   Semaphore slots_;
 };
 

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/api/bearers.h"
 #include "cluster/coordinator/api/export/run.h"
 #include "cluster/coordinator/api/roots.h"
 #include "cluster/coordinator/core/fields.h"
@@ -18,11 +19,13 @@
 #include "cluster/protocol/ids.h"
 #include "records/format/parquet_header.h"
 #include "runtime/base/task_group.h"
+#include "runtime/io/offload_gate.h"
 
 namespace eshuf {
 namespace {
 
 constexpr Duration kAnswerAfter = 1s;
+constexpr Duration kAccessCheckPeriod = 1s;
 constexpr size_t kIdBytesMax = 128;
 
 // An outcome waits this long for its caller. Once it is told, nothing is remembered, so the next
@@ -39,7 +42,7 @@ class Exports {
     CheckFields(body, {"path", "compress", "id"});
     const CommittedEpoch epoch = co_await reads_->epochs.Find(call);
     RequireServedShards(epoch.layout->epoch().format().name());
-    const Key key = co_await KeyOf(call, body, JobId(epoch.job.id()));
+    const Key key = co_await KeyOf(call, body, epoch.job);
     std::erase_if(runs_, [&](const auto& each) {
       return each.second->outcome && host.Now() - each.second->ended_at > kOutcomeKept;
     });
@@ -61,7 +64,7 @@ class Exports {
 
  private:
   struct Key {
-    JobId job;
+    std::string bearer;  // Serialized. It names the job, and a run ends with its token and share.
     std::string folder;
     bool zstd = false;
     std::string id;
@@ -76,7 +79,7 @@ class Exports {
     Signal ended;
   };
 
-  Task<Key> KeyOf(const ApiCall& call, const nlohmann::json& body, JobId job) {
+  Task<Key> KeyOf(const ApiCall& call, const nlohmann::json& body, const pb::JobRecord& job) {
     const std::string compress = body.value("compress", "");
     if (!compress.empty() && compress != "zstd") {
       throw Error(ErrorKind::kInvalid, "`compress` can only be \"zstd\"");
@@ -90,7 +93,10 @@ class Exports {
       throw Error(ErrorKind::kInvalid, "`path` must be an absolute folder or s3://BUCKET/PREFIX");
     }
     paths = co_await ConfineToRoots(reads_->coordinator.host, call.caller, paths);
-    co_return Key{.job = job, .folder = paths.front(), .zstd = !compress.empty(), .id = id};
+    co_return Key{.bearer = BearerFor(call.caller, &job).SerializeAsString(),
+                  .folder = paths.front(),
+                  .zstd = !compress.empty(),
+                  .id = id};
   }
 
   std::shared_ptr<Run> JoinOrStart(const Key& key, const CommittedEpoch& epoch, const ApiCall& call,
@@ -99,7 +105,7 @@ class Exports {
     const auto run = std::make_shared<Run>();
     run->state.whole = std::move(whole);
     runs_.emplace(key, run);
-    tasks_.Spawn(CarryOut(key, run, epoch, call.caller.team.name()));
+    tasks_.Spawn(CarryOut(key, run, epoch, call.caller));
     return run;
   }
 
@@ -116,12 +122,24 @@ class Exports {
     return status;
   }
 
-  Task<> CarryOut(Key key, std::shared_ptr<Run> run, CommittedEpoch epoch, std::string team) {
+  Task<> UntilAccessEnds(pb::Bearer bearer) {
+    while (true) {
+      co_await reads_->coordinator.host.Sleep(kAccessCheckPeriod);
+      const Result<std::string> holder = co_await Try(ConfirmBearer(*reads_, bearer));
+      if (holder.Is(ErrorKind::kDenied)) throw Error(holder.error());
+      const Result<CommittedEpoch> epoch = co_await Try(reads_->epochs.Get(JobId(bearer.job())));
+      if (epoch.Is(ErrorKind::kNotFound)) throw Error(epoch.error());
+    }
+  }
+
+  Task<> CarryOut(Key key, std::shared_ptr<Run> run, CommittedEpoch epoch, Principal caller) {
     CoordinatorContext& coordinator = reads_->coordinator;
-    ExportRun work(*reads_, std::move(epoch), key.folder, key.zstd, run->state);
-    run->outcome = co_await Try(Race(coordinator.host, work.Run(),
-                                     UntilRootWithdrawn(coordinator, std::move(team), key.folder)));
-    coordinator.host.Log("export_ended", "job {}: {}", IdText(key.job),
+    const pb::Bearer bearer = BearerFor(caller, &epoch.job);
+    ExportRun work(*reads_, std::move(epoch), bearer, key.folder, key.zstd, run->state);
+    Task<> withdrawal = Race(coordinator.host, UntilAccessEnds(bearer),
+                             UntilRootWithdrawn(coordinator, caller.team.name(), key.folder));
+    run->outcome = co_await Try(RaceGently(coordinator.host, work.Run(), std::move(withdrawal)));
+    coordinator.host.Log("export_ended", "job {}: {}", IdText(JobId(bearer.job())),
                          run->outcome->ok() ? "done" : run->outcome->error().what());
     run->ended_at = coordinator.host.Now();
     run->ended.NotifyAll();

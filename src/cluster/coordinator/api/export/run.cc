@@ -8,61 +8,54 @@
 #include "cluster/protocol/timing.h"
 #include "cluster/reader/patience.h"
 #include "records/output/shard_check.h"
-#include "records/output/shared_output.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-constexpr int kTriesOnFinishedFolder = 10;
 constexpr Duration kWorkerPatience = 5s;
 
 uint64_t SlotsOf(const Member& worker) {
   return ExportsAtOnce(worker.heartbeat.memory_bytes(), worker.heartbeat.cores());
 }
 
-Error NotShared(const Error& error, std::string_view folder) {
-  return {ErrorKind::kInvalid, "{}; do all workers and coordinators share {}?", error.what(),
-          folder};
+std::string WithDoubtOfSharing(std::string_view cause, std::string_view folder) {
+  return fmt::format("{}; do all workers and coordinators share {}?", cause, folder);
 }
 
 }  // namespace
 
-ExportRun::ExportRun(ReadContext& reads, CommittedEpoch epoch, std::string folder, bool zstd,
-                     ExportState& state)
+ExportRun::ExportRun(ReadContext& reads, CommittedEpoch epoch, pb::Bearer bearer,
+                     std::string folder, bool zstd, ExportState& state)
     : reads_(&reads),
       fleet_(reads.coordinator.fleet),
       epoch_(std::move(epoch)),
+      bearer_(std::move(bearer)),
       folder_(std::move(folder)),
       plan_(epoch_.layout->MakeOutputPlan(zstd)),
       state_(&state) {
   state.whole.resize(plan_.shards());
 }
 
-// Another coordinator may finish the folder under this attempt's hands. The next try then checks
-// that it holds this same output, and tidies up once the workers have stopped writing.
 Task<> ExportRun::Run() {
+  co_await fleet_.host.Offload(
+      [&] { output_.emplace(folder_, plan_, epoch_.layout->MakeManifest()); });
   for (int tries = 0;; ++tries) {
+    loads_.clear();
     const Result<> exported = co_await Try(MakeWhole());
     if (exported.ok()) co_return;
-    bool finished = false;
-    (void)co_await Try(fleet_.host.Offload([&] { finished = IsSharedOutputFinished(folder_); }));
-    const bool refused =
-        tries > 0 && (exported.Is(ErrorKind::kConflict) || exported.Is(ErrorKind::kUnavailable));
-    if (!finished || refused || tries == kTriesOnFinishedFolder) throw Error(exported.error());
+    co_await fleet_.host.Offload([&] { output_->ThrowUnlessOvertaken(exported.error(), tries); });
     co_await fleet_.host.Sleep(kPauseBeforeRetry);
   }
 }
 
+// It ends only after a look at which every shard is a file that this export has written or read.
+// One that was first to take a shard's name may be a late writer's, of another epoch.
 Task<> ExportRun::MakeWhole() {
-  std::string manifest;
-  co_await fleet_.host.Offload([&] { manifest = ManifestJson(epoch_.layout->MakeManifest()); });
-  std::vector<uint64_t> missing;
-  std::vector<uint64_t> unproven;
-  do {
-    co_await fleet_.host.Offload([&] { stamps_ = BeginSharedOutput(folder_, plan_, manifest); });
-    missing.clear();
-    unproven.clear();
+  for (int rounds = 0;;) {
+    co_await fleet_.host.Offload([&] { stamps_ = output_->Look(); });
+    std::vector<uint64_t> missing;
+    std::vector<uint64_t> unproven;
     state_->bytes_done = 0;
     for (uint64_t shard = 0; shard < plan_.shards(); ++shard) {
       if (stamps_[shard] == 0) {
@@ -73,79 +66,88 @@ Task<> ExportRun::MakeWhole() {
         state_->bytes_done += epoch_.layout->epoch().shards(shard).bytes();
       }
     }
-  } while (!co_await ProveWhole(unproven));
-  co_await ForEachShard(missing, std::bind_front(&ExportRun::Delegate, this, Work::kWrite));
-
-  Result<> finished =
-      co_await Try(fleet_.host.Offload([&] { FinishSharedOutput(folder_, plan_, manifest); }));
-  if (finished.Is(ErrorKind::kNotFound)) throw NotShared(finished.error(), folder_);
-  finished.ThrowIfFailed();
+    if (!co_await ProveWhole(unproven)) continue;
+    if (missing.empty()) break;
+    if (++rounds > kRoundsOfWritingMax) {
+      const std::string cause = fmt::format("shard {} does not stay written", missing.front());
+      throw Error(ErrorKind::kInvalid, "{}", WithDoubtOfSharing(cause, folder_));
+    }
+    co_await ForEachShard(Work::kWrite, missing);
+  }
+  co_await fleet_.host.Offload([&] { output_->Finish(); });
 }
 
 // If it returns false, the folder has changed, and needs another look.
 Task<bool> ExportRun::ProveWhole(const std::vector<uint64_t>& shards) {
-  std::map<uint64_t, Error> faults;
-  co_await ForEachShard(shards, std::bind_front(&ExportRun::Read, this, &faults));
-  if (faults.empty()) co_return true;
-  co_await fleet_.host.Offload([&] { DiscardDamaged(faults); });
+  doubted_.clear();
+  co_await ForEachShard(Work::kRead, shards);
+  if (doubted_.empty()) co_return true;
+  co_await fleet_.host.Offload([&] {
+    for (const uint64_t shard : doubted_) DiscardShard(folder_, plan_, shard, stamps_[shard]);
+  });
   co_return false;
 }
 
-Task<> ExportRun::Read(std::map<uint64_t, Error>* faults, uint64_t shard) {
-  const Result<> read = co_await Try(Delegate(Work::kRead, shard));
-  if (read.Is(ErrorKind::kUnavailable) || read.Is(ErrorKind::kDenied)) throw Error(read.error());
-  if (!read.ok()) faults->emplace(shard, read.error());
-}
-
-// A file that a worker could not read stays. If it has changed, another attempt is repairing it.
-void ExportRun::DiscardDamaged(const std::map<uint64_t, Error>& faults) const {
-  if (StorageFor(folder_).Names(folder_).empty()) {
-    throw Error(ErrorKind::kNotFound, "{}: it was removed while the export read it", folder_);
-  }
-  for (const auto& [shard, fault] : faults) {
-    if (fault.kind() == ErrorKind::kCorrupt) {
-      DiscardShard(folder_, plan_, shard, stamps_[shard]);
-    } else if (StampOfShard(folder_, plan_, shard) == stamps_[shard]) {
-      throw fault.kind() == ErrorKind::kNotFound ? NotShared(fault, folder_) : Error(fault);
-    }
-  }
-}
-
-Task<> ExportRun::ForEachShard(const std::vector<uint64_t>& shards,
-                               std::function<Task<>(uint64_t)> step) {
+Task<> ExportRun::ForEachShard(Work work, const std::vector<uint64_t>& shards) {
   if (shards.empty()) co_return;
   state_->uses_workers = true;
   size_t slots = 0;
   for (const Member* const worker : fleet_.roster.Usable()) slots += SlotsOf(*worker);
-  last_success_ = fleet_.host.Now();
+  last_progress_ = fleet_.host.Now();
   const uint64_t first = fleet_.host.Random() >> 1;  // So that two attempts do not keep in step.
-  co_await ForEach(fleet_.host, shards.size(), std::max<size_t>(slots, 1),
-                   [&](size_t i) { return step(shards[(first + i) % shards.size()]); });
+  OffloadGate gate(fleet_.host);
+  const auto step = [&](size_t i) {
+    return DelegateWithin(gate, work, shards[(first + i) % shards.size()]);
+  };
+  co_await gate.Enclose(ForEach(fleet_.host, shards.size(), std::max<size_t>(slots, 1), step));
 }
 
+// A failure cancels the other shards' tasks, which may be asking the storage.
+Task<> ExportRun::DelegateWithin(OffloadGate& gate, Work work, uint64_t shard) {
+  const Result<> done = co_await Try(Delegate(work, shard));
+  if (!done.ok()) co_await gate.Close();
+  done.ThrowIfFailed();
+}
+
+// A worker may fail for causes of its own, such as its clock, its keys or its TMPDIR, so the shard
+// goes to another. One that finds something missing is asked again: NFS remembers a missing name
+// for up to a minute.
 Task<> ExportRun::Delegate(Work work, uint64_t shard) {
   std::string cause = "no worker is live";
+  Progress progress;
   while (true) {
-    if (const Member* const worker = ChooseWorker(shard)) {
+    const Member* const worker = ChooseWorker(shard);
+    if (worker != nullptr) {
       Load& load = loads_[worker->id()];
-      uint64_t counted_bytes = 0;
+      cause = worker->heartbeat.name();
       ++load.shards;
-      Result<> asked = co_await Try(Ask(*worker, work, shard, counted_bytes));
+      const Result<> asked = co_await Try(Ask(*worker, work, shard, progress));
       --load.shards;
-      state_->bytes_done -= counted_bytes;
-      if (!asked.Is(ErrorKind::kUnavailable)) {
-        last_success_ = fleet_.host.Now();
-        asked.ThrowIfFailed();
+      state_->bytes_done -= std::exchange(progress.bytes, 0);
+      if (asked.ok()) {
+        last_progress_ = fleet_.host.Now();
         state_->bytes_done += epoch_.layout->epoch().shards(shard).bytes();
         co_return;
       }
+      if (co_await IsFaultOfShard(work, shard, asked.error())) {
+        doubted_.push_back(shard);
+        co_return;
+      }
+      cause += fmt::format(": {}", asked.error().what());
       load.shunned_until = fleet_.host.Now() + kRestAfterFailure;
-      cause = fmt::format("{}: {}", worker->heartbeat.name(), asked.error().what());
+      if (asked.Is(ErrorKind::kNotFound)) {
+        cause = WithDoubtOfSharing(cause, folder_);
+      } else if (!asked.Is(ErrorKind::kUnavailable)) {
+        fleet_.host.Log("export_refused", "{}", cause);
+        load.refusal = asked.error();
+      }
     }
-    if (reads_->rebuilder.IsRebuilding(JobId(epoch_.job.id()))) last_success_ = fleet_.host.Now();
-    const bool idle =
-        std::ranges::none_of(loads_, [](const auto& on) { return on.second.shards > 0; });
-    if (idle && fleet_.host.Now() - last_success_ > kReadPatienceDefault) {
+    RequireWillingWorker();
+    if (reads_->rebuilder.IsRebuilding(JobId(epoch_.job.id()))) last_progress_ = fleet_.host.Now();
+    const bool waits_its_turn =
+        worker == nullptr &&
+        std::ranges::any_of(loads_, [](const auto& on) { return on.second.shards > 0; });
+    if (!waits_its_turn && fleet_.host.Now() - last_progress_ > kReadPatienceDefault) {
       throw Error(ErrorKind::kUnavailable, "the export stands still ({}); repeat it to go on",
                   cause);
     }
@@ -153,25 +155,54 @@ Task<> ExportRun::Delegate(Work work, uint64_t shard) {
   }
 }
 
-Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, uint64_t& counted_bytes) {
+// Bytes are progress only past those of earlier attempts, which may all fail at one place.
+Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress& progress) {
   pb::ExportShard request;
   request.set_job(epoch_.job.id());
   *request.mutable_target() = epoch_.layout->MakeTarget(shard, folder_, plan_.zstd());
   request.set_only_read(work == Work::kRead);
+  request.set_claim(output_->claim().name);
+  *request.mutable_bearer() = bearer_;
   RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kWorkerPatience);
   co_await call->Send(request);
-  pb::ExportProgress progress;
-  while (!progress.done()) {
-    co_await call->Receive(progress);
-    state_->bytes_done += progress.bytes() - std::exchange(counted_bytes, progress.bytes());
+  pb::ExportProgress told;
+  while (!told.done()) {
+    co_await call->Receive(told);
+    state_->bytes_done += told.bytes() - std::exchange(progress.bytes, told.bytes());
+    if (progress.bytes <= progress.bytes_most) continue;
+    progress.bytes_most = progress.bytes;
+    last_progress_ = fleet_.host.Now();
   }
   call.Finish();
-  state_->whole[shard] = work == Work::kRead ? stamps_[shard] : progress.stamp();
+  state_->whole[shard] = work == Work::kRead ? stamps_[shard] : told.stamp();
+}
+
+// Whether a file that was to be read is damaged, or is being repaired by another attempt. Throws if
+// the folder is no longer ours to write. Otherwise the fault is the worker's.
+Task<bool> ExportRun::IsFaultOfShard(Work work, uint64_t shard, Error fault) {
+  if (fault.kind() == ErrorKind::kUnavailable) co_return false;
+  if (work == Work::kRead && fault.kind() == ErrorKind::kCorrupt) co_return true;
+  bool changed = false;
+  co_await fleet_.host.Offload([&] {
+    if (work == Work::kWrite) return output_->claim().Require();
+    changed = StampOfShard(folder_, plan_, shard) != stamps_[shard];
+  });
+  co_return changed;
+}
+
+void ExportRun::RequireWillingWorker() {
+  std::optional<Error> refusal;
+  for (const Member* const worker : fleet_.roster.Usable()) {
+    refusal = loads_[worker->id()].refusal;
+    if (!refusal) return;
+  }
+  if (refusal) throw Error(*refusal);
 }
 
 bool ExportRun::IsFree(const Member& worker) {
   const Load& load = loads_[worker.id()];
-  return worker.live && load.shards < SlotsOf(worker) && load.shunned_until <= fleet_.host.Now();
+  return worker.live && !load.refusal && load.shards < SlotsOf(worker) &&
+         load.shunned_until <= fleet_.host.Now();
 }
 
 // One that holds the middle of the shard if it can, so that fewer bytes travel.

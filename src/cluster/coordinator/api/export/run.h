@@ -3,14 +3,17 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/coordinator/api/read/services.h"
 #include "cluster/protocol/ids.h"
+#include "records/output/shared_output.h"
 #include "runtime/base/task.h"
+#include "runtime/io/offload_gate.h"
+#include "runtime/net/rpc.pb.h"
 
 namespace eshuf {
 
@@ -24,40 +27,51 @@ struct ExportState {
 class ExportRun {
  public:
   // `state` must outlive the run. It may begin with the stamps of an earlier run.
-  ExportRun(ReadContext& reads, CommittedEpoch epoch, std::string folder, bool zstd,
-            ExportState& state);
+  ExportRun(ReadContext& reads, CommittedEpoch epoch, pb::Bearer bearer, std::string folder,
+            bool zstd, ExportState& state);
 
   // Has the workers read the shards that are there, and write those that are missing or damaged.
   // Then writes the manifest. Throws kConflict if the folder holds anything else, kUnavailable if
-  // no worker makes progress for two minutes, or what the storage does.
+  // no worker makes progress for two minutes, or what the storage does here or at all workers.
   Task<> Run();
 
  private:
   enum class Work : uint8_t { kRead, kWrite };
 
-  Task<> MakeWhole();
-  Task<bool> ProveWhole(const std::vector<uint64_t>& shards);
-  void DiscardDamaged(const std::map<uint64_t, Error>& faults) const;
-  Task<> ForEachShard(const std::vector<uint64_t>& shards, std::function<Task<>(uint64_t)> step);
-  Task<> Read(std::map<uint64_t, Error>* faults, uint64_t shard);
-  Task<> Delegate(Work work, uint64_t shard);
-  Task<> Ask(const Member& worker, Work work, uint64_t shard, uint64_t& counted_bytes);
-  [[nodiscard]] const Member* ChooseWorker(uint64_t shard);
-  [[nodiscard]] bool IsFree(const Member& worker);
-
   struct Load {
     uint64_t shards = 0;
     Instant shunned_until;
+    std::optional<Error> refusal;  // What its storage said, if trying again there cannot help.
   };
+
+  // Of one shard's attempts.
+  struct Progress {
+    uint64_t bytes = 0;
+    uint64_t bytes_most = 0;
+  };
+
+  Task<> MakeWhole();
+  Task<bool> ProveWhole(const std::vector<uint64_t>& shards);
+  Task<> ForEachShard(Work work, const std::vector<uint64_t>& shards);
+  Task<> DelegateWithin(OffloadGate& gate, Work work, uint64_t shard);
+  Task<> Delegate(Work work, uint64_t shard);
+  Task<> Ask(const Member& worker, Work work, uint64_t shard, Progress& progress);
+  Task<bool> IsFaultOfShard(Work work, uint64_t shard, Error fault);
+  void RequireWillingWorker();
+  [[nodiscard]] const Member* ChooseWorker(uint64_t shard);
+  [[nodiscard]] bool IsFree(const Member& worker);
 
   ReadContext* reads_;
   Fleet fleet_;
   CommittedEpoch epoch_;
+  pb::Bearer bearer_;
   std::string folder_;
   pb::OutputPlan plan_;
   ExportState* state_;
-  std::vector<uint64_t> stamps_;  // As of the last look, with 0 for a shard that must be written.
-  Instant last_success_;
+  std::vector<uint64_t> stamps_;   // As of the last look, with 0 for a shard that must be written.
+  std::vector<uint64_t> doubted_;  // Shards that proved damaged, or changed while they were read.
+  std::optional<SharedOutput> output_;
+  Instant last_progress_;
   std::map<WorkerId, Load> loads_;
 };
 

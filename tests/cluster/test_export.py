@@ -1,0 +1,51 @@
+"""An export ends with the right folder or says why not, whatever its writers and readers meet."""
+
+import json
+import os
+
+import pytest
+
+from harness import Team, assert_output, logged, wait_until, write_records
+
+RECORDS = [b"%d\n" % number for number in range(100)]
+
+
+def add_job(client, tmp_path, shards=1):
+    client.run("dataset", "add", "data", write_records(tmp_path / "a.txt", RECORDS))
+    return client.json("submit", "data", "--seed=1", "--shards", shards, "--wait")["job"]
+
+
+def test_a_huge_file_named_like_the_manifest_is_not_read(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    job, out = add_job(cluster, tmp_path), tmp_path / "out"
+    os.truncate(write_records(out / "manifest.json", []), 2_000_000_000)
+    assert "another manifest" in cluster.fail("export", job, out)
+    assert cluster.coordinators[0].peak_rss_bytes() < 1_000_000_000
+    (out / "manifest.json").unlink()
+    cluster.run("export", job, out)
+    assert_output(out, RECORDS, 1, shard_count=1)
+
+
+@pytest.mark.parametrize("withdrawn", ["token", "share", "job"])
+def test_an_export_ends_with_the_access_that_began_it(start_cluster, tmp_path, withdrawn):
+    cluster = start_cluster(workers=1, coordinators=1)
+    owner, other = (
+        Team(cluster, name, cluster.json("team", "add", name, "--root", tmp_path)["token"])
+        for name in ("owner", "other")
+    )
+    job, out = add_job(owner, tmp_path), tmp_path / "out"
+    owner.run("share", "job", job, "other")
+    cluster.workers[0].pause()
+    answer = other.request("POST", f"/v1/jobs/{job}/export", {"path": str(out)})
+    assert json.loads(answer.body)["state"] == "running"
+    if withdrawn == "token":
+        cluster.run("team", "revoke", "other", other.token)
+    elif withdrawn == "share":
+        owner.run("unshare", "job", job, "other")
+    else:
+        owner.run("rm", job)
+    wait_until(lambda: logged(cluster.folder, "export_ended"), "the export has ended")
+    cause = {"token": "is revoked", "share": "was unshared", "job": "no job"}[withdrawn]
+    log = (cluster.folder / "logs" / "coordinator-0.log").read_text()
+    assert any("export_ended" in line and cause in line for line in log.splitlines())
+    assert not list(out.glob("[!.]*"))

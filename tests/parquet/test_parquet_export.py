@@ -1,0 +1,62 @@
+"""Clients that export Parquet to one folder."""
+
+import threading
+
+import pytest
+from s3_server import Bucket, Minio, Proxy
+from tables import SEED, files_of, needs_arrow, pa, write
+from test_s3 import KEYS, hold
+
+from harness import flip_a_bit, wait_until
+
+pytestmark = needs_arrow
+
+
+def add_job(cluster, name, path, table):
+    cluster.run("dataset", "add", name, write(path, table))
+    return cluster.shuffle(name, "--seed", SEED, "--shards=2")
+
+
+@pytest.mark.parametrize("part", [[], ["--part=0/2"]], ids=["finished", "unfinished"])
+def test_the_same_rows_with_another_schema_are_another_output(cluster, name, tmp_path, part):
+    tables = {unit: pa.table({"n": range(9)}, metadata={"unit": unit}) for unit in ("m", "s")}
+    first, second = (
+        add_job(cluster, name + unit, tmp_path / f"{unit}.parquet", table)
+        for unit, table in tables.items()
+    )
+    assert cluster.run("manifest", first) == cluster.run("manifest", second)
+    cluster.run("export", first, tmp_path / "out", *part)
+    assert "not empty" in cluster.fail("export", second, tmp_path / "out")
+
+
+def test_a_damaged_shard_of_an_unfinished_export_is_written_again(cluster, name, tmp_path):
+    job = add_job(cluster, name, tmp_path / "a.parquet", {"n": range(999)})
+    cluster.run("export", job, tmp_path / "out", "--part=0/2")
+    flip_a_bit(tmp_path / "out" / "shard-00000.parquet")
+    cluster.run("export", job, tmp_path / "out")
+    cluster.run("get", job, "-o", tmp_path / "got")
+    assert files_of(tmp_path / "out") == files_of(tmp_path / "got")
+
+
+@pytest.mark.parametrize("slow", ["list-type", ".eshuf-export-1/1"])
+def test_a_part_may_be_overtaken_by_another(cluster, name, tmp_path, request, slow):
+    job = add_job(cluster, name, tmp_path / "a.parquet", {"n": range(9)})
+    minio = Minio(tmp_path)
+    request.addfinalizer(minio.stop)
+    bucket, arrived, overtaken = Bucket(minio, "data"), threading.Event(), threading.Event()
+    with Proxy(minio.address) as proxy:
+        request.addfinalizer(proxy.shutdown)
+
+        def meddle(asked):
+            if asked.command == "GET" and slow in asked.path and not arrived.is_set():
+                arrived.set()
+                hold(proxy, overtaken.is_set)
+
+        proxy.meddle = meddle
+        env = cluster.environment | KEYS | {"AWS_ENDPOINT_URL": proxy.url, "no_proxy": "*"}
+        with cluster.start("export", job, bucket.url("out"), "--part=1/2", env=env) as late:
+            wait_until(arrived.is_set, "the request is under way")
+            cluster.run("export", job, bucket.url("out"), "--part=0/2", env=env)
+            overtaken.set()
+            assert (late.communicate()[1], late.returncode) == (b"", 0)
+        cluster.run("verify", bucket.url("out"), env=env)
