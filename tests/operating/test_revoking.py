@@ -5,6 +5,7 @@ import json
 import shutil
 import time
 import urllib.parse
+from pathlib import Path
 
 import pytest
 
@@ -161,6 +162,32 @@ def test_reads_that_are_under_way_end_and_others_go_on(cluster, name):
     assert (ending.returncode, lasting.returncode) == (1, 0)
     team.run("rm", job)
     team.run("dataset", "rm", "large")
+
+
+@pytest.mark.parametrize("end", ["rm", "rm, for the administrator", "no coordinator"])
+def test_a_download_lasts_only_while_a_coordinator_confirms_it(start_cluster, end):
+    cluster = start_cluster(workers=1)
+    team = add_team(cluster, "a")
+    team.run("dataset", "add", "large", "-", input=LARGE[:30_000_000])
+    job = team.shuffle("large")
+    shard = urllib.parse.urlsplit(addresses(cluster if "admin" in end else team, job)[1])
+    connection = http.client.HTTPConnection(shard.netloc)
+    connection.request("GET", shard.path)
+    ports = f":{shard.port:04X} 0100007F:{connection.sock.getsockname()[1]:04X} "
+    download = connection.getresponse()
+    assert download.read(1) == b"x"
+
+    if end == "no coordinator":
+        for coordinator in cluster.coordinators:
+            coordinator.pause()
+    else:
+        team.run("rm", job)
+    established = (
+        ports + "01"
+    )  # The reader stalls, so only the worker's end of the socket can tell.
+    wait_until(lambda: established not in Path("/proc/net/tcp").read_text(), "the worker hangs up")
+    with pytest.raises(http.client.IncompleteRead):
+        download.read()
 
 
 def test_a_worker_that_cannot_ask_serves_no_address(start_cluster):

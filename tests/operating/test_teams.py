@@ -155,6 +155,24 @@ def test_server_side_paths_stay_under_the_roots(add_team, text, tmp_path):
     assert (root / "epoch" / "manifest.json").exists()
 
 
+def test_a_root_stays_the_folder_that_was_granted(cluster, add_team, text, tmp_path):
+    root, link = tmp_path / "root", tmp_path / "link"
+    write_records(root / "inside.txt", RECORDS)
+    link.symlink_to(root)
+    team = add_team("a", "--root", link)
+    team.run("dataset", "add", "text", link / "inside.txt", "--in-place")
+    job = team.shuffle("text")
+
+    root.rename(tmp_path / "moved")
+    root.symlink_to(tmp_path)
+    for _ in range(2):
+        for path in (text, root / text.name, link / text.name):
+            assert "symbolic link" in team.fail("dataset", "add", "bad", path, "--in-place")
+        assert "not under the roots" in team.fail("export", job, tmp_path / "epoch")
+        cluster.run("team", "set", team.name, "--root", root, "--root", "s3://another")
+    assert not (tmp_path / "epoch").exists()
+
+
 def test_the_quota_of_bytes_holds_for_jobs_that_arrive_together(cluster, add_team, text):
     team = add_team("a", "--max-stored", "35kB")  # The dataset and two epochs.
     team.run("dataset", "add", "text", text)

@@ -1,6 +1,7 @@
 #include "cluster/protocol/roots.h"
 
 #include <algorithm>
+#include <climits>
 #include <filesystem>
 #include <optional>
 #include <string_view>
@@ -23,19 +24,26 @@ bool HasDotSegment(const std::string& path) {
   return closed.find("/../") != std::string::npos || closed.find("/./") != std::string::npos;
 }
 
+// Step by step, since a link may follow "missing/..", and may itself lead to nothing yet.
 std::optional<std::string> FollowLinks(const std::string& path) {
   fs::path resolved;
   for (const fs::path& step : fs::path(path)) {
-    // Step by step, since a link may follow "missing/..", and may itself lead to nothing yet.
+    if (step.empty() || step == ".") continue;
+    resolved = step == ".." ? resolved.parent_path() : resolved / step;
     std::error_code failure;
-    resolved = fs::weakly_canonical(resolved / step, failure);
-    if (failure || fs::is_symlink(resolved, failure)) return std::nullopt;
+    const fs::file_status status = fs::symlink_status(resolved, failure);
+    if (fs::is_symlink(status)) resolved = fs::canonical(resolved, failure);
+    if (failure && status.type() != fs::file_type::not_found) return std::nullopt;
   }
   return resolved.string();
 }
 
 // No value if it is unclear where the path leads.
 std::optional<std::string> Resolve(const std::string& path) {
+  if (path.size() >= PATH_MAX) {
+    throw Error(ErrorKind::kInvalid, "a path has {} bytes, and must have fewer than {}",
+                path.size(), PATH_MAX);
+  }
   if (path.find('\0') != std::string::npos) return std::nullopt;
   if (path.starts_with(kS3)) return HasDotSegment(path) ? std::nullopt : std::optional(path);
   if (!path.starts_with('/')) return std::nullopt;
@@ -47,48 +55,41 @@ bool IsUnder(const std::string& path, const std::string& root) {
   return path == root || path.starts_with(root.ends_with('/') ? root : root + '/');
 }
 
-std::vector<std::string> ResolveRoots(std::span<const std::string> given_roots) {
-  std::vector<std::string> roots;
-  for (const std::string& root : given_roots) {
-    if (std::optional<std::string> resolved = Resolve(root)) roots.push_back(*resolved);
-  }
-  return roots;
-}
-
 bool IsUnderAny(const std::string& path, std::span<const std::string> roots) {
   return std::ranges::any_of(roots, [&](const std::string& root) { return IsUnder(path, root); });
 }
 
-Error Outside(std::string_view path, std::string_view team) {
+Error Outside(std::string_view path, std::string_view team, std::span<const std::string> roots) {
+  const auto is_link = [](const std::string& root) { return Resolve(root) != root; };
+  const auto link = std::ranges::find_if(roots, is_link);
   return {ErrorKind::kDenied,
-          "{0} is not under the roots of team {1}; an administrator can give it one with "
+          "{0} is not under the roots of team {1}{2}; an administrator can give it one with "
           "`eshuf team set {1} --root FOLDER`",
-          path, team};
+          path, team,
+          link == roots.end() ? "" : fmt::format(", of which {} has a symbolic link in it", *link)};
 }
 
 }  // namespace
 
-void Confine(std::string_view team, std::span<const std::string> given_roots,
+void Confine(std::string_view team, std::span<const std::string> roots,
              std::vector<std::string>& paths) {
-  const std::vector<std::string> roots = ResolveRoots(given_roots);
   for (std::string& path : paths) {
     const std::optional<std::string> resolved = Resolve(path);
-    if (!resolved || !IsUnderAny(*resolved, roots)) throw Outside(path, team);
+    if (!resolved || !IsUnderAny(*resolved, roots)) throw Outside(path, team, roots);
     path = resolved->starts_with(kS3) ? *resolved : std::string(posix::kNoLinks) + *resolved;
   }
 }
 
-void RequireStillConfined(std::string_view team, std::span<const std::string> given_roots,
+void RequireStillConfined(std::string_view team, std::span<const std::string> roots,
                           std::span<const std::string> paths) {
-  const std::vector<std::string> roots = ResolveRoots(given_roots);
   for (const std::string& confined : paths) {
     const std::string path =
         confined.substr(confined.starts_with(posix::kNoLinks) ? posix::kNoLinks.size() : 0);
-    if (!IsUnderAny(path, roots)) throw Outside(path, team);
+    if (!IsUnderAny(path, roots)) throw Outside(path, team, roots);
   }
 }
 
-std::string CheckedRoot(std::string root) {
+std::string CheckedRoot(std::string root, std::span<const std::string> granted) {
   const bool bucket = root.starts_with(kS3) && root.size() > kS3.size() && root[kS3.size()] != '/';
   if ((!bucket && !root.starts_with('/')) || HasDotSegment(root)) {
     throw Error(ErrorKind::kInvalid,
@@ -96,7 +97,9 @@ std::string CheckedRoot(std::string root) {
                 root);
   }
   while (root.size() > 1 && root.ends_with('/')) root.pop_back();
-  return root;
+  if (std::ranges::count(granted, root) > 0) return root;
+  if (const std::optional<std::string> resolved = Resolve(root)) return *resolved;
+  throw Error(ErrorKind::kInvalid, "'{}' is no root: it cannot be followed to a folder", root);
 }
 
 }  // namespace eshuf

@@ -12,14 +12,16 @@ namespace eshuf {
 // symbolic links and ".." resolved, and marked so that Storage follows no link that appears later.
 // Throws kDenied unless each then lies under one of the roots.
 // Give every file to be read, not just its folder, since a link inside may lead out. It blocks.
-void Confine(std::string_view team, std::span<const std::string> given_roots,
+void Confine(std::string_view team, std::span<const std::string> roots,
              std::vector<std::string>& paths);
 
 // Throws kDenied unless each path that Confine gave still lies under one of the roots. It blocks.
-void RequireStillConfined(std::string_view team, std::span<const std::string> given_roots,
+void RequireStillConfined(std::string_view team, std::span<const std::string> roots,
                           std::span<const std::string> paths);
 
-// The root as it is stored. Throws kInvalid unless it is an absolute path or s3://BUCKET[/PREFIX].
-std::string CheckedRoot(std::string root);
+// The root as it is stored: with its links resolved now and never again, since the team may be able
+// to change them. So one that is `granted` already stays as it is. Throws kInvalid unless it is an
+// absolute path or s3://BUCKET[/PREFIX]. It blocks.
+std::string CheckedRoot(std::string root, std::span<const std::string> granted = {});
 
 }  // namespace eshuf

@@ -37,12 +37,15 @@ TEST(Roots, NoLinkOrDotsLeadOut) {
   EXPECT_EQ(Confined(root, root), "resolved:" + root);
   EXPECT_EQ(Confined(root, root + "/in/new/file"), "resolved:" + root + "/real/new/file");
   EXPECT_EQ(Confined(root, root + "/out/root/file"), "resolved:" + root + "/file");
-  EXPECT_EQ(Confined(root + "/in", root + "/real/file"), "resolved:" + root + "/real/file");
+  EXPECT_EQ(Confined(CheckedRoot(root + "/in"), root + "/real/file"),
+            "resolved:" + root + "/real/file");
   for (const char* rest : {"-other", "/..", "/out/file", "/missing/../out/file", "/missing/../..",
                            "/dangling", "/dangling/file", "/loop/file"}) {
     EXPECT_EQ(Confined(root, root + rest), "denied") << rest;
   }
   EXPECT_EQ(Confined(root, "file"), "denied");
+  EXPECT_EQ(Confined(root + "/out", top / "file"), "denied");
+  EXPECT_THAT(Confined(root, root + std::string(5000, '/')), testing::HasSubstr("fewer than 4096"));
   fs::remove_all(top);
 }
 

@@ -23,13 +23,16 @@ pb::Bearer BearerFor(const Principal& caller, const pb::JobRecord* job) {
 }
 
 Task<std::string> ConfirmBearer(ReadContext& reads, pb::Bearer bearer) {
-  if (bearer.token_hash().empty()) co_return "";
+  if (bearer.token_hash().empty()) {
+    if (bearer.job() != 0) co_await reads.epochs.Record(JobId(bearer.job()));
+    co_return "";
+  }
   const std::optional<Principal> holder =
       co_await reads.coordinator.gatekeeper.HolderOf(bearer.token_hash());
   if (!holder)
     throw Error(ErrorKind::kDenied, "the token that this was given for is revoked, or has expired");
   if (bearer.job() == 0) co_return holder->team.name();
-  const pb::JobRecord job = (co_await reads.epochs.Get(JobId(bearer.job()))).job;
+  const pb::JobRecord job = co_await reads.epochs.Record(JobId(bearer.job()));
   if (!holder->Sees(job) || ShareOf(*holder, job) != bearer.share()) {
     throw Error(ErrorKind::kDenied, "this job was unshared with team {} after this was given",
                 holder->team.name());

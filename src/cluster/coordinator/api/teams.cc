@@ -29,11 +29,14 @@ nlohmann::json Describe(const pb::TeamRecord& team) {
 }
 
 // Changes what the body names, and nothing else. Returns as SetGrants does.
-MetaTransaction ApplySettings(const nlohmann::json& body, pb::TeamRecord& team, Host& host) {
+Task<MetaTransaction> ApplySettings(const nlohmann::json& body, pb::TeamRecord& team, Host& host) {
   CheckFields(body, {"name", "roots", "stored_bytes_max", "jobs_max", "requests_per_second_max"});
   MetaTransaction ended;
   if (auto roots = TextsField(body, "roots")) {
-    for (std::string& root : *roots) root = CheckedRoot(root);
+    const std::vector<std::string> granted(team.roots().begin(), team.roots().end());
+    co_await host.Offload([&] {
+      for (std::string& root : *roots) root = CheckedRoot(root, granted);
+    });
     ended = SetGrants(team, *roots, host.Random());
   }
   team.set_stored_bytes_max(
@@ -42,7 +45,7 @@ MetaTransaction ApplySettings(const nlohmann::json& body, pb::TeamRecord& team, 
   team.set_jobs_max(NumberField(body, "jobs_max", 0, kJobsQuotaMax).value_or(team.jobs_max()));
   team.set_requests_per_second_max(NumberField(body, "requests_per_second_max", 0, kRateMax)
                                        .value_or(team.requests_per_second_max()));
-  return ended;
+  co_return ended;
 }
 
 // The team in the path, which must be the caller's own unless that is an administrator.
@@ -97,7 +100,7 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
   const nlohmann::json body = call.Json();
   StoredTeam team;
   team.record.set_name(body.value("name", ""));
-  ApplySettings(body, team.record, coordinator.host);
+  co_await ApplySettings(body, team.record, coordinator.host);
   if (!co_await coordinator.catalog.teams.Put(
           team, NoteTeam(coordinator, call, "team.added", team.record))) {
     throw Error(ErrorKind::kConflict,
@@ -120,9 +123,10 @@ Task<> SettleRevocations(CoordinatorContext& coordinator) {
 }
 
 Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) {
+  const nlohmann::json body = call.Json();
   for (;;) {
     StoredTeam team = co_await coordinator.catalog.teams.Get(call.arguments[0]);
-    const MetaTransaction ended = ApplySettings(call.Json(), team.record, coordinator.host);
+    const MetaTransaction ended = co_await ApplySettings(body, team.record, coordinator.host);
     if (!co_await coordinator.catalog.teams.Put(
             team, NoteTeam(coordinator, call, "team.changed", team.record, ended)))
       continue;

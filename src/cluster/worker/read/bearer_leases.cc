@@ -1,14 +1,20 @@
 #include "cluster/worker/read/bearer_leases.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/ids.h"
+#include "runtime/io/stream_io.h"
 
 namespace eshuf {
 namespace {
 
-constexpr Duration kLease = 2s;
+// Counted from the question that a coordinator confirmed, since its answer may have been held up.
+constexpr Duration kLeaseForRequests = 2s;
+constexpr Duration kLeaseForAnswers = 4s;
+constexpr Duration kRenewalAge = 1s;
+constexpr Duration kRenewalPause = 250ms;
 
 }  // namespace
 
@@ -16,33 +22,44 @@ Task<> BearerLeases::Confirm(pb::Bearer bearer) { co_await TeamOf(std::move(bear
 
 Task<std::string> BearerLeases::TeamOf(pb::Bearer bearer) {
   if (bearer.token_hash().empty()) co_return "";
+  co_return (co_await TermOf(std::move(bearer), kLeaseForRequests)).team;
+}
+
+Task<BearerLeases::Term> BearerLeases::TermOf(pb::Bearer bearer, Duration age_max) {
   const Instant now = host_->Now();
   const std::string key = bearer.SerializeAsString();
   if (!leases_.contains(key)) {
     std::erase_if(leases_, [&](const auto& entry) {
-      return entry.second.use_count() == 1 && entry.second->term.ends <= now;
+      return entry.second.use_count() == 1 && entry.second->term.asked + kLeaseForRequests <= now;
     });
     const FreshAnswers<Term> renewals([this, bearer](uint64_t) { return Renew(bearer); });
-    leases_[key] = std::make_shared<Lease>(renewals, Term{.ends = now});
+    leases_[key] = std::make_shared<Lease>(renewals, Term{.asked = now - kLeaseForRequests});
   }
   const std::shared_ptr<Lease> lease = leases_[key];
-  if (lease->term.ends <= now) lease->term = co_await lease->renewals.Get(JobId(bearer.job()));
-  co_return lease->term.team;
+  if (lease->term.asked + age_max <= now)
+    lease->term = co_await lease->renewals.Get(JobId(bearer.job()));
+  co_return lease->term;
 }
 
-// The lease runs from the question, since the answer may have been held up.
 Task<BearerLeases::Term> BearerLeases::Renew(pb::Bearer bearer) {
   const Instant asked = host_->Now();
   const auto holder = co_await epochs_->Ask<pb::BearerHolder>(std::move(bearer));
-  co_return Term{.ends = asked + kLease, .team = holder.team()};
+  co_return Term{.asked = asked, .team = holder.team()};
 }
 
-// Most HTTP clients cannot resume, so an outage of the coordinators does not cut an answer.
 Task<> BearerLeases::AwaitDenial(pb::Bearer bearer) {
+  // Nobody can withdraw the administrator's token, so only the end of the job counts.
+  const bool leased = !bearer.token_hash().empty();
+  Instant confirmed = host_->Now();
+  if (leased) confirmed = (co_await TermOf(bearer, kLeaseForRequests)).asked;
   while (true) {
-    co_await host_->Sleep(kLease);
-    const Result<> confirmed = co_await Try(Confirm(bearer));
-    if (confirmed.Is(ErrorKind::kDenied)) throw Error(confirmed.error());
+    co_await host_->Sleep(std::max(kRenewalPause, confirmed + kRenewalAge - host_->Now()));
+    const Duration left = leased ? confirmed + kLeaseForAnswers - host_->Now() : kForever;
+    if (left <= 0s) throw Error(ErrorKind::kUnavailable, "no coordinator confirms this token");
+    Result<Term> term =
+        co_await Try(Within(*host_, left, "coordinators", TermOf(bearer, kRenewalAge)));
+    if (term.Is(ErrorKind::kDenied) || term.Is(ErrorKind::kNotFound)) throw Error(term.error());
+    if (term.ok()) confirmed = term.value().asked;
   }
 }
 

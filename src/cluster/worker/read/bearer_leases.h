@@ -22,12 +22,13 @@ class BearerLeases {
   // As Confirm, and returns the holder's team, which is empty for the administrator.
   Task<std::string> TeamOf(pb::Bearer bearer);
 
-  // For an answer that is under way: throws kDenied once the bearer no longer holds.
+  // For an answer that is under way: throws once the bearer no longer holds, its job is gone, or
+  // no coordinator has confirmed it for too long.
   Task<> AwaitDenial(pb::Bearer bearer);
 
  private:
   struct Term {
-    Instant ends;
+    Instant asked;
     std::string team;
   };
   struct Lease {
@@ -35,6 +36,7 @@ class BearerLeases {
     Term term;
   };
 
+  Task<Term> TermOf(pb::Bearer bearer, Duration age_max);
   Task<Term> Renew(pb::Bearer bearer);
 
   EpochAccess* epochs_;

@@ -35,7 +35,11 @@ Task<CommittedEpoch> CommittedEpochs::Find(const ApiCall& call) {
 }
 
 Task<CommittedEpoch> CommittedEpochs::Get(JobId job) {
-  co_return co_await Open(RequireCommitted(job, co_await jobs_.Get(job)).record);
+  co_return co_await Open(co_await Record(job));
+}
+
+Task<pb::JobRecord> CommittedEpochs::Record(JobId job) {
+  co_return RequireCommitted(job, co_await jobs_.Get(job)).record;
 }
 
 Task<CommittedEpoch> CommittedEpochs::Open(pb::JobRecord job) {

@@ -55,6 +55,9 @@ class CommittedEpochs {
   // at some moment during this call.
   Task<CommittedEpoch> Get(JobId job);
 
+  // As Get, but it does not need the epoch's document.
+  Task<pb::JobRecord> Record(JobId job);
+
   // It can be megabytes long, so those who ask at about the same time share one.
   Task<std::shared_ptr<const ManifestText>> ManifestOf(const CommittedEpoch& epoch);
 
