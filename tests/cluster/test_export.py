@@ -49,3 +49,19 @@ def test_an_export_ends_with_the_access_that_began_it(start_cluster, tmp_path, w
     log = (cluster.folder / "logs" / "coordinator-0.log").read_text()
     assert any("export_ended" in line and cause in line for line in log.splitlines())
     assert not list(out.glob("[!.]*"))
+
+
+@pytest.mark.parametrize("compress", [[], ["--compress=zstd"]], ids=["plain", "zstd"])
+def test_a_repeat_mends_any_byte_of_the_index_and_a_lost_card(cluster, name, tmp_path, compress):
+    cluster.run("dataset", "add", name, write_records(tmp_path / "a.txt", RECORDS))
+    out = tmp_path / "out"
+    export = ["export", cluster.shuffle(name, "--seed=1", "--shards=2"), out, *compress]
+    cluster.run(*export)
+    whole = {path.name: path.read_bytes() for path in out.iterdir()}
+    for offset in range(0, len(whole["_index"]), 4):
+        damaged = bytearray(whole["_index"])
+        damaged[offset] ^= 1
+        (out / "_index").write_bytes(damaged)
+        (out / ".huggingface.yaml").unlink()
+        cluster.run(*export)
+        assert {path.name: path.read_bytes() for path in out.iterdir()} == whole, offset

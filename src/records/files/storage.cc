@@ -55,6 +55,12 @@ std::optional<std::string> ReadFile(const std::string& path, uint64_t bytes_max)
   return bytes;
 }
 
+std::string ReadRange(const pb::InputFile& file, uint64_t offset, uint64_t size) {
+  std::string bytes(size, '\0');
+  bytes.resize(StorageFor(file.path()).Open(file)->Read(offset, bytes));
+  return bytes;
+}
+
 void WriteFile(const std::string& path, std::string_view bytes) {
   const std::unique_ptr<FileWriter> file = StorageFor(path).Create(path);
   file->Append(bytes);

@@ -100,4 +100,7 @@ inline constexpr std::string_view kUnfinishedSuffix = ".eshuf-unfinished";
 std::optional<std::string> ReadFile(const std::string& path, uint64_t bytes_max = UINT64_MAX);
 void WriteFile(const std::string& path, std::string_view bytes);
 
+// Fewer than `size` bytes only at the file's end.
+std::string ReadRange(const pb::InputFile& file, uint64_t offset, uint64_t size);
+
 }  // namespace eshuf

@@ -70,12 +70,12 @@ void BackslashFinder::Add(std::string_view bytes) {
 // `datasets` names its cache by this text and the folder's last name, and never looks at the files.
 std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest,
                             uint32_t backslashes) {
+  const std::optional<Dialect> table = DialectOf(format);
   const bool misread =
-      backslashes == (BackslashFinder::kWithinQuotes | BackslashFinder::kOutsideQuotes);
+      table && table->quotes == Quotes::kBackslash && backslashes == BackslashFinder::kAnywhere;
   std::string yaml = fmt::format(
       "configs:\n- config_name: default\n  description: \"eshuf output {}\"\n  data_files:{}",
       OutputId(format, manifest), misread ? std::string(kRefusal) : DataFiles(manifest));
-  const std::optional<Dialect> table = DialectOf(format);
   if (!table) return yaml;
 
   // These are arguments of pandas.read_csv, which would take each shard's first line for a header.

@@ -22,6 +22,7 @@ class BackslashFinder {
  public:
   static constexpr uint32_t kWithinQuotes = 1;
   static constexpr uint32_t kOutsideQuotes = 2;
+  static constexpr uint32_t kAnywhere = kWithinQuotes | kOutsideQuotes;
 
   explicit BackslashFinder(const pb::Format& format);
 

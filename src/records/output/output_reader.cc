@@ -10,6 +10,7 @@
 #include "records/format/parquet_header.h"
 #include "records/input/unit_reader.h"
 #include "records/output/parquet_shards.h"
+#include "records/output/shard_check.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/memory.h"
 #include "runtime/io/machine_limits.h"
@@ -121,26 +122,6 @@ std::string ReadShard(const std::string& folder, const pb::OutputPlan& plan,
   return found.index();
 }
 
-// Whether `offsets` tile the file, each at the start of a frame.
-bool FramesBeginAt(const pb::InputFile& file, std::string_view offsets) {
-  const std::unique_ptr<FileReader> reader = StorageFor(file.path()).Open(file);
-  std::string magic(4, '\0');
-  for (uint64_t least = 0; offsets.size() > sizeof least; offsets.remove_prefix(sizeof least)) {
-    const auto offset = LoadAs<uint64_t>(offsets.data());
-    if (offset < least || (least == 0 && offset > 0) || offset >= file.size()) return false;
-    reader->Read(offset, magic);
-    if (magic != kZstdMagic) return false;
-    least = offset + 1;
-  }
-  return LoadAs<uint64_t>(offsets.data()) == file.size();
-}
-
-std::string ReadRange(const pb::InputFile& file, uint64_t offset, uint64_t size) {
-  std::string bytes(size, '\0');
-  bytes.resize(StorageFor(file.path()).Open(file)->Read(offset, bytes));
-  return bytes;
-}
-
 void VerifyShard(const std::string& folder, const pb::OutputPlan& plan, const ShardEntry& entry,
                  const pb::InputFile& index, uint64_t index_offset, uint64_t part_bytes) {
   const std::string part = ReadRange(index, index_offset, part_bytes);
@@ -183,6 +164,7 @@ void RecallShards(const std::string& folder, const pb::OutputPlan& plan, const M
                   const std::function<void(const pb::WrittenShard&)>& take) {
   const std::optional<pb::InputFile> index = StorageFor(folder).Stat(JoinPath(folder, kIndexName));
   if (!index) return;
+  if (ReadRange(*index, 0, kIndexHeaderBytes) != IndexHeader(plan)) return;
   const std::vector<uint64_t> offsets = PartOffsets(plan, manifest, *index);
   if (offsets.back() != index->size() || std::ranges::adjacent_find(offsets) != offsets.end())
     return;

@@ -22,7 +22,7 @@ void ReadFolderRecords(const std::string& folder,
                        const std::function<void(const RecordBatch&)>& take);
 
 // Gives `take` what each shard's writer returned, as the index tells it, without looking at the
-// shards. It gives nothing if the index is missing or has the wrong size.
+// shards. It gives nothing if the index is missing or has the wrong header or size.
 void RecallShards(const std::string& folder, const pb::OutputPlan& plan, const Manifest& manifest,
                   const std::function<void(const pb::WrittenShard&)>& take);
 

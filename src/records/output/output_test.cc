@@ -293,6 +293,17 @@ TEST(SharedOutput, AnAttemptWhoseFolderWasEmptiedChangesNothing) {
   }
 }
 
+TEST(SharedOutput, AFullDiskIsRidOfWhatKilledWritersLeft) {
+  TestFolder folder;
+  SharedOutput output = Lines(50, 2).Shared(folder.Path());
+  output.Look();
+  folder.Write(fmt::format(".killed{}", kUnfinishedSuffix), "x");
+  const Error full(ErrorKind::kExhausted, "no space");
+  output.PrepareRetry(full, 0);
+  EXPECT_EQ(posix::Names(folder.Path()), Names{std::string(kNotesName)});
+  EXPECT_THAT([&] { output.PrepareRetry(full, 1); }, FailsWith("no space"));
+}
+
 TEST(SharedOutput, AShardOfAnotherOutputIsNoticed) {
   TestFolder folder;
   const Lines lines(50, 2);

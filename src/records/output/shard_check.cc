@@ -1,6 +1,7 @@
 #include "records/output/shard_check.h"
 
 #include "records/files/storage.h"
+#include "records/format/magic.h"
 #include "records/order/digest.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/checksum.h"
@@ -27,13 +28,58 @@ void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_
   StorageFor(folder).Remove(JoinPath(folder, StoredShardName(plan, shard)));
 }
 
+bool FramesBeginAt(const pb::InputFile& file, std::string_view offsets) {
+  const std::unique_ptr<FileReader> reader = StorageFor(file.path()).Open(file);
+  std::string magic(4, '\0');
+  for (uint64_t least = 0; offsets.size() > sizeof least; offsets.remove_prefix(sizeof least)) {
+    const auto offset = LoadAs<uint64_t>(offsets.data());
+    if (offset < least || (least == 0 && offset > 0) || offset >= file.size()) return false;
+    reader->Read(offset, magic);
+    if (magic != kZstdMagic) return false;
+    least = offset + 1;
+  }
+  return LoadAs<uint64_t>(offsets.data()) == file.size();
+}
+
 ShardCheck::ShardCheck(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
-                       uint64_t bytes, uint32_t crc32)
+                       uint64_t bytes, uint32_t crc32, std::optional<uint64_t> index_offset)
     : file_(FileAt(JoinPath(folder, StoredShardName(plan, shard)))),
       source_(file_, {.decoder_bytes_max = kShardFrameBytes},
               plan.zstd() ? Compression::kZstd : Compression::kNone, 0),
       expected_bytes_(bytes),
-      expected_crc_(crc32) {}
+      expected_crc_(crc32) {
+  if (!index_offset) return;
+  const ShardEntry entry{.records = ShardRecords(plan, shard), .bytes = bytes};
+  const uint64_t marks_bytes = MarksBytes(plan, entry);
+  const uint64_t part_bytes = marks_bytes + FrameOffsetsBytes(plan, entry);
+  marks_ = ReadRange(FileAt(JoinPath(folder, kIndexName)), *index_offset, part_bytes);
+  if (marks_.size() != part_bytes ||
+      (plan.zstd() && !FramesBeginAt(file_, std::string_view(marks_).substr(marks_bytes)))) {
+    throw WrongIndex();
+  }
+  marks_.resize(marks_bytes);
+}
+
+Error ShardCheck::WrongIndex() const {
+  return {ErrorKind::kCorrupt, "{} differs from the index", file_.path()};
+}
+
+// A mark is an offset, and the CRC of the bytes before it.
+void ShardCheck::Sum(std::string_view bytes) {
+  const auto take = [&](size_t count) {
+    if (count > 0) crc_ = Crc32(bytes.substr(0, count), crc_);
+    bytes_ += count;
+    bytes.remove_prefix(count);
+  };
+  for (; next_mark_ < marks_.size(); next_mark_ += sizeof bytes_ + sizeof crc_) {
+    const auto offset = LoadAs<uint64_t>(&marks_[next_mark_]);
+    if (offset < bytes_ || offset > expected_bytes_) throw WrongIndex();
+    if (offset > bytes_ + bytes.size()) break;
+    take(offset - bytes_);
+    if (LoadAs<uint32_t>(&marks_[next_mark_ + sizeof offset]) != crc_) throw WrongIndex();
+  }
+  take(bytes.size());
+}
 
 size_t ShardCheck::Step(std::span<char> buffer) {
   try {
@@ -42,8 +88,7 @@ size_t ShardCheck::Step(std::span<char> buffer) {
     if (!source_.compressed() || error.kind() != ErrorKind::kInvalid) throw;
     throw Error(ErrorKind::kCorrupt, "{}", error.what());
   }
-  bytes_ += buffer.size();
-  crc_ = Crc32(View(buffer), crc_);
+  Sum(View(buffer));
   if (bytes_ > expected_bytes_ ||
       (buffer.empty() && (bytes_ != expected_bytes_ || crc_ != expected_crc_))) {
     throw Error(ErrorKind::kCorrupt, "{} differs from the manifest", file_.path());

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "records/format/format.pb.h"
 #include "records/input/source.h"
@@ -18,24 +20,33 @@ uint64_t StampOfShard(const std::string& folder, const pb::OutputPlan& plan, uin
 void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
                   uint64_t stamp);
 
-// Compares a shard's file with the manifest, step by step. It is not for Parquet.
+// Whether `offsets` tile the file, each at the start of a frame.
+bool FramesBeginAt(const pb::InputFile& file, std::string_view offsets);
+
+// Compares a shard's file with the manifest and the index, step by step. It is not for Parquet.
 class ShardCheck {
  public:
-  // `bytes` and `crc32` are the manifest's. Throws kNotFound if there is no such file.
+  // `bytes` and `crc32` are the manifest's. `index_offset` is where the shard's part of the index
+  // begins, if that is to be checked too. Throws kNotFound if there is no such file.
   ShardCheck(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard, uint64_t bytes,
-             uint32_t crc32);
+             uint32_t crc32, std::optional<uint64_t> index_offset);
 
   // Reads on, and returns how many bytes it has decoded: 0 once the file has proved whole.
   // Throws kCorrupt if it is not.
   size_t Step(std::span<char> buffer);
 
  private:
+  void Sum(std::string_view bytes);
+  [[nodiscard]] Error WrongIndex() const;
+
   pb::InputFile file_;
   Source source_;
   uint64_t expected_bytes_;
   uint32_t expected_crc_;
   uint64_t bytes_ = 0;
   uint32_t crc_ = 0;
+  std::string marks_;
+  size_t next_mark_ = 0;  // An offset in `marks_`.
 };
 
 }  // namespace eshuf

@@ -17,7 +17,7 @@
 namespace eshuf {
 namespace {
 
-constexpr int kTriesOnFinishedFolder = 10;
+constexpr int kTriesMax = 10;
 
 Error Occupied(const std::string& folder, std::string_view by) {
   return {ErrorKind::kConflict,
@@ -47,7 +47,13 @@ SharedOutput::SharedOutput(std::string folder, pb::OutputPlan plan, Manifest man
       manifest_(WithStoredNames(plan_, std::move(manifest))),
       manifest_json_(ManifestJson(manifest_)),
       claim_{.folder = std::move(folder),
-             .name = std::string(kClaimPrefix) + OutputId(plan_.format(), manifest_)} {}
+             .name = std::string(kClaimPrefix) + OutputId(plan_.format(), manifest_)},
+      index_offsets_{kIndexHeaderBytes} {
+  for (const ShardEntry& shard : manifest_.shards) {
+    index_offsets_.push_back(index_offsets_.back() + MarksBytes(plan_, shard) +
+                             FrameOffsetsBytes(plan_, shard));
+  }
+}
 
 bool SharedOutput::Has(std::string_view name, std::string_view bytes) const {
   return ReadFile(JoinPath(folder(), name), bytes.size() + 1) == bytes;
@@ -273,21 +279,33 @@ void SharedOutput::Finish() const {
     was_finished = IsFinished();  // By another attempt, meanwhile.
     if (!was_finished) throw;
   }
-  if (was_finished) FitIndexToShards();
-  const std::set<std::string> names = NamesIn(folder());
-  if (!IsFinished()) throw Error(ErrorKind::kConflict, "{}: it was emptied", folder());
   Storage& storage = StorageFor(folder());
-  storage.Remove(claim_.NotesFolder());
-  for (const std::string& name : names) {
-    if (name.ends_with(kUnfinishedSuffix)) storage.Remove(JoinPath(folder(), name));
+  if (was_finished) FitIndexToShards();
+  if (!storage.Stat(JoinPath(folder(), kDatasetCardName))) {
+    PublishText(kDatasetCardName,
+                DatasetCardYaml(plan_.format(), manifest_, BackslashFinder::kAnywhere));
   }
+  static_cast<void>(RemoveUnfinishedFiles());
+  if (!IsFinished()) throw Error(ErrorKind::kConflict, "{}: it was emptied", folder());
+  storage.Remove(claim_.NotesFolder());
 }
 
-void SharedOutput::ThrowUnlessOvertaken(const Error& failure, int earlier_tries) const {
+// Returns whether there were any. A writer that still lives fails, and is asked again.
+bool SharedOutput::RemoveUnfinishedFiles() const {
+  std::set<std::string> names = NamesIn(folder());
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(kUnfinishedSuffix); });
+  if (names.empty()) return false;
+  RequireOurs();
+  for (const std::string& name : names) StorageFor(folder()).Remove(JoinPath(folder(), name));
+  return true;
+}
+
+void SharedOutput::PrepareRetry(const Error& failure, int earlier_tries) const {
   const bool lasts =
       failure.kind() == ErrorKind::kConflict || failure.kind() == ErrorKind::kUnavailable;
-  if ((lasts && earlier_tries > 0) || earlier_tries == kTriesOnFinishedFolder) throw Error(failure);
+  if ((lasts && earlier_tries > 0) || earlier_tries == kTriesMax) throw Error(failure);
   try {
+    if (failure.kind() == ErrorKind::kExhausted && RemoveUnfinishedFiles()) return;
     if (StorageFor(folder()).Stat(JoinPath(folder(), kManifestName))) return;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the first failure says more.
   }

@@ -32,6 +32,9 @@ class SharedOutput {
   // For those who write shards.
   [[nodiscard]] const Claim& claim() const { return claim_; }
 
+  // Where a shard's part of the index begins, except in Parquet.
+  [[nodiscard]] uint64_t IndexOffset(uint64_t shard) const { return index_offsets_[shard]; }
+
   // Returns each shard's stamp (see shard_check.h), or 0 if it is still to be written. So is one
   // that has the wrong size, which is removed. The first call claims the folder.
   // Throws kConflict if the folder holds anything but this same output, finished or not.
@@ -45,9 +48,10 @@ class SharedOutput {
   // missing.
   void Finish() const;
 
-  // An attempt that finishes the folder removes the claim, the notes and the unfinished files of
-  // all others, whose steps may then fail. This returns if another try may get past `failure`.
-  void ThrowUnlessOvertaken(const Error& failure, int earlier_tries) const;
+  // Throws `failure`, unless another try may get past it. An attempt that finishes the folder
+  // removes the claim, the notes and the unfinished files of all others, whose steps may then fail.
+  // And a disk may be full of what killed writers have left, which this removes.
+  void PrepareRetry(const Error& failure, int earlier_tries) const;
 
  private:
   enum class Known : uint8_t { kNot, kByNote, kByIndex };
@@ -64,11 +68,13 @@ class SharedOutput {
   void PublishText(std::string_view name, std::string_view text) const;
   [[nodiscard]] std::string PublishIndexFromNotes() const;
   void FitIndexToShards() const;
+  [[nodiscard]] bool RemoveUnfinishedFiles() const;
 
   pb::OutputPlan plan_;
   Manifest manifest_;
   std::string manifest_json_;
   Claim claim_;
+  std::vector<uint64_t> index_offsets_;
   bool has_looked_ = false;
 };
 

@@ -99,7 +99,7 @@ Task<bool> ExportParquet(JobReader& job, ParquetExport request, ByteCounter prog
   for (int tries = 0;; ++tries) {
     Result<bool> finished = co_await Try(ExportPart(job, request, output, progress));
     if (finished.ok()) co_return finished.value();
-    co_await host.Offload([&] { output.ThrowUnlessOvertaken(finished.error(), tries); });
+    co_await host.Offload([&] { output.PrepareRetry(finished.error(), tries); });
   }
 }
 

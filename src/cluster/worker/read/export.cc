@@ -53,15 +53,19 @@ class ExportService {
     co_await bearers_.Confirm(request.bearer());
     ReturnPages(memory.bytes().last(heap_bytes));
     const std::span<char> buffer = memory.bytes().first(kLanes * lane_bytes);
-    co_await (request.only_read() ? Read(request.target(), buffer, status)
-                                  : Write(request, buffer, status));
+    co_await (request.only_read() ? Read(request, buffer, status) : Write(request, buffer, status));
   }
 
-  Task<> Read(const pb::ShardTarget& target, std::span<char> buffer, Status& status) {
+  Task<> Read(const pb::ExportShard& request, std::span<char> buffer, Status& status) {
+    const pb::ShardTarget& target = request.target();
     std::unique_ptr<ShardCheck> check;
     co_await worker_->host.Offload([&] {
+      // While a shard has a note, the index is still to take that in.
+      const Claim claim{.folder = target.folder(), .name = request.claim()};
+      std::optional<uint64_t> in_index;
+      if (!claim.ReadNote(target.plan(), target.shard())) in_index = request.index_offset();
       check = std::make_unique<ShardCheck>(target.folder(), target.plan(), target.shard(),
-                                           target.bytes(), target.crc32());
+                                           target.bytes(), target.crc32(), in_index);
     });
     const Result<> read = co_await Try(ReadToEnd(*check, buffer, status));
     co_await worker_->host.Offload([&] { check.reset(); });  // Closing blocks too.

@@ -44,7 +44,7 @@ Task<> ExportRun::Run() {
     loads_.clear();
     const Result<> exported = co_await Try(MakeWhole());
     if (exported.ok()) co_return;
-    co_await fleet_.host.Offload([&] { output_->ThrowUnlessOvertaken(exported.error(), tries); });
+    co_await fleet_.host.Offload([&] { output_->PrepareRetry(exported.error(), tries); });
     co_await fleet_.host.Sleep(kPauseBeforeRetry);
   }
 }
@@ -162,6 +162,7 @@ Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress&
   *request.mutable_target() = epoch_.layout->MakeTarget(shard, folder_, plan_.zstd());
   request.set_only_read(work == Work::kRead);
   request.set_claim(output_->claim().name);
+  request.set_index_offset(output_->IndexOffset(shard));
   *request.mutable_bearer() = bearer_;
   RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kWorkerPatience);
   co_await call->Send(request);
