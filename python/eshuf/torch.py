@@ -1,9 +1,9 @@
 """An epoch as a PyTorch dataset of batches, and a loader that knows where it is."""
 
+import itertools
 import os
 import sys
 import weakref
-from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
@@ -144,8 +144,9 @@ class EpochDataset(IterableDataset[Batch]):
 
 
 # Accelerate saves all loaders that it was ever given, and restores them by their order. A resumed
-# run has not made those of the earlier epochs, so each state also holds the latest ones.
-_latest_loaders: deque["weakref.ref[EpochLoader]"] = deque(maxlen=8)
+# run has not made those of the earlier epochs, so each state also holds those of all others.
+_loaders: "weakref.WeakValueDictionary[int, EpochLoader]" = weakref.WeakValueDictionary()
+_loader_numbers = itertools.count()
 
 
 class EpochLoader(DataLoader[Any]):
@@ -174,7 +175,7 @@ class EpochLoader(DataLoader[Any]):
         self._consumed = dataset._consumed
         self._resuming = False
         self._loop: int | None = None
-        _latest_loaders.appendleft(weakref.ref(self))
+        _loaders[next(_loader_numbers)] = self
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
         # A generator, since Lightning says which loop this is only after it has called `iter`.
@@ -197,8 +198,7 @@ class EpochLoader(DataLoader[Any]):
         """A `State` that counts every batch that the loop was given. All ranks have the same."""
         if not self.dataset._accelerate_runs():
             return self._own_state()
-        latest = (each() for each in _latest_loaders)
-        states = [each._own_state() for each in latest if each is not None]
+        states = [each._own_state() for each in reversed(list(_loaders.values()))]
         return self._own_state() | {"latest": states}
 
     def _own_state(self) -> dict[str, Any]:

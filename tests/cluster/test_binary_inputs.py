@@ -2,8 +2,13 @@
 one machine and through a cluster."""
 
 import gzip
+import io
+import pickle
 import random
 import struct
+import tarfile
+import zipfile
+import zlib
 
 import pytest
 from test_formats import joined, samples, tar, tfrecord
@@ -131,3 +136,95 @@ def test_new_keys_still_mend_a_key_that_is_repeated_within_a_tar(route):
     assert "webdataset:rekey" in route.refusal({"a.tar": content})
     found = samples(route.shard({"a.tar": content}, "--format=webdataset:rekey"))
     assert [fields for _, fields in found] == [{"a": b"x", "b": b"x"}] * 3
+
+
+TOKENS = struct.pack("<2048H", *range(1000, 3048))
+
+
+def zipped(content):
+    file = io.BytesIO()
+    with zipfile.ZipFile(file, "w") as archive:
+        archive.writestr("tokens", content)
+    return file.getvalue()
+
+
+@pytest.mark.parametrize(
+    ("files", "cause"),
+    [
+        ({"0.ds": TOKENS, "0.ds.index": bytes(64)}, "0.ds.index is an index"),
+        ({"0.bin": TOKENS, "0.idx": b"MMIDIDX\0" + bytes(56)}, "0.idx is an index"),
+        ({"0.npy": TOKENS, "0.csv.gz": gzip.compress(b"0,100,a\n" * 9)}, "0.csv.gz is an index"),
+        ({"0.bin": TOKENS, "README.md": b"# Tokens\n" * 9}, "README.md is an index or a note"),
+        ({"0.bin": b"LITPKDS" + struct.pack("<QBQ", 1, 8, 2048) + TOKENS}, "Lit-GPT"),
+        ({"0.bin": zipped(TOKENS)}, "zip archive"),
+        ({"0.bin": b"\x04\x22\x4d\x18" + TOKENS}, "LZ4"),
+        ({"0.pkl": pickle.dumps(TOKENS * 99)}, "pickle"),
+        ({"0.bin.zz": zlib.compress(TOKENS)}, "zlib"),
+        ({"0.bin.gz.gz": gzip.compress(gzip.compress(TOKENS))}, "compressed twice"),
+        ({"0.bin": llmc(TOKENS), "1.bin.gz": gzip.compress(llmc(TOKENS, 4))}, "tokens of 4 bytes"),
+    ],
+)
+def test_only_tokens_become_rows_of_tokens(route, files, cause):
+    assert cause in route.refusal(files, "--format=fixed:32:drop-remainder")
+
+
+def test_datasets_with_tokens_of_two_widths_are_not_mixed(cluster, name, tmp_path):
+    for suffix, content in ("a", TOKENS), ("b", llmc(TOKENS)), ("c", llmc(TOKENS, 4)):
+        path = write_records(tmp_path / f"{suffix}.bin", [content])
+        cluster.run("dataset", "add", name + suffix, path, "--format=fixed:32")
+    cluster.shuffle(f"{name}[ab]", "--seed", SEED)
+    assert "2 and 4 bytes" in cluster.fail("submit", f"{name}[abc]")
+
+
+REKEY = "--format=webdataset:rekey"
+PICTURES = [(f"{number:03}.jpg", b"picture %d" % number) for number in range(50)]
+LABELS = [(f"{number:03}.cls", b"%d" % number) for number in range(50)]
+PAIRS = joined(zip(PICTURES, LABELS, strict=True))
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [(PICTURES, LABELS), (PICTURES, [*LABELS[9:], *LABELS[:9]]), (PAIRS[:51], PAIRS[51:])],
+    ids=["by kind", "in another order", "by size"],
+)
+def test_new_keys_tear_no_sample_that_spans_two_tars(route, first, second):
+    assert "lie apart, in" in route.refusal({"0.tar": tar(first), "1.tar": tar(second)}, REKEY)
+
+
+def test_new_keys_are_the_same_in_one_command_and_in_two_datasets(cluster, name, tmp_path):
+    weeks = [tmp_path / "w1", tmp_path / "w2"]
+    for week in weeks:
+        write_records(week / "0.tar", [tar((key, week.name.encode()) for key, _ in PAIRS)])
+        cluster.run("dataset", "add", name + week.name, week, REKEY)
+    job = cluster.shuffle(f"{name}w?", "--seed", SEED)
+    cluster.run("shuffle", *weeks, "-o", tmp_path / "out", "--seed", SEED, REKEY)
+    assert cluster.run("manifest", job) == (tmp_path / "out/manifest.json").read_bytes()
+    assert cluster.json("audit", job, "--input", *weeks, REKEY)["ok"]
+
+
+def test_new_keys_allow_no_holdout_by_content(cluster, name, tmp_path):
+    path = write_records(tmp_path / "0.tar", [tar(PAIRS)])
+    holdout = ["--seed", SEED, "--holdout=0.2", "--holdout-by=content"]
+    cluster.run("dataset", "add", name, path, REKEY)
+    assert "lasting keys" in cluster.fail("submit", name, *holdout)
+    assert "lasting keys" in cluster.fail("shuffle", path, "-o", tmp_path / "no", REKEY, *holdout)
+    cluster.run("shuffle", path, "-o", tmp_path / "keyed", REKEY)
+    cluster.run("shuffle", tmp_path / "keyed", "-o", tmp_path / "out", *holdout)
+
+
+@pytest.mark.parametrize("link", ["1.cls", "1.txt"])
+def test_a_link_leaves_no_sample_without_its_data(route, link):
+    file = io.BytesIO()
+    with tarfile.open(fileobj=file, mode="w") as archive:
+        for name in ("0.cls", "0.txt", "1.cls", "1.txt"):
+            member = tarfile.TarInfo(name)
+            if name == link:
+                member.type, member.linkname = tarfile.LNKTYPE, "0.cls"
+            archive.addfile(member)
+    assert f"{link} is a link" in route.refusal({"0.tar": file.getvalue()})
+
+
+def test_a_tar_of_tars_is_no_list_of_samples_unless_that_is_said(route):
+    files = {"all.tar": tar([("0.tar", tar(PAIRS)), ("1.tar.gz", gzip.compress(tar(PAIRS)))])}
+    assert "tar of tars" in route.refusal(files)
+    assert len(samples(route.shard(files, "--format=webdataset"))) == 2

@@ -352,3 +352,12 @@ def test_without_arrow_the_refusal_gives_the_command(tmp_path):
     (tmp_path / "arrow").symlink_to(BINARY.with_name("arrow"))
     subprocess.run(command, check=True)
     assert read(shards_in(tmp_path / "out")) == read([source])
+
+
+def test_other_data_beside_a_readme_is_not_left_out_for_parquet_elsewhere(refusal, tmp_path):
+    write(tmp_path / "in/code/a.parquet", {"text": ["a"]})
+    (tmp_path / "in/web").mkdir()
+    (tmp_path / "in/web/README.md").write_text("# Pages\n")
+    (tmp_path / "in/web/a.jsonl").write_text("{}\n")
+    assert "a.jsonl is not" in refusal()
+    assert "a.jsonl is not" in refusal(tmp_path / "in/web", tmp_path / "in/code")

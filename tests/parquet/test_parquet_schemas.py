@@ -222,3 +222,21 @@ def test_a_holdout_by_content_takes_the_same_rows_from_any_file(eshuf, cluster, 
     trained = read([pa.BufferReader(cluster.run("cat", cluster.shuffle(name, *flags)))])
     assert 30 < len(held) < 90
     assert sorted(held + trained["text"].to_pylist()) == sorted(row["text"] for row in rows)
+
+
+def test_the_stored_numbers_of_rows_allow_no_holdout_by_content(refusal, tmp_path):
+    write(tmp_path / "in/a.parquet", pd.DataFrame({"n": range(9)}).iloc[[0, 1, 5, 7]])
+    assert "index=False" in refusal(tmp_path / "in", "--holdout=0.5", "--holdout-by=content")
+
+
+def test_a_range_index_with_the_name_of_a_column_leaves_that_a_column(shuffle, tmp_path):
+    frame = pd.DataFrame({"id": [10, 25, 37]}, pd.RangeIndex(3, name="id"))
+    [shard] = shuffle(write(tmp_path / "in/a.parquet", frame))
+    assert sorted(pd.read_parquet(shard)["id"]) == [10, 25, 37]
+
+
+def test_a_shard_may_have_only_one_row_of_nulls(shuffle, eshuf, tmp_path):
+    wide = pa.struct([(name, pa.int64()) for name in "abcdef"])
+    write(tmp_path / "in/a.parquet", {"s": pa.array([None], wide)})
+    [shard] = shuffle()
+    assert eshuf.json("verify", shard.parent)["ok"]

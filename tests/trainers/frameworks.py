@@ -91,6 +91,7 @@ def accelerate_epochs(folders, log, checkpoint, first=0):
     accelerator = Accelerator(cpu=True)
     for folder in folders[first:]:
         loader = accelerator.prepare(EpochLoader(dataset_of(folder), numbers))
+        _validation = [EpochLoader(dataset_of(folders[0]), numbers) for _ in range(9)]
         if first:
             accelerator.load_state(checkpoint)
         for step, batch in enumerate(loader):

@@ -16,7 +16,7 @@ Audit::Audit(std::string_view job_key, uint64_t records, const MixedEpoch* mixed
 }
 
 void Audit::Add(std::string_view record) {
-  if (output_.records == records_) {
+  if (output_.sums.records == records_) {
     throw Error(ErrorKind::kCorrupt, "the shards hold more than the manifest's {} records",
                 records_);
   }
@@ -25,11 +25,13 @@ void Audit::Add(std::string_view record) {
   output_.Add(number, record);
 }
 
-AuditReport Audit::Compare(const Digest& input) const {
-  AuditReport report{.input_records = input.records, .output_records = output_.records};
-  report.each_once =
-      output_.records == input.records && output_.bytes == input.bytes && output_.sum == input.sum;
-  report.in_order = output_ == input && output_.records == records_;
+AuditReport Audit::Compare(const AuditDigest& input) const {
+  const Digest& in = input.sums;
+  const Digest& out = output_.sums;
+  AuditReport report{.input_records = in.records, .output_records = out.records};
+  report.each_once = out.records == in.records && out.bytes == in.bytes && out.sum == in.sum;
+  report.in_order =
+      out == in && out.records == records_ && (!input.placed || input.placed == output_.placed);
   if (report.in_order) report.findings = statistics_.Findings();
   return report;
 }

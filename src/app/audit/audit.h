@@ -5,9 +5,9 @@
 #include <string_view>
 #include <vector>
 
+#include "app/audit/audit_digest.h"
 #include "app/audit/expected_order.h"
 #include "app/audit/order_statistics.h"
-#include "records/order/digest.h"
 
 namespace eshuf {
 
@@ -31,14 +31,14 @@ class Audit {
   // The next record of the output.
   void Add(std::string_view record);
 
-  [[nodiscard]] AuditReport Compare(const Digest& input) const;
+  [[nodiscard]] AuditReport Compare(const AuditDigest& input) const;
   [[nodiscard]] const CountTable& bands() const { return statistics_.bands(); }
 
  private:
   uint64_t records_;
   ExpectedOrder order_;
   OrderStatistics statistics_;
-  Digest output_;
+  AuditDigest output_;
 };
 
 }  // namespace eshuf

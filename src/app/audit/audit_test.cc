@@ -22,8 +22,8 @@ std::string Record(uint64_t number) { return std::to_string(number) + "\n"; }
 
 // Audits an output that holds the records with these numbers.
 AuditReport AuditOf(const std::vector<uint64_t>& output, uint64_t input_records) {
-  Digest input;
-  while (input.records < input_records) input.Add(input.records, Record(input.records));
+  AuditDigest input;
+  for (uint64_t number = 0; number < input_records; ++number) input.Add(number, Record(number));
   Audit audit(MakeJobKey("42", 0), output.size());
   for (const uint64_t number : output) audit.Add(Record(number));
   return audit.Compare(input);

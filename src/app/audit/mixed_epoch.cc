@@ -76,7 +76,7 @@ std::string MixedEpoch::Renamed(uint64_t number, std::string_view record) const 
   return renamed;
 }
 
-Digest MixedEpoch::Finish() const {
+AuditDigest MixedEpoch::Finish() const {
   uint64_t records = 0;
   for (const pb::Mixture::Source& source : mix_.sources()) records += source.records();
   if (records == input_records_) return digest_;

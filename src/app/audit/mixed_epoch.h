@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "app/audit/audit_digest.h"
 #include "app/audit/scratch_flags.h"
 #include "records/format/manifest.h"
 #include "records/order/appearances.h"
@@ -35,7 +36,7 @@ class MixedEpoch {
 
   // Of the epoch's records under their numbers. Throws kCorrupt unless the input had as many
   // records as the sources.
-  [[nodiscard]] Digest Finish() const;
+  [[nodiscard]] AuditDigest Finish() const;
 
  private:
   [[nodiscard]] AppearanceCounter CounterAt(int source, uint64_t index) const;
@@ -52,7 +53,7 @@ class MixedEpoch {
   int source_ = 0;  // Of the next input record. So is the next.
   uint64_t index_ = 0;
   std::array<uint64_t, Draws::kBatch> counts_{};  // Of the batch that holds it.
-  Digest digest_;
+  AuditDigest digest_;
 };
 
 }  // namespace eshuf

@@ -54,8 +54,8 @@ std::unique_ptr<MixedEpoch> MixedEpochOf(const Manifest& manifest) {
   return manifest.mix.sources().empty() ? nullptr : std::make_unique<MixedEpoch>(manifest);
 }
 
-Digest ReadInputs(const AuditArguments& arguments, const Manifest& manifest,
-                  const pb::Format& output, MixedEpoch* mixed) {
+AuditDigest ReadInputs(const AuditArguments& arguments, const Manifest& manifest,
+                       const pb::Format& output, MixedEpoch* mixed) {
   Inputs inputs =
       ListInputs(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format);
   if (IsParquet(output)) inputs.format = output;  // For the version of its rows.
@@ -64,8 +64,8 @@ Digest ReadInputs(const AuditArguments& arguments, const Manifest& manifest,
                      std::bind_front(ForEachInputRecord, std::cref(inputs)), take);
   };
   if (mixed == nullptr) {
-    Digest digest;
-    read([&](std::string_view record) { digest.Add(digest.records, record); });
+    AuditDigest digest;
+    read([&](std::string_view record) { digest.Add(digest.sums.records, record); });
     return digest;
   }
   read(std::bind_front(&MixedEpoch::AddInput, mixed));
@@ -125,7 +125,7 @@ void WriteHeatMap(const std::string& path, const Audit& audit, uint64_t records)
 
 // `input` is looked at only after the output has been read.
 void AuditEpoch(const AuditArguments& arguments, const Manifest& manifest, const MixedEpoch* mixed,
-                const Digest& input, const RecordSource& output) {
+                const AuditDigest& input, const RecordSource& output) {
   Audit audit(MakeJobKey(manifest.seed, manifest.epoch), manifest.records, mixed);
   ReadWithProgress("auditing", manifest, output, std::bind_front(&Audit::Add, &audit));
   const AuditReport report = audit.Compare(input);
@@ -147,7 +147,7 @@ void AuditFolder(const AuditArguments& arguments) {
     output.set_header(ParquetHeaderOfShard(StorageFor(shard).Stat(shard).value()));
   }
   const auto mixed = MixedEpochOf(manifest);
-  const Digest input = ReadInputs(arguments, manifest, output, mixed.get());
+  const AuditDigest input = ReadInputs(arguments, manifest, output, mixed.get());
   AuditEpoch(arguments, manifest, mixed.get(), input,
              std::bind_front(ForEachFolderRecord, arguments.target));
 }
@@ -164,7 +164,7 @@ void AuditStoredMixture(const AuditArguments& arguments, const Manifest& manifes
   if (manifest.mix.holdout_by_content()) {
     cluster.Run(ForEachJobRecord(job, std::bind_front(&MixedEpoch::AddStored, &mixed)));
   }
-  Digest stored;
+  AuditDigest stored;
   AuditEpoch(arguments, manifest, &mixed, stored, [&](const WholeRecordSink& take) {
     uint32_t crc = 0;
     cluster.Run(ForEachJobRecord(job, [&](uint64_t number, std::string_view record) {
@@ -187,9 +187,9 @@ void AuditJob(const AuditArguments& arguments) {
     return AuditStoredMixture(arguments, manifest, cluster, *job);
   }
   const auto mixed = MixedEpochOf(manifest);
-  const Digest input =
+  const AuditDigest input =
       arguments.inputs.empty()
-          ? FromMessage(job->input_digest())
+          ? AuditDigest{.sums = FromMessage(job->input_digest()), .placed = std::nullopt}
           : ReadInputs(arguments, manifest, job->layout().epoch().format(), mixed.get());
   AuditEpoch(arguments, manifest, mixed.get(), input, [&](const WholeRecordSink& take) {
     cluster.Run(ForEachJobRecord(*job, [&](uint64_t, std::string_view record) { take(record); }));

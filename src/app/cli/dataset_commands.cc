@@ -18,6 +18,7 @@
 #include "app/launch/machine.h"
 #include "cluster/client/load/upload.h"
 #include "records/format/parquet_header.h"
+#include "records/format/text/csv_header.h"
 #include "records/input/input.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
@@ -77,6 +78,7 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
   fmt::print("{} {}{}: {} records, {}, format {}\n", result.repeated ? "Already have" : "Added",
              part, options.dataset, digest.records(), FormatSize(digest.bytes()),
              inputs.format.name());
+  fmt::print("{}", HeaderNote(inputs.format));
   if (inputs.files_left_out > 0) {
     fmt::print("Left out {} hidden or metadata files\n", inputs.files_left_out);
   }

@@ -14,6 +14,7 @@
 #include "app/cli/progress_bar.h"
 #include "local/shuffle.h"
 #include "records/format/format_names.h"
+#include "records/format/text/csv_header.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
 #include "runtime/base/bytes.h"
@@ -82,6 +83,7 @@ void PrintSummary(const LocalShuffleResult& result, const std::string& output, d
              FormatSize(result.plan.record_bytes()), result.plan.shards(),
              result.plan.shards() == 1 ? "shard" : "shards", output, seconds);
   if (!result.sources.empty()) PrintSources(ReportOf(result));
+  fmt::print("{}", HeaderNote(result.plan.format()));
   if (result.files_left_out > 0) {
     fmt::print("Files left out for their names: {}\n", result.files_left_out);
   }

@@ -28,11 +28,15 @@ uint64_t BlockBlobBytesMax(WorkerMemory memory) {
 
 pb::Block DescribeBlock(const RecordBatch& batch) {
   Digest digest;
+  SequenceHash sequence;
   for (const uint32_t size : batch.sizes) {
-    digest.Add(digest.records, batch.bytes.substr(digest.bytes, size));
+    const uint64_t hash = XXH3_64bits(batch.bytes.data() + digest.bytes, size);
+    digest.AddHashed(digest.records, size, hash);
+    sequence.Add(hash);
   }
   pb::Block block;
   *block.mutable_digest() = ToMessage(digest);
+  block.mutable_digest()->set_sequence(sequence.value());
   block.mutable_blob()->set_size(batch.bytes.size() + batch.sizes.size_bytes());
   return block;
 }
@@ -130,12 +134,23 @@ void AppendBlocks(pb::BlockList& list, pb::BlockList next) {
   for (const pb::DatasetFile& file : next.files()) CountRecords(list, file.path(), file.records());
 }
 
+void PartDigest::Append(const pb::Block& block) {
+  const pb::Digest& next = DecodedDigestOf(block);
+  sums_.Append(FromMessage(next));
+  if (!next.has_sequence()) sequence_.reset();
+  if (sequence_) sequence_->Append(next.sequence(), next.records());
+}
+
+pb::Digest PartDigest::Message() const {
+  pb::Digest message = ToMessage(sums_);
+  if (sequence_) message.set_sequence(sequence_->value());
+  return message;
+}
+
 pb::Digest DigestOf(const pb::BlockList& list) {
-  Digest digest;
-  for (const pb::LoadedBlock& loaded : list.blocks()) {
-    digest.Append(FromMessage(DecodedDigestOf(loaded.block())));
-  }
-  return ToMessage(digest);
+  PartDigest digest;
+  for (const pb::LoadedBlock& loaded : list.blocks()) digest.Append(loaded.block());
+  return digest.Message();
 }
 
 void RequireSamePart(const pb::UploadRequest& upload, const pb::PartSummary& arrived,
@@ -143,8 +158,10 @@ void RequireSamePart(const pb::UploadRequest& upload, const pb::PartSummary& arr
   const bool same_format = arrived.format().name() == sent.format().name() &&
                            arrived.format().new_keys() == sent.format().new_keys() &&
                            arrived.format().header() == sent.format().header();
+  const bool same_order = !arrived.digest().has_sequence() || !sent.digest().has_sequence() ||
+                          arrived.digest().sequence() == sent.digest().sequence();
   const bool same_records =
-      same_format && FromMessage(arrived.digest()) == FromMessage(sent.digest());
+      same_format && same_order && FromMessage(arrived.digest()) == FromMessage(sent.digest());
   if (same_records && (arrived.in_place() == 0 || arrived.in_place() == sent.in_place())) return;
   const std::string part =
       upload.parts() > 1 ? fmt::format("part {}/{} of ", upload.part(), upload.parts()) : "";

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,6 +12,8 @@
 #include "cluster/protocol/load_messages.pb.h"
 #include "records/codec/dictionary.h"
 #include "records/input/input.h"
+#include "records/order/digest.h"
+#include "records/order/sequence_hash.h"
 #include "shuffle/chunk_writer.h"
 
 namespace eshuf {
@@ -56,6 +59,17 @@ void CountRecords(pb::BlockList& list, const RecordBatch& batch);
 
 // Moves the blocks and files of `next` to the end of `list`.
 void AppendBlocks(pb::BlockList& list, pb::BlockList next);
+
+// Of consecutive blocks' records, as they were in the input.
+class PartDigest {
+ public:
+  void Append(const pb::Block& block);
+  [[nodiscard]] pb::Digest Message() const;
+
+ private:
+  Digest sums_;
+  std::optional<SequenceHash> sequence_ = SequenceHash();
+};
 
 // Of the records as they were in the input.
 pb::Digest DigestOf(const pb::BlockList& list);

@@ -86,9 +86,11 @@ void RewritePandas(const pb::ParquetField& row, const Descriptions& given, Json&
   Json indexes = Json::array();
   for (const Json& index : note.at("index_columns")) {
     const Json& name = index.is_object() ? At(index, "name") : index;
-    if (name.is_string() && FindChild(row, name.get<std::string>()) != nullptr) {
-      indexes.push_back(name);
-    }
+    if (!name.is_string() || FindChild(row, name.get<std::string>()) == nullptr) continue;
+    // A range cannot become a column if a stored one has its name.
+    const auto has_name = [&](const Json& column) { return At(column, "field_name") == name; };
+    if (index.is_object() && std::ranges::any_of(At(note, "columns"), has_name)) continue;
+    indexes.push_back(name);
   }
   Json columns = Json::array();
   for (const pb::ParquetField& column : row.children()) {

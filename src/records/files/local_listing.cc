@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <filesystem>
 #include <set>
 #include <utility>
 
@@ -16,12 +17,21 @@ namespace {
 
 bool HasWildcard(std::string_view text) { return text.find_first_of("*?[") != std::string::npos; }
 
+// No value if nothing has that name. What a dead link stood for may have matched, so it is refused.
+std::optional<struct stat> StatusThroughLinks(const std::string& path) {
+  std::optional<struct stat> status = posix::Status(path);
+  if (std::error_code ignored; !status && std::filesystem::is_symlink(path, ignored)) {
+    throw Error(ErrorKind::kNotFound, "{}: a symbolic link to nothing", path);
+  }
+  return status;
+}
+
 class Walk {
  public:
   // Adds a file, or all that is under a folder.
   void Add(const std::string& path) {
-    const std::optional<struct stat> status = posix::Status(path);
-    if (!status) throw Error(ErrorKind::kNotFound, "{}: a symbolic link to nothing", path);
+    const std::optional<struct stat> status = StatusThroughLinks(path);
+    if (!status) throw SystemError(ENOENT, path);
     if (S_ISREG(status->st_mode)) {
       if (eaccess(path.c_str(), R_OK) != 0) throw SystemError(errno, path);
       if (added_.insert(path).second) listing_.files.push_back(posix::Describe(path, *status));
@@ -34,7 +44,7 @@ class Walk {
 
   // Adds what matches `pattern` below `folder`, which is empty for the current one.
   void AddGlob(const std::string& folder, std::string_view pattern) {
-    const std::optional<struct stat> status = posix::Status(folder.empty() ? "." : folder);
+    const std::optional<struct stat> status = StatusThroughLinks(folder.empty() ? "." : folder);
     if (!status || !S_ISDIR(status->st_mode)) return;
     const size_t slash = pattern.find('/');
     const std::string first(pattern.substr(0, slash));
@@ -46,7 +56,7 @@ class Walk {
       AddMatches(folder, first, rest);
     } else if (const std::string path = JoinPath(folder, first); !rest.empty()) {
       AddGlob(path, rest);
-    } else if (posix::Status(path)) {
+    } else if (StatusThroughLinks(path)) {
       Add(path);
     }
   }
@@ -62,7 +72,8 @@ class Walk {
       if (fnmatch(wildcard.c_str(), name.c_str(), 0) != 0) continue;
       const std::string path = JoinPath(folder, name);
       if (IsHiddenName(name) && name[0] != wildcard[0]) {
-        if (rest.empty()) left_out_.insert(path);
+        std::error_code ignored;
+        if (rest.empty() || std::filesystem::is_directory(path, ignored)) left_out_.insert(path);
       } else if (rest.empty()) {
         Add(path);
       } else {

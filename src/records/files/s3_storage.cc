@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <cstdint>
+#include <set>
 
 #include "records/s3/object_reader.h"
 #include "records/s3/object_writer.h"
@@ -30,14 +31,14 @@ Match MatchOf(Components pattern, Components key) {
     return std::ranges::any_of(key, IsHiddenName) ? Match::kLeftOut : Match::kYes;
   if (key.empty()) return Match::kNo;
   if (pattern[0] == "**" && pattern.size() > 1) {
+    const Match below = MatchOf(pattern, key.subspan(1));
     return std::max(MatchOf(pattern.subspan(1), key),
-                    IsHiddenName(key[0]) ? Match::kNo : MatchOf(pattern, key.subspan(1)));
+                    IsHiddenName(key[0]) ? std::min(below, Match::kLeftOut) : below);
   }
   if (fnmatch(pattern[0].c_str(), key[0].c_str(), 0) != 0) return Match::kNo;
-  if (IsHiddenName(key[0]) && key[0][0] != pattern[0][0]) {
-    return pattern.size() == 1 ? Match::kLeftOut : Match::kNo;
-  }
-  return MatchOf(pattern.subspan(1), key.subspan(1));
+  const Match below = MatchOf(pattern.subspan(1), key.subspan(1));
+  const bool hidden = IsHiddenName(key[0]) && key[0][0] != pattern[0][0];
+  return hidden ? std::min(below, Match::kLeftOut) : below;
 }
 
 pb::InputFile Describe(const S3Object& object) {
@@ -50,15 +51,27 @@ pb::InputFile Describe(const S3Object& object) {
 
 S3Location FolderOf(const std::string& path) { return S3Location::Parse(JoinPath(path, "")); }
 
+// Tools mark the folder `a` with the object `a/`, or with an empty `a_$folder$` or `a`.
+bool MarksFolder(const S3Object& object, const std::set<std::string_view>& keys) {
+  const std::string& key = object.location.key;
+  if (key.ends_with('/')) return true;
+  if (object.size > 0) return false;
+  const auto below = keys.lower_bound(key + '/');
+  return key.ends_with("_$folder$") || (below != keys.end() && below->starts_with(key + '/'));
+}
+
 // The objects that match `pattern` below the folder. `prefix` is the folder and the pattern's
 // literal start.
 Listing ListMatches(const S3Location& prefix, const std::string& pattern) {
   const size_t folder_size = prefix.key.rfind('/') + 1;
   const std::vector<std::string> wanted = Split(pattern);
   Listing listing;
-  for (const S3Object& object : ListObjects(prefix, /*one_level=*/false)) {
+  const std::vector<S3Object> objects = ListObjects(prefix, /*one_level=*/false);
+  std::set<std::string_view> keys;
+  for (const S3Object& object : objects) keys.insert(object.location.key);
+  for (const S3Object& object : objects) {
     const std::string& key = object.location.key;
-    if (key.ends_with('/') || !key.starts_with(prefix.key)) continue;  // Marks a folder.
+    if (MarksFolder(object, keys) || !key.starts_with(prefix.key)) continue;
     const Match match = MatchOf(wanted, Split(key.substr(folder_size)));
     if (match == Match::kYes) listing.files.push_back(Describe(object));
     if (match == Match::kLeftOut) ++listing.left_out;
@@ -99,14 +112,17 @@ class Writer final : public FileWriter {
 class S3 final : public Storage {
  public:
   Listing List(const std::string& path) override {
+    std::optional<pb::InputFile> file;
     try {
-      if (auto file = Stat(path)) return {.files = {*std::move(file)}};
+      file = Stat(path);
     } catch (const Error& error) {
       // A refused HEAD gives no reason, and is what some policies make of a folder's name.
       if (error.kind() != ErrorKind::kDenied) throw;
     }
-    Listing listing = ListMatches(FolderOf(path), "");
+    if (file && file->size() > 0) return {.files = {*std::move(file)}};
+    Listing listing = ListMatches(FolderOf(path), "");  // An empty object may mark a folder.
     if (!listing.files.empty() || listing.left_out > 0) return listing;
+    if (file) return {.files = {*std::move(file)}};
     S3Location glob = S3Location::Parse(path);
     if (const size_t wildcard = glob.key.find_first_of("*?["); wildcard != std::string::npos) {
       std::string pattern = glob.key.substr(glob.key.rfind('/', wildcard) + 1);

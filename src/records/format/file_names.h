@@ -5,7 +5,13 @@
 #include <string_view>
 #include <vector>
 
+#include "records/format/format.pb.h"
+
 namespace eshuf {
+
+inline const std::string& GivenPath(const pb::InputFile& file) {
+  return file.given_path().empty() ? file.path() : file.given_path();
+}
 
 std::string_view LastComponent(std::string_view path);
 

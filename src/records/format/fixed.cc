@@ -1,29 +1,13 @@
 // `fixed:BYTES`: a record is so many bytes.
 
 #include "records/format/format_names.h"
+#include "records/format/llmc.h"
 #include "records/format/magic.h"
 #include "records/format/row_cutter.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
-
-// llm.c and its descendants begin a file with 256 int32s: a magic number, a version, the number of
-// tokens, and zeros.
-constexpr size_t kLlmcHeaderBytes = 1024;
-
-struct LlmcHeader {
-  uint64_t tokens = 0;
-  uint64_t token_bytes = 0;
-};
-
-std::optional<LlmcHeader> ParseLlmcHeader(std::string_view head) {
-  if (head.size() < 3 * sizeof(uint32_t)) return std::nullopt;
-  const auto field = [&](size_t index) { return LoadAs<uint32_t>(&head[4 * index]); };
-  if (field(0) == 20240520 && field(1) == 1) return LlmcHeader{field(2), 2};  // GPT-2's tokens.
-  if (field(0) == 20240801 && field(1) == 7) return LlmcHeader{field(2), 4};  // Llama 3's.
-  return std::nullopt;
-}
 
 class FixedCutter final : public RowCutter {
  public:
@@ -37,14 +21,14 @@ class FixedCutter final : public RowCutter {
 
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
     if (const auto foreign = ForeignMagicInBinary(head)) Refuse(0, "{}", *foreign);
-    header_ = ParseLlmcHeader(head);
+    header_ = LlmcHeader::Parse(head);
     if (!header_) return Preamble{};
-    if (head.size() < kLlmcHeaderBytes) {
+    if (head.size() < LlmcHeader::kBytes) {
       if (at_end) Refuse(head.size(), "the file is cut short within its llm.c header");
       return std::nullopt;
     }
     ++mutable_skipped().headers;
-    return Preamble{.bytes = kLlmcHeaderBytes};
+    return Preamble{.bytes = LlmcHeader::kBytes};
   }
 
   void Cut(Window& window) override {
@@ -57,7 +41,7 @@ class FixedCutter final : public RowCutter {
   }
 
   void CheckLength(uint64_t file_bytes) const override {
-    const uint64_t bytes = file_bytes - (header_ ? kLlmcHeaderBytes : 0);
+    const uint64_t bytes = file_bytes - (header_ ? LlmcHeader::kBytes : 0);
     if (header_) CheckTokens(*header_, bytes);
     const uint64_t rest = bytes % row_bytes();
     if (rest == 0 || drop_remainder_) return;
@@ -71,8 +55,7 @@ class FixedCutter final : public RowCutter {
 
  private:
   void CheckTokens(const LlmcHeader& header, uint64_t bytes) const {
-    // Some writers keep GPT-2's magic number for wider tokens.
-    const uint64_t token_bytes = bytes == 4 * header.tokens && bytes > 0 ? 4 : header.token_bytes;
+    const uint64_t token_bytes = header.TokenBytes(bytes);
     if (bytes != header.tokens * token_bytes) {
       Refuse(0, "its llm.c header announces {} tokens of {} bytes, but {} bytes follow it",
              header.tokens, token_bytes, bytes);

@@ -44,12 +44,6 @@ const Known& FindKnown(std::string_view name) {
   throw Error(ErrorKind::kInvalid, "there is no format `{}`. Use {}", name, kFormatNames);
 }
 
-std::string ExtensionOf(const pb::InputFile& file) {
-  const std::string name = DecodedName(WithoutShardNumber(DecodedName(file.path())));
-  const size_t dot = name.rfind('.');
-  return dot == std::string::npos ? "" : name.substr(dot + 1);
-}
-
 std::string_view KindOf(const pb::InputFile& file) {
   const std::string extension = ExtensionOf(file);
   if (const auto foreign = ForeignExtension(extension)) {
@@ -92,6 +86,12 @@ std::string_view NameFromFiles(std::span<const pb::InputFile> files) {
 }
 
 }  // namespace
+
+std::string ExtensionOf(const pb::InputFile& file) {
+  const std::string name = DecodedName(WithoutShardNumber(DecodedName(file.path())));
+  const size_t dot = name.rfind('.');
+  return dot == std::string::npos ? "" : name.substr(dot + 1);
+}
 
 bool IsDocument(const pb::InputFile& file) {
   const std::string name = DecodedName(file.path());

@@ -15,6 +15,9 @@ inline constexpr std::string_view kFormatNames =
     "lines, jsonl, csv[:OPTIONS], tsv[:OPTIONS], fixed:BYTES[:drop-remainder], npy, parquet, "
     "tfrecord or webdataset[:rekey]";
 
+// In lower case, without a dot, and before any suffix of compression or number of a shard.
+std::string ExtensionOf(const pb::InputFile& file);
+
 // Whether its name is that of a file that lies among data without being data, such as a README.
 bool IsDocument(const pb::InputFile& file);
 

@@ -35,14 +35,15 @@ constexpr std::array kMagics = std::to_array<Magic>({
     {"\xfe\xff", "", kUtf16},
     {"PAR1", "", "this is Parquet. Read it by itself, with --format parquet"},
     {"ARROW1\0"sv, "arrow", "this is an Arrow file. Convert it to JSON lines first"},
-    {"\x80\x04\x95", "", kPickle},
-    {"\x80\x05\x95", "", kPickle},
+    {"\x80\x04\x95", "pkl", kPickle},
+    {"\x80\x05\x95", "pickle", kPickle},
     {"\0\0\0\0{"sv, "safetensors", "this is a safetensors file. Save its rows as .npy first", 4},
     {"version https://git-lfs.github.com/spec/", "",
      "this is a Git LFS pointer, not the data. Fetch that with `git lfs pull`"},
     {"MMIDIDX\0"sv, "", "this is Megatron's index of a .bin file. Save its rows as .npy first"},
-    {"x\x9c", "", kZlib},
-    {"x\xda", "", kZlib},
+    {"LITPKDS", "", "this is a packed file of Lit-GPT, with a header. Save its rows as .npy first"},
+    {"x\x9c", "zz", kZlib},
+    {"x\xda", "zlib", kZlib},
     {"<!DOCTYPE html", "", kWebPage},
     {"<!DOCTYPE HTML", "", kWebPage},
     {"<!doctype html", "", kWebPage},
@@ -63,7 +64,7 @@ constexpr std::array kMagics = std::to_array<Magic>({
     {"1AY&SY", "bz2", kBzip2, 4},
     {"BZh9", "", kBzip2},
     {"\x04\x22\x4d\x18", "lz4", "this is LZ4 data. Pipe it in through `lz4 -dc`"},
-    {"\x1f\x8b\x08", "", "this is gzip data that is damaged, or compressed twice"},
+    {"\x1f\x8b\x08", "gz", "this is gzip data that is damaged, or compressed twice"},
     {"\x28\xb5\x2f\xfd", "", "this is zstd data that is compressed twice"},
     {"%PDF-", "", "this is a PDF document, not text"},
     {"\x89PNG\r\n", "", "this is a PNG image. Images are shuffled as WebDataset tars"},
@@ -72,9 +73,14 @@ constexpr std::array kMagics = std::to_array<Magic>({
     {"ustar  \0"sv, "", kTar, 257},
 });
 
-std::optional<std::string_view> FindMagic(std::string_view head, size_t magic_bytes_min) {
+// Tokens may well begin with two or three given bytes, or with a few more if some are zeros.
+bool IsUnlikeTokens(std::string_view bytes) {
+  return bytes.size() >= (bytes.find('\0') == std::string_view::npos ? 4 : 6);
+}
+
+std::optional<std::string_view> FindMagic(std::string_view head, bool binary) {
   for (const Magic& magic : kMagics) {
-    if (magic.bytes.size() >= magic_bytes_min &&
+    if ((!binary || IsUnlikeTokens(magic.bytes)) &&
         head.substr(std::min(magic.offset, head.size())).starts_with(magic.bytes)) {
       return magic.advice;
     }
@@ -86,11 +92,11 @@ std::optional<std::string_view> FindMagic(std::string_view head, size_t magic_by
 }  // namespace
 
 std::optional<std::string_view> ForeignMagicInText(std::string_view head) {
-  return FindMagic(head, 0);
+  return FindMagic(head, /*binary=*/false);
 }
 
 std::optional<std::string_view> ForeignMagicInBinary(std::string_view head) {
-  return FindMagic(head, 6);
+  return FindMagic(head, /*binary=*/true);
 }
 
 std::optional<std::string_view> ForeignExtension(std::string_view extension) {

@@ -14,6 +14,9 @@ namespace eshuf {
 inline constexpr std::string_view kParquetName = "parquet";
 inline constexpr std::string_view kParquetMagic = "PAR1";
 
+// The column in which pandas stores an index without a name.
+inline constexpr std::string_view kPandasRowNumbers = "__index_level_0__";
+
 // The type of a field that holds only nulls.
 inline constexpr std::string_view kNullType = "null";
 

@@ -7,7 +7,9 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
+#include "records/format/file_names.h"
 #include "records/format/format.pb.h"
 #include "records/format/refusal.h"
 #include "records/format/skipped.h"
@@ -24,7 +26,7 @@ struct Preamble {
 // Finds the records of one file, or of a part of one that begins with a record.
 class Cutter {
  public:
-  explicit Cutter(const pb::InputFile& file) : path_(file.path()) {}
+  explicit Cutter(const pb::InputFile& file) : path_(GivenPath(file)) {}
   virtual ~Cutter() = default;
 
   // The file is an input that is being loaded, so what would be misread is refused. Records that
@@ -53,6 +55,10 @@ class Cutter {
 
   // Said after a record, or the preamble, is found to be too large or never to end.
   [[nodiscard]] virtual std::string_view Hint() const { return ""; }
+
+  // If samples get new keys: the first and the last since the last call, and the one whose key has
+  // the least hash. Files that hold pieces of the same samples are then likely to show one.
+  virtual std::vector<pb::SampleKeys::Original> TakeOriginals() { return {}; }
 
   [[nodiscard]] const Skipped& skipped() const { return skipped_; }
 

@@ -31,6 +31,8 @@ std::string LowerCase(std::string_view text) {
   return lower;
 }
 
+uint64_t HashOf(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+
 // Notices a sample whose members lie apart in an archive: a key that comes back with none of the
 // extensions that it had. A repeated key, which new keys can mend, comes back with the same ones.
 // In a large archive it follows the keys with the lowest hashes, so that its memory is bounded.
@@ -40,7 +42,7 @@ class ScatterCheck {
   bool Add(std::string_view key, std::span<const std::string> suffixes) {
     uint64_t bits = 0;
     for (const std::string& suffix : suffixes) bits |= BitOf(suffix);
-    const auto earlier = runs_.try_emplace(XXH3_64bits(key.data(), key.size()), bits).first;
+    const auto earlier = runs_.try_emplace(HashOf(key), bits).first;
     const bool whole = (std::exchange(earlier->second, bits) & bits) != 0;
     if (runs_.size() > kKeysMax) runs_.erase(std::prev(runs_.end()));
     return whole;
@@ -63,7 +65,8 @@ class ScatterCheck {
 class SampleCutter final : public Cutter {
  public:
   SampleCutter(const pb::InputFile& file, bool new_keys) : Cutter(file) {
-    if (new_keys) file_label_ = fmt::format("{}/{}", DecodedName(file.path()), file.namesakes());
+    if (new_keys)
+      file_label_ = fmt::format("{}/{}", DecodedName(GivenPath(file)), file.namesakes());
   }
 
   // Only a file that is being loaded has its start read. One that is read again was accepted.
@@ -76,6 +79,10 @@ class SampleCutter final : public Cutter {
     while (DropSkipped(window) && window.wants_record() && TakeMember(window)) {
     }
     if (window.at_end() && window.pending().empty()) EndSample(window);
+  }
+
+  std::vector<pb::SampleKeys::Original> TakeOriginals() override {
+    return std::exchange(originals_, {});
   }
 
   void CheckLength(uint64_t file_bytes) const override {
@@ -108,6 +115,7 @@ class SampleCutter final : public Cutter {
     ended_ = member->kind == TarMember::Kind::kEnd;
     const auto key =
         member->kind == TarMember::Kind::kFile ? SampleKeyOf(member->name) : std::nullopt;
+    if (reads_input()) CheckLinks(*member, window.offset());
     if (!key) {
       if (ended_) EndSample(window);  // Another archive may follow.
       if (ended_ && scatter_) scatter_.emplace();
@@ -134,6 +142,28 @@ class SampleCutter final : public Cutter {
     return true;
   }
 
+  // A tar holds the second of two equal files as a link, which readers skip.
+  void CheckLinks(const TarMember& member, uint64_t offset) {
+    const bool link = member.kind == TarMember::Kind::kLinkOrDevice;
+    const auto key = SampleKeyOf(member.name);
+    if (!key || (!link && member.kind != TarMember::Kind::kFile)) return;
+    if (link) link_ = member.name;
+    if (link ? suffixes_.empty() || *key != key_ : SampleKeyOf(link_) != key) return;
+    Refuse(offset,
+           "{} is a link, so its sample would lack that data. Pack it with `tar --dereference "
+           "--hard-dereference`",
+           link_);
+  }
+
+  void NoteOriginal() {
+    pb::SampleKeys::Original sample;
+    sample.set_key(key_);
+    sample.mutable_suffixes()->Add(suffixes_.begin(), suffixes_.end());
+    if (originals_.empty()) originals_.assign(3, sample);
+    if (HashOf(key_) < HashOf(originals_[1].key())) originals_[1] = sample;
+    originals_[2] = std::move(sample);
+  }
+
   void Keep(Window& window, const TarMember& member) {
     if (!file_label_) return window.Keep(member.bytes());
     if (member.name.size() - key_.size() > kTarShortNameBytes - kNewKeyBytes) {
@@ -154,7 +184,14 @@ class SampleCutter final : public Cutter {
       Refuse(window.open_offset(), "the members of the sample `{}` lie apart. {}", key_,
              kSortAdvice);
     }
+    if (guessed() && suffixes_.size() == 1 && DecodedName(suffixes_[0]) == ".tar") {
+      Refuse(window.open_offset(),
+             "this is a tar of tars, such as {}{}. Unpack it. If each is one sample, use --format "
+             "webdataset",
+             key_, suffixes_[0]);
+    }
     if (file_label_) GiveNewKey(window);
+    if (file_label_ && reads_input()) NoteOriginal();
     window.EndRecord();
     suffixes_.clear();
   }
@@ -185,6 +222,8 @@ class SampleCutter final : public Cutter {
   std::vector<std::string> suffixes_;
   std::vector<Rename> renames_;
   std::optional<ScatterCheck> scatter_;
+  std::vector<pb::SampleKeys::Original> originals_;
+  std::string link_;  // The name of the last one.
   uint64_t skip_bytes_ = 0;
   bool ended_ = false;
 };

@@ -45,7 +45,7 @@ class ExtentReader {
 
   [[nodiscard]] bool done() const { return done_; }
   [[nodiscard]] bool compressed() const { return source_->compressed(); }
-  [[nodiscard]] const Cutter& cutter() const { return *cutter_; }
+  [[nodiscard]] Cutter& cutter() const { return *cutter_; }
   [[nodiscard]] uint64_t file_bytes_read() const;
 
  private:

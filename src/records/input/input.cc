@@ -13,13 +13,19 @@
 #include "records/input/key_ledger.h"
 #include "records/input/own_output.h"
 #include "records/input/parquet_tables.h"
+#include "records/input/siblings.h"
+#include "records/input/source.h"
 #include "records/input/splits.h"
+#include "records/input/token_files.h"
+#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
 
 // So that opening many tiny files is shared among readers too.
 constexpr uint64_t kUnitFilesMax = 512;
+
+constexpr size_t kNamesakeBytes = 4 * kKiB;  // New keys depend on it.
 
 // Metadata is read only as the sole input, since a shell expands `FOLDER/*` into single files.
 void AddFiles(const std::string& path, bool sole_input, Inputs& inputs) {
@@ -59,9 +65,23 @@ void CheckStreamsDiffer(std::span<const pb::InputFile> files) {
   }
 }
 
-void CountNamesakes(std::span<pb::InputFile> files) {
-  std::map<std::string, uint32_t> seen;
-  for (pb::InputFile& file : files) file.set_namesakes(seen[DecodedName(file.path())]++);
+// The count goes into new keys, and datasets do not know each other's files. So there it counts
+// only files that begin alike, whose samples would otherwise get the same keys.
+void CountNamesakes(Inputs& inputs) {
+  std::map<std::string, uint32_t> by_name;
+  for (pb::InputFile& file : inputs.files) file.set_namesakes(by_name[DecodedName(file.path())]++);
+  if (!inputs.format.new_keys()) return;
+  std::vector<std::string> labels(inputs.files.size());
+  InParallel(labels.size(), RequestsAtOnce(inputs.files.back().path()), [&](size_t index) {
+    const pb::InputFile& file = inputs.files[index];
+    labels[index] = DecodedName(file.path());
+    if (by_name.at(labels[index]) == 1 || file.stream()) return;
+    labels[index] += Sha256(FirstBytesOf(file, kNamesakeBytes));
+  });
+  std::map<std::string_view, uint32_t> by_label;
+  for (size_t index = 0; index < labels.size(); ++index) {
+    inputs.files[index].set_namesakes(by_label[labels[index]]++);
+  }
 }
 
 // From the first file that has one. Readers check the others.
@@ -134,12 +154,13 @@ std::string HeaderReadBack(const pb::Format& format) {
   return records->MakeCutter(shard)->ReadPreamble(records->ShardHeader(0), true).value().header;
 }
 
-Inputs List(std::span<const std::string> paths, std::string_view format_name, bool as_sources) {
+}  // namespace
+
+Inputs ListSources(std::span<const std::string> paths, std::string_view format_name) {
   Inputs inputs;
   for (size_t index = 0; index < paths.size(); ++index) {
     const size_t first = inputs.files.size();
     AddFiles(paths[index], paths.size() == 1, inputs);
-    if (!as_sources) continue;
     for (pb::InputFile& file : std::span(inputs.files).subspan(first)) file.set_source(index);
   }
   if (inputs.files.empty()) {
@@ -150,25 +171,28 @@ Inputs List(std::span<const std::string> paths, std::string_view format_name, bo
   }
   LeaveOutDescriptions(inputs);
   CheckStreamsDiffer(inputs.files);
+  CheckOutputsInShellGlob(paths, inputs.files);
   const std::vector<std::string> written = ShardFormats(inputs.files);
   if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
     SettleParquet(paths, format_name, inputs);
+    RefuseDoubles(inputs.files);
     return inputs;
   }
   RefuseMixedSplits(paths, inputs.files);
+  RefuseDoubles(inputs.files);
   SettleFormat(format_name, written, inputs);
-  if (HasKeys(inputs.format)) CountNamesakes(inputs.files);
+  if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);
+  if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {
+    RefuseCutText(inputs.files);
+  }
+  if (HasKeys(inputs.format)) CountNamesakes(inputs);
   return inputs;
 }
 
-}  // namespace
-
 Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name) {
-  return List(paths, format_name, /*as_sources=*/false);
-}
-
-Inputs ListSources(std::span<const std::string> paths, std::string_view format_name) {
-  return List(paths, format_name, /*as_sources=*/true);
+  Inputs inputs = ListSources(paths, format_name);
+  for (pb::InputFile& file : inputs.files) file.clear_source();
+  return inputs;
 }
 
 pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {
@@ -178,7 +202,13 @@ pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {
   if (first.new_keys() != second.new_keys()) {
     throw Error(ErrorKind::kInvalid, "the formats differ: webdataset and webdataset:rekey");
   }
+  const auto [narrow, wide] = std::minmax({first.token_bytes(), second.token_bytes()});
+  if (narrow != 0 && narrow != wide) {
+    throw Error(ErrorKind::kInvalid, "by their llm.c headers, the tokens have {} and {} bytes",
+                narrow, wide);
+  }
   pb::Format joined = first.header().empty() && !second.header().empty() ? second : first;
+  joined.set_token_bytes(wide);
   if (first.extension() != second.extension()) {
     joined.set_extension(ParseFormatName(first.name()).extension());
   }

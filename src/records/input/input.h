@@ -69,6 +69,7 @@ struct RecordBatch {
   struct Origin {
     pb::Extent extent;  // For a file that is not compressed, exactly the bytes of those records.
     uint64_t records = 0;
+    std::vector<pb::SampleKeys::Original> originals{};  // See Cutter::TakeOriginals.
   };
 
   std::string_view bytes;  // The records, one after another.

@@ -277,6 +277,18 @@ TEST(Input, AJsonLineThatLacksAQuoteIsFoundAfterAnyEscapes) {
   }
 }
 
+TEST(Input, ATableLeftInPlaceByAnOlderVersionIsCutAsItWas) {
+  TestFolder folder;
+  const std::string path = folder.Write("a", "x\ty\n1\t2\n\t\n3\t4\n");
+  const Inputs inputs = ListInputs({&path, 1}, "tsv");
+  pb::InputUnit extents = PlanUnits(inputs, kGiB).front();
+  extents.mutable_extents(0)->set_begin(4);
+  std::string bytes(8, '\0');
+  std::vector<uint32_t> sizes(2);
+  Reread(inputs.format, extents, bytes, sizes);
+  EXPECT_EQ(bytes, "1\t2\n3\t4\n");
+}
+
 TEST(Input, EveryCutOfACompressedFileIsRefused) {
   TestFolder folder;
   for (const std::string& packed : {Gzip("one\ntwo\n"), Zstd("one\ntwo\n")}) {

@@ -147,7 +147,8 @@ class Slice {
     const auto [first, second] = std::minmax((*paths_)[one.file], (*paths_)[other.file]);
     throw Error(ErrorKind::kInvalid,
                 "the key `{}` is in {} and again in {}, so a shuffle could merge two samples. To "
-                "give all samples new keys, use --format webdataset:rekey",
+                "give all samples new keys, use --format webdataset:rekey. With that, give the two "
+                "files different names",
                 one.key, first, second);
   }
 
@@ -185,6 +186,7 @@ class KeyLedger::State {
   }
 
   void CheckDistinct() {
+    if (torn_) throw Error(*torn_);
     InParallel(slices_.size(), slices_.size(),
                [&](size_t slice) { slices_[slice].CheckDistinct(); });
   }
@@ -197,14 +199,43 @@ class KeyLedger::State {
         files_.try_emplace({run.path(), run.namesakes(), run.part(), list}, paths_.size());
     if (fresh) paths_.push_back(run.path());
     if (!added_.emplace(known->second, run.offset()).second) return std::nullopt;
+    for (const pb::SampleKeys::Original& sample : run.originals()) {
+      NotePiece(sample, known->second, list);
+    }
     return known->second;
   }
+
+  // A key that merely repeats comes back with some of the extensions that it had.
+  void NotePiece(const pb::SampleKeys::Original& sample, uint32_t file, uint64_t list) {
+    Piece piece{.file = file};
+    for (const std::string& suffix : sample.suffixes()) {
+      piece.suffixes |= uint64_t{1}
+                        << (suffixes_.try_emplace(suffix, suffixes_.size()).first->second % 64);
+    }
+    const uint64_t hash = XXH3_64bits_withSeed(sample.key().data(), sample.key().size(), list);
+    const Piece& first = pieces_.try_emplace(hash, piece).first->second;
+    if ((first.suffixes & piece.suffixes) != 0 || torn_) return;
+    const auto [one, other] = std::minmax(paths_[first.file], paths_[file]);
+    torn_ =
+        Error(ErrorKind::kInvalid,
+              "the members of the sample `{}` lie apart, in {} and {}. Pack each sample into one "
+              "tar. If they are two samples, give the tars new keys separately",
+              sample.key(), one, other);
+  }
+
+  struct Piece {
+    uint64_t suffixes = 0;  // A bit for each.
+    uint32_t file = 0;
+  };
 
   std::mutex mutex_;
   std::map<std::tuple<std::string, uint32_t, uint32_t, uint64_t>, uint32_t>
       files_;  // Into `paths_`.
   std::vector<std::string> paths_;
   std::set<std::pair<uint32_t, uint64_t>> added_;  // A file, and an offset in it.
+  std::map<std::string, size_t> suffixes_;         // Their numbers.
+  std::map<uint64_t, Piece> pieces_;               // By the hash of an original key.
+  std::optional<Error> torn_;
   std::deque<Slice> slices_;
 };
 
@@ -220,6 +251,7 @@ pb::SampleKeys KeysOf(const pb::Format& format, const RecordBatch& batch) {
     run.set_path(origin.extent.file().path());
     run.set_namesakes(origin.extent.file().namesakes());
     run.set_offset(origin.extent.begin());
+    run.mutable_originals()->Add(origin.originals.begin(), origin.originals.end());
     for (uint64_t i = 0; i < origin.records; ++i) {
       run.add_keys(std::string(SampleKeyOf(ParseTarMember(bytes).value().name).value()));
       bytes.remove_prefix(*size++);

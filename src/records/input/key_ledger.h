@@ -31,7 +31,8 @@ class KeyLedger {
   // A batch that was added before, with the same `list`, is ignored.
   void Add(const pb::SampleKeys& keys, uint64_t list = 0);
 
-  // After the last Add. Throws kInvalid, naming a repeated key and its files.
+  // After the last Add. Throws kInvalid, naming a repeated key and its files, or a sample that
+  // got new keys in pieces.
   void CheckDistinct();
 
  private:

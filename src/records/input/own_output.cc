@@ -10,6 +10,7 @@
 #include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
 #include "records/order/job_key.h"
+#include "records/s3/location.h"
 
 namespace eshuf {
 namespace {
@@ -30,6 +31,17 @@ std::set<std::string_view> OutputsAmong(std::span<const pb::InputFile> files) {
     }
   }
   return outputs;
+}
+
+void RefuseBesideOtherData(const std::set<std::string_view>& outputs,
+                           std::span<const pb::InputFile> files) {
+  for (const pb::InputFile& file : files) {
+    if (outputs.contains(FolderOf(file.path()))) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} is an earlier output, and would be read along with {}. Leave it out. To read "
+                "both, move it out of the data's folder, and name it as an input of its own",
+                *outputs.begin(), file.path());
+  }
 }
 
 struct Output {
@@ -100,14 +112,23 @@ void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> f
   std::set<std::string_view> outputs = OutputsAmong(files);
   outputs.erase(JoinPath(path, ""));
   if (outputs.empty()) return;
-  const std::string& output = inputs.output_below[path] = *outputs.begin();
-  for (const pb::InputFile& file : files) {
-    if (outputs.contains(FolderOf(file.path()))) continue;
-    throw Error(ErrorKind::kInvalid,
-                "{} is an earlier output, and would be read along with {}. Move it out of the "
-                "input, or name the inputs one by one",
-                output, file.path());
+  inputs.output_below[path] = *outputs.begin();
+  RefuseBesideOtherData(outputs, files);
+}
+
+void CheckOutputsInShellGlob(std::span<const std::string> paths,
+                             std::span<const pb::InputFile> files) {
+  if (paths.size() < 2 || IsS3Url(paths.front())) return;
+  const std::string_view folder = FolderOf(paths.front());
+  std::set<std::string_view> outputs = OutputsAmong(files);
+  outputs.erase(folder);
+  if (outputs.empty()) return;
+  std::set<std::string> given;
+  for (const std::string& path : paths) given.insert(JoinPath(path, ""));
+  for (const std::string& name : StorageFor(folder).Names(std::string(folder))) {
+    if (!name.starts_with('.') && !given.contains(JoinPath(JoinPath(folder, name), ""))) return;
   }
+  RefuseBesideOtherData(outputs, files);
 }
 
 std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files) {

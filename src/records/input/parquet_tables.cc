@@ -80,14 +80,20 @@ void LeaveOutCompanions(Inputs& inputs) {
     is_data[i] = IsNamedParquet(inputs.files[i]) || HasParquetMagic(inputs.files[i]) ? 1 : 0;
   });
   std::vector<pb::InputFile> data;
-  std::set<std::string_view> tops;
-  for (const pb::InputFile& file : inputs.files) {
-    if (LastComponent(file.path()) == "README.md") tops.insert(FolderOf(file.path()));
-  }
+  std::set<std::string_view> with_data;
+  std::set<std::string_view> above_data;
   for (size_t i = 0; i < is_data.size(); ++i) {
     if (is_data[i] == 0) continue;
     data.push_back(inputs.files[i]);
-    tops.erase(FolderOf(inputs.files[i].path()));
+    std::string_view folder = FolderOf(inputs.files[i].path());
+    with_data.insert(folder);
+    while (!folder.empty()) above_data.insert(folder = FolderOf(folder));
+  }
+  std::set<std::string_view> tops;
+  for (const pb::InputFile& file : inputs.files) {
+    const std::string_view folder = FolderOf(file.path());
+    const bool is_top = above_data.contains(folder) && !with_data.contains(folder);
+    if (is_top && LastComponent(file.path()) == "README.md") tops.insert(folder);
   }
   for (size_t i = 0; i < is_data.size(); ++i) {
     const pb::InputFile& file = inputs.files[i];
@@ -183,11 +189,10 @@ void RefuseLoggedTables(std::span<const pb::InputFile> files, const Roots& roots
 
 // pandas stores the old numbers of a filtered frame's rows, and none for a whole frame's.
 void DropRowNumbersUnlessShared(pb::ParquetSchema& one, pb::ParquetSchema& other) {
-  constexpr std::string_view kNumbers = "__index_level_0__";
   for (auto [own, others] : {std::pair(&one, &other), std::pair(&other, &one)}) {
-    if (others->no_rows() || FindChild(others->row(), kNumbers) != nullptr) continue;
+    if (others->no_rows() || FindChild(others->row(), kPandasRowNumbers) != nullptr) continue;
     auto& columns = *own->mutable_row()->mutable_children();
-    const auto numbers = std::ranges::find(columns, kNumbers, &pb::ParquetField::name);
+    const auto numbers = std::ranges::find(columns, kPandasRowNumbers, &pb::ParquetField::name);
     if (numbers != columns.end()) columns.erase(numbers);
   }
 }

@@ -52,4 +52,7 @@ class Source {
   bool stored_ended_ = false;
 };
 
+// Decoded, and fewer only if that is all. It is not for a stream.
+std::string FirstBytesOf(const pb::InputFile& file, size_t count);
+
 }  // namespace eshuf

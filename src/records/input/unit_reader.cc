@@ -39,7 +39,10 @@ class BatchReader final : public UnitReader {
         limits_(WithinFormat(limits)),
         window_(CarveWindow(buffer, limits_)),
         bounds_(bounds),
-        compression_(compression) {}
+        compression_(compression) {
+    for (pb::Extent& extent : *unit_.mutable_extents())
+      extent.mutable_file()->set_keeps_tab_rows(true);
+  }
 
   std::optional<RecordBatch> Next() override {
     RecordBatch batch;
@@ -74,8 +77,10 @@ class BatchReader final : public UnitReader {
     if (const size_t records = window_.sizes().size() - records_before; records > 0) {
       origins.push_back(
           {.extent = MakeExtent(extent.file(), window_.first_offset(), window_.last_offset()),
-           .records = records});
+           .records = records,
+           .originals = reader_->cutter().TakeOriginals()});
       origins_bytes_ += origins.back().extent.ByteSizeLong();
+      for (const auto& sample : origins.back().originals) origins_bytes_ += sample.ByteSizeLong();
       if (!reader_->compressed() && !extent.file().stream()) {
         // The file lacks an LF that its last record was given.
         origins.back().extent.set_end(std::min(window_.last_offset(), extent.file().size()));

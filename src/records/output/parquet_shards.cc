@@ -72,8 +72,9 @@ std::string ParquetHeaderOfShard(const pb::InputFile& shard) {
 
 void ReadParquetShard(std::string_view header, const pb::InputFile& file, const ShardEntry& entry,
                       const std::function<void(const RecordBatch&)>& take) {
+  // A row needs room past its end for the leaves that it leaves out, and the header names each.
   const ReadLimits limits{.batch_bytes = kReadStepBytes,
-                          .record_bytes_max = entry.bytes,
+                          .record_bytes_max = entry.bytes + header.size(),
                           .decoder_bytes_max = std::numeric_limits<size_t>::max()};
   const Pages buffer(limits.BufferBytes());
   pb::InputUnit unit;

@@ -12,7 +12,7 @@
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
 #include "cluster/protocol/ids.h"
-#include "records/format/parquet_header.h"
+#include "records/input/holdout.h"
 #include "records/input/input.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
@@ -144,10 +144,7 @@ Task<> FindWhole(Datasets& datasets, const Principal& caller, const std::string&
 
 JobRequest Completed(Draft draft) {
   const pb::Format format = CommonFormat(draft.inputs);
-  if (HasOldRows(format) && draft.mix.holdout_by == "content") {
-    throw Error(ErrorKind::kInvalid,
-                "to hold out Parquet rows of eshuf 0.2.0 by content, add their dataset again");
-  }
+  if (draft.mix.holdout_by == "content") RequireContentOnly(format);
   for (size_t index = 0; const StoredDataset& dataset : draft.inputs) {
     draft.sources[index++].whole =
         AmountOf(dataset->contents().records(), dataset->contents().bytes());

@@ -9,17 +9,25 @@
 #include "records/format/text/table_sample.h"
 #include "records/format/text/text_checks.h"
 #include "records/format/text/text_records.h"
+#include "records/format/text/torn_rows.h"
 
 namespace eshuf {
 namespace {
 
+std::string_view BlanksOf(const pb::InputFile& file, std::string_view separators) {
+  return separators == "\t" && file.keeps_tab_rows() ? " \r\n" : kBlanks;
+}
+
 class CsvCutter final : public SiftingCutter {
  public:
   CsvCutter(const pb::InputFile& file, const pb::Format& format, const Dialect& dialect)
-      : SiftingCutter(file, RepeatedHeader(format.header(), dialect).FirstBytes()),
+      : SiftingCutter(file, RepeatedHeader(format.header(), dialect).FirstBytes(),
+                      BlanksOf(file, SeparatorsOf(format.header(), dialect))),
         dialect_(dialect),
         quoting_(SeparatorsOf(format.header(), dialect), dialect.quotes),
-        header_(format.header(), dialect) {}
+        header_(format.header(), dialect),
+        escapes_(format.header().substr(SeparatorLineBytes(format.header())),
+                 SeparatorsOf(format.header(), dialect), dialect.quotes) {}
 
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
     if (!dialect_.header) return Preamble{};
@@ -77,6 +85,8 @@ class CsvCutter final : public SiftingCutter {
     quoting_.Restart();
     loose_quotes_ = 0;
     ByteFinder finder;
+    const bool check_escapes = reads_input() && dialect_.quotes != Quotes::kNone;
+    size_t row_begin = 0;
     ForEachChunk(window, text.bytes, [&](size_t at, uint64_t chunk_offset) {
       const std::span<uint32_t> places = finder.Find<'\n', '\r', '"'>(text.bytes.substr(at));
       size_t rows = 0;
@@ -88,6 +98,8 @@ class CsvCutter final : public SiftingCutter {
           continue;
         } else if (byte == '\n') {
           if (loose_quotes_ > 0) EndLooseQuotes(text, at + place);
+          const size_t begin = std::exchange(row_begin, at + place + 1);
+          if (check_escapes) CheckEscapes(text, begin, row_begin);
           places[rows++] = place;
         } else if (at + place + 1 < text.bytes.size() && text.bytes[at + place + 1] != '\n') {
           CheckCarriageReturn(text, at + place);
@@ -169,15 +181,23 @@ class CsvCutter final : public SiftingCutter {
         "spaces before quoted fields, or name the separator, as in --format csv:semicolon");
   }
 
-  // Of the lines of a row with a quoted line break, the first or the last lacks a quote and a tab.
+  // Of the lines of a row with a quoted line break, the first or the last lacks a quote and a tab,
+  // unless a tab indents it.
   void CheckWhole(Text text, size_t end) const {
     const size_t begin = text.bytes.rfind('\n', end - 1) + 1;
     const auto tabs = [](std::string_view row) { return std::ranges::count(row, '\t'); };
-    if (tabs(text.bytes.substr(begin, end - begin)) >= tabs(header_.names())) return;
+    const std::string_view line = text.bytes.substr(begin, end - begin);
+    if (tabs(line) >= tabs(header_.names()) && !IsIndentedEndOfField(line)) return;
     Refuse(text.offset + begin,
            "this line lacks a quote and a field, as if a quoted field held a line break. To keep "
            "such rows whole, use --format {}. If quotes are plain text here, use --format {}",
            dialect_.With(Quotes::kDoubled).Name(), dialect_.With(Quotes::kNone).Name());
+  }
+
+  void CheckEscapes(Text text, size_t begin, size_t end) {
+    if (!escapes_.IsTorn(text.bytes.substr(begin, end - begin), text.offset + begin)) return;
+    Refuse(text.offset + begin, "{}. If every line is a row, use --format {}", kEscapedBreak,
+           dialect_.With(Quotes::kNone).Name());
   }
 
   [[noreturn]] void RefuseQuoting(uint64_t offset, std::string_view cause) const {
@@ -215,6 +235,7 @@ class CsvCutter final : public SiftingCutter {
   Dialect dialect_;
   Quoting quoting_;
   RepeatedHeader header_;
+  EscapedBreaks escapes_;
   uint64_t backslash_offset_ = Window::kNoStop;  // Of the first closing quote after a backslash.
   size_t loose_quotes_ = 0;  // In this row, from the first one that is text but seems to open.
 };

@@ -1,5 +1,7 @@
 #include "records/format/text/csv_header.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -107,6 +109,25 @@ bool RepeatedHeader::BeginsLikeNames(std::string_view row) const {
     ++at;
   }
   return true;
+}
+
+std::string HeaderNote(const pb::Format& format) {
+  if (format.name() == "lines" && format.extension() == "tsv" && format.guessed()) {
+    return "Took each file's first row for a record. If it is a header, use --format tsv\n";
+  }
+  const bool table = format.name().starts_with("csv") || format.name().starts_with("tsv");
+  if (!table || format.header().empty()) return "";
+  const Dialect dialect = Dialect::Parse(format.name());
+  const std::string names(RepeatedHeader(format.header(), dialect).names());
+  std::string note;
+  if (format.guessed()) {
+    note = fmt::format("Took {:?} for the header. If it is a record, use --format csv:noheader\n",
+                       names.substr(0, 80));
+  }
+  if (!IsUnlikeData(names, SeparatorsOf(format.header(), dialect))) {
+    note += "Data may look like this header, so any later rows that equal it stay records\n";
+  }
+  return note;
 }
 
 }  // namespace eshuf

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "records/format/format.pb.h"
 #include "records/format/text/dialect.h"
 
 namespace eshuf {
@@ -43,5 +44,8 @@ class RepeatedHeader {
   std::string names_;
   bool unlike_data_;
 };
+
+// Lines for the user on what counts as a header, where no rule can be sure of that.
+std::string HeaderNote(const pb::Format& format);
 
 }  // namespace eshuf

@@ -1,7 +1,7 @@
 // `jsonl`: a record is a line that is not blank. A parser would cost several times the shuffle, and
 // refuse the NaN and the lone surrogates that Python writes, so only the outline of a value is
-// checked: the first line must be one, and any other that opens one must end as that value would,
-// outside a string. In the first and the last line, all brackets are followed.
+// checked: the first line must be one, and any other that opens one must close all its strings and
+// brackets, and end as that value would.
 
 #include <algorithm>
 #include <array>
@@ -65,6 +65,21 @@ bool EndsInString(std::string_view line) {
   return in_string;
 }
 
+// As JsonStrings tells it: a string or a bracket is left open, or a value follows another.
+bool HasWrongOutline(std::string_view line) {
+  int64_t depth = 0;
+  bool in_string = false;
+  bool after_closing = false;
+  for (size_t i = 0; i < line.size(); i += line[i] == '\\' ? 2 : 1) {
+    in_string ^= line[i] == '"';
+    const bool opens = !in_string && (line[i] == '{' || line[i] == '[');
+    if (opens && after_closing) return true;
+    after_closing = !in_string && (line[i] == '}' || line[i] == ']');
+    depth += static_cast<int>(opens) - static_cast<int>(after_closing);
+  }
+  return in_string || depth != 0;
+}
+
 // Whether an array or an object is the value of a member, as a table's rows or columns are.
 bool HasParts(std::string_view object) {
   return std::ranges::any_of(std::array{"\":[", "\": [", "\":{", "\": {"}, [&](const char* start) {
@@ -87,7 +102,7 @@ bool IsScalar(std::string_view value) {
 class JsonlCutter final : public SiftingCutter {
  public:
   explicit JsonlCutter(const pb::InputFile& file)
-      : SiftingCutter(file, ""), named_json_(DecodedName(file.path()).ends_with(".json")) {}
+      : SiftingCutter(file, ""), named_json_(DecodedName(GivenPath(file)).ends_with(".json")) {}
 
   // Refuses one JSON document, which would be torn apart or be a single record.
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
@@ -167,7 +182,7 @@ class JsonlCutter final : public SiftingCutter {
     const size_t kind = kOpening.find(value.front());
     if (kind == std::string::npos) return;
     if (value.size() == 1 || value.back() != kClosing[kind] || offset == last_line_offset_ ||
-        (follow_strings && (EndsInString(value) || value.find('\r') != std::string::npos))) {
+        (follow_strings && (HasWrongOutline(value) || value.find('\r') != std::string::npos))) {
       CheckWhole(value, offset);
     }
   }

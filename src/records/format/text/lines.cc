@@ -1,5 +1,7 @@
 // `lines`: a record is the bytes up to and including an LF. Given as --format, it takes any bytes.
 
+#include <algorithm>
+
 #include "records/format/file_names.h"
 #include "records/format/record_format.h"
 #include "records/format/text/table_sample.h"
@@ -17,8 +19,8 @@ class LinesCutter final : public Cutter {
  public:
   explicit LinesCutter(const pb::InputFile& file)
       : Cutter(file),
-        tsv_(DecodedName(file.path()).ends_with(".tsv")),
-        named_as_text_(tsv_ || DecodedName(file.path()).ends_with(".txt")) {}
+        tsv_(DecodedName(GivenPath(file)).ends_with(".tsv")),
+        named_as_text_(tsv_ || DecodedName(GivenPath(file)).ends_with(".txt")) {}
 
   void CheckGuess(std::string_view /*header*/, std::string_view below) const override {
     if (LooksBinary(below)) {
@@ -49,7 +51,10 @@ class LinesCutter final : public Cutter {
                "tsv:quoted, or without a header --format tsv:quoted,noheader. If quotes are "
                "plain text here, use --format lines");
       }
-      text = text.substr(0, lines.bytes);
+      const UntornLines unescaped = FindEscapedBreak(text, window.at_end());
+      if (unescaped.torn)
+        Refuse(window.offset() + unescaped.bytes, "{}{}", kEscapedBreak, kOrAsLines);
+      text = text.substr(0, std::min(lines.bytes, unescaped.bytes));
     }
     ByteFinder finder;
     ForEachChunk(window, text, [&](size_t at, uint64_t chunk_offset) {

@@ -8,11 +8,6 @@ uint64_t ShiftOf(const Window& window, RecordEnds ends) {
   return ends.chunk_offset + 1 - window.offset();
 }
 
-bool IsBlank(std::string_view line) {
-  return static_cast<unsigned char>(line.front()) <= ' ' &&
-         line.find_first_not_of(kBlanks) == std::string_view::npos;
-}
-
 }  // namespace
 
 size_t TakeLines(Window& window, RecordEnds ends) {
@@ -22,10 +17,15 @@ size_t TakeLines(Window& window, RecordEnds ends) {
                             });
 }
 
-SiftingCutter::SiftingCutter(const pb::InputFile& file, std::string_view first_bytes)
-    : Cutter(file) {
+SiftingCutter::SiftingCutter(const pb::InputFile& file, std::string_view first_bytes,
+                             std::string_view blanks)
+    : Cutter(file), blanks_(blanks) {
   for (const unsigned char byte : std::string(kBlanks) + std::string(first_bytes))
     in_doubt_[byte] = true;
+}
+
+bool SiftingCutter::IsBlank(std::string_view line) const {
+  return line.find_first_not_of(blanks_) == std::string_view::npos;
 }
 
 size_t SiftingCutter::LeadingRecords(const Window& window, RecordEnds ends) const {

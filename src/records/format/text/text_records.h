@@ -42,8 +42,10 @@ size_t TakeLines(Window& window, RecordEnds ends);
 // For formats in which blank lines are no records, nor some others.
 class SiftingCutter : public Cutter {
  protected:
-  // Only a line that begins with a blank or with one of `first_bytes` may be no record.
-  SiftingCutter(const pb::InputFile& file, std::string_view first_bytes);
+  // Only a line that begins with a blank or with one of `first_bytes` may be no record. A line is
+  // blank if it has nothing but `blanks`.
+  SiftingCutter(const pb::InputFile& file, std::string_view first_bytes,
+                std::string_view blanks = kBlanks);
 
   // As TakeLines, but drops blank lines, and passes the others that are no records to Skip.
   void TakeRecordLines(Window& window, RecordEnds ends);
@@ -53,8 +55,10 @@ class SiftingCutter : public Cutter {
   virtual void Skip(std::string_view /*line*/, uint64_t /*offset*/) {}
 
  private:
+  [[nodiscard]] bool IsBlank(std::string_view line) const;
   [[nodiscard]] size_t LeadingRecords(const Window& window, RecordEnds ends) const;
 
+  std::string_view blanks_;
   std::array<bool, 256> in_doubt_{};  // By a line's first byte.
 };
 

@@ -51,7 +51,18 @@ struct JsonLineEnds {
     strings.inside = 0 - (inside >> 63);
     strings.doubts |= (inside & ends) | (((returns << 1) | strings.after_cr) & ~ends);
     strings.after_cr = returns >> 63;
+    FollowBrackets(BitsOf<'{', '['>(block) & ~inside, BitsOf<'}', ']'>(block) & ~inside, ends);
     return ends;
+  }
+
+  [[gnu::always_inline]] void FollowBrackets(uint64_t opening, uint64_t closing, uint64_t ends) {
+    const auto depth_after = [&](uint64_t bytes) {
+      return strings.depth + std::popcount(opening & bytes) - std::popcount(closing & bytes);
+    };
+    for (; ends != 0; ends &= ends - 1) strings.doubts |= depth_after(ends ^ (ends - 1));
+    strings.depth = depth_after(~uint64_t{0});
+    strings.doubts |= ((closing << 1) | strings.after_closing) & opening;
+    strings.after_closing = closing >> 63;
   }
 
   [[gnu::always_inline]] uint64_t WithoutEscaped(uint64_t quotes, uint64_t backslashes) {

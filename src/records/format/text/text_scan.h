@@ -9,12 +9,16 @@
 
 namespace eshuf {
 
-// Follows JSON's strings through consecutive chunks of a text.
+// Follows JSON's strings and brackets through consecutive chunks of a text.
 struct JsonStrings {
   uint64_t inside = 0;   // All ones within a string.
   uint64_t escaped = 0;  // 1 if the next byte follows an escaping backslash.
-  uint64_t doubts = 0;   // Not 0 once an LF was within a string, or a CR had no LF after it.
+  // Not 0 once an LF was within a string or a bracket, a CR had no LF after it, or a bracket
+  // opened right after one had closed.
+  uint64_t doubts = 0;
   uint64_t after_cr = 0;
+  uint64_t after_closing = 0;
+  int64_t depth = 0;
 };
 
 class ByteFinder {

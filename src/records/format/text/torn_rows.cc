@@ -1,6 +1,7 @@
 #include "records/format/text/torn_rows.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "records/format/text/quoting.h"
 #include "records/format/text/text_checks.h"
@@ -8,12 +9,21 @@
 namespace eshuf {
 namespace {
 
+ptrdiff_t TabsIn(std::string_view line) { return std::ranges::count(line, '\t'); }
+
+// Empty unless `text` has all of it.
+std::string_view TakeLine(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find('\n') + 1);
+  text.remove_prefix(line.size());
+  return line;
+}
+
 bool Continues(std::string_view line, std::string_view next) {
   if (next.empty()) return false;
+  if (next.starts_with('\t') && !line.starts_with('\t')) return true;
   if (const size_t end = next.find('\n'); end != std::string::npos) {
     next = next.substr(0, end);
-    const auto tabs = std::ranges::count(line, '\t');
-    if (tabs == 0 || tabs != std::ranges::count(next, '\t')) return true;
+    if (TabsIn(line) == 0 || TabsIn(line) != TabsIn(next)) return true;
   }
   const std::string_view field = next.substr(0, next.find('\t'));
   return field.ends_with('"') && std::ranges::count(field, '"') % 2 == 1;
@@ -36,6 +46,53 @@ UntornLines FindTornLine(std::string_view text, bool at_end) {
     if (Continues(line, next)) return {.bytes = begin, .torn = true};
   }
   return {.bytes = text.size()};
+}
+
+UntornLines FindEscapedBreak(std::string_view text, bool at_end) {
+  for (size_t at = text.find('\\'); at != std::string::npos; at = text.find('\\', at)) {
+    const size_t begin = text.rfind('\n', at) + 1;
+    at = text.find('\n', at);
+    if (at == std::string::npos) break;
+    const std::string_view line = text.substr(begin, at + 1 - begin);
+    if (!EscapedBreaks::EndsWithEscape(line)) continue;
+    std::string_view rest = text.substr(at + 1, kSampleBytes);
+    const bool all_seen = at_end || rest.size() == kSampleBytes;
+    const std::string_view second = TakeLine(rest);
+    const std::string_view third = TakeLine(rest);
+    if (third.empty() && !all_seen) return {.bytes = begin};
+    const auto differs = [&](std::string_view other) {
+      return !other.empty() && TabsIn(other) != TabsIn(line);
+    };
+    const bool in_pairs = !third.empty() && !EscapedBreaks::EndsWithEscape(second) &&
+                          EscapedBreaks::EndsWithEscape(third);
+    if (differs(second) || differs(third) || in_pairs) return {.bytes = begin, .torn = true};
+  }
+  return {.bytes = text.size()};
+}
+
+bool IsIndentedEndOfField(std::string_view line) {
+  const size_t after = line.rfind('"') + 1;
+  return line.starts_with('\t') &&
+         (after == line.size() || line[after] == '\t' || line[after] == '\r');
+}
+
+EscapedBreaks::EscapedBreaks(std::string_view header, std::string separators, Quotes quotes)
+    : separators_(std::move(separators)),
+      quotes_(quotes),
+      width_(header.empty() ? 0 : WidthOf(header)) {}
+
+size_t EscapedBreaks::WidthOf(std::string_view row) const {
+  return FirstRow(row, separators_, quotes_).fields.size();
+}
+
+bool EscapedBreaks::Judge(std::string_view row, uint64_t offset, bool escapes) {
+  if (escapes || offset == after_escape_) {
+    narrowest_in_doubt_ = std::min(narrowest_in_doubt_, WidthOf(row));
+  } else {
+    width_ = WidthOf(row);
+  }
+  if (escapes) after_escape_ = offset + row.size();
+  return narrowest_in_doubt_ < width_;
 }
 
 }  // namespace eshuf

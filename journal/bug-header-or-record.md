@@ -1,0 +1,18 @@
+# A first row was taken for a header or a record in silence
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A `.csv` file of sentences without a header lost its first record to the top of every shard. A `.tsv`
+header of single words, and a repeated header of one name or of numbers, became records.
+
+**Cause.** No rule can tell. `word,lemma` above other pairs of words is the same bytes with or without a header, and
+`text` is both a name and a possible row.
+
+**Fix.** The format's convention stays, and `shuffle` and `dataset add` now say what they took for the header, with the
+flag for the other reading. Refusing all that is in doubt would refuse most tables of text.
+
+**Test.** `test_the_result_says_what_counted_as_a_header` in `tests/local/test_torn_rows.py`.
+
+**Cost.** One or two more lines of output. `--json` does not have them.
+
+**What remains.** Whoever does not read that line and does not name the format still gets the convention.

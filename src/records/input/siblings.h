@@ -1,0 +1,16 @@
+// What only several files together show: that records would come twice, or in pieces. Calls block.
+#pragma once
+
+#include <span>
+
+#include "records/format/format.pb.h"
+
+namespace eshuf {
+
+// Refuses a file that its source reaches twice: by a link, or as a compressed copy beside it.
+void RefuseDoubles(std::span<const pb::InputFile> files);
+
+// Refuses text that `split` has cut by size, within its lines.
+void RefuseCutText(std::span<const pb::InputFile> files);
+
+}  // namespace eshuf

@@ -1,0 +1,84 @@
+"""No row is dropped, cut in two or joined to another, and what counts as a header is said."""
+
+import json
+
+import pytest
+from test_formats import SEED, Shuffler
+
+import reference
+from eshuf import open_folder
+from harness import new_name, write_records
+
+
+@pytest.fixture
+def shuffler(eshuf, tmp_path):
+    return Shuffler(eshuf, tmp_path)
+
+
+@pytest.mark.parametrize("flags", [["--format=tsv"], ["--format=tsv:quoted"], ["--format=csv"], []])
+def test_a_row_of_empty_fields_is_a_record(shuffler, eshuf, flags):
+    rows = [b"\t\n" if n % 3 else b"q%d\t%d\n" % (n, n) for n in range(30)]
+    shuffler.shards({"a.csv": b"".join([b"name\tvalue\n", *rows, b" \n"])}, *flags)
+    assert list(open_folder(shuffler.out)) == reference.shuffle(rows, SEED)
+    assert shuffler.result["blank_lines_skipped"] == 1
+    assert eshuf.json("shuffle", shuffler.out, "-o", f"{shuffler.out}2")["records"] == 30
+
+
+@pytest.mark.parametrize("more", [b"", b"\n\tpass"])
+@pytest.mark.parametrize(("header", "flags"), [(b"", []), (b"id\tcode\n", ["--format=tsv"])])
+def test_a_quoted_field_may_go_on_after_a_tab(shuffler, header, flags, more):
+    rows = [b'%d\t"def f():%s\n\treturn %d"\n' % (n, more, n) for n in range(20)]
+    files = {"a.tsv": header + b"".join(rows)}
+    assert "tsv:quoted" in shuffler.refusal(files, *flags)
+    shuffler.shards(files, "--format=tsv:quoted" + ("" if header else ",noheader"))
+    assert shuffler.result["records"] == 20
+
+
+TABLES = [
+    ("a.tsv", b"", []),
+    ("a.tsv", b"id,text,label\n", ["--format=tsv"]),
+    ("a.csv", b"id,text,label\n", []),
+    ("a.csv", b"", ["--format=csv:noheader"]),
+]
+
+
+def table(name, header, odd_row, place):
+    rows = [b"%d,some words,%d\n" % (n, n % 2) for n in range(9)]
+    rows.insert(place, odd_row)
+    return {name: (header + b"".join(rows)).replace(b",", b"\t" if "tsv" in name else b",")}
+
+
+@pytest.mark.parametrize(("name", "header", "flags"), TABLES)
+def test_a_line_break_after_a_backslash_ends_no_row(shuffler, name, header, flags):
+    for row in (b"7,first\\\nsecond,1\n", b"7,words,first\\\nsecond\n", b"7,a\\\r\nb\\\r\nc,1\r\n"):
+        for place in (0, 4):
+            assert "backslash" in shuffler.refusal(table(name, header, row, place), *flags)
+
+
+@pytest.mark.parametrize(("name", "header", "flags"), TABLES)
+def test_a_whole_row_may_end_with_a_backslash(shuffler, name, header, flags):
+    for place in (0, 4, 9):
+        shuffler.shards(table(name, header, b"7,folder,C:\\\n", place), *flags)
+        assert shuffler.result["records"] == 10
+
+
+def test_json_lines_that_were_appended_after_a_crash(shuffler):
+    line = json.dumps({"text": 'a "}" [', "ids": list(range(20)), "more": {"a": 1}}).encode()
+    for cut in range(1, len(line) + 1):
+        text = (line + b"\n") * 3 + line[:cut] + (line + b"\n") * 3
+        assert f"{3 * (len(line) + 1)}" in shuffler.refusal({"a.jsonl": text}), cut
+    shuffler.expect({"a.jsonl": (line + b"\n") * 200}, [line + b"\n"] * 200)
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "note"),
+    [
+        ("a.csv", b"Who is it?,It is me.\nWhere to?,Far away.\n", '"Who is it?,It is me." for the'),
+        ("a.tsv", b"word\tlemma\ngoing\tgo\n", "If it is a header, use --format tsv"),
+        ("a.csv", b"text\none\ntext\ntwo\n", "rows that equal it stay records"),
+    ],
+)
+def test_the_result_says_what_counted_as_a_header(cluster, tmp_path, name, text, note):
+    path = write_records(tmp_path / name, [text])
+    assert note.encode() in cluster.run("shuffle", path, "-o", tmp_path / "out")
+    assert note.encode() in cluster.run("dataset", "add", new_name(), path)
