@@ -13,4 +13,4 @@ See [text-checks.md](text-checks.md).
 **Test.** `test_an_ordinary_file_needs_no_flag` in `tests/local/test_text_inputs.py`. Also
 `tests/local/test_own_output.py`.
 
-**Cost.** A row of units below the header is now a record.
+**Cost.** A row of units is now a record unless it has at least two different ones.

@@ -66,7 +66,7 @@ output too, whenever a shuffle put such a record first. It now refuses none of t
 
 | guess | what became of it |
 |---|---|
-| a second header, or a row of units | Deleted. No rule tells `Ada,unknown` from `,kg`. Such a row is now a record, as it is in pandas |
+| a second header, or a row of units | Narrowed to two different words above columns of numbers. No rule tells `Ada,unknown` from `,kg`, so that is a record, as it is in pandas |
 | one field above a row with any separator is a title | Deleted. Only a whole table below it counts, and with `;`, `\|` or a tab it must have names above numbers |
 | text that begins as HTML is a failed download | Only if the page spreads over lines, or is the only line |
 | many more CRs than LFs are foreign line ends | Only without any LF, so logs with progress bars pass |

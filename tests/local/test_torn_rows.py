@@ -62,6 +62,18 @@ def test_a_whole_row_may_end_with_a_backslash(shuffler, name, header, flags):
         assert shuffler.result["records"] == 10
 
 
+def test_a_row_of_units_is_refused_unless_it_may_be_a_record(shuffler):
+    def people(second):
+        rows = [b"person,%d,%d\n" % (60 + n, 170 + n) for n in range(9)]
+        return {"a.csv": b"".join([b"name,weight,height\n", second, *rows])}
+
+    assert "looks like units" in shuffler.refusal(people(b",kg,cm\n"))
+    shuffler.shards(people(b",kg,cm\n"), "--format=csv")
+    for record in (b"Ada,unknown,unknown\n", b"Ada,unknown,171\n"):
+        shuffler.shards(people(record))
+        assert shuffler.result["records"] == 10
+
+
 def test_json_lines_that_were_appended_after_a_crash(shuffler):
     line = json.dumps({"text": 'a "}" [', "ids": list(range(20)), "more": {"a": 1}}).encode()
     for cut in range(1, len(line) + 1):

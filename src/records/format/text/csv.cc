@@ -70,6 +70,12 @@ class CsvCutter final : public SiftingCutter {
       Refuse(0, "two separators fit its header. Name the right one: --format {} or --format {}",
              dialect_.With(likely[0]).Name(), dialect_.With(likely[1]).Name());
     }
+    if (sample(own).HasSecondHeader()) {
+      Refuse(
+          header.size(),
+          "its second row looks like units or a second header. Remove it. If it is a record, use "
+          "--format csv");
+    }
     if (sample(own).BeginsWithData()) {
       Dialect without_header = dialect_.With(own);
       without_header.header = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <set>
 
 #include "records/format/text/quoting.h"
 
@@ -89,6 +90,20 @@ int TableSample::HeaderEvidence(std::span<const Fields> rows, bool sentences_cou
     }
   }
   return evidence;
+}
+
+bool TableSample::HasSecondHeader() const {
+  if (rows_.size() < 5 || rows_[1] == rows_[0] || !IsTable()) return false;
+  std::set<std::string_view> names;
+  for (size_t column = 0; column < rows_[1].size(); ++column) {
+    const auto is_number = [&](const Fields& row) { return KindOf(row[column]) == Kind::kNumber; };
+    if (is_number(rows_[1])) return false;
+    if (KindOf(rows_[1][column]) != Kind::kMissing &&
+        std::ranges::all_of(std::span(rows_).subspan(2), is_number)) {
+      names.insert(rows_[1][column]);
+    }
+  }
+  return names.size() > 1;
 }
 
 bool TableSample::BeginsWithTitle(bool surely_table) const {

@@ -22,6 +22,9 @@ class TableSample {
   // Comments come first, or a narrower row above a table. Unless it is `surely_table`, the
   // separator may be text, so names above numbers, or a blank row, must bear that out.
   [[nodiscard]] bool BeginsWithTitle(bool surely_table) const;
+  // The second row has no number, and has different names above two columns of numbers. A single
+  // one may be a record's word for an unknown value.
+  [[nodiscard]] bool HasSecondHeader() const;
   // All rows have the same number of fields, and more than one.
   [[nodiscard]] bool IsTable() const { return IsTable(rows_); }
 
