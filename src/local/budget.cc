@@ -21,6 +21,16 @@ constexpr uint64_t kBatchBytes = 256 * kKiB;
 constexpr uint64_t kThreadBytesPerCell = 128;
 constexpr uint64_t kShortRecordBytes = 24;
 
+// These are measured, with some slack.
+constexpr uint64_t kBytesPerFile = 640;
+constexpr uint64_t kCopiesOfPath = 2;
+constexpr uint64_t kBytesPerShard = 400;
+constexpr uint64_t kParsedBytesPerFooterByte = 14;
+constexpr uint64_t kCopiesOfRow = 10;  // In a writer of Parquet: pages, dictionaries, statistics.
+constexpr uint64_t kRowBytesFree = kMiB;  // A writer's usual memory is enough for these.
+
+constexpr uint64_t kArrowMemoryMin = 220'000'000;
+
 // Sizes of the pieces in which a range is gathered from the runs.
 constexpr uint64_t kResidentPieceBytes = 4 * kKiB;
 constexpr uint64_t kSpilledPieceBytesMin = 32 * kKiB;
@@ -39,14 +49,29 @@ Layout Share(uint64_t bytes, uint64_t threads_max, uint64_t thread_bytes_min, ui
           .thread_bytes = std::min((bytes / threads) - extra, kThreadBytesMax) / 64 * 64};
 }
 
+// What is kept of the files and shards. The last footer stays while the next is read.
+uint64_t ListBytes(const Budget::Request& request) {
+  const uint64_t footers = std::min<uint64_t>(request.files, 2);
+  return (request.files * kBytesPerFile) + (request.path_bytes * kCopiesOfPath) +
+         (request.shards * kBytesPerShard) +
+         (footers * request.footer_bytes * kParsedBytesPerFooterByte);
+}
+
+// Nearly half of any memory is for buffers that grow with it. The least has a 16th for lists.
+void RequireEnoughMemory(const Budget::Request& request) {
+  const uint64_t fixed = kProgramBytes + kArrowBytes + request.compressor_bytes + kThreadBytesMin;
+  const uint64_t least = request.with_arrow
+                             ? std::max(kArrowMemoryMin, RoundUp(fixed * 19 / 10, 10'000'000))
+                             : kWorkerMemoryMin;
+  const uint64_t more = 2 * (std::max(ListBytes(request), least / 16) - (least / 16));
+  if (request.memory_bytes >= least + more) return;
+  throw Error(ErrorKind::kInvalid, "--memory must be at least {}, not {}{}",
+              FormatSize(RoundUp(least + more, 1'000'000)), FormatSize(request.memory_bytes),
+              more == 0 ? "" : ", for so many files, shards or row groups");
+}
+
 ReadLimits LargeLimits(const Budget::Request& request) {
-  // Over half of the memory is for other things than Arrow and one writer of Parquet.
-  const uint64_t fixed = kProgramBytes + kArrowBytes + request.compressor_bytes;
-  const uint64_t least = request.with_arrow ? RoundUp(fixed * 5 / 2, 50'000'000) : kWorkerMemoryMin;
-  if (request.memory_bytes < least) {
-    throw Error(ErrorKind::kInvalid, "--memory must be at least {}, not {}", FormatSize(least),
-                FormatSize(request.memory_bytes));
-  }
+  RequireEnoughMemory(request);
   ReadLimits limits{.batch_bytes = kBatchBytes,
                     .record_bytes_max = RecordBytesMax(request.memory_bytes),
                     .memory_bytes = request.memory_bytes};
@@ -62,9 +87,9 @@ ReadLimits LargeLimits(const Budget::Request& request) {
 
 // The program, and its lists of files, units, runs and samples' keys.
 uint64_t OverheadBytes(const Budget::Request& request) {
-  const uint64_t lists = (request.files * 512) + (request.plain ? request.plain->bytes / 8192 : 0);
+  const uint64_t lists = ListBytes(request) + (request.plain ? request.plain->bytes / 8192 : 0);
   return kProgramBytes + (request.with_arrow ? kArrowBytes : 0) + (request.memory_bytes / 32) +
-         std::min(lists, request.memory_bytes / 16);
+         std::max(ListBytes(request), std::min(lists, request.memory_bytes / 16));
 }
 
 // How much of `spare_bytes` the threads should have, at the expense of the stash.
@@ -84,6 +109,8 @@ uint64_t OrderFootprint(uint64_t records, uint64_t record_bytes) {
 Budget::Budget(const Request& request)
     : threads_(std::min(request.threads, kThreadsMax)),
       compressor_bytes_(request.compressor_bytes),
+      with_arrow_(request.with_arrow),
+      other_footer_bytes_(request.files > 1 ? request.footer_bytes * kParsedBytesPerFooterByte : 0),
       large_limits_(LargeLimits(request)) {
   const uint64_t spare = request.memory_bytes - OverheadBytes(request) -
                          large_limits_.BufferBytes() - large_limits_.decoder_bytes_max;
@@ -98,7 +125,11 @@ Budget::Budget(const Request& request)
   }
 }
 
-Layout Budget::ForLoading() const { return Share(work_bytes_, threads_, kThreadBytesMin, 0); }
+Layout Budget::ForLoading() const {
+  const uint64_t others =
+      std::min<uint64_t>(threads_ - 1, work_bytes_ / 2 / (other_footer_bytes_ + 1));
+  return Share(work_bytes_ - (others * other_footer_bytes_), 1 + others, kThreadBytesMin, 0);
+}
 
 ReadLimits Budget::LoadingLimits() const {
   const uint64_t thread_bytes = ForLoading().thread_bytes;
@@ -109,13 +140,22 @@ ReadLimits Budget::LoadingLimits() const {
   return limits;
 }
 
-Layout Budget::ForExchange(uint64_t records, uint64_t record_bytes, uint64_t usual_bytes) const {
+Layout Budget::ForExchange(uint64_t records, uint64_t record_bytes, uint64_t usual_bytes,
+                           uint64_t largest_bytes) const {
   // Loading has ended, so no decoder is left.
   const uint64_t work_bytes = work_bytes_ + large_limits_.decoder_bytes_max;
+  const uint64_t row_bytes =
+      with_arrow_ ? std::max(largest_bytes, kRowBytesFree) - kRowBytesFree : 0;
+  const uint64_t writer_bytes = compressor_bytes_ + (kCopiesOfRow * row_bytes);
+  if (row_bytes > 0 && writer_bytes + kThreadBytesMin > work_bytes) {
+    throw Error(ErrorKind::kInvalid, "writing Parquet rows of {} needs a --memory of about {}",
+                FormatSize(largest_bytes),
+                FormatSize(RoundUp(2 * (writer_bytes + kArrowBytes), 50'000'000)));
+  }
   const uint64_t footprint = OrderFootprint(records, record_bytes);
-  Layout layout = Share(work_bytes, std::min<uint64_t>(threads_, DivideUp(footprint, 4 * kMiB)),
-                        std::max(kThreadBytesMin, StepFor(record_bytes, kSpilledPieceBytesMin)),
-                        compressor_bytes_);
+  Layout layout =
+      Share(work_bytes, std::min<uint64_t>(threads_, DivideUp(footprint, 4 * kMiB)),
+            std::max(kThreadBytesMin, StepFor(record_bytes, kSpilledPieceBytesMin)), writer_bytes);
   layout.resident_step_bytes = StepFor(record_bytes, kResidentPieceBytes);
   layout.spilled_step_bytes = layout.thread_bytes;
 

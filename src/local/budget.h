@@ -33,6 +33,9 @@ class Budget {
     uint64_t memory_bytes = 0;
     unsigned threads = 1;
     uint64_t files = 0;
+    uint64_t path_bytes = 0;    // Of all files together.
+    uint64_t shards = 0;        // If they were asked for. By default there are few.
+    uint64_t footer_bytes = 0;  // Of the Parquet file with the longest.
     std::optional<PlainInput> plain;
     uint64_t compressor_bytes = 0;  // For each thread that writes.
     bool with_arrow = false;
@@ -53,13 +56,16 @@ class Budget {
   [[nodiscard]] ReadLimits LoadingLimits() const;  // For each of those threads.
 
   // Throws kInvalid if two passes cannot shuffle so much in this memory.
-  // `usual_bytes` is the likely size of a record, and only a hint.
-  [[nodiscard]] Layout ForExchange(uint64_t records, uint64_t record_bytes,
-                                   uint64_t usual_bytes) const;
+  // `usual_bytes` is the likely size of a record, and only a hint. No record of Parquet
+  // is larger than `largest_bytes`.
+  [[nodiscard]] Layout ForExchange(uint64_t records, uint64_t record_bytes, uint64_t usual_bytes,
+                                   uint64_t largest_bytes = 0) const;
 
  private:
   unsigned threads_;
   uint64_t compressor_bytes_;  // For each thread.
+  bool with_arrow_;
+  uint64_t other_footer_bytes_;  // For each loading thread but the first.
   ReadLimits large_limits_;
   uint64_t work_bytes_ = 0;  // For all threads.
   uint64_t stash_bytes_ = 0;

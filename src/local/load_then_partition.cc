@@ -183,8 +183,11 @@ Partitioned LoadThenPartition(const FirstPass& pass) {
     plan.mix = pass.mixer->Rules();
     bytes = pass.mixer->ExpectedBytes();
   }
-  const Layout layout = pass.budget.ForExchange(plan.records, bytes,
-                                                input.bytes / std::max<uint64_t>(input.records, 1));
+  uint32_t largest_bytes = 0;
+  for (const StashedBlock& block : loaded.blocks)
+    largest_bytes = std::max(largest_bytes, block.bytes);
+  const Layout layout = pass.budget.ForExchange(
+      plan.records, bytes, input.bytes / std::max<uint64_t>(input.records, 1), largest_bytes);
   const uint64_t run_memory_bytes =
       pass.budget.stash_bytes() - block_memory_bytes + stash->memory_bytes_left();
   auto runs = std::make_unique<Runs>(plan, layout, run_memory_bytes, pass.scratch);

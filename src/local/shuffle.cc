@@ -2,11 +2,15 @@
 
 #include <malloc.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <memory>
+#include <span>
+#include <vector>
 
 #include "local/first_pass.h"
 #include "local/second_pass.h"
+#include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/parquet_header.h"
 #include "records/input/input.h"
@@ -47,11 +51,26 @@ void RefuseEarlierOutput(const Inputs& inputs, const std::string& output) {
   }
 }
 
+// A Parquet file ends with the length of its footer, and four letters.
+uint64_t LongestFooter(std::span<const pb::InputFile> files) {
+  std::vector<uint32_t> lengths(files.size());
+  InParallel(files.size(), RequestsAtOnce(files.front().path()), [&](size_t index) {
+    const std::string end = ReadRange(files[index], files[index].size() - 8, 8);
+    if (end.ends_with(kParquetMagic)) lengths[index] = LoadAs<uint32_t>(end.data());
+  });
+  return std::ranges::max(lengths);
+}
+
 Budget MakeBudget(const LocalShuffleOptions& options, const Inputs& inputs,
                   const std::optional<Budget::PlainInput>& plain) {
+  uint64_t path_bytes = 0;
+  for (const pb::InputFile& file : inputs.files) path_bytes += file.path().size();
   return Budget({.memory_bytes = options.memory_bytes.value_or(DefaultMemoryBytes()),
                  .threads = options.threads.value_or(CoresAllowed()),
                  .files = inputs.files.size(),
+                 .path_bytes = path_bytes,
+                 .shards = options.shards.value_or(0),
+                 .footer_bytes = IsParquet(inputs.format) ? LongestFooter(inputs.files) : 0,
                  .plain = plain,
                  .compressor_bytes = ShardWriter::CompressorBytes(inputs.format, options.zstd),
                  .with_arrow = IsParquet(inputs.format)});

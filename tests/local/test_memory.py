@@ -1,5 +1,6 @@
 """No worker's peak RSS passes its --memory, whatever the records are like."""
 
+import re
 import resource
 import shutil
 import zlib
@@ -144,3 +145,17 @@ def test_clients_and_coordinators_need_no_memory_for_each_record(start_cluster, 
     assert max(loading, reading) < 4 * count
     assert max(process.peak_rss_bytes() for process in cluster.coordinators) < count
     assert_workers_stayed_within_limit(cluster)
+
+
+@pytest.mark.parametrize("many", ["files", "shards"])
+def test_shuffle_counts_its_lists_against_its_memory(eshuf, tmp_path, many):
+    records = [b"%d\n" % n for n in range(6000)]
+    for first in range(len(records)) if many == "files" else [0]:
+        part = records[first : first + 1] if many == "files" else records
+        write_records(tmp_path / "in" / f"{first:05}.txt", part)
+    shards = len(records) if many == "shards" else 1
+    command = ["shuffle", tmp_path / "in", "-o", tmp_path / "out", "--seed=1", "--shards", shards]
+    said = eshuf.fail(*command, "--memory=32MB")
+    megabytes = int(re.search(r"--memory must be at least (\d+).*so many files", said)[1])
+    assert peak_rss_bytes(eshuf, tmp_path, *command, f"--memory={megabytes}MB") <= megabytes * 1e6
+    assert_output(tmp_path / "out", records, 1, shard_count=shards)

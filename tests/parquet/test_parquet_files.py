@@ -58,7 +58,7 @@ def test_the_output_depends_on_the_rows_alone(shuffle, tmp_path):
     [shard] = shuffle(flags=["--threads", 4])
     assert pq.read_metadata(shard).num_row_groups > 2
     assert read([shard]) == shuffled(read([tmp_path / "in/a.parquet"]))
-    shuffle(tmp_path / "cut", flags=["--threads", 1, "--memory", "300MB"], output="again")
+    shuffle(tmp_path / "cut", flags=["--threads", 1, "--memory", "230MB"], output="again")
     assert files_of(tmp_path / "again") == files_of(tmp_path / "out")
     [packed] = shuffle(flags=["--compress", "zstd"], output="packed")
     assert pq.read_metadata(packed).row_group(0).column(0).compression == "ZSTD"
@@ -319,17 +319,17 @@ def test_verify_finds_any_change_to_a_shard_or_the_index(eshuf, shuffle, tmp_pat
 def test_a_row_group_may_be_larger_than_the_memory(eshuf, tmp_path):
     text = pa.array(f"{n:05}" * 4000 for n in range(20_000))
     source = write(tmp_path / "a.parquet", {"text": text}, write_batch_size=16)
-    command = ["shuffle", source, "-o", tmp_path / "out", "--seed", SEED, "--memory", "250MB"]
+    command = ["shuffle", source, "-o", tmp_path / "out", "--seed", SEED, "--memory", "230MB"]
     result = eshuf.json(*command)
-    assert result["peak_rss_bytes"] < 250e6 < result["bytes"]
+    assert result["peak_rss_bytes"] < 230e6 < result["bytes"]
     assert read(shards_in(tmp_path / "out")) == shuffled(pa.table({"text": text}))
 
 
 def test_a_page_that_does_not_fit_is_refused_with_its_size(shuffle, refusal, tmp_path):
     table = pa.table({"text": [f"{n:05}" * 20_000 for n in range(1000)]})
     source = write(tmp_path / "in/a.parquet", table, data_page_size=2**30, use_dictionary=False)
-    assert re.search("need 10.* MB.*--memory", refusal(source, "--memory=250MB"))
-    assert "at least 250" in refusal(source, "--memory=64MB")
+    assert re.search("need 10.* MB.*--memory", refusal(source, "--memory=230MB"))
+    assert "at least 220" in refusal(source, "--memory=64MB")
     assert read(shuffle(flags=["--memory=500MB"])) == shuffled(table)
 
 
