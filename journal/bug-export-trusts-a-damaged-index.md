@@ -12,5 +12,5 @@ the shard is written again, and the index with it. A lost card is written again 
 
 **Test.** `test_a_repeat_mends_any_byte_of_the_index_and_a_lost_card`.
 
-**Cost.** A wrong header of the index has all shards written again. A card of `csv:backslash` that is restored makes
+**Cost.** A wrong header of the index has all shards made again. A card of `csv:backslash` that is restored makes
 `load_dataset` refuse, since the shards are not searched for backslashes then.

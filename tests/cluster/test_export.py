@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from harness import Team, assert_output, logged, wait_until, write_records
+from harness import Team, assert_output, flip_a_bit, logged, wait_until, write_records
 
 RECORDS = [b"%d\n" % number for number in range(100)]
 
@@ -65,3 +65,18 @@ def test_a_repeat_mends_any_byte_of_the_index_and_a_lost_card(cluster, name, tmp
         (out / ".huggingface.yaml").unlink()
         cluster.run(*export)
         assert {path.name: path.read_bytes() for path in out.iterdir()} == whole, offset
+
+
+def test_a_lost_index_costs_no_sound_shard(cluster, name, tmp_path):
+    cluster.run("dataset", "add", name, write_records(tmp_path / "a.txt", RECORDS))
+    out = tmp_path / "out"
+    export = ["export", cluster.shuffle(name, "--seed=1", "--shards=3"), out]
+    cluster.run(*export)
+    sound, short, changed = sorted(out.glob("shard-*"))
+    (tmp_path / "same").hardlink_to(sound)
+    os.truncate(short, 5)
+    flip_a_bit(changed)
+    (out / "_index").unlink()
+    cluster.run(*export)
+    cluster.run("verify", out)
+    assert sound.samefile(tmp_path / "same")

@@ -156,13 +156,18 @@ std::vector<SharedOutput::Known> SharedOutput::Survey() const {
     }
   });
   if (!IsFinished()) return known;
+  bool has_index = false;
   RecallShards(folder(), plan_, manifest_, [&](const pb::WrittenShard& written) {
+    has_index = true;
     const uint64_t shard = written.shard();
     if (known[shard] == Known::kByNote ? crcs_of_parts[shard] == Crc32(written.index())
                                        : sizes[shard] == written.stored_bytes()) {
       known[shard] = Known::kByIndex;
     }
   });
+  for (uint64_t shard = 0; !has_index && shard < known.size(); ++shard) {
+    if (sizes[shard] && !noted.contains(std::to_string(shard))) known[shard] = Known::kNotYet;
+  }
   return known;
 }
 
@@ -178,6 +183,8 @@ std::vector<uint64_t> SharedOutput::Look() {
   RequireOurs();  // So a file that still has its stamp is no other output's, and may be removed.
   const std::vector<Known> known = Survey();
   for (uint64_t shard = 0; shard < plan_.shards(); ++shard) {
+    // Its writer's note will tell whether the file can stay.
+    if (known[shard] == Known::kNotYet) stamps[shard] = 0;
     if (known[shard] != Known::kNot) continue;
     const uint64_t stamp = std::exchange(stamps[shard], 0);
     if (stamp == 0 || StampOfShard(folder(), plan_, shard) != stamp) continue;
@@ -258,7 +265,7 @@ std::string SharedOutput::PublishIndexFromNotes() const {
 // For a finished folder. It writes the index again if a repair has given a shard other bytes.
 void SharedOutput::FitIndexToShards() const {
   const std::vector<Known> known = Survey();
-  const auto missing = std::ranges::find(known, Known::kNot);
+  const auto missing = std::ranges::find_if(known, [](Known how) { return how < Known::kByNote; });
   if (missing != known.end()) throw NotWritten(folder(), missing - known.begin());
   if (std::ranges::count(known, Known::kByNote) == 0) return;
   RecallShards(folder(), plan_, manifest_, [&](const pb::WrittenShard& written) {

@@ -54,7 +54,8 @@ class SharedOutput {
   void PrepareRetry(const Error& failure, int earlier_tries) const;
 
  private:
-  enum class Known : uint8_t { kNot, kByNote, kByIndex };
+  // kNotYet: the index of a finished folder is lost, so the file may well be sound.
+  enum class Known : uint8_t { kNot, kNotYet, kByNote, kByIndex };
 
   [[nodiscard]] const std::string& folder() const { return claim_.folder; }
   [[nodiscard]] bool Has(std::string_view name, std::string_view bytes) const;
