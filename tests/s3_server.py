@@ -19,7 +19,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from harness import PATIENCE_S, wait_until
+from harness import PATIENCE_S, reserved_port, wait_until
 
 ACCESS_KEY, SECRET_KEY = "test-access", "test/secret+key"
 
@@ -37,8 +37,11 @@ def _exchange(address, method, target, body, headers):
 
 class Minio:
     def __init__(self, folder):
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.address = f"127.0.0.1:{probe.getsockname()[1]}"
+        with reserved_port() as port:
+            self.address = f"127.0.0.1:{port}"
+            self._start(folder)
+
+    def _start(self, folder):
         program = shutil.which("minio", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}")
         if not program:
             pytest.skip("Debian has no MinIO; scripts/test installs it if micromamba is there")
