@@ -15,6 +15,9 @@ again at one revision, where sound members cannot differ, and a member that is o
 A transaction with conditions writes its outcome to a receipt, which is read from a majority too. Each coordinator
 compares all keys every 10 s, or less often if that takes long, so damage is also found where nobody reads.
 
+A member that rejoins copies the leader's file, which would give a damaged leader a majority. So it first compares the others, and
+starts from its own disk if they differ (`test_a_member_keeps_its_disk_while_the_other_two_differ`).
+
 **Tests.** `tests/faults/test_damaged_metadata.py` turns bits at random places. `DamagedMemberTest` in
 `meta_store_test.cc` has a wrong value, a missing key, a tie, and a write that only the damaged member applied.
 

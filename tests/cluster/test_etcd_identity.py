@@ -1,9 +1,21 @@
 """Metadata disks of another founding of the cluster, and members whose etcd cannot start."""
 
+import base64
+import os
+import re
 import shutil
 
 import pytest
-from test_launch import Nodes, assert_epoch, commit_epoch, etcd_has, etcd_put, voters
+from test_launch import (
+    Nodes,
+    assert_epoch,
+    commit_epoch,
+    etcd_call,
+    etcd_has,
+    etcd_id,
+    etcd_put,
+    voters,
+)
 
 from harness import wait_until
 
@@ -146,9 +158,10 @@ def test_vote_empty_works_beside_a_learner(nodes):
     wait_until(lambda: list(nodes.disk(0).glob("data/member/wal/*.wal")), "the learner runs")
     assert len(voters(nodes.member(2))) == 2
 
+    children = [nodes.processes(1, role)[0] for role in ("etcd", "coordinators", "workers")]
     nodes.running[1].kill()
     nodes.running.pop(1).wait()
-    wait_until(lambda: not nodes.processes(1, "etcd")[0].pid, "the second member is gone")
+    wait_until(lambda: not any(child.alive() for child in children), "the second host is gone")
     shutil.rmtree(nodes.disk(1))
     nodes.disk(1).mkdir()
     (nodes.disk(1) / "vote-empty").touch()
@@ -157,3 +170,30 @@ def test_vote_empty_works_beside_a_learner(nodes):
     nodes.launch(1)
     nodes.await_voters()
     assert all(etcd_has(nodes.member(index), b"fact") for index in range(3))
+
+
+def test_a_member_keeps_its_disk_while_the_other_two_differ(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    cluster.coordinators[0].pause()  # So that nobody removes the damaged member yet.
+    damaged, _, restarted = cluster.etcd
+    key, value = (base64.b64encode(text).decode() for text in (b"key", b"the-right-value"))
+    etcd_call(damaged, "kv/put", key=key, value=value)
+
+    def value_at(member):
+        return etcd_call(member, "kv/range", key=key)["kvs"][0]["value"]
+
+    def differs():
+        with (damaged.dir / "data/member/snap/db").open("r+b") as file:
+            for place in re.finditer(b"the-right-value", file.read()):
+                os.pwrite(file.fileno(), b"T", place.start())
+        return value_at(damaged) != value
+
+    wait_until(differs, "the member is damaged")
+    assert value_at(restarted) == value
+    own_id = etcd_id(restarted)
+    restarted.kill()
+    with cluster.start("cluster", "up", "--dir", cluster.folder):
+        assert etcd_id(restarted) == own_id
+        cluster.coordinators[0].resume()
+    wait_until(lambda: cluster.up() or value_at(cluster.etcd[0]) == value, "it is replaced")
+    assert [value_at(member) for member in cluster.etcd] == [value] * 3

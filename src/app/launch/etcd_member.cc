@@ -13,6 +13,7 @@
 #include "app/launch/etcd_start.h"
 #include "app/launch/etcd_version.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/meta/etcd_damage.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/base/base64.h"
@@ -264,7 +265,16 @@ class EtcdMember {
       throw Error(ErrorKind::kUnavailable, "no member has told the cluster's version of etcd");
     }
     RequireFittingEtcd(program_, running, folder_);
-    if (start == EtcdStart::kRejoin) co_return co_await Rejoin();
+    if (start == EtcdStart::kRejoin) {
+      if (co_await EtcdMembersAgree(etcd_.gateway)) co_return co_await Rejoin();
+      // A copy of a damaged leader would give the damage a majority. This disk can break the tie.
+      if (members_[self_].cluster != members_[First(MayFollow)].cluster) {
+        throw Error(ErrorKind::kCorrupt, "the other members' data differs, so none is copied");
+      }
+      Say("etcd_resuming", "the other members' data differs, so this disk is kept");
+      NoteStart();
+      co_return EtcdUrls(settings_->etcd, kEtcdPeerPort);
+    }
     if (start == EtcdStart::kVoteEmpty) co_return co_await VoteEmpty();
     // A log here is of a founding that came to nothing, or is damaged near its start.
     if (start == EtcdStart::kFound) SetDataAside();
