@@ -7,7 +7,6 @@ import http.client
 import http.server
 import os
 import shutil
-import socket
 import ssl
 import subprocess
 import sys
