@@ -6,6 +6,7 @@
 #include "cluster/coordinator/catalog/tokens.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/worker/worker.h"
+#include "runtime/base/bytes.h"
 
 namespace eshuf::sim {
 
@@ -22,7 +23,16 @@ void Server::ShareHost(std::string_view host, uint32_t index) {
   rpc_address_ = fmt::format("{}:{}{}", host, index + 1, kRpcPort.substr(1));
 }
 
+WorkerId Server::Id() {
+  const Inode* const identity = disk.Durable("identity");
+  if (identity == nullptr || identity->bytes.size() < sizeof(uint64_t)) return id_;
+  id_ = WorkerId(LoadAs<uint64_t>(identity->bytes.data()));
+  ids.insert(id_);
+  return id_;
+}
+
 void Server::Halt(bool power_lost) {
+  Id();
   ++halts_;
   if (power_lost && power_losses_++ == 0) process.network().SetPower(false);
   // A crash runs no destructors, so those that run here must not reach the disk.

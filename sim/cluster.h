@@ -5,10 +5,12 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "cluster/client/api_client.h"
+#include "cluster/protocol/ids.h"
 #include "sim/fake_disk.h"
 #include "sim/fake_etcd.h"
 #include "sim/process.h"
@@ -40,7 +42,11 @@ class Server {
   // Before it first starts. It is then called at that host, beside others.
   void ShareHost(std::string_view host, uint32_t index);
 
+  // Of the worker whose folder is on its disk, or was when it was last halted. 0 before that.
+  WorkerId Id();
+
   FakeDisk disk;
+  std::set<WorkerId> ids;  // All that it is known to have had.
   Process process;
 
  private:
@@ -50,6 +56,7 @@ class Server {
   World* world_;
   Program program_;
   std::string rpc_address_ = Address(kRpcPort);
+  WorkerId id_;
   int halts_ = 1;
   int power_losses_ = 0;
   bool disk_detached_ = false;
@@ -63,6 +70,7 @@ struct Machine {
   std::deque<Server> workers;
   bool present = true;  // It has joined, and is neither destroyed nor ailing for good.
   bool drained = false;
+  std::optional<std::set<WorkerId>> ids_drained;  // While the operator wants it drained.
 };
 
 class Cluster {

@@ -90,7 +90,7 @@ class FullJob {
       if (std::ranges::count(blob.holders(), worker.id()) > 0) continue;
       worker.Hold(blob);
       blob.add_holders(worker.id());
-      loaded.add_receipts(proofs.Copy(blob, worker.id()));
+      loaded.add_receipts(proofs.Copy(blob, worker.id(), /*state=*/worker.id()));
     }
   }
 

@@ -1,6 +1,7 @@
 // Healing at moments that drawn seeds would hardly ever hit.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -148,6 +149,97 @@ Task<> DrainUnheardMachines(Cluster& cluster, ApiClient& api) {
 
 TEST(Healing, ADrainedMachineIsNotWaitedForThoughItWasNeverHeard) {
   EXPECT_EQ(Play(1, {.machines = 3}, DrainUnheardMachines).violation, "");
+}
+
+// Release 0.2.0 kept only the number of machines, and each drain under a worker's name.
+Task<> TakeOverFromAnEarlierRelease(Cluster& cluster, ApiClient& api) {
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+  cluster.etcd.process.Kill();
+  Destroy(cluster.machines[0]);
+  MetaTransaction earlier{
+      .puts = {{"fleet/machines-1", "3"}, {keys::Of(keys::kDraining, "m3w0"), ""}},
+      .deletes = {"fleet/workers-3"}};
+  co_await cluster.etcd.store.Commit(std::move(earlier));
+  for (Server& coordinator : cluster.coordinators) coordinator.Resume(false);
+  co_await cluster.client.Sleep(20s);
+  EXPECT_FALSE((co_await Try(AddDataset(api, "data", 1000, 1))).ok());
+  const HttpRequest drain{.method = "PUT", .path = "/v1/workers/unheard-3/drain"};
+  co_await api.SendForJson(drain);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[3], 20s));
+  co_await AddDataset(api, "data", 1000, 1);
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).begin()->second, (std::set<size_t>{1, 2}));
+}
+
+TEST(Healing, TheMachinesAndDrainsOfAnEarlierReleaseStillCount) {
+  EXPECT_EQ(Play(1, {.machines = 4}, TakeOverFromAnEarlierRelease).violation, "");
+}
+
+Task<> ReplaceADrainedMachine(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  const HttpRequest drain{.method = "PUT", .path = "/v1/workers/m0w0/drain"};
+  co_await api.SendForJson(drain);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[0], 20s));
+  Server& worker = cluster.machines[0].workers.front();
+  worker.Halt(false);
+  worker.disk.Replace({});
+  worker.Resume(false);
+  co_await cluster.client.Sleep(20s);
+  EXPECT_TRUE((co_await api.Get("/v1/healing")).at("drained").empty());
+  for (const auto& [name, copies] : PlacesOf(cluster, kBlocks)) EXPECT_EQ(copies.size(), 3) << name;
+}
+
+TEST(Healing, AReplacementDoesNotInheritADrain) {
+  EXPECT_EQ(Play(1, {.machines = 3}, ReplaceADrainedMachine).violation, "");
+}
+
+// Starts the spare machine on a copy of the first one's folder.
+Server& StartACopy(Cluster& cluster) {
+  Server& copy = cluster.machines.back().workers.front();
+  copy.disk.Replace(cluster.machines[0].workers.front().disk.Image());
+  copy.Resume(false);
+  return copy;
+}
+
+// It is off when it is drained, and comes back under another name.
+Task<> MoveADrainingWorker(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  Destroy(cluster.machines[0]);
+  const HttpRequest drain{.method = "PUT", .path = "/v1/workers/m0w0/drain"};
+  co_await api.SendForJson(drain);
+  StartACopy(cluster);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines.back(), 30s));
+  for (const auto& [name, copies] : PlacesOf(cluster, kBlocks)) EXPECT_GE(copies.size(), 3) << name;
+}
+
+TEST(Healing, ADrainFollowsAWorkerThatMoves) {
+  EXPECT_EQ(Play(1, {}, MoveADrainingWorker).violation, "");
+}
+
+// The copy stays refused while the original is paused, and through a restart of the coordinators.
+Task<> RunACopyBesideTheOriginal(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "old", 100'000, 20);
+  const Server& copy = StartACopy(cluster);
+  const std::vector<std::string> before = copy.disk.BlobPaths();
+  co_await AddDataset(api, "data", 100'000, 20);
+  co_await api.Delete("/v1/datasets/old");
+  co_await cluster.client.Sleep(10s);
+  ++cluster.machines[0].workers.front().process.pauses;
+  for (Server& coordinator : cluster.coordinators) {
+    coordinator.Halt(false);
+    coordinator.Resume(false);
+  }
+  co_await cluster.client.Sleep(10s);
+  co_await AddDataset(api, "more", 100'000, 20);
+  const std::string problems = (co_await api.Get("/v1/health")).at("problems").dump();
+  EXPECT_NE(problems.find("must be emptied: m5w0"), std::string::npos) << problems;
+  EXPECT_EQ(copy.disk.BlobPaths(), before);
+  for (const auto& [name, copies] : PlacesOf(cluster, kBlocks)) {
+    if (std::ranges::count(before, name) == 0) EXPECT_GE(copies.size(), 3) << name;
+  }
+}
+
+TEST(Healing, ASecondProcessWithAKnownIdIsRefusedAndHarmsNothing) {
+  EXPECT_EQ(Play(1, {}, RunACopyBesideTheOriginal).violation, "");
 }
 
 constexpr uint64_t kDiskBytes = 1'000'000;

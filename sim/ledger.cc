@@ -100,7 +100,7 @@ void Ledger::JobChanged(const Job& job) {
   const LossBudget& losses = faults_->losses;
   const int owed = losses.CopiesOwed(cluster_->DocumentCopies());
   RequireCopies(Shortfall<pb::Epoch>(job.document(), {owed, losses.CopiesOwed(1)}, true));
-  RequireCopies(Exposure(job, owed));
+  RequireCopies(Exposure(job, losses.CopiesOwedInFull()));
   const int all = static_cast<int>(std::min(cluster_->DocumentCopies(), cluster_->MachinesInUse()));
   if (!Exposure(job, all).empty()) world_->Count("path_commit_after_losses");
   const bool has_spares = Shortfall<pb::Epoch>(job.document(), {0, 2}, true).empty();
@@ -108,16 +108,29 @@ void Ledger::JobChanged(const Job& job) {
   faults_->Notice(Moment::kCommitApplied);
 }
 
+// Healing may save a dataset's document on fewer machines, while silent ones keep an older one.
 std::string Ledger::Exposure(const Job& job, int machines) const {
-  const Floors floors{machines, machines};
-  if (Shortfall<pb::Epoch>(job.document(), floors, true).empty()) return "";
+  if (Shortfall<pb::Epoch>(job.document(), {machines, machines}, true).empty()) return "";
+  const Floors floors{faults_->losses.CopiesOwed(cluster_->DocumentCopies()), machines};
   std::string found;
   for (const Job::Input& input : job.datasets()) {
     const OwnerId dataset(input.id());
+    if (MachinesWithADocumentOf(dataset) < machines) found += "too few documents of a dataset";
     if (lists_may_be_old && HasStandIn(dataset, floors)) continue;
     found += Shortfall<pb::Dataset>(datasets_.at(dataset).contents().document(), floors, true);
   }
   return found;
+}
+
+int Ledger::MachinesWithADocumentOf(OwnerId owner) const {
+  const std::string prefix = fmt::format("{}{}/d-", kBlobs, IdText(owner));
+  const auto has_one = [&](const Server& worker) {
+    return std::ranges::any_of(worker.disk.BlobPaths(),
+                               [&](const std::string& path) { return path.starts_with(prefix); });
+  };
+  return static_cast<int>(std::ranges::count_if(cluster_->machines, [&](const Machine& machine) {
+    return machine.present && std::ranges::any_of(machine.workers, has_one);
+  }));
 }
 
 // Healing under an old store may have replaced the recorded document, and eshuf then takes another
@@ -169,7 +182,7 @@ void Ledger::PartChanged(OwnerId upload, const pb::PartRecord& part) {
   const pb::Blob& document = part.contents().document();
   NoteConfirmed<pb::Dataset>(document);
   if (!parts_[upload].insert_or_assign(part.index(), document).second) return;
-  const int owed = faults_->losses.CopiesOwed(cluster_->DocumentCopies());
+  const int owed = faults_->losses.CopiesOwedInFull();
   RequireCopies(Shortfall<pb::Dataset>(document, {owed, owed}, true));
 }
 
@@ -201,7 +214,7 @@ void Ledger::MachineRetired(Instant drain_began) {
   if (copies_are_owed && !found.empty()) world_->Fail("drained too early: {}", found);
 }
 
-// A write may settle for fewer copies while machines are silent, but a drain may not.
+// Healing may settle for fewer copies while machines are silent, but a drain may not.
 std::string Ledger::BlockLeftShortBy(const Server& retired) const {
   for (const std::string& path : retired.disk.BlobPaths()) {
     const OwnerId owner(StoredId(path.substr(0, path.rfind('/'))));

@@ -60,6 +60,7 @@ class Ledger {
   [[nodiscard]] std::string Exposure(const pb::JobRecord& job, int machines) const;
   [[nodiscard]] bool HasStandIn(OwnerId dataset, Floors floors) const;
   [[nodiscard]] int MachinesWith(const std::string& path, const Server* except) const;
+  [[nodiscard]] int MachinesWithADocumentOf(OwnerId owner) const;
   [[nodiscard]] std::string BlockLeftShortBy(const Server& retired) const;
   [[nodiscard]] std::optional<uint32_t> CopiesWanted(OwnerId owner) const;
   [[nodiscard]] bool IsConfirmed(OwnerId owner, const std::string& path) const;

@@ -194,25 +194,157 @@ TEST(Losses, AJobFindsItsDatasetAfterARestoreWithoutTheHealer) {
   EXPECT_EQ(PlaySeeds(3, {}, SubmitJustAfterARestore, "document_found"), 3);
 }
 
+// Whether the epoch could be read, or made again, after the loss of any two machines.
+bool SurvivesTwoLosses(const Cluster& cluster, const std::string& job) {
+  const auto has_three = [&](std::string_view text) {
+    return std::ranges::all_of(PlacesOf(cluster, text),
+                               [](const auto& blob) { return blob.second.size() >= 3; });
+  };
+  return has_three(job + "/s-") || has_three(kBlocks);
+}
+
 Task<> LoseTwoMachinesThatShareNoBlob(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 2'000'000, 6);
   co_await cluster.client.Sleep(10s);
   const std::set<size_t> holders = MachinesWith(cluster, kBlocks);
-  std::set<size_t> apart = holders;
-  for (const auto& [path, machines] : PlacesOf(cluster, "/")) {
-    if (!machines.contains(*holders.begin())) continue;
-    for (const size_t machine : machines) apart.erase(machine);
+  for (const size_t first : holders) {
+    std::set<size_t> apart = holders;
+    for (const auto& [path, machines] : PlacesOf(cluster, "/")) {
+      if (!machines.contains(first)) continue;
+      for (const size_t machine : machines) apart.erase(machine);
+    }
+    if (apart.empty()) continue;
+    for (const size_t machine : {first, *apart.begin()}) Destroy(cluster.machines[machine]);
+    break;
   }
-  CHECK(!apart.empty());
-  for (const size_t machine : {*holders.begin(), *apart.begin()})
-    Destroy(cluster.machines[machine]);
+  EXPECT_EQ(cluster.MachinesInUse(), 14);
   co_await cluster.client.Sleep(4s);
-  const std::string job = co_await Commit(api, false);
-  EXPECT_THAT(PlacesOf(cluster, job + "/s-"), Each(Pair(testing::_, SizeIs(3))));
+  EXPECT_TRUE(SurvivesTwoLosses(cluster, co_await Commit(api, false)));
 }
 
-TEST(Losses, OnlyOneSilentMachineCountsAtACommit) {
+TEST(Losses, NoCopyOnTwoSilentMachinesCountsAtACommit) {
   PlaySeeds(3, {.machines = 16}, LoseTwoMachinesThatShareNoBlob);
+}
+
+// A small sample is cheaper to copy than the dataset's missing blocks.
+Task<> CommitBesideOneSilentMachine(std::string repeat, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 2'000'000, 20);
+  Destroy(cluster.machines[0]);
+  co_await cluster.client.Sleep(4s);
+  const json request{{"seed", "1"}, {"spare", false}, {"repeat", {repeat}}};
+  const json job = co_await Submit(api, request);
+  EXPECT_EQ(job.at("state"), "committed");
+  EXPECT_TRUE(SurvivesTwoLosses(cluster, job.at("job")));
+}
+
+TEST(Losses, NoCopyOnOneSilentMachineCountsAtACommit) {
+  EXPECT_EQ(PlaySeeds(3, {}, std::bind_front(CommitBesideOneSilentMachine, "1"), "topped_up"), 3);
+  EXPECT_EQ(PlaySeeds(3, {}, std::bind_front(CommitBesideOneSilentMachine, "0.01"), "topped_up"),
+            0);
+}
+
+// The coordinators restart with it, and so never see it change. The healer's claim is held by
+// nobody who heals.
+Task<> CommitBesideAnOldFolder(Cluster& cluster, ApiClient& api) {
+  Server& worker = WorkerOn(cluster, 0);
+  Inode old = worker.disk.Image();
+  co_await AddDataset(api, "data", 2'000'000, 20);
+  MetaTransaction claim{.puts = {{"healing/healer", ""}}};
+  co_await cluster.etcd.store.Commit(std::move(claim));
+  worker.Halt(false);
+  worker.disk.Replace(std::move(old));
+  worker.Resume(false);
+  RestartCoordinators(cluster);
+  co_await cluster.client.Sleep(2min);
+  EXPECT_TRUE(SurvivesTwoLosses(cluster, co_await Commit(api, false)));
+}
+
+TEST(Losses, WhatAWorkerIsOnlyListedForDoesNotCountAtACommit) {
+  PlaySeeds(3, {.machines = 3}, CommitBesideAnOldFolder);
+}
+
+// The third machine is paused before it has any of the dataset.
+Task<> CommitWithTooFewMachines(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 20);
+  Server& worker = WorkerOn(cluster, 0);
+  worker.Halt(false);
+  worker.disk.Replace({});
+  worker.Resume(false);
+  co_await cluster.client.Sleep(50ms);
+  ++worker.process.pauses;
+  const json request{{"seed", "1"}};
+  co_await cluster.client.Sleep(4s);
+  co_await Submit(api, request);
+  co_await cluster.client.Sleep(15min);
+  const json waiting = co_await Submit(api, request);
+  EXPECT_EQ(waiting.at("state"), "running");
+  EXPECT_THAT(waiting.value("waiting_for", ""), HasSubstr("m0w0 (silent)"));
+  --worker.process.pauses;
+  EXPECT_TRUE(SurvivesTwoLosses(cluster, co_await Commit(api, true)));
+}
+
+TEST(Losses, AJobWaitsForAMachineThatItsCopiesNeed) {
+  PlaySeeds(1, {.machines = 3}, CommitWithTooFewMachines);
+}
+
+Task<> LoadBesideAPause(bool restart, Cluster& cluster, ApiClient& api) {
+  ++WorkerOn(cluster, 0).process.pauses;
+  if (restart) RestartCoordinators(cluster);
+  for (const Duration silence : {Duration(4s), Duration(15min)}) {
+    co_await cluster.client.Sleep(silence);
+    const Result<> added = co_await Try(AddDataset(api, "data", 100'000, 5));
+    EXPECT_THAT(added.ok() ? "" : added.error().what(), HasSubstr("`eshuf drain`: m0w0 (silent)"));
+  }
+  EXPECT_THAT(co_await Problems(api), HasSubstr("silent workers: m0w0"));
+  co_await SetDraining(cluster, cluster.machines[0], true);
+  co_await AddDataset(api, "data", 100'000, 5);
+}
+
+TEST(Losses, ALoadWaitsForASilentMachineUntilThatIsDrained) {
+  for (const bool restart : {false, true}) {
+    PlaySeeds(1, {.machines = 3}, std::bind_front(LoadBesideAPause, restart));
+  }
+}
+
+// The load is held up once the worker has some of its blocks.
+Task<> BringBackAnOldFolder(Cluster& cluster, Host& clock) {
+  Server& worker = WorkerOn(cluster, 0);
+  Inode old = worker.disk.Image();
+  while (worker.disk.BlobPaths().size() < 10) co_await clock.Sleep(1ms);
+  ++cluster.client.pauses;
+  worker.Halt(false);
+  worker.disk.Replace(std::move(old));
+  worker.Resume(false);
+  co_await clock.Sleep(1s);
+  --cluster.client.pauses;
+}
+
+Task<> LoadBesideAnOldFolder(Cluster& cluster, ApiClient& api) {
+  Process director(cluster.board, "director", {});
+  TaskGroup fault(director);
+  fault.Spawn(BringBackAnOldFolder(cluster, director));
+  co_await AddDataset(api, "data", 2'000'000, 200);
+  EXPECT_EQ(fault.running(), 0);
+  EXPECT_THAT(PlacesOf(cluster, kBlocks), Each(Pair(testing::_, SizeIs(testing::Ge(3)))));
+}
+
+TEST(Losses, ALoadMakesAgainWhatAWorkerHasLostSinceItsReceipt) {
+  PlaySeeds(3, {}, LoadBesideAnOldFolder);
+}
+
+// Of four machines one is lost, and the disk of another turns read-only.
+Task<> WorkBesideAReadOnlyDisk(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 2'000'000, 20);
+  const std::string job = co_await Commit(api, false);
+  ++WorkerOn(cluster, 0).disk.write_bans;
+  Destroy(cluster.machines[1]);
+  co_await Read(api, job);
+  const json request{{"seed", "2"}};
+  EXPECT_EQ((co_await Submit(api, request, "60")).at("state"), "committed");
+}
+
+TEST(Losses, AMachineThatCannotWriteIsNoWorseThanALostOne) {
+  PlaySeeds(3, {.machines = 4}, WorkBesideAReadOnlyDisk);
 }
 
 Task<> DrainOneOfFourBesideAReboot(Cluster& cluster, ApiClient& api) {

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/fleet/absence_timing.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf::sim {
@@ -15,6 +14,7 @@ namespace {
 
 // A killed load holds a drain up for over two minutes, and other faults may last as long.
 constexpr Duration kDrainMax = 10min;
+constexpr Duration kOperatorPause = 5s;
 constexpr size_t kRestartsMax = 4;
 
 void Log(Strike& strike, std::string_view event, const Machine& machine) {
@@ -45,15 +45,16 @@ Task<> HoldUpUsers(Strike& strike) {
   --strike.cluster.client.pauses;
 }
 
-// Only where the others are too few for all copies may a drain also wait for a lost machine, until
-// that is no longer expected back.
-Task<bool> AwaitEndOfDrain(Cluster& cluster, Host& host, const Machine& machine) {
-  if (co_await AwaitDrained(cluster, host, machine, kDrainMax)) co_return true;
-  const auto others = std::ranges::count_if(cluster.machines, [&](const Machine& other) {
-    return &other != &machine && other.present && !other.drained;
-  });
-  if (std::cmp_greater_equal(others, cluster.DocumentCopies())) co_return false;
-  co_return co_await AwaitDrained(cluster, host, machine, kAbsenceMax);
+Task<> DrainNewIds(Cluster& cluster, Machine& machine) {
+  MetaTransaction change;
+  for (Server& worker : machine.workers) {
+    worker.Id();
+    for (const WorkerId id : worker.ids) {
+      if (!machine.ids_drained || !machine.ids_drained->insert(id).second) continue;
+      change.puts.push_back({keys::Of(keys::kDraining, id), worker.process.name()});
+    }
+  }
+  if (!change.puts.empty()) co_await cluster.etcd.store.Commit(std::move(change));
 }
 
 // Its disks are gone the moment that the drain allows it. Loads are quick, so the users are often
@@ -64,7 +65,7 @@ Task<> StopOnceDrained(Strike& strike, Machine& machine) {
   co_await SetDraining(cluster, machine, true);
   TaskGroup pause(strike.clock);
   if (strike.dice.Percent(50)) pause.Spawn(HoldUpUsers(strike));
-  if (co_await AwaitEndOfDrain(cluster, strike.clock, machine)) {
+  if (co_await AwaitDrained(cluster, strike.clock, machine, kDrainMax)) {
     Log(strike, "path_drained_machine_stopped", machine);
     Destroy(machine);
     cluster.on_machine_retired(began);
@@ -85,24 +86,35 @@ Task<> Reboot(Host& clock, Machine& machine, Duration lasts) {
 
 Task<> SetDraining(Cluster& cluster, Machine& machine, bool draining) {
   MetaTransaction change;
-  for (const Server& worker : machine.workers) {
-    std::string key = keys::Of(keys::kDraining, worker.process.name());
-    if (draining) {
-      change.puts.push_back({std::move(key), ""});
-    } else {
-      change.deletes.push_back(std::move(key));
-    }
+  for (const WorkerId id : machine.ids_drained.value_or(std::set<WorkerId>())) {
+    change.deletes.push_back(keys::Of(keys::kDraining, id));
   }
-  co_await cluster.etcd.store.Commit(std::move(change));
+  machine.ids_drained.reset();
+  if (draining) machine.ids_drained.emplace();
+  if (!draining) co_await cluster.etcd.store.Commit(std::move(change));
+  co_await DrainNewIds(cluster, machine);
 }
 
-Task<bool> AwaitDrained(Cluster& cluster, Host& host, const Machine& machine, Duration limit) {
+Task<> Operate(Cluster& cluster, Host& clock) {
+  while (true) {
+    co_await clock.Sleep(kOperatorPause);
+    for (Machine& machine : cluster.machines) {
+      const bool is_lost = !machine.present && machine.workers.front().Id() != WorkerId();
+      const bool is_missed = is_lost && cluster.MachinesInUse() < cluster.DocumentCopies();
+      if (is_missed && !machine.ids_drained) machine.ids_drained.emplace();
+      co_await DrainNewIds(cluster, machine);
+    }
+  }
+}
+
+Task<bool> AwaitDrained(Cluster& cluster, Host& host, Machine& machine, Duration limit) {
   ApiClient api(host, cluster.Api());
   for (const Instant end = host.Now() + limit; host.Now() < end; co_await host.Sleep(500ms)) {
     Result<nlohmann::json> report = co_await Try(api.Get("/v1/healing"));
     if (!report.ok()) continue;
-    const std::set<std::string> drained = report.value().at("drained");
-    const auto is_drained = [&](const Server& one) { return drained.contains(one.process.name()); };
+    const auto is_drained = [&](Server& one) {
+      return report.value().at("drains").value(IdText(one.Id()), "to be asked").empty();
+    };
     if (std::ranges::all_of(machine.workers, is_drained)) co_return true;
   }
   co_return false;
@@ -110,7 +122,7 @@ Task<bool> AwaitDrained(Cluster& cluster, Host& host, const Machine& machine, Du
 
 Task<> ReplaceDisks(Cluster& cluster, Machine& machine) {
   co_await SetDraining(cluster, machine, true);
-  if (co_await AwaitEndOfDrain(cluster, cluster.client, machine)) {
+  if (co_await AwaitDrained(cluster, cluster.client, machine, kDrainMax)) {
     for (Server& worker : machine.workers) {
       worker.Halt(false);
       worker.disk.Replace({});

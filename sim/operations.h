@@ -14,8 +14,12 @@ namespace eshuf::sim {
 // Asks for it as `eshuf drain` or `eshuf undrain` would, of all the machine's workers.
 Task<> SetDraining(Cluster& cluster, Machine& machine, bool draining);
 
+// Until cancelled, does what the manual asks of an operator: drains the machines that are lost, if
+// the others are too few for all copies, and drains one again that has come back empty.
+Task<> Operate(Cluster& cluster, Host& clock);
+
 // Waits as `eshuf drain --wait` does. False if the machine is still needed after `limit`.
-Task<bool> AwaitDrained(Cluster& cluster, Host& host, const Machine& machine, Duration limit);
+Task<bool> AwaitDrained(Cluster& cluster, Host& host, Machine& machine, Duration limit);
 
 // Drains the machine, gives it empty disks, and takes it back.
 Task<> ReplaceDisks(Cluster& cluster, Machine& machine);

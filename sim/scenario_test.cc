@@ -107,12 +107,15 @@ struct Healing {
 };
 
 // Machines are lost as a job of 24 MB begins, on a dataset of 250 kB. The links say how long it
-// lasts. No epoch wants a spare, so the first repair is that of the dataset.
+// lasts. The job mends its own dataset before it commits, and its epoch wants no spare, so the
+// first repair is that of a second dataset, whose job comes much later.
 Healing LoseMachinesBesideAJob(uint64_t machines, uint64_t link_bytes_per_second) {
   Scenario scenario{
       .cluster = {.machines = 6, .links = {.bytes_per_second = link_bytes_per_second}},
-      .datasets = {{.records = 1000, .record_bytes_max = 500, .blocks = 20}},
-      .jobs = {{.datasets = std::vector<size_t>(96), .seed = "1", .spare = false}},
+      .datasets = {{.records = 1000, .record_bytes_max = 500, .blocks = 20},
+                   {.seed = 1, .records = 100, .record_bytes_max = 500, .blocks = 20}},
+      .jobs = {{.datasets = std::vector<size_t>(96), .seed = "1", .spare = false},
+               {.datasets = {1}, .seed = "2", .submit_after = 100s}},
       .loses_two_once_healed = true,
       // The slowest links need longer just to carry the epoch to its readers.
       .recovery_max = std::max<Duration>(1000s, 90'000'000 / link_bytes_per_second * 1s)};
@@ -150,8 +153,10 @@ TEST(Scenario, RepairWaitsForAJobNoLongerThanAMinute) {
 }
 
 TEST(Scenario, ABlockThatIsDownToOneCopyWaitsForNoJob) {
-  const Healing healing = LoseMachinesBesideAJob(2, 200'000);
-  ASSERT_GT(healing.job_seconds, 24);
+  Healing healing{};
+  for (uint64_t link = 200'000; healing.job_seconds <= 24; link = link * 2 / 3) {
+    healing = LoseMachinesBesideAJob(2, link);
+  }
   EXPECT_NEAR(healing.repair_seconds, 19, 5);
 }
 

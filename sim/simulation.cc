@@ -32,6 +32,7 @@ class Simulation {
         users_(cluster_, faults_, ledger_, scenario),
         old_store_(cluster_.etcd.process) {
     cluster_.client.Start(Run());
+    operator_.Spawn(Operate(cluster_, director_));
   }
   ~Simulation() { cluster_.client.Kill(); }
 
@@ -160,6 +161,7 @@ class Simulation {
   Ledger ledger_;
   Users users_;
   MemoryMetaStore old_store_;
+  TaskGroup operator_{director_};
 };
 
 }  // namespace

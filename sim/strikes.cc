@@ -495,7 +495,8 @@ constexpr auto kKinds = std::to_array<FaultKind>({
 
 }  // namespace
 
-// A write settles for one copy on each machine that answers, so long as half of them do.
+// Healing and a job's document settle for one copy on each machine that answers, so long as half of
+// them do.
 int LossBudget::CopiesOwed(uint32_t wanted) const {
   const uint64_t machines =
       cluster_->plan.machines - std::ranges::count_if(cluster_->machines, &Machine::drained);

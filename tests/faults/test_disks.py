@@ -94,14 +94,16 @@ def test_empty_workers_rescue_a_full_cluster(cluster):
     cluster.add_workers(4, megabytes=20)
     records = cluster.load("data", 10)
     cluster.load("other", 12)
+
     # Blocks cannot be relied on to pack the disks this tightly, so files of our own do the rest.
-    for worker in cluster.workers:
-        filler_bytes = max(1, cluster.free_bytes(worker) - 2_000_000)
-        cluster.shell(f"fallocate -l {filler_bytes} {worker.dir}/filler")
-    wait_until(
-        lambda: all(w["disk_free_bytes"] <= 2_000_000 for w in cluster.json("workers")["workers"]),
-        "the coordinator knows that the disks are full",
-    )
+    # The healer may still free the room of a surplus copy.
+    def filled():
+        for worker in cluster.workers:
+            if (excess := cluster.free_bytes(worker) - 2_000_000) > 0:
+                cluster.shell(f"fallocate -l {excess} $(mktemp -p {worker.dir})")
+        return all(w["disk_free_bytes"] <= 2_000_000 for w in cluster.json("workers")["workers"])
+
+    wait_until(filled, "the coordinator knows that the disks are full")
     job = cluster.json("submit", "data", "--seed", 1)["job"]
     wait_until(lambda: cluster.waits_for_space(job), "the job says why it waits")
     cluster.add_workers(3, megabytes=100)

@@ -72,12 +72,14 @@ Task<Json> Drain(ApiClient& api, const Arguments& arguments) {
   for (std::string shown;;) {
     co_await api.host().Sleep(500ms);
     const Json report = co_await api.Get("/v1/healing");
-    const Json& drained = report.at("drained");
-    if (std::find(drained.begin(), drained.end(), worker["name"]) != drained.end()) break;
-    const std::string wait = report.at("draining").value(arguments.worker, "");
-    if (wait.empty()) {
-      throw Error(ErrorKind::kConflict, "{} was undrained meanwhile", arguments.worker);
+    const Json& drains = report.at("drains");
+    const auto drain = drains.find(worker.at("id"));
+    if (drain == drains.end()) {
+      throw Error(ErrorKind::kConflict, "{} was undrained meanwhile, or has a new, empty folder",
+                  arguments.worker);
     }
+    const std::string wait = *drain;
+    if (wait.empty()) break;
     if (std::exchange(shown, wait) != wait) fmt::print(stderr, "Waiting for {}\n", wait);
   }
   worker["drained"] = true;

@@ -110,6 +110,7 @@ void RunWorkerProcess(Process& process) {
   };
   WorkerOptions options{.name = process.name,
                         .machine = settings.local ? process.name : settings.machine,
+                        .folder = std::filesystem::canonical(process.data),
                         .secret = process.secret,
                         .memory_bytes = settings.memory_bytes,
                         .link_users = settings.workers,

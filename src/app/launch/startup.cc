@@ -1,6 +1,8 @@
 #include "app/launch/startup.h"
 
+#include <algorithm>
 #include <fstream>
+#include <initializer_list>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -36,6 +38,7 @@ class Startup {
         children_(folder, Children::Bond::kDetached) {}
 
   Task<> Run() {
+    co_await AwaitPorts();
     std::set<ProcessId> awaited;
     Instant awaited_since;
     while (true) {
@@ -68,7 +71,34 @@ class Startup {
             EndOfLog(log)};
   }
 
-  // A port may take a moment to come free, and an etcd member ends when it finds itself replaced.
+  // A folder that is a copy has the secret and the ports of the original. If that runs, whatever
+  // started here would join it. A port may take a moment to come free.
+  Task<> AwaitPorts() {
+    const std::vector<ProcessId> processes = settings_.Processes();
+    const auto runs = [&](ProcessId process) {
+      return FindLockHolder(folder_->LockOf(process.Name())).has_value();
+    };
+    if (std::ranges::any_of(processes, runs)) co_return;
+    for (int tries = 1;; ++tries) {
+      try {
+        for (const std::string& base : settings_.coordinators) TryPorts(base, {kApiPort, kRpcPort});
+        for (const std::string& base : settings_.etcd)
+          TryPorts(base, {kEtcdClientPort, kEtcdPeerPort});
+        co_return;
+      } catch (const Error& error) {
+        if (tries == kStartsMax) {
+          throw Error(error.kind(), "{}; nothing was started", error.what());
+        }
+      }
+      co_await host_->Sleep(kRestartPause);
+    }
+  }
+
+  void TryPorts(const std::string& base, std::initializer_list<PortOffset> ports) {
+    for (const PortOffset port : ports) host_->network().Listen(AddressAt(base, port));
+  }
+
+  // An etcd member ends when it finds itself replaced.
   Task<> NoteEnded() {
     const std::vector<Children::Ended> ended = children_.Reap();
     for (const auto& [process, how] : ended) {

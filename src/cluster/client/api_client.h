@@ -47,6 +47,11 @@ class ApiClient {
   // Whether the cluster has ever answered, or been silent. If not, it is down or misnamed.
   [[nodiscard]] bool reached() const { return reached_; }
 
+  // See ApiOptions::on_delay.
+  void TellOfDelay(std::string_view why) const {
+    if (options_.on_delay) options_.on_delay(why);
+  }
+
   // JSON each way. `path` is percent-encoded and has no query.
   Task<nlohmann::json> Get(std::string path);
   Task<nlohmann::json> Post(std::string path, const nlohmann::json& body);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
 namespace eshuf {
@@ -24,9 +25,16 @@ std::string LoadProofs::Roots(const pb::SignedRoots& roots) const {
   return Sign("roots", fact);
 }
 
-std::string LoadProofs::Copy(const pb::Blob& blob, WorkerId holder) const {
-  return Sign("copy", fmt::format("{}:{}:{}:{}:{}", holder, blob.owner(), blob.size(), blob.crc(),
-                                  blob.name()));
+std::string LoadProofs::Copy(const pb::Blob& blob, WorkerId holder, uint64_t state) const {
+  std::string receipt = Sign("copy", fmt::format("{}:{}:{}:{}:{}:{}", holder, state, blob.owner(),
+                                                 blob.size(), blob.crc(), blob.name()));
+  AppendAs(receipt, state);
+  return receipt;
+}
+
+uint64_t LoadProofs::StateIn(std::string_view receipt) {
+  if (receipt.size() != kSignatureBytes + sizeof(uint64_t)) return 0;
+  return LoadAs<uint64_t>(&receipt[kSignatureBytes]);
 }
 
 std::string LoadProofs::InPlace(const pb::Block& block) const {

@@ -21,8 +21,11 @@ class LoadProofs {
   // A coordinator's word that the upload's team may read under these roots.
   [[nodiscard]] std::string Roots(const pb::SignedRoots& roots) const;
 
-  // A worker's word that it has synced this blob.
-  [[nodiscard]] std::string Copy(const pb::Blob& blob, WorkerId holder) const;
+  // A worker's word that it had synced this blob when it was in this state. See worker_state.h.
+  [[nodiscard]] std::string Copy(const pb::Blob& blob, WorkerId holder, uint64_t state) const;
+
+  // The state that such a receipt claims.
+  [[nodiscard]] static uint64_t StateIn(std::string_view receipt);
 
   // A worker's word that it read this block in place, under the team's roots.
   [[nodiscard]] std::string InPlace(const pb::Block& block) const;

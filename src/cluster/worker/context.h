@@ -6,6 +6,7 @@
 
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/limits.h"
+#include "cluster/protocol/worker_state.h"
 #include "cluster/store/blob_store.h"
 #include "cluster/worker/coordinator_link.h"
 #include "runtime/base/memory.h"
@@ -52,7 +53,10 @@ struct WorkerContext {
   WorkerMemory memory;
   uint32_t link_users;
   WorkerId id;
+  uint64_t incarnation;
   std::string secret;
+
+  [[nodiscard]] uint64_t state() const { return StateOf(incarnation, blobs.blobs_damaged()); }
 };
 
 }  // namespace eshuf

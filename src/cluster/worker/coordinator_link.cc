@@ -36,9 +36,14 @@ Task<> CoordinatorLink::SendHeartbeatsTo(size_t index,
   for (std::string failing;;) {
     pb::Heartbeat heartbeat = describe();
     heartbeat.set_score(score_.At(host.Now()));
+    heartbeat.set_is_twin(is_twin_);
     Result<pb::HeartbeatReply> reply =
         co_await Try(rpc_->Ask<pb::HeartbeatReply>(peers_[index], heartbeat, 3s));
-    if (reply.ok()) {
+    if (reply.ok() && !reply.value().refusal().empty()) {
+      is_twin_ |= reply.value().is_twin();
+      if (refusing_.insert(index).second) host.Log("worker_refused", "{}", reply.value().refusal());
+    } else if (reply.ok()) {
+      refusing_.erase(index);
       heard_at_[index] = host.Now();
       score_.RaiseTo(reply.value().score(), host.Now());
       if (reply.value().has_disk_share_kept()) disk_share_kept_ = reply.value().disk_share_kept();

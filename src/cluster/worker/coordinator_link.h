@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,10 @@ class CoordinatorLink {
   // Tells every coordinator what `describe` returns, until cancelled.
   Task<> SendHeartbeats(std::function<pb::Heartbeat()> describe);
 
+  // Whether a coordinator takes another process for this worker. Its folder is then a copy, and
+  // nothing that the cluster says is about that.
+  [[nodiscard]] bool IsRefused() const { return !refusing_.empty(); }
+
   // By the coordinators' clock, so that a worker with a wrong one still honours passes.
   [[nodiscard]] int64_t UnixSeconds() const;
 
@@ -62,6 +67,8 @@ class CoordinatorLink {
   std::vector<pb::Peer> peers_;
   size_t favourite_;
   std::vector<Instant> heard_at_;
+  std::set<size_t> refusing_;
+  bool is_twin_ = false;
   Instant make_way_until_;
   Score score_;
   std::atomic<double> disk_share_kept_ = 0;

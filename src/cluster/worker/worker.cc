@@ -88,15 +88,15 @@ Task<> WatchDiskSpace(WorkerContext& worker) {
   }
 }
 
-pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options,
-                       uint64_t incarnation) {
+pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options) {
   pb::Heartbeat heartbeat;
   heartbeat.mutable_peer()->set_id(worker.id);
   heartbeat.mutable_peer()->set_address(options.address);
   heartbeat.set_name(options.name);
   heartbeat.set_machine(options.machine);
   heartbeat.set_url(options.url);
-  heartbeat.set_incarnation(incarnation);
+  heartbeat.set_incarnation(worker.incarnation);
+  heartbeat.set_folder(options.folder);
   heartbeat.set_memory_bytes(options.memory_bytes);
   heartbeat.set_cores(worker.host.cores());
   heartbeat.set_link_users(options.link_users);
@@ -106,6 +106,7 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   const std::string& failure = worker.counters.disk_failure;
   heartbeat.set_disk_free_bytes(failure.empty() ? space.free_bytes : 0);
   heartbeat.set_disk_failure(failure.empty() ? worker.blobs.ReadFailure() : failure);
+  heartbeat.set_disk_unwritable(!failure.empty());
   heartbeat.set_disk_share_kept(worker.coordinators.disk_share_kept());
   heartbeat.set_unix_seconds(worker.host.UnixSeconds());
   heartbeat.set_disk_device(space.device);
@@ -158,6 +159,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
                        .memory = memory,
                        .link_users = options.link_users,
                        .id = id,
+                       .incarnation = incarnation,
                        .secret = options.secret};
   host.Log("worker_started", "id {:016x} at {}", id, options.address);
 
@@ -174,8 +176,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   services.Spawn(WatchDiskSpace(worker));
   services.Spawn(CollectGarbage(worker));
   services.Spawn(server.Serve(rpc_listener));
-  services.Spawn(
-      coordinators.SendHeartbeats([&] { return Describe(worker, options, incarnation); }));
+  services.Spawn(coordinators.SendHeartbeats([&] { return Describe(worker, options); }));
   co_await services.Join();
 }
 

@@ -23,7 +23,7 @@ class KeyChecker {
   Task<> CheckPart();
   Task<> CheckAllParts(const pb::JoinReply& reply);
 
-  [[nodiscard]] const std::deque<pb::LoadedBlock>& stored() const { return stored_; }
+  std::deque<pb::LoadedBlock>& stored() { return stored_; }
 
  private:
   Task<> StoreUnsent();

@@ -8,6 +8,7 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kGiveUpAfter = 120s;
+constexpr Duration kWaitWorthTelling = 3s;
 constexpr Duration kCallPatience = 5s;
 
 // A call is given up for another worker once it has taken this long, and this many times as long
@@ -71,7 +72,13 @@ void Setbacks::GiveUpIfLate() {
   const Instant now = session_->host().Now();
   if (!since_) since_ = now;
   const Error& cause = session_->last_failure();
+  const std::string& wait = session_->grant().waits_for();
+  if (!wait.empty() && now - *since_ > kWaitWorthTelling) session_->TellOfWait();
   if (now - *since_ < kGiveUpAfter) return;
+  if (!wait.empty()) {
+    throw Error(ErrorKind::kUnavailable, "the load has waited {:.0f} s for {}. Then run it again",
+                Seconds(kGiveUpAfter), wait);
+  }
   throw Error(cause.kind(), "could not store {} copies on different machines in {:.0f} s: {}",
               session_->grant().copies(), Seconds(kGiveUpAfter), cause.what());
 }

@@ -89,6 +89,11 @@ void UploadSession::Complain(const Error& failure) {
   Complain();
 }
 
+void UploadSession::TellOfWait() {
+  if (std::exchange(wait_told_, grant_.waits_for()) == grant_.waits_for()) return;
+  api_->TellOfDelay("the load needs " + wait_told_);
+}
+
 Task<std::string> UploadSession::ProposeDictionary(const std::string& dictionary) {
   pb::DictionaryProposal proposal;
   *proposal.mutable_upload() = request_;

@@ -34,6 +34,9 @@ class UploadSession {
   void Complain(const Error& failure);
   [[nodiscard]] const Error& last_failure() const { return last_failure_; }
 
+  // Tells the user what the grant waits for, unless that has been told.
+  void TellOfWait();
+
   void CountSent(uint64_t record_bytes) {
     request_.set_bytes_sent(request_.bytes_sent() + record_bytes);
   }
@@ -77,6 +80,7 @@ class UploadSession {
   ParallelRpc bulk_;
   Placer placer_;
   Error last_failure_{ErrorKind::kUnavailable, "too few workers are running"};
+  std::string wait_told_;
   bool complained_ = false;
   Signal complaint_;
 };

@@ -109,9 +109,13 @@ class Upload {
       }
       pb::SealReply reply = co_await session_->Seal(result_.summary, list);
       if (!reply.copies_missing()) co_return reply;
+      lost_ = {reply.lost().begin(), reply.lost().end()};
+      doubted_.clear();
+      for (const pb::Blob& blob : reply.doubted()) doubted_[blob.name()] = blob;
       session_->placer().ForgetSilences();
       if (setbacks.any()) co_await session_->host().Sleep(500ms);
-      setbacks.Note(Error(ErrorKind::kUnavailable, "workers that held copies are gone"));
+      setbacks.Note(
+          Error(ErrorKind::kUnavailable, "workers that held copies are gone, or have lost them"));
     }
   }
 
@@ -136,38 +140,49 @@ class Upload {
     return list;
   }
 
-  // Workers may have died since they gave their receipts.
+  // Workers may have died, or come back with less, since they gave their receipts.
   Task<> ReplaceLostCopies() {
     std::set<size_t> to_read_again;
     co_await ForEach(session_->host(), part_->units.size(), kRepairsAtOnce,
-                     [&](size_t unit) { return Mend(unit, to_read_again); });
+                     [&](size_t unit) { return MendUnit(unit, to_read_again); });
     co_await loader_->Load({to_read_again.begin(), to_read_again.end()});
+    if (!part_->keys) co_return;
+    for (pb::LoadedBlock& keys : part_->keys->stored()) co_await Mend(keys, /*repeatable=*/false);
   }
 
-  // Of input that cannot be read again, a block keeps its absent holders: one may come back, and
-  // one that is draining can still give a copy.
-  Task<> Mend(size_t unit, std::set<size_t>& to_read_again) {
+  Task<> MendUnit(size_t unit, std::set<size_t>& to_read_again) {
     for (pb::LoadedBlock& loaded : *part_->units[unit].list.mutable_blocks()) {
       if (loaded.block().has_in_place()) continue;
-      pb::LoadedBlock mended = WithPresentHolders(loaded);
-      if (co_await part_->sender.Replicate(mended)) {
-        loaded = std::move(mended);
-        continue;
-      }
-      if (!loader_->repeatable()) {
-        co_await part_->sender.Replicate(loaded);
-        continue;
-      }
+      co_await Mend(loaded, loader_->repeatable());
+      if (loaded.receipts().empty()) to_read_again.insert(unit);
+    }
+  }
+
+  // If no copy can be had, a blob that cannot be made again keeps its absent holders: one may come
+  // back, and one that is draining can still give a copy. Any other is left without holders.
+  Task<> Mend(pb::LoadedBlock& loaded, bool repeatable) {
+    pb::LoadedBlock mended = WithPresentHolders(loaded);
+    if (co_await part_->sender.Replicate(mended)) {
+      loaded = std::move(mended);
+    } else if (repeatable) {
       loaded.mutable_block()->mutable_blob()->clear_holders();
       loaded.clear_receipts();
-      to_read_again.insert(unit);
+    } else if (lost_.contains(loaded.block().blob().name())) {
+      throw Error(ErrorKind::kUnavailable,
+                  "the workers have lost every copy of some of this load's data: run it again");
+    } else {
+      co_await part_->sender.Replicate(loaded);
     }
   }
 
   [[nodiscard]] pb::LoadedBlock WithPresentHolders(pb::LoadedBlock loaded) const {
     auto& holders = *loaded.mutable_block()->mutable_blob()->mutable_holders();
+    const auto doubted = doubted_.find(loaded.block().blob().name());
     for (int index = holders.size() - 1; index >= 0; --index) {
-      if (session_->placer().IsPresent(WorkerId(holders[index]))) continue;
+      const WorkerId holder(holders[index]);
+      const bool counts =
+          doubted == doubted_.end() || std::ranges::count(doubted->second.holders(), holder) == 0;
+      if (counts && session_->placer().IsPresent(holder)) continue;
       holders.erase(holders.begin() + index);
       loaded.mutable_receipts()->DeleteSubrange(index, 1);
     }
@@ -178,6 +193,8 @@ class Upload {
   UploadSession* session_;
   UnitLoader* loader_;
   Identities identities_;
+  std::map<std::string, pb::Blob> doubted_;  // As in the last SealReply. So is the next.
+  std::set<std::string> lost_;
   AddResult result_;
 };
 

@@ -18,19 +18,20 @@ Task<bool> CopyCheck::HasAllCopies(const pb::JobRecord& job) {
   const uint64_t workers = HashOfWorkers(fleet.roster);
   if (std::exchange(workers_, workers) != workers || found_.size() >= kRememberedMax)
     found_.clear();
-  const uint32_t possible = fleet.roster.CopiesPossible(job.copies());
+  const uint32_t owed = fleet.roster.CopiesOwed(job.copies());
   if (const auto known = found_.find(key); known != found_.end()) {
     // A copy may be made again where it is listed, which changes no document.
     const auto [copies, when] = known->second;
-    if (copies >= possible || fleet.host.Now() - when < kLackRemembered)
-      co_return copies >= possible;
+    if (copies >= owed || fleet.host.Now() - when < kLackRemembered) co_return copies >= owed;
   }
   auto epoch = co_await Try(Within(fleet.host, kDocumentPatience, "the list of segments",
                                    coordinator_->documents.Epoch(job.document())));
   if (!epoch.ok()) co_return false;
-  const size_t copies = (co_await RedundancyOf(fleet, BlobList(epoch.value()))).good;
+  const BlobList segments(epoch.value());
+  size_t copies = (co_await ListedRedundancyOf(fleet, segments)).good;
+  if (copies >= owed) copies = (co_await RedundancyOf(fleet, job.document(), segments)).good;
   if (workers_ == workers) found_[key] = {copies, fleet.host.Now()};
-  co_return copies >= possible;
+  co_return copies >= owed;
 }
 
 }  // namespace eshuf

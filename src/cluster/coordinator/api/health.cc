@@ -114,10 +114,8 @@ class Look {
     uint64_t draining = 0;
     std::vector<std::string> silent;
     std::vector<std::string> failing;
-    std::set<std::string> machines;
-    for (const auto& [name, member] : LatestByName(roster)) {
+    for (const auto& [name, member] : roster.ByName()) {
       const bool drains = roster.IsDraining(*member);
-      if (!drains) machines.insert(member->heartbeat.machine());
       if (!member->live && !drains) silent.push_back(name);
       if (!member->live) continue;
       ++(drains ? draining : live);
@@ -129,10 +127,9 @@ class Look {
     if (live == 0) Problem("no worker takes data");
     ProblemWith("silent workers", silent);
     ProblemWith("workers with a failing or read-only disk", failing);
-    if (machines.size() < roster.Machines()) {
-      Problem("this coordinator has heard from only {} of {} machines", machines.size(),
-              roster.Machines());
-    }
+    std::vector<std::string> twins;
+    for (const auto& [incarnation, twin] : roster.twins()) twins.push_back(twin.description);
+    ProblemWith("refused workers, whose folders are copies and must be emptied", twins);
   }
 
   Task<> Teams() {

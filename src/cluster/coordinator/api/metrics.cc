@@ -40,7 +40,7 @@ void AddTallies(const Roster& roster, Metrics& metrics) {
 }
 
 void AddWorkers(const Roster& roster, Metrics& metrics) {
-  for (const auto& [name, member] : LatestByName(roster)) {
+  for (const auto& [name, member] : roster.ByName()) {
     const auto add = [&](const Metric& metric, auto value) {
       metrics.Add(metric, "", name, static_cast<double>(value));
     };

@@ -2,9 +2,6 @@
 // runs until cancelled. One that keeps no state may return once it has added them.
 #pragma once
 
-#include <map>
-#include <string>
-
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/jobs/board.h"
 #include "cluster/coordinator/jobs/dispatcher.h"
@@ -26,8 +23,5 @@ void AddTeamRoutes(CoordinatorContext& coordinator);
 void AddWorkerRoutes(CoordinatorContext& coordinator, Presence& presence);
 void AddBackupRoutes(CoordinatorContext& coordinator);
 void AddOrphanRoutes(CoordinatorContext& coordinator);
-
-// A worker that came back with an empty disk has a new id, and stands in for its old self.
-std::map<std::string, const Member*> LatestByName(const Roster& roster);
 
 }  // namespace eshuf

@@ -1,11 +1,10 @@
 // /v1/workers: what the workers last reported, and which of them are being drained.
-#include <algorithm>
-#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/heal/report.h"
 
 namespace eshuf {
 namespace {
@@ -38,7 +37,8 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& /*call*/
   nlohmann::json workers = nlohmann::json::array();
   nlohmann::json slowest;
   double slowest_pace = 0;
-  for (const auto& [name, member] : LatestByName(roster)) {
+  for (const auto& [name, member] : roster.ByName()) {
+    if (roster.Find(member->id()) == nullptr && roster.IsDraining(*member)) continue;  // Retired.
     if (member->live && member->heartbeat.task_seconds_per_byte() > slowest_pace) {
       slowest = name;
       slowest_pace = member->heartbeat.task_seconds_per_byte();
@@ -48,39 +48,36 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& /*call*/
   co_return JsonResponse({{"workers", workers}, {"slowest", slowest}});
 }
 
+// A drain is known by the revision of its key, so asking again leaves that alone.
+MetaTransaction BeginDrain(const std::string& id, const std::string& name) {
+  const std::string key = keys::Of(keys::kDraining, id);
+  return {.conditions = {{key, 0}}, .puts = {{key, name}}};
+}
+
 Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presence,
                                const ApiCall& call) {
   const std::string& name = call.arguments[0];
-  const std::string key = keys::Of(keys::kDraining, name);
   const bool drain = call.request.method == "PUT";
   MetaStore& meta = coordinator.catalog.meta;
   co_await coordinator.fleet.roster.Settled();
-  const bool is_known =
-      LatestByName(coordinator.fleet.roster).contains(name) ||
-      std::ranges::any_of(coordinator.fleet.roster.MachineNames(),
-                          [&](const auto& machine) { return machine.second.contains(name); });
-  if (!is_known && !co_await meta.Get(key)) {
-    throw Error(ErrorKind::kNotFound, "no worker named {}", name);
+  // A worker that has moved or retired is still found by the name under which it was drained.
+  std::string id;
+  for (const auto& [key, earlier] : co_await ListDrains(meta)) {
+    if (earlier.name == name || key == name) id = key;
   }
-  // A drain is known by the revision of its key, so asking again leaves that alone.
-  MetaTransaction change = drain ? MetaTransaction{.conditions = {{key, 0}}, .puts = {{key, ""}}}
-                                 : MetaTransaction{.deletes = {key}};
+  const auto workers = coordinator.fleet.roster.ByName();
+  if (workers.contains(name)) id = IdText(workers.at(name)->id());
+  if (id.empty()) throw Error(ErrorKind::kNotFound, "no worker named {}", name);
+  MetaTransaction change = BeginDrain(id, name);
+  if (!drain) change = {.deletes = {keys::Of(keys::kDraining, id)}};
+  if (!drain && id != name) change.deletes.push_back(keys::Of(keys::kDraining, name));
   const Event event = ClusterEvent(call.actor(), drain ? "drain" : "undrain", name);
   co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
   co_await presence.HaveAllLook();
-  co_return JsonResponse({{"name", name}, {"draining", drain}});
+  co_return JsonResponse({{"name", name}, {"id", id}, {"draining", drain}});
 }
 
 }  // namespace
-
-std::map<std::string, const Member*> LatestByName(const Roster& roster) {
-  std::map<std::string, const Member*> latest;
-  for (const auto& [id, member] : roster.members()) {
-    const Member*& shown = latest[member.heartbeat.name()];
-    if (shown == nullptr || shown->heard < member.heard) shown = &member;
-  }
-  return latest;
-}
 
 void AddWorkerRoutes(CoordinatorContext& coordinator, Presence& presence) {
   coordinator.router.Add("GET", "/v1/workers", Access::kRead, coordinator, List);

@@ -1,6 +1,8 @@
 // What a coordinator's services share.
 #pragma once
 
+#include <map>
+
 #include "cluster/coordinator/catalog/catalog.h"
 #include "cluster/coordinator/core/documents.h"
 #include "cluster/coordinator/core/gatekeeper.h"
@@ -24,6 +26,7 @@ struct CoordinatorContext {
   Metrics& counters;
   CoordinatorOptions options;
   Semaphore joining{1};  // Of an upload's parts, which takes as much memory as its whole index.
+  std::map<OwnerId, Semaphore> topping_up{};  // One job at a time mends a dataset. See top_up.h.
 };
 
 }  // namespace eshuf

@@ -13,15 +13,19 @@ namespace eshuf {
 
 Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, HolderFailed failed) {
   if (goal.wanted == 1) co_return true;
-  const std::set<pb::Segment*> lacking = co_await Reach(segments, goal.needed);
+  std::set<pb::Segment*> lacking = co_await Reach(segments, goal.needed);
+  if (lacking.empty() && goal.needed_if_room > goal.needed) {
+    lacking = co_await Reach(segments, goal.needed_if_room);
+    std::erase_if(lacking, [&](const pb::Segment* one) { return RoomFor(one->blob()) == false; });
+  }
   for (const pb::Segment* segment : lacking) {
     if (!HasPlaceFor(segment->blob())) continue;
     for (const WorkerId holder : HoldersOf(segment->blob())) failed(*segment, holder);
   }
-  if (lacking.empty()) {
-    co_await Reach(segments, goal.wanted);
-  } else {
+  if (!lacking.empty()) {
     co_await fleet_.host.Sleep(kPauseBeforeRetry);
+  } else if (goal.wanted > goal.needed_if_room) {
+    co_await Reach(segments, goal.wanted);
   }
   co_return lacking.empty();
 }
@@ -40,7 +44,8 @@ Task<std::set<pb::Segment*>> Replicator::Reach(std::span<pb::Segment> segments, 
     by_source[WorkerId(blob.holders(0))].push_back(&segment);
     lacking.insert(&segment);
   }
-  const Survey survey = co_await Survey::Recall(fleet_, std::move(blobs));
+  const auto has_shown = [this](const Member& member) { return member.steady_since < began_; };
+  const Survey survey = co_await Survey::Recall(fleet_, std::move(blobs), has_shown);
   auto next = by_source.begin();
   co_await ForEach(fleet_.host, by_source.size(), by_source.size(), [&](size_t) {
     return SendFromOneWorker(survey, (next++)->second, copies, lacking);
@@ -59,10 +64,9 @@ Task<> Replicator::SendFromOneWorker(const Survey& survey, std::span<pb::Segment
 Task<> Replicator::Copy(const Survey& survey, pb::Segment& segment, uint32_t copies,
                         std::set<pb::Segment*>& lacking) {
   pb::Blob& blob = *segment.mutable_blob();
-  Copies found = survey.Of(blob);
+  const Copies found = survey.Of(blob);
   std::vector<WorkerId> apart = found.good;
-  apart.insert(apart.end(), found.away.begin(), found.away.end());
-  while (apart.size() < fleet_.roster.CopiesPossible(copies)) {
+  while (apart.size() < copies) {
     const auto worker = co_await copier_.Copy(blob, found.good, apart, Urgency::kCommit);
     if (!worker) throw Error(ErrorKind::kUnavailable, "{} cannot be copied", blob.name());
     apart.push_back(*worker);
@@ -72,16 +76,22 @@ Task<> Replicator::Copy(const Survey& survey, pb::Segment& segment, uint32_t cop
   lacking.erase(&segment);
 }
 
+// No value if no other machine could take a copy, whatever its room.
+std::optional<bool> Replicator::RoomFor(const pb::Blob& blob) const {
+  const Roster& roster = fleet_.roster;
+  std::vector<const Member*> others = roster.Usable();
+  std::erase_if(others, [&](const Member* one) {
+    return one->heartbeat.disk_unwritable() || roster.SharesMachine(*one, HoldersOf(blob));
+  });
+  if (others.empty()) return std::nullopt;
+  return std::ranges::any_of(others, [&](const Member* other) {
+    return roster.disks().HasRoom(other->id(), blob.size(), DiskUse::kStore);
+  });
+}
+
 // Throws if the machines that are heard have had no room for long.
 bool Replicator::HasPlaceFor(const pb::Blob& blob) {
-  Roster& roster = fleet_.roster;
-  std::vector<const Member*> others = roster.Usable();
-  std::erase_if(others,
-                [&](const Member* one) { return roster.SharesMachine(*one, HoldersOf(blob)); });
-  const auto has_room = [&](const Member* other) {
-    return roster.disks().HasRoom(other->id(), blob.size(), DiskUse::kStore);
-  };
-  if (others.empty() || std::ranges::any_of(others, has_room)) return !others.empty();
+  if (const std::optional<bool> room = RoomFor(blob); room != false) return room.has_value();
   if (!full_since_) full_since_ = fleet_.host.Now();
   if (fleet_.host.Now() - *full_since_ < kRoomPatience) return false;
   throw Error(ErrorKind::kExhausted, "the workers' disks have no room for the copies of this job");

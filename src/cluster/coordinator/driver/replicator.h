@@ -33,9 +33,11 @@ class Replicator {
                            uint32_t copies, std::set<pb::Segment*>& lacking);
   Task<> Copy(const Survey& survey, pb::Segment& segment, uint32_t copies,
               std::set<pb::Segment*>& lacking);
+  [[nodiscard]] std::optional<bool> RoomFor(const pb::Blob& blob) const;
   [[nodiscard]] bool HasPlaceFor(const pb::Blob& blob);
 
   Fleet fleet_;
+  Instant began_ = fleet_.host.Now();
   Copier copier_{fleet_};
   std::optional<Instant> full_since_;
   std::map<std::string, pb::Blob> copied_;  // By name.

@@ -11,10 +11,11 @@ namespace eshuf {
 inline constexpr Duration kHealingGrace = 15s;
 inline constexpr Duration kHealingGraceBesideJobs = 60s;
 
-// A silent worker's copies count as kept for this long, since it may only be restarting.
+// A silent worker may only be restarting for this long.
 inline constexpr Duration kRestartMax = 60s;
 
-// After this long a worker is no longer expected back, and its machine no longer counts.
+// After this long, a worker's silence is no longer a sign that the coordinator may be cut off. Its
+// machine still counts for the copies that are owed.
 inline constexpr Duration kAbsenceMax = 10min;
 
 // A document is given up once its holders have been silent for this long. Another in its place may
@@ -37,7 +38,7 @@ inline constexpr Duration kRoomPatience = 20s;
 // A worker has so long for each step of saying what it holds, unless a job waits for the answer.
 inline constexpr Duration kSurveyStepPatience = 5s;
 
-// A worker is missed, then replaced as a holder, and only then forgotten.
+// A worker is missed, then replaced as a holder, and only then no longer expected.
 static_assert(kDeadAfter < kHealingGrace && kHealingGrace <= kHealingGraceBesideJobs);
 static_assert(kHealingGraceBesideJobs < kAbsenceMax && kRestartMax < kAbsenceMax);
 

@@ -22,12 +22,12 @@ class Placement {
   Placement(Fleet fleet, pb::Blob& blob, std::string_view bytes)
       : fleet_(fleet), blob_(&blob), bytes_(bytes), sends_(fleet.host) {}
 
-  Task<> Reach(uint32_t copies) {
-    if (fleet_.roster.CopiesPossible(copies) < copies) co_await fleet_.roster.Settled();
+  Task<> Reach(uint32_t copies, uint32_t at_least) {
+    if (fleet_.roster.CopiesWritable(copies) < copies) co_await fleet_.roster.Settled();
     const Duration rival_delay = 500ms + (1s * blob_->size() / kMiB);
     Instant rival_at = fleet_.host.Now() + rival_delay;
     for (size_t rivals = 0;;) {
-      const size_t wanted = fleet_.roster.CopiesPossible(copies);
+      const size_t wanted = std::max(fleet_.roster.CopiesWritable(copies), at_least);
       if (std::cmp_greater_equal(blob_->holders_size(), wanted)) co_return;
       if (fleet_.host.Now() >= rival_at) {
         rivals = std::min<size_t>(rivals + 1, 2 * wanted);
@@ -82,14 +82,15 @@ class Placement {
 
 }  // namespace
 
-Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, uint32_t copies) {
+Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, uint32_t copies,
+                            uint32_t at_least) {
   pb::Blob blob;
   blob.set_owner(owner);
   blob.set_name(std::string(kDocumentPrefix) + Hex(Sha256(bytes).substr(0, 16)));
   blob.set_size(bytes.size());
   blob.set_crc(Crc32(bytes));
   Placement placement(fleet, blob, bytes);
-  co_await placement.Reach(copies);
+  co_await placement.Reach(copies, at_least);
   co_return blob;
 }
 

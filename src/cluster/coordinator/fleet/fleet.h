@@ -26,9 +26,11 @@ struct Fleet {
 };
 
 // Stores a serialized message too large for the metadata store, such as a pb::Dataset or a
-// pb::Epoch, as a blob named after its bytes. Returns once `copies` machines, or all if there are
-// fewer, have synced it. Throws kUnavailable if they cannot just now, also for want of room.
-Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, uint32_t copies);
+// pb::Epoch, as a blob named after its bytes. Returns once `copies` machines have synced it, or all
+// that can be written to, but never fewer than `at_least`. Throws kUnavailable if they cannot just
+// now, also for want of room.
+Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, uint32_t copies,
+                            uint32_t at_least = 1);
 
 bool IsDocumentName(std::string_view blob_name);
 

@@ -16,7 +16,7 @@ inline bool LacksRoomForCopies(const Roster& roster, uint32_t copies, uint64_t b
     if (roster.disks().HasRoom(worker->id(), bytes, use))
       with_room.insert(worker->heartbeat.machine());
   }
-  return roster.HearsMost() && with_room.size() < roster.CopiesPossible(copies);
+  return roster.HearsMost() && with_room.size() < roster.CopiesWritable(copies);
 }
 
 }  // namespace eshuf

@@ -1,12 +1,17 @@
 #include "cluster/coordinator/fleet/roster.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
 #include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/fleet/suspects.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/worker_state.h"
+#include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
@@ -16,6 +21,14 @@ constexpr int64_t kSilentTicksMax = kDeadAfter / kReviewInterval;
 constexpr int64_t kForgottenTicks = kAbsenceMax / kReviewInterval;
 constexpr int64_t kDiskAgeTicks = DivideUp(3 * kHeartbeatInterval / kReviewInterval, 2);
 constexpr Duration kSettlingTime = 3 * kHeartbeatInterval;
+constexpr size_t kShownMax = 65'536;
+constexpr size_t kNamesShownMax = 5;
+constexpr uint32_t kEverSoMany = UINT32_MAX - 1;
+
+// Otherwise the first must have ended, since the second has taken over its lock.
+bool CanRunTogether(const pb::Heartbeat& first, const pb::Heartbeat& second) {
+  return first.name() != second.name() || first.folder() != second.folder();
+}
 
 }  // namespace
 
@@ -25,7 +38,14 @@ Roster::Roster(Host& host, RpcServer& server)
 }
 
 Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
+  const Member* const known = Find(WorkerId(heartbeat.peer().id()));
+  if (heartbeat.is_twin() ||
+      (known != nullptr && known->live && CanRunTogether(known->heartbeat, heartbeat))) {
+    co_return Refuse(heartbeat);
+  }
+  twins_.erase(heartbeat.incarnation());
   Member& member = members_[WorkerId(heartbeat.peer().id())];
+  if (member.heartbeat.disk_unwritable() != heartbeat.disk_unwritable()) Changed();
   if (!member.live || member.heartbeat.incarnation() != heartbeat.incarnation()) {
     by_id_[WorkerId(heartbeat.peer().id())] = &member;
     for (auto& [id, other] : members_) {
@@ -38,14 +58,13 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   }
   Score score = member.heartbeat.incarnation() == heartbeat.incarnation() ? member.score : Score();
   score.RaiseTo(heartbeat.score(), host_->Now());
-  const uint64_t last_run = member.heartbeat.incarnation();
-  const bool is_doubted = member.heartbeat.blobs_damaged() != heartbeat.blobs_damaged() ||
-                          (last_run != 0 && last_run != heartbeat.incarnation());
+  const bool is_shaken = known != nullptr && StateOf(member.heartbeat) != StateOf(heartbeat);
   member = {.heartbeat = heartbeat,
             .heard = host_->Now(),
             .score = score,
             .live = true,
-            .doubted_until = is_doubted ? host_->Now() + kRestartMax : member.doubted_until,
+            .steady_since = is_shaken || !member.live ? host_->Now() : member.steady_since,
+            .was_shaken = is_shaken || member.was_shaken,
             .mute_since = member.live ? member.mute_since : std::nullopt};
   late_changes_ += overdue_.erase(member.id());
   disks_.Hear(heartbeat);
@@ -55,6 +74,30 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   if (disk_share_kept_) reply.set_disk_share_kept(*disk_share_kept_);
   reply.set_score(score.At(host_->Now()));
   co_return reply;
+}
+
+// A worker that has only moved is let in once its last run is missed.
+pb::HeartbeatReply Roster::Refuse(const pb::Heartbeat& heartbeat) {
+  const auto [entry, is_new] = twins_.try_emplace(heartbeat.incarnation());
+  Twin& twin = entry->second;
+  const Member* const first = Find(WorkerId(heartbeat.peer().id()));
+  if (is_new) {
+    twin = {.description =
+                fmt::format("{} in {}, which had the id of {} when it started", heartbeat.name(),
+                            heartbeat.folder(),
+                            first != nullptr && first->heartbeat.incarnation() != entry->first
+                                ? first->heartbeat.name()
+                                : "another worker"),
+            .machine = heartbeat.machine(),
+            .first_tick = ticks_};
+    host_->Log("worker_refused", "{}", twin.description);
+    headcount_.generation.reset();
+  }
+  twin.last_tick = ticks_;
+  pb::HeartbeatReply reply;
+  reply.set_refusal(twin.description);
+  reply.set_is_twin(ticks_ - twin.first_tick > 2 * kSilentTicksMax);
+  return reply;
 }
 
 Task<> Roster::Run() {
@@ -70,6 +113,10 @@ Task<> Roster::Run() {
       host_->Log("worker_silent", "{}", member.heartbeat.name());
       Changed();
     }
+    const auto is_gone = [&](const auto& twin) {
+      return ticks_ - twin.second.last_tick > kSilentTicksMax;
+    };
+    if (std::erase_if(twins_, is_gone) > 0) headcount_.generation.reset();
     FindLate();
   }
 }
@@ -110,6 +157,30 @@ bool Roster::IsLive(WorkerId id) const {
   return member != nullptr && member->live;
 }
 
+std::map<std::string, const Member*> Roster::ByName() const {
+  std::map<std::string, const Member*> named;
+  for (const auto& [id, member] : members_) {
+    if (!member.replaced) named[member.heartbeat.name()] = &member;
+  }
+  if (!unheard_) return named;
+  for (const Member& member : *unheard_) {
+    if (Find(member.id()) != nullptr) continue;
+    const Member*& shown = named[member.heartbeat.name()];
+    if (shown == nullptr || !shown->live) shown = &member;
+  }
+  return named;
+}
+
+Instant Roster::ShownAt(const pb::Blob& document) const {
+  const auto found = shown_at_.find(document.name());
+  return found == shown_at_.end() ? Instant::min() : found->second;
+}
+
+void Roster::NoteShown(const pb::Blob& document, Instant when) {
+  if (shown_at_.size() >= kShownMax) shown_at_.clear();
+  shown_at_[document.name()] = when;
+}
+
 Duration Roster::Silence(WorkerId id) const {
   const Member* const member = Find(id);
   const Instant now = host_->Now();
@@ -125,25 +196,29 @@ void Roster::NoteAnswer(WorkerId id, bool answered) {
 
 const Roster::Headcount& Roster::headcount() const {
   if (headcount_.generation == generation_) return headcount_;
-  WorkersByMachine unheard;
-  if (machines_remembered_ && ticks_ < kForgottenTicks) unheard = *machines_remembered_;
-  std::erase_if(unheard, [&](const auto& machine) {
-    return !machine.second.empty() && std::ranges::includes(draining_, machine.second);
-  });
-  WorkersByMachine known;
+  std::set<std::string_view> all;
+  std::set<std::string_view> expected;
+  for (const auto& [name, member] : ByName()) {
+    if (IsDraining(*member)) continue;
+    all.insert(member->heartbeat.machine());
+    const int64_t silence = Find(member->id()) != nullptr ? member->silent_ticks : ticks_;
+    if (silence < kForgottenTicks) expected.insert(member->heartbeat.machine());
+  }
+  for (const auto& [incarnation, twin] : twins_) all.insert(twin.machine);
+  std::set<std::string_view> writable;
   std::map<std::string_view, size_t> usable_on;
   std::map<std::pair<size_t, std::string_view>, const Member*> interleaved;
   for (const auto& [id, member] : members_) {
+    if (!member.live || IsDraining(member)) continue;
     const std::string& machine = member.heartbeat.machine();
-    unheard.erase(machine);
-    if (member.replaced || IsDraining(member) || member.silent_ticks >= kForgottenTicks) continue;
-    known[machine].insert(member.heartbeat.name());
-    if (member.live) interleaved[{usable_on[machine]++, machine}] = &member;
+    interleaved[{usable_on[machine]++, machine}] = &member;
+    if (!member.heartbeat.disk_unwritable()) writable.insert(machine);
   }
-  known.merge(unheard);
   headcount_ = {.generation = generation_,
-                .machines = std::move(known),
-                .machines_usable = static_cast<uint32_t>(usable_on.size())};
+                .machines_in_all = static_cast<uint32_t>(all.size()),
+                .machines_expected = static_cast<uint32_t>(expected.size()),
+                .machines_usable = static_cast<uint32_t>(usable_on.size()),
+                .machines_writable = static_cast<uint32_t>(writable.size())};
   for (const auto& [place, member] : interleaved) headcount_.usable.push_back(member);
   return headcount_;
 }
@@ -164,17 +239,50 @@ std::vector<pb::Peer> Roster::Holders(const pb::Blob& blob) const {
   return peers;
 }
 
-uint32_t Roster::Machines() const {
-  return machines_remembered_ ? headcount().machines.size() : UINT32_MAX - 1;
-}
-
-void Roster::SetMachinesRemembered(std::optional<WorkersByMachine> names) {
-  machines_remembered_ = std::move(names);
+void Roster::SetRegister(const pb::Register& listed) {
+  std::vector<Member>& unheard = unheard_.emplace();
+  for (const pb::Register::Worker& worker : listed.workers()) {
+    if (Find(WorkerId(worker.id())) != nullptr) continue;
+    pb::Heartbeat& heartbeat = unheard.emplace_back(Member{.heard = started_}).heartbeat;
+    heartbeat.mutable_peer()->set_id(worker.id());
+    heartbeat.set_name(worker.name());
+    heartbeat.set_machine(worker.machine());
+  }
   headcount_.generation.reset();
 }
 
+uint32_t Roster::MachinesInAll() const {
+  return unheard_ ? headcount().machines_in_all : kEverSoMany;
+}
+
+uint32_t Roster::Machines() const { return unheard_ ? headcount().machines_expected : kEverSoMany; }
+
+uint32_t Roster::CopiesOwed(uint32_t wanted) const {
+  return std::clamp(MachinesInAll(), 1U, wanted);
+}
+
 uint32_t Roster::CopiesPossible(uint32_t wanted) const {
-  return std::clamp(HearsMost() ? headcount().machines_usable : Machines(), 1U, wanted);
+  return std::clamp(HearsMost() ? MachinesUsable() : Machines(), 1U, wanted);
+}
+
+uint32_t Roster::CopiesWritable(uint32_t wanted) const {
+  return std::clamp(2 * MachinesWritable() >= Machines() ? MachinesWritable() : Machines(), 1U,
+                    wanted);
+}
+
+std::string Roster::WaitFor(uint32_t copies) const {
+  if (MachinesWritable() >= copies) return "";
+  std::vector<std::string> names;
+  for (const auto& [name, member] : ByName()) {
+    if (IsDraining(*member) || (member->live && !member->heartbeat.disk_unwritable())) continue;
+    names.push_back(name + (member->live ? " (its disk fails)" : " (silent)"));
+  }
+  const std::string lack =
+      fmt::format("{} machines that take data, since only {} do", copies, MachinesWritable());
+  if (names.empty()) return lack + "; see `eshuf health`";
+  return fmt::format("{}. Bring back, or give up with `eshuf drain`: {}{}", lack,
+                     fmt::join(names | std::views::take(kNamesShownMax), ", "),
+                     names.size() > kNamesShownMax ? ", and more" : "");
 }
 
 const Member* Roster::Place(uint64_t bytes, std::span<const WorkerId> holders,
@@ -192,9 +300,12 @@ const Member* Roster::Place(uint64_t bytes, std::span<const WorkerId> holders,
   return nullptr;
 }
 
-void Roster::SetDraining(std::set<std::string> names) {
-  if (names == draining_) return;
-  draining_ = std::move(names);
+void Roster::SetDraining(const std::set<std::string>& workers) {
+  draining_.clear();
+  draining_names_ = workers;
+  for (const std::string& worker : workers) {
+    if (const std::optional<uint64_t> id = ParseWholeNumber(worker, 16)) draining_.emplace(*id);
+  }
   Changed();
 }
 
@@ -209,7 +320,7 @@ Task<> Roster::DrainsKnown() {
 }
 
 bool Roster::IsDraining(const Member& member) const {
-  return draining_.contains(member.heartbeat.name());
+  return draining_.contains(member.id()) || draining_names_.contains(member.heartbeat.name());
 }
 
 }  // namespace eshuf

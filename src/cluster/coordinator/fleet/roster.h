@@ -1,5 +1,4 @@
-// What one coordinator knows of the workers. It is rebuilt from heartbeats, and it is only ever a
-// hint: no right answer depends on it.
+// What one coordinator knows of the workers, from their heartbeats and from the register.
 #pragma once
 
 #include <algorithm>
@@ -25,9 +24,6 @@
 
 namespace eshuf {
 
-// All by name. A machine has no workers here if they are not known.
-using WorkersByMachine = std::map<std::string, std::set<std::string>>;
-
 // A job or a load begins with news of drains that is at most this old. So one that begins this long
 // after a worker was drained keeps off it, also on a coordinator that has been paused.
 inline constexpr Duration kDrainNewsAgeMax = 1500ms;
@@ -38,13 +34,22 @@ struct Member {
   int64_t silent_ticks = 0;
   Score score;
   bool live = false;
-  bool replaced = false;  // Its name came back with an emptied disk.
-  Instant doubted_until;  // After a restart or damage, until the healer has surely seen to it.
+  bool replaced = false;              // Its name came back with an emptied disk.
+  Instant steady_since;               // It has been live, and in the same state, from then on.
+  bool was_shaken = false;            // Its state has been seen to change.
   std::optional<Instant> mute_since;  // It has not said which blobs it has, though it was asked.
 
   [[nodiscard]] WorkerId id() const { return WorkerId(heartbeat.peer().id()); }
   [[nodiscard]] const pb::Peer& peer() const { return heartbeat.peer(); }
   [[nodiscard]] std::string_view host() const { return HostOf(peer().address()); }
+};
+
+// A process that claims the id of another, as one does whose folder is a copy.
+struct Twin {
+  std::string description;
+  std::string machine;
+  int64_t first_tick = 0;
+  int64_t last_tick = 0;
 };
 
 // A Member stays at its address for as long as the roster lives.
@@ -62,16 +67,21 @@ class Roster {
   [[nodiscard]] const Member* Find(WorkerId id) const;  // Null if never heard of.
   [[nodiscard]] bool IsLive(WorkerId id) const;
 
+  // The workers that have not been replaced, by name. Of one that is known only from the register,
+  // the heartbeat has just the id, name and machine, and the pointer lasts until the caller waits.
+  [[nodiscard]] std::map<std::string, const Member*> ByName() const;
+
+  // Those that are being refused, by their incarnations.
+  [[nodiscard]] const std::map<uint64_t, Twin>& twins() const { return twins_; }
+
   // For how long it has not been heard, or has not said what it holds: 0 for one that is well, and
   // for ever for one that was replaced. An unknown one is silent since this coordinator's start.
   [[nodiscard]] Duration Silence(WorkerId id) const;
   void NoteAnswer(WorkerId id, bool answered);
 
-  // Whether it can be taken to have the copies that it once showed.
-  [[nodiscard]] bool IsTrusted(const Member& member) const {
-    return member.live && !member.mute_since && member.heartbeat.disk_failure().empty() &&
-           host_->Now() >= member.doubted_until;
-  }
+  // When all live holders of a document's blobs last showed them. See RedundancyOf.
+  [[nodiscard]] Instant ShownAt(const pb::Blob& document) const;
+  void NoteShown(const pb::Blob& document, Instant when);
 
   // The live workers that take new data, so that neighbours are on different machines.
   [[nodiscard]] std::vector<const Member*> Usable() const;
@@ -80,20 +90,34 @@ class Roster {
   // ones that are on time.
   [[nodiscard]] std::vector<pb::Peer> Holders(const pb::Blob& blob) const;
 
-  // The machines that take data: those that are heard, or were until lately, and for a while the
-  // remembered ones that have not been heard at all, nor drained. See machine_count.h.
-  [[nodiscard]] const WorkersByMachine& MachineNames() const { return headcount().machines; }
-  [[nodiscard]] uint32_t Machines() const;  // Ever so many while no names are remembered.
+  // Until the next is first called, the cluster is taken to have ever so many machines.
+  void AwaitRegister() { unheard_.reset(); }
+  void SetRegister(const pb::Register& listed);
+
+  // The machines that are not drained; those of them that are expected to answer (see kAbsenceMax);
+  // those that do; and those that can also write.
+  [[nodiscard]] uint32_t MachinesInAll() const;
+  [[nodiscard]] uint32_t Machines() const;
   [[nodiscard]] uint32_t MachinesUsable() const { return headcount().machines_usable; }
-  void SetMachinesRemembered(std::optional<WorkersByMachine> names);
+  [[nodiscard]] uint32_t MachinesWritable() const { return headcount().machines_writable; }
 
   // If not, this coordinator is likely the one that is cut off.
   [[nodiscard]] bool HearsMost() const { return 2 * MachinesUsable() >= Machines(); }
 
-  // How many copies to insist on when `wanted` are asked for: one on each machine if there are
-  // fewer machines. Silent machines count too while they are the majority, so that a
-  // coordinator that is cut off with a few workers does not settle for fewer copies.
+  // How many copies are promised when `wanted` are asked for: one on each machine if there are
+  // fewer. A machine counts until it is drained, however long it is silent. Whatever confirms
+  // something to a user goes by this.
+  [[nodiscard]] uint32_t CopiesOwed(uint32_t wanted) const;
+
+  // How many of those there can be just now, which is what healing aims for. Silent machines count
+  // only while they are the majority, so that a coordinator that is cut off settles for nothing.
   [[nodiscard]] uint32_t CopiesPossible(uint32_t wanted) const;
+
+  // The same of a blob that is new, and so is on no disk that refuses writes.
+  [[nodiscard]] uint32_t CopiesWritable(uint32_t wanted) const;
+
+  // What to wait for if so many copies cannot be written just now, in words. Otherwise empty.
+  [[nodiscard]] std::string WaitFor(uint32_t copies) const;
 
   [[nodiscard]] bool SharesMachine(const Member& member, const auto& holders) const {
     return std::ranges::any_of(holders, [&](WorkerId id) {
@@ -115,8 +139,9 @@ class Roster {
   // What the workers are told; see HeartbeatReply. No value unless this coordinator is the healer.
   void set_disk_share_kept(std::optional<double> share) { disk_share_kept_ = share; }
 
-  // Workers with these names keep serving what they hold, and get nothing new.
-  void SetDraining(std::set<std::string> names);
+  // These workers keep serving what they hold, and get nothing new. Each is given by its id in hex,
+  // or by its name if a release before 0.3.0 drained it.
+  void SetDraining(const std::set<std::string>& workers);
   void NoteDrainsRead(Instant began);
   Task<> DrainsKnown();  // See kDrainNewsAgeMax.
   [[nodiscard]] bool IsDraining(const Member& member) const;
@@ -147,13 +172,16 @@ class Roster {
  private:
   struct Headcount {
     std::optional<uint64_t> generation;
-    WorkersByMachine machines;
+    uint32_t machines_in_all = 0;
+    uint32_t machines_expected = 0;
     uint32_t machines_usable = 0;
+    uint32_t machines_writable = 0;
     std::vector<const Member*> usable;
   };
 
   [[nodiscard]] const Headcount& headcount() const;
   Task<pb::HeartbeatReply> Hear(const pb::Heartbeat& heartbeat);
+  pb::HeartbeatReply Refuse(const pb::Heartbeat& heartbeat);
   void Changed();
   void FindLate();
 
@@ -161,8 +189,12 @@ class Roster {
   Instant started_;
   Instant make_way_until_;
   std::map<WorkerId, Member> members_;
-  std::unordered_map<WorkerId, const Member*> by_id_;  // Only to find them sooner.
-  std::set<std::string> draining_;
+  std::unordered_map<WorkerId, const Member*> by_id_;          // Only to find them sooner.
+  std::optional<std::vector<Member>> unheard_{std::in_place};  // As of the last SetRegister.
+  std::map<uint64_t, Twin> twins_;
+  std::unordered_map<std::string, Instant> shown_at_;
+  std::set<WorkerId> draining_;
+  std::set<std::string> draining_names_;
   Instant drains_read_ = Instant::min();
   Signal drains_read_again_;
   Disks disks_;
@@ -171,7 +203,6 @@ class Roster {
   std::set<WorkerId> suspects_;
   uint64_t late_changes_ = 0;
   mutable Headcount headcount_;
-  std::optional<WorkersByMachine> machines_remembered_{std::in_place};
   int64_t ticks_ = 0;
   size_t next_place_;
   uint64_t generation_ = 0;

@@ -22,13 +22,40 @@ uint64_t MachineOf(const Member* member) {
   return member == nullptr ? 0 : std::hash<std::string>()(member->heartbeat.machine());
 }
 
-size_t MachinesJustFallenSilent(const Roster& roster) {
-  std::set<std::string_view> machines;
-  for (const auto& [id, member] : roster.members()) {
-    const Duration silence = roster.Silence(id);
-    if (silence > 0s && silence <= kRestartMax) machines.insert(member.heartbeat.machine());
+// Returns whether all listed holders that answer have their copies.
+Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redundancy& found) {
+  const Roster& roster = fleet.roster;
+  std::unordered_map<WorkerId, uint64_t> machine_of;
+  std::set<WorkerId> silent;
+  if (roster.MachinesUsable() < roster.MachinesInAll()) {
+    for (const auto& [name, member] : roster.ByName()) {
+      machine_of[member->id()] = MachineOf(member);
+      if (!member->live && !roster.IsDraining(*member)) silent.insert(member->id());
+    }
   }
-  return machines.size();
+  const auto on_silent_machines = [&](const Copies& copies) {
+    std::set<uint64_t> machines;
+    for (const WorkerId id : copies.gone) {
+      if (silent.contains(id)) machines.insert(machine_of[id]);
+    }
+    for (const WorkerId id : copies.good) machines.erase(machine_of[id]);
+    return machines.size();
+  };
+  bool as_listed = true;
+  co_await MoveBytes(fleet.host, blobs.size() * kWorkForEachBlob, [&] {
+    blobs.ForEach([&](const pb::Blob& blob) {
+      const Copies copies = survey.Of(blob);
+      const size_t good = copies.good.size();
+      found.good = std::min(found.good, good);
+      found.with_silent = std::min(found.with_silent, good + on_silent_machines(copies));
+      found.bytes[good] += blob.size();
+      as_listed &=
+          std::ranges::count_if(copies.Readable(), std::bind_front(Lists, std::cref(blob))) +
+              std::ssize(copies.gone) >=
+          blob.holders_size();
+    });
+  });
+  co_return as_listed;
 }
 
 }  // namespace
@@ -116,7 +143,7 @@ Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
   co_return survey;
 }
 
-Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs) {
+Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
   Roster& roster = fleet.roster;
   co_await roster.Settled();
   Survey survey;
@@ -125,7 +152,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs) {
   const auto recall = [&](WorkerId id) {
     const Member* const member = roster.Find(id);
     if (member == nullptr || member->replaced) return;
-    if (roster.IsTrusted(*member)) {
+    if (member->live && !member->mute_since && has_shown(*member)) {
       survey.workers_[id] = {.word = Worker::kTrusted, .machine = MachineOf(member)};
     } else {
       in_doubt.insert(id);
@@ -141,8 +168,16 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs) {
     const std::set<WorkerId> listed = co_await survey.Seek(fleet.host, blobs);
     std::erase_if(in_doubt, [&](WorkerId id) { return !listed.contains(id); });
   }
-  co_await survey.AskAll(fleet, std::move(in_doubt), kPatienceOfAJob);
-  if (MachinesJustFallenSilent(roster) == 1) survey.grace_ = kRestartMax;
+  co_await survey.AskAll(fleet, in_doubt, kPatienceOfAJob);
+  // One that is merely busy must not cause more copies to be made.
+  for (const WorkerId id : in_doubt) {
+    const Member& member = *roster.Find(id);
+    Worker& worker = survey.workers_.at(id);
+    if (member.live && !member.was_shaken && worker.word == Worker::kSilent &&
+        worker.silence < kSurveyStepPatience) {
+      worker.word = Worker::kTrusted;
+    }
+  }
   co_return survey;
 }
 
@@ -186,6 +221,7 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
       fingerprint_ += FingerprintOf(roster, *member, worker.name_sum);
       co_return Note(id, std::move(held.value()));
     }
+    asked_in_vain_ = true;
   }
   all_answered_ = false;
   worker.silence = std::max<Duration>(roster.Silence(id), 1us);
@@ -201,6 +237,7 @@ void Survey::Note(WorkerId worker, pb::HeldBlobs held) {
     add_stray(name, false);
     workers_.at(worker).unreadable.insert(name);
     all_answered_ = false;
+    asked_in_vain_ = true;
   }
   for (pb::Blob& blob : *held.mutable_readable()) {
     const uint64_t mark = MarkOf(blob);
@@ -215,16 +252,30 @@ void Survey::Note(WorkerId worker, pb::HeldBlobs held) {
   }
 }
 
-Task<Redundancy> RedundancyOf(Fleet fleet, BlobList blobs) {
-  const Survey survey = co_await Survey::Recall(fleet, blobs);
+WorkerTest HasShown(const Roster& roster, const pb::Blob& document) {
+  return [shown = roster.ShownAt(document)](const Member& one) { return one.steady_since < shown; };
+}
+
+uint64_t Redundancy::BytesMissing(size_t copies) const {
+  uint64_t missing = 0;
+  for (const auto& [has, size] : bytes) missing += size * (copies - std::min(has, copies));
+  return missing;
+}
+
+Task<Redundancy> RedundancyOf(Fleet fleet, const pb::Blob& document, BlobList blobs) {
+  const Instant began = fleet.host.Now();
+  const Survey survey = co_await Survey::Recall(fleet, blobs, HasShown(fleet.roster, document));
   Redundancy fewest;
-  co_await MoveBytes(fleet.host, blobs.size() * kWorkForEachBlob, [&] {
-    blobs.ForEach([&](const pb::Blob& blob) {
-      const Copies copies = survey.Of(blob);
-      fewest.good = std::min(fewest.good, copies.good.size());
-      fewest.with_away = std::min(fewest.with_away, copies.good.size() + copies.away.size());
-    });
-  });
+  const bool as_listed = co_await Count(fleet, survey, blobs, fewest);
+  if (as_listed && !survey.asked_in_vain()) fleet.roster.NoteShown(document, began);
+  co_return fewest;
+}
+
+Task<Redundancy> ListedRedundancyOf(Fleet fleet, BlobList blobs) {
+  const auto has_shown = [](const Member& /*member*/) { return true; };
+  const Survey survey = co_await Survey::Recall(fleet, blobs, has_shown);
+  Redundancy fewest;
+  co_await Count(fleet, survey, blobs, fewest);
   co_return fewest;
 }
 

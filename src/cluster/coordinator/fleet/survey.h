@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -42,6 +43,11 @@ struct SurveyScope {
 // unreadable, and if a worker with one falls silent, restarts or is drained.
 uint64_t FingerprintOf(const Roster& roster, const Member& worker, uint64_t name_sum);
 
+using WorkerTest = std::function<bool(const Member&)>;
+
+// Whether a worker has shown the blobs that this document lists for it. See RedundancyOf.
+WorkerTest HasShown(const Roster& roster, const pb::Blob& document);
+
 // Of blobs that have one owner. It never changes once it is taken, so any thread may read it.
 class Survey {
  public:
@@ -49,11 +55,9 @@ class Survey {
   // are asked too: the list may be older than the last healing.
   static Task<Survey> Take(Fleet fleet, BlobList blobs, SurveyScope scope = {});
 
-  // Cheap enough for every job. A holder has shown its copy when it was listed, and its heartbeats
-  // since say that nothing has happened to it, so only doubted ones are asked. Draining workers
-  // count. So does a silent machine if it is the only one, since it cannot be told from one that is
-  // lost a moment later.
-  static Task<Survey> Recall(Fleet fleet, BlobList blobs);
+  // Cheap enough for every job and load. A live holder is not asked if it `has_shown` its copies
+  // since it last changed its state. Draining workers count.
+  static Task<Survey> Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown);
 
   // `blob` is one of those surveyed.
   [[nodiscard]] Copies Of(const pb::Blob& blob) const;
@@ -73,7 +77,8 @@ class Survey {
   [[nodiscard]] bool CouldMissADocument(const Roster& roster, uint32_t copies) const;
 
   [[nodiscard]] const std::vector<WorkerId>& holders() const { return holders_; }  // Of any blob.
-  [[nodiscard]] bool all_answered() const { return all_answered_; }  // And could read all.
+  [[nodiscard]] bool all_answered() const { return all_answered_; }    // And could read all.
+  [[nodiscard]] bool asked_in_vain() const { return asked_in_vain_; }  // Of a live worker.
   [[nodiscard]] uint64_t NameSumOf(WorkerId worker) const { return WorkerOf(worker).name_sum; }
   [[nodiscard]] uint64_t fingerprint() const { return fingerprint_; }
 
@@ -103,14 +108,24 @@ class Survey {
   std::vector<WorkerId> holders_;
   bool has_stray_data_ = false;
   bool all_answered_ = true;
+  bool asked_in_vain_ = false;
   uint64_t fingerprint_ = 0;
 };
 
-// Of some blobs, the fewest machines that any one is on, by Survey::Recall.
+// Of some blobs, the fewest machines that any one is on.
 struct Redundancy {
   size_t good = SIZE_MAX;
-  size_t with_away = SIZE_MAX;
+  size_t with_silent = SIZE_MAX;     // With the listed holders that are silent and not drained.
+  std::map<size_t, uint64_t> bytes;  // Of the blobs with each number of good copies.
+
+  [[nodiscard]] uint64_t BytesMissing(size_t copies) const;
 };
-Task<Redundancy> RedundancyOf(Fleet fleet, BlobList blobs);
+
+// Of the blobs that a document lists. Each holder is asked once for each of its states, since a
+// list does not say what a worker has come back with.
+Task<Redundancy> RedundancyOf(Fleet fleet, const pb::Blob& document, BlobList blobs);
+
+// The same by the lists alone, and so at most.
+Task<Redundancy> ListedRedundancyOf(Fleet fleet, BlobList blobs);
 
 }  // namespace eshuf

@@ -18,9 +18,10 @@ constexpr const char* kCopying = "its data to be copied to others";
 Task<> DrainWatch::Update() {
   const auto drains = co_await ListDrains(coordinator_->catalog.meta);
   std::erase_if(states_, [&](const auto& state) { return !drains.contains(state.first); });
-  for (const auto& [name, revision] : drains) {
-    if (states_[name].revision != revision)
-      states_[name] = {.revision = revision, .waits_for = kCopying};
+  for (const auto& [id, drain] : drains) {
+    if (drain.name.empty()) co_await BindToId(id, drain.revision);
+    if (states_[id].revision != drain.revision)
+      states_[id] = {.revision = drain.revision, .waits_for = kCopying};
   }
   if (states_.empty()) co_return;
   const std::optional<Situation> situation =
@@ -37,11 +38,11 @@ Task<> DrainWatch::Update() {
   const Writers writers = co_await ListWriters();
   const Dependence dependence = co_await check_();
 
-  for (auto& [name, state] : states_) {
+  for (auto& [id, state] : states_) {
     if (is_over(state)) continue;
     state.situation = situation;
-    state.waits_for = WhyNeeded(name, dependence);
-    if (state.waits_for.empty()) state.waits_for = WhyNeeded(name, before);
+    state.waits_for = WhyNeeded(id, dependence);
+    if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, before);
     if (!state.waits_for.empty()) {
       state.older_writers.reset();
       continue;
@@ -51,6 +52,17 @@ Task<> DrainWatch::Update() {
     if (!older.empty()) state.waits_for = older.begin()->second + " to end";
     state.older_writers = std::move(older);
   }
+}
+
+// Releases before 0.3.0 kept a drain under the worker's name, where a replacement would inherit it.
+Task<> DrainWatch::BindToId(std::string name, int64_t revision) {
+  const auto workers = coordinator_->fleet.roster.ByName();
+  if (!workers.contains(name)) co_return;
+  const std::string key = keys::Of(keys::kDraining, name);
+  MetaTransaction change{.conditions = {{key, revision}},
+                         .puts = {{keys::Of(keys::kDraining, workers.at(name)->id()), name}},
+                         .deletes = {key}};
+  co_await coordinator_->catalog.meta.Commit(std::move(change));
 }
 
 Task<Writers> DrainWatch::ListWriters() {
@@ -75,23 +87,18 @@ Task<Writers> DrainWatch::ListWriters() {
   co_return writers;
 }
 
-std::string DrainWatch::WhyNeeded(const std::string& name, const Dependence& dependence) const {
+std::string DrainWatch::WhyNeeded(const std::string& id, const Dependence& dependence) const {
   const Roster& roster = coordinator_->fleet.roster;
-  const Member* worker = nullptr;
-  for (const auto& [id, member] : roster.members()) {
-    if (member.heartbeat.name() == name && !member.replaced) worker = &member;
-  }
+  const Member* const worker = roster.Find(WorkerId(ParseId(id).value_or(0)));
   if (worker != nullptr && !roster.IsDraining(*worker)) return kCopying;
   // Healing settles for one copy on each machine that answers, but a drain must not.
-  const uint32_t copies = coordinator_->options.DocumentCopies();
-  if (roster.MachinesUsable() < std::min(copies, roster.Machines())) {
-    return "silent machines to return or be drained, since the others are too few for all copies";
-  }
+  const uint32_t owed = std::min(roster.MachinesInAll(), coordinator_->options.DocumentCopies());
+  if (std::string wait = roster.WaitFor(owed); !wait.empty()) return wait;
   if (dependence.on_all_silent && (worker == nullptr || !worker->live)) {
     return "it to answer, since it may hold data that is missing";
   }
   // If it has not been heard since this coordinator started, it could be any unknown holder.
-  const auto may_be_it = [&](WorkerId id) { return roster.Find(id) == worker; };
+  const auto may_be_it = [&](WorkerId holder) { return roster.Find(holder) == worker; };
   return std::ranges::any_of(dependence.workers, may_be_it) ? kCopying : "";
 }
 

@@ -25,8 +25,9 @@ class DrainWatch {
   [[nodiscard]] const DrainStates& states() const { return states_; }
 
  private:
+  Task<> BindToId(std::string name, int64_t revision);
   Task<Writers> ListWriters();
-  [[nodiscard]] std::string WhyNeeded(const std::string& name, const Dependence& dependence) const;
+  [[nodiscard]] std::string WhyNeeded(const std::string& id, const Dependence& dependence) const;
 
   CoordinatorContext* coordinator_;
   Check check_;

@@ -101,7 +101,7 @@ Task<bool> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& si
   Mender mender{.copier = copier, .sight = sight, .urgency = urgency, .left = left};
   co_await ForEach(coordinator.host, plan.to_mend.size(), copier.Width(),
                    [&](size_t index) { return mender.MendBlob(plan.to_mend[index]); });
-  if (coordinator.fleet.roster.Usable().size() >= sight.document_counts.possible) {
+  if (coordinator.fleet.roster.MachinesWritable() >= sight.document_counts.possible) {
     mender.changes.insert(plan.to_save.begin(), plan.to_save.end());
   }
   if (mender.changes.empty()) co_return false;

@@ -97,15 +97,15 @@ Deletions PlanDeletions(const Sight& sight, const std::function<bool(const std::
   const auto condemn = [&](const std::string& name, const std::vector<WorkerId>& workers) {
     for (const WorkerId worker : workers) deletions[worker].push_back(name);
   };
-  // Returns whether as many listed copies are good as there can be.
+  // Returns whether as many listed copies are good as are owed.
   const auto trim = [&](const pb::Blob& blob, const Copies& copies, CopyCounts counts) {
     const auto spoiled = strays.extract(blob.name());
     const size_t keepers = CountListed(blob, copies.good);
-    if (spoiled && keepers >= counts.possible) condemn(blob.name(), spoiled.mapped());
+    if (spoiled && keepers >= counts.owed) condemn(blob.name(), spoiled.mapped());
     std::vector<WorkerId> unlisted = copies.Readable();
     std::erase_if(unlisted, [&](WorkerId worker) { return Lists(blob, worker); });
     if (keepers >= counts.wanted) condemn(blob.name(), unlisted);
-    return keepers >= counts.possible;
+    return keepers >= counts.owed;
   };
   bool all_readable = true;
   sight.inventory.blobs.ForEach([&](const pb::Blob& blob) {

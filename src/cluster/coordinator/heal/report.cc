@@ -44,21 +44,21 @@ uint64_t HashOfWorkers(const Roster& roster) {
   return sum;
 }
 
-Task<std::map<std::string, int64_t>> ListDrains(MetaStore& meta) {
+Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta) {
   const MetaListing listing = co_await meta.List(keys::Of(keys::kDraining), 0);
-  std::map<std::string, int64_t> drains;
+  std::map<std::string, Drain> drains;
   for (const MetaEntry& entry : listing.entries) {
-    drains[entry.key.substr(keys::kDraining.size())] = entry.revision;
+    drains[entry.key.substr(keys::kDraining.size())] = {entry.value, entry.revision};
   }
   co_return drains;
 }
 
 Task<> ReportWriter::Write(const HealingReport& report) {
   nlohmann::json drains = nlohmann::json::object();
-  for (const auto& [name, state] : report.drains) {
-    drains[name] = {{"revision", state.revision},
-                    {"situation", ToJson(state.situation)},
-                    {"waits_for", state.waits_for}};
+  for (const auto& [id, state] : report.drains) {
+    drains[id] = {{"revision", state.revision},
+                  {"situation", ToJson(state.situation)},
+                  {"waits_for", state.waits_for}};
   }
   const std::string text = nlohmann::json{
       {"version", 2},
@@ -85,6 +85,7 @@ Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster) {
   const std::optional<MetaEntry> stored = co_await meta.Get(kReportKey);
   if (!stored) throw Error(ErrorKind::kUnavailable, "the stored data has not been checked yet");
   nlohmann::json report = nlohmann::json::parse(stored->value);
+  const std::map<std::string, Drain> drains = co_await ListDrains(meta);
   const std::optional<Situation> situation = co_await ReadSituation(meta, roster);
   const auto is_of_now = [&](const nlohmann::json& finding) {
     return situation && finding.value("situation", nlohmann::json()) == ToJson(situation);
@@ -102,11 +103,20 @@ Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster) {
   report["version"] = 1;
   report["drained"] = nlohmann::json::array();
   report["draining"] = nlohmann::json::object();
-  // What was found about an earlier drain of the same worker says nothing about this one.
-  for (const auto& [name, revision] : co_await ListDrains(meta)) {
+  report["drains"] = nlohmann::json::object();
+  const std::map<std::string, const Member*> workers = roster.ByName();
+  std::map<std::string, std::string> names;
+  for (const auto& [name, worker] : workers) names[IdText(worker->id())] = name;
+  for (const auto& [id, drain] : drains) {
+    const bool is_replaced = !names.contains(id) && workers.contains(drain.name);
+    if (is_replaced) continue;
+    const std::string& name =
+        names.try_emplace(id, drain.name.empty() ? id : drain.name).first->second;
+    // What was found about an earlier drain of the same worker says nothing about this one.
     const bool is_current =
-        found.contains(name) && found[name]["revision"] == revision && is_of_now(found[name]);
-    const std::string wait = is_current ? found[name]["waits_for"] : "the next check";
+        found.contains(id) && found[id]["revision"] == drain.revision && is_of_now(found[id]);
+    const std::string wait = is_current ? found[id]["waits_for"] : "the next check";
+    report["drains"][id] = wait;
     if (wait.empty()) {
       report["drained"].push_back(name);
     } else {

@@ -27,9 +27,14 @@ Task<std::optional<Situation>> ReadSituation(MetaStore& meta, const Roster& rost
 // The workers' part in it.
 uint64_t HashOfWorkers(const Roster& roster);
 
-// The draining workers by name, each with the revision at which its drain was asked for. That tells
-// it from an earlier drain of the same worker.
-Task<std::map<std::string, int64_t>> ListDrains(MetaStore& meta);
+struct Drain {
+  std::string name;  // Of the worker when it was asked for. Empty if its key is that name, as it
+                     // was before release 0.3.0.
+  int64_t revision = 0;  // Tells it from an earlier drain of the same worker.
+};
+
+// By the end of each key, which is the worker's id.
+Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta);
 
 // Jobs, loads and rebuilds: whatever stores blobs that no document lists yet. Each has its key in
 // the metadata store, and a few words for people.
@@ -45,7 +50,7 @@ struct DrainState {
   std::optional<Writers> older_writers;
 };
 
-using DrainStates = std::map<std::string, DrainState>;
+using DrainStates = std::map<std::string, DrainState>;  // As ListDrains.
 
 struct HealingReport {
   std::optional<Situation> situation;  // The latest in which everything has been checked.

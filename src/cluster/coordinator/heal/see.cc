@@ -58,11 +58,15 @@ Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope sc
   scope.owner = holding.owner;
   sight.survey =
       co_await Survey::Take(coordinator.fleet, sight.inventory.AllBlobs(), std::move(scope));
-  const auto counts = [&](uint32_t wanted) {
-    return CopyCounts{wanted, coordinator.fleet.roster.CopiesPossible(wanted)};
-  };
-  sight.counts = counts(sight.inventory.copies);
-  sight.document_counts = counts(sight.inventory.document_copies);
+  const Roster& roster = coordinator.fleet.roster;
+  const Inventory& inventory = sight.inventory;
+  sight.counts = {.wanted = inventory.copies,
+                  .owed = roster.CopiesOwed(inventory.copies),
+                  .possible = roster.CopiesPossible(inventory.copies)};
+  // A document is saved anew with each change.
+  sight.document_counts = {.wanted = inventory.document_copies,
+                           .owed = roster.CopiesOwed(inventory.document_copies),
+                           .possible = roster.CopiesWritable(inventory.document_copies)};
   co_return sight;
 }
 

@@ -40,7 +40,8 @@ class Stock {
 
 struct CopyCounts {
   size_t wanted = 0;
-  size_t possible = 0;  // With the machines that there are.
+  size_t owed = 0;      // With the machines that the cluster has.
+  size_t possible = 0;  // With those that can take a copy just now.
 
   [[nodiscard]] size_t Missing(const Copies& copies) const;
 };

@@ -205,7 +205,7 @@ class Rounds {
     healer_.stock = co_await Stock::Take(coordinator_->fleet);
     agenda_->Compare(healer_.stock);
     const bool changed = std::exchange(state_, state) != state;
-    const uint32_t possible = roster_->CopiesPossible(coordinator_->options.DocumentCopies());
+    const uint32_t possible = roster_->CopiesWritable(coordinator_->options.DocumentCopies());
     for (auto& [holding, finding] : agenda_->all()) {
       const bool amiss = !finding.left.none() || finding.failing;
       if (amiss ? !changed : possible <= finding.copies_possible) continue;

@@ -2,52 +2,94 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/fleet/survey.h"
-#include "cluster/protocol/ids.h"
+#include "cluster/coordinator/jobs/admission.h"
+#include "cluster/coordinator/jobs/top_up.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-Task<bool> HasItsCopies(CoordinatorContext& coordinator, const pb::Blob& document) {
+constexpr size_t kDatasetsAtOnce = 16;
+
+// Of all the datasets of a job.
+struct Standing {
+  uint32_t owed = 0;
+  bool in_place = false;
+  std::set<OwnerId> lacking;  // Those with fewer copies.
+  uint64_t bytes_missing = 0;
+  bool whole_with_silent = true;
+};
+
+// A document that healing has saved on few machines leaves an older one on the silent ones, so only
+// the blobs that it lists must be whole with those.
+Task<> WeighOne(CoordinatorContext& coordinator, const StoredDataset& dataset, Standing& all) {
   const Fleet& fleet = coordinator.fleet;
-  const auto blocks = co_await OrUnavailable(coordinator.documents.Dataset(document));
-  BlobList blobs(blocks);
+  const pb::Blob& document = dataset->contents().document();
+  const BlobList listed(co_await OrUnavailable(coordinator.documents.Dataset(document)));
+  BlobList blobs = listed;
   blobs.Append(BlobList(document));
-  const Redundancy found = co_await RedundancyOf(fleet, std::move(blobs));
-  const uint32_t wanted = fleet.roster.CopiesPossible(coordinator.options.DocumentCopies());
-  const uint32_t live_wanted = std::min(wanted, coordinator.options.copies);
-  co_return (found.with_away >= wanted) && (found.good >= live_wanted);
+  const Redundancy found = co_await RedundancyOf(fleet, document, std::move(blobs));
+  all.in_place |= dataset->contents().in_place();
+  if (found.good >= all.owed || !all.lacking.emplace(dataset->id()).second) co_return;
+  all.bytes_missing += found.BytesMissing(all.owed);
+  const bool is_whole = fleet.roster.MachinesWritable() < all.owed &&
+                        (co_await RedundancyOf(fleet, document, listed)).with_silent >= all.owed;
+  all.whole_with_silent &= is_whole;
 }
 
-Task<CopyGoal> GoalFor(CoordinatorContext& coordinator, const pb::JobRecord& job,
-                       const std::vector<StoredDataset>& datasets) {
-  CopyGoal goal;
-  for (std::set<OwnerId> seen; const StoredDataset& dataset : datasets) {
-    if (!seen.emplace(dataset->id()).second) continue;
-    if (dataset->contents().in_place()) {
-      goal = {.needed = job.copies(), .wanted = job.copies()};
-    } else if (!co_await HasItsCopies(coordinator, dataset->contents().document())) {
-      co_return CopyGoal{.needed = coordinator.options.copies,
-                         .wanted = coordinator.options.DocumentCopies()};
-    }
+Task<Standing> Weigh(CoordinatorContext& coordinator, std::vector<StoredDataset> datasets) {
+  Roster& roster = coordinator.fleet.roster;
+  co_await roster.Settled();
+  Standing standing{.owed = roster.CopiesOwed(coordinator.options.DocumentCopies())};
+  co_await ForEach(coordinator.host, datasets.size(), kDatasetsAtOnce,
+                   [&](size_t index) { return WeighOne(coordinator, datasets[index], standing); });
+  co_return standing;
+}
+
+// Gives the datasets their missing copies if that moves fewer bytes than copying the epoch would.
+Task<Standing> WeighAndTopUp(CoordinatorContext& coordinator, const pb::JobRecord& job) {
+  const Standing standing = co_await Weigh(coordinator, co_await DatasetsOf(coordinator, job));
+  if (standing.lacking.empty() || coordinator.fleet.roster.MachinesWritable() < standing.owed ||
+      standing.bytes_missing >= (standing.owed - 1) * BytesAsStored(job)) {
+    co_return standing;
   }
-  co_return goal;
+  auto next = standing.lacking.begin();
+  (void)co_await Try(ForEach(coordinator.host, standing.lacking.size(), kDatasetsAtOnce,
+                             [&](size_t) { return TopUp(coordinator, *next++, standing.owed); }));
+  co_return co_await Weigh(coordinator, co_await DatasetsOf(coordinator, job));
+}
+
+CopyGoal GoalFor(const CoordinatorContext& coordinator, const pb::JobRecord& job,
+                 const Standing& standing) {
+  const Roster& roster = coordinator.fleet.roster;
+  uint32_t copies = standing.in_place ? roster.CopiesOwed(job.copies()) : 1;
+  uint32_t needed = copies;
+  if (!standing.lacking.empty()) {
+    copies = std::max(
+        copies, standing.whole_with_silent ? roster.CopiesWritable(standing.owed) : standing.owed);
+    const bool must_wait = copies > roster.MachinesWritable();
+    needed = std::max(needed, must_wait ? copies : std::min(copies, coordinator.options.copies));
+  }
+  return {.needed = needed, .needed_if_room = copies, .wanted = copies};
 }
 
 }  // namespace
 
 Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::JobRecord& job,
                                   const std::vector<StoredDataset>& known, size_t segments) {
-  Result<CopyGoal> by_known = co_await Try(GoalFor(coordinator, job, known));
-  CopyGoal goal;
-  if (known.empty() || !by_known.ok() || by_known.value().wanted > 1) {
-    const std::vector<StoredDataset> current = co_await DatasetsOf(coordinator, job);
-    goal = co_await GoalFor(coordinator, job, current);
+  Result<Standing> standing = co_await Try(Weigh(coordinator, known));
+  if (known.empty() || !standing.ok() || !standing.value().lacking.empty()) {
+    standing = co_await Try(WeighAndTopUp(coordinator, job));
   }
-  if (segments == 1 && job.bytes() <= kMiB) goal.wanted = std::max(goal.wanted, job.copies());
+  CopyGoal goal = GoalFor(coordinator, job, standing.value());
+  if (segments == 1 && job.bytes() <= kMiB) {
+    goal.wanted = std::max(goal.wanted, coordinator.fleet.roster.CopiesWritable(job.copies()));
+  }
   co_return goal;
 }
 

@@ -15,8 +15,11 @@
 namespace eshuf {
 
 // One, unless the datasets cannot stand in for the epoch. Files that were left in place may change,
-// so their epochs need all their copies. While a stored dataset is short of copies, its epochs get
-// as many as it should have itself.
+// so their epochs need all their copies. A stored dataset may be short of copies, and those on
+// silent machines do not count. It is then given them at once if that is cheaper; otherwise the
+// epoch gets as many as the dataset should have. If too few machines take data for that, each gets
+// a copy, and the dataset's copies on the silent ones must make up the rest. Failing that, the goal
+// is beyond reach, and the job has to wait.
 //
 // An epoch of one small segment gets its spares at once if it can, since that costs less than
 // storing its document a second time.

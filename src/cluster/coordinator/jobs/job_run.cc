@@ -67,10 +67,11 @@ Task<ShuffleSpec> CheckedSpecOf(CoordinatorContext& coordinator, const Record& j
 }
 
 // Throws kExhausted if the machines that are heard would do, but for their full disks.
-Task<pb::Blob> SaveEpoch(CoordinatorContext& coordinator, JobId job, const PackedEpoch& epoch) {
+Task<pb::Blob> SaveEpoch(CoordinatorContext& coordinator, JobId job, const PackedEpoch& epoch,
+                         uint32_t at_least) {
   const uint32_t copies = coordinator.options.DocumentCopies();
   Result<pb::Blob> saved =
-      co_await Try(SaveDocument(coordinator.fleet, job, epoch.bytes(), copies));
+      co_await Try(SaveDocument(coordinator.fleet, job, epoch.bytes(), copies, at_least));
   if (saved.ok()) co_return saved.value();
   const bool for_room =
       LacksRoomForCopies(coordinator.fleet.roster, copies, epoch.bytes().size(), DiskUse::kWork);
@@ -155,18 +156,30 @@ class JobDriver {
                   UntilRootWithdrawn(coordinator, job_, spec.datasets));
   }
 
-  Task<CopyGoal> JudgeCopies(const std::vector<StoredDataset>& inputs, size_t segments) {
-    const CopyGoal goal = co_await CopiesBeforeCommit(*coordinator_, job_, inputs, segments);
-    leans_on_datasets_ = goal.needed == 1;
-    co_return goal;
+  // Waits, however long, while too few machines take data.
+  Task<CopyGoal> JudgeCopies(std::vector<StoredDataset> inputs, size_t segments) {
+    for (;; inputs.clear()) {
+      const CopyGoal goal = co_await CopiesBeforeCommit(*coordinator_, job_, inputs, segments);
+      copies_needed_ = goal.needed;
+      progress_->waiting_for = coordinator_->fleet.roster.WaitFor(goal.needed);
+      if (progress_->waiting_for.empty()) co_return goal;
+      co_await host_->Sleep(kTaskPauseMax);
+    }
+  }
+
+  Task<pb::Blob> Save(const PackedEpoch& epoch) {
+    if (!coordinator_->fleet.roster.WaitFor(copies_needed_).empty()) {
+      co_await JudgeCopies({}, epoch.size());
+    }
+    co_return co_await SaveEpoch(*coordinator_, JobId(job_.id()), epoch, copies_needed_);
   }
 
   // Stores the list of segments, and points the job at it with one compare-and-swap.
   Task<> Commit(const ShuffleSpec& spec, pb::Epoch made) {
-    if (!leans_on_datasets_) EmbedDictionaries(spec.datasets, made);
+    if (copies_needed_ > 1) EmbedDictionaries(spec.datasets, made);
     const BytesMoved moved(made);
     const auto epoch = std::make_shared<const PackedEpoch>(std::exchange(made, {}));
-    const auto save = [&] { return SaveEpoch(*coordinator_, JobId(job_.id()), *epoch); };
+    const auto save = [&] { return Save(*epoch); };
     const pb::Blob document = co_await Persist<pb::Blob>(*coordinator_, *progress_, save);
     coordinator_->documents.Remember(document, epoch);
     const auto point = [&](Record& job) {
@@ -218,7 +231,7 @@ class JobDriver {
   Record job_;                       // As it was claimed.
   std::optional<StoredJob> stored_;  // As it was last seen. No value once it has been removed.
   Instant began_;
-  bool leans_on_datasets_ = true;  // They have the copies that the epoch's promise needs.
+  uint32_t copies_needed_ = 1;  // More if its datasets cannot stand in for the epoch.
 };
 
 }  // namespace

@@ -15,7 +15,7 @@ constexpr Duration kPauseForEachOwner = 2ms;
 
 Task<> Collect(WorkerContext& worker, std::vector<OwnerId>& owners) {
   co_await worker.host.Offload([&] { owners = worker.blobs.Owners(); });
-  if (owners.empty()) co_return;
+  if (owners.empty() || worker.coordinators.IsRefused()) co_return;
   pb::OwnerList held;
   held.mutable_owners()->Assign(owners.begin(), owners.end());
   const auto finished = co_await worker.coordinators.Ask<pb::OwnerList>(held);

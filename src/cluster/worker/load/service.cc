@@ -75,8 +75,8 @@ class LoadService {
 
   Task<> SendReceipt(const pb::Blob& blob, Caller caller) {
     pb::Receipt receipt;
-    receipt.set_signature(
-        LoadProofs(worker_->secret, OwnerId(blob.owner())).Copy(blob, worker_->id));
+    receipt.set_signature(LoadProofs(worker_->secret, OwnerId(blob.owner()))
+                              .Copy(blob, worker_->id, worker_->state()));
     co_await caller.channel.Send(receipt);
   }
 

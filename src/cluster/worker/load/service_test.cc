@@ -3,6 +3,7 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_key_requests.pb.h"
 #include "cluster/protocol/load_proofs.h"
+#include "cluster/protocol/worker_state.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/worker/worker.h"
 #include "runtime/base/checksum.h"
@@ -56,7 +57,8 @@ class LoadServiceTest : public testing::Test {
     return Ask("a", request, kBytes);
   }
 
-  const pb::Peer& peer(const std::string& name) { return workers_.at(name); }
+  const pb::Peer& peer(const std::string& name) { return workers_.at(name).peer(); }
+  uint64_t state(const std::string& name) { return StateOf(workers_.at(name)); }
 
   // Has one worker store the keys, and the other check a slice of them. Returns any refusal.
   std::string CheckKeys(const pb::SampleKeys& keys, uint32_t slice, uint32_t slices) {
@@ -85,7 +87,7 @@ class LoadServiceTest : public testing::Test {
   }
 
   Task<pb::HeartbeatReply> Hear(const pb::Heartbeat& heartbeat) {
-    workers_[heartbeat.name()] = heartbeat.peer();
+    workers_[heartbeat.name()] = heartbeat;
     co_return pb::HeartbeatReply();
   }
 
@@ -114,13 +116,14 @@ class LoadServiceTest : public testing::Test {
   std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
   RpcServer coordinator_{*host_, std::string(kSecret), 0, [] { return 0; }};
   RpcClient client_{*host_, UploadPass()};
-  std::map<std::string, pb::Peer> workers_;
+  std::map<std::string, pb::Heartbeat> workers_;
   TaskGroup tasks_{*host_};
 };
 
 TEST_F(LoadServiceTest, APassStoresOnlyBlocksOfItsOwnUpload) {
   const pb::Blob block = BlobNamed("block-0");
-  EXPECT_EQ(Store(block), LoadProofs(kSecret, kUpload).Copy(block, WorkerId(peer("a").id())));
+  EXPECT_EQ(Store(block),
+            LoadProofs(kSecret, kUpload).Copy(block, WorkerId(peer("a").id()), state("a")));
   EXPECT_THAT(Store(BlobNamed("block-0", OwnerId(kUpload + 1))),
               testing::HasSubstr("does not allow"));
   EXPECT_THAT(Store(BlobNamed("d-0")), testing::HasSubstr("blocks only"));
@@ -139,7 +142,7 @@ TEST_F(LoadServiceTest, AWorkerFetchesOnlyFromAnAddressThatACoordinatorSigned) {
     EXPECT_THAT(Ask("b", request), testing::HasSubstr("no coordinator gave out this address"));
   }
   source.set_signature(proofs.Address(peer("a")));
-  EXPECT_EQ(Ask("b", request), proofs.Copy(request.blob(), WorkerId(peer("b").id())));
+  EXPECT_EQ(Ask("b", request), proofs.Copy(request.blob(), WorkerId(peer("b").id()), state("b")));
 }
 
 TEST_F(LoadServiceTest, ExactlyOneSliceFindsARepeatedKey) {

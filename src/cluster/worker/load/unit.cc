@@ -135,7 +135,7 @@ class UnitCutter {
     } else if (request_->keep() == pb::LoadUnit::STORED) {
       Store(batch, block);
       block.mutable_blob()->add_holders(worker_->id);
-      loaded.add_receipts(proofs_.Copy(block.blob(), worker_->id));
+      loaded.add_receipts(proofs_.Copy(block.blob(), worker_->id, worker_->state()));
     }
     return loaded;
   }

@@ -6,10 +6,11 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
+#include "cluster/protocol/worker_state.h"
 #include "runtime/base/crypto.h"
 
 namespace eshuf {
@@ -27,7 +28,9 @@ void CheckCopies(const pb::LoadedBlock& loaded, const LoadProofs& proofs, OwnerI
   Require(!blob.holders().empty() && blob.holders().size() == loaded.receipts().size(),
           "lacks a receipt");
   for (int index = 0; index < blob.holders().size(); ++index) {
-    Require(SecretsEqual(loaded.receipts(index), proofs.Copy(blob, WorkerId(blob.holders(index)))),
+    const std::string& receipt = loaded.receipts(index);
+    const WorkerId holder(blob.holders(index));
+    Require(SecretsEqual(receipt, proofs.Copy(blob, holder, LoadProofs::StateIn(receipt))),
             "names a copy that no worker has confirmed");
   }
 }
@@ -141,14 +144,41 @@ void RequireDistinct(std::span<const pb::PartRecord> parts,
   }
 }
 
-bool HasCopies(const pb::Dataset& dataset, const Roster& roster, uint32_t copies) {
-  const uint32_t possible = roster.CopiesPossible(copies);
-  return std::ranges::all_of(dataset.blocks(), [&](const pb::Block& block) {
-    std::set<std::string_view> machines;
-    for (const WorkerId holder : HoldersOf(block.blob())) {
-      if (roster.IsLive(holder)) machines.insert(roster.Find(holder)->heartbeat.machine());
+ReceiptStates StatesIn(const pb::BlockList& list) {
+  ReceiptStates states;
+  const auto note = [&](const pb::LoadedBlock& loaded) {
+    const pb::Blob& blob = loaded.block().blob();
+    for (int index = 0; index < std::min(blob.holders_size(), loaded.receipts_size()); ++index) {
+      const uint64_t state = LoadProofs::StateIn(loaded.receipts(index));
+      auto& noted = states.try_emplace(WorkerId(blob.holders(index)), state).first->second;
+      if (noted != state) noted.reset();
     }
-    return block.has_in_place() || machines.size() >= possible;
+  };
+  std::ranges::for_each(list.blocks(), note);
+  std::ranges::for_each(list.keys(), note);
+  return states;
+}
+
+Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_t copies,
+                      pb::SealReply& reply) {
+  const auto has_shown = [&](const Member& member) {
+    const auto found = states.find(member.id());
+    return found == states.end() || found->second == StateOf(member.heartbeat);
+  };
+  const Survey survey = co_await Survey::Recall(fleet, blobs, has_shown);
+  const auto is_replaced = [&](WorkerId id) { return fleet.roster.Silence(id) == Duration::max(); };
+  co_await blobs.ForEachInSteps(fleet.host, [&](const pb::Blob& blob, WorkerId /*home*/) {
+    const Copies found = survey.Of(blob);
+    const auto is_listed = [&](WorkerId worker) { return Lists(blob, worker); };
+    if (std::ranges::count_if(found.good, is_listed) >= copies) return;
+    const std::vector<WorkerId> readable = found.Readable();
+    if (readable.empty() && std::ranges::all_of(found.gone, is_replaced))
+      reply.add_lost(blob.name());
+    pb::Blob& doubted = *reply.add_doubted();
+    doubted.set_name(blob.name());
+    for (const WorkerId holder : HoldersOf(blob)) {
+      if (std::ranges::count(readable, holder) == 0) doubted.add_holders(holder);
+    }
   });
 }
 

@@ -3,12 +3,14 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
+#include <unordered_map>
 
 #include "cluster/coordinator/catalog/catalog.pb.h"
-#include "cluster/coordinator/fleet/packed.h"
-#include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/fleet/blob_list.h"
+#include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/load_messages.pb.h"
@@ -30,8 +32,14 @@ inline constexpr std::string_view kOwnFiles =
 void RequireDistinct(std::span<const pb::PartRecord> parts,
                      std::span<const std::shared_ptr<const PackedDataset>> pieces);
 
-// Whether each stored block has live holders on as many machines as `copies` allows just now.
-bool HasCopies(const pb::Dataset& dataset, const Roster& roster, uint32_t copies);
+// The state in which each worker gave its receipts, or none if it was in several.
+using ReceiptStates = std::unordered_map<WorkerId, std::optional<uint64_t>>;
+ReceiptStates StatesIn(const pb::BlockList& list);
+
+// Tells of the blocks and keys that are on fewer than `copies` machines, if any. A worker whose
+// state has changed since a receipt is asked what it still has.
+Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_t copies,
+                      pb::SealReply& reply);
 
 // Unless a holder of this blob of the named dataset is live, throws kUnavailable, or kConflict if
 // all their disks have been emptied.

@@ -20,7 +20,7 @@ void Sign(pb::LoadedBlock& loaded, OwnerId upload = kUpload) {
   loaded.clear_receipts();
   if (loaded.block().has_in_place()) loaded.add_receipts(proofs.InPlace(loaded.block()));
   for (const WorkerId holder : HoldersOf(loaded.block().blob())) {
-    loaded.add_receipts(proofs.Copy(loaded.block().blob(), holder));
+    loaded.add_receipts(proofs.Copy(loaded.block().blob(), holder, /*state=*/5));
   }
 }
 
@@ -59,6 +59,7 @@ TEST(CheckedDataset, TakesOnlyWhatWorkersHaveSignedFor) {
   const std::map<std::string, std::function<void()>> lies = {
       {"another name", [&] { block(0)->mutable_blob()->set_name("d-0"); }},
       {"another holder", [&] { block(0)->mutable_blob()->set_holders(0, 2); }},
+      {"another state", [&] { ++list.mutable_blocks(0)->mutable_receipts(0)->back(); }},
       {"one more holder", [&] { block(0)->mutable_blob()->add_holders(2); }},
       {"no holder", [&] { block(0)->mutable_blob()->clear_holders(), sign(0, kUpload); }},
       {"another owner", [&] { block(0)->mutable_blob()->set_owner(8), sign(0, OwnerId(8)); }},

@@ -47,8 +47,13 @@ Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, OwnerId upload,
     }
     contents.set_in_place(std::ranges::any_of(dataset->items(), &pb::Block::has_in_place));
   });
-  *contents.mutable_document() = co_await SaveDocument(coordinator.fleet, upload, dataset->bytes(),
-                                                       coordinator.options.DocumentCopies());
+  const uint32_t copies = coordinator.options.DocumentCopies();
+  const uint32_t owed = coordinator.fleet.roster.CopiesOwed(copies);
+  if (const std::string wait = coordinator.fleet.roster.WaitFor(owed); !wait.empty()) {
+    throw Error(ErrorKind::kUnavailable, "the load needs {}", wait);
+  }
+  *contents.mutable_document() =
+      co_await SaveDocument(coordinator.fleet, upload, dataset->bytes(), copies, owed);
   *contents.mutable_format() = dataset->rest().format();
   contents.set_copies(coordinator.options.copies);
   contents.set_files(dataset->rest().files().size());
@@ -56,10 +61,10 @@ Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, OwnerId upload,
   co_return contents;
 }
 
-// Null if the list or one of its blocks lacks copies.
+// Null if the list, or a blob that is then added to `refusal`, lacks copies.
 Task<std::shared_ptr<const PackedDataset>> FetchPart(CoordinatorContext& coordinator,
-                                                     OwnerId upload,
-                                                     const pb::SealRequest& request) {
+                                                     OwnerId upload, const pb::SealRequest& request,
+                                                     pb::SealReply& refusal) {
   const std::string& secret = coordinator.options.secret;
   const pb::Blob& blob = request.list().block().blob();
   if (blob.size() > kListBytesMax) {
@@ -73,11 +78,16 @@ Task<std::shared_ptr<const PackedDataset>> FetchPart(CoordinatorContext& coordin
   }
   const Roster& roster = coordinator.fleet.roster;
   const WorkerMemory memory = MemoryRange(roster).second;
-  pb::Dataset dataset;
-  co_await coordinator.host.Offload(
-      [&] { dataset = CheckedDataset(std::move(list), request.format(), secret, upload, memory); });
-  if (!HasCopies(dataset, roster, coordinator.options.DocumentCopies())) co_return nullptr;
-  co_return std::make_shared<const PackedDataset>(dataset);
+  ReceiptStates states;
+  std::shared_ptr<const PackedDataset> dataset;
+  co_await coordinator.host.Offload([&] {
+    states = StatesIn(list);
+    dataset = std::make_shared<const PackedDataset>(
+        CheckedDataset(std::move(list), request.format(), secret, upload, memory));
+  });
+  const uint32_t owed = roster.CopiesOwed(coordinator.options.DocumentCopies());
+  co_await NoteShortBlobs(coordinator.fleet, BlobList(dataset), std::move(states), owed, refusal);
+  co_return refusal.doubted().empty() ? dataset : nullptr;
 }
 
 // A part that cannot be joined is refused now, while another can still take its place. Of very
@@ -166,12 +176,10 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
   Datasets& datasets = coordinator.catalog.datasets;
   co_await coordinator.fleet.roster.Settled();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
-  auto dataset = co_await FetchPart(coordinator, OwnerId(upload->id()), request);
-  if (!dataset) {
-    pb::SealReply reply;
-    reply.set_copies_missing(true);
-    co_return ProtobufResponse(reply);
-  }
+  pb::SealReply refusal;
+  refusal.set_copies_missing(true);
+  auto dataset = co_await FetchPart(coordinator, OwnerId(upload->id()), request, refusal);
+  if (!dataset) co_return ProtobufResponse(refusal);
   pb::PartSummary summary = SummaryOf(*dataset);
   co_await RequireJoinable(datasets, upload, index, summary);
   summary.set_in_place(request.in_place());

@@ -116,7 +116,8 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, const ApiCall& c
   co_await roster.DrainsKnown();
   grant.set_upload(upload->id());
   grant.set_memory_bytes(MemoryRange(roster).first.total_bytes);
-  grant.set_copies(roster.CopiesPossible(coordinator.options.DocumentCopies()));
+  grant.set_copies(roster.CopiesOwed(coordinator.options.DocumentCopies()));
+  grant.set_waits_for(roster.WaitFor(grant.copies()));
   Authorize(coordinator, call.caller, upload->parts(), grant);
   co_return ProtobufResponse(grant);
 }

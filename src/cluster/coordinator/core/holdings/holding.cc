@@ -102,7 +102,7 @@ Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Point
   pb::Blob saved;
   if (holding.kind == Holding::kEpoch) {
     // An epoch can be made again, so it is better served from one machine than not at all.
-    copies = std::clamp(coordinator.fleet.roster.MachinesUsable(), 1U, copies);
+    copies = std::clamp(coordinator.fleet.roster.MachinesWritable(), 1U, copies);
     saved = co_await SaveChanged(coordinator, base, documents.Epoch(base), changes, copies);
   } else {
     saved = co_await SaveChanged(coordinator, base, documents.Dataset(base), changes, copies);

@@ -34,7 +34,7 @@ Task<std::map<OwnerId, std::string>> OutOfReach(Fleet fleet, const pb::JobRecord
                                                 const ShuffleSpec& spec) {
   std::map<OwnerId, std::string> names;
   for (size_t index = 0; const pb::JobRecord::Input& input : job.datasets()) {
-    const Redundancy found = co_await RedundancyOf(fleet, BlobList(spec.datasets[index++]));
+    const Redundancy found = co_await ListedRedundancyOf(fleet, BlobList(spec.datasets[index++]));
     if (found.good == 0) names.emplace(input.id(), input.name());
   }
   co_return names;

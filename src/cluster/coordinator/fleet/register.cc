@@ -1,0 +1,102 @@
+#include "cluster/coordinator/fleet/register.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "cluster/protocol/timing.h"
+#include "runtime/base/bytes.h"
+
+namespace eshuf {
+namespace {
+
+constexpr const char* kKey = "fleet/workers-3";        // A pb::Register. The 3 is the version.
+constexpr const char* kCountKey = "fleet/machines-1";  // Earlier versions kept only this number.
+constexpr Duration kReadPeriod = 10s;
+
+using Entry = pb::Register::Worker;
+using Entries = std::map<std::string, Entry>;  // By name.
+
+// Stands for a machine that an earlier version has counted, until one is heard in its place. True
+// ids are odd.
+Entry StandIn(uint64_t number) {
+  Entry entry;
+  entry.set_id(2 * number);
+  entry.set_name(fmt::format("unheard-{}", number));
+  entry.set_machine(entry.name());
+  entry.set_stands_in(true);
+  return entry;
+}
+
+Task<pb::Register> Read(MetaStore& meta, const std::optional<MetaEntry>& stored) {
+  pb::Register listed;
+  if (stored) {
+    if (listed.ParseFromString(stored->value)) co_return listed;
+    co_return pb::Register();  // The workers that are heard replace a damaged one.
+  }
+  const std::optional<MetaEntry> count = co_await meta.Get(kCountKey);
+  const uint64_t machines = count ? ParseWholeNumber(count->value).value_or(0) : 0;
+  for (uint64_t number = 1; number <= machines; ++number) *listed.add_workers() = StandIn(number);
+  co_return listed;
+}
+
+// What this coordinator knows of a silent worker may be older than the register.
+pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
+  Entries entries;
+  std::set<WorkerId> ids;
+  std::set<std::string> machines;
+  for (const Entry& entry : listed.workers()) {
+    ids.emplace(entry.id());
+    machines.insert(entry.machine());
+    if (!roster.IsLive(WorkerId(entry.id()))) entries[entry.name()] = entry;
+  }
+  for (const auto& [id, member] : roster.members()) {
+    const pb::Heartbeat& heard = member.heartbeat;
+    const bool is_news = !member.replaced && !ids.contains(id) && !entries.contains(heard.name());
+    if (!member.live && !is_news) continue;
+    Entry& entry = entries[heard.name()] = {};
+    entry.set_id(id);
+    entry.set_name(heard.name());
+    entry.set_machine(heard.machine());
+    if (roster.IsDraining(member) || !machines.insert(heard.machine()).second) continue;
+    const auto stand_in =
+        std::ranges::find_if(entries, [](const auto& one) { return one.second.stands_in(); });
+    if (stand_in != entries.end()) entries.erase(stand_in);
+  }
+  pb::Register merged;
+  for (auto& [name, entry] : entries) *merged.add_workers() = std::move(entry);
+  return merged;
+}
+
+Task<> Reconcile(MetaStore& meta, Roster& roster) {
+  co_await roster.DrainsKnown();
+  const std::optional<MetaEntry> stored = co_await meta.Get(kKey);
+  const pb::Register merged = WithMembers(co_await Read(meta, stored), roster);
+  roster.SetRegister(merged);
+  const MetaEntry before = stored.value_or(MetaEntry());
+  if (merged.SerializeAsString() == before.value) co_return;
+  MetaTransaction update{.conditions = {{kKey, before.revision}},
+                         .puts = {{kKey, merged.SerializeAsString()}}};
+  if (!co_await meta.Commit(std::move(update))) {
+    throw Error(ErrorKind::kConflict, "another coordinator has registered workers meanwhile");
+  }
+}
+
+}  // namespace
+
+Task<> KeepRegister(Host& host, MetaStore& meta, Roster& roster) {
+  roster.AwaitRegister();
+  while (true) {
+    const uint64_t generation = roster.generation();
+    const bool done = (co_await Try(Reconcile(meta, roster))).ok();
+    if (done && roster.generation() == generation) {
+      co_await WaitAtMost(host, roster.changed(), kReadPeriod);
+    }
+    co_await host.Sleep(kPauseBeforeRetry);
+  }
+}
+
+}  // namespace eshuf

@@ -1,0 +1,16 @@
+// Gives a dataset its missing copies at once, for a job that is about to rely on it. The healer
+// would first wait for a silent machine to return.
+#pragma once
+
+#include <cstdint>
+
+#include "cluster/coordinator/core/context.h"
+#include "cluster/protocol/ids.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Makes and lists what it can of that many copies of each blob. Throws as PublishHolders does.
+Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies);
+
+}  // namespace eshuf
