@@ -78,7 +78,7 @@ def disk(args: argparse.Namespace) -> None:
 
 
 def fault(args: argparse.Namespace) -> None:
-    history.Recorder(args.history).note_fault(args.name, args.at)
+    history.Recorder(args.history).note_fault(args.name, args.at, args.clock_error)
 
 
 def check(args: argparse.Namespace) -> None:
@@ -136,6 +136,7 @@ def main() -> None:
     command.add_argument("history", type=Path)
     command.add_argument("name")
     command.add_argument("--at", type=float, default=history.now(), help="Unix seconds")
+    command.add_argument("--clock-error", type=float, default=0, help="seconds, if it sets a clock")
 
     command = commands.add_parser("check", help="check histories together, and print counts")
     command.set_defaults(action=check)

@@ -44,7 +44,7 @@ class Event:
     healing                                            counts of what is missing, outdated
     memory                                             name, peak_rss_bytes, memory_bytes
     log              (of one machine)                  jobs_in_waves, crashes
-    fault            name, with "clock" if it sets one
+    fault            name, clock_error_s
     calm             (faults are over for this team, which now reads all that it has)
 
     Datasets NAME#1 and NAME#2 had the same name, one after the other.
@@ -75,8 +75,9 @@ class Recorder:
         with self._lock, self.path.open("a") as file:
             file.write(json.dumps(asdict(event)) + "\n")
 
-    def note_fault(self, name: str, begin: float) -> None:
-        self.add(Event("fault", "", begin, begin, sent={"name": name}))
+    def note_fault(self, name: str, begin: float, clock_error_s: float = 0) -> None:
+        sent = {"name": name, "clock_error_s": clock_error_s}
+        self.add(Event("fault", "", begin, begin, sent=sent))
 
 
 def load(paths: Iterable[Path]) -> list[Event]:

@@ -99,9 +99,11 @@ def _check_waits_are_explained(_: History, job: Job) -> Iterator[Violation]:
 
 
 def _check_retention(history: History, job: Job) -> Iterator[Violation]:
-    are_clocks_right = not any("clock" in fault.sent["name"] for fault in history.faults)
+    """A wrong clock may put an expiry off, but only by its error."""
     for event in [e for e in job.showing("committed") if "state" in e.got][-1:]:
-        kept_until = max(event.begin, event.got.get("expires", 0) * are_clocks_right)
+        faults = (fault for fault in history.faults if fault.begin < event.end)
+        error = max((abs(fault.sent.get("clock_error_s", 0)) for fault in faults), default=0)
+        kept_until = max(event.begin, event.got.get("expires", 0) - error)
         if kept_until > job.retirement_due + RETIREMENT_DELAY_S:
             yield Violation(13, "the epoch outlasted its expiry or its successors", event)
 

@@ -2,10 +2,12 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import random
 import time
 import urllib.parse
+import uuid
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
@@ -112,8 +114,11 @@ class Api:
         content = None if body is None else json.dumps(body).encode()
         headers = {} if first_bytes is None else {"Range": f"bytes=0-{first_bytes - 1}"}
         patience = patience or Patience(self.patience_seconds)
+        request_id, numbers = uuid.uuid4().hex, itertools.count(1)
         for timeout_seconds in patience.attempts():
             for url in self._worth_asking():
+                if method != "GET":  # The coordinator then makes the earlier attempts void.
+                    headers["Eshuf-Attempt"] = f"{request_id}/{next(numbers)}"
                 timeout = patience.limit(timeout_seconds) + wait_seconds
                 try:
                     return self._ask(method, url, path, timeout, headers, content, patience)

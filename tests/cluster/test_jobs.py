@@ -121,6 +121,22 @@ def test_keep_last_removes_only_older_epochs_that_asked_for_it(cluster, tmp_path
         assert_reads(cluster, job, 1, epoch)
 
 
+def test_keep_last_counts_only_later_epochs_that_were_submitted_later(cluster, tmp_path, name):
+    add(cluster, tmp_path, name)
+
+    def commit(epoch, *flags, seed=1):
+        return cluster.shuffle(name, "--seed", seed, "--epoch", epoch, "--keep-last", 2, *flags)
+
+    jobs = {epoch: commit(epoch) for epoch in (5, 6, 3, 4)}
+    commit(4, "--shards", 7)
+    commit(6, "--shards", 7)
+    wait_until(lambda: not exists(cluster, jobs[3]), "epoch 3 has two successors")
+    first, *_ = [commit(epoch, seed=2) for epoch in range(3)]
+    wait_until(lambda: not exists(cluster, first), "the janitor has looked again")
+    for epoch in (4, 5, 6):
+        assert_reads(cluster, jobs[epoch], 1, epoch)
+
+
 def test_keep_last_leaves_the_epochs_of_another_seed_alone(cluster, tmp_path, name):
     add(cluster, tmp_path, name)
     jobs = {
@@ -269,7 +285,8 @@ def test_what_was_added_after_a_backup_is_listed_and_removed_on_request(start_cl
     content = json.loads(backup.read_text())
     begun = {"sha256": content["sha256"], "entries": content["entries"][:1], "last": False}
     assert cluster.request("POST", "/v1/restore", begun).status == 200
-    assert "unfinished" in cluster.fail("orphans", "--remove")
+    assert "unfinished" in cluster.fail("orphans")
+    assert cluster.request("DELETE", "/v1/orphans").status == 503
     cluster.run("restore", backup)
 
     new = cluster.shuffle("text", "--seed", 5)

@@ -298,9 +298,13 @@ def test_right_sequels_pass():
     assert broken_promises(sequel(rest_of_the_pass(consumed=("0.3",)))) == set()
 
 
-def test_a_wrong_clock_may_put_an_expiry_off():
-    fault = event(1, "fault", job="", team="", sent={"name": "clock ahead"})
-    assert broken_promises(PUT_OFF | {"fault": fault}) == set()
+@pytest.mark.parametrize(
+    ("time", "error_s", "broken"), [(1, 7200, set()), (1, 3600, {13}), (9, 7200, {13})]
+)
+def test_a_wrong_clock_may_put_an_expiry_off_by_its_error(time, error_s, broken):
+    sent = {"name": "clock ahead", "clock_error_s": error_s}
+    fault = event(time, "fault", job="", team="", sent=sent)
+    assert broken_promises(PUT_OFF | {"fault": fault}) == broken
 
 
 def test_the_load_has_records_that_compress_and_records_that_do_not():

@@ -242,7 +242,7 @@ def test_clocks_set_hours_wrong(cluster, tmp_path):
 
     with under_load(admin_of(cluster), tmp_path) as trial:
         for hours in (-2, 2, 0):
-            trial.strike("clocks set")
+            trial.strike("clocks set", clock_error_s=3600 * hours)
             set_worker(-hours)
             set_coordinator(hours)
             trial.go_on(PAST_TIMEOUTS_S)

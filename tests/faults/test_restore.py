@@ -1,10 +1,17 @@
-"""A backup stays usable however far healing has moved the data since."""
+"""What `backup` writes can be restored, however far healing has moved the data since."""
 
+import hashlib
+import http.server
+import json
+import os
 import shutil
+import threading
+import time
 
 from epochs import commit, make_records
 
 import reference
+from harness import Eshuf, Team, logged, wait_until, write_records
 
 
 def test_data_is_found_on_other_workers_than_the_backup_knows(start_cluster, tmp_path):
@@ -35,3 +42,178 @@ def test_data_is_found_on_other_workers_than_the_backup_knows(start_cluster, tmp
     logs = "".join(path.read_text() for path in cluster.folder.glob("logs/coordinator-*"))
     assert "document_found" in logs
     assert "rebuild_begun" not in logs
+
+
+def lose_metadata(cluster):
+    cluster.down()
+    for member in cluster.etcd:
+        shutil.rmtree(member.dir)
+    cluster.up()
+
+
+def step(cluster, backup, entries, **fields):
+    return cluster.request(
+        "POST", "/v1/restore", {"sha256": backup["sha256"], "entries": entries} | fields
+    )
+
+
+def test_a_part_is_found_in_the_dataset_that_it_became(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3)
+    records = make_records(3000)
+    parts = [b"".join(records[begin : begin + 1000]) for begin in range(0, 3000, 1000)]
+    cluster.run("dataset", "add", "data", "-", "--part=1/3", input=parts[1])
+    documents = list(cluster.folder.glob("worker-*/blobs/*/d-*"))
+    cluster.run("backup", tmp_path / "backup.json")
+    for index in (0, 2):
+        cluster.run("dataset", "add", "data", "-", f"--part={index}/3", input=parts[index])
+    cluster.down()
+    for path in documents:
+        path.unlink()
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup.json")
+
+    wait_until(lambda: logged(cluster.folder, "document_found"), "the part is found")
+    for index in (0, 2):
+        cluster.run("dataset", "add", "data", "-", f"--part={index}/3", input=parts[index])
+    job = cluster.shuffle("data", "--seed=8")
+    assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 8))
+
+
+def test_the_widest_table_is_restored_and_so_is_the_rest(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    header = b",".join(b"gene_%010d" % column for column in range(28_000)) + b"\n"
+    table = write_records(tmp_path / "wide.csv", [header, b",".join([b"1"] * 28_000) + b"\n"])
+    team = Team(cluster, "genes", cluster.json("team", "add", "genes")["token"])
+    team.run("dataset", "add", "wide", table)
+    cluster.run("backup", tmp_path / "backup.json")
+    backup = json.loads((tmp_path / "backup.json").read_text())
+    assert max(len(value) for _, value in backup["entries"]) > 2**20
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup.json")
+    assert team.run("cat", team.shuffle("wide")) == table.read_bytes()
+
+
+def test_backups_after_a_restore_into_a_cleared_cluster_can_be_restored(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1, coordinators=1), tmp_path / "backup.json"
+    cluster.run("dataset", "add", "data", "-", input=b"old\n")
+    cluster.run("backup", path)
+    cluster.run("dataset", "rm", "data")
+    wait_until(lambda: cluster.attempt("restore", path).returncode == 0, "it counts as empty")
+    cluster.run("dataset", "rm", "data")
+    cluster.run("dataset", "add", "data", "-", input=b"new\n")
+    cluster.run("backup", path)
+
+    # 0.2.0 wrote such an issuer twice.
+    entries = json.loads(path.read_text())["entries"]
+    assert len(dict(entries)) == len(entries)
+    entries.append(entries[-1])
+    checksum = hashlib.sha256(json.dumps(entries, separators=(",", ":")).encode()).hexdigest()
+    path.write_text(json.dumps({"eshuf_backup": 1, "sha256": checksum, "entries": entries}))
+    lose_metadata(cluster)
+    cluster.run("restore", path)
+    assert cluster.run("cat", cluster.shuffle("data", "--seed=1")) == b"new\n"
+
+
+def test_nothing_changes_during_a_restore_which_can_be_repeated(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
+    cluster.run("dataset", "add", "data", "-", input=b"a\n")
+    job = cluster.shuffle("data", "--seed=1")
+    cluster.run("backup", path)
+    backup = json.loads(path.read_text())
+    lose_metadata(cluster)
+
+    assert step(cluster, backup, backup["entries"][-1:], first=False, last=True).status == 409
+    assert step(cluster, backup, backup["entries"][:-1]).status == 200
+    for method, target, body in [
+        ("DELETE", "/v1/datasets/data", None),
+        ("DELETE", f"/v1/jobs/{job}", None),
+        ("POST", "/v1/jobs", {"datasets": ["data"], "seed": 2}),
+        ("POST", "/v1/teams", {"name": "new"}),
+    ]:
+        response = cluster.request(method, target, body)
+        assert (response.status, b"eshuf restore" in response.body) == (503, True)
+    assert "unfinished" in cluster.fail("backup", tmp_path / "half.json")
+    assert step(cluster, backup | {"sha256": "other"}, []).status == 409
+
+    cluster.run("restore", path)
+    cluster.run("rm", job)
+    assert "already" in cluster.attempt("restore", path).stderr
+    cluster.run("restore", path)
+    assert cluster.json("jobs")["jobs"] == []
+    assert cluster.run("cat", cluster.shuffle("data", "--seed=2")) == b"a\n"
+
+
+def test_lost_metadata_fails_health_and_replaces_no_backup(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
+    cluster.run("dataset", "add", "data", "-", input=b"a\n")
+    cluster.run("backup", path)
+    good = path.read_bytes()
+    lose_metadata(cluster)
+    assert "restore a backup first" in cluster.fail("backup", tmp_path / "new.json")
+    cluster.run("dataset", "add", "nightly", "-", input=b"b\n")
+    assert "not replaced" in cluster.fail("backup", path)
+    assert path.read_bytes() == good
+
+    cluster.run("dataset", "rm", "nightly")
+    wait_until(lambda: cluster.attempt("restore", path).returncode == 0, "it counts as empty")
+    wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
+    cluster.run("backup", path)
+
+
+def test_a_backup_goes_to_a_local_file_or_fails(cluster, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    for target in ("s3://bucket/nightly.json", "-", ".", "pipe"):
+        assert "not a local file" in cluster.fail("backup", target, cwd=tmp_path)
+    assert [path.name for path in tmp_path.iterdir()] == ["pipe"]
+    (tmp_path / "link").symlink_to("elsewhere/file")
+    write_records(tmp_path / "elsewhere/file", [])
+    cluster.run("backup", tmp_path / "link")
+    assert json.loads((tmp_path / "elsewhere/file").read_text())["eshuf_backup"] == 1
+
+
+def test_a_job_that_fails_after_an_old_backup_leaves_its_later_epoch(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    records = make_records(1000)
+    source = write_records(tmp_path / "data.txt", records)
+    cluster.run("dataset", "add", "data", source, "--in-place")
+    cluster.run("drain", cluster.workers[0].name)  # So that the job stays queued.
+    job = cluster.json("submit", "data", "--seed=1")["job"]
+    cluster.run("backup", tmp_path / "monday.json")
+    cluster.run("undrain", cluster.workers[0].name)
+    cluster.run("wait", job)
+    source.unlink()
+    cluster.run("backup", tmp_path / "friday.json")
+
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "monday.json")
+    cluster.run("undrain", cluster.workers[0].name)
+    assert "stays until" in cluster.fail("wait", job)
+    cluster.run("dataset", "add", "other", "-", input=b"x\n")
+    [other] = [x["id"] for x in cluster.json("dataset", "list")["datasets"] if x["name"] == "other"]
+    cluster.run("dataset", "rm", "other")
+    blobs = cluster.workers[0].dir / "blobs"
+    wait_until(lambda: not (blobs / other).exists(), "the worker has collected its garbage")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "friday.json")
+    assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))
+
+
+def test_a_backup_may_take_longer_than_other_requests(cluster, tmp_path):
+    """The server stands for a coordinator with some 400,000 keys."""
+    body = cluster.request("GET", "/v1/backup").body
+
+    class Slow(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            time.sleep(17)
+            self.send_response(200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Slow) as server:
+        threading.Thread(target=server.serve_forever).start()
+        command = Eshuf(ESHUF_URL=f"http://127.0.0.1:{server.server_port}", ESHUF_TOKEN="any")
+        result = command.attempt("backup", tmp_path / "backup.json")
+        server.shutdown()
+    assert result.returncode == 0, result.stderr
+    assert json.loads((tmp_path / "backup.json").read_text()) == json.loads(body)

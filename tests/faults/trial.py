@@ -39,9 +39,11 @@ class Trial:
                     return asked
         return None
 
-    def strike(self, name):
+    def strike(self, name, clock_error_s=0):
         """Returns while a job is under way. The caller then makes the fault."""
-        self.recorder.note_fault(name, wait_until(self._time_under_way, "a job is under way"))
+        self.recorder.note_fault(
+            name, wait_until(self._time_under_way, "a job is under way"), clock_error_s
+        )
 
     def go_on(self, seconds=0, commits=3):
         """Returns just after a commit is reported. Jobs must commit, whatever is in force."""

@@ -153,6 +153,21 @@ def logs(cluster):
     return "".join(log.read_text() for log in (cluster.folder / "logs").glob("coordinator*"))
 
 
+def test_etcd_stays_full_while_its_largest_write_is_refused(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    set_etcd_quota(cluster, "3MB")
+    member, numbers = cluster.etcd[0], itertools.count()
+
+    def is_reported():
+        time.sleep(0.3)  # etcd's file grows a little after a write, and must not overshoot.
+        put = {"key": base64.b64encode(b"%d" % next(numbers)).decode(), "value": "A" * 600_000}
+        etcd_request(member.address, member.dir, "/v3/kv/put", put)
+        return "the file `quota`" in logs(cluster)
+
+    wait_until(is_reported, "it says what to do")
+    await_problem(cluster, "out of space")
+
+
 def test_etcd_gets_out_of_a_space_alarm(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.run("dataset", "add", "text", "-", input=b"a\nb\n")

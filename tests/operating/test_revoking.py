@@ -284,6 +284,64 @@ def test_a_restore_brings_no_withdrawn_share_or_root_back(start_cluster, tmp_pat
     assert grants(cluster, job) == AFTER_WITHDRAWING
 
 
+def test_a_restore_brings_back_no_share_of_what_was_removed(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    job = share_and_back_up(cluster, tmp_path / "backup.json")
+    cluster.run("rm", job)
+    cluster.run("dataset", "rm", "text")
+    cluster.run("team", "rm", "removed")
+    lose_metadata(cluster)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert grants(cluster, job)[:2] == ([], [])
+
+
+def test_tokens_that_were_kept_past_their_maker_work_after_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    maker = add_team(cluster, "team")
+    made = Team(cluster, "team", maker.json("team", "token", "team", "--read-only")["token"])
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.run("team", "revoke", "team", maker.token, "--keep-made")
+    lose_metadata(cluster)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert [team.request("GET", "/v1/jobs").status for team in (maker, made)] == [401, 200]
+
+
+def test_a_restore_counts_the_machines_that_the_backup_had(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
+    team = add_team(cluster, "team")
+    cluster.run("backup", path)
+    backup = json.loads(path.read_text())
+    assert backup["machines"] == 1
+    path.write_text(json.dumps(backup | {"machines": 8}))
+    lose_metadata(cluster)
+    cluster.up()
+    with cluster.start("restore", path) as restore:
+        assert b"of 8 do" in restore.stderr.readline()
+        restore.kill()
+    assert team.request("GET", "/v1/jobs").status == 401
+    cluster.run("restore", path, "--machines=1")
+    wait_until(lambda: team.request("GET", "/v1/jobs").status == 200, "the refusal is forgotten")
+
+
+def test_a_list_of_revocations_may_outgrow_a_workers_memory(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, memory="32MB", coordinators=1)
+    team = add_team(cluster, "team")
+    for turn in range(8):
+        roots = [f"/{turn}/{number}" for number in range(4000)]
+        assert cluster.request("PATCH", "/v1/teams/team", {"roots": roots}).status == 200
+    cluster.run("team", "set", "team", "--no-roots")
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.run("team", "revoke", "team", team.token)
+    revoked = cluster.workers[0].dir / "revoked"
+    wait_until(lambda: revoked.stat().st_size == 32_001 * 64, "the worker has all of them")
+    lose_metadata(cluster)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
 def test_a_withdrawal_that_only_a_late_worker_knows_takes_effect(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     job = share_and_back_up(cluster, tmp_path / "backup.json")

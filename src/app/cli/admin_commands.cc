@@ -1,31 +1,25 @@
-// eshuf workers, drain, undrain, backup, restore and orphans.
+// eshuf workers, drain, undrain and orphans.
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
 #include <utility>
 #include <vector>
 
 #include "app/cli/api_command.h"
+#include "app/cli/backup_commands.h"
 #include "app/cli/commands.h"
 #include "app/cli/table.h"
 #include "app/cli/team_commands.h"
 #include "app/cli/watch_commands.h"
-#include "cluster/coordinator/catalog/records.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr size_t kRestoreRequestBytes = 400 * kKiB;
-
 struct Arguments {
   std::string worker;
-  std::string file;
   bool wait = false;
   bool remove = false;
 };
@@ -96,58 +90,6 @@ void ShowDraining(const Json& worker) {
   fmt::print("{} {}\n", TextAt(worker, "name"), state);
 }
 
-// An earlier backup at the same path stays whole until this one is.
-void SaveFile(const std::filesystem::path& path, std::string_view bytes) {
-  const std::unique_ptr<Disk> folder = OpenRealDisk(std::filesystem::absolute(path).parent_path());
-  const std::string draft = fmt::format(".{}.draft", path.filename().string());
-  const std::unique_ptr<File> file = folder->Create(draft);
-  file->Write(0, bytes);
-  file->Sync();
-  folder->Rename(draft, path.filename());
-  folder->SyncFolder("");
-}
-
-Task<Json> Backup(ApiClient& api, const Arguments& arguments) {
-  const Json backup = co_await api.Get("/v1/backup");
-  SaveFile(arguments.file, backup.dump() + '\n');
-  co_return Json{{"file", arguments.file}, {"entries", backup.at("entries").size()}};
-}
-
-// Only a whole backup is safe to restore: it must list all that is still alive.
-Json ReadBackup(const std::string& path) {
-  std::ifstream file(path);
-  if (!file) throw SystemError(errno, path);
-  Json backup = Json::parse(file, nullptr, false);
-  if (!backup.is_object() || backup["eshuf_backup"] != 1 ||
-      backup["sha256"] != Hex(Sha256(backup["entries"].dump()))) {
-    throw Error(ErrorKind::kInvalid, "{} is damaged, or no backup that this eshuf can read", path);
-  }
-  return backup;
-}
-
-Task<Json> Restore(ApiClient& api, const Arguments& arguments) {
-  const Json backup = ReadBackup(arguments.file);
-  const Json& entries = backup["entries"];
-  for (size_t next = 0; next < entries.size();) {
-    Json batch = Json::array();
-    for (size_t bytes = 0;
-         next < entries.size() && batch.size() < kBatchEntries && bytes < kRestoreRequestBytes;
-         ++next) {
-      batch.push_back(entries[next]);
-      bytes += entries[next].dump().size();
-    }
-    const Json request = {
-        {"sha256", backup["sha256"]}, {"entries", batch}, {"last", next == entries.size()}};
-    co_await api.Post("/v1/restore", request);
-  }
-  fmt::print(stderr, "`eshuf orphans` lists the data that was added since the backup.\n");
-  co_return Json{{"file", arguments.file}, {"entries", entries.size()}};
-}
-
-void ShowEntries(const Json& done) {
-  fmt::print("{}: {} entries\n", TextAt(done, "file"), TextAt(done, "entries"));
-}
-
 Task<Json> Orphans(ApiClient& api, const Arguments& arguments) {
   return arguments.remove ? api.Delete("/v1/orphans") : api.Get("/v1/orphans");
 }
@@ -177,14 +119,7 @@ void AddAdminCommands(CLI::App& app) {
   AddApiCommand(app, "undrain", "Let a worker take data again", arguments, Undrain, ShowDraining)
       .add_option("WORKER", arguments->worker, "The worker's name")
       ->required();
-  AddApiCommand(app, "backup", "Save the cluster's metadata to a file", arguments, Backup,
-                ShowEntries)
-      .add_option("FILE", arguments->file, "The file to write")
-      ->required();
-  AddApiCommand(app, "restore", "Put a backup into a cluster that has lost its metadata", arguments,
-                Restore, ShowEntries)
-      .add_option("FILE", arguments->file, "A file that `eshuf backup` wrote")
-      ->required();
+  AddBackupCommands(app);
   AddApiCommand(app, "orphans", "List the data that a restore has left without metadata", arguments,
                 Orphans, ShowOrphans)
       .add_flag("--remove", arguments->remove,

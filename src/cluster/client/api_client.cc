@@ -100,7 +100,10 @@ Task<HttpResponse> ApiClient::Repeat(HttpRequest request, Duration patience, Pat
   Backoff pauses(25ms, 1s);
   bool timed_out = false;
   bool told = reader != nullptr || !options_.on_delay;
+  const uint64_t id = request.method == "GET" ? 0 : host_->Random();
   for (size_t tries = 1;; ++tries) {
+    // With this a coordinator makes the earlier attempts void, wherever they have got to.
+    if (id != 0) request.headers["eshuf-attempt"] = fmt::format("{:016x}/{}", id, tries);
     co_await FavourOneThatAnswers();
     const size_t asked = favourite_;
     const Instant sent = host_->Now();

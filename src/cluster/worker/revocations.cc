@@ -3,6 +3,10 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <functional>
+#include <iterator>
+
 #include "cluster/protocol/revocations.pb.h"
 #include "cluster/worker/services.h"
 
@@ -19,39 +23,60 @@ class Revocations {
   Task<pb::RevokedTokens> Exchange(const pb::RevokedTokens& told) {
     const Semaphore::Permit turn = co_await turns_.Acquire();
     pb::RevokedTokens others;
-    co_await worker_->host.Offload(
-        [&] { others.set_hashes(Add(SplitTokenHashes(told.hashes()))); });
+    co_await worker_->host.Offload([&] { others = Add(told); });
     co_return others;
   }
 
  private:
-  std::string Read() {
+  void ReadInPieces(const std::function<void(std::string_view)>& use) {
+    std::unique_ptr<File> file;
     try {
-      const std::unique_ptr<File> file = worker_->disk.Open(kFile);
-      std::string bytes(file->Size(), '\0');
-      file->Read(0, bytes);
-      return bytes;
+      file = worker_->disk.Open(kFile);
     } catch (const Error& error) {
       if (error.kind() != ErrorKind::kNotFound) throw;
-      return "";
+      return;
+    }
+    const uint64_t size = file->Size() / kTokenHashDigits * kTokenHashDigits;
+    std::string piece;
+    for (uint64_t at = 0; at < size; at += piece.size()) {
+      piece.resize(std::min<uint64_t>(size - at, kHashesInAMessage * kTokenHashDigits));
+      file->Read(at, piece);
+      use(piece);
     }
   }
 
   // Returns those that only the file had.
-  std::string Add(std::set<std::string> all) {
-    const std::set<std::string> kept = SplitTokenHashes(Read());
-    std::string others;
-    for (const std::string& hash : kept) {
-      if (all.insert(hash).second) others += hash;
-    }
-    if (all.size() == kept.size()) return others;
+  pb::RevokedTokens Add(const pb::RevokedTokens& told) {
+    const std::set<std::string> known = SplitTokenHashes(told.hashes());
+    std::set<std::string> lacking = known;
+    std::set<std::string> others;
+    ReadInPieces([&](std::string_view piece) {
+      for (const std::string& hash : SplitTokenHashes(piece)) {
+        if (hash <= told.after() || (!told.last().empty() && hash > told.last())) continue;
+        lacking.erase(hash);
+        if (!known.contains(hash)) others.insert(hash);
+        if (others.size() > kHashesInAMessage) others.erase(std::prev(others.end()));
+      }
+    });
+    if (!lacking.empty()) Append(fmt::to_string(fmt::join(lacking, "")));
+    pb::RevokedTokens answer;
+    answer.set_hashes(fmt::to_string(fmt::join(others, "")));
+    answer.set_last(others.size() == kHashesInAMessage ? *others.rbegin() : told.last());
+    return answer;
+  }
+
+  void Append(std::string_view hashes) {
     Disk& disk = worker_->disk;
     const std::unique_ptr<File> draft = disk.Create(kDraft);
-    draft->Write(0, fmt::to_string(fmt::join(all, "")));
+    uint64_t size = 0;
+    ReadInPieces([&](std::string_view piece) {
+      draft->Write(size, piece);
+      size += piece.size();
+    });
+    draft->Write(size, hashes);
     draft->Sync();
     disk.Rename(kDraft, kFile);
     disk.SyncFolder("");
-    return others;
   }
 
   WorkerContext* worker_;

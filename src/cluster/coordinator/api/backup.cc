@@ -1,29 +1,62 @@
-// /v1/backup and /v1/restore. Entries travel as [key, value in hex].
+// /v1/backup and /v1/restore. Entries travel as [key, value in hex], or [key, number of pieces].
 #include "cluster/coordinator/catalog/backup.h"
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
+#include <memory>
 #include <nlohmann/json.hpp>
+#include <optional>
+#include <set>
 
+#include "cluster/coordinator/api/changes.h"
+#include "cluster/coordinator/api/orphans.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/fields.h"
-#include "cluster/protocol/revocations.h"
+#include "cluster/coordinator/heal/claim.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
 
-Task<HttpResponse> Backup(MetaStore& meta, const ApiCall& /*call*/) {
-  nlohmann::json entries = nlohmann::json::array();
-  for (const MetaTransaction::Put& entry : co_await TakeBackup(meta)) {
-    entries.push_back(nlohmann::json::array({entry.key, Hex(entry.value)}));
+// A listing that ends sooner cannot lose its revision to the janitor.
+constexpr Duration kHoldHistoryAfter = 5s;
+
+constexpr Duration kRevokedLasts = 20s;
+
+Task<> HoldHistory(Host& host, MetaStore& meta) {
+  for (const std::string key = keys::Of(keys::kBackups, host.Random());;) {
+    co_await host.Sleep(kHoldHistoryAfter);
+    (void)co_await Try(WhileClaiming(host, meta, key, Forever()));
   }
-  const std::string checksum = Hex(Sha256(entries.dump()));
-  co_return JsonResponse({{"eshuf_backup", 1}, {"sha256", checksum}, {"entries", entries}});
+}
+
+Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
+  MetaStore& meta = coordinator.catalog.meta;
+  LossWatch watch;
+  if ((co_await meta.Glimpse(keys::Of(keys::kOwners))).count == 0 &&
+      co_await watch.CountForgotten(coordinator) > 0) {
+    throw Error(ErrorKind::kConflict,
+                "the metadata is empty, though the workers hold data; restore a backup first");
+  }
+  TaskGroup hold(coordinator.host);
+  hold.Spawn(HoldHistory(coordinator.host, meta));
+  MetaListing catalog = co_await meta.List(keys::Of(keys::kAll), 0);
+  const uint32_t machines = coordinator.fleet.roster.Machines();
+  HttpResponse response;
+  co_await coordinator.host.Offload([&] {
+    nlohmann::json backup{
+        {"eshuf_backup", 1}, {"machines", machines}, {"entries", nlohmann::json::array()}};
+    for (const MetaTransaction::Put& entry : BackupOf(std::move(catalog))) {
+      backup["entries"].push_back(nlohmann::json::array({entry.key, Hex(entry.value)}));
+    }
+    backup["sha256"] = Hex(Sha256(backup["entries"].dump()));
+    response = JsonResponse(backup);
+  });
+  co_return response;
 }
 
 std::string FromHex(const std::string& digits) {
@@ -34,47 +67,68 @@ std::string FromHex(const std::string& digits) {
   }
 }
 
-// A token that was revoked is then in the way of its own entry.
-Task<> LeaveOutRevoked(CoordinatorContext& coordinator, std::span<MetaTransaction::Put> entries) {
+// What the workers said had been revoked. It serves many steps of a restore.
+struct Revoked {
+  std::set<std::string> hashes;
+  std::optional<Instant> gathered;
+};
+
+Task<> LeaveOutRevoked(CoordinatorContext& coordinator, uint64_t machines, Revoked& revoked,
+                       RestoreStep& step) {
+  if (step.first) revoked.gathered.reset();
   const auto gives_access = [](const MetaTransaction::Put& entry) {
     return entry.key.starts_with(keys::kTokens) || HasGrants(entry.key, entry.value);
   };
-  if (std::ranges::none_of(entries, gives_access)) co_return;
-  if (!co_await ExchangeRevocations(coordinator)) {
-    throw Error(ErrorKind::kUnavailable,
-                "most machines must answer, since they know which tokens, shares and roots ended "
-                "after the backup; start them, and restore it again");
+  if (std::ranges::none_of(step.entries, gives_access)) co_return;
+  if (!revoked.gathered || coordinator.host.Now() - *revoked.gathered > kRevokedLasts) {
+    revoked.hashes = co_await GatherRevocations(coordinator, machines);
+    revoked.gathered = coordinator.host.Now();
   }
-  const std::set<std::string> revoked =
-      SplitTokenHashes((co_await coordinator.catalog.teams.Revoked()).value_or(""));
-  for (MetaTransaction::Put& entry : entries) DropGrants(entry.key, entry.value, revoked);
+  std::erase_if(step.entries, [&](const MetaTransaction::Put& entry) {
+    return entry.key.starts_with(keys::kTokens) &&
+           revoked.hashes.contains(entry.key.substr(keys::kTokens.size()));
+  });
+  for (MetaTransaction::Put& entry : step.entries) {
+    DropGrants(entry.key, entry.value, revoked.hashes);
+    PartFromMakerIfKept(entry, revoked.hashes);
+  }
 }
 
-Task<HttpResponse> Restore(CoordinatorContext& coordinator, const ApiCall& call) {
+Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& revoked,
+                                   const ApiCall& call) {
   Catalog& catalog = coordinator.catalog;
-  MetaStore& meta = catalog.meta;
   const nlohmann::json body = call.Json();
-  CheckFields(body, {"sha256", "entries", "last"});
-  std::vector<MetaTransaction::Put> entries;
+  CheckFields(body, {"sha256", "entries", "machines", "first", "last"});
+  RestoreStep step{.backup = body.at("sha256"),
+                   .first = body.value("first", true),
+                   .last = body.value("last", false)};
+  step.note = catalog.events.Note(ClusterEvent(call.actor(), "restored", step.backup));
   for (const nlohmann::json& entry : body.at("entries")) {
-    entries.push_back({entry.at(0), FromHex(entry.at(1))});
+    MetaTransaction::Put put{.key = entry.at(0)};
+    if (entry.at(1).is_number_unsigned()) {
+      put.value = co_await JoinPieces(catalog.unfenced, put.key, entry.at(1));
+    } else {
+      put.value = FromHex(entry.at(1));
+    }
+    step.entries.push_back(std::move(put));
   }
-  co_await LeaveOutRevoked(coordinator, entries);
-  const size_t count = entries.size();
-  co_await RestoreEntries(meta, body.at("sha256"), std::move(entries), body.value("last", false));
-  if (body.value("last", false)) {
-    co_await meta.Commit(
-        catalog.events.Note(ClusterEvent(call.actor(), "restored", body.at("sha256"))));
-  }
-  co_return JsonResponse({{"entries", count}});
+  const size_t count = step.entries.size();
+  const uint64_t machines = NumberField(body, "machines", 0, UINT32_MAX).value_or(0);
+  co_await LeaveOutRevoked(coordinator, machines, revoked, step);
+  const bool taken = co_await Restore(catalog.unfenced, std::move(step));
+  co_return JsonResponse({{"entries", count}, {"ended_before", !taken}});
 }
 
 }  // namespace
 
 void AddBackupRoutes(CoordinatorContext& coordinator) {
-  MetaStore& meta = coordinator.catalog.meta;
-  coordinator.router.Add("GET", "/v1/backup", Access::kAdmin, meta, Backup);
-  coordinator.router.Add("POST", "/v1/restore", Access::kAdmin, coordinator, Restore);
+  coordinator.router.set_before_change(std::bind_front(AdmitChange, std::ref(coordinator.catalog)));
+  coordinator.router.Add("GET", "/v1/backup", Access::kAdmin, coordinator, Backup);
+  coordinator.router.Add(
+      "POST", "/v1/restore", Access::kAdmin,
+      [&coordinator, revoked = std::make_shared<Revoked>()](const ApiCall& call) {
+        return TakeRestoreStep(coordinator, *revoked, call);
+      });
 }
 
 }  // namespace eshuf

@@ -1,6 +1,7 @@
 // /v1/jobs: submitting, watching, cancelling and removing.
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <nlohmann/json.hpp>
 #include <tuple>
 
@@ -203,6 +204,7 @@ class JobApi {
     }
     MetaTransaction quota = co_await CheckQuotaForJob(coordinator_->catalog.meta, caller.team, more,
                                                       coordinator_->host.UnixSeconds());
+    std::ranges::copy(caller.fence.conditions, std::back_inserter(quota.conditions));
     co_return co_await dispatcher_->Submit(std::move(request), caller.team, std::move(quota));
   }
 

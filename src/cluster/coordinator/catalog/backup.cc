@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <initializer_list>
+#include <optional>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
@@ -21,36 +23,74 @@ int RestoreStage(std::string_view key) {
   return key.starts_with(keys::kRestored) ? 4 : 2;
 }
 
-Task<> BeginRestore(MetaStore& meta, const std::string& name) {
-  const std::string key = keys::Of(keys::kRestoring);
-  const std::optional<MetaEntry> begun = co_await meta.Get(key);
-  if (begun && begun->value == name) co_return;
-  bool empty = !begun;
+// An issuer may be there both open and closed. Then the later watermark stands.
+void PutInOrder(BackupEntries& entries) {
+  std::ranges::sort(entries, [](const auto& one, const auto& other) {
+    const int stages = RestoreStage(one.key) - RestoreStage(other.key);
+    return stages != 0 ? stages < 0
+                       : std::tie(one.key, other.value) < std::tie(other.key, one.value);
+  });
+  entries.erase(std::ranges::unique(entries, {}, &MetaTransaction::Put::key).begin(),
+                entries.end());
+}
+
+Task<bool> IsEmpty(MetaStore& meta) {
   for (const std::string_view prefix : {keys::kDatasets, keys::kJobs, keys::kTeams}) {
-    empty = empty && (co_await meta.List(keys::Of(prefix), 0)).entries.empty();
+    if ((co_await meta.Glimpse(keys::Of(prefix))).count > 0) co_return false;
   }
-  MetaTransaction mark{.conditions = {{key, 0}}, .puts = {{key, name}}};
-  if (!empty || !co_await meta.Commit(std::move(mark))) {
-    throw Error(
-        ErrorKind::kConflict,
-        "the cluster has datasets, jobs or teams: a backup is restored only into empty metadata");
+  co_return true;
+}
+
+// Returns what holds while this restore is under way, or no value if it has ended. The mark is
+// empty at first: it shuts the catalog, which only then can be known to stay empty.
+Task<std::optional<MetaTransaction::Condition>> Begin(MetaStore& meta, const RestoreStep& step) {
+  const std::string key = keys::Of(keys::kRestoring);
+  while (true) {
+    const std::optional<MetaEntry> mark = co_await meta.Get(key);
+    const MetaTransaction::Condition unchanged{key, mark ? mark->revision : 0};
+    if (mark && mark->value == step.backup) co_return unchanged;
+    const std::optional<MetaEntry> done = co_await meta.Get(keys::Of(keys::kLastRestore));
+    if (!mark && done && done->value == step.backup) co_return std::nullopt;
+    if (mark && !mark->value.empty()) {
+      throw Error(ErrorKind::kConflict,
+                  "the restore of another backup is unfinished; repeat that, or empty etcd again");
+    }
+    if (!step.first) {
+      throw Error(ErrorKind::kConflict, "etcd was emptied during the restore; run it again");
+    }
+    MetaTransaction change{.conditions = {unchanged}};
+    if (co_await IsEmpty(meta)) {
+      change.puts.push_back({key, mark ? step.backup : ""});
+    } else if (mark) {
+      change.deletes.push_back(key);
+    } else if (!co_await meta.Get(key)) {
+      throw Error(
+          ErrorKind::kConflict,
+          "the cluster has datasets, jobs or teams: a backup is restored only into empty metadata");
+    }
+    co_await meta.Commit(std::move(change));
   }
 }
 
-Task<> PutIfMissing(MetaStore& meta, MetaTransaction::Put entry) {
-  co_await meta.Commit({.conditions = {{entry.key, 0}}, .puts = {entry}});
+Task<bool> PutIfAllMissing(MetaStore& meta, BackupEntries entries,
+                           MetaTransaction::Condition under_way) {
+  MetaTransaction all{.conditions = {std::move(under_way)}, .puts = std::move(entries)};
+  for (const MetaTransaction::Put& entry : all.puts) all.conditions.push_back({entry.key, 0});
+  co_return (co_await meta.Commit(std::move(all))).has_value();
 }
 
 }  // namespace
 
-Task<std::vector<MetaTransaction::Put>> TakeBackup(MetaStore& meta) {
-  MetaListing listing = co_await meta.List(keys::Of(keys::kAll), 0);
-  std::vector<MetaTransaction::Put> entries;
-  for (MetaEntry& entry : listing.entries) {
+BackupEntries BackupOf(MetaListing catalog) {
+  BackupEntries entries;
+  for (MetaEntry& entry : catalog.entries) {
+    if (entry.key == keys::kRestoring) {
+      throw Error(ErrorKind::kConflict, "a restore is unfinished; run `eshuf restore` again");
+    }
     // An upload in the backup may have become a dataset since, so it must not time out.
     // A load may have been given up since, so it must not go on.
-    if (StartsWithAny(entry.key, {keys::kCoordinators, keys::kUploads, keys::kLoads,
-                                  keys::kDictionaries, keys::kRestoring})) {
+    if (StartsWithAny(entry.key,
+                      {keys::kCoordinators, keys::kUploads, keys::kLoads, keys::kDictionaries})) {
       continue;
     }
     // A coordinator that still runs must not go on with an issuer whose later ids were lost.
@@ -59,31 +99,45 @@ Task<std::vector<MetaTransaction::Put>> TakeBackup(MetaStore& meta) {
     }
     entries.push_back({std::move(entry.key), std::move(entry.value)});
   }
-  std::ranges::sort(entries, {}, [](const auto& entry) {
-    return std::pair(RestoreStage(entry.key), std::string_view(entry.key));
-  });
-  co_return entries;
+  PutInOrder(entries);
+  return entries;
 }
 
-Task<> RestoreEntries(MetaStore& meta, std::string name, std::vector<MetaTransaction::Put> entries,
-                      bool last) {
-  MetaTransaction all;
-  for (const MetaTransaction::Put& entry : entries) {
-    if (!entry.key.starts_with(keys::kAll)) {
+Task<bool> Restore(MetaStore& meta, RestoreStep step) {
+  CheckName("backup", step.backup);
+  for (const MetaTransaction::Put& entry : step.entries) {
+    if (!StartsWithAny(entry.key, {keys::kAll, keys::kPieces})) {
       throw Error(ErrorKind::kInvalid, "'{}' is no key of the catalog", entry.key);
     }
-    all.conditions.push_back({entry.key, 0});
   }
-  all.puts = entries;
-  all.CheckLimits();
-  co_await BeginRestore(meta, name);
-  if (!co_await meta.Commit(std::move(all))) {
-    for (MetaTransaction::Put& entry : entries) co_await PutIfMissing(meta, std::move(entry));
+  PutInOrder(step.entries);
+  const std::optional<MetaTransaction::Condition> under_way = co_await Begin(meta, step);
+  if (!under_way) co_return false;
+  if (!co_await PutIfAllMissing(meta, step.entries, *under_way)) {
+    for (const MetaTransaction::Put& entry : step.entries) {
+      co_await PutIfAllMissing(meta, BackupEntries(1, entry), *under_way);
+    }
   }
-  if (last) {
-    co_await meta.Commit(
-        {.puts = {{keys::Of(keys::kFreed), ""}}, .deletes = {keys::Of(keys::kRestoring)}});
+  if (!step.last) co_return true;
+  co_await DeleteEntries(meta, (co_await meta.List(keys::Of(keys::kPieces), 0)).entries);
+  MetaTransaction end = std::move(step.note);
+  end.conditions.push_back(*under_way);
+  end.puts.push_back({keys::Of(keys::kFreed), ""});
+  end.puts.push_back({keys::Of(keys::kLastRestore), step.backup});
+  end.deletes.push_back(under_way->key);
+  if (co_await meta.Commit(std::move(end))) co_return true;
+  throw Error(ErrorKind::kUnavailable, "the restore was ended, or etcd emptied, meanwhile");
+}
+
+Task<std::string> JoinPieces(MetaStore& meta, std::string key, uint64_t count) {
+  const MetaListing pieces = co_await meta.List(keys::Under(keys::kPieces, key), 0);
+  std::string value;
+  for (const MetaEntry& piece : pieces.entries) value += piece.value;
+  // They are deleted at the end of the restore, and by then the entry is in its own way.
+  if (pieces.entries.size() != count && !co_await meta.Get(key)) {
+    throw Error(ErrorKind::kConflict, "pieces of {} are missing; run the restore again", key);
   }
+  co_return value;
 }
 
 }  // namespace eshuf

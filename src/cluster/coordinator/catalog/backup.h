@@ -1,6 +1,7 @@
 // A copy of the whole catalog, for when the metadata store is lost.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -9,13 +10,28 @@
 
 namespace eshuf {
 
-// The catalog at one moment, in the order in which it must be restored: what keeps data alive comes
-// before what lets it be deleted, so a restore that stops half-way deletes nothing.
-Task<std::vector<MetaTransaction::Put>> TakeBackup(MetaStore& meta);
+using BackupEntries = std::vector<MetaTransaction::Put>;
 
-// Adds the next entries of the backup that `name` identifies. It never overwrites an entry, so it
-// may be repeated. Throws kConflict if the catalog has records from anywhere else.
-Task<> RestoreEntries(MetaStore& meta, std::string name, std::vector<MetaTransaction::Put> entries,
-                      bool last);
+// Takes a listing of the whole catalog. Gives the entries in the order in which they are restored:
+// what keeps data alive comes before what lets it be deleted. Throws kConflict during a restore.
+BackupEntries BackupOf(MetaListing catalog);
+
+// The next entries of a backup. They may also be pieces of a value, under keys::kPieces.
+struct RestoreStep {
+  std::string backup;  // Its checksum.
+  BackupEntries entries;
+  bool first = true;
+  bool last = true;
+  MetaTransaction note;  // Is stored with the end of the restore.
+};
+
+// The catalog is shut from the first step to the last; see FencedStore, which `meta` must not be.
+// No entry is ever overwritten, so any step may be repeated. False if this backup's restore had
+// ended before. Throws kConflict if the catalog has records from anywhere else, or has lost the
+// earlier steps.
+Task<bool> Restore(MetaStore& meta, RestoreStep step);
+
+// The `count` pieces that were restored for this key, end to end.
+Task<std::string> JoinPieces(MetaStore& meta, std::string key, uint64_t count);
 
 }  // namespace eshuf

@@ -1,8 +1,10 @@
 // The cluster's records, kept in the metadata store.
 #pragma once
 
+#include "cluster/coordinator/catalog/attempts.h"
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/coordinator/catalog/events.h"
+#include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/jobs.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/loads.h"
@@ -14,8 +16,11 @@
 namespace eshuf {
 
 struct Catalog {
-  Catalog(Host& host, MetaStore& meta)
-      : meta(meta),
+  Catalog(Host& host, MetaStore& store)
+      : unfenced(store),
+        fenced(store),
+        meta(fenced),
+        attempts(store),
         events(host, meta),
         owners(host, meta),
         datasets(host, meta, owners),
@@ -26,7 +31,10 @@ struct Catalog {
   // Throws kUnavailable unless the store has a quorum.
   Task<> Ping() const { co_await meta.Get(keys::Of(keys::kFreed)); }
 
+  MetaStore& unfenced;  // For the restore itself.
+  FencedStore fenced;
   MetaStore& meta;
+  Attempts attempts;
   Events events;
   Owners owners;
   Datasets datasets;

@@ -2,14 +2,17 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <memory>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "cluster/coordinator/catalog/backup.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
+#include "cluster/coordinator/catalog/tokens.h"
 #include "cluster/coordinator/meta/memory_meta_store.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task_group.h"
@@ -97,6 +100,26 @@ class CatalogTest : public testing::Test {
     job.set_seed(seed);
     job.add_datasets()->set_id(dataset->id());
     return Run(catalog_.jobs.Create(job, {dataset}, {}));
+  }
+
+  StoredJob CommitInSeries(const StoredDataset& dataset, const std::string& seed, uint64_t epoch) {
+    pb::JobRecord job;
+    job.set_team("team");
+    job.set_seed(seed);
+    job.set_epoch(epoch);
+    job.set_keep_last(1);
+    job.add_datasets()->set_id(dataset->id());
+    return *End(*Run(catalog_.jobs.Create(job, {dataset}, {})), pb::JobRecord::COMMITTED);
+  }
+
+  std::vector<MetaEntry> Under(std::string_view prefix) {
+    return Run(store_.List(keys::Of(prefix), 0)).entries;
+  }
+
+  void TrimAllSeries() {
+    for (const MetaEntry& entry : Under(keys::kSeries)) {
+      Run(catalog_.jobs.TrimSeries(entry.key.substr(0, entry.key.rfind('/') + 1)));
+    }
   }
 
   std::optional<StoredJob> End(StoredJob job, pb::JobRecord::State state) {
@@ -224,17 +247,117 @@ TEST_F(CatalogTest, NoStepOfARestoreCallsALiveOrLaterOwnerFinished) {
   const StoredDataset removed = AddDataset("a");
   std::set<OwnerId> needed = {OwnerId(removed->id()), OwnerId((*AddJob(removed, "1"))->id())};
   ASSERT_TRUE(Run(catalog_.datasets.Remove(removed)));
-  const std::vector<MetaTransaction::Put> backup = Run(TakeBackup(store_));
+  const std::vector<MetaTransaction::Put> backup =
+      BackupOf(Run(store_.List(keys::Of(keys::kAll), 0)));
   needed.insert(OwnerId(AddDataset("later")->id()));
 
   store_.Empty();
   for (const MetaTransaction::Put& entry : backup) {
-    Run(RestoreEntries(store_, "backup", {entry}, &entry == &backup.back()));
-    Run(catalog_.datasets.Release(OwnerId(removed->id())));
+    Run(Restore(store_,
+                {.backup = "backup", .entries = {entry}, .last = &entry == &backup.back()}));
+    std::ignore = Run(Try(catalog_.datasets.Release(OwnerId(removed->id()))));
     for (const OwnerId id : needed) EXPECT_FALSE(IsFinished(id)) << entry.key;
   }
   EXPECT_FALSE(needed.contains(OwnerId(AddDataset("after")->id())));
   for (const OwnerId id : needed) EXPECT_FALSE(IsFinished(id));
+}
+
+TEST_F(CatalogTest, NoWriterChangesTheCatalogDuringARestore) {
+  const StoredDataset dataset = AddDataset("a");
+  const JobId id((*AddJob(dataset, "1"))->id());
+  const BackupEntries backup = BackupOf(Run(store_.List(keys::Of(keys::kAll), 0)));
+  store_.Empty();
+  Run(Restore(store_, {.backup = "backup", .entries = backup, .last = false}));
+  const std::vector<MetaEntry> before = Under(keys::kAll);
+  EXPECT_THROW(AddDataset("b"), Error);
+  EXPECT_THROW(End(*Run(catalog_.jobs.Get(id)), pb::JobRecord::CANCELLED), Error);
+  EXPECT_THROW(Run(catalog_.loads.Begin({.upload = OwnerId(dataset->id())})), Error);
+  EXPECT_EQ(Under(keys::kAll), before);
+  EXPECT_TRUE(Run(Restore(store_, {.backup = "backup", .first = false})));
+  EXPECT_TRUE(End(*Run(catalog_.jobs.Get(id)), pb::JobRecord::CANCELLED));
+}
+
+TEST_F(CatalogTest, ARestoredJobThatFailsKeepsItsBlobsUntilItIsRemoved) {
+  const StoredDataset dataset = AddDataset("a");
+  const JobId id((*AddJob(dataset, "1"))->id());
+  const BackupEntries backup = BackupOf(Run(store_.List(keys::Of(keys::kAll), 0)));
+  store_.Empty();
+  Run(Restore(store_, {.backup = "backup", .entries = backup}));
+  const StoredJob failed = *End(*Run(catalog_.jobs.Get(id)), pb::JobRecord::FAILED);
+  const StoredJob again = *AddJob(Run(catalog_.datasets.Get(OwnerId(dataset->id()))), "1");
+  const StoredJob changed = *Run(catalog_.jobs.Update(failed));
+  EXPECT_FALSE(IsFinished(OwnerId(id)));
+  EXPECT_TRUE(Under(keys::kExpiries).empty());
+  ASSERT_TRUE(Run(catalog_.jobs.Remove(changed)));
+  EXPECT_TRUE(IsFinished(OwnerId(id)));
+  EXPECT_EQ((*Run(catalog_.jobs.FindSame(failed.record)))->id(), again->id());
+}
+
+TEST_F(CatalogTest, AnAttemptThatIsRepeatedWhileItRunsChangesNothing) {
+  const StoredDataset dataset = AddDataset("a");
+  const MetaTransaction first{.conditions = {Run(catalog_.attempts.Begin("team", "rm/1"))}};
+  const MetaTransaction third{.conditions = {Run(catalog_.attempts.Begin("team", "rm/3"))}};
+  EXPECT_TRUE(Run(Try(catalog_.attempts.Begin("team", "rm/2"))).Is(ErrorKind::kConflict));
+  EXPECT_TRUE(Run(Try(catalog_.datasets.Remove(dataset, first))).Is(ErrorKind::kConflict));
+  Run(catalog_.attempts.Begin("other", "rm/4"));
+  EXPECT_TRUE(Run(catalog_.datasets.Remove(dataset, third)));
+}
+
+// 0.1.0 would count the epochs under one prefix together, whatever their seeds.
+TEST_F(CatalogTest, SeriesThatAnEarlierReleaseKeptTogetherAreParted) {
+  const StoredDataset dataset = AddDataset("a");
+  const std::vector<StoredJob> jobs = {CommitInSeries(dataset, "x", 0),
+                                       CommitInSeries(dataset, "y", 1)};
+  const std::vector<MetaEntry> apart = Under(keys::kSeries);
+  ASSERT_NE(apart[0].key.substr(0, apart[0].key.rfind('/')),
+            apart[1].key.substr(0, apart[1].key.rfind('/')));
+  MetaTransaction together{.puts = {{keys::Of(keys::kSeries, "old", uint64_t{7}), IdText(3)}}};
+  for (const MetaEntry& entry : apart) {
+    together.deletes.push_back(entry.key);
+    together.puts.push_back({keys::Of(keys::kSeries, "old", StoredId(entry.key)), entry.value});
+  }
+  Run(store_.Commit(together));
+  TrimAllSeries();
+  EXPECT_TRUE(
+      std::ranges::equal(Under(keys::kSeries), apart, {}, &MetaEntry::key, &MetaEntry::key));
+  CommitInSeries(dataset, "x", 1);
+  TrimAllSeries();
+  EXPECT_TRUE(IsFinished(OwnerId(jobs[0]->id())));
+  EXPECT_FALSE(IsFinished(OwnerId(jobs[1]->id())));
+}
+
+TEST_F(CatalogTest, ARequestWhoseKeyOutlivedItsJobGivesANewJob) {
+  const StoredDataset dataset = AddDataset("a");
+  const StoredJob job = *AddJob(dataset, "1");
+  const MetaEntry request = Under(keys::kRequests).front();
+  ASSERT_TRUE(Run(catalog_.jobs.Remove(job)));
+  Run(store_.Commit({.puts = {{request.key, request.value}}}));
+  EXPECT_FALSE(Run(catalog_.jobs.FindSame(job.record)));
+  EXPECT_TRUE(AddJob(dataset, "1"));
+}
+
+TEST_F(CatalogTest, AReadOnlyTokenOfTheFirstReleaseEndsWithAnyThatMayHaveMadeIt) {
+  StoredTeam team;
+  team.record.set_name("team");
+  ASSERT_TRUE(Run(catalog_.teams.Put(team)));
+  const auto add = [&](char digit, bool read_only, const std::string& maker) {
+    pb::TokenRecord token;
+    token.set_team("team");
+    token.set_read_only(read_only);
+    token.set_maker(maker);
+    const std::string hash(64, digit);
+    Run(catalog_.teams.AddToken(hash, token));
+    return hash;
+  };
+  const std::string old_writer = add('1', false, "");
+  const std::string old_reader = add('2', true, "");
+  const std::string new_writer = add('3', false, "admin");
+  const std::string new_reader = add('4', true, "admin");
+  Run(catalog_.teams.Revoke("team", TokenId(new_writer), false));
+  EXPECT_TRUE(Run(catalog_.teams.Identify(old_reader, 0)));
+  Run(catalog_.teams.Revoke("team", TokenId(old_writer), false));
+  EXPECT_FALSE(Run(catalog_.teams.Identify(old_reader, 0)));
+  EXPECT_TRUE(Run(catalog_.teams.Identify(new_reader, 0)));
 }
 
 }  // namespace

@@ -1,9 +1,11 @@
 #include "cluster/coordinator/catalog/datasets.h"
 
 #include <algorithm>
+#include <iterator>
 #include <set>
 #include <tuple>
 
+#include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/protocol/load_timing.h"
@@ -67,7 +69,7 @@ Task<std::optional<StoredDataset>> Datasets::Named(std::string team, std::string
 }
 
 Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uint32_t parts,
-                                         uint64_t incarnation) {
+                                         uint64_t incarnation, MetaTransaction fence) {
   CheckName("dataset", name);
   if (parts == 0 || parts > kPartsMax) {
     throw Error(ErrorKind::kInvalid, "a dataset has 1 to {} parts, not {}", kPartsMax, parts);
@@ -77,12 +79,14 @@ Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uin
   record.set_name(name);
   record.set_parts(parts);
   record.set_created(host_->UnixSeconds());
-  const auto begin = [&record, incarnation](OwnerId id) {
+  const auto begin = [&record, &fence, incarnation](OwnerId id) {
     record.set_id(id);
-    return MetaTransaction{.conditions = {{NameKey(record), 0}},
-                           .puts = {{NameKey(record), IdText(id)},
-                                    {RecordKey(id), Encode(record)},
-                                    {keys::Of(keys::kUploads, id), IdText(incarnation)}}};
+    MetaTransaction transaction = fence;
+    transaction.conditions.push_back({NameKey(record), 0});
+    transaction.puts = {{NameKey(record), IdText(id)},
+                        {RecordKey(id), Encode(record)},
+                        {keys::Of(keys::kUploads, id), IdText(incarnation)}};
+    return transaction;
   };
   for (;;) {
     const Instant looked = host_->Now();
@@ -93,7 +97,7 @@ Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uin
                     "`eshuf dataset rm {0}`",
                     name, found->record.parts(), parts);
       }
-      if (incarnation != 0 && !co_await TakeOver(OwnerId(found->record.id()), incarnation))
+      if (incarnation != 0 && !co_await TakeOver(OwnerId(found->record.id()), incarnation, fence))
         continue;
       co_await KeepAlive(OwnerId(found->record.id()));
       co_return *found;
@@ -109,12 +113,12 @@ Task<StoredDataset> Datasets::OpenUpload(std::string team, std::string name, uin
 }
 
 // False if the upload changed meanwhile, or is gone.
-Task<bool> Datasets::TakeOver(OwnerId id, uint64_t incarnation) {
+Task<bool> Datasets::TakeOver(OwnerId id, uint64_t incarnation, MetaTransaction fence) {
   const std::optional<MetaEntry> sign = co_await meta_->Get(keys::Of(keys::kUploads, id));
   if (!sign) co_return (co_await Try(GetUpload(id))).ok();
-  MetaTransaction take{.conditions = {{sign->key, sign->revision}},
-                       .puts = {{sign->key, IdText(incarnation)}}};
-  co_return (co_await meta_->Commit(std::move(take))).has_value();
+  fence.conditions.push_back({sign->key, sign->revision});
+  fence.puts.push_back({sign->key, IdText(incarnation)});
+  co_return (co_await meta_->Commit(std::move(fence))).has_value();
 }
 
 Task<StoredDataset> Datasets::GetUpload(OwnerId id) {
@@ -344,6 +348,7 @@ Task<bool> Datasets::Remove(StoredDataset dataset, MetaTransaction note) {
 
 Task<bool> Datasets::Unname(StoredDataset dataset, MetaTransaction transaction) {
   dataset.record.set_state(Record::REMOVED);
+  std::ranges::move(SetGrants(dataset.record, {}, 0).puts, std::back_inserter(transaction.puts));
   AddReplacement(dataset, transaction);
   transaction.puts.push_back({keys::Of(keys::kRemoved, dataset->id()), ""});
   transaction.deletes = {NameKey(dataset.record), keys::Of(keys::kUploads, dataset->id()),

@@ -35,7 +35,7 @@ class Datasets {
   // Its id is the owner for blobs. Throws kConflict if it has another number of parts.
   // A `incarnation` other than 0 takes the upload over from earlier ones.
   Task<StoredDataset> OpenUpload(std::string team, std::string name, uint32_t parts,
-                                 uint64_t incarnation = 0);
+                                 uint64_t incarnation = 0, MetaTransaction fence = {});
 
   // Throws kNotFound if the upload was abandoned or removed. So do the next two.
   Task<> KeepAlive(OwnerId id);
@@ -110,7 +110,7 @@ class Datasets {
   std::vector<const WaitingPart*> TakeBatch(const WaitingPart& first, uint64_t spare_bytes);
   Task<std::optional<StoredDataset>> Named(std::string team, std::string name);
   Task<StoredDataset> GetUpload(OwnerId id);
-  Task<bool> TakeOver(OwnerId id, uint64_t incarnation);
+  Task<bool> TakeOver(OwnerId id, uint64_t incarnation, MetaTransaction fence);
   Task<bool> Unname(StoredDataset dataset, MetaTransaction transaction);
 
   Host* host_;

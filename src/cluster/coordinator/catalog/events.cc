@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
@@ -15,9 +16,6 @@ constexpr std::string_view kTrails = "trail/";  // TEAM/KIND, written with each 
 constexpr std::string_view kEvents = "event/";  // TEAM/KIND/ORDER: an EventRecord
 
 constexpr size_t kTextBytesMax = 500;
-
-// A trail is read whole to be trimmed, so that is left until it has this many too many.
-constexpr size_t kEventsToSpare = 500;
 
 std::string Shortened(const std::string& text) {
   return text.size() <= kTextBytesMax ? text : text.substr(0, kTextBytesMax) + "...";
@@ -56,6 +54,7 @@ MetaTransaction Events::Note(const Event& event, MetaTransaction transaction) {
   const std::string order =
       IdText(~static_cast<uint64_t>(record.time())) + IdText(~++noted_) + IdText(host_->Random());
   transaction.puts.push_back({keys::Of(kEvents, trail, order), Encode(std::move(record))});
+  std::ranges::copy(event.by.fence.conditions, std::back_inserter(transaction.conditions));
   const std::string mark = keys::Of(kTrails, trail);
   if (std::ranges::count(transaction.puts, mark, &MetaTransaction::Put::key) == 0) {
     transaction.puts.push_back({mark, ""});
@@ -81,16 +80,11 @@ Task<std::vector<Stored<pb::EventRecord>>> Events::List(std::string team, std::s
   co_return events;
 }
 
-// By the order of their writes, so a wrong clock drops nothing early.
 Task<> Events::Trim() {
   const MetaListing grown = co_await meta_->List(keys::Of(kTrails), trimmed_to_);
   for (const MetaEntry& trail : grown.entries) {
     const std::string prefix = keys::Under(kEvents, trail.key.substr(kTrails.size()));
-    if ((co_await meta_->Glimpse(prefix)).count <= kEventsKept + kEventsToSpare) continue;
-    std::vector<MetaEntry> entries = (co_await meta_->List(prefix, 0)).entries;
-    std::ranges::sort(entries, {}, &MetaEntry::revision);
-    entries.resize(entries.size() - std::min(entries.size(), kEventsKept));
-    co_await DeleteEntries(*meta_, std::move(entries));
+    co_await DeleteOldest(*meta_, prefix, kEventsKept);
   }
   trimmed_to_ = grown.revision;
 }

@@ -25,6 +25,7 @@ struct Actor {
   std::string team;
   std::string token_id;
   std::string address;
+  MetaTransaction fence;  // As in Principal.
 };
 
 // "admin" for the administrator's.
@@ -45,7 +46,8 @@ class Events {
  public:
   Events(Host& host, MetaStore& meta) : host_(&host), meta_(&meta) {}
 
-  // Adds the event to a transaction. Calls of the catalog take the result as their `note`.
+  // Adds the event, and its actor's fence, to a transaction. Calls of the catalog take the result
+  // as their `note`.
   MetaTransaction Note(const Event& event, MetaTransaction transaction = {});
 
   // The latest, newest first, of one team and one kind. An empty one stands for all.

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -51,12 +52,21 @@ std::string RequestKey(const Record& job) {
                             job.expire_after_seconds(), job.keep_last(), job.seed())));
 }
 
-// Among the jobs of one team on the same datasets, those of one training run.
-std::string SeriesOf(const Record& job) { return MixText(job) + ':' + job.seed(); }
-
-// All series of one team on the same datasets are listed together.
+// The jobs of one training run. Before stored format 3, all runs on the same datasets shared one.
 std::string SeriesPrefix(const Record& job) {
-  return keys::Under(keys::kSeries, ShortHash(TeamAndInputs(job)));
+  return keys::Under(keys::kSeries, ShortHash(fmt::format("{}{}:{}", TeamAndInputs(job),
+                                                          MixText(job), job.seed())));
+}
+
+// An epoch's successors are later in number, and were not submitted before it: a run that goes back
+// to an earlier epoch needs that one too. The last of them says how many are kept.
+bool IsSucceeded(const Record& job, const std::vector<StoredJob>& series) {
+  std::map<uint64_t, uint32_t> successors;
+  for (const StoredJob& other : series) {
+    if (other->epoch() <= job.epoch() || other->series_rank() < job.series_rank()) continue;
+    successors[other->epoch()] = std::max(successors[other->epoch()], other->keep_last());
+  }
+  return !successors.empty() && successors.size() >= successors.rbegin()->second;
 }
 
 // A job may name a dataset twice, but a transaction may not name a key twice.
@@ -68,16 +78,20 @@ std::set<std::string> UseKeys(const Record& job) {
   return uses;
 }
 
-void AddLettingGo(const Record& job, MetaTransaction& transaction) {
-  for (const std::string& use : UseKeys(job)) transaction.deletes.push_back(use);
+void AddEndOfRequest(const Record& job, MetaTransaction& transaction) {
   transaction.deletes.push_back(RequestKey(job));
   transaction.deletes.push_back(keys::Of(SeriesPrefix(job), job.id()));
+}
+
+void AddLettingGo(const Record& job, MetaTransaction& transaction) {
+  for (const std::string& use : UseKeys(job)) transaction.deletes.push_back(use);
   Owners::Finish(OwnerId(job.id()), transaction);
 }
 
 // After its end. 0 for ever.
 int64_t SecondsKept(const Record& job) {
   constexpr int64_t kAbortedKeptSeconds = 24 * 3600;  // So that users can ask why it failed.
+  if (job.keeps_blobs()) return 0;
   return IsAborted(job) ? kAbortedKeptSeconds : static_cast<int64_t>(job.expire_after_seconds());
 }
 
@@ -95,6 +109,11 @@ void AddRecord(const Record& job, MetaTransaction& transaction) {
   if (job.keep_last() != 0 && !IsAborted(job)) {
     transaction.puts.push_back({keys::Of(SeriesPrefix(job), job.id()), IdText(job.series_rank())});
   }
+}
+
+Task<> DeleteIfUnchanged(MetaStore& meta, MetaEntry entry) {
+  MetaTransaction deletion{.conditions = {{entry.key, entry.revision}}, .deletes = {entry.key}};
+  co_await meta.Commit(std::move(deletion));
 }
 
 }  // namespace
@@ -162,7 +181,11 @@ Task<StoredJob> Jobs::FindCommitted(const Principal& caller, std::string id) {
 Task<std::optional<StoredJob>> Jobs::FindSame(const Record& request) {
   const std::optional<MetaEntry> id = co_await meta_->Get(RequestKey(request));
   if (!id) co_return std::nullopt;
-  co_return co_await Get(request.team(), JobId(StoredId(id->value)));
+  std::optional<StoredJob> job = co_await Get(request.team(), JobId(StoredId(id->value)));
+  if (job && !IsAborted(job->record)) co_return job;
+  // During an upgrade, an older coordinator may have ended the job without knowing this key.
+  co_await DeleteIfUnchanged(*meta_, *id);
+  co_return std::nullopt;
 }
 
 Task<std::vector<StoredJob>> Jobs::List(const std::string& team) {
@@ -170,23 +193,13 @@ Task<std::vector<StoredJob>> Jobs::List(const std::string& team) {
                              team.empty() ? keys::Of(keys::kJobs) : keys::Under(keys::kJobs, team));
 }
 
-// The newest first.
-Task<std::vector<std::pair<uint64_t, JobId>>> Jobs::RanksAndIds(const Record& job) {
-  const MetaListing listing = co_await meta_->List(SeriesPrefix(job), 0);
-  std::vector<std::pair<uint64_t, JobId>> series;
-  series.reserve(listing.entries.size());
-  for (const MetaEntry& entry : listing.entries) {
-    series.emplace_back(StoredId(entry.value), StoredId(entry.key));
-  }
-  std::ranges::sort(series, std::greater());
-  co_return series;
-}
-
 Task<std::optional<StoredJob>> Jobs::Create(Record& job, const std::vector<StoredDataset>& inputs,
                                             MetaTransaction transaction) {
   if (job.keep_last() != 0) {
-    const auto series = co_await RanksAndIds(job);
-    job.set_series_rank(series.empty() ? 1 : series.front().first + 1);
+    job.set_series_rank(1);
+    for (const MetaEntry& entry : (co_await meta_->List(SeriesPrefix(job), 0)).entries) {
+      job.set_series_rank(std::max(job.series_rank(), StoredId(entry.value) + 1));
+    }
   }
   transaction.conditions.push_back({RequestKey(job), 0});
   for (const StoredDataset& input : inputs) {
@@ -209,12 +222,20 @@ Task<std::optional<StoredJob>> Jobs::Create(Record& job, const std::vector<Store
 
 Task<std::optional<StoredJob>> Jobs::Update(StoredJob changed, MetaTransaction transaction) {
   transaction.conditions.push_back({RecordKey(changed.record), changed.revision});
-  AddRecord(changed.record, transaction);
-  if (IsAborted(changed.record)) {
-    // Only the change that aborts it may let go: afterwards its request may name another job.
-    const std::optional<MetaEntry> live = co_await meta_->Get(keys::Of(keys::kLive, changed->id()));
-    if (live) AddLettingGo(changed.record, transaction);
+  // Only the change that aborts it may let go: afterwards its request may name another job.
+  if (Record& job = changed.record; IsAborted(job) && !job.keeps_blobs() &&
+                                    co_await meta_->Get(keys::Of(keys::kLive, job.id()))) {
+    AddEndOfRequest(job, transaction);
+    if (job.state() == Record::FAILED && co_await owners_->IsRestored(OwnerId(job.id()))) {
+      job.set_keeps_blobs(true);
+      job.clear_expires();
+      job.mutable_error()->append(
+          "; a later backup may have this job as committed, so its data stays until `eshuf rm`");
+    } else {
+      AddLettingGo(job, transaction);
+    }
   }
+  AddRecord(changed.record, transaction);
   const std::optional<int64_t> revision = co_await meta_->Commit(std::move(transaction));
   if (!revision) co_return std::nullopt;
   co_return StoredJob{std::move(changed.record), *revision};
@@ -240,24 +261,34 @@ Task<bool> Jobs::Remove(StoredJob job, Actor by, std::string why) {
       .conditions = {{RecordKey(job.record), job.revision}},
       .deletes = {RecordKey(job.record), keys::Of(keys::kJobTeams, job->id()),
                   keys::Of(keys::kActive, job->id()), keys::Of(keys::kExpiries, job->id())}};
-  if (!IsAborted(job.record)) AddLettingGo(job.record, transaction);
+  transaction.puts = SetGrants(job.record, {}, 0).puts;
+  if (!IsAborted(job.record)) AddEndOfRequest(job.record, transaction);
+  if (!IsAborted(job.record) || job->keeps_blobs()) AddLettingGo(job.record, transaction);
   transaction =
       events_->Note(JobEvent(std::move(by), job.record, "removed", why), std::move(transaction));
   co_return (co_await meta_->Commit(std::move(transaction))).has_value();
 }
 
-// The newest committed job of a series says how many to keep.
-Task<> Jobs::TrimSeries(Record job) {
-  std::map<std::string, uint32_t> places_left;
-  for (const auto& [rank, id] : co_await RanksAndIds(job)) {
-    const std::optional<StoredJob> member = co_await Get(job.team(), id);
-    if (!member || member->record.state() != Record::COMMITTED) continue;
-    uint32_t& places =
-        places_left.try_emplace(SeriesOf(member->record), member->record.keep_last()).first->second;
-    if (places == 0) {
-      co_await Remove(*member, Actor(), "beyond --keep-last");
-    } else {
-      --places;
+Task<> Jobs::TrimSeries(std::string prefix) {
+  std::vector<StoredJob> committed;
+  for (const MetaEntry& entry : (co_await meta_->List(prefix, 0)).entries) {
+    std::optional<StoredJob> job = co_await Get(JobId(StoredId(entry.key)));
+    if (!job || IsAborted(job->record)) {
+      co_await DeleteIfUnchanged(*meta_, entry);  // As in FindSame.
+    } else if (SeriesPrefix(job->record) != prefix) {
+      MetaTransaction move{
+          .puts = {{keys::Of(SeriesPrefix(job->record), job->record.id()), entry.value}},
+          .deletes = {entry.key}};
+      co_await meta_->Commit(std::move(move));
+    } else if (job->record.state() == Record::COMMITTED) {
+      committed.push_back(*std::move(job));
+    }
+  }
+  for (const StoredJob& job : committed) {
+    if (IsSucceeded(job.record, committed) &&
+        !co_await Remove(job, Actor(), "beyond --keep-last")) {
+      throw Error(ErrorKind::kConflict, "job {} changed as it was to be removed",
+                  IdText(job->id()));
     }
   }
 }

@@ -76,7 +76,8 @@ class Jobs {
                                         MetaTransaction transaction);
 
   // Stores a change, together with `transaction`, and keeps up all that follows from the job's
-  // state: an aborted job's space is freed. No value if the record has changed since.
+  // state: an aborted job's space is freed, unless it `keeps_blobs`. No value if the record has
+  // changed since.
   Task<std::optional<StoredJob>> Update(StoredJob changed, MetaTransaction transaction = {});
 
   // The same for several jobs that stay active, in one transaction. False if any has changed.
@@ -88,12 +89,11 @@ class Jobs {
   // In any state. False if the record has changed since.
   Task<bool> Remove(StoredJob job, Actor by = {}, std::string why = {});
 
-  // Removes the epochs that keep_last has made too old, among those of `job`'s team and datasets.
-  Task<> TrimSeries(pb::JobRecord job);
+  // Removes the epochs that keep_last has made too old, among those whose keys are under `prefix`,
+  // which is "catalog/series/HASH/". Moves the keys that an earlier release put elsewhere.
+  Task<> TrimSeries(std::string prefix);
 
  private:
-  Task<std::vector<std::pair<uint64_t, JobId>>> RanksAndIds(const pb::JobRecord& job);
-
   MetaStore* meta_;
   Owners* owners_;
   Events* events_;

@@ -46,6 +46,12 @@ inline constexpr std::string_view kTokens = "catalog/token/";        // SHA-256:
 inline constexpr std::string_view kQuotas = "catalog/quota/";        // TEAM, at each checked growth
 inline constexpr std::string_view kRestoring = "catalog/restoring";  // The backup's checksum
 
+// These are outside the catalog, and so not in backups.
+inline constexpr std::string_view kLastRestore = "restore/last";  // The checksum, once it has ended
+inline constexpr std::string_view kPieces = "restore/piece/";     // KEY/INDEX: part of a wide value
+inline constexpr std::string_view kBackups = "backup/";    // RANDOM, while a long one is taken
+inline constexpr std::string_view kAttempts = "attempt/";  // TEAM/REQUEST: its latest attempt
+
 inline std::string Of(std::string_view prefix, std::string_view name = "") {
   return std::string(prefix).append(name);
 }

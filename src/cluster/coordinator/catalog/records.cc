@@ -49,4 +49,13 @@ Task<> DeleteEntries(MetaStore& meta, std::vector<MetaEntry> entries) {
   }
 }
 
+// By the order of their writes, so a wrong clock drops nothing early.
+Task<> DeleteOldest(MetaStore& meta, std::string prefix, size_t kept) {
+  if ((co_await meta.Glimpse(prefix)).count <= kept + (kept / 10)) co_return;
+  std::vector<MetaEntry> entries = (co_await meta.List(prefix, 0)).entries;
+  std::ranges::sort(entries, {}, &MetaEntry::revision);
+  entries.resize(entries.size() - std::min(entries.size(), kept));
+  co_await DeleteEntries(meta, std::move(entries));
+}
+
 }  // namespace eshuf

@@ -40,6 +40,9 @@ struct Principal {
   bool read_only = false;
   std::string token_hash;  // Empty for the administrator.
 
+  // The beginning of each transaction that the request makes. See attempts.h.
+  MetaTransaction fence;
+
   template <typename Record>
   [[nodiscard]] bool Owns(const Record& record) const {
     return admin || record.team() == team.name();
@@ -74,7 +77,7 @@ std::string IdText(uint64_t id);
 std::optional<uint64_t> ParseId(std::string_view text);
 
 // Throws kInvalid unless `name` is 1 to 128 ASCII letters, digits, '.', '_' and '-', and begins
-// with a letter or a digit. `what` is "dataset" or "team".
+// with a letter or a digit. `what` is such as "dataset".
 void CheckName(std::string_view what, std::string_view name);
 
 // The id that ends a key, or that is a whole value. Throws kCorrupt.
@@ -82,6 +85,9 @@ uint64_t StoredId(std::string_view text);
 
 // Deletes the entries, in as many transactions as that takes.
 Task<> DeleteEntries(MetaStore& meta, std::vector<MetaEntry> entries);
+
+// Leaves the `kept` entries under `prefix` that were written last, once there are a tenth more.
+Task<> DeleteOldest(MetaStore& meta, std::string prefix, size_t kept);
 
 template <typename Record>
 std::string Encode(Record record) {

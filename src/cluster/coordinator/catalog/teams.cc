@@ -11,7 +11,8 @@ namespace {
 
 // `prefix` holds records of this type.
 template <typename Record>
-Task<> UnshareAll(MetaStore& meta, std::string_view prefix, const std::string& team) {
+Task<> UnshareAll(MetaStore& meta, std::string_view prefix, const std::string& team,
+                  const MetaTransaction& fence) {
   for (bool done = false; !done;) {
     done = true;
     for (const MetaEntry& entry : (co_await meta.List(keys::Of(prefix), 0)).entries) {
@@ -19,6 +20,7 @@ Task<> UnshareAll(MetaStore& meta, std::string_view prefix, const std::string& t
       std::vector<std::string> readers(record.shared_with().begin(), record.shared_with().end());
       if (std::erase(readers, team) == 0) continue;
       MetaTransaction change = SetGrants(record, readers, 0);
+      change.conditions = fence.conditions;
       change.conditions.push_back({entry.key, entry.revision});
       change.puts.push_back({entry.key, Encode(record)});
       co_await meta.Commit(std::move(change));
@@ -31,11 +33,34 @@ bool EndsWithMaker(const pb::TokenRecord& token) {
   return !token.maker().empty() && token.maker() != kAdminTeam;
 }
 
+// 0.1.0 recorded no maker. Any of its tokens that can write may have made any read-only one.
+bool MayHaveMade(const std::string& hash, const pb::TokenRecord& maker,
+                 const pb::TokenRecord& token) {
+  if (!token.maker().empty()) return token.maker() == hash;
+  return token.read_only() && maker.maker().empty() && !maker.read_only();
+}
+
 bool IsRevoked(const MetaEntry& token) { return Decode<pb::TokenRecord>(token)->team().empty(); }
 
 std::string HashIn(const MetaEntry& token) { return token.key.substr(keys::kTokens.size()); }
 
+// Is revoked when a token is kept past its maker, so that a restore knows.
+std::string HashOfBond(std::string_view hash) {
+  return HashOfToken(fmt::format("maker-of:{}", hash));
+}
+
 }  // namespace
+
+void PartFromMakerIfKept(MetaTransaction::Put& entry, const std::set<std::string>& revoked) {
+  pb::TokenRecord token;
+  if (!entry.key.starts_with(keys::kTokens) ||
+      !revoked.contains(HashOfBond(entry.key.substr(keys::kTokens.size()))) ||
+      !token.ParseFromString(entry.value)) {
+    return;
+  }
+  token.set_maker(std::string(kAdminTeam));
+  entry.value = token.SerializeAsString();
+}
 
 MetaTransaction::Put Revocation(std::string_view hash) {
   return {keys::Of(keys::kTokens, hash), Encode(pb::TokenRecord())};
@@ -70,13 +95,14 @@ Task<> Teams::Remove(std::string name, MetaTransaction note) {
     }
   }
   // Shares and tokens go first, so that none can serve a later team of the same name.
-  co_await UnshareAll<pb::DatasetRecord>(*meta_, keys::kDatasets, name);
-  co_await UnshareAll<pb::JobRecord>(*meta_, keys::kJobs, name);
+  const MetaTransaction fence{.conditions = note.conditions};
+  co_await UnshareAll<pb::DatasetRecord>(*meta_, keys::kDatasets, name, fence);
+  co_await UnshareAll<pb::JobRecord>(*meta_, keys::kJobs, name, fence);
   std::vector<std::string> tokens;
   for (const MetaEntry& entry : (co_await meta_->List(keys::Of(keys::kTokens), 0)).entries) {
     if (Decode<pb::TokenRecord>(entry)->team() == name) tokens.push_back(HashIn(entry));
   }
-  co_await MarkRevoked(std::move(tokens));
+  co_await MarkRevoked(std::move(tokens), fence);
   std::ranges::move(SetGrants(team.record, {}, 0).puts, std::back_inserter(note.puts));
   note.deletes = {keys::Of(keys::kTeams, name), keys::Of(keys::kQuotas, name)};
   co_await meta_->Commit(std::move(note));
@@ -135,27 +161,32 @@ Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token
   }
   std::vector<std::string> made;
   std::vector<std::string> ended;
+  std::vector<std::string> without_maker;  // These do not end with it, so they go first.
   for (const auto& [hash, token] : tokens) {
-    if (token.maker() != revoked->first) continue;
+    if (!MayHaveMade(revoked->first, revoked->second, token)) continue;
     made.push_back(TokenId(hash));
     const std::string key = keys::Of(keys::kTokens, hash);
     if (!keep_made) {
-      ended.push_back(hash);
+      (token.maker().empty() ? without_maker : ended).push_back(hash);
     } else if (auto kept = co_await ReadRecord<pb::TokenRecord>(*meta_, key)) {
       kept->record.set_maker(std::string(kAdminTeam));
-      co_await meta_->Commit(
-          {.conditions = {{key, kept->revision}}, .puts = {{key, Encode(kept->record)}}});
+      MetaTransaction keep{.conditions = note.conditions,
+                           .puts = {{key, Encode(kept->record)}, Revocation(HashOfBond(hash))}};
+      keep.conditions.push_back({key, kept->revision});
+      co_await meta_->Commit(std::move(keep));
     }
   }
+  const MetaTransaction fence{.conditions = note.conditions};
+  co_await MarkRevoked(std::move(without_maker), fence);
   note.puts.push_back(Revocation(revoked->first));
   co_await meta_->Commit(std::move(note));
   co_await MarkRevoked(std::move(ended));
   co_return made;
 }
 
-Task<> Teams::MarkRevoked(std::vector<std::string> hashes) {
+Task<> Teams::MarkRevoked(std::vector<std::string> hashes, MetaTransaction fence) {
   while (!hashes.empty()) {
-    MetaTransaction batch;
+    MetaTransaction batch = fence;
     for (; !hashes.empty() && batch.puts.size() < kBatchEntries; hashes.pop_back()) {
       batch.puts.push_back(Revocation(hashes.back()));
     }

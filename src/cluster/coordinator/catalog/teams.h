@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -17,6 +18,9 @@ using StoredTeam = Stored<pb::TeamRecord>;
 // A revoked token keeps a record, without a team, so that a restore does not add it again. So does
 // a grant that has ended: see grants.h.
 MetaTransaction::Put Revocation(std::string_view hash);
+
+// For an entry of a backup: a token that has since been kept past its maker stays so.
+void PartFromMakerIfKept(MetaTransaction::Put& entry, const std::set<std::string>& revoked);
 
 class Teams {
  public:
@@ -46,7 +50,7 @@ class Teams {
   Task<std::vector<std::string>> Revoke(std::string team, std::string token_id, bool keep_made,
                                         MetaTransaction note = {});
 
-  Task<> MarkRevoked(std::vector<std::string> hashes);
+  Task<> MarkRevoked(std::vector<std::string> hashes, MetaTransaction fence = {});
 
   // Their hashes, end to end. No value if there is no token at all.
   Task<std::optional<std::string>> Revoked();

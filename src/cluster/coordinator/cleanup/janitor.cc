@@ -60,6 +60,7 @@ class Janitor {
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::AbandonIdleUploads));
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::ExpireIdleLoads));
     chores.Spawn(Every(kHistoryKept / 3, &Janitor::TrimEvents));
+    chores.Spawn(Every(kHistoryKept, &Janitor::TrimAttempts));
     chores.Spawn(Every(kHistoryKept, &Janitor::Compact));
     co_await chores.Join();
   }
@@ -117,15 +118,11 @@ class Janitor {
   // A commit writes the job's entry in its series again.
   Task<> TrimSeries() {
     const MetaListing changed = co_await List(keys::kSeries, trimmed_to_);
-    std::set<std::string> trimmed;
+    std::set<std::string> series;
     for (const MetaEntry& entry : changed.entries) {
-      const std::string series = entry.key.substr(0, entry.key.rfind('/'));
-      if (trimmed.contains(series)) continue;
-      const auto job = co_await catalog_->jobs.Get(JobId(StoredId(entry.key)));
-      if (!job) continue;
-      co_await catalog_->jobs.TrimSeries(job->record);
-      trimmed.insert(series);
+      series.insert(entry.key.substr(0, entry.key.rfind('/') + 1));
     }
+    for (const std::string& prefix : series) co_await catalog_->jobs.TrimSeries(prefix);
     trimmed_to_ = changed.revision;
   }
 
@@ -152,8 +149,10 @@ class Janitor {
   }
 
   Task<> TrimEvents() { return catalog_->events.Trim(); }
+  Task<> TrimAttempts() { return catalog_->attempts.Trim(); }
 
   Task<> Compact() {
+    if ((co_await catalog_->meta.Glimpse(keys::Of(keys::kBackups))).count > 0) co_return;
     const int64_t old = std::exchange(compact_next_, board_->revision());
     if (old != 0 && old < compact_next_) co_await catalog_->meta.Compact(old);
   }

@@ -1,6 +1,8 @@
 #include "cluster/coordinator/cleanup/revocations.h"
 
+#include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 #include <utility>
@@ -21,14 +23,38 @@ constexpr Duration kPeriod = 5s;
 // For each worker, its incarnation and a hash of what it was last told.
 using Told = std::map<WorkerId, std::pair<uint64_t, size_t>>;
 
-Task<> Tell(Fleet fleet, const Member& worker, const pb::RevokedTokens& known,
+// `known` is sorted.
+pb::RevokedTokens PageAfter(std::string_view known, const std::string& after) {
+  const auto hash_at = [&](size_t index) {
+    return known.substr(index * kTokenHashDigits, kTokenHashDigits);
+  };
+  const size_t count = known.size() / kTokenHashDigits;
+  const auto all = std::views::iota(size_t{0}, count);
+  const size_t first =
+      std::ranges::upper_bound(all, std::string_view(after), {}, hash_at) - all.begin();
+  pb::RevokedTokens page;
+  page.set_after(after);
+  page.set_hashes(
+      std::string(known.substr(first * kTokenHashDigits, kHashesInAMessage * kTokenHashDigits)));
+  if (first + kHashesInAMessage < count) {
+    page.set_last(std::string(hash_at(first + kHashesInAMessage - 1)));
+  }
+  return page;
+}
+
+Task<> Tell(Fleet fleet, const Member& worker, std::string_view known, size_t known_hash,
             std::set<std::string>& news, Told& told) {
-  const std::pair state(worker.heartbeat.incarnation(), std::hash<std::string>()(known.hashes()));
+  const std::pair state(worker.heartbeat.incarnation(), known_hash);
   if (const auto last = told.find(worker.id()); last != told.end() && last->second == state)
     co_return;
-  auto others = co_await Try(fleet.rpc.Ask<pb::RevokedTokens>(worker.peer(), known, kPatience));
-  if (!others.ok()) co_return;
-  news.merge(SplitTokenHashes(others.value().hashes()));
+  std::string after;
+  do {
+    const pb::RevokedTokens page = PageAfter(known, after);
+    auto others = co_await Try(fleet.rpc.Ask<pb::RevokedTokens>(worker.peer(), page, kPatience));
+    if (!others.ok()) co_return;
+    news.merge(SplitTokenHashes(others.value().hashes()));
+    after = others.value().last();
+  } while (!after.empty());
   told[worker.id()] = state;
 }
 
@@ -38,16 +64,22 @@ Task<> Exchange(CoordinatorContext& coordinator, std::string revoked, Told& told
   for (const auto& [id, member] : coordinator.fleet.roster.members()) {
     if (member.live) live.push_back(&member);
   }
-  pb::RevokedTokens known;
-  known.set_hashes(std::move(revoked));
+  const size_t hash = std::hash<std::string>()(revoked);
   std::set<std::string> news;
   Told now = told;
-  co_await ForEach(coordinator.host, live.size(), kAskedAtOnce,
-                   [&](size_t i) { return Tell(coordinator.fleet, *live[i], known, news, now); });
+  co_await ForEach(coordinator.host, live.size(), kAskedAtOnce, [&](size_t i) {
+    return Tell(coordinator.fleet, *live[i], revoked, hash, news, now);
+  });
   // First, since they are news only once.
-  if (!news.empty()) co_await DropGrants(coordinator.catalog.meta, news);
+  if (!news.empty()) co_await DropGrants(coordinator.catalog.unfenced, news);
   co_await coordinator.catalog.teams.MarkRevoked({news.begin(), news.end()});
   told = std::move(now);
+}
+
+Task<Told> ExchangeAnew(CoordinatorContext& coordinator) {
+  Told told;
+  co_await Exchange(coordinator, (co_await coordinator.catalog.teams.Revoked()).value_or(""), told);
+  co_return told;
 }
 
 Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
@@ -61,13 +93,27 @@ Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
 
 }  // namespace
 
-Task<bool> ExchangeRevocations(CoordinatorContext& coordinator) {
-  Told told;
-  co_await Exchange(coordinator, (co_await coordinator.catalog.teams.Revoked()).value_or(""), told);
+Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
+  co_await Within(coordinator.host, kPeriod, "the workers", ExchangeAnew(coordinator));
+}
+
+Task<std::set<std::string>> GatherRevocations(CoordinatorContext& coordinator,
+                                              uint64_t machines_before) {
+  const Told told = co_await ExchangeAnew(coordinator);
   const Roster& roster = coordinator.fleet.roster;
-  std::set<std::string_view> machines;
-  for (const auto& [id, state] : told) machines.insert(roster.Find(id)->heartbeat.machine());
-  co_return 2 * machines.size() > roster.Machines();
+  std::set<std::string> machines;
+  for (const auto& [id, member] : roster.members()) {
+    if (told.contains(id)) machines.insert(member.heartbeat.machine());
+  }
+  const uint64_t all = std::max<uint64_t>(roster.Machines(), machines_before);
+  if (2 * machines.size() <= all) {
+    throw Error(ErrorKind::kUnavailable,
+                "most machines must answer, since they know which tokens, shares and roots ended "
+                "after the backup, and only {} of {} do; start them, and restore it again. If the "
+                "cluster has fewer now, give their number with --machines",
+                machines.size(), all);
+  }
+  co_return SplitTokenHashes((co_await coordinator.catalog.teams.Revoked()).value_or(""));
 }
 
 Task<> KeepExchangingRevocations(CoordinatorContext& coordinator) {

@@ -2,13 +2,22 @@
 // backup does not know of later revocations, and the workers do.
 #pragma once
 
+#include <cstdint>
+#include <set>
+#include <string>
+
 #include "cluster/coordinator/core/context.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
 
-// With all live workers. Returns whether most machines took part.
-Task<bool> ExchangeRevocations(CoordinatorContext& coordinator);
+// With all live workers. Throws kUnavailable if that takes more than a few seconds.
+Task<> ExchangeRevocations(CoordinatorContext& coordinator);
+
+// The same, however long it takes, and returns the whole list. Throws kUnavailable unless most
+// machines take part: of those that are known, and of the `machines_before` the metadata was lost.
+Task<std::set<std::string>> GatherRevocations(CoordinatorContext& coordinator,
+                                              uint64_t machines_before);
 
 // The same with each worker that starts, or has missed one, until cancelled.
 Task<> KeepExchangingRevocations(CoordinatorContext& coordinator);

@@ -71,7 +71,8 @@ HttpResponse TooFast(const pb::TeamRecord& team) {
 Actor ApiCall::actor() const {
   return {.team = caller.team.name(),
           .token_id = TokenIdOf(caller),
-          .address = request.peer.empty() ? "" : SplitAddress(request.peer).host};
+          .address = request.peer.empty() ? "" : SplitAddress(request.peer).host,
+          .fence = caller.fence};
 }
 
 nlohmann::json ApiCall::Json() const {
@@ -185,7 +186,12 @@ Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& plac
   }
   TaskTraits traits = host_->traits();
   traits.rank = RankAt(host_->Now() + (place->held() * kDelayForEachOpenRequest));
-  co_return co_await WithTraits(*host_, traits, route.handler(call));
+  co_return co_await WithTraits(*host_, traits, Handle(route, call));
+}
+
+Task<HttpResponse> Router::Handle(const Route& route, ApiCall& call) {
+  if (before_change_ && route.method != "GET") co_await before_change_(call);
+  co_return co_await route.handler(call);
 }
 
 }  // namespace eshuf

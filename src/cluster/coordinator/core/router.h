@@ -66,6 +66,10 @@ class Router {
   using RefusalHook = std::function<void(Actor by, std::string route, std::string cause)>;
   void set_on_refusal(RefusalHook hook) { on_refusal_ = std::move(hook); }
 
+  // Runs before the handler of each route other than a GET, and may throw as that may.
+  using ChangeHook = std::function<Task<>(ApiCall&)>;
+  void set_before_change(ChangeHook hook) { before_change_ = std::move(hook); }
+
   // Keep `place` until the answer has been sent.
   using Place = std::optional<Shares::Place>;
   Task<HttpResponse> Answer(const HttpRequest& request, Place& place);
@@ -82,6 +86,7 @@ class Router {
   Task<HttpResponse> Find(const HttpRequest& request, Place& place);
   Task<HttpResponse> FollowOrRefuse(const Route& route, ApiCall call, Place& place);
   Task<HttpResponse> Follow(const Route& route, ApiCall& call, Place& place);
+  Task<HttpResponse> Handle(const Route& route, ApiCall& call);
 
   Host* host_;
   Gatekeeper* gatekeeper_;
@@ -89,6 +94,7 @@ class Router {
   Shares open_requests_;
   std::list<Route> routes_;
   RefusalHook on_refusal_;
+  ChangeHook before_change_;
 };
 
 }  // namespace eshuf

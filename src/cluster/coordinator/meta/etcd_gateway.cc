@@ -238,7 +238,7 @@ Task<> EtcdGateway::Examine(MetaMember& member) {
   if (!status.ok()) co_return;
   member.bytes = EtcdNumber(status.value(), "dbSize");
   member.bytes_in_use = EtcdNumber(status.value(), "dbSizeInUse");
-  member.full = status.value()["errors"].dump().find("NOSPACE") != std::string::npos;
+  member.full = lacks_room_ || status.value()["errors"].dump().find("NOSPACE") != std::string::npos;
 }
 
 int64_t EtcdNumber(const json& object, const char* field) {

@@ -67,6 +67,9 @@ class EtcdGateway {
   // Asks every member how it is.
   Task<std::vector<MetaMember>> Survey();
 
+  // While it is set, Survey shows the members as full, also between two of etcd's alarms.
+  void set_lacks_room(bool lacks_room) { lacks_room_ = lacks_room; }
+
  private:
   struct Reading;
   Task<Semaphore::Permit> TurnFor(std::string_view method);
@@ -87,6 +90,7 @@ class EtcdGateway {
   size_t favourite_;
   Instant favourite_trusted_until_;
   MajorityReads reads_;
+  bool lacks_room_ = false;
 };
 
 // The gateway writes 64-bit numbers as text, and leaves out those that are zero.

@@ -17,8 +17,11 @@ using nlohmann::json;
 constexpr Duration kLookPeriod = 3s;
 constexpr Duration kShrinkPatience = 300s;
 
-// Room for less than this would be gone again at once.
-constexpr size_t kTrialBytes = 64 * kKiB;
+// A shrunk file grows again with the first writes, by the pages that they copy.
+constexpr Duration kRegrowthTime = 500ms;
+
+// About the largest transaction, so that the alarm stays while any write would be refused.
+constexpr size_t kTrialBytes = kMiB - kKiB;
 
 Task<> DropHistory(EtcdGateway& etcd, const std::string& member) {
   const json status = co_await etcd.Ask(member, "maintenance/status", json::object(), 4s);
@@ -59,7 +62,13 @@ Task<> ClearSpaceAlarm(Host& host, EtcdGateway& etcd) {
     alarm["action"] = "DEACTIVATE";
     co_await etcd.Write("maintenance/alarm", alarm);
   }
-  if (!co_await HasRoom(etcd)) {
+  bool has_room = co_await HasRoom(etcd);
+  if (has_room) {
+    co_await host.Sleep(kRegrowthTime);
+    has_room = co_await HasRoom(etcd);
+  }
+  etcd.set_lacks_room(!has_room);
+  if (!has_room) {
     throw Error(
         ErrorKind::kExhausted,
         "etcd is full without its history too. Write a larger size, such as 4GB, to the file "

@@ -24,7 +24,8 @@ Task<StoredDataset> FindUpload(CoordinatorContext& coordinator, const Principal&
   if (request.upload() == 0) {
     CheckName("dataset", request.dataset());
     co_return co_await datasets.OpenUpload(caller.team.name(), request.dataset(), request.parts(),
-                                           request.parts() == 1 ? request.incarnation() : 0);
+                                           request.parts() == 1 ? request.incarnation() : 0,
+                                           caller.fence);
   }
   Result<StoredDataset> found = co_await Try(datasets.Get(OwnerId(request.upload())));
   if (found.Is(ErrorKind::kNotFound) || !caller.Owns(found.value().record) ||

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
+#include "cluster/coordinator/core/holdings/part_of.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/load_messages.pb.h"
@@ -24,6 +26,8 @@ struct Document {
   pb::Blob blob;
   std::string identity;  // Equal for documents of one owner that describe the same records.
   BlobList blobs;
+  pb::PartRecord part;  // Of an upload, which points to it.
+  Digest digest;
 };
 
 std::string IdentityOf(const Digest& digest, const pb::Format& format, uint64_t files) {
@@ -41,7 +45,8 @@ Task<std::vector<Document>> PointedTo(Catalog& catalog, Holding holding) {
   }
   const auto add = [&](const pb::DatasetContents& contents, const Digest& digest) {
     documents.push_back({.blob = contents.document(),
-                         .identity = IdentityOf(digest, contents.format(), contents.files())});
+                         .identity = IdentityOf(digest, contents.format(), contents.files()),
+                         .digest = digest});
   };
   Digest whole;
   for (const pb::PartRecord& part : co_await catalog.datasets.Parts(holding.owner)) {
@@ -50,7 +55,9 @@ Task<std::vector<Document>> PointedTo(Catalog& catalog, Holding holding) {
       throw Error(ErrorKind::kCorrupt, "the record of part {} is damaged", part.index());
     }
     whole.Append(FromMessage(summary.digest()));
-    if (holding.kind == Holding::kUpload) add(part.contents(), FromMessage(summary.digest()));
+    if (holding.kind != Holding::kUpload) continue;
+    add(part.contents(), FromMessage(summary.digest()));
+    documents.back().part = part;
   }
   if (holding.kind == Holding::kDataset) {
     add((co_await catalog.datasets.Get(holding.owner))->contents(), whole);
@@ -67,6 +74,36 @@ Task<Document> Open(CoordinatorContext& coordinator, Holding holding, pb::Blob b
         IdentityOf(DigestOf(*dataset), dataset->rest().format(), dataset->rest().files().size());
   });
   co_return found;
+}
+
+// Saves a document for a lost part, if `joined` is that of a dataset which has the part.
+Task<Document> CutOut(CoordinatorContext& coordinator, Holding upload, const Document& lost,
+                      pb::Blob joined) {
+  const auto whole = co_await coordinator.documents.Dataset(joined);
+  std::optional<PackedDataset> part;
+  co_await coordinator.host.Offload([&] { part = PartOf(*whole, lost.part, lost.digest); });
+  if (!part) throw Error(ErrorKind::kNotFound, "{} lacks the part", joined.name());
+  const pb::Blob saved = co_await SaveDocument(coordinator.fleet, upload.owner, part->bytes(),
+                                               coordinator.options.DocumentCopies());
+  co_return co_await Open(coordinator, upload, saved);
+}
+
+Task<std::vector<Document>> CandidatesFor(CoordinatorContext& coordinator, Holding holding,
+                                          const Document& lost,
+                                          const std::vector<pb::Blob>& stand_ins) {
+  std::vector<Document> candidates;
+  for (const pb::Blob& stand_in : stand_ins) {
+    Result<Document> found = co_await Try(Open(coordinator, holding, stand_in));
+    if (found.ok() && found.value().identity == lost.identity) {
+      candidates.push_back(std::move(found.value()));
+    }
+  }
+  if (!candidates.empty() || holding.kind != Holding::kUpload) co_return candidates;
+  for (const pb::Blob& stand_in : stand_ins) {
+    Result<Document> cut = co_await Try(CutOut(coordinator, holding, lost, stand_in));
+    if (cut.ok()) candidates.push_back(std::move(cut.value()));
+  }
+  co_return candidates;
 }
 
 bool MayBeRestarting(const Roster& roster, WorkerId worker) {
@@ -130,13 +167,8 @@ Task<> SearchForDocuments(CoordinatorContext& coordinator, Holding holding) {
         if (other.name() != document.blob.name()) stand_ins.push_back(other);
       }
     }
-    std::vector<Document> candidates;
-    for (const pb::Blob& stand_in : stand_ins) {
-      Result<Document> found = co_await Try(Open(coordinator, holding, stand_in));
-      if (found.ok() && found.value().identity == document.identity) {
-        candidates.push_back(std::move(found.value()));
-      }
-    }
+    const std::vector<Document> candidates =
+        co_await CandidatesFor(coordinator, holding, document, stand_ins);
     if (!candidates.empty()) co_await Replace(coordinator, holding, document.blob, candidates);
   }
   if (!survey.all_answered()) throw Error(ErrorKind::kUnavailable, "a worker does not answer");

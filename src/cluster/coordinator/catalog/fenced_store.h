@@ -1,0 +1,52 @@
+// The metadata store as the catalog uses it. Two kinds of write are refused, whoever makes them:
+// changes to the catalog during a restore, and those of an attempt that its client has given up.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/meta/meta_store.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Throws kUnavailable while a restore is unfinished.
+Task<> RequireNoRestore(MetaStore& meta);
+
+class FencedStore final : public MetaStore {
+ public:
+  explicit FencedStore(MetaStore& store) : store_(&store) {}
+
+  // Also throws as RequireNoRestore does, and as Attempts::RequireLatest does if one of the
+  // conditions is an attempt's. So callers that try again after a conflict do not go on for ever.
+  Task<std::optional<int64_t>> Commit(MetaTransaction transaction) override;
+
+  Task<std::optional<MetaEntry>> Get(std::string key) override {
+    return store_->Get(std::move(key));
+  }
+  Task<MetaListing> List(std::string prefix, int64_t changed_after) override {
+    return store_->List(std::move(prefix), changed_after);
+  }
+  Task<MetaGlimpse> Glimpse(std::string prefix) override {
+    return store_->Glimpse(std::move(prefix));
+  }
+  Task<std::vector<MetaEntry>> ListFirst(std::string prefix, size_t limit) override {
+    return store_->ListFirst(std::move(prefix), limit);
+  }
+  Task<std::vector<MetaMember>> Members() override { return store_->Members(); }
+  Task<int64_t> GrantLease(Duration time_to_live) override {
+    return store_->GrantLease(time_to_live);
+  }
+  Task<bool> RenewLease(int64_t lease) override { return store_->RenewLease(lease); }
+  Task<> RevokeLease(int64_t lease) override { return store_->RevokeLease(lease); }
+  Task<> Compact(int64_t revision) override { return store_->Compact(revision); }
+
+ private:
+  MetaStore* store_;
+};
+
+}  // namespace eshuf

@@ -1,0 +1,124 @@
+"""Once a client has had its answer, none of its earlier attempts changes anything."""
+
+import contextlib
+import http.client
+import http.server
+import threading
+
+import pytest
+
+import eshuf
+from harness import Eshuf, Team
+
+
+class Delay(http.server.BaseHTTPRequestHandler):
+    """Keeps the first attempt of each change for later, as a paused coordinator does."""
+
+    def pass_on(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        request = (self.command, self.path, body, dict(self.headers))
+        if self.command != "GET" and request[:3] not in [kept[:3] for kept in self.server.kept]:
+            self.server.kept.append(request)
+            return
+        response = self.server.send(request)
+        self.send_response(response.status)
+        self.send_header("Content-Length", len(response.body))
+        self.end_headers()
+        self.wfile.write(response.body)
+
+    do_GET = do_POST = do_PUT = do_PATCH = do_DELETE = pass_on  # noqa: N815
+
+    def log_message(self, *_):
+        pass
+
+
+class Proxy(http.server.ThreadingHTTPServer):
+    def __init__(self, cluster):
+        super().__init__(("127.0.0.1", 0), Delay)
+        self.cluster, self.kept = cluster, []
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.run = Eshuf(ESHUF_URL=self.url, ESHUF_TOKEN=cluster.token).run
+
+    def send(self, request):
+        connection = http.client.HTTPConnection(self.cluster.coordinators[0].address)
+        with contextlib.closing(connection):
+            connection.request(*request)
+            response = connection.getresponse()
+            response.body = response.read()
+        return response
+
+    def deliver_late(self):
+        assert self.kept
+        while self.kept:
+            assert self.send(self.kept.pop(0)).status in (404, 409)
+
+
+@pytest.fixture
+def proxy(start_cluster):
+    with Proxy(start_cluster(workers=1)) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def test_datasets_and_shares(proxy):
+    cluster = proxy.cluster
+    other = Team(cluster, "other", cluster.json("team", "add", "other")["token"])
+    proxy.run("dataset", "add", "web", "-", input=b"old\n")
+    cluster.run("dataset", "rm", "web")
+    proxy.deliver_late()
+    assert cluster.json("dataset", "list") == {"datasets": [], "uploads": []}
+
+    cluster.run("dataset", "add", "web", "-", input=b"old\n")
+    proxy.run("dataset", "rm", "web")
+    cluster.run("dataset", "add", "web", "-", input=b"new\n")
+    proxy.deliver_late()
+    proxy.run("share", "dataset", "web", "other")
+    cluster.run("unshare", "dataset", "web", "other")
+    proxy.deliver_late()
+    assert other.datasets() == []
+    assert cluster.run("cat", cluster.shuffle("web", "--seed=1")) == b"new\n"
+
+
+def test_jobs_and_exports(proxy, tmp_path):
+    cluster = proxy.cluster
+    cluster.run("dataset", "add", "web", "-", input=b"a\n")
+    eshuf.Client(proxy.url, cluster.token).submit("web", seed="run").wait()
+    [job] = [listed["job"] for listed in cluster.json("jobs")["jobs"]]
+    submissions, proxy.kept = proxy.kept, []
+    proxy.run("export", job, tmp_path / "out")
+    (tmp_path / "out").rename(tmp_path / "moved")
+    proxy.deliver_late()
+    assert not (tmp_path / "out").exists()
+
+    cluster.run("rm", job)
+    proxy.kept = submissions
+    proxy.deliver_late()
+    assert cluster.json("jobs")["jobs"] == []
+
+
+def test_teams_and_drains(proxy):
+    cluster = proxy.cluster
+    proxy.run("team", "add", "vision")
+    cluster.run("team", "rm", "vision")
+    proxy.deliver_late()
+    assert cluster.json("team", "list")["teams"] == []
+
+    cluster.run("team", "add", "vision")
+    proxy.run("team", "rm", "vision")
+    team = Team(cluster, "vision", cluster.json("team", "add", "vision")["token"])
+    proxy.run("team", "token", "vision")
+    proxy.run("team", "set", "vision", "--root=/secret")
+    cluster.run("team", "set", "vision", "--root=/public")
+    proxy.run("drain", cluster.workers[0].name)
+    cluster.run("undrain", cluster.workers[0].name)
+    proxy.deliver_late()
+    assert [listed["roots"] for listed in team.json("team", "list")["teams"]] == [["/public"]]
+    assert len(cluster.json("team", "tokens", "vision")["tokens"]) == 2
+    assert not cluster.json("workers")["workers"][0]["draining"]
+
+
+@pytest.mark.parametrize("attempt", ["no-number", "a/0", "a/b", "../1", "/1"])
+def test_a_malformed_attempt_is_refused(cluster, attempt):
+    headers = {"Authorization": f"Bearer {cluster.token}", "Eshuf-Attempt": attempt}
+    assert cluster.request("DELETE", "/v1/datasets/none", headers=headers).status == 400
