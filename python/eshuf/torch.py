@@ -1,19 +1,22 @@
 """An epoch as a PyTorch dataset of batches, and a loader that knows where it is."""
 
-import itertools
 import os
-import sys
-import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
+from eshuf import under_accelerate, under_lightning
 from eshuf.batches import Batches, Tail
+from eshuf.callers import calls_from
 from eshuf.epoch import Batch, Epoch
+from eshuf.loop import Loop, Workers, unchanged
+from eshuf.position import Position
 
 _LOADER_WORKERS_MAX = 512
+_LOADER_MODULES = (DataLoader.__module__, "torchdata.stateful_dataloader.stateful_dataloader")
+_UNORDERED = "in_order=False would give the ranks different global batches"
 
 
 def _turn() -> tuple[int, int]:
@@ -22,8 +25,23 @@ def _turn() -> tuple[int, int]:
     return (worker.id, worker.num_workers) if worker else (0, 1)
 
 
-def _unchanged(batch: Batch) -> Batch:
-    return batch
+def _is_unordered(loader: object) -> bool:
+    return not getattr(loader, "in_order", True)
+
+
+def _fault_of_loader() -> str | None:
+    """Why the loader that is starting this worker would lose or repeat batches."""
+    for loader, method in calls_from(*_LOADER_MODULES):
+        if method != "_get_iterator":
+            continue
+        if _is_unordered(loader) and loader.num_workers > 1:
+            return _UNORDERED
+        if (getattr(loader, "next_iter_state", None) or {}).get("_iterator_finished"):
+            return (
+                "this state is from after the loop's end, so StatefulDataLoader would repeat the "
+                "epoch: go on with the next epoch and load no state, or use an EpochLoader"
+            )
+    return None
 
 
 def _shared_zeros(count: int) -> torch.Tensor:
@@ -31,28 +49,67 @@ def _shared_zeros(count: int) -> torch.Tensor:
 
 
 class _NextStart:
-    """Where the next loop begins. It lies in shared memory, since loader workers have copies of
-    the dataset. Each worker has a cell, in which it leaves -1 - rank once it has begun there."""
+    """Where the next loop of a loader other than `EpochLoader` begins. It lies in shared memory,
+    since loader workers have copies of the dataset. Each worker has a cell, in which it leaves
+    -1 - rank once it has begun there."""
 
     def __init__(self) -> None:
+        self._loops = 0  # That this copy has begun.
+        self._allocate()
+
+    def _allocate(self) -> None:
         self._cells, self._owner = _shared_zeros(_LOADER_WORKERS_MAX), os.getpid()
+        self._first_workers_loops, self._loops_at_load = _shared_zeros(1), _shared_zeros(1)
 
     def set(self, position: int) -> None:
         if self._owner != os.getpid():
             # This process is a rank, and its launcher gave the same memory to the other ranks.
-            self._cells, self._owner = _shared_zeros(_LOADER_WORKERS_MAX), os.getpid()
+            self._allocate()
+        self._loops = int(self._first_workers_loops)
+        self._loops_at_load.fill_(self._loops)
         self._cells.fill_(position)
 
-    def get(self, rank: int) -> int:
+    def take(self) -> int:
+        if position := max(int(self._cells[0]), 0):
+            self.set(0)
+        return position
+
+    def begin(self, rank: int) -> int:
+        worker = get_worker_info()
+        if worker:
+            self._loops += 1
+            if worker.id == 0:
+                self._first_workers_loops.fill_(self._loops)
         cell = int(self._cells[_turn()[0]])
         if cell < 0 and cell != -1 - rank:
             raise RuntimeError("ranks share this dataset's state: load it in each rank's process")
-        return max(cell, 0)
+        return 0 if self._is_late() else max(cell, 0)
 
     def use_up(self, rank: int) -> None:
         worker, workers = _turn()
-        if self._cells[worker] > 0:
+        if self._cells[worker] > 0 and not self._is_late():
             self._cells[worker::workers] = -1 - rank
+
+    def _is_late(self) -> bool:
+        """Whether this worker is still in a loop from before the state was loaded."""
+        return get_worker_info() is not None and self._loops <= int(self._loops_at_load)
+
+
+class _NeverShort(Iterator[Batch]):
+    """A generator that has raised would end normally at the next call."""
+
+    def __init__(self, batches: Iterator[Batch]) -> None:
+        self._batches = batches
+        self._error: BaseException | None = None
+
+    def __next__(self) -> Batch:
+        if self._error:
+            raise self._error
+        try:
+            return next(self._batches)
+        except BaseException as error:
+            self._error = error
+            raise
 
 
 class EpochDataset(IterableDataset[Batch]):
@@ -74,6 +131,8 @@ class EpochDataset(IterableDataset[Batch]):
         self.batches = Batches(epoch, global_batch_size, tail=tail, rank=rank, ranks=ranks)
         self._may_be_sharded_again = rank is None
         self._under_accelerate = False
+        self._fault_of_loader: str | None = None
+        self._loaded_elsewhere: Position | None = None
         self._start = _NextStart()
         self._read_by_workers = _shared_zeros(1)
         self._consumed = 0
@@ -81,24 +140,40 @@ class EpochDataset(IterableDataset[Batch]):
         self._resuming_worker = False
 
     def __getstate__(self) -> dict[str, Any]:
-        return self.__dict__ | {"_under_accelerate": self._accelerate_runs()}
+        """A spawned loader worker cannot see who started it."""
+        return self.__dict__ | {
+            "_under_accelerate": self._accelerate_runs(),
+            "_fault_of_loader": _fault_of_loader(),
+        }
 
     def __len__(self) -> int:
         return self.batches.count()
 
     def __iter__(self) -> Iterator[Batch]:
         rank, ranks = self.batches.place()
-        if ranks > 1 and self._may_be_sharded_again and self._accelerate_runs():
+        self._check_loader(ranks)
+        self._read_by_workers.fill_(get_worker_info() is not None)
+        resuming, self._resuming_worker = self._resuming_worker, False
+        if not resuming:
+            self._consumed = self._start.begin(rank)
+            self._next = self._consumed + _turn()[0] * self.batches.global_batch_size
+        return _NeverShort(self._read(rank, resuming))
+
+    def _check_loader(self, ranks: int) -> None:
+        if get_worker_info() and (fault := self._fault_of_loader or _fault_of_loader()):
+            raise ValueError(fault)
+        if not self._accelerate_runs():
+            return
+        if ranks > 1 and self._may_be_sharded_again:
             raise RuntimeError(
                 "Accelerate would shard these batches a second time, and drop records: use an "
                 "EpochLoader, or give rank=0 and ranks=1 to leave the sharding to Accelerate"
             )
-        self._read_by_workers.fill_(get_worker_info() is not None)
-        resuming, self._resuming_worker = self._resuming_worker, False
-        if not resuming:
-            self._consumed = self._start.get(rank)
-            self._next = self._consumed + _turn()[0] * self.batches.global_batch_size
-        return self._read(rank, resuming)
+        if self._loaded_elsewhere and self._loaded_elsewhere.loaded:
+            raise RuntimeError(
+                "the EpochLoader has a loaded state, and skips its batches itself: "
+                "loop over that loader, without skip_first_batches"
+            )
 
     def _read(self, rank: int, resuming: bool) -> Iterator[Batch]:
         if not resuming:  # Only now, since trainers make iterators that they never use.
@@ -110,8 +185,7 @@ class EpochDataset(IterableDataset[Batch]):
             yield batch
 
     def _accelerate_runs(self) -> bool:
-        state = sys.modules.get("accelerate.state")
-        return self._under_accelerate or bool(state and state.is_initialized())
+        return self._under_accelerate or under_accelerate.runs()
 
     def state_dict(self) -> dict[str, Any]:
         """A `State`. In a loader worker it also says whose turn comes where."""
@@ -120,7 +194,7 @@ class EpochDataset(IterableDataset[Batch]):
             return state | {"next": self._next, "turns": self._turns()}
         if self._read_by_workers:
             raise RuntimeError(
-                "loader workers read ahead, so only their loader knows what was consumed: "
+                "loaders and workers read ahead, so only their loader knows what was consumed: "
                 "use the state_dict() of an EpochLoader or a StatefulDataLoader"
             )
         return state
@@ -143,12 +217,6 @@ class EpochDataset(IterableDataset[Batch]):
         return [worker.num_workers if worker else 0, self.batches.global_batch_size]
 
 
-# Accelerate saves all loaders that it was ever given, and restores them by their order. A resumed
-# run has not made those of the earlier epochs, so each state also holds those of all others.
-_loaders: "weakref.WeakValueDictionary[int, EpochLoader]" = weakref.WeakValueDictionary()
-_loader_numbers = itertools.count()
-
-
 class EpochLoader(DataLoader[Any]):
     """A DataLoader whose state fits any number of ranks and loader workers, and any batch size.
 
@@ -164,53 +232,43 @@ class EpochLoader(DataLoader[Any]):
     def __init__(
         self,
         dataset: EpochDataset,
-        collate_fn: Callable[[Batch], Any] = _unchanged,
+        collate_fn: Callable[[Batch], Any] = unchanged,
         **options: Any,  # noqa: ANN401
     ) -> None:
-        if not options.get("in_order", True):
-            raise ValueError("in_order=False would give the ranks different global batches")
         super().__init__(dataset, batch_size=None, collate_fn=collate_fn, **options)
-        self.sampler.set_epoch = self.set_epoch  # type: ignore[attr-defined]  # Lightning calls it.
+        if _is_unordered(self):
+            raise ValueError(_UNORDERED)
+        self._position, self._workers = Position(dataset.batches), Workers()
+        self.sampler.set_epoch = self._position.set_epoch  # type: ignore[attr-defined]
         dataset._may_be_sharded_again = False
-        self._consumed = dataset._consumed
-        self._resuming = False
-        self._loop: int | None = None
-        _loaders[next(_loader_numbers)] = self
+        under_accelerate.register(self._position)
+        self._take_datasets_state()
+
+    def __len__(self) -> int:
+        under_lightning.notice(self)
+        return super().__len__()
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
-        # A generator, since Lightning says which loop this is only after it has called `iter`.
-        batches = self.dataset.batches
-        if not self._resuming:
-            self._consumed = self.dataset._start.get(batches.place().rank)
-        self._resuming = False
-        self.dataset._start.set(self._consumed)
-        for batch in super().__iter__():
-            self._consumed += batches.global_batch_size
-            yield batch
+        self._take_datasets_state()
+        self.dataset._read_by_workers.fill_(1)
+        return Loop(self, self._position, self._workers)
+
+    def _take_datasets_state(self) -> None:
+        if consumed := self.dataset._start.take():
+            self.load_state_dict(self.dataset.batches.state(consumed))
 
     def set_epoch(self, loop: int) -> None:
-        """Takes the trainer's number for the coming loop. Another loop's state does not apply."""
-        if self._loop not in (None, loop):
-            self._consumed, self._resuming = 0, False
-        self._loop = loop
+        self._position.set_epoch(loop)
 
     def state_dict(self) -> dict[str, Any]:
         """A `State` that counts every batch that the loop was given. All ranks have the same."""
-        if not self.dataset._accelerate_runs():
-            return self._own_state()
-        states = [each._own_state() for each in reversed(list(_loaders.values()))]
-        return self._own_state() | {"latest": states}
-
-    def _own_state(self) -> dict[str, Any]:
-        state = dict(self.dataset.batches.state(self._consumed))
-        return state if self._loop is None else state | {"loop": self._loop}
+        if under_accelerate.runs():
+            return under_accelerate.state_of(self._position)
+        return self._position.state()
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         if "turns" in state:
             raise ValueError("this is the state of one loader worker, not that of a loader")
-        batches = self.dataset.batches
-        digest = batches.epoch.digest
-        if state.get("manifest") != digest or batches.count(state["consumed"]) == 0:
-            state = next((s for s in state.get("latest", ()) if s["manifest"] == digest), state)
-        self._consumed, self._resuming = batches.consumed_in(state), True
-        self._loop = state.get("loop")
+        under_accelerate.restore(self._position, state)
+        self.dataset._start.take()
+        self.dataset._loaded_elsewhere = self._position

@@ -81,9 +81,12 @@ def test_stateful_data_loader_resumes_anywhere_even_after_the_end(epoch, workers
             list(steps(loaders(stateful, epoch, 2, tail, states[done], **options)))
             == expected[done:]
         )
-    # With workers, torchdata drops the state of a loop that has ended, and begins the next loop.
-    resumed = list(steps(loaders(stateful, epoch, 1, tail, after_the_loop, **options)))
-    assert resumed == (expected if workers else [])
+    [resumed] = loaders(stateful, epoch, 1, tail, after_the_loop, **options)
+    if workers:
+        with pytest.raises(ValueError, match="would repeat the epoch"):
+            list(resumed)
+    else:
+        assert list(resumed) == []
 
 
 def test_stateful_data_loader_resumes_twice(epoch):

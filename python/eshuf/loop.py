@@ -1,0 +1,166 @@
+"""One loop over an `EpochLoader`. It names each batch that it wants by its position."""
+
+import weakref
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from typing import Any, NoReturn
+
+import torch
+from torch._utils import ExceptionWrapper
+from torch.utils.data import DataLoader, Dataset, get_worker_info
+
+from eshuf import under_accelerate
+from eshuf.batches import Batches
+from eshuf.epoch import Batch
+from eshuf.position import Position
+
+_OPTIONS = (
+    "num_workers",
+    "pin_memory",
+    "pin_memory_device",
+    "timeout",
+    "worker_init_fn",
+    "multiprocessing_context",
+    "prefetch_factor",
+    "persistent_workers",
+)
+
+
+def unchanged(batch: Batch) -> Batch:
+    return batch
+
+
+class _CollateError:
+    """Stands in for a batch. Like a DataLoader, the loop raises it and can then go on."""
+
+    def __init__(self, error: Exception) -> None:
+        self._error: Any = error
+        if worker := get_worker_info():
+            self._error = ExceptionWrapper(where=f"in loader worker {worker.id}")  # type: ignore[no-untyped-call]
+
+    def reraise(self) -> NoReturn:
+        if not isinstance(self._error, Exception):
+            self._error.reraise()
+        raise self._error
+
+
+class _ByPosition(Dataset[Any]):
+    """Reads ahead, on the guess that loader workers are asked in turn."""
+
+    def __init__(self, batches: Batches, collate: Callable[[Batch], Any]) -> None:
+        self._batches, self._collate = batches, collate
+        self._ahead: dict[int, Iterator[Batch]] = {}
+
+    def __getitem__(self, start: int) -> Any:  # noqa: ANN401
+        worker = get_worker_info()
+        every = worker.num_workers if worker else 1
+        stream = self._ahead.pop(start, None) or self._batches.read(start, every)
+        batch = next(stream)
+        self._ahead = {start + every * self._batches.global_batch_size: stream}
+        try:
+            return self._collate(batch)
+        except Exception as error:
+            return _CollateError(error)
+
+
+class _Starts:
+    """A sampler, since a DataLoader keeps the one that it was made with."""
+
+    starts = range(0)
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self.starts)
+
+
+class Workers:
+    """Reads for a loader's loops. Persistent workers serve one loop at a time."""
+
+    def __init__(self) -> None:
+        self.lent = 0
+        self._kept: DataLoader[Any] | None = None
+
+    def read(self, loader: DataLoader[Any], batches: Batches, start: int) -> Iterator[Any]:
+        # Frameworks change the loader's options after it was made.
+        inner = self._kept
+        if inner is None:
+            inner = DataLoader(
+                _ByPosition(batches, loader.collate_fn),
+                batch_size=None,
+                sampler=_Starts(),
+                collate_fn=unchanged,
+                **{name: getattr(loader, name) for name in _OPTIONS},
+            )
+        size = batches.global_batch_size
+        inner.sampler.starts = range(start, start + size * batches.count(start), size)  # type: ignore[attr-defined]
+        # Only a loop from the beginning moves the generator, so a resume leaves dropout alone.
+        generator = loader.generator or torch.default_generator
+        inner.generator = generator.clone_state()
+        if start == 0:
+            torch.empty((), dtype=torch.int64).random_(generator=generator)
+        if loader.persistent_workers:
+            self._kept = inner
+            self.lent += 1
+        return iter(inner)
+
+    def discard(self) -> None:
+        """One of them may have died."""
+        self._kept = None
+
+
+class Loop(Iterator[Any]):
+    """It begins at its first `next`, since trainers make iterators that they never use."""
+
+    def __init__(self, loader: DataLoader[Any], position: Position, workers: Workers) -> None:
+        self._loader, self._position, self._workers = loader, position, workers
+        self._next: int | None = None
+        self._source: Iterator[Any] | None = None
+        self._lent = self._loads = 0
+        self._end: under_accelerate.LoopEnd | None = None
+        self._open = ExitStack()
+        weakref.finalize(self, self._open.close)
+
+    def __next__(self) -> Any:  # noqa: ANN401
+        position = self._position
+        start = self._next = self._begin() if self._next is None else self._next
+        if position.batches.count(start) == 0:
+            self._source = None
+            self._open.close()
+            raise StopIteration
+        if self._loads != position.loads:
+            raise RuntimeError("a state was loaded during this loop: begin a new loop")
+        try:
+            batch = self._read(start)
+            self._next = start + position.batches.global_batch_size
+            if isinstance(batch, _CollateError):
+                batch.reraise()
+        except StopIteration as error:
+            raise RuntimeError(f"StopIteration was raised for the batch at {start}") from error
+        position.pass_batch(start)
+        if self._end:
+            self._end.note_batch(position, start)
+        return batch
+
+    def _begin(self) -> int:
+        position = self._position
+        position.batches.place()
+        under_accelerate.before_loop(position)
+        if under_accelerate.runs():
+            self._end = under_accelerate.LoopEnd()
+            self._open.callback(self._end.close)
+        self._open.enter_context(position.in_loop())
+        self._loads = position.loads
+        return position.begin()
+
+    def _read(self, start: int) -> Any:  # noqa: ANN401
+        """After any error, the next call begins anew at the same batch."""
+        source, self._source = self._source, None
+        if source is None or self._lent != self._workers.lent:
+            source = self._workers.read(self._loader, self._position.batches, start)
+            self._lent = self._workers.lent
+        try:
+            batch = next(source)
+        except BaseException:
+            self._workers.discard()
+            raise
+        self._source = source
+        return batch

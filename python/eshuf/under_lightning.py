@@ -1,0 +1,113 @@
+"""Makes Lightning resume where an `EpochLoader` was. See docs/internals/trainers.md.
+
+Lightning guesses that place from counters of its own, and then drops the loader's state, or ends
+the epoch early. So the counters are set from the state. Lightning has no public means for that.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from eshuf.callers import calls_from
+from eshuf.position import Position
+
+_FIT_LOOPS = ("lightning.pytorch.loops.fit_loop", "pytorch_lightning.loops.fit_loop")
+_STAGES = ("ready", "started", "processed", "completed")
+
+
+def notice(loader: object) -> None:
+    """Acts if Lightning is setting this loader up for training, before it would load its state."""
+    calls = [*calls_from(*_FIT_LOOPS)]
+    if not calls or calls[0][1] != "setup_data":
+        return
+    fit = calls[0][0]
+    if all(each is not loader for each in getattr(fit._combined_loader, "flattened", ())):
+        return
+    methods = [method for _, method in calls]
+    if methods == ["setup_data"]:  # For estimated_stepping_batches, before the checkpoint is read.
+        _before(fit, "on_load_checkpoint", lambda: setattr(fit, "_combined_loader", None))
+    elif methods == ["setup_data", "run"]:
+        states = fit._combined_loader_states_to_load
+        if any("consumed" in state for state in states):
+            fit._combined_loader_states_to_load = []
+            _before(fit, "reset", _Resume(fit, states).apply)
+
+
+def _before(fit: Any, method: str, action: Callable[[], None]) -> None:  # noqa: ANN401
+    """Runs the action before the method's next call."""
+
+    def once(*arguments: object) -> None:
+        delattr(fit, method)
+        action()
+        getattr(fit, method)(*arguments)
+
+    setattr(fit, method, once)
+
+
+def _count(tracker: object, *values: int) -> None:
+    for stage, value in zip(_STAGES, values, strict=True):
+        setattr(tracker, stage, value)
+
+
+class _Resume:
+    def __init__(self, fit: Any, states: list[dict[str, Any]]) -> None:  # noqa: ANN401
+        self._fit, self._loaders = fit, fit._combined_loader
+        self._progress = progress = fit.epoch_loop.batch_progress
+        self._at_batch_end = progress.current.processed > progress.current.completed
+        if progress.current.ready > progress.current.processed:  # The last batch was not trained.
+            states = [s | {"consumed": s["before"]} if "before" in s else s for s in states]
+            progress.is_last_batch = False
+        self._states = states
+        own = next(state for state in states if "consumed" in state)
+        self._made_for, epochs = fit.trainer.current_epoch, fit.epoch_progress.current
+        self._epoch = own.get("loop", epochs.processed)
+        self._within = own["consumed"] > 0
+        ended = self._at_batch_end or self._epoch < epochs.processed
+        if self._within and progress.is_last_batch and ended:
+            self._epoch, self._within = self._epoch + 1, False
+        # At once, or Lightning would skip a last epoch that was cut short.
+        epochs.processed = min(self._epoch, epochs.processed)
+
+    def apply(self) -> None:
+        fit = self._fit
+        if fit._combined_loader is not self._loaders:  # That run had nothing left to do.
+            return
+        if self._epoch < self._made_for:
+            self._count_epochs()
+            fit._combined_loader = None
+            fit.setup_data()
+        if self._within:
+            self._load_states()
+        if not self._within:
+            self._begin_epoch()
+        self._count_epochs()
+        self._count_batches(self._progress.total, self._progress.total.processed)
+        fit._restarting = fit.epoch_loop.restarting = self._within
+
+    def _positions(self) -> list[Position]:
+        found = (getattr(each, "_position", None) for each in self._fit._combined_loader.flattened)
+        return [position for position in found if isinstance(position, Position)]
+
+    def _load_states(self) -> None:
+        loaders, done = self._fit._combined_loader, self._progress.current.processed
+        loaders._load_state_dicts(self._states)
+        for position in self._positions():
+            position.follows_epochs = True
+        if len(loaders.flattened) == 1 and not self._progress.is_last_batch:
+            [position] = self._positions()  # The size of its batches may have changed.
+            done = position.batches.count() - position.batches.count(position.consumed)
+            if done >= self._fit.max_batches:
+                self._epoch, self._within = self._epoch + 1, False
+        self._count_batches(self._progress.current, done)
+
+    def _begin_epoch(self) -> None:
+        for position in self._positions():
+            position.clear()
+        self._fit.epoch_loop._batches_that_stepped += self._at_batch_end
+        self._at_batch_end = False
+
+    def _count_epochs(self) -> None:
+        for tracker in self._fit.epoch_progress.total, self._fit.epoch_progress.current:
+            _count(tracker, *[self._epoch + self._within] * 2, self._epoch, self._epoch)
+
+    def _count_batches(self, tracker: object, done: int) -> None:
+        _count(tracker, done, done, done, done - self._at_batch_end)

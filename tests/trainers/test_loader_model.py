@@ -1,0 +1,213 @@
+"""Whatever a program does with its loaders, each loop gives what a plain list says, or raises."""
+
+import gc
+import itertools
+import multiprocessing
+import os
+import random
+
+import pytest
+from test_python import plain_batches, shuffled_folder
+from test_python_torch import ORDER, RECORDS, SIZE, stateful, steps
+
+from eshuf import UnavailableError, open_folder
+from eshuf.folder_epoch import FolderEpoch
+
+pytest.importorskip("torchdata")
+
+import torch
+from torch.utils.data import DataLoader
+
+from eshuf.torch import EpochDataset, EpochLoader
+
+pytestmark = pytest.mark.filterwarnings("ignore:This DataLoader will create", "ignore:'set_vital'")
+
+BAD = ORDER[40]
+
+
+@pytest.fixture(scope="module")
+def epoch(eshuf, tmp_path_factory):
+    return open_folder(shuffled_folder(eshuf, tmp_path_factory.mktemp("epoch"), RECORDS))
+
+
+def refuse_bad(records):
+    if BAD in records:
+        raise OSError("a bad record")
+    return records
+
+
+class Ranks:
+    """The loaders of a run, beside the model: a position, and whether it was loaded."""
+
+    def __init__(self, epoch, dice):
+        self.size, self.tail = dice.choice([7, 12, 50]), dice.choice(["drop", "pad", "short"])
+        ranks, workers = dice.choice([1, 2]), dice.choice([0, 0, 0, 1, 2])
+        self.refuses = ranks == 1 and dice.random() < 0.5
+        options = {"num_workers": workers, "persistent_workers": workers and dice.random() < 0.5}
+        options |= {"collate_fn": refuse_bad} if self.refuses else {}
+        self.loaders = [
+            EpochLoader(
+                EpochDataset(epoch, self.size, tail=self.tail, rank=r, ranks=ranks), **options
+            )
+            for r in range(ranks)
+        ]
+        self.consumed, self.loaded, self.loops = 0, False, []
+
+    def load(self, state, consumed):
+        for loader in self.loaders:
+            loader.load_state_dict(state)
+        self.consumed, self.loaded, self.loops = consumed, True, []
+
+    def set_epoch(self, number):
+        for loader in self.loaders:
+            loader.sampler.set_epoch(number)
+        self.consumed *= self.loaded
+
+    def start(self, count):
+        self.consumed, self.loaded = self.consumed * self.loaded, False
+        self.loops.append([[iter(loader) for loader in self.loaders], self.consumed])
+        self.advance(self.loops[-1], count)
+
+    def advance(self, loop, count):
+        iterators, start = loop
+        left = plain_batches(ORDER, self.size, self.tail, start) if start < len(ORDER) else []
+        for expected in left[:count]:
+            loop[1] += self.size
+            if self.refuses and BAD in expected:
+                with pytest.raises(OSError, match="a bad record"):
+                    next(iterators[0])
+            else:
+                assert next(steps(iterators)) == expected
+                self.consumed = min(loop[1], len(ORDER))
+        if count > len(left):
+            assert [list(each) for each in iterators] == [[]] * len(iterators)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_any_sequence_of_calls_follows_the_model(epoch, seed):
+    dice, numbers = random.Random(seed), itertools.count()
+    ranks = Ranks(epoch, dice)
+    saved = [(ranks.loaders[0].state_dict(), 0)]
+    for _ in range(60):
+        count = dice.choice([1, 1, 3, 100])
+        match dice.choice(["start", "go on", "break", "unused", "load", "set_epoch", "restart"]):
+            case "start":
+                ranks.start(count)
+            case "go on" if ranks.loops:
+                ranks.advance(dice.choice(ranks.loops), count)
+            case "break" if ranks.loops:
+                ranks.loops.pop()
+            case "unused":
+                iter(ranks.loaders[0])
+            case "load":
+                ranks.load(*dice.choice(saved))
+            case "set_epoch":
+                ranks.set_epoch(next(numbers))
+            case "restart":
+                ranks = Ranks(epoch, dice)
+                ranks.load(*saved[-1])
+        states = [loader.state_dict() for loader in ranks.loaders]
+        assert {state["consumed"] for state in states} == {ranks.consumed}
+        if ranks.consumed != saved[-1][1]:
+            saved.append((dice.choice(states), ranks.consumed))
+
+
+def dataset_of(epoch):
+    return EpochDataset(epoch, SIZE, tail="drop")
+
+
+def plain(dataset, **options):
+    return DataLoader(dataset, batch_size=None, **options)
+
+
+EXPECTED = plain_batches(ORDER, SIZE, "drop")
+
+
+def test_a_state_of_0_2_0_loads(epoch):
+    loader = EpochLoader(dataset_of(epoch))
+    loader.load_state_dict({"manifest": epoch.digest, "consumed": 2 * SIZE, "loop": 3})
+    loader.sampler.set_epoch(0)
+    assert list(loader) == EXPECTED[2:]
+
+
+def test_a_loop_does_not_outlast_a_load(epoch):
+    loader = EpochLoader(dataset_of(epoch))
+    loop = iter(loader)
+    next(loop)
+    loader.load_state_dict(loader.state_dict())
+    with pytest.raises(RuntimeError, match="begin a new loop"):
+        next(loop)
+    assert list(loader) == EXPECTED[1:]
+
+
+@pytest.mark.parametrize("kind", [EpochLoader, plain])
+def test_a_worker_that_starts_after_a_peek_and_a_load_leaves_the_state(epoch, kind):
+    loaded, began = multiprocessing.Event(), multiprocessing.Event()
+
+    def collate(records):
+        if torch.utils.data.get_worker_info().id:
+            began.set()
+        return records
+
+    loader = kind(
+        dataset_of(epoch),
+        collate_fn=collate,
+        num_workers=2,
+        persistent_workers=True,
+        worker_init_fn=lambda worker: worker and loaded.wait(),
+    )
+    next(iter(loader))
+    owner = loader if kind is EpochLoader else loader.dataset
+    owner.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
+    loaded.set()
+    began.wait()
+    assert [list(loader), list(loader)] == [EXPECTED[4:], EXPECTED]
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+def test_a_failed_read_is_tried_again_and_never_ends_a_loop(epoch, monkeypatch, workers):
+    def fail(*_):
+        raise UnavailableError("for now")
+
+    ours = iter(EpochLoader(dataset_of(epoch), num_workers=workers))
+    with monkeypatch.context() as broken:
+        broken.setattr(FolderEpoch, "read", fail)
+        other = iter(plain(dataset_of(epoch), num_workers=workers))
+        for loop in [ours] * 2 + [other] * 5:
+            with pytest.raises(UnavailableError):
+                next(loop)
+    assert list(ours) == EXPECTED
+
+
+def test_a_stop_iteration_in_collate_does_not_end_a_loop(epoch):
+    with pytest.raises(RuntimeError, match="StopIteration"):
+        list(EpochLoader(dataset_of(epoch), lambda _: next(iter([]))))
+
+
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_resume_leaves_the_random_numbers_alone(epoch, workers):
+    loader = EpochLoader(dataset_of(epoch), num_workers=workers)
+    trace = [(torch.rand(1), loader.state_dict(), torch.get_rng_state()) for _ in loader]
+    loader.load_state_dict(trace[2][1])
+    torch.set_rng_state(trace[2][2])
+    assert [torch.rand(1) for _ in loader] == [step[0] for step in trace[3:]]
+
+
+def test_persistent_workers_end_with_their_loader(epoch, request):
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    loader = EpochLoader(
+        dataset_of(epoch), lambda _: os.getpid(), num_workers=2, persistent_workers=True
+    )
+    workers = {*loader, *loader}
+    assert len(workers) == 2
+    del loader
+    assert not workers & {child.pid for child in multiprocessing.active_children()}
+
+
+@pytest.mark.parametrize(
+    ("kind", "start"), [(EpochLoader, "fork"), (stateful, "fork"), (plain, "spawn")]
+)
+def test_batches_out_of_order_are_refused(epoch, kind, start):
+    with pytest.raises(ValueError, match="in_order=False"):
+        list(kind(dataset_of(epoch), num_workers=2, in_order=False, multiprocessing_context=start))

@@ -1,0 +1,258 @@
+"""Under each framework, a run that is stopped and resumed twice trains on each record once."""
+
+import itertools
+import random
+
+import pytest
+from test_frameworks import COUNT, folders  # noqa: F401
+
+import reference
+from eshuf import open_folder
+
+pytest.importorskip("torchdata")
+
+import accelerate
+import lightning
+import torch
+from frameworks import numbers
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+from eshuf.torch import EpochDataset, EpochLoader
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+EPOCHS = 3
+SIZE = 34  # Three batches.
+
+
+@pytest.fixture
+def epochs(folders):  # noqa: F811
+    return [open_folder(folder) for folder in folders]
+
+
+def loader_of(epoch, size=SIZE, tail="short"):
+    return EpochLoader(EpochDataset(epoch, size, tail=tail), numbers)
+
+
+def order(fresh=True, count=COUNT):
+    shuffled = (reference.shuffle(list(range(COUNT)), 7, e * fresh) for e in range(EPOCHS))
+    return [(e, x) for e, each in enumerate(shuffled) for x in each[:count]]
+
+
+class Model(lightning.LightningModule):
+    """Saves in every hook. `saved` maps each checkpoint to the records trained on before it."""
+
+    def __init__(self, epochs, folder, size, estimates, stop_after):
+        super().__init__()
+        self.weight = torch.nn.Parameter(torch.zeros(()))
+        self.epochs, self.folder, self.size = epochs, folder, size
+        self.estimates, self.stop_after = estimates, stop_after
+        self.seen, self.saved = [], {}
+
+    def configure_optimizers(self):
+        assert not self.estimates or self.trainer.estimated_stepping_batches > 0
+        return torch.optim.SGD(self.parameters(), lr=0)
+
+    def train_dataloader(self):
+        return loader_of(self.epochs[min(self.current_epoch, len(self.epochs) - 1)], self.size)
+
+    def val_dataloader(self):
+        return loader_of(self.epochs[0], COUNT)
+
+    def training_step(self, batch):
+        self.seen += [(self.current_epoch, x) for x in batch.tolist()]
+        self.trainer.should_stop = len(self.seen) == self.stop_after  # As `max_time` does.
+        return self.weight * batch.sum()
+
+    def validation_step(self, batch):
+        assert len(batch) == COUNT
+
+    def save(self, *_):
+        if self.folder:
+            path = self.folder / f"{len(self.saved)}.ckpt"
+            self.trainer.save_checkpoint(path)
+            self.saved[path] = len(self.seen)
+
+    on_train_epoch_start = on_train_batch_start = on_train_batch_end = save
+    on_validation_end = on_train_epoch_end = on_train_end = save
+
+
+def fit(epochs, folder, resume=None, size=SIZE, estimates=False, stop_after=None, **options):
+    model = Model(epochs, folder, size, estimates, stop_after)
+    lightning.Trainer(
+        accelerator="cpu",
+        barebones=True,
+        reload_dataloaders_every_n_epochs=int(len(epochs) > 1),
+        **{"max_epochs": EPOCHS, "limit_val_batches": 0} | options,
+    ).fit(model, ckpt_path=resume)
+    return model
+
+
+@pytest.mark.parametrize("fresh", [False, True])
+@pytest.mark.parametrize(
+    ("options", "sizes"),
+    [
+        ({}, (SIZE, SIZE)),
+        ({"max_steps": 3 * EPOCHS, "max_epochs": None}, (SIZE, SIZE)),
+        ({"estimates": True, "limit_val_batches": 1}, (SIZE, SIZE)),
+        ({"limit_train_batches": 2}, (SIZE, SIZE)),
+        ({}, (60, 25)),
+    ],
+    ids=["epochs", "steps", "estimate-and-validate", "limit", "other-sizes"],
+)
+def test_lightning_resumes_twice_from_any_hook(epochs, tmp_path, fresh, options, sizes):
+    epochs, dice = epochs if fresh else epochs[:1], random.Random(1)
+    expected = order(fresh, SIZE * options.get("limit_train_batches", COUNT))
+    whole = fit(epochs, tmp_path, **options)
+    assert whole.seen == expected
+    for path, done in whole.saved.items():
+        if done > len(expected) * 2 // 3:
+            break
+        second = fit(epochs, tmp_path / path.stem, path, sizes[0], **options)
+        assert second.seen == expected[done:], path
+        later, more = dice.choice([*second.saved.items()])
+        assert fit(epochs, None, later, sizes[1], **options).seen == expected[done + more :], later
+
+
+@pytest.mark.parametrize("fresh", [False, True])
+@pytest.mark.parametrize("stop_after", [SIZE, COUNT, 2 * COUNT + SIZE])
+def test_lightning_finishes_an_epoch_that_was_stopped(epochs, tmp_path, fresh, stop_after):
+    epochs = epochs if fresh else epochs[:1]
+    stopped = fit(epochs, tmp_path, stop_after=stop_after)
+    for path in [*stopped.saved][-2:]:  # From the ends of the epoch and of the run.
+        assert stopped.seen + fit(epochs, None, path).seen == order(fresh)
+
+
+class Plain:
+    """The manual's loop. Subclasses say how a loader is made, saved and restored."""
+
+    def __init__(self, folder):
+        self.folder = folder
+
+    def make(self, epoch):
+        self.loader = loader_of(epoch)
+        return self.loader
+
+    def save(self):
+        torch.save(self.loader.state_dict(), self.folder / "state")
+
+    def restore(self):
+        self.loader.load_state_dict(torch.load(self.folder / "state"))
+
+
+class Stateful(Plain):
+    def make(self, epoch):
+        dataset = EpochDataset(epoch, SIZE, tail="short")
+        self.loader = StatefulDataLoader(dataset, batch_size=None, collate_fn=numbers)
+        return self.loader
+
+
+class Fabric(Plain):
+    def make(self, epoch):
+        return lightning.Fabric(accelerator="cpu").setup_dataloaders(super().make(epoch))
+
+
+class Accelerate(Plain):
+    def __init__(self, folder):
+        self.folder, self.accelerator = folder, accelerate.Accelerator(cpu=True)
+
+    def make(self, epoch):
+        return self.accelerator.prepare(loader_of(epoch))
+
+    def save(self):
+        self.accelerator.save_state(self.folder)
+
+    def restore(self):
+        self.accelerator.load_state(self.folder)
+
+
+@pytest.fixture(autouse=True)
+def _without_accelerate():
+    yield
+    accelerate.state.AcceleratorState._reset_state(reset_partial_state=True)
+    accelerate.state.GradientState._reset_state()
+
+
+def run(framework, epochs, first, stop, seen):
+    """Goes on from the stop `first`, and saves and ends at the stop `stop`."""
+    for number in range(first[0] if first else 0, EPOCHS):
+        if len(epochs) > 1 or number == (first[0] if first else 0):
+            loader = framework.make(epochs[number % len(epochs)])
+        if first and number == first[0]:
+            framework.restore()
+        if stop == (number, "start"):
+            return framework.save()
+        for batch in loader:
+            seen += [(number, x) for x in batch.tolist()]
+            if stop == (number, len(seen) - number * COUNT):
+                return framework.save()
+        if stop == (number, "after"):
+            return framework.save()
+    return None
+
+
+@pytest.mark.parametrize("fresh", [False, True])
+@pytest.mark.parametrize("framework", [Plain, Stateful, Fabric, Accelerate])
+def test_a_loop_resumes_twice_from_any_place(epochs, tmp_path, framework, fresh):
+    stops = [*itertools.product([0, 1], ["start", SIZE, COUNT, "after"])]
+    if not fresh:  # A loader that is used again has the state of its last loop until the next.
+        stops.remove((1, "start"))
+    for chosen in itertools.combinations(stops, 2):
+        seen = []
+        for first, stop in itertools.pairwise([None, *chosen, None]):
+            run(framework(tmp_path), epochs if fresh else epochs[:1], first, stop, seen)
+        assert seen == order(fresh), chosen
+
+
+def prepared(epochs):
+    accelerator = accelerate.Accelerator(cpu=True)
+    return accelerator, *accelerator.prepare(loader_of(epochs[0]), loader_of(epochs[1]))
+
+
+@pytest.mark.parametrize("validated", [1, None])
+def test_accelerate_validates_in_full_after_a_resume(epochs, tmp_path, validated):
+    accelerator, training, validation = prepared(epochs)
+    loop = iter(training)
+    next(loop)
+    list(itertools.islice(validation, validated))
+    accelerator.save_state(tmp_path)
+    for left in 1, 0:
+        accelerator, training, validation = prepared(epochs)
+        accelerator.load_state(tmp_path)
+        loop = iter(training)
+        next(loop)
+        accelerator.save_state(tmp_path)
+        assert (len([*validation]), len([*loop])) == (3, left)
+
+
+def test_accelerate_does_not_guess_which_of_two_finished_loaders_trains(epochs, tmp_path):
+    accelerator, *loaders = prepared(epochs)
+    assert [len([*loader]) for loader in loaders] == [3, 3]
+    accelerator.save_state(tmp_path)
+    accelerator, training, validation = prepared(epochs)
+    accelerator.load_state(tmp_path)
+    assert [*training] == []
+    with pytest.raises(RuntimeError, match="only the loader that trains"):
+        next(iter(validation))
+
+
+def test_accelerate_may_not_skip_what_a_state_skips(epochs, tmp_path):
+    accelerator, training, _ = prepared(epochs)
+    next(iter(training))
+    accelerator.save_state(tmp_path)
+    accelerator.load_state(tmp_path)
+    with pytest.raises(RuntimeError, match="without skip_first_batches"):
+        next(iter(accelerator.skip_first_batches(training, 1)))
+    assert [len([*training]) for _ in range(2)] == [2, 3]
+
+
+def test_accelerate_knows_the_last_batch_and_its_padding(epochs):
+    accelerator = accelerate.Accelerator(cpu=True, gradient_accumulation_steps=2)
+    gathered, steps = [], []
+    for batch in accelerator.prepare(loader_of(epochs[0], tail="pad")):
+        next(iter(loader_of(epochs[1], COUNT)))
+        with accelerator.accumulate():
+            steps.append(accelerator.sync_gradients)
+        gathered += accelerator.gather_for_metrics(batch).tolist()
+    assert (sorted(gathered), steps) == ([*range(COUNT)], [False, True, True])
+    assert not accelerator.gradient_state.in_dataloader
