@@ -101,6 +101,24 @@ def accelerate_epochs(folders, log, checkpoint, first=0):
     accelerator.end_training()
 
 
+def accelerate_validation(folders, log, checkpoint, resume=False):
+    """Saves within a training loop, after a loop of a prepared validation loader. Or it resumes."""
+    from accelerate import Accelerator
+
+    accelerator = Accelerator(cpu=True)
+    training, validation = (
+        accelerator.prepare(EpochLoader(dataset_of(folder), numbers)) for folder in folders[:2]
+    )
+    if resume:
+        accelerator.load_state(checkpoint)
+    for batch in validation:
+        note(log, accelerator.process_index, batch)
+    next(iter(training))
+    if not resume:
+        accelerator.save_state(checkpoint)
+    accelerator.end_training()
+
+
 if __name__ == "__main__":
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
     globals()[sys.argv[1]](**json.loads(sys.argv[2]))

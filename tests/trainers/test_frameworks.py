@@ -135,6 +135,19 @@ def test_accelerate_resumes_in_a_later_epoch(folders, tmp_path):
         assert noted(tmp_path / str(first)) == batches
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the state of a finished loop makes the next empty"
+)
+def test_accelerate_resumes_a_prepared_validation_loader_whole(folders, tmp_path):
+    places = {"folders": folders, "checkpoint": tmp_path / "saved"}
+    for resume in (False, True):
+        log = tmp_path / str(resume)
+        code, errors = launch("accelerate_validation", log=log, resume=resume, **places)
+        if code != 0:
+            raise RuntimeError(errors)
+        assert noted(log) == batches_of(1)
+
+
 def test_a_loader_that_accelerate_would_shard_again_is_refused(folders, tmp_path):
     places = {"folder": folders[0], "log": tmp_path / "log", "checkpoint": tmp_path / "saved"}
     code, errors = accelerate(plain=True, **places)

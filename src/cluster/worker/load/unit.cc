@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -78,7 +77,8 @@ class UnitCutter {
     if (std::optional<RecordBatch> batch = Reading([&] { return reader_->Next(); })) {
       *step.mutable_found()->add_blocks() = Keep(*batch);
       for (RecordBatch::Origin& origin : batch->origins) {
-        origin.extent.mutable_file()->set_path(given_paths_.at(origin.extent.file().path()));
+        pb::InputFile& file = *origin.extent.mutable_file();
+        if (!file.given_path().empty()) file.set_path(file.given_path());
       }
       CountRecords(*step.mutable_found(), *batch);
       *step.mutable_keys() = KeysOf(request_->format(), *batch);
@@ -100,7 +100,7 @@ class UnitCutter {
     auto resolved = paths.begin();
     for (pb::Extent& extent : *unit_.mutable_extents()) {
       const std::string given = std::exchange(*extent.mutable_file()->mutable_path(), *resolved++);
-      given_paths_.emplace(extent.file().path(), given);
+      extent.mutable_file()->set_given_path(given == extent.file().path() ? "" : given);
       CheckReadable(extent.file(), given, request_->keep() == pb::LoadUnit::IN_PLACE);
     }
   }
@@ -144,7 +144,6 @@ class UnitCutter {
   const pb::LoadUnit* request_;
   LoadProofs proofs_;
   pb::InputUnit unit_;
-  std::map<std::string, std::string> given_paths_;  // By resolved path.
   std::unique_ptr<UnitReader> reader_;
   std::optional<Dictionary> dictionary_;
   uint64_t blocks_ = 0;

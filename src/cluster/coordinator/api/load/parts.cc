@@ -27,7 +27,9 @@ pb::PartSummary SummaryOf(const PackedDataset& dataset) {
   pb::PartSummary summary;
   *summary.mutable_format() = dataset.rest().format();
   summary.mutable_format()->clear_extension();
-  *summary.mutable_digest() = ToMessage(DigestOf(dataset));
+  PartDigest digest;
+  for (const pb::Block& block : dataset.items()) digest.Append(block);
+  *summary.mutable_digest() = digest.Message();
   return summary;
 }
 
