@@ -1,4 +1,4 @@
-# libFuzzer targets; see fuzz/run. In the asan preset the product's coverage does not guide them.
+# libFuzzer targets; see fuzz/run and fuzz/explore.
 add_custom_target(fuzzers)
 foreach(name api folder frames http input worker)
   add_executable(fuzz_${name} EXCLUDE_FROM_ALL ${name}.cc)

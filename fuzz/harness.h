@@ -9,9 +9,11 @@
 #include <fstream>
 #include <functional>
 #include <memory>
+#include <random>
 #include <string>
 #include <string_view>
 
+#include "runtime/base/checksum.h"
 #include "runtime/io/stream_io.h"
 #include "sim/process.h"
 #include "sim/world.h"
@@ -39,10 +41,22 @@ class Scene {
     }
   }
 
+  // Writes the bytes in pieces that arrive apart. The bytes themselves decide where the cuts fall.
+  Task<> Deliver(Stream& stream, std::string_view bytes) {
+    std::minstd_rand dice(Crc32(bytes));
+    const size_t piece_bytes_max = std::array<size_t, 4>{1, 4, 64, 65536}[dice() % 4];
+    while (!bytes.empty()) {
+      std::string_view piece = bytes.substr(0, 1 + dice() % piece_bytes_max);
+      bytes.remove_prefix(piece.size());
+      co_await WriteAll(host, stream, std::span(&piece, 1), 2s);
+      co_await host.Sleep(1ms);
+    }
+  }
+
   // Writes the bytes to the listener's port, and reads until it is closed or falls silent.
   Task<> Exchange(const Listener& listener, std::string_view bytes) {
     const std::unique_ptr<Stream> stream = co_await host.network().Connect(listener.address());
-    co_await WriteAll(host, *stream, std::span(&bytes, 1), 2s);
+    co_await Deliver(*stream, bytes);
     std::array<char, 4096> answer{};
     while (co_await ReadSome(host, *stream, answer, 2s) > 0) {
     }

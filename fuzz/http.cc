@@ -16,8 +16,7 @@ Task<> Echo(const HttpRequest& request, HttpReply& reply) {
 Task<> AnswerWith(Scene& scene, std::string_view bytes) {
   for (;;) {
     const std::unique_ptr<Stream> stream = co_await scene.http->Accept();
-    std::string_view piece = bytes;
-    std::ignore = co_await Try(WriteAll(scene.host, *stream, std::span(&piece, 1), 2s));
+    std::ignore = co_await Try(scene.Deliver(*stream, bytes));
     co_await scene.host.Sleep(1s);
   }
 }
