@@ -12,6 +12,7 @@
 #include "local/second_pass.h"
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
+#include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
 #include "records/input/input.h"
 #include "records/order/job_key.h"
@@ -85,6 +86,7 @@ pb::OutputPlan PlanOutput(const LocalShuffleOptions& options, const pb::Format& 
   plan.set_records(input.records);
   plan.set_record_bytes(input.bytes);
   plan.set_shards(options.shards.value_or(DefaultShardCount(input.records, input.bytes)));
+  FitShardNames(*plan.mutable_format(), plan.shards());
   plan.set_zstd(options.zstd);
   return plan;
 }

@@ -89,8 +89,14 @@ std::string ShardTrailer(const pb::Format& format) {
   return MakeRecordFormat(format)->ShardTrailer();
 }
 
+void FitShardNames(pb::Format& format, uint64_t shards) { format.set_six_digits(shards > 100'000); }
+
+bool HasSixDigits(std::string_view first_shard_name) {
+  return first_shard_name.starts_with("shard-000000.");
+}
+
 std::string ShardName(const pb::Format& format, uint64_t shard) {
-  return fmt::format("shard-{:05}.{}", shard, format.extension());
+  return fmt::format("shard-{:0{}}.{}", shard, format.six_digits() ? 6 : 5, format.extension());
 }
 
 // Laid out here, so that its bytes do not depend on a library's version.

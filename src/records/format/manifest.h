@@ -20,6 +20,10 @@ inline constexpr std::string_view kNotesName = ".eshuf-export-1";
 std::string ShardHeader(const pb::Format& format, uint64_t records);
 std::string ShardTrailer(const pb::Format& format);
 
+// So that names sort as their numbers do, an output of over 100,000 shards has six digits in all.
+void FitShardNames(pb::Format& format, uint64_t shards);
+bool HasSixDigits(std::string_view first_shard_name);
+
 // "shard-00007.txt".
 std::string ShardName(const pb::Format& format, uint64_t shard);
 

@@ -25,7 +25,8 @@ bool HasOwnManifest(std::string_view folder) {
 std::set<std::string_view> OutputsAmong(std::span<const pb::InputFile> files) {
   std::set<std::string_view> outputs;
   for (const pb::InputFile& file : files) {
-    if (LastComponent(file.path()).starts_with("shard-00000.") &&
+    const std::string_view name = LastComponent(file.path());
+    if ((name.starts_with("shard-00000.") || HasSixDigits(name)) &&
         HasOwnManifest(FolderOf(file.path()))) {
       outputs.insert(FolderOf(file.path()));
     }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "records/format/parquet_header.h"
 #include "records/format/text/csv_header.h"
 #include "records/format/text/dialect.h"
@@ -21,9 +23,13 @@ std::optional<Dialect> DialectOf(const pb::Format& format) {
   return Dialect::Parse(format.name() == "lines" ? "tsv:noheader" : format.name());
 }
 
-// `datasets` fails on a shard without records, so where there are such the others are listed.
+// `datasets` fails on a shard without records, and sorts what a pattern matches. The shards of a
+// job of 0.2.0 do not sort past 100,000.
 std::string DataFiles(const Manifest& manifest) {
-  if (manifest.records == 0 || manifest.records >= manifest.shards.size()) return " \"shard-*\"\n";
+  const bool all_count = manifest.records == 0 || manifest.records >= manifest.shards.size();
+  if (all_count && std::ranges::is_sorted(manifest.shards, {}, &ShardEntry::name)) {
+    return " \"shard-*\"\n";
+  }
   std::string list = "\n";
   for (const ShardEntry& shard : manifest.shards) {
     if (shard.records > 0) list += fmt::format("    - \"{}\"\n", shard.name);

@@ -50,6 +50,7 @@ pb::OutputPlan PlanOf(const std::string& folder, const Manifest& manifest) {
   pb::OutputPlan plan;
   pb::Format& format = *plan.mutable_format() = ParseFormatName(manifest.format);
   if (DecodedName(first).ends_with(".tsv")) format.set_extension("tsv");
+  format.set_six_digits(HasSixDigits(first));
   plan.set_records(manifest.records);
   plan.set_shards(manifest.shards.size());
   plan.set_zstd(first.ends_with(".zst"));

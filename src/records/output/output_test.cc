@@ -38,6 +38,8 @@ class Lines {
     plan_.set_zstd(zstd);
   }
 
+  void NameAsIfThereWere(uint64_t shards) { FitShardNames(*plan_.mutable_format(), shards); }
+
   [[nodiscard]] const pb::OutputPlan& plan() const { return plan_; }
   [[nodiscard]] const std::string& bytes() const { return bytes_; }
 
@@ -144,6 +146,14 @@ TEST(Output, BytesDoNotDependOnPiecesOrThreads) {
       if (!zstd) EXPECT_EQ(ReadFile(folder.Path("one/manifest.json")), lines.PlainManifest());
     }
   }
+}
+
+TEST(Output, NamesOfSixDigitsVerify) {
+  const TestFolder folder;
+  Lines lines(5, 2);
+  lines.NameAsIfThereWere(100'001);
+  lines.WriteFolder(folder.Path());
+  EXPECT_EQ(VerifyFolder(folder.Path()).shards.back().name, "shard-000001.txt");
 }
 
 TEST(Output, VerifyNamesAnyDamagedFile) {

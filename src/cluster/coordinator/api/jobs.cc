@@ -192,6 +192,7 @@ class JobApi {
   Task<std::optional<StoredJob>> Create(const Principal& caller, JobRequest request) {
     Record& job = request.job;
     job.set_copies(job.no_spare() ? 1 : coordinator_->options.copies);
+    job.set_fits_shard_names(true);
     job.set_submitter(TokenIdOf(caller));
     job.set_submitted(coordinator_->host.UnixSeconds());
     const Usage more{.stored_bytes = job.bytes(), .jobs = 1};

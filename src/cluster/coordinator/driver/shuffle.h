@@ -34,6 +34,7 @@ struct ShuffleSpec {
   uint64_t epoch = 0;
   pb::Mixture mix;                 // Without sources, each dataset is taken once.
   std::optional<uint64_t> shards;  // By default it follows from what the epoch turns out to hold.
+  bool fits_shard_names = false;   // As in the job's record. Whoever stores the epoch heeds it.
 
   // Asked after the exchange, since the answer may change while that runs. If unset, one copy.
   std::function<Task<CopyGoal>(size_t segments)> copy_goal;

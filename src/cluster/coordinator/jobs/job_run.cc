@@ -14,6 +14,7 @@
 #include "cluster/coordinator/jobs/key_check.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
+#include "records/format/manifest.h"
 
 namespace eshuf {
 namespace {
@@ -177,6 +178,7 @@ class JobDriver {
   // Stores the list of segments, and points the job at it with one compare-and-swap.
   Task<> Commit(const ShuffleSpec& spec, pb::Epoch made) {
     if (copies_needed_ > 1) EmbedDictionaries(spec.datasets, made);
+    if (spec.fits_shard_names) FitShardNames(*made.mutable_format(), made.shards_size());
     const BytesMoved moved(made);
     const auto epoch = std::make_shared<const PackedEpoch>(std::exchange(made, {}));
     const auto save = [&] { return Save(*epoch); };
@@ -243,6 +245,7 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                    .epoch = job.epoch(),
                    .mix = job.mix(),
                    .shards = job.default_shards() ? std::nullopt : std::optional(job.shards()),
+                   .fits_shard_names = job.fits_shard_names(),
                    .cells = job.cells(),
                    .attempt = job.attempts(),
                    .resumed = job.attempts() > 1,

@@ -10,6 +10,7 @@
 #include "cluster/coordinator/jobs/job_run.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
+#include "records/format/manifest.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -149,7 +150,8 @@ Task<> RemakeEpoch(CoordinatorContext& coordinator, ShuffleSpec spec, pb::Blob l
   }
   host.Log("rebuild_begun", "job {}: all, since its document is lost", IdText(job));
   ShuffleProgress progress;
-  const auto publish = [&](pb::Epoch epoch) {
+  const auto publish = [&, fits = spec.fits_shard_names](pb::Epoch epoch) {
+    if (fits) FitShardNames(*epoch.mutable_format(), epoch.shards_size());
     return PublishUnlessFound(coordinator, lost, std::move(epoch));
   };
   co_await Race(host, Shuffle(coordinator.fleet, std::move(spec), progress, publish),
