@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/cleanup/revocations.h"
@@ -85,6 +86,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
                         SplitAddress(http_listener.address()).port};
   Presence presence(coordinator, board, JoinAddress(api));
 
+  router.set_before_change([&catalog](ApiCall& call) { return AdmitChange(catalog, call); });
   router.Add("GET", "/healthz", Access::kOpen, coordinator, Health);
   router.Add("GET", "/readyz", Access::kOpen,
              [&](const ApiCall& call) { return Readiness(coordinator, presence, call); });

@@ -8,7 +8,6 @@
 #include <optional>
 #include <set>
 
-#include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/orphans.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
@@ -122,7 +121,6 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
 }  // namespace
 
 void AddBackupRoutes(CoordinatorContext& coordinator) {
-  coordinator.router.set_before_change(std::bind_front(AdmitChange, std::ref(coordinator.catalog)));
   coordinator.router.Add("GET", "/v1/backup", Access::kAdmin, coordinator, Backup);
   coordinator.router.Add(
       "POST", "/v1/restore", Access::kAdmin,

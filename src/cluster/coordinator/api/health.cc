@@ -28,7 +28,8 @@ constexpr size_t kNamesShownMax = 5;
 // Each step fills in its part of the answer, and adds what is wrong there.
 class Look {
  public:
-  explicit Look(CoordinatorContext& coordinator) : coordinator_(&coordinator) {}
+  Look(CoordinatorContext& coordinator, LossWatch& losses)
+      : coordinator_(&coordinator), losses_(&losses) {}
 
   Task<json> Take() {
     co_await coordinator_->fleet.roster.Settled();
@@ -73,7 +74,7 @@ class Look {
     }
     health_["metadata"] = {{"quorum", quorum}, {"full", full}, {"members", listed}};
     if (!quorum) co_return;
-    for (const auto step : {&Look::Teams, &Look::Healing}) {
+    for (const auto step : {&Look::Teams, &Look::Losses, &Look::Healing}) {
       const Result<> done = co_await Try((this->*step)());
       if (!done.ok()) Problem("{}", done.error().what());
     }
@@ -145,6 +146,16 @@ class Look {
     }
   }
 
+  Task<> Losses() {
+    co_await RequireNoRestore(coordinator_->catalog.meta);
+    if (const size_t forgotten = co_await losses_->CountForgotten(*coordinator_); forgotten > 0) {
+      Problem(
+          "datasets or epochs on the workers that the metadata does not know: {}. Restore a "
+          "backup, or see `eshuf orphans`",
+          forgotten);
+    }
+  }
+
   // After a harmless change, such as a cluster's start, the healer soon has a current report.
   Task<json> AwaitReport() {
     Host& host = coordinator_->host;
@@ -184,6 +195,7 @@ class Look {
   }
 
   CoordinatorContext* coordinator_;
+  LossWatch* losses_;
   json health_{{"teams", json::array()}};
   std::set<std::string> problems_;
   std::map<std::string, uint64_t> versions_;  // How many processes run each.
@@ -218,7 +230,7 @@ Task<json> HealthCheck::For(const Principal& caller) {
   Host& host = coordinator_->host;
   const uint64_t workers = HashOfWorkers(coordinator_->fleet.roster);
   if (!looked_ || host.Now() - *looked_ > kLookLasts || workers != workers_) {
-    Look look(*coordinator_);
+    Look look(*coordinator_, losses_);
     health_ = co_await look.Take();
     looked_ = host.Now();
     workers_ = workers;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "cluster/coordinator/api/orphans.h"
 #include "cluster/coordinator/core/context.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -22,6 +23,7 @@ class HealthCheck {
  private:
   CoordinatorContext* coordinator_;
   Semaphore looking_{1};
+  LossWatch losses_;
   nlohmann::json health_;
   std::optional<Instant> looked_;
   uint64_t workers_ = 0;  // Their hash when that look began.
