@@ -5,6 +5,7 @@
 **How it showed.** A load during an interrupted restore made a second dataset of one name, so a job on a pattern had
 each record twice. A cancelled job came back into the queue and held up all large jobs. The healer deleted the blocks of
 a part that was not restored yet.
+A backup that was taken meanwhile looked whole.
 
 **Cause.** Nothing was shut while the catalog was partial.
 

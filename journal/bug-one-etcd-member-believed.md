@@ -12,7 +12,7 @@ transaction's conditions had held.
 
 **Fix.** A read counts only once a majority gives the same keys, values and revisions. Answers that differ are asked for
 again at one revision, where sound members cannot differ, and a member that is outvoted there is removed and rejoins.
-A transaction with conditions writes its outcome to a receipt, which is read from a majority too. Each coordinator
+Each transaction writes its outcome to a receipt, which is read from a majority too. Each coordinator
 compares all keys every 10 s, or less often if that takes long, so damage is also found where nobody reads.
 
 A member that rejoins copies the leader's file, which would give a damaged leader a majority. So it first compares the others, and
@@ -21,7 +21,7 @@ starts from its own disk if they differ (`test_a_member_keeps_its_disk_while_the
 **Tests.** `tests/faults/test_damaged_metadata.py` turns bits at random places. `DamagedMemberTest` in
 `meta_store_test.cc` has a wrong value, a missing key, a tie, and a write that only the damaged member applied.
 
-**Cost.** A read transfers its keys twice, and no longer probes all members. A conditional write takes one more read.
+**Cost.** A read transfers its keys twice, and no longer probes all members. A write takes one more read.
 While one of three members is down, keys on which the other two differ cannot be read.
 
 **Not taken.** A checksum in each value would not show a missing key, and 0.2.0 could not read such values during an

@@ -90,6 +90,23 @@ def test_workers_on_one_file_system_share_it(cluster):
     assert "can never fit" in cluster.fail("submit", "data", "--seed", 1)
 
 
+def test_workers_leave_room_for_etcd_on_its_disk(cluster):
+    cluster.shell(f"mount -t tmpfs -o size=1500m,mode=700 disk {cluster.folder}")
+    cluster.flags.append("--workers=1")
+    cluster.up()
+    cluster.run("dataset", "add", "data", "-", input=b"a\n")
+    excess = cluster.free_bytes(cluster.workers[0]) - 400_000_000
+    cluster.shell(f"fallocate -l {excess} {cluster.folder}/others")
+    wait_until(
+        lambda: cluster.json("workers")["workers"][0]["disk_free_bytes"] == 0,
+        "the worker takes the disk for full",
+    )
+    job = cluster.json("submit", "data", "--seed", 1)["job"]
+    wait_until(lambda: cluster.waits_for_space(job), "the job says why it waits")
+    cluster.shell(f"rm {cluster.folder}/others")
+    cluster.run("wait", job)
+
+
 def test_empty_workers_rescue_a_full_cluster(cluster):
     cluster.add_workers(4, megabytes=20)
     records = cluster.load("data", 10)

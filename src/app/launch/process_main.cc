@@ -4,6 +4,7 @@
 #include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -80,7 +81,22 @@ void ReportUsage(pb::Heartbeat& heartbeat) {
   heartbeat.set_cpu_seconds(usage.cpu_seconds);
 }
 
-void RunWorkerProcess(Process& process) {
+// A member dies on a full disk, and then nothing can be removed. Its log grows by files of 64 MB.
+uint64_t RoomForEtcd(const Process& worker, const LaunchFolder& folder) {
+  constexpr uint64_t kMemberBytesMax = 512 * kMiB;
+  const DiskSpace space = OpenRealDisk(worker.data)->Space();
+  uint64_t members = 0;
+  for (const ProcessId process : worker.settings.Processes()) {
+    if (process.role != Role::kEtcd) continue;
+    struct stat status{};
+    const bool found = stat(folder.DataOf(process).c_str(), &status) == 0 ||
+                       stat(folder.path().c_str(), &status) == 0;
+    if (found && status.st_dev == space.device) ++members;
+  }
+  return members * std::min(space.total_bytes / 10, kMemberBytesMax);
+}
+
+void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   const Settings& settings = process.settings;
   LimitMemory(settings.memory_bytes);
   const unsigned cores = std::clamp<uint64_t>(CoresAllowed() / settings.workers, 1,
@@ -121,7 +137,7 @@ void RunWorkerProcess(Process& process) {
   for (const std::string& base : settings.coordinators) {
     options.coordinators.push_back(AddressAt(base, kRpcPort));
   }
-  const auto disk = OpenRealDisk(process.data);
+  const auto disk = OpenRealDisk(process.data, RoomForEtcd(process, folder));
   host->Run(Race(*host, RunWorker(*host, *disk, *rpc, *http, options), host->Interrupted()));
 }
 
@@ -194,7 +210,7 @@ void RunProcess(const LaunchFolder& folder, ProcessId process, pid_t parent) {
     case Role::kCoordinator:
       return RunCoordinatorProcess(self);
     case Role::kWorker:
-      return RunWorkerProcess(self);
+      return RunWorkerProcess(self, folder);
   }
 }
 

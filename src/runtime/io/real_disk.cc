@@ -127,7 +127,8 @@ void MakePrivateFolders(const fs::path& folder) {
 
 class RealDisk final : public Disk {
  public:
-  explicit RealDisk(const std::string& folder) : root_(folder.empty() ? "." : folder) {
+  RealDisk(const std::string& folder, uint64_t hidden_bytes)
+      : root_(folder.empty() ? "." : folder), hidden_bytes_(hidden_bytes) {
     MakePrivateFolders(root_);
     in_memory_ = Space().in_memory;
   }
@@ -197,8 +198,11 @@ class RealDisk final : public Disk {
     if (statfs(root_.c_str(), &space) != 0) throw SystemError(errno, root_);
     struct stat status{};
     if (stat(root_.c_str(), &status) != 0) throw SystemError(errno, root_);
-    return {.total_bytes = space.f_blocks * space.f_frsize,
-            .free_bytes = space.f_bavail * space.f_frsize,
+    const auto shown = [&](uint64_t blocks) {
+      return std::max<uint64_t>(blocks * space.f_frsize, hidden_bytes_) - hidden_bytes_;
+    };
+    return {.total_bytes = shown(space.f_blocks),
+            .free_bytes = shown(space.f_bavail),
             .in_memory = space.f_type == TMPFS_MAGIC,
             .device = status.st_dev};
   }
@@ -217,13 +221,14 @@ class RealDisk final : public Disk {
   }
 
   std::string root_;
+  uint64_t hidden_bytes_;
   bool in_memory_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> OpenRealDisk(const std::string& folder) {
-  return std::make_unique<RealDisk>(folder);
+std::unique_ptr<Disk> OpenRealDisk(const std::string& folder, uint64_t hidden_bytes) {
+  return std::make_unique<RealDisk>(folder, hidden_bytes);
 }
 
 std::string TemporaryFolder() {
@@ -234,6 +239,8 @@ std::string TemporaryFolder() {
               "{}: there is no such folder for scratch files. Set TMPDIR to one", folder);
 }
 
-std::unique_ptr<File> CreateTemporaryFile() { return RealDisk(TemporaryFolder()).CreateScratch(); }
+std::unique_ptr<File> CreateTemporaryFile() {
+  return RealDisk(TemporaryFolder(), 0).CreateScratch();
+}
 
 }  // namespace eshuf

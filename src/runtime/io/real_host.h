@@ -47,8 +47,8 @@ class RealHost : public Host {
 // a host's tasks, soon and on another.
 void OffLoop(std::function<void()> work);
 
-// Creates the folder if it is missing.
-std::unique_ptr<Disk> OpenRealDisk(const std::string& folder);
+// Creates the folder if it is missing. Its Space leaves out `hidden_bytes`, which are another's.
+std::unique_ptr<Disk> OpenRealDisk(const std::string& folder, uint64_t hidden_bytes = 0);
 
 // TMPDIR, or else /tmp. Throws kInvalid if that is no folder.
 std::string TemporaryFolder();

@@ -13,8 +13,9 @@ namespace {
 
 using nlohmann::json;
 
-// A member checks a transaction's conditions by itself, and a damaged one gets them wrong. So a
-// transaction writes its outcome to this key, where a majority can be asked for it.
+// A member checks a transaction's conditions by itself, and a damaged one gets them wrong. A
+// misconfigured one may even be a cluster of its own. So each transaction writes its outcome to
+// this key, where a majority can be asked for it.
 constexpr std::string_view kReceiptKey("\0", 1);
 
 json PutOf(std::string_view key, std::string_view value, int64_t lease = 0) {
@@ -78,9 +79,6 @@ Task<std::vector<MetaMember>> EtcdMetaStore::Members() { return etcd_->Survey();
 Task<std::optional<int64_t>> EtcdMetaStore::Commit(MetaTransaction transaction) {
   transaction.CheckLimits();
   json request = RequestOf(transaction);
-  if (transaction.conditions.empty()) {
-    co_return EtcdRevision(co_await etcd_->Write("kv/txn", std::move(request)));
-  }
   const uint64_t mark = etcd_->host().Random();
   const std::string applied = fmt::format("{:016x}+", mark);
   const std::string refused = fmt::format("{:016x}-", mark);

@@ -306,6 +306,13 @@ TEST_P(DamagedMemberTest, AWriteThatOnlyItAppliedIsNotConfirmed) {
   EXPECT_EQ(Get("a")->value, "right");
 }
 
+TEST_P(DamagedMemberTest, NorIsOneWithoutConditions) {
+  Diverge("c", "right");
+  gateway_->Prefer(0);
+  const bool confirmed = host_->Run(Try(store_->Commit({.puts = {{"b", "mine"}}}))).ok();
+  EXPECT_EQ(confirmed, Get("b").has_value());
+}
+
 TEST_P(EtcdMetaStoreTest, IsUnavailableWithoutAMember) {
   etcd_.reset();
   EXPECT_TRUE(host_->Run(Try(store_->Get("a"))).Is(ErrorKind::kUnavailable));
