@@ -1,6 +1,9 @@
 #include "cluster/coordinator/api/export/run.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -13,6 +16,7 @@
 namespace eshuf {
 namespace {
 
+constexpr size_t kCausesToldMax = 3;
 constexpr Duration kWorkerPatience = 5s;
 
 uint64_t SlotsOf(const Member& worker) {
@@ -191,13 +195,16 @@ Task<bool> ExportRun::IsFaultOfShard(Work work, uint64_t shard, Error fault) {
   co_return changed;
 }
 
+// Workers may have been refused for different causes, of which only one need be the real one.
 void ExportRun::RequireWillingWorker() {
-  std::optional<Error> refusal;
+  std::map<std::string, ErrorKind> causes;
   for (const Member* const worker : fleet_.roster.Usable()) {
-    refusal = loads_[worker->id()].refusal;
+    const std::optional<Error>& refusal = loads_[worker->id()].refusal;
     if (!refusal) return;
+    if (causes.size() < kCausesToldMax) causes.emplace(refusal->what(), refusal->kind());
   }
-  if (refusal) throw Error(*refusal);
+  if (causes.empty()) return;
+  throw Error(causes.begin()->second, "{}", fmt::join(std::views::keys(causes), "; "));
 }
 
 bool ExportRun::IsFree(const Member& worker) {
