@@ -1,5 +1,7 @@
 """Hugging Face's `datasets.load_dataset` reads a folder of output as it is."""
 
+import tarfile
+
 import pytest
 
 import reference
@@ -68,3 +70,18 @@ def test_backslashes_outside_quotes_are_never_dropped(eshuf, datasets, tmp_path)
     assert sorted(row["text"] for row in load("bare", *bare)) == ['5" in C:\\', "\\frac"]
     with pytest.raises(FileNotFoundError, match="would drop the backslashes"):
         load("both", *bare, b'3,"a \\"b\\""\n')
+
+
+@pytest.mark.xfail(reason="`datasets` cannot read these, and no card can tell it how", strict=True)
+@pytest.mark.parametrize(
+    ("names", "flags"),
+    [(["0.txt", "1.txt"], ["--compress=zstd"]), (["0.txt", "1.txt", "1.cls"], [])],
+    ids=["compressed", "samples that differ"],
+)
+def test_any_webdataset_folder_loads(eshuf, datasets, tmp_path, names, flags):
+    with tarfile.open(tmp_path / "a.tar", "w") as archive:
+        for name in names:
+            archive.add(write_records(tmp_path / name, [b"1"]), name)
+    eshuf.run("shuffle", tmp_path / "a.tar", "-o", tmp_path / "out", *flags)
+    loaded = datasets.load_dataset(str(tmp_path / "out"), cache_dir=tmp_path / "cache")
+    assert sorted(row["__key__"] for row in loaded["train"]) == ["0", "1"]
