@@ -3,9 +3,11 @@
 import contextlib
 import json
 import os
+import threading
 import time
 import urllib.parse
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent import futures
 from functools import partial
 from typing import Any, Literal, TypedDict, Unpack
 
@@ -13,10 +15,12 @@ from eshuf.api import Api, Patience
 from eshuf.cluster_epoch import ClusterEpoch, Reshuffle
 from eshuf.epoch import Epoch, holds_parquet
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
+from eshuf.prefetch import start
 from eshuf.series import Series, agreed, has_pattern, pinned
 from eshuf.world import place_in_process_group
 
 _POLL_SECONDS = 20
+_ANSWER_SECONDS = 5
 
 
 class JobOptions(TypedDict, total=False):
@@ -52,9 +56,13 @@ class Job:
     def wait(self, timeout_seconds: float = float("inf"), *, all_copies: bool = False) -> Epoch:
         """The job's epoch, at its commit or else once all its copies exist.
 
-        Raises RefusedError if the job failed or was cancelled.
+        Raises RefusedError if the job failed or was cancelled, and TimeoutError after the timeout.
         """
-        self._await_commit(timeout_seconds, all_copies=all_copies)
+        waiting = start(partial(self._await_commit, timeout_seconds, all_copies=all_copies))
+        seconds = min(timeout_seconds + _ANSWER_SECONDS, threading.TIMEOUT_MAX)
+        if not futures.wait([waiting], seconds).done:
+            raise TimeoutError(f"no coordinator has said in time how job {self.name} is")
+        waiting.result()
         return self._open()
 
     def _await_commit(
@@ -160,40 +168,32 @@ class Client:
         if options.get("keep_last", 2) < 2:
             raise ValueError("keep_last must be 2 or more, or the epoch in use would be removed")
         fields = {"datasets": _names(datasets), "seed": str(seed), **options}
-        series = Series(self._post_job, fields)
-        submits = (partial(self._submit_in, series, number) for number in numbers)
-        used: list[Job] = []
-        submit = next(submits, None)
-        while submit is not None:
-            # These are the epochs that `keep_last` would remove once the next one is committed.
-            spent = used[: 1 - options["keep_last"]] if "keep_last" in options else []
-            if "keep_last" in options:
-                job, epoch = self._open_in_series(submit, spent)
-            else:
-                job = self._submit_within_quota(submit, spent)
-                epoch = job.wait()
-            if submit := next(submits, None):
+        upcoming = iter(numbers)
+        if (number := next(upcoming, None)) is None:
+            return
+        series = Series(self._api, self._post_job, fields, number)
+        last: Job | None = None
+        while number is not None:
+            job, epoch = self._open_in_series(series, number)
+            if (number := next(upcoming, None)) is not None:
                 with contextlib.suppress(EshufError):  # It is asked for again when it is needed.
                     # If the last epoch was shuffled again, it counts as later than this one, which
                     # the next would then push out, and so on for ever.
-                    if not ("keep_last" in options and used and used[-1]._is_removed()):
-                        submit()
-            used = [*used[len(spent) :], job]
+                    if not ("keep_last" in options and last and last._is_removed()):
+                        series.submit(number)
+            last = job
             yield epoch
 
-    def _submit_in(self, series: Series, number: int) -> Job:
-        return self.job(series.submit(number))
-
-    def _open_in_series(self, submit: Callable[[], Job], spent: list[Job]) -> tuple[Job, Epoch]:
-        """The jobs of another run with the same seed may push this one out at any time."""
+    def _open_in_series(self, series: Series, number: int) -> tuple[Job, Epoch]:
+        """The job may expire at any time, or another run with the same seed may push it out."""
         while True:
-            job = self._submit_within_quota(submit, spent)
+            job = self.job(self._submit_within_quota(series, number))
             with contextlib.suppress(NotFoundError):
                 job._await_commit()
-                return job, job._open(partial(self._reshuffle, submit))
+                return job, job._open(partial(self._reshuffle, series, number))
 
-    def _reshuffle(self, submit: Callable[[], Job], digest: str) -> str:
-        job, epoch = self._open_in_series(submit, [])
+    def _reshuffle(self, series: Series, number: int, digest: str) -> str:
+        job, epoch = self._open_in_series(series, number)
         if epoch.digest != digest:
             raise RefusedError(
                 f"epoch {epoch.number} was removed, and job {job.name}, which shuffled it again, "
@@ -201,12 +201,15 @@ class Client:
             )
         return job._path
 
-    def _submit_within_quota(self, submit: Callable[[], Job], spent: list[Job]) -> Job:
+    def _submit_within_quota(self, series: Series, number: int) -> str:
         """Removes the spent jobs only if their room is needed, and then waits for room."""
+        with contextlib.suppress(QuotaError):
+            return series.submit(number)
+        spent = series.spent()
         for _ in Patience(self._api.patience_seconds).attempts():
             with contextlib.suppress(QuotaError):
-                return submit()
-            for job in spent:
+                return series.submit(number)
+            while spent:
                 with contextlib.suppress(RefusedError):  # Another rank was first.
-                    job.remove()
-        return submit()
+                    self.job(spent.pop()).remove()
+        return series.submit(number)

@@ -117,7 +117,11 @@ class _Csv(Format):
             return fields
         if len(fields) > len(self._columns):
             raise ValueError(f"this row has more fields than the header: {record[:200]!r}")
-        return dict(zip(self._columns, fields, strict=False))
+        row: dict[str, str] = {}
+        for name, field in zip(self._columns, fields, strict=False):
+            if row.setdefault(name, field) != field:
+                raise ValueError(f"two columns named {name!r} differ in this row: {record[:200]!r}")
+        return row
 
 
 def _csv_separators(header: bytes, quoted_field: bytes) -> bytes:

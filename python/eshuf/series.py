@@ -1,16 +1,19 @@
 """The requests for the epochs of one training run, all on the same datasets."""
 
+import fnmatch
 import hashlib
 import json
 import sys
 from collections.abc import Callable
 from typing import Any
 
-from eshuf.errors import RefusedError
+from eshuf.api import Api
+from eshuf.errors import NotFoundError, RefusedError
 from eshuf.world import place_in_process_group
 
 Fields = dict[str, Any]
 
+_LISTED_MAX = 1_000_000
 _AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
 
 
@@ -39,21 +42,70 @@ def pinned(fields: Fields, preview: Fields) -> Fields:
     return request | {"datasets": preview["datasets"], "repeat": [s["repeat"] for s in sources]}
 
 
+def _mixture(job: Fields) -> object:
+    repeats = [source["repeat"] for source in job.get("sources", ())]
+    return repeats, [job.get(name) for name in ("holdout", "holdout_by", "only_holdout")]
+
+
 class Series:
     """`post` sends the fields of POST /v1/jobs, and `fields` are those that all epochs share."""
 
-    def __init__(self, post: Callable[[Fields], Fields], fields: Fields) -> None:
+    def __init__(
+        self, api: Api, post: Callable[[Fields], Fields], fields: Fields, first: int
+    ) -> None:
         if fields.get("consumed"):
             raise ValueError(
                 "with `consumed`, every epoch would start at the same place. "
                 "Call `submit` for each epoch instead"
             )
-        self._post = post
+        self._api, self._post = api, post
         self._fields = fields
         self._ids: dict[str, str] = {}
         if has_pattern(fields):
             preview = self._post_checked(fields | {"dry_run": True})
+            if first > 0:  # At 0, a resumed run looks just like a new one.
+                preview = self._earlier_match(first, preview) or preview
             self._fields = pinned(fields, agreed(fields, preview))
+
+    def _earlier_match(self, number: int, preview: Fields) -> Fields | None:
+        """The newest job for this epoch, if it is from when the patterns matched less."""
+        now = set(zip(preview["datasets"], preview["dataset_ids"], strict=True))
+        for job in self._listed():
+            then = set(zip(job["datasets"], job["dataset_ids"], strict=True))
+            if (
+                (job["epoch"], job.get("keep_last")) == (number, self._fields.get("keep_last"))
+                and job["state"] not in ("failed", "cancelled")
+                and then <= now
+                and all(fnmatch.filter(job["datasets"], name) for name in self._fields["datasets"])
+            ):
+                return self._status(job) if then < now else None
+        return None
+
+    def spent(self) -> list[str]:
+        """The jobs that `keep_last` will remove at the next commit, whichever process read them."""
+        if "keep_last" not in self._fields:
+            return []
+        preview = self._post_checked(self._fields | {"dry_run": True})
+        kept = [
+            job["job"]
+            for job in self._listed()
+            if (job["state"], job["dataset_ids"]) == ("committed", preview["dataset_ids"])
+            and "keep_last" in job
+            and (status := self._status(job))
+            and _mixture(status) == _mixture(preview)
+        ]
+        return kept[self._fields["keep_last"] - 1 :]
+
+    def _listed(self) -> list[Fields]:
+        """The jobs with this seed, the newest first."""
+        jobs = json.loads(self._api.call(f"/v1/jobs?limit={_LISTED_MAX}"))["jobs"]
+        return [job for job in jobs if job["seed"] == self._fields["seed"]]
+
+    def _status(self, job: Fields) -> Fields | None:
+        try:
+            return dict(json.loads(self._api.call(f"/v1/jobs/{job['job']}")))
+        except NotFoundError:
+            return None
 
     def submit(self, number: int) -> str:
         """The name of the epoch's job."""

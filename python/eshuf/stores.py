@@ -1,5 +1,6 @@
 """Reads files and ranges of them from a folder on a disk or in a bucket."""
 
+import contextlib
 import functools
 import os
 from dataclasses import dataclass
@@ -40,6 +41,12 @@ class S3Store:
     gap_bytes: ClassVar[int] = 512 << 10
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
+        with contextlib.suppress(RefusedError):
+            return self._read(name, begin, end)
+        _s3_client.cache_clear()  # A client keeps its first keys, which may have been renewed.
+        return self._read(name, begin, end)
+
+    def _read(self, name: str, begin: int, end: int | None) -> bytes:
         from botocore import exceptions
 
         request = {"Bucket": self.bucket, "Key": self.prefix + name}

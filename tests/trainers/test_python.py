@@ -9,6 +9,7 @@ import os
 import pickle
 import random
 import shutil
+import socket
 import subprocess
 import sys
 import tarfile
@@ -31,9 +32,10 @@ from eshuf import (
     UnavailableError,
     api,
     open_folder,
+    stores,
 )
 from eshuf import cluster_epoch as cluster_reader
-from harness import ROOT, Team, new_name, wait_until, write_records
+from harness import PATIENCE_S, ROOT, Team, new_name, wait_until, write_records
 
 COUNT = 1500
 
@@ -253,6 +255,12 @@ def test_an_epoch_is_read_from_s3_through_faults(eshuf, tmp_path, monkeypatch, r
         ]
         proxy.meddle = lambda _: faults.pop(0) if faults else None
         batches = global_batches(open_folder(bucket.url("a b")), 300, "drop", 2, 4321)
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "expired")
+        stores._s3_client.cache_clear()
+        with pytest.raises(RefusedError, match="InvalidAccessKeyId"):
+            open_folder(bucket.url("a b"))
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", ACCESS_KEY)
+        assert len(open_folder(bucket.url("a b"))) == len(records)
         with pytest.raises(RefusedError, match="NoSuchKey"):
             open_folder(bucket.url("nothing"))
         proxy.shutdown()
@@ -326,6 +334,76 @@ def test_training_goes_on_within_a_quota_of_two_epochs(cluster, name, tmp_path):
     assert list(map(list, epochs)) == [reference.shuffle(records, 1, n) for n in range(5)]
     with pytest.raises(QuotaError):
         next(Client(cluster.url, team.token, patience_seconds=0).epochs("web", [0], seed=2))
+
+
+def test_a_resumed_run_frees_the_epochs_of_its_first_process(cluster, name, tmp_path):
+    records = made_up.typical(100)
+    quota = 5 * sum(map(len, records)) + 1
+    team = Team(cluster, name, cluster.json("team", "add", name, "--max-stored", quota)["token"])
+    team.run("dataset", "add", "web", write_records(tmp_path / "in.txt", records))
+    client = Client(cluster.url, team.token, patience_seconds=PATIENCE_S)
+    others = [
+        client.submit("web", seed=1, keep_last=2, repeat=[0.5]),
+        client.submit("web", seed=2, keep_last=2, repeat=[0.5]),
+        client.submit("web", seed=1),
+    ]
+    for job in others:
+        job.wait()
+    for first in 0, 1, 3, 5:
+        epochs = itertools.islice(client.epochs("web", range(first, 7), seed=1, keep_last=2), 2)
+        assert list(map(list, epochs)) == [reference.shuffle(records, 1, first + n) for n in (0, 1)]
+    assert {job.status()["state"] for job in others} == {"committed"}
+
+
+@pytest.mark.parametrize("options", [{}, {"expire_after_seconds": 3600}])
+def test_a_removed_epoch_is_shuffled_again_without_keep_last(cluster, name, tmp_path, options):
+    records = made_up.typical(100)
+    cluster.run("dataset", "add", name, write_records(tmp_path / "in.txt", records))
+    client = client_of(cluster)
+    [epoch] = client.epochs(name, [0], seed=1, **options)
+    client.submit(name, seed=1, **options).remove()
+    wait_until(
+        lambda: list(epoch) == reference.shuffle(records, 1) and jobs_on(cluster, name),
+        "the reader has had it shuffled again",
+    )
+
+
+def jobs_on(cluster, dataset):
+    return cluster.json("jobs", "--dataset", dataset)["jobs"]
+
+
+def test_a_resumed_run_keeps_what_its_pattern_matched(cluster, name):
+    def add(suffix):
+        cluster.run("dataset", "add", name + suffix, "-", "--format=lines", input=b"a\nb\n")
+
+    def run(first, *more):
+        names = [f"{name}-*", *more]
+        return client_of(cluster).epochs(names, range(first, 4), seed=name, keep_last=3)
+
+    add("-a")
+    digests = [epoch.digest for epoch in itertools.islice(run(0), 2)]
+    add("-b")
+    add("other")
+    resumed = list(run(1))
+    assert (resumed[0].digest, [*map(len, resumed)]) == (digests[1], [2, 2, 2])
+    assert [len(next(run(0))), len(next(run(3, f"{name}other")))] == [4, 6]
+
+
+def test_a_wait_ends_at_its_timeout_although_no_coordinator_answers():
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        client = Client(f"127.0.0.1:{silent.getsockname()[1]}", "token", patience_seconds=20)
+        with pytest.raises(TimeoutError, match="no coordinator"):
+            client.job("any").wait(0)
+
+
+def test_decode_drops_no_column(eshuf, tmp_path):
+    source = write_records(tmp_path / "in.csv", [b"a,b,b,,\n", b"1,x,y,,\n", b"2,x,x,,\n"])
+    eshuf.run("shuffle", source, "-o", tmp_path / "out", "--seed", 7)
+    epoch = open_folder(tmp_path / "out")
+    differing, alike = sorted(epoch)
+    assert epoch.decode(alike) == {"a": "2", "b": "x", "": ""}
+    with pytest.raises(ValueError, match="two columns named 'b'"):
+        epoch.decode(differing)
 
 
 def test_refusals_name_their_cause(cluster, name, tmp_path):

@@ -1,13 +1,19 @@
 """Other libraries read eshuf's output."""
 
+import http.server
+import io
 import json
+import re
 import tarfile
+import threading
 
 import pytest
 from test_python import json_input, webdataset_input
 
 import reference
-from harness import write_records
+from harness import ROOT, write_records
+
+MANUAL = ROOT / "docs/python.md"
 
 
 def signed(cluster, name, tmp_path, made):
@@ -38,6 +44,37 @@ def test_webdataset_shares_the_shards_out_among_ranks(cluster, name, tmp_path, m
         )
         keys += [sample["__key__"] for sample in read]
     assert sorted(keys) == sorted(sample["__key__"] for sample in samples)
+
+
+@pytest.mark.parametrize("cut", [None, 1024, 1100, 1537])
+def test_the_manuals_recipe_for_webdataset_never_ends_short(monkeypatch, cut):
+    webdataset = pytest.importorskip("webdataset")
+    shard = io.BytesIO()
+    with tarfile.open(fileobj=shard, mode="w", format=tarfile.USTAR_FORMAT) as archive:
+        for key in "abc":
+            member = tarfile.TarInfo(f"{key}.txt")
+            member.size = 4
+            archive.addfile(member, io.BytesIO(b"text"))
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("Content-Length", len(shard.getvalue()))
+            self.end_headers()
+            self.wfile.write(shard.getvalue()[:cut])
+
+    [recipe] = re.findall(r"```python\n(import urllib3.*?)```", MANUAL.read_text(), re.DOTALL)
+    for scheme in "http", "https":
+        monkeypatch.setitem(webdataset.gopen_schemes, scheme, None)
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        names = {"urls": [f"http://127.0.0.1:{server.server_port}/shard.tar"]}
+        exec(recipe, names)
+        if cut:
+            with pytest.raises(Exception, match="IncompleteRead"):
+                list(names["dataset"])
+        else:
+            assert [sample["__key__"] for sample in names["dataset"]] == [*"abc"]
 
 
 def test_fsspec_reads_signed_addresses(cluster, name, tmp_path):

@@ -1,0 +1,13 @@
+# A trainer died when its S3 keys were renewed
+
+**Found by** an independent audit (by a model).
+
+**How it showed.** A read from S3 failed with `ExpiredToken`, although the credentials file had new keys.
+
+**Cause.** Each process made one botocore client, which reads that file once.
+
+**Fix.** After a refusal, the read is tried once more with a new client.
+
+**Test.** `test_an_epoch_is_read_from_s3_through_faults`.
+
+**Cost.** A lasting refusal takes two requests.
