@@ -325,6 +325,19 @@ def test_a_read_only_token_trains_on_the_jobs_that_exist(cluster, name, tmp_path
     assert team.json("jobs")["total"] == 2
 
 
+def test_a_read_only_token_that_asks_for_spares_gets_no_job_without(cluster, name, tmp_path):
+    team = Team(cluster, name, cluster.json("team", "add", name)["token"])
+    team.run("dataset", "add", "web", write_records(tmp_path / "in.txt", [b"a\n"]))
+    writer = Client(cluster.url, team.token)
+    reader = Client(cluster.url, team.json("team", "token", name, "--read-only")["token"])
+    without = writer.submit("web", seed=1, spare=False)
+    assert reader.submit("web", seed=1).name == without.name
+    with pytest.raises(RefusedError, match="no such job"):
+        reader.submit("web", seed=1, spare=True)
+    spared = writer.submit("web", seed=1, keep_last=2)
+    assert reader.submit("web", seed=1, spare=True).name == spared.name
+
+
 def test_training_goes_on_within_a_quota_of_two_epochs(cluster, name, tmp_path):
     records = made_up.typical(100)
     quota = 3 * sum(map(len, records)) + 1

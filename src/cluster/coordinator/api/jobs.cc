@@ -172,14 +172,16 @@ class JobApi {
     JobRequest request =
         co_await ReadJobRequest(coordinator_->host, coordinator_->catalog.datasets, caller, body);
     if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) co_return same;
-    if (caller.read_only) co_return co_await FindSameOutput(request.job);
+    if (caller.read_only)
+      co_return co_await FindSameOutput(request.job, FlagField(body, "spare") == true);
     co_return co_await Create(caller, std::move(request));
   }
 
   // A reader has no say in how long an epoch is kept, so any job with the same output serves it.
-  Task<StoredJob> FindSameOutput(Record request) {
+  Task<StoredJob> FindSameOutput(Record request, bool needs_spares) {
     for (const StoredJob& job : co_await jobs_->List(request.team())) {
       if (job->seed() != request.seed() || job->epoch() != request.epoch()) continue;
+      if (needs_spares && job->no_spare()) continue;
       request.set_no_spare(job->no_spare());
       request.set_keep_last(job->keep_last());
       request.set_expire_after_seconds(job->expire_after_seconds());
