@@ -1,13 +1,14 @@
 """What one team holds open leaves room for another."""
 
 import contextlib
+import resource
 import socket
 import urllib.parse
 
 import pytest
 
 import made_up
-from harness import Team, write_records
+from harness import Team, logged, write_records
 
 
 @pytest.fixture
@@ -56,3 +57,19 @@ def test_readers_of_a_large_manifest_share_one_copy(start_cluster, tmp_path, pau
     before = cluster.coordinators[0].peak_rss_bytes()
     assert {paused_reader(cluster.url + path, cluster.token) for _ in range(64)} == {200}
     assert cluster.coordinators[0].peak_rss_bytes() - before < 8 * manifest_bytes
+
+
+def test_idle_strangers_leave_a_server_its_descriptors(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    cluster.run("dataset", "add", "text", write_records(tmp_path / "text.txt", [b"a\n"] * 1000))
+    cluster.down()
+    cluster.run("cluster", "up", "--dir", cluster.folder, under=["prlimit", "--nofile=256"])
+    cluster.up()
+    with contextlib.ExitStack() as sockets:
+        for server in cluster.coordinators[0], cluster.workers[0]:
+            assert resource.prlimit(server.pid, resource.RLIMIT_NOFILE) == (256, 256)
+            host, port = server.address.split(":")
+            for _ in range(300):
+                sockets.enter_context(socket.create_connection((host, port)))
+        assert cluster.run("cat", cluster.shuffle("text", "--seed", 1)) == b"a\n" * 1000
+    assert logged(cluster.folder, "accept_failed") == 0

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
@@ -56,6 +57,9 @@ class Network {
 
   // Throws kUnavailable. It sets no time limit of its own.
   virtual Task<std::unique_ptr<Stream>> Connect(std::string address) = 0;
+
+  // How many streams and files the process may have open.
+  [[nodiscard]] virtual size_t descriptors_max() const { return SIZE_MAX; }
 };
 
 }  // namespace eshuf

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <cerrno>
@@ -137,6 +138,8 @@ class TcpNetwork final : public Network {
     local.port = LocalEndpoint(socket.get()).port();
     return std::make_unique<TcpListener>(*host_, *poller_, std::move(socket), JoinAddress(local));
   }
+
+  [[nodiscard]] size_t descriptors_max() const override { return sysconf(_SC_OPEN_MAX); }
 
   Task<std::unique_ptr<Stream>> Connect(std::string address) override {
     try {

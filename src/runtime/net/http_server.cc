@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
@@ -12,14 +13,11 @@
 #include "runtime/base/bytes.h"
 #include "runtime/io/stream_io.h"
 #include "runtime/net/http_wire.h"
+#include "runtime/net/lobby.h"
 #include "runtime/net/url.h"
 
 namespace eshuf {
 namespace {
-
-// At the limit of connections, one this young is spared: its request may well be on the way.
-constexpr Duration kEvictionAgeMin = 1s;
-constexpr Duration kEvictionPause = 100ms;
 
 // Closing with input unread resets the connection, which could destroy our last answer.
 constexpr Duration kLinger = 2s;
@@ -93,29 +91,22 @@ class Reply final : public HttpReply {
 class Server {
  public:
   Server(Host& host, HttpHandler handler, HttpServerLimits limits)
-      : host_(&host), handler_(std::move(handler)), limits_(limits), connections_(host) {}
+      : host_(&host),
+        handler_(std::move(handler)),
+        limits_(limits),
+        lobby_(host, std::min(limits.connections_max, HttpSeatsMax(host.network()))),
+        connections_(host) {}
 
   Task<> Serve(Listener& listener) {
     while (true) {
       std::unique_ptr<Stream> stream = co_await listener.Accept();
-      while (connections_.running() >= limits_.connections_max) {
-        if (!idle_.empty() && host_->Now() - idle_.front().since >= kEvictionAgeMin) {
-          idle_.front().evicted.NotifyAll();
-        }
-        co_await WaitAtMost(*host_, connection_ended_, kEvictionPause);
-      }
-      connections_.Spawn(ServeConnection(std::move(stream)));
+      Lobby::Seat seat = co_await lobby_.Enter();
+      connections_.Spawn(ServeConnection(std::move(stream), std::move(seat)));
     }
   }
 
  private:
-  // A connection counts as idle until its request is whole, so slow senders cannot fill the server.
-  struct Idle : UnlinkingHook {
-    Instant since;
-    Signal evicted;
-  };
-
-  Task<> ServeConnection(std::unique_ptr<Stream> stream) {
+  Task<> ServeConnection(std::unique_ptr<Stream> stream, Lobby::Seat seat) {
     try {
       HttpReader reader(*host_, *stream, kForever, limits_.body_bytes_max);
       while (co_await ServeRequest(*stream, reader)) {
@@ -125,13 +116,14 @@ class Server {
       host_->Log("http_connection_failed", "{}", failure.what());
     }
     stream.reset();
-    connection_ended_.NotifyAll();
+    seat.reset();
   }
 
   // False if the connection must be closed.
   Task<bool> ServeRequest(Stream& stream, HttpReader& reader) {
     std::optional<HttpMessage> message;
-    co_await Race(*host_, Receive(stream, reader, message), UntilEvicted());
+    // It counts as idle until its request is whole, so slow senders cannot fill the server.
+    co_await Race(*host_, Receive(stream, reader, message), lobby_.UntilEvicted());
     if (!message) co_return false;
 
     const Reply::Terms terms{.patience = limits_.patience,
@@ -139,13 +131,6 @@ class Server {
                              .keep_alive = message->keep_alive};
     Reply reply(*host_, stream, terms);
     co_return co_await Answer(std::move(*message), reply) && terms.keep_alive;
-  }
-
-  Task<> UntilEvicted() {
-    Idle idle;
-    idle.since = host_->Now();
-    idle_.push_back(idle);
-    co_await idle.evicted.Wait();
   }
 
   Task<> Receive(Stream& stream, HttpReader& reader, std::optional<HttpMessage>& message) {
@@ -206,8 +191,7 @@ class Server {
   Host* host_;
   HttpHandler handler_;
   HttpServerLimits limits_;
-  UnlinkingList<Idle> idle_;  // Oldest first.
-  Signal connection_ended_;
+  Lobby lobby_;
   TaskGroup connections_;
 };
 

@@ -33,7 +33,7 @@ using HttpHandler = std::function<Task<>(const HttpRequest&, HttpReply&)>;
 
 struct HttpServerLimits {
   size_t body_bytes_max = 1 << 20;  // More is answered with 413.
-  size_t connections_max = 4096;    // At the limit, the longest idle one is closed.
+  size_t connections_max = 4096;    // See lobby.h, which may allow fewer.
 
   // For a request to begin, again for all of it to arrive, and for a client to take any bytes.
   Duration patience = 60s;

@@ -86,7 +86,11 @@ void Caller::Require(pb::Claims::Scope scope, uint64_t owner) const {
 
 RpcServer::RpcServer(Host& host, std::string_view secret, uint64_t id,
                      std::function<int64_t()> unix_seconds)
-    : host_(&host), passes_(secret), id_(id), unix_seconds_(std::move(unix_seconds)) {}
+    : host_(&host),
+      strangers_(host, HandshakeSeatsMax(host.network())),
+      passes_(secret),
+      id_(id),
+      unix_seconds_(std::move(unix_seconds)) {}
 
 void RpcServer::Add(const Message& request, Handler handler) {
   const bool is_new = handlers_.emplace(TypeIdOf(request), std::move(handler)).second;
@@ -100,46 +104,60 @@ Task<int64_t> RpcServer::TimeToJudge(int64_t expires) {
 
 Task<> RpcServer::Serve(Listener& listener) {
   TaskGroup connections(*host_);
-  while (true) connections.Spawn(ServeConnection(co_await listener.Accept()));
+  while (true) {
+    std::unique_ptr<Stream> stream = co_await listener.Accept();
+    Lobby::Seat seat = co_await strangers_.Enter();
+    connections.Spawn(ServeConnection(std::move(stream), std::move(seat)));
+  }
 }
 
 // A worker has a thousand connections that wait here, so all else has its own frame.
-Task<> RpcServer::ServeConnection(std::unique_ptr<Stream> stream) {
+Task<> RpcServer::ServeConnection(std::unique_ptr<Stream> stream, Lobby::Seat seat) {
   const std::string_view peer = stream->peer();
   Channel channel(*host_, std::move(stream), kServerPatience);
+  std::optional<pb::Claims> claims;
   std::optional<Error> failure;
   try {
-    const pb::Claims claims = co_await Authenticate(channel, peer);
+    co_await Race(*host_, Authenticate(channel, peer, claims), strangers_.UntilEvicted());
+    if (!claims) co_return;
+    seat.reset();
     while (true) {
       while (channel.Quiet()) co_await channel.Arrival();
-      co_await ServeCall(channel, claims);
+      co_await ServeCall(channel, *claims);
     }
   } catch (const Error& error) {
     failure = error;
   }
-  // A caller takes any error in the clear for a refusal of its pass.
-  if (!channel.secured() && failure->kind() == ErrorKind::kUnavailable) co_return;
-  if (channel.between_frames()) (void)co_await Try(Refuse(channel, *failure));
+  (void)co_await Try(Refuse(channel, *failure));
 }
 
 Task<> RpcServer::Refuse(Channel& channel, const Error& error) {
+  // A caller takes any error in the clear for a refusal of its pass.
+  if (!channel.secured() && error.kind() == ErrorKind::kUnavailable) co_return;
+  if (!channel.between_frames()) co_return;
   co_await channel.SendError(error);
   // Closing with unread bytes would reset the connection, and the error might never be read.
   co_await Within(*host_, kDefaultPatience, "caller", channel.Drain());
 }
 
-Task<pb::Claims> RpcServer::Authenticate(Channel& channel, std::string_view peer) {
+// Gives no claims for a caller that it has refused.
+Task<> RpcServer::Authenticate(Channel& channel, std::string_view peer,
+                               std::optional<pb::Claims>& claims) {
   Result<Visitor> admitted = co_await Try(Admit(*host_, channel, id_, passes_));
   if (!admitted.ok() && !admitted.Is(ErrorKind::kUnavailable) &&
       host_->Now() >= next_refusal_log_) {
     next_refusal_log_ = host_->Now() + kRefusalLogPause;
     host_->Log("caller_refused", "{}: {}", peer, admitted.error().what());
   }
+  if (!admitted.ok()) {
+    (void)co_await Try(Refuse(channel, admitted.error()));
+    co_return;
+  }
   const Visitor& visitor = admitted.value();
   channel.set_message_bytes_max(visitor.claims.scope() == pb::Claims::CLUSTER ? 64 * kMiB
                                                                               : 64 * kKiB);
   if (visitor.remote) channel.set_packer(packer_);
-  co_return visitor.claims;
+  claims = visitor.claims;
 }
 
 Task<> RpcServer::ServeCall(Channel& channel, const pb::Claims& claims) {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -17,6 +18,7 @@
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
 #include "runtime/net/channel.h"
+#include "runtime/net/lobby.h"
 #include "runtime/net/pass.h"
 #include "runtime/net/rpc.pb.h"
 
@@ -192,12 +194,13 @@ class RpcServer {
   }
 
   void Add(const Message& request, Handler handler);
-  Task<pb::Claims> Authenticate(Channel& channel, std::string_view peer);
+  Task<> Authenticate(Channel& channel, std::string_view peer, std::optional<pb::Claims>& claims);
   Task<> ServeCall(Channel& channel, const pb::Claims& claims);
   Task<> Refuse(Channel& channel, const Error& error);
-  Task<> ServeConnection(std::unique_ptr<Stream> stream);
+  Task<> ServeConnection(std::unique_ptr<Stream> stream, Lobby::Seat seat);
 
   Host* host_;
+  Lobby strangers_;  // Connections that have not shown a pass.
   PassKeys passes_;
   uint64_t id_;
   std::function<int64_t()> unix_seconds_;

@@ -11,6 +11,7 @@
 #include "runtime/base/shares.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/offload_gate.h"
+#include "runtime/net/lobby.h"
 
 namespace eshuf {
 namespace {
@@ -19,11 +20,9 @@ namespace {
 constexpr uint64_t kMemoryPerRead = 150 * kKiB;
 constexpr uint64_t kReadsMax = 11'000;
 
-// Connections beyond those that read, so that every team's request is heard.
-constexpr uint64_t kConnectionsToSpare = 64;
-
-uint64_t ReadsMax(WorkerMemory memory) {
-  return std::min(memory.total_bytes / kMemoryPerRead, kReadsMax);
+uint64_t ReadsMax(const WorkerContext& worker) {
+  return std::min({worker.memory.total_bytes / kMemoryPerRead, kReadsMax,
+                   OpenRequestsMax(worker.host.network())});
 }
 
 class ReadService {
@@ -33,7 +32,7 @@ class ReadService {
         worker_(&epochs.worker()),
         records_(epochs),
         bearers_(epochs),
-        readers_(ReadsMax(worker_->memory)) {
+        readers_(ReadsMax(*worker_)) {
     worker_->server.set_bearer_check(std::bind_front(&BearerLeases::Confirm, &bearers_));
   }
 
@@ -118,7 +117,7 @@ Task<> ServeReads(WorkerContext& worker, Listener& http_listener) {
   worker.server.Handle(service, &ReadService::Check);
   worker.server.Handle(service, &ReadService::CheckDecoded);
   const HttpServerLimits limits{.body_bytes_max = 0,
-                                .connections_max = ReadsMax(worker.memory) + kConnectionsToSpare};
+                                .connections_max = ReadsMax(worker) + kSeatsToSpare};
   const HttpHandler answer = std::bind_front(&ReadService::Answer, &service);
   TaskGroup parts(worker.host);
   parts.Spawn(AtPriority(worker.host, Priority::kInteractive,

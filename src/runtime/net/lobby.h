@@ -1,0 +1,48 @@
+// Limits a server's connections, so that those which nobody vouches for never take the process's
+// last descriptors. At the limit, a new connection takes the seat of the longest idle one.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "runtime/base/signal.h"
+#include "runtime/base/task.h"
+#include "runtime/io/host.h"
+
+namespace eshuf {
+
+// How a process divides its descriptors. What these leave is for files and the cluster's own calls.
+size_t HttpSeatsMax(const Network& network);
+size_t HandshakeSeatsMax(const Network& network);
+
+// How many requests may stay open. The seats beyond them let every team's request be heard.
+inline constexpr size_t kSeatsToSpare = 64;
+size_t OpenRequestsMax(const Network& network);
+
+class Lobby {
+ public:
+  struct Leave {
+    void operator()(Lobby* lobby) const;
+  };
+  using Seat = std::unique_ptr<Lobby, Leave>;
+
+  Lobby(Host& host, size_t seats) : host_(&host), free_(seats) {}
+
+  Task<Seat> Enter();
+
+  // The holder of a seat counts as idle while it awaits this, and must leave if this returns.
+  Task<> UntilEvicted();
+
+ private:
+  struct Idle : UnlinkingHook {
+    Instant since;
+    Signal evicted;
+  };
+
+  Host* host_;
+  size_t free_;
+  UnlinkingList<Idle> idle_;  // Oldest first.
+  Signal left_;
+};
+
+}  // namespace eshuf
