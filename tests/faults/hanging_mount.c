@@ -1,11 +1,24 @@
 // Preloaded into a cluster, it makes every read under the folder HANGING_FOLDER wait for as long as
-// the file HANGING_FLAG exists, as a mount does whose server is gone.
+// the file HANGING_FLAG exists, as a mount does whose server is gone. So does every look-up
+// of the name HANGING_NAME, if that is set.
 #define _GNU_SOURCE
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+
+static void hang(void) {
+  while (access(getenv("HANGING_FLAG"), F_OK) == 0) usleep(50000);
+}
+
+int lstat(const char* path, struct stat* status) {
+  const char* const name = getenv("HANGING_NAME");
+  if (name != NULL && strcmp(path, name) == 0) hang();
+  return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
 
 ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
   char link[32];
@@ -13,7 +26,7 @@ ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
   const char* const folder = getenv("HANGING_FOLDER");
   if (readlink(link, path, sizeof path - 1) > 0 && strncmp(path, folder, strlen(folder)) == 0) {
-    while (access(getenv("HANGING_FLAG"), F_OK) == 0) usleep(50000);
+    hang();
   }
   return syscall(SYS_pread64, descriptor, into, size, offset);
 }

@@ -4,7 +4,9 @@ import os
 import subprocess
 from pathlib import Path
 
-from harness import assert_output, wait_until, write_records
+import pytest
+
+from harness import Team, assert_output, wait_until, write_records
 
 RECORDS = [f"{number}\n".encode() for number in range(20_000)]
 
@@ -35,7 +37,9 @@ def test_a_pipe_in_the_place_of_a_file_fails_the_job_by_name(start_cluster, tmp_
     assert_shuffled(cluster, cluster.shuffle("stored", "--seed", 1), tmp_path / "out")
 
 
-def test_a_job_waits_for_a_mount_that_hangs_and_others_go_on(start_cluster, tmp_path, monkeypatch):
+@pytest.fixture
+def flag(tmp_path, monkeypatch):
+    """While this file exists, reads under the folder `mount` hang in the clusters started next."""
     library, flag = tmp_path / "hanging_mount.so", tmp_path / "hangs"
     source = Path(__file__).with_name("hanging_mount.c")
     subprocess.run(["clang-19", "-shared", "-fPIC", source, "-o", library], check=True)
@@ -43,6 +47,10 @@ def test_a_job_waits_for_a_mount_that_hangs_and_others_go_on(start_cluster, tmp_
     monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
     monkeypatch.setenv("HANGING_FOLDER", str(tmp_path / "mount"))
     monkeypatch.setenv("HANGING_FLAG", str(flag))
+    return flag
+
+
+def test_a_job_waits_for_a_mount_that_hangs_and_others_go_on(start_cluster, tmp_path, flag):
     cluster = start_cluster()
     path = add_datasets(cluster, tmp_path)
 
@@ -61,3 +69,21 @@ def test_a_job_waits_for_a_mount_that_hangs_and_others_go_on(start_cluster, tmp_
     flag.unlink()
     cluster.run("wait", jobs[0])
     assert_shuffled(cluster, jobs[0], tmp_path / "placed")
+
+
+def test_a_root_that_hangs_stops_nothing_under_another(start_cluster, tmp_path, flag, monkeypatch):
+    sound, silent = tmp_path / "sound", tmp_path / "mount"
+    monkeypatch.setenv("HANGING_NAME", str(silent))
+    cluster = start_cluster()
+    added = cluster.json("team", "add", "t", "--root", silent, "--root", sound)
+    team = Team(cluster, "t", added["token"])
+    team.run("dataset", "add", "placed", write_records(sound / "a.txt", RECORDS), "--in-place")
+
+    flag.touch()
+    job = team.shuffle("placed")
+    team.run("export", job, sound / "out")
+    assert_output(sound / "out", RECORDS, seed=1)
+    export = f"/v1/jobs/{job}/export"
+    assert team.request("POST", export, {"path": str(tmp_path / "outside")}).status == 403
+    assert team.request("POST", export, {"path": str(silent / "out")}).status == 503
+    flag.unlink()

@@ -59,14 +59,13 @@ bool IsUnderAny(const std::string& path, std::span<const std::string> roots) {
   return std::ranges::any_of(roots, [&](const std::string& root) { return IsUnder(path, root); });
 }
 
-Error Outside(std::string_view path, std::string_view team, std::span<const std::string> roots) {
-  const auto is_link = [](const std::string& root) { return Resolve(root) != root; };
-  const auto link = std::ranges::find_if(roots, is_link);
+// It asks no file system, since the mount of any root may hang.
+Error Outside(const std::string& path, std::string_view team, std::span<const std::string> roots) {
   return {ErrorKind::kDenied,
           "{0} is not under the roots of team {1}{2}; an administrator can give it one with "
           "`eshuf team set {1} --root FOLDER`",
           path, team,
-          link == roots.end() ? "" : fmt::format(", of which {} has a symbolic link in it", *link)};
+          IsUnderAny(path, roots) ? " once its symbolic links and dots are followed" : ""};
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ namespace eshuf {
 void Confine(std::string_view team, std::span<const std::string> roots,
              std::vector<std::string>& paths);
 
-// Throws kDenied unless each path that Confine gave still lies under one of the roots. It blocks.
+// Throws kDenied unless each path that Confine gave still lies under one of the roots.
 void RequireStillConfined(std::string_view team, std::span<const std::string> roots,
                           std::span<const std::string> paths);
 
