@@ -108,3 +108,10 @@ def test_an_in_place_file_that_changed_fails_the_job(cluster, tmp_path, name, ch
     message = cluster.fail("wait", job)
     assert re.search("changing.txt.*(changed|No such file)", message), message
     assert cluster.request("GET", f"/v1/jobs/{job}/manifest").status == 409
+
+
+def test_an_error_shows_the_escapes_of_a_name_as_text(eshuf, tmp_path):
+    (tmp_path / "in").mkdir()
+    (tmp_path / "in" / "\x1b[2J\x1b]0;title\x07.jsonl").write_text('{"a":\n')
+    error = eshuf.fail("shuffle", tmp_path / "in", "--output", tmp_path / "out", "--seed", 1)
+    assert "?[2J?]0;title?.jsonl" in error

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "app/cli/table.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "runtime/net/tls.h"
 
@@ -45,7 +46,8 @@ std::unique_ptr<Network> SecureNetworkIfNeeded(Host& host) {
 }
 
 void TellOfDelay(std::string_view cause) {
-  fmt::print(stderr, "Still trying: {}. `eshuf health` may say more.\n", cause);
+  fmt::print(stderr, "Still trying: {}. `eshuf health` may say more.\n",
+             Printable(std::string(cause)));
 }
 
 }  // namespace

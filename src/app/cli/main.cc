@@ -11,6 +11,7 @@
 #include "app/cli/commands.h"
 #include "app/cli/missing_values.h"
 #include "app/cli/mistyped_commands.h"
+#include "app/cli/table.h"
 #include "records/input/parquet_library.h"
 #include "runtime/base/error.h"
 
@@ -57,7 +58,7 @@ int main(int argc, char** argv) {
   try {
     return Run(argc, argv);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "eshuf: {}\n", error.what());
+    fmt::print(stderr, "eshuf: {}\n", eshuf::Printable(error.what(), "\n"));
     return 1;
   }
 }

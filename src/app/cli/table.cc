@@ -22,8 +22,12 @@ void PrintTable(const std::vector<std::vector<std::string>>& rows, std::FILE* to
 
 std::string UtcTime(std::time_t time) { return fmt::format("{:%F %T} UTC", fmt::gmtime(time)); }
 
-std::string Printable(std::string text) {
-  std::ranges::replace_if(text, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
+std::string Printable(std::string text, std::string_view kept) {
+  const auto steers = [kept](char c) {
+    return (static_cast<unsigned char>(c) < ' ' || c == 0x7f) &&
+           kept.find(c) == std::string_view::npos;
+  };
+  std::ranges::replace_if(text, steers, '?');
   return text;
 }
 

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <ctime>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace eshuf {
@@ -11,8 +12,9 @@ namespace eshuf {
 // With the columns lined up. The first row is the heading.
 void PrintTable(const std::vector<std::vector<std::string>>& rows, std::FILE* to = stdout);
 
-// With '?' for each control character, so that another team's text cannot steer the terminal.
-std::string Printable(std::string text);
+// With '?' for each control character but those `kept`, so that others' text cannot steer the
+// terminal.
+std::string Printable(std::string text, std::string_view kept = {});
 
 std::string UtcTime(std::time_t time);
 
