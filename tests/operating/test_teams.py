@@ -273,3 +273,10 @@ def test_a_request_past_the_size_limit_is_refused_before_its_body(cluster):
     with socket.create_connection((host, int(port))) as connection:
         connection.sendall(b"POST /v1/jobs HTTP/1.1\r\nHost: a\r\nContent-Length: 2000000\r\n\r\n")
         assert connection.makefile("rb").readline().split()[1] == b"413"
+
+
+def test_a_pattern_past_the_length_limit_is_refused(add_team, text):
+    team = add_team("a")
+    team.run("dataset", "add", "text", text)
+    assert "has 501 bytes, and may have 500" in team.fail("submit", "*" * 501, "--seed", 1)
+    assert team.json("status", team.shuffle("*" * 500))["datasets"] == ["text"]

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 #include <string>
 #include <utility>
 
@@ -82,14 +83,24 @@ pb::ShardPlace EpochLayout::Place(uint64_t shard) const {
   return place;
 }
 
+EpochLayout::Ends EpochLayout::EndsOf(uint64_t records) const {
+  const std::string header = ShardHeader(epoch_->format(), records);
+  return {.header_bytes = header.size(),
+          .header_crc = Crc32(header),
+          .trailer = ShardTrailer(epoch_->format())};
+}
+
 ShardEntry EpochLayout::Entry(uint64_t shard) const {
+  return Entry(shard, EndsOf(ShardRecords(shard)));
+}
+
+ShardEntry EpochLayout::Entry(uint64_t shard, const Ends& ends) const {
   const pb::Shard& records = epoch_->shards(static_cast<int>(shard));
-  const std::string header = ShardHeader(epoch_->format(), ShardRecords(shard));
-  const std::string trailer = ShardTrailer(epoch_->format());
-  return {.name = ShardName(epoch_->format(), shard),
-          .records = ShardRecords(shard),
-          .bytes = header.size() + records.bytes() + trailer.size(),
-          .crc32 = Crc32(trailer, CombineCrc32(Crc32(header), records.crc(), records.bytes()))};
+  return {
+      .name = ShardName(epoch_->format(), shard),
+      .records = ShardRecords(shard),
+      .bytes = ends.header_bytes + records.bytes() + ends.trailer.size(),
+      .crc32 = Crc32(ends.trailer, CombineCrc32(ends.header_crc, records.crc(), records.bytes()))};
 }
 
 Manifest EpochLayout::MakeManifest() const {
@@ -98,7 +109,13 @@ Manifest EpochLayout::MakeManifest() const {
                     .format = epoch_->format().name(),
                     .records = records(),
                     .mix = epoch_->mix()};
-  for (uint64_t shard = 0; shard < shards(); ++shard) manifest.shards.push_back(Entry(shard));
+  // A header may be long, and shards have only two numbers of records.
+  std::map<uint64_t, Ends> ends;
+  for (uint64_t shard = 0; shard < shards(); ++shard) {
+    const uint64_t count = ShardRecords(shard);
+    if (!ends.contains(count)) ends[count] = EndsOf(count);
+    manifest.shards.push_back(Entry(shard, ends[count]));
+  }
   return manifest;
 }
 

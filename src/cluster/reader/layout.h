@@ -63,6 +63,15 @@ class EpochLayout {
                                            bool zstd) const;
 
  private:
+  // What a shard has around its records.
+  struct Ends {
+    uint64_t header_bytes = 0;
+    uint32_t header_crc = 0;
+    std::string trailer;
+  };
+
+  [[nodiscard]] Ends EndsOf(uint64_t records) const;
+  [[nodiscard]] ShardEntry Entry(uint64_t shard, const Ends& ends) const;
   [[nodiscard]] uint64_t ShardRecords(uint64_t shard) const;
 
   std::shared_ptr<const pb::Epoch> epoch_;

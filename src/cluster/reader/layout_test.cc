@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -35,6 +36,20 @@ TEST(EpochLayout, FindsPlacesInAFullSizeEpoch) {
   EXPECT_EQ(layout.ShardAtByte(5'999'999'999'999), 32'767);
   EXPECT_EQ(layout.Place(layout.ShardNamed("shard-32768.txt")).first_byte(), 6'000'000'000'000);
   EXPECT_EQ(layout.MakeManifest().shards.back().records, 610'352);
+}
+
+// Summing the header anew for each shard would be 8 TB of work.
+TEST(EpochLayout, AManifestSumsALongHeaderOnce) {
+  const std::shared_ptr<pb::Epoch> epoch = FullSizeEpoch();
+  epoch->mutable_format()->set_name("csv");
+  epoch->mutable_format()->set_header(std::string(128 * kMiB, 'c') + '\n');
+  const EpochLayout layout(epoch);
+  const Manifest manifest = layout.MakeManifest();
+  for (const uint64_t shard : {0, 65'535}) {
+    EXPECT_EQ(manifest.shards[shard].bytes,
+              (128 * kMiB) + 1 + epoch->shards(static_cast<int>(shard)).bytes());
+    EXPECT_EQ(manifest.shards[shard].crc32, layout.Entry(shard).crc32);
+  }
 }
 
 TEST(EpochLayout, KnowsEachShardByOneNameOnly) {

@@ -25,6 +25,7 @@ namespace {
 constexpr uint64_t kExpirySecondsMax = uint64_t{100} * 365 * 24 * 3600;
 constexpr uint64_t kKeepLastMax = 1000;
 constexpr size_t kReadsAtOnce = 8;
+constexpr size_t kPatternBytesMax = 500;
 
 std::string SeedOf(const nlohmann::json& body) {
   const nlohmann::json seed = body.value("seed", nlohmann::json());
@@ -86,6 +87,10 @@ Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
   const auto names = TextsField(body, "datasets").value_or(std::vector<std::string>());
   CheckCount(names.size());
   for (const std::string& name : names) {
+    if (name.size() > kPatternBytesMax) {
+      throw Error(ErrorKind::kInvalid, "a dataset's name or pattern has {} bytes, and may have {}",
+                  name.size(), kPatternBytesMax);
+    }
     draft.sources.push_back({.name = name, .named_by = draft.sources.size()});
   }
   draft.inputs.resize(names.size());
@@ -173,14 +178,14 @@ JobRequest Completed(Draft draft) {
 
 }  // namespace
 
-Task<JobRequest> ReadJobRequest(RunQueue& queue, Datasets& datasets, const Principal& caller,
+Task<JobRequest> ReadJobRequest(Host& host, Datasets& datasets, const Principal& caller,
                                 const nlohmann::json& body) {
   Draft draft = ReadBody(caller, body);
   if (std::ranges::any_of(draft.sources, IsPattern)) {
     const std::vector<StoredDataset> visible = co_await datasets.List(caller);
-    ExpandPatterns(visible, draft);
+    co_await host.Offload([&] { ExpandPatterns(visible, draft); });
   }
-  co_await ForEach(queue, draft.inputs.size(), kReadsAtOnce, [&](size_t index) {
+  co_await ForEach(host, draft.inputs.size(), kReadsAtOnce, [&](size_t index) {
     return FindWhole(datasets, caller, draft.sources[index].name, draft.inputs[index]);
   });
   co_return Completed(std::move(draft));

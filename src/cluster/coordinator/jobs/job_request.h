@@ -8,6 +8,7 @@
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "runtime/base/task.h"
+#include "runtime/io/host.h"
 
 namespace eshuf {
 
@@ -18,7 +19,7 @@ struct JobRequest {
 
 // Throws kInvalid, kNotFound for a dataset that the caller cannot see, and kConflict for one that
 // is not whole yet.
-Task<JobRequest> ReadJobRequest(RunQueue& queue, Datasets& datasets, const Principal& caller,
+Task<JobRequest> ReadJobRequest(Host& host, Datasets& datasets, const Principal& caller,
                                 const nlohmann::json& body);
 
 // The same from Datasets::Recall alone, so it may be wrong, and so may what it throws. No value if
