@@ -6,10 +6,12 @@
 120 s, and an export there after 60 s.
 
 **Cause.** Every check of a path resolved all of the team's roots. Resolving roots once, when they are granted, cured the
-jobs. But the wording of a refusal still resolved each root, so a 403 became a 503, and work under a withdrawn root went on.
+jobs. But the wording of a refusal still resolved each root, to name one that has become a link. So a 403 became a 503, and
+work under a withdrawn root went on.
 
-**Fix.** A refusal is worded from the text of the path and the roots alone.
+**Fix.** That remark passes over a root that does not answer. The check for withdrawn roots makes no remark, and so asks no
+file system.
 
 **Test.** `test_a_root_that_hangs_stops_nothing_under_another`.
 
-**Cost.** A refusal no longer names a root that has become a link, unless the path was given through it.
+**Cost.** The first refusal after a root has begun to hang takes 5 s.

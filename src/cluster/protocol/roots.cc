@@ -59,13 +59,23 @@ bool IsUnderAny(const std::string& path, std::span<const std::string> roots) {
   return std::ranges::any_of(roots, [&](const std::string& root) { return IsUnder(path, root); });
 }
 
-// It asks no file system, since the mount of any root may hang.
-Error Outside(const std::string& path, std::string_view team, std::span<const std::string> roots) {
+Error Outside(std::string_view path, std::string_view team, std::string_view remark = "") {
   return {ErrorKind::kDenied,
           "{0} is not under the roots of team {1}{2}; an administrator can give it one with "
           "`eshuf team set {1} --root FOLDER`",
-          path, team,
-          IsUnderAny(path, roots) ? " once its symbolic links and dots are followed" : ""};
+          path, team, remark};
+}
+
+std::string RemarkOnLinks(std::span<const std::string> roots) {
+  for (const std::string& root : roots) {
+    try {
+      if (Resolve(root) != root)
+        return fmt::format(", of which {} has a symbolic link in it", root);
+    } catch (
+        const Error&) {  // NOLINT(bugprone-empty-catch): its mount hangs, and the refusal stands.
+    }
+  }
+  return "";
 }
 
 }  // namespace
@@ -74,7 +84,9 @@ void Confine(std::string_view team, std::span<const std::string> roots,
              std::vector<std::string>& paths) {
   for (std::string& path : paths) {
     const std::optional<std::string> resolved = Resolve(path);
-    if (!resolved || !IsUnderAny(*resolved, roots)) throw Outside(path, team, roots);
+    if (!resolved || !IsUnderAny(*resolved, roots)) {
+      throw Outside(path, team, RemarkOnLinks(roots));
+    }
     path = resolved->starts_with(kS3) ? *resolved : std::string(posix::kNoLinks) + *resolved;
   }
 }
@@ -84,7 +96,7 @@ void RequireStillConfined(std::string_view team, std::span<const std::string> ro
   for (const std::string& confined : paths) {
     const std::string path =
         confined.substr(confined.starts_with(posix::kNoLinks) ? posix::kNoLinks.size() : 0);
-    if (!IsUnderAny(path, roots)) throw Outside(path, team, roots);
+    if (!IsUnderAny(path, roots)) throw Outside(path, team);
   }
 }
 
