@@ -86,8 +86,8 @@ Task<> ReadShardByHttp(Reading reading) {
     request.path = location.substr(path);
     Result<HttpResponse> sent =
         co_await Try(reading.api.http().Send(location.substr(0, path), request, kDefaultPatience));
-    // An address also expires early if a coordinator's clock jumps.
-    if (!sent.ok() || sent.value().status == 503 || sent.value().status == 403) {
+    if (!sent.ok() || sent.value().status == 503 ||
+        (sent.value().status == 403 && reading.world.time_was_in_doubt)) {
       reading.world.Count("path_redirect_failed");
       co_return;
     }

@@ -140,7 +140,16 @@ Task<> FlipOnWire(Strike& strike) {
                [](Server& one) -> auto& { return one.process.network().flip_percent; });
 }
 
+// To be called just before one more clock goes wrong.
+void NoteSkew(Cluster& cluster) {
+  const auto is_wrong = [](const Server* one) { return one->process.clock_skew_seconds != 0; };
+  if (cluster.MachinesInUse() < 3 || std::ranges::any_of(cluster.Servers(), is_wrong)) {
+    cluster.world.time_was_in_doubt = true;
+  }
+}
+
 Task<> SkewClock(Strike& strike) {
+  NoteSkew(strike.cluster);
   Servers victims = strike.dice.Percent(40) ? AWorker(strike) : ACoordinator(strike);
   const int64_t sign = strike.dice.OneOf({-1, 1});
   return Raise(strike, std::move(victims), sign * strike.dice.Magnitude(10, kSkewSecondsMax),
@@ -166,6 +175,7 @@ Task<> SkewClockOfLoneCoordinator(Strike& strike) {
   int64_t& skew = others.front()->process.clock_skew_seconds;
   others.erase(others.begin());
   const int64_t amount = strike.dice.OneOf({-4, 4}) * kEpochLifeSeconds;
+  NoteSkew(strike.cluster);
   skew += amount;
   co_await StayDown(strike, std::move(others), false);
   skew -= amount;

@@ -65,6 +65,7 @@ class World {
   [[nodiscard]] const RunQueue* running() const { return running_; }
 
   bool verbose;
+  bool time_was_in_doubt = false;  // Too many clocks have been wrong at once to be outvoted.
   Offloaded* offloaded = nullptr;  // Set while offloaded work runs.
   std::function<void(std::string_view event)> on_logged;
   std::function<void(const RunQueue*)> on_turn;  // Before a queue runs, and with null after.

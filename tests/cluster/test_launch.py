@@ -27,6 +27,14 @@ def processes(cluster):
     return cluster.workers + cluster.coordinators + cluster.etcd
 
 
+def make_certificate(folder, ip):
+    certificate, key = folder / "cert.pem", folder / "key.pem"
+    request = ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=test"]
+    names = f"subjectAltName=IP:{ip}"
+    subprocess.run([*request, "-addext", names, "-out", certificate, "-keyout", key], check=True)
+    return certificate, key
+
+
 def commit_epoch(client, folder):
     client.run("dataset", "add", "numbers", write_records(folder / "in.txt", RECORDS))
     return client.json("submit", "numbers", "--seed=42", "--wait")["job"]
@@ -464,12 +472,7 @@ class TestNode:
 
     def test_api_and_shards_are_served_over_tls(self, make_nodes, tmp_path):
         nodes = make_nodes(named=1)
-        certificate, key = tmp_path / "cert.pem", tmp_path / "key.pem"
-        request = ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=test"]
-        names = f"subjectAltName=IP:{nodes.host(0)}"
-        subprocess.run(
-            [*request, "-addext", names, "-out", certificate, "-keyout", key], check=True
-        )
+        certificate, key = make_certificate(tmp_path, nodes.host(0))
         nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)
         url = f"https://{nodes.host(0)}:7400"
         nodes.environment |= {"ESHUF_URL": url, "SSL_CERT_FILE": str(certificate)}
@@ -477,6 +480,24 @@ class TestNode:
         assert nodes.json("workers")["workers"][0]["url"].startswith("https://")
         assert_epoch(nodes, commit_epoch(nodes, tmp_path), tmp_path)
         assert "in use" in nodes.fail(*nodes.command(0))
+
+    def test_health_names_a_worker_whose_certificate_has_expired(self, make_nodes, tmp_path):
+        nodes = make_nodes(named=1)
+        certificate, key = make_certificate(tmp_path, nodes.host(0))
+        nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)
+        url = f"https://{nodes.host(0)}:7400"
+        nodes.environment |= {"ESHUF_URL": url, "SSL_CERT_FILE": str(certificate)}
+        wait_until(lambda: nodes.attempt("health").returncode == 0, "the cluster is healthy")
+
+        expired = tmp_path / "expired.pem"
+        sign = ["openssl", "x509", "-in", certificate, "-signkey", key, "-days", "0"]
+        subprocess.run([*sign, "-out", expired], check=True)
+        nodes.launch(1, "--listen", nodes.host(1), "--tls-cert", expired, "--tls-key", key)
+        wait_until(
+            lambda: b"certificate has expired" in nodes.attempt("health").stdout,
+            "health names the certificate",
+        )
+        assert nodes.attempt("health").returncode != 0
 
     def test_an_etcd_that_cannot_join_is_refused_before_its_member_is_touched(
         self, make_nodes, tmp_path

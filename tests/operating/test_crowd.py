@@ -1,6 +1,7 @@
 """What one team holds open leaves room for another."""
 
 import contextlib
+import json
 import resource
 import socket
 import urllib.parse
@@ -59,12 +60,32 @@ def test_readers_of_a_large_manifest_share_one_copy(start_cluster, tmp_path, pau
     assert cluster.coordinators[0].peak_rss_bytes() - before < 8 * manifest_bytes
 
 
-def test_idle_strangers_leave_a_server_its_descriptors(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1, coordinators=1)
-    cluster.run("dataset", "add", "text", write_records(tmp_path / "text.txt", [b"a\n"] * 1000))
+def restart_with_256_descriptors(cluster):
     cluster.down()
     cluster.run("cluster", "up", "--dir", cluster.folder, under=["prlimit", "--nofile=256"])
     cluster.up()
+
+
+def test_a_signed_address_counts_for_its_own_team(start_cluster, tmp_path, paused_reader):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
+    text = write_records(tmp_path / "text.txt", [b"a\n"] * 100_000)
+    manifests = []
+    for holder in cluster, team:
+        holder.run("dataset", "add", "text", text)
+        job = holder.json("submit", "text", "--seed", 1, "--shards", 100_000, "--wait")["job"]
+        ticket = json.loads(holder.request("GET", f"/v1/jobs/{job}/ticket").body)
+        manifests.append(ticket["path"] + "/manifest.json")
+    restart_with_256_descriptors(cluster)
+    statuses = [paused_reader(cluster.url + manifests[0]) for _ in range(60)]
+    assert statuses == [200] * 48 + [503] * 12  # Three quarters of 64.
+    assert paused_reader(cluster.url + manifests[1]) == 200
+
+
+def test_idle_strangers_leave_a_server_its_descriptors(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=1)
+    cluster.run("dataset", "add", "text", write_records(tmp_path / "text.txt", [b"a\n"] * 1000))
+    restart_with_256_descriptors(cluster)
     with contextlib.ExitStack() as sockets:
         for server in cluster.coordinators[0], cluster.workers[0]:
             assert resource.prlimit(server.pid, resource.RLIMIT_NOFILE) == (256, 256)

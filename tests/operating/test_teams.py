@@ -6,6 +6,7 @@ import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -280,3 +281,54 @@ def test_a_pattern_past_the_length_limit_is_refused(add_team, text):
     team.run("dataset", "add", "text", text)
     assert "has 501 bytes, and may have 500" in team.fail("submit", "*" * 501, "--seed", 1)
     assert team.json("status", team.shuffle("*" * 500))["datasets"] == ["text"]
+
+
+def test_a_body_of_many_objects_is_refused_as_cheaply_as_any(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+
+    def ticks_to_refuse(item):
+        stat = Path(f"/proc/{cluster.coordinators[0].pid}/stat")
+        before = int(stat.read_text().split()[13])
+        body = {"seed": 1, "datasets": [item] * 200_000}
+        assert cluster.request("POST", "/v1/jobs", body).status == 400
+        return int(stat.read_text().split()[13]) - before
+
+    # In processor time. A parser that is quadratic in objects takes thousands of times as long.
+    assert ticks_to_refuse({}) < 100 * (ticks_to_refuse([]) + 3)
+    nested = json.loads("[" * 20 + "]" * 20)
+    assert b"nested too deeply" in cluster.request("POST", "/v1/jobs", {"seed": nested}).body
+
+
+def test_wide_tables_are_still_compared_by_their_headers(add_team, tmp_path):
+    team = add_team("a")
+    rows = {}
+    for name, letter in ("same-1", "a"), ("same-2", "a"), ("other", "b"):
+        header = ",".join(f"{letter}{i:08}" for i in range(2000)) + "\n"
+        rows[name] = (",".join([name] * 2000) + "\n").encode()
+        table = write_records(tmp_path / f"{name}.csv", [header.encode(), rows[name]])
+        team.run("dataset", "add", name, table)
+    shuffled = team.run("cat", team.shuffle("same-*"))
+    assert all(rows[name] in shuffled for name in ("same-1", "same-2"))
+    for _ in range(3):  # A coordinator recalls the datasets of an earlier request.
+        error = team.fail("submit", "same-1", "other", "--seed", 1)
+        assert "cannot be shuffled as one" in error
+
+
+def test_a_part_in_place_hides_no_other_from_the_quota(add_team, part_of, tmp_path):
+    team = add_team("a", "--root", tmp_path, "--max-stored", "1MB")
+    team.run("dataset", "add", "text", *part_of(0, 2), "--in-place")
+    assert team.json("dataset", "add", "text", *part_of(1, 2))["state"] == "ready"
+    assert stored_bytes(team) == 11_000
+
+
+def test_a_removed_dataset_counts_for_the_team_that_keeps_it(add_team, text):
+    owner, other = add_team("a"), add_team("b")
+    owner.run("dataset", "add", "text", text)
+    owner.run("share", "dataset", "text", other.name)
+    jobs = [other.shuffle(f"{owner.name}/text", seed) for seed in (1, 2)]
+    assert (stored_bytes(owner), stored_bytes(other)) == (11_000, 22_000)
+    owner.run("dataset", "rm", "text")
+    assert (stored_bytes(owner), stored_bytes(other)) == (0, 33_000)
+    for job in jobs:
+        other.run("rm", job)
+    assert (stored_bytes(owner), stored_bytes(other)) == (0, 0)

@@ -113,6 +113,10 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   const auto rpc = listen(0);
   const auto http = WithTls(listen(1), settings);
   const std::vector<std::string> ips = Resolve(settings.advertised_host);
+  const int64_t certificate_expires =
+      settings.tls_key_file.empty()
+          ? 0
+          : CertificateExpiry(ReadSmallFile(settings.tls_certificate_file));
   bool published = false;
   const auto report = [&](pb::Heartbeat& heartbeat) {
     // By its first heartbeat, the worker has opened its folder and serves.
@@ -122,6 +126,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     }
     ReportUsage(heartbeat);
     heartbeat.set_version(ESHUF_VERSION);
+    heartbeat.set_certificate_expires(certificate_expires);
     heartbeat.mutable_ips()->Add(ips.begin(), ips.end());
   };
   WorkerOptions options{.name = process.name,

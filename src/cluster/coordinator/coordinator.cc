@@ -1,5 +1,6 @@
 #include "cluster/coordinator/coordinator.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -14,6 +15,7 @@
 #include "runtime/io/address.h"
 #include "runtime/net/handshake.h"
 #include "runtime/net/http_server.h"
+#include "runtime/net/lobby.h"
 
 namespace eshuf {
 namespace {
@@ -76,9 +78,10 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
   const Fleet fleet{host, rpc, roster, scheduler};
   Catalog catalog(host, meta);
   Documents documents(fleet);
-  Gatekeeper gatekeeper(host, catalog.teams, options.secret);
+  Gatekeeper gatekeeper(host, roster.clock(), catalog.teams, options.secret);
   Metrics counters;
-  Router router(host, gatekeeper, counters, kOpenRequestsMax);
+  Router router(host, gatekeeper, counters,
+                std::min(kOpenRequestsMax, OpenRequestsMax(host.network())));
   CoordinatorContext coordinator{host,       fleet,  catalog,  documents,         server,
                                  gatekeeper, router, counters, std::move(options)};
   Board board(host, meta, roster);

@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
+#include <ctime>
 #include <utility>
 #include <vector>
 
@@ -146,6 +147,14 @@ class TlsListener final : public Listener {
 };
 
 }  // namespace
+
+int64_t CertificateExpiry(const std::string& certificate_pem) {
+  constexpr std::string_view kWhat = "the certificate";
+  const std::vector<Certificate> chain = ReadCertificates(certificate_pem, kWhat);
+  std::tm end{};
+  Require(ASN1_TIME_to_tm(X509_get0_notAfter(chain.front().get()), &end) == 1, kWhat);
+  return timegm(&end);
+}
 
 std::unique_ptr<Network> MakeTlsNetwork(Network& plain, const TlsClientOptions& options) {
   return std::make_unique<TlsNetwork>(plain, options);

@@ -1,6 +1,7 @@
 // TLS 1.2 and later over any Network or Listener.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -24,6 +25,9 @@ struct TlsServerOptions {
   TlsIdentity identity;
   std::string client_ca_pem;  // Unless empty, clients must show a certificate from one of these.
 };
+
+// When the first of these certificates expires, in Unix seconds. Throws kInvalid for unusable PEM.
+int64_t CertificateExpiry(const std::string& certificate_pem);
 
 // A network that only connects. Connect ends with the handshake, and throws kDenied if the server's
 // certificate is not trusted. `plain` must outlive it. Throws kInvalid for unusable PEM.

@@ -13,7 +13,7 @@ Task<> AdmitChange(Catalog& catalog, ApiCall& call) {
   if (attempt.empty() || call.caller.read_only) co_return;
   const MetaTransaction::Condition latest =
       co_await catalog.attempts.Begin(call.caller.team.name(), attempt);
-  call.caller.fence.conditions = {latest};
+  call.caller.fence.conditions.push_back(latest);
   // An export makes no transaction that could be refused.
   if (call.request.path.ends_with("/export")) co_await catalog.attempts.RequireLatest(latest);
 }

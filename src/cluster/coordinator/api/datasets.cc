@@ -27,7 +27,7 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
                  {"files", contents.files()},
                  {"in_place", contents.in_place()}});
   } else {
-    const size_t arrived = (co_await datasets.Parts(OwnerId(dataset.id()))).size();
+    const uint64_t arrived = co_await datasets.CountParts(OwnerId(dataset.id()));
     json["parts_arrived"] = arrived;
   }
   co_return json;

@@ -115,6 +115,8 @@ class Look {
     uint64_t draining = 0;
     std::vector<std::string> silent;
     std::vector<std::string> failing;
+    std::vector<std::string> expired;
+    const int64_t now = roster.clock().IfKnown().value_or(0);
     for (const auto& [name, member] : roster.ByName()) {
       const bool drains = roster.IsDraining(*member);
       if (!member->live && !drains) silent.push_back(name);
@@ -122,12 +124,15 @@ class Look {
       ++(drains ? draining : live);
       const std::string& failure = member->heartbeat.disk_failure();
       if (!failure.empty() && !drains) failing.push_back(fmt::format("{} ({})", name, failure));
+      const int64_t expires = member->heartbeat.certificate_expires();
+      if (expires != 0 && expires < now) expired.push_back(name);
       ++versions_[member->heartbeat.version()];
     }
     health_["workers"] = {{"live", live}, {"draining", draining}, {"silent", silent.size()}};
     if (live == 0) Problem("no worker takes data");
     ProblemWith("silent workers", silent);
     ProblemWith("workers with a failing or read-only disk", failing);
+    ProblemWith("workers whose TLS certificate has expired; renew it and restart them", expired);
     std::vector<std::string> twins;
     for (const auto& [incarnation, twin] : roster.twins()) twins.push_back(twin.description);
     ProblemWith("refused workers, whose folders are copies and must be emptied", twins);

@@ -21,13 +21,13 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
     call.caller.MustOwn(thing.record);
     std::set<std::string> readers(thing->shared_with().begin(), thing->shared_with().end());
     if (share) {
-      co_await teams.Get(team);
       readers.insert(team);
     } else if (readers.erase(team) == 0) {
       co_await teams.Get(team);  // A misspelt name must not look like a success.
     }
-    const MetaTransaction ended =
+    MetaTransaction ended =
         SetGrants(thing.record, {readers.begin(), readers.end()}, coordinator.host.Random());
+    if (share) ended = co_await teams.BeginGift(team, std::move(ended));
     const Event event =
         kEventOf(call.actor(), thing.record, share ? "shared" : "unshared", "with " + team);
     if (!co_await table.Replace(thing, coordinator.catalog.events.Note(event, ended))) continue;

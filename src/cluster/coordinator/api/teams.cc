@@ -178,13 +178,12 @@ Task<HttpResponse> AddToken(CoordinatorContext& coordinator, const ApiCall& call
     throw Error(ErrorKind::kInvalid, "a label is one line of at most {} bytes", kLabelBytesMax);
   }
   if (const auto seconds = NumberField(body, "expire_after_seconds", 1, kTokenSecondsMax)) {
-    token.set_expires(coordinator.host.UnixSeconds() + static_cast<int64_t>(*seconds));
+    token.set_expires(coordinator.clock().UnixSeconds() + static_cast<int64_t>(*seconds));
   }
   // No token outlasts the one that made it.
-  for (const auto& [hash, maker] : co_await coordinator.catalog.teams.Tokens(token.team())) {
-    if (hash != call.caller.token_hash || maker.expires() == 0) continue;
-    if (token.expires() == 0 || token.expires() > maker.expires())
-      token.set_expires(maker.expires());
+  if (const int64_t end = call.caller.expires;
+      end != 0 && (token.expires() == 0 || token.expires() > end)) {
+    token.set_expires(end);
   }
   co_return JsonResponse(co_await IssueToken(coordinator, call, token));
 }

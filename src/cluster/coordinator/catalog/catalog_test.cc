@@ -326,6 +326,20 @@ TEST_F(CatalogTest, SeriesThatAnEarlierReleaseKeptTogetherAreParted) {
   EXPECT_FALSE(IsFinished(OwnerId(jobs[1]->id())));
 }
 
+TEST_F(CatalogTest, ALongHeaderIsKeptOutOfListingsAndEndsWithItsDataset) {
+  pb::DatasetContents contents;
+  contents.mutable_format()->set_header(std::string(400'000, 'c'));
+  const OwnerId id(Run(catalog_.datasets.OpenUpload("team", "wide", 1))->id());
+  Run(catalog_.datasets.Seal(id, contents));
+  EXPECT_LT(Under(keys::kDatasets).at(0).value.size(), 1000);
+
+  StoredDataset dataset = Run(catalog_.datasets.Get(id));
+  Run(catalog_.datasets.AddHeader(dataset.record));
+  EXPECT_TRUE(dataset->contents().format().header() == contents.format().header());
+  ASSERT_TRUE(Run(catalog_.datasets.Remove(dataset)));
+  EXPECT_TRUE(Under(keys::kHeaders).empty());
+}
+
 TEST_F(CatalogTest, ARequestWhoseKeyOutlivedItsJobGivesANewJob) {
   const StoredDataset dataset = AddDataset("a");
   const StoredJob job = *AddJob(dataset, "1");
@@ -354,10 +368,10 @@ TEST_F(CatalogTest, AReadOnlyTokenOfTheFirstReleaseEndsWithAnyThatMayHaveMadeIt)
   const std::string new_writer = add('3', false, "admin");
   const std::string new_reader = add('4', true, "admin");
   Run(catalog_.teams.Revoke("team", TokenId(new_writer), false));
-  EXPECT_TRUE(Run(catalog_.teams.Identify(old_reader, 0)));
+  EXPECT_TRUE(Run(catalog_.teams.Identify(old_reader)));
   Run(catalog_.teams.Revoke("team", TokenId(old_writer), false));
-  EXPECT_FALSE(Run(catalog_.teams.Identify(old_reader, 0)));
-  EXPECT_TRUE(Run(catalog_.teams.Identify(new_reader, 0)));
+  EXPECT_FALSE(Run(catalog_.teams.Identify(old_reader)));
+  EXPECT_TRUE(Run(catalog_.teams.Identify(new_reader)));
 }
 
 }  // namespace

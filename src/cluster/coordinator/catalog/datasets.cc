@@ -20,6 +20,9 @@ constexpr size_t kRecalledMax = 256;
 constexpr size_t kBatchPartsMax = kBatchEntries / 2;  // Each comes with its load.
 constexpr size_t kBatchBytesMax = 256 * kKiB;         // A part's record holds its CSV header.
 
+// All teams' records are often listed together, so none may be long.
+constexpr size_t kHeaderInRecordBytesMax = 8 * kKiB;
+
 void ForgetOld(auto& times, Instant now) {
   std::erase_if(times, [now](const auto& time) { return now - time.second > kUploadWritePeriod; });
 }
@@ -34,7 +37,13 @@ std::string NameKey(const Record& record) {
   return keys::Of(keys::kNames, record.team(), record.name());
 }
 
-void AddReplacement(const StoredDataset& dataset, MetaTransaction& transaction) {
+void AddReplacement(StoredDataset dataset, MetaTransaction& transaction) {
+  if (dataset->contents().format().header().size() > kHeaderInRecordBytesMax) {
+    std::string& header = *dataset.record.mutable_contents()->mutable_format()->mutable_header();
+    transaction.puts.push_back(
+        {keys::Of(keys::kHeaders, dataset->id()), std::exchange(header, "")});
+    dataset.record.set_header_apart(true);
+  }
   transaction.conditions.push_back({RecordKey(OwnerId(dataset->id())), dataset.revision});
   transaction.puts.push_back({RecordKey(OwnerId(dataset->id())), Encode(dataset.record)});
 }
@@ -252,6 +261,9 @@ Task<StoredDataset> Datasets::Seal(OwnerId id, pb::DatasetContents contents,
     StoredDataset upload = co_await GetUpload(id);
     if (upload->state() == Record::READY) co_return upload;
     co_await RequireUnchanged(fence);
+    if (contents.in_place()) {
+      contents.set_bytes_not_in_place((co_await TallyParts(*meta_, upload.record)).stored_bytes());
+    }
     MetaTransaction transaction = note;
     AddEndOfLoad(fence, transaction);
     upload.record.set_state(Record::READY);
@@ -305,6 +317,13 @@ Task<StoredDataset> Datasets::Get(OwnerId id) {
   co_return *dataset;
 }
 
+Task<> Datasets::AddHeader(Record& dataset) {
+  if (!dataset.header_apart()) co_return;
+  std::optional<MetaEntry> header = co_await meta_->Get(keys::Of(keys::kHeaders, dataset.id()));
+  if (!header) throw Error(ErrorKind::kNotFound, "dataset {} was removed", dataset.name());
+  dataset.mutable_contents()->mutable_format()->set_header(std::move(header->value));
+}
+
 Task<StoredDataset> Datasets::Find(const Principal& caller, std::string name) {
   const std::string full_name = WithTeam(caller, name);
   const std::string team = full_name.substr(0, full_name.find('/'));
@@ -317,7 +336,9 @@ Task<StoredDataset> Datasets::Find(const Principal& caller, std::string name) {
     throw Error(ErrorKind::kNotFound, "no dataset named {}", name);
   }
   if (found_.size() == kRecalledMax) found_.clear();
-  if (dataset->record.state() == Record::READY) found_.emplace(full_name, *dataset);
+  if (dataset->record.state() == Record::READY && !dataset->record.header_apart()) {
+    found_.emplace(full_name, *dataset);
+  }
   co_return *dataset;
 }
 
@@ -367,8 +388,9 @@ Task<> Datasets::Release(OwnerId id) {
   if (!(co_await meta_->List(keys::Under(keys::kUses, id), 0)).entries.empty()) co_return;
   MetaListing parts = co_await meta_->List(keys::Under(keys::kParts, id), 0);
   co_await DeleteEntries(*meta_, std::move(parts.entries));
-  MetaTransaction transaction{.conditions = {{RecordKey(id), dataset->revision}},
-                              .deletes = {RecordKey(id), keys::Of(keys::kRemoved, id)}};
+  MetaTransaction transaction{
+      .conditions = {{RecordKey(id), dataset->revision}},
+      .deletes = {RecordKey(id), keys::Of(keys::kRemoved, id), keys::Of(keys::kHeaders, id)}};
   Owners::Finish(id, transaction);
   co_await meta_->Commit(std::move(transaction));
 }

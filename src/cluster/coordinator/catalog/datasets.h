@@ -79,6 +79,9 @@ class Datasets {
   // caller may see it.
   Task<StoredDataset> Find(const Principal& caller, std::string name);
 
+  // Records come without a long header. This fetches it. Throws kNotFound.
+  Task<> AddHeader(pb::DatasetRecord& dataset);
+
   // What Find last found under this name, if that was whole and the caller may see it. It may have
   // changed since, so whatever is done with it must be on condition of its revision.
   [[nodiscard]] std::optional<StoredDataset> Recall(const Principal& caller,

@@ -29,10 +29,12 @@ Task<> RequireNoRestore(MetaStore& meta) {
 
 Task<std::optional<int64_t>> FencedStore::Commit(MetaTransaction transaction) {
   std::vector<MetaTransaction::Condition> attempts;
+  std::vector<MetaTransaction::Condition> tokens;
   for (const MetaTransaction::Condition& condition : transaction.conditions) {
+    if (condition.key.starts_with(keys::kTokens)) tokens.push_back(condition);
     if (condition.key.starts_with(keys::kAttempts)) attempts.push_back(condition);
   }
-  const bool has_own_conditions = transaction.conditions.size() > attempts.size();
+  const bool has_own_conditions = transaction.conditions.size() > attempts.size() + tokens.size();
   const bool is_shut =
       std::ranges::any_of(transaction.puts, IsShutByRestore, &MetaTransaction::Put::key) ||
       std::ranges::any_of(transaction.deletes, IsShutByRestore);
@@ -42,6 +44,11 @@ Task<std::optional<int64_t>> FencedStore::Commit(MetaTransaction transaction) {
   Attempts recorded(*store_);
   for (const MetaTransaction::Condition& attempt : attempts)
     co_await recorded.RequireLatest(attempt);
+  for (const MetaTransaction::Condition& token : tokens) {
+    if ((co_await store_->Get(token.key)).value_or(MetaEntry()).revision == token.revision)
+      continue;
+    throw Error(ErrorKind::kUnavailable, "a token was revoked or changed during the request");
+  }
   if (!has_own_conditions) throw Restoring();
   if (is_shut) co_await RequireNoRestore(*store_);
   co_return std::nullopt;

@@ -1,5 +1,5 @@
-// The metadata store as the catalog uses it. Two kinds of write are refused, whoever makes them:
-// changes to the catalog during a restore, and those of an attempt that its client has given up.
+// The metadata store as the catalog uses it. It refuses changes to the catalog during a restore,
+// those of an attempt that its client has given up, and those whose token was revoked meanwhile.
 #pragma once
 
 #include <cstddef>
@@ -22,7 +22,8 @@ class FencedStore final : public MetaStore {
   explicit FencedStore(MetaStore& store) : store_(&store) {}
 
   // Also throws as RequireNoRestore does, and as Attempts::RequireLatest does if one of the
-  // conditions is an attempt's. So callers that try again after a conflict do not go on for ever.
+  // conditions is an attempt's, and kUnavailable if one on a token fails. So callers that try again
+  // after a conflict do not go on for ever.
   Task<std::optional<int64_t>> Commit(MetaTransaction transaction) override;
 
   Task<std::optional<MetaEntry>> Get(std::string key) override {

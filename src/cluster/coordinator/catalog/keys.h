@@ -20,6 +20,7 @@ inline constexpr std::string_view kRestored =
 inline constexpr std::string_view kFreed = "catalog/freed";  // Changes when an owner is finished
 
 inline constexpr std::string_view kDatasets = "catalog/dataset/";  // ID: a DatasetRecord
+inline constexpr std::string_view kHeaders = "catalog/header/";    // ID: see header_apart
 inline constexpr std::string_view kNames = "catalog/name/";        // TEAM/NAME: a dataset's id
 inline constexpr std::string_view kParts = "catalog/part/";        // ID/INDEX: a PartRecord
 inline constexpr std::string_view kUploads = "catalog/upload/";    // ID, until a part is recorded

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <sstream>
 #include <utility>
 
@@ -14,7 +15,7 @@
 namespace eshuf {
 
 uint64_t StoredBytes(const pb::DatasetContents& contents) {
-  return contents.in_place() ? 0 : contents.bytes();
+  return contents.in_place() ? contents.bytes_not_in_place() : contents.bytes();
 }
 
 void AddToTally(const pb::PartRecord& part, pb::PartTally& tally) {
@@ -38,7 +39,12 @@ namespace {
 Task<std::map<std::string, Usage>> Measure(MetaStore& meta, std::string team) {
   std::map<std::string, Usage> usages;
   const auto datasets = co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets));
+  std::map<uint64_t, uint64_t> removed;  // By id: the bytes of those that only jobs keep.
   for (const auto& dataset : datasets) {
+    if (dataset->state() == pb::DatasetRecord::REMOVED) {
+      removed[dataset->id()] = StoredBytes(dataset->contents());
+      continue;
+    }
     if (!team.empty() && dataset->team() != team) continue;
     Usage& usage = usages[dataset->team()];
     if (dataset->state() == pb::DatasetRecord::UPLOADING) {
@@ -48,10 +54,17 @@ Task<std::map<std::string, Usage>> Measure(MetaStore& meta, std::string team) {
     }
   }
   const std::string prefix = team.empty() ? keys::Of(keys::kJobs) : keys::Under(keys::kJobs, team);
+  std::set<std::pair<std::string, uint64_t>> kept;  // Team and dataset.
   for (const StoredJob& job : co_await ListRecords<pb::JobRecord>(meta, prefix)) {
     Usage& usage = usages[job->team()];
     if (IsActive(job.record)) ++usage.jobs;
-    if (!IsAborted(job.record)) usage.stored_bytes += job->bytes();
+    if (IsAborted(job.record)) continue;
+    usage.stored_bytes += job->bytes();
+    for (const pb::JobRecord::Input& input : job->datasets()) {
+      if (removed.contains(input.id()) && kept.emplace(job->team(), input.id()).second) {
+        usage.stored_bytes += removed[input.id()];
+      }
+    }
   }
   co_return usages;
 }

@@ -25,6 +25,10 @@ inline uint32_t VersionFor(const pb::JobRecord& job) {
   if (mix.holdout_by_content() || (mix.sources_size() > 0 && mix.sources(0).has_start())) return 3;
   return job.has_mix() ? 2 : 1;
 }
+// Those of version 2 would take a dataset whose header is kept apart for one without a header.
+inline uint32_t VersionFor(const pb::DatasetRecord& dataset) {
+  return dataset.header_apart() ? 3 : 1;
+}
 uint32_t VersionFor(const auto& /*record*/) { return 1; }
 
 // Few enough changes for one transaction.
@@ -39,8 +43,9 @@ struct Principal {
   bool admin = false;
   bool read_only = false;
   std::string token_hash;  // Empty for the administrator.
+  int64_t expires = 0;     // When the token does, in Unix seconds. 0 for never.
 
-  // The beginning of each transaction that the request makes. See attempts.h.
+  // The beginning of each transaction that the request makes. See fenced_store.h.
   MetaTransaction fence;
 
   template <typename Record>

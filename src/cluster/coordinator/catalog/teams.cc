@@ -9,24 +9,34 @@
 namespace eshuf {
 namespace {
 
-// `prefix` holds records of this type.
+// `prefix` holds records of this type. False if one of them, or the fence, changed meanwhile.
 template <typename Record>
-Task<> UnshareAll(MetaStore& meta, std::string_view prefix, const std::string& team,
-                  const MetaTransaction& fence) {
-  for (bool done = false; !done;) {
-    done = true;
-    for (const MetaEntry& entry : (co_await meta.List(keys::Of(prefix), 0)).entries) {
-      Record record = Decode<Record>(entry).record;
-      std::vector<std::string> readers(record.shared_with().begin(), record.shared_with().end());
-      if (std::erase(readers, team) == 0) continue;
-      MetaTransaction change = SetGrants(record, readers, 0);
-      change.conditions = fence.conditions;
-      change.conditions.push_back({entry.key, entry.revision});
-      change.puts.push_back({entry.key, Encode(record)});
-      co_await meta.Commit(std::move(change));
-      done = false;
-    }
+Task<bool> UnshareAll(MetaStore& meta, std::string_view prefix, const std::string& team,
+                      const MetaTransaction& fence) {
+  for (const MetaEntry& entry : (co_await meta.List(keys::Of(prefix), 0)).entries) {
+    Record record = Decode<Record>(entry).record;
+    std::vector<std::string> readers(record.shared_with().begin(), record.shared_with().end());
+    if (std::erase(readers, team) == 0) continue;
+    MetaTransaction change = SetGrants(record, readers, 0);
+    change.conditions = fence.conditions;
+    change.conditions.push_back({entry.key, entry.revision});
+    change.puts.push_back({entry.key, Encode(record)});
+    if (!co_await meta.Commit(std::move(change))) co_return false;
   }
+  co_return true;
+}
+
+Task<bool> HasData(MetaStore& meta, const std::string& team) {
+  for (const std::string_view prefix : {keys::kNames, keys::kJobs}) {
+    if ((co_await meta.Glimpse(keys::Under(prefix, team))).count > 0) co_return true;
+  }
+  co_return false;
+}
+
+void AddReplacement(const StoredTeam& team, MetaTransaction& transaction) {
+  const std::string key = keys::Of(keys::kTeams, team->name());
+  transaction.conditions.push_back({key, team.revision});
+  transaction.puts.push_back({key, Encode(team.record)});
 }
 
 bool EndsWithMaker(const pb::TokenRecord& token) {
@@ -80,49 +90,61 @@ Task<std::vector<StoredTeam>> Teams::List() {
 Task<bool> Teams::Put(StoredTeam team, MetaTransaction note) {
   CheckName("team", team->name());
   if (team->name() == kAdminTeam) co_return false;
-  const std::string key = keys::Of(keys::kTeams, team->name());
-  note.conditions.push_back({key, team.revision});
-  note.puts.push_back({key, Encode(team.record)});
+  AddReplacement(team, note);
   co_return (co_await meta_->Commit(std::move(note))).has_value();
 }
 
 Task<> Teams::Remove(std::string name, MetaTransaction note) {
-  StoredTeam team = co_await Get(name);
-  for (const std::string_view prefix : {keys::kNames, keys::kJobs}) {
-    if (!(co_await meta_->List(keys::Under(prefix, name), 0)).entries.empty()) {
-      throw Error(ErrorKind::kConflict, "team {} still has datasets or jobs: remove them first",
-                  name);
-    }
+  for (bool done = false; !done;) done = co_await TryToRemove(co_await Get(name), note);
+}
+
+// A team adds data only while its token is unchanged, so it gains none once the tokens are revoked.
+// A new token or share rewrites the team's record, so that this fails and is tried again.
+Task<bool> Teams::TryToRemove(StoredTeam team, MetaTransaction note) {
+  const std::string name = team->name();
+  if (co_await HasData(*meta_, name)) {
+    throw Error(ErrorKind::kConflict, "team {} still has datasets or jobs: remove them first",
+                name);
   }
-  // Shares and tokens go first, so that none can serve a later team of the same name.
+  note.conditions.push_back({keys::Of(keys::kTeams, name), team.revision});
   const MetaTransaction fence{.conditions = note.conditions};
-  co_await UnshareAll<pb::DatasetRecord>(*meta_, keys::kDatasets, name, fence);
-  co_await UnshareAll<pb::JobRecord>(*meta_, keys::kJobs, name, fence);
   std::vector<std::string> tokens;
   for (const MetaEntry& entry : (co_await meta_->List(keys::Of(keys::kTokens), 0)).entries) {
     if (Decode<pb::TokenRecord>(entry)->team() == name) tokens.push_back(HashIn(entry));
   }
   co_await MarkRevoked(std::move(tokens), fence);
+  if (co_await HasData(*meta_, name)) {
+    throw Error(ErrorKind::kConflict,
+                "team {0} added a dataset or a job just before its tokens were revoked: remove "
+                "that first, or keep the team and run `eshuf team token {0}`",
+                name);
+  }
+  if (!co_await UnshareAll<pb::DatasetRecord>(*meta_, keys::kDatasets, name, fence))
+    co_return false;
+  if (!co_await UnshareAll<pb::JobRecord>(*meta_, keys::kJobs, name, fence)) co_return false;
   std::ranges::move(SetGrants(team.record, {}, 0).puts, std::back_inserter(note.puts));
   note.deletes = {keys::Of(keys::kTeams, name), keys::Of(keys::kQuotas, name)};
-  co_await meta_->Commit(std::move(note));
+  co_return (co_await meta_->Commit(std::move(note))).has_value();
+}
+
+Task<MetaTransaction> Teams::BeginGift(std::string name, MetaTransaction note) {
+  AddReplacement(co_await Get(std::move(name)), note);
+  co_return note;
 }
 
 Task<> Teams::AddToken(std::string hash, pb::TokenRecord token, MetaTransaction note) {
   for (;;) {
-    const StoredTeam team = co_await Get(token.team());
-    MetaTransaction transaction = note;
-    transaction.conditions.push_back({keys::Of(keys::kTeams, token.team()), team.revision});
+    MetaTransaction transaction = co_await BeginGift(token.team(), note);
     transaction.puts.push_back({keys::Of(keys::kTokens, hash), Encode(token)});
     if (co_await meta_->Commit(std::move(transaction))) co_return;
   }
 }
 
-Task<std::optional<Principal>> Teams::Identify(std::string hash, int64_t unix_seconds) {
-  const auto token = co_await ReadRecord<pb::TokenRecord>(*meta_, keys::Of(keys::kTokens, hash));
+Task<std::optional<Principal>> Teams::Identify(std::string hash) {
+  const std::string key = keys::Of(keys::kTokens, hash);
+  const auto token = co_await ReadRecord<pb::TokenRecord>(*meta_, key);
   if (!token || token->record.team().empty()) co_return std::nullopt;
   const pb::TokenRecord& record = token->record;
-  if (record.expires() != 0 && record.expires() <= unix_seconds) co_return std::nullopt;
   if (EndsWithMaker(record)) {
     const std::optional<MetaEntry> maker =
         co_await meta_->Get(keys::Of(keys::kTokens, record.maker()));
@@ -131,7 +153,11 @@ Task<std::optional<Principal>> Teams::Identify(std::string hash, int64_t unix_se
   const auto team =
       co_await ReadRecord<pb::TeamRecord>(*meta_, keys::Of(keys::kTeams, record.team()));
   if (!team) co_return std::nullopt;
-  co_return Principal{.team = team->record, .read_only = record.read_only()};
+  co_return Principal{.team = team->record,
+                      .read_only = record.read_only(),
+                      .token_hash = hash,
+                      .expires = record.expires(),
+                      .fence = {.conditions = {{key, token->revision}}}};
 }
 
 Task<std::vector<std::pair<std::string, pb::TokenRecord>>> Teams::Tokens(std::string team) {

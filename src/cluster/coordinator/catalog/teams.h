@@ -35,12 +35,16 @@ class Teams {
   // With its tokens, and what is shared with it. Throws kConflict while it has datasets or jobs.
   Task<> Remove(std::string name, MetaTransaction note = {});
 
+  // Adds to `note` what keeps a new token or share from outliving the team's removal. The
+  // transaction then fails if the team has changed. Throws kNotFound if there is no such team.
+  Task<MetaTransaction> BeginGift(std::string name, MetaTransaction note);
+
   // Throws kNotFound if there is no such team.
   Task<> AddToken(std::string hash, pb::TokenRecord token, MetaTransaction note = {});
 
-  // Who holds the token with this hash. No value if it is unknown or has expired, or if it or its
-  // maker is revoked.
-  Task<std::optional<Principal>> Identify(std::string hash, int64_t unix_seconds);
+  // Who holds the token with this hash. No value if it is unknown, or if it or its maker is
+  // revoked. It may have expired.
+  Task<std::optional<Principal>> Identify(std::string hash);
 
   // By hash, without those whose maker is revoked.
   Task<std::vector<std::pair<std::string, pb::TokenRecord>>> Tokens(std::string team);
@@ -56,6 +60,8 @@ class Teams {
   Task<std::optional<std::string>> Revoked();
 
  private:
+  Task<bool> TryToRemove(StoredTeam team, MetaTransaction note);
+
   MetaStore* meta_;
 };
 

@@ -16,6 +16,8 @@
 namespace eshuf {
 
 struct CoordinatorContext {
+  [[nodiscard]] const ClusterClock& clock() const { return fleet.roster.clock(); }
+
   Host& host;
   Fleet fleet;
   Catalog& catalog;

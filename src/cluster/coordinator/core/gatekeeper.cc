@@ -19,8 +19,12 @@ uint32_t RequestsPerSecondMax(const pb::TeamRecord& team) {
   return set == 0 ? kRequestsPerSecondDefault : set;
 }
 
-Gatekeeper::Gatekeeper(Host& host, Teams& teams, std::string secret)
-    : host_(&host), teams_(&teams), secret_(std::move(secret)), admin_token_(AdminToken(secret_)) {}
+Gatekeeper::Gatekeeper(Host& host, const ClusterClock& clock, Teams& teams, std::string secret)
+    : host_(&host),
+      clock_(&clock),
+      teams_(&teams),
+      secret_(std::move(secret)),
+      admin_token_(AdminToken(secret_)) {}
 
 Task<std::optional<Principal>> Gatekeeper::Identify(std::string token) {
   if (SecretsEqual(token, admin_token_)) {
@@ -42,11 +46,11 @@ Task<std::optional<Principal>> Gatekeeper::HolderOf(std::string hash) {
   const Semaphore::Permit turn = co_await known->reading.Acquire();
   if (!known->holder || came - known->asked >= kTrustFor) {
     const Instant asked = host_->Now();
-    known->holder.emplace(co_await Try(teams_->Identify(hash, host_->UnixSeconds())));
+    known->holder.emplace(co_await Try(teams_->Identify(hash)));
     known->asked = asked;
   }
   std::optional<Principal> holder = known->holder->value();
-  if (holder) holder->token_hash = hash;
+  if (holder && holder->expires != 0 && holder->expires <= clock_->UnixSeconds()) holder.reset();
   co_return holder;
 }
 

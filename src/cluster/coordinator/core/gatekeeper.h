@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "cluster/coordinator/catalog/teams.h"
+#include "cluster/coordinator/fleet/cluster_clock.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
 
@@ -23,7 +24,7 @@ inline constexpr uint32_t kRequestsPerSecondDefault = 5000;
 
 class Gatekeeper {
  public:
-  Gatekeeper(Host& host, Teams& teams, std::string secret);
+  Gatekeeper(Host& host, const ClusterClock& clock, Teams& teams, std::string secret);
 
   // No value if the token is not valid.
   Task<std::optional<Principal>> Identify(std::string token);
@@ -45,6 +46,7 @@ class Gatekeeper {
   };
 
   Host* host_;
+  const ClusterClock* clock_;
   Teams* teams_;
   std::string secret_;
   std::string admin_token_;

@@ -45,7 +45,8 @@ class GatekeeperTest : public testing::Test {
   std::unique_ptr<RealHost> host_ = RealHost::Make();
   SlowStore store_{*host_};
   Teams teams_{store_};
-  Gatekeeper gatekeeper_{*host_, teams_, "secret"};
+  ClusterClock clock_{*host_};
+  Gatekeeper gatekeeper_{*host_, clock_, teams_, "secret"};
 };
 
 TEST_F(GatekeeperTest, RequestsShareTheReadOfATokenAndLaterOnesReadAgain) {

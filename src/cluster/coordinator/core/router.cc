@@ -3,6 +3,7 @@
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <tuple>
 
 #include "cluster/coordinator/catalog/tokens.h"
 #include "runtime/base/bytes.h"
@@ -77,12 +78,14 @@ Actor ApiCall::actor() const {
 
 nlohmann::json ApiCall::Json() const {
   if (request.body.empty()) return nlohmann::json::object();
-  // Copying and printing a value recurse, so its depth must not be the caller's to choose.
+  // Copying and printing a value recurse, so its depth must not be the caller's to choose. This
+  // pass keeps nothing, since with a callback the time to build an array is quadratic.
   const auto check_depth = [](int depth, auto /*event*/, const nlohmann::json& /*value*/) {
     if (depth > kJsonDepthMax) throw Error(ErrorKind::kInvalid, "the body is nested too deeply");
-    return true;
+    return false;
   };
-  nlohmann::json body = nlohmann::json::parse(request.body, check_depth, false);
+  std::ignore = nlohmann::json::parse(request.body, check_depth, false);
+  nlohmann::json body = nlohmann::json::parse(request.body, nullptr, false);
   if (!body.is_object()) throw Error(ErrorKind::kInvalid, "the body is not a JSON object");
   return body;
 }
@@ -159,7 +162,10 @@ Task<HttpResponse> Router::FollowOrRefuse(const Route& route, ApiCall call, Plac
 }
 
 Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& place) {
-  if (route.access != Access::kOpen) {
+  if (route.access == Access::kOpen) co_return co_await route.handler(call);
+  if (route.access == Access::kSigned) {
+    call.caller.team.set_name(co_await check_signature_(call));
+  } else {
     std::optional<Principal> caller = co_await gatekeeper_->Identify(BearerToken(call.request));
     if (!caller) {
       co_return Refusal(401, kUnknownToken, "www-authenticate", "Bearer");
@@ -175,10 +181,6 @@ Task<HttpResponse> Router::Follow(const Route& route, ApiCall& call, Place& plac
       throw Error(ErrorKind::kDenied, "this token is read-only");
     }
   }
-  if (route.access == Access::kOpen && call.arguments.empty()) {
-    co_return co_await route.handler(call);
-  }
-  // All signed addresses count as one team.
   place = open_requests_.TryTake(call.caller.team.name());
   if (!place) {
     throw Error(ErrorKind::kUnavailable,

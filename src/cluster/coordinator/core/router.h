@@ -23,9 +23,10 @@
 namespace eshuf {
 
 enum class Access : uint8_t {
-  kOpen,   // No token.
-  kRead,   // Any token.
-  kWrite,  // Any but a read-only token.
+  kOpen,    // No token.
+  kSigned,  // A signed address.
+  kRead,    // Any token.
+  kWrite,   // Any but a read-only token.
   kAdmin,
 };
 
@@ -70,6 +71,10 @@ class Router {
   using ChangeHook = std::function<Task<>(ApiCall&)>;
   void set_before_change(ChangeHook hook) { before_change_ = std::move(hook); }
 
+  // Runs first for each kSigned route. Returns the team that the address was given to, or throws.
+  using SignatureHook = std::function<Task<std::string>(const ApiCall&)>;
+  void set_signature_check(SignatureHook hook) { check_signature_ = std::move(hook); }
+
   // Keep `place` until the answer has been sent.
   using Place = std::optional<Shares::Place>;
   Task<HttpResponse> Answer(const HttpRequest& request, Place& place);
@@ -95,6 +100,7 @@ class Router {
   std::list<Route> routes_;
   RefusalHook on_refusal_;
   ChangeHook before_change_;
+  SignatureHook check_signature_;
 };
 
 }  // namespace eshuf

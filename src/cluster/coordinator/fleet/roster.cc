@@ -20,6 +20,7 @@ namespace {
 constexpr int64_t kSilentTicksMax = kDeadAfter / kReviewInterval;
 constexpr int64_t kForgottenTicks = kAbsenceMax / kReviewInterval;
 constexpr int64_t kDiskAgeTicks = DivideUp(3 * kHeartbeatInterval / kReviewInterval, 2);
+constexpr int64_t kVoteTicks = kHeartbeatInterval / kReviewInterval;
 constexpr Duration kSettlingTime = 3 * kHeartbeatInterval;
 constexpr size_t kShownMax = 65'536;
 constexpr size_t kNamesShownMax = 5;
@@ -33,7 +34,7 @@ bool CanRunTogether(const pb::Heartbeat& first, const pb::Heartbeat& second) {
 }  // namespace
 
 Roster::Roster(Host& host, RpcServer& server)
-    : host_(&host), started_(host.Now()), next_place_(host.Random() % 1'000'000) {
+    : host_(&host), started_(host.Now()), clock_(host), next_place_(host.Random() % 1'000'000) {
   server.Handle(*this, &Roster::Hear);
 }
 
@@ -69,7 +70,7 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   late_changes_ += overdue_.erase(member.id());
   disks_.Hear(heartbeat);
   pb::HeartbeatReply reply;
-  reply.set_unix_seconds(host_->UnixSeconds());
+  reply.set_unix_seconds(clock_.IfKnown().value_or(0));
   reply.set_make_way(host_->Now() < make_way_until_);
   if (disk_share_kept_) reply.set_disk_share_kept(*disk_share_kept_);
   reply.set_score(score.At(host_->Now()));
@@ -118,7 +119,18 @@ Task<> Roster::Run() {
     };
     if (std::erase_if(twins_, is_gone) > 0) headcount_.generation.reset();
     FindLate();
+    if (ticks_ % kVoteTicks == 0 || !clock_.IfKnown()) VoteOnTheTime();
   }
+}
+
+void Roster::VoteOnTheTime() {
+  std::set<std::string_view> voters;
+  std::vector<Duration> offsets;
+  for (const auto& [id, member] : members_) {
+    if (!member.live || !voters.insert(member.heartbeat.machine()).second) continue;
+    offsets.push_back((member.heartbeat.unix_seconds() * 1s) - member.heard.time_since_epoch());
+  }
+  clock_.Vote(std::move(offsets), Machines());
 }
 
 void Roster::FindLate() {

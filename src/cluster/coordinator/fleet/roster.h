@@ -11,6 +11,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "cluster/coordinator/fleet/cluster_clock.h"
 #include "cluster/coordinator/fleet/disks.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/membership.pb.h"
@@ -133,6 +134,8 @@ class Roster {
   const Member* Place(uint64_t bytes, std::span<const WorkerId> holders,
                       const std::set<WorkerId>& shunned);
 
+  [[nodiscard]] const ClusterClock& clock() const { return clock_; }
+
   Disks& disks() { return disks_; }
   [[nodiscard]] const Disks& disks() const { return disks_; }
 
@@ -184,9 +187,11 @@ class Roster {
   pb::HeartbeatReply Refuse(const pb::Heartbeat& heartbeat);
   void Changed();
   void FindLate();
+  void VoteOnTheTime();
 
   Host* host_;
   Instant started_;
+  ClusterClock clock_;
   Instant make_way_until_;
   std::map<WorkerId, Member> members_;
   std::unordered_map<WorkerId, const Member*> by_id_;          // Only to find them sooner.

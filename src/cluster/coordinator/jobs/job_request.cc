@@ -140,7 +140,8 @@ void ExpandPatterns(std::span<const StoredDataset> visible, Draft& draft) {
 Task<> FindWhole(Datasets& datasets, const Principal& caller, const std::string& name,
                  StoredDataset& dataset) {
   if (dataset.revision == 0) dataset = co_await datasets.Find(caller, name);
-  if (dataset->state() == pb::DatasetRecord::READY) co_return;
+  if (dataset->state() == pb::DatasetRecord::READY)
+    co_return co_await datasets.AddHeader(dataset.record);
   const uint64_t arrived = co_await datasets.CountParts(OwnerId(dataset->id()));
   throw Error(ErrorKind::kConflict,
               "dataset {} is not whole yet: {} of its {} part(s) have arrived", name, arrived,

@@ -41,7 +41,7 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_
   claims.set_scope(pb::Claims::WRITE);
   claims.set_owner(grant.upload());
   *claims.mutable_bearer() = BearerFor(caller, nullptr);
-  claims.set_expires(coordinator.host.UnixSeconds() + valid.count());
+  claims.set_expires(coordinator.clock().UnixSeconds() + valid.count());
   *grant.mutable_pass() = MakePass(coordinator.options.secret, claims);
   claims.set_scope(pb::Claims::READ);
   *grant.mutable_read_pass() = MakePass(coordinator.options.secret, claims);

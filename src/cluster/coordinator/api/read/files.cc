@@ -30,7 +30,7 @@ constexpr uint64_t kSegmentsListedMax = 4096;
 std::string Sign(ReadContext& reads, const ApiCall& call, const CommittedEpoch& epoch,
                  uint64_t seconds) {
   return SignedFolder(reads.coordinator.options.secret, BearerFor(call.caller, &epoch.job),
-                      reads.coordinator.host.UnixSeconds() + static_cast<int64_t>(seconds));
+                      reads.coordinator.clock().UnixSeconds() + static_cast<int64_t>(seconds));
 }
 
 std::vector<std::string> LiveUrls(const Roster& roster, const pb::Blob& blob) {
@@ -140,13 +140,21 @@ Task<HttpResponse> GetShard(ReadContext& reads, const ApiCall& call) {
                           Sign(reads, call, epoch, kHourSeconds));
 }
 
+pb::Bearer BearerOf(ReadContext& reads, const ApiCall& signed_call) {
+  return CheckTicket(reads.coordinator.options.secret, signed_call.arguments[0],
+                     reads.coordinator.clock().UnixSeconds());
+}
+
+Task<std::string> CheckSignature(ReadContext& reads, const ApiCall& call) {
+  co_await reads.coordinator.fleet.roster.Settled();
+  const std::string team = co_await ConfirmBearer(reads, BearerOf(reads, call));
+  co_return team.empty() ? std::string(kAdminTeam) : team;
+}
+
 Task<HttpResponse> GetSigned(ReadContext& reads, const ApiCall& call) {
   const std::string& ticket = call.arguments[0];
   const std::string& name = call.arguments[1];
-  const pb::Bearer bearer =
-      CheckTicket(reads.coordinator.options.secret, ticket, reads.coordinator.host.UnixSeconds());
-  co_await ConfirmBearer(reads, bearer);
-  const CommittedEpoch epoch = co_await reads.epochs.Get(JobId(bearer.job()));
+  const CommittedEpoch epoch = co_await reads.epochs.Get(JobId(BearerOf(reads, call).job()));
   if (name == "manifest.json") {
     co_return ManifestResponse(call.request, co_await reads.epochs.ManifestOf(epoch));
   }
@@ -213,7 +221,8 @@ void AddFileRoutes(ReadContext& reads) {
   AddReaderRoute(reads, "shards/{}", std::bind_front(GetShard, std::ref(reads)));
   AddReaderRoute(reads, "segments", std::bind_front(ListSegments, std::ref(reads)));
   router.Add("GET", "/v1/jobs/{}/ticket", Access::kRead, reads, GetTicket);
-  router.Add("GET", std::string(kSignedPrefix) + "{}/{}", Access::kOpen, reads, GetSigned);
+  router.Add("GET", std::string(kSignedPrefix) + "{}/{}", Access::kSigned, reads, GetSigned);
+  router.set_signature_check(std::bind_front(CheckSignature, std::ref(reads)));
 }
 
 }  // namespace eshuf

@@ -84,7 +84,7 @@ class Places {
     claims.set_scope(pb::Claims::READ);
     claims.set_owner(job);
     *claims.mutable_bearer() = BearerFor(call.caller, &epoch.job);
-    claims.set_expires(reads_->coordinator.host.UnixSeconds() + kPassSeconds);
+    claims.set_expires(reads_->coordinator.clock().UnixSeconds() + kPassSeconds);
     *plan.mutable_pass() = MakePass(reads_->coordinator.options.secret, claims);
     HttpResponse response{.headers = {{"content-type", "application/x-protobuf"}},
                           .body = plan.SerializeAsString()};

@@ -60,7 +60,9 @@ Task<std::vector<Document>> PointedTo(Catalog& catalog, Holding holding) {
     documents.back().part = part;
   }
   if (holding.kind == Holding::kDataset) {
-    add((co_await catalog.datasets.Get(holding.owner))->contents(), whole);
+    StoredDataset dataset = co_await catalog.datasets.Get(holding.owner);
+    co_await catalog.datasets.AddHeader(dataset.record);
+    add(dataset->contents(), whole);
   }
   co_return documents;
 }
