@@ -188,7 +188,8 @@ would depend, for a step that is not on the way to the commit. So `63bc0dd` remo
 
 A block of 32 MiB kept one core for 0.4 s, and we guessed that the idle cores at both ends were the gap to 0.1.0. `abe1d65` compresses a block in slices of 2 MiB.
 That kept only 26 cores busy while each slice waited for a permit, and 28 once all are queued (`05ede01`). More blocks at once reach 30, but use more CPU-seconds,
-and take as long. So **the load is no faster** than at `5845d789`. The slices stay because the client's peak RSS fell from 2.7 GB to between 1.7 and 1.8.
+and take as long. So **the load is no faster** than at `5845d789`. The client's peak RSS fell from 2.7 GB to between 1.7 and 1.8 there.
+But the slices needed buffers beyond the 0.5 GB and 32 MiB a core that the manual promises, so they were taken out again.
 
 ### One download
 

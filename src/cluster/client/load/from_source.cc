@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/client/load/sliced_block.h"
 #include "cluster/client/load/units.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
@@ -18,7 +17,7 @@
 namespace eshuf {
 namespace {
 
-// For blocks being sent. Each core also has one that is being read, and a few are being compressed.
+// For blocks being sent. Each core also has one that is being read.
 constexpr uint64_t kBufferBytes = 512 * kMiB;
 
 // A block waits at several links in turn, and with less some of them run dry.
@@ -33,9 +32,15 @@ constexpr Duration kSharedQueueing = 1200ms;
 constexpr uint64_t kLongWindowBytes = 2 * kGiB;
 constexpr size_t kLongWindowsAtOnce = 2;
 
-// Each core has a slice, and two more wait, since copying and joining a block keep only one busy.
-size_t BlocksCodedAtOnce(unsigned cores, uint64_t block_bytes) {
-  return std::min<size_t>(cores, 1 + DivideUp(3 * SlicedBlock::kSliceBytes * cores, block_bytes));
+// For a plain blob at the end of the first CodedBlobBytesMax bytes of `room`.
+pb::Block CodeInPlace(const pb::Block& plain, const Dictionary& dictionary, std::span<char> room) {
+  const std::string_view blob =
+      View(room.first(CodedBlobBytesMax(plain)).last(plain.blob().size()));
+  std::vector<uint32_t> sizes(plain.digest().records());
+  std::ranges::copy(blob.substr(plain.digest().bytes()), WritableBytesOf(std::span(sizes)).begin());
+  auto end = room.begin();
+  return CodeBlock(plain, blob, sizes, dictionary,
+                   [&](std::string_view bytes) { end = std::ranges::copy(bytes, end).out; });
 }
 
 // A block that is to be sent.
@@ -57,8 +62,7 @@ class Pass {
         units_(std::move(units)),
         limits_(BlockLimits(part.session.memory(), kLongWindowBytes)),
         blocks_max_(std::min<size_t>(kBufferBytes / limits_.batch_bytes, 128)),
-        coded_at_once_(BlocksCodedAtOnce(host_->cores(), limits_.batch_bytes)),
-        pool_(std::max((blocks_max_ + coded_at_once_) * limits_.batch_bytes,
+        pool_(std::max(blocks_max_ * limits_.batch_bytes,
                        BlockBlobBytesMax(part.session.memory()) + kMiB)),
         window_(WindowSize(kBlocksMin, blocks_max_,
                            part.session.request().parts() > 1 ? kSharedQueueing : kQueueing)),
@@ -129,34 +133,34 @@ class Pass {
     if (dictionary == nullptr) {
       co_await host_->Offload([&] { out.plain.mutable_blob()->set_crc(PlainBlobCrc(batch)); });
       TransferWindow::Place place = co_await window_.Enter();
-      MemoryPool::Grant room = co_await pool_.Take(out.plain.blob().size());
-      co_await host_->Offload([&] {
-        std::ranges::copy(BytesOf(batch.sizes),
-                          std::ranges::copy(batch.bytes, room.bytes().begin()).out);
-      });
+      MemoryPool::Grant room = co_await CopyToEnd(batch, out.plain.blob().size());
       Name(out, out.plain);
       tasks_.Spawn(Send(std::move(out), std::move(place), std::move(room)));
       co_return;
     }
-    Semaphore::Permit turn = co_await coding_.Acquire();
-    MemoryPool::Grant room = co_await pool_.Take(CodedBlobBytesMax(out.plain));
-    std::unique_ptr<SlicedBlock> sliced;
-    co_await host_->Offload([&] { sliced = std::make_unique<SlicedBlock>(batch, room.bytes()); });
-    tasks_.Spawn(CodeAndSend(std::move(out), std::move(sliced), std::move(turn), std::move(room)));
+    Semaphore::Permit core = co_await coding_.Acquire();
+    MemoryPool::Grant room = co_await CopyToEnd(batch, CodedBlobBytesMax(out.plain));
+    tasks_.Spawn(CodeAndSend(std::move(out), *dictionary, std::move(core), std::move(room)));
   }
 
-  Task<> CodeAndSend(Outgoing out, std::unique_ptr<SlicedBlock> sliced, Semaphore::Permit turn,
-                     MemoryPool::Grant room) {
-    // All are queued at once. A thread that sleeps between two is often woken on a busy core.
-    co_await ForEach(*host_, sliced->slices(), sliced->slices(), [&](size_t index) {
-      return host_->Offload([&, index] { sliced->Code(index, *part_->dictionary.get()); });
+  // Puts the batch's plain blob at the end of `size` bytes, which begin the grant.
+  Task<MemoryPool::Grant> CopyToEnd(const RecordBatch& batch, size_t size) {
+    MemoryPool::Grant room = co_await pool_.Take(size);
+    co_await host_->Offload([&] {
+      const std::span<char> blob =
+          room.bytes().first(size).last(batch.bytes.size() + batch.sizes.size_bytes());
+      std::ranges::copy(BytesOf(batch.sizes), std::ranges::copy(batch.bytes, blob.begin()).out);
     });
+    co_return room;
+  }
+
+  Task<> CodeAndSend(Outgoing out, const Dictionary& dictionary, Semaphore::Permit core,
+                     MemoryPool::Grant room) {
     pb::Block coded;
-    co_await host_->Offload([&] { coded = sliced->Join(out.plain); });
-    sliced.reset();
-    turn = {};
+    co_await host_->Offload([&] { coded = CodeInPlace(out.plain, dictionary, room.bytes()); });
     Name(out, std::move(coded));
     TransferWindow::Place place = co_await window_.Enter();
+    core = {};
     co_await Send(std::move(out), std::move(place), std::move(room));
   }
 
@@ -183,10 +187,9 @@ class Pass {
   size_t next_ = 0;
   ReadLimits limits_;
   size_t blocks_max_;
-  size_t coded_at_once_;
   MemoryPool pool_;
   TransferWindow window_;
-  Semaphore coding_{coded_at_once_};
+  Semaphore coding_{host_->cores()};  // Each is held until its block can be sent.
   Semaphore long_windows_{kLongWindowsAtOnce};
   std::set<std::pair<size_t, int>> started_;  // Blocks, since a unit may be begun twice.
   TaskGroup tasks_;
