@@ -17,8 +17,8 @@ showed two that did not refuse it:
 | Refuse a blob that ends with `ESB` and another digit | one flipped bit turns `1` into `3`, `5` or `9`, and that blob would then never heal |
 | A version for the whole folder, in the identity file | chosen. It has a CRC of its own, so damage and a later version are told apart, and the worker stops before it opens a blob |
 
-Only the second was built. A damaged identity file still makes a new worker of version 1, so the
-guard does not hold if a downgrade and that damage come together.
+Only the second was built. It did not hold if a downgrade and a damaged identity file came together; see
+[bug-downgrade-with-damaged-identity.md](bug-downgrade-with-damaged-identity.md).
 
 ## The stored cluster in the tests
 

@@ -209,6 +209,7 @@ void FakeDisk::Rename(const std::string& from, const std::string& to) {
 }
 
 void FakeDisk::Remove(const std::string& path) {
+  if (path == unreadable_folder) throw SystemError(EIO, "a folder");
   Call("Remove");
   Unlink(path);
 }
@@ -229,6 +230,7 @@ void FakeDisk::Unlink(const std::string& path) {
 
 std::vector<std::string> FakeDisk::List(const std::string& path) {
   Call("List");
+  if (!path.empty() && path == unreadable_folder) throw SystemError(EIO, "a folder");
   std::vector<std::string> names;
   if (const Inode* folder = Find(path)) {
     std::ranges::copy(folder->names | std::views::keys, std::back_inserter(names));

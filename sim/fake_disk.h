@@ -74,9 +74,10 @@ class FakeDisk final : public Disk {
   int fillers = 0;                // No byte can be written unless this is 0.
   std::multiset<uint64_t> sizes;  // The disk is as large as the least of these, or else ample.
 
-  int read_failures = 0;  // No file can be read unless this is 0.
-  int write_bans = 0;     // Nothing can be changed unless this is 0.
-  int hangs = 0;          // No call returns unless this is 0.
+  int read_failures = 0;          // No file can be read unless this is 0.
+  std::string unreadable_folder;  // It cannot be listed or removed.
+  int write_bans = 0;             // Nothing can be changed unless this is 0.
+  int hangs = 0;                  // No call returns unless this is 0.
   int64_t microseconds_per_call = 0;
   Hardware* hardware = nullptr;  // Without it, bytes take no time.
 

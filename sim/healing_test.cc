@@ -215,6 +215,20 @@ TEST(Healing, ADrainFollowsAWorkerThatMoves) {
   EXPECT_EQ(Play(1, {}, MoveADrainingWorker).violation, "");
 }
 
+Task<> MoveAWorkerBesideARestart(Cluster& cluster, ApiClient& api) {
+  Destroy(cluster.machines[0]);
+  for (Server& coordinator : cluster.coordinators) {
+    coordinator.Halt(false);
+    coordinator.Resume(false);
+  }
+  StartACopy(cluster);
+  co_await Within(cluster.client, 20s, "the load", AddDataset(api, "data", 1000, 1));
+}
+
+TEST(Healing, AWorkerThatMovesIsNotMissedWhereItWas) {
+  EXPECT_EQ(Play(1, {.machines = 2}, MoveAWorkerBesideARestart).violation, "");
+}
+
 // The copy stays refused while the original is paused, and through a restart of the coordinators.
 Task<> RunACopyBesideTheOriginal(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "old", 100'000, 20);

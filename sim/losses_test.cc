@@ -141,6 +141,84 @@ TEST(Losses, DisksThatFailForAWhileAreReportedAndLoseNothing) {
   PlaySeeds(3, {}, FailAllReadsForAWhile);
 }
 
+// The worker goes on answering about the other dataset, and must still free that one's space.
+Task<> SpoilAFolder(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 20);
+  const std::string block = PlacesOf(cluster, kBlocks).begin()->first;
+  const std::string folder = block.substr(0, block.rfind('/'));
+  co_await AddDataset(api, "other", 200'000, 20);
+  FakeDisk& disk = WorkerOn(cluster, 0).disk;
+  disk.unreadable_folder = folder;
+  co_await cluster.client.Sleep(60s);
+  for (auto& [path, machines] : PlacesOf(cluster, folder + std::string(kBlocks))) {
+    EXPECT_EQ(machines.size() - machines.count(0), 3) << path;
+  }
+  EXPECT_THAT(co_await Problems(api), HasSubstr("m0w0 (a folder: Input/output error)"));
+  for (const char* name : {"data", "other"})
+    co_await api.Delete(std::string("/v1/datasets/") + name);
+  co_await cluster.client.Sleep(30s);
+  EXPECT_THAT(disk.BlobPaths(), Each(testing::StartsWith(folder)));
+}
+
+TEST(Losses, TheCopiesInAnUnreadableFolderAreMadeAgain) { PlaySeeds(3, {}, SpoilAFolder); }
+
+// The restarted coordinators must read the dataset's document again.
+Task<> DamageADiskThatTurnsReadOnly(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 20);
+  const std::string job = co_await Commit(api, true);
+  co_await cluster.client.Sleep(10s);
+  FakeDisk& disk = WorkerOn(cluster, 0).disk;
+  for (int flips = 0; flips < 200; ++flips) disk.FlipBit();
+  ++disk.write_bans;
+  RestartCoordinators(cluster);
+  co_await Read(api, job);
+  const json request{{"seed", "2"}};
+  EXPECT_EQ((co_await Submit(api, request, "60")).at("state"), "committed");
+}
+
+TEST(Losses, ADamagedCopyThatCannotBeDroppedIsPassedOver) {
+  PlaySeeds(3, {.machines = 4}, DamageADiskThatTurnsReadOnly);
+}
+
+Task<> RestartOnReadOnlyDisks(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 20);
+  const std::string job = co_await Commit(api, true);
+  co_await cluster.client.Sleep(10s);
+  for (Server* worker : cluster.Workers()) {
+    worker->Halt(false);
+    ++worker->disk.write_bans;
+    worker->Resume(false);
+  }
+  co_await Read(api, job);
+}
+
+TEST(Losses, AWorkerStartsAndServesOnADiskThatTakesNoWrite) {
+  PlaySeeds(1, {}, RestartOnReadOnlyDisks);
+}
+
+// It is away until its copies have been made again.
+Task<> ReturnWithDamagedCopies(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 500'000, 20);
+  Server& worker = WorkerOn(cluster, 0);
+  worker.Halt(false);
+  Inode image = worker.disk.Image();
+  for (auto& [owner, folder] : image.names.at("blobs")->names) {
+    for (auto& [name, file] : folder->names) {
+      file->bytes.front() ^= 1;
+      file->damaged = true;
+    }
+  }
+  worker.disk.Replace(std::move(image));
+  co_await cluster.client.Sleep(40s);
+  worker.Resume(false);
+  co_await cluster.client.Sleep(60s);
+  EXPECT_THAT(PlacesOf(cluster, kBlocks), Each(Pair(testing::_, SizeIs(3))));
+}
+
+TEST(Losses, NoGoodCopyIsDeletedInFavourOfADamagedOne) {
+  PlaySeeds(3, {}, ReturnWithDamagedCopies);
+}
+
 // The machines with the part's document boot late. With `forgotten`, the backup is older than the
 // part, and is restored whole; otherwise the restore stops before the part.
 Task<> RestoreBesideLateMachines(bool forgotten, Cluster& cluster, ApiClient& api) {

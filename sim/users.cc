@@ -25,12 +25,11 @@ bool Mentions(std::string_view text, std::string_view words) {
   return text.find(words) != std::string_view::npos;
 }
 
-bool HasSmallDisks(const Scenario& scenario) {
-  return !scenario.cluster.disk_bytes.empty() ||
-         std::ranges::any_of(scenario.faults, [](const Fault& fault) {
-           const std::string_view name = FaultKinds()[fault.kind].name;
-           return name == "disks_cramped" || name == "machine_small_for_good";
-         });
+bool ShrinksDisks(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+    const std::string_view name = FaultKinds()[fault.kind].name;
+    return name == "disks_cramped" || name == "machine_small_for_good";
+  });
 }
 
 bool IsActive(const std::string& state) { return state == "queued" || state == "running"; }
@@ -59,7 +58,7 @@ Users::Users(Cluster& cluster, Faults& faults, const Ledger& ledger, const Scena
       cluster_plan_(&cluster.plan),
       recovery_max_(scenario.recovery_max),
       copies_(scenario.cluster.copies),
-      has_small_disks_(HasSmallDisks(scenario)),
+      shrinks_disks_(ShrinksDisks(scenario)),
       api_(cluster.client, cluster.Api()) {
   for (const DatasetPlan& plan : scenario.datasets) {
     records_.emplace_back(plan);
@@ -132,8 +131,10 @@ Task<> Users::Upload(size_t index, uint32_t part, std::string name) {
   AddOptions options{.dataset = std::move(name), .part = part, .parts = plan.parts};
   const Duration troubled = faults_->troubled();
   Result<AddResult> added = co_await Try(AddFromSource(api_, std::move(options), *source));
-  // By then its pass may have expired, and the upload been abandoned.
-  if (!added.ok() && faults_->troubled() - troubled > kUploadIdleMax / 2) {
+  // A load is given up if it has not renewed its grant for so long, and it renews only now and
+  // then.
+  if (added.Is(ErrorKind::kNotFound) &&
+      faults_->troubled() - troubled > kLoadSilenceMax - (kUploadIdleMax / kRenewalsInAGrant)) {
     throw Error(ErrorKind::kUnavailable, "{}", added.error().what());
   }
   added.ThrowIfFailed();
@@ -177,7 +178,7 @@ Task<nlohmann::json> Users::PostJob(nlohmann::json request) {
   while (true) {
     Result<nlohmann::json> job = co_await Try(api_.Post("/v1/jobs", request));
     if (job.ok() || !Mentions(job.error().what(), "can never fit")) co_return job.value();
-    if (!has_small_disks_) world_->Fail("on ample disks, {}", job.error().what());
+    if (!shrinks_disks_) world_->Fail("on disks that no fault shrinks, {}", job.error().what());
     co_await host_->Sleep(500ms);
   }
 }

@@ -79,7 +79,7 @@ class Users {
   const ClusterPlan* cluster_plan_;
   Duration recovery_max_;
   uint32_t copies_;
-  bool has_small_disks_;
+  bool shrinks_disks_;
   ApiClient api_;
   std::vector<Records> records_;
   std::vector<Dataset> datasets_;

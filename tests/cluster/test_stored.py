@@ -288,6 +288,14 @@ def test_a_later_versions_worker_folder_is_refused_and_kept(written):
     assert blobs_in(written.folder) == before
 
 
+def test_a_later_versions_folder_is_refused_though_its_identity_is_damaged(written):
+    written.down()
+    (written.folder / "worker-0/identity").write_bytes(bytes(16))
+    (written.folder / "worker-0/version-4").touch()
+    assert "needs a newer eshuf" in written.fail("cluster", "up", "--dir", written.folder)
+    assert (written.folder / "worker-0/identity").read_bytes() == bytes(16)
+
+
 def test_a_later_versions_settings_are_refused(written):
     written.down()
     path = written.folder / "settings.json"

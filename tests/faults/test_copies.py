@@ -3,8 +3,9 @@
 import shutil
 import subprocess
 import tarfile
+from pathlib import Path
 
-from harness import wait_until
+from harness import Cluster, flip_a_bit, wait_until, write_records
 
 
 def samples(first, count):
@@ -71,3 +72,63 @@ def test_up_on_a_copied_folder_starts_nothing(start_cluster, tmp_path):
     cluster.up()
     assert "nothing was started" in cluster.fail("cluster", "up", "--dir", copy)
     assert list(copy.glob("logs/*")) == []
+
+
+def test_a_repeated_load_is_refused_once_a_block_was_found_damaged(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    path = write_records(tmp_path / "a.txt", [b"%d\n" % number for number in range(10_000)])
+    cluster.run("dataset", "add", "data", path)
+    [block] = cluster.workers[0].dir.glob("blobs/*/block-0*")
+    flip_a_bit(block)
+    cluster.run("submit", "data", "--seed", 1)
+    wait_until(lambda: cluster.json("workers")["workers"][0]["blobs_damaged"], "it is found")
+    wait_until(lambda: cluster.attempt("dataset", "add", "data", path).returncode, "all know")
+    assert "has been lost" in cluster.fail("dataset", "add", "data", path)
+
+
+def test_the_copies_of_a_raised_flag_stay_when_it_is_lowered(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, copies=1)
+    cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", [b"record\n"]))
+    for copies in (2, 1):
+        cluster.down()
+        cluster.flags = [f"--copies={copies}"]
+        cluster.up()
+        if copies == 1:
+            cluster.workers[0].wipe()
+            cluster.up()
+        wait_until(lambda: len(list(cluster.folder.glob("*/blobs/*/block-0*"))) == 3, "it has 3")
+        wait_until(lambda: cluster.attempt("health").returncode == 0, "they are listed")
+
+
+def test_a_load_that_fails_does_not_end_another_of_its_name(cluster, name, tmp_path):
+    bad = write_records(tmp_path / "bad.jsonl", [b'{"a": 1}\n', b'{"a":\n'])
+    with cluster.start("dataset", "add", name, "-", stdin=subprocess.PIPE) as first:
+        first.stdin.write(b"line\n" * 1_000_000)
+        first.stdin.flush()
+        wait_until(lambda: name in str(cluster.json("dataset", "list")["uploads"]), "it begins")
+        cluster.fail("dataset", "add", name, bad)
+        _, errors = first.communicate(b"line\n")
+    assert first.returncode == 0, errors
+
+
+def test_a_header_that_is_too_wide_is_refused_by_name(cluster, name, tmp_path):
+    header = ",".join(f"c{number:08}" for number in range(70_000))
+    path = tmp_path / "wide.csv"
+    path.write_text(header + "\n" + ",".join("1" * 70_000) + "\n")
+    assert "its header takes" in cluster.fail("dataset", "add", name, path)
+    assert name not in str(cluster.json("dataset", "list"))
+
+
+def test_a_new_folder_is_synced_into_its_parent(tmp_path):
+    library, notes = tmp_path / "noted_syncs.so", tmp_path / "syncs"
+    source = Path(__file__).with_name("noted_syncs.c")
+    subprocess.run(["clang-19", "-shared", "-fPIC", source, "-o", library], check=True)
+    cluster = Cluster(tmp_path.resolve() / "new" / "cluster", workers=1, memory="64MB")
+    asan = "verify_asan_link_order=0:" + cluster.environment.get("ASAN_OPTIONS", "")
+    cluster.environment |= {"LD_PRELOAD": library, "NOTED_SYNCS": notes, "ASAN_OPTIONS": asan}
+    try:
+        cluster.up()
+    finally:
+        cluster.down()
+    synced = set(map(Path, notes.read_text().splitlines()))
+    assert set(cluster.workers[0].dir.parents[:3]) <= synced

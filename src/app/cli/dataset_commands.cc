@@ -27,7 +27,7 @@ namespace eshuf {
 namespace {
 
 // It must fit twice into one transaction of etcd.
-constexpr size_t kSchemaBytesMax = 450'000;
+constexpr size_t kHeaderBytesMax = 450'000;
 
 struct Arguments {
   std::string name;
@@ -102,12 +102,13 @@ void Add(const Arguments& arguments) {
   const AddOptions options = OptionsFor(arguments);
   Connection connection;
   Inputs inputs = ListInputs(arguments.inputs, arguments.format);
-  if (IsParquet(inputs.format) && inputs.format.header().size() > kSchemaBytesMax) {
+  if (inputs.format.header().size() > kHeaderBytesMax) {
     throw Error(ErrorKind::kInvalid,
-                "{}: its schema and metadata take {}, and a cluster keeps at most {}. `eshuf "
+                "{}: its {} {}, and a cluster keeps at most {}. `eshuf "
                 "shuffle` has no such limit",
-                inputs.files.front().path(), FormatSize(inputs.format.header().size()),
-                FormatSize(kSchemaBytesMax));
+                inputs.files.front().path(),
+                IsParquet(inputs.format) ? "schema and metadata take" : "header takes",
+                FormatSize(inputs.format.header().size()), FormatSize(kHeaderBytesMax));
   }
   if (arguments.in_place) MakeAbsolute(inputs);
   const AddResult result = Send(connection, options, inputs, arguments.in_place);

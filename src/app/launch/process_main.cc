@@ -206,7 +206,7 @@ void RunProcess(const LaunchFolder& folder, ProcessId process, pid_t parent) {
                .name = settings.name_prefix + process.Name(),
                .data = folder.DataOf(process),
                .lock = *std::move(lock)};
-  std::filesystem::create_directory(self.data);
+  MakeFolderDurably(self.data);
   std::filesystem::permissions(self.data, std::filesystem::perms::owner_all);
   WatchLocalFiles();
   switch (process.role) {

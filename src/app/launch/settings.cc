@@ -70,8 +70,15 @@ std::string Settings::ListenAddress(const std::string& address) const {
 LaunchFolder::LaunchFolder(const fs::path& path)
     : path_(fs::weakly_canonical(fs::absolute(path))) {}
 
+void MakeFolderDurably(const fs::path& path) {
+  if (fs::exists(path)) return;
+  MakeFolderDurably(path.parent_path());
+  fs::create_directory(path);
+  OpenRealDisk(path.parent_path())->SyncFolder("");
+}
+
 void LaunchFolder::Create() const {
-  fs::create_directories(path_);
+  MakeFolderDurably(path_);
   fs::create_directory(path_ / kLocksFolder);
   fs::create_directory(path_ / kLogsFolder);
   fs::permissions(path_ / kLocksFolder, fs::perms::owner_all);

@@ -83,6 +83,9 @@ class LaunchFolder {
   std::filesystem::path path_;
 };
 
+// With its parents, so that all survive a power loss. The path is absolute, and may exist.
+void MakeFolderDurably(const std::filesystem::path& path);
+
 // Replaces the file, whole and durably, by one that only its owner can read.
 void WritePrivateFile(const std::filesystem::path& path, std::string_view bytes);
 

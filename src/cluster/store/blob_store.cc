@@ -38,9 +38,22 @@ struct Trailer {
 
 std::string FolderOf(OwnerId owner) { return fmt::format("{}/{:016x}", kBlobs, owner); }
 
-std::string PathOf(OwnerId owner, const std::string& name) {
+bool IsBlobName(const std::string& name) {
   const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-'; };
-  if (name.empty() || name.size() > kNameBytesMax || !std::ranges::all_of(name, plain)) {
+  return !name.empty() && name.size() <= kNameBytesMax && std::ranges::all_of(name, plain);
+}
+
+bool Succeeds(const auto& step) {
+  try {
+    step();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+std::string PathOf(OwnerId owner, const std::string& name) {
+  if (!IsBlobName(name)) {
     throw Error(ErrorKind::kInvalid, "a blob's name must be of letters, digits and '-'");
   }
   return FolderOf(owner) + "/" + name;
@@ -113,6 +126,7 @@ void BlobWriter::Commit() {
   file_->Write(blob_.size(), tail);
   file_->Sync();
   Disk& disk = *store_->disk_;
+  store_->RequireSoundFolder(OwnerId(blob_.owner()));
   disk.MakeFolder(FolderOf(OwnerId(blob_.owner())));
   store_->permits_.Revoke(OwnerId(blob_.owner()));
   ++store_->names_unsynced_;
@@ -222,13 +236,15 @@ uint32_t BlobReader::PrefixCrc(uint64_t size) {
 void BlobReader::Evict() { EvictIfLarge(*file_, size_); }
 
 BlobStore::BlobStore(Disk& disk) : disk_(&disk) {
-  disk.Remove(kDrafts);
-  disk.MakeFolder(kDrafts);
-  disk.MakeFolder(kBlobs);
-  disk.SyncFolder("");
+  Succeeds([&] { Tidy(); });
   // A process that died between a rename and its sync left names that look durable and are not.
-  for (const OwnerId owner : Owners()) disk.SyncFolder(FolderOf(owner));
-  disk.SyncFolder(kBlobs);
+  const auto sync = [&] {
+    disk.MakeFolder(kBlobs);
+    for (const OwnerId owner : Owners()) disk.SyncFolder(FolderOf(owner));
+    disk.SyncFolder(kBlobs);
+    disk.SyncFolder("");
+  };
+  synced_at_start_ = Succeeds(sync);
 }
 
 std::string BlobStore::BeginDraft() {
@@ -241,7 +257,18 @@ void BlobStore::EndDraft(const std::string& path) {
   drafts_.erase(path);
 }
 
-void BlobStore::DropOldDrafts() {
+void BlobStore::Tidy() {
+  std::unique_lock noting(notes_mutex_);
+  const std::set<std::string> aside = aside_;
+  noting.unlock();
+  for (const std::string& path : aside) {
+    try {
+      disk_->Open(path);
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::kNotFound) ForgetFailures(path);
+    }
+  }
+  disk_->MakeFolder(kDrafts);
   for (const std::string& name : disk_->List(kDrafts)) {
     const std::string path = fmt::format("{}/{}", kDrafts, name);
     if (const std::scoped_lock lock(notes_mutex_); drafts_.contains(path)) continue;
@@ -250,9 +277,10 @@ void BlobStore::DropOldDrafts() {
 }
 
 void BlobStore::SyncNames(OwnerId owner) {
-  if (names_unsynced_ == 0) return;
+  if (names_unsynced_ == 0 && synced_at_start_) return;
   disk_->SyncFolder(FolderOf(owner));
   disk_->SyncFolder(kBlobs);
+  if (!synced_at_start_) disk_->SyncFolder("");
 }
 
 std::vector<OwnerId> BlobStore::Owners() {
@@ -263,12 +291,30 @@ std::vector<OwnerId> BlobStore::Owners() {
   return owners;
 }
 
-std::vector<std::string> BlobStore::Names(OwnerId owner) { return disk_->List(FolderOf(owner)); }
+std::vector<std::string> BlobStore::Names(OwnerId owner) {
+  const std::string folder = FolderOf(owner);
+  std::vector<std::string> names;
+  try {
+    names = disk_->List(folder);
+  } catch (const Error& error) {
+    SetAside(folder, CommitsTo(folder), error);
+  }
+  std::erase_if(names, std::not_fn(IsBlobName));
+  const std::scoped_lock lock(notes_mutex_);
+  aside_.erase(folder);
+  return names;
+}
+
+void BlobStore::RequireSoundFolder(OwnerId owner) {
+  if (IsSetAside(FolderOf(owner))) Names(owner);
+}
 
 uint64_t BlobStore::NameSum(OwnerId owner) {
   const std::string folder = FolderOf(owner) + "/";
+  std::vector<std::string> names;
+  if (!Succeeds([&] { names = Names(owner); })) return kUnreadableSum;
   uint64_t sum = 0;
-  for (const std::string& name : Names(owner)) {
+  for (const std::string& name : names) {
     sum += HashOfBlobName(name) + (IsSetAside(folder + name) ? 1 : 0);
   }
   return sum;
@@ -309,6 +355,7 @@ uint64_t BlobStore::Scrub(OwnerId owner, const std::string& name) {
 
 void BlobStore::Confirm(const pb::Blob& blob) {
   permits_.Revoke(OwnerId(blob.owner()));
+  RequireSoundFolder(OwnerId(blob.owner()));
   const BlobReader same_bytes(*this, blob);
   Scrub(OwnerId(blob.owner()), blob.name());
   SyncNames(OwnerId(blob.owner()));

@@ -111,13 +111,18 @@ class BlobReader {
 
 class BlobStore {
  public:
-  // Drops the drafts that a crash left behind.
+  // Drops the drafts that a crash left behind. A full or failing disk does not stop it, so that
+  // what can be read is still served.
   explicit BlobStore(Disk& disk);
 
-  // Removes the drafts that could not be discarded, as on a disk that was read-only then.
-  void DropOldDrafts();
+  // Removes the drafts that could not be discarded, as on a disk that was read-only then, and
+  // forgets the failures of files that are not there.
+  void Tidy();
 
   std::vector<OwnerId> Owners();
+
+  // Without files that no blob could be named like. Throws kCorrupt if the folder cannot be read,
+  // which then takes no blob until it can.
   std::vector<std::string> Names(OwnerId owner);
   void RemoveOwner(OwnerId owner);
   void Remove(OwnerId owner, const std::string& name);  // It may be missing.
@@ -134,6 +139,7 @@ class BlobStore {
 
   // Changes whenever a blob of the owner comes, goes or is set aside. 0 if it has none.
   uint64_t NameSum(OwnerId owner);
+  static constexpr uint64_t kUnreadableSum = 1;  // Of a folder that cannot be read.
 
   // Makes sure that the owner's blobs, even one still being committed, survive a power loss.
   void SyncNames(OwnerId owner);
@@ -161,9 +167,11 @@ class BlobStore {
 
   [[noreturn]] void SetAside(const std::string& path, uint32_t commits, const Error& cause);
   bool IsSetAside(const std::string& path);
+  void RequireSoundFolder(OwnerId owner);
   void ForgetFailures(const std::string& path);  // With all below it.
 
   Disk* disk_;
+  bool synced_at_start_ = false;
   DeletionPermits permits_;
   std::mutex replacing_;  // Held to commit a blob, or to drop a damaged one.
   std::array<std::atomic<uint32_t>, 512> commits_{};

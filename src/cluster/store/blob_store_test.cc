@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <functional>
 #include <string>
@@ -124,6 +125,25 @@ TEST_F(Blobs, RemovingAnOwnerLeavesTheOthers) {
   store_.RemoveOwner(OwnerId(1));
   EXPECT_THAT(store_.Owners(), ElementsAre(0x10));
   EXPECT_TRUE(Read(kept, 0, kept.size()) == bytes_);
+}
+
+TEST_F(Blobs, AStrayFileIsNoBlob) {
+  Store(OwnerId(1), "a");
+  const uint64_t sum = store_.NameSum(OwnerId(1));
+  folder_.Write("blobs/0000000000000001/.nfs0001", "x");
+  EXPECT_THAT(store_.Names(OwnerId(1)), ElementsAre("a"));
+  EXPECT_EQ(store_.NameSum(OwnerId(1)), sum);
+}
+
+TEST_F(Blobs, AFailureToOpenABlobThatIsNotThereIsForgotten) {
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{.rlim_cur = 0, .rlim_max = usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  EXPECT_THROW(store_.Describe(OwnerId(1), "a"), Error);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  store_.Tidy();
+  EXPECT_EQ(store_.ReadFailure(), "");
 }
 
 TEST_F(Blobs, ANameIsNeverAPath) {

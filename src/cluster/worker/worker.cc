@@ -7,6 +7,7 @@
 #include "cluster/protocol/timing.h"
 #include "cluster/worker/context.h"
 #include "cluster/worker/services.h"
+#include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 #include "runtime/io/address.h"
 
@@ -18,6 +19,10 @@ constexpr const char* kIdentityDraft = "identity.new";
 
 // Of the whole folder. A later eshuf's blobs would look damaged to this one, which would drop them.
 constexpr uint32_t kFolderVersion = 3;
+
+// Followed by a number, it names an empty file that a later version must leave, so that its folder
+// is known for one even if the identity is damaged.
+constexpr std::string_view kVersionMark = "version-";
 
 // These bytes stay the same in every version.
 struct Identity {
@@ -58,6 +63,11 @@ WorkerId IdentityOf(Host& host, Disk& disk, std::string_view address) {
     if (error.kind() != ErrorKind::kNotFound && error.kind() != ErrorKind::kCorrupt) throw;
   }
   if (identity.crc != identity.Checksum()) identity = {.id = NewId(host, address)};
+  for (const std::string& name : disk.List("")) {
+    if (!name.starts_with(kVersionMark)) continue;
+    const uint64_t marked = ParseWholeNumber(name.substr(kVersionMark.size())).value_or(0);
+    if (marked > kFolderVersion) identity.folder_version = marked;
+  }
   if (identity.folder_version < kFolderVersion) WriteIdentity(disk, identity.id);
   if (identity.folder_version > kFolderVersion) {
     throw Error(ErrorKind::kInvalid, "the worker's folder has version {}, and needs a newer eshuf",

@@ -138,7 +138,7 @@ class FileLoader : public UnitLoader {
     while (true) {
       const std::optional<Placer::Choice> choice = co_await setbacks.Choose(weight);
       if (!choice) continue;
-      Result<> read = co_await Try(Ask(choice->worker, number, setbacks.Stretch(kStepPatience)));
+      Result<> read = co_await Try(Ask(choice->worker, number, setbacks));
       const bool answered = read.ok() || read.Is(ErrorKind::kNotFound);
       session_->placer().Settle(*choice, answered ? Result<>(std::monostate()) : read);
       if (answered) co_return static_cast<void>(read.value());
@@ -146,7 +146,8 @@ class FileLoader : public UnitLoader {
     }
   }
 
-  Task<> Ask(WorkerId worker, size_t number, Duration patience) {
+  Task<> Ask(WorkerId worker, size_t number, Setbacks& setbacks) {
+    const Duration patience = setbacks.Stretch(kStepPatience);
     pb::LoadUnit request;
     request.set_upload(session_->request().upload());
     *request.mutable_roots() = session_->grant().roots();
@@ -166,6 +167,7 @@ class FileLoader : public UnitLoader {
     while (!step.last()) {
       co_await call->Receive(step);
       AppendBlocks(unit.list, std::move(*step.mutable_found()));
+      if (step.counts().file_bytes_read() > unit.counts.file_bytes_read()) setbacks.NoteProgress();
       part_->Count(unit, step.counts());
       if (part_->keys) co_await part_->keys->Note(step.keys());
     }

@@ -8,6 +8,7 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kGiveUpAfter = 120s;
+constexpr int kFailuresBesideProgressMax = 10;
 constexpr Duration kWaitWorthTelling = 3s;
 constexpr Duration kCallPatience = 5s;
 
@@ -66,6 +67,10 @@ void Setbacks::Note(const Error& error, WorkerId worker) {
   Note(error);
 }
 
+void Setbacks::NoteProgress() {
+  if (failures_ < kFailuresBesideProgressMax) since_.reset();
+}
+
 Duration Setbacks::Stretch(Duration limit) const { return limit * (1 << std::min(failures_, 3)); }
 
 void Setbacks::GiveUpIfLate() {
@@ -121,7 +126,8 @@ Task<> BlockSender::TryNextWorker(pb::LoadedBlock& loaded, std::string_view byte
   if (!choice) co_return;
   const Result<> added = co_await Try(AddCopy(choice->worker, loaded, bytes, setbacks));
   session_->placer().Settle(*choice, added);
-  if (!added.ok()) setbacks.Note(added.error(), choice->worker);
+  if (added.ok()) co_return setbacks.NoteProgress();
+  setbacks.Note(added.error(), choice->worker);
 }
 
 Task<> BlockSender::AddCopy(WorkerId worker, pb::LoadedBlock& loaded, std::string_view bytes,
@@ -133,12 +139,23 @@ Task<> BlockSender::AddCopy(WorkerId worker, pb::LoadedBlock& loaded, std::strin
   const Duration patience = setbacks.Stretch(kCallPatience);
   co_await Race(host, Call(worker, loaded.block(), bytes, patience, receipt),
                 Race(host, CallWhenLate(worker, loaded.block(), bytes, patience, receipt),
-                     ThrowWhenOverdue(worker, setbacks)));
-  call_times_[bytes.empty() ? 0 : 1].Note(host.Now() - began);
-  slow_call_ = std::max(host.Now() - began, slow_call_.value_or(0s) * 63 / 64);
-  last_success_ = host.Now();
+                     ThrowWhenOverdue(worker, blob.size(), setbacks)));
+  NoteSuccess(blob.size(), !bytes.empty(), host.Now() - began);
   blob.add_holders(worker);
   loaded.add_receipts(receipt.signature());
+}
+
+// The time of a short block says nothing about that of a long one.
+void BlockSender::NoteSuccess(uint64_t bytes, bool sent, Duration took) {
+  last_success_ = session_->host().Now();
+  if (2 * bytes < measured_bytes_) return;
+  if (bytes > 2 * measured_bytes_) {
+    measured_bytes_ = bytes;
+    call_times_ = {};
+    slow_call_.reset();
+  }
+  call_times_[sent ? 1 : 0].Note(took);
+  slow_call_ = std::max(took, slow_call_.value_or(0s) * 63 / 64);
 }
 
 Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, std::string_view bytes,
@@ -177,7 +194,7 @@ Task<> BlockSender::CallWhenLate(WorkerId worker, const pb::Block& block, std::s
   co_await Call(worker, block, bytes, patience, receipt);
 }
 
-Task<> BlockSender::ThrowWhenOverdue(WorkerId worker, const Setbacks& setbacks) {
+Task<> BlockSender::ThrowWhenOverdue(WorkerId worker, uint64_t bytes, const Setbacks& setbacks) {
   Host& host = session_->host();
   const Instant began = host.Now();
   co_await host.Sleep(setbacks.Stretch(kOverdueMin));
@@ -186,7 +203,8 @@ Task<> BlockSender::ThrowWhenOverdue(WorkerId worker, const Setbacks& setbacks) 
     return std::min(slow_call_.value_or(0s),
                     std::max(call_times_[0].limit(), call_times_[1].limit()));
   };
-  while (!slow_call_ || host.Now() - began < setbacks.Stretch(measure() * kOverdueFactor)) {
+  while (!slow_call_ || bytes > 2 * measured_bytes_ ||
+         host.Now() - began < setbacks.Stretch(measure() * kOverdueFactor)) {
     if (host.Now() - began > kAskIfDeadAfter) session_->Complain();
     if (!session_->placer().IsOffered(worker)) break;
     co_await host.Sleep(250ms);

@@ -26,6 +26,10 @@ class Setbacks {
   void Note(const Error& error);
   void Note(const Error& error, WorkerId worker);
 
+  // The work has got further, so the time without progress begins anew. After many failures it no
+  // longer does, since they may all come at the same place.
+  void NoteProgress();
+
   // A time limit, made longer after each failure in case the cluster is only slow.
   [[nodiscard]] Duration Stretch(Duration limit) const;
   [[nodiscard]] bool any() const { return failures_ > 0; }
@@ -62,13 +66,15 @@ class BlockSender {
               pb::Receipt& receipt);
   Task<> CallWhenLate(WorkerId worker, const pb::Block& block, std::string_view bytes,
                       Duration patience, pb::Receipt& receipt);
-  Task<> ThrowWhenOverdue(WorkerId worker, const Setbacks& setbacks);
+  Task<> ThrowWhenOverdue(WorkerId worker, uint64_t bytes, const Setbacks& setbacks);
+  void NoteSuccess(uint64_t bytes, bool sent, Duration took);
 
   UploadSession* session_;
   Semaphore relays_{8};        // Each holds a block in memory.
   Semaphore second_calls_{2};  // Few, so that they add little to a link that is merely slow.
   std::array<CallTimes, 2> call_times_;  // Of calls that fetch a block, and of those that send one.
   std::optional<Duration> slow_call_;    // Near the longest of the recent successful calls.
+  uint64_t measured_bytes_ = 0;  // Those calls had at least half as many, and at most twice.
   Instant last_success_;
 };
 

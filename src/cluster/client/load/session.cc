@@ -32,8 +32,8 @@ UploadSession::UploadSession(ApiClient& api, pb::UploadRequest request)
 
 Task<> UploadSession::Renew() {
   pb::UploadGrant grant;
-  co_await Post("/v1/uploads", request_, grant,
-                request_.upload() == 0 ? kGrantPatience : kRenewalPatience);
+  co_await Insist("/v1/uploads", request_, grant,
+                  request_.upload() == 0 ? kGrantPatience : kRenewalPatience);
   if (request_.upload() != 0 && sending_ && host().Now() - renewed_ > kLoadSilenceMax) {
     throw Error(ErrorKind::kNotFound, "the load reached no coordinator for {:.0f} s: run it again",
                 Seconds(host().Now() - renewed_));
@@ -99,7 +99,7 @@ Task<std::string> UploadSession::ProposeDictionary(const std::string& dictionary
   *proposal.mutable_upload() = request_;
   proposal.set_dictionary(dictionary);
   pb::DictionaryProposal first;
-  co_await Post("/v1/uploads/dictionary", proposal, first, kGrantPatience);
+  co_await Insist("/v1/uploads/dictionary", proposal, first, kGrantPatience);
   co_return first.dictionary();
 }
 
@@ -120,7 +120,7 @@ Task<pb::JoinReply> UploadSession::Join(bool keys_checked) {
   *request.mutable_upload() = request_;
   request.set_keys_checked(keys_checked);
   pb::JoinReply reply;
-  co_await Post("/v1/uploads/join", request, reply, kSealPatience + 50ms * request_.parts());
+  co_await Insist("/v1/uploads/join", request, reply, kSealPatience + 50ms * request_.parts());
   co_return reply;
 }
 
@@ -138,6 +138,17 @@ Task<> UploadSession::Abandon() {
   const Result<> outcome = co_await Try(Within(host(), kGrantPatience, "abandoning the upload",
                                                Post("/v1/uploads/abandon", request_, reply, 2s)));
   if (!outcome.ok()) host().Log("upload_left_to_expire", "{}", outcome.error().what());
+}
+
+Task<> UploadSession::Insist(std::string path, const Message& request, Message& reply,
+                             Duration patience) {
+  for (const Instant began = host().Now();;) {
+    const Result<> posted = co_await Try(Post(path, request, reply, patience));
+    if (!posted.Is(ErrorKind::kUnavailable) || request_.upload() == 0 ||
+        host().Now() - began >= kLoadSilenceMax) {
+      co_return posted.ThrowIfFailed();
+    }
+  }
 }
 
 Task<> UploadSession::Post(std::string path, const Message& request, Message& reply,

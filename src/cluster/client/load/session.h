@@ -70,6 +70,9 @@ class UploadSession {
  private:
   Task<> Post(std::string path, const Message& request, Message& reply, Duration patience);
 
+  // As Post, for as long as a load may be without a coordinator.
+  Task<> Insist(std::string path, const Message& request, Message& reply, Duration patience);
+
   ApiClient* api_;
   pb::UploadRequest request_;
   pb::UploadGrant grant_;

@@ -107,7 +107,12 @@ class Upload {
         *list.mutable_block() = DescribeBytes(bytes, session_->request(), "list");
         co_await part_->sender.Store(list, bytes);
       }
-      pb::SealReply reply = co_await session_->Seal(result_.summary, list);
+      Result<pb::SealReply> sealed = co_await Try(session_->Seal(result_.summary, list));
+      if (sealed.Is(ErrorKind::kUnavailable)) {
+        setbacks.Note(sealed.error());
+        continue;
+      }
+      const pb::SealReply& reply = sealed.value();
       if (!reply.copies_missing()) co_return reply;
       lost_ = {reply.lost().begin(), reply.lost().end()};
       doubted_.clear();

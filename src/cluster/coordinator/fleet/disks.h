@@ -29,6 +29,7 @@ class Disks {
     // kept for rebuilds.
     uint64_t free_bytes = 0;
     uint64_t reserve_bytes = 0;
+    uint64_t lacking_bytes = 0;  // Of that share, since they are in use.
   };
 
   void Hear(const pb::Heartbeat& heartbeat);

@@ -72,7 +72,11 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   pb::HeartbeatReply reply;
   reply.set_unix_seconds(clock_.IfKnown().value_or(0));
   reply.set_make_way(host_->Now() < make_way_until_);
-  if (disk_share_kept_) reply.set_disk_share_kept(*disk_share_kept_);
+  if (room_kept_) {
+    const auto disk_bytes = static_cast<double>(heartbeat.disk_total_bytes());
+    reply.set_disk_share_kept(
+        std::min(room_kept_->share, room_kept_->bytes_max / (disk_bytes + 1)));
+  }
   reply.set_score(score.At(host_->Now()));
   co_return reply;
 }
@@ -181,6 +185,12 @@ std::map<std::string, const Member*> Roster::ByName() const {
     if (shown == nullptr || !shown->live) shown = &member;
   }
   return named;
+}
+
+bool Roster::HasUnheard() const {
+  return !unheard_ || std::ranges::any_of(*unheard_, [&](const Member& member) {
+    return Find(member.id()) == nullptr && !IsDraining(member);
+  });
 }
 
 Instant Roster::ShownAt(const pb::Blob& document) const {

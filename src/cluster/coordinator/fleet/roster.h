@@ -53,6 +53,13 @@ struct Twin {
   int64_t last_tick = 0;
 };
 
+// What jobs and loads leave free for rebuilds: a share of each disk, but no more than so many
+// bytes.
+struct RoomKept {
+  double share = 0;
+  double bytes_max = 0;
+};
+
 // A Member stays at its address for as long as the roster lives.
 class Roster {
  public:
@@ -71,6 +78,9 @@ class Roster {
   // The workers that have not been replaced, by name. Of one that is known only from the register,
   // the heartbeat has just the id, name and machine, and the pointer lasts until the caller waits.
   [[nodiscard]] std::map<std::string, const Member*> ByName() const;
+
+  // Whether the cluster may have a worker that takes data, and of whose disk nothing is known.
+  [[nodiscard]] bool HasUnheard() const;
 
   // Those that are being refused, by their incarnations.
   [[nodiscard]] const std::map<uint64_t, Twin>& twins() const { return twins_; }
@@ -140,7 +150,7 @@ class Roster {
   [[nodiscard]] const Disks& disks() const { return disks_; }
 
   // What the workers are told; see HeartbeatReply. No value unless this coordinator is the healer.
-  void set_disk_share_kept(std::optional<double> share) { disk_share_kept_ = share; }
+  void set_room_kept(std::optional<RoomKept> room) { room_kept_ = room; }
 
   // These workers keep serving what they hold, and get nothing new. Each is given by its id in hex,
   // or by its name if a release before 0.3.0 drained it.
@@ -203,7 +213,7 @@ class Roster {
   Instant drains_read_ = Instant::min();
   Signal drains_read_again_;
   Disks disks_;
-  std::optional<double> disk_share_kept_;
+  std::optional<RoomKept> room_kept_;
   std::set<WorkerId> overdue_;
   std::set<WorkerId> suspects_;
   uint64_t late_changes_ = 0;

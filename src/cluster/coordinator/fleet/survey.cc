@@ -85,7 +85,8 @@ Copies Survey::Of(const pb::Blob& blob) const {
   const auto found = std::ranges::equal_range(held_, MarkOf(blob), {}, &Held::first);
   for (const WorkerId id : HoldersOf(blob)) {
     const Worker::Word word = WorkerOf(id).word;
-    if (word == Worker::kSilent || WorkerOf(id).unreadable.contains(blob.name()))
+    if (word == Worker::kSilent || WorkerOf(id).folder_unreadable ||
+        WorkerOf(id).unreadable.contains(blob.name()))
       copies.gone.push_back(id);
     if (word == Worker::kTrusted || std::ranges::count(found, id, &Held::second) > 0) add_sound(id);
   }
@@ -113,8 +114,8 @@ bool Survey::CouldMissADocument(const Roster& roster, uint32_t copies) const {
   for (const Member* member : roster.Usable()) seen.insert(member->heartbeat.machine());
   for (const auto& [id, member] : roster.members()) {
     const bool is_silent = workers_.contains(id) ? WorkerOf(id).silence > 0s : !member.live;
-    const bool hides =
-        (is_silent && roster.Silence(id) < kAbsenceMax) || !WorkerOf(id).unreadable.empty();
+    const bool hides = (is_silent && roster.Silence(id) < kAbsenceMax) ||
+                       !WorkerOf(id).unreadable.empty() || WorkerOf(id).folder_unreadable;
     if (hides) seen.erase(member.heartbeat.machine());
   }
   return seen.size() + std::min(copies, (roster.Machines() + 1) / 2) <= roster.Machines();
@@ -228,7 +229,13 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
 }
 
 void Survey::Note(WorkerId worker, pb::HeldBlobs held) {
-  if (held.readable_size() + held.unreadable_size() > 0) holders_.push_back(worker);
+  if (held.name_sum() != 0 || held.readable_size() + held.unreadable_size() > 0)
+    holders_.push_back(worker);
+  if (held.folder_unreadable() || !held.unreadable().empty()) {
+    all_answered_ = false;
+    asked_in_vain_ = true;
+  }
+  workers_.at(worker).folder_unreadable = held.folder_unreadable();
   const auto add_stray = [&](const std::string& name, bool is_document) {
     has_stray_data_ |= !is_document;
     if (scope_.permit != 0) strays_[name].push_back(worker);
@@ -236,8 +243,6 @@ void Survey::Note(WorkerId worker, pb::HeldBlobs held) {
   for (const std::string& name : held.unreadable()) {
     add_stray(name, false);
     workers_.at(worker).unreadable.insert(name);
-    all_answered_ = false;
-    asked_in_vain_ = true;
   }
   for (pb::Blob& blob : *held.mutable_readable()) {
     const uint64_t mark = MarkOf(blob);

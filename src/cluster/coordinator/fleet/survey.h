@@ -90,6 +90,7 @@ class Survey {
     Duration silence = Duration::max();
     uint64_t name_sum = 0;
     std::set<std::string> unreadable;
+    bool folder_unreadable = false;
   };
 
   Task<std::set<WorkerId>> Seek(Host& host, const BlobList& blobs);

@@ -44,22 +44,35 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers) {
   return shares;
 }
 
-double ShareToKeepFree(const Roster& roster, uint64_t bytes, uint32_t losses) {
-  if (bytes == 0) return 0;
+RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
+                        const std::map<WorkerId, uint64_t>& stored, uint32_t losses) {
+  if (bytes == 0) return {};
   std::map<const Disks::Disk*, double> tenants;
   for (const Member* worker : roster.Usable()) ++tenants[&roster.disks().Of(worker->id())];
   std::map<std::string_view, double> by_machine;
+  std::map<std::string_view, double> stored_on;
   for (const Member* worker : roster.Usable()) {
     const Disks::Disk& disk = roster.disks().Of(worker->id());
     by_machine[worker->heartbeat.machine()] +=
         static_cast<double>(disk.total_bytes) / tenants[&disk];
+    if (const auto held = stored.find(worker->id()); held != stored.end()) {
+      stored_on[worker->heartbeat.machine()] += static_cast<double>(held->second);
+    }
   }
+  std::multiset<double> held;
+  for (const auto& [machine, its_bytes] : stored_on) held.insert(its_bytes);
+  double on_fullest = 0;
   std::multiset<double> left;
   for (const auto& [machine, capacity] : by_machine) left.insert(capacity);
   double lost = 0;
-  for (; losses > 0 && left.size() > 1; --losses) lost += left.extract(--left.end()).value();
+  for (; losses > 0 && left.size() > 1; --losses) {
+    lost += left.extract(--left.end()).value();
+    if (!held.empty()) on_fullest += held.extract(--held.end()).value();
+  }
   const double kept = std::accumulate(left.begin(), left.end(), 1.0);
-  return std::min(kRebuildSlack * static_cast<double>(bytes) * lost / (lost + kept) / kept, 1.0);
+  const double to_rebuild =
+      kRebuildSlack * std::max(on_fullest, static_cast<double>(bytes) * lost / (lost + kept));
+  return {.share = std::min(to_rebuild / kept, 1.0), .bytes_max = to_rebuild};
 }
 
 bool Balance::Weigh(const StoredBytesByWorker& stored) {

@@ -28,9 +28,10 @@ std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers);
 // Which copies may move to even out the workers. A job is quickest if blocks are at their homes.
 enum class Moves : uint8_t { kNone, kAllButHomes, kAll };
 
-// The share of every disk that must stay free, so that the others can take what the `losses`
-// largest machines have of `bytes` that have only one copy.
-double ShareToKeepFree(const Roster& roster, uint64_t bytes, uint32_t losses);
+// What must stay free, so that the others can take what the `losses` largest or fullest machines
+// have of `bytes` that have only one copy. `stored` says where those lie, as far as that is known.
+RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
+                        const std::map<WorkerId, uint64_t>& stored, uint32_t losses);
 
 class Balance {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
 #include <tuple>
 #include <utility>
@@ -87,6 +88,18 @@ struct Mover {
     ++moved;
   }
 
+  // A survey reads only the end of each copy. One that has been out of the cluster's sight is read
+  // whole, and mended, before it displaces another. If that fails, the listed ones stay.
+  Task<> Trim(const pb::Blob& blob, std::vector<WorkerId> keepers, std::vector<WorkerId> good) {
+    for (const WorkerId keeper : keepers) {
+      const Member& member = *roster.Find(keeper);
+      if (Lists(blob, keeper) && !member.was_shaken) continue;
+      if (roster.generation() == generation && co_await copier.CopyTo(blob, good, member)) continue;
+      co_return NoteChange(blob, std::span(good).first(keepers.size()), changes);
+    }
+    NoteChange(blob, keepers, changes);
+  }
+
   const Roster& roster;
   Copier& copier;
   uint64_t generation = roster.generation();
@@ -116,12 +129,13 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
                          Balance& balance, Moves moves) {
   Mover mover{.roster = coordinator.fleet.roster, .copier = copier};
   std::vector<std::pair<pb::Blob, Balance::Move>> proposed;
+  std::vector<std::pair<pb::Blob, std::vector<WorkerId>>> surplus;
   const auto consider = [&](const pb::Blob& blob, WorkerId home) {
     const std::vector<WorkerId> good = sight.survey.Of(blob).good;
     const auto is_good = [&](WorkerId holder) { return std::ranges::count(good, holder) > 0; };
     if (!std::ranges::all_of(HoldersOf(blob), is_good)) return;
     if (good.size() > sight.counts.wanted) {
-      NoteChange(blob, BestCopies(blob, good, home, sight.counts.wanted, balance), mover.changes);
+      surplus.emplace_back(blob, BestCopies(blob, good, home, sight.counts.wanted, balance));
       return;
     }
     if (moves == Moves::kNone || std::cmp_not_equal(good.size(), blob.holders_size())) return;
@@ -133,6 +147,10 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
     }
   };
   co_await sight.inventory.blobs.ForEachInSteps(coordinator.host, consider);
+  co_await ForEach(coordinator.host, surplus.size(), copier.Width(), [&](size_t index) {
+    const auto& [blob, keepers] = surplus[index];
+    return mover.Trim(blob, keepers, sight.survey.Of(blob).good);
+  });
   co_await ForEach(coordinator.host, proposed.size(), copier.Width(), [&](size_t index) {
     return mover.Move(proposed[index].first, proposed[index].second);
   });

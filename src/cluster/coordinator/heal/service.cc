@@ -257,6 +257,7 @@ class Rounds {
     const auto has_lost = [](const Finding& one) { return one.failing || one.left.blobs_lost > 0; };
     uint64_t bytes_lost = 0;
     uint64_t bytes_without_spare = 0;
+    std::map<WorkerId, uint64_t> stored_without_spare;
     bool copying_datasets = false;
     for (const auto& [holding, finding] : agenda_->all()) {
       if (holding.kind != Holding::kEpoch) {
@@ -265,6 +266,10 @@ class Rounds {
       }
       bytes_lost += finding.left.bytes_lost;
       bytes_without_spare += finding.listed.bytes_without_spare;
+      if (finding.listed.bytes_without_spare > 0) {
+        for (const auto& [worker, bytes] : finding.stored_bytes)
+          stored_without_spare[worker] += bytes;
+      }
       const bool is_due = !finding.rebuild.at || finding.rebuild.IsDue(host_->Now());
       if (has_lost(finding) && is_due && !copying_datasets &&
           healer_.rebuilding.size() < kRebuildsAskedMax &&
@@ -274,8 +279,8 @@ class Rounds {
       }
     }
     healer_.copier.set_bytes_lost(bytes_lost);
-    roster_->set_disk_share_kept(
-        ShareToKeepFree(*roster_, bytes_without_spare, coordinator_->options.copies));
+    roster_->set_room_kept(RoomToKeepFree(*roster_, bytes_without_spare, stored_without_spare,
+                                          coordinator_->options.copies));
   }
 
   Task<> Review() {
@@ -334,7 +339,7 @@ Task<> ServeHealing(CoordinatorContext& coordinator, const Board& board, Rebuild
     Rounds rounds(coordinator, board, rebuilder);
     (void)co_await Try(
         WhileClaiming(coordinator.host, coordinator.catalog.meta, kHealerKey, rounds.Run()));
-    coordinator.fleet.roster.set_disk_share_kept(std::nullopt);
+    coordinator.fleet.roster.set_room_kept(std::nullopt);
     co_await coordinator.host.Sleep(kClaimPause * (coordinator.fleet.roster.HearsMost() ? 1 : 3));
   }
 }

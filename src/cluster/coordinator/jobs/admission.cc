@@ -151,12 +151,16 @@ Capacity MeasureCapacity(const Roster& roster) {
     if (counted.insert(disk).second) capacity.disk_free_bytes += room_on(disk);
     disks_by_machine[member->heartbeat.machine()].insert(disk);
   }
+  for (const Disks::Disk* disk : counted) {
+    capacity.disk_free_bytes -= std::min(capacity.disk_free_bytes, disk->lacking_bytes);
+  }
   for (const auto& [id, member] : roster.members()) {
     if (!member.replaced) counted.insert(&roster.disks().Of(id));
   }
   for (const Disks::Disk* disk : counted) {
     capacity.disk_total_bytes += disk->total_bytes - disk->reserve_bytes;
   }
+  if (roster.HasUnheard()) capacity.disk_total_bytes = UINT64_MAX;
   std::vector<uint64_t> room_by_machine;
   room_by_machine.reserve(disks_by_machine.size());
   for (const auto& [machine, disks] : disks_by_machine) {

@@ -93,4 +93,10 @@ Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::Job
   co_return goal;
 }
 
+Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& job) {
+  const Roster& roster = coordinator.fleet.roster;
+  if (roster.MachinesUsable() >= roster.Machines()) co_return;
+  (void)co_await Try(WeighAndTopUp(coordinator, job));
+}
+
 }  // namespace eshuf

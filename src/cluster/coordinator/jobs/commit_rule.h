@@ -30,4 +30,8 @@ namespace eshuf {
 Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::JobRecord& job,
                                   const std::vector<StoredDataset>& known, size_t segments);
 
+// Run beside a job's exchange. If a machine is silent already, the datasets get their copies
+// meanwhile, so that the commit does not wait for them. Throws nothing.
+Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& job);
+
 }  // namespace eshuf

@@ -144,6 +144,8 @@ class JobDriver {
                            {.inputs = std::exchange(start.inputs, {}), .crowded = start.crowded});
     };
     ShuffleSpec spec = co_await Persist<ShuffleSpec>(coordinator, *progress_, load);
+    TaskGroup preparing(*host_);
+    preparing.Spawn(PrepareForCommit(coordinator, job_));
     spec.copy_goal = [&](size_t segments) {
       const auto judge = [&, segments] {
         if (coordinator.fleet.roster.generation() != generation) inputs.clear();

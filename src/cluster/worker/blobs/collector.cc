@@ -1,4 +1,5 @@
 // Deletes blobs, and only when a coordinator says that their owner is finished.
+#include <optional>
 #include <vector>
 
 #include "cluster/protocol/control.pb.h"
@@ -19,9 +20,12 @@ Task<> Collect(WorkerContext& worker, std::vector<OwnerId>& owners) {
   pb::OwnerList held;
   held.mutable_owners()->Assign(owners.begin(), owners.end());
   const auto finished = co_await worker.coordinators.Ask<pb::OwnerList>(held);
+  std::optional<Error> failure;
   for (const OwnerId owner : IdsIn<OwnerId>(finished.owners())) {
-    co_await worker.host.Offload([&] { worker.blobs.RemoveOwner(owner); });
+    Result<> removed = co_await Try(worker.host.Offload([&] { worker.blobs.RemoveOwner(owner); }));
+    if (!removed.ok()) failure = removed.error();
   }
+  if (failure) throw Error(*failure);
 }
 
 }  // namespace

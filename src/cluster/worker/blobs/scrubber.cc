@@ -38,7 +38,8 @@ Task<> ScrubOwner(WorkerContext& worker, OwnerId owner) {
 }
 
 void WriteAndRead(WorkerContext& worker) {
-  worker.blobs.DropOldDrafts();
+  worker.blobs.Tidy();
+  worker.blobs.Owners();
   const std::unique_ptr<File> file = worker.disk.CreateScratch();
   char byte = 0;
   file->Write(0, {&byte, 1});

@@ -114,7 +114,8 @@ class BlobService {
       if (!names) {
         blobs.permits().Revoke(owner, request.permit());
         held.set_name_sum(blobs.NameSum(owner));
-        names = blobs.Names(owner);
+        held.set_folder_unreadable(held.name_sum() == BlobStore::kUnreadableSum);
+        names = held.folder_unreadable() ? std::vector<std::string>() : blobs.Names(owner);
       }
       for (size_t left = kListedInAStep; left > 0 && !names->empty(); --left, names->pop_back()) {
         Show(blobs, owner, names->back(), held);

@@ -12,6 +12,7 @@ uint64_t LargestSegmentBytes(BlobStore& blobs) {
   constexpr int kLookedAtMax = 200;
   uint64_t largest = 0;
   for (int looked_at = 0; const OwnerId owner : blobs.Owners()) {
+    if (blobs.NameSum(owner) == BlobStore::kUnreadableSum) continue;
     for (const std::string& name : blobs.Names(owner)) {
       if (!name.starts_with(kSegmentNamePrefix)) continue;
       if (++looked_at > kLookedAtMax) return largest;

@@ -48,6 +48,11 @@ void CheckSizes(const pb::Block& block, WorkerMemory memory) {
           "has a block that cannot decode to what it says");
 }
 
+bool IsLost(const Copies& found, const Roster& roster) {
+  const auto is_replaced = [&](WorkerId id) { return roster.Silence(id) == Duration::max(); };
+  return !found.readable() && found.away.empty() && std::ranges::all_of(found.gone, is_replaced);
+}
+
 // Returns the ids that blocks may name.
 std::set<uint64_t> TakeDictionaries(pb::BlockList& list, pb::Dataset& dataset) {
   Require(list.dictionaries_size() <= 1, "has more than one dictionary");
@@ -166,14 +171,12 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
     return found == states.end() || found->second == StateOf(member.heartbeat);
   };
   const Survey survey = co_await Survey::Recall(fleet, blobs, has_shown);
-  const auto is_replaced = [&](WorkerId id) { return fleet.roster.Silence(id) == Duration::max(); };
   co_await blobs.ForEachInSteps(fleet.host, [&](const pb::Blob& blob, WorkerId /*home*/) {
     const Copies found = survey.Of(blob);
     const auto is_listed = [&](WorkerId worker) { return Lists(blob, worker); };
     if (std::ranges::count_if(found.good, is_listed) >= copies) return;
     const std::vector<WorkerId> readable = found.Readable();
-    if (readable.empty() && std::ranges::all_of(found.gone, is_replaced))
-      reply.add_lost(blob.name());
+    if (IsLost(found, fleet.roster)) reply.add_lost(blob.name());
     pb::Blob& doubted = *reply.add_doubted();
     doubted.set_name(blob.name());
     for (const WorkerId holder : HoldersOf(blob)) {
@@ -182,15 +185,18 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
   });
 }
 
-void RequireHolder(const pb::Blob& blob, const Roster& roster, std::string_view dataset) {
-  if (std::ranges::any_of(HoldersOf(blob), [&](WorkerId id) { return roster.IsLive(id); })) return;
-  const bool lost = std::ranges::all_of(HoldersOf(blob), [&](WorkerId id) {
-    return roster.Find(id) != nullptr && roster.Find(id)->replaced;
+Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset) {
+  const Survey survey = co_await Survey::Take(fleet, blobs);
+  co_await blobs.ForEachInSteps(fleet.host, [&](const pb::Blob& blob, WorkerId /*home*/) {
+    const Copies found = survey.Of(blob);
+    if (found.readable()) return;
+    const bool lost = IsLost(found, fleet.roster);
+    throw Error(
+        lost ? ErrorKind::kConflict : ErrorKind::kUnavailable,
+        "dataset {0} was added before, but some of it {1}. To load it anew, first run `eshuf "
+        "dataset rm {0}`",
+        dataset, lost ? "has been lost" : "is only on workers that cannot give it");
   });
-  throw Error(lost ? ErrorKind::kConflict : ErrorKind::kUnavailable,
-              "dataset {0} was added before, but some of it {1}. To load it anew, first run `eshuf "
-              "dataset rm {0}`",
-              dataset, lost ? "has been lost" : "is only on workers that do not answer");
 }
 
 PackedDataset WithHomes(const PackedDataset& dataset) {

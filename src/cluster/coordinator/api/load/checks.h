@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <unordered_map>
 
@@ -41,9 +42,9 @@ ReceiptStates StatesIn(const pb::BlockList& list);
 Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_t copies,
                       pb::SealReply& reply);
 
-// Unless a holder of this blob of the named dataset is live, throws kUnavailable, or kConflict if
-// all their disks have been emptied.
-void RequireHolder(const pb::Blob& blob, const Roster& roster, std::string_view dataset);
+// Unless some worker can read each of these blobs of the named dataset, throws kUnavailable, or
+// kConflict if no holder of one can ever give it.
+Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset);
 
 // Makes each stored block's home the holder with the fewest bytes at home.
 PackedDataset WithHomes(const PackedDataset& dataset);

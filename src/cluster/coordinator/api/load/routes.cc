@@ -10,6 +10,7 @@
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/cleanup/uploads.h"
+#include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
@@ -26,12 +27,16 @@ Task<> RequireIntact(CoordinatorContext& coordinator, const StoredDataset& uploa
                      const pb::PartRecord& part) {
   const pb::Blob& document =
       (upload->has_contents() ? upload->contents() : part.contents()).document();
-  RequireHolder(document, coordinator.fleet.roster, upload->name());
-  const auto dataset = co_await OrUnavailable(coordinator.documents.Dataset(document));
-  for (const pb::Block& block : dataset->items()) {
-    if (!block.has_in_place())
-      RequireHolder(block.blob(), coordinator.fleet.roster, upload->name());
+  const Fleet& fleet = coordinator.fleet;
+  auto dataset = co_await Try(coordinator.documents.Dataset(document));
+  if (!dataset.ok()) {
+    co_await RequireCopies(fleet, BlobList(document), upload->name());
+    throw Error(ErrorKind::kUnavailable, "{}", dataset.error().what());
   }
+  BlobList blobs(dataset.value());
+  blobs.Append(BlobList(document));
+  if ((co_await RedundancyOf(fleet, document, blobs)).good > 0) co_return;
+  co_await RequireCopies(fleet, blobs, upload->name());
 }
 
 void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_t parts,
@@ -138,9 +143,14 @@ Task<HttpResponse> GiveUp(CoordinatorContext& coordinator, const ApiCall& call) 
   const auto request = ParseBody<pb::UploadRequest>(call);
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request);
   co_await coordinator.catalog.loads.End(LoadOf(upload, request));
-  // Other machines may still be sending their parts.
-  if (upload->parts() == 1)
+  // Other machines may still be sending their parts, or this same one.
+  const auto is_of_upload = [&](const ListedLoad& other) {
+    return other.load.upload == upload->id();
+  };
+  if (upload->parts() == 1 &&
+      std::ranges::none_of(co_await ListLoads(coordinator.catalog.meta), is_of_upload)) {
     co_await AbandonUpload(coordinator, OwnerId(upload->id()), request.incarnation());
+  }
   co_return ProtobufResponse(pb::Empty());
 }
 

@@ -32,14 +32,16 @@ Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
       stored_with = std::max(stored_with, part->contents().copies());
     }
   } else if (holding.kind == Holding::kDataset) {
-    const StoredDataset set = co_await catalog.datasets.Get(holding.owner);
+    StoredDataset set = co_await catalog.datasets.Get(holding.owner);
+    // Epochs come to rely on the copies of a raised flag, so any change records that too.
+    stored_with = std::max(set->contents().copies(), coordinator.options.copies);
+    set.record.mutable_contents()->set_copies(stored_with);
     const auto swap = [&catalog, set](pb::Blob document, MetaTransaction with) {
       StoredDataset changed = set;
       *changed.record.mutable_contents()->mutable_document() = std::move(document);
       return catalog.datasets.Replace(std::move(changed), std::move(with));
     };
     inventory.pointers.push_back({set->contents().document(), set.revision, swap});
-    stored_with = set->contents().copies();
   } else {
     const std::optional<StoredJob> job = co_await catalog.jobs.Get(holding.job());
     if (!job) throw Error(ErrorKind::kNotFound, "there is no job {}", IdText(holding.owner));

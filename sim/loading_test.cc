@@ -1,0 +1,70 @@
+// Loads that must outlast what happens around them.
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "cluster/client/load/sender.h"
+#include "cluster/client/load/upload.h"
+#include "sim/beds.h"
+#include "sim/record_source.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+Task<> StopCoordinatorsFor(Duration outage, Cluster& cluster) {
+  while (PlacesOf(cluster, kBlocks).empty()) co_await cluster.client.Sleep(1ms);
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+  co_await cluster.client.Sleep(outage);
+  for (Server& coordinator : cluster.coordinators) coordinator.Resume(false);
+}
+
+Task<> LoadThroughAnOutage(Cluster& cluster, ApiClient& api) {
+  TaskGroup fault(cluster.client);
+  fault.Spawn(StopCoordinatorsFor(95s, cluster));
+  co_await AddDataset(api, "data", 1'000'000, 100);
+  EXPECT_EQ(fault.running(), 0);
+}
+
+TEST(Loading, ALoadWhoseInputEndsOutlastsAnOutageOfTheCoordinators) {
+  EXPECT_EQ(Play(1, {}, LoadThroughAnOutage).violation, "");
+}
+
+// The one long record takes seconds, and the short ones a moment.
+Task<> LoadOverASlowLink(Cluster& cluster, ApiClient& api) {
+  const DatasetPlan plan{.records = 200, .record_bytes_max = 10, .giants = 1, .blocks = 20};
+  const Records records(plan);
+  const std::unique_ptr<BatchSource> source = MakeSource(records, plan, 0);
+  AddOptions options{.dataset = "data"};
+  co_await AddFromSource(api, std::move(options), *source);
+  EXPECT_FALSE(PlacesOf(cluster, kBlocks).empty());
+}
+
+TEST(Loading, AShortBlockDoesNotMakeALongOneOverdue) {
+  Outcome outcome = Play(1, {.links = {.bytes_per_second = 100'000}}, LoadOverASlowLink);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_EQ(outcome.counts["load_retry"], 0);
+}
+
+Task<> FailTwiceMinutesApart(Cluster& cluster, ApiClient& api) {
+  pb::UploadRequest request;
+  request.set_parts(1);
+  UploadSession session(api, request);
+  const Error crash(ErrorKind::kUnavailable, "connection closed");
+  Setbacks setbacks(session);
+  setbacks.Note(crash);
+  co_await cluster.client.Sleep(3min);
+  setbacks.NoteProgress();
+  EXPECT_NO_THROW(setbacks.Note(crash));
+  co_await cluster.client.Sleep(3min);
+  EXPECT_THROW(setbacks.Note(crash), Error);
+}
+
+TEST(Loading, ProgressBetweenTwoFailuresKeepsALoadGoing) {
+  EXPECT_EQ(Play(1, {.machines = 1}, FailTwiceMinutesApart).violation, "");
+}
+
+}  // namespace
+}  // namespace eshuf::sim
