@@ -12,6 +12,7 @@ in pieces, and there is a dictionary.
 
 A fixed seed was not enough. Two runs still differed from the first input on, until addresses were no longer randomized.
 
-**Test.** Two runs of `fuzz/run` print the same series of inputs. That was compared by hand.
+**Test.** I compared the logs of two runs in the build that the product's coverage guides. Three targets were identical, and two
+differed in one line. The series of `folder` differed, likely since its code uses threads. CI's build has no such guidance.
 
 **Cost.** CI no longer finds new inputs by itself. A container that forbids `setarch` cannot run this part.
