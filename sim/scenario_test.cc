@@ -147,8 +147,10 @@ TEST(Scenario, RepairWaitsForARunningJob) {
 }
 
 TEST(Scenario, RepairWaitsForAJobNoLongerThanAMinute) {
-  const Healing healing = LoseMachinesBesideAJob(1, 18'000);
-  ASSERT_GT(healing.job_seconds, 69);
+  Healing healing{};
+  for (uint64_t link = 18'000; healing.job_seconds <= 69; link = link * 9 / 10) {
+    healing = LoseMachinesBesideAJob(1, link);
+  }
   EXPECT_NEAR(healing.repair_seconds, 64, 5);
 }
 
