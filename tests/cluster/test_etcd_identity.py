@@ -1,6 +1,8 @@
 """Metadata disks of another founding of the cluster, and members whose etcd cannot start."""
 
 import base64
+import contextlib
+import http.client
 import os
 import re
 import shutil
@@ -14,6 +16,8 @@ from test_launch import (
     etcd_has,
     etcd_id,
     etcd_put,
+    etcd_request,
+    make_nodes,  # noqa: F401
     voters,
 )
 
@@ -197,3 +201,27 @@ def test_a_member_keeps_its_disk_while_the_other_two_differ(start_cluster):
         cluster.coordinators[0].resume()
     wait_until(lambda: cluster.up() or value_at(cluster.etcd[0]) == value, "it is replaced")
     assert [value_at(member) for member in cluster.etcd] == [value] * 3
+
+
+def test_three_of_five_rejoin_two_that_have_kept_the_quorum(make_nodes):  # noqa: F811
+    nodes = make_nodes(named=5)
+    for index in range(5):
+        nodes.launch(index)
+    nodes.await_workers(5)
+    witness = nodes.processes(4, "etcd")[0]
+    wait_until(lambda: len(voters(witness)) == 5, "five members vote")
+    gone = [etcd_id(nodes.processes(index, "etcd")[0]) for index in range(3)]
+
+    def is_removed(member):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            etcd_request(witness.address, witness.dir, "/v3/cluster/member/remove", {"ID": member})
+        return member not in voters(witness)
+
+    for index in range(3):
+        nodes.running[index].terminate()
+        nodes.running[index].wait()
+        if index < 2:
+            wait_until(lambda index=index: is_removed(gone[index]), "it is removed")
+    for index in range(3):
+        nodes.launch(index)
+    wait_until(lambda: len(voters(witness) - set(gone)) == 5, "five members vote again")

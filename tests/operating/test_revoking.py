@@ -296,6 +296,20 @@ def test_a_restore_brings_back_no_share_of_what_was_removed(start_cluster, tmp_p
     assert grants(cluster, job)[:2] == ([], [])
 
 
+@pytest.mark.xfail(strict=True, reason="nothing outside etcd records that a job was removed")
+def test_a_restore_brings_back_no_signed_address_of_a_removed_job(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+    job = cluster.shuffle("text", "--seed", 1)
+    signed = cluster.json("urls", job)["urls"]
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.run("rm", job)
+    lose_metadata(cluster)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert statuses(cluster, signed)[0] in (403, 404)
+
+
 def test_tokens_that_were_kept_past_their_maker_work_after_a_restore(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     maker = add_team(cluster, "team")

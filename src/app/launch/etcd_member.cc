@@ -266,7 +266,7 @@ class EtcdMember {
     }
     RequireFittingEtcd(program_, running, folder_);
     if (start == EtcdStart::kRejoin) {
-      if (co_await EtcdMembersAgree(etcd_.gateway)) co_return co_await Rejoin();
+      if (co_await OthersAgree()) co_return co_await Rejoin();
       // A copy of a damaged leader would give the damage a majority. This disk can break the tie.
       if (members_[self_].cluster != members_[First(MayFollow)].cluster) {
         throw Error(ErrorKind::kCorrupt, "the other members' data differs, so none is copied");
@@ -283,6 +283,17 @@ class EtcdMember {
     // Peers that started along with this member get to see it waiting, and start with it.
     co_await host_->Sleep(3 * kSurveyPause);
     co_return EtcdUrls(settings_->etcd, kEtcdPeerPort);
+  }
+
+  // Only those in the quorum are asked. With members removed, they may be a minority of the hosts.
+  Task<bool> OthersAgree() {
+    std::vector<std::string> urls;
+    for (size_t member = 0; member < members_.size(); ++member) {
+      if (!MayFollow(members_[member], members_[self_])) continue;
+      urls.push_back(EtcdUrl(settings_->etcd[member], kEtcdClientPort));
+    }
+    EtcdGateway others(*host_, etcd_.http, std::move(urls));
+    co_return co_await EtcdMembersAgree(others);
   }
 
   Task<std::vector<std::string>> VoteEmpty() {
