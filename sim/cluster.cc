@@ -123,12 +123,12 @@ Task<> Cluster::Coordinate(Server& server, Listener& rpc, Listener& http) {
 }
 
 Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& http) {
+  const uint64_t planned_bytes =
+      machine < plan.memory_bytes.size() ? plan.memory_bytes[machine] : plan.worker_memory_bytes;
   WorkerOptions options{.name = server.process.name(),
                         .machine = fmt::format("m{}", machine),
                         .secret = std::string(kSecret),
-                        .memory_bytes = machine < plan.memory_bytes.size()
-                                            ? plan.memory_bytes[machine]
-                                            : plan.worker_memory_bytes,
+                        .memory_bytes = machines[machine].memory_bytes.value_or(planned_bytes),
                         .link_users = plan.hardware ? plan.workers_per_machine : 1,
                         .host_cores = plan.host_cores,
                         .address = rpc.address(),

@@ -76,13 +76,33 @@ class SpillWindow {
   uint64_t end_ = 0;
 };
 
+// The high halves of the keys in a slice. The outer slices also take any that do not belong.
+class SliceKeys {
+ public:
+  SliceKeys(CellRange range, uint32_t cells, Slice slice) {
+    const auto start_of = [&](uint64_t index) {
+      const __uint128_t shares = (__uint128_t{range.begin} * slice.count) + (index * range.size());
+      return static_cast<uint64_t>((shares << 64) / (__uint128_t{cells} * slice.count));
+    };
+    if (slice.index > 0) first_ = start_of(slice.index);
+    if (slice.index + 1 < slice.count) last_ = start_of(slice.index + 1) - 1;
+  }
+
+  [[nodiscard]] bool Has(uint64_t key) const { return first_ <= key && key <= last_; }
+
+ private:
+  uint64_t first_ = 0;
+  uint64_t last_ = UINT64_MAX;
+};
+
 }  // namespace
 
 class SortedRange::Orderer {
  public:
-  Orderer(const ExchangePlan& plan, const Pieces& pieces, std::span<char> scratch)
+  Orderer(const ExchangePlan& plan, const Pieces& pieces, std::span<char> scratch, SliceKeys slice)
       : plan_(&plan),
         pieces_(&pieces),
+        slice_(slice),
         numbers_(plan.numbers()),
         labels_(numbers_),
         cipher_(plan.job_key),
@@ -92,9 +112,9 @@ class SortedRange::Orderer {
 
   void Sort(CellRange range) {
     FindRecords();
-    distance_ = PrefetchDistance(count_, bytes_);
-    const std::span<Keyed> items = room_.first(count_);
     ComputeKeys();
+    distance_ = PrefetchDistance(found_, bytes_);
+    const std::span<Keyed> items = room_.first(count_);
     SortByKey(items, bounds_, room_.subspan(count_, count_));
     if (!SettleTies(items) || !Within(items, range)) {
       throw Error(ErrorKind::kCorrupt, "the keys of cells {} to {} do not ascend within them",
@@ -242,16 +262,23 @@ class SortedRange::Orderer {
     }
   }
 
-  // Turns the newest items' numbers into keys, while they are still in the cache.
+  // Turns the newest items' numbers into keys, while they are still in the cache, and drops those
+  // of other slices.
   void ComputeKeys() {
     const std::span<Keyed> items = room_.subspan(keyed_, count_ - keyed_);
     std::array<uint64_t, kKeysAtOnce> keys;
     std::ranges::transform(items, keys.begin(), &Keyed::key);
     cipher_.ToKeyPrefixes(std::span(keys).first(items.size()));
     KeyBounds bounds = bounds_;
-    for (size_t i = 0; i < items.size(); ++i) bounds.Add(items[i].key = keys[i]);
+    size_t kept = 0;
+    for (size_t i = 0; i < items.size(); ++i) {
+      if (!slice_.Has(keys[i])) continue;
+      bounds.Add(keys[i]);
+      items[kept++] = {.key = keys[i], .value = items[i].value};
+    }
     bounds_ = bounds;
-    keyed_ = count_;
+    found_ += items.size();
+    count_ = keyed_ += kept;
   }
 
   RecordKey WholeKey(const Keyed& item) { return cipher_.KeyOf(RowAt(Place(item.value)).number); }
@@ -301,6 +328,7 @@ class SortedRange::Orderer {
 
   const ExchangePlan* plan_;
   const Pieces* pieces_;
+  SliceKeys slice_;
   uint64_t numbers_;
   RecordLabels labels_;
   KeyCipher cipher_;
@@ -311,14 +339,16 @@ class SortedRange::Orderer {
   size_t count_ = 0;
   size_t keyed_ = 0;  // The items after these still hold their numbers.
   KeyBounds bounds_;
+  uint64_t found_ = 0;  // Records of all slices. So is the next.
   uint64_t bytes_ = 0;
   size_t distance_ = 0;
   Ordered gathered_;  // By GatherNext.
 };
 
 SortedRange::SortedRange(const ExchangePlan& plan, CellRange range, const Pieces& pieces,
-                         std::span<char> scratch)
-    : orderer_(std::make_unique<Orderer>(plan, pieces, scratch)) {
+                         std::span<char> scratch, Slice slice)
+    : orderer_(
+          std::make_unique<Orderer>(plan, pieces, scratch, SliceKeys(range, plan.cells, slice))) {
   orderer_->Sort(range);
 }
 
@@ -334,10 +364,12 @@ std::optional<Ordered> SortedRange::GatherNext(const RecordSink& sink) {
   return orderer_->GatherNext(sink);
 }
 
-uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells) {
+uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells, uint32_t slices) {
   // Bernstein's inequality gives e^-72.
-  const uint64_t mean = ShareStart(plan.records, range_cells, plan.cells) + 1;
-  return std::min(plan.records, mean + (12 * static_cast<uint64_t>(std::sqrt(mean) + 1)) + 48);
+  const uint64_t mean = (ShareStart(plan.records, range_cells, plan.cells) / slices) + 1;
+  const uint64_t not_yet_dropped = slices > 1 ? kKeysAtOnce : 0;
+  return std::min(plan.records,
+                  mean + (12 * static_cast<uint64_t>(std::sqrt(mean) + 1)) + 48 + not_yet_dropped);
 }
 
 size_t OrderScratchBytes(uint64_t records_max) {

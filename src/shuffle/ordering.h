@@ -39,8 +39,16 @@ struct Ordered {
   std::span<const RecordRow> rows;  // In key order. They live in the scratch memory.
 };
 
-// A bound on the records in a range that chance passes less than once in 10^30 times.
-uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells);
+// A range whose keys do not fit in memory is sorted in several passes over its pieces. Each pass
+// takes one slice, which is the next equal share of the range's keys.
+struct Slice {
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
+// A bound on the records in a range, or in one of its slices, that chance passes less than once in
+// 10^30 times.
+uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells, uint32_t slices = 1);
 
 // The scratch memory that Order needs.
 size_t OrderScratchBytes(uint64_t records_max);
@@ -54,7 +62,7 @@ class SortedRange {
   // Throws kCorrupt unless the keys strictly ascend within `range`, which rules out any record that
   // is there twice or does not belong.
   SortedRange(const ExchangePlan& plan, CellRange range, const Pieces& pieces,
-              std::span<char> scratch);
+              std::span<char> scratch, Slice slice = {});
   ~SortedRange();
 
   [[nodiscard]] uint64_t size() const;

@@ -45,13 +45,23 @@ uint64_t PartitionBytesForRepeat(uint64_t records, uint64_t repeat) {
 }
 
 uint64_t PartitionBytesFixed(const pb::ExchangeJob& job) {
-  return PartitionScratchBytes(0, job.cells());
+  return PartitionScratchBytes(0, PlanOf(job).CellsWanted());
 }
 
 uint64_t OrderBytesFixed() { return OrderScratchBytes(0) + kFrameBytes; }
 
 uint64_t OrderBytesMin(const pb::ExchangeJob& job, uint32_t range_cells) {
   return OrderScratchBytes(RecordsInRangeMax(PlanOf(job), range_cells)) + kFrameBytes;
+}
+
+uint32_t OrderPasses(const ExchangePlan& plan, uint32_t range_cells, uint64_t bytes) {
+  constexpr uint32_t kPassesMax = 1 << 20;
+  uint32_t passes = 1;
+  while (passes < kPassesMax &&
+         OrderScratchBytes(RecordsInRangeMax(plan, range_cells, passes)) + kFrameBytes > bytes) {
+    ++passes;
+  }
+  return passes;
 }
 
 uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells) {

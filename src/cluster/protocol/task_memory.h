@@ -24,9 +24,13 @@ uint64_t PartitionBytesFor(uint64_t records, uint64_t bytes);
 uint64_t PartitionBytesForRepeat(uint64_t records, uint64_t repeat);  // Wanted beyond that.
 uint64_t PartitionBytesFixed(const pb::ExchangeJob& job);
 
-// What an order task takes to spill seldom, and the least with which it can work at all.
+// What an order task takes to spill seldom, and the least with which it sorts in one pass.
 uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells);
 uint64_t OrderBytesMin(const pb::ExchangeJob& job, uint32_t range_cells);
 uint64_t OrderBytesFixed();
+
+// How many passes it needs with so much memory. That is more than one only if the range was cut for
+// larger workers.
+uint32_t OrderPasses(const ExchangePlan& plan, uint32_t range_cells, uint64_t bytes);
 
 }  // namespace eshuf

@@ -21,15 +21,21 @@ class SegmentWriter {
   // A RecordSink for the range's stored records, in key order.
   void Add(std::string_view chunk, std::span<const RecordRow> rows);
 
+  // After each slice of the range but the last. Its rows wait in a scratch file.
+  void PutAside(const Ordered& slice, Disk& disk);
+
+  // Throws kCorrupt if the disk has changed that file.
   pb::Segment Finish(const Ordered& ordered);
 
  private:
   class DecodedTally;
+  class Rows;
 
   BlobWriter* blob_;
   const pb::ExchangeJob* job_;
   CellRange range_;
   std::unique_ptr<DecodedTally> tally_;
+  std::unique_ptr<Rows> rows_;
 };
 
 }  // namespace eshuf

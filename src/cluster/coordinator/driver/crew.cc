@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {
@@ -79,6 +80,21 @@ const std::vector<const Member*>& Crew::Eligible() {
 }
 
 bool Crew::IsSeated(WorkerId worker) { return !Eligible().empty() && seated_.contains(worker); }
+
+bool Crew::IsOutgrown(WorkerId worker) {
+  return !Eligible().empty() && !all_small_ && IsTooSmall(*fleet_.roster.Find(worker));
+}
+
+bool Crew::TurnToLargerThan(WorkerId worker) {
+  const Roster& roster = fleet_.roster;
+  const uint64_t too_little = roster.Find(worker)->heartbeat.memory_bytes();
+  memory_bytes_ = std::max(memory_bytes_, too_little + 1);
+  ++generation_;
+  return std::ranges::any_of(roster.members(), [&](const auto& other) {
+    return other.second.heartbeat.memory_bytes() > too_little && !roster.IsDraining(other.second) &&
+           roster.Silence(other.first) < kRestartMax;
+  });
+}
 
 bool Crew::IsEligible(WorkerId worker) {
   const Member& member = *fleet_.roster.Find(worker);

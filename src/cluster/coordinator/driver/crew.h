@@ -78,9 +78,9 @@ class Crew {
   // KeepSeated.
   const std::vector<const Member*>& Eligible();
   [[nodiscard]] bool IsSeated(WorkerId worker);  // Among those.
-  [[nodiscard]] bool IsTooSmall(const Member& worker) const {
-    return worker.heartbeat.memory_bytes() < memory_bytes_;
-  }
+
+  // Whether larger workers are to read the blocks that it holds.
+  [[nodiscard]] bool IsOutgrown(WorkerId worker);
 
   // Whether it is, or would be if its host had more cores.
   [[nodiscard]] bool IsEligible(WorkerId worker);
@@ -90,6 +90,10 @@ class Crew {
 
   // The worker is left alone for a moment.
   void NoteFailure(WorkerId worker, std::string_view why);
+
+  // For a task that the worker has refused, perhaps for want of memory. From now on, it and all
+  // that are no larger count as too small. False if there is no larger one to try or to wait for.
+  bool TurnToLargerThan(WorkerId worker);
 
   // Call regularly, with all workers that are late now. One that loses its work to others is not
   // late any more, and would be again with the next. So it stays late for a while, unless it
@@ -111,13 +115,16 @@ class Crew {
     Instant judged;  // When it was last found so.
   };
 
+  [[nodiscard]] bool IsTooSmall(const Member& worker) const {
+    return worker.heartbeat.memory_bytes() < memory_bytes_;
+  }
   [[nodiscard]] Duration LongestWaitForNew(const Verdicts& verdicts) const;
   [[nodiscard]] bool HasDeliveredSince(WorkerId worker, Instant since) const;
 
   Fleet fleet_;
   JobId job_;
   bool began_crowded_;
-  uint64_t memory_bytes_;  // Of the smallest worker when the job was planned.
+  uint64_t memory_bytes_;  // At first, of the smallest worker when the job was planned.
   JobRoom room_;
   std::unordered_map<WorkerId, WorkerState> states_;
   std::map<WorkerId, Lateness> late_;

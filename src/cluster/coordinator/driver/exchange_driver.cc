@@ -89,11 +89,10 @@ void ExchangeDriver::TakeNews() {
 
 void ExchangeDriver::NoteFailure(const Attempt& attempt, const Error& failure) {
   const ErrorKind kind = attempt.unreachable ? ErrorKind::kUnavailable : failure.kind();
-  if (kind == ErrorKind::kInvalid && crew_.IsTooSmall(*fleet_.roster.Find(attempt.worker))) {
-    Release();
-    throw Error(ErrorKind::kExhausted, "{}", failure.what());  // It gives way, and is planned anew.
+  if (kind == ErrorKind::kConflict ||
+      (kind == ErrorKind::kInvalid && !crew_.TurnToLargerThan(attempt.worker))) {
+    throw Error(failure);
   }
-  if (kind == ErrorKind::kInvalid || kind == ErrorKind::kConflict) throw Error(failure);
   if (kind == ErrorKind::kExhausted) {
     crew_.room().NoteFull(attempt.worker, failure.what());
   } else if (attempt.kind == pb::TaskId::ORDER || kind != ErrorKind::kNotFound) {

@@ -23,7 +23,10 @@ RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, const Sizi
 }
 
 WorkerId RunPlacer::Choose(uint32_t slot, WorkerId previous) {
-  return FindSeated(ChooseHolder(slot), previous);
+  const WorkerId holder = ChooseHolder(slot);
+  if (holder == kNobody || !crew_->IsOutgrown(holder)) return FindSeated(holder, previous);
+  const WorkerId larger = FindRoom(slot, 0, kNobody);
+  return larger != kNobody ? larger : holder;
 }
 
 // The block's home, unless that is late or has more than its share. Then the holder with the least

@@ -39,12 +39,13 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
       job_(&job),
       sizing_(sizing),
       cells_wanted_(PlanOf(job).CellsWanted()),
+      fixed_bytes_(PartitionBytesFixed(job)),
       placer_(fleet, crew, slots, sizing),
       history_(slots.size()),
       search_(fleet.host) {
   for (uint32_t slot = 0; slot < slots.size(); ++slot) {
-    const uint64_t bytes = PartitionBytesFixed(job) + slots.partition_bytes(slot);
-    blocks_fit_scan_ &= 2 * bytes <= sizing.memory.ScanBytes();
+    blocks_fit_scan_ &=
+        2 * (fixed_bytes_ + slots.partition_bytes(slot)) <= sizing.memory.ScanBytes();
   }
 }
 
@@ -138,6 +139,7 @@ void RunPlanner::Assign(SlotRange gap) {
       dealt += slots_->bytes(slot);
     }
     const uint64_t run_bytes = RunBytes(slots_->bytes(slot));
+    if (worker != kNobody) history_[slot].waited = 0s;
     if (worker == kNobody) {
       unreachable_.push_back(slot);
     } else if (!crew_->room().Has(worker, run_bytes)) {
@@ -174,7 +176,7 @@ void RunPlanner::AddRuns(SlotRange range, WorkerId worker) {
   }
   for (SlotRange run{.end = range.begin}; run.end < range.end;) {
     run.begin = run.end;
-    uint64_t bytes = PartitionBytesFixed(*job_) + slots_->partition_bytes(run.end++);
+    uint64_t bytes = fixed_bytes_ + slots_->partition_bytes(run.end++);
     while (run.end < range.end && !history_[run.end].began_run) {
       bytes += slots_->partition_bytes(run.end);
       if (bytes > bytes_max) break;
@@ -188,23 +190,30 @@ void RunPlanner::AddRuns(SlotRange range, WorkerId worker) {
   }
 }
 
+// Each block has its own clock, which stands still while this coordinator does.
 void RunPlanner::SeekUnreachable() {
   const Instant now = fleet_.host.Now();
+  const Duration passed = std::min(now - std::exchange(sought_, now), kStatusWait);
+  longest_wait_ = 0s;
   if (unreachable_.empty()) return;
-  if (!unreachable_since_) unreachable_since_ = now;
-  const Duration waited = now - *unreachable_since_;
   const auto may_return = [&](WorkerId holder) {
     const Member* const member = fleet_.roster.Find(holder);
     return member == nullptr || !member->replaced;
   };
   for (const uint32_t slot : unreachable_) {
-    const bool lost = std::ranges::none_of(slots_->holders(slot), may_return);
-    if (slots_->in_place(slot) || waited < (lost ? kLostBlockPatience : kSilentHolderPatience)) {
-      continue;
+    const Duration waited = history_[slot].waited += passed;
+    longest_wait_ = std::max(longest_wait_, waited);
+    if (slots_->in_place(slot) || waited < kLostBlockPatience) continue;
+    if (std::ranges::none_of(slots_->holders(slot), may_return)) {
+      throw Error(ErrorKind::kNotFound,
+                  "every copy of the records from number {} on is lost; add the dataset again",
+                  slots_->first_number(slot));
     }
+    if (waited < kSilentHolderPatience) continue;
     throw Error(ErrorKind::kNotFound,
-                "every copy of the records from number {} on is {}; add the dataset again",
-                slots_->first_number(slot), lost ? "lost" : "on workers that stay out of reach");
+                "the workers that hold the records from number {} on have been out of reach for "
+                "{} s; submit the job again once `eshuf workers` shows them live",
+                slots_->first_number(slot), kSilentHolderPatience / 1s);
   }
   if (search_.running() > 0 || now < next_search_) return;
   next_search_ = now + kSearchInterval;
@@ -304,7 +313,6 @@ void RunPlanner::Publish() {
   if (ever_published_ && !published_) fleet_.host.Log("runs_replaced", "job {:016x}", job_->id());
   published_ = ever_published_ = true;
   slots_published_ = slots_done_;
-  if (unreachable_.empty()) unreachable_since_.reset();
 }
 
 std::string RunPlanner::waiting_for() const {

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -49,10 +48,7 @@ class RunPlanner {
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }  // For a run, on every worker.
 
   // For how long a block has been out of reach.
-  [[nodiscard]] Duration unreachable_for() const {
-    return unreachable_since_ && !unreachable_.empty() ? fleet_.host.Now() - *unreachable_since_
-                                                       : 0s;
-  }
+  [[nodiscard]] Duration unreachable_for() const { return longest_wait_; }
 
  private:
   struct Run {
@@ -63,6 +59,7 @@ class RunPlanner {
   };
 
   struct SlotHistory {
+    Duration waited{};  // Since it was last within reach.
     uint8_t moves = 0;
 
     // Runs are split but never joined, since a puller cannot use a run that it has a part of.
@@ -87,6 +84,7 @@ class RunPlanner {
   const pb::ExchangeJob* job_;
   Sizing sizing_;
   uint32_t cells_wanted_;
+  uint64_t fixed_bytes_;  // Of a partition task's memory.
   RunPlacer placer_;
 
   std::map<SlotRange, Run> runs_;
@@ -105,7 +103,8 @@ class RunPlanner {
 
   std::vector<uint32_t> unreachable_;  // Slots that nobody within reach holds.
   std::set<uint32_t> doubted_;         // Slots whose holders must be asked before another try.
-  std::optional<Instant> unreachable_since_;
+  Duration longest_wait_{};
+  Instant sought_;
   Instant next_search_;
   TaskGroup search_;
 };

@@ -22,11 +22,12 @@ Task<> PullAndWrite(TaskContext& task, CellRange range, std::optional<BlobWriter
   const ExchangePlan& plan = task.state.plan;
   Semaphore::Permit pull_turn;
   if (task.state.sources.whole()) pull_turn = co_await task.state.order_turns.pulling.Acquire();
+  const uint64_t bytes_max = LargeTaskBytesMax(worker.memory);
+  const uint32_t passes = OrderPasses(plan, range.size(), bytes_max);
   const MemoryPool::Grant grant = co_await task.Begin(
-      pb::TaskId::ORDER,
-      std::max(OrderBytesMin(job, range.size()),
-               std::min(OrderBytesWanted(job, range.size()), LargeTaskBytesMax(worker.memory))));
-  PulledPart part(worker, grant.bytes(), OrderScratchBytes(RecordsInRangeMax(plan, range.size())));
+      pb::TaskId::ORDER, std::min(OrderBytesWanted(job, range.size()), bytes_max));
+  PulledPart part(worker, grant.bytes(),
+                  OrderScratchBytes(RecordsInRangeMax(plan, range.size(), passes)));
   if (!co_await Puller(task, range, part).Run()) co_return;
   pull_turn.reset();
   std::optional<Semaphore>& writing = task.state.order_turns.writing;
@@ -35,15 +36,21 @@ Task<> PullAndWrite(TaskContext& task, CellRange range, std::optional<BlobWriter
   // A range that spilled takes many steps, between which a task that was given up can stop.
   std::optional<SortedRange> sorted;
   std::optional<SegmentWriter> out;
+  Slice slice{.count = passes};
   const auto step = [&] {
-    if (!sorted || !out) {
+    if (!out) {
       out.emplace(
           writer.emplace(worker.blobs, OwnerId(job.owner()), SegmentName(job.cells(), range)), job,
           range);
-      sorted.emplace(plan, range, part.pieces(), part.scratch());
     }
+    if (!sorted) sorted.emplace(plan, range, part.pieces(), part.scratch(), slice);
     const auto whole = sorted->GatherNext(std::bind_front(&SegmentWriter::Add, &*out));
     if (!whole) return;
+    if (++slice.index < passes) {
+      out->PutAside(*whole, worker.disk);
+      sorted.reset();
+      return;
+    }
     segment = out->Finish(*whole);
     part.CheckSpilled();
   };

@@ -1,0 +1,188 @@
+// A job or a rebuild whose input is intact comes to its end.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "cluster/client/read/job.h"
+#include "sim/beds.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr uint64_t kSmallWorkerBytes = 19'500'000;
+
+void PlaySeeds(uint64_t seeds, const ClusterPlan& plan, const Script& script) {
+  for (uint64_t seed = 1; seed <= seeds; ++seed) {
+    SCOPED_TRACE(seed);
+    EXPECT_EQ(Play(seed, plan, script).violation, "");
+  }
+}
+
+Server& WorkerOn(Cluster& cluster, size_t machine) {
+  return cluster.machines[machine].workers.front();
+}
+
+Task<std::string> Submit(ApiClient& api, std::string seed, size_t times = 1) {
+  const json request{{"datasets", std::vector<std::string>(times, "data")},
+                     {"seed", std::move(seed)},
+                     {"spare", false}};
+  co_return (co_await api.Post("/v1/jobs", request)).at("job");
+}
+
+// Returns the job's state once it has ended, with its error, or else after that long.
+Task<std::string> EndOf(ApiClient& api, std::string job, Duration patience = 300s) {
+  for (const Instant last = api.host().Now() + patience;; co_await api.host().Sleep(500ms)) {
+    const json status = co_await api.Get("/v1/jobs/" + job);
+    const std::string state = status.at("state");
+    if (state == "failed") co_return "failed: " + status.at("error").get<std::string>();
+    if (state == "committed" || api.host().Now() >= last) co_return state;
+  }
+}
+
+// The reader checks the bytes against the manifest.
+Task<> Read(ApiClient& api, std::string job) {
+  const auto reader = co_await JobReader::Open(api, std::move(job), {});
+  co_await reader->ReadShards(0, reader->layout().shards(),
+                              [](std::string_view) -> Task<> { co_return; });
+}
+
+void Pause(Cluster& cluster, const std::set<size_t>& machines, int pauses) {
+  for (const size_t machine : machines) WorkerOn(cluster, machine).process.pauses += pauses;
+}
+
+// Returns the holders of two blocks that have none in common. Each coordinator knows the dataset.
+Task<std::pair<std::set<size_t>, std::set<size_t>>> AddBlocksThatLieApart(Cluster& cluster,
+                                                                          ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  co_await TimeJob(api, "data", "first", false);
+  const Places places = PlacesOf(cluster, kBlocks);
+  for (const std::set<size_t>& one : std::views::values(places)) {
+    for (const std::set<size_t>& other : std::views::values(places)) {
+      if (std::ranges::find_first_of(one, other) == one.end()) co_return {one, other};
+    }
+  }
+  throw Error(ErrorKind::kNotFound, "no two blocks lie apart");
+}
+
+Task<> RebootOneGroupAfterAnother(Cluster& cluster, ApiClient& api) {
+  const auto [first, second] = co_await AddBlocksThatLieApart(cluster, api);
+  Pause(cluster, first, 1);
+  const std::string job = co_await Submit(api, "1");
+  co_await api.host().Sleep(55s);
+  Pause(cluster, second, 1);
+  co_await api.host().Sleep(5s);
+  Pause(cluster, first, -1);
+  co_await api.host().Sleep(50s);
+  Pause(cluster, second, -1);
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+}
+
+TEST(JobsEnd, EachBlockHasItsOwnClock) {
+  PlaySeeds(3, {.machines = 6, .coordinators = 1}, RebootOneGroupAfterAnother);
+}
+
+// Slow disks keep the job from making all its runs between the outages.
+Task<> PauseAllTwice(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 12);
+  co_await TimeJob(api, "data", "first", false);
+  for (Server* worker : cluster.Workers()) worker->disk.microseconds_per_call = 5'000'000;
+  const std::string job = co_await Submit(api, "1", 50);
+  for (const Duration calm : {2s, 80s}) {
+    co_await api.host().Sleep(calm);
+    EXPECT_EQ((co_await api.Get("/v1/jobs/" + job)).at("phase"), "partitioning");
+    Pause(cluster, {0, 1, 2}, 1);
+    co_await api.host().Sleep(12s);
+    Pause(cluster, {0, 1, 2}, -1);
+  }
+  for (Server* worker : cluster.Workers()) worker->disk.microseconds_per_call = 0;
+  EXPECT_EQ(co_await EndOf(api, job, 3000s), "committed");
+}
+
+TEST(JobsEnd, TwoShortOutagesDoNotAddUp) {
+  PlaySeeds(3, {.machines = 3, .coordinators = 1}, PauseAllTwice);
+}
+
+Task<> StayAway(Cluster& cluster, ApiClient& api) {
+  const std::set<size_t> away = (co_await AddBlocksThatLieApart(cluster, api)).first;
+  Pause(cluster, away, 1);
+  const std::string end = co_await EndOf(api, co_await Submit(api, "1"));
+  EXPECT_THAT(end, HasSubstr("out of reach for 90 s"));
+  EXPECT_THAT(end, Not(HasSubstr("add the dataset")));
+  Pause(cluster, away, -1);
+  EXPECT_EQ(co_await EndOf(api, co_await Submit(api, "1")), "committed");
+}
+
+TEST(JobsEnd, ALongOutageIsNotTakenForALoss) {
+  PlaySeeds(1, {.machines = 6, .coordinators = 1}, StayAway);
+}
+
+void RestartWith(Cluster& cluster, size_t machine, uint64_t memory_bytes) {
+  cluster.machines[machine].memory_bytes = memory_bytes;
+  WorkerOn(cluster, machine).Halt(false);
+  WorkerOn(cluster, machine).Resume(false);
+}
+
+void Destroy(Cluster& cluster, size_t machine) {
+  WorkerOn(cluster, machine).Halt(true);
+  cluster.machines[machine].present = false;
+}
+
+ClusterPlan LargeWorkers() { return {.machines = 3, .worker_memory_bytes = 400'000'000}; }
+
+// The keys of one segment's records would fill a small worker several times.
+Task<> AddShortRecords(ApiClient& api) { return AddDataset(api, "data", 3'000'000, 6, 8); }
+
+Task<> RebuildWithLessMemory(Cluster& cluster, ApiClient& api) {
+  co_await AddShortRecords(api);
+  const std::string job = co_await Submit(api, "1");
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+  const size_t holder = *PlacesOf(cluster, job + "/s-").begin()->second.begin();
+  for (size_t machine = 0; machine < 3; ++machine) RestartWith(cluster, machine, kSmallWorkerBytes);
+  Destroy(cluster, holder);
+  co_await Read(api, job);
+}
+
+TEST(JobsEnd, SmallerWorkersRebuildAnEpoch) { PlaySeeds(2, LargeWorkers(), RebuildWithLessMemory); }
+
+Task<> LowerTheMemoryDuringAJob(Cluster& cluster, ApiClient& api) {
+  co_await AddShortRecords(api);
+  for (Server* worker : cluster.Workers()) ++worker->disk.hangs;
+  const std::string job = co_await Submit(api, "1");
+  co_await api.host().Sleep(1s);
+  for (size_t machine = 0; machine < 3; ++machine) {
+    --WorkerOn(cluster, machine).disk.hangs;
+    RestartWith(cluster, machine, kSmallWorkerBytes);
+  }
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+  co_await Read(api, job);
+}
+
+TEST(JobsEnd, AJobGoesOnWithLessMemory) { PlaySeeds(2, LargeWorkers(), LowerTheMemoryDuringAJob); }
+
+// The small worker has a copy of every block.
+Task<> ShuffleLongRecordsBesideASmallWorker(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 36'000'000, 9, 4'000'000);
+  RestartWith(cluster, 0, kSmallWorkerBytes);
+  co_await api.host().Sleep(5s);
+  const std::string job = co_await Submit(api, "1");
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+  co_await Read(api, job);
+}
+
+TEST(JobsEnd, LargerWorkersTakeTheRecordsThatASmallOneCannotHold) {
+  PlaySeeds(2, LargeWorkers(), ShuffleLongRecordsBesideASmallWorker);
+}
+
+}  // namespace
+}  // namespace eshuf::sim
