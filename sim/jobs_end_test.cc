@@ -184,5 +184,103 @@ TEST(JobsEnd, LargerWorkersTakeTheRecordsThatASmallOneCannotHold) {
   PlaySeeds(2, LargeWorkers(), ShuffleLongRecordsBesideASmallWorker);
 }
 
+// The job's own copies would fit on the other two, but its document needs all three machines.
+Task<> FillOneDiskOfThree(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 12);
+  FakeDisk& disk = WorkerOn(cluster, 0).disk;
+  ++disk.fillers;
+  co_await api.host().Sleep(3s);
+  const std::string job = co_await Submit(api, "1");
+  EXPECT_EQ(co_await EndOf(api, job, 1500s), "queued");
+  const json status = co_await api.Get("/v1/jobs/" + job);
+  EXPECT_THAT(status.value("waiting_for", ""), HasSubstr("disk space"));
+  EXPECT_EQ(status.value("attempts", 0), 0);
+  --disk.fillers;
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+}
+
+TEST(JobsEnd, AJobWaitsInLineWhileItsDocumentHasNoRoom) {
+  PlaySeeds(2, {.machines = 3}, FillOneDiskOfThree);
+}
+
+// The coordinator starts again beside the one machine whose disk is far too small for the job.
+Task<> SubmitBeforeMostMachinesAreBack(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 12);
+  co_await api.host().Sleep(10s);
+  Pause(cluster, {1, 2, 3}, 1);
+  cluster.coordinators.front().Halt(false);
+  cluster.coordinators.front().Resume(false);
+  co_await api.host().Sleep(5s);
+  const std::string job = co_await Submit(api, "1", 50);
+  Pause(cluster, {1, 2, 3}, -1);
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+}
+
+TEST(JobsEnd, DisksThatHaveNotBeenHeardOfMayHoldAJob) {
+  PlaySeeds(2, {.machines = 4, .coordinators = 1, .disk_bytes = {2'000'000}},
+            SubmitBeforeMostMachinesAreBack);
+}
+
+// The workers remember the job's later drivers, of which the backup knows nothing.
+Task<> RestoreAJobThatWasTakenOverSince(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 12);
+  for (Server* worker : cluster.Workers()) worker->disk.microseconds_per_call = 1'000'000;
+  const std::string job = co_await Submit(api, "1", 50);
+  co_await api.host().Sleep(1s);
+  const auto earlier = cluster.etcd.store;
+  Server& coordinator = cluster.coordinators.front();
+  for (int attempts = 2; attempts <= 4; ++attempts) {
+    coordinator.Halt(false);
+    coordinator.Resume(false);
+    while ((co_await api.Get("/v1/jobs/" + job)).at("attempts") < attempts) {
+      co_await api.host().Sleep(100ms);
+    }
+    co_await api.host().Sleep(8s);
+  }
+  EXPECT_EQ(co_await EndOf(api, job, 0s), "running");
+  coordinator.Halt(false);
+  cluster.etcd.store = earlier;
+  for (Server* worker : cluster.Workers()) worker->disk.microseconds_per_call = 0;
+  coordinator.Resume(false);
+  EXPECT_EQ(co_await EndOf(api, job, 80s), "committed");
+}
+
+TEST(JobsEnd, AJobFromOlderMetadataGetsPastWhatWorkersRemember) {
+  PlaySeeds(2, {.machines = 3, .coordinators = 1}, RestoreAJobThatWasTakenOverSince);
+}
+
+// Each holder needs many seconds to say where the shards end, whichever worker it is.
+Task<> CutManyShardsOnSlowDisks(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 3, 100);
+  for (Server* worker : cluster.Workers()) worker->disk.microseconds_per_call = 20'000;
+  const json request{{"datasets", {"data"}}, {"seed", "1"}, {"shards", 1000}};
+  const std::string job = (co_await api.Post("/v1/jobs", request)).at("job");
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+}
+
+TEST(JobsEnd, SlowDisksGetTheTimeToFindWhereShardsEnd) {
+  PlaySeeds(2, {.machines = 3}, CutManyShardsOnSlowDisks);
+}
+
+// A task's list of blocks takes longer to arrive than an answer may, and a pull takes minutes.
+Task<> ShuffleOverSlowLinks(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 250'000, 20, 250);
+  const std::string job = co_await Submit(api, "1", 192);
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+  const size_t holder = *PlacesOf(cluster, job + "/s-").begin()->second.begin();
+  cluster.board.speeds.bytes_per_second = 20'000;
+  Destroy(cluster, holder);
+  const Instant last = api.host().Now() + 1h;
+  const size_t left = PlacesOf(cluster, job + "/s-").size();
+  while (PlacesOf(cluster, job + "/s-").size() == left && api.host().Now() < last) {
+    co_await api.host().Sleep(10s);
+  }
+  EXPECT_LT(api.host().Now(), last);
+}
+
+TEST(JobsEnd, ARebuildEndsOnVerySlowLinks) {
+  PlaySeeds(1, {.machines = 4, .worker_memory_bytes = 400'000'000}, ShuffleOverSlowLinks);
+}
+
 }  // namespace
 }  // namespace eshuf::sim

@@ -11,6 +11,12 @@ namespace {
 
 constexpr int kCallFailuresMax = 2;
 
+// A request that the kernel has taken may still be on its way, and nothing shows how far it is.
+Duration PatienceFor(size_t request_bytes) {
+  constexpr uint64_t kSlowestBytesPerSecond = 4 * kKiB;
+  return kTaskCallPatience + (Duration(1s) * request_bytes / kSlowestBytesPerSecond);
+}
+
 pb::TaskId TaskIdOf(const AttemptId& attempt) {
   pb::TaskId id;
   id.set_kind(attempt.kind);
@@ -74,6 +80,7 @@ Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Cal
       sources = sources_;
     }
     const std::string& rest = calls.known || details.empty() ? job_ : details;
+    call->set_patience(PatienceFor(sources ? sources->size() : rest.size()));
     co_await call->SendMerged(request, sources ? *sources : rest);
     pb::TaskStatus status;
     co_await call->Receive(status);

@@ -23,6 +23,7 @@ JobBlocks::JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets,
 
 void JobBlocks::AddDataset(uint32_t dataset) {
   const uint64_t repeat = RepeatOf(mix_, dataset);
+  format_bytes_.push_back(datasets_[dataset]->rest().format().ByteSizeLong());
   Digest digest;
   uint64_t decoded_bytes = 0;
   uint32_t index = 0;
@@ -44,6 +45,11 @@ void JobBlocks::AddDataset(uint32_t dataset) {
   const pb::Amount likely = ExpectedAmount(mix_, repeat, AmountOf(digest.records, digest.bytes));
   AddTo(input_, digest.records, digest.bytes);
   AddTo(likely_output_, likely.records(), likely.bytes());
+}
+
+uint64_t JobBlocks::listing_bytes(uint32_t slot) const {
+  constexpr uint64_t kParsedBlockBytes = 1536;
+  return kParsedBlockBytes + (in_place(slot) ? format_bytes_[slots_[slot].dataset] : 0);
 }
 
 bool JobBlocks::all_stored() const {

@@ -32,6 +32,9 @@ class JobBlocks {
   [[nodiscard]] bool all_stored() const;  // None is left in place.
   [[nodiscard]] bool in_place(uint32_t slot) const { return slots_[slot].in_place; }
   [[nodiscard]] uint64_t bytes(uint32_t slot) const { return slots_[slot].bytes; }
+  // What it takes of a worker's heap to be told of the block, but for the list of its files.
+  [[nodiscard]] uint64_t listing_bytes(uint32_t slot) const;
+
   [[nodiscard]] uint64_t partition_bytes(uint32_t slot) const {
     return slots_[slot].partition_bytes;
   }
@@ -75,6 +78,7 @@ class JobBlocks {
   [[nodiscard]] pb::Block BlockOf(uint32_t slot) const;  // With its holders as last known.
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
+  std::vector<uint64_t> format_bytes_;  // By dataset.
   std::vector<Slot> slots_;
   pb::Mixture mix_;
   std::vector<uint64_t> first_numbers_{0};  // Of each dataset.

@@ -24,7 +24,7 @@ void RequireFitsHeap(const pb::RunTask& task, WorkerMemory memory) {
   if (task.ByteSizeLong() <= memory.total_bytes / 16) return;
   throw Error(ErrorKind::kInvalid,
               "the records from number {} on lie in more files than a worker of {} can list; "
-              "remove the dataset and add it again",
+              "raise --memory",
               task.blocks(0).first_number(), FormatSize(memory.total_bytes));
 }
 
@@ -174,12 +174,16 @@ void RunPlanner::AddRuns(SlotRange range, WorkerId worker) {
   } else if (ever_published_ || placer_.thin()) {
     bytes_max = std::min(bytes_max, memory.WorkBytes() - LargeTaskBytesMax(memory));
   }
+  // The list of a task's blocks lies on the heap, beside those of the tasks that wait their turn.
+  const uint64_t listing_max = std::min(memory.total_bytes / 256, kMiB);
   for (SlotRange run{.end = range.begin}; run.end < range.end;) {
     run.begin = run.end;
+    uint64_t listing = slots_->listing_bytes(run.end);
     uint64_t bytes = fixed_bytes_ + slots_->partition_bytes(run.end++);
     while (run.end < range.end && !history_[run.end].began_run) {
       bytes += slots_->partition_bytes(run.end);
-      if (bytes > bytes_max) break;
+      listing += slots_->listing_bytes(run.end);
+      if (bytes > bytes_max || listing > listing_max) break;
       ++run.end;
     }
     history_[run.begin].began_run = true;

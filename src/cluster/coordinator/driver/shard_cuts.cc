@@ -12,8 +12,8 @@
 namespace eshuf {
 namespace {
 
-constexpr FailoverTimeouts kCutTimeouts{.stall = 1s, .silence = 2s};
-constexpr int kCutsPerCall = 256;
+// Each takes a few reads of the disk, and only an answer shows that the holder gets on.
+constexpr int kCutsPerCall = 16;
 
 // The places in one segment where shards end, short of its own end.
 struct Cuts {
@@ -34,9 +34,11 @@ Task<> AskHolder(Fleet fleet, const pb::Segment& segment, Cuts& cuts, pb::Peer h
   }
 }
 
-Task<> FindCuts(Fleet fleet, const pb::Segment& segment, Cuts& cuts, const HolderFailed& failed) {
+Task<> FindCuts(Fleet fleet, const pb::Segment& segment, Cuts& cuts, Duration patience,
+                const HolderFailed& failed) {
   if (cuts.records.empty()) co_return;
-  Failover failover(segment.blob().name(), fleet.roster.Holders(segment.blob()), kCutTimeouts);
+  Failover failover(segment.blob().name(), fleet.roster.Holders(segment.blob()),
+                    {.stall = patience / 2, .silence = patience});
   const auto ask = std::bind_front(AskHolder, fleet, std::cref(segment), std::ref(cuts));
   if ((co_await Try(failover.Run(ask))).ok()) co_return;
   for (const WorkerId holder : HoldersOf(segment.blob())) failed(segment, holder);
@@ -84,10 +86,11 @@ std::vector<pb::Shard> JoinSlices(std::span<const pb::Segment> segments, std::sp
 
 Task<std::optional<std::vector<pb::Shard>>> CutShards(Fleet fleet,
                                                       std::span<const pb::Segment> segments,
-                                                      uint64_t shards, HolderFailed failed) {
+                                                      uint64_t shards, Duration patience,
+                                                      HolderFailed failed) {
   std::vector<Cuts> cuts = PlaceCuts(segments, shards);
   co_await ForEach(fleet.host, segments.size(), 256, [&](size_t index) {
-    return FindCuts(fleet, segments[index], cuts[index], failed);
+    return FindCuts(fleet, segments[index], cuts[index], patience, failed);
   });
   for (const Cuts& cut : cuts) {
     if (std::cmp_less(cut.found.offsets_size(), cut.records.size())) co_return std::nullopt;

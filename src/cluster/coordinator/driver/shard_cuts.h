@@ -16,9 +16,11 @@ namespace eshuf {
 
 using HolderFailed = std::function<void(const pb::Segment&, WorkerId holder)>;
 
-// No value if some segment's holders all failed. `failed` hears of each that did.
+// No value if some segment's holders all failed, or were silent for `patience`. `failed` hears of
+// each that did.
 Task<std::optional<std::vector<pb::Shard>>> CutShards(Fleet fleet,
                                                       std::span<const pb::Segment> segments,
-                                                      uint64_t shards, HolderFailed failed);
+                                                      uint64_t shards, Duration patience,
+                                                      HolderFailed failed);
 
 }  // namespace eshuf

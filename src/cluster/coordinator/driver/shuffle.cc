@@ -15,6 +15,8 @@
 namespace eshuf {
 namespace {
 
+constexpr Duration kCutPatienceMax = 60s;
+
 Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, WorkerSurvey& survey) {
   Result<pb::JobSurvey> found =
       co_await Try(fleet.rpc.Ask<pb::JobSurvey>(survey.worker->peer(), request, 2s));
@@ -116,7 +118,12 @@ class Shuffler {
       AddTo(all, each.records(), each.bytes());
     }
     const uint64_t count = spec_->shards.value_or(DefaultShardCount(all.records(), all.bytes()));
-    shards_ = co_await CutShards(fleet_, segments_, count, dropper());
+    const HolderFailed failed = [this, patience = cut_patience_](const pb::Segment& segment,
+                                                                 WorkerId holder) {
+      cut_patience_ = std::min(2 * patience, kCutPatienceMax);  // The next may be no quicker.
+      driver_.DropHolder(CellsOf(segment), holder);
+    };
+    shards_ = co_await CutShards(fleet_, segments_, count, cut_patience_, failed);
   }
 
   HolderFailed dropper() {
@@ -133,6 +140,7 @@ class Shuffler {
   Replicator replicator_;
   std::vector<pb::Segment> segments_;
   std::optional<std::vector<pb::Shard>> shards_;
+  Duration cut_patience_ = 2s;
 };
 
 Task<pb::Epoch> ExchangeAndCheck(Fleet fleet, const ShuffleSpec& spec, Plan plan,

@@ -35,6 +35,11 @@ constexpr uint64_t kRunBytesForEachRecord = 8;
 // In a block, its size is.
 constexpr uint64_t kBlockBytesForEachRecord = 4;
 
+// A document has a segment for a cell at most. A job that has not begun has no cells yet.
+constexpr uint64_t kDocumentBytesMin = 16 * kKiB;
+constexpr uint64_t kDocumentBytesForEachCell = 128;
+constexpr uint64_t kDocumentBytesForEachShard = 16;
+
 constexpr size_t kCopiesTold = 8;  // More are judged as this many.
 
 bool IsRunning(const pb::JobRecord& job) { return job.state() == pb::JobRecord::RUNNING; }
@@ -61,6 +66,30 @@ bool CopiesFit(const pb::JobRecord& job, const Capacity& capacity) {
   return copies == 0 || PeakDiskBytes(job, 0) <= capacity.output_bytes_max[copies - 1];
 }
 
+uint64_t DocumentBytes(const pb::JobRecord& job) {
+  return kDocumentBytesMin + (job.cells() * kDocumentBytesForEachCell) +
+         (job.shards() * kDocumentBytesForEachShard);
+}
+
+// Too few machines are no matter of room.
+uint64_t LargestDocument(const Roster& roster, uint32_t copies) {
+  std::map<std::string_view, uint64_t> most_on;
+  for (const Member* member : roster.Usable()) {
+    uint64_t& most = most_on[member->heartbeat.machine()];
+    most = std::max(most, roster.disks().Of(member->id()).free_bytes);
+  }
+  std::multiset<uint64_t, std::greater<>> rooms;
+  for (const auto& [machine, most] : most_on) rooms.insert(most);
+  const size_t needed = std::min<size_t>(roster.CopiesOwed(copies), rooms.size());
+  return needed == 0 ? UINT64_MAX : *std::next(rooms.begin(), static_cast<ptrdiff_t>(needed) - 1);
+}
+
+bool HasHeardOfAll(const Roster& roster) {
+  return std::ranges::all_of(roster.ByName(), [&](const auto& named) {
+    return roster.Find(named.second->id()) != nullptr || roster.IsDraining(*named.second);
+  });
+}
+
 // The window and the space that are left as jobs are admitted.
 class Room {
  public:
@@ -80,6 +109,7 @@ class Room {
     // A job that needs someone to remove data holds up no others.
     if (job.disk_bytes() > capacity_.disk_free_bytes + returning_bytes_) return Verdict::kNoDisk;
     if (!CopiesFit(job, capacity_)) return Verdict::kNoDiskApart;
+    if (DocumentBytes(job) > capacity_.document_bytes_max) return Verdict::kNoDiskForDocument;
     if (held_ || !FitsWindow(job)) return Verdict::kBusy;
     // One that fits when the running jobs have ended must not lose that space to later ones.
     held_ = job.disk_bytes() + reserved_bytes_ + capacity_.disk_promised_bytes >
@@ -137,8 +167,9 @@ class Room {
 
 }  // namespace
 
-Capacity MeasureCapacity(const Roster& roster) {
-  Capacity capacity;
+Capacity MeasureCapacity(const Roster& roster, uint32_t document_copies) {
+  Capacity capacity{.document_bytes_max = LargestDocument(roster, document_copies),
+                    .is_all_known = HasHeardOfAll(roster)};
   std::set<const Disks::Disk*> counted;
   std::map<std::string_view, std::set<const Disks::Disk*>> disks_by_machine;
   const auto room_on = [](const Disks::Disk* disk) {
@@ -240,6 +271,8 @@ std::string Explain(const Verdict& verdict, const Capacity& capacity) {
     case Verdict::kNoDiskApart:
       return fmt::format("disk space: too few machines have room for copies of {}",
                          FormatSize(PeakDiskBytes(*verdict.job, 0)));
+    case Verdict::kNoDiskForDocument:
+      return "disk space: too few machines have room for copies of the epoch's index";
     case Verdict::kStart:
       break;
   }

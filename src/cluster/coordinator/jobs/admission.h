@@ -32,9 +32,14 @@ struct Capacity {
   // The largest output whose copies fit on different machines, for one copy, for two, and so on.
   // There are no more copies than machines, so the last entry stands for any greater number.
   std::vector<uint64_t> output_bytes_max;
+
+  // The largest document that finds room for all its copies. It may use the disks' reserve.
+  uint64_t document_bytes_max = UINT64_MAX;
+
+  bool is_all_known = true;  // Every worker that is not drained has been heard of.
 };
 
-Capacity MeasureCapacity(const Roster& roster);
+Capacity MeasureCapacity(const Roster& roster, uint32_t document_copies);
 
 // What the records of a JobRecord or of DatasetContents take as they are stored and shuffled.
 uint64_t BytesAsStored(const auto& records) {
@@ -56,7 +61,7 @@ using JobQueue = std::span<const pb::JobRecord* const>;
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job);
 
 struct Verdict {
-  enum Kind : uint8_t { kStart, kNoWorkers, kBusy, kNoDisk, kNoDiskApart };
+  enum Kind : uint8_t { kStart, kNoWorkers, kBusy, kNoDisk, kNoDiskApart, kNoDiskForDocument };
 
   const pb::JobRecord* job;
   Kind kind;

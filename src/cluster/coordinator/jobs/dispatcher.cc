@@ -52,7 +52,7 @@ Dispatcher::Dispatcher(CoordinatorContext& coordinator, Board& board, Presence& 
 const Capacity& Dispatcher::capacity() {
   const std::pair now(board_->looks(), coordinator_->fleet.roster.generation());
   if (std::exchange(capacity_measured_at_, now) != now) {
-    capacity_ = MeasureCapacity(coordinator_->fleet.roster);
+    capacity_ = MeasureCapacity(coordinator_->fleet.roster, coordinator_->options.DocumentCopies());
   }
   return capacity_;
 }
@@ -145,7 +145,8 @@ void Dispatcher::CheckRoom(const Record& job, const std::vector<StoredDataset>& 
                            const pb::TeamRecord& team) {
   const uint64_t input_bytes = InputDiskBytes(
       inputs, coordinator_->fleet.roster.CopiesPossible(coordinator_->options.DocumentCopies()));
-  if (capacity().workers != 0 && job.disk_bytes() + input_bytes > capacity().disk_total_bytes) {
+  if (capacity().workers != 0 && capacity().is_all_known &&
+      job.disk_bytes() + input_bytes > capacity().disk_total_bytes) {
     throw Error(ErrorKind::kInvalid,
                 "the job can never fit: it needs {} of disk besides the {} that its input takes, "
                 "and the workers have {} in all",

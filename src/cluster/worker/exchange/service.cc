@@ -55,6 +55,12 @@ class ExchangeService {
         leaving_(worker.host) {}
 
   Task<pb::TaskStatus> Run(const pb::RunTask& request) {
+    if (IsOutdated(request.job())) {
+      pb::TaskStatus refusal;
+      refusal.set_failure_kind(static_cast<uint32_t>(ErrorKind::kConflict));
+      refusal.set_failure("a worker knows of a later attempt at the job");
+      co_return refusal;
+    }
     const RunningTask* task = FindOrStart(request);
     for (Duration held{}; task != nullptr && !task->over() && held < kStatusWait;) {
       const std::shared_ptr<Signal> ended = task->ended();
@@ -85,7 +91,11 @@ class ExchangeService {
 
   Task<pb::JobSurvey> Survey(const pb::SurveyJob& request) {
     pb::JobSurvey survey;
-    if (const Job* job = Find(JobId(request.job()))) {
+    // What was cut into other cells is of no use, and must not be kept alive.
+    const JobId asked(request.job());
+    const bool same =
+        jobs_.contains(asked) && jobs_.at(asked)->state.job.cells() == request.cells();
+    if (const Job* job = same ? Find(asked) : nullptr) {
       for (const auto& [slots, run] : job->state.runs) SetRange(*survey.add_runs(), slots);
       for (const auto& [key, task] : job->tasks) {
         if (task.over()) continue;
@@ -168,6 +178,14 @@ class ExchangeService {
     worker_->counters.recycled_bytes = spares_.bytes();
   }
 
+  // It has been taken over, or has given way. With more cells it is a new exchange.
+  [[nodiscard]] bool IsOutdated(const pb::ExchangeJob& asked) const {
+    const auto job = jobs_.find(JobId(asked.id()));
+    if (job == jobs_.end()) return false;
+    const pb::ExchangeJob& known = job->second->state.job;
+    return std::pair(asked.cells(), asked.attempt()) < std::pair(known.cells(), known.attempt());
+  }
+
   RunningTask* FindOrStart(const pb::RunTask& request) {
     ReleaseIfAbandoned(JobId(request.job().id()), request.job().cells());
     if (!jobs_.contains(JobId(request.job().id()))) {
@@ -177,12 +195,6 @@ class ExchangeService {
       state.plan = std::move(plan);
     }
     Job& job = *jobs_.at(JobId(request.job().id()));
-    if (job.state.job.cells() != request.job().cells()) {
-      throw Error(ErrorKind::kConflict, "the job is being cut into other cells");
-    }
-    if (request.job().attempt() < job.state.job.attempt()) {
-      throw Error(ErrorKind::kConflict, "another coordinator has taken the job over");
-    }
     job.state.job.set_attempt(request.job().attempt());
     if (!request.sources().empty()) {
       job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job.slots());

@@ -31,8 +31,11 @@ struct OrderTurns {
 struct JobState {
   pb::ExchangeJob job;
   ExchangePlan plan;
-  std::map<SlotRange, KeptRun> runs;
-  std::map<SlotRange, std::vector<pb::Appearances>> appearances;  // For any driver who asks again.
+  std::map<SlotRange, std::shared_ptr<KeptRun>> runs;
+  RunFiles run_files;
+
+  // For any driver who asks again: each run's appearances, as a serialized TaskStatus.
+  std::map<SlotRange, std::string> appearances;
   SourceList sources;
   std::set<WorkerId> failed_holders;  // Of blocks.
   OrderTurns order_turns;

@@ -117,6 +117,12 @@ bool Puller::FollowSources() {
   }
   // Each puller has its own order, so that no source is asked by all at once.
   std::ranges::sort(unasked_, {}, [&](uint32_t listed) { return list.id(listed) * rotation_; });
+  Duration longest{};
+  for (const Source& dropped : sources_) {
+    if (dropped.busy() && !dropped.failed)
+      longest = std::max(longest, host_->Now() - dropped.asked);
+  }
+  wasted_ += longest;
   sources_ = std::move(kept);
   sources_version_ = list.version();
   sources_total_ = std::max<size_t>(list.size(), 1);
@@ -132,9 +138,10 @@ std::list<Puller::Source>::iterator Puller::TakeUpNext() {
 }
 
 // Pulls vary widely, so three times their mean counts as usual, and more for one that asks for
-// more.
+// more. If all sources are slow, moving their runs only cuts off the pulls, so each gets as long as
+// has been lost that way.
 bool Puller::IsLate(const Source& source, Instant now) const {
-  if (!source.busy()) return false;
+  if (!source.busy() || now - source.asked <= wasted_) return false;
   if (pulls_done_ < std::clamp<size_t>(sources_total_ / 2, 2, kPullsToCompare)) {
     return !source.answering && now - source.asked > LateAfter(kLateMargin);
   }
@@ -147,6 +154,7 @@ void Puller::Ask(Source& source) {
   source.pull.Cancel();
   task_->worker.counters.pulls.Add(task_->extra || !source.asking.empty());
   source.asking = source.runs;
+  source.asking.resize(std::min(source.asking.size(), runs_at_once_));
   source.answering = false;
   source.pull.Spawn(PullFrom(source));
 }
@@ -214,6 +222,9 @@ Task<> Puller::PullFrom(Source& source) {
       pull_time_ += host_->Now() - source.asked;
     }
   } else {
+    // A source drops a puller that takes its frames too slowly, and the whole pull is then lost.
+    if (source.answering)
+      runs_at_once_ = std::min(runs_at_once_, DivideUp(source.asking.size(), 2));
     source.retry_at = host_->Now() + kPauseBeforeRetry;
   }
   task_->state.news.NotifyAll();

@@ -71,6 +71,8 @@ class Puller {
   size_t pulls_done_ = 0;  // From other workers. So are the next two.
   uint64_t slots_pulled_ = 0;
   Duration pull_time_{};
+  Duration wasted_{};               // In pulls that were cut off because their runs moved.
+  size_t runs_at_once_ = SIZE_MAX;  // In one pull.
   size_t asked_again_ = 0;
   Instant reported_;
 

@@ -65,7 +65,8 @@ Task<> AddWhole(Host& host, const pb::BlockSource& source, RunMaker& maker) {
 // For a block that was cut for larger workers. Each batch becomes a part of the run.
 Task<> AddInBatches(Host& host, const pb::BlockSource& source, RunMaker& maker) {
   const pb::Block& block = source.block();
-  const ReadLimits limits{.batch_bytes = maker.room() / 6, .record_bytes_max = maker.room() / 2};
+  const ReadLimits limits{.batch_bytes = maker.room() / 12,
+                          .record_bytes_max = maker.room() / 4 * 3};
   // A flush frees the maker's memory but does not touch what it had held, so the reader's buffer
   // can be taken again at the same place.
   const std::span<char> buffer = maker.Hold<char>(limits.BufferBytes());

@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <utility>
-#include <vector>
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/worker/exchange/partition/in_place_block.h"
@@ -120,11 +120,10 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
                                             : AddStoredBlock(task, source, witness, maker));
     task.status.set_fraction(0.5 * ++done / slots.size());
   }
-  KeptRun run = co_await maker.Finish();
-  std::vector<pb::Appearances> appearances;
-  appearances.reserve(witnesses.size());
-  for (const BlockWitness& witness : witnesses) appearances.push_back(witness.Finish());
-  task.state.appearances.insert_or_assign(slots, std::move(appearances));
+  auto run = std::make_shared<KeptRun>(co_await maker.Finish());
+  pb::TaskStatus report;
+  for (const BlockWitness& witness : witnesses) *report.add_appearances() = witness.Finish();
+  task.state.appearances.insert_or_assign(slots, report.SerializeAsString());
   task.state.runs.insert_or_assign(slots, std::move(run));
 }
 
@@ -133,8 +132,7 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
 Task<> RunPartitionTask(TaskContext& task, const pb::RunTask& request) {
   const SlotRange slots = SlotsOf(request.id());
   if (!task.state.runs.contains(slots)) co_await MakeRun(task, request);
-  const std::vector<pb::Appearances>& appearances = task.state.appearances.at(slots);
-  task.status.mutable_appearances()->Assign(appearances.begin(), appearances.end());
+  CHECK(task.status.MergeFromString(task.state.appearances.at(slots)));
 }
 
 }  // namespace eshuf

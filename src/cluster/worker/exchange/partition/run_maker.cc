@@ -62,9 +62,11 @@ Task<> RunMaker::WritePart(RunParts& parts) {
     part = parts.Next(scratch);
     bytes = RunBytes(plan, part);
   });
-  run_.push_back(co_await task_->run_room.Take(worker.host, bytes, bytes_to_follow_));
+  run_.push_back(
+      co_await task_->run_room.Take(worker.host, task_->state.run_files, bytes, bytes_to_follow_));
   co_await worker.host.Offload([&] {
-    WriteRun(plan, part, scratch, *run_.back().file, 0, {.with_crcs = run_.back().on_disk});
+    WriteRun(plan, part, scratch, *run_.back().file, run_.back().offset,
+             {.with_crcs = run_.back().on_disk});
   });
   if (run_.back().on_disk) worker.counters.bytes_spilled += bytes;
 }

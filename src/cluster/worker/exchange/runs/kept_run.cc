@@ -9,36 +9,52 @@
 namespace eshuf {
 namespace {
 
+constexpr size_t kPiecesRemembered = 128;
+
 Error Damaged() { return {ErrorKind::kCorrupt, "a run was damaged on disk"}; }
 
 }  // namespace
 
-void PieceReader::Add(const KeptRun& run) { parts_.insert(parts_.end(), run.begin(), run.end()); }
-
 uint64_t PieceReader::Locate() {
-  pieces_.resize(parts_.size());
+  first_pieces_.clear();
   uint64_t bytes = 0;
-  for (size_t part = 0; part < parts_.size(); ++part) {
-    const RunPiece piece = pieces_[part] = FindPiece(plan_, *parts_[part].file, 0, range_);
-    if (piece.size == 0 && piece.crc_before != piece.crc_after) throw Damaged();
-    bytes += piece.size;
+  for (const auto& run : runs_) {
+    for (const RunPart& part : *run) {
+      const RunPiece piece = FindPiece(plan_, *part.file, part.offset, range_);
+      if (piece.size == 0 && piece.crc_before != piece.crc_after) throw Damaged();
+      if (first_pieces_.size() < kPiecesRemembered) first_pieces_.push_back(piece);
+      bytes += piece.size;
+    }
   }
-  return bytes;
+  return position_.left = bytes;
+}
+
+void PieceReader::EnterNextPiece(Position& at) const {
+  for (; at.run < runs_.size() && at.part == runs_[at.run]->size(); at.part = 0) ++at.run;
+  if (at.run == runs_.size()) throw Damaged();
+  const RunPart& part = (*runs_[at.run])[at.part++];
+  at.piece = at.passed < first_pieces_.size() ? first_pieces_[at.passed]
+                                              : FindPiece(plan_, *part.file, part.offset, range_);
+  if (at.piece.size > at.left) throw Damaged();
+  ++at.passed;
+  at.left -= at.piece.size;
+  at.checked = part.on_disk;
+  at.file = part.file.get();
 }
 
 void PieceReader::Read(std::span<char> into) {
   Position at = position_;
+  RunPiece& piece = at.piece;
   while (!into.empty()) {
-    const RunPiece& piece = pieces_.at(at.part);
-    const std::span<char> step = into.first(std::min<uint64_t>(into.size(), piece.size - at.done));
-    if (!step.empty()) parts_[at.part].file->Read(piece.offset + at.done, step);
-    const bool checked = parts_[at.part].on_disk;
-    if (checked) at.crc = Crc32(View(step), at.done == 0 ? piece.crc_before : at.crc);
-    at.done += step.size();
+    while (piece.size == 0) EnterNextPiece(at);
+    const std::span<char> step = into.first(std::min<uint64_t>(into.size(), piece.size));
+    at.file->Read(piece.offset, step);
     into = into.subspan(step.size());
-    if (at.done < piece.size) continue;
-    if (checked && at.crc != piece.crc_after) throw Damaged();
-    at = {.part = at.part + 1};
+    piece.offset += step.size();
+    piece.size -= step.size();
+    if (!at.checked) continue;
+    piece.crc_before = Crc32(View(step), piece.crc_before);
+    if (piece.size == 0 && piece.crc_before != piece.crc_after) throw Damaged();
   }
   position_ = at;
 }

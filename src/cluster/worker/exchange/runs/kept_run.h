@@ -18,6 +18,7 @@ namespace eshuf {
 // Only the host's thread may end the file's last use, since it may be memory from a pool.
 struct RunPart {
   std::shared_ptr<File> file;
+  uint64_t offset = 0;
   bool on_disk = false;
 };
 
@@ -29,7 +30,7 @@ class PieceReader {
  public:
   PieceReader(ExchangePlan plan, CellRange range) : plan_(std::move(plan)), range_(range) {}
 
-  void Add(const KeptRun& run);
+  void Add(std::shared_ptr<const KeptRun> run) { runs_.push_back(std::move(run)); }
 
   // Once, after the last Add. Returns the bytes of all pieces. Throws kCorrupt.
   uint64_t Locate();
@@ -40,15 +41,21 @@ class PieceReader {
 
  private:
   struct Position {
-    size_t part = 0;
-    uint64_t done = 0;
-    uint32_t crc = 0;
+    size_t run = 0;
+    size_t part = 0;    // In that run.
+    size_t passed = 0;  // Parts of all runs.
+    uint64_t left = 0;  // Bytes of the later pieces.
+    RunPiece piece{};   // What is left of the one before the part.
+    bool checked = false;
+    File* file = nullptr;
   };
+
+  void EnterNextPiece(Position& at) const;
 
   ExchangePlan plan_;
   CellRange range_;
-  std::vector<RunPart> parts_;
-  std::vector<RunPiece> pieces_;
+  std::vector<std::shared_ptr<const KeptRun>> runs_;
+  std::vector<RunPiece> first_pieces_;  // The others are looked up again, since they may be many.
   Position position_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,8 +37,9 @@ class KeptRunTest : public testing::Test {
       ChooseAny(plan, {.records = {.first_number = first}}, chosen);
       const std::vector<NumberedBlock> blocks{
           {.first_number = first, .bytes = bytes_, .sizes = sizes_, .chosen = chosen}};
-      run.push_back(host_->Run(room_.Take(*host_, RunBytes(plan, blocks), bytes_to_follow)));
-      WriteRun(plan, blocks, scratch_.bytes(), *run.back().file, 0);
+      run.push_back(
+          host_->Run(room_.Take(*host_, files_, RunBytes(plan, blocks), bytes_to_follow)));
+      WriteRun(plan, blocks, scratch_.bytes(), *run.back().file, run.back().offset);
     }
     return run;
   }
@@ -45,7 +47,7 @@ class KeptRunTest : public testing::Test {
   static std::string Read(const ExchangePlan& plan, const KeptRun& run, CellRange range,
                           size_t frame_bytes = kMiB) {
     PieceReader reader(plan, range);
-    reader.Add(run);
+    reader.Add(std::make_shared<KeptRun>(run));
     std::string all(reader.Locate(), '\0');
     for (size_t done = 0; done < all.size(); done += frame_bytes) {
       reader.Read(std::span(all).subspan(done, std::min(frame_bytes, all.size() - done)));
@@ -62,6 +64,7 @@ class KeptRunTest : public testing::Test {
   std::unique_ptr<RealHost> host_ = RealHost::Make({});
   std::unique_ptr<Disk> disk_ = OpenRealDisk(folder_.Path(""));
   SpareFiles spares_;
+  RunFiles files_;
   RunRoom room_{*disk_, spares_, kMemoryBytes};
 };
 
@@ -80,10 +83,12 @@ TEST_F(KeptRunTest, MemoryGivesTheBytesThatDiskGivesWhateverTheFrames) {
 }
 
 TEST_F(KeptRunTest, MemoryComesBackOnlyWhenTheLastPieceIsDone) {
-  const auto is_free = [&] { return !host_->Run(room_.Take(*host_, kMemoryBytes, 0)).on_disk; };
+  const auto is_free = [&] {
+    return !host_->Run(room_.Take(*host_, files_, kMemoryBytes, 0)).on_disk;
+  };
   {
     PieceReader reader(plan_, {0, 300});
-    reader.Add(Make(plan_, 0));
+    reader.Add(std::make_shared<KeptRun>(Make(plan_, 0)));
     EXPECT_FALSE(is_free());
   }
   EXPECT_TRUE(is_free());
@@ -101,6 +106,20 @@ TEST_F(KeptRunTest, AFilteredRunHasTheWantedCellsAndNothingElse) {
     bytes += Read(plan_, whole, range).size();
   }
   EXPECT_EQ(some.front().file->Size() + some.back().file->Size(), bytes);
+}
+
+TEST_F(KeptRunTest, ManyPartsShareAFewFiles) {
+  const KeptRun one = Make(plan_, kGiB);
+  KeptRun many;
+  std::string expected;
+  for (int times = 0; times < 100; ++times) {
+    std::ranges::move(Make(plan_, 100 * kGiB), std::back_inserter(many));
+    expected += Read(plan_, one, {17, 120});
+  }
+  std::set<const File*> files;
+  for (const RunPart& part : many) files.insert(part.file.get());
+  EXPECT_LE(files.size(), 40);
+  EXPECT_TRUE(Read(plan_, many, {17, 120}, 1000) == expected);
 }
 
 TEST_F(KeptRunTest, DamageOnDiskIsFound) {

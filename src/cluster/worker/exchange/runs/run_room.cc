@@ -8,6 +8,11 @@
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
+namespace {
+
+constexpr size_t kFilesOfAJobMax = 32;
+
+}  // namespace
 
 class RunRoom::MemoryFile final : public File {
  public:
@@ -40,7 +45,7 @@ class RunRoom::MemoryFile final : public File {
 RunRoom::RunRoom(Disk& disk, SpareFiles& spares, uint64_t memory_bytes)
     : disk_(&disk), spares_(&spares), memory_(memory_bytes) {}
 
-Task<RunPart> RunRoom::Take(Host& host, uint64_t bytes, uint64_t bytes_to_follow) {
+Task<RunPart> RunRoom::Take(Host& host, RunFiles& files, uint64_t bytes, uint64_t bytes_to_follow) {
   const uint64_t all = bytes + bytes_to_follow;
   credit_ += ShareStart(bytes, std::min(all, memory_.capacity() - memory_used_), all);
   if (credit_ >= bytes) {
@@ -49,6 +54,12 @@ Task<RunPart> RunRoom::Take(Host& host, uint64_t bytes, uint64_t bytes_to_follow
       co_return RunPart{.file = std::make_shared<MemoryFile>(*this, std::move(*grant))};
     }
   }
+  std::erase_if(files.open, [](const RunFiles::Shared& one) { return one.file.expired(); });
+  if (files.open.size() >= kFilesOfAJobMax) {
+    auto& [file, end] = files.open[files.turn++ % files.open.size()];
+    co_return RunPart{
+        .file = file.lock(), .offset = std::exchange(end, end + bytes), .on_disk = true};
+  }
   RunPart part{.file = spares_->Take(bytes + (bytes / 8)), .on_disk = true};
   if (!part.file) {
     co_await host.Offload([&] {
@@ -56,11 +67,13 @@ Task<RunPart> RunRoom::Take(Host& host, uint64_t bytes, uint64_t bytes_to_follow
       part.file->ExpectScatteredReads();
     });
   }
+  files.open.push_back({.file = part.file, .end = bytes});
   co_return part;
 }
 
-void RunRoom::TakeBack(KeptRun run) {
-  for (RunPart& part : run) {
+void RunRoom::TakeBack(std::shared_ptr<KeptRun> run) {
+  if (run.use_count() > 1) return;  // It is being read.
+  for (RunPart& part : *run) {
     if (part.on_disk) spares_->Give(std::move(part.file));
   }
 }

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <vector>
 
 #include "cluster/worker/exchange/runs/kept_run.h"
 #include "cluster/worker/exchange/runs/spare_files.h"
@@ -11,6 +13,18 @@
 
 namespace eshuf {
 
+// The scratch files of one job's runs. Beyond a few, parts share them, since each takes a
+// descriptor. A file is closed with the last of its parts.
+struct RunFiles {
+  struct Shared {
+    std::weak_ptr<File> file;
+    uint64_t end;
+  };
+
+  std::vector<Shared> open;
+  size_t turn = 0;
+};
+
 class RunRoom {
  public:
   RunRoom(Disk& disk, SpareFiles& spares, uint64_t memory_bytes);
@@ -18,10 +32,10 @@ class RunRoom {
   // A place for `bytes`. If memory cannot also hold the `bytes_to_follow` of the job's later runs,
   // those that go to disk are spread evenly among the others, so that writing them holds up no
   // scan.
-  Task<RunPart> Take(Host& host, uint64_t bytes, uint64_t bytes_to_follow);
+  Task<RunPart> Take(Host& host, RunFiles& files, uint64_t bytes, uint64_t bytes_to_follow);
 
   // For the runs of a job that has ended.
-  void TakeBack(KeptRun run);
+  void TakeBack(std::shared_ptr<KeptRun> run);
 
  private:
   class MemoryFile;
