@@ -41,8 +41,6 @@ def _lacked_spares_at(job: Job, time: float) -> bool:
 def counts(history: History) -> dict[str, int]:
     reads, faults = history.of("read", "manifest"), [fault.begin for fault in history.faults]
     restores = [event.end for event in history.of("restore") if event.ok]
-    in_waves = {name for log in history.of("log") for name in log.got["jobs_in_waves"]}
-    waves = [job for job in history.jobs if job.submit.job in in_waves]
 
     def jobs(test: Callable[[Job], object]) -> int:
         return sum(bool(test(job)) for job in history.jobs)
@@ -55,11 +53,6 @@ def counts(history: History) -> dict[str, int]:
         **{f"jobs {x}": sum(bool(j.showing(x)) for j in history.jobs) for x in FINAL_STATES},
         "mixtures": jobs(_is_mixed),
         "holdouts by content": jobs(_holds_out_by_content),
-        "jobs in waves": len(waves),
-        "jobs in waves, mixed": sum(map(_is_mixed, waves)),
-        "jobs in waves, compressed": sum(map(_is_compressed, waves)),
-        "jobs in waves, exported": sum(bool(job.of("export")) for job in waves),
-        "jobs in waves at a fault": sum(any(map(job.under_way_at, faults)) for job in waves),
         "jobs on compressed records": jobs(_is_compressed),
         "jobs that waited for space": jobs(_waited_for_space),
         "epochs retired": jobs(_was_retired),

@@ -5,7 +5,6 @@ import errno
 import json
 import os
 import random
-import re
 import shutil
 import signal
 import subprocess
@@ -81,7 +80,6 @@ class Server:
         log = self.node.log.read_text(errors="replace")
         ended = [line for line in log.splitlines() if '"process_ended"' in line]
         return {
-            "jobs_in_waves": re.findall(r'"job_in_waves","detail":"job (\w+)', log),
             "crashes": [line for line in ended if "etcd-" not in line],  # Those end to rejoin.
         }
 

@@ -71,7 +71,7 @@ struct Machine {
   bool present = true;  // It has joined, and is neither destroyed nor ailing for good.
   bool drained = false;
   std::optional<std::set<WorkerId>> ids_drained;  // While the operator wants it drained.
-  std::optional<uint64_t> memory_bytes;  // Of its workers, from their next start.
+  std::optional<uint64_t> memory_bytes;           // Of its workers, from their next start.
 };
 
 class Cluster {

@@ -14,6 +14,11 @@ namespace {
 constexpr uint64_t kPartBytesMax = 2 * kGiB;
 constexpr size_t kPartBlocksMax = 4096;
 
+// For a source that appears more often than this, nothing may be drawn for every appearance of the
+// records that are held out, which can be nearly all. Longer gaps than this are then cut out.
+constexpr uint64_t kFewAppearances = 16;
+constexpr size_t kGapRecordsMax = 16;
+
 // Calls `keep` with each record's index among `chosen`, and a value that `fill` gave for it.
 void Sift(std::span<uint8_t> chosen, const auto& fill, const auto& keep) {
   std::array<uint64_t, Draws::kBatch> batch;
@@ -101,6 +106,51 @@ void Choose(const ExchangePlan& plan, const SourceBlock& block, uint64_t appeara
   if (!plan.wanted.all()) KeepWantedCells(plan, FirstNumberOf(block, appearance) + skipped, chosen);
 }
 
+// Its records [first, first + count), which begin at that byte.
+SourceBlock SubBlock(const SourceBlock& block, size_t first, size_t offset, size_t count) {
+  const std::span<const uint32_t> sizes = block.records.sizes.subspan(first, count);
+  const size_t bytes = std::reduce(sizes.begin(), sizes.end(), size_t{0});
+  SourceBlock part{.records = {.first_number = block.records.first_number + first,
+                               .bytes = block.records.bytes.substr(offset, bytes),
+                               .sizes = sizes},
+                   .place = block.place};
+  part.place.first_index += first;
+  if (!block.records.chosen.empty())
+    part.records.chosen = block.records.chosen.subspan(first, count);
+  if (!block.held_out.empty()) {
+    const auto begin = block.held_out.begin() + static_cast<ptrdiff_t>(first);
+    part.held_out.assign(begin, begin + static_cast<ptrdiff_t>(count));
+  }
+  return part;
+}
+
+// From the record `first` on, the next ones that are on the wanted side of the holdout, with no
+// long gap between them. If there is none, it is empty and lies at the block's end.
+SourceBlock NextKept(const ExchangePlan& plan, const SourceBlock& block, size_t first,
+                     size_t offset) {
+  const size_t records = block.records.sizes.size();
+  std::array<uint8_t, 256> flags;
+  size_t begin = records;
+  size_t end = records;
+  for (size_t next = first, at = offset; next < records && next < end + kGapRecordsMax;) {
+    const auto kept = std::span(flags).first(std::min(flags.size(), records - next));
+    const SourceBlock batch = SubBlock(block, next, at, kept.size());
+    std::ranges::fill(kept, 1);
+    KeepMixed(*plan.mix, batch.place, 0, kept);
+    if (plan.mix->holdout_by_content()) KeepByContent(*plan.mix, batch, kept);
+    for (const uint8_t flag : kept) {
+      if (flag != 0 && next < end + kGapRecordsMax) {
+        begin = std::min(begin, next);
+        end = next + 1;
+      }
+      ++next;
+    }
+    at += batch.records.bytes.size();
+  }
+  offset += SubBlock(block, first, offset, begin - first).records.bytes.size();
+  return SubBlock(block, begin, offset, end - begin);
+}
+
 }  // namespace
 
 bool LeavesOutAny(const ExchangePlan& plan, const SourceBlock& block) {
@@ -108,6 +158,11 @@ bool LeavesOutAny(const ExchangePlan& plan, const SourceBlock& block) {
 }
 
 void ChooseAny(const ExchangePlan& plan, const SourceBlock& block, std::span<uint8_t> chosen) {
+  if (AppearancesMax(block.place.repeat) > kFewAppearances) {
+    std::ranges::fill(chosen, 1);  // Whichever cells are wanted, most records come to one of them.
+    if (MixLeavesOut(plan, block.place, 0)) KeepMixed(*plan.mix, block.place, 0, chosen);
+    return;
+  }
   Choose(plan, block, 0, 0, chosen);
   if (plan.wanted.all()) return;  // No record has a later appearance without a first.
   std::array<uint8_t, 16 * kKiB> batch;
@@ -120,14 +175,23 @@ void ChooseAny(const ExchangePlan& plan, const SourceBlock& block, std::span<uin
   }
 }
 
+// The next of the first block's records, whose appearances all come before those of the rest.
+const SourceBlock& RunParts::Stretch() {
+  const SourceBlock& block = left_.front();
+  if (AppearancesMax(block.place.repeat) <= kFewAppearances || !HoldsOut(*plan_->mix)) return block;
+  if (!stretch_) stretch_ = NextKept(*plan_, block, records_passed_, bytes_passed_);
+  return *stretch_;
+}
+
 std::span<const NumberedBlock> RunParts::Next(std::span<char>& scratch) {
   part_.clear();
   const bool by_content = plan_->mix && plan_->mix->holdout_by_content();
   uint64_t records = 0;
   uint64_t bytes = 0;
   while (!done() && part_.size() < kPartBlocksMax) {
-    const SourceBlock& block = left_.front();
-    const uint64_t appearances = AppearancesMax(block.place.repeat);
+    const SourceBlock& block = Stretch();
+    const uint64_t appearances =
+        block.records.sizes.empty() ? 1 : AppearancesMax(block.place.repeat);
     NumberedBlock next = block.records;
     records += next.sizes.size();
     bytes += next.bytes.size() + next.sizes.size_bytes();
@@ -146,10 +210,15 @@ std::span<const NumberedBlock> RunParts::Next(std::span<char>& scratch) {
     }
     records -= std::ranges::count(next.chosen, 0);
     part_.push_back(next);
-    if (++appearance_ == appearances) {
-      appearance_ = 0;
-      left_ = left_.subspan(1);
-    }
+    if (++appearance_ < appearances) continue;
+    appearance_ = 0;
+    const NumberedBlock& whole = left_.front().records;
+    records_passed_ = block.records.first_number - whole.first_number + next.sizes.size();
+    bytes_passed_ = next.bytes.data() - whole.bytes.data() + next.bytes.size();
+    stretch_.reset();
+    if (records_passed_ < whole.sizes.size()) continue;
+    records_passed_ = bytes_passed_ = 0;
+    left_ = left_.subspan(1);
   }
   return part_;
 }

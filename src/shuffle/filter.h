@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -43,9 +44,14 @@ class RunParts {
   std::span<const NumberedBlock> Next(std::span<char>& scratch);
 
  private:
+  const SourceBlock& Stretch();
+
   const ExchangePlan* plan_;
   std::span<const SourceBlock> left_;
-  uint64_t appearance_ = 0;  // The next one of the first block that is left.
+  size_t records_passed_ = 0;  // Of the first block that is left. So are the next two.
+  size_t bytes_passed_ = 0;
+  std::optional<SourceBlock> stretch_;
+  uint64_t appearance_ = 0;  // The next one of that stretch.
   std::vector<NumberedBlock> part_;
 };
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Team, assert_output, wait_until, write_records
+from harness import Team, assert_output, logged, wait_until, write_records
 
 RECORDS = [f"{number}\n".encode() for number in range(20_000)]
 
@@ -87,3 +87,39 @@ def test_a_root_that_hangs_stops_nothing_under_another(start_cluster, tmp_path, 
     assert team.request("POST", export, {"path": str(tmp_path / "outside")}).status == 403
     assert team.request("POST", export, {"path": str(silent / "out")}).status == 503
     flag.unlink()
+
+
+def test_jobs_that_wait_for_a_mount_do_not_fill_the_window(start_cluster, tmp_path, flag):
+    cluster = start_cluster(workers=2, memory="32MB")
+    path = add_datasets(cluster, tmp_path)
+    flag.touch()
+    # Each is as large as half of the window, and so is the job on stored data.
+    jobs = [cluster.json("submit", *["placed"] * 400, "--seed", seed)["job"] for seed in range(2)]
+    cluster.shuffle(*["stored"] * 400, "--seed", 1)
+    for job in jobs:
+        assert str(path) in cluster.json("status", job)["waiting_for"]
+    flag.unlink()
+    cluster.run("wait", jobs[0])
+
+
+def test_a_rebuild_that_waits_for_a_mount_holds_up_no_other(start_cluster, tmp_path, flag):
+    def segments_of(job):
+        return list(cluster.folder.glob(f"worker-*/blobs/{job}/s-*"))
+
+    def lose(job):
+        for worker in cluster.workers:
+            worker.kill()
+        for segment in segments_of(job):
+            segment.unlink()
+        cluster.up()
+
+    cluster = start_cluster(workers=2)
+    add_datasets(cluster, tmp_path)
+    placed, stored = (cluster.shuffle(x, "--seed", 1, "--no-spare") for x in ("placed", "stored"))
+    flag.touch()
+    lose(placed)
+    wait_until(lambda: logged(cluster.folder, "rebuild_begun") > 0, "the rebuild begins")
+    lose(stored)
+    wait_until(lambda: segments_of(stored), "the other epoch is rebuilt without a reader")
+    flag.unlink()
+    assert_shuffled(cluster, placed, tmp_path / "placed")

@@ -374,3 +374,23 @@ def test_a_repeated_sample_never_merges_with_its_twin(mixer, dialect):
     assert [(sample["__key__"], sample["bin"]) for sample in read] == [
         (key, parts["bin"]) for key, parts in expected
     ]
+
+
+@pytest.mark.parametrize("by", ["position", "content"])
+@pytest.mark.parametrize(("holdout", "only"), [("0.05", True), ("0.3", False), ("0.0001", True)])
+def test_a_holdout_of_a_source_that_is_repeated_often(mixer, by, holdout, only):
+    source = as_lines(range(3000))
+    mixture = {"repeats": ["20.5"], "holdout": holdout, "holdout_by": by, "only_holdout": only}
+    mixer.sources([source])
+    mixer.expect(mix_reference.mix([source], "42", **mixture), *flags_for(**mixture))
+
+
+def test_a_tiny_holdout_costs_nothing_for_the_repeats_of_the_rest(mixer):
+    """One draw for each appearance of each record would be 10^11."""
+    source = as_lines(range(1_000_000))
+    mixture = {"holdout": "0.000005", "only_holdout": True}
+    held_out = sum(draw < 5000 for draw in mix_reference.holdout_draws(source, "position"))
+    assert held_out > 0
+    mixer.sources([source])
+    answer = mixer.answer(*flags_for(repeats=["100000"], **mixture), "--seed", 1)
+    assert answer["records"] == held_out * 100_000

@@ -132,6 +132,7 @@ void ExchangeDriver::Report(ShuffleProgress& progress) const {
   progress.Enter(runs_.source_count() > 0 ? "exchanging" : "partitioning", fleet_.host.Now());
   progress.fraction = best_fraction_;
   progress.waiting_for = runs_.waiting_for();
+  progress.files_silent = runs_.files_silent();
   if (crew_.room().lacking()) progress.waiting_for = "disk space on the workers";
   if (progress.waiting_for.empty() && reviewed_ - last_busy_ > kIdleMax) {
     progress.waiting_for = last_failure_.empty() ? "enough workers to answer" : last_failure_;

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/run_planner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "cluster/protocol/task_memory.h"
@@ -11,6 +12,9 @@ namespace {
 
 constexpr Duration kSearchInterval = 1s;
 constexpr uint8_t kMovesCounted = 8;
+
+// Fewer may be the fault of one machine's mount.
+constexpr int kFileFailuresOfAll = 3;
 
 // While a job streams, its workers hear of new runs in this many steps.
 constexpr uint32_t kListsWhileStreaming = 32;
@@ -229,7 +233,22 @@ Task<> RunPlanner::Search(std::vector<uint32_t> slots) {
   for (const uint32_t slot : slots) doubted_.erase(slot);
 }
 
+void RunPlanner::NoteFiles(const Attempt& attempt) {
+  const SlotRange run = attempt.slots();
+  const auto in_place = [this](uint32_t slot) { return slots_->in_place(slot); };
+  if (std::ranges::none_of(std::views::iota(run.begin, run.end), in_place)) return;
+  if (!attempt.failure) {
+    file_failures_.clear();
+    file_failure_.clear();
+    files_silent_ = false;
+  } else if (!attempt.unreachable && attempt.failure->kind() == ErrorKind::kUnavailable) {
+    file_failure_ = attempt.failure->what();
+    files_silent_ |= ++file_failures_[run.begin] >= kFileFailuresOfAll;
+  }
+}
+
 void RunPlanner::Ended(const Attempt& attempt) {
+  NoteFiles(attempt);
   to_dispatch_.insert(attempt.worker);
   if (!attempt.failure) {
     runs_.at(attempt.slots()).done = true;
@@ -320,7 +339,9 @@ void RunPlanner::Publish() {
 }
 
 std::string RunPlanner::waiting_for() const {
+  if (files_silent_) return file_failure_;
   if (unreachable_.empty()) return "";
+  if (slots_->in_place(unreachable_.front()) && !file_failure_.empty()) return file_failure_;
   return fmt::format("a worker that holds the records from number {} on",
                      slots_->first_number(unreachable_.front()));
 }

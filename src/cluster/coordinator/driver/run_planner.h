@@ -45,6 +45,9 @@ class RunPlanner {
   [[nodiscard]] size_t source_count() const { return source_count_; }
   [[nodiscard]] std::string waiting_for() const;
 
+  // Whether in-place blocks fail again and again, and none has been read since.
+  [[nodiscard]] bool files_silent() const { return files_silent_; }
+
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }  // For a run, on every worker.
 
   // For how long a block has been out of reach.
@@ -73,6 +76,7 @@ class RunPlanner {
   [[nodiscard]] uint64_t RunBytes(uint64_t block_bytes) const;
   [[nodiscard]] uint64_t RunBytesOf(const std::deque<SlotRange>& queued) const;
   void Drop(SlotRange range);
+  void NoteFiles(const Attempt& attempt);
   void Publish();
   void SeekUnreachable();
   Task<> Search(std::vector<uint32_t> slots);
@@ -100,6 +104,11 @@ class RunPlanner {
   bool ever_published_ = false;
   size_t source_count_ = 0;
   size_t next_reader_ = 0;
+
+  // Since in-place files were last read: how often each run has failed, and the latest cause.
+  std::map<uint32_t, int> file_failures_;
+  std::string file_failure_;
+  bool files_silent_ = false;
 
   std::vector<uint32_t> unreachable_;  // Slots that nobody within reach holds.
   std::set<uint32_t> doubted_;         // Slots whose holders must be asked before another try.

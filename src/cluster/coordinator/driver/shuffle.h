@@ -57,6 +57,7 @@ struct ShuffleProgress {
   std::string phase = "planning";  // Then "partitioning", "exchanging" and "committing".
   double fraction = 0;             // Of the whole job.
   std::string waiting_for;         // Why nothing moves, if that is known.
+  bool files_silent = false;       // It is because in-place files answer no worker.
 
   // Each change of phase, in order. A fault may bring back an earlier phase.
   std::vector<std::pair<std::string, Instant>> entered;

@@ -71,16 +71,17 @@ uint64_t DocumentBytes(const pb::JobRecord& job) {
          (job.shards() * kDocumentBytesForEachShard);
 }
 
-// Too few machines are no matter of room.
+// Too few machines, or disks that fail, are no matter of room.
 uint64_t LargestDocument(const Roster& roster, uint32_t copies) {
   std::map<std::string_view, uint64_t> most_on;
   for (const Member* member : roster.Usable()) {
+    if (member->heartbeat.disk_unwritable()) continue;
     uint64_t& most = most_on[member->heartbeat.machine()];
     most = std::max(most, roster.disks().Of(member->id()).free_bytes);
   }
   std::multiset<uint64_t, std::greater<>> rooms;
   for (const auto& [machine, most] : most_on) rooms.insert(most);
-  const size_t needed = std::min<size_t>(roster.CopiesOwed(copies), rooms.size());
+  const size_t needed = std::min<size_t>(roster.CopiesWritable(copies), rooms.size());
   return needed == 0 ? UINT64_MAX : *std::next(rooms.begin(), static_cast<ptrdiff_t>(needed) - 1);
 }
 
@@ -98,7 +99,7 @@ class Room {
   }
 
   void Admit(const pb::JobRecord& job) {
-    running_.push_back(&job);
+    if (!capacity_.idle_jobs.contains(job.id())) running_.push_back(&job);
     reserved_bytes_ += job.disk_bytes();
   }
 

@@ -67,6 +67,9 @@ std::vector<Verdict> Dispatcher::JudgeAmongAll(JobQueue queue) {
   Capacity left = capacity();
   left.disk_promised_bytes =
       board_->BytesLatelyUnreserved() + promised_to(AllJobs()) - promised_to(queue);
+  for (const auto& [id, driven] : driven_) {
+    if (driven.progress.files_silent) left.idle_jobs.insert(id);
+  }
   return Judge(queue, left);
 }
 
