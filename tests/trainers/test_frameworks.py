@@ -136,7 +136,7 @@ def test_accelerate_resumes_in_a_later_epoch(folders, tmp_path):
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the state of a finished loop makes the next empty"
+    raises=RuntimeError, strict=True, reason="refused: nothing shows which of the loaders trains"
 )
 def test_accelerate_resumes_a_prepared_validation_loader_whole(folders, tmp_path):
     places = {"folders": folders, "checkpoint": tmp_path / "saved"}

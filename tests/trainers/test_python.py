@@ -402,6 +402,15 @@ def test_a_resumed_run_keeps_what_its_pattern_matched(cluster, name):
     assert [len(next(run(0))), len(next(run(3, f"{name}other")))] == [4, 6]
 
 
+@pytest.mark.xfail(strict=True, reason="in epoch 0, a resumed run looks like a new one")
+def test_a_run_resumed_in_epoch_0_keeps_what_its_pattern_matched(cluster, name):
+    digests = set()
+    for suffix in "ab":
+        cluster.run("dataset", "add", f"{name}-{suffix}", "-", "--format=lines", input=b"a\n")
+        digests.add(next(client_of(cluster).epochs(f"{name}-*", [0], seed=1)).digest)
+    assert len(digests) == 1
+
+
 def test_a_wait_ends_at_its_timeout_although_no_coordinator_answers():
     with socket.create_server(("127.0.0.1", 0)) as silent:
         client = Client(f"127.0.0.1:{silent.getsockname()[1]}", "token", patience_seconds=20)

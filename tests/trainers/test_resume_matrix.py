@@ -1,5 +1,6 @@
 """Under each framework, a run that is stopped and resumed twice trains on each record once."""
 
+import gc
 import itertools
 import random
 
@@ -167,7 +168,9 @@ class Accelerate(Plain):
 
 
 @pytest.fixture(autouse=True)
-def _without_accelerate():
+def _without_accelerate(request):
+    if "accelerate" in request.node.name.lower():
+        gc.collect()  # Its states would hold the loaders of earlier tests.
     yield
     accelerate.state.AcceleratorState._reset_state(reset_partial_state=True)
     accelerate.state.GradientState._reset_state()
