@@ -180,7 +180,7 @@ def test_a_mixture_is_a_request_and_a_series_of_its_own(cluster, name, tmp_path)
     assert len(set(jobs)) == len(mixtures)
     assert [submit("--repeat", 1), submit("--weights", 3, "--records", 200)] == jobs[:2]
     assert submit("--repeat", 0.5, "--consumed", 0) == jobs[2]
-    jobs[3], replaced = submit(*held_out, "--consumed", 0.5), jobs[3]
+    jobs[3], replaced = submit(*held_out, "--consumed", 0.5, epoch=1), jobs[3]
     wait_until(lambda: cluster.request("GET", f"/v1/jobs/{replaced}").status == 404, "it goes")
     assert [cluster.request("GET", f"/v1/jobs/{job}").status for job in jobs] == [200] * 6
 

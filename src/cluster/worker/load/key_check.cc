@@ -140,6 +140,7 @@ class SliceCheck {
   }
 
   void KeepSlice(pb::SampleKeys::Run& run) const {
+    run.clear_originals();  // Their load has compared them.
     auto& keys = *run.mutable_keys();
     const auto others = std::ranges::remove_if(keys, [&](const std::string& key) {
       return Crc32(key) % request_->slices() != request_->slice();
