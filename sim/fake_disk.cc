@@ -253,7 +253,7 @@ DiskSpace FakeDisk::Space() {
 DiskSpace FakeDisk::SpaceNow() {
   const uint64_t total = sizes.empty() ? kDiskBytes : *sizes.begin();
   const uint64_t used = sizes.empty() ? 0 : std::min(UsedBytes(), total);
-  return {.total_bytes = total, .free_bytes = fillers > 0 ? 0 : total - used};
+  return {.total_bytes = total, .free_bytes = fillers > 0 ? 0 : total - used, .device = device};
 }
 
 std::vector<Inode*> FakeDisk::Files() {

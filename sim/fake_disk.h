@@ -73,6 +73,7 @@ class FakeDisk final : public Disk {
 
   int fillers = 0;                // No byte can be written unless this is 0.
   std::multiset<uint64_t> sizes;  // The disk is as large as the least of these, or else ample.
+  uint64_t device = 0;            // The disks of one host count as one unless they differ in this.
 
   int read_failures = 0;          // No file can be read unless this is 0.
   std::string unreadable_folder;  // It cannot be listed or removed.

@@ -203,6 +203,26 @@ TEST(JobsEnd, AJobWaitsInLineWhileItsDocumentHasNoRoom) {
   PlaySeeds(2, {.machines = 3}, FillOneDiskOfThree);
 }
 
+Task<> ShuffleWithOneRoomyDisk(Cluster& cluster, ApiClient& api, size_t roomy) {
+  co_await AddDataset(api, "data", 200'000, 12);
+  for (size_t index = 0; Server * worker : cluster.Workers()) {
+    worker->disk.device = index;
+    worker->disk.fillers = index++ == roomy ? 0 : 1;
+  }
+  co_await api.host().Sleep(3s);
+  EXPECT_EQ(co_await EndOf(api, co_await Submit(api, "1")), "committed");
+}
+
+// Only four workers of the host get tasks at a time, and whichever those are may be full.
+TEST(JobsEnd, AFullWorkerLeavesItsSeatToANeighbour) {
+  for (size_t roomy = 0; roomy < 6; ++roomy) {
+    const auto fill_the_others = [roomy](Cluster& cluster, ApiClient& api) {
+      return ShuffleWithOneRoomyDisk(cluster, api, roomy);
+    };
+    PlaySeeds(1, {.machines = 1, .workers_per_machine = 6, .host_cores = 4}, fill_the_others);
+  }
+}
+
 // The coordinator starts again beside the one machine whose disk is far too small for the job.
 Task<> SubmitBeforeMostMachinesAreBack(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 200'000, 12);

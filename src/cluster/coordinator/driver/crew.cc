@@ -71,7 +71,17 @@ const std::vector<const Member*>& Crew::Eligible() {
   const auto is_late = [this](const Member* one) { return late_.contains(one->id()); };
   all_late_ = std::ranges::all_of(eligible_, is_late);
   if (!all_late_) std::erase_if(eligible_, is_late);
+  // A full worker leaves its seat to a neighbour, whose disk may have room.
+  std::multimap<Instant, const Member*> once_full;
+  std::erase_if(eligible_, [&](const Member* one) {
+    const auto full = full_.find(one->id());
+    if (full != full_.end()) once_full.emplace(full->second, one);
+    return full != full_.end();
+  });
+  for (const auto& [when, one] : once_full) eligible_.push_back(one);
+  const size_t candidates = eligible_.size();
   eligible_ = KeepSeated(std::move(eligible_));
+  any_unseated_ = eligible_.size() < candidates;
   seated_.clear();
   for (const Member* worker : eligible_) seated_.insert(worker->id());
   const uint64_t start = ((job_ * 0x9e3779b97f4a7c15) >> 32) % std::max(eligible_.size(), 1UL);
@@ -137,6 +147,11 @@ bool Crew::HasDeliveredSince(WorkerId worker, Instant since) const {
 void Crew::Review(const Verdicts& verdicts) {
   const Verdicts found = WithRunsOfSlowMachines(fleet_.roster, verdicts);
   const Instant now = fleet_.host.Now();
+  for (const WorkerId worker : room_.TakeRefusers()) {
+    if (!any_unseated_) break;
+    full_[worker] = now;
+    ++generation_;
+  }
   generation_ += std::erase_if(
       failed_, [&](const auto& failure) { return now - failure.second >= kRestAfterFailure; });
   generation_ += std::erase_if(late_, [&](const auto& one) {

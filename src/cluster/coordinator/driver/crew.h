@@ -129,12 +129,14 @@ class Crew {
   std::unordered_map<WorkerId, WorkerState> states_;
   std::map<WorkerId, Lateness> late_;
   std::map<WorkerId, Instant> failed_;
+  std::map<WorkerId, Instant> full_;  // When its disk last had no room for a task.
   uint64_t generation_ = 1;
   uint64_t generation_reviewed_ = 0;
   bool changed_ = true;
   std::vector<const Member*> eligible_;
   std::unordered_set<WorkerId> seated_;
   uint64_t eligible_generation_ = 0;
+  bool any_unseated_ = false;
   bool all_small_ = false;
   bool all_late_ = false;
 };

@@ -15,8 +15,10 @@ constexpr Duration kPatienceMin = 3s;
 
 bool JobRoom::Has(WorkerId worker, uint64_t bytes) {
   const bool has = fleet_.roster.disks().HasRoom(worker, bytes, DiskUse::kWork);
-  if (!has) refused_ = fleet_.host.Now();
-  return has;
+  if (has) return true;
+  refused_ = fleet_.host.Now();
+  refusers_.insert(worker);
+  return false;
 }
 
 void JobRoom::NoteFull(WorkerId worker, std::string_view why) {

@@ -8,8 +8,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/protocol/ids.h"
@@ -29,6 +31,9 @@ class JobRoom {
   // For a task that failed with kExhausted. Its worker still serves what it holds.
   void NoteFull(WorkerId worker, std::string_view why);
 
+  // The workers that have had no room since the last call.
+  std::set<WorkerId> TakeRefusers() { return std::exchange(refusers_, {}); }
+
   // Whether a task has been refused since the last review.
   [[nodiscard]] bool refusing() const { return refused_ >= reviewed_; }
 
@@ -45,6 +50,7 @@ class JobRoom {
   Instant moved_ = began_;
   Instant reviewed_ = began_;
   std::optional<Instant> refused_;
+  std::set<WorkerId> refusers_;
   Duration starved_{};  // Since it last moved.
   double fraction_ = 0;
   std::string cause_ = "no worker that could take its next task has room";
