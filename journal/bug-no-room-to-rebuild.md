@@ -17,3 +17,6 @@ on the others.
 **What failed.** The first rule assumed that machines hold shares like their sizes, and one epoch of 16 was still lost
 when they did not. It also kept the same share of every disk: an independent tester (a model) found that beside one
 small disk, 300 MB of epochs blocked 8 GB. No disk now keeps more than all that may need rebuilding.
+
+Room that the remaining disks could never offer is not kept either, since that only stopped loads. See
+`Losses.TheRoomForRebuildsBesideASmallDiskStopsNoJobAndNoLoad`.

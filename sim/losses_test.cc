@@ -531,6 +531,22 @@ TEST(Losses, EpochsWithoutSparesLeaveRoomToBeRebuilt) {
   EXPECT_GT(PlaySeeds(3, plan, FillDisksWithoutSpares, "rebuild_done"), 0);
 }
 
+Task<> OutgrowASmallDisk(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 500'000, 30);
+  for (const char* seed : {"1", "2", "3", "4", "5", "6"}) {
+    const json request{{"seed", seed}, {"spare", false}};
+    EXPECT_EQ((co_await Submit(api, request)).at("state"), "committed");
+    co_await cluster.client.Sleep(5s);
+  }
+  co_await AddDataset(api, "more", 1000, 1);
+}
+
+TEST(Losses, TheRoomForRebuildsBesideASmallDiskStopsNoJobAndNoLoad) {
+  ClusterPlan plan{.machines = 3, .worker_memory_bytes = 22'000'000};
+  plan.disk_bytes = {100'000'000, 100'000'000, 2'500'000};
+  PlaySeeds(3, plan, OutgrowASmallDisk);
+}
+
 // The epoch has lost a segment, and its dataset a block.
 Task<> LoseMoreThanIsPromised(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);

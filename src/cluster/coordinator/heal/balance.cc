@@ -65,13 +65,15 @@ RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
   std::multiset<double> left;
   for (const auto& [machine, capacity] : by_machine) left.insert(capacity);
   double lost = 0;
-  for (; losses > 0 && left.size() > 1; --losses) {
+  for (uint32_t counted = 0; counted < losses && left.size() > 1; ++counted) {
     lost += left.extract(--left.end()).value();
     if (!held.empty()) on_fullest += held.extract(--held.end()).value();
   }
   const double kept = std::accumulate(left.begin(), left.end(), 1.0);
   const double to_rebuild =
       kRebuildSlack * std::max(on_fullest, static_cast<double>(bytes) * lost / (lost + kept));
+  // Disks that could not take it even if empty are better used for the datasets' copies.
+  if (to_rebuild > kept && losses > 1) return RoomToKeepFree(roster, bytes, stored, losses - 1);
   return {.share = std::min(to_rebuild / kept, 1.0), .bytes_max = to_rebuild};
 }
 
