@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <string>
+#include <vector>
 
 #include "runtime/base/task_group.h"
 
@@ -12,6 +13,30 @@ namespace {
 constexpr Duration kRemovalPeriod = 200ms;
 constexpr Duration kComparisonPeriod = 10s;
 constexpr int kRestForEachComparison = 100;  // So that a large store is not kept busy.
+
+// A deposed leader answers with old data only for a moment.
+constexpr Duration kStaleAtMost = 2s;
+
+size_t AheadOf(const MetaPage& page, const std::vector<MetaPage>& others) {
+  return std::ranges::count_if(
+      others, [&](const MetaPage& other) { return other.revision > page.revision; });
+}
+
+// A member may skip all writes, and so agree with the others at every revision that it has. A sound
+// one never answers with a revision below one that another has shown before, unless all were
+// emptied meanwhile. So the others must still be ahead.
+Task<> FindThoseThatStandStill(EtcdGateway& etcd) {
+  const std::vector<MetaPage> before = co_await etcd.ReadKeyAtEach("any");
+  const auto is_behind = [&](const MetaPage& page) { return AheadOf(page, before) > 0; };
+  if (std::ranges::none_of(before, is_behind)) co_return;
+  if (std::ranges::none_of(co_await etcd.ReadKeyAtEach("any"), is_behind)) co_return;
+  co_await etcd.host().Sleep(kStaleAtMost);
+  const std::vector<MetaPage> after = co_await etcd.ReadKeyAtEach("any");
+  for (const MetaPage& page : after) {
+    const size_t ahead = std::min(AheadOf(page, before), AheadOf(page, after));
+    if (ahead > 0) etcd.reads().NoteDisagreement(page, 2 * ahead > etcd.size());
+  }
+}
 
 // Each page is compared at a revision of its own, since all of them may outlast the history.
 Task<> CompareMembers(EtcdGateway& etcd) {
@@ -23,6 +48,7 @@ Task<> CompareMembers(EtcdGateway& etcd) {
 
 Task<> KeepComparing(Host& host, EtcdGateway& etcd) {
   while (true) {
+    co_await FindThoseThatStandStill(etcd);
     const Instant began = host.Now();
     const bool done = (co_await Try(CompareMembers(etcd))).ok();
     // Most of a short one may have been spent waiting for a quorum.
@@ -49,6 +75,7 @@ Task<> KeepRemoving(Host& host, EtcdGateway& etcd) {
 
 Task<bool> EtcdMembersAgree(EtcdGateway& etcd) {
   const uint64_t before = etcd.reads().disagreements();
+  co_await FindThoseThatStandStill(etcd);
   Result<> compared = co_await Try(CompareMembers(etcd));
   if (etcd.reads().disagreements() != before) co_return false;
   compared.ThrowIfFailed();

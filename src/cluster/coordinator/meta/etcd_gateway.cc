@@ -39,6 +39,11 @@ ErrorKind KindOfGrpcCode(int code) {
 // A linearizable read that gives no key.
 json QuorumProbe() { return {{"key", "AA=="}, {"count_only", true}}; }
 
+Task<> AddIfAnswered(Task<MetaPage> read, std::vector<MetaPage>& pages) {
+  Result<MetaPage> page = co_await Try(std::move(read));
+  if (page.ok()) pages.push_back(std::move(page.value()));
+}
+
 }  // namespace
 
 // To etcd, a zero byte as the end means that there is none. As a key it is EtcdMetaStore's own.
@@ -112,6 +117,15 @@ Task<MetaPage> EtcdGateway::ReadKeys(KeyRange range, int64_t revision, bool ever
   favourite_trusted_until_ = page.ok() ? host_->Now() + kTrustedFor : Instant();
   if (page.ok() && !everyone) NoteLatency(began);
   co_return std::move(page.value());
+}
+
+Task<std::vector<MetaPage>> EtcdGateway::ReadKeyAtEach(std::string key) {
+  const KeyRange range{.begin = std::move(key)};
+  std::vector<MetaPage> pages;
+  co_await ForEach(*host_, members_.size(), members_.size(), [&](size_t member) {
+    return AddIfAnswered(ReadKeysAt(range, member, 0), pages);
+  });
+  co_return pages;
 }
 
 Task<MetaPage> EtcdGateway::ReadKeysAt(const KeyRange& range, size_t member, int64_t revision) {

@@ -50,6 +50,11 @@ class EtcdGateway {
 
   // As MajorityReads::Run. Unlike Read, it never answers with old or damaged data.
   Task<MetaPage> ReadKeys(KeyRange range, int64_t revision = 0, bool everyone = false);
+
+  // What each member that is up says of a key by itself.
+  Task<std::vector<MetaPage>> ReadKeyAtEach(std::string key);
+
+  [[nodiscard]] size_t size() const { return members_.size(); }
   MajorityReads& reads() { return reads_; }
 
   // Sends the request once at most, to a member that was just seen with a quorum.

@@ -118,6 +118,11 @@ Task<MetaPage> MajorityReads::Run(Read read, int64_t revision, bool everyone) {
   co_return Conclude(pinned);
 }
 
+void MajorityReads::NoteDisagreement(const MetaPage& page, bool outvoted) {
+  ++disagreements_;
+  if (outvoted) outvoted_.insert(page.author);
+}
+
 MetaPage MajorityReads::Conclude(Poll& poll) {
   const std::vector<size_t> group = poll.LargestGroup();
   const bool agreed = group.size() >= poll.majority();

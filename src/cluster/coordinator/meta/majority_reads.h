@@ -52,6 +52,9 @@ class MajorityReads {
   // How often members have shown different keys or values at one revision.
   [[nodiscard]] uint64_t disagreements() const { return disagreements_; }
 
+  // For a disagreement that was found in another way.
+  void NoteDisagreement(const MetaPage& page, bool outvoted);
+
   // The ids of those that a majority has contradicted so since the last call. They are damaged.
   std::set<std::string> TakeOutvoted() { return std::exchange(outvoted_, {}); }
 

@@ -283,6 +283,18 @@ TEST_P(DamagedMemberTest, AWrongValueIsOutvoted) {
   EXPECT_THAT(gateway_->reads().TakeOutvoted(), testing::IsEmpty());
 }
 
+TEST_P(DamagedMemberTest, OneThatSkipsWritesIsOutvoted) {
+  Diverge("a", "right");
+  Connect({sound_});
+  Put("b", "skipped");
+  Connect({damaged_, sound_});
+  EXPECT_FALSE(host_->Run(EtcdMembersAgree(*gateway_)));
+  EXPECT_THAT(gateway_->reads().TakeOutvoted(), testing::IsEmpty());
+  Connect({damaged_, sound_, sound_});
+  EXPECT_FALSE(host_->Run(EtcdMembersAgree(*gateway_)));
+  EXPECT_EQ(gateway_->reads().TakeOutvoted().size(), 1);
+}
+
 TEST_P(DamagedMemberTest, AMissingKeyIsOutvoted) {
   Diverge("c", "right");
   gateway_->Prefer(0);
