@@ -1,9 +1,13 @@
 """Teams see and use only what is theirs or shared, and stay within their limits."""
 
 import contextlib
+import http.client
+import http.server
 import json
+import os
 import socket
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -332,3 +336,55 @@ def test_a_removed_dataset_counts_for_the_team_that_keeps_it(add_team, text):
     for job in jobs:
         other.run("rm", job)
     assert (stored_bytes(owner), stored_bytes(other)) == (0, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="a load under way counts only what its client reports")
+def test_a_load_that_reports_no_bytes_is_still_held_to_the_quota(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", "1MB")["token"])
+    renewals = []
+
+    class DropsTheCount(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if self.path == "/v1/uploads":
+                body += b"\x28\x00"  # The last value of a field counts: bytes_sent is 0.
+            headers = dict(self.headers) | {"Content-Length": str(len(body))}
+            headers.pop("content-length", None)
+            link = http.client.HTTPConnection(cluster.url.removeprefix("http://"))
+            with contextlib.closing(link):
+                link.request(self.command, self.path, body, headers)
+                answer = link.getresponse()
+                data = answer.read()
+            if self.path == "/v1/uploads" and held() > 2_000_000:
+                renewals.append(answer.status)
+            self.send_response(answer.status)
+            for header in answer.getheaders():
+                if header[0] not in ("eshuf-coordinators", "connection"):
+                    self.send_header(*header)
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(data)
+
+        do_GET = do_POST  # noqa: N815
+
+    def held():
+        total = 0
+        for path in cluster.workers[0].dir.rglob("block-*"):
+            with contextlib.suppress(FileNotFoundError):
+                total += path.stat().st_size
+        return total
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), DropsTheCount) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        team.environment["ESHUF_URL"] = f"http://127.0.0.1:{proxy.server_port}"
+        with team.start(
+            "dataset", "add", "d", "-", "--format=lines", stdin=subprocess.PIPE
+        ) as load:
+            with contextlib.suppress(BrokenPipeError):
+                while len(renewals) < 3:
+                    os.write(load.stdin.fileno(), os.urandom(50_000).hex().encode() + b"\n")
+                    time.sleep(0.02)
+            load.kill()
+        proxy.shutdown()
+    assert renewals != [200] * 3

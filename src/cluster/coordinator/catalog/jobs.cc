@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/coordinator/catalog/grants.h"
+#include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -210,6 +211,7 @@ Task<std::optional<StoredJob>> Jobs::Create(Record& job, const std::vector<Store
     const Actor by{.team = job.team(), .token_id = job.submitter()};
     MetaTransaction whole = events_->Note(JobEvent(by, job, "submitted"), transaction);
     AddRecord(job, whole);
+    FillJobSlot(id, whole);
     whole.puts.push_back({keys::Of(keys::kJobTeams, id), job.team()});
     whole.puts.push_back({RequestKey(job), IdText(id)});
     for (const std::string& use : UseKeys(job)) whole.puts.push_back({use, ""});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/coordinator/catalog/grants.h"
+#include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/tokens.h"
 
@@ -122,6 +123,8 @@ Task<bool> Teams::TryToRemove(StoredTeam team, MetaTransaction note) {
   if (!co_await UnshareAll<pb::DatasetRecord>(*meta_, keys::kDatasets, name, fence))
     co_return false;
   if (!co_await UnshareAll<pb::JobRecord>(*meta_, keys::kJobs, name, fence)) co_return false;
+  MetaListing slots = co_await meta_->List(keys::Under(kSlotKeys, name), 0);
+  co_await DeleteEntries(*meta_, std::move(slots.entries));
   std::ranges::move(SetGrants(team.record, {}, 0).puts, std::back_inserter(note.puts));
   note.deletes = {keys::Of(keys::kTeams, name), keys::Of(keys::kQuotas, name)};
   co_return (co_await meta_->Commit(std::move(note))).has_value();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/jobs/job_run.h"
 #include "cluster/coordinator/jobs/timing.h"
 #include "cluster/protocol/exchange.pb.h"
@@ -15,7 +16,6 @@ namespace {
 using Record = pb::JobRecord;
 
 // For a team without a quota of jobs. The board is read whole, so it must stay short.
-constexpr int kActiveJobsDefault = 1000;
 
 constexpr size_t kJustEndedMax = 64;
 
@@ -137,6 +137,9 @@ Task<std::optional<StoredJob>> Dispatcher::Submit(JobRequest request, const pb::
   if (job.large()) co_await board_->Refresh();
   job.set_disk_bytes(PeakDiskBytes(job, coordinator_->fleet.roster.CopiesPossible(job.copies())));
   CheckRoom(job, request.inputs, team);
+  if (team.jobs_max() == 0) {
+    co_await ClaimJobSlot(coordinator_->host, coordinator_->catalog.meta, job.team(), quota);
+  }
   Place(job);
   arrivals_.push_back(arrival);
   auto stored = co_await coordinator_->catalog.jobs.Create(job, request.inputs, std::move(quota));
@@ -156,10 +159,12 @@ void Dispatcher::CheckRoom(const Record& job, const std::vector<StoredDataset>& 
                 FormatSize(job.disk_bytes()), FormatSize(input_bytes),
                 FormatSize(capacity().disk_total_bytes));
   }
+  // The board lags, but refuses most of those that would find no slot, and without a read.
   const auto of_team = [&job](const Record* other) { return other->team() == job.team(); };
-  if (team.jobs_max() == 0 && std::ranges::count_if(AllJobs(), of_team) >= kActiveJobsDefault) {
+  if (team.jobs_max() == 0 &&
+      std::cmp_greater_equal(std::ranges::count_if(AllJobs(), of_team), kJobSlots)) {
     throw Error(ErrorKind::kExhausted, "team {} is at its quota of {} queued or running jobs",
-                job.team(), kActiveJobsDefault);
+                job.team(), kJobSlots);
   }
 }
 

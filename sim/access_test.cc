@@ -1,0 +1,199 @@
+// Access and quotas beside races and a wrong clock.
+#include <gtest/gtest.h>
+
+#include <cstdint>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <utility>
+
+#include "sim/beds.h"
+#include "sim/cluster.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+using nlohmann::json;
+
+constexpr int64_t kDay = int64_t{24} * 3600;
+
+ApiOptions OneCoordinator(const Cluster& cluster, size_t index, std::string token) {
+  return {.urls = {cluster.Api().urls[index]}, .token = std::move(token)};
+}
+
+Task<std::string> TokenFrom(ApiClient& api, std::string path, json body) {
+  co_return (co_await api.Post(std::move(path), body)).at("token").get<std::string>();
+}
+
+Task<std::string> AddTeam(ApiClient& admin, const std::string& name) {
+  return TokenFrom(admin, "/v1/teams", {{"name", name}});
+}
+
+Task<> Share(ApiClient& admin, std::string team) {
+  const HttpRequest request{.method = "PUT", .path = "/v1/datasets/data/shares/" + team};
+  co_await admin.Send(request);
+}
+
+enum class Rival : uint8_t { kLoad, kJob, kShare, kToken };
+
+struct Contest {
+  Host& host;
+  ApiClient& admin;
+  ApiClient& team;
+  std::string name;
+  std::string late_token;
+  bool removed = false;
+};
+
+Task<> Compete(Contest& contest, Rival rival, Duration delay) {
+  co_await contest.host.Sleep(delay);
+  const json job{{"datasets", {"admin/data"}}, {"seed", "1"}};
+  if (rival == Rival::kLoad) (void)co_await Try(AddDataset(contest.team, "own", 10'000, 1));
+  if (rival == Rival::kJob) (void)co_await Try(contest.team.Post("/v1/jobs", job));
+  if (rival == Rival::kShare) (void)co_await Try(Share(contest.admin, contest.name));
+  if (rival != Rival::kToken) co_return;
+  auto token = co_await Try(
+      TokenFrom(contest.admin, "/v1/teams/" + contest.name + "/tokens", json::object()));
+  if (token.ok()) contest.late_token = token.value();
+}
+
+Task<> RemoveTeam(Contest& contest, Duration delay) {
+  co_await contest.host.Sleep(delay);
+  contest.removed = (co_await Try(contest.admin.Delete("/v1/teams/" + contest.name))).ok();
+}
+
+// The rival request comes at each moment from well before the removal to well after it.
+Task<> RemoveTeamsBeside(Rival rival, Cluster& cluster, ApiClient& admin) {
+  co_await AddDataset(admin, "data", 10'000, 1);
+  int removals = 0;
+  for (Duration delay = 0ms; delay < 200ms; delay += 1ms) {
+    const std::string name = fmt::format("team{}", delay / 1ms);
+    ApiClient team(cluster.client, OneCoordinator(cluster, 0, co_await AddTeam(admin, name)));
+    if (rival == Rival::kJob) co_await Share(admin, name);
+    co_await team.Get("/v1/jobs");
+    Contest contest{.host = cluster.client, .admin = admin, .team = team, .name = name};
+    TaskGroup both(cluster.client);
+    both.Spawn(RemoveTeam(contest, 50ms));
+    both.Spawn(Compete(contest, rival, delay));
+    co_await both.Join();
+    if (!contest.removed) continue;
+    ++removals;
+    ApiClient heir(cluster.client, OneCoordinator(cluster, 0, co_await AddTeam(admin, name)));
+    const json datasets = co_await heir.Get("/v1/datasets");
+    const json jobs = co_await heir.Get("/v1/jobs");
+    EXPECT_EQ(
+        datasets.at("datasets").size() + datasets.at("uploads").size() + jobs.at("jobs").size(), 0)
+        << name;
+    ApiClient late(cluster.client, OneCoordinator(cluster, 0, contest.late_token));
+    EXPECT_TRUE((co_await Try(late.Get("/v1/jobs"))).Is(ErrorKind::kDenied)) << name;
+  }
+  EXPECT_GT(removals, 0);
+}
+
+TEST(Access, NothingThatRacesWithATeamsRemovalPassesToItsHeir) {
+  for (const Rival rival : {Rival::kLoad, Rival::kJob, Rival::kShare, Rival::kToken}) {
+    EXPECT_EQ(Play(1, {.coordinators = 1}, std::bind_front(RemoveTeamsBeside, rival)).violation,
+              "");
+  }
+}
+
+Task<> CountIfAccepted(Cluster& cluster, size_t seed, int& accepted) {
+  ApiOptions options = cluster.Api();
+  options.urls = {options.urls[seed % options.urls.size()]};
+  ApiClient api(cluster.client, options);
+  const json request{{"datasets", {"data"}}, {"seed", seed}};
+  const Result<json> answer = co_await Try(api.Post("/v1/jobs", request));
+  EXPECT_TRUE(answer.ok() || answer.Is(ErrorKind::kExhausted));
+  accepted += answer.ok() ? 1 : 0;
+}
+
+Task<> SubmitPastTheDefaultQuota(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 10'000, 1);
+  for (Server* worker : cluster.Workers()) worker->Halt(false);
+  co_await cluster.client.Sleep(5s);
+  int accepted = 0;
+  const auto submit = [&](size_t seed) { return CountIfAccepted(cluster, seed, accepted); };
+  co_await ForEach(cluster.client, 1100, 100, submit);
+  EXPECT_EQ(accepted, 1000);
+
+  const json listed = co_await api.Get("/v1/jobs");
+  co_await api.Delete("/v1/jobs/" + listed.at("jobs").at(0).at("job").get<std::string>());
+  co_await cluster.client.Sleep(5s);
+  for (const size_t seed : {2000, 2001}) co_await submit(seed);
+  EXPECT_EQ(accepted, 1001);
+}
+
+TEST(Access, TheDefaultQuotaOfJobsIsExactAtSeveralCoordinators) {
+  EXPECT_EQ(Play(1, {.coordinators = 3}, SubmitPastTheDefaultQuota).violation, "");
+}
+
+struct Credentials {
+  std::string token;
+  std::string address;
+};
+
+Task<Credentials> Issue(ApiClient& team, const std::string& job, int64_t seconds) {
+  const json request{{"read_only", true}, {"expire_after_seconds", seconds}};
+  const HttpRequest ticket{
+      .method = "GET", .path = job + "/ticket", .query = {{"seconds", std::to_string(seconds)}}};
+  Credentials issued;
+  issued.token = co_await TokenFrom(team, "/v1/teams/t/tokens", request);
+  issued.address =
+      (co_await team.SendForJson(ticket)).at("path").get<std::string>() + "/shard-00000.txt";
+  co_return issued;
+}
+
+Task<> ExpectEverywhere(Cluster& cluster, const Credentials& credentials, bool valid) {
+  HttpClient http(cluster.client);
+  const HttpRequest list{.method = "GET",
+                         .path = "/v1/jobs",
+                         .headers = {{"authorization", "Bearer " + credentials.token}}};
+  const HttpRequest read{.method = "HEAD", .path = credentials.address};
+  for (const std::string& url : cluster.Api().urls) {
+    EXPECT_EQ((co_await http.Send(url, list, 10s)).status, valid ? 200 : 401) << url;
+    EXPECT_EQ((co_await http.Send(url, read, 10s)).status, valid ? 200 : 403) << url;
+  }
+  for (Machine& machine : cluster.machines) {
+    if (!machine.present) continue;
+    const std::string url = "http://" + machine.workers.front().Address(kHttpPort);
+    EXPECT_EQ((co_await http.Send(url, read, 10s)).status, valid ? 200 : 403) << url;
+  }
+}
+
+// A coordinator and a worker share the wrong clock, as they do on one machine.
+Task<> UseAccessBesideAWrongClock(int64_t skew, bool restart, Cluster& cluster, ApiClient& admin) {
+  const std::string token = co_await AddTeam(admin, "t");
+  ApiClient first(cluster.client, OneCoordinator(cluster, 0, token));
+  co_await AddDataset(first, "data", 10'000, 1);
+  const json request{{"datasets", {"data"}}, {"seed", "1"}};
+  const std::string job =
+      "/v1/jobs/" + (co_await first.Post("/v1/jobs", request)).at("job").get<std::string>();
+  cluster.coordinators[0].process.clock_skew_seconds = skew;
+  cluster.machines[0].workers.front().process.clock_skew_seconds = skew;
+  if (restart) {
+    cluster.coordinators[0].Halt(false);
+    cluster.coordinators[0].Resume(false);
+  }
+  co_await cluster.client.Sleep(30s);
+  for (const size_t issuer : {0, 1}) {
+    ApiClient team(cluster.client, OneCoordinator(cluster, issuer, token));
+    const Credentials credentials = co_await Issue(team, job, 20);
+    co_await ExpectEverywhere(cluster, credentials, true);
+    co_await cluster.client.Sleep(24s);
+    co_await ExpectEverywhere(cluster, credentials, false);
+  }
+}
+
+TEST(Access, OneWrongClockNeitherExtendsNorEndsIt) {
+  for (const int64_t skew : {-2 * kDay, 2 * kDay}) {
+    for (const bool restart : {false, true}) {
+      EXPECT_EQ(Play(1, {.machines = 3}, std::bind_front(UseAccessBesideAWrongClock, skew, restart))
+                    .violation,
+                "");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace eshuf::sim
