@@ -71,8 +71,7 @@ std::string RemarkOnLinks(std::span<const std::string> roots) {
     try {
       if (Resolve(root) != root)
         return fmt::format(", of which {} has a symbolic link in it", root);
-    } catch (
-        const Error&) {  // NOLINT(bugprone-empty-catch): its mount hangs, and the refusal stands.
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): its mount hangs.
     }
   }
   return "";
