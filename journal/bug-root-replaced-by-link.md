@@ -7,12 +7,15 @@ in place, and exported into another team's folder. The cluster's secret was as o
 
 **Cause.** Roots were stored as typed, and their links were resolved at every request.
 
-**Fix.** A root is resolved once, when it is given, and compared as text from then on. Giving a team a root that it already has
-changes nothing, so adding a second root does not resolve the first anew.
+**Fix.** A root is compared as text, and one with a link in it is refused when it is given. The refusal names the real path.
+
+My first fix resolved a root when it was given. An independent tester (a model) broke that: an administrator who adds a second
+root types the first again, and so granted wherever the team had pointed it meanwhile.
 
 Roots that earlier releases stored are compared as text too. I considered resolving them once at the upgrade, but that would
 make a link that a team had already planted permanent. One that has a link in it now admits nothing, and the refusal says so.
 
 **Tests.** `test_a_root_stays_the_folder_that_was_granted`, and `Roots.NoLinkOrDotsLeadOut`.
 
-**Cost.** After the upgrade, a root that was given through a link must be given again by its real path.
+**Cost.** Roots must be typed by their real paths. After the upgrade, in-place datasets under a root with a link in it cannot be used
+until the administrator has done that.

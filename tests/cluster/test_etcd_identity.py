@@ -214,7 +214,9 @@ def test_three_of_five_rejoin_two_that_have_kept_the_quorum(make_nodes):  # noqa
 
     def is_removed(member):
         with contextlib.suppress(OSError, http.client.HTTPException):
-            etcd_request(witness.address, witness.dir, "/v3/cluster/member/remove", {"ID": member})
+            # etcd never answers if the leader that got the request has just stopped.
+            path = "/v3/cluster/member/remove"
+            etcd_request(witness.address, witness.dir, path, {"ID": member}, timeout=2)
         return member not in voters(witness)
 
     for index in range(3):

@@ -89,7 +89,8 @@ def assert_whole(cluster, folder):
     datasets = cluster.json("dataset", "list")["datasets"]
     later = ["text"] * ("text_job" in cluster.names)
     latest = ["documents"] * ("mixture_job" in cluster.names)
-    assert {dataset["name"] for dataset in datasets} == {"lines", "samples", *later, *latest}
+    names = sorted(dataset["name"] for dataset in datasets)
+    assert names == sorted(["lines", "samples", *later, *latest])
     if latest:
         assert_whole_from_format_3(cluster, folder)
     if later:

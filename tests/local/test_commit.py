@@ -38,9 +38,13 @@ def freeze_in_phase(cluster, phase):
     Returns the job, with all workers paused. If a moment was too long, it begins again.
     """
 
+    def submit():
+        return json.loads(
+            cluster.request("POST", "/v1/jobs", {"datasets": ["text"], "seed": 42}).body
+        )["job"]
+
     def step():
-        job = cluster.request("POST", "/v1/jobs", {"datasets": ["text"], "seed": 42})
-        job = json.loads(job.body)["job"]
+        nonlocal job
         for worker in cluster.workers:
             worker.resume()
         time.sleep(0.001)
@@ -50,10 +54,12 @@ def freeze_in_phase(cluster, phase):
         assert status["state"] in ("queued", "running", "committed"), status
         if status["state"] == "committed":
             cluster.run("rm", job)
+            job = submit()
         return status["phase"] == phase and job
 
     for worker in cluster.workers:
         worker.pause()
+    job = submit()
     return wait_until(step, f"a job is {phase}")
 
 

@@ -164,17 +164,19 @@ def test_a_root_stays_the_folder_that_was_granted(cluster, add_team, text, tmp_p
     root, link = tmp_path / "root", tmp_path / "link"
     write_records(root / "inside.txt", RECORDS)
     link.symlink_to(root)
-    team = add_team("a", "--root", link)
+    team = add_team("a", "--root", root)
+    assert f"link to {root}." in cluster.fail("team", "set", team.name, "--root", link)
     team.run("dataset", "add", "text", link / "inside.txt", "--in-place")
     job = team.shuffle("text")
 
     root.rename(tmp_path / "moved")
     root.symlink_to(tmp_path)
-    for _ in range(2):
-        for path in (text, root / text.name, link / text.name):
-            assert "symbolic link" in team.fail("dataset", "add", "bad", path, "--in-place")
-        assert "not under the roots" in team.fail("export", job, tmp_path / "epoch")
-        cluster.run("team", "set", team.name, "--root", root, "--root", "s3://another")
+    for again in (root, link):
+        roots = ("--root", again, "--root", "s3://another")
+        assert f"link to {tmp_path}." in cluster.fail("team", "set", team.name, *roots)
+    for path in (text, root / text.name, link / text.name):
+        assert "symbolic link" in team.fail("dataset", "add", "bad", path, "--in-place")
+    assert "not under the roots" in team.fail("export", job, tmp_path / "epoch")
     assert not (tmp_path / "epoch").exists()
 
 

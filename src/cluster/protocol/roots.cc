@@ -99,7 +99,7 @@ void RequireStillConfined(std::string_view team, std::span<const std::string> ro
   }
 }
 
-std::string CheckedRoot(std::string root, std::span<const std::string> granted) {
+std::string CheckedRoot(std::string root) {
   const bool bucket = root.starts_with(kS3) && root.size() > kS3.size() && root[kS3.size()] != '/';
   if ((!bucket && !root.starts_with('/')) || HasDotSegment(root)) {
     throw Error(ErrorKind::kInvalid,
@@ -107,9 +107,18 @@ std::string CheckedRoot(std::string root, std::span<const std::string> granted) 
                 root);
   }
   while (root.size() > 1 && root.ends_with('/')) root.pop_back();
-  if (std::ranges::count(granted, root) > 0) return root;
-  if (const std::optional<std::string> resolved = Resolve(root)) return *resolved;
-  throw Error(ErrorKind::kInvalid, "'{}' is no root: it cannot be followed to a folder", root);
+  if (bucket) return root;
+  const std::optional<std::string> resolved = Resolve(root);
+  if (!resolved) {
+    throw Error(ErrorKind::kInvalid, "'{}' is no root: it cannot be followed to a folder", root);
+  }
+  if (*resolved != fs::path(root).lexically_normal()) {
+    throw Error(ErrorKind::kInvalid,
+                "'{}' leads through a symbolic link to {}. If that is the folder that the team "
+                "may use, give it as the root",
+                root, *resolved);
+  }
+  return *resolved;
 }
 
 }  // namespace eshuf

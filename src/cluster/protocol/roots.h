@@ -19,9 +19,8 @@ void Confine(std::string_view team, std::span<const std::string> roots,
 void RequireStillConfined(std::string_view team, std::span<const std::string> roots,
                           std::span<const std::string> paths);
 
-// The root as it is stored: with its links resolved now and never again, since the team may be able
-// to change them. So one that is `granted` already stays as it is. Throws kInvalid unless it is an
-// absolute path or s3://BUCKET[/PREFIX]. It blocks.
-std::string CheckedRoot(std::string root, std::span<const std::string> granted = {});
+// The root as it is stored. Throws kInvalid unless it is s3://BUCKET[/PREFIX], or an absolute path
+// without a symbolic link, which the team might have made. It blocks.
+std::string CheckedRoot(std::string root);
 
 }  // namespace eshuf

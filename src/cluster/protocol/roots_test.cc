@@ -37,7 +37,8 @@ TEST(Roots, NoLinkOrDotsLeadOut) {
   EXPECT_EQ(Confined(root, root), "resolved:" + root);
   EXPECT_EQ(Confined(root, root + "/in/new/file"), "resolved:" + root + "/real/new/file");
   EXPECT_EQ(Confined(root, root + "/out/root/file"), "resolved:" + root + "/file");
-  EXPECT_EQ(Confined(CheckedRoot(root + "/in"), root + "/real/file"),
+  EXPECT_THAT([&] { CheckedRoot(root + "/in/new"); }, FailsWith("link to " + root + "/real/new"));
+  EXPECT_EQ(Confined(CheckedRoot(root + "//real/"), root + "/real/file"),
             "resolved:" + root + "/real/file");
   for (const char* rest : {"-other", "/..", "/out/file", "/missing/../out/file", "/missing/../..",
                            "/dangling", "/dangling/file", "/loop/file"}) {

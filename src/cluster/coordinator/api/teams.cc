@@ -33,9 +33,8 @@ Task<MetaTransaction> ApplySettings(const nlohmann::json& body, pb::TeamRecord& 
   CheckFields(body, {"name", "roots", "stored_bytes_max", "jobs_max", "requests_per_second_max"});
   MetaTransaction ended;
   if (auto roots = TextsField(body, "roots")) {
-    const std::vector<std::string> granted(team.roots().begin(), team.roots().end());
     co_await host.Offload([&] {
-      for (std::string& root : *roots) root = CheckedRoot(root, granted);
+      for (std::string& root : *roots) root = CheckedRoot(root);
     });
     ended = SetGrants(team, *roots, host.Random());
   }

@@ -16,7 +16,7 @@ Error Superseded() {
 
 }  // namespace
 
-Task<MetaTransaction::Condition> Attempts::Begin(std::string team, std::string attempt) {
+Task<MetaTransaction::Condition> RequestAttempts::Begin(std::string team, std::string attempt) {
   const size_t slash = attempt.find('/');
   const uint64_t number =
       slash == std::string::npos ? 0 : ParseWholeNumber(attempt.substr(slash + 1)).value_or(0);
@@ -39,12 +39,12 @@ Task<MetaTransaction::Condition> Attempts::Begin(std::string team, std::string a
   }
 }
 
-Task<> Attempts::RequireLatest(MetaTransaction::Condition attempt) {
+Task<> RequestAttempts::RequireLatest(MetaTransaction::Condition attempt) {
   const std::optional<MetaEntry> latest = co_await meta_->Get(attempt.key);
   if ((latest ? latest->revision : 0) != attempt.revision) throw Superseded();
 }
 
-Task<> Attempts::Trim() {
+Task<> RequestAttempts::Trim() {
   const MetaListing added = co_await meta_->List(keys::Of(keys::kAttempts), trimmed_to_);
   std::set<std::string> teams;
   for (const MetaEntry& entry : added.entries) {

@@ -14,9 +14,9 @@ namespace eshuf {
 
 inline constexpr size_t kRepeatedRequestsKept = 10'000;  // Of each team, at least.
 
-class Attempts {
+class RequestAttempts {
  public:
-  explicit Attempts(MetaStore& meta) : meta_(&meta) {}
+  explicit RequestAttempts(MetaStore& meta) : meta_(&meta) {}
 
   // `attempt` is "REQUEST/NUMBER", counted from 1. Returns the condition for its changes. Throws
   // kInvalid, or as RequireLatest. The first attempt costs no call to the store.

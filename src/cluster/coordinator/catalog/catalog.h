@@ -34,7 +34,7 @@ struct Catalog {
   MetaStore& unfenced;  // For the restore itself.
   FencedStore fenced;
   MetaStore& meta;
-  Attempts attempts;
+  RequestAttempts attempts;
   Events events;
   Owners owners;
   Datasets datasets;

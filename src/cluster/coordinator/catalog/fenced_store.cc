@@ -41,7 +41,7 @@ Task<std::optional<int64_t>> FencedStore::Commit(MetaTransaction transaction) {
   if (is_shut) transaction.conditions.push_back({keys::Of(keys::kRestoring), 0});
   if (const auto revision = co_await store_->Commit(std::move(transaction))) co_return revision;
 
-  Attempts recorded(*store_);
+  RequestAttempts recorded(*store_);
   for (const MetaTransaction::Condition& attempt : attempts)
     co_await recorded.RequireLatest(attempt);
   for (const MetaTransaction::Condition& token : tokens) {

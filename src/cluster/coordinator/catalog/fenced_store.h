@@ -21,7 +21,7 @@ class FencedStore final : public MetaStore {
  public:
   explicit FencedStore(MetaStore& store) : store_(&store) {}
 
-  // Also throws as RequireNoRestore does, and as Attempts::RequireLatest does if one of the
+  // Also throws as RequireNoRestore does, and as RequestAttempts::RequireLatest does if one of the
   // conditions is an attempt's, and kUnavailable if one on a token fails. So callers that try again
   // after a conflict do not go on for ever.
   Task<std::optional<int64_t>> Commit(MetaTransaction transaction) override;

@@ -120,7 +120,8 @@ Task<bool> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& si
   if (mender.changes.empty()) co_return false;
   co_await PublishHolders(coordinator, sight.holding, std::move(mender.changes),
                           sight.inventory.pointers);
-  coordinator.host.Log(mender.only_spares ? "spares_made" : "repaired", "{}: {} new copies",
+  const std::string_view event = mender.only_spares ? "spares_made" : "repaired";
+  coordinator.host.Log(mender.copies_made == 0 ? "holders_listed" : event, "{}: {} new copies",
                        IdText(sight.holding.owner), mender.copies_made);
   co_return true;
 }
