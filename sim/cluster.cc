@@ -136,6 +136,8 @@ Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& ht
   for (const Server& coordinator : coordinators) {
     options.coordinators.push_back(coordinator.Address(kRpcPort));
   }
+  // Before a fault can damage the file that holds the id.
+  options.report_usage = [&server](pb::Heartbeat& /*heartbeat*/) { server.Id(); };
   return RunWorker(server.process, server.disk, rpc, http, std::move(options));
 }
 
