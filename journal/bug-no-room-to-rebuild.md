@@ -18,5 +18,8 @@ on the others.
 when they did not. It also kept the same share of every disk: an independent tester (a model) found that beside one
 small disk, 300 MB of epochs blocked 8 GB. No disk now keeps more than all that may need rebuilding.
 
-Room that the remaining disks could never offer is not kept either, since that only stopped loads. See
-`Losses.TheRoomForRebuildsBesideASmallDiskStopsNoJobAndNoLoad`.
+Room that the remaining disks could never offer is not kept either, since that only stopped loads.
+
+**Still open.** While the room would fit the small disk but is not free on it, jobs wait and loads fail, however empty
+the large disks are: both need a copy on each of three machines. The disabled test
+`Losses.TheRoomForRebuildsBesideASmallDiskStopsNoJobAndNoLoad` shows it.
