@@ -25,7 +25,6 @@ constexpr uint64_t kShortRecordBytes = 24;
 constexpr uint64_t kBytesPerFile = 640;
 constexpr uint64_t kCopiesOfPath = 2;
 constexpr uint64_t kBytesPerShard = 400;
-constexpr uint64_t kParsedBytesPerFooterByte = 14;
 constexpr uint64_t kCopiesOfRow = 10;  // In a writer of Parquet: pages, dictionaries, statistics.
 constexpr uint64_t kRowBytesFree = kMiB;  // A writer's usual memory is enough for these.
 
@@ -49,12 +48,15 @@ Layout Share(uint64_t bytes, uint64_t threads_max, uint64_t thread_bytes_min, ui
           .thread_bytes = std::min((bytes / threads) - extra, kThreadBytesMax) / 64 * 64};
 }
 
+uint64_t FileListBytes(const Budget::Request& request) {
+  return (request.files * kBytesPerFile) + (request.path_bytes * kCopiesOfPath);
+}
+
 // What is kept of the files and shards. The last footer stays while the next is read.
 uint64_t ListBytes(const Budget::Request& request) {
   const uint64_t footers = std::min<uint64_t>(request.files, 2);
-  return (request.files * kBytesPerFile) + (request.path_bytes * kCopiesOfPath) +
-         (request.shards * kBytesPerShard) +
-         (footers * request.footer_bytes * kParsedBytesPerFooterByte);
+  return FileListBytes(request) + (request.shards * kBytesPerShard) +
+         (footers * request.footer_bytes);
 }
 
 // Nearly half of any memory is for buffers that grow with it. The least has a 16th for lists.
@@ -63,7 +65,10 @@ void RequireEnoughMemory(const Budget::Request& request) {
   const uint64_t least = request.with_arrow
                              ? std::max(kArrowMemoryMin, RoundUp(fixed * 19 / 10, 10'000'000))
                              : kWorkerMemoryMin;
-  const uint64_t more = 2 * (std::max(ListBytes(request), least / 16) - (least / 16));
+  // Plain files need no decoder, which leaves their list as much again.
+  const uint64_t room =
+      (least / 16) + (request.plain ? std::min(FileListBytes(request), least / 16) : 0);
+  const uint64_t more = 2 * (std::max(ListBytes(request), room) - room);
   if (request.memory_bytes >= least + more) return;
   throw Error(ErrorKind::kInvalid, "--memory must be at least {}, not {}{}",
               FormatSize(RoundUp(least + more, 1'000'000)), FormatSize(request.memory_bytes),
@@ -110,7 +115,7 @@ Budget::Budget(const Request& request)
     : threads_(std::min(request.threads, kThreadsMax)),
       compressor_bytes_(request.compressor_bytes),
       with_arrow_(request.with_arrow),
-      other_footer_bytes_(request.files > 1 ? request.footer_bytes * kParsedBytesPerFooterByte : 0),
+      other_footer_bytes_(request.files > 1 ? request.footer_bytes : 0),
       large_limits_(LargeLimits(request)) {
   const uint64_t spare = request.memory_bytes - OverheadBytes(request) -
                          large_limits_.BufferBytes() - large_limits_.decoder_bytes_max;

@@ -35,7 +35,7 @@ class Budget {
     uint64_t files = 0;
     uint64_t path_bytes = 0;    // Of all files together.
     uint64_t shards = 0;        // If they were asked for. By default there are few.
-    uint64_t footer_bytes = 0;  // Of the Parquet file with the longest.
+    uint64_t footer_bytes = 0;  // The most that a Parquet footer takes, once it is parsed.
     std::optional<PlainInput> plain;
     uint64_t compressor_bytes = 0;  // For each thread that writes.
     bool with_arrow = false;

@@ -15,6 +15,7 @@
 #include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
 #include "records/input/input.h"
+#include "records/input/parquet_library.h"
 #include "records/order/job_key.h"
 #include "records/order/shards.h"
 #include "records/output/output_draft.h"
@@ -26,6 +27,10 @@
 
 namespace eshuf {
 namespace {
+
+// These are measured, with some slack.
+constexpr uint64_t kParsedBytesPerFooterByte = 14;
+constexpr uint64_t kBytesPerChunk = 3000;
 
 // The other half is for the page cache and for other programs.
 uint64_t DefaultMemoryBytes() { return std::max(MemoryAllowed() / 2, kWorkerMemoryMin); }
@@ -52,26 +57,39 @@ void RefuseEarlierOutput(const Inputs& inputs, const std::string& output) {
   }
 }
 
-// A Parquet file ends with the length of its footer, and four letters.
-uint64_t LongestFooter(std::span<const pb::InputFile> files) {
+// The most memory that a parsed footer takes. A Parquet file ends with the length of its footer,
+// and four letters. That gives a bound, which is far too high if long texts are among the
+// statistics. So above `negligible_bytes` the column chunks are counted.
+uint64_t LargestFooter(std::span<const pb::InputFile> files, uint64_t negligible_bytes) {
   std::vector<uint32_t> lengths(files.size());
   InParallel(files.size(), RequestsAtOnce(files.front().path()), [&](size_t index) {
     const std::string end = ReadRange(files[index], files[index].size() - 8, 8);
     if (end.ends_with(kParquetMagic)) lengths[index] = LoadAs<uint32_t>(end.data());
   });
-  return std::ranges::max(lengths);
+  uint64_t most = 0;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const uint64_t length = lengths[index];
+    uint64_t bytes = length * kParsedBytesPerFooterByte;
+    if (bytes > std::max(most, negligible_bytes)) {
+      bytes = std::min(bytes, (2 * length) + (CountColumnChunks(files[index]) * kBytesPerChunk));
+    }
+    most = std::max(most, bytes);
+  }
+  return most;
 }
 
 Budget MakeBudget(const LocalShuffleOptions& options, const Inputs& inputs,
                   const std::optional<Budget::PlainInput>& plain) {
   uint64_t path_bytes = 0;
   for (const pb::InputFile& file : inputs.files) path_bytes += file.path().size();
-  return Budget({.memory_bytes = options.memory_bytes.value_or(DefaultMemoryBytes()),
+  const uint64_t memory_bytes = options.memory_bytes.value_or(DefaultMemoryBytes());
+  return Budget({.memory_bytes = memory_bytes,
                  .threads = options.threads.value_or(CoresAllowed()),
                  .files = inputs.files.size(),
                  .path_bytes = path_bytes,
                  .shards = options.shards.value_or(0),
-                 .footer_bytes = IsParquet(inputs.format) ? LongestFooter(inputs.files) : 0,
+                 .footer_bytes =
+                     IsParquet(inputs.format) ? LargestFooter(inputs.files, memory_bytes / 64) : 0,
                  .plain = plain,
                  .compressor_bytes = ShardWriter::CompressorBytes(inputs.format, options.zstd),
                  .with_arrow = IsParquet(inputs.format)});

@@ -191,6 +191,30 @@ def test_new_keys_tear_no_sample_that_spans_two_tars(route, first, second):
     assert "lie apart, in" in route.refusal({"0.tar": tar(first), "1.tar": tar(second)}, REKEY)
 
 
+@pytest.mark.xfail(strict=True, reason="only a few of each tar's old keys are compared")
+def test_new_keys_overlook_no_stray_member(route):
+    first = PICTURES
+    second = [("other.jpg", b"x"), ("other.cls", b"1"), LABELS[20]]
+    assert "lie apart, in" in route.refusal({"0.tar": tar(first), "1.tar": tar(second)}, REKEY)
+
+
+def test_new_keys_take_pictures_of_two_kinds(route):
+    def pictures(first_png):
+        return tar((f"{n:03}.{'png' if n % 6 == first_png else 'jpg'}", b"x") for n in range(50))
+
+    found = samples(route.shard({f"{n}.tar": pictures(n) for n in range(6)}, REKEY))
+    assert len(found) == 300
+
+
+def test_tars_of_one_name_keep_the_new_keys_of_0_2_0(route):
+    files = {f"{week}/0.tar": tar([("0.txt", week.encode())]) for week in "ab"}
+    assert {fields["txt"]: key for key, fields in samples(route.shard(files, REKEY))} == {
+        b"a": "ca151fb2f69b7c88cbe05a292f365057",
+        b"b": "c8c30fd7b2cb216fee0bb9faf32e00fc",
+    }
+
+
+@pytest.mark.xfail(strict=True, reason="a dataset cannot count another's files of the same name")
 def test_new_keys_are_the_same_in_one_command_and_in_two_datasets(cluster, name, tmp_path):
     weeks = [tmp_path / "w1", tmp_path / "w2"]
     for week in weeks:

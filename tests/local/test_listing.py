@@ -74,6 +74,25 @@ def test_a_shells_glob_takes_in_no_earlier_output(eshuf, shuffle, tmp_path):
     assert shuffle("new.jsonl", "epoch-0")["records"] == 20
 
 
+@pytest.mark.parametrize("glob", ["*/*.jsonl", "**/*.jsonl", "*/"])
+def test_a_shells_deeper_glob_takes_in_no_earlier_output(eshuf, shuffle, tmp_path, glob):
+    data = write_records(tmp_path / "in/web/a.jsonl", rows("a"))
+    write_records(tmp_path / "in/README.md", [b"# Data"])
+    eshuf.run("shuffle", data, "-o", tmp_path / "in/epoch-0", "--shards=2")
+    paths = [f"{path}{'/' * path.is_dir()}" for path in sorted((tmp_path / "in").glob(glob))]
+    assert "is an earlier output" in eshuf.fail("shuffle", *paths, "-o", tmp_path / "in/epoch-1")
+    assert shuffle("epoch-0", "web/a.jsonl")["records"] == 20
+    assert shuffle("epoch-0/shard-00000.jsonl", "web/a.jsonl")["records"] == 15
+
+
+def test_a_shells_glob_reaches_no_file_twice(shuffle, tmp_path):
+    write_records(tmp_path / "in/v2/a.jsonl", rows("a"))
+    (tmp_path / "in/latest").symlink_to("v2")
+    assert "are the same file" in shuffle.refusal("latest", "v2")
+    write_records(tmp_path / "in/v2/a.jsonl.gz", [gzip.compress(b"".join(rows("a")))])
+    assert "copies of one file" in shuffle.refusal("v2/a.jsonl", "v2/a.jsonl.gz")
+
+
 @pytest.mark.parametrize(
     ("names", "size"),
     [(["xaa", "xab"], 4096), (["xaa", "xab", "xac"], 3333), (["a.00.txt", "a.01.txt"], 5000)],

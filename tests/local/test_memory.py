@@ -159,3 +159,23 @@ def test_shuffle_counts_its_lists_against_its_memory(eshuf, tmp_path, many):
     megabytes = int(re.search(r"--memory must be at least (\d+).*so many files", said)[1])
     assert peak_rss_bytes(eshuf, tmp_path, *command, f"--memory={megabytes}MB") <= megabytes * 1e6
     assert_output(tmp_path / "out", records, 1, shard_count=shards)
+
+
+@pytest.mark.parametrize(
+    "files",
+    [3300, pytest.param(8000, marks=pytest.mark.xfail(strict=True, reason="their list is held"))],
+)
+def test_the_least_memory_takes_thousands_of_files(eshuf, tmp_path, monkeypatch, files):
+    records = [b"%d\n" % n for n in range(files)]
+    made_up.write_split(tmp_path / "in", records, files=files)
+    monkeypatch.chdir(tmp_path)
+    command = ["shuffle", "in", "-o", "out", "--seed=1", "--memory=32MB"]
+    assert peak_rss_bytes(eshuf, tmp_path, *command) <= 32e6
+    assert_output(tmp_path / "out", records, 1)
+
+
+def test_a_pipe_may_be_larger_than_the_least_memory(eshuf, tmp_path):
+    records = [b"%0399d\n" % n for n in range(160_000)]
+    command = ["shuffle", "-", "-o", tmp_path / "out", "--seed=1", "--memory=32MB"]
+    assert peak_rss_bytes(eshuf, tmp_path, *command, input=b"".join(records)) <= 32e6
+    assert take_crc(tmp_path / "out") == zlib.crc32(b"".join(reference.shuffle(records, 1)))

@@ -1,6 +1,8 @@
 """eshuf reads whatever it wrote, with no flag, whichever record came first in a shard."""
 
 import random
+import shutil
+import subprocess
 
 import pytest
 
@@ -76,3 +78,19 @@ def test_an_incomplete_output_is_refused_however_it_is_named(eshuf, tmp_path, na
         (out / "manifest.json").unlink()
         (out / ".eshuf-export-1").mkdir()
     assert fault in eshuf.fail("shuffle", out / named, "-o", tmp_path / "again")
+
+
+def test_shards_that_are_left_from_another_epoch_are_refused(eshuf, tmp_path):
+    for shards in "4", "2":
+        eshuf.run("shuffle", "-", "-o", tmp_path / shards, "--shards", shards, input=b"a\n" * 8)
+    shutil.copytree(tmp_path / "2", tmp_path / "4", dirs_exist_ok=True)
+    assert "does not list it" in eshuf.fail("shuffle", tmp_path / "4", "-o", tmp_path / "again")
+
+
+def test_a_decompressed_shard_must_have_its_size(eshuf, tmp_path):
+    out = tmp_path / "out"
+    eshuf.run("shuffle", "-", "-o", out, "--compress=zstd", input=b"a\n" * 8)
+    subprocess.run(["zstd", "-qd", "--rm", out / "shard-00000.txt.zst"], check=True)
+    assert eshuf.json("shuffle", out, "-o", tmp_path / "whole")["records"] == 8
+    (out / "shard-00000.txt").write_bytes(b"a\n")
+    assert "cut short" in eshuf.fail("shuffle", out, "-o", tmp_path / "again")

@@ -259,6 +259,13 @@ def test_a_draft_left_by_expired_keys_is_taken_over(eshuf, proxy, bucket, tmp_pa
     assert "out/.eshuf-draft" not in bucket.list_keys()
 
 
+@pytest.mark.xfail(strict=True, reason="another machine's dead writer looks like a paused one")
+def test_the_draft_of_a_machine_that_is_gone_is_taken_over(eshuf, proxy, bucket, tmp_path):
+    command = ["shuffle", write_records(tmp_path / "a.txt", lines(5)), "-o", bucket.url("out")]
+    bucket.put("out/.eshuf-draft", b"0123456789abcdef another-machine 1")
+    eshuf.run(*command)
+
+
 def test_output_suits_object_lock_and_the_rule_of_equal_parts(eshuf, proxy, minio, tmp_path):
     bucket, records, parts = Bucket(minio, f"test-{uuid.uuid4()}", locked=True), lines(30_000), []
 
@@ -610,6 +617,8 @@ def test_a_store_may_refuse_to_say_that_a_key_is_missing(eshuf, proxy, bucket, t
     eshuf.run("verify", bucket.url("out"))
     proxy.meddle = lambda request: "deny" if request.command == "HEAD" else None
     assert "403" in eshuf.fail("verify", bucket.url("out"))
+    proxy.meddle = lambda request: "deny"
+    assert "AccessDenied" in eshuf.fail("verify", bucket.url("out"))
 
 
 def add_job(cluster, tmp_path, records, shards):
@@ -617,10 +626,7 @@ def add_job(cluster, tmp_path, records, shards):
     return cluster.shuffle("data", "--seed=1", "--shards", shards)
 
 
-@pytest.mark.parametrize("late", ["shard-00000", "_index", ".huggingface", "manifest.json"])
-def test_a_late_upload_never_becomes_part_of_the_next_export(
-    s3_cluster, proxy, bucket, tmp_path, late
-):
+def export_behind_a_late_upload(s3_cluster, proxy, bucket, tmp_path, late):
     """It comes just before the next export's upload of that name, and a shard has the same size."""
     records, uploads = lines(50), []
     wrong = add_job(s3_cluster, tmp_path, records, shards=1)
@@ -641,6 +647,20 @@ def test_a_late_upload_never_becomes_part_of_the_next_export(
             bucket.server.call("DELETE", f"/{bucket.name}/{key}")
         second = s3_cluster.attempt("export", right, bucket.url("out"))
         first.communicate()
+    return first, second, right
+
+
+@pytest.mark.xfail(strict=True, reason="S3 cannot stop an upload that is on its way")
+def test_a_late_manifest_does_not_stop_the_next_export(s3_cluster, proxy, bucket, tmp_path):
+    _, second, _ = export_behind_a_late_upload(s3_cluster, proxy, bucket, tmp_path, "manifest.json")
+    assert second.returncode == 0
+
+
+@pytest.mark.parametrize("late", ["shard-00000", "_index", ".huggingface", "manifest.json"])
+def test_a_late_upload_never_becomes_part_of_the_next_export(
+    s3_cluster, proxy, bucket, tmp_path, late
+):
+    first, second, right = export_behind_a_late_upload(s3_cluster, proxy, bucket, tmp_path, late)
     if late == "manifest.json":
         assert "another manifest" in second.stderr
         assert "manifest says" in s3_cluster.fail("verify", bucket.url("out"))

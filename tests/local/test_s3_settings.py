@@ -184,6 +184,12 @@ def test_tls_goes_through_a_tunnel_and_is_checked(servers, tmp_path):
         certificate, proxy.tunnel_port = store.use_tls(tmp_path), store.server_port
         route = {"AWS_ENDPOINT_URL": store.url, "https_proxy": f"127.0.0.1:{proxy.server_port}"}
         assert "certificate" in Eshuf(**route).fail("verify", "s3://data/out")
+        assert {request["at"] for request in proxy.seen} == {"proxy"}
+        proxy.seen.clear()
         assert "403" in Eshuf(**route, AWS_CA_BUNDLE=certificate).fail("verify", "s3://data/out")
         store.shutdown()
-    assert [request["at"] for request in proxy.seen] == ["proxy", "proxy", "a"]
+    assert [request["at"] for request in proxy.seen] == ["proxy", "a", "a"]
+    assert proxy.seen[1]["target"] == "/data/out/manifest.json"
+    assert (
+        "list-type" in proxy.seen[2]["target"]
+    )  # Some stores refuse to say that a key is missing.

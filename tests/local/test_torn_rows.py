@@ -62,6 +62,24 @@ def test_a_whole_row_may_end_with_a_backslash(shuffler, name, header, flags):
         assert shuffler.result["records"] == 10
 
 
+@pytest.mark.parametrize(
+    ("name", "text", "flags", "records"),
+    [
+        ("a.tsv", b"1\tso so :\\\n2\tgood\n" * 2 + b"3\tbad\n" * 5, [], 9),
+        ("a.csv", b"id,folder\n" + b"1,C:\\dir\\\n" * 3 + b"\n", ["--format=csv"], 3),
+        ("a.tsv", b'id\ttext\n1\tabc\n\tdisk 5"\n2\tb\n', ["--format=tsv"], 3),
+    ],
+)
+def test_sound_rows_are_not_taken_for_torn_ones(shuffler, name, text, flags, records):
+    shuffler.shards({name: text}, *flags)
+    assert shuffler.result["records"] == records
+
+
+@pytest.mark.parametrize("rows", [2, 50])
+def test_rows_that_are_all_torn_into_equal_halves_are_refused(shuffler, rows):
+    assert "backslash" in shuffler.refusal({"a.tsv": b"7\tfirst\\\n8\tsecond\n" * rows})
+
+
 def test_a_row_of_units_is_refused_unless_it_may_be_a_record(shuffler):
     def people(second):
         rows = [b"person,%d,%d\n" % (60 + n, 170 + n) for n in range(9)]
@@ -94,3 +112,9 @@ def test_the_result_says_what_counted_as_a_header(cluster, tmp_path, name, text,
     path = write_records(tmp_path / name, [text])
     assert note.encode() in cluster.run("shuffle", path, "-o", tmp_path / "out")
     assert note.encode() in cluster.run("dataset", "add", new_name(), path)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a first row of sentences from a header")
+def test_a_table_of_sentences_without_a_header_keeps_its_first_row(eshuf, tmp_path):
+    path = write_records(tmp_path / "a.csv", [b"Who is it?,It is me.\nWhere to?,Far away.\n"])
+    assert eshuf.json("shuffle", path, "-o", tmp_path / "out")["records"] == 2

@@ -1,5 +1,6 @@
 """Clients that export Parquet to one folder."""
 
+import hashlib
 import threading
 
 import pytest
@@ -27,6 +28,34 @@ def test_the_same_rows_with_another_schema_are_another_output(cluster, name, tmp
     assert cluster.run("manifest", first) == cluster.run("manifest", second)
     cluster.run("export", first, tmp_path / "out", *part)
     assert "not empty" in cluster.fail("export", second, tmp_path / "out")
+
+
+@pytest.mark.parametrize("lost", [".huggingface.yaml", "shard-00000.parquet"])
+def test_a_finished_export_of_0_2_0_is_known_by_its_shards(cluster, name, tmp_path, lost):
+    tables = {unit: pa.table({"n": range(9)}, metadata={"unit": unit}) for unit in ("m", "s")}
+    job, other = (
+        add_job(cluster, name + unit, tmp_path / f"{unit}.parquet", table)
+        for unit, table in tables.items()
+    )
+    out = tmp_path / "out"
+    cluster.run("export", job, out)
+    whole = {path.name: path.read_bytes() for path in out.iterdir()}
+    old_card = 'configs:\n- config_name: default\n  data_files: "shard-*"\n'
+    (out / ".huggingface.yaml").write_text(old_card)
+    (out / lost).unlink()
+    assert "another schema" in cluster.fail("export", other, out)
+    cluster.run("export", job, out)
+    assert {path.name: path.read_bytes() for path in out.iterdir()} == whole
+
+
+@pytest.mark.xfail(strict=True, reason="a claim of 0.2.0 does not tell the schema")
+def test_an_unfinished_export_of_0_2_0_can_be_finished(cluster, name, tmp_path):
+    job = add_job(cluster, name, tmp_path / "a.parquet", {"n": range(9)})
+    cluster.run("export", job, tmp_path / "out", "--part=0/2")
+    [claim] = (tmp_path / "out").glob(".eshuf-export-1/claim-*")
+    digest = hashlib.sha256(cluster.run("manifest", job)).hexdigest()
+    claim.rename(claim.with_name(f"claim-{digest}"))
+    cluster.run("export", job, tmp_path / "out")
 
 
 def test_a_damaged_shard_of_an_unfinished_export_is_written_again(cluster, name, tmp_path):

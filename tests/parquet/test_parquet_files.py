@@ -354,6 +354,44 @@ def test_without_arrow_the_refusal_gives_the_command(tmp_path):
     assert read(shards_in(tmp_path / "out")) == read([source])
 
 
+@pytest.mark.parametrize(
+    ("name", "rows"),
+    [
+        ("web.jsonl", 1),
+        ("web.csv.gz", 1),
+        ("web.csv", 1000),
+        pytest.param(
+            "web.csv", 3, marks=pytest.mark.xfail(strict=True, reason="it looks like results")
+        ),
+    ],
+)
+def test_data_at_the_top_of_a_repository_is_refused(refusal, tmp_path, name, rows):
+    write(tmp_path / "in/code/a.parquet", {"text": ["a"]})
+    (tmp_path / "in/README.md").write_text("# Corpus\n")
+    (tmp_path / "in" / name).write_text("[1]\n" * rows)
+    assert f"{name} is not" in refusal()
+
+
+@pytest.mark.xfail(strict=True, reason="a footer is parsed before it is counted")
+def test_a_run_that_is_refused_stays_within_its_memory(eshuf, tmp_path):
+    table = pa.table({f"c{number}": range(2000) for number in range(150)})
+    source, peak = write(tmp_path / "a.parquet", table, row_group_size=1), tmp_path / "peak"
+    command = ["shuffle", source, "-o", tmp_path / "out", "--memory=220MB"]
+    eshuf.fail(*command, under=["time", "-qf%M", "-o", peak])
+    assert 1024 * int(peak.read_text()) <= 220e6
+
+
+def test_long_texts_in_a_footer_count_as_what_they_take(eshuf, tmp_path):
+    draw, peak = random.Random(1), tmp_path / "peak"
+    for number in range(2):
+        table = pa.table({"text": [draw.randbytes(1500).hex() for _ in range(600)]})
+        write(tmp_path / f"in/{number}.parquet", table, row_group_size=1)
+    command = ["shuffle", tmp_path / "in", "-o", tmp_path / "out", "--memory=250MB"]
+    eshuf.run(*command, under=["time", "-f%M", "-o", peak])
+    assert 1024 * int(peak.read_text()) <= 250e6
+    assert read(shards_in(tmp_path / "out")).num_rows == 1200
+
+
 def test_other_data_beside_a_readme_is_not_left_out_for_parquet_elsewhere(refusal, tmp_path):
     write(tmp_path / "in/code/a.parquet", {"text": ["a"]})
     (tmp_path / "in/web").mkdir()

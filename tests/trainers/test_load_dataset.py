@@ -72,6 +72,14 @@ def test_backslashes_outside_quotes_are_never_dropped(eshuf, datasets, tmp_path)
         load("both", *bare, b'3,"a \\"b\\""\n')
 
 
+@pytest.mark.xfail(strict=True, reason="`datasets` unescapes everywhere or nowhere")
+def test_backslashes_may_be_both_within_and_outside_quotes(eshuf, datasets, tmp_path):
+    path = write_records(tmp_path / "a.csv", [b'id,text\n1,\\frac\n2,"a \\"b"\n'])
+    eshuf.run("shuffle", path, "-o", tmp_path / "out", "--format=csv:backslash")
+    loaded = datasets.load_dataset(str(tmp_path / "out"), cache_dir=tmp_path / "cache")
+    assert sorted(row["text"] for row in loaded["train"]) == ["\\frac", 'a "b']
+
+
 @pytest.mark.xfail(reason="`datasets` cannot read these, and no card can tell it how", strict=True)
 @pytest.mark.parametrize(
     ("names", "flags"),

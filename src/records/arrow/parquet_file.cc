@@ -12,6 +12,7 @@
 #include "records/files/storage.h"
 #include "records/format/magic.h"
 #include "records/format/refusal.h"
+#include "records/input/parquet_library.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -203,5 +204,11 @@ std::unique_ptr<parquet::ParquetFileReader> ParquetFile::OpenFor(int group, uint
 }
 
 void ParquetFile::CheckUnchanged() { bytes_->reader().CheckUnchanged(); }
+
+uint64_t CountColumnChunks(const pb::InputFile& file) {
+  const ParquetFile parquet(file);
+  const parquet::FileMetaData& metadata = *parquet.footer().metadata;
+  return static_cast<uint64_t>(metadata.num_row_groups()) * metadata.num_columns();
+}
 
 }  // namespace eshuf

@@ -58,6 +58,7 @@ class Cutter {
 
   // If samples get new keys: the first and the last since the last call, and the one whose key has
   // the least hash. Files that hold pieces of the same samples are then likely to show one.
+  // Also the file's first sample of each list of extensions.
   virtual std::vector<pb::SampleKeys::Original> TakeOriginals() { return {}; }
 
   [[nodiscard]] const Skipped& skipped() const { return skipped_; }

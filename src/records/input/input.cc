@@ -14,18 +14,14 @@
 #include "records/input/own_output.h"
 #include "records/input/parquet_tables.h"
 #include "records/input/siblings.h"
-#include "records/input/source.h"
 #include "records/input/splits.h"
 #include "records/input/token_files.h"
-#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
 
 // So that opening many tiny files is shared among readers too.
 constexpr uint64_t kUnitFilesMax = 512;
-
-constexpr size_t kNamesakeBytes = 4 * kKiB;  // New keys depend on it.
 
 // Metadata is read only as the sole input, since a shell expands `FOLDER/*` into single files.
 void AddFiles(const std::string& path, bool sole_input, Inputs& inputs) {
@@ -65,23 +61,10 @@ void CheckStreamsDiffer(std::span<const pb::InputFile> files) {
   }
 }
 
-// The count goes into new keys, and datasets do not know each other's files. So there it counts
-// only files that begin alike, whose samples would otherwise get the same keys.
+// The count goes into new keys, so it must never change.
 void CountNamesakes(Inputs& inputs) {
-  std::map<std::string, uint32_t> by_name;
-  for (pb::InputFile& file : inputs.files) file.set_namesakes(by_name[DecodedName(file.path())]++);
-  if (!inputs.format.new_keys()) return;
-  std::vector<std::string> labels(inputs.files.size());
-  InParallel(labels.size(), RequestsAtOnce(inputs.files.back().path()), [&](size_t index) {
-    const pb::InputFile& file = inputs.files[index];
-    labels[index] = DecodedName(file.path());
-    if (by_name.at(labels[index]) == 1 || file.stream()) return;
-    labels[index] += Sha256(FirstBytesOf(file, kNamesakeBytes));
-  });
-  std::map<std::string_view, uint32_t> by_label;
-  for (size_t index = 0; index < labels.size(); ++index) {
-    inputs.files[index].set_namesakes(by_label[labels[index]]++);
-  }
+  std::map<std::string, uint32_t> seen;
+  for (pb::InputFile& file : inputs.files) file.set_namesakes(seen[DecodedName(file.path())]++);
 }
 
 // From the first file that has one. Readers check the others.
@@ -171,15 +154,16 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
   }
   LeaveOutDescriptions(inputs);
   CheckStreamsDiffer(inputs.files);
-  CheckOutputsInShellGlob(paths, inputs.files);
+  const bool all_of_folder = AreAllOfOneFolder(paths);
+  CheckOutputsInShellGlob(paths, all_of_folder, inputs.files);
   const std::vector<std::string> written = ShardFormats(inputs.files);
   if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
     SettleParquet(paths, format_name, inputs);
-    RefuseDoubles(inputs.files);
+    RefuseDoubles(inputs.files, all_of_folder);
     return inputs;
   }
   RefuseMixedSplits(paths, inputs.files);
-  RefuseDoubles(inputs.files);
+  RefuseDoubles(inputs.files, all_of_folder);
   SettleFormat(format_name, written, inputs);
   if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);
   if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {

@@ -186,7 +186,7 @@ class KeyLedger::State {
   }
 
   void CheckDistinct() {
-    if (torn_) throw Error(*torn_);
+    CheckUntorn();
     InParallel(slices_.size(), slices_.size(),
                [&](size_t slice) { slices_[slice].CheckDistinct(); });
   }
@@ -214,18 +214,37 @@ class KeyLedger::State {
     }
     const uint64_t hash = XXH3_64bits_withSeed(sample.key().data(), sample.key().size(), list);
     const Piece& first = pieces_.try_emplace(hash, piece).first->second;
-    if ((first.suffixes & piece.suffixes) != 0 || torn_) return;
-    const auto [one, other] = std::minmax(paths_[first.file], paths_[file]);
-    torn_ =
-        Error(ErrorKind::kInvalid,
-              "the members of the sample `{}` lie apart, in {} and {}. Pack each sample into one "
-              "tar. If they are two samples, give the tars new keys separately",
-              sample.key(), one, other);
+    kinds_.insert(piece.suffixes);
+    suffixes_of_file_[file] |= piece.suffixes;
+    if ((first.suffixes & piece.suffixes) == 0) doubts_.try_emplace({first, piece}, sample.key());
+  }
+
+  // Extensions that both files use, and that no sample has together, stand in for each other, as
+  // `.jpg` and `.png` may.
+  void CheckUntorn() const {
+    for (const auto& doubt : doubts_) {
+      const Piece& first = doubt.first.first;
+      const Piece& second = doubt.first.second;
+      const auto has_both = [&](uint64_t kind) {
+        return (kind & first.suffixes) != 0 && (kind & second.suffixes) != 0;
+      };
+      if ((suffixes_of_file_.at(first.file) & suffixes_of_file_.at(second.file)) != 0 &&
+          std::ranges::none_of(kinds_, has_both)) {
+        continue;
+      }
+      const auto [one, other] = std::minmax(paths_[first.file], paths_[second.file]);
+      throw Error(ErrorKind::kInvalid,
+                  "the members of the sample `{}` lie apart, in {} and {}. Pack each sample into "
+                  "one tar. If they are two samples, give the tars new keys separately",
+                  doubt.second, one, other);
+    }
   }
 
   struct Piece {
     uint64_t suffixes = 0;  // A bit for each.
     uint32_t file = 0;
+
+    friend auto operator<=>(const Piece&, const Piece&) = default;
   };
 
   std::mutex mutex_;
@@ -235,7 +254,9 @@ class KeyLedger::State {
   std::set<std::pair<uint32_t, uint64_t>> added_;  // A file, and an offset in it.
   std::map<std::string, size_t> suffixes_;         // Their numbers.
   std::map<uint64_t, Piece> pieces_;               // By the hash of an original key.
-  std::optional<Error> torn_;
+  std::set<uint64_t> kinds_;                       // The suffixes of whole samples.
+  std::map<uint32_t, uint64_t> suffixes_of_file_;
+  std::map<std::pair<Piece, Piece>, std::string> doubts_;  // A key that has no suffix in both.
   std::deque<Slice> slices_;
 };
 

@@ -1,6 +1,7 @@
 #include "records/input/own_output.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <set>
@@ -47,7 +48,7 @@ void RefuseBesideOtherData(const std::set<std::string_view>& outputs,
 
 struct Output {
   std::string format;
-  std::map<std::string, uint64_t, std::less<>> shard_bytes;
+  std::map<std::string, ShardEntry> shards;  // By DecodedName.
 };
 
 // None if it may not be listed: keys may be good for single objects only.
@@ -88,9 +89,9 @@ Output OutputIn(std::string_view folder) {
   const Manifest manifest = ManifestIn(folder);
   Output output{.format = manifest.format};
   for (const ShardEntry& shard : manifest.shards) {
-    output.shard_bytes[shard.name] = shard.bytes;
     // Users compress and decompress shards.
     const std::string plain = DecodedName(shard.name);
+    output.shards[plain] = shard;
     if (names && !has(plain) && !has(plain + ".zst") && !has(plain + ".gz")) {
       throw Incomplete(folder, shard.name + " is missing");
     }
@@ -117,19 +118,52 @@ void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> f
   RefuseBesideOtherData(outputs, files);
 }
 
-void CheckOutputsInShellGlob(std::span<const std::string> paths,
+bool AreAllOfOneFolder(std::span<const std::string> paths) {
+  if (paths.size() < 2 || IsS3Url(paths.front())) return false;
+  const std::string_view folder = FolderOf(paths.front());
+  std::set<std::string> given;
+  for (const std::string& path : paths) {
+    if (FolderOf(path) != folder || !given.insert(JoinPath(path, "")).second) return false;
+  }
+  std::optional<std::set<std::string>> names = NamesIn(folder.empty() ? "." : folder);
+  if (!names) return false;
+  const bool only_folders =
+      std::ranges::all_of(paths, [](const std::string& path) { return path.ends_with('/'); });
+  std::set<std::string> shown;
+  for (const std::string& name : *names) {
+    const std::string path = JoinPath(folder, name);
+    std::error_code unreadable;
+    if (name.starts_with('.') ||
+        (only_folders && !std::filesystem::is_directory(path, unreadable))) {
+      continue;
+    }
+    shown.insert(JoinPath(path, ""));
+  }
+  return shown == given;
+}
+
+void CheckOutputsInShellGlob(std::span<const std::string> paths, bool all_of_folder,
                              std::span<const pb::InputFile> files) {
   if (paths.size() < 2 || IsS3Url(paths.front())) return;
-  const std::string_view folder = FolderOf(paths.front());
   std::set<std::string_view> outputs = OutputsAmong(files);
-  outputs.erase(folder);
+  if (all_of_folder) outputs.erase(FolderOf(paths.front()));
   if (outputs.empty()) return;
-  std::set<std::string> given;
-  for (const std::string& path : paths) given.insert(JoinPath(path, ""));
-  for (const std::string& name : StorageFor(folder).Names(std::string(folder))) {
-    if (!name.starts_with('.') && !given.contains(JoinPath(JoinPath(folder, name), ""))) return;
+  if (all_of_folder) RefuseBesideOtherData(outputs, files);
+  const std::set<std::string_view> given(paths.begin(), paths.end());
+  const auto other = std::ranges::find_if(files, [&](const pb::InputFile& file) {
+    return given.contains(file.path()) && !outputs.contains(FolderOf(file.path()));
+  });
+  if (other == files.end()) return;
+  for (const std::string_view output : outputs) {
+    const auto is_named = [&](const ShardEntry& shard) {
+      return given.contains(JoinPath(output, shard.name));
+    };
+    if (!std::ranges::all_of(ManifestIn(output).shards, is_named)) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} is an earlier output, and would be read along with {}. If a glob took it in, "
+                "keep outputs elsewhere. To read both, name its folder in place of its shards",
+                output, other->path());
   }
-  RefuseBesideOtherData(outputs, files);
 }
 
 std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files) {
@@ -141,15 +175,24 @@ std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files) {
     if (!name.starts_with("shard-")) continue;
     const auto [entry, first] = outputs.try_emplace(FolderOf(file.path()));
     if (first) entry->second = OutputIn(entry->first);
-    const auto listed = entry->second.shard_bytes.find(name);
-    if (listed == entry->second.shard_bytes.end()) continue;
-    // The frames of a compressed shard have checksums.
-    if (name.ends_with(".zst") || listed->second == file.size()) {
+    if (entry->second.format.empty()) continue;
+    const std::string plain = DecodedName(name);
+    const auto listed = entry->second.shards.find(plain);
+    if (listed == entry->second.shards.end()) {
+      throw Error(ErrorKind::kInvalid,
+                  "{}: the {} beside it does not list it, so it may be left from another epoch. "
+                  "Remove one of the two",
+                  file.path(), kManifestName);
+    }
+    const ShardEntry& shard = listed->second;
+    if (name != plain) {  // A compressed file has checksums.
+      if (name == shard.name) format = entry->second.format;
+    } else if (shard.bytes == file.size()) {
       format = entry->second.format;
     } else if (entry->second.format != kParquetName) {  // Whose manifest gives the rows' size.
       throw Incomplete(entry->first,
                        fmt::format("{} has {} bytes, not {}, so it was cut short or changed", name,
-                                   file.size(), listed->second));
+                                   file.size(), shard.bytes));
     }
   }
   return formats;

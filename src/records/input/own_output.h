@@ -16,12 +16,17 @@ bool IsOwnManifest(const pb::InputFile& file);
 void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
                        Inputs& inputs);
 
-// The same for `paths` that are all that one folder shows, as a shell makes them of `FOLDER/*`.
-void CheckOutputsInShellGlob(std::span<const std::string> paths,
+// Whether `paths` are all that one folder shows, as a shell makes them of `FOLDER/*` or
+// `FOLDER/*/`.
+bool AreAllOfOneFolder(std::span<const std::string> paths);
+
+// As CheckOutputsBelow, for what a shell makes of a glob: all of one folder, or single files among
+// which are all of an output's shards.
+void CheckOutputsInShellGlob(std::span<const std::string> paths, bool all_of_folder,
                              std::span<const pb::InputFile> files);
 
 // For each file that is a shard as the manifest beside it lists it, its format. Empty for others.
-// Throws kInvalid if its output is unfinished or lacks a shard, which nothing else would show.
+// Throws kInvalid if its output is unfinished, or lacks a shard, or has one too many.
 std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files);
 
 }  // namespace eshuf

@@ -19,6 +19,7 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kSchemasAtOnce = 128;
+constexpr uint64_t kCompanionBytesMax = 64 * kKiB;
 constexpr std::string_view kPartitionOfNulls = "__HIVE_DEFAULT_PARTITION__";
 constexpr std::array kPictureEndings =
     std::to_array<std::string_view>({".png", ".jpg", ".jpeg", ".gif", ".svg", ".webp"});
@@ -73,6 +74,14 @@ bool IsDocumentOrPicture(const pb::InputFile& file) {
          });
 }
 
+// Results and settings are small beside the data, and are neither JSON lines nor compressed.
+bool MayBeCompanion(const pb::InputFile& file, uint64_t data_bytes) {
+  const std::string name = DecodedName(file.path());
+  return file.size() <= std::min(data_bytes, kCompanionBytesMax) &&
+         name.size() == LastComponent(file.path()).size() && !name.ends_with(".jsonl") &&
+         !name.ends_with(".ndjson");
+}
+
 // The top of a repository, whose data lies in folders below, also holds results and settings.
 void LeaveOutCompanions(Inputs& inputs) {
   std::vector<uint8_t> is_data(inputs.files.size());
@@ -80,11 +89,13 @@ void LeaveOutCompanions(Inputs& inputs) {
     is_data[i] = IsNamedParquet(inputs.files[i]) || HasParquetMagic(inputs.files[i]) ? 1 : 0;
   });
   std::vector<pb::InputFile> data;
+  uint64_t data_bytes = 0;
   std::set<std::string_view> with_data;
   std::set<std::string_view> above_data;
   for (size_t i = 0; i < is_data.size(); ++i) {
     if (is_data[i] == 0) continue;
     data.push_back(inputs.files[i]);
+    data_bytes += inputs.files[i].size();
     std::string_view folder = FolderOf(inputs.files[i].path());
     with_data.insert(folder);
     while (!folder.empty()) above_data.insert(folder = FolderOf(folder));
@@ -99,7 +110,8 @@ void LeaveOutCompanions(Inputs& inputs) {
     const pb::InputFile& file = inputs.files[i];
     if (is_data[i] != 0) continue;
     if (data.empty()) throw Error(ErrorKind::kInvalid, "{}: this is not Parquet", file.path());
-    if (IsDocumentOrPicture(file) || tops.contains(FolderOf(file.path()))) continue;
+    if (IsDocumentOrPicture(file)) continue;
+    if (tops.contains(FolderOf(file.path())) && MayBeCompanion(file, data_bytes)) continue;
     throw Error(ErrorKind::kInvalid,
                 "the inputs disagree: {} is Parquet, but {} is not. Leave one out, as a glob such "
                 "as '**/*.parquet' does",

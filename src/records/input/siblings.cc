@@ -22,15 +22,16 @@ std::string DecodedPath(const std::string& path) {
 }
 
 // Throws if two files of one source have the same key.
-void RequireDistinct(std::span<const pb::InputFile* const> files, const auto& key_of,
-                     std::string_view what) {
+void RequireDistinct(std::span<const pb::InputFile* const> files, bool one_source,
+                     const auto& key_of, std::string_view what) {
   std::map<std::pair<uint32_t, decltype(key_of(*files[0]))>, const pb::InputFile*> seen;
   for (const pb::InputFile* file : files) {
-    const auto [first, fresh] = seen.try_emplace({file->source(), key_of(*file)}, file);
+    const auto [first, fresh] =
+        seen.try_emplace({one_source ? 0 : file->source(), key_of(*file)}, file);
     if (fresh) continue;
     throw Error(ErrorKind::kInvalid,
                 "{} and {} are {}, so the same records would be read twice. Leave one out with a "
-                "glob, or name both to read both",
+                "glob. To repeat records, name one of them twice",
                 first->second->path(), file->path(), what);
   }
 }
@@ -62,7 +63,7 @@ std::span<const pb::InputFile> PiecesAtStart(std::span<const pb::InputFile> file
 
 }  // namespace
 
-void RefuseDoubles(std::span<const pb::InputFile> files) {
+void RefuseDoubles(std::span<const pb::InputFile> files, bool one_source) {
   std::vector<const pb::InputFile*> all;
   std::map<std::pair<uint64_t, std::string_view>, std::vector<const pb::InputFile*>> alike;
   for (const pb::InputFile& file : files) {
@@ -72,7 +73,7 @@ void RefuseDoubles(std::span<const pb::InputFile> files) {
     }
   }
   RequireDistinct(
-      all, [](const pb::InputFile& file) { return DecodedPath(file.path()); },
+      all, one_source, [](const pb::InputFile& file) { return DecodedPath(file.path()); },
       "copies of one file, by their names");
   const auto inode_of = [](const pb::InputFile& file) {
     const std::optional<struct stat> status = posix::Status(file.path());
@@ -80,7 +81,8 @@ void RefuseDoubles(std::span<const pb::InputFile> files) {
     return std::pair(status->st_dev, status->st_ino);
   };
   for (const auto& [size_and_time, group] : alike) {
-    if (group.size() > 1) RequireDistinct(group, inode_of, "the same file, through a link");
+    if (group.size() > 1)
+      RequireDistinct(group, one_source, inode_of, "the same file, through a link");
   }
 }
 

@@ -27,6 +27,7 @@ class BackslashFinder {
   explicit BackslashFinder(const pb::Format& format);
 
   void Add(std::string_view bytes);  // A shard's, in any pieces.
+  [[nodiscard]] bool looks() const { return separator_.has_value(); }
   [[nodiscard]] uint32_t found() const { return found_; }
 
  private:

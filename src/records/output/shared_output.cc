@@ -6,6 +6,7 @@
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/parquet_header.h"
+#include "records/input/source.h"
 #include "records/output/dataset_card.h"
 #include "records/output/output_reader.h"
 #include "records/output/parquet_shards.h"
@@ -40,6 +41,38 @@ Manifest WithStoredNames(const pb::OutputPlan& plan, Manifest manifest) {
   return manifest;
 }
 
+// By the first shard that can be read.
+bool HasSchemaOf(const std::string& folder, const pb::Format& format, const Manifest& manifest) {
+  for (const ShardEntry& shard : manifest.shards) {
+    const auto file = StorageFor(folder).Stat(JoinPath(folder, shard.name));
+    if (!file) continue;
+    try {
+      pb::Format found = format;
+      found.set_header(ParquetHeaderOfShard(*file));
+      return OutputId(found, manifest) == OutputId(format, manifest);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kInvalid && error.kind() != ErrorKind::kCorrupt) throw;
+    }
+  }
+  return false;
+}
+
+uint32_t BackslashesIn(const std::string& folder, const pb::OutputPlan& plan,
+                       const Manifest& manifest) {
+  uint32_t found = 0;
+  std::string bytes(kShardFrameBytes, '\0');
+  for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
+    const auto file = StorageFor(folder).Stat(JoinPath(folder, manifest.shards[shard].name));
+    if (!file) throw NotWritten(folder, shard);
+    Source source(*file, {.decoder_bytes_max = kShardFrameBytes},
+                  plan.zstd() ? Compression::kZstd : Compression::kNone, 0);
+    BackslashFinder finder(plan.format());
+    while (const size_t count = source.Read(bytes)) finder.Add({bytes.data(), count});
+    found |= finder.found();
+  }
+  return found;
+}
+
 }  // namespace
 
 SharedOutput::SharedOutput(std::string folder, pb::OutputPlan plan, Manifest manifest)
@@ -59,13 +92,14 @@ bool SharedOutput::Has(std::string_view name, std::string_view bytes) const {
   return ReadFile(JoinPath(folder(), name), bytes.size() + 1) == bytes;
 }
 
-// Throws kConflict if the folder holds another finished output. Only the card tells of a schema.
+// Throws kConflict if the folder holds another finished output. No manifest tells of a schema.
 bool SharedOutput::IsFinished() const {
   const auto found = ReadFile(JoinPath(folder(), kManifestName), manifest_json_.size() + 1);
   if (!found) return false;
   if (*found != manifest_json_) throw Occupied(folder(), "another manifest");
   if (IsParquet(plan_.format()) &&
-      !Has(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, 0))) {
+      !Has(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, 0)) &&
+      !HasSchemaOf(folder(), plan_.format(), manifest_)) {
     throw Occupied(folder(), "these rows, but perhaps with another schema");
   }
   return true;
@@ -274,6 +308,20 @@ void SharedOutput::FitIndexToShards() const {
   static_cast<void>(PublishIndexFromNotes());
 }
 
+// The shards are read only if the card depends on them, and is none that they could have given.
+void SharedOutput::MendCard() const {
+  std::set<std::string> cards;
+  for (uint32_t backslashes = 0; backslashes <= BackslashFinder::kAnywhere; ++backslashes) {
+    cards.insert(DatasetCardYaml(plan_.format(), manifest_, backslashes));
+    if (!BackslashFinder(plan_.format()).looks()) break;
+  }
+  if (std::ranges::any_of(cards, [&](const auto& card) { return Has(kDatasetCardName, card); })) {
+    return;
+  }
+  const uint32_t backslashes = cards.size() > 1 ? BackslashesIn(folder(), plan_, manifest_) : 0;
+  PublishText(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, backslashes));
+}
+
 void SharedOutput::Finish() const {
   RequireNoOtherShards();
   bool was_finished = IsFinished();
@@ -287,10 +335,9 @@ void SharedOutput::Finish() const {
     if (!was_finished) throw;
   }
   Storage& storage = StorageFor(folder());
-  if (was_finished) FitIndexToShards();
-  if (!storage.Stat(JoinPath(folder(), kDatasetCardName))) {
-    PublishText(kDatasetCardName,
-                DatasetCardYaml(plan_.format(), manifest_, BackslashFinder::kAnywhere));
+  if (was_finished) {
+    FitIndexToShards();
+    MendCard();
   }
   static_cast<void>(RemoveUnfinishedFiles());
   if (!IsFinished()) throw Error(ErrorKind::kConflict, "{}: it was emptied", folder());

@@ -47,12 +47,16 @@ S3Request ListingOf(const S3Location& prefix) {
           .query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix.key}}};
 }
 
-// A key comes before all others that begin with it.
-bool IsMissingFromListing(S3Connection& s3, const S3Location& location) {
+// A key comes before all others that begin with it. The `refusal` of a HEAD has no body, so only
+// that of the listing can give a reason.
+bool IsMissingFromListing(S3Connection& s3, const S3Location& location, const Error& refusal) {
   S3Request request = ListingOf(location);
   request.query["max-keys"] = "1";
   Result<HttpResponse> response = s3.Run(Try(s3.Send(std::move(request))));
-  if (response.Is(ErrorKind::kDenied)) return false;
+  if (response.Is(ErrorKind::kDenied)) {
+    throw Error(ErrorKind::kDenied, "{}; listing it failed too: {}", refusal.what(),
+                response.error().what());
+  }
   const Xml xml = ParseXml(response.value().body);
   const auto page = xml.get_child_optional("ListBucketResult");
   if (!page) throw NotS3(location);
@@ -75,7 +79,9 @@ std::optional<S3Object> FindObject(const S3Location& location) {
   Result<HttpResponse> response = s3->Run(Try(s3->Send({.method = "HEAD", .location = location})));
   if (response.Is(ErrorKind::kNotFound)) return std::nullopt;
   // Ceph refuses a missing key to those who may list only under a prefix.
-  if (response.Is(ErrorKind::kDenied) && IsMissingFromListing(*s3, location)) return std::nullopt;
+  if (response.Is(ErrorKind::kDenied) && IsMissingFromListing(*s3, location, response.error())) {
+    return std::nullopt;
+  }
   const HttpHeaders& headers = response.value().headers;
   return MakeObject(location, HeaderOf(headers, "content-length"),
                     std::string(HeaderOf(headers, "etag")));

@@ -189,11 +189,15 @@ class CsvCutter final : public SiftingCutter {
 
   // Of the lines of a row with a quoted line break, the first or the last lacks a quote and a tab,
   // unless a tab indents it.
-  void CheckWhole(Text text, size_t end) const {
+  void CheckWhole(Text text, size_t end) {
     const size_t begin = text.bytes.rfind('\n', end - 1) + 1;
     const auto tabs = [](std::string_view row) { return std::ranges::count(row, '\t'); };
     const std::string_view line = text.bytes.substr(begin, end - begin);
-    if (tabs(line) >= tabs(header_.names()) && !IsIndentedEndOfField(line)) return;
+    if (tabs(line) >= tabs(header_.names()) && !(field_opened_ && IsIndentedEndOfField(line))) {
+      const std::string_view row = text.bytes.substr(begin, end + 1 - begin);
+      field_opened_ = field_opened_ || !FirstRow(row, "\t", Quotes::kDoubled).whole();
+      return;
+    }
     Refuse(text.offset + begin,
            "this line lacks a quote and a field, as if a quoted field held a line break. To keep "
            "such rows whole, use --format {}. If quotes are plain text here, use --format {}",
@@ -243,7 +247,8 @@ class CsvCutter final : public SiftingCutter {
   RepeatedHeader header_;
   EscapedBreaks escapes_;
   uint64_t backslash_offset_ = Window::kNoStop;  // Of the first closing quote after a backslash.
-  size_t loose_quotes_ = 0;  // In this row, from the first one that is text but seems to open.
+  bool field_opened_ = false;  // A line has ended within what may be a quoted field.
+  size_t loose_quotes_ = 0;    // In this row, from the first one that is text but seems to open.
 };
 
 class CsvFormat final : public RecordFormat {

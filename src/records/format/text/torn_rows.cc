@@ -9,6 +9,11 @@
 namespace eshuf {
 namespace {
 
+// So many rows in a row that end with a backslash by turns are no chance.
+constexpr size_t kLinesInPairs = 32;
+
+bool IsBlank(std::string_view line) { return line.find_first_not_of(" \r\n") == std::string::npos; }
+
 ptrdiff_t TabsIn(std::string_view line) { return std::ranges::count(line, '\t'); }
 
 // Empty unless `text` has all of it.
@@ -57,15 +62,19 @@ UntornLines FindEscapedBreak(std::string_view text, bool at_end) {
     if (!EscapedBreaks::EndsWithEscape(line)) continue;
     std::string_view rest = text.substr(at + 1, kSampleBytes);
     const bool all_seen = at_end || rest.size() == kSampleBytes;
-    const std::string_view second = TakeLine(rest);
-    const std::string_view third = TakeLine(rest);
-    if (third.empty() && !all_seen) return {.bytes = begin};
-    const auto differs = [&](std::string_view other) {
-      return !other.empty() && TabsIn(other) != TabsIn(line);
-    };
-    const bool in_pairs = !third.empty() && !EscapedBreaks::EndsWithEscape(second) &&
-                          EscapedBreaks::EndsWithEscape(third);
-    if (differs(second) || differs(third) || in_pairs) return {.bytes = begin, .torn = true};
+    bool in_pairs = true;
+    size_t lines = 1;
+    for (; lines < 3 || (in_pairs && lines < kLinesInPairs); ++lines) {
+      const std::string_view next = TakeLine(rest);
+      if (next.empty() && !all_seen) return {.bytes = begin};
+      if (next.empty()) break;
+      if (lines < 3 && !IsBlank(next) && TabsIn(next) != TabsIn(line)) {
+        return {.bytes = begin, .torn = true};
+      }
+      in_pairs =
+          in_pairs && !IsBlank(next) && EscapedBreaks::EndsWithEscape(next) == (lines % 2 == 0);
+    }
+    if (in_pairs && lines >= 4) return {.bytes = begin, .torn = true};
   }
   return {.bytes = text.size()};
 }
@@ -86,6 +95,7 @@ size_t EscapedBreaks::WidthOf(std::string_view row) const {
 }
 
 bool EscapedBreaks::Judge(std::string_view row, uint64_t offset, bool escapes) {
+  if (IsBlank(row)) return false;
   if (escapes || offset == after_escape_) {
     narrowest_in_doubt_ = std::min(narrowest_in_doubt_, WidthOf(row));
   } else {

@@ -24,8 +24,8 @@ struct UntornLines {
 // indented, and has no closing quote before its first tab.
 UntornLines FindTornLine(std::string_view text, bool at_end);
 
-// The same for a line that ends with a backslash. It is torn unless the next two lines have as many
-// tabs, and are not such a pair themselves.
+// The same for a line that ends with a backslash. It is torn if one of the next two lines has other
+// tabs and is not blank, or if every second line goes on to end so.
 UntornLines FindEscapedBreak(std::string_view text, bool at_end);
 
 // For a line with an odd number of quotes: it begins with a tab, and its last quote ends a field.

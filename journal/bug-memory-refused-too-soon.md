@@ -1,0 +1,18 @@
+# `shuffle` refused inputs that fit in its memory
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Two Parquet files with long texts in their statistics were said to need 402 MB, and took 143. 4,000
+small files were refused at 32 MB, and took 19.
+
+**Cause.** A footer was charged 14 times its length, whatever it held. A list of files had a 16th of the memory, even
+where no decoder takes its quarter.
+
+**Fix.** A long footer is charged twice its length and 3 kB for each column chunk, if that is less. A list of plain
+files has another 16th.
+
+**Test.** `test_long_texts_in_a_footer_count_as_what_they_take` and `test_the_least_memory_takes_thousands_of_files`.
+
+**Cost.** Long footers are parsed once more.
+
+**What remains.** More than about 5,000 files still need more than 32 MB. The refusal says how much.

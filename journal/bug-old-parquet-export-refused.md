@@ -1,0 +1,17 @@
+# A Parquet export of 0.2.0 could not be repeated
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The same job was refused for its own finished folder, as having "perhaps another schema". So was a
+folder that had lost its card.
+
+**Cause.** Only the card told the schema, and that of 0.2.0 does not.
+
+**Fix.** If the card differs, the first shard that can be read tells the schema.
+
+**Test.** `test_a_finished_export_of_0_2_0_is_known_by_its_shards` in `tests/parquet/test_parquet_export.py`.
+
+**Cost.** A shard's footer is read at each look, until the card has been written again.
+
+**What remains.** An export that 0.2.0 left unfinished has a claim without the schema. It is refused until its folder is
+emptied.
