@@ -79,5 +79,25 @@ TEST(Reading, StepsOfRecordsShareTheirRows) {
   }
 }
 
+// A round trip takes 0.6 to 1.2 s, and each step needs one.
+Task<> ReadFromAfar(Cluster& cluster, ApiClient& api) {
+  constexpr uint64_t kSteps = 200;
+  co_await AddDataset(api, "data", kSteps * kOneSmallLane.lane_bytes, 4);
+  co_await TimeJob(api, "data", "1", false);
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  cluster.client.network().slowness = 300ms / cluster.plan.links.delay;
+  double seconds = 0;
+  co_await TimeRead(api, job, seconds);
+  EXPECT_LT(seconds, 2 * kSteps);
+}
+
+TEST(Reading, ASoleHolderThatAnswersLateIsAskedOnce) {
+  ClusterPlan plan;
+  plan.machines = 3;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_EQ(Play(seed, plan, ReadFromAfar).violation, "");
+  }
+}
+
 }  // namespace
 }  // namespace eshuf::sim

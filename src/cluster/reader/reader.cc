@@ -299,11 +299,20 @@ Task<> EpochReader::ReadFromAny(const PlacedSegment& placed, Rest& rest) {
   }
   Duration silence = peers.size() > 1 ? kHolderSilenceMax : kSoleHolderSilenceMax;
   if (last_hope) silence = kDefaultPatience;
+  // Two connections in a row may stay silent, and leave time to ask a coordinator.
+  const Duration slow_max = peers.size() > 1 && !last_hope
+                                ? kHolderSilenceMax
+                                : std::min(kDefaultPatience, patience_.silence_max() * 2 / 5);
   Failover failover(
       fmt::format("records {} to {}", placed.first_position, placed.end_position() - 1),
       std::move(peers), {.stall = std::min(silence, chooser_.late_after()), .silence = silence});
-  const auto read_from = [&](const pb::Peer& holder, Duration timeout) {
-    return ReadFrom(holder, placed.segment.blob(), rest, timeout);
+  const auto read_from = [&](const pb::Peer& holder, Duration timeout) -> Task<> {
+    // A holder that has been slow is not hung up on just before it would answer.
+    Duration& lately = read_times_[WorkerId(holder.id())];
+    if (lately < slow_max) timeout = std::max(timeout, std::min(2 * lately, slow_max));
+    const Instant began = host().Now();
+    co_await ReadFrom(holder, placed.segment.blob(), rest, timeout);
+    lately = std::max<Duration>(host().Now() - began, lately * 3 / 4);
   };
   const Result<> read = co_await Try(failover.Run(read_from));
   if (turn) turn->Settle(read.ok() && failover.holders_failed() == 0);

@@ -148,6 +148,8 @@ class EpochReader {
 
   Instant doubt_until_;  // By then, coordinators know whether a holder that has failed is dead.
 
+  std::map<WorkerId, Duration> read_times_;  // The longest that each holder has needed of late.
+
   Semaphore asking_{1};
   uint64_t pages_ = 0;
   Signal page_changed_;
