@@ -537,6 +537,7 @@ Task<> OutgrowASmallDisk(Cluster& cluster, ApiClient& api) {
     const json request{{"seed", seed}, {"spare", false}};
     EXPECT_EQ((co_await Submit(api, request)).at("state"), "committed");
     co_await cluster.client.Sleep(5s);
+    co_await AddDataset(api, fmt::format("after-{}", seed), 1000, 1);
   }
   co_await AddDataset(api, "more", 1000, 1);
 }

@@ -25,7 +25,8 @@ void Disks::Hear(const pb::Heartbeat& heartbeat) {
   account.disk = {.total_bytes = total,
                   .free_bytes = free - std::min(free, kept),
                   .reserve_bytes = WorkerMemory{heartbeat.memory_bytes()}.DiskReserveBytes(total),
-                  .lacking_bytes = kept - std::min(free, kept)};
+                  .lacking_bytes = kept - std::min(free, kept),
+                  .kept_bytes = std::min(free, kept)};
   account.room_by_latest = static_cast<int64_t>(std::min<uint64_t>(free, INT64_MAX));
   account.room_in_this_interval = std::min(account.room_in_this_interval, account.room_by_latest);
 }

@@ -30,6 +30,7 @@ class Disks {
     uint64_t free_bytes = 0;
     uint64_t reserve_bytes = 0;
     uint64_t lacking_bytes = 0;  // Of that share, since they are in use.
+    uint64_t kept_bytes = 0;     // The rest of it.
   };
 
   void Hear(const pb::Heartbeat& heartbeat);

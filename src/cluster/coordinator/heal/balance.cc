@@ -15,6 +15,9 @@ namespace {
 // For uneven placement, for a rebuild's runs, and for epochs that the healer has not seen yet.
 constexpr double kRebuildSlack = 1.25;
 
+// A machine with so many times the disk of all smaller ones together is not made up for by them.
+constexpr double kFarLarger = 4;
+
 // A worker is near enough to its share within a quarter of it and a few blocks.
 uint64_t Tolerance(const Member& worker, const WorkerSpace& space, uint64_t share) {
   const uint64_t blocks = 4 * WorkerMemory{worker.heartbeat.memory_bytes()}.BlockBytes();
@@ -65,15 +68,20 @@ RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
   std::multiset<double> left;
   for (const auto& [machine, capacity] : by_machine) left.insert(capacity);
   double lost = 0;
+  double last_lost = 0;
   for (uint32_t counted = 0; counted < losses && left.size() > 1; ++counted) {
-    lost += left.extract(--left.end()).value();
+    last_lost = left.extract(--left.end()).value();
+    lost += last_lost;
     if (!held.empty()) on_fullest += held.extract(--held.end()).value();
   }
   const double kept = std::accumulate(left.begin(), left.end(), 1.0);
   const double to_rebuild =
       kRebuildSlack * std::max(on_fullest, static_cast<double>(bytes) * lost / (lost + kept));
-  // Disks that could not take it even if empty are better used for the datasets' copies.
-  if (to_rebuild > kept && losses > 1) return RoomToKeepFree(roster, bytes, stored, losses - 1);
+  // Disks that could not take it even if empty are better used for the datasets' copies. So
+  // are far smaller ones, which would stop all loads while the large ones are nearly empty.
+  if (losses > 1 && (to_rebuild > kept || last_lost > kFarLarger * kept)) {
+    return RoomToKeepFree(roster, bytes, stored, losses - 1);
+  }
   return {.share = std::min(to_rebuild / kept, 1.0), .bytes_max = to_rebuild};
 }
 

@@ -71,13 +71,15 @@ uint64_t DocumentBytes(const pb::JobRecord& job) {
          (job.shards() * kDocumentBytesForEachShard);
 }
 
-// Too few machines, or disks that fail, are no matter of room.
+// Too few machines, or disks that fail, are no matter of room. A document is small, and may use
+// what is kept for rebuilds: other disks make up for that.
 uint64_t LargestDocument(const Roster& roster, uint32_t copies) {
   std::map<std::string_view, uint64_t> most_on;
   for (const Member* member : roster.Usable()) {
     if (member->heartbeat.disk_unwritable()) continue;
     uint64_t& most = most_on[member->heartbeat.machine()];
-    most = std::max(most, roster.disks().Of(member->id()).free_bytes);
+    const Disks::Disk& disk = roster.disks().Of(member->id());
+    most = std::max(most, disk.free_bytes + disk.kept_bytes);
   }
   std::multiset<uint64_t, std::greater<>> rooms;
   for (const auto& [machine, most] : most_on) rooms.insert(most);
