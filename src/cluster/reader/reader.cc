@@ -31,6 +31,13 @@ Task<> Decode(Host& host, size_t bytes, std::function<void()> work) {
   co_await MoveBytes(host, 4 * bytes, std::move(work));
 }
 
+// One slow read is forgotten after a few quick ones.
+Task<> NoteTime(Host& host, Task<> read, Duration& lately) {
+  const Instant began = host.Now();
+  co_await std::move(read);
+  lately = std::max<Duration>(host.Now() - began, lately * 3 / 4);
+}
+
 bool SameLiveHolders(const PlacedSegment& a, const PlacedSegment& b) {
   const auto same = [](const pb::Peer& x, const pb::Peer& y) {
     return x.id() == y.id() && x.address() == y.address();
@@ -306,13 +313,11 @@ Task<> EpochReader::ReadFromAny(const PlacedSegment& placed, Rest& rest) {
   Failover failover(
       fmt::format("records {} to {}", placed.first_position, placed.end_position() - 1),
       std::move(peers), {.stall = std::min(silence, chooser_.late_after()), .silence = silence});
-  const auto read_from = [&](const pb::Peer& holder, Duration timeout) -> Task<> {
+  const auto read_from = [&](const pb::Peer& holder, Duration timeout) {
     // A holder that has been slow is not hung up on just before it would answer.
     Duration& lately = read_times_[WorkerId(holder.id())];
     if (lately < slow_max) timeout = std::max(timeout, std::min(2 * lately, slow_max));
-    const Instant began = host().Now();
-    co_await ReadFrom(holder, placed.segment.blob(), rest, timeout);
-    lately = std::max<Duration>(host().Now() - began, lately * 3 / 4);
+    return NoteTime(host(), ReadFrom(holder, placed.segment.blob(), rest, timeout), lately);
   };
   const Result<> read = co_await Try(failover.Run(read_from));
   if (turn) turn->Settle(read.ok() && failover.holders_failed() == 0);
