@@ -1,6 +1,6 @@
-// Preloaded into a cluster, it makes every read under the folder HANGING_FOLDER wait for as long as
-// the file HANGING_FLAG exists, as a mount does whose server is gone. So does every look-up
-// of the name HANGING_NAME, if that is set.
+// Preloaded into a cluster, it makes every read and write under the folder HANGING_FOLDER wait for
+// as long as the file HANGING_FLAG exists, as a mount does whose server is gone. So does every
+// look-up of the name HANGING_NAME, if that is set. Whatever waits keeps touching the flag.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <stdio.h>
@@ -9,9 +9,10 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+#include <utime.h>
 
 static void hang(void) {
-  while (access(getenv("HANGING_FLAG"), F_OK) == 0) usleep(50000);
+  while (utime(getenv("HANGING_FLAG"), NULL) == 0) usleep(50000);
 }
 
 int lstat(const char* path, struct stat* status) {
@@ -20,7 +21,7 @@ int lstat(const char* path, struct stat* status) {
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
 }
 
-ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
+static void hang_if_in_folder(int descriptor) {
   char link[32];
   char path[4096] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
@@ -28,5 +29,14 @@ ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
   if (readlink(link, path, sizeof path - 1) > 0 && strncmp(path, folder, strlen(folder)) == 0) {
     hang();
   }
+}
+
+ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
+  hang_if_in_folder(descriptor);
   return syscall(SYS_pread64, descriptor, into, size, offset);
+}
+
+ssize_t pwrite(int descriptor, const void* from, size_t size, off_t offset) {
+  hang_if_in_folder(descriptor);
+  return syscall(SYS_pwrite64, descriptor, from, size, offset);
 }

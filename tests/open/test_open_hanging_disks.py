@@ -1,0 +1,48 @@
+"""Open bugs of a worker whose own disk hangs while its heartbeats go on."""
+
+import os
+import signal
+
+import pytest
+from open_bugs import open_bug, state_of, the_bug, within
+from test_hanging_files import RECORDS, flag  # noqa: F401
+
+from harness import wait_until
+
+
+@pytest.fixture
+def cluster(flag, start_cluster):  # noqa: F811
+    """Three machines with a dataset. The first one's disk hangs while the flag exists."""
+    cluster = start_cluster()
+    cluster.workers[0].kill()
+    cluster.environment["HANGING_FOLDER"] = f"{cluster.workers[0].dir}/"
+    cluster.up()
+    cluster.run("dataset", "add", "data", "-", input=b"".join(RECORDS))
+    yield cluster
+    flag.unlink(missing_ok=True)
+
+
+def submit_on_a_hanging_disk(cluster, flag):  # noqa: F811
+    flag.touch()
+    os.utime(flag, (0, 0))
+    job = cluster.json("submit", "data", "--seed=1")["job"]
+    wait_until(lambda: flag.stat().st_mtime > 0, "the worker waits for its disk")
+    return job
+
+
+@open_bug("a disk that hangs counts as writable, so documents wait for a copy on it")
+def test_a_job_commits_while_one_of_three_disks_hangs(cluster, flag):  # noqa: F811
+    job = submit_on_a_hanging_disk(cluster, flag)
+    with the_bug():
+        assert within(20, lambda: state_of(cluster, job) == "committed"), cluster.json(
+            "status", job
+        )
+
+
+@open_bug("a worker that stops waits for its disk threads")
+def test_a_worker_whose_disk_hangs_ends_at_sigterm(cluster, flag):  # noqa: F811
+    submit_on_a_hanging_disk(cluster, flag)
+    worker = cluster.workers[0]
+    os.kill(worker.pid, signal.SIGTERM)
+    with the_bug():
+        assert within(10, lambda: not worker.alive())
