@@ -110,3 +110,10 @@ def test_numbered_files_without_a_last_lf_are_whole(shuffle, tmp_path):
     for name in ("xaa", "xab", "xac"):
         write_records(tmp_path / "in" / name, [b"y" * 999 + b"\n"])
     assert shuffle("")["records"] == 6
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like two files that are named on purpose")
+def test_a_shells_deeper_glob_reaches_no_file_twice(shuffle, tmp_path):
+    write_records(tmp_path / "in/v2/a.jsonl", rows("a"))
+    (tmp_path / "in/latest").symlink_to("v2")
+    assert "are the same file" in shuffle.refusal("latest/a.jsonl", "v2/a.jsonl")
