@@ -25,7 +25,7 @@ std::vector<WorkerId> ToList(const pb::Blob& blob, const Copies& copies, CopyCou
     if (holders.size() < counts.wanted || Lists(blob, worker)) holders.push_back(worker);
   }
   if (holders.size() >= counts.wanted) return holders;
-  if (holders.size() < counts.possible || !copies.away.empty()) {
+  if (holders.size() < std::max(counts.possible, counts.owed) || !copies.away.empty()) {
     holders = Joined(holders, copies.other);
   }
   return Joined(Joined(holders, copies.away), copies.gone);
