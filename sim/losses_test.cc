@@ -119,6 +119,21 @@ TEST(Losses, ACopyThatCannotBeReadIsMadeAgain) {
   EXPECT_GT(PlaySeeds(3, {}, SpoilSectors, "hit_read_failed"), 0);
 }
 
+Task<> SpoilEveryCopyOfABlock(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 5);
+  for (const auto& [block, machines] : PlacesOf(cluster, kBlocks)) {
+    for (const size_t machine : machines) WorkerOn(cluster, machine).disk.SpoilSector(block);
+  }
+  const json request{{"seed", "1"}};
+  json job = co_await Submit(api, request);
+  co_await cluster.client.Sleep(2min);
+  job = co_await api.Get("/v1/jobs/" + job.at("job").get<std::string>());
+  EXPECT_EQ(job.at("state"), "failed");
+  EXPECT_THAT(job.dump(), HasSubstr("could be read for 90 s"));
+}
+
+TEST(Losses, AJobEndsIfNoCopyOfABlockCanBeRead) { PlaySeeds(3, {}, SpoilEveryCopyOfABlock); }
+
 Task<> FailAllReadsForAWhile(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 500'000, 10);
   const std::string job = co_await Commit(api, true);
@@ -438,6 +453,27 @@ Task<> DrainOneOfFourBesideAReboot(Cluster& cluster, ApiClient& api) {
 
 TEST(Losses, ADrainWaitsForAMachineThatItsCopiesNeed) {
   PlaySeeds(3, {.machines = 4}, DrainOneOfFourBesideAReboot);
+}
+
+Task<> ListHoldersBesideADrainAndAReboot(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 20);
+  WorkerOn(cluster, 1).Halt(false);
+  co_await SetDraining(cluster, cluster.machines[0], true);
+  co_await cluster.client.Sleep(60s);
+  const json dataset = co_await api.Get("/v1/datasets/data");
+  const auto entry = co_await cluster.etcd.store.Get(
+      keys::Of(keys::kDatasets, StoredId(dataset.at("id").get<std::string>())));
+  const pb::Blob document = Decode<pb::DatasetRecord>(entry.value()).record.contents().document();
+  const auto [path, machines] = *PlacesOf(cluster, document.name()).begin();
+  const std::string& bytes = WorkerOn(cluster, *machines.begin()).disk.Durable(path)->bytes;
+  pb::Dataset listed;
+  EXPECT_TRUE(listed.ParseFromString(bytes.substr(0, document.size())));
+  EXPECT_THAT(listed.blocks(), testing::Not(testing::IsEmpty()));
+  for (const pb::Block& block : listed.blocks()) EXPECT_GE(block.blob().holders_size(), 3);
+}
+
+TEST(Losses, ADrainingWorkersCopyStaysListedUntilItIsReplaced) {
+  PlaySeeds(3, {.machines = 4}, ListHoldersBesideADrainAndAReboot);
 }
 
 // All other workers have other bytes under the name of a segment, whose one holder is away.

@@ -120,10 +120,14 @@ void JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader,
   }
 }
 
-Task<> JobBlocks::Rediscover(Fleet fleet, std::vector<uint32_t> slots) {
+Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, std::vector<uint32_t> slots) {
+  std::vector<uint32_t> readable;
   std::map<uint64_t, std::map<uint32_t, pb::Blob>> by_owner;
   for (const uint32_t slot : slots) {
-    if (in_place(slot)) continue;
+    if (in_place(slot)) {
+      readable.push_back(slot);
+      continue;
+    }
     const pb::Blob blob = BlockOf(slot).blob();
     by_owner[blob.owner()][slot] = blob;
   }
@@ -137,8 +141,10 @@ Task<> JobBlocks::Rediscover(Fleet fleet, std::vector<uint32_t> slots) {
       std::vector<WorkerId>& known = rediscovered_[slot] = copies.Readable();
       known.insert(known.end(), copies.away.begin(), copies.away.end());
       known.insert(known.end(), copies.gone.begin(), copies.gone.end());
+      if (copies.readable()) readable.push_back(slot);
     }
   }
+  co_return readable;
 }
 
 }  // namespace eshuf

@@ -58,7 +58,8 @@ class JobBlocks {
   [[nodiscard]] const ExpectedOutput& expected() const { return expected_; }
 
   // Asks every live worker which of these blocks it holds now: copies get lost, and restored.
-  Task<> Rediscover(Fleet fleet, std::vector<uint32_t> slots);
+  // Returns those that some worker can read.
+  Task<std::vector<uint32_t>> Rediscover(Fleet fleet, std::vector<uint32_t> slots);
 
  private:
   // What planning reads of every block. The rest is parsed when it is needed.

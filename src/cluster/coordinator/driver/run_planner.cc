@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/run_planner.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <utility>
 
@@ -218,6 +219,14 @@ void RunPlanner::SeekUnreachable() {
                   slots_->first_number(slot));
     }
     if (waited < kSilentHolderPatience) continue;
+    if (doubted_.contains(slot) &&
+        std::ranges::any_of(slots_->holders(slot),
+                            std::bind_front(&Roster::IsLive, &fleet_.roster))) {
+      throw Error(ErrorKind::kNotFound,
+                  "no copy of the records from number {} on could be read for {} s; see `eshuf "
+                  "health` for failing disks, and add the dataset again if they do not recover",
+                  slots_->first_number(slot), kSilentHolderPatience / 1s);
+    }
     throw Error(ErrorKind::kNotFound,
                 "the workers that hold the records from number {} on have been out of reach for "
                 "{} s; submit the job again once `eshuf workers` shows them live",
@@ -229,8 +238,8 @@ void RunPlanner::SeekUnreachable() {
 }
 
 Task<> RunPlanner::Search(std::vector<uint32_t> slots) {
-  co_await slots_->Rediscover(fleet_, slots);
-  for (const uint32_t slot : slots) doubted_.erase(slot);
+  const std::vector<uint32_t> readable = co_await slots_->Rediscover(fleet_, std::move(slots));
+  for (const uint32_t slot : readable) doubted_.erase(slot);
 }
 
 void RunPlanner::NoteFiles(const Attempt& attempt) {
