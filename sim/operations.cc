@@ -98,9 +98,12 @@ Task<> SetDraining(Cluster& cluster, Machine& machine, bool draining) {
 Task<> Operate(Cluster& cluster, Host& clock) {
   while (true) {
     co_await clock.Sleep(kOperatorPause);
+    const uint64_t staying = std::ranges::count_if(cluster.machines, [](const Machine& machine) {
+      return machine.present && !machine.drained && !machine.ids_drained;
+    });
     for (Machine& machine : cluster.machines) {
       const bool is_lost = !machine.present && machine.workers.front().Id() != WorkerId();
-      const bool is_missed = is_lost && cluster.MachinesInUse() < cluster.DocumentCopies();
+      const bool is_missed = is_lost && staying < cluster.DocumentCopies();
       if (is_missed && !machine.ids_drained) machine.ids_drained.emplace();
       co_await DrainNewIds(cluster, machine);
     }

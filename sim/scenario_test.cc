@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "sim/simulation.h"
 #include "sim/strikes.h"
@@ -138,9 +139,11 @@ TEST(Scenario, RepairBeginsAfterFifteenSecondsIfNoJobRuns) {
 
 TEST(Scenario, RepairWaitsForARunningJob) {
   Healing healing{};
-  // Whatever the engine's speed, the job must outlast the grace period.
-  for (uint64_t link = 50'000; healing.job_seconds <= 24; link = link * 4 / 5) {
+  // Whatever the engine's speed, the job must outlast the grace period, and not the minute.
+  uint64_t link = 50'000;
+  for (int tries = 0; tries < 12 && std::abs(healing.job_seconds - 42) >= 18; ++tries) {
     healing = LoseMachinesBesideAJob(1, link);
+    link = healing.job_seconds < 42 ? link * 4 / 5 : link * 9 / 8;
   }
   ASSERT_NEAR(healing.job_seconds, 42, 18);
   EXPECT_NEAR(healing.repair_seconds, healing.job_seconds + 5, 5);
