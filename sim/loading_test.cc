@@ -32,6 +32,27 @@ TEST(Loading, ALoadWhoseInputEndsOutlastsAnOutageOfTheCoordinators) {
   EXPECT_EQ(Play(1, {}, LoadThroughAnOutage).violation, "");
 }
 
+Task<> FailReadsFor(Duration outage, Cluster& cluster) {
+  for (Server* worker : cluster.Workers()) ++worker->disk.read_failures;
+  co_await cluster.client.Sleep(outage);
+  for (Server* worker : cluster.Workers()) --worker->disk.read_failures;
+}
+
+Task<> LoadThroughFailingReads(Cluster& cluster, ApiClient& api) {
+  TaskGroup fault(cluster.client);
+  fault.Spawn(FailReadsFor(118s, cluster));
+  co_await AddDataset(api, "data", 100'000, 3);
+  EXPECT_EQ(fault.running(), 0);
+}
+
+// The fault ends while the load rests from its last failures.
+TEST(Loading, ALoadTriesOnceMoreBeforeItGivesUp) {
+  const ClusterPlan plan{.machines = 2, .links = {.delay = 10ms}};
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    EXPECT_EQ(Play(seed, plan, LoadThroughFailingReads).violation, "");
+  }
+}
+
 // The one long record takes seconds, and the short ones a moment.
 Task<> LoadOverASlowLink(Cluster& cluster, ApiClient& api) {
   const DatasetPlan plan{.records = 200, .record_bytes_max = 10, .giants = 1, .blocks = 20};

@@ -94,7 +94,7 @@ void Placer::Settle(const Choice& choice, const Result<>& outcome) {
   }
   Give(worker, choice.hop, -static_cast<int64_t>(choice.bytes));
   if (host_->Now() < worker.shunned_until) return;  // Calls that fail together count once.
-  worker.shunned_until = host_->Now() + 250ms * (1 << std::min(worker.failures++, 5));
+  worker.shunned_until = host_->Now() + (kShunMax / (32 >> std::min(worker.failures++, 5)));
 }
 
 void Placer::ForgetSilences() {

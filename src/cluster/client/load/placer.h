@@ -20,6 +20,9 @@
 
 namespace eshuf {
 
+// For how long a worker that keeps failing is left alone.
+inline constexpr Duration kShunMax = 8s;
+
 // A copy goes to the worker that has been given the fewest bytes, unless that one is failing or
 // lagging. First and second copies are counted apart, so each kind comes out even, and so
 // does the passing on, which falls to the holder of the copy before. Further copies even out what a

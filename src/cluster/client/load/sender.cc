@@ -47,7 +47,9 @@ Task<> Ask(RpcClient& rpc, const pb::Peer& worker, Duration patience, const Mess
 Task<std::optional<Placer::Choice>> Setbacks::Choose(const pb::Blob& blob) {
   if (const std::optional<Placer::Choice> choice = session_->placer().Choose(blob, failed_workers_))
     co_return choice;
-  GiveUpIfLate();
+  // A worker that is only left alone for a while gets a last try.
+  const bool may_retry = any() && session_->grant().waits_for().empty();
+  GiveUpIfLate(may_retry ? kShunMax + 1s : 0s);
   session_->Complain();
   co_await session_->host().Sleep(50ms);
   co_return std::nullopt;
@@ -73,13 +75,13 @@ void Setbacks::NoteProgress() {
 
 Duration Setbacks::Stretch(Duration limit) const { return limit * (1 << std::min(failures_, 3)); }
 
-void Setbacks::GiveUpIfLate() {
+void Setbacks::GiveUpIfLate(Duration grace) {
   const Instant now = session_->host().Now();
   if (!since_) since_ = now;
   const Error& cause = session_->last_failure();
   const std::string& wait = session_->grant().waits_for();
   if (!wait.empty() && now - *since_ > kWaitWorthTelling) session_->TellOfWait();
-  if (now - *since_ < kGiveUpAfter) return;
+  if (now - *since_ < kGiveUpAfter + grace) return;
   if (!wait.empty()) {
     throw Error(ErrorKind::kUnavailable, "the load has waited {:.0f} s for {}. Then run it again",
                 Seconds(kGiveUpAfter), wait);

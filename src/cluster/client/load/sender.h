@@ -35,7 +35,7 @@ class Setbacks {
   [[nodiscard]] bool any() const { return failures_ > 0; }
 
  private:
-  void GiveUpIfLate();
+  void GiveUpIfLate(Duration grace = 0s);
 
   UploadSession* session_;
   int failures_ = 0;
