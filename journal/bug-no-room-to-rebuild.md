@@ -20,6 +20,4 @@ small disk, 300 MB of epochs blocked 8 GB. No disk now keeps more than all that 
 
 Room that the remaining disks could never offer is not kept either, since that only stopped loads.
 
-**Still open.** While the room would fit the small disk but is not free on it, jobs wait and loads fail, however empty
-the large disks are: both need a copy on each of three machines. The disabled test
-`Losses.TheRoomForRebuildsBesideASmallDiskStopsNoJobAndNoLoad` shows it.
+That was [not yet enough](bug-small-disk-stops-jobs-and-loads.md) beside one far smaller disk.

@@ -578,8 +578,7 @@ Task<> OutgrowASmallDisk(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "more", 1000, 1);
 }
 
-// Expected to fail. See journal/bug-no-room-to-rebuild.md.
-TEST(Losses, DISABLED_TheRoomForRebuildsBesideASmallDiskStopsNoJobAndNoLoad) {
+TEST(Losses, TheRoomForRebuildsBesideASmallDiskStopsNoJobAndNoLoad) {
   ClusterPlan plan{.machines = 3, .worker_memory_bytes = 22'000'000};
   plan.disk_bytes = {100'000'000, 100'000'000, 2'500'000};
   PlaySeeds(3, plan, OutgrowASmallDisk);

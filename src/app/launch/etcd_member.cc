@@ -292,6 +292,8 @@ class EtcdMember {
       if (!MayFollow(members_[member], members_[self_])) continue;
       urls.push_back(EtcdUrl(settings_->etcd[member], kEtcdClientPort));
     }
+    // Every quorum has two, and one member would only agree with itself.
+    if (urls.size() < 2) throw Error(ErrorKind::kUnavailable, "only one of the quorum answers");
     EtcdGateway others(*host_, etcd_.http, std::move(urls));
     co_return co_await EtcdMembersAgree(others);
   }

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <sys/resource.h>
 
+#include <filesystem>
 #include <functional>
 #include <string>
 
@@ -136,12 +136,13 @@ TEST_F(Blobs, AStrayFileIsNoBlob) {
 }
 
 TEST_F(Blobs, AFailureToOpenABlobThatIsNotThereIsForgotten) {
-  rlimit usual{};
-  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
-  const rlimit none{.rlim_cur = 0, .rlim_max = usual.rlim_max};
-  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  // A loop of links fails as a lack of descriptors does, which the sanitizers cannot bear.
+  Store(OwnerId(1), "b");
+  const std::string path = folder_.Path("blobs/0000000000000001/a");
+  std::filesystem::create_symlink("a", path);
   EXPECT_THROW(store_.Describe(OwnerId(1), "a"), Error);
-  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  ASSERT_NE(store_.ReadFailure(), "");
+  std::filesystem::remove(path);
   store_.Tidy();
   EXPECT_EQ(store_.ReadFailure(), "");
 }
