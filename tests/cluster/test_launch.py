@@ -345,6 +345,8 @@ class TestEtcdMembers:
 class Nodes(Eshuf):
     """Nodes on loopback addresses of their own; the first `named` run coordinators."""
 
+    memory = "64MB"
+
     def __init__(self, folder, named):
         super().__init__()
         self.folder = folder
@@ -363,7 +365,7 @@ class Nodes(Eshuf):
 
     def command(self, index):
         return [
-            *("node", "--coordinators", ",".join(self.hosts), "--memory=64MB"),
+            *("node", "--coordinators", ",".join(self.hosts), f"--memory={self.memory}"),
             *("--dir", self.folder / f"n{index}", "--secret-file", self.secret),
         ]
 

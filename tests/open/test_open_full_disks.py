@@ -1,14 +1,16 @@
 """Open bugs of workers whose disks are full."""
 
 import collections
+import subprocess
 
 from epochs import fetch
 from open_bugs import open_bug, state_of, the_bug, within
 from test_disks import cluster  # noqa: F401
+from test_hanging_files import flag  # noqa: F401
 
 import made_up
 import reference
-from harness import wait_until
+from harness import wait_until, write_records
 
 
 @open_bug("dictionaries beyond 1/32 of the memory go to a scratch file")
@@ -57,3 +59,50 @@ def test_an_epoch_commits_only_once_it_survives_two_losses(cluster):  # noqa: F8
             assert max(copies) == 3, f"copies of the epoch and of its dataset: {copies}"
     else:
         assert cluster.waits_for_space(job)
+
+
+@open_bug(
+    "a full machine counts as writable, so the epoch's document waits for a copy on it",
+    strict=False,
+)
+def test_an_epoch_is_rebuilt_beside_one_full_disk(cluster):  # noqa: F811
+    def segments(worker):
+        return cluster.shell(f"find {worker.dir}/blobs -name 's-*'").split()
+
+    cluster.add_workers(4, megabytes=60)
+    records = cluster.load("data", 8)
+    job = cluster.shuffle("data", "--seed=1", "--no-spare")
+    full, *_, lost = sorted(cluster.workers, key=lambda worker: len(segments(worker)))
+    fill = f"while :; do cat /dev/zero >>{full.dir}/filler 2>&-; sleep 0.01; done"
+    with subprocess.Popen([*cluster.enter, "sh", "-c", fill]) as filler:
+        try:
+            wait_until(lambda: cluster.free_bytes(full) == 0, "the disk is full")
+            lost.kill()
+            read = cluster.attempt("cat", job, "--patience=20")
+        finally:
+            filler.kill()
+    assert read.returncode == 0 or cluster.logged("rebuild_failed"), read.stderr
+    with the_bug():
+        assert read.returncode == 0, read.stderr
+    same = read.stdout == b"".join(reference.shuffle(records, 1))
+    assert same
+
+
+@open_bug("jobs that wait for a mount keep their turns or their reserved room", strict=False)
+def test_jobs_that_wait_for_a_mount_leave_room_for_others(flag, cluster, tmp_path):  # noqa: F811
+    cluster.add_workers(4, megabytes=40)
+    records = cluster.load("stored", 5)
+    path = write_records(tmp_path / "mount" / "a.bin", records)
+    cluster.run("dataset", "add", "placed", path, "--in-place", "--format=fixed:1000")
+    other = cluster.json("team", "add", "other")["token"]
+    cluster.run("share", "dataset", "stored", "other")
+    flag.touch()
+    try:
+        jobs = [cluster.json("submit", "placed", "--seed", seed)["job"] for seed in range(16)]
+        within(8, lambda: cluster.waits_for_space(jobs[-1]))
+        as_other = cluster.environment | {"ESHUF_TOKEN": other}
+        job = cluster.json("submit", "admin/stored", "--seed=1", env=as_other)["job"]
+        with the_bug():
+            assert within(20, lambda: state_of(cluster, job) == "committed")
+    finally:
+        flag.unlink()

@@ -6,7 +6,7 @@ import resource
 import socket
 
 from open_bugs import open_bug, the_bug, within
-from test_launch import RECORDS, etcd_call, etcd_request, make_nodes  # noqa: F401
+from test_launch import RECORDS, etcd_call, etcd_put, etcd_request, make_nodes  # noqa: F401
 
 from harness import Team, wait_until, write_records
 
@@ -67,6 +67,10 @@ def test_a_node_starts_at_once_after_it_was_killed(make_nodes, tmp_path):  # noq
     nodes.await_workers(1)
 
 
+def encoded(value):
+    return base64.b64encode(value).decode()
+
+
 def team_of_0_2_0(name, root):
     """The TeamRecord that 0.2.0 stored, with the root as it was typed."""
 
@@ -88,16 +92,26 @@ def test_a_root_of_0_2_0_with_a_link_in_it_still_admits_its_files(start_cluster,
             Team(cluster, name, cluster.json("team", "add", name)["token"]),
             tmp_path / name,
         )
-        entry = {
-            "key": f"catalog/team/{name}".encode(),
-            "value": team_of_0_2_0(name, root / "vision"),
-        }
-        etcd_call(
-            cluster.etcd[0], "kv/put", **{k: base64.b64encode(v).decode() for k, v in entry.items()}
-        )
+        key, record = f"catalog/team/{name}".encode(), team_of_0_2_0(name, root / "vision")
+        etcd_call(cluster.etcd[0], "kv/put", key=encoded(key), value=encoded(record))
         cluster.down()
         cluster.up()
         results[name] = team.attempt("dataset", "add", name, root / "vision/a.txt", "--in-place")
     assert results["disk"].returncode == 0, results["disk"].stderr
     with the_bug():
         assert results["scratch"].returncode == 0, results["scratch"].stderr
+
+
+@open_bug("a draining worker takes the place of no machine that 0.2.0 has counted")
+def test_an_upgrade_just_after_a_drain_invents_no_machine(start_cluster):
+    cluster = start_cluster(coordinators=1)
+    cluster.coordinators[0].kill()
+    # What 0.2.0 has stored just after the drain, when it still counts that machine.
+    member = cluster.etcd[0]
+    etcd_call(member, "kv/deleterange", key=encoded(b"fleet/workers-3"))
+    etcd_call(member, "kv/put", key=encoded(b"fleet/machines-1"), value=encoded(b"3"))
+    etcd_put(member, b"catalog/board/draining/worker-2")
+    cluster.down()
+    cluster.up()
+    with the_bug():
+        assert within(20, lambda: cluster.attempt("health").returncode == 0)

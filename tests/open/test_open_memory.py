@@ -1,0 +1,60 @@
+"""Open bugs of a worker's memory."""
+
+import contextlib
+import math
+import socket
+import ssl
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPSConnection
+
+from open_bugs import open_bug, state_of, the_bug, within
+from test_launch import make_certificate, make_nodes  # noqa: F401
+
+import made_up
+
+
+def stalled_download(url, context):
+    parts = urllib.parse.urlsplit(url)
+    plain = socket.socket()
+    plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+    plain.settimeout(60)
+    plain.connect((parts.hostname, parts.port))
+    connection = context.wrap_socket(plain, server_hostname=parts.hostname)
+    connection.sendall(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+    connection.recv(12)
+    return connection
+
+
+@open_bug("a download's share of the memory leaves out what TLS needs", strict=False)
+def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_path):  # noqa: F811
+    def address_for(team):
+        token = nodes.json("team", "add", team)["token"]
+        nodes.run("share", "job", job, team)
+        with contextlib.closing(HTTPSConnection(nodes.host(0), 7400, context=context)) as api:
+            path = f"/v1/jobs/{job}/shards/shard-00000.txt"
+            api.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+            return api.getresponse().headers["Location"]
+
+    nodes = make_nodes(named=1)
+    nodes.memory = "96MB"  # Enough for 625 downloads.
+    certificate, key = make_certificate(tmp_path, nodes.host(0))
+    context = ssl.create_default_context(cafile=certificate)
+    nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)
+    url = f"https://{nodes.host(0)}:7400"
+    nodes.environment |= {"ESHUF_URL": url, "SSL_CERT_FILE": str(certificate)}
+    nodes.await_workers(1)
+    [worker] = nodes.processes(0, "workers")
+    nodes.run("dataset", "add", "data", "-", input=b"".join(made_up.prose(100_000)) * 4)
+    job = nodes.shuffle("data", "--seed=1", "--shards=1")
+    addresses = [address_for(team) for team in "abcd"]
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(16) as pool:
+        for connection in pool.map(lambda url: stalled_download(url, context), addresses * 156):
+            stack.enter_context(connection)
+        for seed in range(2, 5):
+            job = nodes.json("submit", "data", "--seed", seed)["job"]
+            within(10, lambda job=job: state_of(nodes, job) == "committed")
+        peak = worker.peak_rss_bytes() if worker.alive() else math.inf
+    with the_bug():
+        assert peak <= 96_000_000
