@@ -7,14 +7,12 @@ to another dataset of the same name.
 
 **Cause.** Each epoch was a new request by names.
 
-**Fix.** `epochs` matches once and checks the datasets' ids. A run that begins after epoch 0 takes the match of the
-newest job for its first epoch.
+**Fix.** `epochs` matches once and checks the datasets' ids.
 
-**Test.** `test_a_pattern_stands_for_the_same_datasets_throughout_a_run`,
-`test_a_run_never_moves_to_another_dataset_of_the_same_name` and `test_a_resumed_run_keeps_what_its_pattern_matched`.
+**Test.** `test_a_pattern_stands_for_the_same_datasets_throughout_a_run` and
+`test_a_run_never_moves_to_another_dataset_of_the_same_name`.
 
-**Cost.** A listing of the team's jobs when such a run begins.
-
-**Still open.** A resume in epoch 0, or in an epoch whose job is gone, matches anew, and its state is refused. At 0 the
-request is the same as a new run's, which must not silently get old data. `epochs` would have to be given the
+**Still open.** A resumed run matches anew, and its state is refused if more datasets match
+(`test_a_resumed_run_keeps_what_its_pattern_matched`, expected to fail). Its request is the same as a new run's, and
+[a guess gave wrong data](bug-pattern-takes-another-runs-datasets.md). `epochs` would have to be given the
 checkpoint.

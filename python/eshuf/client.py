@@ -171,7 +171,7 @@ class Client:
         upcoming = iter(numbers)
         if (number := next(upcoming, None)) is None:
             return
-        series = Series(self._api, self._post_job, fields, number)
+        series = Series(self._api, self._post_job, fields)
         last: Job | None = None
         while number is not None:
             job, epoch = self._open_in_series(series, number)
@@ -205,7 +205,7 @@ class Client:
         """Removes the spent jobs only if their room is needed, and then waits for room."""
         with contextlib.suppress(QuotaError):
             return series.submit(number)
-        spent = series.spent()
+        spent = series.spent(number)
         for _ in Patience(self._api.patience_seconds).attempts():
             with contextlib.suppress(QuotaError):
                 return series.submit(number)

@@ -48,15 +48,15 @@ class _ByPosition(Dataset[Any]):
     """Reads ahead, on the guess that loader workers are asked in turn."""
 
     def __init__(self, batches: Batches, collate: Callable[[Batch], Any]) -> None:
-        self._batches, self._collate = batches, collate
+        self.batches, self._collate = batches, collate
         self._ahead: dict[int, Iterator[Batch]] = {}
 
     def __getitem__(self, start: int) -> Any:  # noqa: ANN401
         worker = get_worker_info()
         every = worker.num_workers if worker else 1
-        stream = self._ahead.pop(start, None) or self._batches.read(start, every)
+        stream = self._ahead.pop(start, None) or self.batches.read(start, every)
         batch = next(stream)
-        self._ahead = {start + every * self._batches.global_batch_size: stream}
+        self._ahead = {start + every * self.batches.global_batch_size: stream}
         try:
             return self._collate(batch)
         except Exception as error:

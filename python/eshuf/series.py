@@ -1,6 +1,5 @@
 """The requests for the epochs of one training run, all on the same datasets."""
 
-import fnmatch
 import hashlib
 import json
 import sys
@@ -50,9 +49,7 @@ def _mixture(job: Fields) -> object:
 class Series:
     """`post` sends the fields of POST /v1/jobs, and `fields` are those that all epochs share."""
 
-    def __init__(
-        self, api: Api, post: Callable[[Fields], Fields], fields: Fields, first: int
-    ) -> None:
+    def __init__(self, api: Api, post: Callable[[Fields], Fields], fields: Fields) -> None:
         if fields.get("consumed"):
             raise ValueError(
                 "with `consumed`, every epoch would start at the same place. "
@@ -63,38 +60,29 @@ class Series:
         self._ids: dict[str, str] = {}
         if has_pattern(fields):
             preview = self._post_checked(fields | {"dry_run": True})
-            if first > 0:  # At 0, a resumed run looks just like a new one.
-                preview = self._earlier_match(first, preview) or preview
             self._fields = pinned(fields, agreed(fields, preview))
 
-    def _earlier_match(self, number: int, preview: Fields) -> Fields | None:
-        """The newest job for this epoch, if it is from when the patterns matched less."""
-        now = set(zip(preview["datasets"], preview["dataset_ids"], strict=True))
-        for job in self._listed():
-            then = set(zip(job["datasets"], job["dataset_ids"], strict=True))
-            if (
-                (job["epoch"], job.get("keep_last")) == (number, self._fields.get("keep_last"))
-                and job["state"] not in ("failed", "cancelled")
-                and then <= now
-                and all(fnmatch.filter(job["datasets"], name) for name in self._fields["datasets"])
-            ):
-                return self._status(job) if then < now else None
-        return None
-
-    def spent(self) -> list[str]:
-        """The jobs that `keep_last` will remove at the next commit, whichever process read them."""
+    def spent(self, number: int) -> list[str]:
+        """The jobs that `keep_last` will remove once this epoch commits, whichever process read
+        them. The rule is that of the coordinator's `IsSucceeded`."""
         if "keep_last" not in self._fields:
             return []
         preview = self._post_checked(self._fields | {"dry_run": True})
         kept = [
-            job["job"]
+            job
             for job in self._listed()
             if (job["state"], job["dataset_ids"]) == ("committed", preview["dataset_ids"])
             and "keep_last" in job
             and (status := self._status(job))
             and _mixture(status) == _mixture(preview)
         ]
-        return kept[self._fields["keep_last"] - 1 :]
+        spent, newer = [], {(number, self._fields["keep_last"])}
+        for job in kept:
+            successors = {epoch: keep for epoch, keep in sorted(newer) if epoch > job["epoch"]}
+            if successors and len(successors) >= successors[max(successors)]:
+                spent.append(job["job"])
+            newer.add((job["epoch"], job["keep_last"]))
+        return spent
 
     def _listed(self) -> list[Fields]:
         """The jobs with this seed, the newest first."""

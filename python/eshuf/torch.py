@@ -235,13 +235,17 @@ class EpochLoader(DataLoader[Any]):
         collate_fn: Callable[[Batch], Any] = unchanged,
         **options: Any,  # noqa: ANN401
     ) -> None:
+        if type(dataset).__iter__ is not EpochDataset.__iter__:
+            raise TypeError(
+                f"an EpochLoader reads batches by position, and would never call "
+                f"{type(dataset).__name__}.__iter__: filter or change the records in collate_fn"
+            )
         super().__init__(dataset, batch_size=None, collate_fn=collate_fn, **options)
         if _is_unordered(self):
             raise ValueError(_UNORDERED)
         self._position, self._workers = Position(dataset.batches), Workers()
         self.sampler.set_epoch = self._position.set_epoch  # type: ignore[attr-defined]
         dataset._may_be_sharded_again = False
-        under_accelerate.register(self._position)
         self._take_datasets_state()
 
     def __len__(self) -> int:

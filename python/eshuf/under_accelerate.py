@@ -1,15 +1,12 @@
 """What an `EpochLoader` does so that Accelerate can save it, restore it and see its last batch."""
 
-import itertools
 import sys
 import weakref
 from collections.abc import Mapping
 from typing import Any
 
+from eshuf.callers import calls_from
 from eshuf.position import Position
-
-_positions: "weakref.WeakValueDictionary[int, Position]" = weakref.WeakValueDictionary()
-_numbers = itertools.count()
 
 
 def runs() -> bool:
@@ -17,14 +14,19 @@ def runs() -> bool:
     return bool(state and state.is_initialized())
 
 
-def register(position: Position) -> None:
-    _positions[next(_numbers)] = position
+def _prepared() -> list[Position]:
+    """Those of the Accelerator that is saving or loading its state now, the oldest first."""
+    for accelerator, method in calls_from("accelerate.accelerator"):
+        if method in ("save_state", "load_state"):
+            found = (getattr(each, "_position", None) for each in accelerator._dataloaders)
+            return [position for position in found if isinstance(position, Position)]
+    return []
 
 
 def state_of(position: Position) -> dict[str, Any]:
     """Accelerate saves all loaders that it was ever given, and restores them by their order. A
     resumed run has not made those of earlier epochs, so each state holds the other loaders' too."""
-    newest_first = [*_positions.values()][::-1]
+    newest_first = _prepared()[::-1]
     latest = sorted(newest_first, key=_is_idle)
     return _own_state(position) | {"latest": [_own_state(each) for each in latest]}
 
@@ -56,10 +58,23 @@ class _Resume:
 _resume = _Resume()
 
 
+def _state_for(position: Position, state: Mapping[str, Any]) -> Mapping[str, Any]:
+    """The state at a loader's place in the order is its own only if no loader is missing."""
+    digest, latest = position.batches.epoch.digest, state.get("latest", ())
+    digests = [each.batches.epoch.digest for each in _prepared()]
+    if not digests or (state.get("manifest") == digest and len(digests) >= len(latest)):
+        return state
+    found = [each for each in latest if each["manifest"] == digest]
+    if digests.count(digest) > 1 and len({each["consumed"] for each in found}) > 1:
+        raise RuntimeError(
+            "several prepared EpochLoaders read this epoch, and it is unclear which saved state is "
+            "whose: give `prepare` only the loader that trains"
+        )
+    return found[0] if found else state
+
+
 def restore(position: Position, state: Mapping[str, Any]) -> None:
-    digest = position.batches.epoch.digest
-    if state.get("manifest") != digest or state.get("idle"):
-        state = next((s for s in state.get("latest", ()) if s["manifest"] == digest), state)
+    state = _state_for(position, state)
     position.load(state)
     _resume.begun = _resume.training = False
     _resume.waiting.pop(position, None)

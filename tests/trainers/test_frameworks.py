@@ -143,8 +143,9 @@ def test_accelerate_resumes_a_prepared_validation_loader_whole(folders, tmp_path
     for resume in (False, True):
         log = tmp_path / str(resume)
         code, errors = launch("accelerate_validation", log=log, resume=resume, **places)
-        if code != 0:
+        if code != 0 and resume and "it is unclear whether its epoch is done" in errors:
             raise RuntimeError(errors)
+        assert code == 0, errors
         assert noted(log) == batches_of(1)
 
 

@@ -349,6 +349,23 @@ def test_training_goes_on_within_a_quota_of_two_epochs(cluster, name, tmp_path):
         next(Client(cluster.url, team.token, patience_seconds=0).epochs("web", [0], seed=2))
 
 
+@pytest.mark.parametrize(("kept", "wanted"), [([8, 9], 3), ([8, 3], 4)])
+def test_a_full_quota_removes_no_epoch_that_keep_last_keeps(cluster, name, tmp_path, kept, wanted):
+    records = made_up.typical(100)
+    quota = 3 * sum(map(len, records)) + 1
+    team = Team(cluster, name, cluster.json("team", "add", name, "--max-stored", quota)["token"])
+    team.run("dataset", "add", "web", write_records(tmp_path / "in.txt", records))
+    jobs = [
+        Client(cluster.url, team.token).submit("web", seed=1, epoch=n, keep_last=2) for n in kept
+    ]
+    for job in jobs:
+        job.wait()
+    client = Client(cluster.url, team.token, patience_seconds=2)
+    with pytest.raises(QuotaError):
+        next(client.epochs("web", [wanted], seed=1, keep_last=2))
+    assert {job.status()["state"] for job in jobs} == {"committed"}
+
+
 def test_a_resumed_run_frees_the_epochs_of_its_first_process(cluster, name, tmp_path):
     records = made_up.typical(100)
     quota = 5 * sum(map(len, records)) + 1
@@ -385,29 +402,24 @@ def jobs_on(cluster, dataset):
     return cluster.json("jobs", "--dataset", dataset)["jobs"]
 
 
-def test_a_resumed_run_keeps_what_its_pattern_matched(cluster, name):
-    def add(suffix):
-        cluster.run("dataset", "add", name + suffix, "-", "--format=lines", input=b"a\nb\n")
-
-    def run(first, *more):
-        names = [f"{name}-*", *more]
-        return client_of(cluster).epochs(names, range(first, 4), seed=name, keep_last=3)
-
-    add("-a")
-    digests = [epoch.digest for epoch in itertools.islice(run(0), 2)]
-    add("-b")
-    add("other")
-    resumed = list(run(1))
-    assert (resumed[0].digest, [*map(len, resumed)]) == (digests[1], [2, 2, 2])
-    assert [len(next(run(0))), len(next(run(3, f"{name}other")))] == [4, 6]
+@pytest.mark.parametrize(
+    "other", [{"repeat": [3]}, {"holdout": 0.5, "holdout_by": "position", "only_holdout": True}]
+)
+def test_a_run_on_a_pattern_takes_nothing_from_another_job(cluster, name, other):
+    for suffix in "ab":
+        cluster.run("dataset", "add", f"{name}-{suffix}", "-", "--format=lines", input=b"a\n" * 20)
+    client = client_of(cluster)
+    client.submit(f"{name}-a", seed=1, epoch=1, **other).wait()
+    assert [*map(len, client.epochs(f"{name}-*", [1, 2], seed=1))] == [40, 40]
 
 
-@pytest.mark.xfail(strict=True, reason="in epoch 0, a resumed run looks like a new one")
-def test_a_run_resumed_in_epoch_0_keeps_what_its_pattern_matched(cluster, name):
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a resumed run looks like a new one")
+@pytest.mark.parametrize("number", [0, 1])
+def test_a_resumed_run_keeps_what_its_pattern_matched(cluster, name, number):
     digests = set()
     for suffix in "ab":
         cluster.run("dataset", "add", f"{name}-{suffix}", "-", "--format=lines", input=b"a\n")
-        digests.add(next(client_of(cluster).epochs(f"{name}-*", [0], seed=1)).digest)
+        digests.add(next(client_of(cluster).epochs(f"{name}-*", [number], seed=1)).digest)
     assert len(digests) == 1
 
 

@@ -1,7 +1,7 @@
 """Under each framework, a run that is stopped and resumed twice trains on each record once."""
 
-import gc
 import itertools
+import multiprocessing
 import random
 
 import pytest
@@ -124,6 +124,31 @@ def test_lightning_finishes_an_epoch_that_was_stopped(epochs, tmp_path, fresh, s
         assert stopped.seen + fit(epochs, None, path).seen == order(fresh)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the batch counts as trained on")
+def test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch(epochs, tmp_path, monkeypatch):
+    def fail(model, batch, _):
+        if model.seen:
+            model.trainer.save_checkpoint(tmp_path / "last.ckpt")
+            raise InterruptedError
+        return batch
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Model, "on_after_batch_transfer", fail)
+        with pytest.raises(InterruptedError):
+            fit(epochs, None)
+    assert fit(epochs, None, tmp_path / "last.ckpt").seen == order()[SIZE:]
+
+
+@pytest.mark.xfail(
+    raises=IndexError, strict=True, reason="it first asks for the next epoch's loader"
+)
+def test_lightning_asks_for_no_epoch_after_the_last(epochs, tmp_path, monkeypatch):
+    monkeypatch.setattr(Model, "train_dataloader", lambda m: loader_of(epochs[m.current_epoch]))
+    stopped = fit(epochs, None, stop_after=2 * COUNT + SIZE)
+    stopped.trainer.save_checkpoint(tmp_path / "last.ckpt")
+    assert stopped.seen + fit(epochs, None, tmp_path / "last.ckpt").seen == order()
+
+
 class Plain:
     """The manual's loop. Subclasses say how a loader is made, saved and restored."""
 
@@ -168,9 +193,7 @@ class Accelerate(Plain):
 
 
 @pytest.fixture(autouse=True)
-def _without_accelerate(request):
-    if "accelerate" in request.node.name.lower():
-        gc.collect()  # Its states would hold the loaders of earlier tests.
+def _without_accelerate():
     yield
     accelerate.state.AcceleratorState._reset_state(reset_partial_state=True)
     accelerate.state.GradientState._reset_state()
@@ -259,3 +282,78 @@ def test_accelerate_knows_the_last_batch_and_its_padding(epochs):
         gathered += accelerator.gather_for_metrics(batch).tolist()
     assert (sorted(gathered), steps) == ([*range(COUNT)], [False, True, True])
     assert not accelerator.gradient_state.in_dataloader
+
+
+@pytest.mark.parametrize("prepares_both", [False, True])
+@pytest.mark.parametrize(("trained", "measured"), [(3, 1), (0, 3)])
+def test_accelerate_gives_a_loader_its_own_position(
+    epochs, tmp_path, trained, measured, prepares_both
+):
+    def make():
+        accelerator, loaders = accelerate.Accelerator(cpu=True), [*map(loader_of, epochs[:1] * 2)]
+        accelerator.prepare(*loaders[: 1 + prepares_both])
+        return accelerator, *loaders
+
+    accelerator, training, probe = make()
+    list(itertools.islice(training, trained))
+    list(itertools.islice(probe, measured))
+    accelerator.save_state(tmp_path)
+    accelerator, training, _ = make()
+    accelerator.load_state(tmp_path)
+    assert len([*training]) == 3 - trained
+
+
+def test_accelerate_does_not_guess_between_two_loaders_of_one_epoch(epochs, tmp_path):
+    accelerator = accelerate.Accelerator(cpu=True)
+    _, training, _ = accelerator.prepare(*map(loader_of, [epochs[0], epochs[1], epochs[1]]))
+    list(training)
+    accelerator.save_state(tmp_path)
+    accelerator = accelerate.Accelerator(cpu=True)
+    accelerator.prepare(loader_of(epochs[1]), loader_of(epochs[1]))
+    with pytest.raises(RuntimeError, match="which saved state is whose"):
+        accelerator.load_state(tmp_path)
+
+
+def test_another_epochs_state_is_refused_under_accelerate(epochs):
+    _, first, second = prepared(epochs)
+    with pytest.raises(ValueError, match="epoch"):
+        first.load_state_dict(second.state_dict())
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is taken for the one that trains")
+def test_accelerate_validates_in_full_after_a_resume_at_an_epochs_start(epochs, tmp_path):
+    accelerator, _, validation = prepared(epochs)
+    list(validation)
+    accelerator.save_state(tmp_path)
+    accelerator, *loaders = prepared(epochs)
+    accelerator.load_state(tmp_path)
+    assert [len([*loader]) for loader in loaders] == [3, 3]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Accelerate keeps every loader")
+def test_persistent_workers_do_not_pile_up_under_accelerate(epochs):
+    accelerator, before = accelerate.Accelerator(cpu=True), {*multiprocessing.active_children()}
+    for epoch in epochs:
+        dataset = EpochDataset(epoch, SIZE, tail="short")
+        list(accelerator.prepare(EpochLoader(dataset, num_workers=1, persistent_workers=True)))
+    alive = {*multiprocessing.active_children()} - before
+    accelerator.free_memory()
+    assert len(alive) < len(epochs)
+
+
+def test_a_dataset_whose_iter_would_be_bypassed_is_refused(epochs):
+    class Filtered(EpochDataset):
+        def __iter__(self):
+            return (batch[:1] for batch in super().__iter__())
+
+    with pytest.raises(TypeError, match=r"Filtered\.__iter__"):
+        EpochLoader(Filtered(epochs[0], SIZE, tail="short"))
+
+
+def check_epoch_of_worker(_):
+    assert len(torch.utils.data.get_worker_info().dataset.batches.epoch) == COUNT
+
+
+def test_a_loader_worker_finds_its_epoch(epochs):
+    dataset = EpochDataset(epochs[0], SIZE, tail="short")
+    assert len([*EpochLoader(dataset, num_workers=1, worker_init_fn=check_epoch_of_worker)]) == 3

@@ -1,0 +1,11 @@
+# Under Lightning, an interrupt during a batch's transfer loses that batch
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A run that resumed from `OnExceptionCheckpoint` trained on 110 of 120 records.
+
+**Cause.** The loader has counted the batch by then, but Lightning's counters do not yet show that it was fetched.
+
+**Still open.** No fix has been tried.
+
+**Test.** `test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch`, expected to fail.
