@@ -176,13 +176,16 @@ def test_a_mixture_is_a_request_and_a_series_of_its_own(cluster, name, tmp_path)
     held_out = ["--holdout", "0.1", "--holdout-by", "content"]
     mixtures = [[], ["--repeat", 2], ["--repeat", 0.5], held_out, [*held_out, "--only-holdout"]]
     mixtures.append([*held_out[:-1], "position"])
-    jobs = [submit(*flags) for flags in mixtures]
+    # In one series, a later epoch would push an earlier one out.
+    jobs = [submit(*flags, epoch=epoch) for epoch, flags in enumerate(mixtures)]
     assert len(set(jobs)) == len(mixtures)
-    assert [submit("--repeat", 1), submit("--weights", 3, "--records", 200)] == jobs[:2]
-    assert submit("--repeat", 0.5, "--consumed", 0) == jobs[2]
-    jobs[3], replaced = submit(*held_out, "--consumed", 0.5, epoch=1), jobs[3]
+    assert submit("--repeat", 1) == jobs[0]
+    assert submit("--weights", 3, "--records", 200, epoch=1) == jobs[1]
+    assert submit("--repeat", 0.5, "--consumed", 1, epoch=2) == jobs[2]
+    jobs[3], replaced = submit(*held_out, "--consumed", 0.5, epoch=6), jobs[3]
     wait_until(lambda: cluster.request("GET", f"/v1/jobs/{replaced}").status == 404, "it goes")
     assert [cluster.request("GET", f"/v1/jobs/{job}").status for job in jobs] == [200] * 6
+    assert len({submit(*flags, epoch=7) for flags in mixtures}) == len(mixtures)
 
 
 def test_the_quota_counts_what_the_mixture_takes(cluster, name, tmp_path):

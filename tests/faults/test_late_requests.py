@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import http.server
 import threading
+import uuid
 
 import pytest
 
@@ -115,6 +116,49 @@ def test_teams_and_drains(proxy):
     proxy.deliver_late()
     assert [listed["roots"] for listed in team.json("team", "list")["teams"]] == [["/public"]]
     assert len(cluster.json("team", "tokens", "vision")["tokens"]) == 2
+    assert not cluster.json("workers")["workers"][0]["draining"]
+
+
+def send_twice(cluster, method, path, meanwhile, body=None):
+    """The first attempt is applied, but its answer is lost."""
+    request = uuid.uuid4().hex
+
+    def attempt(number):
+        headers = {
+            "Authorization": f"Bearer {cluster.token}",
+            "Eshuf-Attempt": f"{request}/{number}",
+        }
+        response = cluster.request(method, path, body, headers=headers)
+        assert response.status == 200, response.body
+        return response.body
+
+    lost = attempt(1)
+    cluster.run(*meanwhile, input=b"new\n")
+    assert [attempt(2), attempt(3)] == [lost, lost]
+
+
+def test_a_repeated_removal_or_share_acts_once(start_cluster):
+    cluster = start_cluster(workers=1)
+    other = Team(cluster, "other", cluster.json("team", "add", "other")["token"])
+    cluster.run("dataset", "add", "web", "-", input=b"old\n")
+    send_twice(cluster, "DELETE", "/v1/datasets/web", ["dataset", "add", "web", "-"])
+    assert cluster.run("cat", cluster.shuffle("web", "--seed=1")) == b"new\n"
+    share = "/v1/datasets/web/shares/other"
+    send_twice(cluster, "PUT", share, ["unshare", "dataset", "web", "other"])
+    assert other.datasets() == []
+    send_twice(cluster, "DELETE", share, ["share", "dataset", "web", "other"])
+    assert len(other.datasets()) == 1
+
+
+def test_a_repeated_change_of_a_team_or_a_drain_acts_once(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.run("team", "add", "vision")
+    send_twice(cluster, "DELETE", "/v1/teams/vision", ["team", "add", "vision"])
+    public = ["team", "set", "vision", "--root=/public"]
+    send_twice(cluster, "PATCH", "/v1/teams/vision", public, {"roots": ["/secret"]})
+    assert [team["roots"] for team in cluster.json("team", "list")["teams"]] == [["/public"]]
+    worker = cluster.workers[0].name
+    send_twice(cluster, "PUT", f"/v1/workers/{worker}/drain", ["undrain", worker])
     assert not cluster.json("workers")["workers"][0]["draining"]
 
 

@@ -1,5 +1,7 @@
 """What was obtained with a token ends with it, or with the share that allowed it."""
 
+import concurrent.futures
+import contextlib
 import http.client
 import json
 import shutil
@@ -9,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Team, wait_until, write_records
+from harness import PATIENCE_S, Team, wait_until, write_records
 
 # More than `cat` reads ahead, or than sockets hold.
 LARGE = (b"x" * 9_999 + b"\n") * 12_000
@@ -294,6 +296,40 @@ def test_a_restore_brings_back_no_share_of_what_was_removed(start_cluster, tmp_p
     cluster.up()
     cluster.run("restore", tmp_path / "backup.json")
     assert grants(cluster, job)[:2] == ([], [])
+
+
+@pytest.mark.parametrize("kind", ["dataset", "job"])
+def test_a_removal_tells_the_workers_before_it_answers(start_cluster, tmp_path, kind):
+    cluster = start_cluster(workers=1)
+    job = share_and_back_up(cluster, tmp_path / "backup.json")
+    cluster.run(*(("rm", job) if kind == "job" else ("dataset", "rm", "text")))
+    for coordinator in cluster.coordinators:
+        coordinator.kill()
+    lose_metadata(cluster)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert grants(cluster, job)[kind == "job"] == []
+
+
+def test_a_backup_counts_the_machines_at_a_coordinator_that_is_starting(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+    url = f"http://{cluster.coordinators[0].address}/v1/backup"
+
+    def count_machines():
+        deadline = time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline:  # No pause, so as to be its first request.
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                if (response := cluster.request("GET", url)).status == 200:
+                    return json.loads(response.body)["machines"]
+        return None
+
+    for _ in range(5):
+        cluster.coordinators[0].kill()
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            counts = [pool.submit(count_machines) for _ in range(4)]
+            cluster.up()
+        assert all(count.result() in (0, 1) for count in counts)
 
 
 @pytest.mark.xfail(strict=True, reason="nothing outside etcd records that a job was removed")

@@ -14,6 +14,7 @@
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/fields.h"
+#include "cluster/coordinator/fleet/register.h"
 #include "cluster/coordinator/heal/claim.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -25,12 +26,18 @@ namespace {
 constexpr Duration kHoldHistoryAfter = 5s;
 
 constexpr Duration kRevokedLasts = 20s;
+constexpr Duration kRegisterPatience = 10s;
 
 Task<> HoldHistory(Host& host, MetaStore& meta) {
   for (const std::string key = keys::Of(keys::kBackups, host.Random());;) {
     co_await host.Sleep(kHoldHistoryAfter);
     (void)co_await Try(WhileClaiming(host, meta, key, Forever()));
   }
+}
+
+Task<uint32_t> CountMachines(Host& host, const Roster& roster) {
+  while (roster.Machines() == kEverSoMany) co_await host.Sleep(50ms);
+  co_return roster.Machines();
 }
 
 Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
@@ -44,7 +51,9 @@ Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& /*call
   TaskGroup hold(coordinator.host);
   hold.Spawn(HoldHistory(coordinator.host, meta));
   MetaListing catalog = co_await meta.List(keys::Of(keys::kAll), 0);
-  const uint32_t machines = coordinator.fleet.roster.Machines();
+  const uint32_t machines =
+      co_await Within(coordinator.host, kRegisterPatience, "the register of workers",
+                      CountMachines(coordinator.host, coordinator.fleet.roster));
   HttpResponse response;
   co_await coordinator.host.Offload([&] {
     nlohmann::json backup{

@@ -1,8 +1,23 @@
 #include "cluster/coordinator/api/changes.h"
 
+#include <nlohmann/json.hpp>
 #include <string>
 
+#include "cluster/coordinator/catalog/answers.h"
+#include "cluster/coordinator/catalog/keys.h"
+
 namespace eshuf {
+namespace {
+
+// Null if the client does not number its attempts.
+const MetaTransaction::Condition* AttemptOf(const ApiCall& call) {
+  for (const MetaTransaction::Condition& condition : call.caller.fence.conditions) {
+    if (condition.key.starts_with(keys::kAttempts)) return &condition;
+  }
+  return nullptr;
+}
+
+}  // namespace
 
 Task<> AdmitChange(Catalog& catalog, ApiCall& call) {
   // A restore overwrites nothing, and changes nothing once it has ended.
@@ -16,6 +31,21 @@ Task<> AdmitChange(Catalog& catalog, ApiCall& call) {
   call.caller.fence.conditions.push_back(latest);
   // An export makes no transaction that could be refused.
   if (call.request.path.ends_with("/export")) co_await catalog.attempts.RequireLatest(latest);
+}
+
+MetaTransaction WithAnswer(const ApiCall& call, const nlohmann::json& answer,
+                           MetaTransaction change) {
+  if (const auto* attempt = AttemptOf(call))
+    change.puts.push_back({attempt->key, JsonResponse(answer).body});
+  return change;
+}
+
+Task<std::optional<nlohmann::json>> EarlierAnswer(MetaStore& meta, const ApiCall& call) {
+  const auto* attempt = AttemptOf(call);
+  if (attempt == nullptr || attempt->revision == 0) co_return std::nullopt;
+  const std::optional<MetaEntry> record = co_await meta.Get(attempt->key);
+  if (!record || !IsAnswer(*record)) co_return std::nullopt;
+  co_return std::optional(nlohmann::json::parse(record->value));
 }
 
 }  // namespace eshuf

@@ -2,7 +2,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -72,19 +75,28 @@ Task<nlohmann::json> DescribeHolders(Jobs& jobs, const Principal& caller, OwnerI
   co_return nlohmann::json{{"held_by", seen}, {"held_by_others", others}};
 }
 
-Task<HttpResponse> Remove(Catalog& catalog, const ApiCall& call) {
-  Datasets& datasets = catalog.datasets;
+Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) {
+  Catalog& catalog = coordinator.catalog;
+  if (auto earlier = co_await EarlierAnswer(catalog.meta, call)) {
+    const OwnerId id(StoredId(earlier->at("id").get<std::string>()));
+    earlier->update(co_await DescribeHolders(catalog.jobs, call.caller, id));
+    (void)co_await Try(ExchangeRevocations(coordinator));
+    co_return JsonResponse(*earlier);
+  }
   for (;;) {
-    const StoredDataset dataset = co_await datasets.Find(call.caller, call.arguments[0]);
+    const StoredDataset dataset = co_await catalog.datasets.Find(call.caller, call.arguments[0]);
     call.caller.MustOwn(dataset.record);
-    nlohmann::json answer =
+    const nlohmann::json holders =
         co_await DescribeHolders(catalog.jobs, call.caller, OwnerId(dataset->id()));
     const Event event = DatasetEvent(call.actor(), dataset.record, "removed");
-    if (co_await datasets.Remove(dataset, catalog.events.Note(event))) {
-      answer.update(
-          {{"name", call.arguments[0]}, {"id", IdText(dataset->id())}, {"removed", true}});
-      co_return JsonResponse(answer);
-    }
+    nlohmann::json answer{
+        {"name", call.arguments[0]}, {"id", IdText(dataset->id())}, {"removed", true}};
+    // The holders are not stored, since they may be too many for one transaction.
+    const MetaTransaction note = WithAnswer(call, answer, catalog.events.Note(event));
+    if (!co_await catalog.datasets.Remove(dataset, note)) continue;
+    if (!dataset->shared_with().empty()) (void)co_await Try(ExchangeRevocations(coordinator));
+    answer.update(holders);
+    co_return JsonResponse(answer);
   }
 }
 
@@ -94,7 +106,7 @@ void AddDatasetRoutes(CoordinatorContext& coordinator) {
   Datasets& datasets = coordinator.catalog.datasets;
   coordinator.router.Add("GET", "/v1/datasets", Access::kRead, datasets, List);
   coordinator.router.Add("GET", "/v1/datasets/{}", Access::kRead, datasets, Get);
-  coordinator.router.Add("DELETE", "/v1/datasets/{}", Access::kWrite, coordinator.catalog, Remove);
+  coordinator.router.Add("DELETE", "/v1/datasets/{}", Access::kWrite, coordinator, Remove);
 }
 
 }  // namespace eshuf

@@ -8,6 +8,7 @@
 #include "cluster/coordinator/api/copy_check.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/quota.h"
+#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/jobs/dispatcher.h"
 #include "cluster/coordinator/jobs/job_request.h"
@@ -325,6 +326,7 @@ class JobApi {
       call.caller.MustOwn(job.record);
       if (co_await jobs_->Remove(job, call.actor())) {
         if (IsActive(job.record)) Stop(job.record);
+        if (!job->shared_with().empty()) (void)co_await Try(ExchangeRevocations(*coordinator_));
         co_return JsonResponse({{"job", IdText(job->id())}, {"removed", true}});
       }
     }

@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/cleanup/revocations.h"
@@ -16,6 +17,10 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
   Teams& teams = coordinator.catalog.teams;
   const std::string& team = call.arguments[1];
   const bool share = call.request.method == "PUT";
+  if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
+    if (!share) (void)co_await Try(ExchangeRevocations(coordinator));
+    co_return JsonResponse(*earlier);
+  }
   for (;;) {
     auto thing = co_await table.Find(call.caller, call.arguments[0]);
     call.caller.MustOwn(thing.record);
@@ -28,11 +33,13 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
     MetaTransaction ended =
         SetGrants(thing.record, {readers.begin(), readers.end()}, coordinator.host.Random());
     if (share) ended = co_await teams.BeginGift(team, std::move(ended));
+    const nlohmann::json answer{{"shared_with", readers}};
+    ended = WithAnswer(call, answer, std::move(ended));
     const Event event =
         kEventOf(call.actor(), thing.record, share ? "shared" : "unshared", "with " + team);
     if (!co_await table.Replace(thing, coordinator.catalog.events.Note(event, ended))) continue;
     if (!share) (void)co_await Try(ExchangeRevocations(coordinator));
-    co_return JsonResponse({{"shared_with", readers}});
+    co_return JsonResponse(answer);
   }
 }
 

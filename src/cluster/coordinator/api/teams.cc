@@ -4,6 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/quota.h"
@@ -123,11 +124,16 @@ Task<> SettleRevocations(CoordinatorContext& coordinator) {
 
 Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) {
   const nlohmann::json body = call.Json();
+  if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
+    co_await SettleRevocations(coordinator);
+    co_return JsonResponse(*earlier);
+  }
   for (;;) {
     StoredTeam team = co_await coordinator.catalog.teams.Get(call.arguments[0]);
     const MetaTransaction ended = co_await ApplySettings(body, team.record, coordinator.host);
-    if (!co_await coordinator.catalog.teams.Put(
-            team, NoteTeam(coordinator, call, "team.changed", team.record, ended)))
+    const MetaTransaction note = NoteTeam(coordinator, call, "team.changed", team.record, ended);
+    if (!co_await coordinator.catalog.teams.Put(team,
+                                                WithAnswer(call, Describe(team.record), note)))
       continue;
     co_await (ended.puts.empty() ? coordinator.host.Sleep(kTrustFor)
                                  : SettleRevocations(coordinator));
@@ -155,11 +161,17 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
 }
 
 Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) {
+  if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
+    co_await SettleRevocations(coordinator);
+    co_return JsonResponse(*earlier);
+  }
   const StoredTeam team = co_await coordinator.catalog.teams.Get(call.arguments[0]);
+  const nlohmann::json answer{{"name", call.arguments[0]}, {"removed", true}};
   co_await coordinator.catalog.teams.Remove(
-      team->name(), NoteTeam(coordinator, call, "team.removed", team.record));
+      team->name(),
+      WithAnswer(call, answer, NoteTeam(coordinator, call, "team.removed", team.record)));
   co_await SettleRevocations(coordinator);
-  co_return JsonResponse({{"name", call.arguments[0]}, {"removed", true}});
+  co_return JsonResponse(answer);
 }
 
 Task<HttpResponse> AddToken(CoordinatorContext& coordinator, const ApiCall& call) {

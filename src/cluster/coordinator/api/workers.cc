@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/heal/report.h"
@@ -59,6 +60,10 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   const std::string& name = call.arguments[0];
   const bool drain = call.request.method == "PUT";
   MetaStore& meta = coordinator.catalog.meta;
+  if (auto earlier = co_await EarlierAnswer(meta, call)) {
+    co_await presence.HaveAllLook();
+    co_return JsonResponse(*earlier);
+  }
   co_await coordinator.fleet.roster.Settled();
   // A worker that has moved or retired is still found by the name under which it was drained.
   std::string id;
@@ -71,10 +76,12 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   MetaTransaction change = BeginDrain(id, name);
   if (!drain) change = {.deletes = {keys::Of(keys::kDraining, id)}};
   if (!drain && id != name) change.deletes.push_back(keys::Of(keys::kDraining, name));
+  const nlohmann::json answer{{"name", name}, {"id", id}, {"draining", drain}};
+  change = WithAnswer(call, answer, std::move(change));
   const Event event = ClusterEvent(call.actor(), drain ? "drain" : "undrain", name);
   co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
   co_await presence.HaveAllLook();
-  co_return JsonResponse({{"name", name}, {"id", id}, {"draining", drain}});
+  co_return JsonResponse(answer);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "cluster/coordinator/catalog/answers.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "runtime/base/bytes.h"
 
@@ -34,8 +35,9 @@ Task<MetaTransaction::Condition> RequestAttempts::Begin(std::string team, std::s
       co_return unchanged;
     }
     const std::optional<MetaEntry> latest = co_await meta_->Get(unchanged.key);
-    if (latest && StoredId(latest->value) > number) throw Superseded();
     unchanged.revision = latest ? latest->revision : 0;
+    if (latest && IsAnswer(*latest)) co_return unchanged;
+    if (latest && StoredId(latest->value) > number) throw Superseded();
   }
 }
 

@@ -255,7 +255,9 @@ TEST_F(CatalogTest, NoStepOfARestoreCallsALiveOrLaterOwnerFinished) {
   for (const MetaTransaction::Put& entry : backup) {
     Run(Restore(store_,
                 {.backup = "backup", .entries = {entry}, .last = &entry == &backup.back()}));
-    std::ignore = Run(Try(catalog_.datasets.Release(OwnerId(removed->id()))));
+    const Result<> released = Run(Try(catalog_.datasets.Release(OwnerId(removed->id()))));
+    const bool restoring = &entry != &backup.back();
+    EXPECT_TRUE(released.ok() || (restoring && released.Is(ErrorKind::kUnavailable))) << entry.key;
     for (const OwnerId id : needed) EXPECT_FALSE(IsFinished(id)) << entry.key;
   }
   EXPECT_FALSE(needed.contains(OwnerId(AddDataset("after")->id())));

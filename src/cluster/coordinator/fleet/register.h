@@ -11,6 +11,9 @@
 
 namespace eshuf {
 
+// The machines that a roster counts until the register has been read.
+inline constexpr uint32_t kEverSoMany = UINT32_MAX - 1;
+
 // Runs until cancelled.
 Task<> KeepRegister(Host& host, MetaStore& meta, Roster& roster);
 

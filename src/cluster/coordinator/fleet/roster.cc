@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/fleet/register.h"
 #include "cluster/coordinator/fleet/suspects.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/worker_state.h"
@@ -24,7 +25,6 @@ constexpr int64_t kVoteTicks = kHeartbeatInterval / kReviewInterval;
 constexpr Duration kSettlingTime = 3 * kHeartbeatInterval;
 constexpr size_t kShownMax = 65'536;
 constexpr size_t kNamesShownMax = 5;
-constexpr uint32_t kEverSoMany = UINT32_MAX - 1;
 
 // Otherwise the first must have ended, since the second has taken over its lock.
 bool CanRunTogether(const pb::Heartbeat& first, const pb::Heartbeat& second) {
