@@ -162,6 +162,16 @@ def test_a_repeated_change_of_a_team_or_a_drain_acts_once(start_cluster):
     assert not cluster.json("workers")["workers"][0]["draining"]
 
 
+@pytest.mark.xfail(strict=True, reason="a request that creates something stores no answer")
+def test_a_repeated_addition_of_a_team_acts_once(start_cluster):
+    cluster = start_cluster(workers=1)
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    cluster.request("POST", "/v1/teams", {"name": "vision"}, headers | {"Eshuf-Attempt": "add/1"})
+    cluster.run("team", "rm", "vision")
+    cluster.request("POST", "/v1/teams", {"name": "vision"}, headers | {"Eshuf-Attempt": "add/2"})
+    assert cluster.json("team", "list")["teams"] == []
+
+
 @pytest.mark.parametrize("attempt", ["no-number", "a/0", "a/b", "../1", "/1"])
 def test_a_malformed_attempt_is_refused(cluster, attempt):
     headers = {"Authorization": f"Bearer {cluster.token}", "Eshuf-Attempt": attempt}
