@@ -33,7 +33,6 @@ class Event:
     manifest                                           text
     read             shard or null, first, last;       bytes, sha256, etag
                      or positions: begin, end, stride
-                     or tokens: the same
     locate           position                          record
     withdraw         (the token or share in `grant`)
     token            (tried after a restore; `grant` names it if it was revoked)
