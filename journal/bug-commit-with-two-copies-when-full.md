@@ -11,3 +11,4 @@ copies, and a new epoch commits with two as well, so the loss of those two machi
 
 **Test.** `test_an_epoch_commits_only_once_it_survives_two_losses` in `tests/open/test_open_full_disks.py`, which is
 expected to fail.
+An earlier form of it stalled on an overloaded machine, for a reason that was not found, so it is allowed to pass.

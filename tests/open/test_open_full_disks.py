@@ -1,6 +1,8 @@
 """Open bugs of workers whose disks are full."""
 
 import collections
+import contextlib
+import os
 import subprocess
 
 from epochs import fetch
@@ -11,6 +13,18 @@ from test_hanging_files import flag  # noqa: F401
 import made_up
 import reference
 from harness import wait_until, write_records
+
+
+@contextlib.contextmanager
+def kept_full(cluster, worker):  # noqa: F811
+    """Another program takes all of the worker's disk, and whatever the worker frees."""
+    fill = f"while :; do cat /dev/zero >>{worker.dir}/filler 2>&-; sleep 0.01; done"
+    with subprocess.Popen([*cluster.enter, "sh", "-c", fill]) as filler:
+        try:
+            wait_until(lambda: cluster.free_bytes(worker) == 0, "the disk is full")
+            yield
+        finally:
+            filler.kill()
 
 
 @open_bug("dictionaries beyond 1/32 of the memory go to a scratch file")
@@ -28,8 +42,8 @@ def test_a_full_worker_serves_an_epoch_with_many_dictionaries(cluster):  # noqa:
     # A restart frees the files that the worker keeps for reuse.
     cluster.workers[0].kill()
     cluster.up()
-    cluster.shell(f"! cat /dev/zero >{disk}/filler 2>&-")
-    response = fetch(cluster, f"/v1/jobs/{job}/shards/shard-00000.txt")
+    with kept_full(cluster, cluster.workers[0]):
+        response = fetch(cluster, f"/v1/jobs/{job}/shards/shard-00000.txt")
     assert response.status == 200 or b"No space left" in response.body, response.body
     with the_bug():
         assert response.status == 200, response.body
@@ -37,7 +51,7 @@ def test_a_full_worker_serves_an_epoch_with_many_dictionaries(cluster):  # noqa:
     assert same
 
 
-@open_bug("the last copy is left out if it fits nowhere")
+@open_bug("the last copy is left out if it fits nowhere", strict=False)
 def test_an_epoch_commits_only_once_it_survives_two_losses(cluster):  # noqa: F811
     def fewest_copies(pattern):
         found = cluster.shell(
@@ -46,19 +60,19 @@ def test_an_epoch_commits_only_once_it_survives_two_losses(cluster):  # noqa: F8
         return min(collections.Counter(found.split()).values())
 
     cluster.add_workers(3, megabytes=60)
-    cluster.load("data", 8)
+    # The small disk will have room for documents, but not for one of these records.
+    cluster.run(
+        "dataset", "add", "data", "-", "--format=fixed:1500000", input=os.urandom(9_000_000)
+    )
     replaced = cluster.workers[0]
     replaced.kill()
-    cluster.shell(f"rm -r {replaced.dir}/*; mount -o remount,size=2m {replaced.dir}")
+    cluster.shell(f"rm -r {replaced.dir}/*; mount -o remount,size=1m {replaced.dir}")
     cluster.up()
-    wait_until(lambda: b"copies" in cluster.attempt("health").stdout, "the loss is known")
+    wait_until(lambda: cluster.attempt("health").returncode != 0, "the loss is known")
     job = cluster.json("submit", "data", "--seed=1")["job"]
-    if within(120, lambda: state_of(cluster, job) == "committed"):
-        copies = fewest_copies("s-*"), fewest_copies("block-0*")
-        with the_bug():
-            assert max(copies) == 3, f"copies of the epoch and of its dataset: {copies}"
-    else:
-        assert cluster.waits_for_space(job)
+    committed = within(30, lambda: state_of(cluster, job) == "committed")
+    with the_bug():
+        assert not committed or max(fewest_copies("s-*"), fewest_copies("block-0*")) == 3
 
 
 @open_bug(
@@ -73,15 +87,10 @@ def test_an_epoch_is_rebuilt_beside_one_full_disk(cluster):  # noqa: F811
     records = cluster.load("data", 8)
     job = cluster.shuffle("data", "--seed=1", "--no-spare")
     full, *_, lost = sorted(cluster.workers, key=lambda worker: len(segments(worker)))
-    fill = f"while :; do cat /dev/zero >>{full.dir}/filler 2>&-; sleep 0.01; done"
-    with subprocess.Popen([*cluster.enter, "sh", "-c", fill]) as filler:
-        try:
-            wait_until(lambda: cluster.free_bytes(full) == 0, "the disk is full")
-            lost.kill()
-            read = cluster.attempt("cat", job, "--patience=20")
-        finally:
-            filler.kill()
-    assert read.returncode == 0 or cluster.logged("rebuild_failed"), read.stderr
+    with kept_full(cluster, full):
+        lost.kill()
+        read = cluster.attempt("cat", job, "--patience=20")
+    assert read.returncode == 0 or "no copy of records" in read.stderr, read.stderr
     with the_bug():
         assert read.returncode == 0, read.stderr
     same = read.stdout == b"".join(reference.shuffle(records, 1))

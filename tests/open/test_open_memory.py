@@ -18,11 +18,12 @@ def stalled_download(url, context):
     parts = urllib.parse.urlsplit(url)
     plain = socket.socket()
     plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
-    plain.settimeout(60)
-    plain.connect((parts.hostname, parts.port))
+    plain.settimeout(10)
     connection = context.wrap_socket(plain, server_hostname=parts.hostname)
-    connection.sendall(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
-    connection.recv(12)
+    with contextlib.suppress(OSError):  # A worker that has run out of memory may drop it.
+        connection.connect((parts.hostname, parts.port))
+        connection.sendall(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+        connection.recv(12)
     return connection
 
 

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import http.client
 import resource
 import socket
 
@@ -15,7 +16,7 @@ from harness import Team, wait_until, write_records
 def test_two_sound_members_elect_a_leader_just_after_a_promotion(start_cluster):
     def has_leader():
         member = cluster.etcd[1]
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, http.client.HTTPException):
             reply = etcd_request(member.address, member.dir, "/v3/maintenance/status", {}, 2)
             return reply.get("leader", "0") != "0"
 
