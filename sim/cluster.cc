@@ -125,7 +125,7 @@ Task<> Cluster::Coordinate(Server& server, Listener& rpc, Listener& http) {
 Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& http) {
   const uint64_t planned_bytes =
       machine < plan.memory_bytes.size() ? plan.memory_bytes[machine] : plan.worker_memory_bytes;
-  WorkerOptions options{.name = server.process.name(),
+  WorkerOptions options{.name = machines[machine].worker_name.value_or(server.process.name()),
                         .machine = fmt::format("m{}", machine),
                         .secret = std::string(kSecret),
                         .memory_bytes = machines[machine].memory_bytes.value_or(planned_bytes),

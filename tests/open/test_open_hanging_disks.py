@@ -30,7 +30,7 @@ def submit_on_a_hanging_disk(cluster, flag):  # noqa: F811
     return job
 
 
-@open_bug("a disk that hangs counts as writable, so documents wait for a copy on it")
+@open_bug("a disk that hangs but still tells its free space counts as writable")
 def test_a_job_commits_while_one_of_three_disks_hangs(cluster, flag):  # noqa: F811
     job = submit_on_a_hanging_disk(cluster, flag)
     with the_bug():

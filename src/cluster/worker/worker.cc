@@ -83,9 +83,10 @@ Task<> MeasureDiskSpace(WorkerContext& worker) {
   }
 }
 
-// A disk that hangs has no room, or jobs would be admitted on the strength of it. The wait is
-// counted in rounds, so that a pause of the whole worker is not taken for it.
-Task<> WatchDiskSpace(WorkerContext& worker) {
+// A disk that hangs counts as one that fails, or jobs would be admitted on the strength of it, and
+// wait for copies on it. The wait is counted in rounds, so that a pause of the whole worker is not
+// taken for it.
+Task<> WatchDiskSpace(WorkerContext& worker, bool& disk_hangs) {
   constexpr auto kRoundsMax = 4 * kDeadAfter / kHeartbeatInterval;
   TaskGroup measuring(worker.host);
   for (int64_t rounds = 0;; ++rounds) {
@@ -94,11 +95,11 @@ Task<> WatchDiskSpace(WorkerContext& worker) {
       rounds = 0;
       measuring.Spawn(MeasureDiskSpace(worker));
     }
-    if (rounds == kRoundsMax) worker.counters.disk_space.free_bytes = 0;
+    disk_hangs = rounds >= kRoundsMax;
   }
 }
 
-pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options) {
+pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options, bool disk_hangs) {
   pb::Heartbeat heartbeat;
   heartbeat.mutable_peer()->set_id(worker.id);
   heartbeat.mutable_peer()->set_address(options.address);
@@ -113,7 +114,7 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   heartbeat.set_host_cores(options.host_cores);
   const DiskSpace& space = worker.counters.disk_space;
   heartbeat.set_disk_total_bytes(space.total_bytes);
-  const std::string& failure = worker.counters.disk_failure;
+  const std::string failure = disk_hangs ? "it does not answer" : worker.counters.disk_failure;
   heartbeat.set_disk_free_bytes(failure.empty() ? space.free_bytes : 0);
   heartbeat.set_disk_failure(failure.empty() ? worker.blobs.ReadFailure() : failure);
   heartbeat.set_disk_unwritable(!failure.empty());
@@ -173,6 +174,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
                        .secret = options.secret};
   host.Log("worker_started", "id {:016x} at {}", id, options.address);
 
+  bool disk_hangs = false;
   // Tasks are cancelled in reverse, so calls in progress end before the services that they use.
   TaskGroup services(host);
   services.Spawn(ServeBlobs(worker));
@@ -183,10 +185,11 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   services.Spawn(ServeRevocations(worker));
   services.Spawn(TestDisk(worker));
   services.Spawn(ScrubBlobs(worker));
-  services.Spawn(WatchDiskSpace(worker));
+  services.Spawn(WatchDiskSpace(worker, disk_hangs));
   services.Spawn(CollectGarbage(worker));
   services.Spawn(server.Serve(rpc_listener));
-  services.Spawn(coordinators.SendHeartbeats([&] { return Describe(worker, options); }));
+  services.Spawn(
+      coordinators.SendHeartbeats([&] { return Describe(worker, options, disk_hangs); }));
   co_await services.Join();
 }
 

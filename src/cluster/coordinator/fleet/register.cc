@@ -57,6 +57,11 @@ pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
     const pb::Heartbeat& heard = member.heartbeat;
     const bool is_news = !member.replaced && !ids.contains(id) && !entries.contains(heard.name());
     if (!member.live && !is_news) continue;
+    if (ids.contains(id) && entries.contains(heard.name())) {  // It has moved, and replaces nobody.
+      Entry displaced = entries.at(heard.name());
+      displaced.set_name(FormerName(heard.name(), displaced.id()));
+      entries[displaced.name()] = displaced;
+    }
     Entry& entry = entries[heard.name()] = {};
     entry.set_id(id);
     entry.set_name(heard.name());
@@ -86,6 +91,10 @@ Task<> Reconcile(MetaStore& meta, Roster& roster) {
 }
 
 }  // namespace
+
+std::string FormerName(std::string_view name, uint64_t id) {
+  return fmt::format("{}-former-{:016x}", name, id);
+}
 
 Task<> KeepRegister(Host& host, MetaStore& meta, Roster& roster) {
   roster.AwaitRegister();

@@ -31,6 +31,27 @@ bool CanRunTogether(const pb::Heartbeat& first, const pb::Heartbeat& second) {
   return first.name() != second.name() || first.folder() != second.folder();
 }
 
+// A worker replaces those that had its name, unless it is known under another. It has then only
+// moved, and they still count, under names of their own.
+void TakeName(const pb::Heartbeat& heartbeat, std::map<WorkerId, Member>& members,
+              std::span<Member> unheard) {
+  const WorkerId id(heartbeat.peer().id());
+  const auto is_namesake = [&](const Member& one) {
+    return one.heartbeat.name() == heartbeat.name();
+  };
+  const auto was_it = [&](const Member& one) { return one.id() == id && !is_namesake(one); };
+  const bool has_moved =
+      members.at(id).id() == id ? was_it(members.at(id)) : std::ranges::any_of(unheard, was_it);
+  const auto displace = [&](Member& other) {
+    if (!is_namesake(other) || other.replaced) return;
+    other.live = false;
+    other.replaced = !has_moved;
+    if (has_moved) other.heartbeat.set_name(FormerName(heartbeat.name(), other.id()));
+  };
+  std::ranges::for_each(members | std::views::values, displace);
+  if (has_moved) std::ranges::for_each(unheard, displace);
+}
+
 }  // namespace
 
 Roster::Roster(Host& host, RpcServer& server)
@@ -49,11 +70,7 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   if (member.heartbeat.disk_unwritable() != heartbeat.disk_unwritable()) Changed();
   if (!member.live || member.heartbeat.incarnation() != heartbeat.incarnation()) {
     by_id_[WorkerId(heartbeat.peer().id())] = &member;
-    for (auto& [id, other] : members_) {
-      if (other.heartbeat.name() != heartbeat.name()) continue;
-      other.live = false;
-      other.replaced = true;
-    }
+    TakeName(heartbeat, members_, unheard_ ? std::span(*unheard_) : std::span<Member>());
     if (member.heartbeat.incarnation() != 0) host_->Log("worker_back", "{}", heartbeat.name());
     Changed();
   }
@@ -264,7 +281,15 @@ std::vector<pb::Peer> Roster::Holders(const pb::Blob& blob) const {
 void Roster::SetRegister(const pb::Register& listed) {
   std::vector<Member>& unheard = unheard_.emplace();
   for (const pb::Register::Worker& worker : listed.workers()) {
-    if (Find(WorkerId(worker.id())) != nullptr) continue;
+    if (const auto known = members_.find(WorkerId(worker.id())); known != members_.end()) {
+      Member& member = known->second;
+      // This coordinator may have taken a worker that had only moved for a new one.
+      if (member.replaced && worker.name() == FormerName(member.heartbeat.name(), worker.id())) {
+        member.replaced = false;
+        member.heartbeat.set_name(worker.name());
+      }
+      continue;
+    }
     pb::Heartbeat& heartbeat = unheard.emplace_back(Member{.heard = started_}).heartbeat;
     heartbeat.mutable_peer()->set_id(worker.id());
     heartbeat.set_name(worker.name());

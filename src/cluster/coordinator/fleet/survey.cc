@@ -22,15 +22,19 @@ uint64_t MachineOf(const Member* member) {
   return member == nullptr ? 0 : std::hash<std::string>()(member->heartbeat.machine());
 }
 
+// A disk that fails its test may have lost any copy, though no read has met that yet.
+bool IsSound(const Member& member) { return member.live && !member.heartbeat.disk_unwritable(); }
+
 // Returns whether all listed holders that answer have their copies.
 Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redundancy& found) {
   const Roster& roster = fleet.roster;
   std::unordered_map<WorkerId, uint64_t> machine_of;
   std::set<WorkerId> silent;
-  if (roster.MachinesUsable() < roster.MachinesInAll()) {
+  if (roster.MachinesWritable() < roster.MachinesInAll()) {
     for (const auto& [name, member] : roster.ByName()) {
       machine_of[member->id()] = MachineOf(member);
-      if (!member->live && !roster.IsDraining(*member)) silent.insert(member->id());
+      const bool hangs = member->heartbeat.disk_unwritable() && member->mute_since;
+      if ((!member->live || hangs) && !roster.IsDraining(*member)) silent.insert(member->id());
     }
   }
   const auto on_silent_machines = [&](const Copies& copies) {
@@ -153,7 +157,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
   const auto recall = [&](WorkerId id) {
     const Member* const member = roster.Find(id);
     if (member == nullptr || member->replaced) return;
-    if (member->live && !member->mute_since && has_shown(*member)) {
+    if (IsSound(*member) && !member->mute_since && has_shown(*member)) {
       survey.workers_[id] = {.word = Worker::kTrusted, .machine = MachineOf(member)};
     } else {
       in_doubt.insert(id);
@@ -174,7 +178,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
   for (const WorkerId id : in_doubt) {
     const Member& member = *roster.Find(id);
     Worker& worker = survey.workers_.at(id);
-    if (member.live && !member.was_shaken && worker.word == Worker::kSilent &&
+    if (IsSound(member) && !member.was_shaken && worker.word == Worker::kSilent &&
         worker.silence < kSurveyStepPatience) {
       worker.word = Worker::kTrusted;
     }

@@ -1,0 +1,109 @@
+// Workers that go on sending heartbeats with a dead or hung disk, or under another's name.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "sim/beds.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+using testing::HasSubstr;
+
+void PlaySeeds(const ClusterPlan& plan, const Script& script) {
+  for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(Play(seed, plan, script).violation, "") << seed;
+}
+
+Task<std::string> Problems(ApiClient& api) {
+  co_return (co_await api.Get("/v1/health")).at("problems").dump();
+}
+
+// Writes fail first, so that no block is still being passed on: a read would give the disk away.
+Task<> KillOnceItHasBlocks(FakeDisk& disk, ApiClient& api) {
+  while (disk.BlobPaths().size() < 10) co_await api.host().Sleep(10ms);
+  ++disk.write_bans;
+  co_await api.host().Sleep(3s);
+  ++disk.read_failures;
+  co_await api.host().Sleep(12s);
+  EXPECT_THAT(co_await Problems(api), HasSubstr("failing or read-only disk: m0w0"));
+}
+
+// The load is so slow that the disk fails its test before the end.
+Task<> LoadBesideADeadDisk(Cluster& cluster, ApiClient& api) {
+  cluster.client.slowness = 1000;
+  TaskGroup fault(cluster.client);
+  fault.Spawn(KillOnceItHasBlocks(cluster.machines[0].workers.front().disk, api));
+  co_await AddDataset(api, "data", 2'000'000, 200);
+  EXPECT_EQ(fault.running(), 0);
+  size_t fewest = 3;
+  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
+    fewest = std::min(fewest, machines.size() - machines.count(0));
+  }
+  EXPECT_EQ(fewest, 3);
+}
+
+TEST(AilingWorkers, ALoadCountsNoCopyOnADiskThatIsKnownToBeDead) {
+  PlaySeeds({}, LoadBesideADeadDisk);
+}
+
+// Two machines go down, and the first one's worker comes back under the second one's name.
+Task<> ReuseAName(bool restart, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "old", 100'000, 5);
+  Server& mover = cluster.machines[0].workers.front();
+  Server& displaced = cluster.machines[1].workers.front();
+  const std::string former = fmt::format("m1w0-former-{:016x}", displaced.Id());
+  mover.Halt(false);
+  displaced.Halt(false);
+  co_await cluster.client.Sleep(5s);
+  cluster.machines[0].worker_name = "m1w0";
+  for (Server& coordinator : cluster.coordinators) {
+    if (!restart) break;
+    coordinator.Halt(false);
+    coordinator.Resume(false);
+  }
+  for (int starts = 0; starts < 2; ++starts) {
+    mover.Resume(false);
+    co_await cluster.client.Sleep(5s);
+    EXPECT_THAT(co_await Problems(api), HasSubstr("silent workers: " + former));
+    mover.Halt(false);
+  }
+  mover.Resume(false);
+  const Result<> added = co_await Try(AddDataset(api, "data", 100'000, 5));
+  EXPECT_THAT(added.ok() ? "" : added.error().what(), HasSubstr(former + " (silent)"));
+  const HttpRequest drain{.method = "PUT", .path = "/v1/workers/" + former + "/drain"};
+  co_await api.SendForJson(drain);
+  co_await AddDataset(api, "data", 100'000, 5);
+}
+
+TEST(AilingWorkers, AKnownWorkerUnderAnothersNameDoesNotReplaceIt) {
+  for (const bool restart : {false, true}) {
+    PlaySeeds({.machines = 3}, std::bind_front(ReuseAName, restart));
+  }
+}
+
+// The first job meets the hang before it is known, and the second one long after.
+Task<> CommitBesideAHungDisk(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 20);
+  FakeDisk& disk = cluster.machines[0].workers.front().disk;
+  ++disk.hangs;
+  for (const char* seed : {"1", "2"}) {
+    co_await Within(cluster.client, 60s, "the job", TimeJob(api, "data", seed, true));
+    co_await cluster.client.Sleep(1min);
+  }
+  EXPECT_THAT(co_await Problems(api), HasSubstr("m0w0 (it does not answer)"));
+  --disk.hangs;
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(co_await Problems(api), "[]");
+}
+
+TEST(AilingWorkers, AJobCommitsWhileOneOfThreeDisksHangs) {
+  PlaySeeds({.machines = 3}, CommitBesideAHungDisk);
+}
+
+}  // namespace
+}  // namespace eshuf::sim
