@@ -12,3 +12,5 @@
 | MinIO's port, and that of PyTorch's ranks | A port was probed, closed, and then used. | The port stays reserved. |
 
 Each is as strict as before, which an independent tester (a model) was asked to check.
+
+A newer test, `test_a_member_keeps_its_disk_while_the_other_two_differ`, later failed in the same way: it asked the damaged member for a value just as that member was removed. It now waits for the member to stop.

@@ -199,7 +199,8 @@ def test_a_member_keeps_its_disk_while_the_other_two_differ(start_cluster):
     with cluster.start("cluster", "up", "--dir", cluster.folder):
         assert etcd_id(restarted) == own_id
         cluster.coordinators[0].resume()
-    wait_until(lambda: cluster.up() or value_at(cluster.etcd[0]) == value, "it is replaced")
+    wait_until(lambda: not damaged.alive(), "it is removed, and stops")
+    cluster.up()
     assert [value_at(member) for member in cluster.etcd] == [value] * 3
 
 

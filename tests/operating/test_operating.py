@@ -52,6 +52,20 @@ def test_metrics_count_each_job_once_by_team_and_phase(start_cluster, tmp_path):
     assert cluster.request("GET", "/metrics", headers={}).status == 401
 
 
+def test_metrics_count_every_one_of_many_jobs_that_end_together(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    add(cluster, tmp_path, "text")
+
+    def run(seed):
+        answer = cluster.request("POST", "/v1/jobs", {"datasets": ["text"], "seed": seed})
+        cluster.run("wait", json.loads(answer.body)["job"])
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(run, range(200)))
+    wait_until(lambda: total(cluster, "eshuf_jobs_ended_total") >= 200, "all are counted")
+    assert total(cluster, "eshuf_jobs_ended_total") == 200
+
+
 @pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus's promtool")
 def test_promtool_accepts_the_metrics(cluster, tmp_path, name):
     cluster.shuffle(add(cluster, tmp_path, name), "--seed", 1)

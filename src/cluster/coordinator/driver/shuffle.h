@@ -58,6 +58,7 @@ struct ShuffleProgress {
   double fraction = 0;             // Of the whole job.
   std::string waiting_for;         // Why nothing moves, if that is known.
   bool files_silent = false;       // It is because in-place files answer no worker.
+  bool ending = false;             // The write that ends the job has begun.
 
   // Each change of phase, in order. A fault may bring back an earlier phase.
   std::vector<std::pair<std::string, Instant>> entered;

@@ -207,7 +207,9 @@ Task<> Dispatcher::Run() {
     reasons_.clear();
     std::erase_if(driven_, [this](const auto& entry) {
       const DrivenJob& driven = entry.second;
-      return driven.task.running() == 0 || (driven.claimed && !IsMine(entry.first));
+      // The board may show a job's end before the driver hears the answer to its own write.
+      return driven.task.running() == 0 ||
+             (driven.claimed && !driven.progress.ending && !IsMine(entry.first));
     });
     if (presence_->IsFit(presence_->self())) {
       Dispatch();

@@ -202,6 +202,7 @@ class JobDriver {
       NotePhases(*progress_, began_, now, job);
       add_outcome(job);
     };
+    progress_->ending = true;
     co_await Store(end);
   }
 
