@@ -14,3 +14,5 @@
 Each is as strict as before, which an independent tester (a model) was asked to check.
 
 A newer test, `test_a_member_keeps_its_disk_while_the_other_two_differ`, later failed in the same way: it asked the damaged member for a value just as that member was removed. It now waits for the member to stop.
+
+`test_three_of_five_rejoin_two_that_have_kept_the_quorum` required a new id of a member that had never been removed. That member keeps its id if it starts while the others are electing a leader. The test now requires that all five members answer and vote, and that the two removed ids are gone.

@@ -209,9 +209,10 @@ def test_three_of_five_rejoin_two_that_have_kept_the_quorum(make_nodes):  # noqa
     for index in range(5):
         nodes.launch(index)
     nodes.await_workers(5)
-    witness = nodes.processes(4, "etcd")[0]
+    members = [nodes.processes(index, "etcd")[0] for index in range(5)]
+    witness = members[4]
     wait_until(lambda: len(voters(witness)) == 5, "five members vote")
-    gone = [etcd_id(nodes.processes(index, "etcd")[0]) for index in range(3)]
+    gone = [etcd_id(member) for member in members[:2]]
 
     def is_removed(member):
         with contextlib.suppress(OSError, http.client.HTTPException):
@@ -227,4 +228,6 @@ def test_three_of_five_rejoin_two_that_have_kept_the_quorum(make_nodes):  # noqa
             wait_until(lambda index=index: is_removed(gone[index]), "it is removed")
     for index in range(3):
         nodes.launch(index)
-    wait_until(lambda: len(voters(witness) - set(gone)) == 5, "five members vote again")
+    # The third was never removed, so it may come back under its old id or a new one.
+    wait_until(lambda: {etcd_id(each) for each in members} == voters(witness), "all five vote")
+    assert len(voters(witness) - set(gone)) == 5
