@@ -6,11 +6,11 @@
 
 **Cause.** Every file at the top of a repository was taken for results or settings.
 
-**Fix.** Only a file of up to 64 KiB that is smaller than the data, and neither JSON lines nor compressed, is left out.
-Others are refused.
+**What failed.** Leaving out only small files that are neither JSON lines nor compressed still lost a small table. No
+size or name tells results from data.
+
+**Fix.** Only documents and pictures are left out. Any other file is refused, with the glob that leaves it out.
 
 **Test.** `test_data_at_the_top_of_a_repository_is_refused` in `tests/parquet/test_parquet_files.py`.
 
-**Cost.** A repository with larger files at its top needs a glob such as `'**/*.parquet'`.
-
-**What remains.** A small table there still looks like results. It is left out and counted.
+**Cost.** A repository with results or settings at its top needs a glob such as `'**/*.parquet'`.

@@ -8,7 +8,7 @@ succeeded with 10 of 2,010 records.
 **Cause.** Every folder with a `README.md` and no Parquet was taken for the top of a repository, whose other files are
 left out.
 
-**Fix.** A folder is such a top only if Parquet lies below it. Otherwise its data is refused by name.
+**Fix.** Other data is refused by name. See also `bug-data-at-top-of-repository.md`.
 
 **Test.** `test_other_data_beside_a_readme_is_not_left_out_for_parquet_elsewhere` in
 `tests/parquet/test_parquet_files.py`.

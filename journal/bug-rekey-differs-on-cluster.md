@@ -9,7 +9,15 @@ datasets, and `audit --input` failed.
 
 **What failed.** Counting only earlier files that also begin with the same 4 KiB made the two agree, but changed the keys
 of 0.2.0, and was undone (`bug-rekey-keys-changed.md`). One command and separate datasets cannot both keep their keys
-and agree. So this is open. The order and the data are the same either way.
+and agree.
 
-**Test.** `test_new_keys_are_the_same_in_one_command_and_in_two_datasets` in `tests/cluster/test_binary_inputs.py`,
-which is expected to fail.
+**Fix.** `shuffle` refuses tars of one name in different inputs, and says why. As one folder or glob they keep the keys
+of 0.2.0, which are those of one dataset. Refusing the job instead would have stranded stored datasets. `audit --input`
+tries both counts. Refusing tars that are named one by one broke a shell's `data/*/*.tar`, so outside a mixture those
+stand for one dataset, as they do in `dataset add`.
+
+**Test.** `test_sources_with_tars_of_one_name_get_no_other_keys_than_as_datasets` in
+`tests/cluster/test_binary_inputs.py`.
+
+**Cost.** Such a command must be rewritten, and a mixture of such inputs on one machine needs other names. An audit of
+them reads everything twice.

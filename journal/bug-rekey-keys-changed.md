@@ -13,4 +13,4 @@ commoner use.
 **Test.** `test_tars_of_one_name_keep_the_new_keys_of_0_2_0` in `tests/cluster/test_binary_inputs.py`. Its keys come
 from 0.2.0.
 
-**Cost.** The older bug is open again.
+**Cost.** The older bug is now met by a refusal.

@@ -6,12 +6,14 @@
 
 **Cause.** Members that lie apart were noticed only within one archive.
 
-**Fix.** For each block, the first and last samples and the one whose old key has the least hash are compared across the
-load's files. A key that comes back with none of its extensions is refused.
+**What failed.** Comparing a few samples of each block overlooked stray members in the middle of a tar. Letting any two
+extensions stand in for each other overlooked a stray label among pictures.
 
-**Test.** `test_new_keys_tear_no_sample_that_spans_two_tars` in `tests/cluster/test_binary_inputs.py`.
+**Fix.** All old keys go through the same external sort as the new ones, each with its extensions. A key that comes back
+with none of them is refused, unless they are formats of one medium.
 
-**Cost.** Unrelated tars with equal keys and no extension in common need new keys separately.
+**Test.** `test_new_keys_tear_no_sample_that_spans_two_tars` and `test_new_keys_overlook_no_stray_member` in
+`tests/cluster/test_binary_inputs.py`, and `KeyLedger.FindsTheOneStrayMemberWhetherOrNotItSpills`.
 
-**What remains.** Comparing all old keys would double the check of keys, so a few stray members in the middle of another
-tar may be overlooked.
+**Cost.** Twice as many keys are sorted and stored. Unrelated tars with equal keys and no extension in common need new
+keys separately.

@@ -7,8 +7,8 @@
 **Cause.** Files were told apart by their paths alone.
 
 **Fix.** After metadata is left out, an input is refused if two of its files have one inode, or one name but for a
-suffix of compression. Only files of equal size and time need a second `stat`. Naming both stays allowed, unless they are
-all that their folder shows (`bug-output-under-deeper-shell-glob.md`).
+suffix of compression. Only files of equal size and time need a second `stat`. For several inputs, see
+`bug-link-under-deeper-shell-glob.md`.
 
 **Test.** `test_one_input_reaches_no_file_twice_by_a_link` and `test_one_input_reads_no_file_beside_its_compressed_copy`
 in `tests/local/test_listing.py`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -14,6 +15,7 @@
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
+#include "records/format/text/csv_header.h"
 #include "records/input/input.h"
 #include "records/input/parquet_library.h"
 #include "records/order/job_key.h"
@@ -55,6 +57,19 @@ void RefuseEarlierOutput(const Inputs& inputs, const std::string& output) {
                 "outside the input, or name the inputs one by one",
                 earlier, input);
   }
+}
+
+// A job on these inputs as datasets has other new keys, and neither's may change. Single files, as
+// a shell makes them of one glob, stand for one dataset unless they are mixed.
+void RefuseNamesakesApart(const LocalShuffleOptions& options, const Inputs& inputs) {
+  if (!inputs.namesakes_apart) return;
+  const std::set<std::string_view> given(options.inputs.begin(), options.inputs.end());
+  const auto is_given = [&](const pb::InputFile& file) { return given.contains(file.path()); };
+  if (options.mix.empty() && std::ranges::all_of(inputs.files, is_given)) return;
+  throw Error(ErrorKind::kInvalid,
+              "{} and {} have one name, so their new keys depend on whether they are one source or "
+              "two. Give them as one input, which is a folder or a quoted glob, or rename one",
+              inputs.namesakes_apart->first, inputs.namesakes_apart->second);
 }
 
 // The most memory that a parsed footer takes. A Parquet file ends with the length of its footer,
@@ -117,6 +132,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
   const Inputs inputs =
       (options.mix.empty() ? ListInputs : ListSources)(options.inputs, options.format);
+  RefuseNamesakesApart(options, inputs);
   options.on_listed();
   RefuseEarlierOutput(inputs, options.output);
   const std::optional<Budget::PlainInput> plain = MeasurePlainInput(inputs);
@@ -168,12 +184,14 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
           .files = inputs.files.size(),
           .files_left_out = inputs.files_left_out,
           .skipped = input.skipped,
-          .bytes_spilled = bytes_spilled};
+          .bytes_spilled = bytes_spilled,
+          .header_notes = HeaderNotes(inputs.format, inputs.files)};
 }
 
 LocalShuffleResult PreviewLocally(const LocalShuffleOptions& options) {
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
   const Inputs inputs = ListSources(options.inputs, options.format);
+  RefuseNamesakesApart(options, inputs);
   options.on_listed();
   Mixer mixer(options.mix, options.inputs, inputs, options.seed, options.epoch);
   const Budget budget = MakeBudget(options, inputs, MeasurePlainInput(inputs));
@@ -181,7 +199,8 @@ LocalShuffleResult PreviewLocally(const LocalShuffleOptions& options) {
   const std::unique_ptr<Disk> scratch = OpenRealDisk(folder);
   CountSources({inputs, job_key, budget, folder, *scratch, options.progress, &mixer}, /*all=*/true);
 
-  LocalShuffleResult result{.sources = mixer.Expected()};
+  LocalShuffleResult result{.sources = mixer.Expected(),
+                            .header_notes = HeaderNotes(inputs.format, inputs.files)};
   Digest likely;
   for (const SourceAmount& source : result.sources) {
     likely.Merge({.records = source.amount.records(), .bytes = source.amount.bytes()});

@@ -38,6 +38,7 @@ struct LocalShuffleResult {
   uint64_t files_left_out = 0;
   Skipped skipped;
   uint64_t bytes_spilled = 0;
+  std::vector<std::string> header_notes{};  // See HeaderNotes.
 };
 
 // The output appears only if its keys ascend and its digest equals the input's. However the call

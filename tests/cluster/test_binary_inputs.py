@@ -191,11 +191,17 @@ def test_new_keys_tear_no_sample_that_spans_two_tars(route, first, second):
     assert "lie apart, in" in route.refusal({"0.tar": tar(first), "1.tar": tar(second)}, REKEY)
 
 
-@pytest.mark.xfail(strict=True, reason="only a few of each tar's old keys are compared")
-def test_new_keys_overlook_no_stray_member(route):
-    first = PICTURES
-    second = [("other.jpg", b"x"), ("other.cls", b"1"), LABELS[20]]
-    assert "lie apart, in" in route.refusal({"0.tar": tar(first), "1.tar": tar(second)}, REKEY)
+@pytest.mark.parametrize("others", [["x.jpg", "x.cls"], ["x.jpg"]], ids=["pairs", "pictures"])
+def test_new_keys_overlook_no_stray_member(route, others):
+    second = [*((name, b"x") for name in others), LABELS[20], ("y.jpg", b"y")]
+    assert "lie apart, in" in route.refusal({"0.tar": tar(PICTURES), "1.tar": tar(second)}, REKEY)
+
+
+def test_new_keys_overlook_no_stray_member_of_another_part(cluster, name, tmp_path):
+    first = write_records(tmp_path / "0.tar", [tar(PICTURES)])
+    second = write_records(tmp_path / "1.tar", [tar([("x.jpg", b"x"), LABELS[20]])])
+    cluster.run("dataset", "add", name, first, REKEY, "--part=0/2")
+    assert "lie apart, in" in cluster.fail("dataset", "add", name, second, REKEY, "--part=1/2")
 
 
 def test_new_keys_take_pictures_of_two_kinds(route):
@@ -214,16 +220,38 @@ def test_tars_of_one_name_keep_the_new_keys_of_0_2_0(route):
     }
 
 
-@pytest.mark.xfail(strict=True, reason="a dataset cannot count another's files of the same name")
+def two_weeks(folder, names):
+    weeks = [folder / "w1", folder / "w2"]
+    for week, name in zip(weeks, names, strict=True):
+        write_records(week / name, [tar((key, week.name.encode()) for key, _ in PAIRS)])
+    return weeks
+
+
 def test_new_keys_are_the_same_in_one_command_and_in_two_datasets(cluster, name, tmp_path):
-    weeks = [tmp_path / "w1", tmp_path / "w2"]
+    weeks = two_weeks(tmp_path, ["0.tar", "1.tar"])
     for week in weeks:
-        write_records(week / "0.tar", [tar((key, week.name.encode()) for key, _ in PAIRS)])
         cluster.run("dataset", "add", name + week.name, week, REKEY)
     job = cluster.shuffle(f"{name}w?", "--seed", SEED)
     cluster.run("shuffle", *weeks, "-o", tmp_path / "out", "--seed", SEED, REKEY)
     assert cluster.run("manifest", job) == (tmp_path / "out/manifest.json").read_bytes()
-    assert cluster.json("audit", job, "--input", *weeks, REKEY)["ok"]
+
+
+def test_sources_with_tars_of_one_name_get_no_other_keys_than_as_datasets(cluster, name, tmp_path):
+    weeks = two_weeks(tmp_path, ["0.tar", "0.tar"])
+    output = ["-o", tmp_path / "out", "--seed", SEED, REKEY]
+    assert "have one name" in cluster.fail("shuffle", *weeks, *output)
+    tars = [week / "0.tar" for week in weeks]
+    assert "have one name" in cluster.fail("shuffle", *tars, *output, "--repeat=1,2")
+    cluster.run("shuffle", tmp_path / "w?", *output)
+    cluster.run("dataset", "add", name, *weeks, REKEY)
+    together = cluster.shuffle(name, "--seed", SEED)
+    assert cluster.run("manifest", together) == (tmp_path / "out/manifest.json").read_bytes()
+    for week in weeks:
+        cluster.run("dataset", "add", name + week.name, week, REKEY)
+    mixtures = [cluster.shuffle(f"{name}w?", "--seed", SEED, f"--repeat={n}") for n in (1, 1.5)]
+    for epoch in (together, tmp_path / "out", *mixtures):
+        assert cluster.json("audit", epoch, "--input", *weeks, REKEY)["ok"]
+    assert "audit failed" in cluster.fail("audit", mixtures[0], "--input", *weeks[::-1], REKEY)
 
 
 def test_new_keys_allow_no_holdout_by_content(cluster, name, tmp_path):

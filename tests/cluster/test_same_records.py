@@ -18,10 +18,9 @@ def team(cluster, name, tmp_path):
     return Team(cluster, name, cluster.json("team", "add", name, "--root", tmp_path)["token"])
 
 
-def links_to_a_blob(folder, names, content):
-    blob = write_records(folder / "blobs/0123", [content])
-    for name in names:
-        (folder / name).symlink_to(blob)
+def links_to_blobs(folder, names, content):
+    for number, name in enumerate(names):
+        (folder / name).symlink_to(write_records(folder / f"blobs/{number}/0123", [content]))
     return [folder / name for name in names]
 
 
@@ -35,12 +34,12 @@ def links_to_a_blob(folder, names, content):
     ids=["tsv", "json", "tar"],
 )
 def test_a_file_in_place_is_judged_by_the_name_of_its_link(team, tmp_path, names, content, cause):
-    paths = links_to_a_blob(tmp_path, names, content)
+    paths = links_to_blobs(tmp_path, names, content)
     assert cause in team.fail("dataset", "add", "data", *paths, "--in-place")
 
 
 def test_new_keys_in_place_follow_the_name_of_the_link(team, tmp_path):
-    [path] = links_to_a_blob(tmp_path, ["a.tar"], SAMPLES)
+    [path] = links_to_blobs(tmp_path, ["a.tar"], SAMPLES)
     team.run("dataset", "add", "stored", path, *REKEY)
     team.run("dataset", "add", "placed", path, *REKEY, "--in-place")
     stored, placed = (team.shuffle(name, seed=1) for name in ("stored", "placed"))

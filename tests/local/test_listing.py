@@ -47,7 +47,8 @@ def test_one_input_reaches_no_file_twice_by_a_link(shuffle, tmp_path, make):
     make(write_records(tmp_path / "in/v2.jsonl", rows("a")), tmp_path / "in/latest.jsonl")
     for path in ("", "*.jsonl"):
         assert "v2.jsonl are the same file" in shuffle.refusal(path)
-    assert shuffle("v2.jsonl", "latest.jsonl", "v2.jsonl")["records"] == 30
+    assert shuffle("v2.jsonl", "../in/v2.jsonl", "v2.jsonl")["records"] == 30
+    assert shuffle("v2.jsonl", "latest.*")["records"] == 20
 
 
 def test_one_input_reads_no_file_beside_its_compressed_copy(shuffle, tmp_path):
@@ -112,8 +113,25 @@ def test_numbered_files_without_a_last_lf_are_whole(shuffle, tmp_path):
     assert shuffle("")["records"] == 6
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like two files that are named on purpose")
-def test_a_shells_deeper_glob_reaches_no_file_twice(shuffle, tmp_path):
-    write_records(tmp_path / "in/v2/a.jsonl", rows("a"))
+@pytest.mark.parametrize("below", ["/web/a.jsonl", "/web"])
+def test_a_shells_deeper_glob_reaches_no_file_twice(shuffle, tmp_path, below):
+    for version in ("v1", "v2"):
+        write_records(tmp_path / "in" / version / "web/a.jsonl", rows(version))
     (tmp_path / "in/latest").symlink_to("v2")
-    assert "are the same file" in shuffle.refusal("latest/a.jsonl", "v2/a.jsonl")
+    assert "are the same file" in shuffle.refusal(*(top + below for top in ("latest", "v1", "v2")))
+    assert shuffle("latest" + below, "v1" + below)["records"] == 20
+
+
+def test_a_shells_deeper_glob_takes_in_no_compressed_copy(shuffle, tmp_path):
+    for name in ("v1/a.jsonl", "v2/a.jsonl"):
+        write_records(tmp_path / "in" / name, rows(name))
+    write_records(tmp_path / "in/v2/a.jsonl.gz", [gzip.compress(b"".join(rows("v2/a.jsonl")))])
+    assert "copies of one file" in shuffle.refusal("v1/a.jsonl", "v2/a.jsonl", "v2/a.jsonl.gz")
+
+
+def test_a_shells_double_star_reads_no_folder_beside_its_files(shuffle, tmp_path):
+    for name in ("web/a.jsonl", "web/b.jsonl"):
+        write_records(tmp_path / "in" / name, rows(name))
+    assert "each file in it" in shuffle.refusal("web", "web/a.jsonl", "web/b.jsonl")
+    assert shuffle("**")["records"] == 20
+    assert shuffle("web", "web/a.jsonl")["records"] == 30

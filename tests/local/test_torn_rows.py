@@ -104,14 +104,28 @@ def test_json_lines_that_were_appended_after_a_crash(shuffler):
     ("name", "text", "note"),
     [
         ("a.csv", b"Who is it?,It is me.\nWhere to?,Far away.\n", '"Who is it?,It is me." for the'),
+        ("a.csv", b"Who is it?;It is me.\nWhere to?;Far away.\n", "csv:noheader,semicolon"),
         ("a.tsv", b"word\tlemma\ngoing\tgo\n", "If it is a header, use --format tsv"),
         ("a.csv", b"text\none\ntext\ntwo\n", "rows that equal it stay records"),
     ],
 )
 def test_the_result_says_what_counted_as_a_header(cluster, tmp_path, name, text, note):
     path = write_records(tmp_path / name, [text])
-    assert note.encode() in cluster.run("shuffle", path, "-o", tmp_path / "out")
-    assert note.encode() in cluster.run("dataset", "add", new_name(), path)
+    for command in (
+        lambda: ["shuffle", path, "-o", tmp_path / new_name()],
+        lambda: ["shuffle", path, "-o", tmp_path / new_name(), "--dry-run"],
+        lambda: ["dataset", "add", new_name(), path],
+        lambda: ["dataset", "add", new_name(), path, "--in-place"],
+    ):
+        assert note.encode() in cluster.run(*command())
+        assert note in "".join(cluster.json(*command())["header_notes"])
+
+
+def test_a_table_among_text_files_has_its_note_too(eshuf, tmp_path):
+    table = write_records(tmp_path / "a.tsv", [b"word\tlemma\ngoing\tgo\n"])
+    text = write_records(tmp_path / "b.txt", [b"went\tgo\n"])
+    assert eshuf.json("shuffle", text, table, "-o", tmp_path / "both")["header_notes"]
+    assert eshuf.json("shuffle", text, "-o", tmp_path / "text")["header_notes"] == []
 
 
 @pytest.mark.xfail(strict=True, reason="nothing tells a first row of sentences from a header")

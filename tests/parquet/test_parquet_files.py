@@ -132,7 +132,7 @@ def test_other_tools_read_the_folder(shuffle, tmp_path, monkeypatch):
     )
     source = datasets.Dataset.from_dict({"text": list("abcdef"), "label": [0, 1] * 3}, features)
     source.to_parquet(tmp_path / "in/data/train-00000-of-00001.parquet")
-    for name in "README.md", ".gitattributes", "results.csv", "plots/loss.png", "data/LICENSE":
+    for name in "README.md", ".gitattributes", "tasks.py", "plots/loss.png", "data/LICENSE":
         (tmp_path / "in" / name).parent.mkdir(exist_ok=True)
         (tmp_path / "in" / name).write_text("a,b\n")
     shuffle(flags=["--shards", 2])
@@ -356,20 +356,14 @@ def test_without_arrow_the_refusal_gives_the_command(tmp_path):
 
 @pytest.mark.parametrize(
     ("name", "rows"),
-    [
-        ("web.jsonl", 1),
-        ("web.csv.gz", 1),
-        ("web.csv", 1000),
-        pytest.param(
-            "web.csv", 3, marks=pytest.mark.xfail(strict=True, reason="it looks like results")
-        ),
-    ],
+    [("web.jsonl", 1), ("web.csv.gz", 1), ("web.csv", 1000), ("web.csv", 3), ("web.txt", 3)],
 )
-def test_data_at_the_top_of_a_repository_is_refused(refusal, tmp_path, name, rows):
+def test_data_at_the_top_of_a_repository_is_refused(shuffle, refusal, tmp_path, name, rows):
     write(tmp_path / "in/code/a.parquet", {"text": ["a"]})
     (tmp_path / "in/README.md").write_text("# Corpus\n")
     (tmp_path / "in" / name).write_text("[1]\n" * rows)
     assert f"{name} is not" in refusal()
+    assert read(shuffle(tmp_path / "in/**/*.parquet")).num_rows == 1
 
 
 @pytest.mark.xfail(strict=True, reason="a footer is parsed before it is counted")

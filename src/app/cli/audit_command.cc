@@ -54,11 +54,7 @@ std::unique_ptr<MixedEpoch> MixedEpochOf(const Manifest& manifest) {
   return manifest.mix.sources().empty() ? nullptr : std::make_unique<MixedEpoch>(manifest);
 }
 
-AuditDigest ReadInputs(const AuditArguments& arguments, const Manifest& manifest,
-                       const pb::Format& output, MixedEpoch* mixed) {
-  Inputs inputs =
-      ListInputs(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format);
-  if (IsParquet(output)) inputs.format = output;  // For the version of its rows.
+AuditDigest ReadInputs(const Inputs& inputs, const Manifest& manifest, MixedEpoch* mixed) {
   const auto read = [&](const WholeRecordSink& take) {
     ReadWithProgress("reading the input", manifest,
                      std::bind_front(ForEachInputRecord, std::cref(inputs)), take);
@@ -135,6 +131,27 @@ void AuditEpoch(const AuditArguments& arguments, const Manifest& manifest, const
   if (!arguments.heat_map.empty()) WriteHeatMap(arguments.heat_map, audit, manifest.records);
 }
 
+bool Explains(const Inputs& inputs, const Manifest& manifest, const RecordSource& output) {
+  const auto mixed = MixedEpochOf(manifest);
+  const AuditDigest input = ReadInputs(inputs, manifest, mixed.get());
+  Audit audit(MakeJobKey(manifest.seed, manifest.epoch), manifest.records, mixed.get());
+  ReadWithProgress("comparing keys", manifest, output, std::bind_front(&Audit::Add, &audit));
+  return audit.Compare(input).each_once;
+}
+
+void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifest,
+                        const pb::Format& format, const RecordSource& output) {
+  Inputs inputs =
+      ListSources(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format);
+  if (IsParquet(format)) inputs.format = format;  // For the version of its rows.
+  // The inputs may have been loaded together, or each as a dataset or a part.
+  if (inputs.namesakes_apart && !Explains(inputs, manifest, output)) {
+    CountNamesakesWithinSources(inputs);
+  }
+  const auto mixed = MixedEpochOf(manifest);
+  AuditEpoch(arguments, manifest, mixed.get(), ReadInputs(inputs, manifest, mixed.get()), output);
+}
+
 void AuditFolder(const AuditArguments& arguments) {
   // The manifest's count decides how much work follows, so it is held against the shards first.
   const Manifest manifest = VerifyFolder(arguments.target);
@@ -146,10 +163,8 @@ void AuditFolder(const AuditArguments& arguments) {
     const std::string shard = JoinPath(arguments.target, manifest.shards.front().name);
     output.set_header(ParquetHeaderOfShard(StorageFor(shard).Stat(shard).value()));
   }
-  const auto mixed = MixedEpochOf(manifest);
-  const AuditDigest input = ReadInputs(arguments, manifest, output, mixed.get());
-  AuditEpoch(arguments, manifest, mixed.get(), input,
-             std::bind_front(ForEachFolderRecord, arguments.target));
+  AuditAgainstInputs(arguments, manifest, output,
+                     std::bind_front(ForEachFolderRecord, arguments.target));
 }
 
 // The load's digests say nothing of a part of a dataset. But the commit proved which bytes go with
@@ -186,14 +201,14 @@ void AuditJob(const AuditArguments& arguments) {
   if (arguments.inputs.empty() && !manifest.mix.sources().empty()) {
     return AuditStoredMixture(arguments, manifest, cluster, *job);
   }
-  const auto mixed = MixedEpochOf(manifest);
-  const AuditDigest input =
-      arguments.inputs.empty()
-          ? AuditDigest{.sums = FromMessage(job->input_digest()), .placed = std::nullopt}
-          : ReadInputs(arguments, manifest, job->layout().epoch().format(), mixed.get());
-  AuditEpoch(arguments, manifest, mixed.get(), input, [&](const WholeRecordSink& take) {
+  const RecordSource output = [&](const WholeRecordSink& take) {
     cluster.Run(ForEachJobRecord(*job, [&](uint64_t, std::string_view record) { take(record); }));
-  });
+  };
+  if (!arguments.inputs.empty()) {
+    return AuditAgainstInputs(arguments, manifest, job->layout().epoch().format(), output);
+  }
+  const AuditDigest input{.sums = FromMessage(job->input_digest()), .placed = std::nullopt};
+  AuditEpoch(arguments, manifest, nullptr, input, output);
 }
 
 }  // namespace

@@ -78,7 +78,9 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
   fmt::print("{} {}{}: {} records, {}, format {}\n", result.repeated ? "Already have" : "Added",
              part, options.dataset, digest.records(), FormatSize(digest.bytes()),
              inputs.format.name());
-  fmt::print("{}", HeaderNote(inputs.format));
+  for (const std::string& note : HeaderNotes(inputs.format, inputs.files)) {
+    fmt::print("{}\n", note);
+  }
   if (inputs.files_left_out > 0) {
     fmt::print("Left out {} hidden or metadata files\n", inputs.files_left_out);
   }
@@ -130,6 +132,7 @@ void Add(const Arguments& arguments) {
              {"files_left_out", inputs.files_left_out},
              {"blank_lines_skipped", result.counts.blank_lines_skipped()},
              {"headers_skipped", result.counts.headers_skipped()},
+             {"header_notes", HeaderNotes(inputs.format, inputs.files)},
              {"members_skipped", result.counts.members_skipped()},
              {"remainder_bytes_skipped", result.counts.remainder_bytes_skipped()}});
 }

@@ -14,7 +14,6 @@
 #include "app/cli/progress_bar.h"
 #include "local/shuffle.h"
 #include "records/format/format_names.h"
-#include "records/format/text/csv_header.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
 #include "runtime/base/bytes.h"
@@ -68,6 +67,7 @@ void PrintJson(const LocalShuffleResult& result, const std::string& output, doub
                               {"files_left_out", result.files_left_out},
                               {"blank_lines_skipped", result.skipped.blank_lines},
                               {"headers_skipped", result.skipped.headers},
+                              {"header_notes", result.header_notes},
                               {"members_skipped", result.skipped.members},
                               {"remainder_bytes_skipped", result.skipped.remainder_bytes},
                               {"bytes_spilled", result.bytes_spilled},
@@ -83,7 +83,7 @@ void PrintSummary(const LocalShuffleResult& result, const std::string& output, d
              FormatSize(result.plan.record_bytes()), result.plan.shards(),
              result.plan.shards() == 1 ? "shard" : "shards", output, seconds);
   if (!result.sources.empty()) PrintSources(ReportOf(result));
-  fmt::print("{}", HeaderNote(result.plan.format()));
+  for (const std::string& note : result.header_notes) fmt::print("{}\n", note);
   if (result.files_left_out > 0) {
     fmt::print("Files left out for their names: {}\n", result.files_left_out);
   }
@@ -107,11 +107,13 @@ void PrintPreview(const LocalShuffleResult& result, bool as_json) {
   report.update({{"estimated", DrawsAny(plan.mix())},
                  {"records", plan.records()},
                  {"bytes", plan.record_bytes()},
-                 {"shards", plan.shards()}});
+                 {"shards", plan.shards()},
+                 {"header_notes", result.header_notes}});
   if (as_json) {
     return fmt::print("{}\n", report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
   }
   PrintSources(report);
+  for (const std::string& note : result.header_notes) fmt::print("{}\n", note);
   fmt::print("Records: {}{} ({}). Shards: {}. Nothing was written.\n",
              DrawsAny(plan.mix()) ? "about " : "", plan.records(), FormatSize(plan.record_bytes()),
              plan.shards());

@@ -56,9 +56,7 @@ class Cutter {
   // Said after a record, or the preamble, is found to be too large or never to end.
   [[nodiscard]] virtual std::string_view Hint() const { return ""; }
 
-  // If samples get new keys: the first and the last since the last call, and the one whose key has
-  // the least hash. Files that hold pieces of the same samples are then likely to show one.
-  // Also the file's first sample of each list of extensions.
+  // If samples get new keys: what those since the last call were before.
   virtual std::vector<pb::SampleKeys::Original> TakeOriginals() { return {}; }
 
   [[nodiscard]] const Skipped& skipped() const { return skipped_; }

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -62,8 +61,6 @@ class ScatterCheck {
   std::vector<std::string> suffixes_;
   std::map<uint64_t, uint64_t> runs_;  // From a key's hash to the suffixes of its last run.
 };
-
-constexpr size_t kKindsNotedMax = 16;
 
 class SampleCutter final : public Cutter {
  public:
@@ -159,15 +156,9 @@ class SampleCutter final : public Cutter {
   }
 
   void NoteOriginal() {
-    pb::SampleKeys::Original sample;
+    pb::SampleKeys::Original& sample = originals_.emplace_back();
     sample.set_key(key_);
     sample.mutable_suffixes()->Add(suffixes_.begin(), suffixes_.end());
-    if (originals_.empty()) originals_.assign(3, sample);
-    if (HashOf(key_) < HashOf(originals_[1].key())) originals_[1] = sample;
-    if (kinds_.size() < kKindsNotedMax && kinds_.insert(suffixes_).second) {
-      originals_.push_back(sample);
-    }
-    originals_[2] = std::move(sample);
   }
 
   void Keep(Window& window, const TarMember& member) {
@@ -229,8 +220,7 @@ class SampleCutter final : public Cutter {
   std::vector<Rename> renames_;
   std::optional<ScatterCheck> scatter_;
   std::vector<pb::SampleKeys::Original> originals_;
-  std::set<std::vector<std::string>> kinds_;  // Lists of suffixes that an original has shown.
-  std::string link_;                          // The name of the last one.
+  std::string link_;  // The name of the last one.
   uint64_t skip_bytes_ = 0;
   bool ended_ = false;
 };

@@ -67,6 +67,18 @@ void CountNamesakes(Inputs& inputs) {
   for (pb::InputFile& file : inputs.files) file.set_namesakes(seen[DecodedName(file.path())]++);
 }
 
+void FindNamesakesApart(Inputs& inputs) {
+  std::set<std::string_view> paths;
+  std::map<std::string, const pb::InputFile*> firsts;
+  for (const pb::InputFile& file : inputs.files) {
+    if (!paths.insert(file.path()).second) continue;
+    const pb::InputFile& first = *firsts.try_emplace(DecodedName(file.path()), &file).first->second;
+    if (first.source() == file.source()) continue;
+    inputs.namesakes_apart.emplace(first.path(), file.path());
+    return;
+  }
+}
+
 // From the first file that has one. Readers check the others.
 void TakeHeader(Inputs& inputs) {
   const std::unique_ptr<RecordFormat> format = MakeRecordFormat(inputs.format);
@@ -154,22 +166,22 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
   }
   LeaveOutDescriptions(inputs);
   CheckStreamsDiffer(inputs.files);
-  const bool all_of_folder = AreAllOfOneFolder(paths);
-  CheckOutputsInShellGlob(paths, all_of_folder, inputs.files);
+  CheckOutputsInShellGlob(paths, inputs.files);
   const std::vector<std::string> written = ShardFormats(inputs.files);
   if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
     SettleParquet(paths, format_name, inputs);
-    RefuseDoubles(inputs.files, all_of_folder);
+    RefuseDoubles(paths, inputs.files);
     return inputs;
   }
   RefuseMixedSplits(paths, inputs.files);
-  RefuseDoubles(inputs.files, all_of_folder);
+  RefuseDoubles(paths, inputs.files);
   SettleFormat(format_name, written, inputs);
   if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);
   if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {
     RefuseCutText(inputs.files);
   }
   if (HasKeys(inputs.format)) CountNamesakes(inputs);
+  if (inputs.format.new_keys()) FindNamesakesApart(inputs);
   return inputs;
 }
 
@@ -177,6 +189,13 @@ Inputs ListInputs(std::span<const std::string> paths, std::string_view format_na
   Inputs inputs = ListSources(paths, format_name);
   for (pb::InputFile& file : inputs.files) file.clear_source();
   return inputs;
+}
+
+void CountNamesakesWithinSources(Inputs& inputs) {
+  std::map<std::pair<uint32_t, std::string>, uint32_t> seen;
+  for (pb::InputFile& file : inputs.files) {
+    file.set_namesakes(seen[{file.source(), DecodedName(file.path())}]++);
+  }
 }
 
 pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {

@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "records/format/format.pb.h"
@@ -24,6 +25,8 @@ struct Inputs {
   uint64_t files_left_out = 0;
   // For an input that consists of folders of eshuf's output, one of those.
   std::map<std::string, std::string> output_below;
+  // The paths of two tars that get new keys, have one name and belong to different inputs, if any.
+  std::optional<std::pair<std::string, std::string>> namesakes_apart;
 };
 
 // Expands folders and globs, and settles the format. `format_name` is --format, or empty. Refuses
@@ -32,6 +35,9 @@ Inputs ListInputs(std::span<const std::string> paths, std::string_view format_na
 
 // The same for a mixture: each file says which of the paths is its source.
 Inputs ListSources(std::span<const std::string> paths, std::string_view format_name);
+
+// Gives what ListSources has listed the new keys that each source gets as a dataset of its own.
+void CountNamesakesWithinSources(Inputs& inputs);
 
 // The format of `first` followed by `second`, for datasets and parts that are shuffled as one.
 // Throws kInvalid if they disagree.

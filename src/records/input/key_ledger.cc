@@ -16,6 +16,7 @@
 #include "records/files/storage.h"
 #include "records/format/tar.h"
 #include "records/format/webdataset.h"
+#include "records/input/torn_samples.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -24,13 +25,15 @@ namespace {
 struct Entry {
   uint64_t hash = 0;  // Only to make comparing quick.
   std::string key;
+  uint64_t suffixes = 0;  // See TornSamples. Not 0 for the key that a sample had before a new one.
   uint32_t file = 0;
 
   friend auto operator<=>(const Entry&, const Entry&) = default;
 };
 
-// In a run, an entry is its hash (8 bytes), its file (4), the size of its key (4) and the key.
-constexpr size_t kEntryHeadBytes = 16;
+// In a run, an entry is its hash (8 bytes), its suffixes (8), its file (4), the size of its key (4)
+// and the key.
+constexpr size_t kEntryHeadBytes = 24;
 constexpr size_t kWriteBytes = 64 * kKiB;
 
 // Reads one sorted run of the spill file.
@@ -42,8 +45,10 @@ class RunCursor {
   std::optional<Entry> Next() {
     if (used_ == buffer_.size() && offset_ == end_) return std::nullopt;
     const char* const head = Take(kEntryHeadBytes).data();
-    Entry entry{.hash = LoadAs<uint64_t>(head), .file = LoadAs<uint32_t>(head + 8)};
-    entry.key = Take(LoadAs<uint32_t>(head + 12));
+    Entry entry{.hash = LoadAs<uint64_t>(head),
+                .suffixes = LoadAs<uint64_t>(head + 8),
+                .file = LoadAs<uint32_t>(head + 16)};
+    entry.key = Take(LoadAs<uint32_t>(head + 20));
     return entry;
   }
 
@@ -66,14 +71,65 @@ class RunCursor {
   size_t used_ = 0;
 };
 
+// Is given entries in sorted order, and refuses a key that may not come back as it does.
+class RepeatCheck {
+ public:
+  RepeatCheck(const std::vector<std::string>& paths, const TornSamples& torn)
+      : paths_(&paths), torn_(&torn) {}
+
+  void Add(const Entry& entry) {
+    if (!kinds_.empty() && (kinds_[0].hash != entry.hash || kinds_[0].key != entry.key)) {
+      kinds_.clear();
+    }
+    for (const Entry& earlier : kinds_) {
+      if (entry.suffixes == 0) RefuseRepeat(earlier, entry);
+      if (earlier.suffixes != 0) CheckUntorn(earlier, entry);
+    }
+    if (kinds_.empty() || kinds_.back().suffixes != entry.suffixes) kinds_.push_back(entry);
+  }
+
+ private:
+  [[noreturn]] void RefuseRepeat(const Entry& one, const Entry& other) const {
+    if (one.file == other.file) {
+      throw Error(ErrorKind::kInvalid,
+                  "the key `{}` is in two places in {}. Are those members of one sample? {}. If "
+                  "they are two samples, give all samples new keys with --format webdataset:rekey",
+                  one.key, (*paths_)[one.file], kSortAdvice);
+    }
+    const auto [first, second] = std::minmax((*paths_)[one.file], (*paths_)[other.file]);
+    throw Error(ErrorKind::kInvalid,
+                "the key `{}` is in {} and again in {}, so a shuffle could merge two samples. To "
+                "give all samples new keys, use --format webdataset:rekey. With that, give the two "
+                "files different names",
+                one.key, first, second);
+  }
+
+  void CheckUntorn(const Entry& one, const Entry& other) const {
+    if (!torn_->ArePieces({one.suffixes, one.file}, {other.suffixes, other.file})) return;
+    const auto [first, second] = std::minmax((*paths_)[one.file], (*paths_)[other.file]);
+    if (one.file == other.file) {
+      throw Error(ErrorKind::kInvalid, "{}: the members of the sample `{}` lie apart. {}", first,
+                  one.key, kSortAdvice);
+    }
+    throw Error(ErrorKind::kInvalid,
+                "the members of the sample `{}` lie apart, in {} and {}. Pack each sample into "
+                "one tar. If they are two samples, give the tars new keys separately",
+                one.key, first, second);
+  }
+
+  const std::vector<std::string>* paths_;
+  const TornSamples* torn_;
+  std::vector<Entry> kinds_;  // Of the last key: its first entry with each set of suffixes.
+};
+
 // A slice with less memory would spill more runs than it can merge.
 constexpr size_t kSliceBytesMin = 4 * kMiB;
 
 // The keys of one range of hashes.
 class Slice {
  public:
-  Slice(std::string scratch_folder, size_t memory_bytes, const std::vector<std::string>& paths)
-      : scratch_folder_(std::move(scratch_folder)), memory_bytes_(memory_bytes), paths_(&paths) {}
+  Slice(std::string scratch_folder, size_t memory_bytes)
+      : scratch_folder_(std::move(scratch_folder)), memory_bytes_(memory_bytes) {}
 
   void Add(std::span<Entry> entries) {
     const std::scoped_lock lock(mutex_);
@@ -85,15 +141,15 @@ class Slice {
     }
   }
 
-  void CheckDistinct() {
+  void CheckDistinct(RepeatCheck check) {
     if (!spill_) {
       std::ranges::sort(entries_);
-      for (size_t i = 1; i < entries_.size(); ++i) CheckDiffer(entries_[i - 1], entries_[i]);
+      for (const Entry& entry : entries_) check.Add(entry);
       return;
     }
     Spill();
     entries_.shrink_to_fit();
-    CheckRuns();
+    CheckRuns(check);
   }
 
  private:
@@ -104,6 +160,7 @@ class Slice {
     std::string bytes;
     for (const Entry& entry : entries_) {
       AppendAs(bytes, entry.hash);
+      AppendAs(bytes, entry.suffixes);
       AppendAs(bytes, entry.file);
       AppendAs(bytes, static_cast<uint32_t>(entry.key.size()));
       bytes += entry.key;
@@ -116,7 +173,7 @@ class Slice {
     held_bytes_ = 0;
   }
 
-  void CheckRuns() {
+  void CheckRuns(RepeatCheck& check) {
     using Head = std::pair<Entry, size_t>;  // And its run.
     std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
     std::vector<RunCursor> runs;
@@ -132,29 +189,12 @@ class Slice {
       const Head least = heads.top();
       heads.pop();
       advance(least.second);
-      if (!heads.empty()) CheckDiffer(least.first, heads.top().first);
+      check.Add(least.first);
     }
-  }
-
-  void CheckDiffer(const Entry& one, const Entry& other) const {
-    if (one.hash != other.hash || one.key != other.key) return;
-    if (one.file == other.file) {
-      throw Error(ErrorKind::kInvalid,
-                  "the key `{}` is in two places in {}. Are those members of one sample? {}. If "
-                  "they are two samples, give all samples new keys with --format webdataset:rekey",
-                  one.key, (*paths_)[one.file], kSortAdvice);
-    }
-    const auto [first, second] = std::minmax((*paths_)[one.file], (*paths_)[other.file]);
-    throw Error(ErrorKind::kInvalid,
-                "the key `{}` is in {} and again in {}, so a shuffle could merge two samples. To "
-                "give all samples new keys, use --format webdataset:rekey. With that, give the two "
-                "files different names",
-                one.key, first, second);
   }
 
   std::string scratch_folder_;
   size_t memory_bytes_;
-  const std::vector<std::string>* paths_;
   std::mutex mutex_;
   std::vector<Entry> entries_;
   size_t held_bytes_ = 0;
@@ -168,17 +208,24 @@ class KeyLedger::State {
  public:
   State(const std::string& scratch_folder, size_t memory_bytes, size_t threads) {
     const size_t count = std::clamp<size_t>(memory_bytes / kSliceBytesMin, 1, threads);
-    while (slices_.size() < count)
-      slices_.emplace_back(scratch_folder, memory_bytes / count, paths_);
+    while (slices_.size() < count) slices_.emplace_back(scratch_folder, memory_bytes / count);
   }
 
   void Add(const pb::SampleKeys::Run& run, uint64_t list) {
     const std::optional<uint32_t> file = FileOfNewRun(run, list);
     if (!file) return;
     std::vector<std::vector<Entry>> dealt(slices_.size());
-    for (const std::string& key : run.keys()) {
+    const auto deal = [&](const std::string& key, uint64_t suffixes) {
       const uint64_t hash = XXH3_64bits(key.data(), key.size());
-      dealt[ShareStart(dealt.size(), hash >> 32, 1ULL << 32)].push_back({hash, key, *file});
+      dealt[ShareStart(dealt.size(), hash >> 32, 1ULL << 32)].push_back(
+          {hash, key, suffixes, *file});
+    };
+    for (const std::string& key : run.keys()) deal(key, 0);
+    if (!run.originals().empty()) {
+      const std::scoped_lock lock(mutex_);
+      for (const pb::SampleKeys::Original& sample : run.originals()) {
+        deal(sample.key(), torn_.Note(sample, *file).suffixes);
+      }
     }
     for (size_t slice = 0; slice < dealt.size(); ++slice) {
       if (!dealt[slice].empty()) slices_[slice].Add(dealt[slice]);
@@ -186,9 +233,8 @@ class KeyLedger::State {
   }
 
   void CheckDistinct() {
-    CheckUntorn();
     InParallel(slices_.size(), slices_.size(),
-               [&](size_t slice) { slices_[slice].CheckDistinct(); });
+               [&](size_t slice) { slices_[slice].CheckDistinct({paths_, torn_}); });
   }
 
  private:
@@ -199,64 +245,15 @@ class KeyLedger::State {
         files_.try_emplace({run.path(), run.namesakes(), run.part(), list}, paths_.size());
     if (fresh) paths_.push_back(run.path());
     if (!added_.emplace(known->second, run.offset()).second) return std::nullopt;
-    for (const pb::SampleKeys::Original& sample : run.originals()) {
-      NotePiece(sample, known->second, list);
-    }
     return known->second;
   }
-
-  // A key that merely repeats comes back with some of the extensions that it had.
-  void NotePiece(const pb::SampleKeys::Original& sample, uint32_t file, uint64_t list) {
-    Piece piece{.file = file};
-    for (const std::string& suffix : sample.suffixes()) {
-      piece.suffixes |= uint64_t{1}
-                        << (suffixes_.try_emplace(suffix, suffixes_.size()).first->second % 64);
-    }
-    const uint64_t hash = XXH3_64bits_withSeed(sample.key().data(), sample.key().size(), list);
-    const Piece& first = pieces_.try_emplace(hash, piece).first->second;
-    kinds_.insert(piece.suffixes);
-    suffixes_of_file_[file] |= piece.suffixes;
-    if ((first.suffixes & piece.suffixes) == 0) doubts_.try_emplace({first, piece}, sample.key());
-  }
-
-  // Extensions that both files use, and that no sample has together, stand in for each other, as
-  // `.jpg` and `.png` may.
-  void CheckUntorn() const {
-    for (const auto& doubt : doubts_) {
-      const Piece& first = doubt.first.first;
-      const Piece& second = doubt.first.second;
-      const auto has_both = [&](uint64_t kind) {
-        return (kind & first.suffixes) != 0 && (kind & second.suffixes) != 0;
-      };
-      if ((suffixes_of_file_.at(first.file) & suffixes_of_file_.at(second.file)) != 0 &&
-          std::ranges::none_of(kinds_, has_both)) {
-        continue;
-      }
-      const auto [one, other] = std::minmax(paths_[first.file], paths_[second.file]);
-      throw Error(ErrorKind::kInvalid,
-                  "the members of the sample `{}` lie apart, in {} and {}. Pack each sample into "
-                  "one tar. If they are two samples, give the tars new keys separately",
-                  doubt.second, one, other);
-    }
-  }
-
-  struct Piece {
-    uint64_t suffixes = 0;  // A bit for each.
-    uint32_t file = 0;
-
-    friend auto operator<=>(const Piece&, const Piece&) = default;
-  };
 
   std::mutex mutex_;
   std::map<std::tuple<std::string, uint32_t, uint32_t, uint64_t>, uint32_t>
       files_;  // Into `paths_`.
   std::vector<std::string> paths_;
   std::set<std::pair<uint32_t, uint64_t>> added_;  // A file, and an offset in it.
-  std::map<std::string, size_t> suffixes_;         // Their numbers.
-  std::map<uint64_t, Piece> pieces_;               // By the hash of an original key.
-  std::set<uint64_t> kinds_;                       // The suffixes of whole samples.
-  std::map<uint32_t, uint64_t> suffixes_of_file_;
-  std::map<std::pair<Piece, Piece>, std::string> doubts_;  // A key that has no suffix in both.
+  TornSamples torn_;
   std::deque<Slice> slices_;
 };
 

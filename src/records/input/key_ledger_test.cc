@@ -32,6 +32,26 @@ TEST(KeyLedger, FindsTheOneRepeatWhetherOrNotItSpills) {
   }
 }
 
+TEST(KeyLedger, FindsTheOneStrayMemberWhetherOrNotItSpills) {
+  const auto renamed = [](pb::SampleKeys keys, uint64_t stray) {
+    pb::SampleKeys::Run& run = *keys.mutable_runs(0);
+    for (uint64_t i = 0; std::cmp_less(i, run.keys_size()); ++i) {
+      pb::SampleKeys::Original& sample = *run.add_originals();
+      sample.set_key(std::to_string(i));
+      sample.add_suffixes(i == stray ? ".cls" : ".jpg");
+    }
+    return keys;
+  };
+  for (const size_t memory_bytes : {16 * kKiB, 64 * kMiB}) {
+    KeyLedger ledger(testing::TempDir(), memory_bytes, 4);
+    ledger.Add(renamed(Keys("a.tar", 0, 20'000), 20'000));
+    ledger.Add(renamed(Keys("b.tar", 20'000, 20'000), 20'000));
+    ledger.CheckDistinct();
+    ledger.Add(renamed(Keys("c.tar", 40'000, 20'000), 12'345));
+    EXPECT_THAT([&] { ledger.CheckDistinct(); }, FailsWith("`12345` lie apart"));
+  }
+}
+
 TEST(KeyLedger, ABatchReadAgainIsNoRepeatButTheSamePathInAnotherPartIs) {
   KeyLedger ledger(testing::TempDir(), kMiB);
   ledger.Add(Keys("a.tar", 0, 5));

@@ -99,27 +99,9 @@ Output OutputIn(std::string_view folder) {
   return output;
 }
 
-}  // namespace
-
-bool IsOwnManifest(const pb::InputFile& file) {
-  if (LastComponent(file.path()) != kManifestName) return false;
-  std::string head(256, '\0');
-  head.resize(StorageFor(file.path()).Open(file)->Read(0, head));
-  return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
-}
-
-void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
-                       Inputs& inputs) {
-  if (files.size() == 1 && files[0].path() == path) return;
-  std::set<std::string_view> outputs = OutputsAmong(files);
-  outputs.erase(JoinPath(path, ""));
-  if (outputs.empty()) return;
-  inputs.output_below[path] = *outputs.begin();
-  RefuseBesideOtherData(outputs, files);
-}
-
+// Whether `paths` are all that one folder shows, as a shell makes them of `FOLDER/*` or
+// `FOLDER/*/`.
 bool AreAllOfOneFolder(std::span<const std::string> paths) {
-  if (paths.size() < 2 || IsS3Url(paths.front())) return false;
   const std::string_view folder = FolderOf(paths.front());
   std::set<std::string> given;
   for (const std::string& path : paths) {
@@ -142,10 +124,30 @@ bool AreAllOfOneFolder(std::span<const std::string> paths) {
   return shown == given;
 }
 
-void CheckOutputsInShellGlob(std::span<const std::string> paths, bool all_of_folder,
+}  // namespace
+
+bool IsOwnManifest(const pb::InputFile& file) {
+  if (LastComponent(file.path()) != kManifestName) return false;
+  std::string head(256, '\0');
+  head.resize(StorageFor(file.path()).Open(file)->Read(0, head));
+  return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
+}
+
+void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
+                       Inputs& inputs) {
+  if (files.size() == 1 && files[0].path() == path) return;
+  std::set<std::string_view> outputs = OutputsAmong(files);
+  outputs.erase(JoinPath(path, ""));
+  if (outputs.empty()) return;
+  inputs.output_below[path] = *outputs.begin();
+  RefuseBesideOtherData(outputs, files);
+}
+
+void CheckOutputsInShellGlob(std::span<const std::string> paths,
                              std::span<const pb::InputFile> files) {
   if (paths.size() < 2 || IsS3Url(paths.front())) return;
   std::set<std::string_view> outputs = OutputsAmong(files);
+  const bool all_of_folder = !outputs.empty() && AreAllOfOneFolder(paths);
   if (all_of_folder) outputs.erase(FolderOf(paths.front()));
   if (outputs.empty()) return;
   if (all_of_folder) RefuseBesideOtherData(outputs, files);

@@ -16,13 +16,9 @@ bool IsOwnManifest(const pb::InputFile& file);
 void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
                        Inputs& inputs);
 
-// Whether `paths` are all that one folder shows, as a shell makes them of `FOLDER/*` or
-// `FOLDER/*/`.
-bool AreAllOfOneFolder(std::span<const std::string> paths);
-
 // As CheckOutputsBelow, for what a shell makes of a glob: all of one folder, or single files among
 // which are all of an output's shards.
-void CheckOutputsInShellGlob(std::span<const std::string> paths, bool all_of_folder,
+void CheckOutputsInShellGlob(std::span<const std::string> paths,
                              std::span<const pb::InputFile> files);
 
 // For each file that is a shard as the manifest beside it lists it, its format. Empty for others.

@@ -19,7 +19,6 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kSchemasAtOnce = 128;
-constexpr uint64_t kCompanionBytesMax = 64 * kKiB;
 constexpr std::string_view kPartitionOfNulls = "__HIVE_DEFAULT_PARTITION__";
 constexpr std::array kPictureEndings =
     std::to_array<std::string_view>({".png", ".jpg", ".jpeg", ".gif", ".svg", ".webp"});
@@ -74,44 +73,21 @@ bool IsDocumentOrPicture(const pb::InputFile& file) {
          });
 }
 
-// Results and settings are small beside the data, and are neither JSON lines nor compressed.
-bool MayBeCompanion(const pb::InputFile& file, uint64_t data_bytes) {
-  const std::string name = DecodedName(file.path());
-  return file.size() <= std::min(data_bytes, kCompanionBytesMax) &&
-         name.size() == LastComponent(file.path()).size() && !name.ends_with(".jsonl") &&
-         !name.ends_with(".ndjson");
-}
-
-// The top of a repository, whose data lies in folders below, also holds results and settings.
+// A repository also holds documents and pictures. Any other file may be data.
 void LeaveOutCompanions(Inputs& inputs) {
   std::vector<uint8_t> is_data(inputs.files.size());
   InParallel(is_data.size(), RequestsAtOnce(inputs.files.front().path()), [&](size_t i) {
     is_data[i] = IsNamedParquet(inputs.files[i]) || HasParquetMagic(inputs.files[i]) ? 1 : 0;
   });
   std::vector<pb::InputFile> data;
-  uint64_t data_bytes = 0;
-  std::set<std::string_view> with_data;
-  std::set<std::string_view> above_data;
   for (size_t i = 0; i < is_data.size(); ++i) {
-    if (is_data[i] == 0) continue;
-    data.push_back(inputs.files[i]);
-    data_bytes += inputs.files[i].size();
-    std::string_view folder = FolderOf(inputs.files[i].path());
-    with_data.insert(folder);
-    while (!folder.empty()) above_data.insert(folder = FolderOf(folder));
-  }
-  std::set<std::string_view> tops;
-  for (const pb::InputFile& file : inputs.files) {
-    const std::string_view folder = FolderOf(file.path());
-    const bool is_top = above_data.contains(folder) && !with_data.contains(folder);
-    if (is_top && LastComponent(file.path()) == "README.md") tops.insert(folder);
+    if (is_data[i] != 0) data.push_back(inputs.files[i]);
   }
   for (size_t i = 0; i < is_data.size(); ++i) {
     const pb::InputFile& file = inputs.files[i];
     if (is_data[i] != 0) continue;
     if (data.empty()) throw Error(ErrorKind::kInvalid, "{}: this is not Parquet", file.path());
     if (IsDocumentOrPicture(file)) continue;
-    if (tops.contains(FolderOf(file.path())) && MayBeCompanion(file, data_bytes)) continue;
     throw Error(ErrorKind::kInvalid,
                 "the inputs disagree: {} is Parquet, but {} is not. Leave one out, as a glob such "
                 "as '**/*.parquet' does",

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <filesystem>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "records/files/posix_files.h"
@@ -21,18 +23,50 @@ std::string DecodedPath(const std::string& path) {
   return given.ends_with(".tgz") ? given.substr(0, given.size() - 2) + "ar" : given;
 }
 
-// Throws if two files of one source have the same key.
-void RequireDistinct(std::span<const pb::InputFile* const> files, bool one_source,
-                     const auto& key_of, std::string_view what) {
-  std::map<std::pair<uint32_t, decltype(key_of(*files[0]))>, const pb::InputFile*> seen;
+bool ShellMayHaveMade(const std::string& input, const pb::InputFile& file) {
+  return !IsS3Url(input) && file.path().starts_with(input);
+}
+
+std::filesystem::path FullPath(const pb::InputFile& file) {
+  return std::filesystem::absolute(file.path()).lexically_normal();
+}
+
+// Throws if two files that are checked together have the same key, and different paths.
+void RequireDistinct(std::span<const std::string> paths,
+                     std::span<const pb::InputFile* const> files, const auto& key_of,
+                     std::string_view what) {
+  std::map<std::pair<size_t, decltype(key_of(*files[0]))>, const pb::InputFile*> seen;
   for (const pb::InputFile* file : files) {
-    const auto [first, fresh] =
-        seen.try_emplace({one_source ? 0 : file->source(), key_of(*file)}, file);
-    if (fresh) continue;
+    const size_t group =
+        ShellMayHaveMade(paths[file->source()], *file) ? paths.size() : file->source();
+    const pb::InputFile* const first = seen.try_emplace({group, key_of(*file)}, file).first->second;
+    if (first == file || FullPath(*first) == FullPath(*file)) continue;
     throw Error(ErrorKind::kInvalid,
-                "{} and {} are {}, so the same records would be read twice. Leave one out with a "
-                "glob. To repeat records, name one of them twice",
-                first->second->path(), file->path(), what);
+                "{} and {} are {}, so the same records would be read twice. Leave one out. To "
+                "repeat records, give the same path twice",
+                first->path(), file->path(), what);
+  }
+}
+
+// A shell's `**` gives folders, and also all that is in them.
+void RefuseFoldersBesideTheirFiles(std::span<const std::string> paths,
+                                   std::span<const pb::InputFile> files) {
+  std::set<std::string_view> named;
+  for (const pb::InputFile& file : files) {
+    if (file.path() == paths[file.source()]) named.insert(file.path());
+  }
+  std::map<uint32_t, bool> all_named;  // By the sources that are folders.
+  for (const pb::InputFile& file : files) {
+    const std::string& input = paths[file.source()];
+    if (file.path() == input || !ShellMayHaveMade(input, file)) continue;
+    all_named.try_emplace(file.source(), true).first->second &= named.contains(file.path());
+  }
+  for (const auto& [source, doubled] : all_named) {
+    if (!doubled) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} is an input, and so is each file in it, as a shell makes them of `**`. They "
+                "would be read twice: quote the glob. To repeat records, give the same path twice",
+                paths[source]);
   }
 }
 
@@ -63,7 +97,8 @@ std::span<const pb::InputFile> PiecesAtStart(std::span<const pb::InputFile> file
 
 }  // namespace
 
-void RefuseDoubles(std::span<const pb::InputFile> files, bool one_source) {
+void RefuseDoubles(std::span<const std::string> paths, std::span<const pb::InputFile> files) {
+  RefuseFoldersBesideTheirFiles(paths, files);
   std::vector<const pb::InputFile*> all;
   std::map<std::pair<uint64_t, std::string_view>, std::vector<const pb::InputFile*>> alike;
   for (const pb::InputFile& file : files) {
@@ -73,7 +108,7 @@ void RefuseDoubles(std::span<const pb::InputFile> files, bool one_source) {
     }
   }
   RequireDistinct(
-      all, one_source, [](const pb::InputFile& file) { return DecodedPath(file.path()); },
+      paths, all, [](const pb::InputFile& file) { return DecodedPath(file.path()); },
       "copies of one file, by their names");
   const auto inode_of = [](const pb::InputFile& file) {
     const std::optional<struct stat> status = posix::Status(file.path());
@@ -81,8 +116,7 @@ void RefuseDoubles(std::span<const pb::InputFile> files, bool one_source) {
     return std::pair(status->st_dev, status->st_ino);
   };
   for (const auto& [size_and_time, group] : alike) {
-    if (group.size() > 1)
-      RequireDistinct(group, one_source, inode_of, "the same file, through a link");
+    if (group.size() > 1) RequireDistinct(paths, group, inode_of, "the same file, through a link");
   }
 }
 

@@ -2,14 +2,16 @@
 #pragma once
 
 #include <span>
+#include <string>
 
 #include "records/format/format.pb.h"
 
 namespace eshuf {
 
-// Refuses a file that its source reaches twice: by a link, or as a compressed copy beside it.
-// With `one_source`, all files count as one source's.
-void RefuseDoubles(std::span<const pb::InputFile> files, bool one_source);
+// Refuses a file that is reached under two names: by a link, or as a compressed copy beside it.
+// Each file's source is its place in `paths`. Local inputs that are no quoted globs are checked
+// together, since a shell may have made them of one glob. One path may be named twice.
+void RefuseDoubles(std::span<const std::string> paths, std::span<const pb::InputFile> files);
 
 // Refuses text that `split` has cut by size, within its lines.
 void RefuseCutText(std::span<const pb::InputFile> files);

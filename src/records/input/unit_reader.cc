@@ -80,7 +80,6 @@ class BatchReader final : public UnitReader {
            .records = records,
            .originals = reader_->cutter().TakeOriginals()});
       origins_bytes_ += origins.back().extent.ByteSizeLong();
-      for (const auto& sample : origins.back().originals) origins_bytes_ += sample.ByteSizeLong();
       if (!reader_->compressed() && !extent.file().stream()) {
         // The file lacks an LF that its last record was given.
         origins.back().extent.set_end(std::min(window_.last_offset(), extent.file().size()));

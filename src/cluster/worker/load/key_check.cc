@@ -23,6 +23,7 @@ using google::protobuf::io::CodedInputStream;
 constexpr uint32_t kRunTag = (pb::SampleKeys::kRunsFieldNumber << 3) | 2;
 constexpr uint32_t kVersionTag = pb::SampleKeys::kVersionFieldNumber << 3;
 constexpr uint32_t kKeyTag = (pb::SampleKeys::Run::kKeysFieldNumber << 3) | 2;
+constexpr uint32_t kOriginalTag = (pb::SampleKeys::Run::kOriginalsFieldNumber << 3) | 2;
 constexpr size_t kKeyBytesAtOnce = 64 * kKiB;
 
 void Expect(bool understood) {
@@ -56,15 +57,15 @@ class MessageInFile : google::protobuf::io::CopyingInputStream {
 using KeySink = std::function<void(pb::SampleKeys&)>;
 
 // A few keys at a time, since the run may have been cut for far larger workers. The fields that
-// say where they are from lie on both sides of them.
+// say where they are from lie on both sides of them. Their load has compared the originals.
 void ReadRun(File& file, uint64_t begin, uint64_t end, const KeySink& take) {
   std::string origin;
   {
     google::protobuf::io::StringOutputStream bytes(&origin);
     google::protobuf::io::CodedOutputStream out(&bytes);
     MessageInFile(file, begin, end).ForEachField([&](uint32_t tag, CodedInputStream& in) {
-      Expect(tag == kKeyTag ? WireFormatLite::SkipField(&in, tag)
-                            : WireFormatLite::SkipField(&in, tag, &out));
+      Expect(tag == kKeyTag || tag == kOriginalTag ? WireFormatLite::SkipField(&in, tag)
+                                                   : WireFormatLite::SkipField(&in, tag, &out));
     });
   }
   pb::SampleKeys keys;
@@ -140,7 +141,6 @@ class SliceCheck {
   }
 
   void KeepSlice(pb::SampleKeys::Run& run) const {
-    run.clear_originals();  // Their load has compared them.
     auto& keys = *run.mutable_keys();
     const auto others = std::ranges::remove_if(keys, [&](const std::string& key) {
       return Crc32(key) % request_->slices() != request_->slice();

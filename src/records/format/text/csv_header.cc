@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "records/format/format_names.h"
 #include "records/format/text/quoting.h"
 #include "records/format/text/table_sample.h"
 #include "records/format/text/text_records.h"
@@ -111,23 +112,31 @@ bool RepeatedHeader::BeginsLikeNames(std::string_view row) const {
   return true;
 }
 
-std::string HeaderNote(const pb::Format& format) {
-  if (format.name() == "lines" && format.extension() == "tsv" && format.guessed()) {
-    return "Took each file's first row for a record. If it is a header, use --format tsv\n";
+std::vector<std::string> HeaderNotes(const pb::Format& format,
+                                     std::span<const pb::InputFile> files) {
+  const auto is_table = [](const pb::InputFile& file) {
+    return ExtensionOf(file) == "tsv" && !file.shard();
+  };
+  if (format.name() == "lines" && format.guessed() && std::ranges::any_of(files, is_table)) {
+    return {"Took each file's first row for a record. If it is a header, use --format tsv"};
   }
   const bool table = format.name().starts_with("csv") || format.name().starts_with("tsv");
-  if (!table || format.header().empty()) return "";
+  if (!table || format.header().empty()) return {};
   const Dialect dialect = Dialect::Parse(format.name());
   const std::string names(RepeatedHeader(format.header(), dialect).names());
-  std::string note;
+  const std::string separators = SeparatorsOf(format.header(), dialect);
+  std::vector<std::string> notes;
   if (format.guessed()) {
-    note = fmt::format("Took {:?} for the header. If it is a record, use --format csv:noheader\n",
-                       names.substr(0, 80));
+    Dialect headless = dialect.With(separators.front());
+    headless.header = false;
+    notes.push_back(fmt::format("Took {:?} for the header. If it is a record, use --format {}",
+                                names.substr(0, 80), headless.Name()));
   }
-  if (!IsUnlikeData(names, SeparatorsOf(format.header(), dialect))) {
-    note += "Data may look like this header, so any later rows that equal it stay records\n";
+  if (!IsUnlikeData(names, separators)) {
+    notes.emplace_back(
+        "Data may look like this header, so any later rows that equal it stay records");
   }
-  return note;
+  return notes;
 }
 
 }  // namespace eshuf

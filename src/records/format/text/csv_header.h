@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "records/format/format.pb.h"
 #include "records/format/text/dialect.h"
@@ -45,7 +47,8 @@ class RepeatedHeader {
   bool unlike_data_;
 };
 
-// Lines for the user on what counts as a header, where no rule can be sure of that.
-std::string HeaderNote(const pb::Format& format);
+// For the user, on what counts as a header in these files, where no rule can be sure of that.
+std::vector<std::string> HeaderNotes(const pb::Format& format,
+                                     std::span<const pb::InputFile> files);
 
 }  // namespace eshuf
