@@ -15,5 +15,4 @@ finds it there, repeats the waits that follow the change, and returns it. This c
 
 **Cost.** One more key in each such transaction. It counts among the 10,000 requests that are remembered for a team.
 
-**Not covered.** Requests that create something. A repeated `team token` makes a second token, since no token is stored
-in the clear. A repeated `team add` or `submit` creates its team or job again if that was removed between the attempts.
+Requests that create something are in [a later entry](bug-repeated-creation-acts-twice.md).

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import http.server
+import json
 import threading
 import uuid
 
@@ -135,6 +136,7 @@ def send_twice(cluster, method, path, meanwhile, body=None):
     lost = attempt(1)
     cluster.run(*meanwhile, input=b"new\n")
     assert [attempt(2), attempt(3)] == [lost, lost]
+    return json.loads(lost)
 
 
 def test_a_repeated_removal_or_share_acts_once(start_cluster):
@@ -162,14 +164,57 @@ def test_a_repeated_change_of_a_team_or_a_drain_acts_once(start_cluster):
     assert not cluster.json("workers")["workers"][0]["draining"]
 
 
-@pytest.mark.xfail(strict=True, reason="a request that creates something stores no answer")
 def test_a_repeated_addition_of_a_team_acts_once(start_cluster):
     cluster = start_cluster(workers=1)
-    headers = {"Authorization": f"Bearer {cluster.token}"}
-    cluster.request("POST", "/v1/teams", {"name": "vision"}, headers | {"Eshuf-Attempt": "add/1"})
-    cluster.run("team", "rm", "vision")
-    cluster.request("POST", "/v1/teams", {"name": "vision"}, headers | {"Eshuf-Attempt": "add/2"})
+    send_twice(cluster, "POST", "/v1/teams", ["team", "rm", "vision"], {"name": "vision"})
     assert cluster.json("team", "list")["teams"] == []
+    added = send_twice(cluster, "POST", "/v1/teams", ["team", "list"], {"name": "vision"})
+    assert Team(cluster, "vision", added["token"]).datasets() == []
+    assert len(cluster.json("team", "tokens", "vision")["tokens"]) == 1
+
+
+def test_a_token_is_made_and_revoked_once(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.run("team", "add", "vision")
+    path = "/v1/teams/vision/tokens"
+    made = send_twice(cluster, "POST", path, ["team", "list"], {})
+    team = Team(cluster, "vision", made["token"])
+    assert len(cluster.json("team", "tokens", "vision")["tokens"]) == 2
+    reader = team.json("team", "token", "vision", "--read-only")
+    revoked = send_twice(cluster, "DELETE", f"{path}/{made['token_id']}", ["team", "list"])
+    assert revoked["also_revoked"] == [reader["token_id"]]
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_a_new_token_is_told_only_to_the_token_that_asked(start_cluster):
+    cluster = start_cluster(workers=1)
+    first = cluster.json("team", "add", "vision")["token"]
+    second = cluster.json("team", "token", "vision")["token"]
+    statuses = [
+        cluster.request(
+            "POST",
+            "/v1/teams/vision/tokens",
+            {"read_only": True},
+            {"Authorization": f"Bearer {token}", "Eshuf-Attempt": f"same/{number}"},
+        ).status
+        for number, token in enumerate([first, second, first], 1)
+    ]
+    assert statuses == [200, 409, 200]
+
+
+def test_a_repeated_submission_or_removal_of_a_job_acts_once(start_cluster):
+    def submit(number):
+        headers = {"Authorization": f"Bearer {cluster.token}", "Eshuf-Attempt": f"job/{number}"}
+        return cluster.request("POST", "/v1/jobs", {"datasets": ["web"], "seed": "1"}, headers)
+
+    cluster = start_cluster(workers=1)
+    cluster.run("dataset", "add", "web", "-", input=b"a\n")
+    job = json.loads(submit(1).body)["job"]
+    assert json.loads(submit(2).body)["job"] == job
+    send_twice(cluster, "DELETE", f"/v1/jobs/{job}", ["jobs"])
+    late = submit(3)
+    assert (late.status, b"has been removed since" in late.body) == (409, True)
+    assert cluster.json("jobs")["jobs"] == []
 
 
 @pytest.mark.parametrize("attempt", ["no-number", "a/0", "a/b", "../1", "/1"])

@@ -4,20 +4,8 @@
 #include <string>
 
 #include "cluster/coordinator/catalog/answers.h"
-#include "cluster/coordinator/catalog/keys.h"
 
 namespace eshuf {
-namespace {
-
-// Null if the client does not number its attempts.
-const MetaTransaction::Condition* AttemptOf(const ApiCall& call) {
-  for (const MetaTransaction::Condition& condition : call.caller.fence.conditions) {
-    if (condition.key.starts_with(keys::kAttempts)) return &condition;
-  }
-  return nullptr;
-}
-
-}  // namespace
 
 Task<> AdmitChange(Catalog& catalog, ApiCall& call) {
   // A restore overwrites nothing, and changes nothing once it has ended.
@@ -35,13 +23,13 @@ Task<> AdmitChange(Catalog& catalog, ApiCall& call) {
 
 MetaTransaction WithAnswer(const ApiCall& call, const nlohmann::json& answer,
                            MetaTransaction change) {
-  if (const auto* attempt = AttemptOf(call))
+  if (const auto* attempt = AttemptIn(call.caller.fence))
     change.puts.push_back({attempt->key, JsonResponse(answer).body});
   return change;
 }
 
 Task<std::optional<nlohmann::json>> EarlierAnswer(MetaStore& meta, const ApiCall& call) {
-  const auto* attempt = AttemptOf(call);
+  const auto* attempt = AttemptIn(call.caller.fence);
   if (attempt == nullptr || attempt->revision == 0) co_return std::nullopt;
   const std::optional<MetaEntry> record = co_await meta.Get(attempt->key);
   if (!record || !IsAnswer(*record)) co_return std::nullopt;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/copy_check.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/quota.h"
@@ -142,11 +143,22 @@ class JobApi {
     KeepDigitsOfSeed(call.request.body, body);
     if (FlagField(body, "dry_run") == true) co_return co_await Preview(call.caller, body);
     const Instant deadline = DeadlineOf(call);
+    if (const auto earlier = co_await EarlierAnswer(coordinator_->catalog.meta, call))
+      co_return co_await Answer(call, co_await CreatedEarlier(call.caller, *earlier), deadline);
     Result<std::optional<StoredJob>> quick = co_await Try(CreateUnread(call.caller, body));
     std::optional<StoredJob> job;
     if (quick.ok() || quick.Is(ErrorKind::kUnavailable)) job = std::move(quick.value());
     while (!job) job = co_await FindOrCreate(call.caller, body);
     co_return co_await Answer(call, std::move(*job), deadline);
+  }
+
+  Task<StoredJob> CreatedEarlier(const Principal& caller, const nlohmann::json& answer) {
+    const std::string id = answer.at("job");
+    Result<StoredJob> job = co_await Try(jobs_->Find(caller, id));
+    if (job.Is(ErrorKind::kNotFound)) {
+      throw Error(ErrorKind::kConflict, "job {} was submitted, and has been removed since", id);
+    }
+    co_return std::move(job.value());
   }
 
   Task<HttpResponse> Preview(const Principal& caller, const nlohmann::json& body) {
@@ -321,6 +333,10 @@ class JobApi {
   }
 
   Task<HttpResponse> Remove(const ApiCall& call) {
+    if (const auto earlier = co_await EarlierAnswer(coordinator_->catalog.meta, call)) {
+      (void)co_await Try(ExchangeRevocations(*coordinator_));
+      co_return JsonResponse(*earlier);
+    }
     for (;;) {
       const StoredJob job = co_await jobs_->Find(call.caller, call.arguments[0]);
       call.caller.MustOwn(job.record);

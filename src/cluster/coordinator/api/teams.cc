@@ -20,6 +20,7 @@ constexpr uint64_t kJobsQuotaMax = 10'000;
 constexpr uint64_t kRateMax = 1'000'000;
 constexpr uint64_t kTokenSecondsMax = 100ULL * 365 * 24 * 3600;
 constexpr size_t kLabelBytesMax = 200;
+constexpr size_t kIdsInStoredAnswerMax = 10'000;  // So that it fits in a transaction.
 
 nlohmann::json Describe(const pb::TeamRecord& team) {
   return {{"name", team.name()},
@@ -77,12 +78,37 @@ MetaTransaction NoteTeam(CoordinatorContext& coordinator, const ApiCall& call, s
                                          std::move(with));
 }
 
-Task<nlohmann::json> IssueToken(CoordinatorContext& coordinator, const ApiCall& call,
-                                pb::TokenRecord record) {
-  const std::string token = MakeTeamToken(coordinator.host, coordinator.options.secret);
-  const std::string hash = HashOfToken(token);
+std::string TokenFrom(CoordinatorContext& coordinator, const ApiCall& call,
+                      const std::string& seed) {
+  return TeamToken(call.caller.token_hash + ':' + seed, coordinator.options.secret);
+}
+
+// An answer is stored, so it has the token's seed in place of the token.
+HttpResponse WithToken(CoordinatorContext& coordinator, const ApiCall& call,
+                       nlohmann::json answer) {
+  const std::string token = TokenFrom(coordinator, call, answer.at("token"));
+  if (answer.at("token_id") != TokenId(HashOfToken(token))) {
+    throw Error(ErrorKind::kConflict, "this request was first sent with another token");
+  }
+  answer["token"] = token;
+  return JsonResponse(answer);
+}
+
+struct NewToken {
+  std::string hash;
+  pb::TokenRecord record;
+  nlohmann::json answer;  // For WithToken.
+  Event event;
+};
+
+NewToken MakeToken(CoordinatorContext& coordinator, const ApiCall& call, pb::TokenRecord record) {
+  std::string seed = IdText(coordinator.host.Random());
+  seed += IdText(coordinator.host.Random());
+  const std::string hash = HashOfToken(TokenFrom(coordinator, call, seed));
   record.set_maker(call.caller.admin ? std::string(kAdminTeam) : call.caller.token_hash);
   record.set_created(coordinator.host.UnixSeconds());
+  nlohmann::json answer = Describe(hash, record);
+  answer.update({{"team", record.team()}, {"token", seed}});
   const Event event{
       .by = call.actor(),
       .team = record.team(),
@@ -90,28 +116,29 @@ Task<nlohmann::json> IssueToken(CoordinatorContext& coordinator, const ApiCall& 
       .subject = TokenId(hash),
       .detail = fmt::format("{}{}{}", record.read_only() ? "read-only" : "read and write",
                             record.label().empty() ? "" : "; ", record.label())};
-  co_await coordinator.catalog.teams.AddToken(hash, record, coordinator.catalog.events.Note(event));
-  nlohmann::json json = Describe(hash, record);
-  json.update({{"team", record.team()}, {"token", token}});
-  co_return json;
+  return {.hash = hash, .record = record, .answer = answer, .event = event};
 }
 
 Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
   const nlohmann::json body = call.Json();
+  if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call))
+    co_return WithToken(coordinator, call, *earlier);
   StoredTeam team;
   team.record.set_name(body.value("name", ""));
   co_await ApplySettings(body, team.record, coordinator.host);
-  if (!co_await coordinator.catalog.teams.Put(
-          team, NoteTeam(coordinator, call, "team.added", team.record))) {
+  pb::TokenRecord first;
+  first.set_team(team->name());
+  NewToken token = MakeToken(coordinator, call, first);
+  token.answer.update(Describe(team.record));
+  MetaTransaction note = coordinator.catalog.events.Note(
+      token.event, NoteTeam(coordinator, call, "team.added", team.record));
+  note.puts.push_back(TokenEntry(token.hash, token.record));
+  if (!co_await coordinator.catalog.teams.Put(team, WithAnswer(call, token.answer, note))) {
     throw Error(ErrorKind::kConflict,
                 "team {0} already exists; `eshuf team token {0}` makes it another token",
                 team->name());
   }
-  pb::TokenRecord token;
-  token.set_team(team->name());
-  nlohmann::json json = co_await IssueToken(coordinator, call, token);
-  json.update(Describe(team.record));
-  co_return JsonResponse(json);
+  co_return WithToken(coordinator, call, token.answer);
 }
 
 // Returns once no coordinator accepts what was revoked. Workers that miss it now are told
@@ -196,7 +223,13 @@ Task<HttpResponse> AddToken(CoordinatorContext& coordinator, const ApiCall& call
       end != 0 && (token.expires() == 0 || token.expires() > end)) {
     token.set_expires(end);
   }
-  co_return JsonResponse(co_await IssueToken(coordinator, call, token));
+  if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call))
+    co_return WithToken(coordinator, call, *earlier);
+  const NewToken made = MakeToken(coordinator, call, token);
+  co_await coordinator.catalog.teams.AddToken(
+      made.hash, made.record,
+      WithAnswer(call, made.answer, coordinator.catalog.events.Note(made.event)));
+  co_return WithToken(coordinator, call, made.answer);
 }
 
 Task<HttpResponse> ListTokens(CoordinatorContext& coordinator, const ApiCall& call) {
@@ -222,11 +255,22 @@ Task<HttpResponse> Revoke(CoordinatorContext& coordinator, const ApiCall& call) 
                     .action = "token.revoked",
                     .subject = call.arguments[1],
                     .detail = keep ? "but not those that it made" : "with any that it made"};
-  const std::vector<std::string> made = co_await coordinator.catalog.teams.Revoke(
-      OwnTeam(call), call.arguments[1], keep, coordinator.catalog.events.Note(event));
+  if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
+    co_await SettleRevocations(coordinator);
+    co_return JsonResponse(*earlier);
+  }
+  const auto answer = [&](const std::vector<std::string>& made) {
+    return nlohmann::json{
+        {"token_id", call.arguments[1]}, {"revoked", true}, {keep ? "kept" : "also_revoked", made}};
+  };
+  const auto note = [&](std::vector<std::string> made) {
+    made.resize(std::min(made.size(), kIdsInStoredAnswerMax));
+    return WithAnswer(call, answer(made), coordinator.catalog.events.Note(event));
+  };
+  const std::vector<std::string> made =
+      co_await coordinator.catalog.teams.Revoke(OwnTeam(call), call.arguments[1], keep, note);
   co_await SettleRevocations(coordinator);
-  co_return JsonResponse(
-      {{"token_id", call.arguments[1]}, {"revoked", true}, {keep ? "kept" : "also_revoked", made}});
+  co_return JsonResponse(answer(made));
 }
 
 }  // namespace

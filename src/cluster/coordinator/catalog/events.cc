@@ -1,7 +1,6 @@
 #include "cluster/coordinator/catalog/events.h"
 
 #include <algorithm>
-#include <functional>
 #include <iterator>
 #include <utility>
 
@@ -22,7 +21,10 @@ std::string Shortened(const std::string& text) {
 }
 
 void KeepNewest(std::vector<MetaEntry>& entries, size_t count) {
-  std::ranges::sort(entries, std::greater(), &MetaEntry::revision);
+  // The events of one transaction go by the ORDER in their keys.
+  std::ranges::sort(entries, {}, [](const MetaEntry& entry) {
+    return std::pair(-entry.revision, std::string_view(entry.key).substr(entry.key.rfind('/')));
+  });
   entries.resize(std::min(count, entries.size()));
 }
 

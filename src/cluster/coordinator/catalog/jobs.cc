@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/coordinator/catalog/answers.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/keys.h"
@@ -212,6 +213,7 @@ Task<std::optional<StoredJob>> Jobs::Create(Record& job, const std::vector<Store
     MetaTransaction whole = events_->Note(JobEvent(by, job, "submitted"), transaction);
     AddRecord(job, whole);
     FillJobSlot(id, whole);
+    AddAnswer(fmt::format(R"({{"job":"{}"}})", IdText(id)), whole);
     whole.puts.push_back({keys::Of(keys::kJobTeams, id), job.team()});
     whole.puts.push_back({RequestKey(job), IdText(id)});
     for (const std::string& use : UseKeys(job)) whole.puts.push_back({use, ""});
@@ -268,6 +270,7 @@ Task<bool> Jobs::Remove(StoredJob job, Actor by, std::string why) {
   if (!IsAborted(job.record) || job->keeps_blobs()) AddLettingGo(job.record, transaction);
   transaction =
       events_->Note(JobEvent(std::move(by), job.record, "removed", why), std::move(transaction));
+  AddAnswer(fmt::format(R"({{"job":"{}","removed":true}})", IdText(job->id())), transaction);
   co_return (co_await meta_->Commit(std::move(transaction))).has_value();
 }
 

@@ -71,6 +71,7 @@ class Jobs {
 
   // Gives `job` an id, and then stores it, together with `transaction`. No value if a condition of
   // that fails, one of its datasets has changed, or the same request has been stored meanwhile.
+  // The id is recorded as the answer to the attempt that the transaction names, if any.
   Task<std::optional<StoredJob>> Create(pb::JobRecord& job,
                                         const std::vector<StoredDataset>& inputs,
                                         MetaTransaction transaction);
@@ -86,7 +87,7 @@ class Jobs {
   // Update, for a change to the document pointer or the sharing.
   Task<bool> Replace(StoredJob changed, MetaTransaction note = {});
 
-  // In any state. False if the record has changed since.
+  // In any state. False if the record has changed since. Records an answer, as Create does.
   Task<bool> Remove(StoredJob job, Actor by = {}, std::string why = {});
 
   // Removes the epochs that keep_last has made too old, among those whose keys are under `prefix`,

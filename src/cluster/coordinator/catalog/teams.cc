@@ -73,9 +73,11 @@ void PartFromMakerIfKept(MetaTransaction::Put& entry, const std::set<std::string
   entry.value = token.SerializeAsString();
 }
 
-MetaTransaction::Put Revocation(std::string_view hash) {
-  return {keys::Of(keys::kTokens, hash), Encode(pb::TokenRecord())};
+MetaTransaction::Put TokenEntry(std::string_view hash, const pb::TokenRecord& token) {
+  return {keys::Of(keys::kTokens, hash), Encode(token)};
 }
+
+MetaTransaction::Put Revocation(std::string_view hash) { return TokenEntry(hash, {}); }
 
 Task<StoredTeam> Teams::Get(std::string name) {
   CheckName("team", name);
@@ -138,7 +140,7 @@ Task<MetaTransaction> Teams::BeginGift(std::string name, MetaTransaction note) {
 Task<> Teams::AddToken(std::string hash, pb::TokenRecord token, MetaTransaction note) {
   for (;;) {
     MetaTransaction transaction = co_await BeginGift(token.team(), note);
-    transaction.puts.push_back({keys::Of(keys::kTokens, hash), Encode(token)});
+    transaction.puts.push_back(TokenEntry(hash, token));
     if (co_await meta_->Commit(std::move(transaction))) co_return;
   }
 }
@@ -181,7 +183,7 @@ Task<std::vector<std::pair<std::string, pb::TokenRecord>>> Teams::Tokens(std::st
 
 // Identify looks for a token's maker, so one write ends them all, also one being made just now.
 Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token_id, bool keep_made,
-                                             MetaTransaction note) {
+                                             NoteFor note_for) {
   const auto tokens = co_await Tokens(team);
   const auto revoked =
       std::ranges::find(tokens, token_id, [](const auto& token) { return TokenId(token.first); });
@@ -189,11 +191,14 @@ Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token
     throw Error(ErrorKind::kNotFound, "team {} has no token with the id {}", team, token_id);
   }
   std::vector<std::string> made;
+  for (const auto& [hash, token] : tokens) {
+    if (MayHaveMade(revoked->first, revoked->second, token)) made.push_back(TokenId(hash));
+  }
+  MetaTransaction note = note_for ? note_for(made) : MetaTransaction();
   std::vector<std::string> ended;
   std::vector<std::string> without_maker;  // These do not end with it, so they go first.
   for (const auto& [hash, token] : tokens) {
     if (!MayHaveMade(revoked->first, revoked->second, token)) continue;
-    made.push_back(TokenId(hash));
     const std::string key = keys::Of(keys::kTokens, hash);
     if (!keep_made) {
       (token.maker().empty() ? without_maker : ended).push_back(hash);

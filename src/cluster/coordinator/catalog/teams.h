@@ -1,6 +1,7 @@
 // Teams and their tokens.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -14,6 +15,8 @@
 namespace eshuf {
 
 using StoredTeam = Stored<pb::TeamRecord>;
+
+MetaTransaction::Put TokenEntry(std::string_view hash, const pb::TokenRecord& token);
 
 // A revoked token keeps a record, without a team, so that a restore does not add it again. So does
 // a grant that has ended: see grants.h.
@@ -51,8 +54,10 @@ class Teams {
 
   // Returns the ids of the tokens that were made with it. Those end at the same moment, unless
   // `keep_made`. Throws kNotFound unless the team has a token with this id.
+  // `note_for` is given those ids.
+  using NoteFor = std::function<MetaTransaction(std::vector<std::string>)>;
   Task<std::vector<std::string>> Revoke(std::string team, std::string token_id, bool keep_made,
-                                        MetaTransaction note = {});
+                                        NoteFor note_for = {});
 
   Task<> MarkRevoked(std::vector<std::string> hashes, MetaTransaction fence = {});
 

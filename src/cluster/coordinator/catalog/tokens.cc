@@ -1,5 +1,7 @@
 #include "cluster/coordinator/catalog/tokens.h"
 
+#include <fmt/format.h>
+
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
@@ -19,11 +21,9 @@ std::string AdminToken(std::string_view secret) {
   return "eshuf-admin-" + Hex(HmacSha256(secret, "eshuf-admin-token-1").substr(0, 24));
 }
 
-std::string MakeTeamToken(Host& host, std::string_view secret) {
-  std::string random;
-  AppendAs(random, host.Random());
-  AppendAs(random, host.Random());
-  return Signed("eshuf-" + Hex(random), secret);
+std::string TeamToken(std::string_view seed, std::string_view secret) {
+  const std::string body = HmacSha256(secret, fmt::format("eshuf-token-seed-1:{}", seed));
+  return Signed("eshuf-" + Hex(body.substr(0, 16)), secret);
 }
 
 bool IsSigned(std::string_view token, std::string_view secret) {
