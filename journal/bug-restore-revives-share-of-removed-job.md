@@ -13,6 +13,4 @@ shared with that name again, and its signed addresses worked.
 
 **Cost.** 64 bytes on each worker for each such share.
 
-**What is left.** The removed job is listed again, and its owner's unexpired signed addresses work until it is removed
-again. Only a mark on every worker for every removed job would tell it from a job whose copies were lost, and that list
-would grow with each epoch. `test_a_restore_brings_back_no_signed_address_of_a_removed_job` shows it.
+The removed job itself is the subject of [a later entry](bug-restore-revives-epoch.md).

@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import json
 import shutil
+import struct
 import time
 import urllib.parse
 from pathlib import Path
@@ -295,7 +296,8 @@ def test_a_restore_brings_back_no_share_of_what_was_removed(start_cluster, tmp_p
     lose_metadata(cluster)
     cluster.up()
     cluster.run("restore", tmp_path / "backup.json")
-    assert grants(cluster, job)[:2] == ([], [])
+    assert json.loads(cluster.request("GET", "/v1/datasets/text").body)["shared_with"] == []
+    assert listed_jobs(cluster) == set()
 
 
 @pytest.mark.parametrize("kind", ["dataset", "job"])
@@ -308,7 +310,7 @@ def test_a_removal_tells_the_workers_before_it_answers(start_cluster, tmp_path, 
     lose_metadata(cluster)
     cluster.up()
     cluster.run("restore", tmp_path / "backup.json")
-    assert grants(cluster, job)[kind == "job"] == []
+    assert (listed_jobs(cluster) == set()) if kind == "job" else (grants(cluster, job)[0] == [])
 
 
 def test_a_backup_counts_the_machines_at_a_coordinator_that_is_starting(start_cluster):
@@ -332,18 +334,67 @@ def test_a_backup_counts_the_machines_at_a_coordinator_that_is_starting(start_cl
         assert all(count.result() in (0, 1) for count in counts)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing outside etcd records that a job was removed")
-def test_a_restore_brings_back_no_signed_address_of_a_removed_job(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1)
+def remove_a_job_after_a_backup(cluster, backup):
+    """Returns the jobs that stay, and the signed addresses of the one between them."""
     cluster.run("dataset", "add", "text", "-", input=b"one\n")
-    job = cluster.shuffle("text", "--seed", 1)
-    signed = cluster.json("urls", job)["urls"]
-    cluster.run("backup", tmp_path / "backup.json")
-    cluster.run("rm", job)
+    first, removed, last = [cluster.shuffle("text", "--seed", seed) for seed in range(3)]
+    signed = cluster.json("urls", removed)["urls"]
+    cluster.run("backup", backup)
+    cluster.run("rm", removed)
+    return {first, last}, signed
+
+
+def listed_jobs(cluster):
+    return {job["job"] for job in cluster.json("jobs")["jobs"]}
+
+
+def finished_ids(worker):
+    path = worker.dir / "finished"
+    ranges = struct.iter_unpack("<QQ", path.read_bytes()[:-4]) if path.exists() else []
+    return {f"{number:016x}" for begin, end in ranges for number in range(begin, end)}
+
+
+def test_a_restore_brings_back_no_removed_job(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    kept, signed = remove_a_job_after_a_backup(cluster, tmp_path / "backup.json")
+    wait_until(lambda: finished_ids(cluster.workers[0]), "the worker knows")
     lose_metadata(cluster)
     cluster.up()
     cluster.run("restore", tmp_path / "backup.json")
     assert statuses(cluster, signed)[0] in (403, 404)
+    assert listed_jobs(cluster) == kept
+    assert cluster.run("cat", cluster.shuffle("text", "--seed", 1)) == b"one\n"
+
+
+def test_a_restore_brings_back_no_epoch_beyond_keep_last(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+    other = cluster.shuffle("text", "--seed", 2)
+    old = cluster.shuffle("text", "--seed", 1, "--keep-last", 1)
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.shuffle("text", "--seed", 1, "--keep-last", 1, "--epoch", 1)
+    wait_until(lambda: finished_ids(cluster.workers[0]) == {old}, "the worker knows")
+    lose_metadata(cluster)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert listed_jobs(cluster) == {other}
+
+
+def test_a_removal_counts_once_an_undamaged_list_has_it(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    kept, _ = remove_a_job_after_a_backup(cluster, tmp_path / "backup.json")
+    [removed] = wait_until(lambda: finished_ids(cluster.workers[0]), "the worker knows")
+    lose_metadata(cluster)
+    path = cluster.workers[0].dir / "finished"
+    sound = path.read_bytes()
+    path.write_bytes(struct.pack("<QQ", 0, 2**64 - 1) + sound[16:])
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert listed_jobs(cluster) == kept | {removed}
+    cluster.workers[0].kill()
+    path.write_bytes(sound)
+    cluster.up()
+    wait_until(lambda: listed_jobs(cluster) == kept, "the job is removed again")
 
 
 def test_tokens_that_were_kept_past_their_maker_work_after_a_restore(start_cluster, tmp_path):

@@ -13,6 +13,7 @@ Task<> ServeExchange(WorkerContext& worker);
 Task<> ServeLoads(WorkerContext& worker);
 Task<> ServeReads(WorkerContext& worker, Listener& http_listener);
 Task<> ServeRevocations(WorkerContext& worker);
+Task<> ServeFinishedOwners(WorkerContext& worker);
 Task<> CollectGarbage(WorkerContext& worker);
 Task<> ScrubBlobs(WorkerContext& worker);
 Task<> TestDisk(WorkerContext& worker);

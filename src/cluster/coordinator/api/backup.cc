@@ -12,6 +12,7 @@
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/fleet/register.h"
@@ -107,10 +108,8 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
   Catalog& catalog = coordinator.catalog;
   const nlohmann::json body = call.Json();
   CheckFields(body, {"sha256", "entries", "machines", "first", "last"});
-  RestoreStep step{.backup = body.at("sha256"),
-                   .first = body.value("first", true),
-                   .last = body.value("last", false)};
-  step.note = catalog.events.Note(ClusterEvent(call.actor(), "restored", step.backup));
+  const std::string backup = body.at("sha256");
+  RestoreStep step{.backup = backup, .first = body.value("first", true), .last = false};
   for (const nlohmann::json& entry : body.at("entries")) {
     MetaTransaction::Put put{.key = entry.at(0)};
     if (entry.at(1).is_number_unsigned()) {
@@ -123,7 +122,14 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
   const size_t count = step.entries.size();
   const uint64_t machines = NumberField(body, "machines", 0, UINT32_MAX).value_or(0);
   co_await LeaveOutRevoked(coordinator, machines, revoked, step);
-  const bool taken = co_await Restore(catalog.unfenced, std::move(step));
+  bool taken = co_await Restore(catalog.unfenced, std::move(step));
+  if (taken && body.value("last", false)) {
+    co_await RemoveRevivedJobs(coordinator, machines);
+    RestoreStep end{.backup = backup,
+                    .first = false,
+                    .note = catalog.events.Note(ClusterEvent(call.actor(), "restored", backup))};
+    taken = co_await Restore(catalog.unfenced, std::move(end));
+  }
   co_return JsonResponse({{"entries", count}, {"ended_before", !taken}});
 }
 

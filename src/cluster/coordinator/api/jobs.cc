@@ -9,6 +9,7 @@
 #include "cluster/coordinator/api/copy_check.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/quota.h"
+#include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/jobs/dispatcher.h"
@@ -334,6 +335,7 @@ class JobApi {
 
   Task<HttpResponse> Remove(const ApiCall& call) {
     if (const auto earlier = co_await EarlierAnswer(coordinator_->catalog.meta, call)) {
+      co_await TellOfRemoval(*coordinator_, JobId(StoredId(earlier->at("job").get<std::string>())));
       (void)co_await Try(ExchangeRevocations(*coordinator_));
       co_return JsonResponse(*earlier);
     }
@@ -342,6 +344,7 @@ class JobApi {
       call.caller.MustOwn(job.record);
       if (co_await jobs_->Remove(job, call.actor())) {
         if (IsActive(job.record)) Stop(job.record);
+        co_await TellOfRemoval(*coordinator_, JobId(job->id()));
         if (!job->shared_with().empty()) (void)co_await Try(ExchangeRevocations(*coordinator_));
         co_return JsonResponse({{"job", IdText(job->id())}, {"removed", true}});
       }

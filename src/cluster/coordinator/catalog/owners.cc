@@ -1,5 +1,7 @@
 #include "cluster/coordinator/catalog/owners.h"
 
+#include <algorithm>
+
 #include "cluster/coordinator/catalog/keys.h"
 
 namespace eshuf {
@@ -24,6 +26,22 @@ Census::Census(const MetaListing& listing) {
 bool Census::IsFinished(OwnerId id) const {
   const auto watermark = watermarks_.find(IssuerOf(id));
   return watermark != watermarks_.end() && id < watermark->second.next_id && !live_.contains(id);
+}
+
+std::vector<uint64_t> Census::FinishedBounds() const {
+  std::vector<uint64_t> bounds;
+  for (const auto& [issuer, watermark] : watermarks_) {
+    // A watermark that lies beyond its own issuer says nothing.
+    if (IssuerOf(watermark.next_id - 1) != issuer) continue;
+    auto live = live_.lower_bound(OwnerId(issuer));
+    for (uint64_t begin = issuer + 1; begin < watermark.next_id;) {
+      const uint64_t end =
+          live == live_.end() ? watermark.next_id : std::min<uint64_t>(*live++, watermark.next_id);
+      if (begin < end) bounds.insert(bounds.end(), {begin, end});
+      begin = end + 1;
+    }
+  }
+  return bounds;
 }
 
 // The issuer is closed, as by a restore. Only its own live ids are at stake if the store has

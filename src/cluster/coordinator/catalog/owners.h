@@ -32,6 +32,11 @@ class Census {
 
   [[nodiscard]] bool IsFinished(OwnerId id) const;
 
+  // The same for all ids: for each range of finished ones, its first, and the one after its last.
+  [[nodiscard]] std::vector<uint64_t> FinishedBounds() const;
+
+  [[nodiscard]] const std::set<OwnerId>& live() const { return live_; }
+
   // For an id that had blobs before the census was taken.
   [[nodiscard]] bool IsOrphan(OwnerId id) const { return !IsFinished(id) && !live_.contains(id); }
 

@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/chores.h"
+#include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/uploads.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_timing.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Duration kChorePeriod = 500ms;
 constexpr Duration kHistoryKept = 30s;
+constexpr Duration kRemovalsToldEvery = 5s;
 constexpr size_t kRemovalsAtOnce = 16;
 
 // Tells which keys have not been written for kUploadIdleMax. That is measured here, so no clock of
@@ -59,6 +61,7 @@ class Janitor {
     chores.Spawn(Every(kChorePeriod, &Janitor::TrimSeries));
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::AbandonIdleUploads));
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::ExpireIdleLoads));
+    chores.Spawn(Every(kRemovalsToldEvery, &Janitor::TellOfRemovals));
     chores.Spawn(Every(kHistoryKept / 3, &Janitor::TrimEvents));
     chores.Spawn(Every(kHistoryKept, &Janitor::TrimAttempts));
     chores.Spawn(Every(kHistoryKept, &Janitor::Compact));
@@ -148,6 +151,7 @@ class Janitor {
                      [&](size_t i) { return catalog_->loads.Expire(loads[i]); });
   }
 
+  Task<> TellOfRemovals() { return removed_jobs_.CatchUp(*coordinator_); }
   Task<> TrimEvents() { return catalog_->events.Trim(); }
   Task<> TrimAttempts() { return catalog_->attempts.Trim(); }
 
@@ -166,6 +170,7 @@ class Janitor {
   int64_t compact_next_ = 0;
   IdleWatch uploads_;
   IdleWatch loads_;
+  RemovedJobs removed_jobs_;
 };
 
 }  // namespace

@@ -97,22 +97,28 @@ Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
   co_await Within(coordinator.host, kPeriod, "the workers", ExchangeAnew(coordinator));
 }
 
-Task<std::set<std::string>> GatherRevocations(CoordinatorContext& coordinator,
-                                              uint64_t machines_before) {
-  const Told told = co_await ExchangeAnew(coordinator);
-  const Roster& roster = coordinator.fleet.roster;
+void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
+                         uint64_t machines_before) {
   std::set<std::string> machines;
   for (const auto& [id, member] : roster.members()) {
-    if (told.contains(id)) machines.insert(member.heartbeat.machine());
+    if (answered.contains(id)) machines.insert(member.heartbeat.machine());
   }
   const uint64_t all = std::max<uint64_t>(roster.Machines(), machines_before);
   if (2 * machines.size() <= all) {
     throw Error(ErrorKind::kUnavailable,
-                "most machines must answer, since they know which tokens, shares and roots ended "
-                "after the backup, and only {} of {} do; start them, and restore it again. If the "
-                "cluster has fewer now, give their number with --machines",
+                "most machines must answer, since they know which tokens, shares, roots and jobs "
+                "ended after the backup, and only {} of {} do; start them, and restore it again. "
+                "If the cluster has fewer now, give their number with --machines",
                 machines.size(), all);
   }
+}
+
+Task<std::set<std::string>> GatherRevocations(CoordinatorContext& coordinator,
+                                              uint64_t machines_before) {
+  const Told told = co_await ExchangeAnew(coordinator);
+  std::set<WorkerId> answered;
+  for (const auto& [id, state] : told) answered.insert(id);
+  RequireMostMachines(coordinator.fleet.roster, answered, machines_before);
   co_return SplitTokenHashes((co_await coordinator.catalog.teams.Revoked()).value_or(""));
 }
 

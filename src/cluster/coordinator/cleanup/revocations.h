@@ -14,8 +14,12 @@ namespace eshuf {
 // With all live workers. Throws kUnavailable if that takes more than a few seconds.
 Task<> ExchangeRevocations(CoordinatorContext& coordinator);
 
-// The same, however long it takes, and returns the whole list. Throws kUnavailable unless most
-// machines take part: of those that are known, and of the `machines_before` the metadata was lost.
+// Throws kUnavailable unless these workers are on most machines: of those that are known, and of
+// the `machines_before` the metadata was lost.
+void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
+                         uint64_t machines_before);
+
+// As ExchangeRevocations, however long it takes, and returns the whole list. Throws as above.
 Task<std::set<std::string>> GatherRevocations(CoordinatorContext& coordinator,
                                               uint64_t machines_before);
 

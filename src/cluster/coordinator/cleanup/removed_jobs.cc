@@ -1,0 +1,130 @@
+#include "cluster/coordinator/cleanup/removed_jobs.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/protocol/control.pb.h"
+#include "cluster/protocol/finished_owners.pb.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kAskedAtOnce = 128;
+constexpr size_t kIdsInAMessage = 8192;
+constexpr Duration kPatience = 2s;
+constexpr Duration kRemovalPatience = 1s;
+
+static_assert(kIdsInAMessage % 2 == 0);  // No range is cut in two.
+
+struct Contact {
+  WorkerId id;
+  uint64_t incarnation = 0;
+  pb::Peer peer;
+};
+
+Task<std::vector<Contact>> LiveWorkers(Roster& roster) {
+  co_await roster.Settled();
+  std::vector<Contact> live;
+  for (const auto& [id, member] : roster.members()) {
+    if (member.live) live.push_back({id, member.heartbeat.incarnation(), member.peer()});
+  }
+  co_return live;
+}
+
+std::span<const uint64_t> PageAt(std::span<const uint64_t> ids, size_t at) {
+  return ids.subspan(at, std::min(kIdsInAMessage, ids.size() - at));
+}
+
+struct Exchange {
+  std::vector<uint64_t> live;             // To ask about.
+  std::vector<uint64_t> finished_bounds;  // To tell.
+  std::set<uint64_t> revived;             // The live ones that a worker knows to be finished.
+  std::set<WorkerId> answered;
+};
+
+Task<> ExchangeWith(RpcClient& rpc, const Contact& worker, Exchange& exchange) {
+  for (size_t at = 0; at < exchange.live.size(); at += kIdsInAMessage) {
+    const std::span<const uint64_t> page = PageAt(exchange.live, at);
+    pb::WhichAreFinished asked;
+    asked.mutable_owners()->Assign(page.begin(), page.end());
+    auto finished = co_await Try(rpc.Ask<pb::WhichAreFinished>(worker.peer, asked, kPatience));
+    if (!finished.ok()) co_return;
+    exchange.revived.insert(finished.value().owners().begin(), finished.value().owners().end());
+  }
+  for (size_t at = 0; at < exchange.finished_bounds.size(); at += kIdsInAMessage) {
+    const std::span<const uint64_t> page = PageAt(exchange.finished_bounds, at);
+    pb::FinishedOwners told;
+    told.mutable_bounds()->Assign(page.begin(), page.end());
+    if (!(co_await Try(rpc.Ask<pb::Empty>(worker.peer, told, kPatience))).ok()) co_return;
+  }
+  exchange.answered.insert(worker.id);
+}
+
+Task<> ExchangeWithAll(const Fleet& fleet, const std::vector<Contact>& workers,
+                       Exchange& exchange) {
+  co_await ForEach(fleet.host, workers.size(), kAskedAtOnce,
+                   [&](size_t i) { return ExchangeWith(fleet.rpc, workers[i], exchange); });
+}
+
+// An owner finishes for good, so only metadata that went back in time has a finished one as live. A
+// job that was cancelled since the census is no longer live, and keeps its record.
+Task<> RemoveAgain(Catalog& catalog, MetaStore& meta, const std::set<uint64_t>& revived) {
+  Jobs jobs(meta, catalog.owners, catalog.events);
+  for (const uint64_t id : revived) {
+    while (const std::optional<StoredJob> job = co_await jobs.Get(JobId(id))) {
+      if (!co_await meta.Get(keys::Of(keys::kLive, id))) break;
+      if (co_await jobs.Remove(*job, Actor(), "it had ended after the backup")) break;
+    }
+  }
+}
+
+Task<> Tell(const Fleet& fleet, JobId job) {
+  Exchange exchange{.finished_bounds = {job, job + 1}};
+  const std::vector<Contact> workers = co_await LiveWorkers(fleet.roster);
+  co_await ExchangeWithAll(fleet, workers, exchange);
+}
+
+}  // namespace
+
+Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
+  (void)co_await Try(
+      Within(coordinator.host, kRemovalPatience, "the workers", Tell(coordinator.fleet, job)));
+}
+
+Task<> RemoveRevivedJobs(CoordinatorContext& coordinator, uint64_t machines_before) {
+  Catalog& catalog = coordinator.catalog;
+  if ((co_await catalog.meta.Glimpse(keys::Of(keys::kJobTeams))).count == 0) co_return;
+  const Census census = co_await catalog.owners.TakeCensus();
+  Exchange exchange{.live = {census.live().begin(), census.live().end()}};
+  const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.roster);
+  co_await ExchangeWithAll(coordinator.fleet, workers, exchange);
+  co_await RemoveAgain(catalog, catalog.unfenced, exchange.revived);
+  RequireMostMachines(coordinator.fleet.roster, exchange.answered, machines_before);
+}
+
+Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {
+  Catalog& catalog = coordinator.catalog;
+  const std::optional<MetaEntry> freed = co_await catalog.meta.Get(keys::Of(keys::kFreed));
+  const int64_t revision = freed ? freed->revision : 0;
+  std::vector<Contact> behind = co_await LiveWorkers(coordinator.fleet.roster);
+  std::erase_if(behind, [&](const Contact& worker) {
+    return told_[worker.id] == std::pair(worker.incarnation, revision);
+  });
+  if (behind.empty()) co_return;
+  const Census census = co_await catalog.owners.TakeCensus();
+  // The end of a restore changes the key again.
+  if (co_await catalog.meta.Get(keys::Of(keys::kRestoring))) co_return;
+  Exchange exchange{.live = {census.live().begin(), census.live().end()},
+                    .finished_bounds = census.FinishedBounds()};
+  co_await ExchangeWithAll(coordinator.fleet, behind, exchange);
+  co_await RemoveAgain(catalog, catalog.meta, exchange.revived);
+  for (const Contact& worker : behind) {
+    if (exchange.answered.contains(worker.id)) told_[worker.id] = {worker.incarnation, revision};
+  }
+}
+
+}  // namespace eshuf

@@ -1,0 +1,31 @@
+// Keeps a job that was removed from coming back with a backup. Every worker is told which owners
+// are finished, and a job that is live although a worker knows better is removed again.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "cluster/coordinator/core/context.h"
+#include "cluster/protocol/ids.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Tells the live workers at once. Those that fail or are slow are left to RemovedJobs.
+Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
+
+// For a restore that has put back all its entries. Throws as RequireMostMachines does.
+Task<> RemoveRevivedJobs(CoordinatorContext& coordinator, uint64_t machines_before);
+
+class RemovedJobs {
+ public:
+  // Asks and tells each worker that has started, or has missed the end of an owner.
+  Task<> CatchUp(CoordinatorContext& coordinator);
+
+ private:
+  // For each worker, its incarnation and the revision of keys::kFreed that it knows.
+  std::map<WorkerId, std::pair<uint64_t, int64_t>> told_;
+};
+
+}  // namespace eshuf

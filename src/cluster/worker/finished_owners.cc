@@ -1,0 +1,126 @@
+// Keeps the ids of finished owners, so that metadata from a backup cannot bring a job back. Ids are
+// given out in order, so there are hardly more ranges of them than owners that are still live.
+#include <algorithm>
+#include <iterator>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/protocol/control.pb.h"
+#include "cluster/protocol/finished_owners.pb.h"
+#include "cluster/worker/services.h"
+#include "runtime/base/bytes.h"
+#include "runtime/base/checksum.h"
+
+namespace eshuf {
+namespace {
+
+constexpr const char* kFile = "finished";
+constexpr const char* kDraft = "finished.new";
+constexpr Duration kDiskPatience = 2s;
+
+struct IdRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  bool operator==(const IdRange&) const = default;
+};
+
+// The result is sorted, and its ranges neither overlap nor touch.
+std::vector<IdRange> Joined(std::vector<IdRange> ranges) {
+  std::ranges::sort(ranges, {}, &IdRange::begin);
+  std::vector<IdRange> joined;
+  for (const IdRange& range : ranges) {
+    if (joined.empty() || joined.back().end < range.begin) joined.push_back(range);
+    joined.back().end = std::max(joined.back().end, range.end);
+  }
+  return joined;
+}
+
+// A damaged file counts as empty, since jobs are removed on its word.
+std::vector<IdRange> Load(Disk& disk) {
+  if (std::ranges::count(disk.List(""), kFile) == 0) return {};
+  const std::unique_ptr<File> file = disk.Open(kFile);
+  std::string bytes(file->Size(), '\0');
+  file->Read(0, bytes);
+  if (bytes.size() % sizeof(IdRange) != sizeof(uint32_t)) return {};
+  const std::string_view body(bytes.data(), bytes.size() - sizeof(uint32_t));
+  if (Crc32(body) != LoadAs<uint32_t>(&bytes[body.size()])) return {};
+  std::vector<IdRange> ranges;
+  for (size_t at = 0; at < body.size(); at += sizeof(IdRange)) {
+    ranges.push_back(LoadAs<IdRange>(&bytes[at]));
+  }
+  return ranges;
+}
+
+void Save(Disk& disk, const std::vector<IdRange>& ranges) {
+  std::string bytes;
+  for (const IdRange& range : ranges) AppendAs(bytes, range);
+  AppendAs(bytes, Crc32(bytes));
+  const std::unique_ptr<File> draft = disk.Create(kDraft);
+  draft->Write(0, bytes);
+  draft->Sync();
+  disk.Rename(kDraft, kFile);
+  disk.SyncFolder("");
+}
+
+class FinishedOwners {
+ public:
+  explicit FinishedOwners(WorkerContext& worker) : worker_(&worker) {}
+
+  // Whoever gets the turn also saves what the others wait to save.
+  Task<pb::Empty> Add(const pb::FinishedOwners& told) {
+    for (int i = 0; i + 1 < told.bounds_size(); i += 2) {
+      known_.push_back({.begin = told.bounds(i), .end = told.bounds(i + 1)});
+    }
+    known_ = Joined(std::move(known_));
+    const Semaphore::Permit turn = co_await TakeTurn();
+    if (known_ != saved_) {
+      std::vector<IdRange> ranges = known_;
+      co_await worker_->host.Offload([&] { Save(worker_->disk, ranges); });
+      saved_ = std::move(ranges);
+    }
+    co_return pb::Empty();
+  }
+
+  Task<pb::WhichAreFinished> Which(const pb::WhichAreFinished& asked) {
+    if (!loaded_) co_await TakeTurn();
+    pb::WhichAreFinished finished;
+    for (const uint64_t id : asked.owners()) {
+      const auto after = std::ranges::upper_bound(known_, id, {}, &IdRange::begin);
+      if (after != known_.begin() && id < std::prev(after)->end) finished.add_owners(id);
+    }
+    co_return finished;
+  }
+
+ private:
+  // The first also reads the file.
+  Task<Semaphore::Permit> TakeTurn() {
+    Semaphore::Permit turn =
+        co_await Within(worker_->host, kDiskPatience, "the disk", turns_.Acquire());
+    if (!loaded_) {
+      co_await worker_->host.Offload([&] { saved_ = Load(worker_->disk); });
+      std::ranges::copy(saved_, std::back_inserter(known_));
+      known_ = Joined(std::move(known_));
+      loaded_ = true;
+    }
+    co_return turn;
+  }
+
+  WorkerContext* worker_;
+  Semaphore turns_{1};
+  bool loaded_ = false;
+  std::vector<IdRange> known_;
+  std::vector<IdRange> saved_;
+};
+
+}  // namespace
+
+Task<> ServeFinishedOwners(WorkerContext& worker) {
+  FinishedOwners finished(worker);
+  worker.server.Handle(finished, &FinishedOwners::Add);
+  worker.server.Handle(finished, &FinishedOwners::Which);
+  co_await Forever();
+}
+
+}  // namespace eshuf
