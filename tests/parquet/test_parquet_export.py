@@ -48,14 +48,29 @@ def test_a_finished_export_of_0_2_0_is_known_by_its_shards(cluster, name, tmp_pa
     assert {path.name: path.read_bytes() for path in out.iterdir()} == whole
 
 
-@pytest.mark.xfail(strict=True, reason="a claim of 0.2.0 does not tell the schema")
-def test_an_unfinished_export_of_0_2_0_can_be_finished(cluster, name, tmp_path):
-    job = add_job(cluster, name, tmp_path / "a.parquet", {"n": range(9)})
-    cluster.run("export", job, tmp_path / "out", "--part=0/2")
-    [claim] = (tmp_path / "out").glob(".eshuf-export-1/claim-*")
+@pytest.mark.parametrize("with_shard", [True, False])
+def test_an_unfinished_export_of_0_2_0_can_be_finished(cluster, name, tmp_path, with_shard):
+    tables = {unit: pa.table({"n": range(9)}, metadata={"unit": unit}) for unit in ("m", "s")}
+    job, other = (
+        add_job(cluster, name + unit, tmp_path / f"{unit}.parquet", table)
+        for unit, table in tables.items()
+    )
+    out = tmp_path / "out"
+    cluster.run("export", job, out, "--part=0/2")
+    [claim] = out.glob(".eshuf-export-1/claim-*")
     digest = hashlib.sha256(cluster.run("manifest", job)).hexdigest()
     claim.rename(claim.with_name(f"claim-{digest}"))
-    cluster.run("export", job, tmp_path / "out")
+    note = claim.with_name("0")
+    note.write_bytes(note.read_bytes().removeprefix(claim.name.encode()))
+    if with_shard:
+        assert "not empty" in cluster.fail("export", other, out)
+    else:
+        (out / "shard-00000.parquet").unlink()
+    cluster.run("export", job, out, "--part=1/2")
+    assert "not empty" in cluster.fail("export", other, out)
+    cluster.run("export", job, out, "--part=0/2")
+    cluster.run("get", job, "-o", tmp_path / "got")
+    assert files_of(out) == files_of(tmp_path / "got")
 
 
 def test_a_damaged_shard_of_an_unfinished_export_is_written_again(cluster, name, tmp_path):

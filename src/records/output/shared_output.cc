@@ -14,6 +14,7 @@
 #include "records/output/shard_index.h"
 #include "records/output/shard_writer.h"
 #include "runtime/base/checksum.h"
+#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
@@ -51,7 +52,11 @@ bool HasSchemaOf(const std::string& folder, const pb::Format& format, const Mani
       found.set_header(ParquetHeaderOfShard(*file));
       return OutputId(found, manifest) == OutputId(format, manifest);
     } catch (const Error& error) {
-      if (error.kind() != ErrorKind::kInvalid && error.kind() != ErrorKind::kCorrupt) throw;
+      const ErrorKind kind = error.kind();  // Another writer may have just removed it.
+      if (kind != ErrorKind::kInvalid && kind != ErrorKind::kCorrupt &&
+          kind != ErrorKind::kNotFound) {
+        throw;
+      }
     }
   }
   return false;
@@ -120,11 +125,23 @@ void SharedOutput::RequireNoOtherShards() const {
   }
 }
 
+// 0.2.0 named its claim by the manifest alone, so only its shards can tell a Parquet schema.
+Claim SharedOutput::OldClaim() const {
+  return {.folder = folder(), .name = std::string(kClaimPrefix) + Hex(Sha256(manifest_json_))};
+}
+
+bool SharedOutput::WasBegunByOldRelease(const std::set<std::string>& names) const {
+  if (!IsParquet(plan_.format()) || !OldClaim().Holds()) return false;
+  const auto is_there = [&](const ShardEntry& shard) { return names.contains(shard.name); };
+  return std::ranges::none_of(manifest_.shards, is_there) ||
+         HasSchemaOf(folder(), plan_.format(), manifest_);
+}
+
 // Shards appear only under a claim, which goes only once the manifest is there. So looking in this
 // order, another attempt's shards are never taken for somebody else's.
 void SharedOutput::ClaimEmptyFolder() const {
   const std::set<std::string> names = NamesIn(folder());
-  if (!claim_.Holds()) {
+  if (!WasBegunByOldRelease(names) && !claim_.Holds()) {
     if (IsFinished()) return;
     for (const std::string& name : names) {
       if (name != kNotesName && name != "lost+found") throw Occupied(folder(), name);
@@ -133,7 +150,7 @@ void SharedOutput::ClaimEmptyFolder() const {
   // Every writer shows itself before it looks for others, so of two at least one sees the other.
   PutClaim([&](const std::vector<std::string>& noted) {
     for (const std::string& name : noted) {
-      if (name.starts_with(kClaimPrefix) && name != claim_.name) {
+      if (name.starts_with(kClaimPrefix) && name != claim_.name && name != OldClaim().name) {
         throw Occupied(folder(), "another unfinished export");
       }
     }

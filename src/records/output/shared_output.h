@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -62,6 +63,8 @@ class SharedOutput {
   [[nodiscard]] bool IsFinished() const;
   void RequireOurs() const;
   void RequireNoOtherShards() const;
+  [[nodiscard]] Claim OldClaim() const;
+  [[nodiscard]] bool WasBegunByOldRelease(const std::set<std::string>& names) const;
   void ClaimEmptyFolder() const;
   void PutClaim(const std::function<void(const std::vector<std::string>&)>& check) const;
   [[nodiscard]] std::vector<Known> Survey() const;
