@@ -11,9 +11,12 @@ changing it.
 **Fix.** Each block also gets a polynomial hash of its records, which joins like the digest, and a repeated load
 compares it. An audit with `--input` sums a hash of each record together with its number.
 
-**Test.** `test_labels_in_another_order_are_other_records` in `tests/cluster/test_same_records.py`.
+Datasets of 0.2.0 and earlier have no such hash, and were at first compared as before. Refusing their repeats would break
+scripts that load at every start. So if the digests agree, the client now reads the stored blocks and hashes them. A part
+that is in place must be the very same files anyway.
 
-**Cost.** A multiplication for each record at load, and 9 bytes for each block.
+**Test.** `test_labels_in_another_order_are_other_records` in `tests/cluster/test_same_records.py`, and
+`test_a_repeated_load_is_compared_with_the_stored_order` in `tests/cluster/test_stored.py`.
 
-**What remains.** Datasets of 0.2.0 and earlier have no such hash, so a repeated load of one is compared as before.
-`audit --input` does tell.
+**Cost.** A multiplication for each record at load, and 9 bytes for each block. Each repeated load of an older dataset
+downloads it.

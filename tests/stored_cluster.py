@@ -116,6 +116,22 @@ def fill_with_parquet(cluster, folder):
     return names, ["inputs", "output"]
 
 
+def labelled(labels, long):
+    """`abba` and `baab` have the same digest. The long records are compressed."""
+    ending = b" a long record" * 3000 * long + b"\n"
+    return [label.encode() + ending for label in labels * 50]
+
+
+def fill_with_labels(cluster, folder):
+    """Only for 0.2.0, the last release whose digests did not tell the order."""
+    for name, long in ("short", False), ("long", True):
+        for part, labels in enumerate(["abba", "cddc"]):
+            path = write_records(folder / "labels.txt", labelled(labels, long))
+            cluster.run("dataset", "add", name, path, f"--part={part}/2")
+    cluster.run("dataset", "add", "unfinished", path, "--part=1/2")
+    return {}, []
+
+
 def only_what_lasts(member):
     path = Path(member.name)
     if path.suffix in (".pem", ".tmp") or path.name in ("logs", "locks"):

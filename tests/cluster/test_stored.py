@@ -27,6 +27,7 @@ from stored_cluster import (
     MIXTURE,
     SAMPLE_KEYS,
     TEXT,
+    labelled,
     tar_of,
 )
 
@@ -151,6 +152,30 @@ def test_a_stored_epochs_segments_are_made_again_byte_for_byte(stored):
     for job in jobs:
         assert stored.json("audit", job)["ok"]
     assert [segments_of(job) for job in jobs] == before
+
+
+@pytest.mark.parametrize("stored", [FOLDER / "labels/0.2.0.tar.xz"], indirect=True)
+def test_a_repeated_load_is_compared_with_the_stored_order(stored, tmp_path):
+    stored.up()
+    parts = [("0/2", "abba", "baab"), ("1/2", "cddc", "dccd")]
+    for name in ("short", "long", "unfinished"):
+        for part, right, wrong in parts[name == "unfinished" :]:
+            command = ["dataset", "add", name, tmp_path / "labels.txt", "--part", part]
+            write_records(tmp_path / "labels.txt", labelled(wrong, name != "short"))
+            assert "different records" in stored.fail(*command)
+            write_records(tmp_path / "labels.txt", labelled(right, name != "short"))
+            assert stored.json(*command)["repeated"]
+
+
+@every_version
+def test_the_load_of_a_stored_dataset_can_be_repeated(stored, tmp_path):
+    stored.up()
+    loads = [("lines", "1/2", LINES[4000:])] + [("text", "0/1", TEXT)] * (
+        "text_job" in stored.names
+    )
+    for name, part, records in loads:
+        path = write_records(tmp_path / "again.txt", records)
+        assert stored.json("dataset", "add", name, path, "--part", part)["repeated"]
 
 
 def blob_file(contents):

@@ -158,8 +158,10 @@ void RequireSamePart(const pb::UploadRequest& upload, const pb::PartSummary& arr
   const bool same_format = arrived.format().name() == sent.format().name() &&
                            arrived.format().new_keys() == sent.format().new_keys() &&
                            arrived.format().header() == sent.format().header();
-  const bool same_order = !arrived.digest().has_sequence() || !sent.digest().has_sequence() ||
-                          arrived.digest().sequence() == sent.digest().sequence();
+  // A part that 0.2.0 left in place has no sequence, but must be the very same files.
+  const bool same_order = arrived.digest().has_sequence()
+                              ? arrived.digest().sequence() == sent.digest().sequence()
+                              : arrived.in_place() != 0 || !sent.digest().has_sequence();
   const bool same_records =
       same_format && same_order && FromMessage(arrived.digest()) == FromMessage(sent.digest());
   if (same_records && (arrived.in_place() == 0 || arrived.in_place() == sent.in_place())) return;

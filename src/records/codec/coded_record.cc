@@ -72,4 +72,20 @@ void DecodeRecord(const Decompressor& decompressor, std::string_view coded, std:
   }
 }
 
+std::string DecodeWholeRecord(const Decompressor& decompressor, std::string_view coded) {
+  std::string record(ReadCodedHead(coded).size, '\0');
+  if (!IsLongRecord(record.size())) {
+    DecodeRecord(decompressor, coded, record);
+    return record;
+  }
+  std::string_view offsets = coded.substr(coded.size() - PieceOffsetsBytes(record.size()));
+  for (size_t done = 0; done < record.size(); done += kPieceBytesMax) {
+    const auto begin = LoadAs<uint32_t>(offsets.data());
+    offsets.remove_prefix(sizeof begin);
+    DecodeRecord(decompressor, coded.substr(begin, LoadAs<uint32_t>(offsets.data()) - begin),
+                 std::span(record).subspan(done, std::min(kPieceBytesMax, record.size() - done)));
+  }
+  return record;
+}
+
 }  // namespace eshuf

@@ -14,6 +14,7 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "records/codec/dictionary.h"
@@ -51,5 +52,8 @@ void EncodeRecord(Compressor& compressor, std::string_view record,
 // For a record that is not long, or a piece of one that is. Throws kCorrupt unless it has exactly
 // the size of `into`, and the CRC of its head.
 void DecodeRecord(const Decompressor& decompressor, std::string_view coded, std::span<char> into);
+
+// For a record of any size. Throws as DecodeRecord does.
+std::string DecodeWholeRecord(const Decompressor& decompressor, std::string_view coded);
 
 }  // namespace eshuf

@@ -34,7 +34,11 @@ Task<> KeyChecker::CheckPart() {
 Task<> KeyChecker::CheckAllParts(const pb::JoinReply& reply) {
   ledger_ = NewLedger();
   for (const pb::Blob& stored : reply.keys_to_check()) {
-    const pb::SampleKeys keys = co_await Fetch(stored);
+    const std::string bytes = co_await DownloadPatiently(*session_, stored);
+    pb::SampleKeys keys;
+    if (!keys.ParseFromString(bytes)) {
+      throw Error(ErrorKind::kInvalid, "{} holds no keys", stored.name());
+    }
     co_await session_->host().Offload([&] { ledger_->Add(keys); });
   }
   co_await session_->host().Offload([&] { ledger_->CheckDistinct(); });
@@ -45,15 +49,6 @@ Task<> KeyChecker::StoreUnsent() {
   pb::LoadedBlock& loaded = stored_.emplace_back();
   *loaded.mutable_block() = DescribeBytes(bytes, session_->request(), "keys");
   co_await sender_->Store(loaded, bytes);
-}
-
-Task<pb::SampleKeys> KeyChecker::Fetch(const pb::Blob& blob) {
-  for (Setbacks setbacks(*session_);; co_await session_->host().Sleep(500ms)) {
-    Result<std::string> bytes = co_await Try(session_->Download(blob));
-    if (pb::SampleKeys keys; bytes.ok() && keys.ParseFromString(bytes.value())) co_return keys;
-    setbacks.Note(bytes.ok() ? Error(ErrorKind::kInvalid, "{} holds no keys", blob.name())
-                             : bytes.error());
-  }
 }
 
 }  // namespace eshuf

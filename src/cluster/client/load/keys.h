@@ -27,7 +27,6 @@ class KeyChecker {
 
  private:
   Task<> StoreUnsent();
-  Task<pb::SampleKeys> Fetch(const pb::Blob& blob);
 
   UploadSession* session_;
   BlockSender* sender_;

@@ -215,4 +215,12 @@ Task<> BlockSender::ThrowWhenOverdue(WorkerId worker, uint64_t bytes, const Setb
               session_->placer().Address(worker).peer().address(), Seconds(host.Now() - began));
 }
 
+Task<std::string> DownloadPatiently(UploadSession& session, const pb::Blob& blob) {
+  for (Setbacks setbacks(session);; co_await session.host().Sleep(500ms)) {
+    Result<std::string> bytes = co_await Try(session.Download(blob));
+    if (bytes.ok()) co_return std::move(bytes.value());
+    setbacks.Note(bytes.error());
+  }
+}
+
 }  // namespace eshuf

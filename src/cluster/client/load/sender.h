@@ -43,6 +43,9 @@ class Setbacks {
   std::optional<Instant> since_;
 };
 
+// As UploadSession::Download, but it gives up only as Setbacks does.
+Task<std::string> DownloadPatiently(UploadSession& session, const pb::Blob& blob);
+
 class BlockSender {
  public:
   explicit BlockSender(UploadSession& session) : session_(&session) {}

@@ -8,7 +8,9 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/client/load/stored_part.h"
 #include "cluster/client/load/units.h"
+#include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
 #include "records/s3/location.h"
@@ -89,6 +91,11 @@ class Upload {
     if (part_->keys) co_await part_->keys->CheckPart();
     if (session_->sending()) reply = co_await Seal();
     *result_.summary.mutable_digest() = DigestOf(WholeList());
+    pb::Digest& stored = *reply.mutable_summary()->mutable_digest();
+    if (reply.has_document() && FromMessage(stored) == FromMessage(result_.summary.digest())) {
+      const uint64_t sequence = co_await ReadStoredSequence(*session_, reply);
+      stored.set_sequence(sequence);
+    }
     RequireSamePart(session_->request(), reply.summary(), result_.summary);
     if (reply.parts_missing() == 0) co_await Join();
     result_.parts_missing = reply.parts_missing();

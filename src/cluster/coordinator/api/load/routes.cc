@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <vector>
 
 #include "cluster/coordinator/api/bearers.h"
 #include "cluster/coordinator/api/load/calls.h"
@@ -22,11 +23,14 @@ namespace {
 
 constexpr uint32_t kPartsForEachGrantLife = 100;
 
+const pb::Blob& DocumentOf(const StoredDataset& upload, const pb::PartRecord& part) {
+  return (upload->has_contents() ? upload->contents() : part.contents()).document();
+}
+
 // So that a repeat does not report as safe what the cluster has lost since.
 Task<> RequireIntact(CoordinatorContext& coordinator, const StoredDataset& upload,
                      const pb::PartRecord& part) {
-  const pb::Blob& document =
-      (upload->has_contents() ? upload->contents() : part.contents()).document();
+  const pb::Blob& document = DocumentOf(upload, part);
   const Fleet& fleet = coordinator.fleet;
   auto dataset = co_await Try(coordinator.documents.Dataset(document));
   if (!dataset.ok()) {
@@ -37,6 +41,19 @@ Task<> RequireIntact(CoordinatorContext& coordinator, const StoredDataset& uploa
   blobs.Append(BlobList(document));
   if ((co_await RedundancyOf(fleet, document, blobs)).good > 0) co_return;
   co_await RequireCopies(fleet, blobs, upload->name());
+}
+
+// Only the records themselves tell the order of a part that 0.2.0 or earlier stored.
+Task<> PointToRecords(Datasets& datasets, const StoredDataset& upload, const pb::PartRecord& part,
+                      pb::SealReply& arrived) {
+  if (arrived.summary().digest().has_sequence() || arrived.summary().in_place() != 0) co_return;
+  *arrived.mutable_document() = DocumentOf(upload, part);
+  if (!upload->has_contents()) co_return;
+  const std::vector<pb::PartRecord> parts = co_await datasets.Parts(OwnerId(upload->id()));
+  for (const pb::PartRecord& other : parts) {
+    if (other.index() >= part.index()) continue;
+    arrived.set_first_record(arrived.first_record() + other.contents().records());
+  }
 }
 
 void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_t parts,
@@ -115,6 +132,8 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, const ApiCall& c
                  keys::Of(keys::kParts, upload->id(), uint64_t{request.part()}))) {
     co_await RequireIntact(coordinator, upload, part->record);
     *grant.mutable_arrived() = co_await ArrivedPart(coordinator, upload, request.part());
+    co_await PointToRecords(coordinator.catalog.datasets, upload, part->record,
+                            *grant.mutable_arrived());
   } else {
     co_await coordinator.catalog.loads.Begin(LoadOf(upload, request));
   }
