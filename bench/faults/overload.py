@@ -75,6 +75,7 @@ def answers(cluster: Cluster, jobs: list[Future[Done]]) -> report.Figures:
     return {
         "requests": len(asked),
         "not_served": sum(not served for _, served in asked),
+        "slowest_at_first": max(seconds for seconds, _ in asked[: len(urls)]),
         "slowest_answer": max(seconds for seconds, _ in asked),
     }
 
