@@ -124,6 +124,10 @@ def test_two_machines_lost_at_once(start_cluster, tmp_path):
         for worker in cluster.workers[:2]:
             worker.wipe()
         trial.go_on()
+        # Until then they count, and each load that is under way waits out its two minutes.
+        for worker in cluster.workers[:2]:
+            cluster.run("drain", worker.name)
+        trial.go_on()
 
 
 def test_bits_flipped_on_disk(cluster, tmp_path):
