@@ -14,5 +14,5 @@ and does not count in the window. A rebuild then gives up its turn, and is tried
 **Test.** `test_jobs_that_wait_for_a_mount_do_not_fill_the_window` and
 `test_a_rebuild_that_waits_for_a_mount_holds_up_no_other`.
 
-**Cost.** Others wait for those three failures, which take up to about 25 s. When the mount returns, more jobs may run
-than the window would admit. Only the coordinator that drives a job knows that it stands still.
+**Cost.** Others wait for those three failures, which take up to about 25 s. That was not enough:
+[a later fix](bug-hung-mount-jobs-keep-their-room.md) takes such jobs out of the line.

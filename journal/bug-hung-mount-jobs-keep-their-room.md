@@ -1,15 +1,19 @@
-# Many jobs on a mount that hangs still hold up another team's job
+# Many jobs on a mount that hangs held up another team's job
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A team queues nine epochs of an in-place dataset whose mount hangs, on small disks. Another team's job
-on stored data then stays queued, for disk space or for its turn, although the disks are nearly empty.
+**How it showed.** A team queued nine epochs of an in-place dataset whose mount hung, on small disks. Another team's job
+on stored data then stayed queued, for disk space or for its turn, although the disks were nearly empty.
 
-**Cause.** [The earlier fix](bug-hung-mount-holds-up-others.md) takes jobs that stand still out of the window, but
-`Room::Admit` keeps their reserved space, so they are admitted until all of it is reserved. Also, only the coordinator
-that drives a job knows that it stands still.
+**Cause.** [The earlier fix](bug-hung-mount-holds-up-others.md) took jobs that stood still out of the window, but they
+kept their reserved space, so they were admitted until all of it was reserved. Also, only the coordinator that drove a
+job knew that it stood still.
 
-**Fix.** None yet: it is open.
+**Fix.** Such a job [stands aside](../docs/internals/scheduling.md#waiting-for-input): it drops its work, and its record
+says what it awaits, so every coordinator leaves it out. It goes back in line when a worker can read the files. Letting
+it run on without a reservation would have started all such jobs at once when the mount returned.
 
-**Test.** `test_jobs_that_wait_for_a_mount_leave_room_for_others` in `tests/open/test_open_full_disks.py`, which is
-expected to fail. It depends on which coordinator drives the jobs, so it may pass.
+**Test.** `test_jobs_that_wait_for_a_mount_leave_room_for_others`.
+
+**Cost.** A job starts again from the beginning after an outage that is 5 s longer than it has worked, or over 90 s. Each
+job still holds its turn for the 10 to 25 s in which it finds the mount silent.

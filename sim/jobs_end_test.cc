@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/client/read/job.h"
 #include "sim/beds.h"
@@ -18,7 +19,6 @@ namespace {
 
 using nlohmann::json;
 using testing::HasSubstr;
-using testing::Not;
 
 constexpr uint64_t kSmallWorkerBytes = 19'500'000;
 
@@ -113,18 +113,77 @@ TEST(JobsEnd, TwoShortOutagesDoNotAddUp) {
   PlaySeeds(3, {.machines = 3, .coordinators = 1}, PauseAllTwice);
 }
 
-Task<> StayAway(Cluster& cluster, ApiClient& api) {
-  const std::set<size_t> away = (co_await AddBlocksThatLieApart(cluster, api)).first;
+Task<std::string> WaitingFor(ApiClient& api, std::string job) {
+  co_return (co_await api.Get("/v1/jobs/" + job)).value("waiting_for", "");
+}
+
+// Far more jobs wait than the window holds. With `forgetful` the coordinator restarts meanwhile.
+Task<> StayAway(Cluster& cluster, ApiClient& api, std::set<size_t> away, bool forgetful) {
   Pause(cluster, away, 1);
-  const std::string end = co_await EndOf(api, co_await Submit(api, "1"));
-  EXPECT_THAT(end, HasSubstr("out of reach for 90 s"));
-  EXPECT_THAT(end, Not(HasSubstr("add the dataset")));
+  std::vector<std::string> jobs;
+  for (int seed = 0; seed < 40; ++seed) {
+    if (forgetful && seed % 20 == 0) {
+      cluster.coordinators.front().Halt(false);
+      cluster.coordinators.front().Resume(false);
+    }
+    jobs.push_back(co_await Submit(api, std::to_string(seed)));
+  }
+  co_await api.host().Sleep(20s);
+  co_await AddDataset(api, "other", 200'000, 4);
+  const json request{{"datasets", {"other"}}, {"seed", "1"}};
+  const std::string other = (co_await api.Post("/v1/jobs", request)).at("job");
+  EXPECT_EQ(co_await EndOf(api, other, 60s), "committed");
+  co_await api.host().Sleep(700s);
+  for (const std::string& job : jobs) {
+    EXPECT_EQ(co_await EndOf(api, job, 0s), "running");
+    EXPECT_THAT(co_await WaitingFor(api, job), HasSubstr("a worker that holds the "));
+    EXPECT_LE((co_await api.Get("/v1/jobs/" + job)).at("attempts"), 3);
+  }
   Pause(cluster, away, -1);
-  EXPECT_EQ(co_await EndOf(api, co_await Submit(api, "1")), "committed");
+  for (const std::string& job : jobs) EXPECT_EQ(co_await EndOf(api, job), "committed");
+  co_await Read(api, jobs.front());
+}
+
+Task<> KeepABlockAway(Cluster& cluster, ApiClient& api) {
+  co_await StayAway(cluster, api, (co_await AddBlocksThatLieApart(cluster, api)).first, false);
 }
 
 TEST(JobsEnd, ALongOutageIsNotTakenForALoss) {
-  PlaySeeds(1, {.machines = 6, .coordinators = 1}, StayAway);
+  PlaySeeds(2, {.machines = 7, .coordinators = 1}, KeepABlockAway);
+}
+
+Task<> KeepTheIndexAway(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  const json dataset = co_await api.Get("/v1/datasets/data");
+  co_await api.host().Sleep(60s);  // Until the documents of its parts are deleted.
+  const Places places = PlacesOf(cluster, dataset.at("id").get<std::string>() + "/d-");
+  EXPECT_EQ(places.size(), 1);
+  co_await StayAway(cluster, api, places.begin()->second, true);
+}
+
+TEST(JobsEnd, JobsWaitForTheHoldersOfAnIndex) {
+  PlaySeeds(2, {.machines = 7, .coordinators = 1}, KeepTheIndexAway);
+}
+
+Task<> LoseTheHoldersThatAreAwaited(Cluster& cluster, ApiClient& api) {
+  const std::set<size_t> away = (co_await AddBlocksThatLieApart(cluster, api)).first;
+  for (const size_t machine : away) WorkerOn(cluster, machine).Halt(true);
+  const std::string job = co_await Submit(api, "1");
+  EXPECT_EQ(co_await EndOf(api, job), "running");
+  for (const size_t machine : away) {
+    const std::string name = WorkerOn(cluster, machine).process.name();
+    EXPECT_THAT(co_await WaitingFor(api, job), HasSubstr(name));
+  }
+  for (const size_t machine : away) {
+    const std::string name = WorkerOn(cluster, machine).process.name();
+    const HttpRequest drain{.method = "PUT", .path = "/v1/workers/" + name + "/drain"};
+    co_await api.SendForJson(drain);
+  }
+  EXPECT_THAT(co_await EndOf(api, job), HasSubstr("add the dataset again"));
+}
+
+TEST(JobsEnd, AJobFailsOnceTheHoldersThatItAwaitsAreDrained) {
+  PlaySeeds(2, {.machines = 7, .coordinators = 1}, LoseTheHoldersThatAreAwaited);
 }
 
 void RestartWith(Cluster& cluster, size_t machine, uint64_t memory_bytes) {

@@ -8,11 +8,10 @@ import subprocess
 from epochs import fetch
 from open_bugs import open_bug, state_of, the_bug, within
 from test_disks import cluster  # noqa: F401
-from test_hanging_files import flag  # noqa: F401
 
 import made_up
 import reference
-from harness import wait_until, write_records
+from harness import wait_until
 
 
 @contextlib.contextmanager
@@ -95,23 +94,3 @@ def test_an_epoch_is_rebuilt_beside_one_full_disk(cluster):  # noqa: F811
         assert read.returncode == 0, read.stderr
     same = read.stdout == b"".join(reference.shuffle(records, 1))
     assert same
-
-
-@open_bug("jobs that wait for a mount keep their turns or their reserved room", strict=False)
-def test_jobs_that_wait_for_a_mount_leave_room_for_others(flag, cluster, tmp_path):  # noqa: F811
-    cluster.add_workers(4, megabytes=40)
-    records = cluster.load("stored", 5)
-    path = write_records(tmp_path / "mount" / "a.bin", records)
-    cluster.run("dataset", "add", "placed", path, "--in-place", "--format=fixed:1000")
-    other = cluster.json("team", "add", "other")["token"]
-    cluster.run("share", "dataset", "stored", "other")
-    flag.touch()
-    try:
-        jobs = [cluster.json("submit", "placed", "--seed", seed)["job"] for seed in range(16)]
-        within(8, lambda: cluster.waits_for_space(jobs[-1]))
-        as_other = cluster.environment | {"ESHUF_TOKEN": other}
-        job = cluster.json("submit", "admin/stored", "--seed=1", env=as_other)["job"]
-        with the_bug():
-            assert within(20, lambda: state_of(cluster, job) == "committed")
-    finally:
-        flag.unlink()

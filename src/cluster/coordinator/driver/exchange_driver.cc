@@ -12,6 +12,11 @@ namespace {
 
 constexpr Duration kIdleMax = 2s;
 
+// Between these, an exchange waits for its input for as long as it has worked.
+constexpr Duration kInputPatienceMin = 5s;
+constexpr Duration kInputPatienceMax = 90s;
+static_assert(kInputPatienceMin > kRestAfterFailure);
+
 // A block keeps each record's size, and a segment its number too.
 double SegmentBytesForEachCell(const JobBlocks& slots, const pb::ExchangeJob& job) {
   uint64_t bytes = 4 * job.records();
@@ -39,7 +44,7 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, pb::ExchangeJob job, JobBlocks& slot
       // Waits for users' files say little of the workers, and one team's mount must not mark them
       // for all. Nor must a rebuild, whose tasks are too short to compare.
       lateness_(fleet, crew_, FirstGuess(sizing), slots.all_stored() && job_.wanted().empty()),
-      last_busy_(fleet.host.Now()),
+      began_(fleet.host.Now()),
       keep_alive_(fleet.host) {
   for (const auto& [worker, found] : surveys) runs_.Adopt(*worker, found);
   keep_alive_.Spawn(KeepAlive());
@@ -50,6 +55,7 @@ Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
     runs_.Dispatch();
     segments_.Dispatch(runs_.may_pull(), runs_.complete());
     Report(progress);
+    GiveWayUnlessInputIsNear(progress);
     co_await WaitAtMost(fleet_.host, news_, ReviewInterval(attempts_.size()));
   }
   if (const double again = segments_.attempts_per_cell() - 1; again > 0) {
@@ -112,6 +118,7 @@ void ExchangeDriver::Review() {
   if (runs_.unreachable_for() > kRestAfterFailure || runs_.lacks_room()) segments_.RecallAll();
   if (attempts_.size() > 0) last_busy_ = reviewed_;
   const double fraction = (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());
+  if (fraction > best_fraction_) moved_ = reviewed_;
   best_fraction_ = std::max(best_fraction_, fraction);
   ReviewRoom();
 }
@@ -128,11 +135,20 @@ void ExchangeDriver::ReviewRoom() {
   }
 }
 
+// It holds a turn and disk space, which others could use meanwhile.
+void ExchangeDriver::GiveWayUnlessInputIsNear(ShuffleProgress& progress) {
+  const Duration patience = std::min(kInputPatienceMin + (moved_ - began_), kInputPatienceMax);
+  if (reviewed_ - moved_ < patience) return;
+  progress.awaited = runs_.AwaitedFor(patience);
+  if (!progress.awaited) return;
+  Release();
+  throw Error(ErrorKind::kUnavailable, "waited in vain for {}", progress.awaited->what());
+}
+
 void ExchangeDriver::Report(ShuffleProgress& progress) const {
   progress.Enter(runs_.source_count() > 0 ? "exchanging" : "partitioning", fleet_.host.Now());
   progress.fraction = best_fraction_;
   progress.waiting_for = runs_.waiting_for();
-  progress.files_silent = runs_.files_silent();
   if (crew_.room().lacking()) progress.waiting_for = "disk space on the workers";
   if (progress.waiting_for.empty() && reviewed_ - last_busy_ > kIdleMax) {
     progress.waiting_for = last_failure_.empty() ? "enough workers to answer" : last_failure_;

@@ -39,6 +39,7 @@ class ExchangeDriver {
   void NoteFailure(const Attempt& attempt, const Error& failure);
   void Review();
   void ReviewRoom();
+  void GiveWayUnlessInputIsNear(ShuffleProgress& progress);
   void Report(ShuffleProgress& progress) const;
   Task<> KeepAlive();
   void TellAll(bool release);
@@ -53,7 +54,9 @@ class ExchangeDriver {
   Lateness lateness_;
 
   Instant reviewed_;
-  Instant last_busy_;
+  Instant began_;
+  Instant moved_ = began_;
+  Instant last_busy_ = began_;
   double best_fraction_ = 0;
   std::string last_failure_;  // Of a task, if none has succeeded since.
   TaskGroup keep_alive_;

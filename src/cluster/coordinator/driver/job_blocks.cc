@@ -91,6 +91,14 @@ std::vector<WorkerId> JobBlocks::holders(uint32_t slot) const {
   return {block.blob().holders().begin(), block.blob().holders().end()};
 }
 
+pb::AwaitedInput JobBlocks::Awaited(uint32_t slot, const std::string& what) const {
+  pb::AwaitedInput awaited;
+  awaited.set_dataset(slots_[slot].dataset);
+  awaited.set_block(slots_[slot].index);
+  awaited.set_what(what);
+  return awaited;
+}
+
 void JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader,
                          pb::RunTask& request) const {
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {

@@ -6,11 +6,13 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "cluster/coordinator/driver/expected_output.h"
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/coordinator/fleet/packed.h"
+#include "cluster/protocol/awaited_input.pb.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/intervals.h"
@@ -41,6 +43,8 @@ class JobBlocks {
   [[nodiscard]] WorkerId home(uint32_t slot) const { return slots_[slot].home; }
   [[nodiscard]] uint64_t first_number(uint32_t slot) const { return slots_[slot].first_number; }
   [[nodiscard]] std::vector<WorkerId> holders(uint32_t slot) const;
+
+  [[nodiscard]] pb::AwaitedInput Awaited(uint32_t slot, const std::string& what) const;
 
   // Adds the blocks of `range` to a request for `reader`.
   void Describe(const Roster& roster, SlotRange range, WorkerId reader, pb::RunTask& request) const;

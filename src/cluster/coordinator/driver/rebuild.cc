@@ -17,11 +17,9 @@ Task<> Exchange(ExchangeDriver& driver, ShuffleProgress& progress) {
   co_await driver.Run(progress);
 }
 
-// A rebuild holds a claim, which a coordinator that hears no worker must leave to another. It also
-// holds a turn, which one that waits for users' files must leave to other epochs.
-Task<> ThrowWhenStuck(Fleet fleet, const ShuffleProgress& progress) {
+// A rebuild holds a claim, which a coordinator that hears no worker must leave to another.
+Task<> ThrowWhenCutOff(Fleet fleet) {
   while (!fleet.roster.Usable().empty()) {
-    if (progress.files_silent) throw Error(ErrorKind::kUnavailable, "{}", progress.waiting_for);
     co_await WaitAtMost(fleet.host, fleet.roster.changed(), kStatusWait);
   }
   throw Error(ErrorKind::kUnavailable, "no worker is live");
@@ -50,7 +48,7 @@ Task<> Rebuild(Fleet fleet, const ShuffleSpec& spec, std::span<const pb::Segment
   // Nobody takes a rebuild over, so its tasks must stop also if it is cancelled.
   const auto release = [](ExchangeDriver* ending) { ending->Release(); };
   const std::unique_ptr<ExchangeDriver, decltype(release)> releasing(&driver, release);
-  co_await Race(fleet.host, Exchange(driver, progress), ThrowWhenStuck(fleet, progress));
+  co_await Race(fleet.host, Exchange(driver, progress), ThrowWhenCutOff(fleet));
 }
 
 }  // namespace eshuf

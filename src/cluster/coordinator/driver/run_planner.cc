@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "cluster/coordinator/fleet/absentees.h"
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
 
@@ -20,7 +21,8 @@ constexpr int kFileFailuresOfAll = 3;
 // While a job streams, its workers hear of new runs in this many steps.
 constexpr uint32_t kListsWhileStreaming = 32;
 
-// How long a job waits for a block: if every copy is known to be lost, and if a holder is silent.
+// How long a job waits for a block without an absent holder: if every copy is known to be lost, and
+// if a holder cannot read it or has been drained.
 constexpr Duration kLostBlockPatience = 10s;
 constexpr Duration kSilentHolderPatience = 90s;
 
@@ -47,6 +49,7 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
       fixed_bytes_(PartitionBytesFixed(job)),
       placer_(fleet, crew, slots, sizing),
       history_(slots.size()),
+      next_reader_(static_cast<uint32_t>(fleet.host.Random())),
       search_(fleet.host) {
   for (uint32_t slot = 0; slot < slots.size(); ++slot) {
     blocks_fit_scan_ &=
@@ -144,7 +147,7 @@ void RunPlanner::Assign(SlotRange gap) {
       dealt += slots_->bytes(slot);
     }
     const uint64_t run_bytes = RunBytes(slots_->bytes(slot));
-    if (worker != kNobody) history_[slot].waited = 0s;
+    if (worker != kNobody) history_[slot].waited = history_[slot].missed = 0s;
     if (worker == kNobody) {
       unreachable_.push_back(slot);
     } else if (!crew_->room().Has(worker, run_bytes)) {
@@ -204,37 +207,51 @@ void RunPlanner::SeekUnreachable() {
   const Instant now = fleet_.host.Now();
   const Duration passed = std::min(now - std::exchange(sought_, now), kStatusWait);
   longest_wait_ = 0s;
+  absent_slot_.reset();
   if (unreachable_.empty()) return;
+  const Absentees absentees(fleet_.roster);
+  for (const uint32_t slot : unreachable_) {
+    SlotHistory& history = history_[slot];
+    longest_wait_ = std::max(longest_wait_, history.waited += passed);
+    if (slots_->in_place(slot)) continue;
+    if (!absentees.HasAny(slots_->holders(slot))) {
+      history.missed += passed;
+      RequireHope(slot);
+      continue;
+    }
+    history.missed = 0s;
+    if (!absent_slot_ || history.waited > history_[*absent_slot_].waited) absent_slot_ = slot;
+  }
+  if (absent_slot_) absent_holders_ = absentees.Names(slots_->holders(*absent_slot_));
+  if (search_.running() > 0 || now < next_search_) return;
+  next_search_ = now + kSearchInterval;
+  search_.Spawn(Search(unreachable_));
+}
+
+void RunPlanner::RequireHope(uint32_t slot) const {
+  const Duration missed = history_[slot].missed;
+  if (missed < kLostBlockPatience) return;
+  const std::vector<WorkerId> holders = slots_->holders(slot);
   const auto may_return = [&](WorkerId holder) {
     const Member* const member = fleet_.roster.Find(holder);
     return member == nullptr || !member->replaced;
   };
-  for (const uint32_t slot : unreachable_) {
-    const Duration waited = history_[slot].waited += passed;
-    longest_wait_ = std::max(longest_wait_, waited);
-    if (slots_->in_place(slot) || waited < kLostBlockPatience) continue;
-    if (std::ranges::none_of(slots_->holders(slot), may_return)) {
-      throw Error(ErrorKind::kNotFound,
-                  "every copy of the records from number {} on is lost; add the dataset again",
-                  slots_->first_number(slot));
-    }
-    if (waited < kSilentHolderPatience) continue;
-    if (doubted_.contains(slot) &&
-        std::ranges::any_of(slots_->holders(slot),
-                            std::bind_front(&Roster::IsLive, &fleet_.roster))) {
-      throw Error(ErrorKind::kNotFound,
-                  "no copy of the records from number {} on could be read for {} s; see `eshuf "
-                  "health` for failing disks, and add the dataset again if they do not recover",
-                  slots_->first_number(slot), kSilentHolderPatience / 1s);
-    }
+  if (std::ranges::none_of(holders, may_return)) {
     throw Error(ErrorKind::kNotFound,
-                "the workers that hold the records from number {} on have been out of reach for "
-                "{} s; submit the job again once `eshuf workers` shows them live",
+                "every copy of the records from number {} on is lost; add the dataset again",
+                slots_->first_number(slot));
+  }
+  if (missed < kSilentHolderPatience) return;
+  if (std::ranges::any_of(holders, std::bind_front(&Roster::IsLive, &fleet_.roster))) {
+    throw Error(ErrorKind::kNotFound,
+                "no copy of the records from number {} on could be read for {} s; see `eshuf "
+                "health` for failing disks, and add the dataset again if they do not recover",
                 slots_->first_number(slot), kSilentHolderPatience / 1s);
   }
-  if (search_.running() > 0 || now < next_search_) return;
-  next_search_ = now + kSearchInterval;
-  search_.Spawn(Search(unreachable_));
+  throw Error(ErrorKind::kNotFound,
+              "the workers that held the records from number {} on have been drained or replaced; "
+              "start one of them with its data, or add the dataset again",
+              slots_->first_number(slot));
 }
 
 Task<> RunPlanner::Search(std::vector<uint32_t> slots) {
@@ -249,10 +266,13 @@ void RunPlanner::NoteFiles(const Attempt& attempt) {
   if (!attempt.failure) {
     file_failures_.clear();
     file_failure_.clear();
-    files_silent_ = false;
+    silent_slot_.reset();
   } else if (!attempt.unreachable && attempt.failure->kind() == ErrorKind::kUnavailable) {
     file_failure_ = attempt.failure->what();
-    files_silent_ |= ++file_failures_[run.begin] >= kFileFailuresOfAll;
+    const uint32_t slot = run.begin + attempt.status.blocks_read();
+    if (++file_failures_[run.begin] >= kFileFailuresOfAll && slot < run.end && in_place(slot)) {
+      silent_slot_ = slot;
+    }
   }
 }
 
@@ -347,8 +367,18 @@ void RunPlanner::Publish() {
   slots_published_ = slots_done_;
 }
 
+std::optional<pb::AwaitedInput> RunPlanner::AwaitedFor(Duration patience) const {
+  if (silent_slot_) return slots_->Awaited(*silent_slot_, waiting_for());
+  if (!absent_slot_ || history_[*absent_slot_].waited < patience) return std::nullopt;
+  return slots_->Awaited(*absent_slot_, waiting_for());
+}
+
 std::string RunPlanner::waiting_for() const {
-  if (files_silent_) return file_failure_;
+  if (silent_slot_) return file_failure_;
+  if (absent_slot_) {
+    return fmt::format("a worker that holds the records from number {} on: {}",
+                       slots_->first_number(*absent_slot_), absent_holders_);
+  }
   if (unreachable_.empty()) return "";
   if (slots_->in_place(unreachable_.front()) && !file_failure_.empty()) return file_failure_;
   return fmt::format("a worker that holds the records from number {} on",

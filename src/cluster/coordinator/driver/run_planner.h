@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -26,7 +27,7 @@ class RunPlanner {
   void Adopt(const Member& worker, const pb::JobSurvey& survey);
 
   // Gives out slots that are in no run, and starts what tasks it can.
-  // Throws kNotFound once a block has been out of reach for too long.
+  // Throws kNotFound once a block has been out of reach for too long, and no holder is absent.
   void Dispatch();
 
   void Ended(const Attempt& attempt);
@@ -45,8 +46,9 @@ class RunPlanner {
   [[nodiscard]] size_t source_count() const { return source_count_; }
   [[nodiscard]] std::string waiting_for() const;
 
-  // Whether in-place blocks fail again and again, and none has been read since.
-  [[nodiscard]] bool files_silent() const { return files_silent_; }
+  // A block that has been out of reach for `patience` while a holder is absent, or an in-place one
+  // that fails again and again while none is read.
+  [[nodiscard]] std::optional<pb::AwaitedInput> AwaitedFor(Duration patience) const;
 
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }  // For a run, on every worker.
 
@@ -63,6 +65,7 @@ class RunPlanner {
 
   struct SlotHistory {
     Duration waited{};  // Since it was last within reach.
+    Duration missed{};  // Of that, since a holder was last among the Absentees.
     uint8_t moves = 0;
 
     // Runs are split but never joined, since a puller cannot use a run that it has a part of.
@@ -79,6 +82,7 @@ class RunPlanner {
   void NoteFiles(const Attempt& attempt);
   void Publish();
   void SeekUnreachable();
+  void RequireHope(uint32_t slot) const;
   Task<> Search(std::vector<uint32_t> slots);
 
   Fleet fleet_;
@@ -103,15 +107,18 @@ class RunPlanner {
   bool published_ = false;  // The latest list has no run that was given up since.
   bool ever_published_ = false;
   size_t source_count_ = 0;
-  size_t next_reader_ = 0;
+  size_t next_reader_;  // It starts anywhere, or each attempt would try the same mounts.
 
   // Since in-place files were last read: how often each run has failed, and the latest cause.
   std::map<uint32_t, int> file_failures_;
   std::string file_failure_;
-  bool files_silent_ = false;
+  std::optional<uint32_t> silent_slot_;  // Of a run that has failed too often.
 
   std::vector<uint32_t> unreachable_;  // Slots that nobody within reach holds.
   std::set<uint32_t> doubted_;         // Slots whose holders must be asked before another try.
+  std::optional<uint32_t>
+      absent_slot_;  // Of those with an absent holder, the longest out of reach.
+  std::string absent_holders_;
   Duration longest_wait_{};
   Instant sought_;
   Instant next_search_;

@@ -13,6 +13,7 @@
 
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/coordinator/fleet/packed.h"
+#include "cluster/protocol/awaited_input.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"
 #include "runtime/base/task.h"
@@ -54,11 +55,11 @@ struct ShuffleSpec {
 };
 
 struct ShuffleProgress {
-  std::string phase = "planning";  // Then "partitioning", "exchanging" and "committing".
-  double fraction = 0;             // Of the whole job.
-  std::string waiting_for;         // Why nothing moves, if that is known.
-  bool files_silent = false;       // It is because in-place files answer no worker.
-  bool ending = false;             // The write that ends the job has begun.
+  std::string phase = "planning";           // Then "partitioning", "exchanging" and "committing".
+  double fraction = 0;                      // Of the whole job.
+  std::string waiting_for;                  // Why nothing moves, if that is known.
+  bool ending = false;                      // The write that ends the job has begun.
+  std::optional<pb::AwaitedInput> awaited;  // Once the shuffle has been given up for want of it.
 
   // Each change of phase, in order. A fault may bring back an earlier phase.
   std::vector<std::pair<std::string, Instant>> entered;
@@ -79,7 +80,8 @@ using EpochCommitter = std::function<Task<>(pb::Epoch)>;
 
 // Plans, exchanges, checks and commits. Rides out faults for as long as that can help. Throws
 // kInvalid or kNotFound if the input is bad or gone for good, kExhausted if it must give way for
-// want of disk space, and kCorrupt if the digests differ.
+// want of disk space, kUnavailable if it must for the input that `progress` then awaits, and
+// kCorrupt if the digests differ.
 Task<> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress, EpochCommitter commit);
 
 }  // namespace eshuf

@@ -101,7 +101,7 @@ class Room {
   }
 
   void Admit(const pb::JobRecord& job) {
-    if (!capacity_.idle_jobs.contains(job.id())) running_.push_back(&job);
+    running_.push_back(&job);
     reserved_bytes_ += job.disk_bytes();
   }
 

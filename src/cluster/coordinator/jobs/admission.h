@@ -9,7 +9,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -36,10 +35,6 @@ struct Capacity {
 
   // The largest document that finds room for all its copies. It may use the disks' reserve.
   uint64_t document_bytes_max = UINT64_MAX;
-
-  // Running jobs that only wait for users' files. They keep their disk space, but not their place
-  // in the window.
-  std::set<uint64_t> idle_jobs;
 
   bool is_all_known = true;  // Every worker that is not drained has been heard of.
 };

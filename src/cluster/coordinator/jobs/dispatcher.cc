@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/coordinator/catalog/job_slots.h"
+#include "cluster/coordinator/jobs/awaited_input.h"
 #include "cluster/coordinator/jobs/job_run.h"
 #include "cluster/coordinator/jobs/timing.h"
 #include "cluster/protocol/exchange.pb.h"
@@ -15,8 +16,6 @@ namespace {
 
 using Record = pb::JobRecord;
 
-// For a team without a quota of jobs. The board is read whole, so it must stay short.
-
 constexpr size_t kJustEndedMax = 64;
 
 // Of the records in one transaction. A job of thousands of datasets then still fits beside them.
@@ -24,6 +23,12 @@ constexpr size_t kClaimBytesAmple = 64 * kKiB;
 
 constexpr Metric kEnded{"eshuf_jobs_ended_total", "state", "Jobs that were ended here."};
 constexpr Metric kEndedBytes{"eshuf_ended_bytes_total", "state", "Record bytes of those jobs."};
+
+// Between two looks for an awaited input, since each may ask all workers.
+constexpr Duration kWatchPause = 1s;
+constexpr Duration kWatchPauseForEach = 50ms;
+
+bool StandsAside(const Record& job) { return job.state() == Record::QUEUED && job.has_awaited(); }
 
 void DropRuns(Fleet fleet, const Record& job) {
   pb::DropRuns request;
@@ -67,9 +72,6 @@ std::vector<Verdict> Dispatcher::JudgeAmongAll(JobQueue queue) {
   Capacity left = capacity();
   left.disk_promised_bytes =
       board_->BytesLatelyUnreserved() + promised_to(AllJobs()) - promised_to(queue);
-  for (const auto& [id, driven] : driven_) {
-    if (driven.progress.files_silent) left.idle_jobs.insert(id);
-  }
   return Judge(queue, left);
 }
 
@@ -80,7 +82,9 @@ bool Dispatcher::IsMine(JobId job) const {
 
 std::vector<const Record*> Dispatcher::AllJobs() const {
   std::vector<const Record*> jobs;
-  for (const auto& [id, job] : board_->jobs()) jobs.push_back(&job);
+  for (const auto& [id, job] : board_->jobs()) {
+    if (!StandsAside(job)) jobs.push_back(&job);
+  }
   for (const Arrival& arrival : arrivals_) {
     if (!board_->jobs().contains(JobId(arrival.job.id()))) jobs.push_back(&arrival.job);
   }
@@ -187,6 +191,7 @@ void Dispatcher::MarkRunning(Record& job) const {
   job.set_state(Record::RUNNING);
   job.set_driver(presence_->self());
   job.set_attempts(job.attempts() + 1);
+  job.clear_awaited();
 }
 
 void Dispatcher::Adopt(const StoredJob& job, std::vector<StoredDataset> inputs) {
@@ -230,6 +235,57 @@ void Dispatcher::Dispatch() {
   }
   StartLarge();
   ClearAfterThoseThatGaveWay();
+  WatchAwaitedInputs();
+}
+
+std::vector<const Record*> Dispatcher::JobsAside() const {
+  std::vector<const Record*> jobs;
+  for (const auto& [id, job] : board_->jobs()) {
+    if (StandsAside(job) && HeirOf(job) == presence_->self()) jobs.push_back(&job);
+  }
+  std::ranges::sort(jobs, {}, [](const Record* job) { return std::pair(job->turn(), job->id()); });
+  return jobs;
+}
+
+Dispatcher::InputKey Dispatcher::KeyOf(const pb::AwaitedInput& awaited) {
+  return {awaited.dataset_id(), awaited.part_case(), awaited.block()};
+}
+
+void Dispatcher::WatchAwaitedInputs() {
+  std::set<InputKey> wanted;
+  for (const Record* job : JobsAside()) {
+    const InputKey key = *wanted.insert(KeyOf(job->awaited())).first;
+    TaskGroup& watch = input_watches_.try_emplace(key, coordinator_->host).first->second;
+    if (watch.running() == 0) watch.Spawn(RecallIfBack(job->awaited()));
+  }
+  std::erase_if(input_watches_, [&](const auto& watch) {
+    return !wanted.contains(watch.first) && watch.second.running() == 0;
+  });
+}
+
+// One look. Any other failure, such as a root that was withdrawn, is for the jobs' drivers to tell.
+Task<> Dispatcher::RecallIfBack(pb::AwaitedInput awaited) {
+  co_await coordinator_->host.Sleep(kWatchPause + (kWatchPauseForEach * input_watches_.size()));
+  auto away = co_await Try(IsStillAway(*coordinator_, awaited));
+  if (away.ok() ? away.value() : away.Is(ErrorKind::kUnavailable)) co_return;
+  std::vector<Record> waiting;
+  for (const Record* job : JobsAside()) {
+    if (KeyOf(job->awaited()) == KeyOf(awaited)) waiting.push_back(*job);
+  }
+  for (const Record& job : waiting) {
+    if (!(co_await Try(Recall(job))).ok()) break;
+  }
+}
+
+// With a new turn, or jobs whose input comes and goes would always be ahead of the others.
+Task<> Dispatcher::Recall(Record seen) {
+  std::optional<StoredJob> job;
+  co_await ReadJob(coordinator_->catalog.jobs, seen, job);
+  if (!job || !StandsAside(job->record)) co_return;
+  job->record.clear_awaited();
+  job->record.set_turn(NextTurn(seen.large() ? LargeQueue() : SmallQueue(HeirOf(seen)), seen));
+  job = co_await coordinator_->catalog.jobs.Update(*std::move(job));
+  if (job) board_->Note(job->record);
 }
 
 // Workers are told again whenever the job or the roster changes, since any of them may miss it.
@@ -398,6 +454,9 @@ std::vector<std::pair<const Record*, std::string>> Dispatcher::Phases() const {
 
 std::string Dispatcher::WhyQueued(JobId job) {
   const auto known = board_->jobs().find(job);
+  if (known != board_->jobs().end() && StandsAside(known->second)) {
+    return known->second.awaited().what();
+  }
   if (known != board_->jobs().end() && known->second.state() == Record::QUEUED &&
       !reasons_.contains(job)) {
     const Record& record = known->second;

@@ -72,13 +72,17 @@ class Dispatcher {
     pb::JobRecord job;
   };
 
+  // The dataset's id, and which part of it. All jobs that await the same share one watch.
+  using InputKey = std::tuple<uint64_t, int, uint32_t>;
+  static InputKey KeyOf(const pb::AwaitedInput& awaited);
+
   const Capacity& capacity();
   std::vector<Verdict> JudgeAmongAll(JobQueue queue);
   void CheckRoom(const pb::JobRecord& job, const std::vector<StoredDataset>& inputs,
                  const pb::TeamRecord& team);
   void Place(pb::JobRecord& job);
   void Adopt(const StoredJob& job, std::vector<StoredDataset> inputs);
-  [[nodiscard]] std::vector<const pb::JobRecord*> AllJobs() const;
+  [[nodiscard]] std::vector<const pb::JobRecord*> AllJobs() const;  // But those that stand aside.
   [[nodiscard]] uint64_t BytesBesides(const pb::JobRecord& job) const;
   [[nodiscard]] bool IsMine(JobId job) const;
   [[nodiscard]] std::vector<const pb::JobRecord*> LargeQueue() const;
@@ -89,6 +93,11 @@ class Dispatcher {
   void Dispatch();
   void StartLarge();
   void ClearAfterThoseThatGaveWay();
+  [[nodiscard]] std::vector<const pb::JobRecord*> JobsAside()
+      const;  // This coordinator's, by turn.
+  void WatchAwaitedInputs();
+  Task<> RecallIfBack(pb::AwaitedInput awaited);
+  Task<> Recall(pb::JobRecord seen);
   [[nodiscard]] bool IsUnderWay(JobId id) const;  // It is being stored, claimed or driven.
   void Start(const pb::JobRecord& job);
   void MarkRunning(pb::JobRecord& job) const;
@@ -116,6 +125,7 @@ class Dispatcher {
   std::set<std::tuple<JobId, uint32_t, uint32_t, uint64_t>> cleared_;
   std::map<JobId, DrivenJob> driven_;
   std::vector<pb::JobRecord> being_admitted_;
+  std::map<InputKey, TaskGroup> input_watches_;
   TaskGroup admitting_{coordinator_->host};
 };
 

@@ -9,6 +9,7 @@
 #include "cluster/coordinator/driver/job_coding.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
+#include "cluster/coordinator/jobs/awaited_input.h"
 #include "cluster/coordinator/jobs/commit_rule.h"
 #include "cluster/coordinator/jobs/job_figures.h"
 #include "cluster/coordinator/jobs/key_check.h"
@@ -27,27 +28,6 @@ constexpr uint32_t kGiveWaysMax = 100;
 
 constexpr size_t kInputsAtOnce = 4;
 constexpr size_t kErrorBytesMax = 4000;
-
-template <typename T>
-Task<T> Persist(CoordinatorContext& coordinator, ShuffleProgress& progress,
-                std::function<Task<T>()> attempt) {
-  Host& host = coordinator.host;
-  Instant began = host.Now();
-  for (;;) {
-    Result<T> outcome = co_await Try(attempt());
-    Duration patience = outcome.Is(ErrorKind::kUnavailable) ? kJobDocumentPatience : 0s;
-    if (outcome.Is(ErrorKind::kExhausted)) patience = kRoomPatience;
-    if (outcome.Is(ErrorKind::kNotFound)) patience = kJobSearchPatience;
-    if (host.Now() - began >= patience) {
-      progress.waiting_for.clear();
-      co_return static_cast<T>(std::move(outcome.value()));
-    }
-    progress.waiting_for = outcome.error().what();
-    co_await host.Sleep(kPauseBeforeRetry);
-    // No job fails for an outage of the metadata store, however long.
-    if (!(co_await Try(coordinator.catalog.Ping())).ok()) began = host.Now();
-  }
-}
 
 Task<> LoadInput(CoordinatorContext& coordinator, const Record::Input& input,
                  const StoredDataset& dataset, std::shared_ptr<const PackedDataset>& loaded) {
@@ -87,6 +67,14 @@ void GiveWay(Record& job) {
   job.set_cells(job.cells() + 1);
 }
 
+void StandAside(Record& job, const pb::AwaitedInput& awaited) {
+  GiveWay(job);
+  job.set_input_waits(job.input_waits() + 1);
+  *job.mutable_awaited() = awaited;
+  job.mutable_awaited()->set_dataset_id(job.datasets(static_cast<int>(awaited.dataset())).id());
+  job.mutable_awaited()->set_what(awaited.what().substr(0, kErrorBytesMax));
+}
+
 // How much a mixture takes is known only once it has been shuffled.
 void ReplaceEstimates(const PackedEpoch& epoch, Record& job) {
   job.set_shards(epoch.rest().shards_size());
@@ -120,7 +108,11 @@ class JobDriver {
     // A conflict is a worker's word that the job has another driver now.
     if (committed.ok() || committed.Is(ErrorKind::kConflict)) co_return stored_;
     const std::string cause = committed.error().what();
-    if (committed.Is(ErrorKind::kExhausted) && job_.gave_way() < kGiveWaysMax) {
+    if (const std::optional<pb::AwaitedInput> awaited = progress_->awaited) {
+      host_->Log("job_stands_aside", "job {} waits for {}", IdText(job_.id()), awaited->what());
+      co_await Store([&](Record& job) { StandAside(job, *awaited); });
+    } else if (committed.Is(ErrorKind::kExhausted) &&
+               job_.gave_way() - job_.input_waits() < kGiveWaysMax) {
       host_->Log("job_gives_way", "job {}: {}", IdText(job_.id()), cause);
       co_await Store(GiveWay);
     } else {
@@ -133,6 +125,29 @@ class JobDriver {
  private:
   using Change = std::function<void(Record&)>;
 
+  template <typename T>
+  Task<T> Persist(std::function<Task<T>()> attempt) {
+    for (Instant began = host_->Now();;) {
+      Result<T> outcome = co_await Try(attempt());
+      Duration patience = outcome.Is(ErrorKind::kUnavailable) ? kJobDocumentPatience : 0s;
+      if (outcome.Is(ErrorKind::kExhausted)) patience = kRoomPatience;
+      if (outcome.Is(ErrorKind::kNotFound)) patience = kJobSearchPatience;
+      const Duration waited = host_->Now() - began;
+      if (outcome.Is(ErrorKind::kUnavailable) && waited >= index_patience_) {
+        auto awaited = co_await Try(FindAwaitedIndex(*coordinator_, job_));
+        if (awaited.ok()) progress_->awaited = awaited.value();
+      }
+      if (waited >= patience || progress_->awaited) {
+        progress_->waiting_for.clear();
+        co_return static_cast<T>(std::move(outcome.value()));
+      }
+      progress_->waiting_for = outcome.error().what();
+      co_await host_->Sleep(kPauseBeforeRetry);
+      // No job fails for an outage of the metadata store, however long.
+      if (!(co_await Try(coordinator_->catalog.Ping())).ok()) began = host_->Now();
+    }
+  }
+
   Task<> ShuffleAndCommit(JobStart start) {
     CoordinatorContext& coordinator = *coordinator_;
     const uint64_t generation = coordinator.fleet.roster.generation();
@@ -143,7 +158,8 @@ class JobDriver {
       return CheckedSpecOf(coordinator, job_,
                            {.inputs = std::exchange(start.inputs, {}), .crowded = start.crowded});
     };
-    ShuffleSpec spec = co_await Persist<ShuffleSpec>(coordinator, *progress_, load);
+    ShuffleSpec spec = co_await Persist<ShuffleSpec>(load);
+    index_patience_ = kJobDocumentPatience;
     TaskGroup preparing(*host_);
     preparing.Spawn(PrepareForCommit(coordinator, job_));
     spec.copy_goal = [&](size_t segments) {
@@ -151,7 +167,7 @@ class JobDriver {
         if (coordinator.fleet.roster.generation() != generation) inputs.clear();
         return JudgeCopies(inputs, segments);
       };
-      return Persist<CopyGoal>(coordinator, *progress_, judge);
+      return Persist<CopyGoal>(judge);
     };
     co_await Race(*host_,
                   Shuffle(coordinator.fleet, spec, *progress_,
@@ -184,7 +200,7 @@ class JobDriver {
     const BytesMoved moved(made);
     const auto epoch = std::make_shared<const PackedEpoch>(std::exchange(made, {}));
     const auto save = [&] { return Save(*epoch); };
-    const pb::Blob document = co_await Persist<pb::Blob>(*coordinator_, *progress_, save);
+    const pb::Blob document = co_await Persist<pb::Blob>(save);
     coordinator_->documents.Remember(document, epoch);
     const auto point = [&](Record& job) {
       *job.mutable_document() = document;
@@ -236,7 +252,8 @@ class JobDriver {
   Record job_;                       // As it was claimed.
   std::optional<StoredJob> stored_;  // As it was last seen. No value once it has been removed.
   Instant began_;
-  uint32_t copies_needed_ = 1;  // More if its datasets cannot stand in for the epoch.
+  Duration index_patience_ = 2 * kDeadAfter;  // It grows once there is work to lose.
+  uint32_t copies_needed_ = 1;                // More if its datasets cannot stand in for the epoch.
 };
 
 }  // namespace

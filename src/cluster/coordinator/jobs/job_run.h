@@ -26,8 +26,8 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, pb::JobRecord job, Job
 void MarkEnded(pb::JobRecord& job, pb::JobRecord::State state, const Presence& presence);
 
 // Shuffles a job that this coordinator has claimed, and commits it, fails it, or puts it back in
-// line for want of disk space. Returns then, or once it has another driver, with its record, or
-// with no value if it has been removed.
+// line for want of disk space or of its input. Returns then, or once it has another driver, with
+// its record, or with no value if it has been removed.
 Task<std::optional<StoredJob>> DriveJob(CoordinatorContext& coordinator, const Presence& presence,
                                         StoredJob job, JobStart start, ShuffleProgress& progress);
 

@@ -10,6 +10,7 @@
 #include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/worker/exchange/partition/in_place_block.h"
 #include "cluster/worker/exchange/running_task.h"
 #include "cluster/worker/exchange/stored_segments.h"
 #include "cluster/worker/exchange/task_context.h"
@@ -119,6 +120,13 @@ class ExchangeService {
   }
 
   Task<pb::SegmentCuts> Cut(const pb::CutSegment& request) { return FindCuts(*worker_, request); }
+
+  Task<pb::Empty> Touch(const pb::TouchFiles& request) {
+    const Semaphore::Permit turn =
+        co_await Within(worker_->host, kTaskCallPatience, "other files", touching_.Acquire());
+    co_await TouchFiles(worker_->host, request.extents());
+    co_return {};
+  }
 
   Task<> DropForgotten() {
     while (true) {
@@ -270,6 +278,7 @@ class ExchangeService {
   SpareFiles spares_;
   RunRoom run_room_;
   std::map<JobId, std::shared_ptr<Job>> jobs_;
+  Semaphore touching_{2};  // Files that hang must leave threads for the rest.
   TaskGroup leaving_;
 };
 
@@ -284,6 +293,7 @@ Task<> ServeExchange(WorkerContext& worker) {
   worker.server.Handle(service, &ExchangeService::Survey);
   worker.server.Handle(service, &ExchangeService::Pull);
   worker.server.Handle(service, &ExchangeService::Cut);
+  worker.server.Handle(service, &ExchangeService::Touch);
   co_await service.DropForgotten();
 }
 

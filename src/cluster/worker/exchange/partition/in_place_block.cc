@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "records/files/storage.h"
 #include "records/input/unit_reader.h"
 #include "runtime/base/checksum.h"
 
@@ -101,6 +102,16 @@ Task<> AddInPlaceBlock(Host& host, const pb::BlockSource& source, RunMaker& make
   if (!maker.Fits(totals.records(), totals.bytes())) co_await maker.Flush();
   const bool whole = maker.Fits(totals.records(), totals.bytes());
   co_await (whole ? AddWhole(host, source, maker) : AddInBatches(host, source, maker));
+}
+
+// A file's first bytes are the likeliest to be cached, so it reads the extent's last.
+Task<> TouchFiles(Host& host, const pb::InputUnit& extents) {
+  const Instant last = host.Now() + 2s;
+  for (const pb::Extent& extent : extents.extents()) {
+    if (host.Now() > last) break;
+    if (extent.end() == 0) continue;
+    co_await ReadFiles(host, [&] { ReadRange(extent.file(), extent.end() - 1, 1); });
+  }
 }
 
 }  // namespace eshuf

@@ -118,7 +118,8 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
     maker.Begin(source, witness);
     co_await (source.block().has_in_place() ? AddInPlaceBlock(worker.host, source, maker)
                                             : AddStoredBlock(task, source, witness, maker));
-    task.status.set_fraction(0.5 * ++done / slots.size());
+    task.status.set_blocks_read(++done);
+    task.status.set_fraction(0.5 * done / slots.size());
   }
   auto run = std::make_shared<KeptRun>(co_await maker.Finish());
   pb::TaskStatus report;

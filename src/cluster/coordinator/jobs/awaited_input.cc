@@ -1,0 +1,104 @@
+#include "cluster/coordinator/jobs/awaited_input.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/coordinator/core/withdrawn_roots.h"
+#include "cluster/coordinator/fleet/absentees.h"
+#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/protocol/exchange.pb.h"
+
+namespace eshuf {
+namespace {
+
+constexpr Duration kTouchPatience = 15s;
+
+// Of a blob that no worker shows.
+struct Absence {
+  std::string holders;
+  bool one_is_heard = false;  // It does not say what it holds, and may only be slow.
+};
+
+Task<std::optional<Absence>> FindAbsence(Fleet fleet, std::vector<pb::Blob> blobs) {
+  BlobList list;
+  for (const pb::Blob& blob : blobs) list.Append(BlobList(blob));
+  const Survey survey = co_await Survey::Take(fleet, std::move(list));
+  const Absentees absentees(fleet.roster);
+  const auto is_mute = [&](WorkerId id) {
+    return fleet.roster.IsLive(id) && fleet.roster.Silence(id) > 0s;
+  };
+  for (const pb::Blob& blob : blobs) {
+    const std::vector<WorkerId> holders(blob.holders().begin(), blob.holders().end());
+    if (survey.Of(blob).readable() || !absentees.HasAny(holders)) continue;
+    co_return Absence{absentees.Names(holders), std::ranges::any_of(holders, is_mute)};
+  }
+  co_return std::nullopt;
+}
+
+std::vector<pb::Blob> KeysOf(const PackedDataset& document) {
+  return {document.rest().keys().begin(), document.rest().keys().end()};
+}
+
+// Another worker each time, since the mount may hang only on some machines.
+Task<bool> AreSilent(Fleet fleet, pb::InputUnit extents) {
+  const std::vector<const Member*> workers = fleet.roster.Usable();
+  if (workers.empty()) co_return true;
+  const pb::Peer worker = workers[fleet.host.Random() % workers.size()]->peer();
+  pb::TouchFiles request;
+  *request.mutable_extents() = std::move(extents);
+  const auto touched = co_await Try(fleet.rpc.Ask(worker, request, kTouchPatience));
+  co_return touched.Is(ErrorKind::kUnavailable);
+}
+
+}  // namespace
+
+Task<std::optional<pb::AwaitedInput>> FindAwaitedIndex(CoordinatorContext& coordinator,
+                                                       const pb::JobRecord& job) {
+  const std::vector<StoredDataset> datasets = co_await DatasetsOf(coordinator, job);
+  for (int index = 0; const StoredDataset& dataset : datasets) {
+    pb::AwaitedInput awaited;
+    awaited.set_dataset(index++);
+    const pb::Blob& pointer = dataset->contents().document();
+    auto document = co_await Try(coordinator.documents.Dataset(pointer));
+    if (document.ok()) {
+      if (datasets.size() == 1) break;  // Only the keys of several datasets are compared.
+      awaited.set_keys(true);
+    }
+    std::vector<pb::Blob> blobs = document.ok() ? KeysOf(*document.value()) : std::vector{pointer};
+    const std::optional<Absence> absence =
+        co_await FindAbsence(coordinator.fleet, std::move(blobs));
+    if (!absence) continue;
+    awaited.set_what(fmt::format("a worker that holds the {} of dataset {}: {}",
+                                 awaited.keys() ? "keys" : "index", job.datasets(index - 1).name(),
+                                 absence->holders));
+    co_return awaited;
+  }
+  co_return std::nullopt;
+}
+
+Task<bool> IsStillAway(CoordinatorContext& coordinator, const pb::AwaitedInput& awaited) {
+  const Fleet fleet = coordinator.fleet;
+  const StoredDataset dataset =
+      co_await coordinator.catalog.datasets.Get(OwnerId(awaited.dataset_id()));
+  auto found = co_await Try(FindDocument(coordinator, dataset));
+  std::vector<pb::Blob> blobs;
+  if (!found.ok()) {
+    blobs.push_back(dataset->contents().document());
+  } else if (awaited.keys()) {
+    blobs = KeysOf(*found.value());
+  } else if (awaited.has_block() && awaited.block() < found.value()->size()) {
+    const pb::Block block = found.value()->item(awaited.block());
+    if (block.has_in_place()) {
+      co_await RequireRoots(coordinator, dataset.record, *found.value());
+      co_return co_await AreSilent(fleet, block.in_place());
+    }
+    blobs.push_back(block.blob());
+  }
+  const std::optional<Absence> absence = co_await FindAbsence(fleet, std::move(blobs));
+  co_return absence && !absence->one_is_heard;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,55 @@
+"""Jobs whose input is out of reach wait for it, and leave their turns and their room to others."""
+
+from test_disks import cluster  # noqa: F401
+from test_hanging_files import flag  # noqa: F401
+
+import reference
+from harness import logged, wait_until, write_records
+
+
+def waiting_for(cluster, job):  # noqa: F811
+    return cluster.json("status", job).get("waiting_for", "")
+
+
+def test_jobs_that_wait_for_a_mount_leave_room_for_others(flag, cluster, tmp_path):  # noqa: F811
+    cluster.add_workers(4, megabytes=40)
+    records = cluster.load("stored", 5)
+    path = write_records(tmp_path / "mount" / "a.bin", records)
+    cluster.run("dataset", "add", "placed", path, "--in-place", "--format=fixed:1000")
+    other = cluster.json("team", "add", "other")["token"]
+    cluster.run("share", "dataset", "stored", "other")
+    flag.touch()
+    try:
+        jobs = [cluster.json("submit", "placed", "--seed", seed)["job"] for seed in range(16)]
+        wait_until(lambda: cluster.logged("job_started") >= 2, "they begin to take the room")
+        as_other = cluster.environment | {"ESHUF_TOKEN": other}
+        cluster.run("submit", "admin/stored", "--seed=1", "--wait", env=as_other)
+        wait_until(lambda: str(path) in waiting_for(cluster, jobs[0]), "a job names the file")
+        for job in jobs[1:]:
+            cluster.run("rm", job)
+    finally:
+        flag.unlink()
+    cluster.run("wait", jobs[0])
+    same = cluster.attempt("cat", jobs[0]).stdout == b"".join(reference.shuffle(records, 0))
+    assert same
+
+
+def test_a_job_stands_aside_until_a_holder_of_its_input_is_back(start_cluster):
+    cluster = start_cluster(workers=7)  # noqa: F811
+    records = [b"a\n", b"b\n"]
+    cluster.run("dataset", "add", "data", "-", input=b"".join(records))
+    holders = [worker for worker in cluster.workers if any(worker.dir.glob("blobs/*/block-0*"))]
+    for worker in holders:
+        worker.pause()
+    job = cluster.json("submit", "data", "--seed=2")["job"]
+    wait_until(lambda: logged(cluster.folder, "job_stands_aside") > 0, "the job stands aside")
+    wait_until(lambda: "a worker that holds" in waiting_for(cluster, job), "it says why")
+    assert any(worker.name in waiting_for(cluster, job) for worker in holders)
+
+    for coordinator in cluster.coordinators:
+        coordinator.kill()
+    for worker in holders:
+        worker.resume()
+    cluster.up()
+    cluster.run("wait", job)
+    assert cluster.attempt("cat", job).stdout == b"".join(reference.shuffle(records, 2))
