@@ -13,6 +13,6 @@ files has another 16th.
 
 **Test.** `test_long_texts_in_a_footer_count_as_what_they_take` and `test_the_least_memory_takes_thousands_of_files`.
 
-**Cost.** Long footers are parsed once more.
+**Cost.** Long footers are read once more.
 
 **What remains.** More than about 5,000 files still need more than 32 MB. The refusal says how much.

@@ -10,8 +10,8 @@ writer's copies of a row were not in it.
 
 **Fix.** Files, shards and footers are counted by measured sizes, and each writer is given ten times the largest row. If
 that does not fit, the command says which `--memory` does. The least memory for Parquet follows from the budget now, so
-lists of tokens no longer need 300 MB, and the tests have their first limit of 230 MB back. The list of files and one
-footer are read before they can be counted, so a run that is refused may pass the limit before it says so.
+lists of tokens no longer need 300 MB, and the tests have their first limit of 230 MB back. See also
+`bug-listing-passes-memory.md`.
 
 **Test.** `test_shuffle_counts_its_lists_against_its_memory` and `test_the_memory_that_a_refusal_names_is_enough`.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "records/files/storage.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 #include "shuffle/memory_limits.h"
@@ -22,8 +23,6 @@ constexpr uint64_t kThreadBytesPerCell = 128;
 constexpr uint64_t kShortRecordBytes = 24;
 
 // These are measured, with some slack.
-constexpr uint64_t kBytesPerFile = 640;
-constexpr uint64_t kCopiesOfPath = 2;
 constexpr uint64_t kBytesPerShard = 400;
 constexpr uint64_t kCopiesOfRow = 10;  // In a writer of Parquet: pages, dictionaries, statistics.
 constexpr uint64_t kRowBytesFree = kMiB;  // A writer's usual memory is enough for these.
@@ -48,31 +47,11 @@ Layout Share(uint64_t bytes, uint64_t threads_max, uint64_t thread_bytes_min, ui
           .thread_bytes = std::min((bytes / threads) - extra, kThreadBytesMax) / 64 * 64};
 }
 
-uint64_t FileListBytes(const Budget::Request& request) {
-  return (request.files * kBytesPerFile) + (request.path_bytes * kCopiesOfPath);
-}
-
 // What is kept of the files and shards. The last footer stays while the next is read.
 uint64_t ListBytes(const Budget::Request& request) {
   const uint64_t footers = std::min<uint64_t>(request.files, 2);
-  return FileListBytes(request) + (request.shards * kBytesPerShard) +
+  return FileListBytes(request.files, request.path_bytes) + (request.shards * kBytesPerShard) +
          (footers * request.footer_bytes);
-}
-
-// Nearly half of any memory is for buffers that grow with it. The least has a 16th for lists.
-void RequireEnoughMemory(const Budget::Request& request) {
-  const uint64_t fixed = kProgramBytes + kArrowBytes + request.compressor_bytes + kThreadBytesMin;
-  const uint64_t least = request.with_arrow
-                             ? std::max(kArrowMemoryMin, RoundUp(fixed * 19 / 10, 10'000'000))
-                             : kWorkerMemoryMin;
-  // Plain files need no decoder, which leaves their list as much again.
-  const uint64_t room =
-      (least / 16) + (request.plain ? std::min(FileListBytes(request), least / 16) : 0);
-  const uint64_t more = 2 * (std::max(ListBytes(request), room) - room);
-  if (request.memory_bytes >= least + more) return;
-  throw Error(ErrorKind::kInvalid, "--memory must be at least {}, not {}{}",
-              FormatSize(RoundUp(least + more, 1'000'000)), FormatSize(request.memory_bytes),
-              more == 0 ? "" : ", for so many files, shards or row groups");
 }
 
 ReadLimits LargeLimits(const Budget::Request& request) {
@@ -106,6 +85,34 @@ uint64_t WorkBytesWanted(uint64_t spare_bytes, unsigned threads, uint64_t input_
 }
 
 }  // namespace
+
+// Nearly half of any memory is for buffers that grow with it. The least has a 16th for lists.
+void RequireEnoughMemory(const Budget::Request& request) {
+  const uint64_t fixed = kProgramBytes + kArrowBytes + request.compressor_bytes + kThreadBytesMin;
+  const uint64_t least = request.with_arrow
+                             ? std::max(kArrowMemoryMin, RoundUp(fixed * 19 / 10, 10'000'000))
+                             : kWorkerMemoryMin;
+  // Plain files need no decoder, which leaves their list as much again.
+  const uint64_t room =
+      (least / 16) +
+      (request.plain ? std::min(FileListBytes(request.files, request.path_bytes), least / 16) : 0);
+  const uint64_t more = 2 * (std::max(ListBytes(request), room) - room);
+  if (request.memory_bytes >= least + more) return;
+  throw Error(ErrorKind::kInvalid, "--memory must be at least {}, not {}{}",
+              FormatSize(RoundUp(least + more, 1'000'000)), FormatSize(request.memory_bytes),
+              more == 0 ? "" : ", for so many files, shards or row groups");
+}
+
+// More than any run is allowed, since some files may yet be left out.
+uint64_t ListingBytesMax(uint64_t memory_bytes) {
+  return (std::max(memory_bytes, kWorkerMemoryMin) - kProgramBytes) / 2;
+}
+
+size_t FootersAtOnce(const Budget::Request& request) {
+  const uint64_t taken = kProgramBytes + kArrowBytes + ListBytes(request);
+  if (taken > request.memory_bytes) RequireEnoughMemory(request);
+  return 1 + ((request.memory_bytes - taken) / 2 / (request.footer_bytes + 1));
+}
 
 uint64_t OrderFootprint(uint64_t records, uint64_t record_bytes) {
   return record_bytes + (records * sizeof(uint64_t)) + OrderScratchBytes(records);

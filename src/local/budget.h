@@ -71,6 +71,13 @@ class Budget {
   uint64_t stash_bytes_ = 0;
 };
 
+// Throws as Budget's constructor does, and names the memory that would do.
+void RequireEnoughMemory(const Budget::Request& request);
+
+// For ListingLimits. A longer list is too long for RequireEnoughMemory too.
+uint64_t ListingBytesMax(uint64_t memory_bytes);
+size_t FootersAtOnce(const Budget::Request& request);
+
 // The memory that ordering takes if all the records are read from a disk.
 uint64_t OrderFootprint(uint64_t records, uint64_t record_bytes);
 

@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "local/first_pass.h"
+#include "local/parquet_footers.h"
 #include "local/second_pass.h"
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/manifest.h"
-#include "records/format/parquet_header.h"
 #include "records/format/text/csv_header.h"
 #include "records/input/input.h"
 #include "records/input/parquet_library.h"
@@ -29,10 +29,6 @@
 
 namespace eshuf {
 namespace {
-
-// These are measured, with some slack.
-constexpr uint64_t kParsedBytesPerFooterByte = 14;
-constexpr uint64_t kBytesPerChunk = 3000;
 
 // The other half is for the page cache and for other programs.
 uint64_t DefaultMemoryBytes() { return std::max(MemoryAllowed() / 2, kWorkerMemoryMin); }
@@ -72,42 +68,49 @@ void RefuseNamesakesApart(const LocalShuffleOptions& options, const Inputs& inpu
               inputs.namesakes_apart->first, inputs.namesakes_apart->second);
 }
 
-// The most memory that a parsed footer takes. A Parquet file ends with the length of its footer,
-// and four letters. That gives a bound, which is far too high if long texts are among the
-// statistics. So above `negligible_bytes` the column chunks are counted.
-uint64_t LargestFooter(std::span<const pb::InputFile> files, uint64_t negligible_bytes) {
-  std::vector<uint32_t> lengths(files.size());
-  InParallel(files.size(), RequestsAtOnce(files.front().path()), [&](size_t index) {
-    const std::string end = ReadRange(files[index], files[index].size() - 8, 8);
-    if (end.ends_with(kParquetMagic)) lengths[index] = LoadAs<uint32_t>(end.data());
-  });
-  uint64_t most = 0;
-  for (size_t index = 0; index < files.size(); ++index) {
-    const uint64_t length = lengths[index];
-    uint64_t bytes = length * kParsedBytesPerFooterByte;
-    if (bytes > std::max(most, negligible_bytes)) {
-      bytes = std::min(bytes, (2 * length) + (CountColumnChunks(files[index]) * kBytesPerChunk));
-    }
-    most = std::max(most, bytes);
-  }
-  return most;
+uint64_t PathBytes(std::span<const pb::InputFile> files) {
+  uint64_t bytes = 0;
+  for (const pb::InputFile& file : files) bytes += file.path().size();
+  return bytes;
 }
 
-Budget MakeBudget(const LocalShuffleOptions& options, const Inputs& inputs,
-                  const std::optional<Budget::PlainInput>& plain) {
-  uint64_t path_bytes = 0;
-  for (const pb::InputFile& file : inputs.files) path_bytes += file.path().size();
-  const uint64_t memory_bytes = options.memory_bytes.value_or(DefaultMemoryBytes());
-  return Budget({.memory_bytes = memory_bytes,
-                 .threads = options.threads.value_or(CoresAllowed()),
-                 .files = inputs.files.size(),
-                 .path_bytes = path_bytes,
-                 .shards = options.shards.value_or(0),
-                 .footer_bytes =
-                     IsParquet(inputs.format) ? LargestFooter(inputs.files, memory_bytes / 64) : 0,
-                 .plain = plain,
-                 .compressor_bytes = ShardWriter::CompressorBytes(inputs.format, options.zstd),
-                 .with_arrow = IsParquet(inputs.format)});
+struct ListedInputs {
+  Inputs inputs;
+  Budget::Request request;  // All but `plain`.
+};
+
+ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_sources) {
+  Budget::Request request{.memory_bytes = options.memory_bytes.value_or(DefaultMemoryBytes()),
+                          .threads = options.threads.value_or(CoresAllowed()),
+                          .shards = options.shards.value_or(0)};
+  const auto count = [&](uint64_t files, uint64_t path_bytes) {
+    request.files = files;
+    request.path_bytes = path_bytes;
+  };
+  const auto refuse = [&](uint64_t files, uint64_t path_bytes) {
+    count(files, path_bytes);
+    RequireEnoughMemory(request);
+  };
+  const auto footers_at_once = [&](std::span<const pb::InputFile> files) {
+    RequireArrow();
+    count(files.size(), PathBytes(files));
+    request.with_arrow = true;
+    request.footer_bytes = LargestFooter(files, request.memory_bytes / 64);
+    return FootersAtOnce(request);
+  };
+  Inputs inputs = (as_sources ? ListSources : ListInputs)(
+      options.inputs, options.format,
+      {ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
+  RefuseNamesakesApart(options, inputs);
+  options.on_listed();
+  count(inputs.files.size(), PathBytes(inputs.files));
+  request.compressor_bytes = ShardWriter::CompressorBytes(inputs.format, options.zstd);
+  return {.inputs = std::move(inputs), .request = request};
+}
+
+Budget MakeBudget(Budget::Request request, const std::optional<Budget::PlainInput>& plain) {
+  request.plain = plain;
+  return Budget(request);
 }
 
 pb::OutputPlan PlanOutput(const LocalShuffleOptions& options, const pb::Format& format,
@@ -130,10 +133,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   // Otherwise each thread's heap would keep the largest window that it has decoded with.
   mallopt(M_MMAP_THRESHOLD, 512 * kKiB);
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
-  const Inputs inputs =
-      (options.mix.empty() ? ListInputs : ListSources)(options.inputs, options.format);
-  RefuseNamesakesApart(options, inputs);
-  options.on_listed();
+  const auto [inputs, request] = ListWithinMemory(options, /*as_sources=*/!options.mix.empty());
   RefuseEarlierOutput(inputs, options.output);
   const std::optional<Budget::PlainInput> plain = MeasurePlainInput(inputs);
   std::unique_ptr<Mixer> mixer;
@@ -141,7 +141,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
     mixer =
         std::make_unique<Mixer>(options.mix, options.inputs, inputs, options.seed, options.epoch);
   }
-  Budget budget = MakeBudget(options, inputs, plain);
+  Budget budget = MakeBudget(request, plain);
   OutputDraft draft(options.output);
   const std::string scratch_folder = ScratchFolder(options, draft);
   const std::unique_ptr<Disk> scratch = OpenRealDisk(scratch_folder);
@@ -152,7 +152,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
     CountSources(pass);
     Budget::PlainInput repeated = *plain;
     repeated.bytes = std::max(plain->bytes, mixer->ExpectedBytes());
-    budget = MakeBudget(options, inputs, repeated);
+    budget = MakeBudget(request, repeated);
   }
   const Partitioned input = plain ? PartitionWhileReading(pass, *plain) : LoadThenPartition(pass);
 
@@ -190,11 +190,9 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
 
 LocalShuffleResult PreviewLocally(const LocalShuffleOptions& options) {
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
-  const Inputs inputs = ListSources(options.inputs, options.format);
-  RefuseNamesakesApart(options, inputs);
-  options.on_listed();
+  const auto [inputs, request] = ListWithinMemory(options, /*as_sources=*/true);
   Mixer mixer(options.mix, options.inputs, inputs, options.seed, options.epoch);
-  const Budget budget = MakeBudget(options, inputs, MeasurePlainInput(inputs));
+  const Budget budget = MakeBudget(request, MeasurePlainInput(inputs));
   const std::string folder = options.scratch.empty() ? TemporaryFolder() : options.scratch;
   const std::unique_ptr<Disk> scratch = OpenRealDisk(folder);
   CountSources({inputs, job_key, budget, folder, *scratch, options.progress, &mixer}, /*all=*/true);

@@ -174,6 +174,21 @@ def test_the_least_memory_takes_thousands_of_files(eshuf, tmp_path, monkeypatch,
     assert_output(tmp_path / "out", records, 1)
 
 
+def test_a_folder_of_very_many_files_is_listed_within_the_memory(eshuf, tmp_path):
+    (tmp_path / "in").mkdir()
+    for number in range(60_000):
+        name = f"{number:05}{'-' * 200}.txt"
+        if number % 1000 == 0:
+            last = write_records(tmp_path / "in" / name, [b"%d\n" % number])
+        else:
+            (tmp_path / "in" / name).hardlink_to(last)
+    flags, peak = ["-o", tmp_path / "out", "--memory=32MB"], tmp_path / "refused"
+    said = eshuf.fail("shuffle", tmp_path / "in", *flags, under=["time", "-qf%M", "-o", peak])
+    assert int(re.search(r"at least (\d+).*so many files", said)[1]) > 150
+    assert 1024 * int(peak.read_text()) <= 32e6
+    assert peak_rss_bytes(eshuf, tmp_path, "shuffle", tmp_path / "in/??000-*", *flags) <= 32e6
+
+
 def test_a_pipe_may_be_larger_than_the_least_memory(eshuf, tmp_path):
     records = [b"%0399d\n" % n for n in range(160_000)]
     command = ["shuffle", "-", "-o", tmp_path / "out", "--seed=1", "--memory=32MB"]

@@ -366,12 +366,11 @@ def test_data_at_the_top_of_a_repository_is_refused(shuffle, refusal, tmp_path, 
     assert read(shuffle(tmp_path / "in/**/*.parquet")).num_rows == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a footer is parsed before it is counted")
 def test_a_run_that_is_refused_stays_within_its_memory(eshuf, tmp_path):
     table = pa.table({f"c{number}": range(2000) for number in range(150)})
     source, peak = write(tmp_path / "a.parquet", table, row_group_size=1), tmp_path / "peak"
     command = ["shuffle", source, "-o", tmp_path / "out", "--memory=220MB"]
-    eshuf.fail(*command, under=["time", "-qf%M", "-o", peak])
+    assert "must be at least" in eshuf.fail(*command, under=["time", "-qf%M", "-o", peak])
     assert 1024 * int(peak.read_text()) <= 220e6
 
 

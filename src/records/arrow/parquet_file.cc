@@ -205,10 +205,4 @@ std::unique_ptr<parquet::ParquetFileReader> ParquetFile::OpenFor(int group, uint
 
 void ParquetFile::CheckUnchanged() { bytes_->reader().CheckUnchanged(); }
 
-uint64_t CountColumnChunks(const pb::InputFile& file) {
-  const ParquetFile parquet(file);
-  const parquet::FileMetaData& metadata = *parquet.footer().metadata;
-  return static_cast<uint64_t>(metadata.num_row_groups()) * metadata.num_columns();
-}
-
 }  // namespace eshuf

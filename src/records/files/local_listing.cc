@@ -28,13 +28,17 @@ std::optional<struct stat> StatusThroughLinks(const std::string& path) {
 
 class Walk {
  public:
+  explicit Walk(uint64_t bytes_max) : bytes_max_(bytes_max) {}
+
   // Adds a file, or all that is under a folder.
   void Add(const std::string& path) {
     const std::optional<struct stat> status = StatusThroughLinks(path);
     if (!status) throw SystemError(ENOENT, path);
     if (S_ISREG(status->st_mode)) {
       if (eaccess(path.c_str(), R_OK) != 0) throw SystemError(errno, path);
-      if (added_.insert(path).second) listing_.files.push_back(posix::Describe(path, *status));
+      if (!added_.contains(path) && listing_.Add(posix::Describe(path, *status), bytes_max_)) {
+        added_.insert(path);
+      }
     } else if (S_ISDIR(status->st_mode)) {
       Inside(path, *status, [&] { AddMatches(path, "*", ""); });
     } else {
@@ -68,8 +72,8 @@ class Walk {
 
  private:
   void AddMatches(const std::string& folder, const std::string& wildcard, std::string_view rest) {
-    for (const std::string& name : posix::Names(folder)) {
-      if (fnmatch(wildcard.c_str(), name.c_str(), 0) != 0) continue;
+    posix::ForEachName(folder, [&](const std::string& name) {
+      if (fnmatch(wildcard.c_str(), name.c_str(), 0) != 0) return;
       const std::string path = JoinPath(folder, name);
       if (IsHiddenName(name) && name[0] != wildcard[0]) {
         std::error_code ignored;
@@ -79,7 +83,7 @@ class Walk {
       } else {
         AddGlob(path, rest);
       }
-    }
+    });
   }
 
   void Inside(const std::string& folder, const struct stat& status, const auto& visit) {
@@ -92,34 +96,36 @@ class Walk {
     ancestors_.erase(place);
   }
 
+  uint64_t bytes_max_;
   Listing listing_;
   std::set<std::string> added_;  // A glob with `**` can reach one path in several ways.
   std::set<std::string> left_out_;
   std::set<std::pair<dev_t, ino_t>> ancestors_;
 };
 
-Listing ListStream(const std::string& path) {
-  Listing listing;
-  pb::InputFile& file = listing.files.emplace_back();
+Listing ListStream(const std::string& path, uint64_t bytes_max) {
+  pb::InputFile file;
   file.set_path(path);
   file.set_stream(true);
+  Listing listing;
+  listing.Add(std::move(file), bytes_max);
   return listing;
 }
 
 }  // namespace
 
-Listing ListLocal(const std::string& path) {
-  if (path == "-") return ListStream(path);
-  Walk walk;
+Listing ListLocal(const std::string& path, uint64_t bytes_max) {
+  if (path == "-") return ListStream(path, bytes_max);
+  Walk walk(bytes_max);
   if (const std::optional<struct stat> status = posix::Status(path)) {
-    if (!S_ISREG(status->st_mode) && !S_ISDIR(status->st_mode)) return ListStream(path);
+    if (!S_ISREG(status->st_mode) && !S_ISDIR(status->st_mode)) return ListStream(path, bytes_max);
     walk.Add(path);
     return walk.Take();
   }
   if (!HasWildcard(path)) throw SystemError(ENOENT, path);
   walk.AddGlob(path.starts_with('/') ? "/" : "", path);
   Listing listing = walk.Take();
-  if (listing.files.empty()) throw Error(ErrorKind::kNotFound, "{}: no file matches", path);
+  if (listing.found == 0) throw Error(ErrorKind::kNotFound, "{}: no file matches", path);
   return listing;
 }
 

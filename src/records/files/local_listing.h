@@ -9,6 +9,6 @@ namespace eshuf {
 
 // As Storage::List. A path that exists is never taken for a glob. In a glob, the component `**`
 // stands for any number of folders.
-Listing ListLocal(const std::string& path);
+Listing ListLocal(const std::string& path, uint64_t bytes_max);
 
 }  // namespace eshuf

@@ -141,7 +141,9 @@ class LocalWriter final : public FileWriter {
 
 class Local final : public Storage {
  public:
-  Listing List(const std::string& path) override { return ListLocal(path); }
+  Listing List(const std::string& path, uint64_t bytes_max) override {
+    return ListLocal(path, bytes_max);
+  }
 
   std::optional<pb::InputFile> Stat(const std::string& path) override {
     const std::optional<struct stat> status = posix::Status(path);

@@ -148,15 +148,19 @@ pb::InputFile Describe(const std::string& path, const struct stat& status) {
   return file;
 }
 
-std::vector<std::string> Names(const std::string& folder) {
-  std::vector<std::string> names;
+void ForEachName(const std::string& folder, const std::function<void(const std::string&)>& take) {
   std::error_code error;
   const Pinned pinned(folder.empty() ? "." : folder + "/.");
   for (fs::directory_iterator entry(pinned.path(), error);
        !error && entry != fs::directory_iterator(); entry.increment(error)) {
-    names.push_back(entry->path().filename());
+    take(entry->path().filename());
   }
   if (error && error.value() != ENOENT) throw SystemError(error.value(), folder);
+}
+
+std::vector<std::string> Names(const std::string& folder) {
+  std::vector<std::string> names;
+  ForEachName(folder, [&](const std::string& name) { names.push_back(name); });
   std::ranges::sort(names);
   return names;
 }

@@ -3,6 +3,7 @@
 
 #include <sys/stat.h>
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -58,6 +59,8 @@ pb::InputFile Describe(const std::string& path, const struct stat& status);
 
 // Sorted. None if there is no such folder.
 std::vector<std::string> Names(const std::string& folder);
+// The same in any order, without holding them all.
+void ForEachName(const std::string& folder, const std::function<void(const std::string&)>& take);
 
 std::string ParentOf(const std::string& path);
 void MakeFolder(const std::string& path);

@@ -51,30 +51,38 @@ pb::InputFile Describe(const S3Object& object) {
 
 S3Location FolderOf(const std::string& path) { return S3Location::Parse(JoinPath(path, "")); }
 
-// Tools mark the folder `a` with the object `a/`, or with an empty `a_$folder$` or `a`.
-bool MarksFolder(const S3Object& object, const std::set<std::string_view>& keys) {
+// Tools mark the folder `a` with the object `a/`, or with an empty `a_$folder$` or `a`. Only other
+// keys can tell the last from a file.
+bool MarksFolder(const S3Object& object) {
   const std::string& key = object.location.key;
-  if (key.ends_with('/')) return true;
-  if (object.size > 0) return false;
-  const auto below = keys.lower_bound(key + '/');
-  return key.ends_with("_$folder$") || (below != keys.end() && below->starts_with(key + '/'));
+  return key.ends_with('/') || (object.size == 0 && key.ends_with("_$folder$"));
 }
 
 // The objects that match `pattern` below the folder. `prefix` is the folder and the pattern's
 // literal start.
-Listing ListMatches(const S3Location& prefix, const std::string& pattern) {
+Listing ListMatches(const S3Location& prefix, const std::string& pattern, uint64_t bytes_max) {
   const size_t folder_size = prefix.key.rfind('/') + 1;
   const std::vector<std::string> wanted = Split(pattern);
   Listing listing;
-  const std::vector<S3Object> objects = ListObjects(prefix, /*one_level=*/false);
-  std::set<std::string_view> keys;
-  for (const S3Object& object : objects) keys.insert(object.location.key);
-  for (const S3Object& object : objects) {
-    const std::string& key = object.location.key;
-    if (MarksFolder(object, keys) || !key.starts_with(prefix.key)) continue;
-    const Match match = MatchOf(wanted, Split(key.substr(folder_size)));
-    if (match == Match::kYes) listing.files.push_back(Describe(object));
+  const auto add = [&](const S3Object& object, Match match) {
+    if (match == Match::kYes) listing.Add(Describe(object), bytes_max);
     if (match == Match::kLeftOut) ++listing.left_out;
+  };
+  std::vector<std::pair<S3Object, Match>> empty;
+  std::set<std::string> folders;
+  ForEachObject(prefix, /*one_level=*/false, [&](const S3Object& object) {
+    const std::string& key = object.location.key;
+    if (!key.starts_with(prefix.key)) return;
+    folders.insert(key.substr(0, key.rfind('/') + 1));
+    const Match match = MatchOf(wanted, Split(key.substr(folder_size)));
+    if (match == Match::kNo || MarksFolder(object)) return;
+    if (object.size > 0) return add(object, match);
+    empty.emplace_back(object, match);
+  });
+  for (const auto& [object, match] : empty) {
+    const std::string folder = object.location.key + '/';
+    const auto below = folders.lower_bound(folder);
+    if (below == folders.end() || !below->starts_with(folder)) add(object, match);
   }
   return listing;
 }
@@ -111,7 +119,7 @@ class Writer final : public FileWriter {
 
 class S3 final : public Storage {
  public:
-  Listing List(const std::string& path) override {
+  Listing List(const std::string& path, uint64_t bytes_max) override {
     std::optional<pb::InputFile> file;
     try {
       file = Stat(path);
@@ -119,18 +127,23 @@ class S3 final : public Storage {
       // A refused HEAD gives no reason, and is what some policies make of a folder's name.
       if (error.kind() != ErrorKind::kDenied) throw;
     }
-    if (file && file->size() > 0) return {.files = {*std::move(file)}};
-    Listing listing = ListMatches(FolderOf(path), "");  // An empty object may mark a folder.
-    if (!listing.files.empty() || listing.left_out > 0) return listing;
-    if (file) return {.files = {*std::move(file)}};
+    Listing listing;
+    if (!file || file->size() == 0) {  // An empty object may mark a folder.
+      listing = ListMatches(FolderOf(path), "", bytes_max);
+      if (listing.found > 0 || listing.left_out > 0) return listing;
+    }
+    if (file) {
+      listing.Add(*std::move(file), bytes_max);
+      return listing;
+    }
     S3Location glob = S3Location::Parse(path);
     if (const size_t wildcard = glob.key.find_first_of("*?["); wildcard != std::string::npos) {
       std::string pattern = glob.key.substr(glob.key.rfind('/', wildcard) + 1);
       if (pattern.ends_with('/')) pattern.pop_back();
       glob.key.resize(wildcard);
-      listing = ListMatches(glob, pattern);
+      listing = ListMatches(glob, pattern, bytes_max);
     }
-    if (listing.files.empty()) {
+    if (listing.found == 0) {
       throw Error(ErrorKind::kNotFound, "{}: no object that may be read has this name, or matches",
                   path);
     }

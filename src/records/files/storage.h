@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "records/format/format.pb.h"
@@ -50,9 +51,24 @@ class FileWriter {
   }
 };
 
+// The memory that a command keeps for so many input files. It is measured, with some slack.
+constexpr uint64_t FileListBytes(uint64_t files, uint64_t path_bytes) {
+  return (files * 640) + (path_bytes * 2);
+}
+
 struct Listing {
-  std::vector<pb::InputFile> files;
+  // False if the file is only counted, since the list would pass `bytes_max`.
+  bool Add(pb::InputFile file, uint64_t bytes_max) {
+    path_bytes += file.path().size();
+    if (FileListBytes(++found, path_bytes) > bytes_max) return false;
+    files.push_back(std::move(file));
+    return true;
+  }
+
+  std::vector<pb::InputFile> files{};
   uint64_t left_out = 0;  // For their hidden names.
+  uint64_t found = 0;     // Those that were only counted too. So is the next.
+  uint64_t path_bytes = 0;
 };
 
 class Storage {
@@ -60,8 +76,8 @@ class Storage {
   virtual ~Storage() = default;
 
   // The file that `path` names, or the data files under a folder or a glob, in any order.
-  // Throws kNotFound if nothing has that name.
-  virtual Listing List(const std::string& path) = 0;
+  // Throws kNotFound if nothing has that name. See Listing::Add for `bytes_max`.
+  virtual Listing List(const std::string& path, uint64_t bytes_max) = 0;
 
   // No value unless `path` is a file.
   virtual std::optional<pb::InputFile> Stat(const std::string& path) = 0;

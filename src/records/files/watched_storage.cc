@@ -107,8 +107,9 @@ class WatchedWriter final : public FileWriter {
 
 class WatchedLocal final : public Storage {
  public:
-  Listing List(const std::string& path) override {
-    return AskWatched(path, kLongCallPatience, [path] { return LocalStorage().List(path); });
+  Listing List(const std::string& path, uint64_t bytes_max) override {
+    return AskWatched(path, kLongCallPatience,
+                      [path, bytes_max] { return LocalStorage().List(path, bytes_max); });
   }
   std::optional<pb::InputFile> Stat(const std::string& path) override {
     return AskWatched(path, kFileCallPatience, [path] { return LocalStorage().Stat(path); });

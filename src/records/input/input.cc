@@ -24,8 +24,7 @@ namespace {
 constexpr uint64_t kUnitFilesMax = 512;
 
 // Metadata is read only as the sole input, since a shell expands `FOLDER/*` into single files.
-void AddFiles(const std::string& path, bool sole_input, Inputs& inputs) {
-  Listing listing = StorageFor(path).List(path);
+void AddFiles(const std::string& path, Listing listing, bool sole_input, Inputs& inputs) {
   listing.left_out += std::erase_if(listing.files, [&](const pb::InputFile& file) {
     if (IsMetadataName(file.path())) return file.path() != path || !sole_input;
     return file.path() != path && IsOwnManifest(file);
@@ -34,6 +33,26 @@ void AddFiles(const std::string& path, bool sole_input, Inputs& inputs) {
   CheckOutputsBelow(path, listing.files, inputs);
   std::ranges::move(listing.files, std::back_inserter(inputs.files));
   inputs.files_left_out += listing.left_out;
+}
+
+Inputs ListFiles(std::span<const std::string> paths, const ListingLimits& limits) {
+  Inputs inputs;
+  uint64_t found = 0;
+  uint64_t path_bytes = 0;
+  const auto list_bytes = [&] { return FileListBytes(found, path_bytes); };
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const uint64_t room = limits.bytes_max - std::min(limits.bytes_max, list_bytes());
+    Listing listing = StorageFor(paths[index]).List(paths[index], room);
+    found += listing.found;
+    path_bytes += listing.path_bytes;
+    if (list_bytes() > limits.bytes_max) continue;
+    const size_t first = inputs.files.size();
+    AddFiles(paths[index], std::move(listing), paths.size() == 1, inputs);
+    for (pb::InputFile& file : std::span(inputs.files).subspan(first)) file.set_source(index);
+  }
+  if (list_bytes() > limits.bytes_max) limits.refuse(found, path_bytes);
+  CHECK(list_bytes() <= limits.bytes_max);
+  return inputs;
 }
 
 // This looks at all inputs together, since a shell expands `FOLDER/*` into single files.
@@ -151,13 +170,9 @@ std::string HeaderReadBack(const pb::Format& format) {
 
 }  // namespace
 
-Inputs ListSources(std::span<const std::string> paths, std::string_view format_name) {
-  Inputs inputs;
-  for (size_t index = 0; index < paths.size(); ++index) {
-    const size_t first = inputs.files.size();
-    AddFiles(paths[index], paths.size() == 1, inputs);
-    for (pb::InputFile& file : std::span(inputs.files).subspan(first)) file.set_source(index);
-  }
+Inputs ListSources(std::span<const std::string> paths, std::string_view format_name,
+                   const ListingLimits& limits) {
+  Inputs inputs = ListFiles(paths, limits);
   if (inputs.files.empty()) {
     throw Error(ErrorKind::kInvalid, "no input files{}{}", paths.empty() ? "" : " in " + paths[0],
                 inputs.files_left_out == 0
@@ -169,7 +184,7 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
   CheckOutputsInShellGlob(paths, inputs.files);
   const std::vector<std::string> written = ShardFormats(inputs.files);
   if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
-    SettleParquet(paths, format_name, inputs);
+    SettleParquet(paths, format_name, limits, inputs);
     RefuseDoubles(paths, inputs.files);
     return inputs;
   }
@@ -185,8 +200,9 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
   return inputs;
 }
 
-Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name) {
-  Inputs inputs = ListSources(paths, format_name);
+Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
+                  const ListingLimits& limits) {
+  Inputs inputs = ListSources(paths, format_name, limits);
   for (pb::InputFile& file : inputs.files) file.clear_source();
   return inputs;
 }

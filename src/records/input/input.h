@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -29,12 +30,25 @@ struct Inputs {
   std::optional<std::pair<std::string, std::string>> namesakes_apart;
 };
 
+// Keeps the listing of inputs within a command's memory.
+struct ListingLimits {
+  uint64_t bytes_max = UINT64_MAX;  // See FileListBytes.
+  // Throws. It is told of all files, if their list would pass that.
+  std::function<void(uint64_t files, uint64_t path_bytes)> refuse{};
+  // Is given Parquet files before any footer is parsed. It says how many may be at once, or throws.
+  std::function<size_t(std::span<const pb::InputFile>)> footers_at_once = [](auto /*files*/) {
+    return SIZE_MAX;
+  };
+};
+
 // Expands folders and globs, and settles the format. `format_name` is --format, or empty. Refuses
 // one that takes in an output of eshuf along with other data.
-Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name);
+Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
+                  const ListingLimits& limits = {});
 
 // The same for a mixture: each file says which of the paths is its source.
-Inputs ListSources(std::span<const std::string> paths, std::string_view format_name);
+Inputs ListSources(std::span<const std::string> paths, std::string_view format_name,
+                   const ListingLimits& limits = {});
 
 // Gives what ListSources has listed the new keys that each source gets as a dataset of its own.
 void CountNamesakesWithinSources(Inputs& inputs);

@@ -10,8 +10,6 @@ pb::ParquetSchema ReadParquetSchema(const pb::InputFile& /*file*/,
   throw ArrowNeeded();
 }
 
-uint64_t CountColumnChunks(const pb::InputFile& /*file*/) { throw ArrowNeeded(); }
-
 void SettleSchema(pb::ParquetSchema& /*schema*/) { throw ArrowNeeded(); }
 
 std::unique_ptr<UnitReader> OpenParquetUnit(std::string_view /*header*/,

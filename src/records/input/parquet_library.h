@@ -32,9 +32,6 @@ void RequireArrow();
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
                                     std::span<const std::string> folder_keys);
 
-// Its columns times its row groups.
-uint64_t CountColumnChunks(const pb::InputFile& file);
-
 // Puts the one file that shards are modelled on in the place of the schema's files.
 void SettleSchema(pb::ParquetSchema& schema);
 

@@ -185,15 +185,17 @@ void DropRowNumbersUnlessShared(pb::ParquetSchema& one, pb::ParquetSchema& other
   }
 }
 
-pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots) {
+pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots,
+                              size_t at_once) {
   pb::ParquetSchema joined;
   joined.set_no_rows(true);
   std::string first;
   while (!files.empty()) {
     std::vector<pb::ParquetSchema> schemas(std::min(files.size(), kSchemasAtOnce));
-    InParallel(schemas.size(), RequestsAtOnce(files.front().path()), [&](size_t i) {
-      schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots));
-    });
+    InParallel(schemas.size(), std::min(at_once, RequestsAtOnce(files.front().path())),
+               [&](size_t i) {
+                 schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots));
+               });
     for (size_t i = 0; i < schemas.size(); ++i) {
       if (joined.no_rows()) first = files[i].path();
       try {
@@ -228,7 +230,7 @@ bool AreParquet(std::span<const pb::InputFile> files, std::string_view format_na
 }
 
 void SettleParquet(std::span<const std::string> paths, std::string_view format_name,
-                   Inputs& inputs) {
+                   const ListingLimits& limits, Inputs& inputs) {
   if (const auto pipe = std::ranges::find_if(inputs.files, &pb::InputFile::stream);
       pipe != inputs.files.end()) {
     throw Refusal(pipe->path(), 0, "Parquet is read from its end, so it cannot come from a pipe");
@@ -238,7 +240,8 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   LeaveOutCompanions(inputs);
   RefuseMixedSplits(paths, inputs.files);
   inputs.format = ParseFormatName(kParquetName);
-  inputs.format.set_header(ParquetHeaderOf(SchemaOfAll(inputs.files, roots)));
+  const size_t at_once = limits.footers_at_once(inputs.files);
+  inputs.format.set_header(ParquetHeaderOf(SchemaOfAll(inputs.files, roots, at_once)));
 }
 
 }  // namespace eshuf

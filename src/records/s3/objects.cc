@@ -88,16 +88,24 @@ std::optional<S3Object> FindObject(const S3Location& location) {
 }
 
 std::vector<S3Object> ListObjects(const S3Location& prefix, bool one_level) {
+  std::vector<S3Object> objects;
+  ForEachObject(prefix, one_level, [&](const S3Object& object) { objects.push_back(object); });
+  return objects;
+}
+
+void ForEachObject(const S3Location& prefix, bool one_level,
+                   const std::function<void(const S3Object&)>& take) {
   S3Request request = ListingOf(prefix);
   if (one_level) request.query["delimiter"] = "/";
   const S3Connection::Lease s3 = S3Connection::Borrow();
-  std::vector<S3Object> objects;
   while (true) {
     const Xml xml = ParseXml(s3->Run(s3->Send(request)).body);
     const auto page = xml.get_child_optional("ListBucketResult");
     if (!page) throw NotS3(prefix);
+    std::vector<S3Object> objects;
     AddPage(*page, prefix.bucket, objects);
-    if (TextAt(*page, "IsTruncated") != "true") return objects;
+    for (const S3Object& object : objects) take(object);
+    if (TextAt(*page, "IsTruncated") != "true") return;
     const std::string token = TextAt(*page, "NextContinuationToken");
     if (token.empty() || std::exchange(request.query["continuation-token"], token) == token) {
       throw NotS3(prefix);

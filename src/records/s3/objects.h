@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -23,6 +24,9 @@ std::optional<S3Object> FindObject(const S3Location& location);
 // All objects whose keys begin with the prefix's. With `one_level`, those with a further slash
 // appear once for each folder, as a key that ends with that slash.
 std::vector<S3Object> ListObjects(const S3Location& prefix, bool one_level);
+// The same, without holding them all.
+void ForEachObject(const S3Location& prefix, bool one_level,
+                   const std::function<void(const S3Object&)>& take);
 
 // They need not exist.
 void DeleteObjects(const std::vector<S3Location>& locations);
