@@ -74,7 +74,7 @@ class Budget {
 // Throws as Budget's constructor does, and names the memory that would do.
 void RequireEnoughMemory(const Budget::Request& request);
 
-// For ListingLimits. A longer list is too long for RequireEnoughMemory too.
+// For ListingOptions. A longer list is too long for RequireEnoughMemory too.
 uint64_t ListingBytesMax(uint64_t memory_bytes);
 size_t FootersAtOnce(const Budget::Request& request);
 

@@ -98,9 +98,11 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
     request.footer_bytes = LargestFooter(files, request.memory_bytes / 64);
     return FootersAtOnce(request);
   };
+  // Whoever gives a number for each input has counted them.
+  const bool each_is_meant = std::max(options.mix.repeats.size(), options.mix.weights.size()) > 1;
   Inputs inputs = (as_sources ? ListSources : ListInputs)(
       options.inputs, options.format,
-      {ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
+      {each_is_meant, ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
   RefuseNamesakesApart(options, inputs);
   options.on_listed();
   count(inputs.files.size(), PathBytes(inputs.files));

@@ -135,3 +135,25 @@ def test_a_shells_double_star_reads_no_folder_beside_its_files(shuffle, tmp_path
     assert "each file in it" in shuffle.refusal("web", "web/a.jsonl", "web/b.jsonl")
     assert shuffle("**")["records"] == 20
     assert shuffle("web", "web/a.jsonl")["records"] == 30
+
+
+@pytest.mark.parametrize("glob", ["day=1/*", "*/*", "**/part-*"])
+def test_a_shells_glob_reads_no_leftovers_of_spark(shuffle, tmp_path, glob):
+    for name in ("part-0", "_temporary/0/task_1/part-0", "_committed_1", "_SUCCESS"):
+        write_records(tmp_path / "in/day=1" / name, rows("a"))
+    paths = sorted((tmp_path / "in").glob(glob))
+    result = shuffle(*paths)
+    assert (result["records"], result["files_left_out"]) == (10, len(paths) - 1)
+    assert shuffle("day=1/_temporary")["records"] == 10
+
+
+def test_inputs_with_a_weight_each_are_no_shells_glob(eshuf, tmp_path):
+    data = tmp_path / "data"
+    write_records(data / "code/a.jsonl", rows("a"))
+    (data / "latest").symlink_to("code")
+    eshuf.run("shuffle", write_records(tmp_path / "b.jsonl", rows("b")), "-o", data / "web")
+    inputs = sorted(data.iterdir())
+    command = ["shuffle", *inputs, "-o", tmp_path / "out"]
+    assert "earlier output" in eshuf.fail(*command, "--repeat=2")
+    assert eshuf.json(*command, "--repeat=1,2,3")["records"] == 60
+    assert eshuf.json("audit", tmp_path / "out", "--input", *inputs)["ok"]

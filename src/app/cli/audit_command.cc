@@ -142,7 +142,8 @@ bool Explains(const Inputs& inputs, const Manifest& manifest, const RecordSource
 void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifest,
                         const pb::Format& format, const RecordSource& output) {
   Inputs inputs =
-      ListSources(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format);
+      ListSources(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
+                  {.each_is_meant = true});
   if (IsParquet(format)) inputs.format = format;  // For the version of its rows.
   // The inputs may have been loaded together, or each as a dataset or a part.
   if (inputs.namesakes_apart && !Explains(inputs, manifest, output)) {

@@ -55,4 +55,14 @@ bool IsMetadataName(std::string_view path) {
   return std::ranges::count(kNames, name) > 0 || name == "label.labels.txt";
 }
 
+bool IsJobLeftover(std::string_view path) {
+  const std::string_view name = LastComponent(path);
+  const auto is_below = [&](const std::string& folder) {
+    return path.starts_with(folder) || path.find('/' + folder) != std::string_view::npos;
+  };
+  return name == "_SUCCESS" || name == "_metadata" || name == "_common_metadata" ||
+         name.starts_with("_started_") || name.starts_with("_committed_") ||
+         is_below("_spark_metadata/") || is_below("_temporary/");
+}
+
 }  // namespace eshuf

@@ -23,10 +23,12 @@ namespace {
 // So that opening many tiny files is shared among readers too.
 constexpr uint64_t kUnitFilesMax = 512;
 
-// Metadata is read only as the sole input, since a shell expands `FOLDER/*` into single files.
+// Metadata and leftovers are read only as the sole input, since a shell expands `FOLDER/*` into
+// single files.
 void AddFiles(const std::string& path, Listing listing, bool sole_input, Inputs& inputs) {
   listing.left_out += std::erase_if(listing.files, [&](const pb::InputFile& file) {
     if (IsMetadataName(file.path())) return file.path() != path || !sole_input;
+    if (!sole_input && IsJobLeftover(file.path())) return true;
     return file.path() != path && IsOwnManifest(file);
   });
   std::ranges::sort(listing.files, {}, &pb::InputFile::path);
@@ -35,23 +37,23 @@ void AddFiles(const std::string& path, Listing listing, bool sole_input, Inputs&
   inputs.files_left_out += listing.left_out;
 }
 
-Inputs ListFiles(std::span<const std::string> paths, const ListingLimits& limits) {
+Inputs ListFiles(std::span<const std::string> paths, const ListingOptions& options) {
   Inputs inputs;
   uint64_t found = 0;
   uint64_t path_bytes = 0;
   const auto list_bytes = [&] { return FileListBytes(found, path_bytes); };
   for (size_t index = 0; index < paths.size(); ++index) {
-    const uint64_t room = limits.bytes_max - std::min(limits.bytes_max, list_bytes());
+    const uint64_t room = options.bytes_max - std::min(options.bytes_max, list_bytes());
     Listing listing = StorageFor(paths[index]).List(paths[index], room);
     found += listing.found;
     path_bytes += listing.path_bytes;
-    if (list_bytes() > limits.bytes_max) continue;
+    if (list_bytes() > options.bytes_max) continue;
     const size_t first = inputs.files.size();
     AddFiles(paths[index], std::move(listing), paths.size() == 1, inputs);
     for (pb::InputFile& file : std::span(inputs.files).subspan(first)) file.set_source(index);
   }
-  if (list_bytes() > limits.bytes_max) limits.refuse(found, path_bytes);
-  CHECK(list_bytes() <= limits.bytes_max);
+  if (list_bytes() > options.bytes_max) options.refuse(found, path_bytes);
+  CHECK(list_bytes() <= options.bytes_max);
   return inputs;
 }
 
@@ -171,8 +173,8 @@ std::string HeaderReadBack(const pb::Format& format) {
 }  // namespace
 
 Inputs ListSources(std::span<const std::string> paths, std::string_view format_name,
-                   const ListingLimits& limits) {
-  Inputs inputs = ListFiles(paths, limits);
+                   const ListingOptions& options) {
+  Inputs inputs = ListFiles(paths, options);
   if (inputs.files.empty()) {
     throw Error(ErrorKind::kInvalid, "no input files{}{}", paths.empty() ? "" : " in " + paths[0],
                 inputs.files_left_out == 0
@@ -181,15 +183,15 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
   }
   LeaveOutDescriptions(inputs);
   CheckStreamsDiffer(inputs.files);
-  CheckOutputsInShellGlob(paths, inputs.files);
+  if (!options.each_is_meant) CheckOutputsInShellGlob(paths, inputs.files);
   const std::vector<std::string> written = ShardFormats(inputs.files);
   if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
-    SettleParquet(paths, format_name, limits, inputs);
-    RefuseDoubles(paths, inputs.files);
+    SettleParquet(paths, format_name, options, inputs);
+    RefuseDoubles(paths, options.each_is_meant, inputs.files);
     return inputs;
   }
   RefuseMixedSplits(paths, inputs.files);
-  RefuseDoubles(paths, inputs.files);
+  RefuseDoubles(paths, options.each_is_meant, inputs.files);
   SettleFormat(format_name, written, inputs);
   if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);
   if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {
@@ -201,8 +203,8 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
 }
 
 Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
-                  const ListingLimits& limits) {
-  Inputs inputs = ListSources(paths, format_name, limits);
+                  const ListingOptions& options) {
+  Inputs inputs = ListSources(paths, format_name, options);
   for (pb::InputFile& file : inputs.files) file.clear_source();
   return inputs;
 }

@@ -30,8 +30,11 @@ struct Inputs {
   std::optional<std::pair<std::string, std::string>> namesakes_apart;
 };
 
-// Keeps the listing of inputs within a command's memory.
-struct ListingLimits {
+struct ListingOptions {
+  // The paths are known not to come from a shell's glob, so they may overlap and include outputs.
+  bool each_is_meant = false;
+
+  // The rest keeps the listing within a command's memory.
   uint64_t bytes_max = UINT64_MAX;  // See FileListBytes.
   // Throws. It is told of all files, if their list would pass that.
   std::function<void(uint64_t files, uint64_t path_bytes)> refuse{};
@@ -44,11 +47,11 @@ struct ListingLimits {
 // Expands folders and globs, and settles the format. `format_name` is --format, or empty. Refuses
 // one that takes in an output of eshuf along with other data.
 Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
-                  const ListingLimits& limits = {});
+                  const ListingOptions& options = {});
 
 // The same for a mixture: each file says which of the paths is its source.
 Inputs ListSources(std::span<const std::string> paths, std::string_view format_name,
-                   const ListingLimits& limits = {});
+                   const ListingOptions& options = {});
 
 // Gives what ListSources has listed the new keys that each source gets as a dataset of its own.
 void CountNamesakesWithinSources(Inputs& inputs);

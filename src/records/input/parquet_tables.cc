@@ -230,7 +230,7 @@ bool AreParquet(std::span<const pb::InputFile> files, std::string_view format_na
 }
 
 void SettleParquet(std::span<const std::string> paths, std::string_view format_name,
-                   const ListingLimits& limits, Inputs& inputs) {
+                   const ListingOptions& options, Inputs& inputs) {
   if (const auto pipe = std::ranges::find_if(inputs.files, &pb::InputFile::stream);
       pipe != inputs.files.end()) {
     throw Refusal(pipe->path(), 0, "Parquet is read from its end, so it cannot come from a pipe");
@@ -240,7 +240,7 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   LeaveOutCompanions(inputs);
   RefuseMixedSplits(paths, inputs.files);
   inputs.format = ParseFormatName(kParquetName);
-  const size_t at_once = limits.footers_at_once(inputs.files);
+  const size_t at_once = options.footers_at_once(inputs.files);
   inputs.format.set_header(ParquetHeaderOf(SchemaOfAll(inputs.files, roots, at_once)));
 }
 

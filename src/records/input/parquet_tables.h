@@ -26,6 +26,6 @@ bool AreParquet(std::span<const pb::InputFile> files, std::string_view format_na
 // Leaves out the files that accompany the data, and sets the format with its header. The arguments
 // are as for ListInputs. Throws kInvalid if rows would be missed or wrongly included.
 void SettleParquet(std::span<const std::string> paths, std::string_view format_name,
-                   const ListingLimits& limits, Inputs& inputs);
+                   const ListingOptions& options, Inputs& inputs);
 
 }  // namespace eshuf

@@ -31,15 +31,13 @@ std::filesystem::path FullPath(const pb::InputFile& file) {
   return std::filesystem::absolute(file.path()).lexically_normal();
 }
 
-// Throws if two files that are checked together have the same key, and different paths.
-void RequireDistinct(std::span<const std::string> paths,
-                     std::span<const pb::InputFile* const> files, const auto& key_of,
-                     std::string_view what) {
+// Throws if two files of one group have the same key, and different paths.
+void RequireDistinct(std::span<const pb::InputFile* const> files, const auto& group_of,
+                     const auto& key_of, std::string_view what) {
   std::map<std::pair<size_t, decltype(key_of(*files[0]))>, const pb::InputFile*> seen;
   for (const pb::InputFile* file : files) {
-    const size_t group =
-        ShellMayHaveMade(paths[file->source()], *file) ? paths.size() : file->source();
-    const pb::InputFile* const first = seen.try_emplace({group, key_of(*file)}, file).first->second;
+    const pb::InputFile* const first =
+        seen.try_emplace({group_of(*file), key_of(*file)}, file).first->second;
     if (first == file || FullPath(*first) == FullPath(*file)) continue;
     throw Error(ErrorKind::kInvalid,
                 "{} and {} are {}, so the same records would be read twice. Leave one out. To "
@@ -97,8 +95,13 @@ std::span<const pb::InputFile> PiecesAtStart(std::span<const pb::InputFile> file
 
 }  // namespace
 
-void RefuseDoubles(std::span<const std::string> paths, std::span<const pb::InputFile> files) {
-  RefuseFoldersBesideTheirFiles(paths, files);
+void RefuseDoubles(std::span<const std::string> paths, bool each_is_meant,
+                   std::span<const pb::InputFile> files) {
+  if (!each_is_meant) RefuseFoldersBesideTheirFiles(paths, files);
+  const auto group_of = [&](const pb::InputFile& file) -> size_t {
+    const bool together = !each_is_meant && ShellMayHaveMade(paths[file.source()], file);
+    return together ? paths.size() : file.source();
+  };
   std::vector<const pb::InputFile*> all;
   std::map<std::pair<uint64_t, std::string_view>, std::vector<const pb::InputFile*>> alike;
   for (const pb::InputFile& file : files) {
@@ -108,7 +111,7 @@ void RefuseDoubles(std::span<const std::string> paths, std::span<const pb::Input
     }
   }
   RequireDistinct(
-      paths, all, [](const pb::InputFile& file) { return DecodedPath(file.path()); },
+      all, group_of, [](const pb::InputFile& file) { return DecodedPath(file.path()); },
       "copies of one file, by their names");
   const auto inode_of = [](const pb::InputFile& file) {
     const std::optional<struct stat> status = posix::Status(file.path());
@@ -116,7 +119,8 @@ void RefuseDoubles(std::span<const std::string> paths, std::span<const pb::Input
     return std::pair(status->st_dev, status->st_ino);
   };
   for (const auto& [size_and_time, group] : alike) {
-    if (group.size() > 1) RequireDistinct(paths, group, inode_of, "the same file, through a link");
+    if (group.size() > 1)
+      RequireDistinct(group, group_of, inode_of, "the same file, through a link");
   }
 }
 
