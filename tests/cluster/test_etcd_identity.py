@@ -6,6 +6,7 @@ import http.client
 import os
 import re
 import shutil
+import time
 
 import pytest
 from test_launch import (
@@ -140,6 +141,49 @@ def test_a_disk_from_before_a_restore_is_set_aside(start_cluster, tmp_path):
     cluster.up()
     assert_epoch(cluster, job, tmp_path)
     assert list(cluster.etcd[2].dir.glob("former-*/member/wal/*.wal"))
+
+
+def test_a_disk_that_was_in_use_after_a_restore_elsewhere_is_kept(nodes, tmp_path):
+    def swap(index):
+        nodes.disk(index).rename(tmp_path / "swapped")
+        (tmp_path / f"other-{index}").rename(nodes.disk(index))
+        (tmp_path / "swapped").rename(tmp_path / f"other-{index}")
+
+    def restart_on_other_folders(*indices):
+        nodes.halt(0, 1, 2)
+        for index in indices:
+            swap(index)
+
+    nodes.await_workers(3)
+    nodes.run("dataset", "add", "first", "-", input=b"a\n")
+    nodes.run("backup", tmp_path / "backup.json")
+    for index in range(3):
+        (tmp_path / f"other-{index}").mkdir()
+    restart_on_other_folders(0, 1, 2)
+    nodes.launch_all()
+    nodes.await_workers(3)
+    nodes.run("restore", tmp_path / "backup.json")
+    restored = time.time()
+    restart_on_other_folders(0, 1, 2)
+    nodes.launch_all()
+    wait_until(lambda: time.time() > restored + 1, "a later second has begun")
+    etcd_put(nodes.member(0), b"later")
+    assert all(etcd_has(nodes.member(index), b"later") for index in range(3))
+
+    restart_on_other_folders(0, 1)
+    for index in range(3):
+        nodes.launch(index)
+    assert not etcd_has(nodes.member(0), b"later")
+    nodes.halt(2)
+    (tmp_path / "n2.log").unlink()
+    nodes.launch(2)
+    wait_until(
+        lambda: nodes.logged(2, "etcd_waiting") or nodes.logged(2, "rejoining"), "it decides"
+    )
+    assert not nodes.logged(2, "etcd_rejoining")
+    restart_on_other_folders(0, 1)
+    nodes.launch_all()
+    assert all(etcd_has(nodes.member(index), b"later") for index in range(3))
 
 
 def test_two_sound_members_go_on_beside_one_whose_etcd_keeps_ending(nodes):

@@ -57,6 +57,47 @@ def step(cluster, backup, entries, **fields):
     )
 
 
+def lose_metadata_while_the_last_worker_is_off(cluster):
+    cluster.workers[-1].pause()
+    for coordinator in cluster.coordinators:
+        coordinator.kill()
+    for member in cluster.etcd:
+        member.kill()
+    for member in cluster.etcd:
+        member.wipe()
+    cluster.up()
+
+
+def test_a_machine_that_is_off_during_a_restore_is_still_counted(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3)
+    cluster.run("dataset", "add", "first", "-", input=b"a\n")
+    cluster.run("backup", tmp_path / "backup.json")
+    lose_metadata_while_the_last_worker_is_off(cluster)
+    cluster.run("restore", tmp_path / "backup.json")
+    for coordinator in cluster.coordinators:
+        listed = cluster.request("GET", f"http://{coordinator.address}/v1/workers").body
+        assert [worker["live"] for worker in json.loads(listed)["workers"]] == [True, True, False]
+    assert cluster.attempt("health").returncode != 0
+
+
+def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3)
+    team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.run("team", "revoke", "a", team.token)
+    revoked = cluster.workers[2].dir / "revoked"
+    wait_until(revoked.exists, "the last worker knows")
+    for worker in cluster.workers[:2]:
+        worker.wipe()
+    lose_metadata_while_the_last_worker_is_off(cluster)
+    with cluster.start("restore", tmp_path / "backup.json") as restore:
+        assert b"only 0 of 1 do" in restore.stderr.readline()
+        restore.kill()
+    cluster.workers[-1].resume()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
 def test_a_part_is_found_in_the_dataset_that_it_became(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     records = make_records(3000)

@@ -1,71 +1,11 @@
-"""Open bugs of starting, restarting and upgrading."""
+"""Open bugs of upgrading."""
 
 import base64
-import contextlib
-import http.client
-import resource
-import socket
 
 from open_bugs import open_bug, the_bug, within
-from test_launch import RECORDS, etcd_call, etcd_put, etcd_request, make_nodes  # noqa: F401
+from test_launch import RECORDS, etcd_call, etcd_put
 
-from harness import Team, wait_until, write_records
-
-
-@open_bug("a member that was just promoted may not know it after a restart", strict=False)
-def test_two_sound_members_elect_a_leader_just_after_a_promotion(start_cluster):
-    def has_leader():
-        member = cluster.etcd[1]
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            reply = etcd_request(member.address, member.dir, "/v3/maintenance/status", {}, 2)
-            return reply.get("leader", "0") != "0"
-
-    cluster = start_cluster(workers=1, coordinators=1)
-    cluster.run("team", "add", "kept")
-    cluster.etcd[2].wipe()
-    cluster.up()
-    cluster.down()
-    (cluster.etcd[0].dir / "data/member/snap/db").write_bytes(b"damaged" * 10_000)
-    with cluster.start("cluster", "up", "--dir", cluster.folder) as up:
-        elected = within(20, has_leader)
-        up.kill()
-    with the_bug():
-        assert elected
-
-
-@open_bug("a dying child lets go of its lock before its ports", strict=False)
-def test_a_node_starts_at_once_after_it_was_killed(make_nodes, tmp_path):  # noqa: F811
-    def launch():
-        """Whether the node gets as far as starting its processes."""
-        starts = log.read_text().count("node_started")
-        nodes.launch(0)
-        node = nodes.running[0]
-        wait_until(
-            lambda: node.poll() is not None or log.read_text().count("node_started") > starts,
-            "the node starts or ends",
-        )
-        return node.poll() is None
-
-    nodes, log = make_nodes(named=1), tmp_path / "n0.log"
-    log.touch()
-    assert launch()
-    for _ in range(10):
-        nodes.await_workers(1)
-        with contextlib.ExitStack() as stack:
-            limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-            stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
-            resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
-            for _ in range(1500):  # A dying coordinator takes a while to close them.
-                stack.enter_context(socket.create_connection((nodes.host(0), 7400)))
-            nodes.running[0].kill()
-            nodes.running[0].wait()
-            started = launch()
-        if not started:
-            del nodes.running[0]
-            with the_bug():
-                assert "Address already in use" not in log.read_text()
-        assert started, log.read_text()
-    nodes.await_workers(1)
+from harness import Team, write_records
 
 
 def encoded(value):

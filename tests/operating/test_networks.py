@@ -61,7 +61,8 @@ def run_isolated(tmp_path, hosts, script):
         set -eu
         ip link set lo up
         mount --bind hosts /etc/hosts
-        eshuf() {{ {shlex.quote(str(BINARY))} "$@"; }}
+        program={shlex.quote(str(BINARY))}
+        eshuf() {{ "$program" "$@"; }}
         node() {{ eshuf node --dir n --secret-file secret --memory 64MB "$@" 2>log & }}
         export ESHUF_TOKEN=$(eshuf token --secret-file secret)
     """
@@ -140,3 +141,49 @@ def test_a_replaced_host_runs_nothing_while_its_name_leads_elsewhere(tmp_path):
     """
     status = json.loads(run_isolated(tmp_path, "127.0.0.3 meta\n", script))
     assert [each["state"] for each in status["etcd"] + status["workers"]] == ["down", "down"]
+
+
+@needs_root
+def test_a_replaced_host_that_boots_again_waits_for_its_name(tmp_path):
+    script = """
+        export ESHUF_URL=http://meta:7400
+        start() {
+            "$program" node --dir n --secret-file secret --memory 64MB --coordinators meta \\
+                --listen 127.0.0.3 2>log &
+        }
+        start
+        until eshuf team add kept &>/dev/null || eshuf team list 2>/dev/null | grep -q kept; do
+            sleep 0.1
+        done
+        kill $!; wait
+        echo '127.0.0.2 meta' > hosts
+        start
+        until grep -qs node_replaced log; do sleep 0.1; done
+        echo '127.0.0.3 meta' > hosts
+        until eshuf team list 2>/dev/null | grep -q kept; do sleep 0.1; done
+    """
+    run_isolated(tmp_path, "127.0.0.3 meta\n", script)
+
+
+@needs_root
+def test_a_host_that_advertises_a_name_asks_the_others_where_it_leads(tmp_path):
+    script = """
+        start() {
+            "$program" node --dir n$1 --secret-file secret --memory 64MB --coordinators a,b,c \\
+                --advertise $2 --listen 127.0.0.$1 2>log$1 &
+        }
+        await() { until grep -qs $1 $2; do sleep 0.1; done; }
+        name() { printf '127.0.0.%s a\\n127.0.0.3 b\\n127.0.0.4 c\\n' $1 1<> hosts; }
+        export ESHUF_URL=http://b:7400
+        start 2 a; start 3 b; start 4 c
+        until eshuf health &>/dev/null; do sleep 0.1; done
+        start 5 a
+        await node_replaced log5
+        grep -c node_started log5 || true
+        name 5
+        await node_replaced log2
+        await etcd_rejoining log5
+        eshuf cluster status --dir n2 --json | grep -c '"running"' || true
+    """
+    hosts = "127.0.0.2 a\n127.0.0.3 b\n127.0.0.4 c\n"
+    assert run_isolated(tmp_path, hosts, script).split() == [b"0", b"0"]

@@ -29,6 +29,9 @@ constexpr size_t kRestoreRequestBytes = 400 * kKiB;
 // The coordinator answers once it has listed all. etcd keeps the moment of a listing for as long.
 constexpr Duration kBackupPatience = 5min;
 
+// The last step may wait for the coordinators to learn of absent workers.
+constexpr Duration kRestoreStepPatience = 30s;
+
 struct Arguments {
   std::string file;
   std::optional<uint32_t> machines;
@@ -149,7 +152,8 @@ Task<Json> Restore(ApiClient& api, const Arguments& arguments) {
                           {"machines", arguments.machines.value_or(backup->value("machines", 0U))},
                           {"first", &batch == &batches.front()},
                           {"last", &batch == &batches.back()}};
-    if ((co_await api.Post("/v1/restore", request)).value("ended_before", false)) {
+    const HttpRequest step{.method = "POST", .path = "/v1/restore", .body = request.dump()};
+    if ((co_await api.SendForJson(step, kRestoreStepPatience)).value("ended_before", false)) {
       fmt::print(stderr, "This backup has been restored already.\n");
       break;
     }

@@ -3,6 +3,7 @@
 #include <isa-l/crc.h>
 
 #include <algorithm>
+#include <chrono>
 #include <fstream>
 #include <set>
 
@@ -55,6 +56,16 @@ std::optional<LogEnd> ReadEtcdLogEnd(const fs::path& data_folder) {
   std::optional<LogEnd> end;
   for (const fs::path& path : LogFilesIn(data_folder)) end = EndOf(path, end.value_or(LogEnd{}));
   return end;
+}
+
+int64_t ReadEtcdLogTime(const fs::path& data_folder) {
+  int64_t latest = 0;
+  for (const fs::path& path : LogFilesIn(data_folder)) {
+    const auto written = std::chrono::file_clock::to_sys(fs::last_write_time(path));
+    latest = std::max<int64_t>(
+        latest, std::chrono::floor<std::chrono::seconds>(written).time_since_epoch().count());
+  }
+  return latest;
 }
 
 // Each file begins with the CRC-32C of all records so far, and then the metadata.

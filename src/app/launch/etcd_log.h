@@ -20,6 +20,9 @@ struct LogEnd {
 // No value if etcd's data folder holds no log. A damaged log ends where the damage begins.
 std::optional<LogEnd> ReadEtcdLogEnd(const std::filesystem::path& data_folder);
 
+// When the log was last written, in Unix seconds. 0 if there is none.
+int64_t ReadEtcdLogTime(const std::filesystem::path& data_folder);
+
 // etcd's id of the cluster, which each founding draws anew. 0 if there is no log, or it does not
 // say.
 uint64_t ReadEtcdCluster(const std::filesystem::path& data_folder);

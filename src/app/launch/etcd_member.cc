@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "app/launch/etcd_access.h"
+#include "app/launch/etcd_stall.h"
 #include "app/launch/etcd_start.h"
 #include "app/launch/etcd_version.h"
 #include "cluster/coordinator/catalog/keys.h"
@@ -109,6 +110,7 @@ class EtcdMember {
       if (peer_urls.ok()) {
         disk_->Remove(kVoteEmptyFile);
         disk_->Remove(kResumeAnywayFile);
+        disk_->Remove(kEtcdStalledFile);
         Save(kEtcdVersionFile, fmt::to_string(fmt::join(program_.version, ".")));
         co_return Arguments(start == EtcdStart::kFound ? "new" : "existing", peer_urls.value());
       }
@@ -130,7 +132,8 @@ class EtcdMember {
     const Instant began = host_->Now();
     Instant steady_since = began;
     // An etcd that keeps ending would keep the others from ever seeing all members at once.
-    const bool goes_last = members_.size() > 1 && FruitlessStarts() >= kFruitlessStartsMax;
+    const bool goes_last = members_.size() > 1 && (FruitlessStarts() >= kFruitlessStartsMax ||
+                                                   fs::exists(folder_ / kEtcdStalledFile));
     while (true) {
       MemberView& self = members_[self_];
       self.may_vote_empty = !self.log && fs::exists(folder_ / kVoteEmptyFile);
@@ -174,7 +177,8 @@ class EtcdMember {
   }
 
   [[nodiscard]] std::string WhyWaiting() const {
-    if (held_back_) return "etcd keeps ending on this disk, so the other members go first";
+    if (held_back_)
+      return "etcd keeps ending or stalls on this disk, so the other members go first";
     if (const size_t other = First(IsStranger); other < members_.size()) {
       return fmt::format(
           "{} belongs to another cluster, as after a start with a wrong --dir or --coordinators. "
@@ -232,12 +236,17 @@ class EtcdMember {
     co_return view;
   }
 
+  // A disk that was in use after that restore may hold the cluster that the operator went back to.
+  // A wrong clock can only make this member wait, or follow a cluster that an operator has
+  // restored.
   Task<bool> HasRestored(std::string client_url) {
-    const std::string first = keys::Of(keys::kRestored);
-    json range{{"key", Base64(first)}, {"range_end", Base64(first + '\xff')}, {"count_only", true}};
-    const json counted = co_await etcd_.gateway.Ask(std::move(client_url), "kv/range",
-                                                    std::move(range), kEtcdProbePatience);
-    co_return EtcdNumber(counted, "count") > 0;
+    json range{{"key", Base64(keys::kRestoreTime)}};
+    const json found = co_await etcd_.gateway.Ask(std::move(client_url), "kv/range",
+                                                  std::move(range), kEtcdProbePatience);
+    if (!found.contains("kvs")) co_return false;
+    const std::string ended = FromBase64(found["kvs"].at(0).value("value", ""));
+    co_return std::cmp_less_equal(ReadEtcdLogTime(folder_ / "data"),
+                                  ParseWholeNumber(ended).value_or(0));
   }
 
   Task<HttpResponse> AskForMembers(size_t member) {
@@ -429,6 +438,7 @@ Task<> PromoteOnce(Host& host, EtcdGateway& etcd) {
     // A learner gets its client URL into the list once it runs; etcd checks that it has caught up.
     if (!member.value("isLearner", false) || !member.contains("clientURLs")) continue;
     co_await etcd.Write("cluster/member/promote", {{"ID", member.at("ID")}});
+    std::ignore = co_await Try(SettleEtcdMembers(etcd));
     host.WriteLog("etcd_promoted", PeerUrlOf(member));
   }
 }
@@ -440,6 +450,12 @@ Task<std::vector<std::string>> PrepareEtcdMember(Host& host, const Settings& set
                                                  uint32_t index, fs::path folder) {
   EtcdMember member(host, settings, std::move(program), secret, index, std::move(folder));
   co_return co_await member.Prepare();
+}
+
+// Deleting what does not exist adds an entry to the log, and changes nothing else.
+Task<> SettleEtcdMembers(EtcdGateway& etcd) {
+  json nothing{{"key", Base64("nothing")}};
+  co_await etcd.Write("kv/deleterange", std::move(nothing));
 }
 
 Task<> PromoteEtcdLearners(Host& host, EtcdGateway& etcd) {

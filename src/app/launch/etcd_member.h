@@ -22,6 +22,11 @@ Task<std::vector<std::string>> PrepareEtcdMember(Host& host, const Settings& set
                                                  EtcdProgram program, std::string secret,
                                                  uint32_t index, std::filesystem::path folder);
 
+// Returns once a majority has the present list of voters on disk. etcd notes that a change of it is
+// committed only with the next entry of its log, and a member that restarts without that note
+// counts on the old voters.
+Task<> SettleEtcdMembers(EtcdGateway& etcd);
+
 // Gives each learner its vote once it has caught up, until cancelled.
 Task<> PromoteEtcdLearners(Host& host, EtcdGateway& etcd);
 

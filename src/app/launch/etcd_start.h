@@ -5,7 +5,7 @@
 // and only once so many members answer that one old disk among them can hide no committed write.
 //
 // Each founding makes a cluster with an id of its own. A member gives up its disk only for a quorum
-// of the same cluster, or of one into which an operator has restored a backup.
+// of the same cluster, or of one into which an operator has restored a backup since.
 #pragma once
 
 #include <cstdint>
@@ -29,7 +29,7 @@ struct MemberView {
   uint64_t cluster = 0;   // That of its log, or 0 if that is not known.
   bool learner = false;   // It runs, and some member lists it as one without a vote.
   bool alone = false;     // It runs as the only member of its cluster.
-  bool restored = false;  // It is in a quorum that has restored a backup.
+  bool restored = false;  // It is in a quorum that has restored a backup since our last write.
 
   // The rest is known only of a waiting member.
   std::optional<LogEnd> log;       // None on an empty disk.

@@ -57,6 +57,9 @@ void RequireFittingEtcd(const EtcdProgram& program, EtcdVersions running,
     if (running.cluster == EtcdVersion{}) return;
     running.members.push_back(running.cluster);
   }
+  // A new cluster calls itself 3.0 until its leader has heard the version of every member.
+  if (running.cluster[1] == 0 && !running.members.empty())
+    running.cluster = std::ranges::min(running.members);
   const std::string advice = AdviceFor(program.version, running);
   if (advice.empty()) return;
   throw Error(ErrorKind::kInvalid,

@@ -31,6 +31,13 @@ TEST(EtcdVersion, AMemberJoinsOnlyAClusterOfItsOwnMinorVersionOrTheOneBefore) {
   EXPECT_EQ(Refusal({3, 6, 4}, newer, empty), "");
 }
 
+TEST(EtcdVersion, AClusterThatHasNotSettledItsVersionHasThatOfItsMembers) {
+  const TestFolder folder;
+  const EtcdVersions unsettled{{3, 0, 0}, {{3, 4, 23}, {3, 5, 30}}};
+  EXPECT_EQ(Refusal({3, 4, 23}, unsettled, folder), "");
+  EXPECT_NE(Refusal({3, 6, 0}, unsettled, folder), "");
+}
+
 TEST(EtcdVersion, NoMemberThatMayHaveLostAPromotionIsFollowedBy36) {
   const TestFolder empty;
   EXPECT_THAT(Refusal({3, 6, 4}, {{3, 5, 0}, {{3, 5, 30}, {3, 5, 19}}}, empty),

@@ -6,7 +6,9 @@
 #include <map>
 
 #include "app/launch/children.h"
+#include "app/launch/etcd_stall.h"
 #include "app/launch/etcd_version.h"
+#include "app/launch/own_name.h"
 #include "app/launch/process_lock.h"
 #include "app/launch/process_main.h"
 #include "app/launch/status.h"
@@ -21,6 +23,7 @@ namespace {
 constexpr Duration kRestartPauseMin = 100ms;
 constexpr Duration kRestartPauseMax = 5s;
 constexpr Duration kNamesCheckInterval = 3s;
+constexpr Duration kPortsComeFreeWithin = 5s;
 
 struct Restarts {
   Instant next_start;
@@ -62,16 +65,31 @@ void CheckCanRun(Host& host, const Settings& settings) {
   }
 }
 
+// A process that was killed loses its lock before the kernel has closed its sockets.
+Task<> AwaitPorts(Host& host, const Settings& settings) {
+  for (const Instant deadline = host.Now() + kPortsComeFreeWithin;; co_await host.Sleep(20ms)) {
+    try {
+      CheckCanRun(host, settings);
+      co_return;
+    } catch (const Error&) {
+      if (host.Now() > deadline) throw;
+    }
+  }
+}
+
+bool HasMember(const LaunchFolder& folder, const std::optional<Settings>& stored) {
+  return stored && stored->named_host >= 0 &&
+         std::filesystem::exists(
+             folder.DataOf({Role::kEtcd, static_cast<uint32_t>(stored->named_host)}) / "data");
+}
+
 void Remember(const LaunchFolder& folder, const Settings& settings, const std::string& secret) {
   const std::optional<Settings> stored = folder.FindSettings();
   if (stored && stored->local) {
     throw Error(ErrorKind::kConflict, "{} belongs to `eshuf cluster up`", folder.path().string());
   }
-  const bool has_member =
-      stored && stored->named_host >= 0 &&
-      std::filesystem::exists(
-          folder.DataOf({Role::kEtcd, static_cast<uint32_t>(stored->named_host)}) / "data");
-  if (has_member && (stored->etcd != settings.etcd || stored->named_host != settings.named_host)) {
+  if (HasMember(folder, stored) &&
+      (stored->etcd != settings.etcd || stored->named_host != settings.named_host)) {
     throw Error(ErrorKind::kConflict,
                 "{} holds the etcd member {} of --coordinators {}, which cannot change",
                 folder.path().string(), stored->etcd.at(stored->named_host),
@@ -82,19 +100,17 @@ void Remember(const LaunchFolder& folder, const Settings& settings, const std::s
   if (settings != stored) folder.WriteSettings(settings);
 }
 
-// Until this metadata host's name is known to lead to another machine, or known to lead here.
-Task<> UntilNameLeads(bool elsewhere, Host& host, const NodeOptions& options,
-                      const Settings& settings) {
+// Until this metadata host's name is known to lead to another machine, while the node's processes
+// run; or is known to lead here, while they do not.
+Task<> UntilNameLeads(bool elsewhere, Host& host, OwnName name) {
   for (std::optional<bool> here; here != !elsewhere;) {
     co_await host.Sleep(kNamesCheckInterval);
-    std::ignore = co_await Try(host.Offload([&] { here = NameLeadsHere(options, settings); }));
+    here = co_await name.LeadsHere(elsewhere);
   }
 }
 
-// A replacement may start before DNS has given it the name of the machine that it replaces, and
-// that machine may wake up afterwards.
-Task<> UntilRoleChanges(Host& host, const NodeOptions& options, Settings& settings) {
-  if (settings.named_host >= 0) co_return co_await UntilNameLeads(true, host, options, settings);
+// A replacement may start before DNS has given it the name of the machine that it replaces.
+Task<> UntilNamed(Host& host, const NodeOptions& options, Settings& settings) {
   for (Settings now; true;) {
     co_await host.Sleep(kNamesCheckInterval);
     const Result<> planned = co_await Try(host.Offload([&] { now = PlanNode(options); }));
@@ -104,9 +120,37 @@ Task<> UntilRoleChanges(Host& host, const NodeOptions& options, Settings& settin
   }
 }
 
+Task<> WatchEtcd(Host& host, const LaunchFolder& folder, Settings settings, std::string secret) {
+  EtcdAccess etcd(host, secret, settings.etcd);
+  EtcdStallWatch watch(host, folder, etcd);
+  for (;; co_await host.Sleep(kNamesCheckInterval)) {
+    std::ignore = co_await Try(watch.Look(settings, settings.named_host));
+  }
+}
+
+void SayReplaced(Host& host, const Settings& settings) {
+  host.Log("node_replaced", "{} does not lead to this machine, so nothing runs here until it does",
+           settings.coordinators.at(settings.named_host));
+}
+
 Task<> NoteInterruption(RealHost& host, bool& interrupted) {
   co_await host.Interrupted();
   interrupted = true;
+}
+
+// Until `until` ends, or `run_until` gives up on it.
+void RunProcesses(RealHost& host, const LaunchFolder& folder, const Settings& settings,
+                  const std::string& secret, const auto& run_until, Task<> until) {
+  Remember(folder, settings, secret);
+  host.Log("node_started", "{} workers of {} on machine {}, {}", settings.workers,
+           FormatSize(settings.memory_bytes), settings.machine,
+           settings.named_host >= 0
+               ? "a coordinator and an etcd member"
+               : "and no coordinator or etcd member while no name in --coordinators leads here");
+  Children children(folder, Children::Bond::kAttached);
+  run_until(Race(host, std::move(until), Supervise(host, children, settings.Processes())));
+  host.Run(StopProcesses(host, folder));
+  children.Reap();
 }
 
 }  // namespace
@@ -120,33 +164,36 @@ void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::
                 "{} is in use by another node; each needs a folder of its own",
                 folder.path().string());
   const auto host = RealHost::Make({.log_name = settings.name_prefix + "node"});
+  bool interrupted = false;
+  const auto run_until = [&](Task<> task) {
+    host->Run(Race(*host, NoteInterruption(*host, interrupted), std::move(task)));
+  };
   // The children of a node that was killed a moment ago may still hold their ports.
   if (const auto stored = folder.FindSettings(); stored && !stored->local) {
     host->Run(StopProcesses(*host, folder));
+    if (HasMember(folder, stored) && stored->etcd == settings.etcd && settings.named_host < 0) {
+      SayReplaced(*host, *stored);
+      run_until(UntilNamed(*host, options, settings));
+    }
+    if (!interrupted) host->Run(AwaitPorts(*host, settings));
   }
-  for (bool interrupted = false; !interrupted;) {
+  while (!interrupted) {
     CheckCanRun(*host, settings);
-    const bool named = settings.named_host >= 0;
-    if (named) host->Run(CheckEtcdProgram(*host, folder, settings, secret));
-    Remember(folder, settings, secret);
-    host->Log("node_started", "{} workers of {} on machine {}, {}", settings.workers,
-              FormatSize(settings.memory_bytes), settings.machine,
-              named
-                  ? "a coordinator and an etcd member"
-                  : "and no coordinator or etcd member while no name in --coordinators leads here");
-    Children children(folder, Children::Bond::kAttached);
-    const std::vector<ProcessId> processes = settings.Processes();
-    host->Run(Race(*host,
-                   Race(*host, NoteInterruption(*host, interrupted),
-                        UntilRoleChanges(*host, options, settings)),
-                   Supervise(*host, children, processes)));
-    host->Run(StopProcesses(*host, folder));
-    children.Reap();
-    if (interrupted || !named) continue;
-    host->Log("node_replaced", "{} leads to another machine, so nothing runs here while it does",
-              settings.advertised_host);
-    host->Run(Race(*host, NoteInterruption(*host, interrupted),
-                   UntilNameLeads(false, *host, options, settings)));
+    if (settings.named_host < 0) {
+      RunProcesses(*host, folder, settings, secret, run_until,
+                   UntilNamed(*host, options, settings));
+      continue;
+    }
+    OwnName name(*host, options, settings, secret);
+    if (host->Run(name.LeadsHere(false)) != false) {
+      host->Run(CheckEtcdProgram(*host, folder, settings, secret));
+      RunProcesses(*host, folder, settings, secret, run_until,
+                   Race(*host, UntilNameLeads(true, *host, name),
+                        WatchEtcd(*host, folder, settings, secret)));
+    }
+    if (interrupted) break;
+    SayReplaced(*host, settings);
+    run_until(UntilNameLeads(false, *host, name));
   }
 }
 

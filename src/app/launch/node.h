@@ -30,8 +30,15 @@ struct NodeOptions {
 // Works out whether this machine is one of the named hosts, and its names. Throws kInvalid.
 Settings PlanNode(const NodeOptions& options);
 
-// For a metadata host. No value while its name has no address, as when DNS is down.
-std::optional<bool> NameLeadsHere(const NodeOptions& options, const Settings& settings);
+enum class NameLeads : uint8_t {
+  kNowhere,  // It has no address, as when DNS is down.
+  kElsewhere,
+  kHere,
+  kHereByOwnWord,  // By --advertise, or by a line in /etc/hosts that other machines cannot share.
+};
+
+// For a metadata host, as far as this machine can tell.
+NameLeads WhereNameLeads(const NodeOptions& options, const Settings& settings);
 
 // Runs the node's processes, restarting any that ends, until SIGINT or SIGTERM. A node that
 // is no named host becomes one as soon as one of the names leads to it.

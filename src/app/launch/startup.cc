@@ -10,6 +10,7 @@
 #include "app/launch/children.h"
 #include "app/launch/etcd_access.h"
 #include "app/launch/etcd_member.h"
+#include "app/launch/etcd_stall.h"
 #include "app/launch/process_lock.h"
 #include "cluster/coordinator/catalog/tokens.h"
 
@@ -19,6 +20,7 @@ namespace {
 constexpr int kStartsMax = 5;
 constexpr Duration kRestartPause = 200ms;
 constexpr Duration kStallMax = 60s;
+constexpr Duration kStallLookPause = 3s;
 
 std::string EndOfLog(const std::filesystem::path& path) {
   std::ifstream lines(path);
@@ -35,6 +37,8 @@ class Startup {
         settings_(folder.ReadSettings()),
         token_(AdminToken(folder.ReadSecret())),
         etcd_(host, folder.ReadSecret(), settings_.etcd),
+        stalls_(host, folder, etcd_),
+        next_look_(host.Now() + kStallLookPause),
         children_(folder, Children::Bond::kDetached) {}
 
   Task<> Run() {
@@ -48,9 +52,11 @@ class Startup {
       if (!unready) {
         // Asking takes time, in which a process may have ended.
         const std::map<ProcessId, std::string> asked = running_;
+        if (settings_.etcd.size() > 1) std::ignore = co_await Try(SettleEtcdMembers(etcd_.gateway));
         if (!StartMissing() && running_ == asked) co_return;
         continue;
       }
+      if (unready->role == Role::kEtcd) co_await LookForStalledMembers();
       if (awaited.insert(*unready).second) {
         awaited_since = host_->Now();
       } else if (host_->Now() - awaited_since > kStallMax) {
@@ -96,6 +102,14 @@ class Startup {
 
   void TryPorts(const std::string& base, std::initializer_list<PortOffset> ports) {
     for (const PortOffset port : ports) host_->network().Listen(AddressAt(base, port));
+  }
+
+  Task<> LookForStalledMembers() {
+    if (host_->Now() < next_look_) co_return;
+    for (uint32_t member = 0; member < settings_.etcd.size(); ++member) {
+      std::ignore = co_await Try(stalls_.Look(settings_, member));
+    }
+    next_look_ = host_->Now() + kStallLookPause;
   }
 
   // An etcd member ends when it finds itself replaced.
@@ -167,6 +181,8 @@ class Startup {
   Settings settings_;
   std::string token_;
   EtcdAccess etcd_;
+  EtcdStallWatch stalls_;
+  Instant next_look_;
   Children children_;
   std::map<ProcessId, int> ends_;
   std::map<ProcessId, std::string> running_;  // Their addresses.

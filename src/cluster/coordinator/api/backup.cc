@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/coordinator/api/former_workers.h"
 #include "cluster/coordinator/api/orphans.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
@@ -55,6 +56,7 @@ Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& /*call
   const uint32_t machines =
       co_await Within(coordinator.host, kRegisterPatience, "the register of workers",
                       CountMachines(coordinator.host, coordinator.fleet.roster));
+  co_await AddWorkersToBackup(meta, catalog);
   HttpResponse response;
   co_await coordinator.host.Offload([&] {
     nlohmann::json backup{
@@ -90,7 +92,9 @@ Task<> LeaveOutRevoked(CoordinatorContext& coordinator, uint64_t machines, Revok
   };
   if (std::ranges::none_of(step.entries, gives_access)) co_return;
   if (!revoked.gathered || coordinator.host.Now() - *revoked.gathered > kRevokedLasts) {
-    revoked.hashes = co_await GatherRevocations(coordinator, machines);
+    const FormerCluster former =
+        co_await ReadFormerCluster(coordinator.catalog.meta, step.entries, machines);
+    revoked.hashes = co_await GatherRevocations(coordinator, former);
     revoked.gathered = coordinator.host.Now();
   }
   std::erase_if(step.entries, [&](const MetaTransaction::Put& entry) {
@@ -124,10 +128,15 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
   co_await LeaveOutRevoked(coordinator, machines, revoked, step);
   bool taken = co_await Restore(catalog.unfenced, std::move(step));
   if (taken && body.value("last", false)) {
-    co_await RemoveRevivedJobs(coordinator, machines);
+    const BackupEntries none;
+    const FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, machines);
+    co_await RemoveRevivedJobs(coordinator, former);
+    co_await RegisterAbsentWorkers(coordinator, former.workers);
     RestoreStep end{.backup = backup,
                     .first = false,
                     .note = catalog.events.Note(ClusterEvent(call.actor(), "restored", backup))};
+    end.note.puts.push_back(
+        {keys::Of(keys::kRestoreTime), std::to_string(coordinator.host.UnixSeconds())});
     taken = co_await Restore(catalog.unfenced, std::move(end));
   }
   co_return JsonResponse({{"entries", count}, {"ended_before", !taken}});

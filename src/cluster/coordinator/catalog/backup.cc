@@ -17,6 +17,7 @@ bool StartsWithAny(std::string_view key, std::initializer_list<std::string_view>
 }
 
 int RestoreStage(std::string_view key) {
+  if (key == keys::kWorkersAtBackup) return -1;  // They are asked about the rest.
   if (StartsWithAny(key, {keys::kLive, keys::kUses})) return 0;
   if (StartsWithAny(key, {keys::kDatasets, keys::kParts, keys::kJobs, keys::kTeams})) return 1;
   if (StartsWithAny(key, {keys::kRemoved, keys::kSeries, keys::kExpiries, keys::kActive})) return 3;
@@ -124,7 +125,7 @@ Task<bool> Restore(MetaStore& meta, RestoreStep step) {
   end.conditions.push_back(*under_way);
   end.puts.push_back({keys::Of(keys::kFreed), ""});
   end.puts.push_back({keys::Of(keys::kLastRestore), step.backup});
-  end.deletes.push_back(under_way->key);
+  end.deletes = {under_way->key, keys::Of(keys::kWorkersAtBackup)};
   if (co_await meta.Commit(std::move(end))) co_return true;
   throw Error(ErrorKind::kUnavailable, "the restore was ended, or etcd emptied, meanwhile");
 }

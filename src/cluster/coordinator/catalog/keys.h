@@ -47,8 +47,12 @@ inline constexpr std::string_view kTokens = "catalog/token/";        // SHA-256:
 inline constexpr std::string_view kQuotas = "catalog/quota/";        // TEAM, at each checked growth
 inline constexpr std::string_view kRestoring = "catalog/restoring";  // The backup's checksum
 
+// Only in backups, and during a restore: the pb::Register of the cluster's workers.
+inline constexpr std::string_view kWorkersAtBackup = "catalog/workers";
+
 // These are outside the catalog, and so not in backups.
 inline constexpr std::string_view kLastRestore = "restore/last";  // The checksum, once it has ended
+inline constexpr std::string_view kRestoreTime = "restore/time";  // Of that end, in Unix seconds
 inline constexpr std::string_view kPieces = "restore/piece/";     // KEY/INDEX: part of a wide value
 inline constexpr std::string_view kBackups = "backup/";    // RANDOM, while a long one is taken
 inline constexpr std::string_view kAttempts = "attempt/";  // TEAM/REQUEST: its latest attempt

@@ -10,6 +10,7 @@
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/uploads.h"
+#include "cluster/coordinator/core/who_answers.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_timing.h"
 
@@ -177,7 +178,8 @@ class Janitor {
 
 Task<> RunJanitor(CoordinatorContext& coordinator, const Board& board, const Presence& presence) {
   Janitor janitor(coordinator, board, presence);
-  co_await janitor.Run();
+  co_await Race(coordinator.host, janitor.Run(),
+                ServeWhoAnswers(coordinator.host, coordinator.server, coordinator.options.secret));
 }
 
 }  // namespace eshuf

@@ -6,7 +6,6 @@
 #include <span>
 #include <vector>
 
-#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/finished_owners.pb.h"
 
@@ -95,15 +94,16 @@ Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
       Within(coordinator.host, kRemovalPatience, "the workers", Tell(coordinator.fleet, job)));
 }
 
-Task<> RemoveRevivedJobs(CoordinatorContext& coordinator, uint64_t machines_before) {
+Task<> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former) {
   Catalog& catalog = coordinator.catalog;
-  if ((co_await catalog.meta.Glimpse(keys::Of(keys::kJobTeams))).count == 0) co_return;
+  if (former.machines == 0 && (co_await catalog.meta.Glimpse(keys::Of(keys::kJobTeams))).count == 0)
+    co_return;
   const Census census = co_await catalog.owners.TakeCensus();
   Exchange exchange{.live = {census.live().begin(), census.live().end()}};
   const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.roster);
   co_await ExchangeWithAll(coordinator.fleet, workers, exchange);
   co_await RemoveAgain(catalog, catalog.unfenced, exchange.revived);
-  RequireMostMachines(coordinator.fleet.roster, exchange.answered, machines_before);
+  RequireMostMachines(coordinator.fleet.roster, exchange.answered, former);
 }
 
 Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {

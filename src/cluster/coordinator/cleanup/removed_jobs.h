@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/context.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
@@ -16,7 +17,7 @@ namespace eshuf {
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
 
 // For a restore that has put back all its entries. Throws as RequireMostMachines does.
-Task<> RemoveRevivedJobs(CoordinatorContext& coordinator, uint64_t machines_before);
+Task<> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former);
 
 class RemovedJobs {
  public:

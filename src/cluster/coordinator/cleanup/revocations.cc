@@ -98,27 +98,36 @@ Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
 }
 
 void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
-                         uint64_t machines_before) {
+                         const FormerCluster& former) {
+  std::set<WorkerId> known;
+  for (const pb::Register::Worker& worker : former.workers.workers()) known.emplace(worker.id());
   std::set<std::string> machines;
+  std::set<std::string> witnesses;
   for (const auto& [id, member] : roster.members()) {
-    if (answered.contains(id)) machines.insert(member.heartbeat.machine());
+    if (!answered.contains(id)) continue;
+    machines.insert(member.heartbeat.machine());
+    if (known.empty() || known.contains(id)) witnesses.insert(member.heartbeat.machine());
   }
-  const uint64_t all = std::max<uint64_t>(roster.Machines(), machines_before);
-  if (2 * machines.size() <= all) {
-    throw Error(ErrorKind::kUnavailable,
-                "most machines must answer, since they know which tokens, shares, roots and jobs "
-                "ended after the backup, and only {} of {} do; start them, and restore it again. "
-                "If the cluster has fewer now, give their number with --machines",
-                machines.size(), all);
-  }
+  // Once the former workers are registered, the roster has those too that are gone for good.
+  const uint64_t counted = known.empty() ? roster.Machines() : machines.size();
+  const uint64_t all = std::max(counted, former.machines);
+  const uint64_t needed = all - std::min<uint64_t>(all, machines.size() - witnesses.size());
+  if (2 * witnesses.size() > needed || (needed == 0 && !machines.empty())) return;
+  throw Error(
+      ErrorKind::kUnavailable,
+      "most machines that have kept their disks must answer, since they know which tokens, "
+      "shares, roots and jobs ended after the backup, and only {} of {} do; start them, and "
+      "restore it again. If the cluster has fewer machines now, give their number with "
+      "--machines",
+      witnesses.size(), needed);
 }
 
 Task<std::set<std::string>> GatherRevocations(CoordinatorContext& coordinator,
-                                              uint64_t machines_before) {
+                                              const FormerCluster& former) {
   const Told told = co_await ExchangeAnew(coordinator);
   std::set<WorkerId> answered;
   for (const auto& [id, state] : told) answered.insert(id);
-  RequireMostMachines(coordinator.fleet.roster, answered, machines_before);
+  RequireMostMachines(coordinator.fleet.roster, answered, former);
   co_return SplitTokenHashes((co_await coordinator.catalog.teams.Revoked()).value_or(""));
 }
 

@@ -14,14 +14,20 @@ namespace eshuf {
 // With all live workers. Throws kUnavailable if that takes more than a few seconds.
 Task<> ExchangeRevocations(CoordinatorContext& coordinator);
 
-// Throws kUnavailable unless these workers are on most machines: of those that are known, and of
-// the `machines_before` the metadata was lost.
+// What a backup says of the cluster before its metadata was lost. One of 0.2.0 says nothing.
+struct FormerCluster {
+  uint64_t machines = 0;
+  pb::Register workers;
+};
+
+// Throws kUnavailable unless these workers are on most machines. One that the backup does not know
+// may have come with an empty disk, so those count neither way.
 void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
-                         uint64_t machines_before);
+                         const FormerCluster& former);
 
 // As ExchangeRevocations, however long it takes, and returns the whole list. Throws as above.
 Task<std::set<std::string>> GatherRevocations(CoordinatorContext& coordinator,
-                                              uint64_t machines_before);
+                                              const FormerCluster& former);
 
 // The same with each worker that starts, or has missed one, until cancelled.
 Task<> KeepExchangingRevocations(CoordinatorContext& coordinator);

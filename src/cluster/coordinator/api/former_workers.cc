@@ -1,0 +1,71 @@
+#include "cluster/coordinator/api/former_workers.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "cluster/coordinator/catalog/keys.h"
+
+namespace eshuf {
+namespace {
+
+// As in fleet/register.cc.
+constexpr const char* kRegisterKey = "fleet/workers-3";
+constexpr Duration kRegisterReadPeriod = 10s;
+
+// A name that a new worker has taken stays with that one, as it does without a restore.
+void AddMissing(const pb::Register& former, pb::Register& listed) {
+  std::set<uint64_t> ids;
+  std::set<std::string> names;
+  for (const pb::Register::Worker& worker : listed.workers()) {
+    ids.insert(worker.id());
+    names.insert(worker.name());
+  }
+  for (const pb::Register::Worker& worker : former.workers()) {
+    if (!ids.contains(worker.id()) && !names.contains(worker.name()))
+      *listed.add_workers() = worker;
+  }
+}
+
+}  // namespace
+
+Task<> AddWorkersToBackup(MetaStore& meta, MetaListing& catalog) {
+  std::optional<MetaEntry> listed = co_await meta.Get(kRegisterKey);
+  if (!listed || listed->value.empty()) co_return;
+  listed->key = keys::kWorkersAtBackup;
+  catalog.entries.push_back(*std::move(listed));
+}
+
+Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entries,
+                                      uint64_t machines) {
+  FormerCluster former{.machines = machines};
+  const auto entry = std::ranges::find(entries, keys::kWorkersAtBackup, &MetaTransaction::Put::key);
+  std::string value = entry == entries.end() ? "" : entry->value;
+  if (auto restored = co_await meta.Get(keys::Of(keys::kWorkersAtBackup))) value = restored->value;
+  if (!former.workers.ParseFromString(value)) former.workers.Clear();
+  co_return former;
+}
+
+Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former) {
+  MetaStore& meta = coordinator.catalog.unfenced;
+  const Roster& roster = coordinator.fleet.roster;
+  const auto is_back = [&](const pb::Register::Worker& worker) {
+    return roster.IsLive(WorkerId(worker.id()));
+  };
+  if (std::ranges::all_of(former.workers(), is_back)) co_return;
+  for (bool done = false; !done;) {
+    const MetaEntry stored = (co_await meta.Get(kRegisterKey)).value_or(MetaEntry());
+    pb::Register listed;
+    if (!listed.ParseFromString(stored.value)) listed.Clear();
+    AddMissing(former, listed);
+    if (std::ranges::all_of(listed.workers(), is_back)) co_return;
+    MetaTransaction update{.conditions = {{kRegisterKey, stored.revision}},
+                           .puts = {{kRegisterKey, listed.SerializeAsString()}}};
+    done = (co_await meta.Commit(std::move(update))).has_value();
+  }
+  co_await coordinator.host.Sleep(kRegisterReadPeriod + 1s);
+}
+
+}  // namespace eshuf

@@ -1,0 +1,23 @@
+// The workers that a cluster had at its backup. A restore asks those what has ended since, and
+// registers those that are not back yet, so that no load settles for fewer copies.
+#pragma once
+
+#include <cstdint>
+
+#include "cluster/coordinator/catalog/backup.h"
+#include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/coordinator/core/context.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+Task<> AddWorkersToBackup(MetaStore& meta, MetaListing& catalog);
+
+// From the entries that are about to be restored, or from those that have been.
+Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entries,
+                                      uint64_t machines);
+
+// Returns once every coordinator has had time to learn of them.
+Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former);
+
+}  // namespace eshuf
