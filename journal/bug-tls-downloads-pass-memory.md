@@ -1,16 +1,17 @@
-# Stalled TLS downloads take a worker past its memory
+# Stalled TLS downloads took a worker past its memory
 
 **Found by** an independent tester (a model).
 
-**How it shows.** As many downloads as a worker admits stall over TLS while jobs run. A worker of 64 MB peaked at 61 to
-65 MB. One of 96 MB peaked at 98 to 100 MB in each of six runs. One of 128 MB reached 132 MB in one run; in another its
-allocations failed, and a job had not committed after two minutes.
+**How it showed.** As many downloads as a worker admitted stalled over TLS while jobs ran. A worker of 96 MB peaked at 98
+to 100 MB in each of six runs. In one of 128 MB, allocations failed.
 
-**Cause.** `kMemoryPerRead` is the same with TLS, which costs about 25 kB more for each stalled download. Smaller TLS
-records were tried and did not help. Fewer downloads under TLS should, but would lower the number that the manual
-promises.
+**Cause.** The limit on downloads was the same with TLS, where a stalled one keeps about 33 kB of the heap and not 8 kB.
+That is over a fifth of `--memory`, and the heap has a tenth.
 
-**Fix.** None yet: it is open.
+**Fix.** A worker admits only as many downloads as its heap can hold. Without TLS the number is as before.
 
-**Test.** `test_stalled_tls_downloads_keep_a_worker_within_its_memory` in `tests/open/test_open_memory.py`, which is
-expected to fail. It depends on a peak of memory, so it may pass.
+**Test.** `test_stalled_tls_downloads_keep_a_worker_within_its_memory`.
+
+**Cost.** With TLS a worker of 64 MB serves 156 downloads at once and not 416, and further ones get a 503 with
+`Retry-After`. Smaller TLS records did not help. Taking the memory from the tasks instead would have cost such a worker
+over a third of its task memory, also while nobody reads.

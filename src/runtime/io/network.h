@@ -45,6 +45,9 @@ class Listener {
 
   // "HOST:PORT", with the port that was really bound.
   [[nodiscard]] virtual std::string address() const = 0;
+
+  // What each of its streams may keep on the heap while its peer takes nothing.
+  [[nodiscard]] virtual size_t stream_bytes() const { return 0; }
 };
 
 // Addresses are "HOST:PORT", where HOST is a name, an IPv4 address or "[IPv6]".

@@ -16,23 +16,24 @@
 namespace eshuf {
 namespace {
 
-// A stalled connection keeps about 8 kB, outside the pools.
 constexpr uint64_t kMemoryPerRead = 150 * kKiB;
+constexpr uint64_t kStalledReadBytes = 8 * kKiB;  // On the heap, beside what its stream keeps.
 constexpr uint64_t kReadsMax = 11'000;
 
-uint64_t ReadsMax(const WorkerContext& worker) {
+uint64_t ReadsMax(const WorkerContext& worker, const Listener& listener) {
   return std::min({worker.memory.total_bytes / kMemoryPerRead, kReadsMax,
+                   worker.memory.HeapBytes() / (kStalledReadBytes + listener.stream_bytes()),
                    OpenRequestsMax(worker.host.network())});
 }
 
 class ReadService {
  public:
-  explicit ReadService(EpochAccess& epochs)
+  ReadService(EpochAccess& epochs, uint64_t reads_max)
       : epochs_(&epochs),
         worker_(&epochs.worker()),
         records_(epochs),
         bearers_(epochs),
-        readers_(ReadsMax(*worker_)) {
+        readers_(reads_max) {
     worker_->server.set_bearer_check(std::bind_front(&BearerLeases::Confirm, &bearers_));
   }
 
@@ -113,11 +114,11 @@ EpochReader EpochAccess::Reader(JobId job, std::set<std::string> own_hosts) {
 
 Task<> ServeReads(WorkerContext& worker, Listener& http_listener) {
   EpochAccess epochs(worker);
-  ReadService service(epochs);
+  const uint64_t reads_max = ReadsMax(worker, http_listener);
+  ReadService service(epochs, reads_max);
   worker.server.Handle(service, &ReadService::Check);
   worker.server.Handle(service, &ReadService::CheckDecoded);
-  const HttpServerLimits limits{.body_bytes_max = 0,
-                                .connections_max = ReadsMax(worker) + kSeatsToSpare};
+  const HttpServerLimits limits{.body_bytes_max = 0, .connections_max = reads_max + kSeatsToSpare};
   const HttpHandler answer = std::bind_front(&ReadService::Answer, &service);
   TaskGroup parts(worker.host);
   parts.Spawn(AtPriority(worker.host, Priority::kInteractive,

@@ -1,14 +1,12 @@
-"""Open bugs of a worker's memory."""
+"""A stalled download costs a worker more under TLS."""
 
 import contextlib
-import math
 import socket
 import ssl
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPSConnection
 
-from open_bugs import open_bug, state_of, the_bug, within
 from test_launch import make_certificate, make_nodes  # noqa: F401
 
 import made_up
@@ -20,14 +18,13 @@ def stalled_download(url, context):
     plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
     plain.settimeout(10)
     connection = context.wrap_socket(plain, server_hostname=parts.hostname)
-    with contextlib.suppress(OSError):  # A worker that has run out of memory may drop it.
+    with contextlib.suppress(OSError):  # A worker that is full may drop it.
         connection.connect((parts.hostname, parts.port))
         connection.sendall(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
-        connection.recv(12)
-    return connection
+        return connection, connection.recv(12)[9:]
+    return connection, None
 
 
-@open_bug("a download's share of the memory leaves out what TLS needs", strict=False)
 def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_path):  # noqa: F811
     def address_for(team):
         token = nodes.json("team", "add", team)["token"]
@@ -38,7 +35,7 @@ def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_p
             return api.getresponse().headers["Location"]
 
     nodes = make_nodes(named=1)
-    nodes.memory = "96MB"  # Enough for 625 downloads.
+    nodes.memory = "96MB"  # Enough for 625 downloads without TLS.
     certificate, key = make_certificate(tmp_path, nodes.host(0))
     context = ssl.create_default_context(cafile=certificate)
     nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)
@@ -51,11 +48,12 @@ def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_p
     addresses = [address_for(team) for team in "abcd"]
 
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(16) as pool:
-        for connection in pool.map(lambda url: stalled_download(url, context), addresses * 156):
+        statuses = []
+        for connection, status in pool.map(lambda x: stalled_download(x, context), addresses * 156):
             stack.enter_context(connection)
+            statuses.append(status)
         for seed in range(2, 5):
-            job = nodes.json("submit", "data", "--seed", seed)["job"]
-            within(10, lambda job=job: state_of(nodes, job) == "committed")
-        peak = worker.peak_rss_bytes() if worker.alive() else math.inf
-    with the_bug():
-        assert peak <= 96_000_000
+            nodes.shuffle("data", "--seed", seed)
+        assert worker.alive()
+        assert worker.peak_rss_bytes() <= 96_000_000
+    assert {b"200", b"503"} <= set(statuses)
