@@ -1,13 +1,14 @@
 """Datasets stay usable, within the workers' memory, however small those are or become."""
 
 import os
+import shutil
 import tarfile
 
 import pytest
 
 import made_up
 import reference
-from harness import write_records
+from harness import wait_until, write_records
 
 
 def assert_shuffles(cluster, dataset, records):
@@ -137,3 +138,23 @@ def test_many_blocks_with_a_wide_header_can_be_left_in_place(start_cluster, tmp_
     cluster.run("dataset", "add", "data", path, "--in-place")
     assert cluster.run("cat", cluster.shuffle(*["data"] * 300)) == header + row * 300
     assert_within(cluster, 32_000_000)
+
+
+def test_a_worker_lists_more_blobs_than_it_can_hold_names(start_cluster):
+    """So many blocks are 66 GB on this worker. These are strays, which only a listing finds."""
+    cluster = start_cluster(workers=1, memory="32MB")
+    cluster.run("dataset", "add", "data", "-", input=b"a\nb\n")
+    cluster.workers[0].kill()
+    [block] = cluster.workers[0].dir.glob("blobs/*/block-0*")
+    for number in range(100_000):
+        stray = block.with_name(f"block-1-{number}-{number:024x}")
+        if number % 50_000 == 0:  # A file may have only so many links.
+            linked = shutil.copy(block, stray)
+        else:
+            stray.hardlink_to(linked)
+    cluster.up()
+    [worker] = cluster.workers
+    wait_until(lambda: not (worker.alive() and stray.exists()), "the last stray is deleted")
+    assert worker.alive()
+    assert worker.peak_rss_bytes() <= 24_000_000
+    assert_shuffles(cluster, "data", [b"a\n", b"b\n"])

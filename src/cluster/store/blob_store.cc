@@ -291,33 +291,46 @@ std::vector<OwnerId> BlobStore::Owners() {
   return owners;
 }
 
+Disk::NameSource BlobStore::WalkNames(OwnerId owner) {
+  return [this, folder = FolderOf(owner), next = Disk::NameSource()]() mutable {
+    std::optional<std::string> name;
+    try {
+      if (!next) next = disk_->Walk(folder);
+      do {
+        name = next();
+      } while (name && !IsBlobName(*name));
+    } catch (const Error& error) {
+      SetAside(folder, CommitsTo(folder), error);
+    }
+    if (!name) {
+      const std::scoped_lock lock(notes_mutex_);
+      aside_.erase(folder);
+    }
+    return name;
+  };
+}
+
 std::vector<std::string> BlobStore::Names(OwnerId owner) {
-  const std::string folder = FolderOf(owner);
   std::vector<std::string> names;
-  try {
-    names = disk_->List(folder);
-  } catch (const Error& error) {
-    SetAside(folder, CommitsTo(folder), error);
-  }
-  std::erase_if(names, std::not_fn(IsBlobName));
-  const std::scoped_lock lock(notes_mutex_);
-  aside_.erase(folder);
+  for (const Disk::NameSource next = WalkNames(owner); auto name = next();) names.push_back(*name);
   return names;
 }
 
 void BlobStore::RequireSoundFolder(OwnerId owner) {
-  if (IsSetAside(FolderOf(owner))) Names(owner);
+  if (!IsSetAside(FolderOf(owner))) return;
+  for (const Disk::NameSource next = WalkNames(owner); next();) {
+  }
 }
 
 uint64_t BlobStore::NameSum(OwnerId owner) {
   const std::string folder = FolderOf(owner) + "/";
-  std::vector<std::string> names;
-  if (!Succeeds([&] { names = Names(owner); })) return kUnreadableSum;
   uint64_t sum = 0;
-  for (const std::string& name : names) {
-    sum += HashOfBlobName(name) + (IsSetAside(folder + name) ? 1 : 0);
-  }
-  return sum;
+  const auto add_up = [&] {
+    for (const Disk::NameSource next = WalkNames(owner); const auto name = next();) {
+      sum += HashOfBlobName(*name) + (IsSetAside(folder + *name) ? 1 : 0);
+    }
+  };
+  return Succeeds(add_up) ? sum : kUnreadableSum;
 }
 
 void BlobStore::RemoveOwner(OwnerId owner) {

@@ -121,8 +121,10 @@ class BlobStore {
 
   std::vector<OwnerId> Owners();
 
-  // Without files that no blob could be named like. Throws kCorrupt if the folder cannot be read,
-  // which then takes no blob until it can.
+  // Without files that no blob could be named like. One at a time, since a dataset may have more
+  // blocks here than a worker can hold names. The result throws kCorrupt if the folder cannot be
+  // read, which then takes no blob until it can.
+  Disk::NameSource WalkNames(OwnerId owner);
   std::vector<std::string> Names(OwnerId owner);
   void RemoveOwner(OwnerId owner);
   void Remove(OwnerId owner, const std::string& name);  // It may be missing.

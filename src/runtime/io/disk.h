@@ -4,7 +4,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -58,6 +60,18 @@ class Disk {
 
   // The names in a folder, sorted; none if it is missing.
   virtual std::vector<std::string> List(const std::string& path) = 0;
+
+  // The same one at a time, in any order, for a folder whose names may not fit in memory. One that
+  // is added or removed meanwhile may be left out. The result gives no value after the last.
+  using NameSource = std::function<std::optional<std::string>()>;
+  virtual NameSource Walk(const std::string& path) {
+    return [names = List(path)]() mutable -> std::optional<std::string> {
+      if (names.empty()) return std::nullopt;
+      std::string name = std::move(names.back());
+      names.pop_back();
+      return name;
+    };
+  }
 
   // Makes the names in a folder survive a power loss.
   virtual void SyncFolder(const std::string& path) = 0;

@@ -177,14 +177,24 @@ class RealDisk final : public Disk {
 
   std::vector<std::string> List(const std::string& path) override {
     std::vector<std::string> names;
-    std::error_code failure;
-    for (fs::directory_iterator entry(Full(path), failure); entry != fs::directory_iterator();
-         entry.increment(failure)) {
-      names.push_back(entry->path().filename());
-    }
-    ThrowUnlessMissing(failure, Full(path));
+    const NameSource next = Walk(path);
+    while (std::optional<std::string> name = next()) names.push_back(std::move(*name));
     std::ranges::sort(names);
     return names;
+  }
+
+  NameSource Walk(const std::string& path) override {
+    std::error_code unopened;
+    fs::directory_iterator first(Full(path), unopened);
+    ThrowUnlessMissing(unopened, Full(path));
+    return [entry = std::move(first), full = Full(path)]() mutable -> std::optional<std::string> {
+      if (entry == fs::directory_iterator()) return std::nullopt;
+      std::string name = entry->path().filename();
+      std::error_code failure;
+      entry.increment(failure);
+      ThrowUnlessMissing(failure, full);
+      return name;
+    };
   }
 
   void SyncFolder(const std::string& path) override {

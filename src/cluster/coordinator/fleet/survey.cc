@@ -25,6 +25,22 @@ uint64_t MachineOf(const Member* member) {
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.heartbeat.disk_unwritable(); }
 
+Task<pb::HeldBlobs> ListBlobsOn(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request,
+                                Duration patience) {
+  request.set_in_pages(true);
+  RpcClient::Call call = co_await rpc.Open(std::move(worker), patience);
+  co_await call->Send(request);
+  pb::HeldBlobs held;
+  for (bool more = true; more;) {
+    pb::HeldBlobs page;
+    co_await call->Receive(page);
+    more = page.more();
+    held.MergeFrom(page);
+  }
+  call.Finish();
+  co_return held;
+}
+
 // Returns whether all listed holders that answer have their copies.
 Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redundancy& found) {
   const Roster& roster = fleet.roster;
@@ -216,7 +232,7 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
     pb::ListBlobs request;
     request.set_owner(scope_.owner);
     request.set_permit(scope_.permit);
-    auto held = co_await Try(fleet.rpc.Ask<pb::HeldBlobs>(member->peer(), request, patience));
+    auto held = co_await Try(ListBlobsOn(fleet.rpc, member->peer(), request, patience));
     roster.NoteAnswer(id, held.ok());
     if (held.ok()) {
       const bool leaves = !scope_.draining_count && roster.IsDraining(*member);

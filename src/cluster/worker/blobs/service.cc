@@ -15,6 +15,7 @@ namespace {
 
 // Each may take a seek, and the caller hears a sign of life between the steps.
 constexpr size_t kListedInAStep = 64;
+constexpr int kListedInAPage = 256;
 
 using FrameSource = std::function<Task<std::string_view>(std::span<char>)>;
 using Progress = std::function<Task<>(uint64_t)>;
@@ -108,21 +109,33 @@ class BlobService {
     caller.Require(pb::Claims::CLUSTER, 0);
     const OwnerId owner(request.owner());
     BlobStore& blobs = worker_->blobs;
-    std::optional<std::vector<std::string>> names;
+    Disk::NameSource next;
     pb::HeldBlobs held;
+    bool shows_any = false;
+    bool done = false;
     const auto step = [&] {
-      if (!names) {
+      if (!next) {
         blobs.permits().Revoke(owner, request.permit());
         held.set_name_sum(blobs.NameSum(owner));
         held.set_folder_unreadable(held.name_sum() == BlobStore::kUnreadableSum);
-        names = held.folder_unreadable() ? std::vector<std::string>() : blobs.Names(owner);
+        done = held.folder_unreadable();
+        next = blobs.WalkNames(owner);
       }
-      for (size_t left = kListedInAStep; left > 0 && !names->empty(); --left, names->pop_back()) {
-        Show(blobs, owner, names->back(), held);
+      for (size_t left = kListedInAStep; left > 0 && !done; --left) {
+        const std::optional<std::string> name = next();
+        if (name) Show(blobs, owner, *name, held);
+        done = !name;
       }
-      if (names->empty() && !held.readable().empty()) blobs.SyncNames(owner);
+      shows_any |= !held.readable().empty();
+      if (done && shows_any) blobs.SyncNames(owner);
     };
-    for (Instant shown = worker_->host.Now(); !names || !names->empty();) {
+    Instant shown = worker_->host.Now();
+    while (!done) {
+      if (request.in_pages() && held.readable_size() + held.unreadable_size() >= kListedInAPage) {
+        held.set_more(true);
+        co_await caller.channel.Send(held);
+        held.Clear();
+      }
       co_await ShowLife(worker_->host, caller.channel, shown);
       co_await worker_->host.Offload(step);
     }

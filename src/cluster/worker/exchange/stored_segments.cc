@@ -8,10 +8,9 @@
 namespace eshuf {
 
 void ListSegments(BlobStore& store, const pb::SurveyJob& request, pb::JobSurvey& survey) {
-  const std::vector<std::string> names = store.Names(OwnerId(request.job()));
-  if (!names.empty()) store.SyncNames(OwnerId(request.job()));
-  for (const std::string& name : names) {
-    const std::optional<CellRange> range = RangeOfSegmentName(request.cells(), name);
+  const Disk::NameSource next = store.WalkNames(OwnerId(request.job()));
+  while (const std::optional<std::string> name = next()) {
+    const std::optional<CellRange> range = RangeOfSegmentName(request.cells(), *name);
     if (!range) continue;
     try {
       *survey.add_segments() =
@@ -20,6 +19,7 @@ void ListSegments(BlobStore& store, const pb::SurveyJob& request, pb::JobSurvey&
       if (error.kind() != ErrorKind::kCorrupt) throw;
     }
   }
+  if (!survey.segments().empty()) store.SyncNames(OwnerId(request.job()));
 }
 
 Task<pb::SegmentCuts> FindCuts(WorkerContext& worker, const pb::CutSegment& request) {

@@ -13,11 +13,11 @@ uint64_t LargestSegmentBytes(BlobStore& blobs) {
   uint64_t largest = 0;
   for (int looked_at = 0; const OwnerId owner : blobs.Owners()) {
     if (blobs.NameSum(owner) == BlobStore::kUnreadableSum) continue;
-    for (const std::string& name : blobs.Names(owner)) {
-      if (!name.starts_with(kSegmentNamePrefix)) continue;
+    for (const Disk::NameSource next = blobs.WalkNames(owner); const auto name = next();) {
+      if (!name->starts_with(kSegmentNamePrefix)) continue;
       if (++looked_at > kLookedAtMax) return largest;
       try {
-        largest = std::max(largest, blobs.Describe(owner, name).size());
+        largest = std::max(largest, blobs.Describe(owner, *name).size());
       } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is gone, or damaged.
       }
     }
