@@ -11,6 +11,6 @@ again was published over whatever document the job had by then.
 that was found lost, by compare-and-swap.
 
 **Test.** `Healing.ADeletionThatComesLateTakesNoCopyThatIsNeededAgain` for the gate, and the simulator's watch on every
-deletion. No test shows the publication alone.
+deletion. `LateRebuild.DoesNotReplaceANewerDocument` for the publication.
 
 **Cost.** The space of a job that gave way returns a few seconds later.
