@@ -271,6 +271,31 @@ def test_what_is_left_out_is_never_sent_and_what_is_lost_is_rebuilt(start_cluste
     assert cluster.run("cat", job) == output
 
 
+@pytest.mark.parametrize("equal", [0, 3000])
+def test_a_holdout_by_content_that_is_counted_first_is_rebuilt(start_cluster, equal):
+    """With many equal records that are held out, it is far larger than is likely."""
+    source = [b"%d\n" % number for number in range(50_000)]
+    draws = mix_reference.holdout_draws(source, "content")
+    source += [source[draws.index(min(draws))]] * equal
+    mixture = {"holdout": "0.0002", "holdout_by": "content", "only_holdout": True}
+    expected = b"".join(mix_reference.mix([source], "7", repeats=["40"], **mixture))
+    assert expected
+
+    cluster = start_cluster(workers=3)
+    cluster.run("dataset", "add", "data", "-", input=b"".join(source))
+    flags = ["--repeat=40", "--holdout=0.0002", "--holdout-by=content", "--only-holdout"]
+    job = cluster.shuffle("data", "--seed=7", "--no-spare", *flags)
+    same = cluster.run("cat", job) == expected
+    assert same
+    for worker in cluster.workers:
+        worker.kill()
+    for segment in cluster.folder.glob(f"worker-*/blobs/{job}/s-*"):
+        segment.unlink()
+    cluster.up()
+    same = cluster.run("cat", job) == expected
+    assert same
+
+
 def test_a_pattern_names_two_thousand_datasets(start_cluster, tmp_path):
     cluster = start_cluster()
     days = [[b"%d %d\n" % (day, n) for n in range(1 + day % 7)] for day in range(2000)]

@@ -53,3 +53,35 @@ def test_a_job_stands_aside_until_a_holder_of_its_input_is_back(start_cluster):
     cluster.up()
     cluster.run("wait", job)
     assert cluster.attempt("cat", job).stdout == b"".join(reference.shuffle(records, 2))
+
+
+def test_a_job_fails_on_a_file_with_an_unreadable_sector(flag, start_cluster, tmp_path):  # noqa: F811
+    cluster = start_cluster()  # noqa: F811
+    path = write_records(tmp_path / "a.txt", [b"%d\n" % n for n in range(20_000)])
+    cluster.run("dataset", "add", "placed", path, "--in-place")
+    path.chmod(0o1644)
+    assert f"{path}: Input/output error" in cluster.fail("submit", "placed", "--seed=1", "--wait")
+
+
+def test_workers_that_lack_the_mount_fail_no_job_and_no_rebuild(cluster, tmp_path):  # noqa: F811
+    """The last three of four workers start again where the files' folder is empty."""
+    cluster.add_workers(4, megabytes=100)
+    records = cluster.load("stored", 8)
+    path = write_records(tmp_path / "mount" / "a.bin", records)
+    cluster.run("dataset", "add", "placed", path, "--in-place", "--format=fixed:1000")
+    old = cluster.shuffle("placed", "--seed=0", "--no-spare")
+    for worker in cluster.workers[1:]:
+        worker.kill()
+        cluster.shell(f"rm -f {worker.dir}/blobs/{old}/s-*")
+    enter = cluster.enter
+    hide = f'mount -t tmpfs none {path.parent} && exec "$@"'
+    cluster.enter = [*enter, "unshare", "--mount", "sh", "-c", hide, "sh"]
+    cluster.up()
+    cluster.enter = enter
+
+    for seed, job in enumerate([old, cluster.shuffle("placed", "--seed=1")]):
+        same = cluster.attempt("cat", job).stdout == b"".join(reference.shuffle(records, seed))
+        assert same
+    assert cluster.logged("files_refused") > 0
+    path.unlink()
+    assert str(path) in cluster.fail("submit", "placed", "--seed=2", "--wait")

@@ -385,11 +385,12 @@ def test_a_holdout_of_a_source_that_is_repeated_often(mixer, by, holdout, only):
     mixer.expect(mix_reference.mix([source], "42", **mixture), *flags_for(**mixture))
 
 
-def test_a_tiny_holdout_costs_nothing_for_the_repeats_of_the_rest(mixer):
+@pytest.mark.parametrize("by", ["position", "content"])
+def test_a_tiny_holdout_costs_nothing_for_the_repeats_of_the_rest(mixer, by):
     """One draw for each appearance of each record would be 10^11."""
     source = as_lines(range(1_000_000))
-    mixture = {"holdout": "0.000005", "only_holdout": True}
-    held_out = sum(draw < 5000 for draw in mix_reference.holdout_draws(source, "position"))
+    mixture = {"holdout": "0.000005", "holdout_by": by, "only_holdout": True}
+    held_out = sum(draw < 5000 for draw in mix_reference.holdout_draws(source, by))
     assert held_out > 0
     mixer.sources([source])
     answer = mixer.answer(*flags_for(repeats=["100000"], **mixture), "--seed", 1)

@@ -82,6 +82,15 @@ uint64_t MixedRecordsMax(const pb::Mixture& mix) {
   return std::min(FirstNumbers(mix).back(), certain + static_cast<uint64_t>(most));
 }
 
+uint64_t MixedRecordsPlausibleMax(const pb::Mixture& mix) {
+  constexpr uint64_t kManyTimes = 16;
+  pb::Mixture by_position = mix;
+  by_position.set_holdout_by_content(false);
+  uint64_t input = 0;
+  for (const pb::Mixture::Source& source : mix.sources()) input += source.records();
+  return std::min(MixedRecordsMax(mix), kManyTimes * std::max(input, MixedRecordsMax(by_position)));
+}
+
 pb::Amount ExpectedAmount(const pb::Mixture& mix, uint64_t repeat, const pb::Amount& whole) {
   const long double times = MeanAppearances(mix, repeat);
   pb::Amount amount;

@@ -75,6 +75,15 @@ std::vector<uint64_t> FirstNumbers(const pb::Mixture& mix);
 // A bound on an epoch's records that chance passes less than once in 10^30 times.
 uint64_t MixedRecordsMax(const pb::Mixture& mix);
 
+// The same, but no more than many times the input and what is likely. It is less only for a holdout
+// by content, and is then no bound.
+uint64_t MixedRecordsPlausibleMax(const pb::Mixture& mix);
+
+// Whether an exchange that is planned for the bound would cost far more than another scan.
+inline bool IsWorthCounting(const pb::Mixture& mix) {
+  return MixedRecordsPlausibleMax(mix) < MixedRecordsMax(mix);
+}
+
 inline void AddTo(pb::Amount& amount, uint64_t records, uint64_t bytes) {
   amount.set_records(amount.records() + records);
   amount.set_bytes(amount.bytes() + bytes);

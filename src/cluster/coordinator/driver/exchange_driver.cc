@@ -95,8 +95,9 @@ void ExchangeDriver::TakeNews() {
 
 void ExchangeDriver::NoteFailure(const Attempt& attempt, const Error& failure) {
   const ErrorKind kind = attempt.unreachable ? ErrorKind::kUnavailable : failure.kind();
-  if (kind == ErrorKind::kConflict ||
-      (kind == ErrorKind::kInvalid && !crew_.TurnToLargerThan(attempt.worker))) {
+  if (kind == ErrorKind::kConflict) throw Error(failure);
+  if (kind == ErrorKind::kInvalid && !crew_.TurnToLargerThan(attempt.worker)) {
+    if (runs_.TryOtherReaders(attempt)) return;
     throw Error(failure);
   }
   if (kind == ErrorKind::kExhausted) {

@@ -22,8 +22,10 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
   Plan plan{.slots = std::move(*slots), .coding = JobCoding(spec.datasets, spec.mix)};
   const bool mixes = !spec.mix.sources().empty();
   const pb::Amount& input = plan.slots.input();
-  const uint64_t records = mixes ? MixedRecordsMax(spec.mix) : input.records();
-  const uint64_t bytes = mixes ? plan.slots.likely_output().bytes() : input.bytes();
+  const uint64_t records =
+      mixes ? spec.records.value_or(MixedRecordsMax(spec.mix)) : input.records();
+  uint64_t bytes = mixes ? plan.slots.likely_output().bytes() : input.bytes();
+  if (spec.records) bytes = records * DivideUp(input.bytes(), input.records());
   plan.sizing = SizeJob(fleet.roster, records, bytes, spec.crowded);
   if (bytes < input.bytes()) {
     // A small sample of a large dataset is a long scan.

@@ -48,6 +48,7 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
       cells_wanted_(PlanOf(job).CellsWanted()),
       fixed_bytes_(PartitionBytesFixed(job)),
       placer_(fleet, crew, slots, sizing),
+      readers_(fleet, crew),
       history_(slots.size()),
       next_reader_(static_cast<uint32_t>(fleet.host.Random())),
       search_(fleet.host) {
@@ -127,31 +128,40 @@ uint64_t RunPlanner::RunBytesOf(const std::deque<SlotRange>& queued) const {
 }
 
 void RunPlanner::Assign(SlotRange gap) {
-  const std::vector<const Member*>& readers = crew_->Eligible();
   uint64_t in_place_bytes = 0;
   for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
     if (slots_->in_place(slot)) in_place_bytes += slots_->bytes(slot);
   }
   // Blocks left in place can be read by anyone, so they are dealt out in equal stretches.
-  const uint64_t stretch = std::max(DivideUp(in_place_bytes, std::max(readers.size(), 1UL)), kMiB);
+  const uint64_t stretch =
+      std::max(DivideUp(in_place_bytes, std::max(crew_->Eligible().size(), 1UL)), kMiB);
   uint64_t dealt = 0;
+  std::optional<uint32_t> dataset;
+  std::vector<const Member*> readers;  // Of that.
 
   SlotRange range{.begin = gap.begin, .end = gap.begin};
   WorkerId range_worker = kNobody;
   for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
     WorkerId worker = kNobody;
-    if (!slots_->in_place(slot)) {
+    const bool in_place = slots_->in_place(slot);
+    if (in_place && std::exchange(dataset, slots_->dataset(slot)) != slots_->dataset(slot)) {
+      readers = readers_.Of(slots_->dataset(slot));
+    }
+    if (!in_place) {
       if (!doubted_.contains(slot)) worker = placer_.Choose(slot, range_worker);
     } else if (!readers.empty()) {
       worker = readers[(next_reader_ + (dealt / stretch)) % readers.size()]->id();
       dealt += slots_->bytes(slot);
+    } else if (std::string why = readers_.RefusalOf(slots_->dataset(slot)); !why.empty()) {
+      file_failure_ = std::move(why);
+      silent_slot_ = slot;
     }
     const uint64_t run_bytes = RunBytes(slots_->bytes(slot));
     if (worker != kNobody) history_[slot].waited = history_[slot].missed = 0s;
     if (worker == kNobody) {
       unreachable_.push_back(slot);
     } else if (!crew_->room().Has(worker, run_bytes)) {
-      worker = lacks_room_ ? kNobody : placer_.FindRoom(slot, run_bytes, range_worker);
+      worker = FindRoom(slot, range_worker, readers);
       lacks_room_ = worker == kNobody;
     }
     if (worker != kNobody) {
@@ -167,6 +177,18 @@ void RunPlanner::Assign(SlotRange gap) {
   }
   AddRuns(range, range_worker);
   next_reader_ += DivideUp(dealt, stretch);
+}
+
+WorkerId RunPlanner::FindRoom(uint32_t slot, WorkerId previous,
+                              const std::vector<const Member*>& readers) {
+  if (lacks_room_) return kNobody;
+  const uint64_t run_bytes = RunBytes(slots_->bytes(slot));
+  const WorkerId best = placer_.FindRoom(slot, run_bytes, previous);
+  if (!slots_->in_place(slot) || std::ranges::count(readers, best, &Member::id) > 0) return best;
+  for (const Member* reader : readers) {
+    if (crew_->room().Has(reader->id(), run_bytes)) return reader->id();
+  }
+  return kNobody;
 }
 
 // Cuts a worker's stretch of slots into as few runs as its memory allows.
@@ -259,6 +281,18 @@ Task<> RunPlanner::Search(std::vector<uint32_t> slots) {
   for (const uint32_t slot : readable) doubted_.erase(slot);
 }
 
+std::optional<uint32_t> RunPlanner::InPlaceSlotThatFailed(const Attempt& attempt) const {
+  if (attempt.kind != pb::TaskId::PARTITION) return std::nullopt;
+  const uint32_t slot = attempt.slots().begin + attempt.status.blocks_read();
+  return slot < attempt.slots().end && slots_->in_place(slot) ? std::optional(slot) : std::nullopt;
+}
+
+bool RunPlanner::TryOtherReaders(const Attempt& attempt) {
+  const std::optional<uint32_t> slot = InPlaceSlotThatFailed(attempt);
+  if (slot) readers_.NoteRefusal(slots_->dataset(*slot), attempt.worker, attempt.status.failure());
+  return slot.has_value();
+}
+
 void RunPlanner::NoteFiles(const Attempt& attempt) {
   const SlotRange run = attempt.slots();
   const auto in_place = [this](uint32_t slot) { return slots_->in_place(slot); };
@@ -269,10 +303,8 @@ void RunPlanner::NoteFiles(const Attempt& attempt) {
     silent_slot_.reset();
   } else if (!attempt.unreachable && attempt.failure->kind() == ErrorKind::kUnavailable) {
     file_failure_ = attempt.failure->what();
-    const uint32_t slot = run.begin + attempt.status.blocks_read();
-    if (++file_failures_[run.begin] >= kFileFailuresOfAll && slot < run.end && in_place(slot)) {
-      silent_slot_ = slot;
-    }
+    const std::optional<uint32_t> slot = InPlaceSlotThatFailed(attempt);
+    if (++file_failures_[run.begin] >= kFileFailuresOfAll && slot) silent_slot_ = slot;
   }
 }
 

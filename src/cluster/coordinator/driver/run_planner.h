@@ -11,6 +11,7 @@
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/file_readers.h"
 #include "cluster/coordinator/driver/job_blocks.h"
 #include "cluster/coordinator/driver/run_placer.h"
 #include "cluster/coordinator/driver/sizing.h"
@@ -31,6 +32,10 @@ class RunPlanner {
   void Dispatch();
 
   void Ended(const Attempt& attempt);
+
+  // For a task that failed with kInvalid. False unless that was on an in-place block, which other
+  // workers are then given.
+  bool TryOtherReaders(const Attempt& attempt);
 
   // Gives up runs whose workers are gone, late or restarted, or that a puller found missing.
   void Review();
@@ -79,6 +84,8 @@ class RunPlanner {
   [[nodiscard]] uint64_t RunBytes(uint64_t block_bytes) const;
   [[nodiscard]] uint64_t RunBytesOf(const std::deque<SlotRange>& queued) const;
   void Drop(SlotRange range);
+  [[nodiscard]] std::optional<uint32_t> InPlaceSlotThatFailed(const Attempt& attempt) const;
+  WorkerId FindRoom(uint32_t slot, WorkerId previous, const std::vector<const Member*>& readers);
   void NoteFiles(const Attempt& attempt);
   void Publish();
   void SeekUnreachable();
@@ -94,6 +101,7 @@ class RunPlanner {
   uint32_t cells_wanted_;
   uint64_t fixed_bytes_;  // Of a partition task's memory.
   RunPlacer placer_;
+  FileReaders readers_;
 
   std::map<SlotRange, Run> runs_;
   std::vector<SlotHistory> history_;

@@ -29,7 +29,9 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, cons
   bid_.team = std::move(team);
   bid_.priority = fleet.host.priority();
   bid_.tasks_at_once = sizing.order_tasks_at_once;
-  bid_.task_bytes = static_cast<uint64_t>(cell_bytes * goal_.ranges.front().size());
+  if (!goal_.ranges.empty()) {
+    bid_.task_bytes = static_cast<uint64_t>(cell_bytes * goal_.ranges.front().size());
+  }
   bid_.offer = std::bind_front(&SegmentPlanner::TakeOffer, this);
   fleet.scheduler.Add(bid_);
   RangeSet<CellRange> covered;

@@ -6,6 +6,7 @@
 // the other attempts are cancelled.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -60,7 +61,7 @@ class SegmentPlanner {
 
   // How many attempts there have been for each cell.
   [[nodiscard]] double attempts_per_cell() const {
-    return static_cast<double>(cells_begun_) / cells_wanted_;
+    return static_cast<double>(cells_begun_) / std::max(cells_wanted_, 1U);
   }
   [[nodiscard]] std::vector<pb::Segment> segments() const;  // In order.
 

@@ -143,6 +143,20 @@ class Shuffler {
   Duration cut_patience_ = 2s;
 };
 
+// Makes the runs only for their reports. Workers keep what they are first told of an exchange, so
+// this is one of its own.
+Task<uint64_t> CountRecords(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress) {
+  Plan plan = co_await MakePlan(fleet, spec, progress);
+  plan.slots.AskForWitnesses();
+  plan.job.set_id(fleet.host.Random());
+  ExchangeDriver driver(fleet, plan.job, plan.slots, plan.sizing, {}, {});
+  co_await driver.Run(progress);
+  driver.Release();
+  uint64_t records = 0;
+  for (const pb::Amount& amount : plan.slots.expected().Amounts()) records += amount.records();
+  co_return records;
+}
+
 Task<pb::Epoch> ExchangeAndCheck(Fleet fleet, const ShuffleSpec& spec, Plan plan,
                                  std::vector<WorkerSurvey> surveys, ShuffleProgress& progress) {
   Shuffler shuffler(fleet, spec, plan, std::exchange(surveys, {}), progress);
@@ -156,6 +170,9 @@ Task<pb::Epoch> ExchangeAndCheck(Fleet fleet, const ShuffleSpec& spec, Plan plan
 }  // namespace
 
 Task<> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress, EpochCommitter commit) {
+  if (!spec.records && IsWorthCounting(spec.mix)) {
+    spec.records = co_await CountRecords(fleet, spec, progress);
+  }
   std::vector<WorkerSurvey> surveys;
   if (spec.resumed) surveys = co_await SurveyWorkers(fleet, spec);
   Plan plan = co_await MakePlan(fleet, spec, progress);

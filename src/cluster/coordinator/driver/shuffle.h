@@ -33,9 +33,10 @@ struct ShuffleSpec {
   std::vector<std::shared_ptr<const PackedDataset>> datasets;
   std::string seed;
   uint64_t epoch = 0;
-  pb::Mixture mix;                 // Without sources, each dataset is taken once.
-  std::optional<uint64_t> shards;  // By default it follows from what the epoch turns out to hold.
-  bool fits_shard_names = false;   // As in the job's record. Whoever stores the epoch heeds it.
+  pb::Mixture mix;                  // Without sources, each dataset is taken once.
+  std::optional<uint64_t> records;  // Of a mixture, once they have been counted.
+  std::optional<uint64_t> shards;   // By default it follows from what the epoch turns out to hold.
+  bool fits_shard_names = false;    // As in the job's record. Whoever stores the epoch heeds it.
 
   // Asked after the exchange, since the answer may change while that runs. If unset, one copy.
   std::function<Task<CopyGoal>(size_t segments)> copy_goal;

@@ -28,7 +28,9 @@ constexpr Metric kEndedBytes{"eshuf_ended_bytes_total", "state", "Record bytes o
 constexpr Duration kWatchPause = 1s;
 constexpr Duration kWatchPauseForEach = 50ms;
 
-bool StandsAside(const Record& job) { return job.state() == Record::QUEUED && job.has_awaited(); }
+bool StandsAside(const Record& job) {
+  return job.state() == Record::QUEUED && job.has_awaited() && !job.awaited().is_back();
+}
 
 void DropRuns(Fleet fleet, const Record& job) {
   pb::DropRuns request;
@@ -185,13 +187,13 @@ void Dispatcher::Place(Record& job) {
 
 void Dispatcher::MarkRunning(Record& job) const {
   if (job.attempts() == 0) {
-    const uint64_t records = job.has_mix() ? MixedRecordsMax(job.mix()) : job.records();
+    const uint64_t records = job.has_mix() ? MixedRecordsPlausibleMax(job.mix()) : job.records();
     job.set_cells(ChooseCells(coordinator_->fleet.roster, records, BytesAsStored(job)));
   }
   job.set_state(Record::RUNNING);
   job.set_driver(presence_->self());
   job.set_attempts(job.attempts() + 1);
-  job.clear_awaited();
+  if (job.has_awaited()) job.mutable_awaited()->set_is_back(true);
 }
 
 void Dispatcher::Adopt(const StoredJob& job, std::vector<StoredDataset> inputs) {
@@ -282,7 +284,7 @@ Task<> Dispatcher::Recall(Record seen) {
   std::optional<StoredJob> job;
   co_await ReadJob(coordinator_->catalog.jobs, seen, job);
   if (!job || !StandsAside(job->record)) co_return;
-  job->record.clear_awaited();
+  job->record.mutable_awaited()->set_is_back(true);
   job->record.set_turn(NextTurn(seen.large() ? LargeQueue() : SmallQueue(HeirOf(seen)), seen));
   job = co_await coordinator_->catalog.jobs.Update(*std::move(job));
   if (job) board_->Note(job->record);

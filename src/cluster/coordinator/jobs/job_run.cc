@@ -1,7 +1,9 @@
 #include "cluster/coordinator/jobs/job_run.h"
 
+#include <cerrno>
 #include <functional>
 #include <memory>
+#include <system_error>
 #include <utility>
 
 #include "cluster/coordinator/core/holdings/search.h"
@@ -16,6 +18,7 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
 #include "records/format/manifest.h"
+#include "records/order/mixture.h"
 
 namespace eshuf {
 namespace {
@@ -25,6 +28,8 @@ using Record = pb::JobRecord;
 // A job is admitted only when the disks say that they have room. If it must give way this often
 // all the same, they refuse writes for another reason, such as a limit on the size of files.
 constexpr uint32_t kGiveWaysMax = 100;
+
+constexpr uint32_t kIoErrorsMax = 4;
 
 constexpr size_t kInputsAtOnce = 4;
 constexpr size_t kErrorBytesMax = 4000;
@@ -67,10 +72,20 @@ void GiveWay(Record& job) {
   job.set_cells(job.cells() + 1);
 }
 
+// A job starts again only once its files have answered. So an I/O error that comes back each time
+// is not that of a mount whose server is away.
+uint32_t IoErrorsInARow(const Record& job, const pb::AwaitedInput& awaited) {
+  if (!awaited.what().ends_with(std::generic_category().message(EIO))) return 0;
+  const pb::AwaitedInput& last = job.awaited();
+  return last.what() == awaited.what() ? last.io_errors() + 1 : 1;
+}
+
 void StandAside(Record& job, const pb::AwaitedInput& awaited) {
+  const uint32_t io_errors = IoErrorsInARow(job, awaited);
   GiveWay(job);
   job.set_input_waits(job.input_waits() + 1);
   *job.mutable_awaited() = awaited;
+  job.mutable_awaited()->set_io_errors(io_errors);
   job.mutable_awaited()->set_dataset_id(job.datasets(static_cast<int>(awaited.dataset())).id());
   job.mutable_awaited()->set_what(awaited.what().substr(0, kErrorBytesMax));
 }
@@ -107,8 +122,10 @@ class JobDriver {
     const Result<> committed = co_await Try(ShuffleAndCommit(std::move(start)));
     // A conflict is a worker's word that the job has another driver now.
     if (committed.ok() || committed.Is(ErrorKind::kConflict)) co_return stored_;
-    const std::string cause = committed.error().what();
-    if (const std::optional<pb::AwaitedInput> awaited = progress_->awaited) {
+    const std::string cause =
+        progress_->awaited ? progress_->awaited->what() : committed.error().what();
+    const std::optional<pb::AwaitedInput> awaited = progress_->awaited;
+    if (awaited && IoErrorsInARow(job_, *awaited) < kIoErrorsMax) {
       host_->Log("job_stands_aside", "job {} waits for {}", IdText(job_.id()), awaited->what());
       co_await Store([&](Record& job) { StandAside(job, *awaited); });
     } else if (committed.Is(ErrorKind::kExhausted) &&
@@ -270,6 +287,7 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                    .attempt = job.attempts(),
                    .resumed = job.attempts() > 1,
                    .crowded = start.crowded};
+  if (job.state() == Record::COMMITTED && IsWorthCounting(spec.mix)) spec.records = job.records();
   if (start.inputs.empty()) start.inputs = co_await DatasetsOf(coordinator, job);
   spec.datasets.resize(job.datasets_size());
   co_await ForEach(coordinator.host, spec.datasets.size(), kInputsAtOnce, [&](size_t index) {
@@ -281,6 +299,7 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
 
 void MarkEnded(Record& job, Record::State state, const Presence& presence) {
   job.set_state(state);
+  job.clear_awaited();
   job.set_ended(presence.LatestTime());
   if (presence.EarliestTime() != 0) SetExpiry(job, job.ended());
 }
