@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/records.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf::sim {
@@ -43,6 +44,17 @@ Task<> HoldUpUsers(Strike& strike) {
   ++strike.cluster.client.pauses;
   co_await strike.clock.Sleep(strike.lasts);
   --strike.cluster.client.pauses;
+}
+
+// As their statuses say it.
+Task<std::string> WhatJobsAwait(Cluster& cluster) {
+  std::string text;
+  const MetaListing board = co_await cluster.etcd.store.List(keys::Of(keys::kActive), 0);
+  for (const MetaEntry& entry : board.entries) {
+    const pb::JobRecord job = Decode<pb::JobRecord>(entry).record;
+    if (!job.awaited().is_back()) text += job.awaited().what();
+  }
+  co_return text;
 }
 
 Task<> DrainNewIds(Cluster& cluster, Machine& machine) {
@@ -101,9 +113,14 @@ Task<> Operate(Cluster& cluster, Host& clock) {
     const uint64_t staying = std::ranges::count_if(cluster.machines, [](const Machine& machine) {
       return machine.present && !machine.drained && !machine.ids_drained;
     });
+    const std::string awaited = co_await WhatJobsAwait(cluster);
     for (Machine& machine : cluster.machines) {
+      const auto is_awaited = [&](const Server& worker) {
+        return awaited.find(worker.process.name()) != std::string::npos;
+      };
       const bool is_lost = !machine.present && machine.workers.front().Id() != WorkerId();
-      const bool is_missed = is_lost && staying < cluster.DocumentCopies();
+      const bool is_missed = is_lost && (staying < cluster.DocumentCopies() ||
+                                         std::ranges::any_of(machine.workers, is_awaited));
       if (is_missed && !machine.ids_drained) machine.ids_drained.emplace();
       co_await DrainNewIds(cluster, machine);
     }
