@@ -116,7 +116,6 @@ std::string Ledger::Exposure(const Job& job, int machines) const {
   for (const Job::Input& input : job.datasets()) {
     const OwnerId dataset(input.id());
     if (MachinesWithADocumentOf(dataset) < machines) found += "too few documents of a dataset";
-    if (lists_may_be_old && HasStandIn(dataset, floors)) continue;
     found += Shortfall<pb::Dataset>(datasets_.at(dataset).contents().document(), floors, true);
   }
   return found;
@@ -131,25 +130,6 @@ int Ledger::MachinesWithADocumentOf(OwnerId owner) const {
   return static_cast<int>(std::ranges::count_if(cluster_->machines, [&](const Machine& machine) {
     return machine.present && std::ranges::any_of(machine.workers, has_one);
   }));
-}
-
-// Healing under an old store may have replaced the recorded document, and eshuf then takes another
-// that lists all the blocks.
-bool Ledger::HasStandIn(OwnerId dataset, Floors floors) const {
-  for (const Server* worker : cluster_->Workers()) {
-    for (const std::string& path : worker->disk.BlobPaths()) {
-      pb::Blob document;
-      document.set_owner(dataset);
-      document.set_name(path.substr(path.rfind('/') + 1));
-      const Inode* const file = worker->disk.Durable(path);
-      if (PathOf(document) != path || !IsDocumentName(document.name()) || file == nullptr) continue;
-      document.set_size(ContentBytes(file->bytes));
-      std::set<std::string> lacked = confirmed_.at(dataset);
-      for (const pb::Blob& block : BlobsOf<pb::Dataset>(document)) lacked.erase(PathOf(block));
-      if (lacked.empty() && Shortfall<pb::Dataset>(document, floors, true).empty()) return true;
-    }
-  }
-  return false;
 }
 
 void Ledger::DatasetChanged(const pb::DatasetRecord& dataset) {
@@ -302,8 +282,7 @@ std::vector<const Inode*> Ledger::CopiesOf(const pb::Blob& blob, bool drained_co
   for (const Machine& machine : cluster_->machines) {
     if (!machine.present || (machine.drained && !drained_count)) continue;
     const auto holder = std::ranges::find_if(machine.workers, [&](const Server& worker) {
-      return (lists_may_be_old || IsHolder(worker.disk, blob)) &&
-             worker.disk.Durable(path) != nullptr;
+      return IsHolder(worker.disk, blob) && worker.disk.Durable(path) != nullptr;
     });
     if (holder != machine.workers.end()) copies.push_back(holder->disk.Durable(path));
   }

@@ -36,10 +36,6 @@ class Ledger {
   // While the store is not the true one, its changes count for nothing.
   bool store_is_true = true;
 
-  // Once the true one has replaced an older one. Healing went on meanwhile, so its lists are old.
-  // The same number of copies is owed, but on any workers, since eshuf looks for them on all.
-  bool lists_may_be_old = false;
-
   // Whether to count the copies of all that is confirmed.
   bool copies_are_owed = true;
 
@@ -58,7 +54,6 @@ class Ledger {
 
   // Empty if the epoch, or else all that it can be made from, is on that many machines.
   [[nodiscard]] std::string Exposure(const pb::JobRecord& job, int machines) const;
-  [[nodiscard]] bool HasStandIn(OwnerId dataset, Floors floors) const;
   [[nodiscard]] int MachinesWith(const std::string& path, const Server* except) const;
   [[nodiscard]] int MachinesWithADocumentOf(OwnerId owner) const;
   [[nodiscard]] std::string BlockLeftShortBy(const Server& retired) const;

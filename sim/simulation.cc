@@ -96,7 +96,6 @@ class Simulation {
     for (Server& coordinator : cluster_.coordinators) coordinator.Halt(false);
     std::swap(cluster_.etcd.store, old_store_);
     ledger_.store_is_true = true;
-    if (!emptied) ledger_.lists_may_be_old = true;
     for (Server& coordinator : cluster_.coordinators) coordinator.Resume(false);
   }
 

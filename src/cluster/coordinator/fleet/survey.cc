@@ -65,20 +65,22 @@ Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redun
   co_await MoveBytes(fleet.host, blobs.size() * kWorkForEachBlob, [&] {
     blobs.ForEach([&](const pb::Blob& blob) {
       const Copies copies = survey.Of(blob);
-      const size_t good = copies.good.size();
+      const size_t good = CountListed(blob, copies.good);
       found.good = std::min(found.good, good);
       found.with_silent = std::min(found.with_silent, good + on_silent_machines(copies));
       found.bytes[good] += blob.size();
-      as_listed &=
-          std::ranges::count_if(copies.Readable(), std::bind_front(Lists, std::cref(blob))) +
-              std::ssize(copies.gone) >=
-          blob.holders_size();
+      as_listed &= std::cmp_greater_equal(CountListed(blob, copies.Readable()) + copies.gone.size(),
+                                          blob.holders_size());
     });
   });
   co_return as_listed;
 }
 
 }  // namespace
+
+size_t CountListed(const pb::Blob& blob, const std::vector<WorkerId>& workers) {
+  return std::ranges::count_if(workers, [&](WorkerId worker) { return Lists(blob, worker); });
+}
 
 std::vector<WorkerId> Copies::Readable() const {
   std::vector<WorkerId> workers = good;

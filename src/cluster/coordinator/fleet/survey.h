@@ -30,6 +30,8 @@ struct Copies {
   [[nodiscard]] std::vector<WorkerId> Readable() const;
 };
 
+size_t CountListed(const pb::Blob& blob, const std::vector<WorkerId>& workers);
+
 struct SurveyScope {
   OwnerId owner;                 // Needed only if there is no blob.
   std::vector<WorkerId> others;  // Workers to ask beside the listed holders.
@@ -113,7 +115,8 @@ class Survey {
   uint64_t fingerprint_ = 0;
 };
 
-// Of some blobs, the fewest machines that any one is on.
+// Of some blobs, the fewest machines that any one is on. A copy that is not listed does not count,
+// since only a search finds it.
 struct Redundancy {
   size_t good = SIZE_MAX;
   size_t with_silent = SIZE_MAX;     // With the listed holders that are silent and not drained.

@@ -13,10 +13,6 @@ namespace {
 constexpr uint64_t kOldDocumentsBytesMax = 16 * kKiB;
 constexpr uint64_t kFileBytes = 4 * kKiB;
 
-size_t CountListed(const pb::Blob& blob, const std::vector<WorkerId>& workers) {
-  return std::ranges::count_if(workers, [&](WorkerId worker) { return Lists(blob, worker); });
-}
-
 // A worker that is found to be needed stays so, even if the repair replaces it. Only the next
 // survey shows that the change has held.
 void Count(const pb::Blob& blob, const Copies& copies, CopyCounts counts, Shortfall& left) {

@@ -36,10 +36,10 @@ Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies) 
                                                 HasShown(coordinator.fleet.roster, document));
   std::vector<pb::Blob> lacking;
   co_await inventory.blobs.ForEachInSteps(coordinator.host, [&](const pb::Blob& blob, WorkerId) {
-    if (survey.Of(blob).good.size() < copies) lacking.push_back(blob);
+    if (CountListed(blob, survey.Of(blob).good) < copies) lacking.push_back(blob);
   });
   HolderChanges changes;
-  if (survey.Of(document).good.size() < copies) changes[document.name()];
+  if (CountListed(document, survey.Of(document).good) < copies) changes[document.name()];
   Copier copier(coordinator.fleet);
   (void)co_await Try(ForEach(coordinator.host, lacking.size(), copier.Width(), [&](size_t index) {
     return Copy(copier, lacking[index], survey.Of(lacking[index]), copies, changes);
