@@ -8,6 +8,6 @@
 
 **Fix.** [good-copies.md](good-copies.md) has it, with its measurements.
 
-**Test.** None, since no test asserts a speed. The audit's reproduction passed on a very busy machine: 13.5 ms of the
-coordinators' CPU for each repaired epoch with 2,500 kept, and 12.3 ms with 40,000. They repaired 921 epochs in 36 s, and
-1,105 in 40 s. The healer's listings of datasets and jobs are read in pages, each with a time limit of its own.
+**Test.** None, since no test asserts a speed. In the audit's reproduction, the coordinators' CPU for each repaired epoch
+was 7.1 ms with 2,500 kept and 7.2 ms with 40,000, and on a far busier machine 13.5 and 12.3 ms. For 0.2.0 it was 6.3 and
+12.1 ms. That is one run each, on a shared machine. The rebuild of 3,000 datasets was not measured again.

@@ -133,8 +133,10 @@ class Gate {
         if (survey.strays().contains(blob.name())) listed.insert(blob.name());
       });
     });
+    // Several may have one name, and each of those is read.
+    const std::set<std::string> of_parts = spared_;
     for (const auto& [mark, document] : survey.documents()) {
-      if (spared_.contains(document.name()) || listed.contains(document.name())) continue;
+      if (of_parts.contains(document.name()) || listed.contains(document.name())) continue;
       // A job gives way if its document does not fit, and that one was never recorded.
       const bool is_half_saved =
           holding_.kind == Holding::kEpoch && sight.inventory.pointers.empty() &&
