@@ -13,3 +13,4 @@ block's last byte in each file can be read. If four attempts in a row end with E
 
 **Left.** If that last byte is itself unreadable, as in a file of one sector, this looks like a mount that is away. The
 job then waits, names the file and holds up no other.
+`test_a_job_fails_on_a_file_whose_end_is_unreadable` shows that, and is expected to fail.

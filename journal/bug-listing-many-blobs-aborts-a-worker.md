@@ -11,3 +11,5 @@ healer asked what it held, and the healer never got an answer.
 does not ask for pages, and gets one message as before.
 
 **Test.** `test_a_worker_lists_more_blobs_than_it_can_hold_names`.
+
+**Left.** The scrubber still holds all the names of one dataset's blobs, about 100 bytes each. That is by reading.
