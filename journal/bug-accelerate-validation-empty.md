@@ -14,3 +14,4 @@ trains.
 
 **Cost.** Where nothing shows which loader trains, the resume raises an error, and the validation loader must be left
 out of `prepare`. Each rule that guessed could repeat a whole epoch for some order of calls.
+[Watching the optimizer](bug-accelerate-validation-still-empty.md) later made that rare.

@@ -15,4 +15,4 @@ whose `collate_fn` failed, and tries again after any other error. The dataset's 
 
 **Cost.** `dataset.state_dict()` is refused once an `EpochLoader` has read the dataset.
 
-Fabric wraps every loader in a generator of its own, which still ends after an error.
+Fabric wraps every loader in a generator of its own, which [still ends after an error](bug-fabric-wrapper-ends-loop.md).

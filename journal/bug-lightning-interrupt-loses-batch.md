@@ -1,4 +1,4 @@
-# Under Lightning, an interrupt during a batch's transfer loses that batch
+# Under Lightning, an interrupt during a batch's transfer lost that batch
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,9 @@
 
 **Cause.** The loader has counted the batch by then, but Lightning's counters do not yet show that it was fetched.
 
-**Still open.** No fix has been tried.
+**Fix.** With each batch, the loader notes how many Lightning has trained on. If a checkpoint has that same count, the
+resume goes back by one batch.
 
-**Test.** `test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch`, expected to fail.
+**Test.** `test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch`.
+
+**Cost.** States under Lightning gain the field `step`.

@@ -12,4 +12,4 @@ datasets. Nothing shows whose job that is.
 
 **Test.** `test_a_run_on_a_pattern_takes_nothing_from_another_job`.
 
-**Cost.** [A resumed run matches anew](bug-pattern-matched-anew.md), as in 0.2.0.
+**Cost.** None, now that [the state says what was matched](bug-pattern-matched-anew.md).

@@ -14,6 +14,8 @@ from harness import Cluster, Eshuf, hold_port, new_name  # noqa: E402
 def pytest_configure():
     # A shell's background jobs ignore SIGINT, and the commands under test would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    # Or LLVM's OpenMP leaves a file in /dev/shm for each loader worker that PyTorch forks.
+    os.environ["KMP_INIT_AT_FORK"] = "FALSE"
 
 
 def pytest_sessionfinish(session):

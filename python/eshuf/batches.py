@@ -1,9 +1,10 @@
 """One rank's batches of an epoch. They depend on nothing but positions, so any can come first."""
 
 from collections.abc import Iterator, Mapping
-from typing import Any, Literal, TypedDict, get_args
+from typing import Any, Literal, NotRequired, TypedDict, get_args
 
 from eshuf.epoch import Batch, Epoch
+from eshuf.match import Match
 from eshuf.runs import Runs
 from eshuf.world import Place, place_in_environment, place_in_process_group
 
@@ -13,6 +14,7 @@ Tail = Literal["drop", "pad", "short"]
 class State(TypedDict):
     manifest: str  # Its SHA-256.
     consumed: int  # Records, by all ranks together.
+    match: NotRequired[Match]
 
 
 class Batches:
@@ -67,14 +69,23 @@ class Batches:
         return full + (rest > 0 and self.tail != "drop")
 
     def state(self, consumed: int) -> State:
-        return {"manifest": self.epoch.digest, "consumed": min(consumed, len(self.epoch))}
+        state: State = {"manifest": self.epoch.digest, "consumed": min(consumed, len(self.epoch))}
+        if match := self.epoch.match:
+            state["match"] = match
+        return state
 
     def consumed_in(self, state: Mapping[str, Any]) -> int:
         """Raises ValueError unless the state is of this epoch."""
         if state.get("manifest") != self.epoch.digest:
+            rematched = self.epoch.match and state.get("match") not in (None, self.epoch.match)
             raise ValueError(
                 f"the state is of the manifest {state.get('manifest')}, not of this epoch's, "
                 f"{self.epoch.digest}: the data, seed, epoch or shards differ"
+                + (
+                    ". If a pattern has matched anew, give `epochs` the `match`"
+                    if rematched
+                    else ""
+                )
             )
         if not 0 <= state["consumed"] <= len(self.epoch):
             raise ValueError(f"{state['consumed']} is no position in {len(self.epoch)} records")

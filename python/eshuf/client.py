@@ -13,11 +13,11 @@ from typing import Any, Literal, TypedDict, Unpack
 
 from eshuf.api import Api, Patience
 from eshuf.cluster_epoch import ClusterEpoch, Reshuffle
-from eshuf.epoch import Epoch, holds_parquet
+from eshuf.epoch import Epoch, Origin, holds_parquet
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
+from eshuf.match import Fields, Match, find_match, pinned
 from eshuf.prefetch import start
-from eshuf.series import Series, agreed, has_pattern, pinned
-from eshuf.world import place_in_process_group
+from eshuf.series import Series
 
 _POLL_SECONDS = 20
 _ANSWER_SECONDS = 5
@@ -40,9 +40,9 @@ class JobOptions(TypedDict, total=False):
 
 
 class Job:
-    def __init__(self, api: Api, name: str) -> None:
+    def __init__(self, api: Api, name: str, origin: Origin | None = None) -> None:
         self.name = name
-        self._api = api
+        self._api, self._origin = api, origin
         self._path = f"/v1/jobs/{urllib.parse.quote(name, safe='')}"
 
     def __repr__(self) -> str:
@@ -84,11 +84,15 @@ class Job:
 
     def _open(self, reshuffle: Reshuffle | None = None) -> Epoch:
         manifest = self._api.call(f"{self._path}/manifest")
-        if not holds_parquet(manifest):
-            return ClusterEpoch(manifest, self._api, self._path, reshuffle)
-        from eshuf.parquet_cluster import ParquetClusterEpoch
+        epoch: Epoch
+        if holds_parquet(manifest):
+            from eshuf.parquet_cluster import ParquetClusterEpoch
 
-        return ParquetClusterEpoch(manifest, self._api, self._path, reshuffle)
+            epoch = ParquetClusterEpoch(manifest, self._api, self._path, reshuffle)
+        else:
+            epoch = ClusterEpoch(manifest, self._api, self._path, reshuffle)
+        epoch._origin = self._origin
+        return epoch
 
     def _is_removed(self) -> bool:
         try:
@@ -137,9 +141,14 @@ class Client:
         token gets the job if it exists, and is refused otherwise.
         """
         fields = {"datasets": _names(datasets), "seed": str(seed), "epoch": epoch, **options}
-        if has_pattern(fields) and place_in_process_group():
-            fields = pinned(fields, agreed(fields, self._post_job(fields | {"dry_run": True})))
-        return self.job(self._post_job(fields)["job"])
+        return self._submit(fields, find_match(fields, self._post_job))
+
+    def _submit(self, fields: Fields, match: Match | None) -> Job:
+        origin = Origin(match, partial(self._submit_again, fields)) if match else None
+        return Job(self._api, self._post_job(pinned(fields, match))["job"], origin)
+
+    def _submit_again(self, fields: Fields, match: Match) -> Epoch:
+        return self._submit(fields, match).wait()
 
     def dry_run(
         self, datasets: str | Sequence[str], **options: Unpack[JobOptions]
@@ -158,12 +167,14 @@ class Client:
         numbers: Iterable[int],
         *,
         seed: str | int,
+        match: Match | None = None,
         **options: Unpack[JobOptions],
     ) -> Iterator[Epoch]:
         """Yields the epochs with these numbers. While one is in use, the next is shuffled.
 
-        A pattern is matched once, and alike for all ranks of torch.distributed. Raises
-        RefusedError if a dataset is replaced by another of the same name.
+        A pattern is matched once, and alike for all ranks of torch.distributed. A resumed run
+        gives its saved `Epoch.match` instead. Raises RefusedError if a dataset is replaced by
+        another of the same name.
         """
         if options.get("keep_last", 2) < 2:
             raise ValueError("keep_last must be 2 or more, or the epoch in use would be removed")
@@ -171,7 +182,7 @@ class Client:
         upcoming = iter(numbers)
         if (number := next(upcoming, None)) is None:
             return
-        series = Series(self._api, self._post_job, fields)
+        series = Series(self._api, self._post_job, fields, match)
         last: Job | None = None
         while number is not None:
             job, epoch = self._open_in_series(series, number)
@@ -186,11 +197,17 @@ class Client:
 
     def _open_in_series(self, series: Series, number: int) -> tuple[Job, Epoch]:
         """The job may expire at any time, or another run with the same seed may push it out."""
+        reopen = partial(self._open_with_match, series, number)
+        origin = Origin(series.match, reopen) if series.match else None
         while True:
-            job = self.job(self._submit_within_quota(series, number))
+            job = Job(self._api, self._submit_within_quota(series, number), origin)
             with contextlib.suppress(NotFoundError):
                 job._await_commit()
                 return job, job._open(partial(self._reshuffle, series, number))
+
+    def _open_with_match(self, series: Series, number: int, match: Match) -> Epoch:
+        series.pin(match)
+        return self._open_in_series(series, number)[1]
 
     def _reshuffle(self, series: Series, number: int, digest: str) -> str:
         job, epoch = self._open_in_series(series, number)

@@ -4,13 +4,14 @@ import hashlib
 import itertools
 import json
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.formats import Format, has_header, make_format
+from eshuf.match import Match
 from eshuf.runs import Runs
 
 # `bytes` and a list of them, but for Parquet a dict of typed values and a `pyarrow.Table`.
@@ -30,12 +31,21 @@ class Shard:
     crc32: int
 
 
+class Origin(NamedTuple):
+    """Of an epoch that was asked for by pattern."""
+
+    match: Match
+    reopen: Callable[[Match], "Epoch"]  # The same request's epoch, with another match.
+
+
 class Epoch(ABC):
     """Records in shuffled order. It holds no connection, so it can be forked and pickled.
 
     `number` is the epoch's number. `digest` is the SHA-256 of the manifest as it is without
     compression, so all copies of an epoch have the same.
     """
+
+    _origin: Origin | None = None
 
     def __init__(self, manifest: bytes, place: str) -> None:
         try:
@@ -56,6 +66,18 @@ class Epoch(ABC):
             raise CorruptError(f"{place}: the counts in its manifest do not add up")
         uncompressed = manifest.replace(b'.zst", "records"', b'", "records"')
         self.digest = hashlib.sha256(uncompressed).hexdigest()
+
+    @property
+    def match(self) -> Match | None:
+        """What the patterns stood for, as `Client.epochs` takes it. None if there were none."""
+        return self._origin.match if self._origin else None
+
+    def take_match_of(self, state: Mapping[str, Any]) -> None:
+        """If the state is of this same request, and its patterns then matched other datasets, this
+        becomes the epoch of those, and so do the run's later epochs."""
+        saved, own = state.get("match"), self._origin
+        if own and saved and saved != own.match and saved["request"] == own.match["request"]:
+            self.__dict__ = own.reopen(saved).__dict__
 
     def __len__(self) -> int:
         return self._records

@@ -3,7 +3,7 @@
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
-from typing import Any, NoReturn
+from typing import Any, ClassVar, NoReturn
 
 import torch
 from torch._utils import ExceptionWrapper
@@ -75,13 +75,19 @@ class _Starts:
 class Workers:
     """Reads for a loader's loops. Persistent workers serve one loop at a time."""
 
+    # Accelerate keeps every prepared loader, so there a new loader ends the others' idle workers.
+    _under_accelerate: ClassVar[weakref.WeakSet["Workers"]] = weakref.WeakSet()
+
     def __init__(self) -> None:
         self.lent = 0
         self._kept: DataLoader[Any] | None = None
+        self._digest = (
+            ""  # Of the kept workers' copy of the epoch, which a loaded state may replace.
+        )
 
     def read(self, loader: DataLoader[Any], batches: Batches, start: int) -> Iterator[Any]:
         # Frameworks change the loader's options after it was made.
-        inner = self._kept
+        inner = self._kept if self._digest == batches.epoch.digest else None
         if inner is None:
             inner = DataLoader(
                 _ByPosition(batches, loader.collate_fn),
@@ -98,12 +104,16 @@ class Workers:
         if start == 0:
             torch.empty((), dtype=torch.int64).random_(generator=generator)
         if loader.persistent_workers:
-            self._kept = inner
+            if under_accelerate.runs() and self not in self._under_accelerate:
+                for other in self._under_accelerate:
+                    other.discard()
+                self._under_accelerate.add(self)
+            self._kept, self._digest = inner, batches.epoch.digest
             self.lent += 1
         return iter(inner)
 
     def discard(self) -> None:
-        """One of them may have died."""
+        """They end once no loop uses them, and the next loop starts others."""
         self._kept = None
 
 
@@ -137,7 +147,7 @@ class Loop(Iterator[Any]):
             raise RuntimeError(f"StopIteration was raised for the batch at {start}") from error
         position.pass_batch(start)
         if self._end:
-            self._end.note_batch(position, start)
+            self._end.note_batch(start)
         return batch
 
     def _begin(self) -> int:
@@ -145,7 +155,7 @@ class Loop(Iterator[Any]):
         position.batches.place()
         under_accelerate.before_loop(position)
         if under_accelerate.runs():
-            self._end = under_accelerate.LoopEnd()
+            self._end = under_accelerate.LoopEnd(position)
             self._open.callback(self._end.close)
         self._open.enter_context(position.in_loop())
         self._loads = position.loads
@@ -160,7 +170,7 @@ class Loop(Iterator[Any]):
         try:
             batch = next(source)
         except BaseException:
-            self._workers.discard()
+            self._workers.discard()  # One of them may have died.
             raise
         self._source = source
         return batch

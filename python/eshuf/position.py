@@ -1,6 +1,6 @@
 """How far an `EpochLoader` has come. Nothing else holds that: its workers are told what to read."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
@@ -15,7 +15,10 @@ class Position:
         self.follows_epochs = False  # Then it does so only in the state's own epoch.
         self.loads = 0
         self.open_loops = 0
+        self.trains = False  # An optimizer was seen to step within one of its loops.
+        self.steps: Callable[[], int] | None = None  # A trainer's count of batches trained on.
         self._before = 0  # Where the last batch began.
+        self._step: int | None = None  # `steps` when it was given out.
         self._loop: int | None = None
 
     def begin(self) -> int:
@@ -32,10 +35,11 @@ class Position:
         self.open_loops -= 1
 
     def clear(self) -> None:
-        self.consumed, self._before, self.loaded = 0, 0, False
+        self.consumed, self._before, self._step, self.loaded = 0, 0, None, False
 
     def pass_batch(self, start: int) -> None:
-        self._before, self.consumed = start, start + self.batches.global_batch_size
+        end, step = start + self.batches.global_batch_size, self.steps() if self.steps else None
+        self._before, self.consumed, self._step = start, end, step
 
     def set_epoch(self, loop: int) -> None:
         """Takes a trainer's number for the coming loop. That alone is no reason to drop a loaded
@@ -46,9 +50,12 @@ class Position:
 
     def state(self) -> dict[str, Any]:
         state = dict(self.batches.state(self.consumed))
-        return state if self._loop is None else state | {"loop": self._loop, "before": self._before}
+        if self._loop is not None:
+            state |= {"loop": self._loop, "before": self._before}
+        return state if self._step is None else state | {"step": self._step}
 
     def load(self, state: Mapping[str, Any]) -> None:
+        self.batches.epoch.take_match_of(state)
         self.consumed = self._before = self.batches.consumed_in(state)
-        self.loaded, self._loop = True, state.get("loop")
+        self.loaded, self._loop, self._step = True, state.get("loop"), None
         self.loads += 1

@@ -266,9 +266,10 @@ class EpochLoader(DataLoader[Any]):
 
     def state_dict(self) -> dict[str, Any]:
         """A `State` that counts every batch that the loop was given. All ranks have the same."""
-        if under_accelerate.runs():
-            return under_accelerate.state_of(self._position)
-        return self._position.state()
+        position = self._position
+        state = under_accelerate.state_of(position) if under_accelerate.runs() else position.state()
+        under_lightning.notice_saving(state)
+        return state
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         if "turns" in state:

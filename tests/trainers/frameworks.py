@@ -1,8 +1,10 @@
 """Small programs that train under Lightning and Accelerate, and note the batches that they get."""
 
 import json
+import logging
 import os
 import sys
+import warnings
 from pathlib import Path
 
 import torch
@@ -25,6 +27,10 @@ def dataset_of(folder):
 def note(log, rank, batch):
     with Path(f"{log}.{rank}").open("a") as file:
         print(json.dumps(batch.tolist()), file=file)
+
+
+def step():
+    torch.optim.SGD([torch.nn.Parameter(torch.zeros(()))]).step()
 
 
 def fit(folders, log, checkpoints, save, resume=None, loader=None, **options):
@@ -77,9 +83,9 @@ def accelerate(folder, log, checkpoint, plain=False):
         accelerator.load_state(checkpoint)
     accelerator.wait_for_everyone()
     for loop in range(2):
-        for step, batch in enumerate(loader):
+        for count, batch in enumerate(loader):
             note(log, accelerator.process_index, batch)
-            if (loop, step) == (0, 2) and not resumed:
+            if (loop, count) == (0, 2) and not resumed:
                 accelerator.save_state(checkpoint)
     accelerator.end_training()
 
@@ -94,9 +100,9 @@ def accelerate_epochs(folders, log, checkpoint, first=0):
         _validation = [EpochLoader(dataset_of(folders[0]), numbers) for _ in range(9)]
         if first:
             accelerator.load_state(checkpoint)
-        for step, batch in enumerate(loader):
+        for count, batch in enumerate(loader):
             note(log, accelerator.process_index, batch)
-            if (folder, step, first) == (folders[-1], 2, 0):
+            if (folder, count, first) == (folders[-1], 2, 0):
                 accelerator.save_state(checkpoint)
     accelerator.end_training()
 
@@ -113,10 +119,31 @@ def accelerate_validation(folders, log, checkpoint, resume=False):
         accelerator.load_state(checkpoint)
     for batch in validation:
         note(log, accelerator.process_index, batch)
-    next(iter(training))
+    for _ in training:
+        step()
+        break
     if not resume:
         accelerator.save_state(checkpoint)
     accelerator.end_training()
+
+
+def matrix(framework, folders, to):
+    """Runs tests of the matrix as one of several ranks."""
+    import test_resume_matrix as tests
+
+    logging.disable(logging.WARNING)
+    warnings.simplefilter("ignore")
+    torch.distributed.init_process_group("gloo")
+    epochs, to = [*map(eshuf.open_folder, folders)], Path(to)
+    if framework == "lightning":
+        options = {"estimates": True, "limit_val_batches": 1}
+        tests.test_lightning_resumes_twice_from_any_hook(epochs, to, True, options, (60, 25))
+        tests.test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch(epochs, to, 100)
+        tests.test_lightning_asks_for_no_epoch_after_the_last(epochs, to)
+    else:
+        tests.test_a_loop_resumes_twice_from_any_place(epochs, to, getattr(tests, framework), True)
+    torch.distributed.barrier()
+    torch.distributed.destroy_process_group()
 
 
 if __name__ == "__main__":

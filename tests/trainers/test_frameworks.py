@@ -10,7 +10,7 @@ import pytest
 from test_python import plain_batches, shuffled_folder
 
 import reference
-from harness import PATIENCE_S, ROOT, reserved_port
+from harness import PATIENCE_S, reserved_port
 
 pytest.importorskip("lightning")
 pytest.importorskip("accelerate")
@@ -20,6 +20,7 @@ import frameworks
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 COUNT = 100
+TWO_RANKS = [{"RANK": x, "LOCAL_RANK": x, "WORLD_SIZE": "2", "LOCAL_WORLD_SIZE": "2"} for x in "01"]
 
 
 @pytest.fixture(scope="module")
@@ -48,7 +49,7 @@ def launch(program, environments=({},), **arguments):
     """Runs a process for each environment, and returns the exit code and errors of the first."""
     shared = {
         "MASTER_ADDR": "127.0.0.1",
-        "PYTHONPATH": str(ROOT / "python"),
+        "PYTHONPATH": os.pathsep.join(sys.path),
         "OMP_NUM_THREADS": "1",
     }
     command = [sys.executable, frameworks.__file__, program, json.dumps(arguments, default=str)]
@@ -62,6 +63,9 @@ def launch(program, environments=({},), **arguments):
         ]
         try:
             errors = processes[0].communicate(timeout=PATIENCE_S)[1]
+            if processes[0].returncode == 0:
+                for process in processes[1:]:
+                    process.communicate(timeout=PATIENCE_S)
         finally:
             for process in processes:
                 process.kill()
@@ -116,8 +120,7 @@ def test_lightning_on_two_devices_trains_each_record_once(folders, tmp_path, str
 
 
 def accelerate(**arguments):
-    ranks = [{"RANK": x, "LOCAL_RANK": x, "WORLD_SIZE": "2", "LOCAL_WORLD_SIZE": "2"} for x in "01"]
-    return launch("accelerate", ranks, **arguments)
+    return launch("accelerate", TWO_RANKS, **arguments)
 
 
 def test_accelerate_neither_shards_again_nor_loses_the_state(folders, tmp_path):
@@ -135,16 +138,11 @@ def test_accelerate_resumes_in_a_later_epoch(folders, tmp_path):
         assert noted(tmp_path / str(first)) == batches
 
 
-@pytest.mark.xfail(
-    raises=RuntimeError, strict=True, reason="refused: nothing shows which of the loaders trains"
-)
 def test_accelerate_resumes_a_prepared_validation_loader_whole(folders, tmp_path):
     places = {"folders": folders, "checkpoint": tmp_path / "saved"}
     for resume in (False, True):
         log = tmp_path / str(resume)
         code, errors = launch("accelerate_validation", log=log, resume=resume, **places)
-        if code != 0 and resume and "it is unclear whether its epoch is done" in errors:
-            raise RuntimeError(errors)
         assert code == 0, errors
         assert noted(log) == batches_of(1)
 

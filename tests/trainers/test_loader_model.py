@@ -41,7 +41,7 @@ class Ranks:
 
     def __init__(self, epoch, dice):
         self.size, self.tail = dice.choice([7, 12, 50]), dice.choice(["drop", "pad", "short"])
-        ranks, workers = dice.choice([1, 2]), dice.choice([0, 0, 0, 1, 2])
+        ranks, workers = dice.choice([1, 2, 3]), dice.choice([0, 0, 0, 1, 2])
         self.refuses = ranks == 1 and dice.random() < 0.5
         options = {"num_workers": workers, "persistent_workers": workers and dice.random() < 0.5}
         options |= {"collate_fn": refuse_bad} if self.refuses else {}

@@ -413,14 +413,18 @@ def test_a_run_on_a_pattern_takes_nothing_from_another_job(cluster, name, other)
     assert [*map(len, client.epochs(f"{name}-*", [1, 2], seed=1))] == [40, 40]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a resumed run looks like a new one")
 @pytest.mark.parametrize("number", [0, 1])
 def test_a_resumed_run_keeps_what_its_pattern_matched(cluster, name, number):
-    digests = set()
+    digests, match = set(), None
     for suffix in "ab":
         cluster.run("dataset", "add", f"{name}-{suffix}", "-", "--format=lines", input=b"a\n")
-        digests.add(next(client_of(cluster).epochs(f"{name}-*", [number], seed=1)).digest)
+        [epoch] = client_of(cluster).epochs(f"{name}-*", [number], seed=1, match=match)
+        digests.add(epoch.digest)
+        match = json.loads(json.dumps(epoch.match))
     assert len(digests) == 1
+    assert jobs_on(cluster, f"{name}-b") == []
+    with pytest.raises(ValueError, match="a run with other datasets, amounts"):
+        next(client_of(cluster).epochs(f"{name}-*", [number], seed=1, repeat=[2], match=match))
 
 
 def test_a_wait_ends_at_its_timeout_although_no_coordinator_answers():

@@ -2,10 +2,11 @@
 
 import itertools
 import multiprocessing
+import os
 import random
 
 import pytest
-from test_frameworks import COUNT, folders  # noqa: F401
+from test_frameworks import COUNT, TWO_RANKS, folders, launch  # noqa: F401
 
 import reference
 from eshuf import open_folder
@@ -15,7 +16,7 @@ pytest.importorskip("torchdata")
 import accelerate
 import lightning
 import torch
-from frameworks import numbers
+from frameworks import numbers, step
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from eshuf.torch import EpochDataset, EpochLoader
@@ -33,6 +34,22 @@ def epochs(folders):  # noqa: F811
 
 def loader_of(epoch, size=SIZE, tail="short"):
     return EpochLoader(EpochDataset(epoch, size, tail=tail), numbers)
+
+
+def ranks():
+    return torch.distributed.get_world_size() if torch.distributed.is_initialized() else 1
+
+
+def of_all_ranks(items):
+    """It is a barrier too."""
+    gathered = [items] * ranks()
+    if ranks() > 1:
+        torch.distributed.all_gather_object(gathered, items)
+    return [*itertools.chain(*gathered)]
+
+
+def devices():
+    return {"accelerator": "cpu", "devices": ranks(), "strategy": "ddp" if ranks() > 1 else "auto"}
 
 
 def order(fresh=True, count=COUNT):
@@ -61,12 +78,12 @@ class Model(lightning.LightningModule):
         return loader_of(self.epochs[0], COUNT)
 
     def training_step(self, batch):
-        self.seen += [(self.current_epoch, x) for x in batch.tolist()]
+        self.seen += [(self.current_epoch, x) for x in of_all_ranks(batch.tolist())]
         self.trainer.should_stop = len(self.seen) == self.stop_after  # As `max_time` does.
         return self.weight * batch.sum()
 
     def validation_step(self, batch):
-        assert len(batch) == COUNT
+        assert len(of_all_ranks(batch.tolist())) == COUNT
 
     def save(self, *_):
         if self.folder:
@@ -81,7 +98,7 @@ class Model(lightning.LightningModule):
 def fit(epochs, folder, resume=None, size=SIZE, estimates=False, stop_after=None, **options):
     model = Model(epochs, folder, size, estimates, stop_after)
     lightning.Trainer(
-        accelerator="cpu",
+        **devices(),
         barebones=True,
         reload_dataloaders_every_n_epochs=int(len(epochs) > 1),
         **{"max_epochs": EPOCHS, "limit_val_batches": 0} | options,
@@ -124,29 +141,45 @@ def test_lightning_finishes_an_epoch_that_was_stopped(epochs, tmp_path, fresh, s
         assert stopped.seen + fit(epochs, None, path).seen == order(fresh)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the batch counts as trained on")
-def test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch(epochs, tmp_path, monkeypatch):
+@pytest.mark.parametrize("done", [0, SIZE, 2 * SIZE, COUNT, COUNT + 2 * SIZE])
+def test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch(epochs, tmp_path, done):
     def fail(model, batch, _):
-        if model.seen:
+        if len(seen + model.seen) == done:
+            seen.extend(model.seen)
             model.trainer.save_checkpoint(tmp_path / "last.ckpt")
             raise InterruptedError
         return batch
 
-    with monkeypatch.context() as patch:
-        patch.setattr(Model, "on_after_batch_transfer", fail)
-        with pytest.raises(InterruptedError):
-            fit(epochs, None)
-    assert fit(epochs, None, tmp_path / "last.ckpt").seen == order()[SIZE:]
+    seen = []
+    for resume in None, tmp_path / "last.ckpt":
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Model, "on_after_batch_transfer", fail)
+            with pytest.raises(InterruptedError):
+                fit(epochs, None, resume)
+    assert seen + fit(epochs, None, tmp_path / "last.ckpt").seen == order()
 
 
-@pytest.mark.xfail(
-    raises=IndexError, strict=True, reason="it first asks for the next epoch's loader"
-)
-def test_lightning_asks_for_no_epoch_after_the_last(epochs, tmp_path, monkeypatch):
-    monkeypatch.setattr(Model, "train_dataloader", lambda m: loader_of(epochs[m.current_epoch]))
-    stopped = fit(epochs, None, stop_after=2 * COUNT + SIZE)
-    stopped.trainer.save_checkpoint(tmp_path / "last.ckpt")
-    assert stopped.seen + fit(epochs, None, tmp_path / "last.ckpt").seen == order()
+def test_lightning_asks_for_no_epoch_after_the_last(epochs, tmp_path):
+    seen, path, epochs = [], None, [*epochs, None]
+    for steps in 7, 7, 8:  # The second run has nothing to do.
+        stopped = fit(epochs, None, path, max_steps=steps)
+        seen, path = seen + stopped.seen, tmp_path / "last.ckpt"
+        stopped.trainer.save_checkpoint(path)
+    assert seen + fit(epochs, None, path).seen == order()
+
+
+def test_lightning_finishes_an_epoch_that_0_2_0_counted_as_complete(epochs, tmp_path):
+    stopped, path = fit(epochs, None, stop_after=SIZE), tmp_path / "last.ckpt"
+    stopped.trainer.save_checkpoint(path)
+    saved = torch.load(path)
+    loop = saved["loops"]["fit_loop"]
+    loop["epoch_progress"] = stopped.trainer.fit_loop.epoch_progress.state_dict()
+    assert loop["epoch_progress"]["current"]["completed"] == 1
+    loop["state_dict"]["combined_loader"] = [
+        {"manifest": epochs[0].digest, "consumed": SIZE, "loop": 0}
+    ]
+    torch.save(saved, path)
+    assert stopped.seen + fit(epochs, None, path).seen == order()
 
 
 class Plain:
@@ -160,7 +193,8 @@ class Plain:
         return self.loader
 
     def save(self):
-        torch.save(self.loader.state_dict(), self.folder / "state")
+        if ranks() == 1 or torch.distributed.get_rank() == 1:
+            torch.save(self.loader.state_dict(), self.folder / "state")
 
     def restore(self):
         self.loader.load_state_dict(torch.load(self.folder / "state"))
@@ -175,7 +209,9 @@ class Stateful(Plain):
 
 class Fabric(Plain):
     def make(self, epoch):
-        return lightning.Fabric(accelerator="cpu").setup_dataloaders(super().make(epoch))
+        fabric = lightning.Fabric(**devices())
+        fabric.launch()
+        return fabric.setup_dataloaders(super().make(epoch))
 
 
 class Accelerate(Plain):
@@ -201,15 +237,17 @@ def _without_accelerate():
 
 def run(framework, epochs, first, stop, seen):
     """Goes on from the stop `first`, and saves and ends at the stop `stop`."""
+    of_all_ranks([])
     for number in range(first[0] if first else 0, EPOCHS):
         if len(epochs) > 1 or number == (first[0] if first else 0):
             loader = framework.make(epochs[number % len(epochs)])
         if first and number == first[0]:
             framework.restore()
+            of_all_ranks([])
         if stop == (number, "start"):
             return framework.save()
         for batch in loader:
-            seen += [(number, x) for x in batch.tolist()]
+            seen += [(number, x) for x in of_all_ranks(batch.tolist())]
             if stop == (number, len(seen) - number * COUNT):
                 return framework.save()
         if stop == (number, "after"):
@@ -228,6 +266,39 @@ def test_a_loop_resumes_twice_from_any_place(epochs, tmp_path, framework, fresh)
         for first, stop in itertools.pairwise([None, *chosen, None]):
             run(framework(tmp_path), epochs if fresh else epochs[:1], first, stop, seen)
         assert seen == order(fresh), chosen
+
+
+@pytest.mark.parametrize("framework", ["lightning", "Plain", "Stateful", "Fabric", "Accelerate"])
+def test_two_ranks_resume_from_any_place(folders, tmp_path, framework):  # noqa: F811
+    code, errors = launch("matrix", TWO_RANKS, framework=framework, folders=folders, to=tmp_path)
+    assert code == 0, errors
+
+
+def refuse_first(records):
+    if int(records[0]) == order()[0][1]:
+        raise OSError("a bad record")
+    return numbers(records)
+
+
+@pytest.mark.parametrize(
+    "wrapped",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="Fabric's wrapper is a generator"
+            ),
+        ),
+    ],
+)
+def test_a_loop_under_fabric_goes_on_after_an_error(epochs, wrapped):
+    fabric = lightning.Fabric(**devices())
+    loader = EpochLoader(EpochDataset(epochs[0], SIZE, tail="short"), refuse_first)
+    loop = iter(fabric.setup_dataloaders(loader) if wrapped else loader)
+    with pytest.raises(OSError, match="a bad record"):
+        next(loop)
+    assert [(0, x) for each in loop for x in fabric.to_device(each).tolist()] == order()[SIZE:COUNT]
 
 
 def prepared(epochs):
@@ -251,15 +322,66 @@ def test_accelerate_validates_in_full_after_a_resume(epochs, tmp_path, validated
         assert (len([*validation]), len([*loop])) == (3, left)
 
 
-def test_accelerate_does_not_guess_which_of_two_finished_loaders_trains(epochs, tmp_path):
+def train(loader, count=None):
+    return len([step() for _ in itertools.islice(loader, count)])
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_accelerate_does_not_guess_which_of_two_finished_loaders_trains(epochs, tmp_path, first):
     accelerator, *loaders = prepared(epochs)
     assert [len([*loader]) for loader in loaders] == [3, 3]
     accelerator.save_state(tmp_path)
-    accelerator, training, validation = prepared(epochs)
+    accelerator, *loaders = prepared(epochs)
     accelerator.load_state(tmp_path)
-    assert [*training] == []
     with pytest.raises(RuntimeError, match="only the loader that trains"):
-        next(iter(validation))
+        next(iter(loaders[first]))
+
+
+@pytest.mark.parametrize("validated", [1, None])
+@pytest.mark.parametrize("trained", [0, 1, 3])
+@pytest.mark.parametrize("validates_first", [False, True])
+def test_accelerate_validates_in_full_after_a_resume_between_loops(
+    epochs, tmp_path, validated, trained, validates_first
+):
+    accelerator = accelerate.Accelerator(cpu=True)
+    validation, *training = accelerator.prepare(*map(loader_of, epochs))
+    train(training[0])
+    train(training[1], trained)
+    list(itertools.islice(validation, validated))
+    accelerator.save_state(tmp_path)
+    for _ in range(2):
+        accelerator = accelerate.Accelerator(cpu=True)
+        validation, training = accelerator.prepare(*map(loader_of, epochs[::2]))
+        accelerator.load_state(tmp_path)
+        accelerator.save_state(tmp_path)
+    assert not validates_first or len([*validation]) == 3
+    assert (train(training), len([*validation])) == (3 - trained, 3)
+
+
+def test_accelerate_validates_in_full_if_no_other_loader_is_prepared(epochs, tmp_path):
+    accelerator, training, validation = prepared(epochs)
+    assert (train(training), len([*validation])) == (3, 3)
+    accelerator.save_state(tmp_path)
+    accelerator = accelerate.Accelerator(cpu=True)
+    validation = accelerator.prepare(loader_of(epochs[1]))
+    accelerator.load_state(tmp_path)
+    assert len([*validation]) == 3
+
+
+@pytest.mark.parametrize("fields", [[], ["idle", "latest"]], ids=["0.2.0", "no optimizers"])
+def test_accelerate_loads_earlier_checkpoints(epochs, tmp_path, fields):
+    accelerator, training, validation = prepared(epochs)
+    loop = iter(training)
+    assert (train(loop, 1), len([*validation])) == (1, 3)
+    accelerator.save_state(tmp_path)
+    for path in tmp_path.glob("dl_state_dict*"):
+        state = torch.load(path)
+        for each in state["latest"]:
+            del each["trains"]
+        torch.save({name: state[name] for name in ["manifest", "consumed", *fields]}, path)
+    accelerator, *loaders = prepared(epochs)
+    accelerator.load_state(tmp_path)
+    assert [len([*loader]) for loader in loaders] == [2, 3]
 
 
 def test_accelerate_may_not_skip_what_a_state_skips(epochs, tmp_path):
@@ -295,7 +417,7 @@ def test_accelerate_gives_a_loader_its_own_position(
         return accelerator, *loaders
 
     accelerator, training, probe = make()
-    list(itertools.islice(training, trained))
+    train(training, trained)
     list(itertools.islice(probe, measured))
     accelerator.save_state(tmp_path)
     accelerator, training, _ = make()
@@ -320,25 +442,31 @@ def test_another_epochs_state_is_refused_under_accelerate(epochs):
         first.load_state_dict(second.state_dict())
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is taken for the one that trains")
 def test_accelerate_validates_in_full_after_a_resume_at_an_epochs_start(epochs, tmp_path):
     accelerator, _, validation = prepared(epochs)
     list(validation)
     accelerator.save_state(tmp_path)
-    accelerator, *loaders = prepared(epochs)
+    accelerator, training, validation = prepared(epochs)
     accelerator.load_state(tmp_path)
-    assert [len([*loader]) for loader in loaders] == [3, 3]
+    assert (train(training), len([*validation])) == (3, 3)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Accelerate keeps every loader")
 def test_persistent_workers_do_not_pile_up_under_accelerate(epochs):
-    accelerator, before = accelerate.Accelerator(cpu=True), {*multiprocessing.active_children()}
-    for epoch in epochs:
+    def persistent(epoch):
         dataset = EpochDataset(epoch, SIZE, tail="short")
-        list(accelerator.prepare(EpochLoader(dataset, num_workers=1, persistent_workers=True)))
-    alive = {*multiprocessing.active_children()} - before
+        loader = EpochLoader(dataset, lambda _: os.getpid(), num_workers=1, persistent_workers=True)
+        return accelerator.prepare(loader)
+
+    accelerator = accelerate.Accelerator(cpu=True)
+    validation = persistent(epochs[0])
+    workers = {*validation}
+    for epoch in epochs:
+        training = persistent(epoch)
+        used = {worker for own in training for worker in (own, *validation)}
+        assert used == {*training, *validation}
+        workers |= used
+        assert workers & {child.pid for child in multiprocessing.active_children()} == used
     accelerator.free_memory()
-    assert len(alive) < len(epochs)
 
 
 def test_a_dataset_whose_iter_would_be_bypassed_is_refused(epochs):
