@@ -1,14 +1,15 @@
-# One full disk and one lost machine leave an epoch unreadable
+# One full disk and one lost machine left an epoch unreadable
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Four workers have an epoch without spares. Another program fills one's disk, and a second is lost.
-Each rebuild fails with "only 2 of 3 machines could store", and `cat` gives up. If the full worker is killed too, the
-epoch is read in 3 s.
+**How it showed.** Four workers had an epoch without spares. Another program filled one's disk, and a second was lost.
+Each rebuild failed with "only 2 of 3 machines could store", and `cat` gave up.
 
-**Cause.** A full machine counts as writable, so the epoch's new document must have a copy on it.
+**Cause.** A full machine counts as writable, so the epoch's new document had to have a copy on it.
 
-**Fix.** None yet: it is open.
+**Fix.** A document that lists rebuilt or newly found segments goes to the machines that have room for it. Commits, and
+the healer's own changes, still want all copies.
 
-**Test.** `test_an_epoch_is_rebuilt_beside_one_full_disk` in `tests/open/test_open_full_disks.py`, which is expected to
-fail. The worker may free a little room before the test fills it again, so it may pass.
+**Test.** `test_an_epoch_is_rebuilt_beside_one_full_disk` in `tests/faults/test_disks.py`.
+
+**Cost.** The document lacks a copy until there is room. If it is lost meanwhile, the epoch is shuffled again.

@@ -1,13 +1,14 @@
-# A worker whose disk hangs ignores SIGTERM
+# A worker whose disk hung ignored SIGTERM
 
 **Found by** an independent audit (by a model).
 
-**How it shows.** The worker's process goes on running after SIGTERM. `eshuf node` and `cluster down` send SIGKILL after
-3 s, so only a signal sent straight to the worker shows it.
+**How it showed.** The worker's process went on running after SIGTERM. `eshuf node` and `cluster down` send SIGKILL
+after 3 s, so only a signal sent straight to the worker showed it.
 
-**Cause.** Probably a worker that stops waits for the threads that do its disk's work. This was not traced.
+**Cause.** A worker that stops cancels its tasks, and cancelling waits for the disk calls that are under way, since they
+use the tasks' memory.
 
-**Fix.** None yet: it is open.
+**Fix.** The signal also sets an alarm, which ends the process after 5 s. A worker survives a crash at any point, so that
+is safe. A call that the kernel does not let go of holds the process until it returns, as it does after SIGKILL.
 
-**Test.** `test_a_worker_whose_disk_hangs_ends_at_sigterm` in `tests/open/test_open_hanging_disks.py`, which is expected
-to fail.
+**Test.** `test_a_worker_whose_disk_hangs_ends_at_sigterm` in `tests/faults/test_hanging_disks.py`.

@@ -1,14 +1,16 @@
-# A worker that is heard but cannot be reached fails jobs on three machines
+# A worker that was heard but could not be reached failed jobs on three machines
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A firewall drops connections to one of three workers, whose heartbeats still go out. A job shuffles on
-the other two, and fails after 120 s with "only 2 of 3 machines could store". If that worker is paused as well, the job
-commits at once.
+**How it showed.** A firewall dropped connections to one of three workers, whose heartbeats still went out. A job
+shuffled on the other two, and failed after 120 s with "only 2 of 3 machines could store". `health` passed.
 
-**Cause.** `CopiesWritable` counts every worker that is heard, and a job waits only a fixed time to save its document.
+**Cause.** A worker was live for as long as it was heard, and a document needs a copy on each of three live machines.
 
-**Fix.** None yet: it is open.
+**Fix.** A worker that leaves a call unanswered is called again, with a request that needs neither its disk nor its
+memory. After 5 s without an answer its heartbeats are ignored, until it answers or restarts. So it is simply silent, for
+jobs, loads, readers and the healer alike, and `health` says why.
 
-**Test.** `test_a_job_commits_while_one_of_three_workers_takes_no_connection` in `tests/open/test_open_networks.py`,
-which is expected to fail.
+**Test.** `test_a_job_commits_while_one_of_three_workers_takes_no_connection` in `tests/faults/test_firewalls.py`.
+
+**Cost.** The first job at each coordinator waits about 10 s. Such a worker's copies are made again elsewhere.

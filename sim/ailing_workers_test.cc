@@ -51,8 +51,9 @@ TEST(AilingWorkers, ALoadCountsNoCopyOnADiskThatIsKnownToBeDead) {
   PlaySeeds({}, LoadBesideADeadDisk);
 }
 
-// Two machines go down, and the first one's worker comes back under the second one's name.
-Task<> ReuseAName(bool restart, Cluster& cluster, ApiClient& api) {
+// Two machines go down, and the first one's worker comes back under the second one's name. By
+// default its machine then has the second one's name too.
+Task<> ReuseAName(bool restart, bool of_the_machine, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "old", 100'000, 5);
   Server& mover = cluster.machines[0].workers.front();
   Server& displaced = cluster.machines[1].workers.front();
@@ -61,6 +62,7 @@ Task<> ReuseAName(bool restart, Cluster& cluster, ApiClient& api) {
   displaced.Halt(false);
   co_await cluster.client.Sleep(5s);
   cluster.machines[0].worker_name = "m1w0";
+  if (of_the_machine) cluster.machines[0].name = "m1";
   for (Server& coordinator : cluster.coordinators) {
     if (!restart) break;
     coordinator.Halt(false);
@@ -82,7 +84,13 @@ Task<> ReuseAName(bool restart, Cluster& cluster, ApiClient& api) {
 
 TEST(AilingWorkers, AKnownWorkerUnderAnothersNameDoesNotReplaceIt) {
   for (const bool restart : {false, true}) {
-    PlaySeeds({.machines = 3}, std::bind_front(ReuseAName, restart));
+    PlaySeeds({.machines = 3}, std::bind_front(ReuseAName, restart, false));
+  }
+}
+
+TEST(AilingWorkers, AKnownWorkerAtAnothersAddressDoesNotJoinItsMachine) {
+  for (const bool restart : {false, true}) {
+    PlaySeeds({.machines = 3}, std::bind_front(ReuseAName, restart, true));
   }
 }
 

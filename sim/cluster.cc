@@ -126,7 +126,7 @@ Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& ht
   const uint64_t planned_bytes =
       machine < plan.memory_bytes.size() ? plan.memory_bytes[machine] : plan.worker_memory_bytes;
   WorkerOptions options{.name = machines[machine].worker_name.value_or(server.process.name()),
-                        .machine = fmt::format("m{}", machine),
+                        .machine = machines[machine].name.value_or(fmt::format("m{}", machine)),
                         .secret = std::string(kSecret),
                         .memory_bytes = machines[machine].memory_bytes.value_or(planned_bytes),
                         .link_users = plan.hardware ? plan.workers_per_machine : 1,

@@ -73,6 +73,7 @@ struct Machine {
   std::optional<std::set<WorkerId>> ids_drained;  // While the operator wants it drained.
   std::optional<uint64_t> memory_bytes;           // Of its workers, from their next start.
   std::optional<std::string> worker_name;         // Likewise, if it has only one.
+  std::optional<std::string> name;                // Likewise.
 };
 
 class Cluster {

@@ -100,7 +100,7 @@ class FakeDisk::OpenFile final : public File {
     disk_->Call("Write", writes_, bytes.size());
     disk_->Changing();
     const uint64_t growth = std::max(offset + bytes.size(), Size()) - Size();
-    if (disk_->fillers > 0 || growth > disk_->SpaceNow().free_bytes) {
+    if (disk_->fillers > 0 || disk_->over_quota || growth > disk_->SpaceNow().free_bytes) {
       disk_->world_->Count(disk_->fillers > 0 ? "hit_write_to_full_disk" : "hit_disk_filled_up");
       throw Error(ErrorKind::kExhausted, "No space left on device");
     }

@@ -72,6 +72,7 @@ class FakeDisk final : public Disk {
   [[nodiscard]] uint64_t UsedBytes();
 
   int fillers = 0;                // No byte can be written unless this is 0.
+  bool over_quota = false;        // Nor if this is set, though the disk tells of room.
   std::multiset<uint64_t> sizes;  // The disk is as large as the least of these, or else ample.
   uint64_t device = 0;            // The disks of one host count as one unless they differ in this.
 

@@ -140,6 +140,48 @@ TEST(FullDisks, JobsGiveWayThoughTheyHaveTasksOnAHungDisk) {
   }
 }
 
+Task<> Shuffle(ApiClient& api) { co_await TimeJob(api, "data", "1"); }
+
+Task<> RefuseWritesForLong(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 5);
+  for (Server* worker : cluster.Workers()) worker->disk.over_quota = true;
+  int give_ways = 0;
+  cluster.world.on_logged = [&](std::string_view event) {
+    if (event != "job_gives_way" || ++give_ways <= 100) return;
+    for (Server* worker : cluster.Workers()) worker->disk.over_quota = false;
+  };
+  co_await Within(cluster.client, 2h, "the job", Shuffle(api));
+  cluster.world.on_logged = nullptr;
+  EXPECT_GT(give_ways, 100);
+}
+
+TEST(FullDisks, AJobDoesNotFailHoweverOftenItGivesWay) {
+  EXPECT_EQ(Play(1, {.machines = 3, .coordinators = 1}, RefuseWritesForLong).violation, "");
+}
+
+// One of three machines gets an empty disk with room for documents, but not for a record.
+Task<> LackRoomForAThirdCopy(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 600'000, 3, 100'000);
+  Server& replaced = cluster.machines[0].workers.front();
+  replaced.Halt(false);
+  replaced.disk.Replace({});
+  replaced.disk.sizes = {80'000};
+  replaced.Resume(false);
+  co_await cluster.client.Sleep(5s);
+  TaskGroup job(cluster.client);
+  job.Spawn(Shuffle(api));
+  co_await cluster.client.Sleep(10min);
+  EXPECT_EQ(job.running(), 1);
+  replaced.disk.sizes.clear();
+  co_await Within(cluster.client, 60s, "the job", job.Join());
+}
+
+TEST(FullDisks, AJobWhoseCopiesDoNotFitWaitsWithoutWorkingAgain) {
+  Outcome outcome = Play(1, {.machines = 3}, LackRoomForAThirdCopy);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_EQ(outcome.counts["job_gives_way"], 1);
+}
+
 // Epochs that are committed while their dataset lacks copies get a third one, and those fill the
 // disks. The dataset can heal only once they are deleted.
 TEST(FullDisks, ExtraCopiesOfEpochsMakeWayForTheirDataset) {

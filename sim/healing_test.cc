@@ -156,6 +156,8 @@ Task<> TakeOverFromAnEarlierRelease(Cluster& cluster, ApiClient& api) {
   for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
   cluster.etcd.process.Kill();
   Destroy(cluster.machines[0]);
+  cluster.machines[3].workers.front().Halt(false);  // An upgrade restarts it on its old folder.
+  cluster.machines[3].workers.front().Resume(false);
   MetaTransaction earlier{
       .puts = {{"fleet/machines-1", "3"}, {keys::Of(keys::kDraining, "m3w0"), ""}},
       .deletes = {"fleet/workers-3"}};

@@ -584,6 +584,12 @@ TEST(Losses, TheRoomForRebuildsBesideASmallDiskStopsNoJobAndNoLoad) {
   PlaySeeds(3, plan, OutgrowASmallDisk);
 }
 
+TEST(Losses, TheRoomForRebuildsBesideOneLargeDiskStopsNoJobAndNoLoad) {
+  ClusterPlan plan{.machines = 3, .worker_memory_bytes = 22'000'000};
+  plan.disk_bytes = {100'000'000, 2'500'000, 2'500'000};
+  PlaySeeds(3, plan, OutgrowASmallDisk);
+}
+
 // The epoch has lost a segment, and its dataset a block.
 Task<> LoseMoreThanIsPromised(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);

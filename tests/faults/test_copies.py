@@ -64,6 +64,39 @@ def test_a_load_fails_once_every_copy_of_its_keys_is_lost(start_cluster):
     assert cluster.json("dataset", "list")["datasets"] == []
 
 
+def holders_of_blocks(workers):
+    holders = {}
+    for worker in workers:
+        for path in worker.dir.glob("blobs/*/block-*"):
+            if "list" not in path.name:
+                holders.setdefault(path.name, []).append(worker)
+    return holders
+
+
+def add_part(run, part):
+    records = b"".join(b"%d of part %d\n" % (number, part) for number in range(1000))
+    return run("dataset", "add", "data", "-", f"--part={part}/2", input=records)
+
+
+def test_the_last_part_waits_for_the_copies_of_the_earlier_ones(start_cluster):
+    cluster = start_cluster(workers=4)
+    add_part(cluster.run, 0)
+    next(iter(holders_of_blocks(cluster.workers).values()))[0].wipe()
+    wait_until(lambda: silent(cluster), "it is missed")
+    add_part(cluster.run, 1)
+    assert min(map(len, holders_of_blocks(cluster.workers).values())) >= 3
+
+
+def test_the_last_part_fails_if_an_earlier_one_was_lost(start_cluster):
+    cluster = start_cluster(workers=3)
+    add_part(cluster.run, 0)
+    for worker in cluster.workers:
+        for path in worker.dir.glob("blobs/*/block-*"):
+            path.unlink()
+    assert "has been lost" in add_part(cluster.fail, 1)
+    assert cluster.json("dataset", "list")["datasets"] == []
+
+
 def test_up_on_a_copied_folder_starts_nothing(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     cluster.down()

@@ -1,5 +1,6 @@
 """Workers with small disks of their own, which eshuf itself fills."""
 
+import collections
 import contextlib
 import itertools
 import os
@@ -68,6 +69,18 @@ def cluster(tmp_path):
         cluster.folder.mkdir(mode=0o700)
         yield cluster
         cluster.down()
+
+
+@contextlib.contextmanager
+def kept_full(cluster, worker):
+    """Another program takes all of the worker's disk, and whatever the worker frees."""
+    fill = f"while :; do cat /dev/zero >>{worker.dir}/filler 2>&-; sleep 0.01; done"
+    with subprocess.Popen([*cluster.enter, "sh", "-c", fill]) as filler:
+        try:
+            wait_until(lambda: cluster.free_bytes(worker) == 0, "the disk is full")
+            yield
+        finally:
+            filler.kill()
 
 
 def test_equal_disks_on_one_host_all_count(cluster):
@@ -207,3 +220,49 @@ def test_healing_leaves_room_to_rebuild_lost_segments(cluster):
     wait_until(lambda: cluster.logged("repaired") > repairs, "healing fills the others")
     for seed, job in enumerate(jobs):
         assert cluster.run("cat", job) == b"".join(reference.shuffle(records, seed))
+
+
+def test_an_epoch_commits_only_once_it_survives_two_losses(cluster):
+    def fewest_copies(pattern):
+        found = cluster.shell(
+            f"find {cluster.folder}/worker-*/blobs -name '{pattern}' -printf '%f '"
+        )
+        return min(collections.Counter(found.split()).values())
+
+    def waits_in_line():
+        status = cluster.json("status", job)
+        assert status["state"] != "committed"
+        return cluster.logged("job_gives_way") and "lack copies" in status.get("waiting_for", "")
+
+    cluster.add_workers(3, megabytes=60)
+    # The small disk will have room for documents, but not for one of these records.
+    records = [os.urandom(1_500_000) for _ in range(6)]
+    cluster.run("dataset", "add", "data", "-", "--format=fixed:1500000", input=b"".join(records))
+    replaced = cluster.workers[0]
+    replaced.kill()
+    cluster.shell(f"rm -r {replaced.dir}/*; mount -o remount,size=1m {replaced.dir}")
+    cluster.up()
+    wait_until(lambda: cluster.attempt("health").returncode != 0, "the loss is known")
+    job = cluster.json("submit", "data", "--seed=1")["job"]
+    wait_until(waits_in_line, "the job has given way, and says why it waits")
+
+    cluster.shell(f"mount -o remount,size=60m {replaced.dir}")
+    cluster.run("wait", job)
+    assert max(fewest_copies("s-*"), fewest_copies("block-0*")) == 3
+    same = cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))
+    assert same
+
+
+def test_an_epoch_is_rebuilt_beside_one_full_disk(cluster):
+    def segments(worker):
+        return cluster.shell(f"find {worker.dir}/blobs -name 's-*'").split()
+
+    cluster.add_workers(4, megabytes=60)
+    records = cluster.load("data", 8)
+    job = cluster.shuffle("data", "--seed=1", "--no-spare")
+    full, *_, lost = sorted(cluster.workers, key=lambda worker: len(segments(worker)))
+    with kept_full(cluster, full):
+        lost.kill()
+        epoch = cluster.run("cat", job)
+    same = epoch == b"".join(reference.shuffle(records, 1))
+    assert same

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from epochs import commit, fetch, make_records
+from test_launch import etcd_has, etcd_put
 
 import reference
 from harness import wait_until
@@ -93,3 +94,14 @@ def test_waiting_fails_if_the_worker_is_undrained(start_cluster, tmp_path, recor
         cluster.run("undrain", worker.name)
         assert b"undrained" in drain.communicate()[1]
         assert drain.returncode == 1
+
+
+def test_a_new_worker_inherits_no_drain_of_an_earlier_release(start_cluster):
+    cluster = start_cluster(workers=2)
+    by_name = b"catalog/board/draining/worker-2"
+    etcd_put(cluster.etcd[0], by_name)
+    cluster.flags.append("--workers=3")
+    cluster.flags.remove("--workers=2")
+    cluster.up()
+    wait_until(lambda: not etcd_has(cluster.etcd[0], by_name), "the healer has seen to it")
+    assert [worker["draining"] for worker in cluster.json("workers")["workers"]] == [False] * 3

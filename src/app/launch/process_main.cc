@@ -96,6 +96,14 @@ uint64_t RoomForEtcd(const Process& worker, const LaunchFolder& folder) {
   return members * std::min(space.total_bytes / 10, kMemberBytesMax);
 }
 
+// Stopping waits for the disk calls that are under way. If one hangs, the alarm ends the process,
+// which is as safe as any crash.
+Task<> UntilToldToStop(RealHost& host) {
+  constexpr unsigned kStopSecondsMax = 5;
+  co_await host.Interrupted();
+  alarm(kStopSecondsMax);
+}
+
 void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   const Settings& settings = process.settings;
   LimitMemory(settings.memory_bytes);
@@ -143,7 +151,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     options.coordinators.push_back(AddressAt(base, kRpcPort));
   }
   const auto disk = OpenRealDisk(process.data, RoomForEtcd(process, folder));
-  host->Run(Race(*host, RunWorker(*host, *disk, *rpc, *http, options), host->Interrupted()));
+  host->Run(Race(*host, RunWorker(*host, *disk, *rpc, *http, options), UntilToldToStop(*host)));
 }
 
 void RunCoordinatorProcess(Process& process) {

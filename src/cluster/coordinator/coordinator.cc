@@ -9,6 +9,7 @@
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/fleet/reach.h"
 #include "cluster/coordinator/fleet/register.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
@@ -104,6 +105,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
   TaskGroup services(host);
   services.Spawn(roster.Run());
   services.Spawn(KeepRegister(host, meta, roster));
+  services.Spawn(KeepCallingDoubtedWorkers(fleet));
   services.Spawn(board.Run());
   services.Spawn(presence.Run());
   services.Spawn(ServeJobs(coordinator, board, presence));

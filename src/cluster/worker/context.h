@@ -23,6 +23,7 @@ inline constexpr Duration kFrameHoldPatience = 5s;
 struct WorkerCounters {
   DiskSpace disk_space;      // As last seen. Asking the disk may hang.
   std::string disk_failure;  // Of its last test.
+  bool disk_stalls = false;  // Its test is long overdue.
   uint64_t bytes_sent = 0;
   uint64_t bytes_spilled = 0;
   uint64_t recycled_bytes = 0;  // In scratch files that are kept for reuse.

@@ -55,14 +55,15 @@ WorkerId NewId(Host& host, std::string_view address) {
 
 // Without a good file, this is a new worker: coordinators then take all copies of the old one for
 // lost, which is never wrong. Throws kInvalid for a folder of a later version.
-WorkerId IdentityOf(Host& host, Disk& disk, std::string_view address) {
+WorkerId IdentityOf(Host& host, Disk& disk, std::string_view address, bool& is_new) {
   Identity identity{};
   try {
     disk.Open(kIdentityFile)->Read(0, WritableBytesOf(std::span(&identity, 1)));
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kNotFound && error.kind() != ErrorKind::kCorrupt) throw;
   }
-  if (identity.crc != identity.Checksum()) identity = {.id = NewId(host, address)};
+  is_new = identity.crc != identity.Checksum();
+  if (is_new) identity = {.id = NewId(host, address)};
   for (const std::string& name : disk.List("")) {
     if (!name.starts_with(kVersionMark)) continue;
     const uint64_t marked = ParseWholeNumber(name.substr(kVersionMark.size())).value_or(0);
@@ -83,11 +84,13 @@ Task<> MeasureDiskSpace(WorkerContext& worker) {
   }
 }
 
-// A disk that hangs counts as one that fails, or jobs would be admitted on the strength of it, and
-// wait for copies on it. The wait is counted in rounds, so that a pause of the whole worker is not
-// taken for it.
-Task<> WatchDiskSpace(WorkerContext& worker, bool& disk_hangs) {
-  constexpr auto kRoundsMax = 4 * kDeadAfter / kHeartbeatInterval;
+// A disk that has not told its space for the first of these stalls. After the second it fails, or
+// jobs would be admitted on the strength of it.
+constexpr Duration kDiskStallsAfter = 2 * kDeadAfter;
+constexpr Duration kDiskHangsAfter = 30s;
+
+// The wait is counted in rounds, so that a pause of the whole worker is not taken for it.
+Task<> WatchDiskSpace(WorkerContext& worker, Duration& disk_silence) {
   TaskGroup measuring(worker.host);
   for (int64_t rounds = 0;; ++rounds) {
     co_await worker.host.Sleep(kHeartbeatInterval / 2);
@@ -95,11 +98,12 @@ Task<> WatchDiskSpace(WorkerContext& worker, bool& disk_hangs) {
       rounds = 0;
       measuring.Spawn(MeasureDiskSpace(worker));
     }
-    disk_hangs = rounds >= kRoundsMax;
+    disk_silence = rounds * kHeartbeatInterval / 2;
   }
 }
 
-pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options, bool disk_hangs) {
+pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options,
+                       Duration disk_silence) {
   pb::Heartbeat heartbeat;
   heartbeat.mutable_peer()->set_id(worker.id);
   heartbeat.mutable_peer()->set_address(options.address);
@@ -114,8 +118,10 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   heartbeat.set_host_cores(options.host_cores);
   const DiskSpace& space = worker.counters.disk_space;
   heartbeat.set_disk_total_bytes(space.total_bytes);
-  const std::string failure = disk_hangs ? "it does not answer" : worker.counters.disk_failure;
+  const std::string failure =
+      disk_silence >= kDiskHangsAfter ? "it does not answer" : worker.counters.disk_failure;
   heartbeat.set_disk_free_bytes(failure.empty() ? space.free_bytes : 0);
+  heartbeat.set_disk_stalls(worker.counters.disk_stalls || disk_silence >= kDiskStallsAfter);
   heartbeat.set_disk_failure(failure.empty() ? worker.blobs.ReadFailure() : failure);
   heartbeat.set_disk_unwritable(!failure.empty());
   heartbeat.set_disk_share_kept(worker.coordinators.disk_share_kept());
@@ -142,7 +148,8 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
 
 Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_listener,
                  WorkerOptions options) {
-  const WorkerId id = IdentityOf(host, disk, options.address);
+  bool folder_is_new = false;
+  const WorkerId id = IdentityOf(host, disk, options.address, folder_is_new);
   const uint64_t incarnation = host.Random();
   const WorkerMemory memory{options.memory_bytes};
   MemoryPool work(memory.WorkBytes());
@@ -174,7 +181,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
                        .secret = options.secret};
   host.Log("worker_started", "id {:016x} at {}", id, options.address);
 
-  bool disk_hangs = false;
+  Duration disk_silence{};
   // Tasks are cancelled in reverse, so calls in progress end before the services that they use.
   TaskGroup services(host);
   services.Spawn(ServeBlobs(worker));
@@ -186,11 +193,14 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   services.Spawn(ServeFinishedOwners(worker));
   services.Spawn(TestDisk(worker));
   services.Spawn(ScrubBlobs(worker));
-  services.Spawn(WatchDiskSpace(worker, disk_hangs));
+  services.Spawn(WatchDiskSpace(worker, disk_silence));
   services.Spawn(CollectGarbage(worker));
   services.Spawn(server.Serve(rpc_listener));
-  services.Spawn(
-      coordinators.SendHeartbeats([&] { return Describe(worker, options, disk_hangs); }));
+  services.Spawn(coordinators.SendHeartbeats([&] {
+    pb::Heartbeat heartbeat = Describe(worker, options, disk_silence);
+    heartbeat.set_folder_is_new(folder_is_new);
+    return heartbeat;
+  }));
   co_await services.Join();
 }
 

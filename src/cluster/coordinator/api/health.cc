@@ -119,7 +119,10 @@ class Look {
     const int64_t now = roster.clock().IfKnown().value_or(0);
     for (const auto& [name, member] : roster.ByName()) {
       const bool drains = roster.IsDraining(*member);
-      if (!member->live && !drains) silent.push_back(name);
+      if (!member->live && !drains) {
+        const bool is_heard = roster.IsUnreachable(member->id());
+        silent.push_back(is_heard ? name + " (is heard, but takes no connections)" : name);
+      }
       if (!member->live) continue;
       ++(drains ? draining : live);
       const std::string& failure = member->heartbeat.disk_failure();

@@ -11,20 +11,23 @@
 
 namespace eshuf {
 
+std::string LackOfRoomForCommit(uint32_t copies) {
+  return fmt::format(
+      "disk space: its datasets lack copies or are in place, so the epoch needs room on {} "
+      "machines",
+      copies);
+}
+
 Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, HolderFailed failed) {
   if (goal.wanted == 1) co_return true;
-  std::set<pb::Segment*> lacking = co_await Reach(segments, goal.needed);
-  if (lacking.empty() && goal.needed_if_room > goal.needed) {
-    lacking = co_await Reach(segments, goal.needed_if_room);
-    std::erase_if(lacking, [&](const pb::Segment* one) { return RoomFor(one->blob()) == false; });
-  }
+  const std::set<pb::Segment*> lacking = co_await Reach(segments, goal.needed);
   for (const pb::Segment* segment : lacking) {
-    if (!HasPlaceFor(segment->blob())) continue;
+    if (!HasPlaceFor(segment->blob(), goal.needed)) continue;
     for (const WorkerId holder : HoldersOf(segment->blob())) failed(*segment, holder);
   }
   if (!lacking.empty()) {
     co_await fleet_.host.Sleep(kPauseBeforeRetry);
-  } else if (goal.wanted > goal.needed_if_room) {
+  } else if (goal.wanted > goal.needed) {
     co_await Reach(segments, goal.wanted);
   }
   co_return lacking.empty();
@@ -90,8 +93,9 @@ std::optional<bool> Replicator::RoomFor(const pb::Blob& blob) const {
 }
 
 // Throws if the machines that are heard have had no room for long.
-bool Replicator::HasPlaceFor(const pb::Blob& blob) {
+bool Replicator::HasPlaceFor(const pb::Blob& blob, uint32_t copies) {
   if (const std::optional<bool> room = RoomFor(blob); room != false) return room.has_value();
+  progress_->waiting_for = LackOfRoomForCommit(copies);
   if (!full_since_) full_since_ = fleet_.host.Now();
   if (fleet_.host.Now() - *full_since_ < kRoomPatience) return false;
   throw Error(ErrorKind::kExhausted, "the workers' disks have no room for the copies of this job");

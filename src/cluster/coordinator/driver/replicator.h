@@ -17,9 +17,12 @@
 
 namespace eshuf {
 
+// What a job waits for while the copies that its commit needs do not fit.
+std::string LackOfRoomForCommit(uint32_t copies);
+
 class Replicator {
  public:
-  explicit Replicator(Fleet fleet) : fleet_(fleet) {}
+  Replicator(Fleet fleet, ShuffleProgress& progress) : fleet_(fleet), progress_(&progress) {}
 
   // Adds holders to the segments, those of earlier calls too. False if some segment still has too
   // few. Then `failed` has been told of the holders that are to blame, and the exchange must go on.
@@ -34,9 +37,10 @@ class Replicator {
   Task<> Copy(const Survey& survey, pb::Segment& segment, uint32_t copies,
               std::set<pb::Segment*>& lacking);
   [[nodiscard]] std::optional<bool> RoomFor(const pb::Blob& blob) const;
-  [[nodiscard]] bool HasPlaceFor(const pb::Blob& blob);
+  [[nodiscard]] bool HasPlaceFor(const pb::Blob& blob, uint32_t copies);
 
   Fleet fleet_;
+  ShuffleProgress* progress_;
   Instant began_ = fleet_.host.Now();
   Copier copier_{fleet_};
   std::optional<Instant> full_since_;

@@ -72,7 +72,7 @@ class Shuffler {
         progress_(&progress),
         driver_(fleet, plan.job, plan.slots, plan.sizing,
                 {.ranges = EvenRanges(spec.cells, plan.sizing.order_tasks)}, surveys),
-        replicator_(fleet) {}
+        replicator_(fleet, progress) {}
 
   // Makes whatever segments are missing.
   Task<> Exchange() {

@@ -23,8 +23,7 @@ namespace eshuf {
 // On how many machines each segment must be synced before the commit.
 struct CopyGoal {
   uint32_t needed = 1;
-  uint32_t needed_if_room = 1;  // These are left out only where they do not fit.
-  uint32_t wanted = 1;          // These are made if they can be.
+  uint32_t wanted = 1;  // These are made if they can be.
 };
 
 struct ShuffleSpec {

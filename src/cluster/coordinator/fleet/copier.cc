@@ -61,6 +61,7 @@ void Copier::SetLargeJobsRunning(bool running) {
 }
 
 bool Copier::HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency) const {
+  if (worker.heartbeat.disk_unwritable()) return false;
   const Disks& disks = fleet_.roster.disks();
   if (urgency == Urgency::kLastCopy) return disks.HasRoom(worker.id(), blob.size(), DiskUse::kWork);
   // A segment is not spread over machines, and can be half as large as a worker's memory.
@@ -119,6 +120,7 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
   const Result<> copied = co_await Try(Within(
       fleet_.host, limit, "a copy", CopyRemoteBlob(fleet_.rpc, destination->peer(), blob, peers)));
   if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination->id());
+  if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination->id());
   if (copied.ok()) bytes_copied_ += blob.size();
   co_return copied.ok();
 }

@@ -13,7 +13,9 @@ uint64_t Disks::Account::Room() const {
 
 void Disks::Hear(const pb::Heartbeat& heartbeat) {
   const std::string host(HostOf(heartbeat.peer().address()));
-  Account& account = accounts_[{host, heartbeat.disk_device()}];
+  // A worker whose folder fails reports no room, which says nothing of the others on its disk.
+  const bool fails = heartbeat.disk_unwritable() && heartbeat.disk_free_bytes() == 0;
+  Account& account = accounts_[{host, fails ? heartbeat.peer().id() : heartbeat.disk_device()}];
   Tenant& tenant = tenants_[WorkerId(heartbeat.peer().id())];
   if (tenant.account != nullptr) tenant.account->recycled_bytes -= tenant.recycled_bytes;
   tenant = {.account = &account, .recycled_bytes = heartbeat.disk_recycled_bytes()};

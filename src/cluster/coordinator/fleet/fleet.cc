@@ -30,6 +30,7 @@ class Placement {
       const size_t wanted = std::max(fleet_.roster.CopiesWritable(copies), at_least);
       if (std::cmp_greater_equal(blob_->holders_size(), wanted)) co_return;
       if (fleet_.host.Now() >= rival_at) {
+        for (const WorkerId worker : sending_) fleet_.roster.Doubt(worker);
         rivals = std::min<size_t>(rivals + 1, 2 * wanted);
         rival_at = fleet_.host.Now() + rival_delay;
       }
@@ -59,6 +60,7 @@ class Placement {
       blob_->add_holders(worker.id());
     } else {
       failure_ = sent.error();
+      if (sent.Is(ErrorKind::kUnavailable)) fleet_.roster.Doubt(WorkerId(worker.id()));
       if (sent.Is(ErrorKind::kExhausted)) fleet_.roster.disks().NoteFull(WorkerId(worker.id()));
     }
     ended_.NotifyAll();

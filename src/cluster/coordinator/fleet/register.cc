@@ -43,13 +43,22 @@ Task<pb::Register> Read(MetaStore& meta, const std::optional<MetaEntry>& stored)
   co_return listed;
 }
 
+void NoteMove(const pb::Heartbeat& mover, const std::string& origin, const Roster& roster,
+              Entries& entries) {
+  if (origin == mover.machine()) return;
+  for (auto& [name, other] : entries) {
+    if (roster.IsLive(WorkerId(other.id()))) continue;
+    other.set_machine(MachineAfterMove(name, other.machine(), mover, origin));
+  }
+}
+
 // What this coordinator knows of a silent worker may be older than the register.
 pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
   Entries entries;
-  std::set<WorkerId> ids;
+  std::map<WorkerId, std::string> ids;  // With their machines.
   std::set<std::string> machines;
   for (const Entry& entry : listed.workers()) {
-    ids.emplace(entry.id());
+    ids.emplace(entry.id(), entry.machine());
     machines.insert(entry.machine());
     if (!roster.IsLive(WorkerId(entry.id()))) entries[entry.name()] = entry;
   }
@@ -57,6 +66,7 @@ pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
     const pb::Heartbeat& heard = member.heartbeat;
     const bool is_news = !member.replaced && !ids.contains(id) && !entries.contains(heard.name());
     if (!member.live && !is_news) continue;
+    if (ids.contains(id)) NoteMove(heard, ids.at(id), roster, entries);
     if (ids.contains(id) && entries.contains(heard.name())) {  // It has moved, and replaces nobody.
       Entry displaced = entries.at(heard.name());
       displaced.set_name(FormerName(heard.name(), displaced.id()));
@@ -94,6 +104,17 @@ Task<> Reconcile(MetaStore& meta, Roster& roster) {
 
 std::string FormerName(std::string_view name, uint64_t id) {
   return fmt::format("{}-former-{:016x}", name, id);
+}
+
+bool IsFormer(std::string_view machine, std::string_view was) {
+  return machine.starts_with(fmt::format("{}-before-", was));
+}
+
+std::string MachineAfterMove(const std::string& name, const std::string& machine,
+                             const pb::Heartbeat& mover, const std::string& origin) {
+  const bool only_returns = IsFormer(origin, machine) && name != mover.name();
+  if (machine != mover.machine() || machine == origin || only_returns) return machine;
+  return fmt::format("{}-before-{}", machine, origin);
 }
 
 Task<> KeepRegister(Host& host, MetaStore& meta, Roster& roster) {

@@ -24,4 +24,13 @@ Task<> KeepRegister(Host& host, MetaStore& meta, Roster& roster);
 // What a worker is called, until it is heard again, once a known worker has moved to its name.
 std::string FormerName(std::string_view name, uint64_t id);
 
+// The machine that a silent worker counts as, until it is heard again, once `mover` has come from
+// the machine `origin`. By default a machine is named by its address, so one that seems to have
+// joined it may only have got that address.
+std::string MachineAfterMove(const std::string& name, const std::string& machine,
+                             const pb::Heartbeat& mover, const std::string& origin);
+
+// Whether `machine` is what MachineAfterMove has made of `was`.
+bool IsFormer(std::string_view machine, std::string_view was);
+
 }  // namespace eshuf

@@ -9,14 +9,19 @@
 
 namespace eshuf {
 
-// Whether the machines that are heard would do for that many copies, but for their full disks.
-inline bool LacksRoomForCopies(const Roster& roster, uint32_t copies, uint64_t bytes, DiskUse use) {
+// Of those that can be written to.
+inline uint32_t MachinesWithRoom(const Roster& roster, uint64_t bytes, DiskUse use) {
   std::set<std::string_view> with_room;
   for (const Member* worker : roster.Usable()) {
-    if (roster.disks().HasRoom(worker->id(), bytes, use))
+    if (!worker->heartbeat.disk_unwritable() && roster.disks().HasRoom(worker->id(), bytes, use))
       with_room.insert(worker->heartbeat.machine());
   }
-  return roster.HearsMost() && with_room.size() < roster.CopiesWritable(copies);
+  return with_room.size();
+}
+
+// Whether the machines that are heard would do for that many copies, but for their full disks.
+inline bool LacksRoomForCopies(const Roster& roster, uint32_t copies, uint64_t bytes, DiskUse use) {
+  return roster.HearsMost() && MachinesWithRoom(roster, bytes, use) < roster.CopiesWritable(copies);
 }
 
 }  // namespace eshuf

@@ -52,6 +52,24 @@ void TakeName(const pb::Heartbeat& heartbeat, std::map<WorkerId, Member>& member
   if (has_moved) std::ranges::for_each(unheard, displace);
 }
 
+// See MachineAfterMove.
+void TakeMachine(const pb::Heartbeat& heartbeat, std::map<WorkerId, Member>& members,
+                 std::span<Member> unheard) {
+  const WorkerId id(heartbeat.peer().id());
+  const auto listed = std::ranges::find(unheard, id, &Member::id);
+  if (members.at(id).id() != id && listed == unheard.end()) return;
+  const std::string origin =
+      (members.at(id).id() == id ? members.at(id) : *listed).heartbeat.machine();
+  if (origin == heartbeat.machine()) return;
+  const auto displace = [&](Member& other) {
+    pb::Heartbeat& last = other.heartbeat;
+    if (other.live && last.name() != heartbeat.name()) return;
+    last.set_machine(MachineAfterMove(last.name(), last.machine(), heartbeat, origin));
+  };
+  std::ranges::for_each(members | std::views::values, displace);
+  std::ranges::for_each(unheard, displace);
+}
+
 }  // namespace
 
 Roster::Roster(Host& host, RpcServer& server)
@@ -67,17 +85,30 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   }
   twins_.erase(heartbeat.incarnation());
   Member& member = members_[WorkerId(heartbeat.peer().id())];
-  if (member.heartbeat.disk_unwritable() != heartbeat.disk_unwritable()) Changed();
+  if (member.heartbeat.incarnation() != heartbeat.incarnation()) doubted_.erase(member.id());
+  if (const auto doubted = doubted_.find(member.id()); doubted != doubted_.end()) {
+    doubted->second.last_tick = ticks_;
+    if (doubted->second.unreachable) co_return ReplyTo(member);
+  }
+  // A disk that stalls keeps its room, so that no job gives way for a disk that is merely busy.
+  pb::Heartbeat judged = heartbeat;
+  if (heartbeat.disk_stalls() && !heartbeat.disk_unwritable() && !most_stall_) {
+    judged.set_disk_unwritable(true);
+    judged.set_disk_failure("its reads or writes hang");
+  }
+  if (member.heartbeat.disk_unwritable() != judged.disk_unwritable()) Changed();
   if (!member.live || member.heartbeat.incarnation() != heartbeat.incarnation()) {
     by_id_[WorkerId(heartbeat.peer().id())] = &member;
-    TakeName(heartbeat, members_, unheard_ ? std::span(*unheard_) : std::span<Member>());
+    const std::span<Member> unheard = unheard_ ? std::span(*unheard_) : std::span<Member>();
+    TakeMachine(heartbeat, members_, unheard);
+    TakeName(heartbeat, members_, unheard);
     if (member.heartbeat.incarnation() != 0) host_->Log("worker_back", "{}", heartbeat.name());
     Changed();
   }
   Score score = member.heartbeat.incarnation() == heartbeat.incarnation() ? member.score : Score();
   score.RaiseTo(heartbeat.score(), host_->Now());
   const bool is_shaken = known != nullptr && StateOf(member.heartbeat) != StateOf(heartbeat);
-  member = {.heartbeat = heartbeat,
+  member = {.heartbeat = std::move(judged),
             .heard = host_->Now(),
             .score = score,
             .live = true,
@@ -86,16 +117,20 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
             .mute_since = member.live ? member.mute_since : std::nullopt};
   late_changes_ += overdue_.erase(member.id());
   disks_.Hear(heartbeat);
+  co_return ReplyTo(member);
+}
+
+pb::HeartbeatReply Roster::ReplyTo(const Member& member) {
   pb::HeartbeatReply reply;
   reply.set_unix_seconds(clock_.IfKnown().value_or(0));
   reply.set_make_way(host_->Now() < make_way_until_);
   if (room_kept_) {
-    const auto disk_bytes = static_cast<double>(heartbeat.disk_total_bytes());
+    const auto disk_bytes = static_cast<double>(member.heartbeat.disk_total_bytes());
     reply.set_disk_share_kept(
         std::min(room_kept_->share, room_kept_->bytes_max / (disk_bytes + 1)));
   }
-  reply.set_score(score.At(host_->Now()));
-  co_return reply;
+  reply.set_score(member.score.At(host_->Now()));
+  return reply;
 }
 
 // A worker that has only moved is let in once its last run is missed.
@@ -135,13 +170,23 @@ Task<> Roster::Run() {
       host_->Log("worker_silent", "{}", member.heartbeat.name());
       Changed();
     }
-    const auto is_gone = [&](const auto& twin) {
-      return ticks_ - twin.second.last_tick > kSilentTicksMax;
+    const auto is_gone = [&](const auto& entry) {
+      return ticks_ - entry.second.last_tick > kSilentTicksMax;
     };
+    std::erase_if(doubted_, is_gone);
     if (std::erase_if(twins_, is_gone) > 0) headcount_.generation.reset();
     FindLate();
+    most_stall_ = MostStall();
     if (ticks_ % kVoteTicks == 0 || !clock_.IfKnown()) VoteOnTheTime();
   }
+}
+
+bool Roster::MostStall() const {
+  std::set<std::string_view> machines;
+  for (const Member* member : headcount().usable) {
+    if (member->heartbeat.disk_stalls()) machines.insert(member->heartbeat.machine());
+  }
+  return 2 * machines.size() > MachinesUsable();
 }
 
 void Roster::VoteOnTheTime() {
@@ -231,6 +276,22 @@ Duration Roster::Silence(WorkerId id) const {
 void Roster::NoteAnswer(WorkerId id, bool answered) {
   std::optional<Instant>& since = members_.at(id).mute_since;
   since = answered ? std::nullopt : std::optional(since.value_or(host_->Now() - 1us));
+  if (!answered) Doubt(id);
+}
+
+void Roster::Doubt(WorkerId id) {
+  if (IsLive(id)) doubted_.try_emplace(id, Doubted{.last_tick = ticks_ - Find(id)->silent_ticks});
+}
+
+void Roster::NoteReached(WorkerId id, bool reached) {
+  if (reached) doubted_.erase(id);
+  if (!doubted_.contains(id) || std::exchange(doubted_.at(id).unreachable, true)) return;
+  host_->Log("worker_unreachable", "{} is heard, but takes no connections at {}",
+             Find(id)->heartbeat.name(), Find(id)->peer().address());
+}
+
+bool Roster::IsUnreachable(WorkerId id) const {
+  return doubted_.contains(id) && doubted_.at(id).unreachable;
 }
 
 const Roster::Headcount& Roster::headcount() const {
@@ -288,6 +349,9 @@ void Roster::SetRegister(const pb::Register& listed) {
         member.replaced = false;
         member.heartbeat.set_name(worker.name());
       }
+      if (!member.live && IsFormer(worker.machine(), member.heartbeat.machine())) {
+        member.heartbeat.set_machine(worker.machine());
+      }
       continue;
     }
     pb::Heartbeat& heartbeat = unheard.emplace_back(Member{.heard = started_}).heartbeat;
@@ -337,6 +401,7 @@ const Member* Roster::Place(uint64_t bytes, std::span<const WorkerId> holders,
   const std::vector<const Member*>& usable = headcount().usable;
   for (size_t tries = 0; tries < 2 * usable.size(); ++tries) {
     const Member& member = *usable[next_place_++ % usable.size()];
+    if (member.heartbeat.disk_unwritable()) continue;
     if (tries < usable.size() && IsLate(member.id())) continue;
     if (disks_.HasRoom(member.id(), bytes, DiskUse::kWork) && !shunned.contains(member.id()) &&
         !SharesMachine(member, holders)) {
@@ -367,7 +432,8 @@ Task<> Roster::DrainsKnown() {
 }
 
 bool Roster::IsDraining(const Member& member) const {
-  return draining_.contains(member.id()) || draining_names_.contains(member.heartbeat.name());
+  return draining_.contains(member.id()) ||
+         (!member.heartbeat.folder_is_new() && draining_names_.contains(member.heartbeat.name()));
 }
 
 }  // namespace eshuf

@@ -53,6 +53,11 @@ struct Twin {
   int64_t last_tick = 0;
 };
 
+struct Doubted {
+  int64_t last_tick = 0;  // Of its last heartbeat.
+  bool unreachable = false;
+};
+
 // What jobs and loads leave free for rebuilds: a share of each disk, but no more than so many
 // bytes.
 struct RoomKept {
@@ -89,6 +94,14 @@ class Roster {
   // for ever for one that was replaced. An unknown one is silent since this coordinator's start.
   [[nodiscard]] Duration Silence(WorkerId id) const;
   void NoteAnswer(WorkerId id, bool answered);
+
+  // The workers that are heard, but have left a call unanswered. See reach.h.
+  void Doubt(WorkerId id);
+  [[nodiscard]] const std::map<WorkerId, Doubted>& doubted() const { return doubted_; }
+
+  // Ends the doubt, or else has the worker's heartbeats count for nothing until it restarts.
+  void NoteReached(WorkerId id, bool reached);
+  [[nodiscard]] bool IsUnreachable(WorkerId id) const;
 
   // When all live holders of a document's blobs last showed them. See RedundancyOf.
   [[nodiscard]] Instant ShownAt(const pb::Blob& document) const;
@@ -194,9 +207,11 @@ class Roster {
 
   [[nodiscard]] const Headcount& headcount() const;
   Task<pb::HeartbeatReply> Hear(const pb::Heartbeat& heartbeat);
+  pb::HeartbeatReply ReplyTo(const Member& member);
   pb::HeartbeatReply Refuse(const pb::Heartbeat& heartbeat);
   void Changed();
   void FindLate();
+  [[nodiscard]] bool MostStall() const;
   void VoteOnTheTime();
 
   Host* host_;
@@ -207,6 +222,7 @@ class Roster {
   std::unordered_map<WorkerId, const Member*> by_id_;          // Only to find them sooner.
   std::optional<std::vector<Member>> unheard_{std::in_place};  // As of the last SetRegister.
   std::map<uint64_t, Twin> twins_;
+  std::map<WorkerId, Doubted> doubted_;
   std::unordered_map<std::string, Instant> shown_at_;
   std::set<WorkerId> draining_;
   std::set<std::string> draining_names_;
@@ -216,6 +232,7 @@ class Roster {
   std::optional<RoomKept> room_kept_;
   std::set<WorkerId> overdue_;
   std::set<WorkerId> suspects_;
+  bool most_stall_ = false;  // The disks are then only slow, and none counts as failing for that.
   uint64_t late_changes_ = 0;
   mutable Headcount headcount_;
   int64_t ticks_ = 0;

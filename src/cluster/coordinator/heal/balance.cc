@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <numeric>
+#include <ranges>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -62,6 +63,17 @@ RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
       stored_on[worker->heartbeat.machine()] += static_cast<double>(held->second);
     }
   }
+  // The loss of one that is far larger than all the others is never made up for.
+  const auto sum = [](auto&& sizes) { return std::accumulate(sizes.begin(), sizes.end(), 1.0); };
+  double giant = 0;
+  const auto largest =
+      std::ranges::max_element(by_machine, {}, [](const auto& one) { return one.second; });
+  if (by_machine.size() > 1 &&
+      largest->second > kFarLarger * (sum(by_machine | std::views::values) - largest->second)) {
+    giant = largest->second;
+    stored_on.erase(largest->first);
+    by_machine.erase(largest);
+  }
   std::multiset<double> held;
   for (const auto& [machine, its_bytes] : stored_on) held.insert(its_bytes);
   double on_fullest = 0;
@@ -69,12 +81,12 @@ RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
   for (const auto& [machine, capacity] : by_machine) left.insert(capacity);
   double lost = 0;
   double last_lost = 0;
-  for (uint32_t counted = 0; counted < losses && left.size() > 1; ++counted) {
+  for (uint32_t counted = 0; counted < losses && left.size() > (giant > 0 ? 0 : 1); ++counted) {
     last_lost = left.extract(--left.end()).value();
     lost += last_lost;
     if (!held.empty()) on_fullest += held.extract(--held.end()).value();
   }
-  const double kept = std::accumulate(left.begin(), left.end(), 1.0);
+  const double kept = giant + sum(left);
   const double to_rebuild =
       kRebuildSlack * std::max(on_fullest, static_cast<double>(bytes) * lost / (lost + kept));
   // Disks that could not take it even if empty are better used for the datasets' copies. So

@@ -62,6 +62,7 @@ Task<> DrainWatch::BindToId(std::string name, int64_t revision) {
   MetaTransaction change{.conditions = {{key, revision}},
                          .puts = {{keys::Of(keys::kDraining, workers.at(name)->id()), name}},
                          .deletes = {key}};
+  if (workers.at(name)->heartbeat.folder_is_new()) change.puts.clear();
   co_await coordinator_->catalog.meta.Commit(std::move(change));
 }
 

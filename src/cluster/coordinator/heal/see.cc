@@ -30,7 +30,10 @@ Task<> Stock::Ask(Fleet fleet, const Member& worker) {
   for (pb::TakeStock request;;) {
     Result<pb::StockPage> answer =
         co_await Try(fleet.rpc.Ask<pb::StockPage>(worker.peer(), request, kSurveyStepPatience));
-    if (!answer.ok()) co_return unanswered_.push_back(worker.id());
+    if (!answer.ok()) {
+      fleet.roster.Doubt(worker.id());
+      co_return unanswered_.push_back(worker.id());
+    }
     const pb::StockPage& page = answer.value();
     for (int index = 0; index < page.owners_size(); ++index) {
       request.set_after_owner(page.owners(index));

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "cluster/coordinator/driver/replicator.h"
 #include "cluster/coordinator/driver/sizing.h"
 #include "runtime/base/bytes.h"
 
@@ -61,8 +62,8 @@ std::vector<uint64_t> LargestOutputs(std::vector<uint64_t> room_by_machine) {
   return largest;
 }
 
-bool CopiesFit(const pb::JobRecord& job, const Capacity& capacity) {
-  const size_t copies = std::min<size_t>(job.copies(), capacity.output_bytes_max.size());
+bool CopiesFit(const pb::JobRecord& job, size_t copies, const Capacity& capacity) {
+  copies = std::min(copies, capacity.output_bytes_max.size());
   return copies == 0 || PeakDiskBytes(job, 0) <= capacity.output_bytes_max[copies - 1];
 }
 
@@ -111,8 +112,13 @@ class Room {
     if (capacity_.workers == 0) return Verdict::kNoWorkers;
     // A job that needs someone to remove data holds up no others.
     if (job.disk_bytes() > capacity_.disk_free_bytes + returning_bytes_) return Verdict::kNoDisk;
-    if (!CopiesFit(job, capacity_)) return Verdict::kNoDiskApart;
+    if (!CopiesFit(job, job.copies(), capacity_)) return Verdict::kNoDiskApart;
     if (DocumentBytes(job) > capacity_.document_bytes_max) return Verdict::kNoDiskForDocument;
+    if (capacity_.copies_to_resume.contains(job.id())) {
+      const uint32_t copies = capacity_.copies_to_resume.at(job.id());
+      if (copies == 0) return Verdict::kResting;
+      if (!CopiesFit(job, copies, capacity_)) return Verdict::kNoDiskForCommit;
+    }
     if (held_ || !FitsWindow(job)) return Verdict::kBusy;
     // One that fits when the running jobs have ended must not lose that space to later ones.
     held_ = job.disk_bytes() + reserved_bytes_ + capacity_.disk_promised_bytes >
@@ -276,6 +282,11 @@ std::string Explain(const Verdict& verdict, const Capacity& capacity) {
                          FormatSize(PeakDiskBytes(*verdict.job, 0)));
     case Verdict::kNoDiskForDocument:
       return "disk space: too few machines have room for copies of the epoch's index";
+    case Verdict::kNoDiskForCommit:
+      return LackOfRoomForCommit(capacity.copies_to_resume.at(verdict.job->id()));
+    case Verdict::kResting:
+      return fmt::format("disk space: it ran out {} times, and will try again",
+                         TimesOutOfRoom(*verdict.job));
     case Verdict::kStart:
       break;
   }

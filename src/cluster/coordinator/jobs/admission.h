@@ -9,6 +9,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -36,6 +37,9 @@ struct Capacity {
   // The largest document that finds room for all its copies. It may use the disks' reserve.
   uint64_t document_bytes_max = UINT64_MAX;
 
+  // Of jobs that gave way: the copies that their commits would need, or 0 while they must rest.
+  std::map<uint64_t, uint32_t> copies_to_resume;
+
   bool is_all_known = true;  // Every worker that is not drained has been heard of.
 };
 
@@ -60,8 +64,21 @@ using JobQueue = std::span<const pb::JobRecord* const>;
 
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job);
 
+inline uint32_t TimesOutOfRoom(const pb::JobRecord& job) {
+  return job.gave_way() - job.input_waits();
+}
+
 struct Verdict {
-  enum Kind : uint8_t { kStart, kNoWorkers, kBusy, kNoDisk, kNoDiskApart, kNoDiskForDocument };
+  enum Kind : uint8_t {
+    kStart,
+    kNoWorkers,
+    kBusy,
+    kNoDisk,
+    kNoDiskApart,
+    kNoDiskForDocument,
+    kNoDiskForCommit,
+    kResting
+  };
 
   const pb::JobRecord* job;
   Kind kind;

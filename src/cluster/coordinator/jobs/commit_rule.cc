@@ -68,14 +68,11 @@ CopyGoal GoalFor(const CoordinatorContext& coordinator, const pb::JobRecord& job
                  const Standing& standing) {
   const Roster& roster = coordinator.fleet.roster;
   uint32_t copies = standing.in_place ? roster.CopiesOwed(job.copies()) : 1;
-  uint32_t needed = copies;
   if (!standing.lacking.empty()) {
     copies = std::max(
         copies, standing.whole_with_silent ? roster.CopiesWritable(standing.owed) : standing.owed);
-    const bool must_wait = copies > roster.MachinesWritable();
-    needed = std::max(needed, must_wait ? copies : std::min(copies, coordinator.options.copies));
   }
-  return {.needed = needed, .needed_if_room = copies, .wanted = copies};
+  return {.needed = copies, .wanted = copies};
 }
 
 }  // namespace
@@ -91,6 +88,11 @@ Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::Job
     goal.wanted = std::max(goal.wanted, coordinator.fleet.roster.CopiesWritable(job.copies()));
   }
   co_return goal;
+}
+
+Task<uint32_t> CopiesNeededNow(CoordinatorContext& coordinator, const pb::JobRecord& job) {
+  const Standing standing = co_await Weigh(coordinator, co_await DatasetsOf(coordinator, job));
+  co_return GoalFor(coordinator, job, standing).needed;
 }
 
 Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& job) {

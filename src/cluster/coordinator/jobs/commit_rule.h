@@ -30,6 +30,9 @@ namespace eshuf {
 Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::JobRecord& job,
                                   const std::vector<StoredDataset>& known, size_t segments);
 
+// What that would need if the job were to commit now, and its datasets were given no copies.
+Task<uint32_t> CopiesNeededNow(CoordinatorContext& coordinator, const pb::JobRecord& job);
+
 // Run beside a job's exchange. If a machine is silent already, the datasets get their copies
 // meanwhile, so that the commit does not wait for them. Throws nothing.
 Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& job);

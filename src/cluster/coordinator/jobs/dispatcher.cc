@@ -61,6 +61,7 @@ const Capacity& Dispatcher::capacity() {
   if (std::exchange(capacity_measured_at_, now) != now) {
     capacity_ = MeasureCapacity(coordinator_->fleet.roster, coordinator_->options.DocumentCopies());
   }
+  capacity_.copies_to_resume = resuming_.CopiesByJob();
   return capacity_;
 }
 
@@ -232,6 +233,11 @@ void Dispatcher::Dispatch() {
     if (job.state() != Record::RUNNING || HeirOf(job) != presence_->self()) continue;
     if (takes_over || IsMine(id)) Start(job);
   }
+  std::vector<const Record*> mine = AllJobs();
+  std::erase_if(mine, [&](const Record* job) {
+    return TimesOutOfRoom(*job) == 0 || (!job->large() && HeirOf(*job) != presence_->self());
+  });
+  resuming_.Follow(mine);
   for (const Verdict& verdict : JudgeAmongAll(SmallQueue(presence_->self()))) {
     if (verdict.kind == Verdict::kStart) Start(*verdict.job);
   }

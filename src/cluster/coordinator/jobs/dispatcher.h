@@ -21,6 +21,7 @@
 #include "cluster/coordinator/jobs/board.h"
 #include "cluster/coordinator/jobs/job_request.h"
 #include "cluster/coordinator/jobs/presence.h"
+#include "cluster/coordinator/jobs/resuming.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
@@ -123,6 +124,7 @@ class Dispatcher {
   UnlinkingList<Arrival> arrivals_;
   std::deque<StoredJob> just_ended_;
   std::set<std::tuple<JobId, uint32_t, uint32_t, uint64_t>> cleared_;
+  Resuming resuming_{*coordinator_};
   std::map<JobId, DrivenJob> driven_;
   std::vector<pb::JobRecord> being_admitted_;
   std::map<InputKey, TaskGroup> input_watches_;

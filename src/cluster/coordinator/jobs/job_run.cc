@@ -25,12 +25,7 @@ namespace {
 
 using Record = pb::JobRecord;
 
-// A job is admitted only when the disks say that they have room. If it must give way this often
-// all the same, they refuse writes for another reason, such as a limit on the size of files.
-constexpr uint32_t kGiveWaysMax = 100;
-
 constexpr uint32_t kIoErrorsMax = 4;
-
 constexpr size_t kInputsAtOnce = 4;
 constexpr size_t kErrorBytesMax = 4000;
 
@@ -128,8 +123,7 @@ class JobDriver {
     if (awaited && IoErrorsInARow(job_, *awaited) < kIoErrorsMax) {
       host_->Log("job_stands_aside", "job {} waits for {}", IdText(job_.id()), awaited->what());
       co_await Store([&](Record& job) { StandAside(job, *awaited); });
-    } else if (committed.Is(ErrorKind::kExhausted) &&
-               job_.gave_way() - job_.input_waits() < kGiveWaysMax) {
+    } else if (committed.Is(ErrorKind::kExhausted)) {
       host_->Log("job_gives_way", "job {}: {}", IdText(job_.id()), cause);
       co_await Store(GiveWay);
     } else {

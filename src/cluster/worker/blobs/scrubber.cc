@@ -7,6 +7,7 @@
 
 #include "cluster/protocol/ids.h"
 #include "cluster/worker/services.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
@@ -15,7 +16,9 @@ namespace {
 constexpr uint64_t kBytesPerSecond = 4 * kMiB;
 constexpr Duration kFirstRoundAfter = 5min;
 constexpr Duration kRoundPause = 6h;
-constexpr Duration kDiskTestPause = 10s;
+constexpr Duration kDiskTestPause = 5s;
+constexpr Duration kFailedDiskTestPause = 1s;
+constexpr int kDiskTestSecondsMax = 10;
 
 // Begins anywhere, so that a worker that often restarts still gets round.
 template <typename Item>
@@ -48,13 +51,23 @@ void WriteAndRead(WorkerContext& worker) {
   file->Read(0, {&byte, 1});
 }
 
+// Second by second, so that a pause of the whole worker does not count.
+Task<> NoteStall(WorkerContext& worker) {
+  for (int second = 0; second < kDiskTestSecondsMax; ++second) co_await worker.host.Sleep(1s);
+  worker.counters.disk_stalls = true;
+  worker.host.Log("disk_stalls", "its test has not ended in {} s", kDiskTestSecondsMax);
+}
+
 }  // namespace
 
 Task<> TestDisk(WorkerContext& worker) {
   std::string& failure = worker.counters.disk_failure;
   while (true) {
-    co_await worker.host.Sleep(failure.empty() ? kDiskTestPause : kDiskTestPause / 10);
+    co_await worker.host.Sleep(failure.empty() ? kDiskTestPause : kFailedDiskTestPause);
+    TaskGroup watch(worker.host);
+    watch.Spawn(NoteStall(worker));
     const Result<> tested = co_await Try(worker.host.Offload([&] { WriteAndRead(worker); }));
+    worker.counters.disk_stalls = false;
     const bool fails = !tested.ok() && !tested.Is(ErrorKind::kExhausted);
     if (fails && failure.empty()) worker.host.Log("disk_fails", "{}", tested.error().what());
     failure = fails ? tested.error().what() : "";

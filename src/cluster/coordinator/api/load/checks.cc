@@ -199,6 +199,24 @@ Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset) {
   });
 }
 
+Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint32_t copies,
+                        std::string dataset) {
+  const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown));
+  size_t fewest = copies;
+  co_await blobs.ForEachInSteps(fleet.host, [&](const pb::Blob& blob, WorkerId /*home*/) {
+    fewest = std::min(fewest, survey.Of(blob).good.size());
+  });
+  if (fewest == copies) co_return;
+  if (const std::string wait = fleet.roster.WaitFor(copies); !wait.empty()) {
+    throw Error(ErrorKind::kUnavailable, "the load needs {}", wait);
+  }
+  if (fewest == 0) co_await RequireCopies(fleet, blobs, dataset);
+  throw Error(ErrorKind::kUnavailable,
+              "some of dataset {} has lost copies since it arrived, and has {} of {}. Once healing "
+              "has made them again, repeating any one part completes the dataset",
+              dataset, fewest, copies);
+}
+
 PackedDataset WithHomes(const PackedDataset& dataset) {
   const std::vector<WorkerId> homes = ChooseHomes(dataset);
   return {dataset.rest(), dataset.dictionaries(), [&](const PackedDataset::Sink& add) {

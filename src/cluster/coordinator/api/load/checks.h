@@ -12,6 +12,7 @@
 #include "cluster/coordinator/catalog/catalog.pb.h"
 #include "cluster/coordinator/fleet/blob_list.h"
 #include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/load_messages.pb.h"
@@ -45,6 +46,11 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
 // Unless some worker can read each of these blobs of the named dataset, throws kUnavailable, or
 // kConflict if no holder of one can ever give it.
 Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset);
+
+// For the parts of an upload, which may have lost copies since they arrived. Throws kUnavailable
+// until the healer has put each blob on `copies` machines again, and kConflict if it never can.
+Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint32_t copies,
+                        std::string dataset);
 
 // Makes each stored block's home the holder with the fewest bytes at home.
 PackedDataset WithHomes(const PackedDataset& dataset);

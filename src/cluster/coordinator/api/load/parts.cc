@@ -206,12 +206,22 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   }
   pb::DatasetContents contents = parts.front().contents();
   std::optional<LoadFence> fence;
-  if (parts.size() > 1) {
+  co_await coordinator.fleet.roster.Settled();
+  const uint32_t owed = coordinator.fleet.roster.CopiesOwed(coordinator.options.DocumentCopies());
+  if (parts.size() == 1) {
+    // Its seal has just counted the copies, unless its client died in between.
+    BlobList blobs(co_await OrUnavailable(coordinator.documents.Dataset(contents.document())));
+    blobs.Append(BlobList(contents.document()));
+    const auto has_shown = [](const Member& member) { return !member.was_shaken; };
+    co_await RequireAllCopies(coordinator.fleet, std::move(blobs), has_shown, owed, upload->name());
+  } else {
     pb::JoinReply reply;
     auto whole = co_await FetchWhole(coordinator.fleet, parts);
     *reply.mutable_keys_to_check() = whole->rest().keys();
     if (!reply.keys_to_check().empty() && !request.keys_checked())
       co_return ProtobufResponse(reply);
+    const auto has_shown = [](const Member& /*member*/) { return false; };
+    co_await RequireAllCopies(coordinator.fleet, BlobList(whole), has_shown, owed, upload->name());
     // Until it is recorded, the new document is like a block of a load.
     const Load joining{.upload = OwnerId(upload->id()),
                        .part = upload->parts(),

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/fleet/room_for_copies.h"
 
 namespace eshuf {
 namespace {
@@ -97,6 +98,13 @@ Task<pb::Blob> SaveChanged(CoordinatorContext& coordinator, const pb::Blob& blob
   co_return saved;
 }
 
+// Readers wait for a document that lists what was rebuilt or found, so a full disk goes without it.
+uint32_t CopiesForReaders(const Roster& roster, Holding holding, const pb::Blob& document,
+                          uint32_t copies) {
+  if (holding.kind != Holding::kEpoch) return copies;
+  return std::clamp(MachinesWithRoom(roster, 2 * document.size(), DiskUse::kWork), 1U, copies);
+}
+
 // False if the record has changed since it was read.
 Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Pointer& pointer,
                    const pb::Blob& base, const HolderChanges& changes, uint32_t copies) {
@@ -159,8 +167,11 @@ Task<> PublishHolders(CoordinatorContext& coordinator, Holding holding, HolderCh
       for (auto& [name, change] : changes) change.removed.clear();
     }
     for (const Pointer& pointer : records.pointers) {
-      done &= co_await Publish(coordinator, holding, pointer, pointer.document, changes,
-                               records.document_copies);
+      uint32_t copies = records.document_copies;
+      if (surveyed.empty()) {
+        copies = CopiesForReaders(coordinator.fleet.roster, holding, pointer.document, copies);
+      }
+      done &= co_await Publish(coordinator, holding, pointer, pointer.document, changes, copies);
     }
   }
 }
@@ -171,7 +182,9 @@ Task<> ReplaceDocument(CoordinatorContext& coordinator, Holding holding, pb::Blo
   const Inventory records = co_await ReadRecords(coordinator, holding);
   for (const Pointer& pointer : records.pointers) {
     if (pointer.document.SerializeAsString() != lost.SerializeAsString()) continue;
-    co_await Publish(coordinator, holding, pointer, found, changes, records.document_copies);
+    const uint32_t copies =
+        CopiesForReaders(coordinator.fleet.roster, holding, found, records.document_copies);
+    co_await Publish(coordinator, holding, pointer, found, changes, copies);
   }
 }
 

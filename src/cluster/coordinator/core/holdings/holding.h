@@ -70,8 +70,9 @@ Task<Inventory> TakeInventory(CoordinatorContext& coordinator, Holding holding);
 
 // Applies the changes to the current documents, saves those anew, and swaps their pointers.
 // Changes that others make meanwhile are kept. A record that is not as it was `surveyed` loses no
-// holder, since the copies that were to take its place may be gone. Throws as TakeInventory and
-// SaveDocument do.
+// holder, since the copies that were to take its place may be gone. Without `surveyed`, readers are
+// taken to wait, and an epoch's document settles for the machines that have room. Throws as
+// TakeInventory and SaveDocument do.
 Task<> PublishHolders(CoordinatorContext& coordinator, Holding holding, HolderChanges changes,
                       std::span<const Pointer> surveyed = {});
 

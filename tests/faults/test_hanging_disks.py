@@ -1,11 +1,10 @@
-"""Open bugs of a worker whose own disk hangs while its heartbeats go on."""
+"""A worker whose own disk hangs while its heartbeats go on."""
 
 import os
 import signal
 
 import pytest
-from open_bugs import open_bug, state_of, the_bug, within
-from test_hanging_files import RECORDS, flag  # noqa: F401
+from test_hanging_files import RECORDS, assert_shuffled, flag  # noqa: F401
 
 from harness import wait_until
 
@@ -30,19 +29,18 @@ def submit_on_a_hanging_disk(cluster, flag):  # noqa: F811
     return job
 
 
-@open_bug("a disk that hangs but still tells its free space counts as writable")
-def test_a_job_commits_while_one_of_three_disks_hangs(cluster, flag):  # noqa: F811
+def test_a_job_commits_while_one_of_three_disks_hangs(cluster, flag, tmp_path):  # noqa: F811
     job = submit_on_a_hanging_disk(cluster, flag)
-    with the_bug():
-        assert within(20, lambda: state_of(cluster, job) == "committed"), cluster.json(
-            "status", job
-        )
+    cluster.run("wait", job)
+    assert_shuffled(cluster, job, tmp_path / "out")
+    assert b"failing or read-only disk: worker-0" in cluster.attempt("health").stdout
+
+    flag.unlink()
+    wait_until(lambda: cluster.attempt("health").returncode == 0, "the disk counts again")
 
 
-@open_bug("a worker that stops waits for its disk threads")
 def test_a_worker_whose_disk_hangs_ends_at_sigterm(cluster, flag):  # noqa: F811
     submit_on_a_hanging_disk(cluster, flag)
     worker = cluster.workers[0]
     os.kill(worker.pid, signal.SIGTERM)
-    with the_bug():
-        assert within(10, lambda: not worker.alive())
+    wait_until(lambda: not worker.alive(), "the worker has ended")

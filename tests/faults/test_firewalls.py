@@ -1,12 +1,11 @@
-"""Open bugs of a cluster in which a worker is heard, but cannot be reached."""
+"""A cluster in which a worker is heard, but cannot be reached."""
 
 import os
 import subprocess
 
 import pytest
-from open_bugs import open_bug, state_of, the_bug, within
 
-from harness import Cluster
+from harness import Cluster, wait_until
 
 
 class ClusterOnItsOwnNetwork(Cluster):
@@ -25,6 +24,9 @@ class ClusterOnItsOwnNetwork(Cluster):
         table = f"table inet t {{\n{rule}\n}}\n"
         subprocess.run([*self.enter, "nft", "-f", "-"], input=table, text=True, check=True)
 
+    def drop_nothing(self):
+        subprocess.run([*self.enter, "nft", "delete", "table", "inet", "t"], check=True)
+
 
 @pytest.fixture
 def cluster(tmp_path):
@@ -42,10 +44,14 @@ def cluster(tmp_path):
             cluster.down()
 
 
-@open_bug("a worker that is heard counts as writable, so documents wait for a copy on it")
 def test_a_job_commits_while_one_of_three_workers_takes_no_connection(cluster):
     cluster.run("dataset", "add", "data", "-", input=b"a\nb\n")
     cluster.drop_connections_to(cluster.workers[2])
-    job = cluster.json("submit", "data", "--seed=1")["job"]
-    with the_bug():
-        assert within(20, lambda: state_of(cluster, job) == "committed")
+    job = cluster.shuffle("data", "--seed=1")
+    assert sorted(cluster.run("cat", job).split()) == [b"a", b"b"]
+    named = b"worker-2 (is heard, but takes no connections)"
+    wait_until(lambda: named in cluster.attempt("health").stdout, "health names the worker")
+
+    cluster.drop_nothing()
+    cluster.run("dataset", "add", "more", "-", input=b"c\n")
+    wait_until(lambda: cluster.attempt("health").returncode == 0, "the worker counts again")
