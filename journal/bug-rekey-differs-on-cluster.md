@@ -21,3 +21,6 @@ stand for one dataset, as they do in `dataset add`.
 
 **Cost.** Such a command must be rewritten, and a mixture of such inputs on one machine needs other names. An audit of
 them reads everything twice.
+
+**What remains.** Tars that are named one by one still differ from a job with one dataset for each. Both keys are those of
+0.2.0. `test_single_tars_of_one_name_get_the_keys_of_separate_datasets` is expected to fail.
