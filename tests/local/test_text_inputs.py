@@ -82,8 +82,9 @@ def test_a_file_that_is_not_what_its_name_says(shuffler, name, content, cause):
     ("name", "line"),
     [("a.txt", "text"), ("a", "text"), ("a.tsv", "a\tb"), ("a.csv", "a,b"), ("a.jsonl", "{}")],
 )
-def test_other_line_ends_get_one_refusal(shuffler, name, line, end):
-    message = shuffler.refusal({name: ((line + end) * 5).encode()})
+@pytest.mark.parametrize("count", [2, 5])
+def test_other_line_ends_get_one_refusal(shuffler, name, line, end, count):
+    message = shuffler.refusal({name: ((line + end) * count).encode()})
     assert re.search("its lines end with .*, not LF. Convert it", message)
 
 
