@@ -464,6 +464,35 @@ def test_a_caller_that_never_meets_the_end_of_an_export_is_told_of_it_and_reads_
     assert reads() == 3 * len(bases)
 
 
+@pytest.mark.parametrize("command", ["shuffle", "export"])
+def test_an_upload_whose_first_answer_was_lost_is_aborted_through_faults(
+    s3_cluster, proxy, bucket, tmp_path, command
+):
+    source = write_records(tmp_path / "a.txt", lines(20_000))
+    add_faults(proxy)
+    if command == "shuffle":
+        s3_cluster.run("shuffle", source, "-o", bucket.url("out"), "--shards=2")
+    else:
+        s3_cluster.run("dataset", "add", "data", source)
+        s3_cluster.run("export", s3_cluster.shuffle("data", "--shards=2"), bucket.url("out"))
+    for shard in "out/shard-00000.txt", "out/shard-00001.txt":
+        assert ("POST", f"/{bucket.name}/{shard}?uploads=", "lose the answer") in proxy.requests
+        assert not bucket.unfinished_uploads(shard)
+
+
+def test_an_export_aborts_uploads_that_began_after_their_shard_was_written(
+    s3_cluster, proxy, bucket, tmp_path
+):
+    def begin_as_a_worker_that_is_then_killed(request):
+        if is_put(request, "manifest.json"):
+            bucket.server.call("POST", f"/{bucket.name}/out/shard-00000.txt", uploads="")
+
+    s3_cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", lines(10_000)))
+    proxy.meddle = begin_as_a_worker_that_is_then_killed
+    s3_cluster.run("export", s3_cluster.shuffle("data", "--shards=1"), bucket.url("out"))
+    assert not bucket.unfinished_uploads("out/shard-00000.txt")
+
+
 @pytest.mark.parametrize("conditional", [True, False])
 def test_an_export_never_replaces_a_shard_where_the_store_can_see_to_it(
     s3_cluster, proxy, bucket, tmp_path, conditional

@@ -1,6 +1,7 @@
 #include "records/output/shared_output.h"
 
 #include <algorithm>
+#include <atomic>
 #include <set>
 
 #include "records/files/in_parallel.h"
@@ -13,6 +14,8 @@
 #include "records/output/shard_check.h"
 #include "records/output/shard_index.h"
 #include "records/output/shard_writer.h"
+#include "records/s3/object_writer.h"
+#include "records/s3/open_uploads.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/crypto.h"
 
@@ -76,6 +79,19 @@ uint32_t BackslashesIn(const std::string& folder, const pb::OutputPlan& plan,
     found |= finder.found();
   }
   return found;
+}
+
+// An attempt may have begun one after another had completed that file, and then have been killed.
+void AbortUnfinishedUploads(const std::string& folder, const Manifest& manifest) {
+  std::vector<std::string_view> names = {kIndexName};
+  for (const ShardEntry& shard : manifest.shards) {
+    // A file of Parquet may be larger than its rows.
+    if (shard.bytes > S3PartBytes(0) / 2) names.push_back(shard.name);
+  }
+  std::atomic<bool> lists = true;
+  InParallel(names.size(), RequestsAtOnce(folder), [&](size_t index) {
+    if (lists && !AbortUploadsOf(S3Location::Parse(JoinPath(folder, names[index])))) lists = false;
+  });
 }
 
 }  // namespace
@@ -357,6 +373,7 @@ void SharedOutput::Finish() const {
     MendCard();
   }
   static_cast<void>(RemoveUnfinishedFiles());
+  if (IsS3Url(folder())) AbortUnfinishedUploads(folder(), manifest_);
   if (!IsFinished()) throw Error(ErrorKind::kConflict, "{}: it was emptied", folder());
   storage.Remove(claim_.NotesFolder());
 }

@@ -10,7 +10,8 @@
 namespace eshuf {
 namespace {
 
-constexpr Duration kPatience = 5s;
+constexpr Duration kPatienceAfterFailure = 5s;
+constexpr Duration kPatienceAfterSuccess = 30s;
 
 struct Register {
   std::mutex mutex;
@@ -23,23 +24,34 @@ Register& TheRegister() {
   return *shared;
 }
 
-Task<std::string> Fetch(S3Connection& s3, const S3Request& request) {
-  HttpDownload download = co_await s3.Open(request);
-  co_return (co_await download.ReadRest()).body;
-}
-
 // The answer's body, or "" after a failure.
-std::string TryOnce(const S3Request& request) {
+std::string TryFor(Duration patience, const S3Request& request) {
   const S3Connection::Lease s3 = S3Connection::Borrow();
-  Result<std::string> body = s3->Run(Try(Within(s3->host(), kPatience, "S3", Fetch(*s3, request))));
-  return body.ok() ? body.value() : "";
+  Result<HttpResponse> answer = s3->Run(Try(Within(s3->host(), patience, "S3", s3->Send(request))));
+  return answer.ok() ? answer.value().body : "";
 }
 
-void Abort(const S3Location& location, const std::string& id) {
-  TryOnce({.method = "DELETE", .location = location, .query = {{"uploadId", id}}});
+void Abort(const S3Location& location, const std::string& id, Duration patience) {
+  TryFor(patience, {.method = "DELETE", .location = location, .query = {{"uploadId", id}}});
 }
 
 }  // namespace
+
+// MinIO lists uploads only by their whole key, so a folder cannot be swept at once.
+bool AbortUploadsOf(const S3Location& location) {
+  const S3Request list{.method = "GET",
+                       .location = {.bucket = location.bucket},
+                       .query = {{"uploads", ""}, {"prefix", location.key}}};
+  const Xml xml = ParseXml(TryFor(kPatienceAfterSuccess, list));
+  const auto listing = xml.get_child_optional("ListMultipartUploadsResult");
+  if (!listing) return false;
+  for (const auto& [name, upload] : *listing) {
+    if (name == "Upload" && TextAt(upload, "Key") == location.key) {
+      Abort(location, TextAt(upload, "UploadId"), kPatienceAfterSuccess);
+    }
+  }
+  return true;
+}
 
 OpenUpload::OpenUpload(S3Location location, std::string id)
     : location_(std::move(location)), id_(std::move(id)) {
@@ -48,29 +60,21 @@ OpenUpload::OpenUpload(S3Location location, std::string id)
 }
 
 OpenUpload::~OpenUpload() {
-  if (!completed_) Abort(location_, id_);
+  if (!completed_) Abort(location_, id_, kPatienceAfterFailure);
   const std::scoped_lock hold(TheRegister().mutex);
   TheRegister().uploads.erase(this);
 }
 
-// MinIO lists uploads only by their whole key, so a folder cannot be swept at once.
 void OpenUpload::NoteCompleted() {
   completed_ = true;
-  const Xml xml = ParseXml(TryOnce({.method = "GET",
-                                    .location = {.bucket = location_.bucket},
-                                    .query = {{"uploads", ""}, {"prefix", location_.key}}}));
-  const auto listing = xml.get_child_optional("ListMultipartUploadsResult");
-  if (!listing) return;
-  for (const auto& [name, upload] : *listing) {
-    if (name == "Upload" && TextAt(upload, "Key") == location_.key) {
-      Abort(location_, TextAt(upload, "UploadId"));
-    }
-  }
+  AbortUploadsOf(location_);
 }
 
 void OpenUpload::AbortAll() {
   TheRegister().mutex.lock();  // For good.
-  for (const OpenUpload* upload : TheRegister().uploads) Abort(upload->location_, upload->id_);
+  for (const OpenUpload* upload : TheRegister().uploads) {
+    Abort(upload->location_, upload->id_, kPatienceAfterFailure);
+  }
 }
 
 }  // namespace eshuf

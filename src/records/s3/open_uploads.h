@@ -1,5 +1,6 @@
 // S3 keeps the parts of an unfinished upload, unseen, and charges for them until it is aborted.
-// Calls block, make one attempt and never throw: a failure here must not hold up or hide another.
+// Calls block, try each request for a limited time and never throw: a failure here must not hold up
+// or hide another.
 #pragma once
 
 #include <string>
@@ -7,6 +8,10 @@
 #include "records/s3/location.h"
 
 namespace eshuf {
+
+// Whoever began them: a process that was killed, or a request whose answer was lost. False if
+// they could not be listed.
+bool AbortUploadsOf(const S3Location& location);
 
 // An upload that this process has begun. The destructor aborts it, unless it was completed.
 class OpenUpload {
@@ -18,7 +23,7 @@ class OpenUpload {
 
   [[nodiscard]] const std::string& id() const { return id_; }
 
-  // Also aborts the other uploads of this object, which killed processes have left.
+  // Also aborts the other uploads of this object.
   void NoteCompleted();
 
   // For a process that is about to end. No upload begins or ends afterwards.
