@@ -74,3 +74,31 @@ def test_records_are_the_same_in_any_blocks(cluster, name, tmp_path):
     packed = write_records(tmp_path / "b.txt.gz", [gzip.compress(b"".join(records[7:]), 1)])
     head = write_records(tmp_path / "head.txt", records[:7])
     assert b"Already have" in cluster.run("dataset", "add", name, head, packed)
+
+
+@pytest.mark.parametrize("shown", [b"a;b\n1;2\n", b""], ids=["by the header", "by nothing"])
+def test_a_separator_may_be_named_for_only_some_tables(cluster, name, tmp_path, shown):
+    paths = [tmp_path / "0.csv", tmp_path / "1.csv"]
+    write_records(paths[0], [shown])
+    write_records(paths[1], [b'a;b\n3;"x\ny"\n'])
+    named = "--format=csv:semicolon"
+    for part, flags in enumerate([[], [named]]):
+        cluster.run("dataset", "add", f"{name}-{part}", paths[part], *flags)
+        cluster.run("dataset", "add", name, paths[part], f"--part={part}/2", *flags)
+    cluster.run("dataset", "add", f"{name}-0", paths[0], named)
+    cluster.run("shuffle", *paths, named, "-o", tmp_path / "out", "--seed=1")
+    for datasets in name, f"{name}-?":
+        manifest = cluster.run("manifest", cluster.shuffle(datasets, "--seed=1"))
+        assert manifest == (tmp_path / "out/manifest.json").read_bytes()
+
+
+def test_tables_that_were_cut_at_other_separators_are_not_mixed(cluster, name, tmp_path):
+    """0.2.0 took the comma of this header, whatever the rows were."""
+    header = b"Name, Vorname;Wert\n"
+    for part, row in enumerate([b"Meier,Uta\n", b"Meier;1\n"]):
+        path = write_records(tmp_path / f"{part}.csv", [header, row])
+        cluster.run("dataset", "add", f"{name}-{part}", path)
+    said = cluster.fail("submit", f"{name}-?")
+    assert "csv and csv:semicolon. If the files are alike, add both with the same --format" in said
+    cluster.run("dataset", "add", f"{name}-2", path, "--format=csv:comma")
+    assert cluster.json("status", cluster.shuffle(f"{name}-0", f"{name}-2"))["records"] == 2

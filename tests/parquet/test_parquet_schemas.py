@@ -83,6 +83,27 @@ def test_a_frame_without_rows_says_nothing_about_the_columns(shuffle, tmp_path, 
     assert read(shuffle()) == read([source])
 
 
+@pytest.mark.parametrize("dtype", ["Int64", "int64[pyarrow]"])
+@pytest.mark.parametrize("first", ["pandas", "pyarrow"])
+def test_pandas_reads_integers_if_any_frame_had_a_type_with_nulls(
+    shuffle, cluster, name, tmp_path, first, dtype
+):
+    large = 2**53 + 1  # No float has this value.
+    (tmp_path / "in").mkdir()
+    paths = [tmp_path / "in/a.parquet", tmp_path / "in/b.parquet"]
+    if first == "pandas":
+        pd.DataFrame({"id": [large]}).to_parquet(paths[0])
+    else:
+        write(paths[0], pa.table({"id": [large]}))
+    pd.DataFrame({"id": pd.array([None, 1], dtype)}).to_parquet(paths[1])
+    ids = pd.read_parquet(shuffle()[0])["id"]
+    assert (ids.dtype, sorted(ids.dropna())) == (dtype, [1, large])
+    for path in paths:
+        cluster.run("dataset", "add", name + path.stem, path)
+    cluster.run("get", cluster.shuffle(name + "?", "--seed", SEED), "-o", tmp_path / "got")
+    assert files_of(tmp_path / "got") == files_of(tmp_path / "out")
+
+
 def test_a_logical_type_of_a_later_parquet_is_read_as_its_bytes(shuffle, tmp_path):
     days = {"day": pa.array([3], pa.date32())}
     source = write(tmp_path / "in/a.parquet", days, store_schema=False)

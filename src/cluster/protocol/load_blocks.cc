@@ -8,6 +8,7 @@
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "records/codec/coded_record.h"
+#include "records/input/input.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/error.h"
@@ -155,9 +156,7 @@ pb::Digest DigestOf(const pb::BlockList& list) {
 
 void RequireSamePart(const pb::UploadRequest& upload, const pb::PartSummary& arrived,
                      const pb::PartSummary& sent) {
-  const bool same_format = arrived.format().name() == sent.format().name() &&
-                           arrived.format().new_keys() == sent.format().new_keys() &&
-                           arrived.format().header() == sent.format().header();
+  const bool same_format = AreSameFormat(arrived.format(), sent.format());
   // A part that 0.2.0 left in place has no sequence, but must be the very same files.
   const bool same_order = arrived.digest().has_sequence()
                               ? arrived.digest().sequence() == sent.digest().sequence()

@@ -53,10 +53,29 @@ std::string ClassesIn(const nlohmann::json& feature) {
   return classes;
 }
 
+// Null if the list has none for the column.
+const Json& EntryIn(const Json& list, const char* name_key, const pb::ParquetField& column) {
+  static const Json none;
+  for (const Json& entry : list) {
+    if (At(entry, entry.contains(name_key) ? name_key : "name") == column.name()) return entry;
+  }
+  return none;
+}
+
+// With any other type, pandas makes floats of all integers in a column that has a null.
+bool IsMasked(const Json& pandas, const pb::ParquetField& column) {
+  if (!column.type().starts_with("int") && !column.type().starts_with("uint")) return false;
+  const Json& type = At(EntryIn(At(pandas, "columns"), "field_name", column), "numpy_type");
+  if (!type.is_string()) return false;
+  const auto& name = type.get_ref<const std::string&>();
+  return name.starts_with("Int") || name.starts_with("UInt") || name == column.type() + "[pyarrow]";
+}
+
 // One writer's note in each source.
 class Descriptions {
  public:
-  Descriptions(std::string_view key, std::span<const NoteSource> sources) : sources_(sources) {
+  Descriptions(std::string_view key, std::span<const NoteSource> sources)
+      : sources_(sources), of_pandas_(key == kPandasKey) {
     for (const NoteSource& source : sources) notes_.push_back(NoteOf(*source.notes, key));
   }
 
@@ -64,21 +83,20 @@ class Descriptions {
   [[nodiscard]] const Json& About(const pb::ParquetField& column) const {
     for (size_t i = 0; i < notes_.size(); ++i) {
       const pb::ParquetField* stored = FindChild(*sources_[i].row, column.name());
-      if (stored != nullptr && stored->type() == column.type()) return notes_[i];
+      if (stored == nullptr || stored->type() != column.type()) continue;
+      if (!of_pandas_ || !column.masked() || stored->masked()) return notes_[i];
     }
     return notes_.front();
   }
 
   [[nodiscard]] Json Entry(const pb::ParquetField& column, const char* list,
                            const char* name_key) const {
-    for (const Json& entry : At(About(column), list)) {
-      if (At(entry, entry.contains(name_key) ? name_key : "name") == column.name()) return entry;
-    }
-    return {};
+    return EntryIn(At(About(column), list), name_key, column);
   }
 
  private:
   std::span<const NoteSource> sources_;
+  bool of_pandas_;
   std::vector<Json> notes_;
 };
 
@@ -211,7 +229,9 @@ std::optional<RangeIndex> FindRangeIndex(const Notes& notes, int64_t rows) {
 void AddMeanings(const Notes& notes, pb::ParquetField& row) {
   const nlohmann::json features = FeaturesIn(NoteOf(notes, kHuggingFaceKey));
   const Json geo = NoteOf(notes, kGeoKey);
+  const Json pandas = NoteOf(notes, kPandasKey);
   for (pb::ParquetField& column : *row.mutable_children()) {
+    column.set_masked(IsMasked(pandas, column));
     std::string& meaning = *column.mutable_meaning();
     const std::string classes =
         features.contains(column.name()) ? ClassesIn(features.at(column.name())) : "";

@@ -31,7 +31,8 @@ struct RangeIndex {
 // None unless it has a name and fits the rows. Without a name, it only counts them.
 std::optional<RangeIndex> FindRangeIndex(const Notes& notes, int64_t rows);
 
-// Adds to the columns what the notes say about them: class names, and systems of coordinates.
+// Adds to the columns what the notes say about them: class names, systems of coordinates, and
+// pandas' integers with nulls.
 void AddMeanings(const Notes& notes, pb::ParquetField& row);
 
 // Whether eshuf knows nothing of this key, and so keeps it only if all inputs agree in its value.

@@ -50,7 +50,7 @@ bool MayBeNull(const pb::ParquetField& field) {
                                   : !field.fixed_size();
 }
 
-// Returns whether `other` gave a type to anything that was only null.
+// Returns whether `other` gave a type to anything that was only null, or one with nulls to pandas.
 bool Widen(pb::ParquetField& field, const pb::ParquetField& other, const std::string& path) {
   field.set_required(field.required() && other.required());
   if (other.type() == kNullType && MayBeNull(field)) return false;
@@ -66,7 +66,8 @@ bool Widen(pb::ParquetField& field, const pb::ParquetField& other, const std::st
   RequireChildren(field, other, path, "missing");
   RequireChildren(other, field, path, "extra");
   JoinCategories(field, other);
-  bool typed = false;
+  bool typed = other.masked() && !field.masked();
+  if (typed) field.set_masked(true);
   for (pb::ParquetField& child : *field.mutable_children()) {
     typed |= Widen(child, *FindChild(other, child.name()), PathOf(path, child));
   }
@@ -98,6 +99,12 @@ pb::ParquetSchema ParseParquetHeader(std::string_view header) {
 
 std::string ParquetHeaderOf(const pb::ParquetSchema& schema) {
   return std::string(kVersionLine) + schema.SerializeAsString();
+}
+
+std::string ParquetHeaderIdentity(std::string_view header) {
+  pb::ParquetSchema schema = ParseParquetHeader(header);
+  for (pb::ParquetField& column : *schema.mutable_row()->mutable_children()) column.clear_masked();
+  return schema.SerializeAsString();
 }
 
 bool HasOldRows(const pb::Format& format) {

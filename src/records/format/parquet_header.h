@@ -33,6 +33,9 @@ void RequireServedShards(std::string_view format_name);
 pb::ParquetSchema ParseParquetHeader(std::string_view header);
 std::string ParquetHeaderOf(const pb::ParquetSchema& schema);
 
+// Equal for the headers that 0.3.0 and later releases make of the same files.
+std::string ParquetHeaderIdentity(std::string_view header);
+
 // Whether these are rows of version 1, whose bytes also depend on how their columns were declared.
 bool HasOldRows(const pb::Format& format);
 

@@ -9,6 +9,7 @@
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
+#include "records/format/text/csv_header.h"
 #include "records/input/extent_reader.h"
 #include "records/input/key_ledger.h"
 #include "records/input/own_output.h"
@@ -170,6 +171,12 @@ std::string HeaderReadBack(const pb::Format& format) {
   return records->MakeCutter(shard)->ReadPreamble(records->ShardHeader(0), true).value().header;
 }
 
+std::optional<std::string> CommonName(const pb::Format& one, const pb::Format& other) {
+  if (one.name() == other.name() || FitsDialect(other, one.name())) return one.name();
+  if (FitsDialect(one, other.name())) return other.name();
+  return std::nullopt;
+}
+
 }  // namespace
 
 Inputs ListSources(std::span<const std::string> paths, std::string_view format_name,
@@ -217,8 +224,13 @@ void CountNamesakesWithinSources(Inputs& inputs) {
 }
 
 pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {
-  if (first.name() != second.name()) {
-    throw Error(ErrorKind::kInvalid, "the formats differ: {} and {}", first.name(), second.name());
+  const std::optional<std::string> name = CommonName(first, second);
+  if (!name) {
+    const bool tables = first.name().starts_with("csv") && second.name().starts_with("csv");
+    throw Error(ErrorKind::kInvalid, "the formats differ: {} and {}{}", first.name(), second.name(),
+                tables ? ". If the files are alike, add both with the same --format, which names "
+                         "their separator"
+                       : "");
   }
   if (first.new_keys() != second.new_keys()) {
     throw Error(ErrorKind::kInvalid, "the formats differ: webdataset and webdataset:rekey");
@@ -229,6 +241,7 @@ pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {
                 narrow, wide);
   }
   pb::Format joined = first.header().empty() && !second.header().empty() ? second : first;
+  joined.set_name(*name);
   joined.set_token_bytes(wide);
   if (first.extension() != second.extension()) {
     joined.set_extension(ParseFormatName(first.name()).extension());
@@ -243,11 +256,18 @@ pb::Format JoinFormats(const pb::Format& first, const pb::Format& second) {
     if (ParquetHeaderOf(schema) != before) joined.set_header(ParquetHeaderOf(schema));
     return joined;
   }
-  const std::unique_ptr<RecordFormat> format = MakeRecordFormat(first);
+  const std::unique_ptr<RecordFormat> format = MakeRecordFormat(joined);
   const std::string one = format->HeaderIdentity(first.header());
   const std::string other = format->HeaderIdentity(second.header());
   if (one == other) return joined;
   throw Error(ErrorKind::kInvalid, "the headers differ: `{:.200}` and `{:.200}`", one, other);
+}
+
+bool AreSameFormat(const pb::Format& one, const pb::Format& other) {
+  if (!CommonName(one, other) || one.new_keys() != other.new_keys()) return false;
+  return one.header() == other.header() ||
+         (IsParquet(one) &&
+          ParquetHeaderIdentity(one.header()) == ParquetHeaderIdentity(other.header()));
 }
 
 void CheckFormat(const pb::Format& format) {

@@ -60,6 +60,9 @@ void CountNamesakesWithinSources(Inputs& inputs);
 // Throws kInvalid if they disagree.
 pb::Format JoinFormats(const pb::Format& first, const pb::Format& second);
 
+// Whether equal records in these formats are the same data, for a load that is repeated.
+bool AreSameFormat(const pb::Format& one, const pb::Format& other);
+
 // Throws kInvalid unless ListInputs could have given this format.
 void CheckFormat(const pb::Format& format);
 

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "records/format/manifest.h"
+#include "records/format/parquet_header.h"
 #include "records/format/tar.h"
 #include "records/input/key_ledger.h"
 #include "runtime/base/test_folder.h"
@@ -415,6 +416,23 @@ TEST(Input, FormatsFromOutsideAreChecked) {
   EXPECT_THROW(CheckFormat(format), Error);
   other.set_name("jsonl");
   EXPECT_THAT([&] { JoinFormats(format, other); }, FailsWith("lines and jsonl"));
+}
+
+TEST(Input, AParquetHeaderOf030IsTheSameAsOneThatMarksPandasIntegers) {
+  pb::ParquetSchema schema;
+  schema.add_files("a file without rows");
+  pb::ParquetField& column = *schema.mutable_row()->add_children();
+  const auto format = [&] {
+    pb::Format made;
+    made.set_name("parquet");
+    made.set_header(ParquetHeaderOf(schema));
+    return made;
+  };
+  const pb::Format old = format();
+  column.set_masked(true);
+  EXPECT_TRUE(AreSameFormat(old, format()));
+  column.set_required(true);
+  EXPECT_FALSE(AreSameFormat(old, format()));
 }
 
 }  // namespace

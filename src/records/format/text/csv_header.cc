@@ -55,6 +55,14 @@ std::string IdentityOf(std::string_view header, const Dialect& dialect) {
   return fields(bare) == fields(identity) ? bare : identity;
 }
 
+bool FitsDialect(const pb::Format& format, std::string_view name) {
+  if (!format.name().starts_with("csv") || !name.starts_with("csv")) return false;
+  const Dialect own = Dialect::Parse(format.name());
+  const std::optional<char> separator = Dialect::Parse(name).separator;
+  if (own.separator || !separator || own.With(*separator).Name() != name) return false;
+  return format.header().empty() || SeparatorsOf(format.header(), own) == std::string{*separator};
+}
+
 std::string LikelySeparators(std::string_view rows, const Dialect& dialect) {
   if (dialect.separator || NamesSeparator(rows)) return SeparatorsOf(rows, dialect);
   const std::string names = FirstRow(rows, kSeparators, dialect.quotes).unquoted;

@@ -22,6 +22,9 @@ std::string SeparatorsOf(std::string_view header, const Dialect& dialect);
 // Files may differ in their line ends, and in whether they quote names that need no quotes.
 std::string IdentityOf(std::string_view header, const Dialect& dialect);
 
+// Whether the format `name` differs only by naming the separator that this table has anyway.
+bool FitsDialect(const pb::Format& format, std::string_view name);
+
 // Those in the header, which begins `rows`, that fit the rows best. Several are a tie.
 std::string LikelySeparators(std::string_view rows, const Dialect& dialect);
 
