@@ -7,7 +7,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from harness import Cluster, hold_port, write_records
+from harness import Cluster, hold_port, wait_until, write_records
 
 FOLDER = Path(__file__).parent / "stored"
 
@@ -91,7 +91,12 @@ def fill_with_records(cluster, folder):
         cluster.run("team", "add", team, "--root=/data")
         for share in shares:
             cluster.run("share", *share, team)
+    names["removed"] = cluster.shuffle("lines", "--seed=removed")
     cluster.run("backup", folder / "backup.json")
+    cluster.run("rm", names["removed"])
+    for worker in cluster.workers:
+        wait_until((worker.dir / "finished").exists, "the worker knows of the removal")
+    wait_until(lambda: not any(cluster.folder.glob(f"*/blobs/{names['removed']}")), "it is deleted")
     cluster.run("team", "revoke", "vision", names["revoked_token"])
     cluster.run("team", "set", "ended", "--no-roots")
     for share in shares:

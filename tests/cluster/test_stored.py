@@ -78,6 +78,8 @@ def assert_whole(cluster, folder):
     if "revoked_token" in cluster.names:  # From format 3 on. The backup still has the token.
         revoked = Eshuf(ESHUF_URL=cluster.url, ESHUF_TOKEN=cluster.names["revoked_token"])
         assert "revoked" in revoked.fail("jobs")
+    if "removed" in cluster.names:  # From format 4 on. The backup still has the job.
+        assert "no job" in cluster.fail("status", cluster.names["removed"])
     assert cluster.run("cat", table_job) == b"".join(
         [CSV_HEADER, *reference.shuffle(CSV_ROWS, "stored")]
     )
@@ -126,7 +128,8 @@ def test_a_stored_cluster_opens_whole(stored, tmp_path):
     wait_until(lambda: not any(path.exists() for path in lists), "the lists are removed")
     assert {path: path.read_bytes() for path in lasting} == lasting
     identities = [path.read_bytes() for path in stored.folder.glob("worker-*/identity")]
-    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(3,)] * 3
+    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(4,)] * 3
+    assert len(list(stored.folder.glob("worker-*/version-4"))) == 3
 
 
 @every_version
@@ -135,6 +138,16 @@ def test_a_stored_backup_restores_whole(stored, tmp_path):
     stored.up()
     stored.run("restore", tmp_path / "backup.json")
     assert_whole(stored, tmp_path)
+
+
+@pytest.mark.parametrize("stored", [FOLDER / "format-4.tar.xz"], indirect=True)
+def test_a_stored_backup_knows_a_machine_that_is_off(stored, tmp_path):
+    stored.up()
+    stored.workers[-1].pause()
+    for process in stored.coordinators + stored.etcd:
+        process.wipe()
+    start_and_restore(stored, tmp_path / "backup.json")
+    assert [worker["live"] for worker in stored.json("workers")["workers"]] == [True, True, False]
 
 
 @every_version
@@ -222,7 +235,7 @@ def written(tmp_path, start_cluster):
 def test_a_worker_writes_the_documented_bytes(written):
     [worker] = written.json("workers")["workers"]
     identity = (written.folder / "worker-0/identity").read_bytes()
-    assert identity == identity_file(int(worker["id"], 16), version=3)
+    assert identity == identity_file(int(worker["id"], 16), version=4)
 
     [block] = blobs_in(written.folder, "block-0-*").values()
     assert contents_of(block) == b"".join(LINES) + struct.pack("<6000I", *map(len, LINES))
@@ -304,9 +317,20 @@ def test_a_segment_of_coded_records_has_the_documented_bytes(written, tmp_path):
     assert numbers == reference.order(len(records), "1")
 
 
+def test_a_worker_that_cannot_raise_its_folders_version_still_serves(written):
+    written.down()
+    identity = written.folder / "worker-0/identity"
+    earlier = identity_file(struct.unpack("<Q8x", identity.read_bytes())[0], version=3)
+    identity.write_bytes(earlier)
+    identity.with_suffix(".new").symlink_to("/dev/full")
+    written.up()
+    assert written.run("cat", written.job) == b"".join(reference.shuffle(LINES, "1"))
+    assert identity.read_bytes() == earlier
+
+
 def test_a_later_versions_worker_folder_is_refused_and_kept(written):
     written.down()
-    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=4))
+    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=5))
     for path, file in blobs_in(written.folder).items():
         path.write_bytes(file[:-1] + b"3")
     before = blobs_in(written.folder)
@@ -317,7 +341,7 @@ def test_a_later_versions_worker_folder_is_refused_and_kept(written):
 def test_a_later_versions_folder_is_refused_though_its_identity_is_damaged(written):
     written.down()
     (written.folder / "worker-0/identity").write_bytes(bytes(16))
-    (written.folder / "worker-0/version-4").touch()
+    (written.folder / "worker-0/version-5").touch()
     assert "needs a newer eshuf" in written.fail("cluster", "up", "--dir", written.folder)
     assert (written.folder / "worker-0/identity").read_bytes() == bytes(16)
 

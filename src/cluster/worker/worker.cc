@@ -18,10 +18,11 @@ constexpr const char* kIdentityFile = "identity";
 constexpr const char* kIdentityDraft = "identity.new";
 
 // Of the whole folder. A later eshuf's blobs would look damaged to this one, which would drop them.
-constexpr uint32_t kFolderVersion = 3;
+constexpr uint32_t kFolderVersion = 4;
+constexpr uint32_t kFirstWithTheseBlobs = 2;
 
-// Followed by a number, it names an empty file that a later version must leave, so that its folder
-// is known for one even if the identity is damaged.
+// Followed by a number, it names an empty file that versions above 3 leave, so that an earlier one
+// knows their folder even if the identity is damaged.
 constexpr std::string_view kVersionMark = "version-";
 
 // These bytes stay the same in every version.
@@ -39,6 +40,7 @@ struct Identity {
 void WriteIdentity(Disk& disk, WorkerId id) {
   Identity identity{.id = id, .folder_version = kFolderVersion};
   identity.crc = identity.Checksum();
+  disk.Create(fmt::format("{}{}", kVersionMark, kFolderVersion))->Sync();
   const std::unique_ptr<File> file = disk.Create(kIdentityDraft);
   file->Write(0, BytesOf(std::span(&identity, 1)));
   file->Sync();
@@ -69,7 +71,12 @@ WorkerId IdentityOf(Host& host, Disk& disk, std::string_view address, bool& is_n
     const uint64_t marked = ParseWholeNumber(name.substr(kVersionMark.size())).value_or(0);
     if (marked > kFolderVersion) identity.folder_version = marked;
   }
-  if (identity.folder_version < kFolderVersion) WriteIdentity(disk, identity.id);
+  try {
+    if (identity.folder_version < kFolderVersion) WriteIdentity(disk, identity.id);
+  } catch (const Error&) {
+    // A disk that is full or read-only still serves its blobs. A later start raises its version.
+    if (identity.folder_version < kFirstWithTheseBlobs) throw;
+  }
   if (identity.folder_version > kFolderVersion) {
     throw Error(ErrorKind::kInvalid, "the worker's folder has version {}, and needs a newer eshuf",
                 identity.folder_version);

@@ -32,6 +32,8 @@ void AddMissing(const pb::Register& former, pb::Register& listed) {
 }  // namespace
 
 Task<> AddWorkersToBackup(MetaStore& meta, MetaListing& catalog) {
+  // A restore by an eshuf that did not know this key has left it in the catalog.
+  std::erase_if(catalog.entries, [](const auto& one) { return one.key == keys::kWorkersAtBackup; });
   std::optional<MetaEntry> listed = co_await meta.Get(kRegisterKey);
   if (!listed || listed->value.empty()) co_return;
   listed->key = keys::kWorkersAtBackup;
