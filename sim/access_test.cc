@@ -98,10 +98,8 @@ TEST(Access, NothingThatRacesWithATeamsRemovalPassesToItsHeir) {
   }
 }
 
-Task<> CountIfAccepted(Cluster& cluster, size_t seed, int& accepted) {
-  ApiOptions options = cluster.Api();
-  options.urls = {options.urls[seed % options.urls.size()]};
-  ApiClient api(cluster.client, options);
+Task<> CountIfAccepted(Cluster& cluster, const std::string& token, size_t seed, int& accepted) {
+  ApiClient api(cluster.client, OneCoordinator(cluster, seed % cluster.Api().urls.size(), token));
   const json request{{"datasets", {"data"}}, {"seed", seed}};
   const Result<json> answer = co_await Try(api.Post("/v1/jobs", request));
   EXPECT_TRUE(answer.ok() || answer.Is(ErrorKind::kExhausted));
@@ -113,7 +111,8 @@ Task<> SubmitPastTheDefaultQuota(Cluster& cluster, ApiClient& api) {
   for (Server* worker : cluster.Workers()) worker->Halt(false);
   co_await cluster.client.Sleep(5s);
   int accepted = 0;
-  const auto submit = [&](size_t seed) { return CountIfAccepted(cluster, seed, accepted); };
+  const std::string token = cluster.Api().token;
+  const auto submit = [&](size_t seed) { return CountIfAccepted(cluster, token, seed, accepted); };
   co_await ForEach(cluster.client, 1100, 100, submit);
   EXPECT_EQ(accepted, 1000);
 
@@ -126,6 +125,57 @@ Task<> SubmitPastTheDefaultQuota(Cluster& cluster, ApiClient& api) {
 
 TEST(Access, TheDefaultQuotaOfJobsIsExactAtSeveralCoordinators) {
   EXPECT_EQ(Play(1, {.coordinators = 3}, SubmitPastTheDefaultQuota).violation, "");
+}
+
+Task<> SetQuota(ApiClient& admin, const char* field, int value) {
+  const HttpRequest request{
+      .method = "PATCH", .path = "/v1/teams/t", .body = json{{field, value}}.dump()};
+  co_await admin.Send(request);
+}
+
+Task<std::string> AddTeamWhoseJobsWait(Cluster& cluster, ApiClient& admin) {
+  const std::string token = co_await AddTeam(admin, "t");
+  ApiClient team(cluster.client, OneCoordinator(cluster, 0, token));
+  co_await AddDataset(team, "data", 10'000, 1);
+  for (Server* worker : cluster.Workers()) worker->Halt(false);
+  co_await cluster.client.Sleep(5s);
+  co_return token;
+}
+
+Task<> SubmitAsTheQuotaChanges(Cluster& cluster, ApiClient& admin) {
+  const std::string token = co_await AddTeamWhoseJobsWait(cluster, admin);
+  int accepted = 0;
+  size_t seed = 0;
+  const auto submit = [&](size_t) { return CountIfAccepted(cluster, token, seed++, accepted); };
+  co_await ForEach(cluster.client, 700, 100, submit);
+  co_await SetQuota(admin, "jobs_max", 900);
+  co_await ForEach(cluster.client, 250, 100, submit);
+  EXPECT_EQ(accepted, 900);
+  co_await SetQuota(admin, "jobs_max", 0);
+  co_await ForEach(cluster.client, 300, 100, submit);
+  EXPECT_EQ(accepted, 1000);
+}
+
+TEST(Access, TheQuotaOfJobsIsExactAfterAChange) {
+  EXPECT_EQ(Play(1, {.coordinators = 3}, SubmitAsTheQuotaChanges).violation, "");
+}
+
+Task<> LiftTheQuotaForAMoment(Cluster& cluster, ApiClient& admin) {
+  constexpr int kRoomForTwo = 35'000;
+  const std::string token = co_await AddTeamWhoseJobsWait(cluster, admin);
+  co_await SetQuota(admin, "stored_bytes_max", kRoomForTwo);
+  const int64_t second = cluster.client.UnixSeconds() + 1;
+  while (cluster.client.UnixSeconds() < second) co_await cluster.client.Sleep(10ms);
+  int accepted = 0;
+  for (size_t seed = 0; const int next_quota : {0, kRoomForTwo, 0}) {
+    co_await CountIfAccepted(cluster, token, seed++, accepted);
+    co_await SetQuota(admin, "stored_bytes_max", next_quota);
+  }
+  EXPECT_EQ(accepted, 2);
+}
+
+TEST(Access, AQuotaCountsWhatCameWhileItWasLifted) {
+  EXPECT_EQ(Play(1, {.coordinators = 1}, LiftTheQuotaForAMoment).violation, "");
 }
 
 struct Credentials {

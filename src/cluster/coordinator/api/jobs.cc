@@ -8,6 +8,7 @@
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/copy_check.h"
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/revocations.h"
@@ -211,18 +212,29 @@ class JobApi {
     job.set_fits_shard_names(true);
     job.set_submitter(TokenIdOf(caller));
     job.set_submitted(coordinator_->host.UnixSeconds());
+    job.set_holds_slot(caller.team.jobs_max() == 0);
+    if (board_->revision() < caller.team_revision) co_await board_->Refresh();
+    pb::TeamRecord limits = caller.team;
+    if (job.holds_slot() && HasJobWithoutSlot(job.team())) limits.set_jobs_max(kJobSlots);
     const Usage more{.stored_bytes = job.bytes(), .jobs = 1};
     // Of submissions under one quota only one at a time can succeed, so they take turns.
     Semaphore::Permit turn;
-    if (HasQuota(caller.team)) {
+    if (HasQuota(limits)) {
       Semaphore& turns = quota_turns_.try_emplace(caller.team.name(), 1).first->second;
       turn = co_await Within(coordinator_->host, kQuotaTurnPatience,
                              "the team's earlier submissions", turns.Acquire());
     }
-    MetaTransaction quota = co_await CheckQuotaForJob(coordinator_->catalog.meta, caller.team, more,
+    MetaTransaction quota = co_await CheckQuotaForJob(coordinator_->catalog.meta, limits, more,
                                                       coordinator_->host.UnixSeconds());
     std::ranges::copy(caller.fence.conditions, std::back_inserter(quota.conditions));
     co_return co_await dispatcher_->Submit(std::move(request), caller.team, std::move(quota));
+  }
+
+  // As one is that came in under another quota, or under an earlier release.
+  [[nodiscard]] bool HasJobWithoutSlot(const std::string& team) const {
+    return std::ranges::any_of(board_->jobs(), [&](const auto& job) {
+      return !job.second.holds_slot() && job.second.team() == team;
+    });
   }
 
   Task<HttpResponse> Get(const ApiCall& call) {

@@ -40,6 +40,7 @@ inline constexpr std::string_view kAdminTeam = "admin";
 // Who is asking.
 struct Principal {
   pb::TeamRecord team;
+  int64_t team_revision = 0;
   bool admin = false;
   bool read_only = false;
   std::string token_hash;  // Empty for the administrator.

@@ -94,6 +94,7 @@ Task<bool> Teams::Put(StoredTeam team, MetaTransaction note) {
   CheckName("team", team->name());
   if (team->name() == kAdminTeam) co_return false;
   AddReplacement(team, note);
+  note.puts.push_back({keys::Of(keys::kQuotas, team->name()), ""});  // Its usage may be outdated.
   co_return (co_await meta_->Commit(std::move(note))).has_value();
 }
 
@@ -159,6 +160,7 @@ Task<std::optional<Principal>> Teams::Identify(std::string hash) {
       co_await ReadRecord<pb::TeamRecord>(*meta_, keys::Of(keys::kTeams, record.team()));
   if (!team) co_return std::nullopt;
   co_return Principal{.team = team->record,
+                      .team_revision = team->revision,
                       .read_only = record.read_only(),
                       .token_hash = hash,
                       .expires = record.expires(),
