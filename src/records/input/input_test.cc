@@ -397,6 +397,7 @@ TEST(Input, FoldersAndGlobsExpandInBytewiseOrderOfPaths) {
   EXPECT_EQ(ListInputs({&root, 1}, "").files_left_out, 5);
   EXPECT_THAT([&] { Listed(folder, "*.txt"); }, FailsWith("no file matches"));
 
+  std::filesystem::remove(folder.Path("link"));  // Either name of the loop might be met first.
   std::filesystem::create_directory_symlink("..", folder.Path("a/up"));
   EXPECT_THAT([&] { Listed(folder, ""); }, FailsWith("a/up: a loop"));
   EXPECT_THAT([&] { Listed(folder, "**/z"); }, FailsWith("a/up: a loop"));
