@@ -155,6 +155,33 @@ def test_folders_of_partitions_become_columns(shuffle, tmp_path):
     assert read(shuffle(root / "*/*/0*", root / "lang=fr/year=2/000000_0", output="b")) == expected
 
 
+@pytest.mark.parametrize("below", ["train", "data/2024"])
+@pytest.mark.parametrize("ending", ["", "/0.parquet", "/*.parquet"])
+def test_a_partition_above_the_inputs_is_a_column_if_they_differ_in_it(
+    shuffle, tmp_path, below, ending
+):
+    folders = [tmp_path / f"user=al/t/label={label}/{below}" for label in ("ham", "spam")]
+    for number, folder in enumerate(folders):
+        write(folder / "0.parquet", {"n": [number]})
+    expected = shuffled(pa.table({"n": [0, 1], "label": ["ham", "spam"]}))
+    assert read(shuffle(*(f"{folder}{ending}" for folder in folders))) == expected
+
+
+def test_the_split_of_one_partition_keeps_its_column(shuffle, tmp_path):
+    source = write(tmp_path / "user=al/t/label=ham/train/0.parquet", {"n": [0]})
+    assert read(shuffle(source.parent)).to_pylist() == [{"n": 0, "label": "ham"}]
+    shards = shuffle(tmp_path / "user=a[l]/t/label=ham/train", output="by a glob")
+    assert read(shards).to_pylist() == [{"n": 0, "user": "al", "label": "ham"}]
+
+
+def test_a_page_without_values_does_not_end_its_column(shuffle, tmp_path):
+    draw, kind = random.Random(0), pa.list_(pa.int64())
+    rows = [draw.choices(range(50_000), k=draw.randrange(3000) * (n % 10 < 9)) for n in range(600)]
+    table = pa.concat_tables(pa.table({"tokens": pa.array([row], kind)}) for row in rows)
+    source = write(tmp_path / "in/a.parquet", table, data_page_size=1024)
+    assert read(shuffle()) == shuffled(read([source]))
+
+
 def test_a_partition_column_that_the_files_hold_too_is_not_added(shuffle, tmp_path):
     source = write(tmp_path / "in/year=2024/a.parquet", {"year": [2024]})
     assert read(shuffle()) == read([source])

@@ -12,11 +12,12 @@ constexpr int64_t kLevelsAtOnce = 256;
 template <typename Physical>
 class TypedCursor final : public ColumnCursor {
  public:
-  TypedCursor(std::shared_ptr<parquet::ColumnReader> reader, const RowLeaf& leaf)
+  TypedCursor(std::shared_ptr<parquet::ColumnReader> reader, const RowLeaf& leaf, int64_t levels)
       : reader_(std::static_pointer_cast<parquet::TypedColumnReader<Physical>>(std::move(reader))),
         column_(reader_->descr()),
         leaf_(&leaf),
-        defined_(column_->max_definition_level()) {}
+        defined_(column_->max_definition_level()),
+        levels_left_(levels) {}
 
   int16_t CopyRow(RowOutput& row) override {
     if (AtEnd()) throw parquet::ParquetException("it has fewer rows than its row group");
@@ -39,6 +40,10 @@ class TypedCursor final : public ColumnCursor {
     int64_t values = 0;
     levels_ = reader_->ReadBatch(kLevelsAtOnce, definitions_.data(), repetitions_.data(),
                                  values_.data(), &values);
+    levels_left_ -= levels_;
+    if (levels_ == 0 && levels_left_ > 0) {
+      throw parquet::ParquetException("it has fewer values than its footer says");
+    }
     return levels_ == 0;
   }
 
@@ -71,7 +76,8 @@ class TypedCursor final : public ColumnCursor {
   std::shared_ptr<parquet::TypedColumnReader<Physical>> reader_;
   const parquet::ColumnDescriptor* column_;
   const RowLeaf* leaf_;
-  int16_t defined_;  // The file's definition level at which there is a value.
+  int16_t defined_;      // The file's definition level at which there is a value.
+  int64_t levels_left_;  // In the pages that are still to be read.
   std::array<int16_t, kLevelsAtOnce> definitions_{};
   std::array<int16_t, kLevelsAtOnce> repetitions_{};
   std::array<Value, kLevelsAtOnce> values_{};  // They may point into the reader's page.
@@ -122,12 +128,19 @@ std::unique_ptr<ColumnCursor> ColumnCursor::Counting(uint64_t first, uint64_t st
   return std::make_unique<CountingCursor>(first, step);
 }
 
-std::unique_ptr<ColumnCursor> ColumnCursor::Make(std::shared_ptr<parquet::ColumnReader> reader,
-                                                 const RowLeaf& leaf) {
-  return WithPhysicalType(*reader->descr(),
-                          [&]<typename Physical>(Physical) -> std::unique_ptr<ColumnCursor> {
-                            return std::make_unique<TypedCursor<Physical>>(std::move(reader), leaf);
-                          });
+std::unique_ptr<ColumnCursor> ColumnCursor::Make(parquet::RowGroupReader& group,
+                                                 const RowLeaf& leaf, arrow::MemoryPool& pool) {
+  std::unique_ptr<parquet::PageReader> pages = group.GetColumnPageReader(leaf.column);
+  // Arrow's reader would take such a page for the column's end.
+  pages->set_data_page_filter(
+      [](const parquet::DataPageStats& page) { return page.num_values == 0; });
+  const parquet::ColumnDescriptor* const column = group.metadata()->schema()->Column(leaf.column);
+  const int64_t levels = group.metadata()->ColumnChunk(leaf.column)->num_values();
+  return WithPhysicalType(
+      *column, [&]<typename Physical>(Physical) -> std::unique_ptr<ColumnCursor> {
+        return std::make_unique<TypedCursor<Physical>>(
+            parquet::ColumnReader::Make(column, std::move(pages), &pool), leaf, levels);
+      });
 }
 
 }  // namespace eshuf

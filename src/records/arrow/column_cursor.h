@@ -2,6 +2,7 @@
 #pragma once
 
 #include <parquet/column_reader.h>
+#include <parquet/file_reader.h>
 
 #include <cstdint>
 #include <memory>
@@ -16,9 +17,9 @@ namespace eshuf {
 // Damage throws parquet::ParquetException.
 class ColumnCursor {
  public:
-  // It holds one page, and the column's dictionary. `leaf` must outlive it.
-  static std::unique_ptr<ColumnCursor> Make(std::shared_ptr<parquet::ColumnReader> reader,
-                                            const RowLeaf& leaf);
+  // It holds one page, and the column's dictionary. `leaf` and `pool` must outlive it.
+  static std::unique_ptr<ColumnCursor> Make(parquet::RowGroupReader& group, const RowLeaf& leaf,
+                                            arrow::MemoryPool& pool);
   // Columns that the file does not store.
   static std::unique_ptr<ColumnCursor> Repeating(std::optional<std::string> text);
   static std::unique_ptr<ColumnCursor> Counting(uint64_t first, uint64_t step);

@@ -119,7 +119,7 @@ class ExtentRows {
   }
 
   std::unique_ptr<ColumnCursor> CursorFor(const RowPart& part, parquet::RowGroupReader& group) {
-    if (part.leaf) return ColumnCursor::Make(group.Column(part.leaf->column), *part.leaf);
+    if (part.leaf) return ColumnCursor::Make(group, *part.leaf, pool_);
     if (!part.index) return ColumnCursor::Repeating(part.folder_value);
     const uint64_t step = part.index->step;
     return ColumnCursor::Counting(part.index->start + (file_.footer().rows_before[group_] * step),

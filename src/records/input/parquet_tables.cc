@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -98,11 +99,21 @@ void LeaveOutCompanions(Inputs& inputs) {
 }
 
 // Finds the folder at which a file's table begins: the one that was given, or above that if one
-// partition was given, or a file of one.
+// partition was given, or a split or a file of one, or if the files differ in a key up there.
 class Roots {
  public:
-  explicit Roots(std::span<const std::string> paths) {
+  Roots(std::span<const std::string> paths, std::span<const pb::InputFile> files) {
     for (const std::string& path : paths) given_.insert(JoinPath(path, ""));
+    std::map<std::string, std::optional<std::string>> first_values;
+    for (const pb::InputFile& file : files) {
+      std::set<std::string> keys;  // As in FindPartition, a key's innermost folder counts.
+      for (auto folder = FolderOf(file.path()); !folder.empty(); folder = FolderOf(folder)) {
+        const std::optional<Partition> partition = PartitionOf(folder);
+        if (!partition || !keys.insert(partition->key).second) continue;
+        const auto first = first_values.try_emplace(partition->key, partition->value).first;
+        if (first->second != partition->value) differing_keys_.insert(partition->key);
+      }
+    }
   }
 
   [[nodiscard]] bool IsGiven(std::string_view path) const {
@@ -112,6 +123,13 @@ class Roots {
   [[nodiscard]] std::string_view Of(std::string_view path) const {
     std::string_view root = FolderOf(path);
     while (!root.empty() && !BeginsOneGiven(root)) root = FolderOf(root);
+    if (!root.empty() && IsSplitName(NameOf(root)) && PartitionOf(FolderOf(root))) {
+      root = FolderOf(root);
+    }
+    for (std::string_view folder = root; !folder.empty(); folder = FolderOf(folder)) {
+      const std::optional<Partition> partition = PartitionOf(folder);
+      if (partition && differing_keys_.contains(partition->key)) root = folder;
+    }
     while (PartitionOf(root)) root = FolderOf(root);
     return root;
   }
@@ -123,6 +141,7 @@ class Roots {
   }
 
   std::set<std::string, std::less<>> given_;
+  std::set<std::string> differing_keys_;
 };
 
 // From the root down to the file's own.
@@ -235,7 +254,7 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
       pipe != inputs.files.end()) {
     throw Refusal(pipe->path(), 0, "Parquet is read from its end, so it cannot come from a pipe");
   }
-  const Roots roots(paths);
+  const Roots roots(paths, inputs.files);
   RefuseLoggedTables(inputs.files, roots, /*settled=*/!format_name.empty());
   LeaveOutCompanions(inputs);
   RefuseMixedSplits(paths, inputs.files);

@@ -81,6 +81,10 @@ class SplitsOfFiles {
 
 }  // namespace
 
+bool IsSplitName(std::string_view name) {
+  return std::ranges::count(kSplitWords, boost::to_lower_copy(std::string(name))) > 0;
+}
+
 void RefuseMixedSplits(std::span<const std::string> paths, std::span<const pb::InputFile> files) {
   struct Views {
     SplitsOfFiles folders_first;
