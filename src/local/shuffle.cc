@@ -14,9 +14,11 @@
 #include "local/second_pass.h"
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
+#include "records/format/file_names.h"
 #include "records/format/manifest.h"
 #include "records/format/text/csv_header.h"
 #include "records/input/input.h"
+#include "records/input/own_output.h"
 #include "records/input/parquet_library.h"
 #include "records/order/job_key.h"
 #include "records/order/shards.h"
@@ -38,21 +40,31 @@ std::string ScratchFolder(const LocalShuffleOptions& options, const OutputDraft&
   return IsS3Url(options.output) ? TemporaryFolder() : draft.folder();
 }
 
+// Whoever gives a number for each input has counted them.
+bool EachIsMeant(const LocalShuffleOptions& options) {
+  return std::max(options.mix.repeats.size(), options.mix.weights.size()) > 1;
+}
+
 // Writing each epoch into the input's folder would shuffle all earlier epochs in with the data.
-void RefuseEarlierOutput(const Inputs& inputs, const std::string& output) {
+void RefuseEarlierOutput(const LocalShuffleOptions& options, const Inputs& inputs) {
   const auto as_folder = [](const std::string& path) {
     return JoinPath(
         IsS3Url(path) ? path
                       : std::filesystem::weakly_canonical(std::filesystem::absolute(path)).string(),
         "");
   };
+  const std::string output = as_folder(options.output);
   for (const auto& [input, earlier] : inputs.output_below) {
-    if (!as_folder(output).starts_with(as_folder(input))) continue;
+    if (!output.starts_with(as_folder(input))) continue;
     throw Error(ErrorKind::kInvalid,
                 "{} is an earlier output, and would be read as part of the input {}. Keep outputs "
                 "outside the input, or name the inputs one by one",
                 earlier, input);
   }
+  if (EachIsMeant(options)) return;
+  RefuseEpochsOfOneOutput(options.inputs, inputs.files, [&](std::string_view folder) {
+    return as_folder(folder.empty() ? "." : std::string(folder)) == FolderOf(output);
+  });
 }
 
 // A job on these inputs as datasets has other new keys, and neither's may change. Single files, as
@@ -98,11 +110,9 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
     request.footer_bytes = LargestFooter(files, request.memory_bytes / 64);
     return FootersAtOnce(request);
   };
-  // Whoever gives a number for each input has counted them.
-  const bool each_is_meant = std::max(options.mix.repeats.size(), options.mix.weights.size()) > 1;
   Inputs inputs = (as_sources ? ListSources : ListInputs)(
       options.inputs, options.format,
-      {each_is_meant, ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
+      {EachIsMeant(options), ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
   RefuseNamesakesApart(options, inputs);
   options.on_listed();
   count(inputs.files.size(), PathBytes(inputs.files));
@@ -136,7 +146,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   mallopt(M_MMAP_THRESHOLD, 512 * kKiB);
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
   const auto [inputs, request] = ListWithinMemory(options, /*as_sources=*/!options.mix.empty());
-  RefuseEarlierOutput(inputs, options.output);
+  RefuseEarlierOutput(options, inputs);
   const std::optional<Budget::PlainInput> plain = MeasurePlainInput(inputs);
   std::unique_ptr<Mixer> mixer;
   if (!options.mix.empty()) {

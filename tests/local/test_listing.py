@@ -2,6 +2,8 @@
 
 import gzip
 import os
+import re
+import shutil
 
 import pytest
 
@@ -84,6 +86,34 @@ def test_a_shells_deeper_glob_takes_in_no_earlier_output(eshuf, shuffle, tmp_pat
     assert "is an earlier output" in eshuf.fail("shuffle", *paths, "-o", tmp_path / "in/epoch-1")
     assert shuffle("epoch-0", "web/a.jsonl")["records"] == 20
     assert shuffle("epoch-0/shard-00000.jsonl", "web/a.jsonl")["records"] == 15
+
+
+@pytest.mark.parametrize(("glob", "quoted"), [("*", True), ("*", False), ("*/*.jsonl", False)])
+def test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of(
+    eshuf, tmp_path, glob, quoted
+):
+    data = tmp_path / "data"
+
+    def command(output, *flags):
+        inputs = [data / glob] if quoted else sorted(data.glob(glob))
+        return "shuffle", *inputs, "-o", output, *flags
+
+    eshuf.run("shuffle", write_records(tmp_path / "a.jsonl", rows("a")), "-o", data / "base")
+    assert eshuf.json(*command(data / "epoch-0"))["records"] == 10
+    assert "same records" in eshuf.fail(*command(data / "epoch-1"))
+    assert eshuf.json(*command(tmp_path / "elsewhere"))["records"] == 20
+    shutil.rmtree(data / "epoch-0")
+    eshuf.run("shuffle", write_records(tmp_path / "b.jsonl", rows("bb")), "-o", data / "more")
+    assert eshuf.json(*command(data / "both"))["records"] == 20
+
+
+def test_the_refusal_of_an_output_beside_a_source_says_how_to_read_both(eshuf, tmp_path):
+    data = tmp_path / "data"
+    write_records(data / "code/a.jsonl", rows("a"))
+    eshuf.run("shuffle", write_records(tmp_path / "b.jsonl", rows("b")), "-o", data / "web")
+    said = eshuf.fail("shuffle", data / "code", data / "web", "-o", tmp_path / "out")
+    advised = re.search("To read both, .*'(.*)'", said)[1]
+    assert eshuf.json("shuffle", data / "code", advised, "-o", tmp_path / "out")["records"] == 20
 
 
 def test_a_shells_glob_reaches_no_file_twice(shuffle, tmp_path):

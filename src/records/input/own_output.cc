@@ -35,14 +35,15 @@ std::set<std::string_view> OutputsAmong(std::span<const pb::InputFile> files) {
   return outputs;
 }
 
+// `to_read_both` ends the message.
 void RefuseBesideOtherData(const std::set<std::string_view>& outputs,
-                           std::span<const pb::InputFile> files) {
+                           std::span<const pb::InputFile> files, std::string_view to_read_both) {
   for (const pb::InputFile& file : files) {
     if (outputs.contains(FolderOf(file.path()))) continue;
     throw Error(ErrorKind::kInvalid,
                 "{} is an earlier output, and would be read along with {}. Leave it out. To read "
-                "both, move it out of the data's folder, and name it as an input of its own",
-                *outputs.begin(), file.path());
+                "both, {}",
+                *outputs.begin(), file.path(), to_read_both);
   }
 }
 
@@ -140,7 +141,8 @@ void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> f
   outputs.erase(JoinPath(path, ""));
   if (outputs.empty()) return;
   inputs.output_below[path] = *outputs.begin();
-  RefuseBesideOtherData(outputs, files);
+  RefuseBesideOtherData(outputs, files,
+                        "move it out of the data's folder, and name it as an input of its own");
 }
 
 void CheckOutputsInShellGlob(std::span<const std::string> paths,
@@ -150,7 +152,10 @@ void CheckOutputsInShellGlob(std::span<const std::string> paths,
   const bool all_of_folder = !outputs.empty() && AreAllOfOneFolder(paths);
   if (all_of_folder) outputs.erase(FolderOf(paths.front()));
   if (outputs.empty()) return;
-  if (all_of_folder) RefuseBesideOtherData(outputs, files);
+  if (all_of_folder) {
+    RefuseBesideOtherData(outputs, files,
+                          fmt::format("give it as the quoted glob '{}shard-*'", *outputs.begin()));
+  }
   const std::set<std::string_view> given(paths.begin(), paths.end());
   const auto other = std::ranges::find_if(files, [&](const pb::InputFile& file) {
     return given.contains(file.path()) && !outputs.contains(FolderOf(file.path()));
@@ -165,6 +170,29 @@ void CheckOutputsInShellGlob(std::span<const std::string> paths,
                 "{} is an earlier output, and would be read along with {}. If a glob took it in, "
                 "keep outputs elsewhere. To read both, name its folder in place of its shards",
                 output, other->path());
+  }
+}
+
+void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
+                             std::span<const pb::InputFile> files,
+                             const std::function<bool(std::string_view)>& gets_output) {
+  std::set<std::string_view> outputs = OutputsAmong(files);
+  if (outputs.size() < 2) return;
+  if (IsS3Url(paths.front()) || !AreAllOfOneFolder(paths)) {
+    for (const std::string& path : paths) outputs.erase(JoinPath(path, ""));
+  }
+  std::map<std::pair<uint64_t, uint64_t>, std::string_view> by_amount;
+  for (const std::string_view output : outputs) {
+    if (!gets_output(FolderOf(output))) continue;
+    const Manifest manifest = ManifestIn(output);
+    uint64_t bytes = 0;
+    for (const ShardEntry& shard : manifest.shards) bytes += shard.bytes;
+    const auto [first, is_new] = by_amount.try_emplace({manifest.records, bytes}, output);
+    if (is_new || manifest.records == 0) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} and {} are earlier outputs that seem to hold the same records, and the new one "
+                "would lie beside them. Leave one out. To read both, write it to another folder",
+                first->second, output);
   }
 }
 

@@ -1,8 +1,10 @@
 // eshuf's own output, where it is among the inputs. Calls block.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "records/input/input.h"
@@ -20,6 +22,12 @@ void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> f
 // which are all of an output's shards.
 void CheckOutputsInShellGlob(std::span<const std::string> paths,
                              std::span<const pb::InputFile> files);
+
+// Where the data is itself an output, a glob takes in the epochs that are written beside it. This
+// refuses two outputs of one size that a glob may have found in a folder that `gets_output`.
+void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
+                             std::span<const pb::InputFile> files,
+                             const std::function<bool(std::string_view)>& gets_output);
 
 // For each file that is a shard as the manifest beside it lists it, its format. Empty for others.
 // Throws kInvalid if its output is unfinished, or lacks a shard, or has one too many.
