@@ -81,13 +81,12 @@ class Workers:
     def __init__(self) -> None:
         self.lent = 0
         self._kept: DataLoader[Any] | None = None
-        self._digest = (
-            ""  # Of the kept workers' copy of the epoch, which a loaded state may replace.
-        )
+        self._made_for: object = None  # A state may replace the epoch, and a group the rank.
 
     def read(self, loader: DataLoader[Any], batches: Batches, start: int) -> Iterator[Any]:
         # Frameworks change the loader's options after it was made.
-        inner = self._kept if self._digest == batches.epoch.digest else None
+        wanted = batches.epoch.digest, batches.place()
+        inner = self._kept if self._made_for == wanted else None
         if inner is None:
             inner = DataLoader(
                 _ByPosition(batches, loader.collate_fn),
@@ -108,7 +107,7 @@ class Workers:
                 for other in self._under_accelerate:
                     other.discard()
                 self._under_accelerate.add(self)
-            self._kept, self._digest = inner, batches.epoch.digest
+            self._kept, self._made_for = inner, wanted
             self.lent += 1
         return iter(inner)
 
@@ -125,6 +124,7 @@ class Loop(Iterator[Any]):
         self._next: int | None = None
         self._source: Iterator[Any] | None = None
         self._lent = self._loads = 0
+        self._name, self._ended = object(), False
         self._end: under_accelerate.LoopEnd | None = None
         self._open = ExitStack()
         weakref.finalize(self, self._open.close)
@@ -132,12 +132,18 @@ class Loop(Iterator[Any]):
     def __next__(self) -> Any:  # noqa: ANN401
         position = self._position
         start = self._next = self._begin() if self._next is None else self._next
-        if position.batches.count(start) == 0:
-            self._source = None
+        if self._loads != position.loads and not self._ended:
+            raise RuntimeError("a state was loaded during this loop: begin a new loop")
+        if self._name in position.bypassed:
+            position.bypassed.remove(self._name)
+            raise RuntimeError(
+                "during this loop, the loader saved the state of another loop, from which this one "
+                "would resume in the wrong place: look at batches with a loader of their own"
+            )
+        if self._ended or position.batches.count(start) == 0:
+            self._source, self._ended = None, True
             self._open.close()
             raise StopIteration
-        if self._loads != position.loads:
-            raise RuntimeError("a state was loaded during this loop: begin a new loop")
         try:
             batch = self._read(start)
             self._next = start + position.batches.global_batch_size
@@ -145,7 +151,7 @@ class Loop(Iterator[Any]):
                 batch.reraise()
         except StopIteration as error:
             raise RuntimeError(f"StopIteration was raised for the batch at {start}") from error
-        position.pass_batch(start)
+        position.pass_batch(self._name, start)
         if self._end:
             self._end.note_batch(start)
         return batch
@@ -157,9 +163,9 @@ class Loop(Iterator[Any]):
         if under_accelerate.runs():
             self._end = under_accelerate.LoopEnd(position)
             self._open.callback(self._end.close)
-        self._open.enter_context(position.in_loop())
+        self._open.enter_context(position.in_loop(self._name))
         self._loads = position.loads
-        return position.begin()
+        return position.begin(self._name)
 
     def _read(self, start: int) -> Any:  # noqa: ANN401
         """After any error, the next call begins anew at the same batch."""

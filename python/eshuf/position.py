@@ -14,32 +14,40 @@ class Position:
         self.loaded = False  # Then the next loop begins at `consumed`.
         self.follows_epochs = False  # Then it does so only in the state's own epoch.
         self.loads = 0
-        self.open_loops = 0
+        self.open_loops: set[object] = set()
+        self.bypassed: set[object] = set()  # Those that were open at the saving of another's state.
+        self._described: object = None  # The loop that `consumed` is of.
         self.trains = False  # An optimizer was seen to step within one of its loops.
-        self.steps: Callable[[], int] | None = None  # A trainer's count of batches trained on.
-        self._before = 0  # Where the last batch began.
-        self._step: int | None = None  # `steps` when it was given out.
+        self.progress: Callable[[], dict[str, int]] = dict  # A trainer's `step` and `batch`.
+        self._before = 0  # Where the first batch since the trainer's last step began.
+        self._progress: dict[str, int] = {}  # When that batch was given out.
         self._loop: int | None = None
 
-    def begin(self) -> int:
+    def begin(self, loop: object) -> int:
         """Where a new loop starts. It uses a loaded state up."""
         if not self.loaded:
-            self.clear()
-        self.loaded = False
+            self.consumed = 0
+        self.loaded, self._described = False, loop
         return self.consumed
 
     @contextmanager
-    def in_loop(self) -> Iterator[None]:
-        self.open_loops += 1
+    def in_loop(self, loop: object) -> Iterator[None]:
+        self.open_loops.add(loop)
         yield
-        self.open_loops -= 1
+        self.open_loops.remove(loop)
+        self.bypassed.discard(loop)
+
+    def note_saving(self) -> None:
+        self.bypassed |= self.open_loops - {self._described}
 
     def clear(self) -> None:
-        self.consumed, self._before, self._step, self.loaded = 0, 0, None, False
+        self.consumed, self._before, self._progress, self.loaded = 0, 0, {}, False
 
-    def pass_batch(self, start: int) -> None:
-        end, step = start + self.batches.global_batch_size, self.steps() if self.steps else None
-        self._before, self.consumed, self._step = start, end, step
+    def pass_batch(self, loop: object, start: int) -> None:
+        now = self.progress()
+        if not now or now["step"] != self._progress.get("step"):
+            self._before, self._progress = start, now
+        self.consumed, self._described = start + self.batches.global_batch_size, loop
 
     def set_epoch(self, loop: int) -> None:
         """Takes a trainer's number for the coming loop. That alone is no reason to drop a loaded
@@ -52,10 +60,10 @@ class Position:
         state = dict(self.batches.state(self.consumed))
         if self._loop is not None:
             state |= {"loop": self._loop, "before": self._before}
-        return state if self._step is None else state | {"step": self._step}
+        return state | self._progress
 
     def load(self, state: Mapping[str, Any]) -> None:
         self.batches.epoch.take_match_of(state)
         self.consumed = self._before = self.batches.consumed_in(state)
-        self.loaded, self._loop, self._step = True, state.get("loop"), None
+        self.loaded, self._loop, self._progress = True, state.get("loop"), {}
         self.loads += 1

@@ -1,10 +1,8 @@
 """An epoch as a PyTorch dataset of batches, and a loader that knows where it is."""
 
-import os
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-import torch
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from eshuf import under_accelerate, under_lightning
@@ -12,9 +10,9 @@ from eshuf.batches import Batches, Tail
 from eshuf.callers import calls_from
 from eshuf.epoch import Batch, Epoch
 from eshuf.loop import Loop, Workers, unchanged
+from eshuf.next_start import NextStart, shared_zeros
 from eshuf.position import Position
 
-_LOADER_WORKERS_MAX = 512
 _LOADER_MODULES = (DataLoader.__module__, "torchdata.stateful_dataloader.stateful_dataloader")
 _UNORDERED = "in_order=False would give the ranks different global batches"
 
@@ -42,57 +40,6 @@ def _fault_of_loader() -> str | None:
                 "epoch: go on with the next epoch and load no state, or use an EpochLoader"
             )
     return None
-
-
-def _shared_zeros(count: int) -> torch.Tensor:
-    return torch.zeros(count, dtype=torch.int64).share_memory_()  # type: ignore[no-any-return,no-untyped-call]
-
-
-class _NextStart:
-    """Where the next loop of a loader other than `EpochLoader` begins. It lies in shared memory,
-    since loader workers have copies of the dataset. Each worker has a cell, in which it leaves
-    -1 - rank once it has begun there."""
-
-    def __init__(self) -> None:
-        self._loops = 0  # That this copy has begun.
-        self._allocate()
-
-    def _allocate(self) -> None:
-        self._cells, self._owner = _shared_zeros(_LOADER_WORKERS_MAX), os.getpid()
-        self._first_workers_loops, self._loops_at_load = _shared_zeros(1), _shared_zeros(1)
-
-    def set(self, position: int) -> None:
-        if self._owner != os.getpid():
-            # This process is a rank, and its launcher gave the same memory to the other ranks.
-            self._allocate()
-        self._loops = int(self._first_workers_loops)
-        self._loops_at_load.fill_(self._loops)
-        self._cells.fill_(position)
-
-    def take(self) -> int:
-        if position := max(int(self._cells[0]), 0):
-            self.set(0)
-        return position
-
-    def begin(self, rank: int) -> int:
-        worker = get_worker_info()
-        if worker:
-            self._loops += 1
-            if worker.id == 0:
-                self._first_workers_loops.fill_(self._loops)
-        cell = int(self._cells[_turn()[0]])
-        if cell < 0 and cell != -1 - rank:
-            raise RuntimeError("ranks share this dataset's state: load it in each rank's process")
-        return 0 if self._is_late() else max(cell, 0)
-
-    def use_up(self, rank: int) -> None:
-        worker, workers = _turn()
-        if self._cells[worker] > 0 and not self._is_late():
-            self._cells[worker::workers] = -1 - rank
-
-    def _is_late(self) -> bool:
-        """Whether this worker is still in a loop from before the state was loaded."""
-        return get_worker_info() is not None and self._loops <= int(self._loops_at_load)
 
 
 class _NeverShort(Iterator[Batch]):
@@ -133,8 +80,8 @@ class EpochDataset(IterableDataset[Batch]):
         self._under_accelerate = False
         self._fault_of_loader: str | None = None
         self._loaded_elsewhere: Position | None = None
-        self._start = _NextStart()
-        self._read_by_workers = _shared_zeros(1)
+        self._start = NextStart()
+        self._read_by_workers = shared_zeros(1)
         self._consumed = 0
         self._next = 0  # Where this process's next global batch begins.
         self._resuming_worker = False
@@ -155,9 +102,12 @@ class EpochDataset(IterableDataset[Batch]):
         self._read_by_workers.fill_(get_worker_info() is not None)
         resuming, self._resuming_worker = self._resuming_worker, False
         if not resuming:
-            self._consumed = self._start.begin(rank)
-            self._next = self._consumed + _turn()[0] * self.batches.global_batch_size
-        return _NeverShort(self._read(rank, resuming))
+            self._go_to(self._start.begin(rank) if get_worker_info() else self._start.pending())
+        return _NeverShort(self._read(rank))
+
+    def _go_to(self, consumed: int) -> None:
+        self._consumed = consumed
+        self._next = consumed + _turn()[0] * self.batches.global_batch_size
 
     def _check_loader(self, ranks: int) -> None:
         if get_worker_info() and (fault := self._fault_of_loader or _fault_of_loader()):
@@ -175,13 +125,13 @@ class EpochDataset(IterableDataset[Batch]):
                 "loop over that loader, without skip_first_batches"
             )
 
-    def _read(self, rank: int, resuming: bool) -> Iterator[Batch]:
-        if not resuming:  # Only now, since trainers make iterators that they never use.
-            self._start.use_up(rank)
-        size, every = self.batches.global_batch_size, _turn()[1]
-        for batch in self.batches.read(self._next, every):
-            self._consumed = self._next + size
-            self._next += every * size
+    def _read(self, rank: int) -> Iterator[Batch]:
+        if not get_worker_info():  # Only now, since trainers make iterators that they never use.
+            self._go_to(self._start.begin(rank))
+        start, size, every = self._next, self.batches.global_batch_size, _turn()[1]
+        for batch in self.batches.read(start, every):
+            self._consumed = start + size
+            start = self._next = start + every * size
             yield batch
 
     def _accelerate_runs(self) -> bool:
@@ -255,7 +205,10 @@ class EpochLoader(DataLoader[Any]):
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
         self._take_datasets_state()
         self.dataset._read_by_workers.fill_(1)
-        return Loop(self, self._position, self._workers)
+        is_look = under_lightning.is_look(self)
+        return Loop(
+            self, Position(self.dataset.batches) if is_look else self._position, self._workers
+        )
 
     def _take_datasets_state(self) -> None:
         if consumed := self.dataset._start.take():
@@ -267,6 +220,7 @@ class EpochLoader(DataLoader[Any]):
     def state_dict(self) -> dict[str, Any]:
         """A `State` that counts every batch that the loop was given. All ranks have the same."""
         position = self._position
+        position.note_saving()
         state = under_accelerate.state_of(position) if under_accelerate.runs() else position.state()
         under_lightning.notice_saving(state)
         return state

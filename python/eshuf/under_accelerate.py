@@ -4,13 +4,15 @@ import functools
 import itertools
 import sys
 import weakref
-from collections.abc import Callable, Mapping
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, TypeAlias
 
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from eshuf.callers import calls_from
 from eshuf.position import Position
+
+Saved: TypeAlias = Mapping[str, Any]
 
 
 def runs() -> bool:
@@ -41,69 +43,144 @@ def state_of(position: Position) -> dict[str, Any]:
 def _is_idle(position: Position) -> bool:
     if position in _resume.waiting:
         return _resume.waiting[position]
-    return position.open_loops == 0
+    return not position.open_loops
 
 
 def _own_state(position: Position) -> dict[str, Any]:
+    if position in _resume.outdated:
+        return dict(position.batches.state(0)) | {"idle": True, "outdated": True}
     if _resume.has_left_behind(position):
         return dict(position.batches.state(0)) | {"idle": True}
     return position.state() | {"idle": _is_idle(position), "trains": position.trains}
 
 
 class _Resume:
-    """The loaders that were restored together, and were never seen to train. One that was idle, or
-    between two loops, validates and owes a whole loop, unless it may be the one that trains."""
+    """What the last `load_state` has left to settle."""
 
     def __init__(self) -> None:
+        # Those that were never seen to train, and whether each was idle, or between two loops. An
+        # idle one validates and owes a whole loop, unless it may be the one that trains.
         self.waiting: weakref.WeakKeyDictionary[Position, bool] = weakref.WeakKeyDictionary()
         self.begun = False
         self.training = False  # Another loader than the idle ones is known to train.
         self.accelerator: Callable[[], object] = lambda: None
+        # In a process that has trained before, there are also loaders that were...
+        self.unsaved = weakref.WeakSet[Position]()  # prepared after the checkpoint,
+        self.sharing = weakref.WeakSet[Position]()  # given the same state as another,
+        self.outdated = weakref.WeakSet[Position]()  # not in use since the load,
+        self.replaced = weakref.WeakSet[Position]()  # or left without the state that they shared.
 
     def has_left_behind(self, position: Position) -> bool:
         return self.training and self.waiting.get(position, False)
+
+    def forget(self, position: Position) -> None:
+        self.waiting.pop(position, None)
+        for kind in self.sharing, self.outdated, self.replaced:
+            kind.discard(position)
+
+    def begin(self, prepared: list[Position], saved: int) -> None:
+        """Ends what all but the first loader were doing, since some will be given no state."""
+        self.unsaved = weakref.WeakSet(prepared[saved:] if saved else ())
+        for each in prepared[1:]:
+            self.outdate(each)
+            each.loads += 1
+
+    def outdate(self, position: Position) -> None:
+        self.forget(position)
+        self.outdated.add(position)
+        position.clear()
 
 
 _resume = _Resume()
 
 
-def _state_for(
-    position: Position, state: Mapping[str, Any], prepared: list[Position]
-) -> Mapping[str, Any]:
-    """The state at a loader's place in the order is its own only if no loader is missing."""
-    latest = state.get("latest", ())
-    for each, saved in itertools.product(prepared, latest):
-        each.batches.epoch.take_match_of(saved)
-    digest, digests = position.batches.epoch.digest, [x.batches.epoch.digest for x in prepared]
-    if not digests or (state.get("manifest") == digest and len(digests) >= len(latest)):
-        return state
-    found = [each for each in latest if each["manifest"] == digest]
-    if digests.count(digest) > 1 and len({each["consumed"] for each in found}) > 1:
+def _saved_for(position: Position, latest: Iterable[Saved]) -> list[Saved]:
+    found = [each for each in latest if each.get("manifest") == position.batches.epoch.digest]
+    return [each for each in found if "outdated" not in each] or found
+
+
+def _of_same_epoch(position: Position, prepared: list[Position]) -> list[Position]:
+    return [x for x in prepared if x.batches.epoch.digest == position.batches.epoch.digest]
+
+
+def _only(found: list[Saved], loaders: list[Position]) -> Saved:
+    if len(loaders) > 1 and len({each["consumed"] for each in found}) > 1:
         raise RuntimeError(
             "several prepared EpochLoaders read this epoch, and it is unclear which saved state is "
             "whose: give `prepare` only the loader that trains"
         )
-    return found[0] if found else state
+    return found[0]
 
 
-def restore(position: Position, state: Mapping[str, Any]) -> None:
+def restore(position: Position, state: Saved) -> None:
     accelerator = _accelerator()
-    own = _state_for(position, state, _prepared(accelerator))
-    position.load(own)
-    position.trains = own.get("trains", False)
-    _resume.waiting.pop(position, None)
-    if accelerator:
-        _resume.accelerator, _resume.begun = weakref.ref(accelerator), False
-        _resume.training = any(each.get("trains") for each in state.get("latest", ()))
-        if position.consumed and not position.trains:
-            _resume.waiting[position] = own.get("idle", _is_finished(position))
+    prepared, latest = _prepared(accelerator), state.get("latest", ())
+    if position not in prepared:
+        _load(position, state)
+        return
+    if position is prepared[0]:
+        _resume.begin(prepared, len(latest))
+    if position in _resume.unsaved:  # Its file is left over from an earlier checkpoint.
+        return
+    _resume.accelerator, _resume.begun = weakref.ref(accelerator), False
+    _resume.training = any(each.get("trains") for each in latest)
+    for each, saved in itertools.product(prepared, latest):
+        each.batches.epoch.take_match_of(saved)
+    # Accelerate has no file for the loaders after the saved ones, and tells them nothing.
+    for each in position, *prepared[max(len(latest), prepared.index(position) + 1) :]:
+        found, same = _saved_for(each, latest or [state]), _of_same_epoch(each, prepared)
+        complete = len(prepared) >= len(latest) and len(same) >= len(found)
+        if each is position and (not found or (complete and _is_own(state, found))):
+            _load_prepared(each, state)
+        elif found:
+            _load_prepared(each, _only(found, same))
+        if 0 < len(found) < len(same) and not (each is position and not latest):
+            _resume.sharing.update(same)
+
+
+def _is_own(state: Saved, found: list[Saved]) -> bool:
+    return state.get("manifest") == found[0]["manifest"] and "outdated" not in state
+
+
+def _load(position: Position, state: Saved) -> None:
+    position.load(state)
+    position.trains = state.get("trains", False)
+    _resume.forget(position)
+
+
+def _load_prepared(position: Position, state: Saved) -> None:
+    _load(position, state)
+    if "outdated" in state:
+        _resume.outdated.add(position)
+    if position.consumed and not position.trains:
+        _resume.waiting[position] = state.get("idle", _is_finished(position))
 
 
 def _is_finished(position: Position) -> bool:
     return position.batches.count(position.consumed) == 0
 
 
+def _stop_sharing(position: Position) -> None:
+    """The first to begin has the state. An older loader is its former owner, and a newer one has
+    another purpose."""
+    same = _of_same_epoch(position, _prepared(_resume.accelerator()))
+    _resume.sharing.discard(position)
+    for each in [x for x in same if x in _resume.sharing]:
+        loses = each.consumed and not _resume.has_left_behind(each)
+        _resume.outdate(each)
+        if loses and same.index(each) < same.index(position):
+            _resume.replaced.add(each)
+
+
 def before_loop(position: Position) -> None:
+    if position in _resume.replaced:
+        raise RuntimeError(
+            "after load_state, a newer loader of this epoch went on from this loader's state: give "
+            "`prepare` only the loader that trains"
+        )
+    if position in _resume.sharing:
+        _stop_sharing(position)
+    _resume.outdated.discard(position)
     if position not in _resume.waiting:
         return
     if _resume.has_left_behind(position):

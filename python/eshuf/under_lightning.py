@@ -5,6 +5,7 @@ the epoch early. So the counters are set from the state. Lightning has no public
 """
 
 import itertools
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -12,7 +13,9 @@ from typing import Any
 from eshuf.callers import calls_from
 from eshuf.position import Position
 
-_FIT_LOOPS = ("lightning.pytorch.loops.fit_loop", "pytorch_lightning.loops.fit_loop")
+_PACKAGES = ("lightning.pytorch", "pytorch_lightning")
+_FIT_LOOPS = [f"{package}.loops.fit_loop" for package in _PACKAGES]
+_COMBINERS = [f"{package}.utilities.combined_loader" for package in _PACKAGES]
 _STAGES = ("ready", "started", "processed", "completed")
 
 
@@ -22,18 +25,60 @@ def notice(loader: object) -> None:
     if not calls or calls[0][1] != "setup_data":
         return
     fit = calls[0][0]
-    if all(each is not loader for each in getattr(fit._combined_loader, "flattened", ())):
+    if not _trains_on(fit, loader):
         return
     for position in _positions(fit):
-        position.steps = partial(_steps, fit.epoch_loop.batch_progress)
+        position.progress = _Progress(fit)
     methods = [method for _, method in calls]
     if methods == ["setup_data"]:  # For estimated_stepping_batches, before the checkpoint is read.
         _before(fit, "on_load_checkpoint", lambda: setattr(fit, "_combined_loader", None))
-    elif methods == ["setup_data", "run"]:
-        states = fit._combined_loader_states_to_load
+    elif methods == ["setup_data", "run"] and fit._loaded_from_state_dict:
+        fit._loaded_from_state_dict = False  # Lightning measures a loader several times.
+        _keep_states(fit)
+        states = fit._combined_loader_states_to_load or _states_without_saved_ones(fit)
         if any("consumed" in state for state in states):
             fit._combined_loader_states_to_load = []
             _before(fit, "reset", _Resume(fit, states).apply)
+
+
+def _trains_on(fit: Any, loader: object) -> bool:  # noqa: ANN401
+    return any(each is loader for each in getattr(fit._combined_loader, "flattened", ()))
+
+
+def is_look(loader: object) -> bool:
+    """Whether Lightning trains on this loader, and something else, such as a callback, calls."""
+    fit, _ = next(calls_from(*_FIT_LOOPS), (None, ""))
+    if fit is None or not _trains_on(fit, loader):
+        return False
+    return all(caller is not fit._combined_loader for caller, _ in calls_from(*_COMBINERS))
+
+
+def notice_opening() -> None:
+    """Call it before anything that may fail or wait while Lightning asks for a loader."""
+    for fit, method in calls_from(*_FIT_LOOPS):
+        if method == "run" and fit._combined_loader is None and fit._combined_loader_states_to_load:
+            _keep_states(fit)
+
+
+def _keep_states(fit: Any) -> None:  # noqa: ANN401
+    """Until a resumed run has its loaders, Lightning would save checkpoints without their states,
+    as it does after an error or a signal."""
+    fit.on_save_checkpoint = partial(dict, combined_loader=fit._combined_loader_states_to_load)
+    _before(fit, "on_run_start", partial(delattr, fit, "on_save_checkpoint"))
+
+
+def _states_without_saved_ones(fit: Any) -> list[dict[str, Any]]:  # noqa: ANN401
+    positions, batches = _positions(fit), fit.epoch_loop.batch_progress
+    epochs = fit.epoch_progress.current
+    if all(position.loaded for position in positions):
+        return [position.state() | {"loop": fit.trainer.current_epoch} for position in positions]
+    if batches.current.ready == 0 or (batches.is_last_batch and epochs.ready == epochs.processed):
+        return [{"consumed": 0, "loop": epochs.processed}]
+    raise RuntimeError(
+        "this checkpoint is from within an epoch, and has no state of an EpochLoader, as when "
+        "train_dataloader failed during a resume. Resume from an earlier one, or give this epoch's "
+        'loader the state {"manifest": epoch.digest, "consumed": records trained on}'
+    )
 
 
 def notice_saving(state: dict[str, Any]) -> None:
@@ -57,8 +102,18 @@ def _positions(fit: Any) -> list[Position]:  # noqa: ANN401
     return [position for position in found if isinstance(position, Position)]
 
 
-def _steps(progress: Any) -> int:  # noqa: ANN401
-    return int(progress.total.processed)
+class _Progress:
+    """A batch is trained on once the optimizer has stepped, since no checkpoint holds gradients.
+    A module that optimizes by hand need not tell Lightning of its steps, so there batches count."""
+
+    def __init__(self, fit: Any) -> None:  # noqa: ANN401
+        self._batches = fit.epoch_loop.batch_progress
+        self._optimizer = fit.epoch_loop.automatic_optimization.optim_progress
+        self._automatic = fit.trainer.lightning_module.automatic_optimization
+
+    def __call__(self) -> dict[str, int]:
+        step = self._optimizer.optimizer_steps if self._automatic else self._batches.total.processed
+        return {"step": step, "batch": self._batches.current.processed}
 
 
 def _before(fit: Any, method: str, action: Callable[[], None]) -> None:  # noqa: ANN401
@@ -82,15 +137,14 @@ class _Resume:
         self._fit, self._loaders = fit, fit._combined_loader
         self._progress = progress = fit.epoch_loop.batch_progress
         self._at_batch_end = progress.current.processed > progress.current.completed
-        fetched = any(state.get("step") == _steps(progress) for state in states)
-        if fetched or progress.current.ready > progress.current.processed:  # But not trained on.
-            states = [s | {"consumed": s["before"]} if "before" in s else s for s in states]
-            progress.is_last_batch = False
-        self._states = states
+        self._done = progress.current.ready  # The epoch's batches.
         own = next(state for state in states if "consumed" in state)
         self._made_for, epochs = fit.trainer.current_epoch, fit.epoch_progress.current
         self._epoch = own.get("loop", epochs.processed)
-        self._within = own["consumed"] > 0
+        if not (progress.is_last_batch and self._epoch < epochs.processed):
+            states = [*map(self._without_untrained, states)]
+        self._states = states
+        self._within = any(state.get("consumed") for state in states)
         ended = self._at_batch_end or self._epoch < epochs.processed
         if self._within and progress.is_last_batch and ended:
             self._epoch, self._within = self._epoch + 1, False
@@ -102,6 +156,20 @@ class _Resume:
         if self._within and self._epoch == self._made_for:
             self._loaders._load_state_dicts(states)
 
+    def _without_untrained(self, state: dict[str, Any]) -> dict[str, Any]:
+        current = self._progress.current
+        if "step" in state:
+            untrained = state["step"] == _Progress(self._fit)()["step"]
+        else:
+            untrained = "consumed" in state and current.ready > current.processed
+        if not untrained:
+            return state
+        self._done = min(self._done, state.get("batch", current.processed))
+        self._progress.is_last_batch = self._at_batch_end = False
+        size = _positions(self._fit)[0].batches.global_batch_size
+        last = max(0, state["consumed"] - 1) // size * size  # 0.2.0 did not save where it began.
+        return state | {"consumed": state.get("before", last)}
+
     def apply(self) -> None:
         fit = self._fit
         if fit._combined_loader is not self._loaders:  # That run had nothing left to do.
@@ -112,16 +180,22 @@ class _Resume:
             fit.setup_data()
         if self._within and self._epoch != self._made_for:
             fit._combined_loader._load_state_dicts(self._states)
+        total = self._progress.total.ready - self._progress.current.ready + self._done
         if self._within:
             self._enter_epoch()
         if not self._within:
             self._begin_epoch()
         self._count_epochs()
-        self._count_batches(self._progress.total, self._progress.total.processed)
+        self._count_batches(self._progress.total, total)
         fit._restarting = fit.epoch_loop.restarting = self._within
 
     def _enter_epoch(self) -> None:
-        loaders, done = self._fit._combined_loader, self._progress.current.processed
+        loaders, done = self._fit._combined_loader, self._done
+        if self._fit.max_batches == math.inf:
+            raise RuntimeError(
+                "beside a loader without a length, Lightning reads an EpochLoader ahead, so it "
+                "cannot resume within an epoch: give that loader a length from the run's start"
+            )
         for position in _positions(self._fit):
             position.follows_epochs = True
         if len(loaders.flattened) == 1 and not self._progress.is_last_batch:
@@ -134,6 +208,7 @@ class _Resume:
     def _begin_epoch(self) -> None:
         for position in _positions(self._fit):
             position.clear()
+            position.set_epoch(self._epoch)
         self._fit.epoch_loop._batches_that_stepped += self._at_batch_end
         self._at_batch_end = False
 

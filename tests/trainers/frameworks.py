@@ -129,6 +129,7 @@ def accelerate_validation(folders, log, checkpoint, resume=False):
 
 def matrix(framework, folders, to):
     """Runs tests of the matrix as one of several ranks."""
+    import test_resume_after_faults as faults
     import test_resume_matrix as tests
 
     logging.disable(logging.WARNING)
@@ -140,6 +141,10 @@ def matrix(framework, folders, to):
         tests.test_lightning_resumes_twice_from_any_hook(epochs, to, True, options, (60, 25))
         tests.test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch(epochs, to, 100)
         tests.test_lightning_asks_for_no_epoch_after_the_last(epochs, to)
+    elif framework == "faults":
+        make = lambda number: tests.loader_of(epochs[number], faults.BATCH)  # noqa: E731
+        faults.test_lightning_trains_again_on_what_it_had_only_accumulated(to, make, faults.stop, 0)
+        faults.test_accelerate_goes_back_to_a_checkpoint_in_one_process(epochs, to / "two", False)
     else:
         tests.test_a_loop_resumes_twice_from_any_place(epochs, to, getattr(tests, framework), True)
     torch.distributed.barrier()

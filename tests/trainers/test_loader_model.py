@@ -5,6 +5,7 @@ import itertools
 import multiprocessing
 import os
 import random
+import sys
 
 import pytest
 from test_python import plain_batches, shuffled_folder
@@ -52,6 +53,7 @@ class Ranks:
             for r in range(ranks)
         ]
         self.consumed, self.loaded, self.loops = 0, False, []
+        self.described = None  # The loop whose position the state has.
 
     def load(self, state, consumed):
         for loader in self.loaders:
@@ -65,11 +67,17 @@ class Ranks:
 
     def start(self, count):
         self.consumed, self.loaded = self.consumed * self.loaded, False
-        self.loops.append([[iter(loader) for loader in self.loaders], self.consumed])
+        self.loops.append([[iter(loader) for loader in self.loaders], self.consumed, "open"])
+        self.described = self.loops[-1]
         self.advance(self.loops[-1], count)
 
     def advance(self, loop, count):
-        iterators, start = loop
+        iterators, start, condition = loop
+        if condition == "bypassed":
+            loop[2] = "open"
+            for each in iterators:
+                with pytest.raises(RuntimeError, match="of another loop"):
+                    next(each)
         left = plain_batches(ORDER, self.size, self.tail, start) if start < len(ORDER) else []
         for expected in left[:count]:
             loop[1] += self.size
@@ -78,9 +86,16 @@ class Ranks:
                     next(iterators[0])
             else:
                 assert next(steps(iterators)) == expected
-                self.consumed = min(loop[1], len(ORDER))
+                self.consumed, self.described = min(loop[1], len(ORDER)), loop
         if count > len(left):
             assert [list(each) for each in iterators] == [[]] * len(iterators)
+            loop[2] = "ended"
+
+    def states(self):
+        for loop in self.loops:
+            if loop is not self.described and loop[2] == "open":
+                loop[2] = "bypassed"
+        return [loader.state_dict() for loader in self.loaders]
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -106,7 +121,7 @@ def test_any_sequence_of_calls_follows_the_model(epoch, seed):
             case "restart":
                 ranks = Ranks(epoch, dice)
                 ranks.load(*saved[-1])
-        states = [loader.state_dict() for loader in ranks.loaders]
+        states = ranks.states()
         assert {state["consumed"] for state in states} == {ranks.consumed}
         if ranks.consumed != saved[-1][1]:
             saved.append((dice.choice(states), ranks.consumed))
@@ -211,3 +226,54 @@ def test_persistent_workers_end_with_their_loader(epoch, request):
 def test_batches_out_of_order_are_refused(epoch, kind, start):
     with pytest.raises(ValueError, match="in_order=False"):
         list(kind(dataset_of(epoch), num_workers=2, in_order=False, multiprocessing_context=start))
+
+
+@pytest.mark.parametrize("start", ["fork", "spawn"])
+def test_a_worker_that_misses_the_resumed_loop_does_not_shorten_the_next(epoch, start):
+    dataset = dataset_of(epoch)
+    dataset.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
+    options = {"num_workers": 2, "multiprocessing_context": start}
+    torch.manual_seed(0)
+    assert next(iter(plain(dataset, worker_init_fn=await_the_end, **options))) == EXPECTED[4]
+    torch.manual_seed(0)
+    assert list(plain(dataset, **options)) == EXPECTED
+
+
+def await_the_end(worker):
+    """Keeps all but the first worker from starting until their loop is over."""
+    if worker:
+        sys._getframe(1).f_locals["done_event"].wait()
+
+
+def test_a_state_reaches_persistent_workers_after_another_loaders_loops(epoch):
+    dataset = dataset_of(epoch)
+    loader, other = (plain(dataset, num_workers=1, persistent_workers=True) for _ in range(2))
+    assert [*map(list, [loader, other, other])] == [EXPECTED] * 3
+    dataset.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
+    assert [list(loader), list(other)] == [EXPECTED[4:], EXPECTED]
+
+
+def test_a_state_that_describes_a_look_within_a_loop_is_reported(epoch):
+    loader = EpochLoader(dataset_of(epoch))
+    loop = iter(loader)
+    assert [next(loop), next(iter(loader)), next(loop)] == [EXPECTED[0], *EXPECTED[:2]]
+    assert (loader.state_dict()["consumed"], next(loop)) == (2 * SIZE, EXPECTED[2])
+    next(iter(loader))
+    loader.state_dict()
+    with pytest.raises(RuntimeError, match="of another loop"):
+        next(loop)
+
+
+def test_persistent_workers_follow_a_new_rank(epoch, monkeypatch):
+    loader = EpochLoader(dataset_of(epoch), num_workers=1, persistent_workers=True)
+    next(iter(loader))
+    monkeypatch.setenv("RANK", "1")
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    assert list(loader) == [batch[SIZE // 2 :] for batch in EXPECTED]
+
+
+def test_a_loop_without_workers_begins_at_its_first_batch(epoch):
+    loader = plain(dataset_of(epoch))
+    first, second = iter(loader), iter(loader)
+    loader.dataset.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
+    assert [list(first), list(second)] == [EXPECTED[4:], EXPECTED]

@@ -268,7 +268,9 @@ def test_a_loop_resumes_twice_from_any_place(epochs, tmp_path, framework, fresh)
         assert seen == order(fresh), chosen
 
 
-@pytest.mark.parametrize("framework", ["lightning", "Plain", "Stateful", "Fabric", "Accelerate"])
+@pytest.mark.parametrize(
+    "framework", ["lightning", "faults", "Plain", "Stateful", "Fabric", "Accelerate"]
+)
 def test_two_ranks_resume_from_any_place(folders, tmp_path, framework):  # noqa: F811
     code, errors = launch("matrix", TWO_RANKS, framework=framework, folders=folders, to=tmp_path)
     assert code == 0, errors

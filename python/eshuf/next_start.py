@@ -1,0 +1,66 @@
+"""Where the next loop of a loader other than `EpochLoader` begins."""
+
+import multiprocessing
+import os
+import secrets
+
+import torch
+from torch.utils.data import get_worker_info
+
+_REMEMBERED_LOOPS = 509
+_RANK_BITS, _LOOP_BITS = 22, 40
+
+
+def shared_zeros(count: int) -> torch.Tensor:
+    return torch.zeros(count, dtype=torch.int64).share_memory_()  # type: ignore[no-any-return,no-untyped-call]
+
+
+class NextStart:
+    """It lies in shared memory, since loader workers have copies of the dataset. It goes to one
+    loop as a whole, because a worker may join its loop late, or never."""
+
+    def __init__(self) -> None:
+        self._loops = 0  # That this loader worker has begun.
+        self._allocate()
+
+    def _allocate(self) -> None:
+        self._owner = os.getpid()
+        self._position, self._taker = shared_zeros(1), shared_zeros(1)
+        self._begun = shared_zeros(_REMEMBERED_LOOPS)
+
+    def set(self, position: int) -> None:
+        if self._owner != os.getpid():
+            # This process is a rank, and its launcher gave the same memory to the other ranks.
+            self._allocate()
+        self._position.fill_(position)
+        self._taker.fill_(0)
+
+    def pending(self) -> int:
+        return 0 if self._taker else int(self._position)
+
+    def take(self) -> int:
+        if position := self.pending():
+            self.set(0)
+        return position
+
+    def begin(self, rank: int) -> int:
+        """The start of the caller's loop. It is the same for all of that loop's workers."""
+        loop = (self._name_loop() % 2**_LOOP_BITS + 1) << _RANK_BITS | rank
+        if self.pending() and self._begun[loop % _REMEMBERED_LOOPS] != loop:
+            self._taker.fill_(loop)
+        self._begun[loop % _REMEMBERED_LOOPS] = loop
+        taker = int(self._taker)
+        if taker and taker % 2**_RANK_BITS != rank:
+            raise RuntimeError("ranks share this dataset's state: load it in each rank's process")
+        return int(self._position) if taker == loop else 0
+
+    def _name_loop(self) -> int:
+        """Workers that were started together share a seed, which a program may repeat, and a queue
+        for their results, which is new each time."""
+        worker = get_worker_info()
+        if worker is None:
+            return secrets.randbits(_LOOP_BITS)
+        self._loops += 1
+        results = multiprocessing.current_process()._args[3]  # type: ignore[attr-defined]
+        pipe = os.fstat(results._writer.fileno()).st_ino
+        return hash((worker.seed - worker.id, pipe, self._loops))

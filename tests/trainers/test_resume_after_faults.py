@@ -1,0 +1,235 @@
+"""A resume is right after errors, within an accumulation, and in a process that has trained."""
+
+import contextlib
+import itertools
+from functools import partial
+
+import pytest
+from test_resume_matrix import (  # noqa: F401
+    COUNT,
+    EPOCHS,
+    SIZE,
+    Accelerate,
+    _without_accelerate,
+    accelerate,
+    devices,
+    epochs,
+    folders,
+    lightning,
+    loader_of,
+    order,
+    ranks,
+    run,
+    step,
+    torch,
+    train,
+)
+
+import eshuf
+from harness import reserved_port
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+BATCH = 20
+
+
+class Counter(lightning.LightningModule):
+    """Its weights count how often the optimizer has stepped on each record of each epoch."""
+
+    def __init__(self, make, faults):
+        super().__init__()
+        self.counts = torch.nn.Parameter(torch.zeros(EPOCHS, COUNT))
+        self.make, self.faults = make, faults
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), lr=ranks() * self.trainer.accumulate_grad_batches)
+
+    def train_dataloader(self):
+        return self.make(self.current_epoch)
+
+    def training_step(self, batch, batch_idx):
+        self.faults.get((self.current_epoch, batch_idx), bool)(self.trainer)
+        batch = batch["own"] if isinstance(batch, dict) else batch
+        return -self.counts[self.current_epoch, batch].sum()
+
+
+def stop(trainer):
+    trainer.should_stop = True  # As `max_time` does.
+
+
+def fail(*_):
+    raise InterruptedError
+
+
+def fit(folder, make, faults=(), **options):
+    """Goes on from the folder's checkpoint, and replaces it however the run ends."""
+    model, path = Counter(make, dict(faults)), folder / "last.ckpt"
+    trainer = lightning.Trainer(
+        **devices(),
+        logger=False,
+        enable_progress_bar=False,
+        callbacks=[lightning.pytorch.callbacks.OnExceptionCheckpoint(folder, "last")],
+        max_epochs=EPOCHS,
+        reload_dataloaders_every_n_epochs=1,
+        **options,
+    )
+    with contextlib.suppress(InterruptedError):
+        trainer.fit(model, ckpt_path=path if path.exists() else None)
+        trainer.save_checkpoint(path)
+    return {*model.counts.round().flatten().tolist()}
+
+
+@pytest.fixture
+def make(epochs):  # noqa: F811
+    return lambda number: loader_of(epochs[number], BATCH)
+
+
+@pytest.mark.parametrize("fault", [stop, fail])
+@pytest.mark.parametrize("beside", [None, 50], ids=["alone", "beside a loader that cycles"])
+def test_lightning_trains_again_on_what_it_had_only_accumulated(tmp_path, make, fault, beside):
+    def both(number):
+        return {"other": loader_of(make(0).dataset.batches.epoch, beside), "own": make(number)}
+
+    train_on = partial(fit, tmp_path, both if beside else make, accumulate_grad_batches=3)
+    for place in (0, 0), (0, 1), (0, 3), (1, 2), (1, 4), (2, 3):
+        train_on({place: fault})
+    assert train_on() == {1}
+
+
+@pytest.mark.parametrize("source", ["cluster", "job", "folder"])
+def test_lightning_keeps_its_place_through_an_outage_at_a_resume(tmp_path, make, source):
+    fit(tmp_path, make, {(1, 2): stop})
+    with reserved_port() as port:
+        client = eshuf.Client(f"127.0.0.1:{port}", "token", patience_seconds=0)
+        opening = {
+            "cluster": lambda number: next(client.epochs("web", [number], seed=7)),
+            "job": lambda _: client.job("job").wait(),
+            "folder": lambda _: eshuf.open_folder(tmp_path / "unmounted"),
+        }
+        with pytest.raises(eshuf.EshufError):
+            fit(tmp_path, opening[source])
+    assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_keeps_its_place_if_the_saved_datasets_cannot_be_had(tmp_path, make, monkeypatch):
+    fit(tmp_path, make, {(1, 2): stop})
+    with monkeypatch.context() as broken:
+        broken.setattr(eshuf.Epoch, "take_match_of", fail)
+        fit(tmp_path, make)
+    assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_does_not_guess_the_place_in_a_checkpoint_without_a_state(tmp_path, make):
+    def told(number):
+        loader = make(number)
+        if number == 1:
+            digest = loader.dataset.batches.epoch.digest
+            loader.load_state_dict({"manifest": digest, "consumed": 3 * BATCH})
+        return loader
+
+    fit(tmp_path, make, {(1, 2): stop})
+    fit(tmp_path, fail)
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="has no state of an EpochLoader"):
+            fit(tmp_path, make)
+    assert fit(tmp_path, told) == {1}
+
+
+def test_lightning_needs_no_state_between_epochs(tmp_path, make):
+    fit(tmp_path, make, {(0, 4): stop})
+    fit(tmp_path, fail)
+    assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_does_not_resume_a_loader_that_it_read_ahead(tmp_path, make):
+    def both(number):
+        return {"other": itertools.islice(range(5), 5), "own": make(number)}
+
+    fit(tmp_path, both, {(0, 1): stop})
+    with pytest.raises(RuntimeError, match="without a length"):
+        fit(tmp_path, both)
+
+
+@pytest.mark.parametrize("hook", ["on_train_start", "on_train_batch_end"])
+def test_a_look_at_a_batch_leaves_lightnings_place_alone(tmp_path, make, monkeypatch, hook):
+    def look(model, *_):
+        next(iter(model.trainer.train_dataloader))
+
+    monkeypatch.setattr(Counter, hook, look)
+    fit(tmp_path, make, {(1, 2): stop})
+    assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_trains_on_the_batch_that_0_2_0_had_only_fetched(tmp_path, make):
+    for place in (0, 0), (0, 2), (1, 4):
+        fit(tmp_path, make, {place: fail})
+        saved = torch.load(tmp_path / "last.ckpt")
+        [state] = saved["loops"]["fit_loop"]["state_dict"]["combined_loader"]
+        del state["before"], state["step"], state["batch"]
+        torch.save(saved, tmp_path / "last.ckpt")
+    assert fit(tmp_path, make) == {1}
+
+
+class Stepping(Accelerate):
+    def make(self, epoch):
+        loader = super().make(epoch)
+
+        def loop():
+            for batch in loader:
+                step()
+                yield batch
+
+        return loop()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_accelerate_goes_back_to_a_checkpoint_in_one_process(epochs, tmp_path, restarts):  # noqa: F811
+    stops = [*itertools.product([0, 1], ["start", SIZE, COUNT, "after"])]
+    for chosen in itertools.combinations(stops, 2):
+        seen, framework = [], Stepping(tmp_path)
+        for first, last in itertools.pairwise([None, *chosen]):
+            run(framework, epochs, first, last, seen)
+            run(framework, epochs, last, None, [])  # Work that is thrown away.
+        run(Stepping(tmp_path) if restarts else framework, epochs, last, None, seen)
+        assert seen == order(), chosen
+
+
+def saved_after_one_batch(epoch, folder):
+    accelerator = accelerate.Accelerator(cpu=True)
+    loader = accelerator.prepare(loader_of(epoch))
+    train(loader, 1)
+    accelerator.save_state(folder)
+    return accelerator, loader
+
+
+@pytest.mark.parametrize("fields", [None, ["manifest", "consumed"]], ids=["now", "0.2.0"])
+def test_accelerate_gives_one_state_to_one_loader(epochs, tmp_path, fields):  # noqa: F811
+    accelerator, old = saved_after_one_batch(epochs[0], tmp_path)
+    state = torch.load(path := tmp_path / "dl_state_dict.bin")
+    torch.save({name: state[name] for name in fields or state}, path)
+    new = accelerator.prepare(loader_of(epochs[0]))
+    accelerator.load_state(tmp_path)
+    assert (train(old), len([*new])) == (2, 3)
+    accelerator.load_state(tmp_path)
+    assert train(new) == 2
+    with pytest.raises(RuntimeError, match="a newer loader"):
+        train(old)
+
+
+def test_accelerate_ignores_files_that_an_earlier_checkpoint_left(epochs, tmp_path):  # noqa: F811
+    run(Accelerate(tmp_path), epochs, None, (1, "start"), [])
+    accelerator, _ = saved_after_one_batch(epochs[1], tmp_path)
+    new = accelerator.prepare(loader_of(epochs[1]))
+    accelerator.load_state(tmp_path)
+    assert train(new) == 2
+
+
+@pytest.mark.parametrize("later", [False, True])
+@pytest.mark.parametrize("done", [1, 3])
+def test_no_loop_outlasts_load_state(epochs, tmp_path, later, done):  # noqa: F811
+    accelerator, loader = saved_after_one_batch(epochs[0], tmp_path)
+    loop = iter(accelerator.prepare(loader_of(epochs[1])) if later else loader)
+    train(loop, done)
+    accelerator.load_state(tmp_path)
+    with pytest.raises(RuntimeError, match="begin a new loop"):
+        next(loop)
