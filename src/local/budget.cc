@@ -50,8 +50,9 @@ Layout Share(uint64_t bytes, uint64_t threads_max, uint64_t thread_bytes_min, ui
 // What is kept of the files and shards. The last footer stays while the next is read.
 uint64_t ListBytes(const Budget::Request& request) {
   const uint64_t footers = std::min<uint64_t>(request.files, 2);
-  return FileListBytes(request.files, request.path_bytes) + (request.shards * kBytesPerShard) +
-         (footers * request.footer_bytes);
+  const uint64_t lists = request.with_keys ? 2 : 1;
+  return (lists * FileListBytes(request.files, request.path_bytes)) +
+         (request.shards * kBytesPerShard) + (footers * request.footer_bytes);
 }
 
 ReadLimits LargeLimits(const Budget::Request& request) {

@@ -39,6 +39,7 @@ class Budget {
     std::optional<PlainInput> plain;
     uint64_t compressor_bytes = 0;  // For each thread that writes.
     bool with_arrow = false;
+    bool with_keys = false;  // Of samples. Their ledger lists the files again.
   };
 
   // Throws kInvalid if the memory is too little for any run.

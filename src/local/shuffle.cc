@@ -18,6 +18,7 @@
 #include "records/format/manifest.h"
 #include "records/format/text/csv_header.h"
 #include "records/input/input.h"
+#include "records/input/key_ledger.h"
 #include "records/input/own_output.h"
 #include "records/input/parquet_library.h"
 #include "records/order/job_key.h"
@@ -116,6 +117,7 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
   RefuseNamesakesApart(options, inputs);
   options.on_listed();
   count(inputs.files.size(), PathBytes(inputs.files));
+  request.with_keys = HasKeys(inputs.format);
   request.compressor_bytes = ShardWriter::CompressorBytes(inputs.format, options.zstd);
   return {.inputs = std::move(inputs), .request = request};
 }

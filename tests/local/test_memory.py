@@ -3,6 +3,7 @@
 import re
 import resource
 import shutil
+import tarfile
 import zlib
 from pathlib import Path
 
@@ -172,6 +173,17 @@ def test_the_least_memory_takes_thousands_of_files(eshuf, tmp_path, monkeypatch,
     command = ["shuffle", "in", "-o", "out", "--seed=1", "--memory=32MB"]
     assert peak_rss_bytes(eshuf, tmp_path, *command) <= 32e6
     assert_output(tmp_path / "out", records, 1)
+
+
+def test_the_memory_that_a_refusal_names_is_enough_for_many_tars(eshuf, tmp_path):
+    folder = tmp_path / ("a long name " * 20)
+    for number in range(10_000):
+        members = [tarfile.TarInfo(f"{number}-{each}.txt").tobuf() for each in range(10)]
+        write_records(folder / f"{number}.tar", [*members, bytes(1024)])
+    command = ["shuffle", folder, "-o", tmp_path / "out", "--repeat=1.5"]
+    said = eshuf.fail(*command, "--memory=48MB")  # Their list fits, so their format is known.
+    megabytes = int(re.search(r"--memory must be at least (\d+).*so many files", said)[1])
+    assert peak_rss_bytes(eshuf, tmp_path, *command, f"--memory={megabytes}MB") <= megabytes * 1e6
 
 
 def test_a_folder_of_very_many_files_is_listed_within_the_memory(eshuf, tmp_path):
