@@ -372,12 +372,48 @@ Task<> CommitWithTooFewMachines(Cluster& cluster, ApiClient& api) {
   const json waiting = co_await Submit(api, request);
   EXPECT_EQ(waiting.at("state"), "running");
   EXPECT_THAT(waiting.value("waiting_for", ""), HasSubstr("m0w0 (silent)"));
+  ++cluster.etcd.quorum_losses;  // The wait has not used up its patience with that.
+  co_await cluster.client.Sleep(6s);
+  --cluster.etcd.quorum_losses;
+  co_await cluster.client.Sleep(5s);
   --worker.process.pauses;
-  EXPECT_TRUE(SurvivesTwoLosses(cluster, co_await Commit(api, true)));
+  const std::string job = co_await Commit(api, true);
+  EXPECT_EQ(job, waiting.value("job", ""));
+  EXPECT_TRUE(SurvivesTwoLosses(cluster, job));
 }
 
 TEST(Losses, AJobWaitsForAMachineThatItsCopiesNeed) {
   PlaySeeds(1, {.machines = 3}, CommitWithTooFewMachines);
+}
+
+// Two machines stop taking writes, so the job counts their copies but cannot save its document.
+// Then they go silent.
+Task<> LoseMachinesAtTheCommit(bool emptied, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 20'000, 1);
+  co_await TimeJob(api, "data", "warm");
+  for (const size_t machine : {1, 2}) ++WorkerOn(cluster, machine).disk.write_bans;
+  const json request{{"seed", "1"}, {"spare", false}};
+  const std::string job = (co_await Submit(api, request, "1")).at("job");
+  for (const size_t machine : {1, 2}) WorkerOn(cluster, machine).Halt(false);
+  co_await cluster.client.Sleep(emptied ? 30s : 5min);
+  const json waiting = co_await Submit(api, request);
+  EXPECT_THAT(waiting.value("waiting_for", ""), HasSubstr("m1w0 (silent)"));
+  for (const size_t machine : {1, 2}) {
+    Server& worker = WorkerOn(cluster, machine);
+    --worker.disk.write_bans;
+    if (emptied) worker.disk.Replace({});
+    worker.Resume(false);
+  }
+  EXPECT_EQ(co_await Commit(api, false), job);
+  EXPECT_TRUE(SurvivesTwoLosses(cluster, job));
+}
+
+TEST(Losses, AJobWaitsForMachinesThatGoSilentAtItsCommit) {
+  PlaySeeds(5, {.machines = 3}, std::bind_front(LoseMachinesAtTheCommit, false));
+}
+
+TEST(Losses, AJobCountsAgainIfMachinesAreEmptiedAtItsCommit) {
+  PlaySeeds(5, {.machines = 3}, std::bind_front(LoseMachinesAtTheCommit, true));
 }
 
 Task<> LoadBesideAPause(bool restart, Cluster& cluster, ApiClient& api) {

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/jobs/job_run.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <functional>
 #include <memory>
@@ -11,6 +12,7 @@
 #include "cluster/coordinator/driver/job_coding.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
+#include "cluster/coordinator/fleet/survey.h"
 #include "cluster/coordinator/jobs/awaited_input.h"
 #include "cluster/coordinator/jobs/commit_rule.h"
 #include "cluster/coordinator/jobs/job_figures.h"
@@ -115,7 +117,7 @@ class JobDriver {
 
   Task<std::optional<StoredJob>> Run(JobStart start) {
     const Result<> committed = co_await Try(ShuffleAndCommit(std::move(start)));
-    // A conflict is a worker's word that the job has another driver now.
+    // After a conflict the job stays as it is, for the next driver. A worker may know of one.
     if (committed.ok() || committed.Is(ErrorKind::kConflict)) co_return stored_;
     const std::string cause =
         progress_->awaited ? progress_->awaited->what() : committed.error().what();
@@ -136,6 +138,11 @@ class JobDriver {
  private:
   using Change = std::function<void(Record&)>;
 
+  struct Judgement {
+    uint32_t copies = 1;      // More if its datasets cannot stand in for the epoch.
+    uint64_t generation = 0;  // Of the roster.
+  };
+
   template <typename T>
   Task<T> Persist(std::function<Task<T>()> attempt) {
     for (Instant began = host_->Now();;) {
@@ -143,7 +150,7 @@ class JobDriver {
       Duration patience = outcome.Is(ErrorKind::kUnavailable) ? kJobDocumentPatience : 0s;
       if (outcome.Is(ErrorKind::kExhausted)) patience = kRoomPatience;
       if (outcome.Is(ErrorKind::kNotFound)) patience = kJobSearchPatience;
-      const Duration waited = host_->Now() - began;
+      const Duration waited = host_->Now() - std::max(began, lacked_machines_at_);
       if (outcome.Is(ErrorKind::kUnavailable) && waited >= index_patience_) {
         auto awaited = co_await Try(FindAwaitedIndex(*coordinator_, job_));
         if (awaited.ok()) progress_->awaited = awaited.value();
@@ -188,29 +195,46 @@ class JobDriver {
 
   // Waits, however long, while too few machines take data.
   Task<CopyGoal> JudgeCopies(std::vector<StoredDataset> inputs, size_t segments) {
+    const Roster& roster = coordinator_->fleet.roster;
     for (;; inputs.clear()) {
+      const uint64_t generation = roster.generation();
       const CopyGoal goal = co_await CopiesBeforeCommit(*coordinator_, job_, inputs, segments);
-      copies_needed_ = goal.needed;
-      progress_->waiting_for = coordinator_->fleet.roster.WaitFor(goal.needed);
+      judged_ = {.copies = goal.needed, .generation = generation};
+      const uint32_t of_document = roster.CopiesWritable(coordinator_->options.DocumentCopies());
+      progress_->waiting_for = roster.WaitFor(std::max(goal.needed, of_document));
       if (progress_->waiting_for.empty()) co_return goal;
       co_await host_->Sleep(kTaskPauseMax);
+      lacked_machines_at_ = host_->Now();
     }
   }
 
-  Task<pb::Blob> Save(const PackedEpoch& epoch) {
-    if (!coordinator_->fleet.roster.WaitFor(copies_needed_).empty()) {
-      co_await JudgeCopies({}, epoch.size());
+  // The segments' copies were made as `met` asked. If those no longer do, this throws kConflict,
+  // and the next driver adds to them.
+  Task<pb::Blob> Save(std::shared_ptr<const PackedEpoch> epoch, Judgement met) {
+    const Fleet& fleet = coordinator_->fleet;
+    if (fleet.roster.generation() != judged_.generation) co_await JudgeCopies({}, epoch->size());
+    const pb::Blob document =
+        co_await SaveEpoch(*coordinator_, JobId(job_.id()), *epoch, judged_.copies);
+    if (fleet.roster.generation() == met.generation) co_return document;
+    co_await JudgeCopies({}, epoch->size());
+    if (judged_.copies == 1) co_return document;
+    BlobList blobs(epoch);
+    blobs.Append(BlobList(document));
+    if (judged_.copies <= met.copies &&
+        (co_await RedundancyOf(fleet, document, std::move(blobs))).good >= judged_.copies) {
+      co_return document;
     }
-    co_return co_await SaveEpoch(*coordinator_, JobId(job_.id()), epoch, copies_needed_);
+    host_->Log("job_lacks_copies", "job {} has lost machines at its commit", IdText(job_.id()));
+    throw Error(ErrorKind::kConflict, "the epoch has too few copies");
   }
 
   // Stores the list of segments, and points the job at it with one compare-and-swap.
   Task<> Commit(const ShuffleSpec& spec, pb::Epoch made) {
-    if (copies_needed_ > 1) EmbedDictionaries(spec.datasets, made);
+    if (judged_.copies > 1) EmbedDictionaries(spec.datasets, made);
     if (spec.fits_shard_names) FitShardNames(*made.mutable_format(), made.shards_size());
     const BytesMoved moved(made);
     const auto epoch = std::make_shared<const PackedEpoch>(std::exchange(made, {}));
-    const auto save = [&] { return Save(*epoch); };
+    const auto save = [&, met = judged_] { return Save(epoch, met); };
     const pb::Blob document = co_await Persist<pb::Blob>(save);
     coordinator_->documents.Remember(document, epoch);
     const auto point = [&](Record& job) {
@@ -264,7 +288,8 @@ class JobDriver {
   std::optional<StoredJob> stored_;  // As it was last seen. No value once it has been removed.
   Instant began_;
   Duration index_patience_ = 2 * kDeadAfter;  // It grows once there is work to lose.
-  uint32_t copies_needed_ = 1;                // More if its datasets cannot stand in for the epoch.
+  Judgement judged_;
+  Instant lacked_machines_at_ = began_;  // That wait uses up no patience.
 };
 
 }  // namespace
