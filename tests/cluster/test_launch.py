@@ -431,6 +431,27 @@ class TestNode:
         wait_until(lambda: len(voters(witness) - {old_id}) == 3, "three members vote")
         assert_epoch(nodes, job, tmp_path)
 
+    def test_a_drain_of_an_earlier_release_follows_a_node_to_a_new_name(self, make_nodes):
+        def drains():
+            workers = nodes.json("workers")["workers"]
+            return {worker["name"]: worker["draining"] for worker in workers if worker["live"]}
+
+        nodes = make_nodes(named=1)
+        nodes.launch(0)
+        nodes.launch(1)
+        nodes.await_workers(2)
+        for address in (nodes.host(2), nodes.host(3)):
+            nodes.running[1].terminate()
+            nodes.running[1].wait()
+            nodes.launch(1, "--listen", address)
+            wait_until(lambda name=f"{address}-worker-0": name in drains(), "it has its new name")
+        (member,) = nodes.processes(0, "etcd")
+        by_name = f"catalog/board/draining/{nodes.host(1)}-worker-0".encode()
+        etcd_put(member, by_name)
+        wait_until(lambda: not etcd_has(member, by_name), "the healer has seen to it")
+        expected = {f"{nodes.host(0)}-worker-0": False, f"{nodes.host(3)}-worker-0": True}
+        wait_until(lambda: drains() == expected, "the worker drains")
+
     def test_a_reader_is_sent_to_a_worker_on_its_own_machine(self, make_nodes, tmp_path):
         nodes = make_nodes(named=1)
         for index in range(4):

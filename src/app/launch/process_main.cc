@@ -125,6 +125,8 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
       settings.tls_key_file.empty()
           ? 0
           : CertificateExpiry(ReadSmallFile(settings.tls_certificate_file));
+  const std::string first_name =
+      folder.FirstNamePrefix().value_or("") + ProcessId{Role::kWorker, process.index}.Name();
   bool published = false;
   const auto report = [&](pb::Heartbeat& heartbeat) {
     // By its first heartbeat, the worker has opened its folder and serves.
@@ -134,6 +136,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     }
     ReportUsage(heartbeat);
     heartbeat.set_version(ESHUF_VERSION);
+    if (first_name != process.name) heartbeat.set_first_name(first_name);
     heartbeat.set_certificate_expires(certificate_expires);
     heartbeat.mutable_ips()->Add(ips.begin(), ips.end());
   };

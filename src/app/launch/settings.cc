@@ -25,6 +25,7 @@ namespace {
 
 constexpr int kSettingsVersion = 1;
 constexpr std::string_view kSettingsFile = "settings.json";
+constexpr const char* kFirstNamePrefix = "first_name_prefix";
 constexpr std::string_view kSecretFile = "secret";
 constexpr std::string_view kLocksFolder = "locks";
 constexpr std::string_view kLogsFolder = "logs";
@@ -105,9 +106,18 @@ Settings LaunchFolder::ReadSettings() const {
   return *std::move(settings);
 }
 
+std::optional<std::string> LaunchFolder::FirstNamePrefix() const {
+  const std::optional<Settings> settings = FindSettings();
+  if (!settings) return std::nullopt;
+  return nlohmann::json::parse(ReadSmallFile(path_ / kSettingsFile))
+      .value(kFirstNamePrefix, settings->name_prefix);
+}
+
 void LaunchFolder::WriteSettings(const Settings& settings) const {
   nlohmann::json stored = settings;
   stored["version"] = kSettingsVersion;
+  const std::string first = FirstNamePrefix().value_or(settings.name_prefix);
+  if (first != settings.name_prefix) stored[kFirstNamePrefix] = first;
   WritePrivateFile(path_ / kSettingsFile, stored.dump(2) + '\n');
 }
 

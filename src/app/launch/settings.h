@@ -71,6 +71,10 @@ class LaunchFolder {
   [[nodiscard]] std::optional<Settings> FindSettings() const;
   [[nodiscard]] Settings ReadSettings() const;  // Throws kNotFound.
   void WriteSettings(const Settings& settings) const;
+
+  // As release 0.2.0 left it, or else as it was when the folder was made.
+  [[nodiscard]] std::optional<std::string> FirstNamePrefix() const;
+
   [[nodiscard]] std::string ReadSecret() const;
   void WriteSecret(std::string_view secret) const;
 

@@ -75,7 +75,8 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   if (id.empty()) throw Error(ErrorKind::kNotFound, "no worker named {}", name);
   MetaTransaction change = BeginDrain(id, name);
   if (!drain) change = {.deletes = {keys::Of(keys::kDraining, id)}};
-  if (!drain && id != name) change.deletes.push_back(keys::Of(keys::kDraining, name));
+  const std::string& old_name = workers.contains(name) ? workers.at(name)->FirstName() : name;
+  if (!drain && id != old_name) change.deletes.push_back(keys::Of(keys::kDraining, old_name));
   const nlohmann::json answer{{"name", name}, {"id", id}, {"draining", drain}};
   change = WithAnswer(call, answer, std::move(change));
   const Event event = ClusterEvent(call.actor(), drain ? "drain" : "undrain", name);

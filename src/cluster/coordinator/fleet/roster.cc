@@ -433,7 +433,7 @@ Task<> Roster::DrainsKnown() {
 
 bool Roster::IsDraining(const Member& member) const {
   return draining_.contains(member.id()) ||
-         (!member.heartbeat.folder_is_new() && draining_names_.contains(member.heartbeat.name()));
+         (!member.heartbeat.folder_is_new() && draining_names_.contains(member.FirstName()));
 }
 
 }  // namespace eshuf

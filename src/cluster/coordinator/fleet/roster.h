@@ -43,6 +43,9 @@ struct Member {
   [[nodiscard]] WorkerId id() const { return WorkerId(heartbeat.peer().id()); }
   [[nodiscard]] const pb::Peer& peer() const { return heartbeat.peer(); }
   [[nodiscard]] std::string_view host() const { return HostOf(peer().address()); }
+  [[nodiscard]] const std::string& FirstName() const {
+    return heartbeat.first_name().empty() ? heartbeat.name() : heartbeat.first_name();
+  }
 };
 
 // A process that claims the id of another, as one does whose folder is a copy.

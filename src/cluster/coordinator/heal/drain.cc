@@ -56,14 +56,15 @@ Task<> DrainWatch::Update() {
 
 // Releases before 0.3.0 kept a drain under the worker's name, where a replacement would inherit it.
 Task<> DrainWatch::BindToId(std::string name, int64_t revision) {
-  const auto workers = coordinator_->fleet.roster.ByName();
-  if (!workers.contains(name)) co_return;
   const std::string key = keys::Of(keys::kDraining, name);
-  MetaTransaction change{.conditions = {{key, revision}},
-                         .puts = {{keys::Of(keys::kDraining, workers.at(name)->id()), name}},
-                         .deletes = {key}};
-  if (workers.at(name)->heartbeat.folder_is_new()) change.puts.clear();
-  co_await coordinator_->catalog.meta.Commit(std::move(change));
+  MetaTransaction change{.conditions = {{key, revision}}};
+  for (const auto& [present_name, worker] : coordinator_->fleet.roster.ByName()) {
+    if (worker->FirstName() != name) continue;
+    change.deletes = {key};
+    if (worker->heartbeat.folder_is_new()) continue;
+    change.puts.push_back({keys::Of(keys::kDraining, worker->id()), present_name});
+  }
+  if (!change.deletes.empty()) co_await coordinator_->catalog.meta.Commit(std::move(change));
 }
 
 Task<Writers> DrainWatch::ListWriters() {
