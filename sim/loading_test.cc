@@ -69,6 +69,26 @@ TEST(Loading, AShortBlockDoesNotMakeALongOneOverdue) {
   EXPECT_EQ(outcome.counts["load_retry"], 0);
 }
 
+// It takes seconds for each block, and minutes for all.
+Task<> SlowDownOnceItHasBlocks(FakeDisk& disk, Host& host) {
+  while (disk.BlobPaths().size() < 5) co_await host.Sleep(100us);
+  disk.microseconds_per_call = 700'000;
+}
+
+Task<> LoadBesideASlowDisk(Cluster& cluster, ApiClient& api) {
+  TaskGroup fault(cluster.client);
+  fault.Spawn(SlowDownOnceItHasBlocks(cluster.machines[0].workers.front().disk, api.host()));
+  co_await AddDataset(api, "data", 1'000'000, 60);
+  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) EXPECT_GE(machines.size(), 3);
+}
+
+TEST(Loading, OneSlowDiskFailsNoLoad) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    EXPECT_EQ(Play(seed, {.machines = 3}, LoadBesideASlowDisk).violation, "");
+    EXPECT_EQ(Play(seed, {.machines = 4}, LoadBesideASlowDisk).violation, "");
+  }
+}
+
 Task<> FailTwiceMinutesApart(Cluster& cluster, ApiClient& api) {
   pb::UploadRequest request;
   request.set_parts(1);

@@ -101,6 +101,15 @@ void Placer::ForgetSilences() {
   for (auto& [id, worker] : workers_) worker.silent = false;
 }
 
+bool Placer::IsNeeded(WorkerId worker, uint32_t copies) const {
+  std::set<std::string_view> machines;
+  for (const auto& [id, other] : workers_) {
+    if (other.offered && id != worker) machines.insert(other.listed.machine());
+    if (machines.size() >= copies) return false;
+  }
+  return true;
+}
+
 std::vector<pb::Peer> Placer::Holders(const pb::Blob& blob) const {
   std::vector<pb::Peer> peers;
   for (const WorkerId holder : HoldersOf(blob)) {

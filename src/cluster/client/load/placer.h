@@ -64,6 +64,9 @@ class Placer {
 
   void ForgetSilences();
 
+  // Whether the other workers that are offered are on too few machines for so many copies.
+  [[nodiscard]] bool IsNeeded(WorkerId worker, uint32_t copies) const;
+
   // The machines of those holders that are offered now.
   [[nodiscard]] std::set<std::string_view> MachinesOf(const pb::Blob& blob) const;
 

@@ -73,6 +73,10 @@ void Setbacks::NoteProgress() {
   if (failures_ < kFailuresBesideProgressMax) since_.reset();
 }
 
+void Setbacks::NoteProgressOfOthers(Instant when) {
+  if (since_) since_ = std::max(*since_, when);
+}
+
 Duration Setbacks::Stretch(Duration limit) const { return limit * (1 << std::min(failures_, 3)); }
 
 void Setbacks::GiveUpIfLate(Duration grace) {
@@ -100,6 +104,7 @@ Task<> BlockSender::Finish(pb::LoadedBlock& loaded, std::string_view bytes, Setb
   while (LacksCopies(blob)) {
     // After a failure the holders are suspects too, so the bytes go straight to the next worker.
     const bool send = blob.holders().empty() || setbacks.any();
+    setbacks.NoteProgressOfOthers(last_success_);
     co_await TryNextWorker(loaded, send ? bytes : std::string_view(), setbacks);
   }
 }
@@ -206,6 +211,7 @@ Task<> BlockSender::ThrowWhenOverdue(WorkerId worker, uint64_t bytes, const Setb
                     std::max(call_times_[0].limit(), call_times_[1].limit()));
   };
   while (!slow_call_ || bytes > 2 * measured_bytes_ ||
+         session_->placer().IsNeeded(worker, session_->grant().copies()) ||
          host.Now() - began < setbacks.Stretch(measure() * kOverdueFactor)) {
     if (host.Now() - began > kAskIfDeadAfter) session_->Complain();
     if (!session_->placer().IsOffered(worker)) break;

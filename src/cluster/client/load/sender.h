@@ -30,6 +30,9 @@ class Setbacks {
   // longer does, since they may all come at the same place.
   void NoteProgress();
 
+  // Work that takes turns with this one, as at a slow worker, last got further at that time.
+  void NoteProgressOfOthers(Instant when);
+
   // A time limit, made longer after each failure in case the cluster is only slow.
   [[nodiscard]] Duration Stretch(Duration limit) const;
   [[nodiscard]] bool any() const { return failures_ > 0; }
