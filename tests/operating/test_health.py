@@ -69,6 +69,13 @@ def test_health_names_each_kind_of_lost_process(start_cluster):
     await_healthy(cluster)
 
 
+def test_the_administrator_gets_no_report_from_before_a_restart(start_cluster):
+    cluster = start_cluster()
+    await_healthy(cluster)
+    cluster.etcd[2].kill()
+    assert f"{cluster.etcd[2].address} is down" in str(health(cluster)["problems"])
+
+
 def test_lost_data_is_a_problem(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.run("dataset", "add", "text", "-", input=b"a\nb\n")

@@ -234,12 +234,16 @@ const std::map<std::string, Metric>& HealingMetrics() {
 }  // namespace
 
 Task<json> HealthCheck::For(const Principal& caller) {
-  const Semaphore::Permit turn = co_await looking_.Acquire();
   Host& host = coordinator_->host;
+  const Instant asked = host.Now();
+  const Semaphore::Permit turn = co_await looking_.Acquire();
   const uint64_t workers = HashOfWorkers(coordinator_->fleet.roster);
-  if (!looked_ || host.Now() - *looked_ > kLookLasts || workers != workers_) {
+  const bool is_fresh = caller.admin ? began_ > asked : host.Now() - looked_ <= kLookLasts;
+  if (health_.is_null() || !is_fresh || workers != workers_) {
+    const Instant began = host.Now();
     Look look(*coordinator_, losses_);
     health_ = co_await look.Take();
+    began_ = began;
     looked_ = host.Now();
     workers_ = workers;
   }

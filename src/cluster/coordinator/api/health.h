@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <nlohmann/json.hpp>
-#include <optional>
 
 #include "cluster/coordinator/api/orphans.h"
 #include "cluster/coordinator/core/context.h"
@@ -17,7 +16,8 @@ class HealthCheck {
   explicit HealthCheck(CoordinatorContext& coordinator) : coordinator_(&coordinator) {}
 
   // The body of GET /v1/health, with only the teams that the caller may see. Callers within a
-  // second or two share one look, unless the workers have changed.
+  // second or two share one look, unless the workers have changed. The administrator may have just
+  // restarted a host, so gets only a look that began after the call.
   Task<nlohmann::json> For(const Principal& caller);
 
  private:
@@ -25,7 +25,8 @@ class HealthCheck {
   Semaphore looking_{1};
   LossWatch losses_;
   nlohmann::json health_;
-  std::optional<Instant> looked_;
+  Instant began_;
+  Instant looked_;
   uint64_t workers_ = 0;  // Their hash when that look began.
 };
 
