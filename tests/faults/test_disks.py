@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import itertools
+import json
 import os
 import random
 import subprocess
@@ -10,7 +11,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from epochs import fetch
+from test_read import unpack_records
 
+import made_up
 import reference
 from harness import Cluster, wait_until, write_records
 
@@ -265,4 +269,28 @@ def test_an_epoch_is_rebuilt_beside_one_full_disk(cluster):
         lost.kill()
         epoch = cluster.run("cat", job)
     same = epoch == b"".join(reference.shuffle(records, 1))
+    assert same
+
+
+def test_a_full_worker_serves_an_epoch_with_many_dictionaries(cluster):
+    disk = cluster.folder / "worker-0"
+    cluster.shell(f"mkdir {disk}; mount -t tmpfs -o size=200m,mode=700 disk {disk}")
+    cluster.flags = ["--memory=32MB", "--workers=1"]
+    cluster.up()
+    datasets = {f"d{seed}": made_up.prose(1000, seed, words=350) for seed in range(16)}
+    for name, records in datasets.items():  # From a pipe, a dataset gets the largest dictionary.
+        cluster.run("dataset", "add", name, "-", input=b"".join(records))
+    job = cluster.shuffle(*datasets, "--seed=1", "--shards=1")
+    order = reference.shuffle([x for each in datasets.values() for x in each], 1)
+
+    # A restart frees the files that the worker keeps for reuse.
+    cluster.workers[0].kill()
+    cluster.up()
+    with kept_full(cluster, cluster.workers[0]):
+        url = cluster.request("GET", f"/v1/jobs/{job}/shards/shard-00000.txt").headers["Location"]
+        shard = fetch(cluster, url)
+        end = json.loads(fetch(cluster, f"/v1/jobs/{job}/segments").body)["segments"][0]["end"]
+        by_position = fetch(cluster, f"{url.rpartition('/')[0]}/records?begin=0&end={end}")
+    assert shard.status == 200, shard.body
+    same = shard.body == b"".join(order) and unpack_records(by_position.body, end) == order[:end]
     assert same

@@ -26,11 +26,6 @@ constexpr size_t kLargeReadBytes = 128 * kKiB;
 // So that the rows of a read take a sixteenth as much from the heap as its buffer has.
 constexpr size_t kBufferBytesPerRow = 16 * sizeof(SegmentRow);
 
-// Decoding a byte takes at least as long as copying or checking four.
-Task<> Decode(Host& host, size_t bytes, std::function<void()> work) {
-  co_await MoveBytes(host, 4 * bytes, std::move(work));
-}
-
 // One slow read is forgotten after a few quick ones.
 Task<> NoteTime(Host& host, Task<> read, Duration& lately) {
   const Instant began = host.Now();
@@ -238,20 +233,29 @@ Task<> EpochReader::ReadBytes(PlacedSegment& placed, uint64_t offset, size_t siz
 
 Task<> EpochReader::ReadRecords(PlacedSegment& placed, std::span<const SegmentRow> rows,
                                 uint64_t skip, size_t size, std::span<char> buffer) {
-  SegmentSource source{.read = BlobOf(placed),
-                       .compute = std::bind_front(Decode, std::ref(host())),
-                       .scratch = buffer.subspan(size)};
-  std::shared_ptr<const Codebook> codebook;
+  SegmentSource source{.read = BlobOf(placed), .scratch = buffer.subspan(size)};
+  std::optional<Decoding> decoding;
   std::string spare;
   if (IsCoded(placed.segment)) {
+    std::shared_ptr<const Codebook> codebook;
     co_await Retry([&] { return FetchCodebook(codebook); });
-    source.codebook = codebook.get();
+    source.decoding = &decoding.emplace(std::move(codebook));
+    source.compute = std::bind_front(&EpochReader::Decode, this, std::ref(*decoding));
     if (source.scratch.size() < kDecodingScratchBytesMin) {
       spare.resize(kDecodingScratchBytesMin);
       source.scratch = spare;
     }
   }
   co_await eshuf::ReadRecords(source, rows, skip, buffer.first(size));
+}
+
+// Decoding a byte takes at least as long as copying or checking four.
+Task<> EpochReader::Decode(Decoding& decoding, size_t bytes, std::function<void()> pass) {
+  while (true) {
+    co_await MoveBytes(host(), 4 * bytes, pass);
+    if (!decoding.NeedsAnotherPass()) co_return;
+    co_await Retry([&] { return decoding.Borrow(); });
+  }
 }
 
 Task<> EpochReader::FetchCodebook(std::shared_ptr<const Codebook>& codebook) {

@@ -125,6 +125,7 @@ class EpochReader {
   BlobRangeReader BlobOf(PlacedSegment& placed);
   BlobRangeReader TableOf(PlacedSegment& placed, TableCache& tables);
   Task<> ReadBlob(PlacedSegment& placed, uint64_t offset, std::span<char> into);
+  Task<> Decode(Decoding& decoding, size_t bytes, std::function<void()> pass);
   Task<> FetchCodebook(std::shared_ptr<const Codebook>& codebook);
   Task<> Retry(std::function<Task<>()> attempt);
   Task<PlacedSegment> Locate(pb::LocateSegments place);

@@ -31,7 +31,13 @@ Task<pb::SegmentPage> Answer(pb::SegmentPage page, bool reachable) {
   co_return page;
 }
 
-enum class Storage : uint8_t { kPlain, kOfTheFirstRelease, kCoded, kCodedWithDictionariesInAFile };
+enum class Storage : uint8_t {
+  kPlain,
+  kOfTheFirstRelease,
+  kCoded,
+  kCodedWithDictionariesInAFile,
+  kCodedWithLentDictionaries
+};
 
 // An epoch on one worker's disk, whose coordinator gives pages of two segments.
 class StoredEpoch : public testing::TestWithParam<Storage> {
@@ -82,10 +88,21 @@ class StoredEpoch : public testing::TestWithParam<Storage> {
     AppendRange(*job_.mutable_coding(), kFirstNumber, 0);
     for (int range = 0; range < 100; ++range)
       AppendRange(*job_.mutable_coding(), 1 + (random_() % 300), (range + 1) % 3);
-    const bool in_file = GetParam() == Storage::kCodedWithDictionariesInAFile;
+    const bool in_file = GetParam() >= Storage::kCodedWithDictionariesInAFile;
+    const bool lent = GetParam() == Storage::kCodedWithLentDictionaries;
+    disk_->MakeFolder("gone");
+    no_disk_ = OpenRealDisk(folder_.Path("gone"));
+    disk_->Remove("gone");
     const auto room = std::make_shared<std::atomic<int64_t>>(in_file ? 0 : kMiB);
-    codebook_ = std::make_shared<Codebook>(job_.coding(), room, *disk_);
+    codebook_ = std::make_shared<Codebook>(job_.coding(), room, lent ? *no_disk_ : *disk_,
+                                           std::bind_front(&StoredEpoch::Lend, this));
     for (const Dictionary& dictionary : dictionaries_) codebook_->Add(dictionary.bytes());
+    EXPECT_EQ(codebook_->LacksAny(), lent);
+  }
+
+  Task<LentDictionary> Lend(uint32_t dictionary) {
+    co_return LentDictionary{.decompressor =
+                                 Decompressor(dictionaries_.at(dictionary - 1).bytes())};
   }
 
   Task<std::shared_ptr<const Codebook>> GetCodebook() { co_return codebook_; }
@@ -131,6 +148,7 @@ class StoredEpoch : public testing::TestWithParam<Storage> {
   TestFolder folder_;
   std::unique_ptr<RealHost> host_ = RealHost::Make({.cores = 2});
   std::unique_ptr<Disk> disk_ = OpenRealDisk(folder_.Path());
+  std::unique_ptr<Disk> no_disk_;  // It takes no file.
   BlobStore store_{*disk_};
   std::array<TestText, 2> texts_{TestText(1), TestText(2)};
   std::array<Dictionary, 2> dictionaries_{texts_[1].Train(), texts_[0].Train()};
@@ -271,7 +289,16 @@ TEST_P(StoredEpoch, StridedPositionsAreThoseOfTheFormula) {
     EXPECT_EQ(strided.Measure(memory_).body_bytes, expected.size());
     std::string body;
     for (StridedRecords::Cursor cursor; cursor.part != StridedRecords::Cursor::kDone;) {
-      body += strided.Next(cursor, memory_, codebook_.get());
+      Decoding decoding(codebook_);
+      for (const StridedRecords::Cursor begin = cursor;; cursor = begin) {
+        const std::string_view piece =
+            strided.Next(cursor, memory_, codebook_ ? &decoding : nullptr);
+        if (!decoding.NeedsAnotherPass()) {
+          body += piece;
+          break;
+        }
+        host_->Run(decoding.Borrow());
+      }
     }
     ASSERT_TRUE(body == expected) << "round " << round;
   }
@@ -279,7 +306,8 @@ TEST_P(StoredEpoch, StridedPositionsAreThoseOfTheFormula) {
 
 INSTANTIATE_TEST_SUITE_P(All, StoredEpoch,
                          testing::Values(Storage::kPlain, Storage::kOfTheFirstRelease,
-                                         Storage::kCoded, Storage::kCodedWithDictionariesInAFile));
+                                         Storage::kCoded, Storage::kCodedWithDictionariesInAFile,
+                                         Storage::kCodedWithLentDictionaries));
 
 }  // namespace
 }  // namespace eshuf

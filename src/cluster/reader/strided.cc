@@ -181,10 +181,10 @@ bool StridedRecords::coded() const {
 }
 
 std::string_view StridedRecords::Next(Cursor& cursor, std::span<char> memory,
-                                      const Codebook* codebook) const {
+                                      Decoding* decoding) const {
   std::span<char> piece = memory.subspan(kCacheBytes);
-  SegmentSource source{.codebook = codebook, .compute = ComputeHere};
-  if (codebook != nullptr) {
+  SegmentSource source{.decoding = decoding, .compute = ComputeHere};
+  if (decoding != nullptr) {
     source.scratch = Carve<char>(piece, std::max(piece.size() / 3, kDecodingScratchBytesMin));
   }
   std::span<char> room = piece;

@@ -74,8 +74,8 @@ class StridedRecords {
   [[nodiscard]] bool coded() const;
 
   // The next piece, in `memory`. Equal cursors and sizes of memory give equal pieces.
-  // The codebook is null unless it is needed.
-  std::string_view Next(Cursor& cursor, std::span<char> memory, const Codebook* codebook) const;
+  // The decoding is null unless a codebook is needed. A call is one pass of it.
+  std::string_view Next(Cursor& cursor, std::span<char> memory, Decoding* decoding) const;
 
  private:
   class Walk;

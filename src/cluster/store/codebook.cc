@@ -40,20 +40,23 @@ class KeptDictionary {
     crc_ = Crc32(bytes);
   }
 
-  Decompressor Open() {
-    if (const std::scoped_lock lock(mutex_); ready_) return *ready_;
+  std::optional<Decompressor> Open() {
+    if (const std::scoped_lock lock(mutex_); ready_ || lacking_) return ready_;
     std::string bytes(size_, '\0');
-    file_->Read(offset_, bytes);
-    if (Crc32(bytes) != crc_) {
-      damaged_ = true;
-      throw Error(ErrorKind::kUnavailable, "a dictionary was damaged on this worker's disk");
+    try {
+      file_->Read(offset_, bytes);
+      if (Crc32(bytes) != crc_) GiveUp();
+    } catch (const Error&) {
+      GiveUp();
     }
+    if (lacking_) return std::nullopt;
     Decompressor decompressor(bytes);
     KeepIfThereIsRoom(decompressor);
     return decompressor;
   }
 
-  [[nodiscard]] bool damaged() const { return damaged_; }
+  void GiveUp() { lacking_ = true; }
+  [[nodiscard]] bool lacking() const { return lacking_; }
 
  private:
   DictionaryRoom room_;
@@ -63,23 +66,30 @@ class KeptDictionary {
   uint64_t offset_ = 0;
   uint32_t size_ = 0;
   uint32_t crc_ = 0;
-  std::atomic<bool> damaged_ = false;
+  std::atomic<bool> lacking_ = false;
 };
 
-bool IsDamaged(const KeptDictionary& dictionary) { return dictionary.damaged(); }
+bool IsLacking(const KeptDictionary& dictionary) { return dictionary.lacking(); }
 
 Codebook::Codebook(pb::Coding coding)
     : coding_(std::move(coding)), room_(std::make_shared<std::atomic<int64_t>>(INT64_MAX)) {}
 
-Codebook::Codebook(pb::Coding coding, DictionaryRoom room, Disk& disk)
-    : coding_(std::move(coding)), room_(std::move(room)), disk_(&disk) {}
+Codebook::Codebook(pb::Coding coding, DictionaryRoom room, Disk& disk, DictionaryLender lender)
+    : coding_(std::move(coding)),
+      room_(std::move(room)),
+      disk_(&disk),
+      lender_(std::move(lender)) {}
 
 std::shared_ptr<KeptDictionary> Codebook::Add(std::string_view dictionary) {
   auto kept = std::make_shared<KeptDictionary>(room_);
   if (!kept->KeepIfThereIsRoom(Decompressor(dictionary))) {
-    if (!file_) file_ = disk_->CreateScratch();
-    kept->WriteTo(file_, file_bytes_, dictionary);
-    file_bytes_ += dictionary.size();
+    try {
+      if (!file_) file_ = disk_->CreateScratch();
+      kept->WriteTo(file_, file_bytes_, dictionary);
+      file_bytes_ += dictionary.size();
+    } catch (const Error&) {
+      kept->GiveUp();
+    }
   }
   Share(kept);
   return kept;
@@ -89,15 +99,28 @@ void Codebook::Share(std::shared_ptr<KeptDictionary> dictionary) {
   dictionaries_.push_back(std::move(dictionary));
 }
 
-bool Codebook::damaged() const {
-  return std::ranges::any_of(dictionaries_, &KeptDictionary::damaged);
+bool Codebook::LacksAny() const {
+  return std::ranges::any_of(dictionaries_, &KeptDictionary::lacking);
 }
 
-Decompressor Codebook::Open(uint32_t dictionary) const {
-  if (dictionary == 0 || dictionary > size()) {
+std::optional<Decompressor> Decoding::Open(uint32_t dictionary) {
+  if (dictionary == 0 || dictionary > codebook_->size()) {
     throw Error(ErrorKind::kCorrupt, "a compressed record has no dictionary");
   }
-  return dictionaries_[dictionary - 1]->Open();
+  if (dictionary < lent_number_) return std::nullopt;  // An earlier pass has had it.
+  if (lent_ && dictionary == lent_number_) return lent_->decompressor;
+  if (missed_ && dictionary >= *missed_) return std::nullopt;
+  std::optional<Decompressor> kept = codebook_->dictionaries_[dictionary - 1]->Open();
+  if (!kept) missed_ = dictionary;
+  return kept;
 }
+
+bool Decoding::NeedsAnotherPass() {
+  lent_.reset();
+  lent_number_ = std::exchange(missed_, std::nullopt).value_or(0);
+  return lent_number_ != 0;
+}
+
+Task<> Decoding::Borrow() { lent_ = co_await codebook_->lender_(lent_number_); }
 
 }  // namespace eshuf

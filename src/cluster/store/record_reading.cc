@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "cluster/protocol/coding.h"
@@ -35,16 +36,17 @@ std::vector<Placed> InOrderOfDictionaries(const pb::Coding& coding,
   return records;
 }
 
-void Decode(const Codebook& codebook, std::span<const SegmentRow> rows, std::string_view stored,
+void Decode(Decoding& decoding, std::span<const SegmentRow> rows, std::string_view stored,
             uint64_t skip, std::span<char> into) {
   std::optional<Decompressor> decompressor;
-  uint32_t opened = 0;
+  std::optional<uint32_t> opened;
   std::array<char, kPieceBytesMax> aside;  // For a record that is wanted in part.
   for (const auto& [dictionary, row, stored_at, at] :
-       InOrderOfDictionaries(codebook.coding(), rows)) {
+       InOrderOfDictionaries(decoding.coding(), rows)) {
     std::string_view bytes = stored.substr(stored_at, row->stored_size);
     if (row->coded) {
-      if (!decompressor || opened != dictionary) decompressor = codebook.Open(opened = dictionary);
+      if (std::exchange(opened, dictionary) != dictionary) decompressor = decoding.Open(dictionary);
+      if (!decompressor) continue;
       const bool whole = at >= skip && at + row->size <= skip + into.size();
       const std::span<char> record =
           whole ? into.subspan(at - skip, row->size) : std::span(aside).first(row->size);
@@ -105,7 +107,7 @@ Task<size_t> ReadShortOnes(const SegmentSource& source, std::span<const SegmentR
     room = room.subspan(StoredBytesOf(adjacent));
     rest = rest.subspan(adjacent.size());
   }
-  const auto decode = [&] { Decode(*source.codebook, rows, View(source.scratch), skip, into); };
+  const auto decode = [&] { Decode(*source.decoding, rows, View(source.scratch), skip, into); };
   co_await source.compute(bytes, decode);
   co_return into.size();
 }
@@ -138,7 +140,7 @@ Task<> ReadRecords(const SegmentSource& source, std::span<const SegmentRow> rows
   while (!into.empty()) {
     for (; skip >= rows.front().size; rows = rows.subspan(1)) skip -= rows.front().size;
     size_t count = 0;
-    if (source.codebook == nullptr) {
+    if (source.decoding == nullptr) {
       count = co_await ReadPlain(source, rows.first(CountAdjacent(rows)), skip, into);
     } else if (!IsLongRecord(rows.front().size)) {
       count = co_await ReadShortOnes(source, rows, skip, into);

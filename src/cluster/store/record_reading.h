@@ -18,7 +18,7 @@ inline constexpr size_t kDecodingScratchBytesMin = kPieceBytesMax + kCodedHeadBy
 // A segment that is not coded needs only the first.
 struct SegmentSource {
   BlobRangeReader read;
-  const Codebook* codebook = nullptr;
+  Decoding* decoding = nullptr;  // Either `compute` or the caller makes its further passes.
   // Runs work that blocks, bears repeating, and decodes so many bytes.
   std::function<Task<>(size_t, std::function<void()>)> compute;
   std::span<char> scratch;  // For stored bytes. With more of it, there are fewer reads.

@@ -10,6 +10,7 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kIdleMax = 60s;
+constexpr Duration kRenewAfter = 30s;  // The disk may by then take what it has refused.
 constexpr uint64_t kPageBytesEnough = 96 * kKiB;
 
 // Of a worker's memory: for dictionaries that are ready, and for knowing all of them.
@@ -36,13 +37,15 @@ Task<std::shared_ptr<const Codebook>> Codebooks::Get(JobId job) {
   Host& host = epochs_->worker().host;
   entry->used = host.Now();
   const Semaphore::Permit turn = co_await entry->fetching.Acquire();
-  if (entry->codebook && entry->codebook->damaged()) entry->codebook.reset();
+  if (entry->codebook && host.Now() - entry->made > kRenewAfter && entry->codebook->LacksAny()) {
+    entry->codebook.reset();
+  }
   // If this reader leaves, the next one goes on from the same dictionary.
   while (!entry->codebook || !entry->index.dictionaries().empty()) {
     const Semaphore::Permit page = co_await pages_.Acquire();
     if (!entry->codebook) co_await FetchIndex(job, *entry);
     co_await AddSome(job, *entry);
-    entry->used = host.Now();
+    entry->used = entry->made = host.Now();
     KeepWithinBudget();
   }
   co_return entry->codebook;
@@ -55,7 +58,18 @@ Task<> Codebooks::FetchIndex(JobId job, Entry& entry) {
   entry.bytes = kCodebookBytes +
                 (kItemBytes * (entry.index.dictionaries_size() + entry.index.coding().ends_size()));
   entry.codebook = std::make_shared<Codebook>(std::move(*entry.index.mutable_coding()), room_,
-                                              epochs_->worker().disk);
+                                              epochs_->worker().disk,
+                                              std::bind_front(&Codebooks::Lend, this, job));
+}
+
+Task<LentDictionary> Codebooks::Lend(JobId job, uint32_t dictionary) {
+  Semaphore::Permit turn = co_await pages_.Acquire();
+  pb::GetDictionaries request;
+  request.set_job(job);
+  request.set_begin(dictionary - 1);
+  request.set_end(dictionary);
+  const auto page = co_await epochs_->Ask<pb::DictionaryPage>(request);
+  co_return LentDictionary{std::move(turn), Decompressor(page.dictionaries(0))};
 }
 
 // The next dictionaries that are known here, or else a page of those that are not.
@@ -92,7 +106,7 @@ Task<> Codebooks::AddSome(JobId job, Entry& entry) {
 std::shared_ptr<KeptDictionary> Codebooks::Find(const pb::CodebookIndex::Entry& name) const {
   const auto found = known_.find({name.owner(), name.index()});
   std::shared_ptr<KeptDictionary> kept = found == known_.end() ? nullptr : found->second.lock();
-  return kept && !IsDamaged(*kept) ? kept : nullptr;
+  return kept && !IsLacking(*kept) ? kept : nullptr;
 }
 
 // The one that was used last stays, however large it is.

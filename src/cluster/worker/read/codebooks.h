@@ -34,11 +34,13 @@ class Codebooks {
     std::shared_ptr<Codebook> codebook;
     pb::CodebookIndex index;  // Empty once the codebook is whole.
     uint64_t bytes = 0;       // Without what it shares with others.
+    Instant made;
     Instant used;
   };
   using Name = std::pair<uint64_t, uint32_t>;
 
   Task<> FetchIndex(JobId job, Entry& entry);
+  Task<LentDictionary> Lend(JobId job, uint32_t dictionary);
   Task<> AddSome(JobId job, Entry& entry);
   [[nodiscard]] std::shared_ptr<KeptDictionary> Find(const pb::CodebookIndex::Entry& name) const;
   void KeepWithinBudget();

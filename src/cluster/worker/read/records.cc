@@ -42,10 +42,16 @@ class RecordsBody : public Body {
   Task<std::string_view> Fill(uint64_t offset, uint64_t /*wanted_bytes*/,
                               std::span<char> buffer) override {
     if (offset == next_piece_.offset) piece_ = next_piece_;
-    StridedRecords::Cursor cursor = piece_.cursor;
+    StridedRecords::Cursor cursor;
     std::string_view bytes;
-    const std::shared_ptr<const Codebook> codebook = co_await CodebookIfNeeded();
-    co_await worker_->host.Offload([&] { bytes = records_.Next(cursor, buffer, codebook.get()); });
+    Decoding decoding(co_await CodebookIfNeeded());
+    while (true) {
+      cursor = piece_.cursor;
+      co_await worker_->host.Offload(
+          [&] { bytes = records_.Next(cursor, buffer, records_.coded() ? &decoding : nullptr); });
+      if (!decoding.NeedsAnotherPass()) break;
+      co_await decoding.Borrow();
+    }
     next_piece_ = {.offset = piece_.offset + bytes.size(), .cursor = cursor};
     co_return bytes.substr(offset - piece_.offset);
   }
