@@ -140,14 +140,31 @@ def test_a_stored_backup_restores_whole(stored, tmp_path):
     assert_whole(stored, tmp_path)
 
 
+def lose_metadata_while_workers_are_off(cluster, count):
+    cluster.up()
+    for worker in cluster.workers[-count:]:
+        worker.pause()
+    for process in cluster.coordinators + cluster.etcd:
+        process.wipe()
+    cluster.up()
+
+
 @pytest.mark.parametrize("stored", [FOLDER / "format-4.tar.xz"], indirect=True)
 def test_a_stored_backup_knows_a_machine_that_is_off(stored, tmp_path):
-    stored.up()
-    stored.workers[-1].pause()
-    for process in stored.coordinators + stored.etcd:
-        process.wipe()
-    start_and_restore(stored, tmp_path / "backup.json")
+    lose_metadata_while_workers_are_off(stored, 1)
+    stored.run("restore", tmp_path / "backup.json")
     assert [worker["live"] for worker in stored.json("workers")["workers"]] == [True, True, False]
+
+
+@pytest.mark.parametrize("stored", [FOLDER / "0.2.0.tar.xz"], indirect=True)
+def test_a_backup_that_counts_no_machines_still_waits_for_most(stored, tmp_path):
+    """One machine alone would judge by its own clock which epochs have expired."""
+    lose_metadata_while_workers_are_off(stored, 2)
+    with stored.start("restore", tmp_path / "backup.json") as restore:
+        assert any(b"only 1 of 3 do" in line for line in restore.stderr)
+        restore.kill()
+    stored.workers[-1].resume()
+    stored.run("restore", tmp_path / "backup.json")
 
 
 @every_version

@@ -129,7 +129,8 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
   bool taken = co_await Restore(catalog.unfenced, std::move(step));
   if (taken && body.value("last", false)) {
     const BackupEntries none;
-    const FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, machines);
+    FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, machines);
+    if (machines == 0) former.machines = co_await MachinesThatDatasetsShow(catalog.meta);
     co_await RemoveRevivedJobs(coordinator, former);
     co_await RegisterAbsentWorkers(coordinator, former.workers);
     RestoreStep end{.backup = backup,

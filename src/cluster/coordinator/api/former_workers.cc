@@ -50,6 +50,14 @@ Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entr
   co_return former;
 }
 
+Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta) {
+  int most = 0;
+  for (const auto& one : co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets))) {
+    most = std::max(most, one->contents().document().holders_size());
+  }
+  co_return most;
+}
+
 Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former) {
   MetaStore& meta = coordinator.catalog.unfenced;
   const Roster& roster = coordinator.fleet.roster;

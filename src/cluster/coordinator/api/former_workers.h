@@ -17,6 +17,9 @@ Task<> AddWorkersToBackup(MetaStore& meta, MetaListing& catalog);
 Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entries,
                                       uint64_t machines);
 
+// For a backup that does not say how many there were: at least the holders of any one document.
+Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta);
+
 // Returns once every coordinator has had time to learn of them.
 Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former);
 
