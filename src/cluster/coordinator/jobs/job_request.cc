@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -25,6 +26,7 @@ namespace {
 constexpr uint64_t kExpirySecondsMax = uint64_t{100} * 365 * 24 * 3600;
 constexpr uint64_t kKeepLastMax = 1000;
 constexpr size_t kReadsAtOnce = 8;
+constexpr size_t kNamesReadSinglyMax = 100;  // More could outlast the client's patience.
 constexpr size_t kPatternBytesMax = 500;
 
 std::string SeedOf(const nlohmann::json& body) {
@@ -119,19 +121,25 @@ void AddMatches(const MixSource& pattern, std::span<const StoredDataset> visible
   }
 }
 
-void ExpandPatterns(std::span<const StoredDataset> visible, Draft& draft) {
+void FindInListing(std::span<const StoredDataset> visible, Draft& draft) {
+  const auto full_name = [&](const MixSource& named) {
+    return named.name.find('/') != std::string::npos ? named.name
+                                                     : draft.job.team() + '/' + named.name;
+  };
+  std::map<std::string, const StoredDataset*> by_name;
+  for (const StoredDataset& dataset : visible) {
+    by_name[dataset->team() + '/' + dataset->name()] = &dataset;
+  }
   draft.inputs.clear();
   std::set<std::string> taken;
-  for (const MixSource& named : draft.sources) {
-    const bool with_team = named.name.find('/') != std::string::npos;
-    taken.insert(with_team ? named.name : draft.job.team() + '/' + named.name);
-  }
+  for (const MixSource& named : draft.sources) taken.insert(full_name(named));
   for (const MixSource& named : std::exchange(draft.sources, {})) {
     if (IsPattern(named)) {
       AddMatches(named, visible, taken, draft);
     } else {
+      const auto found = by_name.find(full_name(named));
       draft.sources.push_back(named);
-      draft.inputs.emplace_back();
+      draft.inputs.push_back(found == by_name.end() ? StoredDataset() : *found->second);
     }
     CheckCount(draft.sources.size());
   }
@@ -182,9 +190,9 @@ JobRequest Completed(Draft draft) {
 Task<JobRequest> ReadJobRequest(Host& host, Datasets& datasets, const Principal& caller,
                                 const nlohmann::json& body) {
   Draft draft = ReadBody(caller, body);
-  if (std::ranges::any_of(draft.sources, IsPattern)) {
+  if (draft.sources.size() > kNamesReadSinglyMax || std::ranges::any_of(draft.sources, IsPattern)) {
     const std::vector<StoredDataset> visible = co_await datasets.List(caller);
-    co_await host.Offload([&] { ExpandPatterns(visible, draft); });
+    co_await host.Offload([&] { FindInListing(visible, draft); });
   }
   co_await ForEach(host, draft.inputs.size(), kReadsAtOnce, [&](size_t index) {
     return FindWhole(datasets, caller, draft.sources[index].name, draft.inputs[index]);
