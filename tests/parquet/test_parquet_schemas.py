@@ -150,6 +150,15 @@ def test_an_extension_type_survives_a_first_file_of_nulls(shuffle, tmp_path):
     assert sorted(map(str, pd.read_parquet(shuffle()[0])["x"])) == ["2020-01", "NaT"]
 
 
+def test_a_feature_within_a_list_survives_a_first_file_of_empty_lists(shuffle, tmp_path):
+    kinds = {"a": ([], {"dtype": "null", "_type": "Value"}), "b": ([b"x"], {"_type": "Image"})}
+    for name, (row, kind) in kinds.items():
+        note = {"info": {"features": {"x": {"feature": kind, "_type": "List"}}}}
+        table = pa.table({"x": [row]}, metadata={"huggingface": json.dumps(note)})
+        write(tmp_path / f"in/{name}.parquet", table)
+    assert json.loads(pq.read_schema(shuffle()[0]).metadata[b"huggingface"]) == note
+
+
 def test_a_named_range_index_stays_with_its_rows(shuffle, tmp_path):
     ranges = [pd.RangeIndex(100, 80, -2), pd.Index([7, 3, 4]), pd.RangeIndex(200, 205)]
     for number, ids in enumerate(ranges):

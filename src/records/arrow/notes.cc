@@ -71,6 +71,17 @@ bool IsMasked(const Json& pandas, const pb::ParquetField& column) {
   return name.starts_with("Int") || name.starts_with("UInt") || name == column.type() + "[pyarrow]";
 }
 
+// How many of the field and its parts have their type in `stored`, and not just null.
+size_t TypesKnown(const pb::ParquetField& field, const pb::ParquetField& stored) {
+  if (stored.type() != field.type()) return 0;
+  size_t known = 1;
+  for (const pb::ParquetField& child : field.children()) {
+    if (const pb::ParquetField* own = FindChild(stored, child.name()))
+      known += TypesKnown(child, *own);
+  }
+  return known;
+}
+
 // One writer's note in each source.
 class Descriptions {
  public:
@@ -79,14 +90,16 @@ class Descriptions {
     for (const NoteSource& source : sources) notes_.push_back(NoteOf(*source.notes, key));
   }
 
-  // That of the first source that knows the column's type.
+  // That of the first source that knows the most of the column's types.
   [[nodiscard]] const Json& About(const pb::ParquetField& column) const {
+    std::pair<size_t, const Json*> best{0, &notes_.front()};
     for (size_t i = 0; i < notes_.size(); ++i) {
       const pb::ParquetField* stored = FindChild(*sources_[i].row, column.name());
-      if (stored == nullptr || stored->type() != column.type()) continue;
-      if (!of_pandas_ || !column.masked() || stored->masked()) return notes_[i];
+      if (stored == nullptr || (of_pandas_ && column.masked() && !stored->masked())) continue;
+      const size_t known = TypesKnown(column, *stored);
+      if (known > best.first) best = {known, &notes_[i]};
     }
-    return notes_.front();
+    return *best.second;
   }
 
   [[nodiscard]] Json Entry(const pb::ParquetField& column, const char* list,
