@@ -6,10 +6,11 @@
 
 **Cause.** A line that ends with LF may hold three CRs or NULs as text. But the reader had added that LF itself.
 
-**Fix.** None is tolerated of a kind that also ends the line. To tolerate none in any file without LF would have refused
-documents of one line for a single U+2028.
+**Fix.** None is tolerated in a file that has no LF and ends with one of them. To tolerate none in any file without LF would
+have refused documents of one line for a single U+2028. The first fix did not ask whose the LF was, and refused a sound line that
+ended with U+001E and LF, which `test_ten_thousand_tiny_files_need_few_descriptors` showed.
 
-**Test.** `test_other_line_ends_get_one_refusal` in `tests/local/test_text_inputs.py`.
+**Test.** `test_other_line_ends_get_one_refusal` and `test_a_single_line_may_hold_another_line_end` in
+`tests/local/test_text_inputs.py`.
 
-**Cost.** A file of one CRLF line with another CR in it needs `--format lines`. Up to four lines are still one record if
-the last has no line end at all.
+**Cost.** Nothing. Up to four lines are still one record if the last has no line end at all.

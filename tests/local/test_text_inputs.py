@@ -88,6 +88,11 @@ def test_other_line_ends_get_one_refusal(shuffler, name, line, end, count):
     assert re.search("its lines end with .*, not LF. Convert it", message)
 
 
+@pytest.mark.parametrize("line", [b"a\x1eb\x1e\n", b"a\rb\r\n", "a\u2028b".encode()])
+def test_a_single_line_may_hold_another_line_end(shuffler, line):
+    shuffler.expect({"a.txt": line}, reference.lines(line))
+
+
 @pytest.mark.parametrize(
     ("text", "encoding"),
     [

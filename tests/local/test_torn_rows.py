@@ -34,6 +34,24 @@ def test_a_quoted_field_may_go_on_after_a_tab(shuffler, header, flags, more):
     assert shuffler.result["records"] == 20
 
 
+@pytest.mark.parametrize("end", [b"\n", b"\r\n"])
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        (b"text", b'"a\nb"'),
+        (b"text", b'"a\nb\nc\td"'),
+        (b"", b'"a\nb"'),
+        (b"", b'1\t"a\nb\nc"\t2'),
+    ],
+)
+def test_a_quoted_line_break_is_found_where_no_line_lacks_a_tab(shuffler, header, row, end):
+    files = {"a.tsv": (header and header + end) + (row + end) * 3}
+    options = [] if header else ["noheader"]
+    assert "tsv:quoted" in shuffler.refusal(files, "--format=" + ":".join(["tsv", *options]))
+    shuffler.shards(files, "--format=tsv:" + ",".join(["quoted", *options]))
+    assert shuffler.result["records"] == 3
+
+
 TABLES = [
     ("a.tsv", b"", []),
     ("a.tsv", b"id,text,label\n", ["--format=tsv"]),
@@ -68,6 +86,8 @@ def test_a_whole_row_may_end_with_a_backslash(shuffler, name, header, flags):
         ("a.tsv", b"1\tso so :\\\n2\tgood\n" * 2 + b"3\tbad\n" * 5, [], 9),
         ("a.csv", b"id,folder\n" + b"1,C:\\dir\\\n" * 3 + b"\n", ["--format=csv"], 3),
         ("a.tsv", b'id\ttext\n1\tabc\n\tdisk 5"\n2\tb\n', ["--format=tsv"], 3),
+        ("a.tsv", b'text\nx"\n"y\nz\n', ["--format=tsv"], 3),
+        ("a.tsv", b'text\tid\n"So.\t1\nNow.\t2\nGo."\t3\n', ["--format=tsv"], 3),
     ],
 )
 def test_sound_rows_are_not_taken_for_torn_ones(shuffler, name, text, flags, records):

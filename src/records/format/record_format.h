@@ -43,6 +43,9 @@ class Cutter {
     return Preamble{};
   }
 
+  // Before CheckGuess, if the LF that ends its sample is not the file's own.
+  void NoteSampleGotLf() { sample_got_lf_ = true; }
+
   // Refuses a file whose first records put the guess in doubt. `below` may end anywhere.
   virtual void CheckGuess(std::string_view /*header*/, std::string_view /*below*/) const {}
 
@@ -69,10 +72,12 @@ class Cutter {
   }
 
   [[nodiscard]] bool reads_input() const { return reads_input_; }
+  [[nodiscard]] bool sample_got_lf() const { return sample_got_lf_; }
   Skipped& mutable_skipped() { return skipped_; }
 
  private:
   std::string path_;
+  bool sample_got_lf_ = false;
   Skipped skipped_;
   bool reads_input_ = false;
   bool guessed_ = false;

@@ -73,7 +73,9 @@ std::string ExtentReader::ReadFileStart() {
     if (window_->pending().starts_with(kByteOrderMark)) window_->Drop(kByteOrderMark.size());
   }
   while (true) {
-    EndLastLine();
+    if (EndLastLine() && window_->offset() + window_->pending().size() <= sample_bytes) {
+      cutter_->NoteSampleGotLf();
+    }
     if (auto preamble = cutter_->ReadPreamble(window_->pending(), window_->at_end())) {
       window_->Drop(preamble->bytes);
       // Only the bytes that every reader has seen count, so that all decide alike.

@@ -187,21 +187,28 @@ class CsvCutter final : public SiftingCutter {
         "spaces before quoted fields, or name the separator, as in --format csv:semicolon");
   }
 
-  // Of the lines of a row with a quoted line break, the first or the last lacks a quote and a tab,
-  // unless a tab indents it.
+  // Of the lines of a row with a quoted line break, the first or the last lacks a quote and, as a
+  // rule, a tab.
   void CheckWhole(Text text, size_t end) {
     const size_t begin = text.bytes.rfind('\n', end - 1) + 1;
-    const auto tabs = [](std::string_view row) { return std::ranges::count(row, '\t'); };
     const std::string_view line = text.bytes.substr(begin, end - begin);
-    if (tabs(line) >= tabs(header_.names()) && !(field_opened_ && IsIndentedEndOfField(line))) {
-      const std::string_view row = text.bytes.substr(begin, end + 1 - begin);
-      field_opened_ = field_opened_ || !FirstRow(row, "\t", Quotes::kDoubled).whole();
-      return;
+    if (TabsIn(line) < TabsIn(header_.names()) || EndsOpenField(line, text.offset + begin)) {
+      Refuse(text.offset + begin,
+             "this line lacks a quote, and seems to be a piece of a row whose quoted field holds a "
+             "line break. To keep such rows whole, use --format {}. If quotes are plain text here, "
+             "use --format {}",
+             dialect_.With(Quotes::kDoubled).Name(), dialect_.With(Quotes::kNone).Name());
     }
-    Refuse(text.offset + begin,
-           "this line lacks a quote and a field, as if a quoted field held a line break. To keep "
-           "such rows whole, use --format {}. If quotes are plain text here, use --format {}",
-           dialect_.With(Quotes::kDoubled).Name(), dialect_.With(Quotes::kNone).Name());
+    if (FirstRow(text.bytes.substr(begin, line.size() + 1), "\t", Quotes::kDoubled).whole()) return;
+    after_first_open_ = std::min(after_first_open_, text.offset + end + 1);
+  }
+
+  // For a line that lacks a quote, and no tab of the header's. Plain text has stray quotes too, so
+  // a line that has all of several columns is a row.
+  [[nodiscard]] bool EndsOpenField(std::string_view line, uint64_t offset) const {
+    if (offset < after_first_open_) return false;
+    if (IsIndentedEndOfField(line)) return true;
+    return dialect_.header ? TabsIn(header_.names()) == 0 : FirstFieldCloses(line);
   }
 
   void CheckEscapes(Text text, size_t begin, size_t end) {
@@ -247,8 +254,9 @@ class CsvCutter final : public SiftingCutter {
   RepeatedHeader header_;
   EscapedBreaks escapes_;
   uint64_t backslash_offset_ = Window::kNoStop;  // Of the first closing quote after a backslash.
-  bool field_opened_ = false;  // A line has ended within what may be a quoted field.
-  size_t loose_quotes_ = 0;    // In this row, from the first one that is text but seems to open.
+  // After the first line that ends within what may be a quoted field.
+  uint64_t after_first_open_ = Window::kNoStop;
+  size_t loose_quotes_ = 0;  // In this row, from the first one that is text but seems to open.
 };
 
 class CsvFormat final : public RecordFormat {

@@ -25,7 +25,7 @@ class LinesCutter final : public Cutter {
   void CheckGuess(std::string_view /*header*/, std::string_view below) const override {
     if (LooksBinary(below)) {
       if (!named_as_text_) Refuse(0, "{}{}", kBinaryData, kOrAsLines);
-    } else if (const auto cause = ForeignLineEnds(below, below.ends_with('\n') ? kStrayEnds : 0)) {
+    } else if (const auto cause = ForeignLineEnds(below, ToleratedEnds(below))) {
       Refuse(0, "{}{}", *cause, kOrAsLines);
     }
     if (!tsv_) return;
@@ -63,6 +63,12 @@ class LinesCutter final : public Cutter {
   }
 
  private:
+  [[nodiscard]] size_t ToleratedEnds(std::string_view sample) const {
+    if (!sample.ends_with('\n')) return 0;
+    sample.remove_suffix(1);
+    return sample_got_lf() && EndsWithForeignLineEnd(sample) ? 0 : kStrayEnds;
+  }
+
   bool tsv_;
   bool named_as_text_;
 };

@@ -134,18 +134,22 @@ std::optional<std::string> ForeignLineEndAtStart(std::string_view text) {
 std::optional<std::string> ForeignLineEnds(std::string_view text, size_t tolerated) {
   // In a line that has its LF and control characters of all kinds, a CR is one more of those.
   if (text.ends_with('\n') && IsFullOfControls(text, /*with_nul=*/false)) return std::nullopt;
-  const std::string_view line = text.substr(0, text.size() - (text.ends_with('\n') ? 1 : 0));
   // Line ends after the last line show nothing.
   text = text.substr(0, text.find_last_not_of(kBlanks) + 1);
   if (text.find('\n') != std::string::npos) return std::nullopt;
   for (const LineEnd& end : kLineEnds) {
-    size_t count = line.ends_with(end.bytes) ? tolerated : 0;
+    size_t count = 0;
     for (size_t at = text.find(end.bytes); at != std::string::npos;
          at = text.find(end.bytes, at + 1)) {
       if (++count > tolerated) return RefusalOf(end);
     }
   }
   return std::nullopt;
+}
+
+bool EndsWithForeignLineEnd(std::string_view text) {
+  return std::ranges::any_of(kLineEnds,
+                             [&](const LineEnd& end) { return text.ends_with(end.bytes); });
 }
 
 }  // namespace eshuf

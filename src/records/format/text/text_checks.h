@@ -23,7 +23,8 @@ std::optional<std::string_view> WhyNotText(std::string_view sample, bool guessed
 std::optional<std::string> ForeignLineEndAtStart(std::string_view text);
 
 // The same for a text of one line by its LFs, with more than `tolerated` such line ends in it.
-// None is tolerated of a kind that also ends the line, whose LF the reader may have added.
 std::optional<std::string> ForeignLineEnds(std::string_view text, size_t tolerated = 0);
+
+bool EndsWithForeignLineEnd(std::string_view text);
 
 }  // namespace eshuf

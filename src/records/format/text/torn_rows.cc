@@ -14,8 +14,6 @@ constexpr size_t kLinesInPairs = 32;
 
 bool IsBlank(std::string_view line) { return line.find_first_not_of(" \r\n") == std::string::npos; }
 
-ptrdiff_t TabsIn(std::string_view line) { return std::ranges::count(line, '\t'); }
-
 // Empty unless `text` has all of it.
 std::string_view TakeLine(std::string_view& text) {
   const std::string_view line = text.substr(0, text.find('\n') + 1);
@@ -30,11 +28,12 @@ bool Continues(std::string_view line, std::string_view next) {
     next = next.substr(0, end);
     if (TabsIn(line) == 0 || TabsIn(line) != TabsIn(next)) return true;
   }
-  const std::string_view field = next.substr(0, next.find('\t'));
-  return field.ends_with('"') && std::ranges::count(field, '"') % 2 == 1;
+  return FirstFieldCloses(next);
 }
 
 }  // namespace
+
+ptrdiff_t TabsIn(std::string_view line) { return std::ranges::count(line, '\t'); }
 
 UntornLines FindTornLine(std::string_view text, bool at_end) {
   for (size_t at = text.find('"'); at != std::string::npos; at = text.find('"', at)) {
@@ -77,6 +76,12 @@ UntornLines FindEscapedBreak(std::string_view text, bool at_end) {
     if (in_pairs && lines >= 4) return {.bytes = begin, .torn = true};
   }
   return {.bytes = text.size()};
+}
+
+bool FirstFieldCloses(std::string_view line) {
+  std::string_view field = line.substr(0, line.find('\t'));
+  if (field.ends_with('\r')) field.remove_suffix(1);
+  return field.ends_with('"') && std::ranges::count(field, '"') % 2 == 1;
 }
 
 bool IsIndentedEndOfField(std::string_view line) {

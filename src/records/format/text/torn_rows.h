@@ -14,6 +14,8 @@ inline constexpr std::string_view kEscapedBreak =
     "a backslash seems to escape a line break within a row here, as databases write it. Export the "
     "table with quoted fields, or with \\n for line breaks";
 
+ptrdiff_t TabsIn(std::string_view line);
+
 struct UntornLines {
   size_t bytes = 0;
   bool torn = false;  // Of the line after them. Otherwise more text is needed to judge that one.
@@ -27,6 +29,9 @@ UntornLines FindTornLine(std::string_view text, bool at_end);
 // The same for a line that ends with a backslash. It is torn if one of the next two lines has other
 // tabs and is not blank, or if every second line goes on to end so.
 UntornLines FindEscapedBreak(std::string_view text, bool at_end);
+
+// Whether the line's first field ends with a quote that it has not opened.
+bool FirstFieldCloses(std::string_view line);
 
 // For a line with an odd number of quotes: it begins with a tab, and its last quote ends a field.
 bool IsIndentedEndOfField(std::string_view line);
