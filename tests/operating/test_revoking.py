@@ -366,6 +366,32 @@ def test_a_restore_brings_back_no_removed_job(start_cluster, tmp_path):
     assert cluster.run("cat", cluster.shuffle("text", "--seed", 1)) == b"one\n"
 
 
+def test_repeated_steps_of_a_restore_bring_back_no_removed_job(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
+    kept, _ = remove_a_job_after_a_backup(cluster, path)
+    wait_until(lambda: finished_ids(cluster.workers[0]), "the worker knows")
+    backup = json.loads(path.read_text())
+    entries = backup["entries"]
+    records = [key for key, _ in entries].index(f"catalog/job/admin/{min(kept)}")
+    lose_metadata(cluster)
+    cluster.up()
+
+    def send(entries, **fields):
+        body = {"sha256": backup["sha256"], "entries": entries, "first": False} | fields
+        return cluster.request("POST", "/v1/restore", body).status
+
+    def fails_after_the_removal():
+        return (
+            send(entries[records:], last=True, machines=3) == 503 and listed_jobs(cluster) == kept
+        )
+
+    wait_until(lambda: send(entries[:records], first=True) == 200, "the restore has begun")
+    wait_until(fails_after_the_removal, "the last step has removed the job")
+    wait_until(lambda: send(entries[records:]) == 200, "a late step has arrived")
+    wait_until(lambda: send(entries[records:], last=True, machines=1) == 200, "the restore ends")
+    assert listed_jobs(cluster) == kept
+
+
 def test_a_restore_brings_back_no_epoch_beyond_keep_last(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     cluster.run("dataset", "add", "text", "-", input=b"one\n")

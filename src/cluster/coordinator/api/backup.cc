@@ -113,7 +113,9 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
   const nlohmann::json body = call.Json();
   CheckFields(body, {"sha256", "entries", "machines", "first", "last"});
   const std::string backup = body.at("sha256");
-  RestoreStep step{.backup = backup, .first = body.value("first", true), .last = false};
+  const bool last = body.value("last", false);
+  RestoreStep step{
+      .backup = backup, .first = body.value("first", true), .completes = last, .last = false};
   for (const nlohmann::json& entry : body.at("entries")) {
     MetaTransaction::Put put{.key = entry.at(0)};
     if (entry.at(1).is_number_unsigned()) {
@@ -127,7 +129,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
   const uint64_t machines = NumberField(body, "machines", 0, UINT32_MAX).value_or(0);
   co_await LeaveOutRevoked(coordinator, machines, revoked, step);
   bool taken = co_await Restore(catalog.unfenced, std::move(step));
-  if (taken && body.value("last", false)) {
+  if (taken && last) {
     const BackupEntries none;
     FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, machines);
     if (machines == 0) former.machines = co_await MachinesThatDatasetsShow(catalog.meta);

@@ -73,11 +73,30 @@ Task<std::optional<MetaTransaction::Condition>> Begin(MetaStore& meta, const Res
   }
 }
 
+Error Overtaken() {
+  return {ErrorKind::kUnavailable, "the restore went on elsewhere, or etcd was emptied, meanwhile"};
+}
+
 Task<bool> PutIfAllMissing(MetaStore& meta, BackupEntries entries,
                            MetaTransaction::Condition under_way) {
   MetaTransaction all{.conditions = {std::move(under_way)}, .puts = std::move(entries)};
   for (const MetaTransaction::Put& entry : all.puts) all.conditions.push_back({entry.key, 0});
   co_return (co_await meta.Commit(std::move(all))).has_value();
+}
+
+// Writing the mark again voids every step that is still on its way.
+Task<> PutEntries(MetaStore& meta, const RestoreStep& step, MetaTransaction::Condition under_way) {
+  if (co_await meta.Get(keys::Of(keys::kRestoredWhole))) co_return;
+  if (!co_await PutIfAllMissing(meta, step.entries, under_way)) {
+    for (const MetaTransaction::Put& entry : step.entries) {
+      co_await PutIfAllMissing(meta, BackupEntries(1, entry), under_way);
+    }
+  }
+  if (!step.completes) co_return;
+  MetaTransaction complete{
+      .conditions = {under_way},
+      .puts = {{under_way.key, step.backup}, {keys::Of(keys::kRestoredWhole), ""}}};
+  if (!co_await meta.Commit(std::move(complete))) throw Overtaken();
 }
 
 }  // namespace
@@ -114,20 +133,16 @@ Task<bool> Restore(MetaStore& meta, RestoreStep step) {
   PutInOrder(step.entries);
   const std::optional<MetaTransaction::Condition> under_way = co_await Begin(meta, step);
   if (!under_way) co_return false;
-  if (!co_await PutIfAllMissing(meta, step.entries, *under_way)) {
-    for (const MetaTransaction::Put& entry : step.entries) {
-      co_await PutIfAllMissing(meta, BackupEntries(1, entry), *under_way);
-    }
-  }
+  co_await PutEntries(meta, step, *under_way);
   if (!step.last) co_return true;
   co_await DeleteEntries(meta, (co_await meta.List(keys::Of(keys::kPieces), 0)).entries);
   MetaTransaction end = std::move(step.note);
   end.conditions.push_back(*under_way);
   end.puts.push_back({keys::Of(keys::kFreed), ""});
   end.puts.push_back({keys::Of(keys::kLastRestore), step.backup});
-  end.deletes = {under_way->key, keys::Of(keys::kWorkersAtBackup)};
+  end.deletes = {under_way->key, keys::Of(keys::kWorkersAtBackup), keys::Of(keys::kRestoredWhole)};
   if (co_await meta.Commit(std::move(end))) co_return true;
-  throw Error(ErrorKind::kUnavailable, "the restore was ended, or etcd emptied, meanwhile");
+  throw Overtaken();
 }
 
 Task<std::string> JoinPieces(MetaStore& meta, std::string key, uint64_t count) {

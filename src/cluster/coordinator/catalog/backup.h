@@ -21,12 +21,14 @@ struct RestoreStep {
   std::string backup;  // Its checksum.
   BackupEntries entries;
   bool first = true;
+  bool completes = false;  // These are the last entries, though the restore may not end yet.
   bool last = true;
   MetaTransaction note;  // Is stored with the end of the restore.
 };
 
 // The catalog is shut from the first step to the last; see FencedStore, which `meta` must not be.
-// No entry is ever overwritten, so any step may be repeated. False if this backup's restore had
+// No entry is ever overwritten, and none is stored after the step that completes them, so any step
+// may be repeated, also once entries have been deleted again. False if this backup's restore had
 // ended before. Throws kConflict if the catalog has records from anywhere else, or has lost the
 // earlier steps.
 Task<bool> Restore(MetaStore& meta, RestoreStep step);

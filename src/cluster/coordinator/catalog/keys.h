@@ -53,9 +53,10 @@ inline constexpr std::string_view kWorkersAtBackup = "catalog/workers";
 // These are outside the catalog, and so not in backups.
 inline constexpr std::string_view kLastRestore = "restore/last";  // The checksum, once it has ended
 inline constexpr std::string_view kRestoreTime = "restore/time";  // Of that end, in Unix seconds
-inline constexpr std::string_view kPieces = "restore/piece/";     // KEY/INDEX: part of a wide value
-inline constexpr std::string_view kBackups = "backup/";    // RANDOM, while a long one is taken
-inline constexpr std::string_view kAttempts = "attempt/";  // TEAM/REQUEST: its latest attempt
+inline constexpr std::string_view kRestoredWhole = "restore/whole";  // It takes no more entries
+inline constexpr std::string_view kPieces = "restore/piece/";  // KEY/INDEX: part of a wide value
+inline constexpr std::string_view kBackups = "backup/";        // RANDOM, while a long one is taken
+inline constexpr std::string_view kAttempts = "attempt/";      // TEAM/REQUEST: its latest attempt
 
 inline std::string Of(std::string_view prefix, std::string_view name = "") {
   return std::string(prefix).append(name);
