@@ -310,12 +310,6 @@ Disk::NameSource BlobStore::WalkNames(OwnerId owner) {
   };
 }
 
-std::vector<std::string> BlobStore::Names(OwnerId owner) {
-  std::vector<std::string> names;
-  for (const Disk::NameSource next = WalkNames(owner); auto name = next();) names.push_back(*name);
-  return names;
-}
-
 void BlobStore::RequireSoundFolder(OwnerId owner) {
   if (!IsSetAside(FolderOf(owner))) return;
   for (const Disk::NameSource next = WalkNames(owner); next();) {

@@ -125,7 +125,6 @@ class BlobStore {
   // blocks here than a worker can hold names. The result throws kCorrupt if the folder cannot be
   // read, which then takes no blob until it can.
   Disk::NameSource WalkNames(OwnerId owner);
-  std::vector<std::string> Names(OwnerId owner);
   void RemoveOwner(OwnerId owner);
   void Remove(OwnerId owner, const std::string& name);  // It may be missing.
 

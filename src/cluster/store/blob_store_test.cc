@@ -20,6 +20,13 @@ using testing::IsEmpty;
 
 class Blobs : public testing::Test {
  protected:
+  std::vector<std::string> Names() {
+    std::vector<std::string> names;
+    for (const auto next = store_.WalkNames(OwnerId(1)); auto name = next();)
+      names.push_back(*name);
+    return names;
+  }
+
   Blobs() {
     for (uint32_t i = 0; bytes_.size() < (2 * kPageBytes) + 100; ++i) AppendAs(bytes_, i);
   }
@@ -89,7 +96,7 @@ TEST_F(Blobs, AFlippedBitAnywhereInTheFileIsFoundAndTheCopyDropped) {
     Store(OwnerId(1), "a");
     FlipBit(path, offset);
     EXPECT_THAT([&] { store_.Scrub(OwnerId(1), "a"); }, FailsWith("damaged")) << offset;
-    EXPECT_THAT(store_.Names(OwnerId(1)), IsEmpty());
+    EXPECT_THAT(Names(), IsEmpty());
   }
   EXPECT_EQ(store_.blobs_damaged(), offsets.size());
 }
@@ -98,7 +105,7 @@ TEST_F(Blobs, AskingForOtherBytesUnderItsNameDoesNotDropABlob) {
   pb::Blob other = Store(OwnerId(1), "a");
   other.set_crc(other.crc() + 1);
   EXPECT_THAT([&] { Read(other, 0, 1); }, FailsWith("other bytes"));
-  EXPECT_THAT(store_.Names(OwnerId(1)), ElementsAre("a"));
+  EXPECT_THAT(Names(), ElementsAre("a"));
 }
 
 TEST_F(Blobs, AReaderOfADamagedCopyLeavesTheOneThatHasReplacedIt) {
@@ -131,7 +138,7 @@ TEST_F(Blobs, AStrayFileIsNoBlob) {
   Store(OwnerId(1), "a");
   const uint64_t sum = store_.NameSum(OwnerId(1));
   folder_.Write("blobs/0000000000000001/.nfs0001", "x");
-  EXPECT_THAT(store_.Names(OwnerId(1)), ElementsAre("a"));
+  EXPECT_THAT(Names(), ElementsAre("a"));
   EXPECT_EQ(store_.NameSum(OwnerId(1)), sum);
 }
 

@@ -2,7 +2,9 @@
 // has damaged blobs copied anew.
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/protocol/ids.h"
@@ -20,23 +22,40 @@ constexpr Duration kDiskTestPause = 5s;
 constexpr Duration kFailedDiskTestPause = 1s;
 constexpr int kDiskTestSecondsMax = 10;
 
-// Begins anywhere, so that a worker that often restarts still gets round.
-template <typename Item>
-void Rotate(Host& host, std::vector<Item>& items) {
-  if (!items.empty()) std::ranges::rotate(items, items.begin() + (host.Random() % items.size()));
+// A round begins anywhere, so that a worker that often restarts still gets round.
+size_t AnyOf(Host& host, size_t count) { return count == 0 ? 0 : host.Random() % count; }
+
+// Passes so many names, or all that are left. Returns how many.
+size_t Skip(const Disk::NameSource& next, size_t count) {
+  size_t skipped = 0;
+  while (skipped < count && next()) ++skipped;
+  return skipped;
 }
 
+Task<> ScrubOne(WorkerContext& worker, OwnerId owner, std::string name) {
+  Host& host = worker.host;
+  uint64_t bytes = 0;
+  const Result<> read =
+      co_await Try(host.Offload([&] { bytes = worker.blobs.Scrub(owner, name); }));
+  if (read.Is(ErrorKind::kCorrupt)) host.Log("scrub_found_damage", "{}", read.error().what());
+  co_await host.Sleep(10ms + (1ms * (bytes * 1000 / kBytesPerSecond)));
+}
+
+// Two walks of the folder take a part each, since its names may not fit in memory.
 Task<> ScrubOwner(WorkerContext& worker, OwnerId owner) {
   Host& host = worker.host;
-  std::vector<std::string> names;
-  co_await host.Offload([&] { names = worker.blobs.Names(owner); });
-  Rotate(host, names);
-  for (const std::string& name : names) {
-    uint64_t bytes = 0;
-    const Result<> read =
-        co_await Try(host.Offload([&] { bytes = worker.blobs.Scrub(owner, name); }));
-    if (read.Is(ErrorKind::kCorrupt)) host.Log("scrub_found_damage", "{}", read.error().what());
-    co_await host.Sleep(10ms + (1ms * (bytes * 1000 / kBytesPerSecond)));
+  size_t count = 0;
+  co_await host.Offload([&] { count = Skip(worker.blobs.WalkNames(owner), SIZE_MAX); });
+  const size_t first = AnyOf(host, count);
+  for (const auto& [begin, end] : {std::pair(first, SIZE_MAX), std::pair(size_t{0}, first)}) {
+    const Disk::NameSource next = worker.blobs.WalkNames(owner);
+    co_await host.Offload([&] { Skip(next, begin); });
+    for (size_t index = begin; index < end; ++index) {
+      std::optional<std::string> name;
+      co_await host.Offload([&] { name = next(); });
+      if (!name) break;
+      co_await ScrubOne(worker, owner, *std::move(name));
+    }
   }
 }
 
@@ -79,7 +98,7 @@ Task<> ScrubBlobs(WorkerContext& worker) {
   while (true) {
     std::vector<OwnerId> owners;
     (void)co_await Try(worker.host.Offload([&] { owners = worker.blobs.Owners(); }));
-    Rotate(worker.host, owners);
+    std::ranges::rotate(owners, owners.begin() + AnyOf(worker.host, owners.size()));
     for (const OwnerId owner : owners)
       (void)co_await Try(AtPriority(worker.host, Priority::kBackground, ScrubOwner(worker, owner)));
     co_await worker.host.Sleep(kRoundPause);
