@@ -9,6 +9,7 @@ import threading
 import time
 
 from epochs import commit, make_records
+from test_drain import healing
 
 import reference
 from harness import Eshuf, Team, logged, wait_until, write_records
@@ -200,6 +201,20 @@ def test_lost_metadata_fails_health_and_replaces_no_backup(start_cluster, tmp_pa
     wait_until(lambda: cluster.attempt("restore", path).returncode == 0, "it counts as empty")
     wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
     cluster.run("backup", path)
+
+
+def test_a_drain_waits_while_the_metadata_is_lost(start_cluster, tmp_path):
+    def waits_for():
+        return healing(cluster).get("draining", {}).get("worker-0")
+
+    cluster, path = start_cluster(workers=2), tmp_path / "backup.json"
+    cluster.run("dataset", "add", "data", "-", input=b"a\n")
+    cluster.run("backup", path)
+    lose_metadata(cluster)
+    cluster.run("drain", "worker-0")
+    wait_until(lambda: "a restore" in (waits_for() or ""), "the drain says what it waits for")
+    cluster.run("restore", path)
+    cluster.run("drain", "worker-0", "--wait")
 
 
 def test_a_backup_goes_to_a_local_file_or_fails(cluster, tmp_path):

@@ -9,7 +9,6 @@
 #include <set>
 
 #include "cluster/coordinator/api/former_workers.h"
-#include "cluster/coordinator/api/orphans.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
@@ -18,6 +17,7 @@
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/fleet/register.h"
 #include "cluster/coordinator/heal/claim.h"
+#include "cluster/coordinator/heal/loss_watch.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 

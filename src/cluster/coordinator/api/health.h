@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <nlohmann/json.hpp>
 
-#include "cluster/coordinator/api/orphans.h"
 #include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/heal/loss_watch.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 

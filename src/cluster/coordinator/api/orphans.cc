@@ -1,20 +1,14 @@
 // /v1/orphans: datasets and epochs that the workers hold and the metadata has forgotten, as after a
 // restore. They are never deleted unasked, since a later backup may still turn up.
-#include "cluster/coordinator/api/orphans.h"
-
-#include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/heal/see.h"
 
 namespace eshuf {
 namespace {
-
-constexpr Duration kStockLasts = 20s;
 
 struct Orphans {
   Census census;
@@ -66,22 +60,6 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
 }
 
 }  // namespace
-
-Task<size_t> LossWatch::CountForgotten(CoordinatorContext& coordinator) {
-  Catalog& catalog = coordinator.catalog;
-  if ((co_await catalog.meta.Glimpse(keys::Of(keys::kRestored))).count > 0) co_return 0;
-  co_await coordinator.fleet.roster.Settled();
-  const uint64_t workers = HashOfWorkers(coordinator.fleet.roster);
-  if (!asked_ || coordinator.host.Now() - *asked_ > kStockLasts || workers != workers_) {
-    const Stock stock = co_await Stock::Take(coordinator.fleet);
-    held_.clear();
-    for (const auto& [id, owner] : stock.owners()) held_.push_back(id);
-    workers_ = workers;
-    asked_ = coordinator.host.Now();
-  }
-  const Census census = co_await catalog.owners.TakeCensus();
-  co_return std::ranges::count_if(held_, [&](OwnerId id) { return census.IsOrphan(id); });
-}
 
 void AddOrphanRoutes(CoordinatorContext& coordinator) {
   coordinator.router.Add("GET", "/v1/orphans", Access::kAdmin, coordinator, List);

@@ -10,6 +10,8 @@ namespace {
 
 constexpr const char* kRebuildKeys = "healing/rebuild/";
 constexpr const char* kCopying = "its data to be copied to others";
+constexpr const char* kRestore =
+    "a restore, since workers hold data that the metadata does not know; see `eshuf orphans`";
 
 }  // namespace
 
@@ -37,11 +39,12 @@ Task<> DrainWatch::Update() {
   const Dependence before = co_await check_();
   const Writers writers = co_await ListWriters();
   const Dependence dependence = co_await check_();
+  const bool metadata_is_lost = co_await losses_.CountForgotten(*coordinator_) > 0;
 
   for (auto& [id, state] : states_) {
     if (is_over(state)) continue;
     state.situation = situation;
-    state.waits_for = WhyNeeded(id, dependence);
+    state.waits_for = metadata_is_lost ? kRestore : WhyNeeded(id, dependence);
     if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, before);
     if (!state.waits_for.empty()) {
       state.older_writers.reset();

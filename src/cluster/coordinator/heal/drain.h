@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/heal/loss_watch.h"
 #include "cluster/coordinator/heal/report.h"
 #include "runtime/base/task.h"
 
@@ -31,6 +32,7 @@ class DrainWatch {
 
   CoordinatorContext* coordinator_;
   Check check_;
+  LossWatch losses_;
   DrainStates states_;
 };
 
