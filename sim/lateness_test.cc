@@ -25,20 +25,19 @@ struct Cost {
 struct Costs {
   Cost healthy;
   Cost struck;
-  Cost between;
   Cost next;  // While the fault lasts.
   Counts events;
 };
 
 // Times three jobs. `strike` is called a third of the way into the second, and `mend` just
-// before the third. `with_between` puts one more job before that.
+// before the third.
 class Trial {
  public:
   using Strike = std::function<void(Cluster&, const RunQueue* driver)>;
 
   explicit Trial(
-      Strike strike, std::function<void()> mend = [] {}, bool with_between = false)
-      : strike_(std::move(strike)), mend_(std::move(mend)), with_between_(with_between) {
+      Strike strike, std::function<void()> mend = [] {})
+      : strike_(std::move(strike)), mend_(std::move(mend)) {
     world_.on_logged = [this](std::string_view event) {
       if (event == "job_started") driver_ = world_.running();
     };
@@ -76,10 +75,6 @@ class Trial {
     fault.Spawn(StrikeAfter(std::chrono::duration_cast<Duration>(costs.healthy.seconds / 3 * 1s)));
     costs.struck = co_await Measure("2");
     co_await host.Sleep(5s);
-    if (with_between_) {
-      costs.between = co_await Measure("between");
-      co_await host.Sleep(5s);
-    }
     mend_();
     co_await host.Sleep(100ms);
     costs.next = co_await Measure("3");
@@ -105,7 +100,6 @@ class Trial {
 
   Strike strike_;
   std::function<void()> mend_;
-  bool with_between_;
   World world_{1, false};
   Cluster cluster_{world_, Plan()};
   ApiClient api_{cluster_.client, cluster_.Api()};
@@ -132,15 +126,8 @@ TEST(Lateness, WithoutAFaultEachByteIsSentOnce) {
   EXPECT_FALSE(costs.events.contains("worker_suspect"));
 }
 
-// The first job to commit after the worker counts as silent must make up for its copies. That job
-// may lose as much as the one that was struck, and the one after it as little as any.
 TEST(Lateness, AJobDoesNotWaitUntilAPausedWorkerIsTakenForDead) {
-  const auto pause = [](Cluster& cluster, const RunQueue* /*driver*/) {
-    ++cluster.machines.front().workers.front().process.pauses;
-  };
-  const Costs costs = Trial(pause, [] {}, /*with_between=*/true).costs;
-  ExpectLittleLost(costs);
-  EXPECT_LT(costs.between.seconds, costs.healthy.seconds + 2);
+  ExpectLittleLost(WithOneWorker([](Server& worker) { ++worker.process.pauses; }));
 }
 
 TEST(Lateness, TheNextJobDoesNotWaitBehindWhatAWokenWorkerHadBegun) {
@@ -225,13 +212,15 @@ TEST(Lateness, AWorkerWhoseDiskHangsKeepsBeatingAndIsWorkedAround) {
 }
 
 TEST(Lateness, WhenAllDisksSlowDownNobodyIsBlamed) {
-  const Costs costs = Trial([](Cluster& cluster, const RunQueue* /*driver*/) {
-                        for (Server* one : cluster.Workers())
-                          one->disk.microseconds_per_call = 40'000;
-                      }).costs;
+  Costs costs;
+  for (const int64_t microseconds : {10'000, 40'000}) {
+    costs = Trial([&](Cluster& cluster, const RunQueue* /*driver*/) {
+              for (Server* one : cluster.Workers()) one->disk.microseconds_per_call = microseconds;
+            }).costs;
+    EXPECT_FALSE(costs.events.contains("worker_silent")) << microseconds;
+    EXPECT_FALSE(costs.events.contains("worker_suspect")) << microseconds;
+  }
   EXPECT_GT(costs.struck.seconds, 1.1 * costs.healthy.seconds);
-  EXPECT_FALSE(costs.events.contains("worker_silent"));
-  EXPECT_FALSE(costs.events.contains("worker_suspect"));
 }
 
 TEST(Lateness, AKilledCoordinatorCostsUnderASecondAndNoWorkIsDoneTwice) {

@@ -107,7 +107,7 @@ Task<> SetDraining(Cluster& cluster, Machine& machine, bool draining) {
   co_await DrainNewIds(cluster, machine);
 }
 
-Task<> Operate(Cluster& cluster, Host& clock) {
+Task<> Operate(Cluster& cluster, const LossBudget& losses, Host& clock) {
   while (true) {
     co_await clock.Sleep(kOperatorPause);
     const uint64_t staying = std::ranges::count_if(cluster.machines, [](const Machine& machine) {
@@ -116,7 +116,7 @@ Task<> Operate(Cluster& cluster, Host& clock) {
     const std::string awaited = co_await WhatJobsAwait(cluster);
     for (Machine& machine : cluster.machines) {
       const auto is_awaited = [&](const Server& worker) {
-        return awaited.find(worker.process.name()) != std::string::npos;
+        return losses.overdrawn() && awaited.find(worker.process.name()) != std::string::npos;
       };
       const bool is_lost = !machine.present && machine.workers.front().Id() != WorkerId();
       const bool is_missed = is_lost && (staying < cluster.DocumentCopies() ||

@@ -15,9 +15,9 @@ namespace eshuf::sim {
 Task<> SetDraining(Cluster& cluster, Machine& machine, bool draining);
 
 // Until cancelled, does what the manual asks of an operator: drains the machines that are lost, if
-// the others are too few for all copies or a job awaits them, and drains one again that has come
-// back empty.
-Task<> Operate(Cluster& cluster, Host& clock);
+// the others are too few for all copies, and drains one again that has come back empty. It drains
+// one that a job awaits only after losses beyond the promise, since until then no job needs it.
+Task<> Operate(Cluster& cluster, const LossBudget& losses, Host& clock);
 
 // Waits as `eshuf drain --wait` does. False if the machine is still needed after `limit`.
 Task<bool> AwaitDrained(Cluster& cluster, Host& host, Machine& machine, Duration limit);

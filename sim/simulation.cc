@@ -32,7 +32,7 @@ class Simulation {
         users_(cluster_, faults_, ledger_, scenario),
         old_store_(cluster_.etcd.process) {
     cluster_.client.Start(Run());
-    operator_.Spawn(Operate(cluster_, director_));
+    operator_.Spawn(Operate(cluster_, faults_.losses, director_));
   }
   ~Simulation() { cluster_.client.Kill(); }
 

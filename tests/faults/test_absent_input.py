@@ -22,6 +22,10 @@ def test_jobs_that_wait_for_a_mount_leave_room_for_others(flag, cluster, tmp_pat
     try:
         jobs = [cluster.json("submit", "placed", "--seed", seed)["job"] for seed in range(16)]
         wait_until(lambda: cluster.logged("job_started") >= 2, "they begin to take the room")
+        wait_until(
+            lambda: cluster.waits_for_space(jobs[-1]) or cluster.logged("job_stands_aside"),
+            "they have taken all that they will",
+        )
         as_other = cluster.environment | {"ESHUF_TOKEN": other}
         cluster.run("submit", "admin/stored", "--seed=1", "--wait", env=as_other)
         wait_until(lambda: str(path) in waiting_for(cluster, jobs[0]), "a job names the file")

@@ -113,7 +113,9 @@ def test_workers_back_with_an_empty_and_an_old_disk(cluster, tmp_path):
         wait_until(lambda: logged(cluster.folder, "repaired"), "copies are made again")
 
 
-def test_two_machines_lost_at_once(start_cluster, tmp_path):
+@pytest.mark.parametrize("drained", [False, True])
+def test_two_machines_lost_at_once(start_cluster, tmp_path, drained):
+    """Undrained, it can take minutes: each load that is under way waits two for a third machine."""
     cluster = start_cluster(workers=4)
     with under_load(admin_of(cluster), tmp_path) as trial:
         trial.go_on(commits=15)
@@ -124,10 +126,10 @@ def test_two_machines_lost_at_once(start_cluster, tmp_path):
         for worker in cluster.workers[:2]:
             worker.wipe()
         trial.go_on()
-        # Until then they count, and each load that is under way waits out its two minutes.
-        for worker in cluster.workers[:2]:
-            cluster.run("drain", worker.name)
-        trial.go_on()
+        if drained:
+            for worker in cluster.workers[:2]:
+                cluster.run("drain", worker.name)
+            trial.go_on()
 
 
 def test_bits_flipped_on_disk(cluster, tmp_path):

@@ -408,10 +408,11 @@ def test_accelerate_knows_the_last_batch_and_its_padding(epochs):
     assert not accelerator.gradient_state.in_dataloader
 
 
+@pytest.mark.parametrize("optimizes", [False, True])
 @pytest.mark.parametrize("prepares_both", [False, True])
 @pytest.mark.parametrize(("trained", "measured"), [(3, 1), (0, 3)])
 def test_accelerate_gives_a_loader_its_own_position(
-    epochs, tmp_path, trained, measured, prepares_both
+    epochs, tmp_path, trained, measured, prepares_both, optimizes
 ):
     def make():
         accelerator, loaders = accelerate.Accelerator(cpu=True), [*map(loader_of, epochs[:1] * 2)]
@@ -419,12 +420,18 @@ def test_accelerate_gives_a_loader_its_own_position(
         return accelerator, *loaders
 
     accelerator, training, probe = make()
-    train(training, trained)
+    for _ in itertools.islice(training, trained):
+        if optimizes:
+            step()
     list(itertools.islice(probe, measured))
     accelerator.save_state(tmp_path)
     accelerator, training, _ = make()
     accelerator.load_state(tmp_path)
-    assert len([*training]) == 3 - trained
+    if prepares_both and trained == 3 and not optimizes:
+        with pytest.raises(RuntimeError, match="unclear whether its epoch is done"):
+            next(iter(training))
+    else:
+        assert len([*training]) == 3 - trained
 
 
 def test_accelerate_does_not_guess_between_two_loaders_of_one_epoch(epochs, tmp_path):
