@@ -10,3 +10,4 @@ history of one run showed three such loads in a row, of the team that was in the
 took over 4 s. The test waited for that team at its end.
 
 **Fix.** Once jobs have committed without the two machines, as before, the test drains them, and jobs must commit again.
+That checked less, so it [now runs both ways](changed-tests-checked.md).

@@ -1,0 +1,47 @@
+# Changed tests, checked
+
+An independent reviewer (a model), who wrote none of them, read the changes to existing tests and checkers from 1b4e970
+to e0006d9. Some earlier forms were also run against the later code. No restored check found a bug.
+
+## Weakened, and restored
+
+| test | what was lost | now |
+|---|---|---|
+| The simulator's operator (3626cf0) | It drained any lost machine that a job awaited. That would have hidden a job that waits for one without need. | It does so only after losses beyond the promise. 2,500 seeds pass. |
+| `test_two_machines_lost_at_once` (bf29f03) | The last jobs and reads ran only after a drain. | It runs with and without the drain. Without, it passed five of five runs, in 34 to 414 s. |
+| `Lateness.AJobDoesNotWaitUntilAPausedWorkerIsTakenForDead` (a2e9fb2) | The next job might lose 2 s, not 1 s. | As in 0.2.0. It loses 0.2 to 0.8 s in ten seeds. |
+| `Lateness.WhenAllDisksSlowDownNobodyIsBlamed` (1b4e970) | Calls took 40 ms, not 10 ms. | Nobody may be blamed at either. The longer must slow the job. |
+| `test_accelerate_gives_a_loader_its_own_position` (f030fcc) | Its cases without an optimizer. | They are back. Three of the four resume as before. The fourth requires the documented error that replaced a guess. |
+| `test_jobs_that_wait_for_a_mount_leave_room_for_others` (e6b6fad) | The other team could submit before the room was taken. | It first waits until a job lacks room or stands aside. |
+
+## Changed with a documented behavior
+
+- A job waits for absent input, where it failed after 90 s (`JobsEnd.ALongOutageIsNotTakenForALoss`).
+- Silent machines count until they are drained, so the simulator has an operator. Its ledger asks for more copies, and
+  `Losses.NoCopyOnTwoSilentMachinesCountsAtACommit` accepts them of the epoch or of its dataset.
+- A new folder inherits no drain, so the simulated upgrade restarts its worker on the old one.
+- A restore brings back no removed job, so the tests of shares require that the job is gone.
+- A root with a link, a file named twice through a link, a CSV file beside a repository's Parquet files, and folders
+  with tars of one name under new keys are refused. The tests require those refusals, and use other inputs for the rest.
+- Under Accelerate an optimizer's step shows which loader trains, so three more tests take such steps. Without a step,
+  their earlier forms get the documented error, not a wrong answer.
+- A resumed run passes `match`. A loop that a saved state has bypassed raises an error.
+- A worker's folder has version 4, and the store keeps one operation of each transaction for itself.
+- Tests of waves, token documents, `--after`, `--columns`, log rotation and tuned reads and loads went with those
+  features, which were never released.
+
+## As strict as before, or stricter
+
+- The ledger after a rollback (c92f6b6) lost two excuses. The simulated users excuse fewer failed loads and refused
+  addresses, and the checker allows a wrong clock only its error.
+- The other tests that left `tests/open` keep their faults and assertions, or have successors that cover them. They
+  wait for a state, where 10 to 150 s only served to show that it never came.
+- The loop of links (f6b034b) has the same assertions. The model of loaders also passes with its earlier dice.
+- The TLS tunnel test still requires that nothing reaches a store whose certificate is refused, and names each request.
+  It no longer counts the refused attempts.
+- `RepairWaitsForARunningJob` and its two neighbors search only for a job of the needed length. The limits on the repair are the same.
+- The test of a mixture's series uses rising epochs, so that two mixtures in one series would still push each other out.
+- `catalog_test` allows only the refusal that a restore causes. `blob_store_test` now also checks that the failure was noted.
+- `test_commit.py` begins again only if the job committed before it was caught in its phase, which is no fault.
+  It no longer submits at each step, which could have hidden a lost job.
+- The tests in [bug-tests-fail-on-a-busy-host.md](bug-tests-fail-on-a-busy-host.md) whose changes lie in this range.
