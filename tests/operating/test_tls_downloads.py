@@ -16,13 +16,11 @@ def stalled_download(url, context):
     parts = urllib.parse.urlsplit(url)
     plain = socket.socket()
     plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
-    plain.settimeout(10)
+    plain.settimeout(60)
     connection = context.wrap_socket(plain, server_hostname=parts.hostname)
-    with contextlib.suppress(OSError):  # A worker that is full may drop it.
-        connection.connect((parts.hostname, parts.port))
-        connection.sendall(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
-        return connection, connection.recv(12)[9:]
-    return connection, None
+    connection.connect((parts.hostname, parts.port))
+    connection.sendall(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+    return connection, connection.recv(12)[9:]
 
 
 def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_path):  # noqa: F811
@@ -35,7 +33,7 @@ def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_p
             return api.getresponse().headers["Location"]
 
     nodes = make_nodes(named=1)
-    nodes.memory = "96MB"  # Enough for 625 downloads without TLS.
+    nodes.memory = "96MB"  # Enough for 625 downloads.
     certificate, key = make_certificate(tmp_path, nodes.host(0))
     context = ssl.create_default_context(cafile=certificate)
     nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)
@@ -45,15 +43,18 @@ def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_p
     [worker] = nodes.processes(0, "workers")
     nodes.run("dataset", "add", "data", "-", input=b"".join(made_up.prose(100_000)) * 4)
     job = nodes.shuffle("data", "--seed=1", "--shards=1")
-    addresses = [address_for(team) for team in "abcd"]
+    # Each team may take three quarters of what is left.
+    shares = {"a": 468, "b": 117, "c": 30, "d": 7, "e": 2, "f": 1}
+    addresses = [[address_for(team)] * count for team, count in shares.items()]
 
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(16) as pool:
         statuses = []
-        for connection, status in pool.map(lambda x: stalled_download(x, context), addresses * 156):
-            stack.enter_context(connection)
-            statuses.append(status)
+        for urls in [*addresses, addresses[0][:1]]:
+            for connection, status in pool.map(lambda x: stalled_download(x, context), urls):
+                stack.enter_context(connection)
+                statuses.append(status)
         for seed in range(2, 5):
             nodes.shuffle("data", "--seed", seed)
         assert worker.alive()
         assert worker.peak_rss_bytes() <= 96_000_000
-    assert {b"200", b"503"} <= set(statuses)
+    assert statuses == [b"200"] * 625 + [b"503"]

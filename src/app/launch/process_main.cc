@@ -34,6 +34,10 @@
 namespace eshuf {
 namespace {
 
+// A smaller worker cannot take its TLS sessions out of its tasks' memory. So it keeps only the code
+// that it has used since its last heartbeat.
+constexpr uint64_t kTlsMemoryAmple = 48'000'000;
+
 struct Process {
   Settings settings;
   std::string secret;
@@ -63,7 +67,7 @@ void LimitMemory([[maybe_unused]] uint64_t bytes) {
 
 // Linking, parsing flags and setting up OpenSSL touch megabytes of code and tables that a worker
 // never needs again. Those that it does need come back from the page cache.
-void UnmapCodeUsedAtStart() {
+void UnmapCode() {
   const auto unmap = [](dl_phdr_info* library, size_t /*size*/, void* /*unused*/) {
     for (const auto& segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
@@ -132,7 +136,9 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     // By its first heartbeat, the worker has opened its folder and serves.
     if (!std::exchange(published, true)) {
       process.lock.Publish(heartbeat.peer().address());
-      UnmapCodeUsedAtStart();
+      UnmapCode();
+    } else if (!settings.tls_key_file.empty() && settings.memory_bytes < kTlsMemoryAmple) {
+      UnmapCode();
     }
     ReportUsage(heartbeat);
     heartbeat.set_version(ESHUF_VERSION);

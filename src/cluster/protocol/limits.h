@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <string_view>
 
 #include "runtime/base/bytes.h"
 #include "shuffle/memory_limits.h"
@@ -15,6 +16,7 @@ inline constexpr std::chrono::milliseconds kHeartbeatInterval{500};
 // Where a worker's memory goes. What is left is for code, stacks, connections and bookkeeping.
 struct WorkerMemory {
   uint64_t total_bytes;
+  bool serves_tls = false;
 
   // Each of three pools of frames: on their way to peers, from peers, and to readers.
   [[nodiscard]] constexpr uint64_t FramePoolBytes() const {
@@ -58,10 +60,18 @@ struct WorkerMemory {
   // For partition tasks alone, so that order tasks may hold all other memory while they wait for
   // runs.
   [[nodiscard]] constexpr uint64_t ScanBytes() const { return AmpleBytes() / 12; }
-  // Records being loaded, partitioned, ordered or exported.
+  // A stalled one keeps about 8 kB of the heap, and its TLS session.
+  [[nodiscard]] constexpr uint64_t DownloadsMax() const {
+    return std::min<uint64_t>(total_bytes / (150 * kKiB), 11'000);
+  }
+  // Records being loaded, partitioned, ordered or exported. The smallest workers need it all for
+  // the largest record, so their TLS sessions have to make do with CrowdBytes.
   [[nodiscard]] constexpr uint64_t WorkBytes() const {
-    return total_bytes - (3 * FramePoolBytes()) - kProgramBytes - HeapBytes() - CrowdBytes() -
-           RunBytes() - ScanBytes();
+    constexpr uint64_t kTlsSessionBytes = 18'000;
+    const uint64_t rest = total_bytes - (3 * FramePoolBytes()) - kProgramBytes - HeapBytes() -
+                          CrowdBytes() - RunBytes() - ScanBytes();
+    const uint64_t spare = rest - std::min(rest, 2 * RecordBytesMax());
+    return rest - std::min(spare, serves_tls ? DownloadsMax() * kTlsSessionBytes : 0);
   }
 
   // What loads and further copies leave free on a worker's disk, so that lost segments can still
@@ -78,5 +88,10 @@ struct WorkerMemory {
     return std::min(total_bytes / 48, 32 * kMiB);
   }
 };
+
+// `url` is where the worker serves downloads.
+constexpr WorkerMemory MemoryOfWorker(uint64_t total_bytes, std::string_view url) {
+  return {.total_bytes = total_bytes, .serves_tls = url.starts_with("https:")};
+}
 
 }  // namespace eshuf

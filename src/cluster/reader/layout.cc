@@ -111,6 +111,7 @@ Manifest EpochLayout::MakeManifest() const {
                     .mix = epoch_->mix()};
   // A header may be long, and shards have only two numbers of records.
   std::map<uint64_t, Ends> ends;
+  manifest.shards.reserve(shards());
   for (uint64_t shard = 0; shard < shards(); ++shard) {
     const uint64_t count = ShardRecords(shard);
     if (!ends.contains(count)) ends[count] = EndsOf(count);

@@ -158,7 +158,7 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   bool folder_is_new = false;
   const WorkerId id = IdentityOf(host, disk, options.address, folder_is_new);
   const uint64_t incarnation = host.Random();
-  const WorkerMemory memory{options.memory_bytes};
+  const WorkerMemory memory = MemoryOfWorker(options.memory_bytes, options.url);
   MemoryPool work(memory.WorkBytes());
   MemoryPool transfers(memory.FramePoolBytes());
   MemoryPool intake(memory.FramePoolBytes());

@@ -106,13 +106,16 @@ std::string ManifestJson(const Manifest& manifest) {
       "  \"format\": {},\n  \"records\": {},\n{}  \"shards\": [",
       kManifestVersion, kOrderName, Quoted(manifest.seed), manifest.epoch, Quoted(manifest.format),
       manifest.records, MixJson(manifest.mix));
+  constexpr size_t kLineBytesAmple = 128;
+  json.reserve(json.size() + (manifest.shards.size() * kLineBytesAmple));
   std::string_view separator;
   for (const ShardEntry& shard : manifest.shards) {
     json += fmt::format(
         "{}\n    {{\"name\": {}, \"records\": {}, \"bytes\": {}, \"crc32\": \"{:08x}\"}}",
         std::exchange(separator, ","), Quoted(shard.name), shard.records, shard.bytes, shard.crc32);
   }
-  return json + "\n  ]\n}\n";
+  json += "\n  ]\n}\n";
+  return json;
 }
 
 Manifest ParseManifest(std::string_view json) {

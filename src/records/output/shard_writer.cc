@@ -118,6 +118,7 @@ Descriptions WriteIndex(FileWriter& index, const std::string& folder, const pb::
                     .format = plan.format().name(),
                     .records = plan.records(),
                     .mix = plan.mix()};
+  manifest.shards.reserve(plan.shards());
   uint32_t backslashes = 0;
   index.ExpectSize(plan.record_bytes() / kRecordBytesPerIndexByte);
   index.Append(IndexHeader(plan));

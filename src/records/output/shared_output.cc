@@ -33,9 +33,11 @@ Error NotWritten(const std::string& folder, uint64_t shard) {
   return {ErrorKind::kNotFound, "{}: shard {} has not been written", folder, shard};
 }
 
-std::set<std::string> NamesIn(const std::string& folder) {
-  const std::vector<std::string> names = StorageFor(folder).Names(folder);
-  return {names.begin(), names.end()};
+// Sorted. A set would take three times the memory, and there may be a million.
+std::vector<std::string> NamesIn(const std::string& folder) {
+  std::vector<std::string> names = StorageFor(folder).Names(folder);
+  std::ranges::sort(names);
+  return names;
 }
 
 Manifest WithStoredNames(const pb::OutputPlan& plan, Manifest manifest) {
@@ -99,10 +101,12 @@ void AbortUnfinishedUploads(const std::string& folder, const Manifest& manifest)
 SharedOutput::SharedOutput(std::string folder, pb::OutputPlan plan, Manifest manifest)
     : plan_(std::move(plan)),
       manifest_(WithStoredNames(plan_, std::move(manifest))),
-      manifest_json_(ManifestJson(manifest_)),
       claim_{.folder = std::move(folder),
              .name = std::string(kClaimPrefix) + OutputId(plan_.format(), manifest_)},
       index_offsets_{kIndexHeaderBytes} {
+  const std::string json = ManifestJson(manifest_);
+  manifest_bytes_ = json.size();
+  manifest_hash_ = Sha256(json);
   for (const ShardEntry& shard : manifest_.shards) {
     index_offsets_.push_back(index_offsets_.back() + MarksBytes(plan_, shard) +
                              FrameOffsetsBytes(plan_, shard));
@@ -115,9 +119,9 @@ bool SharedOutput::Has(std::string_view name, std::string_view bytes) const {
 
 // Throws kConflict if the folder holds another finished output. No manifest tells of a schema.
 bool SharedOutput::IsFinished() const {
-  const auto found = ReadFile(JoinPath(folder(), kManifestName), manifest_json_.size() + 1);
+  const auto found = ReadFile(JoinPath(folder(), kManifestName), manifest_bytes_ + 1);
   if (!found) return false;
-  if (*found != manifest_json_) throw Occupied(folder(), "another manifest");
+  if (Sha256(*found) != manifest_hash_) throw Occupied(folder(), "another manifest");
   if (IsParquet(plan_.format()) &&
       !Has(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, 0)) &&
       !HasSchemaOf(folder(), plan_.format(), manifest_)) {
@@ -134,21 +138,27 @@ void SharedOutput::RequireOurs() const {
 
 // In S3, a late upload of an earlier export may have left one.
 void SharedOutput::RequireNoOtherShards() const {
-  std::set<std::string> names = NamesIn(folder());
-  for (const ShardEntry& shard : manifest_.shards) names.erase(shard.name);
-  for (const std::string& name : names) {
-    if (name.starts_with("shard-")) throw Occupied(folder(), name);
+  std::vector<std::string_view> own;
+  own.reserve(manifest_.shards.size());
+  for (const ShardEntry& shard : manifest_.shards) own.emplace_back(shard.name);
+  std::ranges::sort(own);
+  for (const std::string& name : NamesIn(folder())) {
+    if (name.starts_with("shard-") && !std::ranges::binary_search(own, name)) {
+      throw Occupied(folder(), name);
+    }
   }
 }
 
 // 0.2.0 named its claim by the manifest alone, so only its shards can tell a Parquet schema.
 Claim SharedOutput::OldClaim() const {
-  return {.folder = folder(), .name = std::string(kClaimPrefix) + Hex(Sha256(manifest_json_))};
+  return {.folder = folder(), .name = std::string(kClaimPrefix) + Hex(manifest_hash_)};
 }
 
-bool SharedOutput::WasBegunByOldRelease(const std::set<std::string>& names) const {
+bool SharedOutput::WasBegunByOldRelease(const std::vector<std::string>& names) const {
   if (!IsParquet(plan_.format()) || !OldClaim().Holds()) return false;
-  const auto is_there = [&](const ShardEntry& shard) { return names.contains(shard.name); };
+  const auto is_there = [&](const ShardEntry& shard) {
+    return std::ranges::binary_search(names, shard.name);
+  };
   return std::ranges::none_of(manifest_.shards, is_there) ||
          HasSchemaOf(folder(), plan_.format(), manifest_);
 }
@@ -156,7 +166,7 @@ bool SharedOutput::WasBegunByOldRelease(const std::set<std::string>& names) cons
 // Shards appear only under a claim, which goes only once the manifest is there. So looking in this
 // order, another attempt's shards are never taken for somebody else's.
 void SharedOutput::ClaimEmptyFolder() const {
-  const std::set<std::string> names = NamesIn(folder());
+  const std::vector<std::string> names = NamesIn(folder());
   if (!WasBegunByOldRelease(names) && !claim_.Holds()) {
     if (IsFinished()) return;
     for (const std::string& name : names) {
@@ -205,18 +215,18 @@ void SharedOutput::PutClaim(
 // What tells of each shard's file. Notes are read first, since they go only after the index has
 // taken them in. A note that says what the index says does not count.
 std::vector<SharedOutput::Known> SharedOutput::Survey() const {
-  const std::set<std::string> names = NamesIn(folder());
-  const std::set<std::string> noted = NamesIn(claim_.NotesFolder());
+  const std::vector<std::string> names = NamesIn(folder());
+  const std::vector<std::string> noted = NamesIn(claim_.NotesFolder());
   std::vector<std::optional<uint64_t>> sizes(plan_.shards());
   std::vector<Known> known(plan_.shards());
   std::vector<uint32_t> crcs_of_parts(plan_.shards());
   InParallel(known.size(), RequestsAtOnce(folder()), [&](size_t shard) {
     const std::string& name = manifest_.shards[shard].name;
-    if (!names.contains(name)) return;
+    if (!std::ranges::binary_search(names, name)) return;
     if (const auto file = StorageFor(folder()).Stat(JoinPath(folder(), name))) {
       sizes[shard] = file->size();
     }
-    if (!noted.contains(std::to_string(shard))) return;
+    if (!std::ranges::binary_search(noted, std::to_string(shard))) return;
     if (const std::optional<pb::WrittenShard> note = claim_.ReadNote(plan_, shard)) {
       known[shard] = Known::kByNote;
       crcs_of_parts[shard] = Crc32(note->index());
@@ -233,7 +243,8 @@ std::vector<SharedOutput::Known> SharedOutput::Survey() const {
     }
   });
   for (uint64_t shard = 0; !has_index && shard < known.size(); ++shard) {
-    if (sizes[shard] && !noted.contains(std::to_string(shard))) known[shard] = Known::kNotYet;
+    if (sizes[shard] && !std::ranges::binary_search(noted, std::to_string(shard)))
+      known[shard] = Known::kNotYet;
   }
   return known;
 }
@@ -241,10 +252,10 @@ std::vector<SharedOutput::Known> SharedOutput::Survey() const {
 std::vector<uint64_t> SharedOutput::Look() {
   if (!has_looked_ && !IsFinished()) ClaimEmptyFolder();
   has_looked_ = true;
-  const std::set<std::string> names = NamesIn(folder());
+  const std::vector<std::string> names = NamesIn(folder());
   std::vector<uint64_t> stamps(plan_.shards());
   InParallel(stamps.size(), RequestsAtOnce(folder()), [&](size_t shard) {
-    if (!names.contains(manifest_.shards[shard].name)) return;
+    if (!std::ranges::binary_search(names, manifest_.shards[shard].name)) return;
     stamps[shard] = StampOfShard(folder(), plan_, shard);
   });
   RequireOurs();  // So a file that still has its stamp is no other output's, and may be removed.
@@ -361,7 +372,7 @@ void SharedOutput::Finish() const {
   try {
     if (!was_finished) {
       PublishText(kDatasetCardName, PublishIndexFromNotes());
-      PublishText(kManifestName, manifest_json_);
+      PublishText(kManifestName, ManifestJson(manifest_));
     }
   } catch (const Error&) {
     was_finished = IsFinished();  // By another attempt, meanwhile.
@@ -380,7 +391,7 @@ void SharedOutput::Finish() const {
 
 // Returns whether there were any. A writer that still lives fails, and is asked again.
 bool SharedOutput::RemoveUnfinishedFiles() const {
-  std::set<std::string> names = NamesIn(folder());
+  std::vector<std::string> names = NamesIn(folder());
   std::erase_if(names, [](const std::string& name) { return !name.ends_with(kUnfinishedSuffix); });
   if (names.empty()) return false;
   RequireOurs();

@@ -8,7 +8,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -64,7 +63,7 @@ class SharedOutput {
   void RequireOurs() const;
   void RequireNoOtherShards() const;
   [[nodiscard]] Claim OldClaim() const;
-  [[nodiscard]] bool WasBegunByOldRelease(const std::set<std::string>& names) const;
+  [[nodiscard]] bool WasBegunByOldRelease(const std::vector<std::string>& names) const;
   void ClaimEmptyFolder() const;
   void PutClaim(const std::function<void(const std::vector<std::string>&)>& check) const;
   [[nodiscard]] std::vector<Known> Survey() const;
@@ -77,7 +76,8 @@ class SharedOutput {
 
   pb::OutputPlan plan_;
   Manifest manifest_;
-  std::string manifest_json_;
+  uint64_t manifest_bytes_ = 0;  // Of its JSON, which may have 100 MB. So is the hash.
+  std::string manifest_hash_;
   Claim claim_;
   std::vector<uint64_t> index_offsets_;
   bool has_looked_ = false;

@@ -29,6 +29,9 @@ class Stream {
   // Writes as much of the pieces, in order, as fits just now, which may be nothing.
   virtual size_t TryWrite(std::span<const std::string_view> pieces) = 0;
 
+  // Whether a TryWrite of some kilobytes is likely to take them all. If not, await Writable.
+  virtual bool HasRoom() { return true; }
+
   // Return once the matching call may make progress. They may return early.
   virtual Task<> Readable() = 0;
   virtual Task<> Writable() = 0;
@@ -45,9 +48,6 @@ class Listener {
 
   // "HOST:PORT", with the port that was really bound.
   [[nodiscard]] virtual std::string address() const = 0;
-
-  // What each of its streams may keep on the heap while its peer takes nothing.
-  [[nodiscard]] virtual size_t stream_bytes() const { return 0; }
 };
 
 // Addresses are "HOST:PORT", where HOST is a name, an IPv4 address or "[IPv6]".

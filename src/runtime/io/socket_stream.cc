@@ -1,5 +1,6 @@
 #include "runtime/io/socket_stream.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -52,6 +53,15 @@ size_t SocketStream::TryWrite(std::span<const std::string_view> pieces) {
   const bool full = count >= 0 ? std::cmp_less(count, offered) : errno == EAGAIN;
   if (!full) watch_.writing.ready = true;
   return count >= 0 ? count : NothingOrThrow();
+}
+
+// A TCP socket counts as writable only while a third of its buffer is free.
+bool SocketStream::HasRoom() {
+  watch_.writing.ready = false;
+  pollfd wanted{.fd = descriptor(), .events = POLLOUT};
+  if (poll(&wanted, 1, 0) == 0) return false;
+  watch_.writing.ready = true;
+  return true;
 }
 
 size_t SocketStream::NothingOrThrow() const {

@@ -17,6 +17,7 @@ class SocketStream final : public Stream {
 
   std::optional<size_t> TryRead(std::span<char> into) override;
   size_t TryWrite(std::span<const std::string_view> pieces) override;
+  bool HasRoom() override;
   Task<> Readable() override { return watch_.Wait(watch_.reading); }
   Task<> Writable() override { return watch_.Wait(watch_.writing); }
   [[nodiscard]] std::string_view peer() const override { return peer_; }

@@ -101,15 +101,19 @@ class Server {
     while (true) {
       std::unique_ptr<Stream> stream = co_await listener.Accept();
       Lobby::Seat seat = co_await lobby_.Enter();
-      connections_.Spawn(ServeConnection(std::move(stream), std::move(seat)));
+      Lobby::Seat second_seat;
+      if (limits_.newcomers_count_twice) second_seat = co_await lobby_.Enter();
+      connections_.Spawn(
+          ServeConnection(std::move(stream), std::move(seat), std::move(second_seat)));
     }
   }
 
  private:
-  Task<> ServeConnection(std::unique_ptr<Stream> stream, Lobby::Seat seat) {
+  Task<> ServeConnection(std::unique_ptr<Stream> stream, Lobby::Seat seat,
+                         Lobby::Seat second_seat) {
     try {
       HttpReader reader(*host_, *stream, kForever, limits_.body_bytes_max);
-      while (co_await ServeRequest(*stream, reader)) {
+      while (co_await ServeRequest(*stream, reader, second_seat)) {
       }
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): clients may leave at any time.
     } catch (const std::exception& failure) {
@@ -117,14 +121,16 @@ class Server {
     }
     stream.reset();
     seat.reset();
+    second_seat.reset();
   }
 
   // False if the connection must be closed.
-  Task<bool> ServeRequest(Stream& stream, HttpReader& reader) {
+  Task<bool> ServeRequest(Stream& stream, HttpReader& reader, Lobby::Seat& second_seat) {
     std::optional<HttpMessage> message;
     // It counts as idle until its request is whole, so slow senders cannot fill the server.
     co_await Race(*host_, Receive(stream, reader, message), lobby_.UntilEvicted());
     if (!message) co_return false;
+    second_seat.reset();
 
     const Reply::Terms terms{.patience = limits_.patience,
                              .to_head = message->method == "HEAD",

@@ -141,11 +141,6 @@ class TlsListener final : public Listener {
 
   [[nodiscard]] std::string address() const override { return plain_->address(); }
 
-  // A record that is half sent, and about as much again for the session.
-  [[nodiscard]] size_t stream_bytes() const override {
-    return size_t{2} * SSL3_RT_MAX_PLAIN_LENGTH;
-  }
-
  private:
   std::unique_ptr<Listener> plain_;
   Context context_;

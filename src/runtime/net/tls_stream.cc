@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace eshuf {
@@ -111,8 +112,12 @@ size_t TlsStream::TryWrite(std::span<const std::string_view> pieces) {
   size_t total = 0;
   for (std::string_view piece : pieces) {
     while (!piece.empty()) {
+      // OpenSSL keeps a record of 16 kB until all of it is sent, and a peer may stall for long.
+      if (!record_begun_ && !plain_->HasRoom()) return total;
+      const size_t size = std::min<size_t>(piece.size(), SSL3_RT_MAX_PLAIN_LENGTH);
       size_t count = 0;
-      if (SSL_write_ex(session_.get(), piece.data(), piece.size(), &count) != 1) {
+      record_begun_ = SSL_write_ex(session_.get(), piece.data(), size, &count) != 1;
+      if (record_begun_) {
         writer_needs_ = Need(0);
         return total;
       }

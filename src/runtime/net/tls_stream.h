@@ -55,6 +55,7 @@ class TlsStream final : public Stream {
   std::optional<Error> failure_;  // Final. It also carries plain_'s errors across OpenSSL's C code.
   int reader_needs_ = SSL_ERROR_WANT_READ;
   int writer_needs_ = SSL_ERROR_WANT_WRITE;
+  bool record_begun_ = false;
 };
 
 }  // namespace eshuf

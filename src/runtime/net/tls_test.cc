@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
@@ -69,9 +70,14 @@ class Tls : public testing::Test {
                                       {.method = "POST", .body = std::move(body)}, 1min)));
   }
 
-  Task<> SayAndClose(std::string_view bytes) {
-    const std::unique_ptr<Stream> stream = co_await listener_->Accept();
+  Task<> AcceptAndSay(std::unique_ptr<Stream>& stream, std::string_view bytes) {
+    stream = co_await listener_->Accept();
     co_await WriteAll(*host_, *stream, std::span(&bytes, 1), kForever);
+  }
+
+  Task<> SayAndClose(std::string_view bytes) {
+    std::unique_ptr<Stream> stream;
+    co_await AcceptAndSay(stream, bytes);
   }
 
   TlsIdentity server_identity_ = SelfSigned("DNS:server.test,IP:127.0.0.1");
@@ -100,6 +106,23 @@ TEST_F(Tls, DecryptedBytesCountAsReadableAndACloseIsClean) {
   EXPECT_EQ(stream->TryRead(byte), 1);
   EXPECT_EQ(byte[0], 'b');
   EXPECT_EQ(host_->Run(ReadSome(*host_, *stream, byte, kForever)), 0);
+}
+
+TEST_F(Tls, AStreamWhosePeerStallsKeepsNoRecord) {
+  Listen({.identity = server_identity_});
+  std::unique_ptr<Stream> sender;
+  server_.Spawn(AcceptAndSay(sender, "a"));
+  const auto secure = MakeTlsNetwork(host_->network(), {.ca_pem = ca_});
+  const auto stalled = host_->Run(secure->Connect(listener_->address()));
+  std::array<char, 1> byte{};
+  ASSERT_EQ(host_->Run(ReadSome(*host_, *stalled, byte, kForever)), 1);
+
+  const std::string bytes(kMiB, 'x');
+  const std::string_view piece = bytes;
+  const size_t before = mallinfo2().uordblks;
+  while (sender->TryWrite({&piece, 1}) > 0) {
+  }
+  EXPECT_LT(mallinfo2().uordblks, before + (8 * kKiB));
 }
 
 TEST_F(Tls, RefusesAServerOfAnotherAuthorityOrName) {

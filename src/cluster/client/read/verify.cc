@@ -1,8 +1,10 @@
 #include "cluster/client/read/verify.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -16,6 +18,8 @@ namespace eshuf {
 namespace {
 
 constexpr uint64_t kPieceBytesMax = 32 * kMiB;
+constexpr int kPiecesAtOnceMax = 4096;
+constexpr uint64_t kRowsAtOnce = 4096;
 constexpr Duration kPiecePatience = 20s;
 constexpr size_t kSegmentsAtOnceMax = 256;
 
@@ -28,7 +32,7 @@ struct Piece {
 };
 
 // The next attempt comes with a new pass.
-void RetryIfDenied(const Result<pb::CheckedBlob>& reply) {
+void RetryIfDenied(const Result<>& reply) {
   if (reply.Is(ErrorKind::kDenied))
     throw Error(ErrorKind::kUnavailable, "{}", reply.error().what());
 }
@@ -44,8 +48,12 @@ class Verifier {
   Task<VerifiedCopies> Run() {
     Host& host = job_->reader().host();
     co_await ForEach(host, pieces_.size(), Width(), std::bind_front(&Verifier::CheckSegment, this));
-    co_await ForEach(host, layout_->shards(), Width(),
-                     std::bind_front(&Verifier::CheckStart, this));
+    const uint64_t shards = layout_->shards();
+    const uint64_t step = DivideUp(kRowsAtOnce * shards, layout_->records() + 1);
+    const auto check_starts = [&](size_t i) {
+      return CheckStarts(i * step, std::min((i + 1) * step, shards));
+    };
+    co_await ForEach(host, DivideUp(shards, step), Width(), check_starts);
     CheckShardCrcs();
     co_return counts_;
   }
@@ -82,12 +90,30 @@ class Verifier {
     checked = Cut(placed, placed.segment.decoded_bytes(), placed.segment.decoded_bytes());
     pb::CheckRecords request;
     request.set_job(placed.segment.blob().owner());
-    for (Piece& piece : checked) {
-      request.set_byte(placed.first_byte + piece.offset);
-      request.set_size(piece.size);
-      Result<pb::CheckedBlob> reply = co_await Try(Ask(holder, request));
-      RetryIfDenied(reply);
-      piece.crc = reply.value().crc();
+    const auto aim = [&](uint64_t offset) { request.set_byte(placed.first_byte + offset); };
+    const Result<> summed = co_await Try(Sum(holder, request, aim, checked));
+    RetryIfDenied(summed);
+    summed.ThrowIfFailed();
+  }
+
+  // Fills in the CRCs of consecutive pieces. `aim` puts the offset of the first into the request.
+  template <typename Request>
+  Task<> Sum(const pb::Peer& holder, Request& request, std::function<void(uint64_t)> aim,
+             std::span<Piece> pieces) {
+    while (!pieces.empty()) {
+      aim(pieces.front().offset);
+      request.clear_sizes();
+      for (const Piece& piece : pieces | std::views::take(kPiecesAtOnceMax)) {
+        if (piece.offset + piece.size - pieces.front().offset > kPieceBytesMax) break;
+        request.add_sizes(piece.size);
+      }
+      const pb::CheckedBlob reply = co_await Ask(holder, request);
+      if (reply.crcs_size() != request.sizes_size()) {
+        throw Error(ErrorKind::kInvalid, "{} did not check all that it was asked to",
+                    holder.address());
+      }
+      for (int i = 0; i < reply.crcs_size(); ++i) pieces[i].crc = reply.crcs(i);
+      pieces = pieces.subspan(reply.crcs_size());
     }
   }
 
@@ -136,32 +162,48 @@ class Verifier {
         Cut(placed, IsCoded(segment) ? 0 : segment.digest().bytes(), segment.blob().size());
     pb::CheckBlob request;
     *request.mutable_blob() = placed.segment.blob();
+    const auto aim = [&](uint64_t offset) { request.set_offset(offset); };
+    const Result<> summed = co_await Try(Sum(holder, request, aim, pieces));
+    RetryIfDenied(summed);
+    if (!summed.ok()) co_return;
     uint32_t blob_crc = 0;
-    for (Piece& piece : pieces) {
-      request.set_offset(piece.offset);
-      request.set_size(piece.size);
-      Result<pb::CheckedBlob> reply = co_await Try(Ask(holder, request));
-      RetryIfDenied(reply);
-      if (!reply.ok()) co_return;
-      piece.crc = reply.value().crc();
-      blob_crc = CombineCrc32(blob_crc, piece.crc, piece.size);
-    }
+    for (const Piece& piece : pieces) blob_crc = CombineCrc32(blob_crc, piece.crc, piece.size);
     if (blob_crc != placed.segment.blob().crc()) co_return;
     good.push_back(holder);
     checked = std::move(pieces);
   }
 
   // A shard has its count of records if each shard's first record begins at its first byte.
-  Task<> CheckStart(size_t shard) {
-    const uint64_t position = layout_->ShardPosition(shard);
-    uint64_t byte = layout_->record_bytes();
-    if (position < layout_->records()) {
-      PlacedSegment placed = co_await job_->reader().AtPosition(position);
-      byte = placed.first_byte + (co_await job_->reader().ReadRows(placed, position, 1)).offset;
+  // Shards of few records share one read of the rows.
+  Task<> CheckStarts(uint64_t begin, uint64_t end) {
+    EpochReader& reader = job_->reader();
+    const uint64_t last = layout_->ShardPosition(end - 1);
+    uint64_t first = 0;
+    std::vector<uint64_t> starts;  // Of the records from `first` on.
+    for (uint64_t shard = begin; shard < end; ++shard) {
+      const uint64_t position = layout_->ShardPosition(shard);
+      if (position >= first + starts.size()) {
+        first = position;
+        starts = {layout_->record_bytes()};
+        if (position < layout_->records()) starts = co_await StartsOf(reader, position, last);
+      }
+      if (starts[position - first] != layout_->ShardByte(shard)) {
+        throw Error(ErrorKind::kCorrupt, "shard {} does not begin with record {}", shard, position);
+      }
     }
-    if (byte != layout_->ShardByte(shard)) {
-      throw Error(ErrorKind::kCorrupt, "shard {} does not begin with record {}", shard, position);
+  }
+
+  // The first byte of each record from `first` to `last`, or to the end of its segment.
+  static Task<std::vector<uint64_t>> StartsOf(EpochReader& reader, uint64_t first, uint64_t last) {
+    PlacedSegment placed = co_await reader.AtPosition(first);
+    const uint64_t count = std::min(last + 1, placed.end_position()) - first;
+    const SegmentSlice slice = co_await reader.ReadRows(placed, first, count);
+    std::vector<uint64_t> starts;
+    starts.reserve(slice.rows.size());
+    for (uint64_t byte = placed.first_byte + slice.offset; const SegmentRow& row : slice.rows) {
+      starts.push_back(std::exchange(byte, byte + row.size));
     }
+    co_return starts;
   }
 
   void CheckShardCrcs() const {

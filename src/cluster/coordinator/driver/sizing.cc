@@ -145,7 +145,10 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
   Setting job{.input_bytes = bytes, .order_bytes = OrderBytes(records, bytes), .crowded = crowded};
   for (const Member* worker : roster.Usable()) {
     ++job.holders;
-    job.memory.total_bytes = std::min(job.memory.total_bytes, worker->heartbeat.memory_bytes());
+    const WorkerMemory memory =
+        MemoryOfWorker(worker->heartbeat.memory_bytes(), worker->heartbeat.url());
+    job.memory.total_bytes = std::min(job.memory.total_bytes, memory.total_bytes);
+    job.memory.serves_tls |= memory.serves_tls;
     job.cores = std::min<uint64_t>(job.cores, std::max(worker->heartbeat.cores(), 1U));
     job.link_users = std::max<uint64_t>(job.link_users, worker->heartbeat.link_users());
   }

@@ -1,6 +1,7 @@
 #include "cluster/worker/read/service.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "cluster/reader/ticket.h"
@@ -16,15 +17,45 @@
 namespace eshuf {
 namespace {
 
-constexpr uint64_t kMemoryPerRead = 150 * kKiB;
-constexpr uint64_t kStalledReadBytes = 8 * kKiB;  // On the heap, beside what its stream keeps.
-constexpr uint64_t kReadsMax = 11'000;
-
-uint64_t ReadsMax(const WorkerContext& worker, const Listener& listener) {
-  return std::min({worker.memory.total_bytes / kMemoryPerRead, kReadsMax,
-                   worker.memory.HeapBytes() / (kStalledReadBytes + listener.stream_bytes()),
-                   OpenRequestsMax(worker.host.network())});
+uint64_t ReadsMax(const WorkerContext& worker) {
+  return std::min(worker.memory.DownloadsMax(), OpenRequestsMax(worker.host.network()));
 }
+
+// The CRCs of consecutive pieces, whose bytes come in portions of any size.
+class PieceSummer {
+ public:
+  explicit PieceSummer(const google::protobuf::RepeatedField<uint64_t>& sizes)
+      : sizes_(sizes.data(), sizes.size()), left_(std::reduce(sizes.begin(), sizes.end())) {
+    if (sizes_.size_bytes() > kFrameBytes) {
+      throw Error(ErrorKind::kInvalid, "the CRCs of {} pieces do not fit in one answer",
+                  sizes_.size());
+    }
+  }
+
+  [[nodiscard]] uint64_t left() const { return left_; }
+  [[nodiscard]] const pb::CheckedBlob& checked() const { return checked_; }
+
+  void Add(std::string_view bytes) {
+    left_ -= bytes.size();
+    while (!bytes.empty()) {
+      const uint64_t size = sizes_[checked_.crcs_size()];
+      const std::string_view part = bytes.substr(0, size - summed_);
+      bytes.remove_prefix(part.size());
+      crc_ = Crc32(part, crc_);
+      summed_ += part.size();
+      if (summed_ < size) break;
+      checked_.add_crcs(std::exchange(crc_, 0));
+      summed_ = 0;
+    }
+  }
+
+ private:
+  std::span<const uint64_t> sizes_;
+  uint64_t left_;
+  pb::CheckedBlob checked_;
+  uint64_t summed_ = 0;  // Of the present piece. So is the CRC.
+  uint32_t crc_ = 0;
+};
 
 class ReadService {
  public:
@@ -62,34 +93,30 @@ class ReadService {
 
   Task<> Check(const pb::CheckBlob& request, Caller caller) {
     caller.Require(pb::Claims::READ, request.blob().owner());
-    uint32_t crc = 0;
-    for (uint64_t done = 0; done < request.size();) {
+    PieceSummer summer(request.sizes());
+    for (uint64_t offset = request.offset(); summer.left() > 0;) {
       const MemoryPool::Grant grant = co_await worker_->transfers.Take(kFrameBytes);
-      const std::span<char> bytes =
-          grant.bytes().first(std::min(kFrameBytes, request.size() - done));
+      const std::span<char> bytes = grant.bytes().first(std::min(kFrameBytes, summer.left()));
       co_await worker_->host.Offload([&] {
-        BlobReader(worker_->blobs, request.blob()).Read(request.offset() + done, bytes);
-        crc = Crc32(View(bytes), crc);
+        BlobReader(worker_->blobs, request.blob()).Read(offset, bytes);
+        summer.Add(View(bytes));
       });
-      done += bytes.size();
+      offset += bytes.size();
     }
-    pb::CheckedBlob checked;
-    checked.set_crc(crc);
-    co_await caller.channel.Send(checked);
+    co_await caller.channel.Send(summer.checked());
   }
 
   Task<> CheckDecoded(const pb::CheckRecords& request, Caller caller) {
     caller.Require(pb::Claims::READ, request.job());
     EpochReader reader = epochs_->Reader(JobId(request.job()));
-    pb::CheckedBlob checked;
-    for (uint64_t done = 0; done < request.size();) {
+    PieceSummer summer(request.sizes());
+    for (uint64_t byte = request.byte(); summer.left() > 0;) {
       const MemoryPool::Grant grant = co_await worker_->readers.Take(kFrameBytes);
-      const std::string_view bytes =
-          co_await reader.ReadSome(request.byte() + done, request.size() - done, grant.bytes());
-      checked.set_crc(Crc32(bytes, checked.crc()));
-      done += bytes.size();
+      const std::string_view bytes = co_await reader.ReadSome(byte, summer.left(), grant.bytes());
+      summer.Add(bytes);
+      byte += bytes.size();
     }
-    co_await caller.channel.Send(checked);
+    co_await caller.channel.Send(summer.checked());
   }
 
  private:
@@ -114,11 +141,13 @@ EpochReader EpochAccess::Reader(JobId job, std::set<std::string> own_hosts) {
 
 Task<> ServeReads(WorkerContext& worker, Listener& http_listener) {
   EpochAccess epochs(worker);
-  const uint64_t reads_max = ReadsMax(worker, http_listener);
+  const uint64_t reads_max = ReadsMax(worker);
   ReadService service(epochs, reads_max);
   worker.server.Handle(service, &ReadService::Check);
   worker.server.Handle(service, &ReadService::CheckDecoded);
-  const HttpServerLimits limits{.body_bytes_max = 0, .connections_max = reads_max + kSeatsToSpare};
+  const HttpServerLimits limits{.body_bytes_max = 0,
+                                .connections_max = reads_max + kSeatsToSpare,
+                                .newcomers_count_twice = worker.memory.serves_tls};
   const HttpHandler answer = std::bind_front(&ReadService::Answer, &service);
   TaskGroup parts(worker.host);
   parts.Spawn(AtPriority(worker.host, Priority::kInteractive,

@@ -28,6 +28,9 @@ constexpr Duration kAnswerAfter = 1s;
 constexpr Duration kAccessCheckPeriod = 1s;
 constexpr size_t kIdBytesMax = 128;
 
+// A run takes some 400 bytes for each shard. Those of a team that have more than this take turns.
+constexpr uint64_t kShardsFew = 50'000;
+
 // An outcome waits this long for its caller. Once it is told, nothing is remembered, so the next
 // request has all shards read again.
 constexpr Duration kOutcomeKept = 24h;
@@ -54,7 +57,7 @@ class Exports {
       Forget(key, *run);
       run = JoinOrStart(key, epoch, call, run->state.whole);
       // For the next request this run would be too old again, so a mere look is awaited.
-      while (!run->outcome && !run->state.uses_workers) {
+      while (!run->outcome && !run->state.takes_long) {
         co_await WaitAtMost(host, run->ended, kAnswerAfter);
       }
     }
@@ -132,13 +135,26 @@ class Exports {
     }
   }
 
+  Task<> Work(const Key& key, CommittedEpoch epoch, pb::Bearer bearer, std::string team,
+              ExportState& state) {
+    Semaphore::Permit turn;
+    if (epoch.layout->shards() > kShardsFew) {
+      state.takes_long = true;
+      turn = co_await turns_.try_emplace(std::move(team), 1).first->second.Acquire();
+      state.takes_long = false;
+    }
+    ExportRun run(*reads_, std::move(epoch), std::move(bearer), key.folder, key.zstd, state);
+    co_await run.Run();
+  }
+
   Task<> CarryOut(Key key, std::shared_ptr<Run> run, CommittedEpoch epoch, Principal caller) {
     CoordinatorContext& coordinator = reads_->coordinator;
     const pb::Bearer bearer = BearerFor(caller, &epoch.job);
-    ExportRun work(*reads_, std::move(epoch), bearer, key.folder, key.zstd, run->state);
+    Task<> work = Work(key, std::move(epoch), bearer, caller.team.name(), run->state);
     Task<> withdrawal = Race(coordinator.host, UntilAccessEnds(bearer),
                              UntilRootWithdrawn(coordinator, caller.team.name(), key.folder));
-    run->outcome = co_await Try(RaceGently(coordinator.host, work.Run(), std::move(withdrawal)));
+    run->outcome =
+        co_await Try(RaceGently(coordinator.host, std::move(work), std::move(withdrawal)));
     coordinator.host.Log("export_ended", "job {}: {}", IdText(JobId(bearer.job())),
                          run->outcome->ok() ? "done" : run->outcome->error().what());
     run->ended_at = coordinator.host.Now();
@@ -147,6 +163,7 @@ class Exports {
 
   ReadContext* reads_;
   std::map<Key, std::shared_ptr<Run>> runs_;
+  std::map<std::string, Semaphore> turns_;  // By team.
   TaskGroup tasks_;
 };
 

@@ -94,7 +94,7 @@ Task<bool> ExportRun::ProveWhole(const std::vector<uint64_t>& shards) {
 
 Task<> ExportRun::ForEachShard(Work work, const std::vector<uint64_t>& shards) {
   if (shards.empty()) co_return;
-  state_->uses_workers = true;
+  state_->takes_long = true;
   size_t slots = 0;
   for (const Member* const worker : fleet_.roster.Usable()) slots += SlotsOf(*worker);
   last_progress_ = fleet_.host.Now();

@@ -21,7 +21,7 @@ struct ExportState {
   // For each shard, the stamp that its file had when it was known to be whole, or 0.
   std::vector<uint64_t> whole;
   uint64_t bytes_done = 0;
-  bool uses_workers = false;  // It has found a shard to read or to write.
+  bool takes_long = false;  // It waits for its turn, or has found a shard to read or to write.
 };
 
 class ExportRun {
