@@ -89,6 +89,34 @@ def test_a_root_that_hangs_stops_nothing_under_another(start_cluster, tmp_path, 
     flag.unlink()
 
 
+def test_a_folder_that_hangs_stops_nothing_beside_it(start_cluster, tmp_path, flag, monkeypatch):
+    def export_status(folder):
+        return team.request("POST", f"/v1/jobs/{old}/export", {"path": str(folder)}).status
+
+    def names_its_file(job, path):
+        return str(path) in team.json("status", job).get("waiting_for", "")
+
+    sound, silent = tmp_path / "sound", tmp_path / "mount"
+    monkeypatch.setenv("HANGING_NAME", str(silent))
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = Team(cluster, "t", cluster.json("team", "add", "t", "--root", tmp_path)["token"])
+    paths = {name: write_records(silent / name / "a.txt", RECORDS) for name in "abc"}
+    for name, path in paths.items():
+        team.run("dataset", "add", name, path, "--in-place")
+    old = team.shuffle("a", seed=2)
+
+    flag.touch()
+    try:
+        jobs = {team.json("submit", name, "--seed=1")["job"]: paths[name] for name in paths}
+        assert [export_status(silent / f"out-{name}") for name in paths] == [503] * 3
+        wait_until(lambda: all(names_its_file(*each) for each in jobs.items()), "the jobs wait")
+        team.run("dataset", "add", "placed", write_records(sound / "a.txt", RECORDS), "--in-place")
+        team.run("export", team.shuffle("placed"), tmp_path / "out")
+        assert_output(tmp_path / "out", RECORDS, seed=1)
+    finally:
+        flag.unlink()
+
+
 def test_jobs_that_wait_for_a_mount_do_not_fill_the_window(start_cluster, tmp_path, flag):
     cluster = start_cluster(workers=2, memory="32MB")
     path = add_datasets(cluster, tmp_path)

@@ -9,6 +9,7 @@
 #include <exception>
 #include <list>
 #include <mutex>
+#include <set>
 #include <string_view>
 
 #include "records/files/posix_files.h"
@@ -18,8 +19,8 @@
 namespace eshuf {
 namespace {
 
-// Each keeps a thread and a buffer, which a small worker cannot spare many of.
-constexpr ptrdiff_t kHungCallsOnAMountMax = 3;
+// On one mount. Each keeps a thread and a buffer, which a small worker cannot spare many of.
+constexpr size_t kSilentFoldersMax = 3;
 constexpr size_t kStackBytes = 128 * kKiB;
 
 struct Call {
@@ -28,9 +29,19 @@ struct Call {
   pthread_t thread{};
 };
 
+// With a slash at its end.
+std::string FolderOf(std::string_view path) {
+  if (path.starts_with(posix::kNoLinks)) path.remove_prefix(posix::kNoLinks.size());
+  return std::string(path.substr(0, path.rfind('/') + 1));
+}
+
+// The deepest folder that holds both, or is one and holds the other.
+std::string FolderAround(std::string_view a, std::string_view b) {
+  return FolderOf(a.substr(0, std::ranges::mismatch(a, b).in1 - a.begin()));
+}
+
 // By the path's text alone, since asking the file system might hang too.
 std::string MountOf(std::string_view path) {
-  if (path.starts_with(posix::kNoLinks)) path.remove_prefix(posix::kNoLinks.size());
   const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
                                                           endmntent);
   std::string longest;
@@ -47,7 +58,8 @@ class HungCalls {
  public:
   void Add(const std::string& path, std::unique_ptr<Call> call) {
     const std::scoped_lock lock(mutex_);
-    calls_.push_back({.path = path, .mount = MountOf(path), .call = std::move(call)});
+    const std::string folder = FolderOf(path);
+    calls_.push_back({.folder = folder, .mount = MountOf(folder), .call = std::move(call)});
   }
 
   void RefuseNear(const std::string& path) {
@@ -55,19 +67,22 @@ class HungCalls {
     calls_.remove_if(
         [](Hung& hung) { return pthread_tryjoin_np(hung.call->thread, nullptr) == 0; });
     if (calls_.empty()) return;
-    const std::string mount = MountOf(path);
-    const bool whole_mount =
-        std::ranges::count(calls_, mount, &Hung::mount) >= kHungCallsOnAMountMax;
+    const std::string folder = FolderOf(path);
+    const std::string mount = MountOf(folder);
+    std::set<std::string_view> silent;
     for (const Hung& hung : calls_) {
-      if (whole_mount ? hung.mount == mount : posix::ParentOf(hung.path) == posix::ParentOf(path)) {
-        throw Error(ErrorKind::kUnavailable, "{}: its file system still does not answer", path);
-      }
+      if (hung.mount == mount) silent.insert(hung.folder);
+    }
+    if (silent.contains(folder) ||
+        (silent.size() >= kSilentFoldersMax &&
+         folder.starts_with(FolderAround(*silent.begin(), *silent.rbegin())))) {
+      throw Error(ErrorKind::kUnavailable, "{}: its file system still does not answer", path);
     }
   }
 
  private:
   struct Hung {
-    std::string path;
+    std::string folder;
     std::string mount;
     std::unique_ptr<Call> call;
   };

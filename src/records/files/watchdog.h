@@ -14,8 +14,9 @@ namespace eshuf {
 inline constexpr std::chrono::seconds kFileCallPatience{5};
 
 // Runs `call`, which must own all that it uses, and throws what that throws. Throws kUnavailable if
-// it has not returned in time. Until it does, calls in the same folder are refused at once, and so
-// are all calls on a mount on which several hang.
+// it has not returned in time. Until it does, calls in the same folder are refused at once. If
+// several folders of a mount hang, so are all calls under the deepest folder that holds them all.
+// For a call on a folder itself, end `path` with a slash, or its neighbours would be refused.
 void CallWatched(const std::string& path, std::chrono::seconds patience,
                  std::function<void()> call);
 

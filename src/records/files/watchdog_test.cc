@@ -15,7 +15,7 @@ int AskAt(const std::string& path) {
   return AskWatched(path, 60s, [] { return 7; });
 }
 
-TEST(Watchdog, CallsThatHangAreLeftBehindAndTheirFolderOrMountIsRefusedUntilTheyReturn) {
+TEST(Watchdog, CallsThatHangAreLeftBehindAndTheFolderAroundThemIsRefusedUntilTheyReturn) {
   const auto answers = std::make_shared<std::latch>(1);
   const auto hang = [answers](const std::string& path) {
     EXPECT_THAT([&] { CallWatched(path, 0s, [answers] { answers->wait(); }); },
@@ -25,8 +25,13 @@ TEST(Watchdog, CallsThatHangAreLeftBehindAndTheirFolderOrMountIsRefusedUntilThey
   EXPECT_THAT([] { AskAt("/proc/a/2"); }, FailsWith("/proc/a/2: its file system still does not"));
   EXPECT_EQ(AskAt("/proc/b/1"), 7);
 
+  hang("/proc/a/x/1");
+  hang("resolved:/proc/a/y/1");
+  EXPECT_THAT([] { AskAt("/proc/a/z/1"); }, FailsWith("still does not answer"));
+  EXPECT_EQ(AskAt("/proc/ab/1"), 7);
+  EXPECT_EQ(AskAt("/proc/1"), 7);
+
   hang("/proc/b/1");
-  hang("/proc/c/1");
   EXPECT_THAT([] { AskAt("/proc/d/1"); }, FailsWith("still does not answer"));
   EXPECT_EQ(AskAt("/on/another/mount"), 7);
 

@@ -108,7 +108,7 @@ class WatchedWriter final : public FileWriter {
 class WatchedLocal final : public Storage {
  public:
   Listing List(const std::string& path, uint64_t bytes_max) override {
-    return AskWatched(path, kLongCallPatience,
+    return AskWatched(path + '/', kLongCallPatience,
                       [path, bytes_max] { return LocalStorage().List(path, bytes_max); });
   }
   std::optional<pb::InputFile> Stat(const std::string& path) override {
@@ -118,10 +118,11 @@ class WatchedLocal final : public Storage {
     return std::make_unique<WatchedReader>(file);
   }
   std::vector<std::string> Names(const std::string& folder) override {
-    return AskWatched(folder, kLongCallPatience, [folder] { return LocalStorage().Names(folder); });
+    return AskWatched(folder + '/', kLongCallPatience,
+                      [folder] { return LocalStorage().Names(folder); });
   }
   void MakeFolder(const std::string& path) override {
-    CallWatched(path, kLongCallPatience, [path] { LocalStorage().MakeFolder(path); });
+    CallWatched(path + '/', kLongCallPatience, [path] { LocalStorage().MakeFolder(path); });
   }
   std::unique_ptr<FileWriter> Create(const std::string& path) override {
     return std::make_unique<WatchedWriter>(path);
