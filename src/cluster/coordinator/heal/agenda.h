@@ -30,6 +30,7 @@ struct Listed {
   int64_t version = 0;  // Changes whenever its record or its parts do.
   Lane lane = Lane::kSmall;
   uint64_t bytes_without_spare = 0;
+  uint32_t gave_way = 0;  // Each time, the segments that a job has made become leftovers.
 };
 
 // When to try something again. The pause doubles each time.
@@ -49,6 +50,9 @@ class Finding {
   [[nodiscard]] bool is_busy() const { return busy_; }
   [[nodiscard]] bool is_idle() const {
     return !busy_ && !due_ && !tidying_due_ && (!tidy.at || tidy.pause > 0s);
+  }
+  [[nodiscard]] bool is_tidy() const {
+    return tidy_fingerprint == fingerprint && tidy_gave_way == listed.gave_way;
   }
 
   Listed listed;
@@ -71,6 +75,7 @@ class Finding {
   Retry tidy;
   std::vector<WorkerId> only_strays_on;      // If it has no other leftovers.
   std::optional<uint64_t> tidy_fingerprint;  // At which there was nothing more to delete.
+  uint32_t tidy_gave_way = 0;                // As listed when that tidying began.
   Moves moves = Moves::kNone;                // For its next tidying.
 
  private:

@@ -67,8 +67,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   }
   if (co_await Mend(healer.coordinator, healer.copier, sight, plan, urgency, finding.left)) {
     healer.agenda.AskForLook(holding);
-  } else if (plan.has_surplus_copies ||
-             (plan.has_leftovers && finding.tidy_fingerprint != finding.fingerprint)) {
+  } else if (plan.has_surplus_copies || (plan.has_leftovers && !finding.is_tidy())) {
     finding.tidy.at = finding.tidy.at.value_or(healer.coordinator.host.Now() + kTidyDelay);
     if (!plan.has_surplus_copies) finding.only_strays_on = sight.survey.holders();
   }
@@ -179,7 +178,9 @@ Task<> Healer::Look(Holding holding, Finding& finding) {
 }
 
 Task<> Healer::Tidy(Holding holding, Finding& finding) {
+  const uint32_t gave_way = finding.listed.gave_way;
   if ((co_await Try(RearrangeAndDelete(*this, holding, finding))).ok()) {
+    finding.tidy_gave_way = gave_way;
     finding.tidy = {};
   } else {
     Postpone(*this, finding.tidy);

@@ -118,8 +118,9 @@ class Rounds {
     if (!job->has_document() && (job->gave_way() == 0 || !IsActive(job.record))) return false;
     const Lane lane = job->bytes() < kLargeBytes ? Lane::kSmall : Lane::kLargeEpoch;
     const bool is_single = job->has_document() && job->copies() < coordinator_->options.copies;
-    agenda_->Note({Holding::kEpoch, OwnerId(job->id())},
-                  {job.revision, lane, is_single ? PeakDiskBytes(job.record, 0) : 0});
+    agenda_->Note(
+        {Holding::kEpoch, OwnerId(job->id())},
+        {job.revision, lane, is_single ? PeakDiskBytes(job.record, 0) : 0, job->gave_way()});
     return true;
   }
 
