@@ -11,6 +11,13 @@ block's last byte in each file can be read. If four attempts in a row end with E
 
 **Test.** `test_a_job_fails_on_a_file_with_an_unreadable_sector`.
 
-**Left.** If that last byte is itself unreadable, as in a file of one sector, this looks like a mount that is away. The
-job then waits, names the file and holds up no other.
-`test_a_job_fails_on_a_file_whose_end_is_unreadable` shows that, and is expected to fail.
+**Then.** If that last byte was itself unreadable, the job still waited for ever. So an I/O error now counts as the mount's
+only if the first byte fails too, and so do the block's other files in that folder. The same test covers both. `statfs`
+was considered as the witness, but a FUSE file system can answer it while its server is away.
+
+With twelve such files and six workers, the job had not ended after ten minutes: each attempt named another file, and so
+began the count anew. Now errors in any file count, and only a folder that gives nothing resets the count.
+`test_a_job_fails_on_many_files_with_unreadable_sectors` shows it.
+
+**Left.** A file that gives no byte at all, and has no sound neighbour in its block, cannot be told from a mount that gives
+only I/O errors. The job waits, names the file and holds up no other, as the manual says.

@@ -1,7 +1,8 @@
 // Preloaded into a cluster, it makes every read and write under the folder HANGING_FOLDER wait for
 // as long as the file HANGING_FLAG exists, as a mount does whose server is gone. So does every
 // look-up of the name HANGING_NAME, if that is set. Whatever waits keeps touching the flag.
-// A file with the sticky bit has a sector that cannot be read.
+// A file with the sticky bit has a sector that cannot be read, and one with the setuid bit
+// has no other.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -36,8 +37,8 @@ static void hang_if_in_folder(int descriptor) {
 ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
   hang_if_in_folder(descriptor);
   struct stat status;
-  if (fstat(descriptor, &status) == 0 && (status.st_mode & S_ISVTX) != 0 && offset < 8192 &&
-      offset + size > 4096) {
+  const mode_t mode = fstat(descriptor, &status) == 0 ? status.st_mode : 0;
+  if ((mode & S_ISUID) != 0 || ((mode & S_ISVTX) != 0 && offset < 8192 && offset + size > 4096)) {
     errno = EIO;
     return -1;
   }

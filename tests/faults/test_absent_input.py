@@ -1,5 +1,6 @@
 """Jobs whose input is out of reach wait for it, and leave their turns and their room to others."""
 
+import pytest
 from test_disks import cluster  # noqa: F401
 from test_hanging_files import flag  # noqa: F401
 
@@ -59,12 +60,52 @@ def test_a_job_stands_aside_until_a_holder_of_its_input_is_back(start_cluster):
     assert cluster.attempt("cat", job).stdout == b"".join(reference.shuffle(records, 2))
 
 
-def test_a_job_fails_on_a_file_with_an_unreadable_sector(flag, start_cluster, tmp_path):  # noqa: F811
+@pytest.mark.parametrize(
+    ("files", "records", "mode"),
+    [(1, 50_000, 0o1644), (1, 3000, 0o1644), (2, 10, 0o4644)],
+    ids=["in the middle", "at the end", "the only one"],
+)
+@pytest.mark.usefixtures("flag")
+def test_a_job_fails_on_a_file_with_an_unreadable_sector(
+    start_cluster, tmp_path, files, records, mode
+):
     cluster = start_cluster()  # noqa: F811
-    path = write_records(tmp_path / "a.txt", [b"%d\n" % n for n in range(20_000)])
+    paths = [write_records(tmp_path / f"{n}.txt", [b"%d\n" % n] * records) for n in range(files)]
+    cluster.run("dataset", "add", "placed", *paths, "--in-place")
+    paths[-1].chmod(mode)
+    assert f"{paths[-1]}: Input/output error" in cluster.fail(
+        "submit", "placed", "--seed=1", "--wait"
+    )
+
+
+def test_a_job_fails_on_many_files_with_unreadable_sectors(flag, start_cluster, tmp_path):  # noqa: F811
+    cluster = start_cluster(workers=6)  # noqa: F811
+    paths = [write_records(tmp_path / f"{n}.txt", [b"%099d\n" % n] * 15_000) for n in range(12)]
+    cluster.run("dataset", "add", "placed", *paths, "--in-place")
+    for path in paths:
+        path.chmod(0o1644)
+    assert "Input/output error" in cluster.fail("submit", "placed", "--seed=1", "--wait")
+
+
+def test_a_job_keeps_no_segments_however_often_it_stands_aside(flag, start_cluster, tmp_path):  # noqa: F811
+    cluster = start_cluster(workers=1)  # noqa: F811
+    path = write_records(tmp_path / "a.txt", [b"a\n"] * 3000)
     cluster.run("dataset", "add", "placed", path, "--in-place")
+    other = cluster.shuffle("placed", "--seed=0")
+    [segment] = cluster.workers[0].dir.glob(f"blobs/{other}/s-*")
+    path.chmod(0o4644)
+    job = cluster.json("submit", "placed", "--seed=1")["job"]
+    wait_until(lambda: logged(cluster.folder, "job_stands_aside") == 1, "it stands aside")
+
+    folder = cluster.workers[0].dir / "blobs" / job
+    for cells in range(1, 40):
+        write_records(folder / f"s-{cells}-0-1", [segment.read_bytes()])
+    wait_until(lambda: len(list(folder.glob("s-*"))) == 1, "only that of its next try is kept")
     path.chmod(0o1644)
-    assert f"{path}: Input/output error" in cluster.fail("submit", "placed", "--seed=1", "--wait")
+    wait_until(lambda: logged(cluster.folder, "job_started") > 2, "it starts again")
+    path.chmod(0o4644)
+    wait_until(lambda: not any(folder.glob("s-*")), "that is deleted too")
+    assert cluster.json("status", job)["state"] == "running"
 
 
 def test_workers_that_lack_the_mount_fail_no_job_and_no_rebuild(cluster, tmp_path):  # noqa: F811
@@ -87,5 +128,13 @@ def test_workers_that_lack_the_mount_fail_no_job_and_no_rebuild(cluster, tmp_pat
         same = cluster.attempt("cat", job).stdout == b"".join(reference.shuffle(records, seed))
         assert same
     assert cluster.logged("files_refused") > 0
+
+    cluster.workers[0].pause()
+    waits = cluster.logged("job_stands_aside")
+    job = cluster.json("submit", "placed", "--seed=3")["job"]
+    wait_until(lambda: cluster.logged("job_stands_aside") > waits, "it waits for the silent worker")
+    cluster.workers[0].resume()
+    cluster.run("wait", job)
+
     path.unlink()
     assert str(path) in cluster.fail("submit", "placed", "--seed=2", "--wait")

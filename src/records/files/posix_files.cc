@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstdio>
 #include <filesystem>
+#include <system_error>
 #include <thread>
 
 #include "runtime/base/bytes.h"
@@ -163,6 +164,10 @@ std::vector<std::string> Names(const std::string& folder) {
   ForEachName(folder, [&](const std::string& name) { names.push_back(name); });
   std::ranges::sort(names);
   return names;
+}
+
+bool IsIoError(std::string_view message) {
+  return message.ends_with(std::generic_category().message(EIO));
 }
 
 std::string ParentOf(const std::string& path) {

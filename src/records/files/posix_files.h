@@ -19,6 +19,9 @@ namespace eshuf::posix {
 // So a path that was resolved and checked once cannot be made to lead elsewhere later.
 inline constexpr std::string_view kNoLinks = "resolved:";
 
+// Whether an Error's message, which may have come from another process, is that of EIO.
+bool IsIoError(std::string_view message);
+
 // An open file. Its reads return fewer bytes than asked for only at the end.
 class OpenFile {
  public:

@@ -1,6 +1,9 @@
 #include "cluster/coordinator/driver/file_readers.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "cluster/coordinator/fleet/absence_timing.h"
 
 namespace eshuf {
 
@@ -25,7 +28,12 @@ std::vector<const Member*> FileReaders::Of(uint32_t dataset) {
   const Roster& roster = fleet_.roster;
   readers = roster.Usable();
   std::erase_if(readers, has_refused);
-  if (readers.empty() && 2 * roster.MachinesUsable() > roster.Machines()) {
+  const auto may_be_restarting = [&](const auto& member) {
+    return !member.second.live && !has_refused(&member.second) &&
+           roster.Silence(member.first) < kRestartMax;
+  };
+  if (readers.empty() && 2 * roster.MachinesUsable() > roster.Machines() &&
+      std::ranges::none_of(roster.members(), may_be_restarting)) {
     throw Error(ErrorKind::kInvalid, "{}", found->second.why);
   }
   std::erase_if(readers, [this](const Member* one) { return !crew_->Reachable(one->id()); });

@@ -21,7 +21,7 @@ class FileReaders {
   void NoteRefusal(uint32_t dataset, WorkerId worker, std::string why);
 
   // Those to give its blocks to. Throws kInvalid once all workers have refused them, if those are
-  // on most of the machines.
+  // on most of the machines, and no other may be restarting.
   std::vector<const Member*> Of(uint32_t dataset);
 
   // The latest cause, or empty.

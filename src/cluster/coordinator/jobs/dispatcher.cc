@@ -264,33 +264,38 @@ void Dispatcher::WatchAwaitedInputs() {
   for (const Record* job : JobsAside()) {
     const InputKey key = *wanted.insert(KeyOf(job->awaited())).first;
     TaskGroup& watch = input_watches_.try_emplace(key, coordinator_->host).first->second;
-    if (watch.running() == 0) watch.Spawn(RecallIfBack(job->awaited()));
+    if (watch.running() == 0) watch.Spawn(RecallOnceBack(job->awaited()));
   }
   std::erase_if(input_watches_, [&](const auto& watch) {
     return !wanted.contains(watch.first) && watch.second.running() == 0;
   });
 }
 
-// One look. Any other failure, such as a root that was withdrawn, is for the jobs' drivers to tell.
-Task<> Dispatcher::RecallIfBack(pb::AwaitedInput awaited) {
-  co_await coordinator_->host.Sleep(kWatchPause + (kWatchPauseForEach * input_watches_.size()));
-  auto away = co_await Try(IsStillAway(*coordinator_, awaited));
-  if (away.ok() ? away.value() : away.Is(ErrorKind::kUnavailable)) co_return;
-  std::vector<Record> waiting;
-  for (const Record* job : JobsAside()) {
-    if (KeyOf(job->awaited()) == KeyOf(awaited)) waiting.push_back(*job);
-  }
-  for (const Record& job : waiting) {
-    if (!(co_await Try(Recall(job))).ok()) break;
+// Any other failure, such as a root that was withdrawn, is for the jobs' drivers to tell.
+Task<> Dispatcher::RecallOnceBack(pb::AwaitedInput awaited) {
+  for (bool was_away = false;; was_away = true) {
+    co_await coordinator_->host.Sleep(kWatchPause + (kWatchPauseForEach * input_watches_.size()));
+    auto away = co_await Try(IsStillAway(*coordinator_, awaited));
+    std::vector<Record> waiting;
+    for (const Record* job : JobsAside()) {
+      if (KeyOf(job->awaited()) == KeyOf(awaited)) waiting.push_back(*job);
+    }
+    if (waiting.empty()) co_return;
+    if (away.ok() ? away.value() : away.Is(ErrorKind::kUnavailable)) continue;
+    for (const Record& job : waiting) {
+      if (!(co_await Try(Recall(job, was_away))).ok()) break;
+    }
+    co_return;
   }
 }
 
 // With a new turn, or jobs whose input comes and goes would always be ahead of the others.
-Task<> Dispatcher::Recall(Record seen) {
+Task<> Dispatcher::Recall(Record seen, bool was_away) {
   std::optional<StoredJob> job;
   co_await ReadJob(coordinator_->catalog.jobs, seen, job);
   if (!job || !StandsAside(job->record)) co_return;
   job->record.mutable_awaited()->set_is_back(true);
+  if (was_away) job->record.mutable_awaited()->clear_io_errors();
   job->record.set_turn(NextTurn(seen.large() ? LargeQueue() : SmallQueue(HeirOf(seen)), seen));
   job = co_await coordinator_->catalog.jobs.Update(*std::move(job));
   if (job) board_->Note(job->record);

@@ -97,8 +97,8 @@ class Dispatcher {
   [[nodiscard]] std::vector<const pb::JobRecord*> JobsAside()
       const;  // This coordinator's, by turn.
   void WatchAwaitedInputs();
-  Task<> RecallIfBack(pb::AwaitedInput awaited);
-  Task<> Recall(pb::JobRecord seen);
+  Task<> RecallOnceBack(pb::AwaitedInput awaited);
+  Task<> Recall(pb::JobRecord seen, bool was_away);
   [[nodiscard]] bool IsUnderWay(JobId id) const;  // It is being stored, claimed or driven.
   void Start(const pb::JobRecord& job);
   void MarkRunning(pb::JobRecord& job) const;

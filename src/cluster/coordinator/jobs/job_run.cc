@@ -1,10 +1,8 @@
 #include "cluster/coordinator/jobs/job_run.h"
 
 #include <algorithm>
-#include <cerrno>
 #include <functional>
 #include <memory>
-#include <system_error>
 #include <utility>
 
 #include "cluster/coordinator/core/holdings/search.h"
@@ -19,6 +17,7 @@
 #include "cluster/coordinator/jobs/key_check.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
+#include "records/files/posix_files.h"
 #include "records/format/manifest.h"
 #include "records/order/mixture.h"
 
@@ -69,12 +68,10 @@ void GiveWay(Record& job) {
   job.set_cells(job.cells() + 1);
 }
 
-// A job starts again only once its files have answered. So an I/O error that comes back each time
-// is not that of a mount whose server is away.
+// The count begins anew whenever the files' folder has given nothing. So I/O errors that come back
+// each time are not those of a mount whose server is away.
 uint32_t IoErrorsInARow(const Record& job, const pb::AwaitedInput& awaited) {
-  if (!awaited.what().ends_with(std::generic_category().message(EIO))) return 0;
-  const pb::AwaitedInput& last = job.awaited();
-  return last.what() == awaited.what() ? last.io_errors() + 1 : 1;
+  return posix::IsIoError(awaited.what()) ? job.awaited().io_errors() + 1 : 0;
 }
 
 void StandAside(Record& job, const pb::AwaitedInput& awaited) {

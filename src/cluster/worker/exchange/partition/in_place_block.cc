@@ -2,10 +2,14 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <utility>
 
+#include "records/files/posix_files.h"
 #include "records/files/storage.h"
 #include "records/input/unit_reader.h"
 #include "runtime/base/checksum.h"
@@ -104,13 +108,29 @@ Task<> AddInPlaceBlock(Host& host, const pb::BlockSource& source, RunMaker& make
   co_await (whole ? AddWhole(host, source, maker) : AddInBatches(host, source, maker));
 }
 
-// A file's first bytes are the likeliest to be cached, so it reads the extent's last.
+// A file's first bytes are the likeliest to be cached, so it begins with the extent's last. Beside
+// bytes that can be read, an I/O error is the file's and not the mount's.
 Task<> TouchFiles(Host& host, const pb::InputUnit& extents) {
   const Instant last = host.Now() + 2s;
+  std::set<std::string> answering;  // Folders.
+  std::map<std::string, Error> failing;
   for (const pb::Extent& extent : extents.extents()) {
     if (host.Now() > last) break;
     if (extent.end() == 0) continue;
-    co_await ReadFiles(host, [&] { ReadRange(extent.file(), extent.end() - 1, 1); });
+    const std::string folder = posix::ParentOf(extent.file().path());
+    for (const uint64_t offset : {extent.end() - 1, uint64_t{0}}) {
+      const auto touch = [&] { ReadRange(extent.file(), offset, 1); };
+      const Result<> read = co_await Try(ReadFiles(host, touch));
+      if (read.ok()) {
+        answering.insert(folder);
+        break;
+      }
+      if (!posix::IsIoError(read.error().what())) throw Error(read.error());
+      failing.emplace(folder, read.error());
+    }
+  }
+  for (const auto& [folder, failure] : failing) {
+    if (!answering.contains(folder)) throw Error(failure);
   }
 }
 

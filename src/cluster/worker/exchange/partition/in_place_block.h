@@ -10,8 +10,8 @@ namespace eshuf {
 // another worker would find the same.
 Task<> AddInPlaceBlock(Host& host, const pb::BlockSource& source, RunMaker& maker);
 
-// Throws as AddInPlaceBlock does if one of the files gives no byte. Of very many it tries the
-// first.
+// Throws as AddInPlaceBlock does if one of the files gives no byte, unless that is an I/O error in
+// a folder that gives others. Of very many files it tries the first.
 Task<> TouchFiles(Host& host, const pb::InputUnit& extents);
 
 }  // namespace eshuf

@@ -1,0 +1,17 @@
+# An in-place job failed while the only worker that saw its files was silent
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Two of three machines lacked the mount, and the third's worker was paused for 15 s. A job failed with "No
+such file or directory", although the file was there.
+
+**Cause.** A file counted as gone once all live workers had refused it, if they were on most of the machines.
+
+**Fix.** The job also waits for each worker that has not refused, until that has been silent for a minute.
+
+**Test.** `test_workers_that_lack_the_mount_fail_no_job_and_no_rebuild`.
+
+**Cost.** A job on a file that is really gone fails up to a minute later if a worker has just fallen silent.
+
+**Left.** After that minute the job fails. Without a limit, one dead worker would keep every job on a deleted file from
+ever failing.
