@@ -41,7 +41,12 @@ class Position:
         self.bypassed |= self.open_loops - {self._described}
 
     def clear(self) -> None:
-        self.consumed, self._before, self._progress, self.loaded = 0, 0, {}, False
+        self.begin_anew(self._loop)
+
+    def begin_anew(self, loop: int | None) -> None:
+        """In one statement, since a signal's handler may save the state."""
+        self.consumed, self._before, self._progress, self._loop = 0, 0, {}, loop
+        self.loaded = False
 
     def pass_batch(self, loop: object, start: int) -> None:
         now = self.progress()
@@ -53,7 +58,7 @@ class Position:
         """Takes a trainer's number for the coming loop. That alone is no reason to drop a loaded
         state, since Fabric counts from 0 in each run."""
         if loop != self._loop and (self.follows_epochs or not self.loaded):
-            self.clear()
+            self.begin_anew(loop)
         self._loop = loop
 
     def state(self) -> dict[str, Any]:

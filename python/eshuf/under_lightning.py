@@ -144,7 +144,7 @@ class _Resume:
         if not (progress.is_last_batch and self._epoch < epochs.processed):
             states = [*map(self._without_untrained, states)]
         self._states = states
-        self._within = any(state.get("consumed") for state in states)
+        self._within = any(s.get("consumed") for s in states if s.get("loop") == own.get("loop"))
         ended = self._at_batch_end or self._epoch < epochs.processed
         if self._within and progress.is_last_batch and ended:
             self._epoch, self._within = self._epoch + 1, False
@@ -204,11 +204,11 @@ class _Resume:
             if done >= self._fit.max_batches:
                 self._epoch, self._within = self._epoch + 1, False
         self._count_batches(self._progress.current, done)
+        self._fit._data_fetcher.done = self._progress.is_last_batch
 
     def _begin_epoch(self) -> None:
         for position in _positions(self._fit):
-            position.clear()
-            position.set_epoch(self._epoch)
+            position.begin_anew(self._epoch)
         self._fit.epoch_loop._batches_that_stepped += self._at_batch_end
         self._at_batch_end = False
 

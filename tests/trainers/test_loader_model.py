@@ -9,7 +9,7 @@ import sys
 
 import pytest
 from test_python import plain_batches, shuffled_folder
-from test_python_torch import ORDER, RECORDS, SIZE, stateful, steps
+from test_python_torch import ORDER, RECORDS, SIZE, failed_loaders, stateful, steps  # noqa: F401
 
 from eshuf import UnavailableError, open_folder
 from eshuf.folder_epoch import FolderEpoch
@@ -180,6 +180,7 @@ def test_a_worker_that_starts_after_a_peek_and_a_load_leaves_the_state(epoch, ki
 
 
 @pytest.mark.parametrize("workers", [0, 2])
+@pytest.mark.usefixtures("failed_loaders")
 def test_a_failed_read_is_tried_again_and_never_ends_a_loop(epoch, monkeypatch, workers):
     def fail(*_):
         raise UnavailableError("for now")
@@ -223,6 +224,7 @@ def test_persistent_workers_end_with_their_loader(epoch, request):
 @pytest.mark.parametrize(
     ("kind", "start"), [(EpochLoader, "fork"), (stateful, "fork"), (plain, "spawn")]
 )
+@pytest.mark.usefixtures("failed_loaders")
 def test_batches_out_of_order_are_refused(epoch, kind, start):
     with pytest.raises(ValueError, match="in_order=False"):
         list(kind(dataset_of(epoch), num_workers=2, in_order=False, multiprocessing_context=start))

@@ -1,5 +1,6 @@
 """The PyTorch dataset under each kind of loader, and the training example."""
 
+import gc
 import itertools
 import signal
 import subprocess
@@ -30,6 +31,13 @@ SIZE = 12
 @pytest.fixture(scope="module")
 def epoch(eshuf, tmp_path_factory):
     return open_folder(shuffled_folder(eshuf, tmp_path_factory.mktemp("epoch"), RECORDS))
+
+
+@pytest.fixture
+def failed_loaders():
+    """Ends their workers. A cycle keeps them alive, and their later end could fail another test."""
+    yield
+    gc.collect()
 
 
 def stateful(dataset, **options):
@@ -70,6 +78,7 @@ def test_a_state_resumes_on_other_numbers_of_ranks_and_workers(epoch, done):
 
 @pytest.mark.parametrize("tail", ["drop", "pad"])
 @pytest.mark.parametrize(("workers", "persistent"), [(0, False), (3, False), (2, True)])
+@pytest.mark.usefixtures("failed_loaders")
 def test_stateful_data_loader_resumes_anywhere_even_after_the_end(epoch, workers, persistent, tail):
     options = {"num_workers": workers, "persistent_workers": persistent}
     expected = plain_batches(ORDER, SIZE, tail)
@@ -130,6 +139,7 @@ def test_one_process_of_several_that_has_no_rank_is_refused(epoch, monkeypatch, 
     assert list(loader) == [batch[SIZE // 2 :] for batch in plain_batches(ORDER, SIZE, "drop")]
 
 
+@pytest.mark.usefixtures("failed_loaders")
 def test_states_that_would_resume_wrongly_are_refused(epoch):
     [loader] = loaders(stateful, epoch, 1, num_workers=2)
     next(iter(loader))

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import sys
 from functools import partial
 
 import pytest
@@ -158,6 +159,37 @@ def test_a_look_at_a_batch_leaves_lightnings_place_alone(tmp_path, make, monkeyp
     monkeypatch.setattr(Counter, hook, look)
     fit(tmp_path, make, {(1, 2): stop})
     assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_gives_no_batch_past_its_limit_after_an_interrupt(tmp_path, make, monkeypatch):
+    def fail_after_the_last(loop):
+        if loop.batch_progress.is_last_batch:
+            fail()
+
+    with monkeypatch.context() as patch:
+        loop = lightning.pytorch.loops._TrainingEpochLoop
+        patch.setattr(loop, "_save_loggers_on_train_batch_end", fail_after_the_last)
+        fit(tmp_path, make, limit_train_batches=2)
+    fit(tmp_path, make, limit_train_batches=2)
+    counts = torch.load(tmp_path / "last.ckpt")["state_dict"]["counts"]
+    assert counts.sum(dim=1).tolist() == [2 * BATCH] * EPOCHS
+
+
+def test_a_signal_never_finds_an_epochs_number_with_anothers_position(make):
+    def note(*_):
+        state = loader.state_dict()
+        seen.add((state["loop"], state["consumed"]))
+        return note
+
+    loader, seen, tracer = make(0), set(), sys.gettrace()
+    loader.set_epoch(0)
+    list(loader)
+    sys.settrace(note)
+    try:
+        loader.set_epoch(1)
+    finally:
+        sys.settrace(tracer)
+    assert seen == {(0, COUNT), (1, 0)}
 
 
 def test_lightning_trains_on_the_batch_that_0_2_0_had_only_fetched(tmp_path, make):
