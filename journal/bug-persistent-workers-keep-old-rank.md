@@ -9,4 +9,4 @@
 **Fix.** An `EpochLoader` starts new workers if its rank or the number of ranks has changed. Other loaders run no code of
 eshuf in the rank's process when a loop begins, so their persistent workers cannot learn of a change. The manual says so.
 
-**Test.** `test_persistent_workers_follow_a_new_rank`.
+**Test.** `test_persistent_workers_follow_a_new_rank`. With a plain `DataLoader` it is expected to fail.

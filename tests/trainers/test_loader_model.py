@@ -266,12 +266,20 @@ def test_a_state_that_describes_a_look_within_a_loop_is_reported(epoch):
         next(loop)
 
 
-def test_persistent_workers_follow_a_new_rank(epoch, monkeypatch):
-    loader = EpochLoader(dataset_of(epoch), num_workers=1, persistent_workers=True)
+CANNOT_LEARN = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="no code of eshuf runs in the rank's process"
+)
+
+
+@pytest.mark.parametrize("kind", [EpochLoader, pytest.param(plain, marks=CANNOT_LEARN)])
+def test_persistent_workers_follow_a_new_rank(epoch, monkeypatch, kind):
+    loader = kind(dataset_of(epoch), num_workers=1, persistent_workers=True)
     next(iter(loader))
     monkeypatch.setenv("RANK", "1")
     monkeypatch.setenv("WORLD_SIZE", "2")
-    assert list(loader) == [batch[SIZE // 2 :] for batch in EXPECTED]
+    batches = list(loader)
+    del loader  # A failure's traceback would keep its worker.
+    assert batches == [batch[SIZE // 2 :] for batch in EXPECTED]
 
 
 def test_a_loop_without_workers_begins_at_its_first_batch(epoch):
