@@ -169,6 +169,13 @@ def test_a_named_range_index_stays_with_its_rows(shuffle, tmp_path):
     assert list(found["text"]) == [f"doc {n}" for n in found.index]
 
 
+def test_a_range_index_may_have_a_number_for_its_name(shuffle, tmp_path):
+    (tmp_path / "in").mkdir()
+    frame = pd.DataFrame({"text": ["doc 5", "doc 6"]}, pd.RangeIndex(5, 7, name=0))
+    frame.to_parquet(tmp_path / "in/a.parquet")
+    assert pd.read_parquet(shuffle()[0])["text"].to_dict() == {5: "doc 5", 6: "doc 6"}
+
+
 def test_the_old_numbers_of_rows_are_not_claimed(shuffle, tmp_path):
     frame = pd.DataFrame({"n": range(9)})
     [shard] = shuffle(write(tmp_path / "in/a.parquet", frame[5:]), output="slice")

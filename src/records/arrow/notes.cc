@@ -35,6 +35,12 @@ const Json& At(const Json& json, const std::string& key) {
   return json.contains(key) ? json.at(key) : none;
 }
 
+// Of an entry of pandas' `index_columns`. A number names a column as text does.
+Json NameOfIndex(const Json& index) {
+  const Json& name = index.is_object() ? At(index, "name") : index;
+  return name.is_number() ? Json(name.dump()) : name;
+}
+
 const Json& FeaturesIn(const Json& note) { return At(At(note, "info"), "features"); }
 
 // The names of each ClassLabel in the feature, after the fields that lead to it. Lists leave no
@@ -116,7 +122,7 @@ class Descriptions {
 void RewritePandas(const pb::ParquetField& row, const Descriptions& given, Json& note) {
   Json indexes = Json::array();
   for (const Json& index : note.at("index_columns")) {
-    const Json& name = index.is_object() ? At(index, "name") : index;
+    const Json name = NameOfIndex(index);
     if (!name.is_string() || FindChild(row, name.get<std::string>()) == nullptr) continue;
     // A range cannot become a column if a stored one has its name.
     const auto has_name = [&](const Json& column) { return At(column, "field_name") == name; };
@@ -226,11 +232,11 @@ std::optional<RangeIndex> FindRangeIndex(const Notes& notes, int64_t rows) {
   const Json note = NoteOf(notes, kPandasKey);
   for (const Json& index : At(note, "index_columns")) {
     const auto whole = [&](const char* key) { return At(index, key).is_number_integer(); };
-    if (!At(index, "name").is_string() || !whole("start") || !whole("stop") || !whole("step")) {
+    const Json name = NameOfIndex(index);
+    if (!name.is_string() || !whole("start") || !whole("stop") || !whole("step")) {
       continue;
     }
-    RangeIndex range{
-        .name = index.at("name"), .start = index.at("start"), .step = index.at("step")};
+    RangeIndex range{.name = name, .start = index.at("start"), .step = index.at("step")};
     const __int128 span = __int128{index.at("stop").get<int64_t>()} - range.start;
     if (range.step != 0 && (span + range.step - (range.step > 0 ? 1 : -1)) / range.step == rows) {
       return range;
