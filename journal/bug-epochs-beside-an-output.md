@@ -8,12 +8,12 @@ refused with the advice to name the output as an input of its own, which it was.
 
 **Cause.** An output under a glob was refused only beside data that is no output.
 
-**Fix.** `shuffle` refuses two outputs with equal counts of records and bytes that a glob may have found, if it is to write
-beside them. To refuse any two would have stopped `shuffle data/a data/b -o data/both`. The other refusal stays, since
+**Fix.** If a glob may have found outputs and `shuffle` is to write beside them, it refuses one whose input had as many records as
+another has, or as all the others have. A first fix compared only their sizes, and missed mixtures and holdouts.
+To refuse any two would have stopped `shuffle data/a data/b -o data/both`. The other refusal stays, since
 that command is what a shell makes of `data/*`, but its advice now works.
 
 **Test.** `test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of` and
 `test_the_refusal_of_an_output_beside_a_source_says_how_to_read_both` in `tests/local/test_listing.py`.
 
-**Cost.** Different outputs of one size must be joined into another folder. An epoch of another size, as with a holdout, is
-still taken in.
+**Cost.** Different outputs with equal counts of records must be joined into another folder.

@@ -9,9 +9,11 @@
 
 **Fix.** It also passes one folder that is named as a split, and goes up to any key in whose value the inputs differ. To
 take every `key=value` of a path, as DuckDB does, would have given a column to all data under a folder such as `user=al`.
+A single input such as `t/day=1/data` is refused if another `day=` lies beside `day=1`. A column that depended on such
+neighbours would have given the same files different rows over time.
 
-**Test.** `test_a_partition_above_the_inputs_is_a_column_if_they_differ_in_it` and
-`test_the_split_of_one_partition_keeps_its_column` in `tests/parquet/test_parquet_files.py`.
+**Test.** `test_a_partition_above_the_inputs_is_a_column_if_they_differ_in_it` and the two tests after it in
+`tests/parquet/test_parquet_files.py`.
 
-**Cost.** Such inputs get a column that they did not have, so their manifest and their holdout by content change. A single
-input such as `t/day=1/data` cannot be told from a table in a folder of that name, and still gets none, also as a part.
+**Cost.** Such inputs get a column that they did not have, so their manifest and their holdout by content change. A table in
+one of several folders such as `version=3` needs `--format parquet`.

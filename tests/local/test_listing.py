@@ -3,7 +3,6 @@
 import gzip
 import os
 import re
-import shutil
 
 import pytest
 
@@ -89,8 +88,10 @@ def test_a_shells_deeper_glob_takes_in_no_earlier_output(eshuf, shuffle, tmp_pat
 
 
 @pytest.mark.parametrize(("glob", "quoted"), [("*", True), ("*", False), ("*/*.jsonl", False)])
+@pytest.mark.parametrize("flags", [[], ["--holdout=0.5", "--holdout-by=position", "--seed=1"]])
+@pytest.mark.parametrize("sizes", [[10], [10, 14]])
 def test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of(
-    eshuf, tmp_path, glob, quoted
+    eshuf, tmp_path, glob, quoted, flags, sizes
 ):
     data = tmp_path / "data"
 
@@ -98,13 +99,13 @@ def test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of(
         inputs = [data / glob] if quoted else sorted(data.glob(glob))
         return "shuffle", *inputs, "-o", output, *flags
 
-    eshuf.run("shuffle", write_records(tmp_path / "a.jsonl", rows("a")), "-o", data / "base")
-    assert eshuf.json(*command(data / "epoch-0"))["records"] == 10
-    assert "same records" in eshuf.fail(*command(data / "epoch-1"))
-    assert eshuf.json(*command(tmp_path / "elsewhere"))["records"] == 20
-    shutil.rmtree(data / "epoch-0")
-    eshuf.run("shuffle", write_records(tmp_path / "b.jsonl", rows("bb")), "-o", data / "more")
-    assert eshuf.json(*command(data / "both"))["records"] == 20
+    for size in sizes:
+        source = write_records(tmp_path / "a.jsonl", rows("a", size))
+        eshuf.run("shuffle", source, "-o", data / f"base-{size}")
+    first = eshuf.json(*command(data / "epoch-0", *flags))["records"]
+    assert 0 < first < sum(sizes) if flags else first == sum(sizes)
+    assert "seems to have been made of" in eshuf.fail(*command(data / "epoch-1", *flags))
+    assert eshuf.json(*command(tmp_path / "elsewhere"))["records"] == sum(sizes) + first
 
 
 def test_the_refusal_of_an_output_beside_a_source_says_how_to_read_both(eshuf, tmp_path):

@@ -174,6 +174,20 @@ def test_the_split_of_one_partition_keeps_its_column(shuffle, tmp_path):
     assert read(shards).to_pylist() == [{"n": 0, "user": "al", "label": "ham"}]
 
 
+def test_one_of_several_partitions_far_above_an_input_is_not_dropped_in_silence(
+    eshuf, shuffle, refusal, tmp_path
+):
+    for day in "12":
+        write(tmp_path / f"t/day={day}/data/0.parquet", {"n": [0]})
+    source = tmp_path / "t/day=1/data"
+    advised = re.search("as in '(.*)'", refusal(source))[1]
+    assert read(shuffle(advised)).to_pylist() == [{"n": 0, "day": "1"}]
+    eshuf.run("shuffle", source, "-o", tmp_path / "without", "--format=parquet")
+    assert read(shards_in(tmp_path / "without")).to_pylist() == [{"n": 0}]
+    write(source / "0.parquet", {"day": [1]})
+    assert read(shuffle(source, output="stored")).to_pylist() == [{"day": 1}]
+
+
 def test_a_page_without_values_does_not_end_its_column(shuffle, tmp_path):
     draw, kind = random.Random(0), pa.list_(pa.int64())
     rows = [draw.choices(range(50_000), k=draw.randrange(3000) * (n % 10 < 9)) for n in range(600)]

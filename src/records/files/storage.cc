@@ -41,6 +41,16 @@ std::string JoinPath(std::string_view folder, std::string_view name) {
   return path += name;
 }
 
+std::optional<std::set<std::string>> NamesIfAllowed(std::string_view folder) {
+  try {
+    const std::vector<std::string> names = StorageFor(folder).Names(std::string(folder));
+    return std::set(names.begin(), names.end());
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kDenied) throw;
+    return std::nullopt;
+  }
+}
+
 std::optional<std::string> ReadFile(const std::string& path, uint64_t bytes_max) {
   Storage& storage = StorageFor(path);
   const std::optional<pb::InputFile> file = storage.Stat(path);

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -111,6 +112,9 @@ inline bool IsHiddenName(std::string_view name) {
 
 // Ends the name of a hidden file that a FileWriter leaves behind if its process is killed.
 inline constexpr std::string_view kUnfinishedSuffix = ".eshuf-unfinished";
+
+// As Storage::Names. No value if it may not be listed: keys may be good for single objects only.
+std::optional<std::set<std::string>> NamesIfAllowed(std::string_view folder);
 
 // For small files. ReadFile has no value if there is no such file, and cuts a longer one short.
 std::optional<std::string> ReadFile(const std::string& path, uint64_t bytes_max = UINT64_MAX);

@@ -52,17 +52,6 @@ struct Output {
   std::map<std::string, ShardEntry> shards;  // By DecodedName.
 };
 
-// None if it may not be listed: keys may be good for single objects only.
-std::optional<std::set<std::string>> NamesIn(std::string_view folder) {
-  try {
-    const std::vector<std::string> names = StorageFor(folder).Names(std::string(folder));
-    return std::set(names.begin(), names.end());
-  } catch (const Error& error) {
-    if (error.kind() != ErrorKind::kDenied) throw;
-    return std::nullopt;
-  }
-}
-
 Error Incomplete(std::string_view folder, std::string_view cause) {
   return {ErrorKind::kInvalid,
           "{}: this output of eshuf is incomplete: {}. To read what is there, remove its {}",
@@ -80,7 +69,7 @@ Manifest ManifestIn(std::string_view folder) {
 
 // Empty if the folder is no output of eshuf.
 Output OutputIn(std::string_view folder) {
-  const std::optional<std::set<std::string>> names = NamesIn(folder);
+  const std::optional<std::set<std::string>> names = NamesIfAllowed(folder);
   const auto has = [&](std::string_view name) { return names->contains(std::string(name)); };
   if (names && !has(kManifestName) && (has(kDraftName) || has(kNotesName))) {
     throw Error(ErrorKind::kInvalid, "{}: this output of eshuf is unfinished: it has no {}",
@@ -108,7 +97,7 @@ bool AreAllOfOneFolder(std::span<const std::string> paths) {
   for (const std::string& path : paths) {
     if (FolderOf(path) != folder || !given.insert(JoinPath(path, "")).second) return false;
   }
-  std::optional<std::set<std::string>> names = NamesIn(folder.empty() ? "." : folder);
+  std::optional<std::set<std::string>> names = NamesIfAllowed(folder.empty() ? "." : folder);
   if (!names) return false;
   const bool only_folders =
       std::ranges::all_of(paths, [](const std::string& path) { return path.ends_with('/'); });
@@ -181,18 +170,30 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
   if (IsS3Url(paths.front()) || !AreAllOfOneFolder(paths)) {
     for (const std::string& path : paths) outputs.erase(JoinPath(path, ""));
   }
-  std::map<std::pair<uint64_t, uint64_t>, std::string_view> by_amount;
+  std::erase_if(outputs, [&](std::string_view output) { return !gets_output(FolderOf(output)); });
+  struct Counts {
+    uint64_t own = 0;
+    uint64_t of_input = 0;
+  };
+  std::map<std::string_view, Counts> counts;
+  std::multiset<uint64_t> sizes;
+  uint64_t total = 0;
   for (const std::string_view output : outputs) {
-    if (!gets_output(FolderOf(output))) continue;
     const Manifest manifest = ManifestIn(output);
-    uint64_t bytes = 0;
-    for (const ShardEntry& shard : manifest.shards) bytes += shard.bytes;
-    const auto [first, is_new] = by_amount.try_emplace({manifest.records, bytes}, output);
-    if (is_new || manifest.records == 0) continue;
+    uint64_t of_input = manifest.mix.sources().empty() ? manifest.records : 0;
+    for (const pb::Mixture::Source& source : manifest.mix.sources()) of_input += source.records();
+    counts[output] = {.own = manifest.records, .of_input = of_input};
+    sizes.insert(manifest.records);
+    total += manifest.records;
+  }
+  for (const auto& [output, count] : counts) {
+    const bool of_another = sizes.count(count.of_input) > (count.of_input == count.own ? 1 : 0);
+    if (count.of_input == 0 || (!of_another && count.of_input != total - count.own)) continue;
     throw Error(ErrorKind::kInvalid,
-                "{} and {} are earlier outputs that seem to hold the same records, and the new one "
-                "would lie beside them. Leave one out. To read both, write it to another folder",
-                first->second, output);
+                "by its count of records, {} seems to have been made of the outputs beside it, "
+                "which would be read along with it. Leave it out. To read them all, write to "
+                "another folder",
+                output);
   }
 }
 

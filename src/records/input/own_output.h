@@ -24,7 +24,8 @@ void CheckOutputsInShellGlob(std::span<const std::string> paths,
                              std::span<const pb::InputFile> files);
 
 // Where the data is itself an output, a glob takes in the epochs that are written beside it. This
-// refuses two outputs of one size that a glob may have found in a folder that `gets_output`.
+// refuses an output whose input had as many records as another has, or as all the others have, if a
+// glob may have found them in a folder that `gets_output`.
 void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
                              std::span<const pb::InputFile> files,
                              const std::function<bool(std::string_view)>& gets_output);

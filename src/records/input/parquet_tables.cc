@@ -194,6 +194,33 @@ void RefuseLoggedTables(std::span<const pb::InputFile> files, const Roots& roots
   }
 }
 
+// A folder such as `day=1` above a table is a partition after all if another `day=` lies beside it.
+void RefuseLostPartitions(std::span<const pb::InputFile> files, const Roots& roots,
+                          const pb::ParquetField& row) {
+  std::set<std::string_view> seen;
+  for (const pb::InputFile& file : files) {
+    for (std::string_view folder = roots.Of(file.path());
+         !folder.empty() && seen.insert(folder).second; folder = FolderOf(folder)) {
+      const std::optional<Partition> partition = PartitionOf(folder);
+      if (!partition || FindChild(row, partition->key) != nullptr) continue;
+      const std::string_view above = FolderOf(folder);
+      const std::string_view name = NameOf(folder);
+      const size_t equals = name.find('=');
+      const auto is_sibling = [&](const std::string& other) {
+        return other != name && other.starts_with(name.substr(0, equals + 1));
+      };
+      const auto names = NamesIfAllowed(above.empty() ? "." : above);
+      if (!names || std::ranges::none_of(*names, is_sibling)) continue;
+      throw Error(ErrorKind::kInvalid,
+                  "{} seems to be a partition, but lies too far above the input to become a "
+                  "column. For that column, give a glob, as in '{}{}[=]{}'. To go without it, use "
+                  "--format parquet",
+                  folder, above, name.substr(0, equals),
+                  roots.Of(file.path()).substr(above.size() + equals + 1));
+    }
+  }
+}
+
 // pandas stores the old numbers of a filtered frame's rows, and none for a whole frame's.
 void DropRowNumbersUnlessShared(pb::ParquetSchema& one, pb::ParquetSchema& other) {
   for (auto [own, others] : {std::pair(&one, &other), std::pair(&other, &one)}) {
@@ -260,7 +287,9 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   RefuseMixedSplits(paths, inputs.files);
   inputs.format = ParseFormatName(kParquetName);
   const size_t at_once = options.footers_at_once(inputs.files);
-  inputs.format.set_header(ParquetHeaderOf(SchemaOfAll(inputs.files, roots, at_once)));
+  const pb::ParquetSchema schema = SchemaOfAll(inputs.files, roots, at_once);
+  if (format_name.empty()) RefuseLostPartitions(inputs.files, roots, schema.row());
+  inputs.format.set_header(ParquetHeaderOf(schema));
 }
 
 }  // namespace eshuf
