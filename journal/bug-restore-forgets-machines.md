@@ -12,5 +12,5 @@ and waits until every coordinator has read the register again. Every restore wai
 
 **Test.** `test_a_machine_that_is_off_during_a_restore_is_still_counted` in `tests/faults/test_restore.py`.
 
-**Cost.** A restore takes 11 s longer if a worker is absent. One that was retired after the backup must be drained again.
+**Cost.** A restore takes 11 s longer if a worker is absent.
 Backups of 0.2.0 know of no workers, so start all machines before you restore one.

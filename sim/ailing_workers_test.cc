@@ -82,6 +82,33 @@ Task<> ReuseAName(bool restart, bool of_the_machine, Cluster& cluster, ApiClient
   co_await AddDataset(api, "data", 100'000, 5);
 }
 
+Task<> RunTwoUnderOneName(Cluster& cluster, ApiClient& api) {
+  Server& second = cluster.machines[0].workers.front();
+  const auto start_as = [&](const std::string& name, bool emptied) {
+    second.Halt(false);
+    if (emptied) second.disk.Replace({});
+    cluster.machines[0].worker_name = name;
+    second.Resume(false);
+  };
+  start_as("m1w0", true);
+  co_await cluster.client.Sleep(3s);
+  for (int look = 0; look < 10; ++look) {
+    EXPECT_THAT(co_await Problems(api), HasSubstr("has the name of another worker"));
+    co_await cluster.client.Sleep(700ms);
+  }
+  const HttpRequest drain{.method = "PUT", .path = "/v1/workers/m0w0/drain"};
+  co_await api.SendForJson(drain);
+  const Result<> added = co_await Try(AddDataset(api, "data", 100'000, 5));
+  EXPECT_THAT(added.ok() ? "" : added.error().what(), HasSubstr("3 machines"));
+  start_as("other", false);
+  co_await cluster.client.Sleep(10s);
+  EXPECT_EQ(co_await Problems(api), "[]");
+}
+
+TEST(AilingWorkers, TwoThatRunUnderOneNameBothCount) {
+  PlaySeeds({.machines = 3}, RunTwoUnderOneName);
+}
+
 TEST(AilingWorkers, AKnownWorkerUnderAnothersNameDoesNotReplaceIt) {
   for (const bool restart : {false, true}) {
     PlaySeeds({.machines = 3}, std::bind_front(ReuseAName, restart, false));

@@ -522,6 +522,26 @@ class TestNode:
         )
         assert nodes.attempt("health").returncode != 0
 
+    def test_health_names_an_expired_intermediate_and_a_wrong_name(self, make_nodes, tmp_path):
+        nodes = make_nodes(named=1)
+        certificate, key = make_certificate(tmp_path, nodes.host(0))
+        (tmp_path / "other").mkdir()
+        other, other_key = make_certificate(tmp_path / "other", nodes.host(1))
+        sign = ["openssl", "x509", "-in", other, "-signkey", other_key, "-days", "0"]
+        expired = subprocess.check_output([*sign, "-subj", "/O=intermediate"])
+        (tmp_path / "chain.pem").write_bytes(certificate.read_bytes() + expired)
+        nodes.launch(0, "--workers=0", "--tls-cert", tmp_path / "chain.pem", "--tls-key", key)
+        url = f"https://{nodes.host(0)}:7400"
+        nodes.environment |= {"ESHUF_URL": url, "SSL_CERT_FILE": str(certificate)}
+        place = ["--listen", nodes.host(1), "--advertise", nodes.host(1)]
+        nodes.launch(1, *place, "--tls-cert", certificate, "--tls-key", key)
+        problems = [
+            f"has expired; renew it and restart them: {nodes.host(0)}-coordinator-0\n".encode(),
+            f"lacks the name that they advertise: {nodes.host(1)}-worker-0\n".encode(),
+        ]
+        for problem in problems:
+            wait_until(lambda text=problem: text in nodes.attempt("health").stdout, problem)
+
     def test_an_etcd_that_cannot_join_is_refused_before_its_member_is_touched(
         self, make_nodes, tmp_path
     ):

@@ -81,6 +81,27 @@ def test_a_machine_that_is_off_during_a_restore_is_still_counted(start_cluster, 
     assert cluster.attempt("health").returncode != 0
 
 
+def test_a_restore_undrains_no_worker(start_cluster, tmp_path):
+    def marks(worker):
+        path = worker.dir / "revoked"
+        return path.stat().st_size // 64 if path.exists() else 0
+
+    cluster = start_cluster(workers=4)
+    cluster.run("backup", tmp_path / "backup.json")
+    for index, commands in [(1, "drain undrain"), (2, "drain undrain drain"), (3, "drain drain")]:
+        for command in commands.split():
+            cluster.run(command, f"worker-{index}")
+    wait_until(lambda: all(marks(worker) == 6 for worker in cluster.workers), "the workers know")
+    lose_metadata_while_the_last_worker_is_off(cluster)
+    cluster.run("restore", tmp_path / "backup.json")
+    cluster.workers[-1].resume()
+
+    def draining():
+        return [worker["draining"] for worker in cluster.json("workers")["workers"]]
+
+    wait_until(lambda: draining() == [False, False, True, True], "both are shown as drained")
+
+
 def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])

@@ -2,8 +2,8 @@
 
 import base64
 
-from open_bugs import open_bug, the_bug, within
-from test_launch import RECORDS, etcd_call, etcd_put
+from open_bugs import open_bug, the_bug
+from test_launch import RECORDS, etcd_call
 
 from harness import Team, write_records
 
@@ -41,18 +41,3 @@ def test_a_root_of_0_2_0_with_a_link_in_it_still_admits_its_files(start_cluster,
     assert results["disk"].returncode == 0, results["disk"].stderr
     with the_bug():
         assert results["scratch"].returncode == 0, results["scratch"].stderr
-
-
-@open_bug("a draining worker takes the place of no machine that 0.2.0 has counted")
-def test_an_upgrade_just_after_a_drain_invents_no_machine(start_cluster):
-    cluster = start_cluster(coordinators=1)
-    cluster.coordinators[0].kill()
-    # What 0.2.0 has stored just after the drain, when it still counts that machine.
-    member = cluster.etcd[0]
-    etcd_call(member, "kv/deleterange", key=encoded(b"fleet/workers-3"))
-    etcd_call(member, "kv/put", key=encoded(b"fleet/machines-1"), value=encoded(b"3"))
-    etcd_put(member, b"catalog/board/draining/worker-2")
-    cluster.down()
-    cluster.up()
-    with the_bug():
-        assert within(20, lambda: cluster.attempt("health").returncode == 0)

@@ -110,6 +110,27 @@ def test_a_node_beyond_loopback_needs_a_certificate_or_leave_to_do_without(tmp_p
 
 
 @needs_root
+def test_nodes_with_a_certificate_that_differ_by_listen_have_their_own_names(tmp_path):
+    script = """
+        ip address add 10.0.0.2/32 dev lo; ip address add 10.0.0.3/32 dev lo
+        openssl req -x509 -newkey ed25519 -nodes -subj /O=test -out cert -keyout key \\
+            -addext subjectAltName=DNS:meta,DNS:host,IP:10.0.0.3 2>/dev/null
+        start() {
+            unshare --uts sh -c 'hostname host; exec "$@"' - "$program" node --dir n$1 \\
+                --secret-file secret --memory 64MB --coordinators meta:7400 --machine m$1 \\
+                --tls-cert cert --tls-key key --listen "$@" 2>log$1 &
+        }
+        start 127.0.0.9 --workers 0; start 10.0.0.2; start 10.0.0.3
+        for log in log10.0.0.{2,3}; do
+            until grep -qs worker_started $log; do sleep 0.1; done
+            grep -o '[^"]*-worker-0' $log | sed -n 1p
+        done
+    """
+    names = run_isolated(tmp_path, "127.0.0.9 meta\n10.0.0.2 host\n", script)
+    assert names.split() == [b"host-worker-0", b"10.0.0.3-worker-0"]
+
+
+@needs_root
 def test_ipv6_needs_no_port_and_a_silent_address_hides_no_other(tmp_path):
     script = """
         ip address add fd00::1/128 dev lo

@@ -3,10 +3,11 @@
 import os
 import subprocess
 import sys
+from base64 import b64decode, b64encode
 from pathlib import Path
 
 import pytest
-from test_launch import make_nodes  # noqa: F401
+from test_launch import etcd_call, make_nodes  # noqa: F401
 from test_stored import assert_whole, stored  # noqa: F401
 
 import made_up
@@ -36,6 +37,43 @@ def test_stored_folders_start_as_nodes_one_by_one(stored, make_nodes, tmp_path):
         nodes.await_workers(index - 2)
     assert_whole(nodes, tmp_path)
     wait_until(lambda: nodes.attempt("health").returncode == 0, "the cluster is healthy")
+
+
+def upgrade_after(cluster, *writes):
+    """Leaves the metadata with these keys and values of 0.2.0, and without a register."""
+    cluster.coordinators[0].kill()
+    etcd_call(cluster.etcd[0], "kv/deleterange", key=b64encode(b"fleet/workers-3").decode())
+    for write in writes:
+        key, value = (b64encode(text).decode() for text in write)
+        etcd_call(cluster.etcd[0], "kv/put", key=key, value=value)
+    cluster.down()
+    cluster.up()
+
+
+COUNT_OF_3, DRAIN = (b"fleet/machines-1", b"3"), (b"catalog/board/draining/worker-2", b"")
+
+
+def test_an_upgrade_just_after_a_drain_invents_no_machine(start_cluster):
+    cluster = start_cluster(coordinators=1)
+    upgrade_after(cluster, COUNT_OF_3, DRAIN)
+    wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
+
+
+def test_a_machine_that_was_drained_before_the_count_hides_no_absent_one(start_cluster):
+    def names():
+        return [worker["name"].split("-")[0] for worker in cluster.json("workers")["workers"]]
+
+    cluster = start_cluster(coordinators=1)
+    upgrade_after(cluster, DRAIN, COUNT_OF_3)
+    key = b64encode(b"fleet/workers-3").decode()
+
+    def all_are_registered():
+        listed = etcd_call(cluster.etcd[0], "kv/range", key=key).get("kvs", [{"value": ""}])
+        register = b64decode(listed[0]["value"])
+        return all(b"\x12\x08worker-%d\x1a" % index in register for index in range(3))
+
+    wait_until(all_are_registered, "all workers are registered")
+    assert names() == ["unheard", "worker", "worker", "worker"]
 
 
 @pytest.fixture(scope="module")

@@ -92,11 +92,22 @@ std::string ReachableAddress(const std::vector<HostAndPort>& hosts, const std::s
   throw Error(ErrorKind::kInvalid, "no host in --coordinators has an address that can be reached");
 }
 
+// A loopback address in /etc/hosts says nothing of where the name leads for others.
+bool LeadsPastListener(const std::string& name, const std::string& listen) {
+  const std::vector<std::string> addresses = Resolve(name);
+  const auto is_own = [](const std::string& one) {
+    return !IsLoopback({one}) && IsOwnAddress(one);
+  };
+  return !HasThisMachine(addresses, listen) && std::ranges::any_of(addresses, is_own);
+}
+
 std::string AdvertisedHost(const std::vector<HostAndPort>& hosts, const NodeOptions& options,
                            const Settings& settings) {
   if (!options.advertise.empty()) return options.advertise;
   if (settings.named_host >= 0) return hosts[settings.named_host].host;
-  if (!options.tls_key_file.empty()) return MachineName();  // Certificates are made out to names.
+  if (!options.tls_key_file.empty() && !LeadsPastListener(MachineName(), settings.listen_host)) {
+    return MachineName();  // Certificates are made out to names.
+  }
   return ReachableAddress(hosts, settings.listen_host);
 }
 

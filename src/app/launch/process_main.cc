@@ -108,6 +108,11 @@ Task<> UntilToldToStop(RealHost& host) {
   alarm(kStopSecondsMax);
 }
 
+CertificateState CertificateOf(const Settings& settings) {
+  if (settings.tls_key_file.empty()) return {};
+  return InspectCertificate(ReadSmallFile(settings.tls_certificate_file), settings.advertised_host);
+}
+
 void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   const Settings& settings = process.settings;
   LimitMemory(settings.memory_bytes);
@@ -125,10 +130,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   const auto rpc = listen(0);
   const auto http = WithTls(listen(1), settings);
   const std::vector<std::string> ips = Resolve(settings.advertised_host);
-  const int64_t certificate_expires =
-      settings.tls_key_file.empty()
-          ? 0
-          : CertificateExpiry(ReadSmallFile(settings.tls_certificate_file));
+  const CertificateState certificate = CertificateOf(settings);
   const std::string first_name =
       folder.FirstNamePrefix().value_or("") + ProcessId{Role::kWorker, process.index}.Name();
   bool published = false;
@@ -143,7 +145,8 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     ReportUsage(heartbeat);
     heartbeat.set_version(ESHUF_VERSION);
     if (first_name != process.name) heartbeat.set_first_name(first_name);
-    heartbeat.set_certificate_expires(certificate_expires);
+    heartbeat.set_certificate_expires(certificate.expires);
+    heartbeat.set_certificate_misnamed(certificate.misnamed);
     heartbeat.mutable_ips()->Add(ips.begin(), ips.end());
   };
   WorkerOptions options{.name = process.name,
@@ -169,7 +172,8 @@ void RunCoordinatorProcess(Process& process) {
   CoordinatorOptions options{.name = process.name,
                              .secret = process.secret,
                              .copies = settings.copies,
-                             .address = AddressAt(base, kRpcPort)};
+                             .address = AddressAt(base, kRpcPort),
+                             .certificate = CertificateOf(settings)};
   for (const std::string& each : settings.coordinators)
     options.all_addresses.push_back(AddressAt(each, kRpcPort));
   const auto host = RealHost::Make({.log_name = process.name});

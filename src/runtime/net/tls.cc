@@ -3,7 +3,9 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <ctime>
 #include <utility>
 #include <vector>
@@ -148,12 +150,20 @@ class TlsListener final : public Listener {
 
 }  // namespace
 
-int64_t CertificateExpiry(const std::string& certificate_pem) {
+CertificateState InspectCertificate(const std::string& certificate_pem, const std::string& host) {
   constexpr std::string_view kWhat = "the certificate";
   const std::vector<Certificate> chain = ReadCertificates(certificate_pem, kWhat);
-  std::tm end{};
-  Require(ASN1_TIME_to_tm(X509_get0_notAfter(chain.front().get()), &end) == 1, kWhat);
-  return timegm(&end);
+  X509* const own = chain.front().get();
+  CertificateState state{
+      .expires = INT64_MAX,
+      .misnamed = X509_check_ip_asc(own, host.c_str(), 0) != 1 &&
+                  X509_check_host(own, host.data(), host.size(), 0, nullptr) != 1};
+  for (const Certificate& certificate : chain) {
+    std::tm end{};
+    Require(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &end) == 1, kWhat);
+    state.expires = std::min<int64_t>(state.expires, timegm(&end));
+  }
+  return state;
 }
 
 std::unique_ptr<Network> MakeTlsNetwork(Network& plain, const TlsClientOptions& options) {

@@ -26,8 +26,14 @@ struct TlsServerOptions {
   std::string client_ca_pem;  // Unless empty, clients must show a certificate from one of these.
 };
 
-// When the first of these certificates expires, in Unix seconds. Throws kInvalid for unusable PEM.
-int64_t CertificateExpiry(const std::string& certificate_pem);
+// What makes clients refuse a certificate although they trust its authority.
+struct CertificateState {
+  int64_t expires = 0;  // Unix seconds, of whichever in the chain expires first. 0 without TLS.
+  bool misnamed = false;
+};
+
+// `host` is the name or address that clients dial. Throws kInvalid for unusable PEM.
+CertificateState InspectCertificate(const std::string& certificate_pem, const std::string& host);
 
 // A network that only connects. Connect ends with the handshake, and throws kDenied if the server's
 // certificate is not trusted. `plain` must outlive it. Throws kInvalid for unusable PEM.

@@ -1,11 +1,13 @@
 #include "cluster/coordinator/api/former_workers.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <utility>
 
+#include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
 
 namespace eshuf {
@@ -56,6 +58,22 @@ Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta) {
     most = std::max(most, one->contents().document().holders_size());
   }
   co_return most;
+}
+
+Task<> DrainAgain(CoordinatorContext& coordinator, const FormerCluster& former) {
+  if (former.machines == 0) co_return;
+  const std::set<std::string> revoked = co_await GatherRevocations(coordinator, former);
+  std::map<std::string, std::string> names;  // By id.
+  for (const auto& worker : former.workers.workers()) names[IdText(worker.id())] = worker.name();
+  for (const auto& [id, member] : coordinator.fleet.roster.members()) {
+    names[IdText(id)] = member.heartbeat.name();
+  }
+  for (const auto& [id, name] : names) {
+    if (!IsMarkedAsDrained(id, revoked)) continue;
+    const std::string key = keys::Of(keys::kDraining, id);
+    MetaTransaction drain{.conditions = {{key, 0}}, .puts = {{key, name}}};
+    co_await coordinator.catalog.unfenced.Commit(std::move(drain));
+  }
 }
 
 Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former) {

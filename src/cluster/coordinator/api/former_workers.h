@@ -20,6 +20,9 @@ Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entr
 // For a backup that does not say how many there were: at least the holders of any one document.
 Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta);
 
+// Drains those that have been drained since the backup, and may be switched off at any time.
+Task<> DrainAgain(CoordinatorContext& coordinator, const FormerCluster& former);
+
 // Returns once every coordinator has had time to learn of them.
 Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former);
 

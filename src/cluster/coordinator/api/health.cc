@@ -38,6 +38,8 @@ class Look {
     steps.Spawn(Coordinators());
     co_await steps.Join();
     Workers();
+    ProblemWith("processes whose TLS certificate has expired; renew it and restart them", expired_);
+    ProblemWith("processes whose TLS certificate lacks the name that they advertise", misnamed_);
     if (versions_.size() > 1) Problem("processes run different versions of eshuf");
     health_.update(
         {{"healthy", problems_.empty()}, {"problems", problems_}, {"versions", versions_}});
@@ -105,7 +107,15 @@ class Look {
     described.update({{"state", probed.ready() ? "ready" : "not ready"},
                       {"name", probed.name()},
                       {"version", probed.version()}});
+    NoteCertificate(probed.name(), probed);
     ++versions_[probed.version()];
+  }
+
+  void NoteCertificate(const std::string& name, const auto& report) {
+    const int64_t expires = report.certificate_expires();
+    const int64_t now = coordinator_->clock().IfKnown().value_or(0);
+    if (expires != 0 && expires < now) expired_.push_back(name);
+    if (report.certificate_misnamed()) misnamed_.push_back(name);
   }
 
   // A worker that was drained and then stopped is not missed.
@@ -115,8 +125,6 @@ class Look {
     uint64_t draining = 0;
     std::vector<std::string> silent;
     std::vector<std::string> failing;
-    std::vector<std::string> expired;
-    const int64_t now = roster.clock().IfKnown().value_or(0);
     for (const auto& [name, member] : roster.ByName()) {
       const bool drains = roster.IsDraining(*member);
       if (!member->live && !drains) {
@@ -127,17 +135,20 @@ class Look {
       ++(drains ? draining : live);
       const std::string& failure = member->heartbeat.disk_failure();
       if (!failure.empty() && !drains) failing.push_back(fmt::format("{} ({})", name, failure));
-      const int64_t expires = member->heartbeat.certificate_expires();
-      if (expires != 0 && expires < now) expired.push_back(name);
+      NoteCertificate(name, member->heartbeat);
       ++versions_[member->heartbeat.version()];
     }
     health_["workers"] = {{"live", live}, {"draining", draining}, {"silent", silent.size()}};
     if (live == 0) Problem("no worker takes data");
     ProblemWith("silent workers", silent);
     ProblemWith("workers with a failing or read-only disk", failing);
-    ProblemWith("workers whose TLS certificate has expired; renew it and restart them", expired);
     std::vector<std::string> twins;
-    for (const auto& [incarnation, twin] : roster.twins()) twins.push_back(twin.description);
+    std::vector<std::string> namesakes;
+    for (const auto& [incarnation, twin] : roster.twins()) {
+      (twin.only_by_name ? namesakes : twins).push_back(twin.description);
+    }
+    ProblemWith("refused workers; stop them, or give each node its own --advertise or --port",
+                namesakes);
     ProblemWith("refused workers, whose folders are copies and must be emptied", twins);
   }
 
@@ -204,6 +215,8 @@ class Look {
 
   CoordinatorContext* coordinator_;
   LossWatch* losses_;
+  std::vector<std::string> expired_;
+  std::vector<std::string> misnamed_;
   json health_{{"teams", json::array()}};
   std::set<std::string> problems_;
   std::map<std::string, uint64_t> versions_;  // How many processes run each.

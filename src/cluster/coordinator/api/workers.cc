@@ -4,7 +4,9 @@
 
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/heal/report.h"
 
 namespace eshuf {
@@ -77,11 +79,13 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   if (!drain) change = {.deletes = {keys::Of(keys::kDraining, id)}};
   const std::string& old_name = workers.contains(name) ? workers.at(name)->FirstName() : name;
   if (!drain && id != old_name) change.deletes.push_back(keys::Of(keys::kDraining, old_name));
+  co_await AddDrainMark(meta, id, drain, change);
   const nlohmann::json answer{{"name", name}, {"id", id}, {"draining", drain}};
   change = WithAnswer(call, answer, std::move(change));
   const Event event = ClusterEvent(call.actor(), drain ? "drain" : "undrain", name);
   co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
   co_await presence.HaveAllLook();
+  if (drain) (void)co_await Try(ExchangeRevocations(coordinator));
   co_return JsonResponse(answer);
 }
 

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "runtime/net/tls.h"
+
 namespace eshuf {
 
 struct CoordinatorOptions {
@@ -18,6 +20,8 @@ struct CoordinatorOptions {
 
   // The same of all the cluster's coordinators, whether they run or not.
   std::vector<std::string> all_addresses;
+
+  CertificateState certificate;  // Of the API.
 
   // Of datasets and documents. What was stored with a higher number of `copies` keeps that, so that
   // one host's mistaken flag deletes nothing.

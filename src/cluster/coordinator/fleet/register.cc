@@ -15,6 +15,7 @@ namespace {
 
 constexpr const char* kKey = "fleet/workers-3";        // A pb::Register. The 3 is the version.
 constexpr const char* kCountKey = "fleet/machines-1";  // Earlier versions kept only this number.
+constexpr std::string_view kDrainKeys = "catalog/board/draining/";  // They put a NAME after it.
 constexpr Duration kReadPeriod = 10s;
 
 using Entry = pb::Register::Worker;
@@ -40,6 +41,14 @@ Task<pb::Register> Read(MetaStore& meta, const std::optional<MetaEntry>& stored)
   const std::optional<MetaEntry> count = co_await meta.Get(kCountKey);
   const uint64_t machines = count ? ParseWholeNumber(count->value).value_or(0) : 0;
   for (uint64_t number = 1; number <= machines; ++number) *listed.add_workers() = StandIn(number);
+  if (machines == 0) co_return listed;
+  for (const MetaEntry& drain : (co_await meta.List(std::string(kDrainKeys), 0)).entries) {
+    if (!drain.value.empty()) {  // The healer has converted it, so its age is unknown.
+      listed.add_uncounted(drain.value);
+    } else if (drain.revision <= count->revision) {
+      listed.add_uncounted(drain.key.substr(kDrainKeys.size()));
+    }
+  }
   co_return listed;
 }
 
@@ -59,7 +68,7 @@ pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
   std::set<std::string> machines;
   for (const Entry& entry : listed.workers()) {
     ids.emplace(entry.id(), entry.machine());
-    machines.insert(entry.machine());
+    if (!entry.uncounted()) machines.insert(entry.machine());
     if (!roster.IsLive(WorkerId(entry.id()))) entries[entry.name()] = entry;
   }
   for (const auto& [id, member] : roster.members()) {
@@ -76,13 +85,19 @@ pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
     entry.set_id(id);
     entry.set_name(heard.name());
     entry.set_machine(heard.machine());
-    if (roster.IsDraining(member) || !machines.insert(heard.machine()).second) continue;
+    entry.set_uncounted(std::ranges::any_of(listed.uncounted(), [&](const std::string& name) {
+      return name == member.FirstName() || name == heard.name();
+    }));
+    if (entry.uncounted() || !machines.insert(heard.machine()).second) continue;
     const auto stand_in =
         std::ranges::find_if(entries, [](const auto& one) { return one.second.stands_in(); });
     if (stand_in != entries.end()) entries.erase(stand_in);
   }
   pb::Register merged;
   for (auto& [name, entry] : entries) *merged.add_workers() = std::move(entry);
+  if (std::ranges::any_of(merged.workers(), &Entry::stands_in)) {
+    *merged.mutable_uncounted() = listed.uncounted();
+  }
   return merged;
 }
 

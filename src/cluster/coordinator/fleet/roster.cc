@@ -31,6 +31,16 @@ bool CanRunTogether(const pb::Heartbeat& first, const pb::Heartbeat& second) {
   return first.name() != second.name() || first.folder() != second.folder();
 }
 
+// Only a process that has just started may take a name from a live worker. Two that run under one
+// would otherwise replace each other at every heartbeat, and count as one machine.
+bool HasLostItsName(const Member& known, const pb::Heartbeat& heartbeat,
+                    const std::map<WorkerId, Member>& members) {
+  return !known.live && known.heartbeat.incarnation() == heartbeat.incarnation() &&
+         std::ranges::any_of(members | std::views::values, [&](const Member& other) {
+           return other.live && other.heartbeat.name() == heartbeat.name();
+         });
+}
+
 // A worker replaces those that had its name, unless it is known under another. It has then only
 // moved, and they still count, under names of their own.
 void TakeName(const pb::Heartbeat& heartbeat, std::map<WorkerId, Member>& members,
@@ -81,7 +91,10 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   const Member* const known = Find(WorkerId(heartbeat.peer().id()));
   if (heartbeat.is_twin() ||
       (known != nullptr && known->live && CanRunTogether(known->heartbeat, heartbeat))) {
-    co_return Refuse(heartbeat);
+    co_return Refuse(heartbeat, false);
+  }
+  if (known != nullptr && HasLostItsName(*known, heartbeat, members_)) {
+    co_return Refuse(heartbeat, true);
   }
   twins_.erase(heartbeat.incarnation());
   Member& member = members_[WorkerId(heartbeat.peer().id())];
@@ -134,17 +147,21 @@ pb::HeartbeatReply Roster::ReplyTo(const Member& member) {
 }
 
 // A worker that has only moved is let in once its last run is missed.
-pb::HeartbeatReply Roster::Refuse(const pb::Heartbeat& heartbeat) {
+pb::HeartbeatReply Roster::Refuse(const pb::Heartbeat& heartbeat, bool only_by_name) {
   const auto [entry, is_new] = twins_.try_emplace(heartbeat.incarnation());
   Twin& twin = entry->second;
   const Member* const first = Find(WorkerId(heartbeat.peer().id()));
   if (is_new) {
-    twin = {.description =
-                fmt::format("{} in {}, which had the id of {} when it started", heartbeat.name(),
-                            heartbeat.folder(),
-                            first != nullptr && first->heartbeat.incarnation() != entry->first
-                                ? first->heartbeat.name()
-                                : "another worker"),
+    const std::string cause =
+        only_by_name
+            ? "has the name of another worker"
+            : fmt::format("had the id of {} when it started",
+                          first != nullptr && first->heartbeat.incarnation() != entry->first
+                              ? first->heartbeat.name()
+                              : "another worker");
+    twin = {.only_by_name = only_by_name,
+            .description =
+                fmt::format("{} in {}, which {}", heartbeat.name(), heartbeat.folder(), cause),
             .machine = heartbeat.machine(),
             .first_tick = ticks_};
     host_->Log("worker_refused", "{}", twin.description);
@@ -153,7 +170,7 @@ pb::HeartbeatReply Roster::Refuse(const pb::Heartbeat& heartbeat) {
   twin.last_tick = ticks_;
   pb::HeartbeatReply reply;
   reply.set_refusal(twin.description);
-  reply.set_is_twin(ticks_ - twin.first_tick > 2 * kSilentTicksMax);
+  reply.set_is_twin(!only_by_name && ticks_ - twin.first_tick > 2 * kSilentTicksMax);
   return reply;
 }
 

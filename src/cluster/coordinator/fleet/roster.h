@@ -48,8 +48,9 @@ struct Member {
   }
 };
 
-// A process that claims the id of another, as one does whose folder is a copy.
+// A process that claims the id of another, as one does whose folder is a copy, or else its name.
 struct Twin {
+  bool only_by_name = false;
   std::string description;
   std::string machine;
   int64_t first_tick = 0;
@@ -211,7 +212,7 @@ class Roster {
   [[nodiscard]] const Headcount& headcount() const;
   Task<pb::HeartbeatReply> Hear(const pb::Heartbeat& heartbeat);
   pb::HeartbeatReply ReplyTo(const Member& member);
-  pb::HeartbeatReply Refuse(const pb::Heartbeat& heartbeat);
+  pb::HeartbeatReply Refuse(const pb::Heartbeat& heartbeat, bool only_by_name);
   void Changed();
   void FindLate();
   [[nodiscard]] bool MostStall() const;

@@ -1,0 +1,31 @@
+#include "cluster/coordinator/catalog/drain_marks.h"
+
+#include <cstdint>
+
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/teams.h"
+#include "cluster/coordinator/catalog/tokens.h"
+
+namespace eshuf {
+namespace {
+
+// Marks with even numbers begin a drain, and the others end it.
+std::string Mark(const std::string& worker, uint64_t number) {
+  return HashOfToken(fmt::format("drain:{}:{}", worker, number));
+}
+
+}  // namespace
+
+Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransaction& change) {
+  uint64_t next = 0;
+  while (co_await meta.Get(keys::Of(keys::kTokens, Mark(worker, next)))) ++next;
+  if (drain == (next % 2 == 0)) change.puts.push_back(Revocation(Mark(worker, next)));
+}
+
+bool IsMarkedAsDrained(const std::string& worker, const std::set<std::string>& revoked) {
+  uint64_t next = 0;
+  while (revoked.contains(Mark(worker, next))) ++next;
+  return next % 2 == 1;
+}
+
+}  // namespace eshuf
