@@ -165,6 +165,19 @@ def test_a_replaced_host_runs_nothing_while_its_name_leads_elsewhere(tmp_path):
 
 
 @needs_root
+def test_a_replaced_host_also_ends_a_process_that_has_no_lock_yet(tmp_path):
+    script = """
+        node --coordinators meta --listen 127.0.0.3
+        until grep -qsx etcd /proc/*/comm; do sleep 0.1; done
+        rm n/locks/etcd-0*
+        echo '127.0.0.2 meta' > hosts
+        until grep -q node_replaced log; do sleep 0.1; done
+        grep -lsx etcd /proc/*/comm || true
+    """
+    assert run_isolated(tmp_path, "127.0.0.3 meta\n", script) == b""
+
+
+@needs_root
 def test_a_replaced_host_that_boots_again_waits_for_its_name(tmp_path):
     script = """
         export ESHUF_URL=http://meta:7400

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <utility>
 
 #include "runtime/base/error.h"
@@ -62,6 +63,13 @@ std::vector<Children::Ended> Children::Reap() {
     pids_.erase(child);
   }
   return ended;
+}
+
+void Children::KillAll() {
+  for (const auto& [process, pid] : std::exchange(pids_, {})) {
+    kill(pid, SIGKILL);
+    waitpid(pid, nullptr, 0);
+  }
 }
 
 std::vector<char*> CStrings(std::vector<std::string>& strings) {

@@ -35,6 +35,9 @@ class Children {
   // The children that have ended since the last call.
   std::vector<Ended> Reap();
 
+  // Kills and reaps all. One that has only just started has no lock yet, by which to find it.
+  void KillAll();
+
  private:
   LaunchFolder folder_;
   Bond bond_;

@@ -150,7 +150,7 @@ void RunProcesses(RealHost& host, const LaunchFolder& folder, const Settings& se
   Children children(folder, Children::Bond::kAttached);
   run_until(Race(host, std::move(until), Supervise(host, children, settings.Processes())));
   host.Run(StopProcesses(host, folder));
-  children.Reap();
+  children.KillAll();
 }
 
 }  // namespace
