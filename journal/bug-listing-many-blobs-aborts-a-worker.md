@@ -13,6 +13,6 @@ does not ask for pages, and gets one message as before.
 **Test.** `test_a_worker_lists_more_blobs_than_it_can_hold_names`.
 
 **The same mistake elsewhere.** The scrubber held all the names of one dataset's blobs too. It now walks the folder twice,
-from a random place to the end and then up to that place, and the call that returned all names is gone. Its first round
-begins after five minutes, so no test covers its memory. In one run of each with 200,000 blobs, a worker of
+from a random place to the end and then up to that place, and the call that returned all names is gone. The test is
+`Losses.TheScrubberMeetsEachBlobOnceAndTakesNamesOneByOne`. In one run of each with 200,000 blobs, a worker of
 32 MB peaked at 30.6 MB before, and at 16.9 MB after.

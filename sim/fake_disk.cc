@@ -238,6 +238,13 @@ std::vector<std::string> FakeDisk::List(const std::string& path) {
   return names;
 }
 
+Disk::NameSource FakeDisk::Walk(const std::string& path) {
+  return [this, next = Disk::Walk(path)] {
+    ++names_walked;
+    return next();
+  };
+}
+
 void FakeDisk::SyncFolder(const std::string& path) {
   Call("SyncFolder");
   Changing();

@@ -40,6 +40,7 @@ class FakeDisk final : public Disk {
   void Remove(const std::string& path) override;
   void Discard(const std::string& path) override;
   std::vector<std::string> List(const std::string& path) override;
+  NameSource Walk(const std::string& path) override;
   void SyncFolder(const std::string& path) override;
   DiskSpace Space() override;
 
@@ -70,6 +71,8 @@ class FakeDisk final : public Disk {
 
   // Of the files that are named, and of the scratch files that are open.
   [[nodiscard]] uint64_t UsedBytes();
+
+  uint64_t names_walked = 0;
 
   int fillers = 0;                // No byte can be written unless this is 0.
   bool over_quota = false;        // Nor if this is set, though the disk tells of room.

@@ -119,6 +119,26 @@ TEST(Losses, ACopyThatCannotBeReadIsMadeAgain) {
   EXPECT_GT(PlaySeeds(3, {}, SpoilSectors, "hit_read_failed"), 0);
 }
 
+// A worker may have more blobs than it can hold names.
+Task<> WatchTheScrubber(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 400'000, 40);
+  FakeDisk& disk = WorkerOn(cluster, 0).disk;
+  const Places blocks = PlacesOf(cluster, kBlocks);
+  for (const auto& [block, machines] : blocks) disk.SpoilSector(block);
+  std::vector<uint64_t> names_walked;
+  cluster.world.on_logged = [&](std::string_view event) {
+    if (event == "scrub_found_damage") names_walked.push_back(disk.names_walked);
+  };
+  co_await cluster.client.Sleep(6min);
+  cluster.world.on_logged = nullptr;
+  EXPECT_THAT(names_walked, SizeIs(blocks.size()));
+  EXPECT_EQ(std::ranges::adjacent_find(names_walked), names_walked.end());
+}
+
+TEST(Losses, TheScrubberMeetsEachBlobOnceAndTakesNamesOneByOne) {
+  PlaySeeds(3, {.machines = 1}, WatchTheScrubber);
+}
+
 Task<> SpoilEveryCopyOfABlock(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 5);
   for (const auto& [block, machines] : PlacesOf(cluster, kBlocks)) {
