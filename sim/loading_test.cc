@@ -70,22 +70,25 @@ TEST(Loading, AShortBlockDoesNotMakeALongOneOverdue) {
 }
 
 // It takes seconds for each block, and minutes for all.
-Task<> SlowDownOnceItHasBlocks(FakeDisk& disk, Host& host) {
+Task<> SlowDownOnceItHasBlocks(Duration call, FakeDisk& disk, Host& host) {
   while (disk.BlobPaths().size() < 5) co_await host.Sleep(100us);
-  disk.microseconds_per_call = 700'000;
+  disk.microseconds_per_call = call / 1us;
 }
 
-Task<> LoadBesideASlowDisk(Cluster& cluster, ApiClient& api) {
+Task<> LoadBesideASlowDisk(Duration call, Cluster& cluster, ApiClient& api) {
   TaskGroup fault(cluster.client);
-  fault.Spawn(SlowDownOnceItHasBlocks(cluster.machines[0].workers.front().disk, api.host()));
+  fault.Spawn(SlowDownOnceItHasBlocks(call, cluster.machines[0].workers.front().disk, api.host()));
   co_await AddDataset(api, "data", 1'000'000, 60);
   for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) EXPECT_GE(machines.size(), 3);
 }
 
 TEST(Loading, OneSlowDiskFailsNoLoad) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
-    EXPECT_EQ(Play(seed, {.machines = 3}, LoadBesideASlowDisk).violation, "");
-    EXPECT_EQ(Play(seed, {.machines = 4}, LoadBesideASlowDisk).violation, "");
+    for (const Duration call : {700ms, 1200ms}) {
+      const Script script = std::bind_front(LoadBesideASlowDisk, call);
+      EXPECT_EQ(Play(seed, {.machines = 3}, script).violation, "");
+      EXPECT_EQ(Play(seed, {.machines = 4}, script).violation, "");
+    }
   }
 }
 

@@ -13,13 +13,16 @@ namespace {
 
 constexpr Duration kStallPatience = 1500ms;
 
+// A blob takes several syncs, and a disk counts as failing only once one takes 10 s.
+constexpr Duration kPutPatience = 40s;
+
 }  // namespace
 
 Task<> PutRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
                      std::span<const std::string_view> pieces) {
   pb::PutBlob request;
   *request.mutable_blob() = blob;
-  RpcClient::Call call = co_await rpc.Open(std::move(worker));
+  RpcClient::Call call = co_await rpc.Open(std::move(worker), kPutPatience);
   co_await call->Send(request);
   for (const std::string_view piece : pieces) co_await call->SendData(piece);
   pb::Empty done;

@@ -109,9 +109,12 @@ Task<pb::SealReply> UploadSession::Seal(const pb::PartSummary& part, const pb::L
   *request.mutable_format() = part.format();
   request.set_in_place(part.in_place());
   *request.mutable_list() = list;
-  const Duration patience = kSealPatience + 1s * (list.block().blob().size() / kMiB);
+  // Each failure earns more time, since the part's document may need a slow disk.
+  const Duration patience = (kSealPatience * (1 << std::min(seals_failed_++, 2))) +
+                            (1s * (list.block().blob().size() / kMiB));
   pb::SealReply reply;
   co_await Post("/v1/uploads/seal", request, reply, patience);
+  seals_failed_ = 0;
   co_return reply;
 }
 

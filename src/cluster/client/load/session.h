@@ -86,6 +86,7 @@ class UploadSession {
   std::string wait_told_;
   bool complained_ = false;
   Signal complaint_;
+  int seals_failed_ = 0;  // In a row.
 };
 
 }  // namespace eshuf
