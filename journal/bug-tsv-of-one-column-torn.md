@@ -16,3 +16,4 @@ header, if that line's first field closes a quote.
 
 **What remains.** If a quoted field also holds tabs, each of its lines can have all columns. The same bytes are sound rows with stray
 quotes, which `test_naming_the_format_ends_the_guessing` requires to pass, so a first fix that refused them was taken back.
+`test_a_quoted_field_whose_lines_have_all_columns_is_not_cut` is expected to fail.

@@ -52,6 +52,12 @@ def test_a_quoted_line_break_is_found_where_no_line_lacks_a_tab(shuffler, header
     assert shuffler.result["records"] == 3
 
 
+@pytest.mark.xfail(strict=True, reason="the same bytes are two sound rows with stray quotes")
+def test_a_quoted_field_whose_lines_have_all_columns_is_not_cut(shuffler):
+    shuffler.shards({"a.tsv": b'text\tid\n"a\t\nb"\t1\n'}, "--format=tsv")
+    assert shuffler.result["records"] == 1
+
+
 TABLES = [
     ("a.tsv", b"", []),
     ("a.tsv", b"id,text,label\n", ["--format=tsv"]),

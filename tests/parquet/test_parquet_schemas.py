@@ -150,8 +150,18 @@ def test_an_extension_type_survives_a_first_file_of_nulls(shuffle, tmp_path):
     assert sorted(map(str, pd.read_parquet(shuffle()[0])["x"])) == ["2020-01", "NaT"]
 
 
-def test_a_feature_within_a_list_survives_a_first_file_of_empty_lists(shuffle, tmp_path):
-    kinds = {"a": ([], {"dtype": "null", "_type": "Value"}), "b": ([b"x"], {"_type": "Image"})}
+@pytest.mark.parametrize(
+    "typed",
+    [
+        ([b"x"], {"_type": "Image"}),
+        pytest.param(
+            ([0], {"names": ["ham"], "_type": "ClassLabel"}),
+            marks=pytest.mark.xfail(strict=True, reason="class names count for the whole column"),
+        ),
+    ],
+)
+def test_a_feature_within_a_list_survives_a_first_file_of_empty_lists(shuffle, tmp_path, typed):
+    kinds = {"a": ([], {"dtype": "null", "_type": "Value"}), "b": typed}
     for name, (row, kind) in kinds.items():
         note = {"info": {"features": {"x": {"feature": kind, "_type": "List"}}}}
         table = pa.table({"x": [row]}, metadata={"huggingface": json.dumps(note)})
