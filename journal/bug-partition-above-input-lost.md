@@ -7,13 +7,15 @@
 
 **Cause.** The search for a table's top went up from an input only through `key=value` folders, and so stopped at `train/`.
 
-**Fix.** It also passes one folder that is named as a split, and goes up to any key in whose value the inputs differ. To
-take every `key=value` of a path, as DuckDB does, would have given a column to all data under a folder such as `user=al`.
-A single input such as `t/day=1/data` is refused if another `day=` lies beside `day=1`. A column that depended on such
-neighbours would have given the same files different rows over time.
+**Fix.** It also passes one folder that is named as a split. An input such as `t/day=1/data` is refused if another `day=` lies
+beside `day=1`, or above another input. To take every `key=value` of a path, as DuckDB does, would have given a column to all
+data under a folder such as `user=al`.
 
-**Test.** `test_a_partition_above_the_inputs_is_a_column_if_they_differ_in_it` and the two tests after it in
+The first fix made a column of any key in which the inputs differed. A second tester (a model) showed that the same sources
+then had other columns on one machine than as datasets or parts.
+
+**Test.** `test_a_partition_above_the_splits_is_a_column` and the three tests after it in
 `tests/parquet/test_parquet_files.py`.
 
-**Cost.** Such inputs get a column that they did not have, so their manifest and their holdout by content change. A table in
+**Cost.** The splits of partitions get a column that they did not have, so their manifest and their holdout by content change. A table in
 one of several folders such as `version=3` needs `--format parquet`.

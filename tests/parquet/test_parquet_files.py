@@ -155,16 +155,23 @@ def test_folders_of_partitions_become_columns(shuffle, tmp_path):
     assert read(shuffle(root / "*/*/0*", root / "lang=fr/year=2/000000_0", output="b")) == expected
 
 
-@pytest.mark.parametrize("below", ["train", "data/2024"])
 @pytest.mark.parametrize("ending", ["", "/0.parquet", "/*.parquet"])
-def test_a_partition_above_the_inputs_is_a_column_if_they_differ_in_it(
-    shuffle, tmp_path, below, ending
-):
-    folders = [tmp_path / f"user=al/t/label={label}/{below}" for label in ("ham", "spam")]
+def test_a_partition_above_the_splits_is_a_column(shuffle, tmp_path, ending):
+    folders = [tmp_path / f"user=al/t/label={label}/train" for label in ("ham", "spam")]
     for number, folder in enumerate(folders):
         write(folder / "0.parquet", {"n": [number]})
     expected = shuffled(pa.table({"n": [0, 1], "label": ["ham", "spam"]}))
     assert read(shuffle(*(f"{folder}{ending}" for folder in folders))) == expected
+
+
+@pytest.mark.parametrize("second", ["t", "elsewhere"])
+def test_the_columns_of_an_input_do_not_depend_on_the_others(eshuf, refusal, tmp_path, second):
+    paths = [tmp_path / "t/day=1/data/0.parquet", tmp_path / second / "day=2/data/0.parquet"]
+    for path in paths:
+        write(path, {"n": [0]})
+    assert "seems to be a partition" in refusal(*paths)
+    eshuf.run("shuffle", *paths, "-o", tmp_path / "without", "--format=parquet")
+    assert read(shards_in(tmp_path / "without")).column_names == ["n"]
 
 
 def test_the_split_of_one_partition_keeps_its_column(shuffle, tmp_path):

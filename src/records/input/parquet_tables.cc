@@ -99,21 +99,11 @@ void LeaveOutCompanions(Inputs& inputs) {
 }
 
 // Finds the folder at which a file's table begins: the one that was given, or above that if one
-// partition was given, or a split or a file of one, or if the files differ in a key up there.
+// partition was given, or a split or a file of one.
 class Roots {
  public:
-  Roots(std::span<const std::string> paths, std::span<const pb::InputFile> files) {
+  explicit Roots(std::span<const std::string> paths) {
     for (const std::string& path : paths) given_.insert(JoinPath(path, ""));
-    std::map<std::string, std::optional<std::string>> first_values;
-    for (const pb::InputFile& file : files) {
-      std::set<std::string> keys;  // As in FindPartition, a key's innermost folder counts.
-      for (auto folder = FolderOf(file.path()); !folder.empty(); folder = FolderOf(folder)) {
-        const std::optional<Partition> partition = PartitionOf(folder);
-        if (!partition || !keys.insert(partition->key).second) continue;
-        const auto first = first_values.try_emplace(partition->key, partition->value).first;
-        if (first->second != partition->value) differing_keys_.insert(partition->key);
-      }
-    }
   }
 
   [[nodiscard]] bool IsGiven(std::string_view path) const {
@@ -126,10 +116,6 @@ class Roots {
     if (!root.empty() && IsSplitName(NameOf(root)) && PartitionOf(FolderOf(root))) {
       root = FolderOf(root);
     }
-    for (std::string_view folder = root; !folder.empty(); folder = FolderOf(folder)) {
-      const std::optional<Partition> partition = PartitionOf(folder);
-      if (partition && differing_keys_.contains(partition->key)) root = folder;
-    }
     while (PartitionOf(root)) root = FolderOf(root);
     return root;
   }
@@ -141,7 +127,6 @@ class Roots {
   }
 
   std::set<std::string, std::less<>> given_;
-  std::set<std::string> differing_keys_;
 };
 
 // From the root down to the file's own.
@@ -194,10 +179,12 @@ void RefuseLoggedTables(std::span<const pb::InputFile> files, const Roots& roots
   }
 }
 
-// A folder such as `day=1` above a table is a partition after all if another `day=` lies beside it.
+// A folder such as `day=1` above a table is a partition after all if another `day=` lies beside it,
+// or above another input. It is not made a column, so that no input's rows depend on the others.
 void RefuseLostPartitions(std::span<const pb::InputFile> files, const Roots& roots,
                           const pb::ParquetField& row) {
   std::set<std::string_view> seen;
+  std::map<std::string, std::string_view> first_names;  // By their keys.
   for (const pb::InputFile& file : files) {
     for (std::string_view folder = roots.Of(file.path());
          !folder.empty() && seen.insert(folder).second; folder = FolderOf(folder)) {
@@ -210,7 +197,8 @@ void RefuseLostPartitions(std::span<const pb::InputFile> files, const Roots& roo
         return other != name && other.starts_with(name.substr(0, equals + 1));
       };
       const auto names = NamesIfAllowed(above.empty() ? "." : above);
-      if (!names || std::ranges::none_of(*names, is_sibling)) continue;
+      const bool differs = first_names.try_emplace(partition->key, name).first->second != name;
+      if (!differs && (!names || std::ranges::none_of(*names, is_sibling))) continue;
       throw Error(ErrorKind::kInvalid,
                   "{} seems to be a partition, but lies too far above the input to become a "
                   "column. For that column, give a glob, as in '{}{}[=]{}'. To go without it, use "
@@ -281,7 +269,7 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
       pipe != inputs.files.end()) {
     throw Refusal(pipe->path(), 0, "Parquet is read from its end, so it cannot come from a pipe");
   }
-  const Roots roots(paths, inputs.files);
+  const Roots roots(paths);
   RefuseLoggedTables(inputs.files, roots, /*settled=*/!format_name.empty());
   LeaveOutCompanions(inputs);
   RefuseMixedSplits(paths, inputs.files);
