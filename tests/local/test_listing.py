@@ -178,6 +178,23 @@ def test_a_shells_glob_reads_no_leftovers_of_spark(shuffle, tmp_path, glob):
     assert shuffle("day=1/_temporary")["records"] == 10
 
 
+@pytest.mark.parametrize("above", ["_temporary", "_spark_metadata"])
+def test_a_folder_that_only_has_the_name_of_sparks_hides_no_input(shuffle, tmp_path, above):
+    for folder in f"{above}/me/web", "books":
+        write_records(tmp_path / "in" / folder / "a.jsonl", rows(folder))
+    assert shuffle(f"{above}/me/web", "books")["records"] == 20
+
+
+@pytest.mark.parametrize("data_is_output", [False, True])
+def test_a_second_input_hides_no_shells_glob(eshuf, tmp_path, data_is_output):
+    raw, more = tmp_path / "raw", write_records(tmp_path / "more/b.jsonl", rows("b"))
+    source = write_records((tmp_path if data_is_output else raw) / "a.jsonl", rows("a", 7))
+    if data_is_output:
+        eshuf.run("shuffle", source, "-o", raw / "base")
+    assert eshuf.json("shuffle", *raw.iterdir(), more, "-o", raw / "epoch-0")["records"] == 17
+    assert "output" in eshuf.fail("shuffle", *raw.iterdir(), more, "-o", raw / "epoch-1")
+
+
 def test_inputs_with_a_weight_each_are_no_shells_glob(eshuf, tmp_path):
     data = tmp_path / "data"
     write_records(data / "code/a.jsonl", rows("a"))

@@ -57,12 +57,21 @@ bool IsMetadataName(std::string_view path) {
 
 bool IsJobLeftover(std::string_view path) {
   const std::string_view name = LastComponent(path);
-  const auto is_below = [&](const std::string& folder) {
-    return path.starts_with(folder) || path.find('/' + folder) != std::string_view::npos;
+  const auto is_named = [](std::string_view folder, std::string_view wanted) {
+    return folder.ends_with('/') && LastComponent(folder.substr(0, folder.size() - 1)) == wanted;
   };
+  // Attempts lie in `_temporary/0/`, and under Hadoop 1 in `_temporary/_attempt_ID/`.
+  for (std::string_view folder = FolderOf(path); !folder.empty(); folder = FolderOf(folder)) {
+    const std::string_view own = folder.substr(FolderOf(folder).size());
+    if (is_named(FolderOf(folder), "_temporary") &&
+        (own.find_first_not_of("0123456789/") == std::string::npos ||
+         own.starts_with("_attempt_"))) {
+      return true;
+    }
+  }
   return name == "_SUCCESS" || name == "_metadata" || name == "_common_metadata" ||
          name.starts_with("_started_") || name.starts_with("_committed_") ||
-         is_below("_spark_metadata/") || is_below("_temporary/");
+         is_named(FolderOf(path), "_spark_metadata");
 }
 
 }  // namespace eshuf

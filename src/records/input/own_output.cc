@@ -114,6 +114,19 @@ bool AreAllOfOneFolder(std::span<const std::string> paths) {
   return shown == given;
 }
 
+// The folders of which `paths` name all entries, and more than one.
+std::set<std::string_view> GlobbedFolders(std::span<const std::string> paths) {
+  std::map<std::string_view, std::vector<std::string>> by_folder;
+  for (const std::string& path : paths) {
+    if (!IsS3Url(path)) by_folder[FolderOf(path)].push_back(path);
+  }
+  std::set<std::string_view> folders;
+  for (const auto& [folder, entries] : by_folder) {
+    if (entries.size() > 1 && AreAllOfOneFolder(entries)) folders.insert(folder);
+  }
+  return folders;
+}
+
 }  // namespace
 
 bool IsOwnManifest(const pb::InputFile& file) {
@@ -138,13 +151,19 @@ void CheckOutputsInShellGlob(std::span<const std::string> paths,
                              std::span<const pb::InputFile> files) {
   if (paths.size() < 2 || IsS3Url(paths.front())) return;
   std::set<std::string_view> outputs = OutputsAmong(files);
-  const bool all_of_folder = !outputs.empty() && AreAllOfOneFolder(paths);
-  if (all_of_folder) outputs.erase(FolderOf(paths.front()));
   if (outputs.empty()) return;
-  if (all_of_folder) {
-    RefuseBesideOtherData(outputs, files,
-                          fmt::format("give it as the quoted glob '{}shard-*'", *outputs.begin()));
+  for (const std::string_view folder : GlobbedFolders(paths)) {
+    std::vector<pb::InputFile> within;
+    std::ranges::copy_if(files, std::back_inserter(within), [&](const pb::InputFile& file) {
+      return FolderOf(paths[file.source()]) == folder;
+    });
+    std::set<std::string_view> found = OutputsAmong(within);
+    found.erase(folder);
+    if (found.empty()) continue;
+    RefuseBesideOtherData(found, within,
+                          fmt::format("give it as the quoted glob '{}shard-*'", *found.begin()));
   }
+  if (AreAllOfOneFolder(paths)) outputs.erase(FolderOf(paths.front()));
   const std::set<std::string_view> given(paths.begin(), paths.end());
   const auto other = std::ranges::find_if(files, [&](const pb::InputFile& file) {
     return given.contains(file.path()) && !outputs.contains(FolderOf(file.path()));
@@ -167,10 +186,20 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
                              const std::function<bool(std::string_view)>& gets_output) {
   std::set<std::string_view> outputs = OutputsAmong(files);
   if (outputs.size() < 2) return;
-  if (IsS3Url(paths.front()) || !AreAllOfOneFolder(paths)) {
-    for (const std::string& path : paths) outputs.erase(JoinPath(path, ""));
+  const std::set<std::string_view> globbed = GlobbedFolders(paths);
+  for (const std::string& path : paths) {
+    if (!globbed.contains(FolderOf(path))) outputs.erase(JoinPath(path, ""));
   }
   std::erase_if(outputs, [&](std::string_view output) { return !gets_output(FolderOf(output)); });
+  const auto is_other = [&](const pb::InputFile& file) {
+    return !outputs.contains(FolderOf(file.path()));
+  };
+  if (outputs.size() > 1 && std::ranges::any_of(files, is_other)) {
+    throw Error(ErrorKind::kInvalid,
+                "{} and {} are earlier outputs, and one may have been made of the other inputs. "
+                "Leave it out. To read them all, write to another folder",
+                *outputs.begin(), *outputs.rbegin());
+  }
   struct Counts {
     uint64_t own = 0;
     uint64_t of_input = 0;

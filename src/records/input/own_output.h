@@ -25,7 +25,8 @@ void CheckOutputsInShellGlob(std::span<const std::string> paths,
 
 // Where the data is itself an output, a glob takes in the epochs that are written beside it. This
 // refuses an output whose input had as many records as another has, or as all the others have, if a
-// glob may have found them in a folder that `gets_output`.
+// glob may have found them in a folder that `gets_output`. Beside other inputs, whose records are
+// not counted yet, it refuses any two.
 void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
                              std::span<const pb::InputFile> files,
                              const std::function<bool(std::string_view)>& gets_output);

@@ -1,0 +1,14 @@
+# A second input let a shell's glob take in earlier epochs
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `shuffle raw/* more/* -o raw/epoch-$e` gave 200, 400, 800 and 1,600 records.
+
+**Cause.** Inputs were taken for a shell's glob only if all of them were of one folder.
+
+**Fix.** The inputs of each folder are judged by themselves. Counts of records cannot clear two outputs if there are other
+inputs too, so `shuffle` then writes none beside them.
+
+**Test.** `test_a_second_input_hides_no_shells_glob` in `tests/local/test_listing.py`.
+
+**Cost.** To read such an output along with the data beside it, give it as `'OUTPUT/shard-*'`.
