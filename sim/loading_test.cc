@@ -1,4 +1,5 @@
 // Loads that must outlast what happens around them.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <memory>
@@ -108,6 +109,21 @@ Task<> FailTwiceMinutesApart(Cluster& cluster, ApiClient& api) {
 
 TEST(Loading, ProgressBetweenTwoFailuresKeepsALoadGoing) {
   EXPECT_EQ(Play(1, {.machines = 1}, FailTwiceMinutesApart).violation, "");
+}
+
+Task<> WakeWithAnExpiredPass(Cluster& cluster, ApiClient& api) {
+  pb::UploadRequest request;
+  request.set_parts(1);
+  UploadSession session(api, request);
+  Setbacks setbacks(session);
+  setbacks.Note(Error(ErrorKind::kUnavailable, "connection closed"));
+  co_await cluster.client.Sleep(3min);
+  EXPECT_THAT([&] { setbacks.Note(Error(ErrorKind::kDenied, "the pass has expired")); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("run it again")));
+}
+
+TEST(Loading, ALoadThatWasPausedIsNotSaidToBeDenied) {
+  EXPECT_EQ(Play(1, {.machines = 1}, WakeWithAnExpiredPass).violation, "");
 }
 
 }  // namespace

@@ -34,10 +34,7 @@ Task<> UploadSession::Renew() {
   pb::UploadGrant grant;
   co_await Insist("/v1/uploads", request_, grant,
                   request_.upload() == 0 ? kGrantPatience : kRenewalPatience);
-  if (request_.upload() != 0 && sending_ && host().Now() - renewed_ > kLoadSilenceMax) {
-    throw Error(ErrorKind::kNotFound, "the load reached no coordinator for {:.0f} s: run it again",
-                Seconds(host().Now() - renewed_));
-  }
+  if (request_.upload() != 0 && sending_) ThrowIfLapsed(ErrorKind::kNotFound);
   renewed_ = host().Now();
   if (request_.upload() == 0) {
     memory_ = {grant.memory_bytes()};
@@ -48,6 +45,12 @@ Task<> UploadSession::Renew() {
   bulk_.set_pass(grant.pass());
   placer_.Offer(grant);
   grant_ = std::move(grant);
+}
+
+void UploadSession::ThrowIfLapsed(ErrorKind kind) {
+  if (host().Now() - renewed_ <= kLoadSilenceMax) return;
+  throw Error(kind, "the load reached no coordinator for {:.0f} s: run it again",
+              Seconds(host().Now() - renewed_));
 }
 
 Task<> UploadSession::FindOwnMachine(const std::function<bool(const std::string&)>& is_own_host) {

@@ -22,6 +22,9 @@ class UploadSession {
   // Begins the upload, or renews its pass and the list of workers.
   Task<> Renew();
 
+  // If the grant has not been renewed for so long that its pass may have expired.
+  void ThrowIfLapsed(ErrorKind kind);
+
   // After the first grant: looks for workers on this machine. See AddOptions::is_own_host.
   Task<> FindOwnMachine(const std::function<bool(const std::string&)>& is_own_host);
 
