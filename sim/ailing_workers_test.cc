@@ -82,6 +82,44 @@ Task<> ReuseAName(bool restart, bool of_the_machine, Cluster& cluster, ApiClient
   co_await AddDataset(api, "data", 100'000, 5);
 }
 
+// As a metadata host is replaced: the new machine works under its own name until DNS has changed.
+Task<> JoinAndThenTakeAName(bool restart, bool was_back, Cluster& cluster, ApiClient& /*api*/) {
+  Server& lost = cluster.machines[1].workers.front();
+  Server& heir = cluster.machines[0].workers.front();
+  lost.Halt(false);
+  heir.Halt(false);
+  co_await cluster.client.Sleep(restart ? 5s : 1s);  // In the second case, before it is missed.
+  heir.disk.Replace({});
+  heir.Resume(false);
+  co_await cluster.client.Sleep(5s);
+  if (was_back) {
+    lost.Resume(false);
+    co_await cluster.client.Sleep(5s);
+    lost.Halt(false);
+  }
+  heir.Halt(false);
+  if (restart) cluster.coordinators[0].Halt(false);
+  cluster.machines[0].worker_name = "m1w0";
+  cluster.machines[0].name = "m1";
+  heir.Resume(false);
+  if (restart) cluster.coordinators[0].Resume(false);
+  co_await cluster.client.Sleep(30s);
+  for (const std::string& url : cluster.Api().urls) {
+    ApiClient one(cluster.client, {.urls = {url}, .token = cluster.Api().token});
+    const std::string problems = co_await Problems(one);
+    EXPECT_EQ(problems.find("m1w0-former") != std::string::npos, was_back) << problems;
+    EXPECT_EQ(problems == "[]", !was_back) << problems;
+  }
+}
+
+TEST(AilingWorkers, AWorkerThatJoinedWhileAnotherWasGoneReplacesItByTakingItsName) {
+  for (const bool restart : {false, true}) {
+    for (const bool was_back : {false, true}) {
+      PlaySeeds({.machines = 4}, std::bind_front(JoinAndThenTakeAName, restart, was_back));
+    }
+  }
+}
+
 Task<> RunTwoUnderOneName(Cluster& cluster, ApiClient& api) {
   Server& second = cluster.machines[0].workers.front();
   const auto start_as = [&](const std::string& name, bool emptied) {

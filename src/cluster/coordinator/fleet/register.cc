@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/protocol/timing.h"
 #include "runtime/base/bytes.h"
@@ -17,6 +18,7 @@ constexpr const char* kKey = "fleet/workers-3";        // A pb::Register. The 3 
 constexpr const char* kCountKey = "fleet/machines-1";  // Earlier versions kept only this number.
 constexpr std::string_view kDrainKeys = "catalog/board/draining/";  // They put a NAME after it.
 constexpr Duration kReadPeriod = 10s;
+constexpr size_t kReplaceableMax = 64;
 
 using Entry = pb::Register::Worker;
 using Entries = std::map<std::string, Entry>;  // By name.
@@ -61,22 +63,46 @@ void NoteMove(const pb::Heartbeat& mover, const std::string& origin, const Roste
   }
 }
 
+// A new worker that takes the name of one that was already gone leaves the cluster as many machines
+// as it had, also if it first ran under another name.
+std::vector<uint64_t> ReplaceableBy(const Member& member, const Entry* known,
+                                    const pb::Register& listed, const Roster& roster) {
+  const bool is_new = member.heartbeat.folder_is_new();
+  std::vector<uint64_t> silent;
+  if (!is_new && (known == nullptr || known->may_replace().empty())) return silent;
+  for (const Entry& other : listed.workers()) {
+    const Member* const last = roster.Find(WorkerId(other.id()));
+    if (other.stands_in() || (last != nullptr && last->live)) continue;
+    // It may be missed only a moment after the new one has been registered.
+    const bool went_first = last != nullptr ? last->heard < member.first_heard : known == nullptr;
+    const bool is_noted =
+        known != nullptr && std::ranges::count(known->may_replace(), other.id()) > 0;
+    if (!is_noted && !(is_new && went_first)) continue;
+    if (silent.size() < kReplaceableMax) silent.push_back(other.id());
+  }
+  return silent;
+}
+
 // What this coordinator knows of a silent worker may be older than the register.
 pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
   Entries entries;
-  std::map<WorkerId, std::string> ids;  // With their machines.
+  std::map<WorkerId, const Entry*> ids;
   std::set<std::string> machines;
   for (const Entry& entry : listed.workers()) {
-    ids.emplace(entry.id(), entry.machine());
+    ids.emplace(entry.id(), &entry);
     if (!entry.uncounted()) machines.insert(entry.machine());
     if (!roster.IsLive(WorkerId(entry.id()))) entries[entry.name()] = entry;
   }
   for (const auto& [id, member] : roster.members()) {
     const pb::Heartbeat& heard = member.heartbeat;
-    const bool is_news = !member.replaced && !ids.contains(id) && !entries.contains(heard.name());
+    const bool is_news = !member.replaced && !ids.contains(id) && !entries.contains(heard.name()) &&
+                         !heard.name().ends_with(FormerName("", id));
     if (!member.live && !is_news) continue;
-    if (ids.contains(id)) NoteMove(heard, ids.at(id), roster, entries);
-    if (ids.contains(id) && entries.contains(heard.name())) {  // It has moved, and replaces nobody.
+    const Entry* const known = ids.contains(id) ? ids.at(id) : nullptr;
+    const std::vector<uint64_t> replaceable = ReplaceableBy(member, known, listed, roster);
+    if (known != nullptr) NoteMove(heard, known->machine(), roster, entries);
+    if (known != nullptr && entries.contains(heard.name()) &&  // It has moved, and replaces nobody.
+        std::ranges::count(replaceable, entries.at(heard.name()).id()) == 0) {
       Entry displaced = entries.at(heard.name());
       displaced.set_name(FormerName(heard.name(), displaced.id()));
       entries[displaced.name()] = displaced;
@@ -85,6 +111,7 @@ pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
     entry.set_id(id);
     entry.set_name(heard.name());
     entry.set_machine(heard.machine());
+    entry.mutable_may_replace()->Assign(replaceable.begin(), replaceable.end());
     entry.set_uncounted(std::ranges::any_of(listed.uncounted(), [&](const std::string& name) {
       return name == member.FirstName() || name == heard.name();
     }));

@@ -122,6 +122,7 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   score.RaiseTo(heartbeat.score(), host_->Now());
   const bool is_shaken = known != nullptr && StateOf(member.heartbeat) != StateOf(heartbeat);
   member = {.heartbeat = std::move(judged),
+            .first_heard = known != nullptr ? member.first_heard : host_->Now(),
             .heard = host_->Now(),
             .score = score,
             .live = true,
@@ -358,6 +359,16 @@ std::vector<pb::Peer> Roster::Holders(const pb::Blob& blob) const {
 
 void Roster::SetRegister(const pb::Register& listed) {
   std::vector<Member>& unheard = unheard_.emplace();
+  // Only the register knows whether the worker that moved to its name has replaced it.
+  for (auto& [id, member] : members_) {
+    const std::string& name = member.heartbeat.name();
+    if (member.live || !name.ends_with(FormerName("", id)) ||
+        std::ranges::count(listed.workers(), uint64_t{id}, &pb::Register::Worker::id) > 0) {
+      continue;
+    }
+    member.replaced = true;
+    member.heartbeat.set_name(name.substr(0, name.size() - FormerName("", id).size()));
+  }
   for (const pb::Register::Worker& worker : listed.workers()) {
     if (const auto known = members_.find(WorkerId(worker.id())); known != members_.end()) {
       Member& member = known->second;

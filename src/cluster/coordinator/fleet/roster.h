@@ -31,6 +31,7 @@ inline constexpr Duration kDrainNewsAgeMax = 1500ms;
 
 struct Member {
   pb::Heartbeat heartbeat;  // The latest.
+  Instant first_heard;
   Instant heard;
   int64_t silent_ticks = 0;
   Score score;
