@@ -81,14 +81,15 @@ def test_a_machine_that_is_off_during_a_restore_is_still_counted(start_cluster, 
     assert cluster.attempt("health").returncode != 0
 
 
-def test_a_restore_undrains_no_worker(start_cluster, tmp_path):
+def test_a_restore_keeps_the_latest_drains(start_cluster, tmp_path):
     def marks(worker):
         path = worker.dir / "revoked"
         return path.stat().st_size // 64 if path.exists() else 0
 
     cluster = start_cluster(workers=4)
+    cluster.run("drain", "worker-1")
     cluster.run("backup", tmp_path / "backup.json")
-    for index, commands in [(1, "drain undrain"), (2, "drain undrain drain"), (3, "drain drain")]:
+    for index, commands in [(1, "undrain"), (2, "drain undrain drain"), (3, "drain drain")]:
         for command in commands.split():
             cluster.run(command, f"worker-{index}")
     wait_until(lambda: all(marks(worker) == 6 for worker in cluster.workers), "the workers know")

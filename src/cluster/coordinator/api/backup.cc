@@ -134,7 +134,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
     FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, machines);
     if (machines == 0) former.machines = co_await MachinesThatDatasetsShow(catalog.meta);
     co_await RemoveRevivedJobs(coordinator, former);
-    co_await DrainAgain(coordinator, former);
+    co_await UpdateDrains(coordinator, former);
     co_await RegisterAbsentWorkers(coordinator, former.workers);
     RestoreStep end{.backup = backup,
                     .first = false,

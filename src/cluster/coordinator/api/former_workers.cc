@@ -60,7 +60,7 @@ Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta) {
   co_return most;
 }
 
-Task<> DrainAgain(CoordinatorContext& coordinator, const FormerCluster& former) {
+Task<> UpdateDrains(CoordinatorContext& coordinator, const FormerCluster& former) {
   if (former.machines == 0) co_return;
   const std::set<std::string> revoked = co_await GatherRevocations(coordinator, former);
   std::map<std::string, std::string> names;  // By id.
@@ -69,10 +69,12 @@ Task<> DrainAgain(CoordinatorContext& coordinator, const FormerCluster& former) 
     names[IdText(id)] = member.heartbeat.name();
   }
   for (const auto& [id, name] : names) {
-    if (!IsMarkedAsDrained(id, revoked)) continue;
+    const std::optional<bool> drained = IsMarkedAsDrained(id, revoked);
+    if (!drained) continue;
     const std::string key = keys::Of(keys::kDraining, id);
-    MetaTransaction drain{.conditions = {{key, 0}}, .puts = {{key, name}}};
-    co_await coordinator.catalog.unfenced.Commit(std::move(drain));
+    MetaTransaction change{.conditions = {{key, 0}}, .puts = {{key, name}}};
+    if (!*drained) change = {.deletes = {key}};
+    co_await coordinator.catalog.unfenced.Commit(std::move(change));
   }
 }
 

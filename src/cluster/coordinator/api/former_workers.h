@@ -20,8 +20,8 @@ Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entr
 // For a backup that does not say how many there were: at least the holders of any one document.
 Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta);
 
-// Drains those that have been drained since the backup, and may be switched off at any time.
-Task<> DrainAgain(CoordinatorContext& coordinator, const FormerCluster& former);
+// Repeats the drains and undrains since the backup. A drained worker may be stopped at any time.
+Task<> UpdateDrains(CoordinatorContext& coordinator, const FormerCluster& former);
 
 // Returns once every coordinator has had time to learn of them.
 Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former);

@@ -85,7 +85,7 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   const Event event = ClusterEvent(call.actor(), drain ? "drain" : "undrain", name);
   co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
   co_await presence.HaveAllLook();
-  if (drain) (void)co_await Try(ExchangeRevocations(coordinator));
+  (void)co_await Try(ExchangeRevocations(coordinator));
   co_return JsonResponse(answer);
 }
 

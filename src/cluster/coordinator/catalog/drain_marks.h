@@ -2,6 +2,7 @@
 // revocation of a hash, since the workers keep those for a restore.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 
@@ -13,7 +14,9 @@ namespace eshuf {
 // Adds the mark to the transaction that drains or undrains the worker with this id.
 Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransaction& change);
 
-// Whether the last of the worker's marks among these hashes is that of a drain.
-bool IsMarkedAsDrained(const std::string& worker, const std::set<std::string>& revoked);
+// Whether the last of the worker's marks among these hashes is that of a drain. No value if it has
+// none.
+std::optional<bool> IsMarkedAsDrained(const std::string& worker,
+                                      const std::set<std::string>& revoked);
 
 }  // namespace eshuf
