@@ -11,6 +11,9 @@ many ran at once, and each repeated command starts one. `verify` made about five
 **Fix.** An export keeps only the text's hash, and sorted lists of names. A team's exports of over 50,000 shards take turns
 at each coordinator. `verify` has up to 4,096 shards summed in one request, and small shards share one read of the rows.
 
+With a million shards, `verify` then took 3 s, and the coordinator peaked at 587 MB, also after a repeated command. That is
+one run on a busy machine. It wrote only 2,700 shards, so the peak at the end of such an export was not measured.
+
 **Test.** `tests/cluster/test_many_shards.py`. Its test of `verify` checks the result and not the time, so it also passes
 without the fix.
 
