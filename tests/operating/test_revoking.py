@@ -366,6 +366,38 @@ def test_a_restore_brings_back_no_removed_job(start_cluster, tmp_path):
     assert cluster.run("cat", cluster.shuffle("text", "--seed", 1)) == b"one\n"
 
 
+def test_a_restore_removes_many_jobs_in_several_steps(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+
+    def submit(seed):
+        body = {"datasets": ["text"], "seed": seed}
+        return json.loads(cluster.request("POST", "/v1/jobs?wait=60", body).body)["job"]
+
+    def remove(job):
+        return cluster.request("DELETE", f"/v1/jobs/{job}").status
+
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        kept, *removed = pool.map(submit, range(1200))
+        cluster.run("backup", path)
+        assert set(pool.map(remove, removed)) == {200}
+    wait_until(lambda: finished_ids(cluster.workers[0]) >= set(removed), "the worker knows")
+    lose_metadata(cluster)
+    cluster.up()
+
+    backup = json.loads(path.read_text())
+    entries = backup["entries"]
+    for at in range(0, len(entries), 100):
+        body = {"sha256": backup["sha256"], "entries": entries[at : at + 100], "machines": 1}
+        body |= {"first": at == 0, "last": at + 100 >= len(entries)}
+        answer = json.loads(cluster.request("POST", "/v1/restore", body).body)
+    assert answer.get("again")
+    assert cluster.request("POST", "/v1/teams", {"name": "early"}).status == 503
+    cluster.run("restore", path)
+    assert listed_jobs(cluster) == {kept}
+    cluster.run("team", "add", "late")
+
+
 def test_repeated_steps_of_a_restore_bring_back_no_removed_job(start_cluster, tmp_path):
     cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
     kept, _ = remove_a_job_after_a_backup(cluster, path)

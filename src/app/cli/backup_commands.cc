@@ -153,7 +153,10 @@ Task<Json> Restore(ApiClient& api, const Arguments& arguments) {
                           {"first", &batch == &batches.front()},
                           {"last", &batch == &batches.back()}};
     const HttpRequest step{.method = "POST", .path = "/v1/restore", .body = request.dump()};
-    if ((co_await api.SendForJson(step, kRestoreStepPatience)).value("ended_before", false)) {
+    Json answer = {{"again", true}};
+    while (answer.value("again", false))
+      answer = co_await api.SendForJson(step, kRestoreStepPatience);
+    if (answer.value("ended_before", false)) {
       fmt::print(stderr, "This backup has been restored already.\n");
       break;
     }

@@ -8,11 +8,14 @@
 
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/finished_owners.pb.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
 constexpr size_t kAskedAtOnce = 128;
+constexpr size_t kRemovedAtOnce = 32;
+constexpr size_t kRemovedInARound = 500;  // So that a step of a restore ends in its time.
 constexpr size_t kIdsInAMessage = 8192;
 constexpr Duration kPatience = 2s;
 constexpr Duration kRemovalPatience = 1s;
@@ -71,14 +74,25 @@ Task<> ExchangeWithAll(const Fleet& fleet, const std::vector<Contact>& workers,
 
 // An owner finishes for good, so only metadata that went back in time has a finished one as live. A
 // job that was cancelled since the census is no longer live, and keeps its record.
-Task<> RemoveAgain(Catalog& catalog, MetaStore& meta, const std::set<uint64_t>& revived) {
-  Jobs jobs(meta, catalog.owners, catalog.events);
-  for (const uint64_t id : revived) {
-    while (const std::optional<StoredJob> job = co_await jobs.Get(JobId(id))) {
-      if (!co_await meta.Get(keys::Of(keys::kLive, id))) break;
-      if (co_await jobs.Remove(*job, Actor(), "it had ended after the backup")) break;
-    }
+Task<> RemoveAgain(Jobs& jobs, MetaStore& meta, JobId id, size_t& removed) {
+  while (removed < kRemovedInARound) {
+    const std::optional<StoredJob> job = co_await jobs.Get(id);
+    if (!job || !co_await meta.Get(keys::Of(keys::kLive, id))) co_return;
+    if (!co_await jobs.Remove(*job, Actor(), "it had ended after the backup")) continue;
+    ++removed;
+    co_return;
   }
+}
+
+// False if some may be left for another round.
+Task<bool> RemoveSome(CoordinatorContext& coordinator, MetaStore& meta,
+                      const std::set<uint64_t>& revived) {
+  Jobs jobs(meta, coordinator.catalog.owners, coordinator.catalog.events);
+  const std::vector<uint64_t> ids(revived.begin(), revived.end());
+  size_t removed = 0;
+  co_await ForEach(coordinator.host, ids.size(), kRemovedAtOnce,
+                   [&](size_t i) { return RemoveAgain(jobs, meta, JobId(ids[i]), removed); });
+  co_return removed < kRemovedInARound;
 }
 
 Task<> Tell(const Fleet& fleet, JobId job) {
@@ -94,16 +108,17 @@ Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
       Within(coordinator.host, kRemovalPatience, "the workers", Tell(coordinator.fleet, job)));
 }
 
-Task<> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former) {
+Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former) {
   Catalog& catalog = coordinator.catalog;
   if (former.machines == 0 && (co_await catalog.meta.Glimpse(keys::Of(keys::kJobTeams))).count == 0)
-    co_return;
+    co_return true;
   const Census census = co_await catalog.owners.TakeCensus();
   Exchange exchange{.live = {census.live().begin(), census.live().end()}};
   const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.roster);
   co_await ExchangeWithAll(coordinator.fleet, workers, exchange);
-  co_await RemoveAgain(catalog, catalog.unfenced, exchange.revived);
+  if (!co_await RemoveSome(coordinator, catalog.unfenced, exchange.revived)) co_return false;
   RequireMostMachines(coordinator.fleet.roster, exchange.answered, former);
+  co_return true;
 }
 
 Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {
@@ -121,7 +136,7 @@ Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {
   Exchange exchange{.live = {census.live().begin(), census.live().end()},
                     .finished_bounds = census.FinishedBounds()};
   co_await ExchangeWithAll(coordinator.fleet, behind, exchange);
-  co_await RemoveAgain(catalog, catalog.meta, exchange.revived);
+  if (!co_await RemoveSome(coordinator, catalog.meta, exchange.revived)) co_return;
   for (const Contact& worker : behind) {
     if (exchange.answered.contains(worker.id)) told_[worker.id] = {worker.incarnation, revision};
   }

@@ -16,8 +16,9 @@ namespace eshuf {
 // Tells the live workers at once. Those that fail or are slow are left to RemovedJobs.
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
 
-// For a restore that has put back all its entries. Throws as RequireMostMachines does.
-Task<> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former);
+// For a restore that has put back all its entries. False if it has removed hundreds, and must be
+// called again for the rest. Throws as RequireMostMachines does.
+Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former);
 
 class RemovedJobs {
  public:
