@@ -17,3 +17,4 @@ call that hangs widens it by at least one level, so the threads stay few.
 
 **Left.** Three silent folders far apart still close all that lies under their common parent. A write that begins to hang
 in the middle of an export keeps that worker's turn for exports until it is left behind, after two minutes.
+`test_three_folders_that_hang_stop_nothing_beside_them` shows the former, and is expected to fail.

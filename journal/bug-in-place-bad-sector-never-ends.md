@@ -21,3 +21,4 @@ began the count anew. Now errors in any file count, and only a folder that gives
 
 **Left.** A file that gives no byte at all, and has no sound neighbour in its block, cannot be told from a mount that gives
 only I/O errors. The job waits, names the file and holds up no other, as the manual says.
+`test_a_job_fails_on_a_lone_file_that_gives_no_byte` shows that, and is expected to fail.

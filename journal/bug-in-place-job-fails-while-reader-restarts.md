@@ -15,3 +15,4 @@ such file or directory", although the file was there.
 
 **Left.** After that minute the job fails. Without a limit, one dead worker would keep every job on a deleted file from
 ever failing.
+`test_a_job_waits_for_the_only_machine_that_has_the_mount` shows the failure, and is expected to fail.

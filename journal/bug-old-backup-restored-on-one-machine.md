@@ -16,3 +16,4 @@ machine, whose clock decides.
 
 **Limits.** A document has three holders by default, so a larger cluster is still taken for three machines until the others start. While
 only two machines are up and their clocks differ, a coordinator that first heard the wrong one judges tokens by it.
+`test_one_wrong_clock_of_two_ends_no_token` shows that, and is expected to fail.

@@ -45,3 +45,26 @@ to e0006d9. Some earlier forms were also run against the later code. No restored
 - `test_commit.py` begins again only if the job committed before it was caught in its phase, which is no fault.
   It no longer submits at each step, which could have hidden a lost job.
 - The tests in [bug-tests-fail-on-a-busy-host.md](bug-tests-fail-on-a-busy-host.md) whose changes lie in this range.
+
+## From 31b4cf8 to a9a667b
+
+Another reviewer (a model), who wrote none of them, read these changes.
+
+| test | what was lost | now |
+|---|---|---|
+| `test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of` (213c8a2) | Two unrelated outputs of ten records each could be joined into a folder beside them. | That commit refuses them. The check is back as `test_a_glob_takes_in_two_outputs_of_as_many_other_records`, which is expected to fail. |
+| `test_a_restore_keeps_the_latest_drains` (34a3488) | A drain that both began and ended after the backup. | It has that case again, and passes. |
+
+Changed with the product's behavior:
+
+- Inputs that differ in a partition far above them are refused (4ef2224). The test requires the refusal, where it required the column.
+- The watchdog refuses only the folder around the silent ones (e4f79ec). Its test still requires the refusal of the whole mount once they span it.
+- `test_any_sequence_of_calls_follows_the_model` (5e544f2, before this range) requires one error from a loop that a saved state
+  has bypassed. It excuses none, and still compares every later batch and state.
+
+As strict as before, or stricter:
+
+- The test of stalled TLS downloads requires exactly 625 answers of 200 and then a 503, and excuses no dropped connection. The bound on memory is the same.
+- `OneSlowDiskFailsNoLoad`, and the tests of unreadable sectors, persistent workers and features in lists, keep their cases and gain others.
+- The tests of a file's unreadable end and of an upgrade after a drain left `tests/open` with their faults. They wait for the same states.
+- `test_workers_that_lack_the_mount_fail_no_job_and_no_rebuild` gained a step. The fixture `failed_loaders` changes no assertion.

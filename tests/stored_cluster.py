@@ -137,6 +137,19 @@ def fill_with_labels(cluster, folder):
     return {}, []
 
 
+def fill_with_pandas(cluster, folder):
+    """Only for 0.2.0, the last release whose exports did not tell their schema."""
+    import pandas as pd  # Only this needs it.
+
+    pd.DataFrame({"n": range(9)}).to_parquet(folder / "a.parquet")
+    cluster.run("dataset", "add", "frame", folder / "a.parquet")
+    job = cluster.shuffle("frame", "--seed=stored", "--shards=2")
+    cluster.run("wait", job, "--all-copies")
+    cluster.run("export", job, folder / "finished")
+    cluster.run("export", job, folder / "unfinished", "--part=0/2")
+    return {"job": job}, ["finished", "unfinished"]
+
+
 def only_what_lasts(member):
     path = Path(member.name)
     if path.suffix in (".pem", ".tmp") or path.name in ("logs", "locks"):

@@ -89,10 +89,11 @@ def test_a_restore_keeps_the_latest_drains(start_cluster, tmp_path):
     cluster = start_cluster(workers=4)
     cluster.run("drain", "worker-1")
     cluster.run("backup", tmp_path / "backup.json")
-    for index, commands in [(1, "undrain"), (2, "drain undrain drain"), (3, "drain drain")]:
+    changes = {1: "undrain", 0: "drain undrain", 2: "drain undrain drain", 3: "drain drain"}
+    for index, commands in changes.items():
         for command in commands.split():
             cluster.run(command, f"worker-{index}")
-    wait_until(lambda: all(marks(worker) == 6 for worker in cluster.workers), "the workers know")
+    wait_until(lambda: all(marks(worker) == 8 for worker in cluster.workers), "the workers know")
     lose_metadata_while_the_last_worker_is_off(cluster)
     cluster.run("restore", tmp_path / "backup.json")
     cluster.workers[-1].resume()
