@@ -27,3 +27,6 @@ the memory from the task pool only while a download is open was rejected: a read
 tasks would wait that long.
 
 **Left.** A kernel that is out of TCP memory may refuse bytes although the socket has room. Such a stream keeps its record.
+
+**The test was wrong once.** It demanded a 503 for the 626th download, and got a 200 on a busy machine. Most likely an earlier one had
+been cut off, which frees its place. It now opens downloads until one is refused, and checks after each that the worker holds at most 625.

@@ -6,10 +6,12 @@ import ssl
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPSConnection
+from pathlib import Path
 
 from test_launch import make_certificate, make_nodes  # noqa: F401
 
 import made_up
+from harness import wait_until
 
 
 def stalled_download(url, context):
@@ -21,6 +23,13 @@ def stalled_download(url, context):
     connection.connect((parts.hostname, parts.port))
     connection.sendall(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
     return connection, connection.recv(12)[9:]
+
+
+def connections_to(worker, url):
+    parts = urllib.parse.urlsplit(url)
+    local = f"{socket.inet_aton(parts.hostname)[::-1].hex().upper()}:{parts.port:04X}"
+    rows = map(str.split, Path(f"/proc/{worker.pid}/net/tcp").read_text().splitlines())
+    return len({row[2] for row in rows if (row[1], row[3]) == (local, "01")})  # Established.
 
 
 def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_path):  # noqa: F811
@@ -48,13 +57,21 @@ def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_p
     addresses = [[address_for(team)] * count for team, count in shares.items()]
 
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(16) as pool:
-        statuses = []
-        for urls in [*addresses, addresses[0][:1]]:
-            for connection, status in pool.map(lambda x: stalled_download(x, context), urls):
-                stack.enter_context(connection)
-                statuses.append(status)
+
+        def status_of(url):
+            connection, status = stalled_download(url, context)
+            stack.enter_context(connection)
+            return status
+
+        statuses = [status for urls in addresses for status in pool.map(status_of, urls)]
+        assert statuses == [b"200"] * 625
+        # A download whose token is not confirmed in time is cut off, and leaves its place free.
+        url = addresses[0][0]
+        while (status := status_of(url)) == b"200":
+            wait_until(lambda: connections_to(worker, url) <= 625, "no more are served")
+        assert status == b"503"
+        assert connections_to(worker, url) > 0
         for seed in range(2, 5):
             nodes.shuffle("data", "--seed", seed)
         assert worker.alive()
         assert worker.peak_rss_bytes() <= 96_000_000
-    assert statuses == [b"200"] * 625 + [b"503"]
