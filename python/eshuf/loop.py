@@ -140,6 +140,8 @@ class Loop(Iterator[Any]):
                 "during this loop, the loader saved the state of another loop, from which this one "
                 "would resume in the wrong place: look at batches with a loader of their own"
             )
+        if self._end and not self._ended:
+            self._end.note_use()
         if self._ended or position.batches.count(start) == 0:
             self._source, self._ended = None, True
             self._open.close()

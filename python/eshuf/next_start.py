@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import secrets
+from typing import Any
 
 import torch
 from torch.utils.data import get_worker_info
@@ -12,7 +13,12 @@ _RANK_BITS, _LOOP_BITS = 22, 40
 
 
 def shared_zeros(count: int) -> torch.Tensor:
-    return torch.zeros(count, dtype=torch.int64).share_memory_()  # type: ignore[no-any-return,no-untyped-call]
+    return share(torch.zeros(count, dtype=torch.int64))
+
+
+def share(tensor: torch.Tensor) -> torch.Tensor:
+    """In place. A copy by `deepcopy` or `pickle` needs it again, unlike that of a worker."""
+    return tensor.share_memory_()  # type: ignore[no-any-return,no-untyped-call]
 
 
 class NextStart:
@@ -22,6 +28,11 @@ class NextStart:
     def __init__(self) -> None:
         self._loops = 0  # That this loader worker has begun.
         self._allocate()
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__.update(state)
+        for tensor in self._position, self._taker, self._begun:
+            share(tensor)
 
     def _allocate(self) -> None:
         self._owner = os.getpid()

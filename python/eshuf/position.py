@@ -37,6 +37,9 @@ class Position:
         self.open_loops.remove(loop)
         self.bypassed.discard(loop)
 
+    def describes_open_loop(self) -> bool:
+        return self._described in self.open_loops
+
     def note_saving(self) -> None:
         self.bypassed |= self.open_loops - {self._described}
 

@@ -10,7 +10,7 @@ from eshuf.batches import Batches, Tail
 from eshuf.callers import calls_from
 from eshuf.epoch import Batch, Epoch
 from eshuf.loop import Loop, Workers, unchanged
-from eshuf.next_start import NextStart, shared_zeros
+from eshuf.next_start import NextStart, share, shared_zeros
 from eshuf.position import Position
 
 _LOADER_MODULES = (DataLoader.__module__, "torchdata.stateful_dataloader.stateful_dataloader")
@@ -92,6 +92,10 @@ class EpochDataset(IterableDataset[Batch]):
             "_under_accelerate": self._accelerate_runs(),
             "_fault_of_loader": _fault_of_loader(),
         }
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__.update(state)
+        share(self._read_by_workers)
 
     def __len__(self) -> int:
         return self.batches.count()

@@ -43,7 +43,7 @@ def state_of(position: Position) -> dict[str, Any]:
 def _is_idle(position: Position) -> bool:
     if position in _resume.waiting:
         return _resume.waiting[position]
-    return not position.open_loops
+    return not position.describes_open_loop()
 
 
 def _own_state(position: Position) -> dict[str, Any]:
@@ -153,7 +153,8 @@ def _load_prepared(position: Position, state: Saved) -> None:
     if "outdated" in state:
         _resume.outdated.add(position)
     if position.consumed and not position.trains:
-        _resume.waiting[position] = state.get("idle", _is_finished(position))
+        finished = _is_finished(position)  # Its loop may have stayed open after its last batch.
+        _resume.waiting[position] = state.get("idle", finished) or (finished and _resume.training)
 
 
 def _is_finished(position: Position) -> bool:
@@ -201,14 +202,16 @@ def before_loop(position: Position) -> None:
     del _resume.waiting[position]
 
 
-_looping: list[Position] = []
+_looping: list["LoopEnd"] = []  # The last is the one that was last asked for a batch.
 
 
 @functools.cache
 def _watch_optimizers() -> None:
     def note_step(*_: object) -> None:
-        for position in _looping:
-            position.trains = _resume.training = True
+        for loop in _looping:
+            loop.saw_step = True
+        if _looping:
+            _looping[-1].note_use()
 
     register_optimizer_step_post_hook(note_step)
 
@@ -218,11 +221,19 @@ class LoopEnd:
 
     def __init__(self, position: Position) -> None:
         _watch_optimizers()
-        _looping.append(position)
-        self._position = position
+        self._position, self.saw_step = position, False
+        _looping.append(self)
         self.end_of_dataloader, self.remainder = False, 0
         self._gradients = sys.modules["accelerate.state"].GradientState()
         self._gradients._add_dataloader(self)
+
+    def note_use(self) -> None:
+        """A step counts for the loop in use, and for those that go on after it. Any other may be
+        an iterator that the program has merely kept."""
+        _looping.remove(self)
+        _looping.append(self)
+        if self.saw_step:
+            self._position.trains = _resume.training = True
 
     def note_batch(self, start: int) -> None:
         batches = self._position.batches
@@ -232,6 +243,6 @@ class LoopEnd:
         _resume.training |= _resume.begun
 
     def close(self) -> None:
-        _looping.remove(self._position)
+        _looping.remove(self)
         if self._gradients.initialized:
             self._gradients._remove_dataloader(self)

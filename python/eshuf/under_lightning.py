@@ -7,6 +7,7 @@ the epoch early. So the counters are set from the state. Lightning has no public
 import itertools
 import math
 from collections.abc import Callable
+from dataclasses import asdict
 from functools import partial
 from typing import Any
 
@@ -29,6 +30,7 @@ def notice(loader: object) -> None:
         return
     for position in _positions(fit):
         position.progress = _Progress(fit)
+    _before(fit, "teardown", partial(_keep_last_states, fit))
     methods = [method for _, method in calls]
     if methods == ["setup_data"]:  # For estimated_stepping_batches, before the checkpoint is read.
         _before(fit, "on_load_checkpoint", lambda: setattr(fit, "_combined_loader", None))
@@ -67,11 +69,34 @@ def _keep_states(fit: Any) -> None:  # noqa: ANN401
     _before(fit, "on_run_start", partial(delattr, fit, "on_save_checkpoint"))
 
 
+def _keep_last_states(fit: Any) -> None:  # noqa: ANN401
+    """After `fit`, the program may loop over the loaders, and `validate` makes Lightning drop them.
+    The states hold until Lightning's counters move."""
+    if fit._combined_loader is not None and "on_run_start" not in vars(fit):  # See `_keep_states`.
+        states = fit._combined_loader._state_dicts()
+        fit.on_save_checkpoint = partial(_save_after_fit, fit, _counters(fit), states)
+
+
+def _counters(fit: Any) -> object:  # noqa: ANN401
+    batches, epochs = fit.epoch_loop.batch_progress, fit.epoch_progress
+    return fit.trainer.global_step, asdict(batches), asdict(epochs)
+
+
+def _save_after_fit(fit: Any, counters: object, states: list[dict[str, Any]]) -> Any:  # noqa: ANN401
+    if counters != _counters(fit):
+        return type(fit).on_save_checkpoint(fit)
+    for state in states:
+        if "consumed" in state:
+            _uncount_short_epoch(fit, state)
+    return {"combined_loader": states}
+
+
 def _states_without_saved_ones(fit: Any) -> list[dict[str, Any]]:  # noqa: ANN401
     positions, batches = _positions(fit), fit.epoch_loop.batch_progress
     epochs = fit.epoch_progress.current
     if all(position.loaded for position in positions):
-        return [position.state() | {"loop": fit.trainer.current_epoch} for position in positions]
+        loop = fit.trainer.current_epoch
+        return [each.state() | {"loop": loop, "before": each.consumed} for each in positions]
     if batches.current.ready == 0 or (batches.is_last_batch and epochs.ready == epochs.processed):
         return [{"consumed": 0, "loop": epochs.processed}]
     raise RuntimeError(
@@ -82,11 +107,14 @@ def _states_without_saved_ones(fit: Any) -> list[dict[str, Any]]:  # noqa: ANN40
 
 
 def notice_saving(state: dict[str, Any]) -> None:
+    fit, method = next(calls_from(*_FIT_LOOPS), (None, ""))
+    if method == "on_save_checkpoint":
+        _uncount_short_epoch(fit, state)
+
+
+def _uncount_short_epoch(fit: Any, state: dict[str, Any]) -> None:  # noqa: ANN401
     """After `fit`, Lightning counts an epoch that was cut short as complete, and a resume would
     first ask for the next one's loader. So the checkpoint gets the count from before that."""
-    fit, method = next(calls_from(*_FIT_LOOPS), (None, ""))
-    if fit is None or method != "on_save_checkpoint":
-        return
     epochs, loop = fit.epoch_progress, state.get("loop")
     if loop == epochs.current.completed - 1 and not fit.epoch_loop.batch_progress.is_last_batch:
 
@@ -117,14 +145,14 @@ class _Progress:
 
 
 def _before(fit: Any, method: str, action: Callable[[], None]) -> None:  # noqa: ANN401
-    """Runs the action before the method's next call."""
+    """Runs the action before the method's next call. The trainer can still be pickled."""
+    setattr(fit, method, partial(_once, fit, method, action))
 
-    def once(*arguments: object) -> None:
-        delattr(fit, method)
-        action()
-        getattr(fit, method)(*arguments)
 
-    setattr(fit, method, once)
+def _once(fit: object, method: str, action: Callable[[], None], *arguments: object) -> None:
+    delattr(fit, method)
+    action()
+    getattr(fit, method)(*arguments)
 
 
 def _count(tracker: object, *values: int) -> None:

@@ -1,7 +1,9 @@
 """The PyTorch dataset under each kind of loader, and the training example."""
 
+import copy
 import gc
 import itertools
+import pickle
 import signal
 import subprocess
 import sys
@@ -221,3 +223,13 @@ def test_ranks_agree_on_a_pattern_that_comes_to_match_more_between_them(cluster,
     environment = cluster.environment | {"PYTHONPATH": str(ROOT / "python")}
     ranks = [subprocess.Popen([*command, r], env=environment, stdout=subprocess.PIPE) for r in "01"]
     assert [rank.communicate(timeout=PATIENCE_S)[0] for rank in ranks] == [b"206 103\n"] * 2
+
+
+@pytest.mark.parametrize("copied", [copy.deepcopy, lambda x: pickle.loads(pickle.dumps(x))])
+def test_a_copied_dataset_applies_a_state_to_one_loop(epoch, copied):
+    dataset = copied(EpochDataset(epoch, SIZE, tail="short"))
+    dataset.load_state_dict({"manifest": epoch.digest, "consumed": 5 * SIZE})
+    loader = DataLoader(dataset, batch_size=None, num_workers=2)
+    assert [[*itertools.chain(*loader)] for _ in range(2)] == [ORDER[5 * SIZE :], ORDER]
+    with pytest.raises(RuntimeError, match="only their loader knows"):
+        dataset.state_dict()

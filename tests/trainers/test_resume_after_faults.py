@@ -19,6 +19,7 @@ from test_resume_matrix import (  # noqa: F401
     lightning,
     loader_of,
     order,
+    prepared,
     ranks,
     run,
     step,
@@ -62,7 +63,7 @@ def fail(*_):
     raise InterruptedError
 
 
-def fit(folder, make, faults=(), **options):
+def fit(folder, make, faults=(), then=bool, **options):
     """Goes on from the folder's checkpoint, and replaces it however the run ends."""
     model, path = Counter(make, dict(faults)), folder / "last.ckpt"
     trainer = lightning.Trainer(
@@ -76,6 +77,7 @@ def fit(folder, make, faults=(), **options):
     )
     with contextlib.suppress(InterruptedError):
         trainer.fit(model, ckpt_path=path if path.exists() else None)
+        then(trainer)
         trainer.save_checkpoint(path)
     return {*model.counts.round().flatten().tolist()}
 
@@ -120,7 +122,8 @@ def test_lightning_keeps_its_place_if_the_saved_datasets_cannot_be_had(tmp_path,
     assert fit(tmp_path, make) == {1}
 
 
-def test_lightning_does_not_guess_the_place_in_a_checkpoint_without_a_state(tmp_path, make):
+@pytest.mark.parametrize("faults", [{(1, 2): stop}, {(1, 3): fail}], ids=["stop", "error"])
+def test_lightning_does_not_guess_the_place_in_a_checkpoint_without_a_state(tmp_path, make, faults):
     def told(number):
         loader = make(number)
         if number == 1:
@@ -128,7 +131,7 @@ def test_lightning_does_not_guess_the_place_in_a_checkpoint_without_a_state(tmp_
             loader.load_state_dict({"manifest": digest, "consumed": 3 * BATCH})
         return loader
 
-    fit(tmp_path, make, {(1, 2): stop})
+    fit(tmp_path, make, faults)
     fit(tmp_path, fail)
     for _ in range(2):
         with pytest.raises(RuntimeError, match="has no state of an EpochLoader"):
@@ -158,6 +161,33 @@ def test_a_look_at_a_batch_leaves_lightnings_place_alone(tmp_path, make, monkeyp
 
     monkeypatch.setattr(Counter, hook, look)
     fit(tmp_path, make, {(1, 2): stop})
+    assert fit(tmp_path, make) == {1}
+
+
+@pytest.mark.parametrize("place", [(1, 2), (1, 4)])
+@pytest.mark.parametrize("use", ["look", "validate"])
+def test_lightning_keeps_its_place_after_fit(tmp_path, make, monkeypatch, use, place):
+    uses = {
+        "look": lambda trainer: next(iter(trainer.train_dataloader)),
+        "validate": lambda trainer: trainer.validate(trainer.lightning_module, make(0)),
+    }
+
+    def then(trainer):
+        with monkeypatch.context() as patch:
+            patch.setattr(Counter, "validation_step", lambda *_: None)
+            uses[use](trainer)
+
+    fit(tmp_path, make, {place: stop}, then)
+    assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_saves_the_place_of_its_latest_fit(tmp_path, make):
+    def go_on(trainer):
+        trainer.save_checkpoint(path := tmp_path / "first.ckpt")
+        trainer.should_stop = False
+        trainer.fit(trainer.lightning_module, ckpt_path=path)
+
+    fit(tmp_path, make, {(0, 1): stop, (1, 2): fail}, go_on)
     assert fit(tmp_path, make) == {1}
 
 
@@ -265,3 +295,43 @@ def test_no_loop_outlasts_load_state(epochs, tmp_path, later, done):  # noqa: F8
     accelerator.load_state(tmp_path)
     with pytest.raises(RuntimeError, match="begin a new loop"):
         next(loop)
+
+
+@pytest.mark.parametrize(
+    "validates",
+    [
+        "in a new loop",
+        "by count",
+        pytest.param(
+            "not yet",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="it looks like a second training loader"
+            ),
+        ),
+    ],
+)
+def test_accelerate_validates_in_full_despite_a_kept_iterator(epochs, tmp_path, validates):  # noqa: F811
+    accelerator, training, validation = prepared(epochs)
+    next(kept := iter(validation))
+    for _ in itertools.islice(loop := iter(training), 2):
+        step()
+        if validates == "in a new loop":
+            list(validation)
+        if validates == "by count":
+            list(itertools.islice(kept := iter(validation), 3))
+    accelerator.save_state(tmp_path)
+    del kept, loop
+    accelerator, training, validation = prepared(epochs)
+    accelerator.load_state(tmp_path)
+    assert (train(training), len([*validation])) == (1, 3)
+
+
+@pytest.mark.parametrize("done", [1, 2, 3, None])
+def test_accelerate_resumes_two_loaders_that_train_together(epochs, tmp_path, done):  # noqa: F811
+    accelerator, *loaders = prepared(epochs)
+    trained = train(loop := zip(*loaders, strict=True), done)
+    accelerator.save_state(tmp_path)
+    del loop
+    accelerator, *loaders = prepared(epochs)
+    accelerator.load_state(tmp_path)
+    assert [*map(train, loaders)] == [3 - trained] * 2
