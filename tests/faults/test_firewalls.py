@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import pytest
 
@@ -18,9 +19,9 @@ class ClusterOnItsOwnNetwork(Cluster):
     def start(self, *arguments, **options):
         return super().start(*arguments, under=self.enter, **options)
 
-    def drop_connections_to(self, process):
+    def drop_connections_to(self, process, only=""):
         port = process.address.split(":")[1]
-        rule = f"chain c {{\ntype filter hook input priority 0\ntcp dport {port} drop\n}}"
+        rule = f"chain c {{\ntype filter hook input priority 0\ntcp dport {port} {only} drop\n}}"
         table = f"table inet t {{\n{rule}\n}}\n"
         subprocess.run([*self.enter, "nft", "-f", "-"], input=table, text=True, check=True)
 
@@ -55,3 +56,22 @@ def test_a_job_commits_while_one_of_three_workers_takes_no_connection(cluster):
     cluster.drop_nothing()
     cluster.run("dataset", "add", "more", "-", input=b"c\n")
     wait_until(lambda: cluster.attempt("health").returncode == 0, "the worker counts again")
+
+
+def test_a_commit_waits_however_long_a_worker_gets_no_large_packets(cluster):
+    def has_outlasted_two_minutes():
+        time.sleep(1)
+        status = cluster.json("status", job)
+        assert status["state"] in ("queued", "running"), status
+        if "could store" in status.get("waiting_for", ""):
+            refused.append(status["seconds"])
+        return refused and refused[-1] - refused[0] > 125
+
+    records = [b"%d" % number for number in range(5000)]
+    cluster.run("dataset", "add", "data", "-", input=b"\n".join(records))
+    cluster.drop_connections_to(cluster.workers[2], only="meta length > 1400")
+    job, refused = cluster.json("submit", "data", "--seed=1", "--shards=1000")["job"], []
+    wait_until(has_outlasted_two_minutes, "the commit has waited for long")
+    cluster.drop_nothing()
+    cluster.run("wait", job)
+    assert sorted(cluster.run("cat", job).split()) == sorted(records)

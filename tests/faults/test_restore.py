@@ -104,6 +104,20 @@ def test_a_restore_keeps_the_latest_drains(start_cluster, tmp_path):
     wait_until(lambda: draining() == [False, False, True, True], "both are shown as drained")
 
 
+def test_a_restore_keeps_a_drain_that_was_given_after_the_loss(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.run("backup", tmp_path / "backup.json")
+    for command in "drain", "undrain":
+        cluster.run(command, "worker-0")
+    marks = cluster.workers[0].dir / "revoked"
+    wait_until(lambda: marks.exists() and marks.stat().st_size == 2 * 64, "the worker knows")
+    lose_metadata(cluster)
+    cluster.run("drain", "worker-0")
+    cluster.run("restore", tmp_path / "backup.json")
+    assert marks.stat().st_size == 3 * 64
+    wait_until(lambda: cluster.json("workers")["workers"][0]["draining"], "it is shown as drained")
+
+
 def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])

@@ -282,6 +282,16 @@ def test_persistent_workers_follow_a_new_rank(epoch, monkeypatch, kind):
     assert batches == [batch[SIZE // 2 :] for batch in EXPECTED]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a dataset has one count for all")
+def test_a_look_during_a_plain_loop_does_not_move_the_state(epoch):
+    loader = plain(dataset_of(epoch))
+    loop = iter(loader)
+    for _ in range(6):
+        next(loop)
+    next(iter(loader))
+    assert loader.dataset.state_dict()["consumed"] == 6 * SIZE
+
+
 def test_a_loop_without_workers_begins_at_its_first_batch(epoch):
     loader = plain(dataset_of(epoch))
     first, second = iter(loader), iter(loader)

@@ -79,6 +79,8 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   if (!drain) change = {.deletes = {keys::Of(keys::kDraining, id)}};
   const std::string& old_name = workers.contains(name) ? workers.at(name)->FirstName() : name;
   if (!drain && id != old_name) change.deletes.push_back(keys::Of(keys::kDraining, old_name));
+  // After a loss of the metadata, only the workers have the earlier marks.
+  (void)co_await Try(ExchangeRevocations(coordinator));
   co_await AddDrainMark(meta, id, drain, change);
   const nlohmann::json answer{{"name", name}, {"id", id}, {"draining", drain}};
   change = WithAnswer(call, answer, std::move(change));

@@ -141,10 +141,10 @@ class JobDriver {
   };
 
   template <typename T>
-  Task<T> Persist(std::function<Task<T>()> attempt) {
+  Task<T> Persist(std::function<Task<T>()> attempt, Duration for_workers = kJobDocumentPatience) {
     for (Instant began = host_->Now();;) {
       Result<T> outcome = co_await Try(attempt());
-      Duration patience = outcome.Is(ErrorKind::kUnavailable) ? kJobDocumentPatience : 0s;
+      Duration patience = outcome.Is(ErrorKind::kUnavailable) ? for_workers : 0s;
       if (outcome.Is(ErrorKind::kExhausted)) patience = kRoomPatience;
       if (outcome.Is(ErrorKind::kNotFound)) patience = kJobSearchPatience;
       const Duration waited = host_->Now() - std::max(began, lacked_machines_at_);
@@ -232,7 +232,7 @@ class JobDriver {
     const BytesMoved moved(made);
     const auto epoch = std::make_shared<const PackedEpoch>(std::exchange(made, {}));
     const auto save = [&, met = judged_] { return Save(epoch, met); };
-    const pb::Blob document = co_await Persist<pb::Blob>(save);
+    const pb::Blob document = co_await Persist<pb::Blob>(save, Duration::max());
     coordinator_->documents.Remember(document, epoch);
     const auto point = [&](Record& job) {
       *job.mutable_document() = document;

@@ -1,0 +1,38 @@
+import datetime
+
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from open_bugs import open_bug, the_bug, within
+from test_launch import make_certificate, make_nodes  # noqa: F401
+
+
+def valid_from_tomorrow(certificate, key):
+    old = x509.load_pem_x509_certificate(certificate.read_bytes())
+    begin = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=1)
+    new = x509.CertificateBuilder(
+        old.issuer,
+        old.subject,
+        old.public_key(),
+        old.serial_number,
+        begin.replace(tzinfo=None),
+        begin.replace(tzinfo=None) + datetime.timedelta(days=30),
+        list(old.extensions),
+    ).sign(serialization.load_pem_private_key(key.read_bytes(), None), None)
+    certificate.write_bytes(new.public_bytes(serialization.Encoding.PEM))
+
+
+@open_bug("a node reports only when its certificate ends")
+def test_health_names_a_certificate_that_is_not_yet_valid(make_nodes, tmp_path):  # noqa: F811
+    nodes = make_nodes(named=1)
+    certificate, key = make_certificate(tmp_path, nodes.host(0))
+    nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)
+    url = f"https://{nodes.host(0)}:7400"
+    nodes.environment |= {"ESHUF_URL": url, "SSL_CERT_FILE": str(certificate)}
+    (tmp_path / "early").mkdir()
+    early, early_key = make_certificate(tmp_path / "early", nodes.host(1))
+    valid_from_tomorrow(early, early_key)
+    place = ["--listen", nodes.host(1), "--advertise", nodes.host(1)]
+    nodes.launch(1, *place, "--tls-cert", early, "--tls-key", early_key)
+    nodes.await_workers(2)
+    with the_bug():
+        assert within(5, lambda: b"certificate" in nodes.attempt("health").stdout)
