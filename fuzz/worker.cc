@@ -92,7 +92,11 @@ class Client {
   std::unique_ptr<Request> Stretch() {
     auto request = About<Request>();
     request->set_offset(Often(0));
-    request->set_size(Often(blob_.size()));
+    if constexpr (std::is_same_v<Request, pb::CheckBlob>) {
+      request->add_sizes(Often(blob_.size()));
+    } else {
+      request->set_size(Often(blob_.size()));
+    }
     return request;
   }
 
