@@ -2,7 +2,7 @@
 // as long as the file HANGING_FLAG exists, as a mount does whose server is gone. So does every
 // look-up of the name HANGING_NAME, if that is set. Whatever waits keeps touching the flag.
 // A file with the sticky bit has a sector that cannot be read, and one with the setuid bit
-// has no other.
+// has no other. With the setgid bit, its first page is cached until somebody evicts it.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -38,11 +38,23 @@ ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
   hang_if_in_folder(descriptor);
   struct stat status;
   const mode_t mode = fstat(descriptor, &status) == 0 ? status.st_mode : 0;
+  if ((mode & S_ISGID) != 0 && offset + size <= 4096) {
+    return syscall(SYS_pread64, descriptor, into, size, offset);
+  }
   if ((mode & S_ISUID) != 0 || ((mode & S_ISVTX) != 0 && offset < 8192 && offset + size > 4096)) {
     errno = EIO;
     return -1;
   }
   return syscall(SYS_pread64, descriptor, into, size, offset);
+}
+
+int posix_fadvise(int descriptor, off_t offset, off_t size, int advice) {
+  struct stat status;
+  if (advice == POSIX_FADV_DONTNEED && offset == 0 && (size == 0 || size >= 4096) &&
+      fstat(descriptor, &status) == 0 && (status.st_mode & S_ISGID) != 0) {
+    fchmod(descriptor, status.st_mode & ~S_ISGID);
+  }
+  return syscall(SYS_fadvise64, descriptor, offset, size, advice) == 0 ? 0 : errno;
 }
 
 ssize_t pwrite(int descriptor, const void* from, size_t size, off_t offset) {

@@ -1,9 +1,12 @@
 #include "records/files/watched_storage.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "records/files/local_storage.h"
+#include "records/files/posix_files.h"
 #include "records/files/watchdog.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
@@ -137,6 +140,16 @@ class WatchedLocal final : public Storage {
 Storage& WatchedStorage() {
   static WatchedLocal storage;
   return storage;
+}
+
+void EvictWatched(const std::string& path, uint64_t offset) {
+  if (&StorageFor(path) != &WatchedStorage()) return;
+  CallWatched(path, kFileCallPatience, [path, offset] {
+    constexpr off_t kHugePageBytes = 2 * kMiB;  // Only pages that lie wholly in the range go.
+    const off_t begin = static_cast<off_t>(offset) / kHugePageBytes * kHugePageBytes;
+    const posix::OpenFile file(path, O_RDONLY | O_NONBLOCK);
+    posix_fadvise(file.get(), begin, kHugePageBytes, POSIX_FADV_DONTNEED);
+  });
 }
 
 }  // namespace eshuf

@@ -11,6 +11,7 @@
 
 #include "records/files/posix_files.h"
 #include "records/files/storage.h"
+#include "records/files/watched_storage.h"
 #include "records/input/unit_reader.h"
 #include "runtime/base/checksum.h"
 
@@ -108,8 +109,9 @@ Task<> AddInPlaceBlock(Host& host, const pb::BlockSource& source, RunMaker& make
   co_await (whole ? AddWhole(host, source, maker) : AddInBatches(host, source, maker));
 }
 
-// A file's first bytes are the likeliest to be cached, so it begins with the extent's last. Beside
-// bytes that can be read, an I/O error is the file's and not the mount's.
+// Beside bytes that can be read, an I/O error is the file's and not the mount's. Cached bytes prove
+// nothing. Some cannot be evicted, and a file's first are the likeliest to be cached, so it begins
+// with the extent's last.
 Task<> TouchFiles(Host& host, const pb::InputUnit& extents) {
   const Instant last = host.Now() + 2s;
   std::set<std::string> answering;  // Folders.
@@ -119,7 +121,10 @@ Task<> TouchFiles(Host& host, const pb::InputUnit& extents) {
     if (extent.end() == 0) continue;
     const std::string folder = posix::ParentOf(extent.file().path());
     for (const uint64_t offset : {extent.end() - 1, uint64_t{0}}) {
-      const auto touch = [&] { ReadRange(extent.file(), offset, 1); };
+      const auto touch = [&] {
+        EvictWatched(extent.file().path(), offset);
+        ReadRange(extent.file(), offset, 1);
+      };
       const Result<> read = co_await Try(ReadFiles(host, touch));
       if (read.ok()) {
         answering.insert(folder);
