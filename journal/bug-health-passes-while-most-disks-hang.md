@@ -7,4 +7,4 @@
 **Cause.** A stalled disk counts as hung only while most others do not stall, so that a merely busy cluster keeps its workers. `health`
 reports only the disks that count as hung.
 
-**Not fixed,** for lack of time, and it has no test yet.
+**Not fixed,** for lack of time. `test_health_fails_while_all_disks_hang` is expected to fail.
