@@ -12,3 +12,5 @@ had no lock yet.
 **Test.** `test_a_replaced_host_also_ends_a_process_that_has_no_lock_yet` in `tests/operating/test_networks.py`.
 
 **Cost.** None.
+
+**The test raced once.** It removed etcd's lock as soon as any process was named etcd, which the check of etcd's version also is. It now waits for the lock too.

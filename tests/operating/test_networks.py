@@ -168,7 +168,7 @@ def test_a_replaced_host_runs_nothing_while_its_name_leads_elsewhere(tmp_path):
 def test_a_replaced_host_also_ends_a_process_that_has_no_lock_yet(tmp_path):
     script = """
         node --coordinators meta --listen 127.0.0.3
-        until grep -qsx etcd /proc/*/comm; do sleep 0.1; done
+        until ls n/locks/etcd-0* &>/dev/null && grep -qsx etcd /proc/*/comm; do sleep 0.1; done
         rm n/locks/etcd-0*
         echo '127.0.0.2 meta' > hosts
         until grep -q node_replaced log; do sleep 0.1; done

@@ -1,0 +1,23 @@
+"""In-place files that are gone, beside workers that differ."""
+
+from test_launch import make_nodes  # noqa: F401
+
+from harness import wait_until, write_records
+
+
+def test_a_job_on_a_missing_file_fails_beside_a_larger_worker(make_nodes, tmp_path):  # noqa: F811
+    def failed():
+        status = nodes.json("status", job)
+        assert status["attempts"] < 5, "it starts again and again"
+        return status["state"] == "failed" and status
+
+    nodes = make_nodes(named=1)
+    for index, memory in enumerate(["64MB", "64MB", "128MB"]):
+        nodes.memory = memory
+        nodes.launch(index)
+    nodes.await_workers(3)
+    path = write_records(tmp_path / "a.txt", [b"%d\n" % number for number in range(1000)])
+    nodes.run("dataset", "add", "data", path, "--in-place")
+    path.unlink()
+    job = nodes.json("submit", "data", "--seed=1")["job"]
+    assert "a.txt" in wait_until(failed, "the job has failed")["error"]
