@@ -16,5 +16,4 @@ that command is what a shell makes of `data/*`, but its advice now works.
 **Test.** `test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of` and
 `test_the_refusal_of_an_output_beside_a_source_says_how_to_read_both` in `tests/local/test_listing.py`.
 
-**Cost.** Different outputs with equal counts of records must be joined into another folder.
-`test_a_glob_takes_in_two_outputs_of_as_many_other_records` shows that, and is expected to fail.
+**Cost.** Different outputs with equal counts of records were refused too. See `bug-outputs-of-equal-size-refused.md`.

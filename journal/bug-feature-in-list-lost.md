@@ -8,7 +8,6 @@
 
 **Fix.** It is described by the first file that knows the most of its types.
 
-**Test.** `test_a_feature_within_a_list_survives_a_first_file_of_empty_lists` in `tests/parquet/test_parquet_schemas.py`.
+**Test.** `test_a_feature_within_a_list_survives_a_file_of_empty_lists` in `tests/parquet/test_parquet_schemas.py`.
 
-**Cost.** Nothing. A list of `ClassLabel` beside a list of nulls is still refused, with the column's name. That case of the
-test is expected to fail.
+**Cost.** Nothing.

@@ -15,7 +15,3 @@ left unfinished, whose claim is named without the schema.
 
 **Cost.** A shard's footer is read at each look, until the card has been written again. An unfinished export has all its
 shards written again, so all its parts must be repeated.
-
-**Left.** If pandas wrote the input, both exports are still refused. An independent tester (a model) found that. By reading, the
-likely cause is that 0.2.0 stored the note of pandas as it was, while this release rewrites it when it reads the shard.
-`test_an_export_of_0_2_0_from_pandas_is_taken_up` shows it on exports that 0.2.0 wrote, and is expected to fail.

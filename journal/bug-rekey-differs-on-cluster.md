@@ -22,5 +22,9 @@ stand for one dataset, as they do in `dataset add`.
 **Cost.** Such a command must be rewritten, and a mixture of such inputs on one machine needs other names. An audit of
 them reads everything twice.
 
-**What remains.** Tars that are named one by one still differ from a job with one dataset for each. Both keys are those of
-0.2.0. `test_single_tars_of_one_name_get_the_keys_of_separate_datasets` is expected to fail.
+**What remains, and why nothing more is possible.** Tars that are named one by one get the keys of one dataset, and a job with one
+dataset for each has other keys. The samples, their data and their order are the same, and the keys are unique in both. 0.2.0 has
+fixed both results: `shuffle a/0.tar b/0.tar` equals the job on `dataset add both a/0.tar b/0.tar`, and that differs from the job on
+two datasets, whose keys are in their stored bytes. One command cannot equal two different jobs. Refusing it would refuse
+`data/*/*.tar` as a shell expands it, and refusing the job would strand stored datasets.
+`test_single_tars_of_one_name_get_the_keys_of_separate_datasets` is expected to fail.

@@ -13,7 +13,3 @@ header, if that line's first field closes a quote.
 **Test.** `test_a_quoted_line_break_is_found_where_no_line_lacks_a_tab` in `tests/local/test_torn_rows.py`.
 
 **Cost.** Such a table of plain text with two stray quotes needs `tsv:unquoted`.
-
-**What remains.** If a quoted field also holds tabs, each of its lines can have all columns. The same bytes are sound rows with stray
-quotes, which `test_naming_the_format_ends_the_guessing` requires to pass, so a first fix that refused them was taken back.
-`test_a_quoted_field_whose_lines_have_all_columns_is_not_cut` is expected to fail.

@@ -47,7 +47,8 @@ bool EachIsMeant(const LocalShuffleOptions& options) {
 }
 
 // Writing each epoch into the input's folder would shuffle all earlier epochs in with the data.
-void RefuseEarlierOutput(const LocalShuffleOptions& options, const Inputs& inputs) {
+void RefuseEarlierOutput(const LocalShuffleOptions& options, const Inputs& inputs,
+                         const ReadLimits& limits) {
   const auto as_folder = [](const std::string& path) {
     return JoinPath(
         IsS3Url(path) ? path
@@ -63,7 +64,7 @@ void RefuseEarlierOutput(const LocalShuffleOptions& options, const Inputs& input
                 earlier, input);
   }
   if (EachIsMeant(options)) return;
-  RefuseEpochsOfOneOutput(options.inputs, inputs.files, [&](std::string_view folder) {
+  RefuseEpochsOfOneOutput(options.inputs, inputs, limits, [&](std::string_view folder) {
     return as_folder(folder.empty() ? "." : std::string(folder)) == FolderOf(output);
   });
 }
@@ -148,7 +149,6 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   mallopt(M_MMAP_THRESHOLD, 512 * kKiB);
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
   const auto [inputs, request] = ListWithinMemory(options, /*as_sources=*/!options.mix.empty());
-  RefuseEarlierOutput(options, inputs);
   const std::optional<Budget::PlainInput> plain = MeasurePlainInput(inputs);
   std::unique_ptr<Mixer> mixer;
   if (!options.mix.empty()) {
@@ -156,6 +156,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
         std::make_unique<Mixer>(options.mix, options.inputs, inputs, options.seed, options.epoch);
   }
   Budget budget = MakeBudget(request, plain);
+  RefuseEarlierOutput(options, inputs, budget.large_limits());
   OutputDraft draft(options.output);
   const std::string scratch_folder = ScratchFolder(options, draft);
   const std::unique_ptr<Disk> scratch = OpenRealDisk(scratch_folder);

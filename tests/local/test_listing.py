@@ -5,6 +5,7 @@ import os
 import re
 
 import pytest
+from test_formats import tar
 
 from harness import new_name, write_records
 
@@ -106,6 +107,36 @@ def test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of(
     assert 0 < first < sum(sizes) if flags else first == sum(sizes)
     assert "seems to have been made of" in eshuf.fail(*command(data / "epoch-1", *flags))
     assert eshuf.json(*command(tmp_path / "elsewhere"))["records"] == sum(sizes) + first
+
+
+@pytest.mark.parametrize(("glob", "quoted"), [("*", True), ("*", False), ("*/*.jsonl", False)])
+def test_a_glob_takes_in_two_outputs_of_as_many_other_records(eshuf, tmp_path, glob, quoted):
+    data = tmp_path / "data"
+    for label in "ab":
+        source = write_records(tmp_path / "a.jsonl", [*rows(label, 8), *rows("in both", 2)])
+        eshuf.run("shuffle", source, "-o", data / label, "--shards=3")
+
+    def inputs():
+        return [data / glob] if quoted else sorted(data.glob(glob))
+
+    assert eshuf.json("shuffle", *inputs(), "-o", data / "both")["records"] == 20
+    assert "both/ seems to have been made of" in eshuf.fail("shuffle", *inputs(), "-o", data / "c")
+
+
+def test_an_epoch_of_samples_is_known_under_new_keys(eshuf, tmp_path):
+    data, rekey = tmp_path / "data", "--format=webdataset:rekey"
+    for label in "ab":
+        samples = tar((f"{label}{n}.txt", row) for n, row in enumerate(rows(label)))
+        eshuf.run("shuffle", write_records(tmp_path / "a.tar", [samples]), "-o", data / label)
+    assert eshuf.json("shuffle", data / "*", "-o", data / "both", rekey)["records"] == 20
+    assert "been made of" in eshuf.fail("shuffle", data / "*", "-o", data / "c", rekey)
+
+
+def test_a_glob_of_some_shards_takes_in_no_epoch_of_their_output(eshuf, tmp_path):
+    data, source = tmp_path / "data", write_records(tmp_path / "a.jsonl", rows("a", 99))
+    for seed in "12":
+        eshuf.run("shuffle", source, "-o", data / seed, "--shards=2", "--seed", seed)
+    assert "been made of" in eshuf.fail("shuffle", data / "*/shard-00000.*", "-o", data / "c")
 
 
 def test_the_refusal_of_an_output_beside_a_source_says_how_to_read_both(eshuf, tmp_path):

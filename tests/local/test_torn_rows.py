@@ -52,10 +52,39 @@ def test_a_quoted_line_break_is_found_where_no_line_lacks_a_tab(shuffler, header
     assert shuffler.result["records"] == 3
 
 
-@pytest.mark.xfail(strict=True, reason="the same bytes are two sound rows with stray quotes")
-def test_a_quoted_field_whose_lines_have_all_columns_is_not_cut(shuffler):
-    shuffler.shards({"a.tsv": b'text\tid\n"a\t\nb"\t1\n'}, "--format=tsv")
-    assert shuffler.result["records"] == 1
+@pytest.mark.parametrize("end", [b"\n", b"\r\n"])
+@pytest.mark.parametrize(
+    "row", [b'"a\t\nb"\t1', b'1\t"a\nb\tc"', b'1\t"a ""b""\nc\td\ne\t"""', b'"So.\t1\nGo."\t3']
+)
+@pytest.mark.parametrize(
+    ("header", "flags", "above"),
+    [
+        (b"x\ty", ["--format=tsv"], 0),
+        (b"x\ty", ["--format=tsv"], 99_999),
+        (b"", ["--format=tsv:noheader"], 99_999),
+        (b"", [], 9),
+    ],
+)
+def test_a_quoted_field_whose_lines_have_all_columns_is_not_cut(
+    shuffler, header, flags, above, row, end
+):
+    files = {"a.tsv": (header and header + end) + (b"2\t3" + end) * above + row + end}
+    assert "tsv:quoted" in shuffler.refusal(files, *flags)
+    for quoting, records in ("quoted", 1), ("unquoted", 1 + row.count(b"\n")):
+        shuffler.shards(files, f"--format=tsv:{quoting}" + ("" if header else ",noheader"))
+        assert shuffler.result["records"] == above + records
+
+
+@pytest.mark.xfail(strict=True, reason="the same bytes are sound rows with stray quotes")
+@pytest.mark.parametrize(
+    ("above", "flags"),
+    [(b'x\ty\n2\t5" disk\n', ["--format=tsv"]), (b"2\t3\n" * 20_000, [])],
+    ids=["beside a stray quote", "late in lines"],
+)
+def test_a_quoted_field_is_not_cut_where_nothing_else_shows_quoting(eshuf, tmp_path, above, flags):
+    path = write_records(tmp_path / "a.tsv", [above, b'1\t"a\nb\tc"\n'])
+    result = eshuf.attempt("shuffle", path, "-o", tmp_path / "out", *flags)
+    assert "tsv:quoted" in result.stderr or b'b\tc"\n' not in list(open_folder(tmp_path / "out"))
 
 
 TABLES = [
@@ -93,7 +122,11 @@ def test_a_whole_row_may_end_with_a_backslash(shuffler, name, header, flags):
         ("a.csv", b"id,folder\n" + b"1,C:\\dir\\\n" * 3 + b"\n", ["--format=csv"], 3),
         ("a.tsv", b'id\ttext\n1\tabc\n\tdisk 5"\n2\tb\n', ["--format=tsv"], 3),
         ("a.tsv", b'text\nx"\n"y\nz\n', ["--format=tsv"], 3),
-        ("a.tsv", b'text\tid\n"So.\t1\nNow.\t2\nGo."\t3\n', ["--format=tsv"], 3),
+        ("a.tsv", b'text\tid\n"So.\t1\nNow.\t2\nGo."\t3\n"No," he said.\t4\n', ["--format=tsv"], 4),
+        ("a.tsv", b'text\tid\nA 5" disk.\t0\n"So.\t1\nNow.\t2\nGo."\t3\n', ["--format=tsv"], 4),
+        ("a.tsv", b'a\tb\n"So.\tSo.\nGo.\tGo."\n', ["--format=tsv"], 2),
+        ("a.tsv", b'1\t"So.\n2\tGo."\n3\t"No," he said.\n', [], 3),
+        ("a.tsv", b'1\t"So."\n2\t"Go.\n3\tNo.\n', [], 3),
     ],
 )
 def test_sound_rows_are_not_taken_for_torn_ones(shuffler, name, text, flags, records):
@@ -129,8 +162,8 @@ def test_json_lines_that_were_appended_after_a_crash(shuffler):
 @pytest.mark.parametrize(
     ("name", "text", "note"),
     [
-        ("a.csv", b"Who is it?,It is me.\nWhere to?,Far away.\n", '"Who is it?,It is me." for the'),
-        ("a.csv", b"Who is it?;It is me.\nWhere to?;Far away.\n", "csv:noheader,semicolon"),
+        ("a.csv", b"Who,It is me.\nWhere to?,Far away.\n", '"Who,It is me." for the'),
+        ("a.csv", b"Who;It is me.\nWhere to?;Far away.\n", "csv:noheader,semicolon"),
         ("a.tsv", b"word\tlemma\ngoing\tgo\n", "If it is a header, use --format tsv"),
         ("a.csv", b"text\none\ntext\ntwo\n", "rows that equal it stay records"),
     ],
@@ -154,7 +187,47 @@ def test_a_table_among_text_files_has_its_note_too(eshuf, tmp_path):
     assert eshuf.json("shuffle", text, "-o", tmp_path / "text")["header_notes"] == []
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells a first row of sentences from a header")
-def test_a_table_of_sentences_without_a_header_keeps_its_first_row(eshuf, tmp_path):
-    path = write_records(tmp_path / "a.csv", [b"Who is it?,It is me.\nWhere to?,Far away.\n"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Who is it?,It is me.\nWhere to?,Far away.\n",
+        "It was a fine film.\nNot for me.\n",
+        "the first of all the lines that this file holds\nAnd another.\n",
+        "你叫什么名字？,我叫小明。\n你好吗？,很好。\n",  # noqa: RUF001
+        f"doc-a,{'Words and words. ' * 20}\ndoc-b,More words.\n",
+    ],
+    ids=range(5),
+)
+def test_a_first_row_of_sentences_is_not_taken_for_a_header(shuffler, text):
+    files = {"a.csv": text.encode()}
+    assert "--format csv:noheader" in shuffler.refusal(files)
+    for name, records in ("csv:noheader", 2), ("csv", 1):
+        shuffler.shards(files, "--format", name)
+        assert shuffler.result["records"] == records
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Name,What did you think of it?\nAda,It was fine.\n",
+        "How old are you?,What did you think of it?\n36,It was fine.\n",
+        "Source text,Target text\nWho is it?,Wer ist da?\n",
+        "Did you like it?,Would you come again?\nVery much,Yes\n",
+        "Ref. no.,Descr.\nA-b,It was fine.\n",
+        "a_long_name_of_a_column_that_a_program_has_made_up\nIt was fine.\n",
+        "问题,回答\n你好吗,很好\n",
+    ],
+    ids=range(7),
+)
+def test_a_header_may_have_long_names_and_questions(shuffler, text):
+    shuffler.shards({"a.csv": text.encode()})
+    assert shuffler.result["records"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a first row of words from a header")
+@pytest.mark.parametrize(
+    ("name", "text"), [("a.csv", b"went,go\nsaw,see\n"), ("a.tsv", b"form\troot\na\tb\nc\td\n")]
+)
+def test_a_table_of_words_has_its_two_records(eshuf, tmp_path, name, text):
+    path = write_records(tmp_path / name, [text])
     assert eshuf.json("shuffle", path, "-o", tmp_path / "out")["records"] == 2

@@ -150,23 +150,41 @@ def test_an_extension_type_survives_a_first_file_of_nulls(shuffle, tmp_path):
     assert sorted(map(str, pd.read_parquet(shuffle()[0])["x"])) == ["2020-01", "NaT"]
 
 
-@pytest.mark.parametrize(
-    "typed",
-    [
-        ([b"x"], {"_type": "Image"}),
-        pytest.param(
-            ([0], {"names": ["ham"], "_type": "ClassLabel"}),
-            marks=pytest.mark.xfail(strict=True, reason="class names count for the whole column"),
-        ),
-    ],
-)
-def test_a_feature_within_a_list_survives_a_first_file_of_empty_lists(shuffle, tmp_path, typed):
-    kinds = {"a": ([], {"dtype": "null", "_type": "Value"}), "b": typed}
-    for name, (row, kind) in kinds.items():
-        note = {"info": {"features": {"x": {"feature": kind, "_type": "List"}}}}
-        table = pa.table({"x": [row]}, metadata={"huggingface": json.dumps(note)})
-        write(tmp_path / f"in/{name}.parquet", table)
+NO_TYPE = {"dtype": "null", "_type": "Value"}
+INTEGER = {"dtype": "int64", "_type": "Value"}
+LABEL = {"names": ["ham"], "_type": "ClassLabel"}
+
+
+def write_list(path, row, kind, in_struct=False):
+    """Returns Hugging Face's note."""
+    feature = {"feature": kind, "_type": "List"}
+    if in_struct:
+        row, feature = {"id": 1, "tags": row}, {"id": INTEGER, "tags": feature}
+    note = {"info": {"features": {"x": feature}}}
+    write(path, pa.table({"x": [row]}, metadata={"huggingface": json.dumps(note)}))
+    return note
+
+
+@pytest.mark.parametrize("in_struct", [False, True])
+@pytest.mark.parametrize("empty", ["a", "c"])
+@pytest.mark.parametrize("typed", [([b"x"], {"_type": "Image"}), ([0], LABEL)])
+def test_a_feature_within_a_list_survives_a_file_of_empty_lists(
+    shuffle, tmp_path, typed, empty, in_struct
+):
+    write_list(tmp_path / f"in/{empty}.parquet", [], NO_TYPE, in_struct)
+    note = write_list(tmp_path / "in/b.parquet", *typed, in_struct)
     assert json.loads(pq.read_schema(shuffle()[0]).metadata[b"huggingface"]) == note
+
+
+@pytest.mark.parametrize("in_struct", [False, True])
+@pytest.mark.parametrize(
+    "kinds", [(LABEL, INTEGER), (INTEGER, LABEL), (LABEL, LABEL | {"names": ["spam"]})]
+)
+def test_empty_lists_do_not_hide_that_class_names_differ(refusal, tmp_path, kinds, in_struct):
+    write_list(tmp_path / "in/a.parquet", [], NO_TYPE, in_struct)
+    for name, kind in zip("bc", kinds, strict=True):
+        write_list(tmp_path / f"in/{name}.parquet", [0], kind, in_struct)
+    assert re.search("c.parquet: .*class names", refusal())
 
 
 def test_a_named_range_index_stays_with_its_rows(shuffle, tmp_path):

@@ -47,3 +47,17 @@ def test_rows_of_version_2_join_new_rows_and_keep_their_holdout(stored, tmp_path
     job = stored.shuffle("first", "new", "--seed", SEED, "--shards=2", *HOLDOUT)
     assert stored.run("manifest", job) == stored.run("manifest", stored.names["holdout_job"])
     assert stored.json("status", job)["records"] < 40
+
+
+@pytest.mark.parametrize("stored", [FOLDER / "pandas/0.2.0.tar.xz"], indirect=True)
+@pytest.mark.parametrize(
+    ("folder", "parts"), [("finished", ["0/1"]), ("unfinished", ["1/2", "0/2"])]
+)
+def test_an_export_of_0_2_0_from_pandas_is_taken_up(stored, tmp_path, folder, parts):  # noqa: F811
+    stored.up()
+    stored.run("export", stored.names["job"], tmp_path / "new")
+    assert (tmp_path / folder / "shard-00000.parquet").exists()
+    for part in parts:
+        stored.run("export", stored.names["job"], tmp_path / folder, "--part", part)
+    assert stored.json("verify", tmp_path / folder)["ok"]
+    assert read(shards_in(tmp_path / folder)) == read(shards_in(tmp_path / "new"))

@@ -254,7 +254,7 @@ void AddMeanings(const Notes& notes, pb::ParquetField& row) {
     std::string& meaning = *column.mutable_meaning();
     const std::string classes =
         features.contains(column.name()) ? ClassesIn(features.at(column.name())) : "";
-    if (!classes.empty()) meaning += " with the class names " + classes;
+    if (!classes.empty()) meaning.append(kClassNames).append(classes);
     const Json& crs = At(At(At(geo, "columns"), column.name()), "crs");
     if (crs.is_null()) continue;
     meaning += " in the coordinates " + nlohmann::json(crs.contains("id") ? crs["id"] : crs).dump();

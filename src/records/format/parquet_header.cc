@@ -50,6 +50,20 @@ bool MayBeNull(const pb::ParquetField& field) {
                                   : !field.fixed_size();
 }
 
+bool HasOnlyNullsFor(const pb::ParquetField& field, std::string_view classes) {
+  if (field.children().empty()) return field.type() == kNullType;
+  return std::ranges::all_of(field.children(), [&](const pb::ParquetField& child) {
+    const bool named = classes.find("{" + child.name() + ": ") != std::string::npos;
+    return (field.type() == "struct" && !named) || HasOnlyNullsFor(child, classes);
+  });
+}
+
+// Whether `meaning` only adds class names, for parts of the field that hold no values.
+bool MayTake(const pb::ParquetField& field, std::string_view meaning) {
+  return meaning.starts_with(field.meaning() + std::string(kClassNames)) &&
+         HasOnlyNullsFor(field, meaning);
+}
+
 // Returns whether `other` gave a type to anything that was only null, or one with nulls to pandas.
 bool Widen(pb::ParquetField& field, const pb::ParquetField& other, const std::string& path) {
   field.set_required(field.required() && other.required());
@@ -59,7 +73,9 @@ bool Widen(pb::ParquetField& field, const pb::ParquetField& other, const std::st
     field.set_required(false);
     return true;
   }
-  if (field.type() != other.type() || field.meaning() != other.meaning()) {
+  if (MayTake(field, other.meaning())) field.set_meaning(other.meaning());
+  if (field.type() != other.type() ||
+      (field.meaning() != other.meaning() && !MayTake(other, field.meaning()))) {
     throw Error(ErrorKind::kInvalid, "column `{}` is {:.300}, not {:.300}", path,
                 other.type() + other.meaning(), field.type() + field.meaning());
   }

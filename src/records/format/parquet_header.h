@@ -20,6 +20,9 @@ inline constexpr std::string_view kPandasRowNumbers = "__index_level_0__";
 // The type of a field that holds only nulls.
 inline constexpr std::string_view kNullType = "null";
 
+// In a column's meaning, before its class names. Those in a struct stand as `{FIELD: NAMES}`.
+inline constexpr std::string_view kClassNames = " with the class names ";
+
 // Every row group lists a column's categories. With more than this, it is a plain column.
 inline constexpr size_t kCategoriesBytesMax = size_t{256} * 1024;
 

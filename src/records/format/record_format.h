@@ -53,7 +53,8 @@ class Cutter {
   // At the end of a text file, the last line has been given its LF.
   virtual void Cut(Window& window) = 0;
 
-  // Refuses a file of this length, if its preamble or its last record shows it to be cut short.
+  // Refuses a file that ends at this length, if its preamble or its records so far speak against
+  // it.
   virtual void CheckLength(uint64_t /*file_bytes*/) const {}
 
   // Said after a record, or the preamble, is found to be too large or never to end.

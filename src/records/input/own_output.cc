@@ -10,6 +10,7 @@
 #include "records/format/file_names.h"
 #include "records/format/manifest.h"
 #include "records/format/parquet_header.h"
+#include "records/input/repeats.h"
 #include "records/order/job_key.h"
 #include "records/s3/location.h"
 
@@ -181,9 +182,10 @@ void CheckOutputsInShellGlob(std::span<const std::string> paths,
   }
 }
 
-void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
-                             std::span<const pb::InputFile> files,
+void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& inputs,
+                             const ReadLimits& limits,
                              const std::function<bool(std::string_view)>& gets_output) {
+  const std::span<const pb::InputFile> files = inputs.files;
   std::set<std::string_view> outputs = OutputsAmong(files);
   if (outputs.size() < 2) return;
   const std::set<std::string_view> globbed = GlobbedFolders(paths);
@@ -207,6 +209,7 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
   std::map<std::string_view, Counts> counts;
   std::multiset<uint64_t> sizes;
   uint64_t total = 0;
+  uint64_t shards = 0;
   for (const std::string_view output : outputs) {
     const Manifest manifest = ManifestIn(output);
     uint64_t of_input = manifest.mix.sources().empty() ? manifest.records : 0;
@@ -214,16 +217,24 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
     counts[output] = {.own = manifest.records, .of_input = of_input};
     sizes.insert(manifest.records);
     total += manifest.records;
+    shards += manifest.shards.size();
   }
+  std::vector<std::string_view> suspects;
   for (const auto& [output, count] : counts) {
     const bool of_another = sizes.count(count.of_input) > (count.of_input == count.own ? 1 : 0);
-    if (count.of_input == 0 || (!of_another && count.of_input != total - count.own)) continue;
-    throw Error(ErrorKind::kInvalid,
-                "by its count of records, {} seems to have been made of the outputs beside it, "
-                "which would be read along with it. Leave it out. To read them all, write to "
-                "another folder",
-                output);
+    if (count.of_input > 0 && (of_another || count.of_input == total - count.own)) {
+      suspects.push_back(output);
+    }
   }
+  // Among only some of the shards, a record that is missed shows nothing.
+  if (files.size() >= shards) suspects = FoldersOfRepeats(inputs, suspects, limits);
+  if (suspects.empty()) return;
+  throw Error(ErrorKind::kInvalid,
+              "{} seems to have been made of the outputs beside it, which would be read along with "
+              "it. Leave it out. To read them all, write to another folder",
+              std::ranges::max(suspects, {}, [&](std::string_view output) {
+                return std::pair(counts[output].of_input, output);
+              }));
 }
 
 std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files) {

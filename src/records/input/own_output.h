@@ -24,11 +24,11 @@ void CheckOutputsInShellGlob(std::span<const std::string> paths,
                              std::span<const pb::InputFile> files);
 
 // Where the data is itself an output, a glob takes in the epochs that are written beside it. This
-// refuses an output whose input had as many records as another has, or as all the others have, if a
-// glob may have found them in a folder that `gets_output`. Beside other inputs, whose records are
-// not counted yet, it refuses any two.
-void RefuseEpochsOfOneOutput(std::span<const std::string> paths,
-                             std::span<const pb::InputFile> files,
+// refuses an output that was made of others, if a glob may have found them in a folder that
+// `gets_output`. Where their counts of records allow that, it reads them within `limits`. Beside
+// other inputs, whose records are not counted yet, it refuses any two.
+void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& inputs,
+                             const ReadLimits& limits,
                              const std::function<bool(std::string_view)>& gets_output);
 
 // For each file that is a shard as the manifest beside it lists it, its format. Empty for others.

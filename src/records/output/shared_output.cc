@@ -53,8 +53,11 @@ bool HasSchemaOf(const std::string& folder, const pb::Format& format, const Mani
     const auto file = StorageFor(folder).Stat(JoinPath(folder, shard.name));
     if (!file) continue;
     try {
+      pb::ParquetSchema schema = ParseParquetHeader(ParquetHeaderOfShard(*file));
+      // 0.2.0 kept metadata that settling would rewrite, and its epochs are still written so.
+      schema.set_settled(HasOldRows(format));
       pb::Format found = format;
-      found.set_header(ParquetHeaderOfShard(*file));
+      found.set_header(ParquetHeaderOf(schema));
       return OutputId(found, manifest) == OutputId(format, manifest);
     } catch (const Error& error) {
       const ErrorKind kind = error.kind();  // Another writer may have just removed it.

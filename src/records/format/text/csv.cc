@@ -26,6 +26,7 @@ class CsvCutter final : public SiftingCutter {
         dialect_(dialect),
         quoting_(SeparatorsOf(format.header(), dialect), dialect.quotes),
         header_(format.header(), dialect),
+        breaks_(header_.names()),
         escapes_(format.header().substr(SeparatorLineBytes(format.header())),
                  SeparatorsOf(format.header(), dialect), dialect.quotes) {}
 
@@ -115,6 +116,10 @@ class CsvCutter final : public SiftingCutter {
     });
   }
 
+  void CheckLength(uint64_t /*file_bytes*/) const override {
+    if (const std::optional<uint64_t> offset = breaks_.first()) RefuseTornRow(*offset);
+  }
+
   [[nodiscard]] std::string_view Hint() const override {
     if (dialect_.quotes != Quotes::kDoubled) return "";
     return ". Is a quote never closed? For Spark's \\\", add the format's option `backslash`, as "
@@ -179,8 +184,9 @@ class CsvCutter final : public SiftingCutter {
   }
 
   void EndLooseQuotes(Text text, size_t at) {
-    if (std::exchange(loose_quotes_, 0) % 2 == 0) return;
-    if (dialect_.quotes == Quotes::kUnstated) return CheckWhole(text, at);
+    const bool lacks_quote = std::exchange(loose_quotes_, 0) % 2 == 1;
+    if (dialect_.quotes == Quotes::kUnstated) return CheckWhole(text, at, lacks_quote);
+    if (!lacks_quote) return;
     RefuseQuoting(
         text.offset + at,
         "this line leaves open a quote that follows a space or another separator. Remove "
@@ -189,22 +195,28 @@ class CsvCutter final : public SiftingCutter {
 
   // Of the lines of a row with a quoted line break, the first or the last lacks a quote and, as a
   // rule, a tab.
-  void CheckWhole(Text text, size_t end) {
+  void CheckWhole(Text text, size_t end, bool lacks_quote) {
     const size_t begin = text.bytes.rfind('\n', end - 1) + 1;
     const std::string_view line = text.bytes.substr(begin, end - begin);
+    breaks_.Add(line, text.offset + begin);
+    if (!lacks_quote) return;
     if (TabsIn(line) < TabsIn(header_.names()) || EndsOpenField(line, text.offset + begin)) {
-      Refuse(text.offset + begin,
-             "this line lacks a quote, and seems to be a piece of a row whose quoted field holds a "
-             "line break. To keep such rows whole, use --format {}. If quotes are plain text here, "
-             "use --format {}",
-             dialect_.With(Quotes::kDoubled).Name(), dialect_.With(Quotes::kNone).Name());
+      RefuseTornRow(text.offset + begin);
     }
     if (FirstRow(text.bytes.substr(begin, line.size() + 1), "\t", Quotes::kDoubled).whole()) return;
     after_first_open_ = std::min(after_first_open_, text.offset + end + 1);
   }
 
+  [[noreturn]] void RefuseTornRow(uint64_t offset) const {
+    Refuse(offset,
+           "this line lacks a quote, and seems to be a piece of a row whose quoted field holds a "
+           "line break. To keep such rows whole, use --format {}. If quotes are plain text here, "
+           "use --format {}",
+           dialect_.With(Quotes::kDoubled).Name(), dialect_.With(Quotes::kNone).Name());
+  }
+
   // For a line that lacks a quote, and no tab of the header's. Plain text has stray quotes too, so
-  // a line that has all of several columns is a row.
+  // only the whole file can tell that a line with all of several columns is no row.
   [[nodiscard]] bool EndsOpenField(std::string_view line, uint64_t offset) const {
     if (offset < after_first_open_) return false;
     if (IsIndentedEndOfField(line)) return true;
@@ -252,6 +264,7 @@ class CsvCutter final : public SiftingCutter {
   Dialect dialect_;
   Quoting quoting_;
   RepeatedHeader header_;
+  QuotedBreaks breaks_;
   EscapedBreaks escapes_;
   uint64_t backslash_offset_ = Window::kNoStop;  // Of the first closing quote after a backslash.
   // After the first line that ends within what may be a quoted field.

@@ -39,18 +39,18 @@ class LinesCutter final : public Cutter {
              "its first row looks like a header. To keep it at the top of every shard, use "
              "--format tsv. If it is a record, use --format lines");
     }
+    QuotedBreaks breaks;
+    for (size_t at = 0, end = 0; (end = below.find('\n', at)) != std::string::npos; at = end + 1) {
+      breaks.Add(below.substr(at, end - at), at);
+    }
+    if (const std::optional<uint64_t> offset = breaks.first()) RefuseTornRow(*offset);
   }
 
   void Cut(Window& window) override {
     std::string_view text = window.pending();
     if (tsv_ && guessed()) {
       const UntornLines lines = FindTornLine(text, window.at_end());
-      if (lines.torn) {
-        Refuse(window.offset() + lines.bytes,
-               "a quoted field seems to hold a line break. To keep such rows whole, use --format "
-               "tsv:quoted, or without a header --format tsv:quoted,noheader. If quotes are "
-               "plain text here, use --format lines");
-      }
+      if (lines.torn) RefuseTornRow(window.offset() + lines.bytes);
       const UntornLines unescaped = FindEscapedBreak(text, window.at_end());
       if (unescaped.torn)
         Refuse(window.offset() + unescaped.bytes, "{}{}", kEscapedBreak, kOrAsLines);
@@ -63,6 +63,13 @@ class LinesCutter final : public Cutter {
   }
 
  private:
+  [[noreturn]] void RefuseTornRow(uint64_t offset) const {
+    Refuse(offset,
+           "a quoted field seems to hold a line break. To keep such rows whole, use --format "
+           "tsv:quoted, or without a header --format tsv:quoted,noheader. If quotes are "
+           "plain text here, use --format lines");
+  }
+
   [[nodiscard]] size_t ToleratedEnds(std::string_view sample) const {
     if (!sample.ends_with('\n')) return 0;
     sample.remove_suffix(1);

@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kRowsMax = 32;
 constexpr size_t kTitleRowsMax = 8;
 constexpr size_t kNameBytesMax = 40;
+constexpr size_t kQuestionBytesMax = 256;  // A survey has its questions for a header.
+constexpr std::array kSentenceEnds =
+    std::to_array<std::string_view>({".", "?", "!", "\u3002", "\uff1f", "\uff01"});
 constexpr std::array kMissing = std::to_array<std::string_view>(
     {"", "?", "-", "NA", "N/A", "NaN", "nan", "null", "NULL", "None", "\\N", "inf", "-inf"});
 
@@ -33,6 +36,14 @@ Kind KindOf(std::string_view field) {
   }
   const bool short_enough = field.size() <= kNameBytesMax;
   return short_enough && field.find(' ') == std::string::npos ? Kind::kName : Kind::kSentence;
+}
+
+// More than the few words that may name a column. Some scripts have no spaces.
+bool IsProse(std::string_view field) {
+  const auto parts_words = [](unsigned char byte) { return byte == ' ' || byte >= 0x80; };
+  const auto ends = [&](std::string_view end) { return field.ends_with(end); };
+  return std::ranges::any_of(field, parts_words) &&
+         (field.size() > kNameBytesMax || std::ranges::any_of(kSentenceEnds, ends));
 }
 
 size_t Width(std::span<const std::string_view> fields) {
@@ -90,6 +101,21 @@ int TableSample::HeaderEvidence(std::span<const Fields> rows, bool sentences_cou
     }
   }
   return evidence;
+}
+
+bool TableSample::BeginsWithData() const {
+  const int evidence = HeaderEvidence(rows_, true);
+  if (evidence != 0 || rows_.empty()) return evidence < 0;
+  bool all_prose = true;
+  for (size_t column = 0; column < rows_[0].size(); ++column) {
+    const auto is_prose = [&](const Fields& row) {
+      return column < row.size() && IsProse(row[column]) && row != rows_[0];
+    };
+    const bool prose = IsProse(rows_[0][column]) && std::ranges::any_of(rows_, is_prose);
+    if (prose && rows_[0][column].size() > kQuestionBytesMax) return true;
+    all_prose = all_prose && prose;
+  }
+  return all_prose;
 }
 
 bool TableSample::HasSecondHeader() const {

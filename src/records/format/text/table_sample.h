@@ -17,8 +17,8 @@ class TableSample {
 
   // The first row has names above numbers, or only names and one of them above sentences.
   [[nodiscard]] bool BeginsWithHeader() const { return HeaderEvidence(rows_, true) > 0; }
-  // The first row has numbers above numbers, or values that come again below.
-  [[nodiscard]] bool BeginsWithData() const { return HeaderEvidence(rows_, true) < 0; }
+  // The first row has numbers above numbers, or values that come again below, or prose above prose.
+  [[nodiscard]] bool BeginsWithData() const;
   // Comments come first, or a narrower row above a table. Unless it is `surely_table`, the
   // separator may be text, so names above numbers, or a blank row, must bear that out.
   [[nodiscard]] bool BeginsWithTitle(bool surely_table) const;
