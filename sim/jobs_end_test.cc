@@ -361,5 +361,31 @@ TEST(JobsEnd, ARebuildEndsOnVerySlowLinks) {
   PlaySeeds(1, {.machines = 4, .worker_memory_bytes = 400'000'000}, ShuffleOverSlowLinks);
 }
 
+// Each restart outdates the healer's report.
+Task<> AskForHealthBesideALargeJob(Cluster& cluster, ApiClient& api) {
+  Host& host = cluster.client;
+  co_await AddDataset(api, "data", 12'000'000, 100);
+  for (Machine& machine : cluster.machines) machine.workers.front().process.slowness = 1000;
+  const std::string job = co_await Submit(api, "seed");
+  bool told_at_once = false;
+  for (int restarts = 0; restarts < 20 && !told_at_once; ++restarts) {
+    WorkerOn(cluster, 1).Halt(false);
+    WorkerOn(cluster, 1).Resume(false);
+    for (int looks = 0; looks < 5; ++looks) {
+      co_await host.Sleep(100ms);
+      const Instant asked = host.Now();
+      const std::string problems = (co_await api.Get("/v1/health")).at("problems").dump();
+      told_at_once |=
+          problems.find("not been checked") != std::string::npos && host.Now() - asked < 1s;
+    }
+  }
+  EXPECT_TRUE(told_at_once);
+  EXPECT_EQ((co_await api.Get("/v1/jobs/" + job)).at("state"), "running");
+}
+
+TEST(JobsEnd, HealthDoesNotWaitForTheHealerBesideALargeJob) {
+  PlaySeeds(3, {}, AskForHealthBesideALargeJob);
+}
+
 }  // namespace
 }  // namespace eshuf::sim

@@ -28,8 +28,8 @@ constexpr size_t kNamesShownMax = 5;
 // Each step fills in its part of the answer, and adds what is wrong there.
 class Look {
  public:
-  Look(CoordinatorContext& coordinator, LossWatch& losses)
-      : coordinator_(&coordinator), losses_(&losses) {}
+  Look(CoordinatorContext& coordinator, const Board& board, LossWatch& losses)
+      : coordinator_(&coordinator), board_(&board), losses_(&losses) {}
 
   Task<json> Take() {
     co_await coordinator_->fleet.roster.Settled();
@@ -176,12 +176,14 @@ class Look {
   }
 
   // After a harmless change, such as a cluster's start, the healer soon has a current report.
+  // Beside a large job it yields, and may need far longer than a caller should wait.
   Task<json> AwaitReport() {
     Host& host = coordinator_->host;
     for (const Instant deadline = host.Now() + kReportPatience;;
          co_await host.Sleep(kPauseBeforeRetry)) {
       json report = co_await ReadReport(coordinator_->catalog.meta, coordinator_->fleet.roster);
-      if (report.at("current") == true || host.Now() >= deadline) co_return report;
+      if (report.at("current") == true || board_->HasLargeJobRunning() || host.Now() >= deadline)
+        co_return report;
     }
   }
 
@@ -214,6 +216,7 @@ class Look {
   }
 
   CoordinatorContext* coordinator_;
+  const Board* board_;
   LossWatch* losses_;
   std::vector<std::string> expired_;
   std::vector<std::string> misnamed_;
@@ -254,7 +257,7 @@ Task<json> HealthCheck::For(const Principal& caller) {
   const bool is_fresh = caller.admin ? began_ > asked : host.Now() - looked_ <= kLookLasts;
   if (health_.is_null() || !is_fresh || workers != workers_) {
     const Instant began = host.Now();
-    Look look(*coordinator_, losses_);
+    Look look(*coordinator_, *board_, losses_);
     health_ = co_await look.Take();
     began_ = began;
     looked_ = host.Now();

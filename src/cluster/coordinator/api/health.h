@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/heal/loss_watch.h"
+#include "cluster/coordinator/jobs/board.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 
@@ -13,7 +14,8 @@ namespace eshuf {
 
 class HealthCheck {
  public:
-  explicit HealthCheck(CoordinatorContext& coordinator) : coordinator_(&coordinator) {}
+  HealthCheck(CoordinatorContext& coordinator, const Board& board)
+      : coordinator_(&coordinator), board_(&board) {}
 
   // The body of GET /v1/health, with only the teams that the caller may see. Callers within a
   // second or two share one look, unless the workers have changed. The administrator may have just
@@ -22,6 +24,7 @@ class HealthCheck {
 
  private:
   CoordinatorContext* coordinator_;
+  const Board* board_;
   Semaphore looking_{1};
   LossWatch losses_;
   nlohmann::json health_;

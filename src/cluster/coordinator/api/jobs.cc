@@ -382,7 +382,7 @@ class JobApi {
 Task<> ServeJobs(CoordinatorContext& coordinator, Board& board, Presence& presence) {
   Dispatcher dispatcher(coordinator, board, presence);
   JobApi api(coordinator, board, presence, dispatcher);
-  co_await Race(coordinator.host, ServeMetrics(coordinator, dispatcher), dispatcher.Run());
+  co_await Race(coordinator.host, ServeMetrics(coordinator, board, dispatcher), dispatcher.Run());
 }
 
 }  // namespace eshuf

@@ -78,8 +78,9 @@ Task<HttpResponse> GetHealth(HealthCheck& check, const ApiCall& call) {
 
 }  // namespace
 
-Task<> ServeMetrics(CoordinatorContext& coordinator, const Dispatcher& dispatcher) {
-  HealthCheck check(coordinator);
+Task<> ServeMetrics(CoordinatorContext& coordinator, const Board& board,
+                    const Dispatcher& dispatcher) {
+  HealthCheck check(coordinator, board);
   coordinator.router.Add("GET", "/v1/health", Access::kRead, check, GetHealth);
   coordinator.router.Add("GET", "/metrics", Access::kRead, [&](const ApiCall& call) {
     return Scrape(coordinator, dispatcher, check, call);

@@ -11,7 +11,8 @@
 namespace eshuf {
 
 Task<> ServeJobs(CoordinatorContext& coordinator, Board& board, Presence& presence);
-Task<> ServeMetrics(CoordinatorContext& coordinator, const Dispatcher& dispatcher);
+Task<> ServeMetrics(CoordinatorContext& coordinator, const Board& board,
+                    const Dispatcher& dispatcher);
 Task<> ServeEvents(CoordinatorContext& coordinator);
 Task<> ServeLoadApi(CoordinatorContext& coordinator);
 Task<> ServeReadApi(CoordinatorContext& coordinator, const Board& board);

@@ -99,14 +99,12 @@ class Rounds {
   // behind. So each is looked at as soon as it is seen to stop running.
   Task<> FollowJobs() {
     Running running;
-    bool large = false;
     for (const auto& [id, job] : board_->jobs()) {
       if (job.state() != pb::JobRecord::RUNNING) continue;
       running.emplace(std::pair(id, job.gave_way()), job.team());
-      large |= job.large();
     }
     healer_.jobs_running = !running.empty();
-    healer_.copier.SetLargeJobsRunning(large);
+    healer_.copier.SetLargeJobsRunning(board_->HasLargeJobRunning());
     for (const auto& [run, team] : std::exchange(running_, running)) {
       if (running.contains(run)) continue;
       if (const auto job = co_await coordinator_->catalog.jobs.Get(team, run.first)) NoteJob(*job);

@@ -87,6 +87,12 @@ void Board::Apply(JobId id, const std::optional<pb::JobRecord>& job) {
   changed_.NotifyAll();
 }
 
+bool Board::HasLargeJobRunning() const {
+  return std::ranges::any_of(jobs_, [](const auto& entry) {
+    return entry.second.state() == pb::JobRecord::RUNNING && entry.second.large();
+  });
+}
+
 void Board::Nudge() {
   nudged_ = true;
   nudge_.NotifyAll();

@@ -46,6 +46,7 @@ class Board {
   [[nodiscard]] const Coordinators& coordinators() const {
     return coordinators_;
   }  // By incarnation.
+  [[nodiscard]] bool HasLargeJobRunning() const;
   [[nodiscard]] int64_t revision() const { return revision_; }
   [[nodiscard]] uint64_t looks() const { return looks_ended_; }  // Grows with each one.
 
