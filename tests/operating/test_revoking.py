@@ -6,6 +6,7 @@ import http.client
 import json
 import shutil
 import struct
+import subprocess
 import time
 import urllib.parse
 from pathlib import Path
@@ -453,6 +454,36 @@ def test_a_removal_counts_once_an_undamaged_list_has_it(start_cluster, tmp_path)
     path.write_bytes(sound)
     cluster.up()
     wait_until(lambda: listed_jobs(cluster) == kept, "the job is removed again")
+
+
+@pytest.mark.parametrize("later_folders", [1, 2])
+def test_without_a_restore_a_removal_counts_only_if_most_machines_know_it(
+    start_cluster, tmp_path, later_folders
+):
+    """The folders go back to their copies, as after an upgrade that is given up, but for some."""
+    cluster = start_cluster(coordinators=1)
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+    job = cluster.shuffle("text", "--seed", 1)
+    cluster.down()
+    going_back = [*cluster.etcd, *cluster.workers[later_folders:]]
+    for process in going_back:
+        subprocess.run(["cp", "-a", "--sparse=always", process.dir, tmp_path], check=True)
+    cluster.up()
+    cluster.run("rm", job)
+    wait_until(lambda: all(map(finished_ids, cluster.workers)), "the workers know")
+    cluster.down()
+    for process in going_back:
+        shutil.rmtree(process.dir)
+        (tmp_path / process.dir.name).rename(process.dir)
+    cluster.up()
+    if later_folders == 2:
+        wait_until(lambda: not listed_jobs(cluster), "the job is removed again")
+        return
+    # The chore that would remove the job is the one that tells the workers of an expiry.
+    for seed in 2, 3:
+        other = cluster.shuffle("text", "--seed", seed, "--expire-after=1s")
+        wait_until(lambda: other in finished_ids(cluster.workers[0]), "the worker has been asked")  # noqa: B023
+    assert cluster.run("cat", job) == b"one\n"
 
 
 def test_tokens_that_were_kept_past_their_maker_work_after_a_restore(start_cluster, tmp_path):

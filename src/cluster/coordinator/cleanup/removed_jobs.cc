@@ -4,6 +4,8 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/protocol/control.pb.h"
@@ -26,13 +28,15 @@ struct Contact {
   WorkerId id;
   uint64_t incarnation = 0;
   pb::Peer peer;
+  std::string machine;
 };
 
 Task<std::vector<Contact>> LiveWorkers(Roster& roster) {
   co_await roster.Settled();
   std::vector<Contact> live;
   for (const auto& [id, member] : roster.members()) {
-    if (member.live) live.push_back({id, member.heartbeat.incarnation(), member.peer()});
+    if (!member.live) continue;
+    live.push_back({id, member.heartbeat.incarnation(), member.peer(), member.heartbeat.machine()});
   }
   co_return live;
 }
@@ -41,10 +45,13 @@ std::span<const uint64_t> PageAt(std::span<const uint64_t> ids, size_t at) {
   return ids.subspan(at, std::min(kIdsInAMessage, ids.size() - at));
 }
 
+// The live owners that workers know to be finished, with those workers.
+using Revived = std::map<uint64_t, std::vector<const Contact*>>;
+
 struct Exchange {
   std::vector<uint64_t> live;             // To ask about.
   std::vector<uint64_t> finished_bounds;  // To tell.
-  std::set<uint64_t> revived;             // The live ones that a worker knows to be finished.
+  Revived revived;
   std::set<WorkerId> answered;
 };
 
@@ -55,7 +62,7 @@ Task<> ExchangeWith(RpcClient& rpc, const Contact& worker, Exchange& exchange) {
     asked.mutable_owners()->Assign(page.begin(), page.end());
     auto finished = co_await Try(rpc.Ask<pb::WhichAreFinished>(worker.peer, asked, kPatience));
     if (!finished.ok()) co_return;
-    exchange.revived.insert(finished.value().owners().begin(), finished.value().owners().end());
+    for (const uint64_t id : finished.value().owners()) exchange.revived[id].push_back(&worker);
   }
   for (size_t at = 0; at < exchange.finished_bounds.size(); at += kIdsInAMessage) {
     const std::span<const uint64_t> page = PageAt(exchange.finished_bounds, at);
@@ -85,14 +92,32 @@ Task<> RemoveAgain(Jobs& jobs, MetaStore& meta, JobId id, size_t& removed) {
 }
 
 // False if some may be left for another round.
-Task<bool> RemoveSome(CoordinatorContext& coordinator, MetaStore& meta,
-                      const std::set<uint64_t>& revived) {
+Task<bool> RemoveSome(CoordinatorContext& coordinator, MetaStore& meta, const Revived& revived) {
   Jobs jobs(meta, coordinator.catalog.owners, coordinator.catalog.events);
-  const std::vector<uint64_t> ids(revived.begin(), revived.end());
+  std::vector<uint64_t> ids;
+  for (const auto& [id, witnesses] : revived) ids.push_back(id);
   size_t removed = 0;
   co_await ForEach(coordinator.host, ids.size(), kRemovedAtOnce,
                    [&](size_t i) { return RemoveAgain(jobs, meta, JobId(ids[i]), removed); });
   co_return removed < kRemovedInARound;
+}
+
+// A few folders may be of a history that the cluster has given up, as by going back from an
+// upgrade. So they are believed only about what a restore has brought back. Those that are not
+// believed are asked again, until most machines agree.
+Task<> DropDoubtful(CoordinatorContext& coordinator, Exchange& exchange) {
+  if (exchange.revived.empty()) co_return;
+  Catalog& catalog = coordinator.catalog;
+  const bool restored = (co_await catalog.meta.Get(keys::Of(keys::kLastRestore))).has_value();
+  const Revived claimed = exchange.revived;
+  for (const auto& [id, witnesses] : claimed) {
+    std::set<std::string_view> machines;
+    for (const Contact* witness : witnesses) machines.insert(witness->machine);
+    if (2 * machines.size() > coordinator.fleet.roster.MachinesInAll()) continue;
+    if (restored && co_await catalog.owners.IsRestored(OwnerId(id))) continue;
+    for (const Contact* witness : witnesses) exchange.answered.erase(witness->id);
+    exchange.revived.erase(id);
+  }
 }
 
 Task<> Tell(const Fleet& fleet, JobId job) {
@@ -136,6 +161,7 @@ Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {
   Exchange exchange{.live = {census.live().begin(), census.live().end()},
                     .finished_bounds = census.FinishedBounds()};
   co_await ExchangeWithAll(coordinator.fleet, behind, exchange);
+  co_await DropDoubtful(coordinator, exchange);
   if (!co_await RemoveSome(coordinator, catalog.meta, exchange.revived)) co_return;
   for (const Contact& worker : behind) {
     if (exchange.answered.contains(worker.id)) told_[worker.id] = {worker.incarnation, revision};
