@@ -90,15 +90,16 @@ void EtcdGateway::Prefer(size_t member) {
 
 // Leases never wait in line, so that a busy coordinator does not lose its jobs. Its other
 // work has no rank, and so goes before all requests. Background work must not: it stands in line as
-// a request would that came later by its handicap.
+// a request would that came later by its handicap. Nobody waits for its answer, and it would only
+// begin again, so it keeps its place however long the line is.
 Task<Semaphore::Permit> EtcdGateway::TurnFor(std::string_view method) {
   if (method.starts_with("lease/")) co_return nullptr;
   TaskTraits traits = host_->traits();
   if (traits.priority == Priority::kBackground) {
     traits.rank = RankAt(host_->Now() + HandicapOf(traits.priority));
+    co_return co_await WithTraits(*host_, traits, turns_.Acquire());
   }
-  co_return co_await Within(*host_, kEtcdCallPatience, "etcd",
-                            WithTraits(*host_, traits, turns_.Acquire()));
+  co_return co_await Within(*host_, kEtcdCallPatience, "etcd", turns_.Acquire());
 }
 
 Task<json> EtcdGateway::Read(std::string method, json request) {

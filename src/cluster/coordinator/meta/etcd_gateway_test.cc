@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/coordinator/meta/etcd_timing.h"
 #include "runtime/io/rank.h"
 #include "runtime/io/real_host.h"
 #include "runtime/net/http_server.h"
@@ -29,6 +30,13 @@ class EtcdLineTest : public testing::Test {
     calls_.Spawn(WithTraits(*host_, traits, Call(std::move(name))));
   }
 
+  // With more calls that go first than there are turns. The member answers each, slowly.
+  void KeepBusy(Duration time) {
+    for (size_t caller = 0; caller < 2 * EtcdGateway::kCallsAtOnce; ++caller) {
+      serving_.Spawn(CallSlowly(host_->Now() + time));
+    }
+  }
+
   std::vector<std::string> Served() {
     host_->Run(calls_.Join());
     return served_;
@@ -39,10 +47,18 @@ class EtcdLineTest : public testing::Test {
  private:
   Task<> Call(std::string name) { co_await gateway_.Read(std::move(name), nlohmann::json()); }
 
+  Task<> CallSlowly(Instant until) {
+    while (host_->Now() < until) (void)co_await Try(Call("slow"));
+  }
+
   Task<> Answer(const HttpRequest& request, HttpReply& reply) {
     const std::string name = request.path.substr(request.path.rfind('/') + 1);
     if (name == "unanswered") co_await Forever();
-    served_.push_back(name);
+    if (name == "slow") {
+      co_await host_->Sleep(20ms);
+    } else {
+      served_.push_back(name);
+    }
     co_await reply.Send(JsonResponse(nlohmann::json::object()));
   }
 
@@ -65,6 +81,12 @@ TEST_F(EtcdLineTest, TheHealerGoesBeforeARequestThatStandsFarBack) {
   Add("request", {.rank = RankAt(host_->Now() + 1min)});
   Add("healer", {.priority = Priority::kBackground});
   EXPECT_THAT(Served(), ElementsAre("under-way", "healer", "request"));
+}
+
+TEST_F(EtcdLineTest, TheHealerKeepsItsPlaceInALineThatOutlastsARequest) {
+  Add("healer", {.priority = Priority::kBackground});
+  KeepBusy(kEtcdCallPatience + 300ms);
+  EXPECT_THAT(Served(), ElementsAre("under-way", "healer"));
 }
 
 }  // namespace

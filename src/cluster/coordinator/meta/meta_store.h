@@ -66,7 +66,8 @@ struct MetaTransaction {
   std::vector<std::string> deletes;
 };
 
-// Every call ends within a few seconds, with kUnavailable if there is no quorum.
+// Every call ends within a few seconds, with kUnavailable if there is no quorum. Only one of
+// Priority::kBackground may first wait for its turn for longer.
 // A write that ends so may have been applied, or may be applied later.
 class MetaStore {
  public:
