@@ -245,5 +245,44 @@ TEST(Access, OneWrongClockNeitherExtendsNorEndsIt) {
   }
 }
 
+// The coordinator starts anew while it hears only the machine whose wrong clock it shares.
+Task<> HearAWrongClockFirst(int64_t skew, Cluster& cluster, ApiClient& admin) {
+  co_await AddTeam(admin, "t");
+  const json brief{{"expire_after_seconds", skew > 0 ? kDay : 1}};
+  const std::string token = co_await TokenFrom(admin, "/v1/teams/t/tokens", brief);
+  const HttpRequest list{
+      .method = "GET", .path = "/v1/jobs", .headers = {{"authorization", "Bearer " + token}}};
+  const std::string url = cluster.Api().urls[0];
+  HttpClient http(cluster.client);
+  auto& second = cluster.machines[1].workers.front();
+  auto& third = cluster.machines[2].workers.front();
+  second.Halt(false);
+  third.Halt(false);
+  cluster.coordinators[0].process.clock_skew_seconds = skew;
+  cluster.machines[0].workers.front().process.clock_skew_seconds = skew;
+  cluster.coordinators[0].Halt(false);
+  cluster.coordinators[0].Resume(false);
+  co_await cluster.client.Sleep(10s);
+
+  second.Resume(false);
+  co_await cluster.client.Sleep(10s);
+  EXPECT_EQ((co_await http.Send(url, list, 10s)).status, 503);
+  second.Halt(false);
+  co_await cluster.client.Sleep(10s);
+  EXPECT_EQ((co_await http.Send(url, list, 10s)).status, 503);
+
+  second.Resume(false);
+  third.Resume(false);
+  co_await cluster.client.Sleep(10s);
+  EXPECT_EQ((co_await http.Send(url, list, 10s)).status, skew > 0 ? 200 : 401);
+}
+
+TEST(Access, AClockThatASecondMachineContradictsJudgesNoToken) {
+  for (const int64_t skew : {-2 * kDay, 2 * kDay}) {
+    const auto script = std::bind_front(HearAWrongClockFirst, skew);
+    EXPECT_EQ(Play(1, {.machines = 3, .coordinators = 1}, script).violation, "");
+  }
+}
+
 }  // namespace
 }  // namespace eshuf::sim

@@ -215,14 +215,14 @@ def test_etcd_members_back_with_an_empty_and_an_old_disk(cluster, tmp_path):
     assert logged(cluster.folder, "etcd_rejoining") >= 2
 
 
-def restart_with_a_clock(cluster, process, file):
+def restart_with_a_clock(cluster, process, file, hours=0):
     """Returns a function that sets the process's wall clock so many hours ahead."""
 
     def set_clock(hours):
         file.with_suffix(".next").write_text(f"{hours:+}h")
         file.with_suffix(".next").replace(file)
 
-    set_clock(0)
+    set_clock(hours)
     process.kill()
     usual = cluster.environment
     cluster.environment = usual | {
@@ -253,6 +253,28 @@ def test_clocks_set_hours_wrong(cluster, tmp_path):
             set_coordinator(hours)
             trial.go_on(PAST_TIMEOUTS_S)
             assert coordinator_hours_ahead() == hours
+
+
+@pytest.mark.skipif(not FAKETIME, reason="needs libfaketime")
+def test_one_wrong_clock_of_two_ends_no_token(start_cluster, tmp_path):
+    def status():
+        headers = {"Authorization": f"Bearer {token}"}
+        return cluster.request("GET", "/v1/jobs", headers=headers).status
+
+    cluster = start_cluster(coordinators=1)
+    cluster.run("team", "add", "t")
+    token = cluster.json("team", "token", "t", "--expire-after=1h")["token"]
+    assert status() == 200
+    _, second, third = cluster.workers
+    second.pause()
+    third.pause()
+    restart_with_a_clock(cluster, cluster.workers[0], tmp_path / "worker", hours=48)
+    restart_with_a_clock(cluster, cluster.coordinators[0], tmp_path / "host", hours=48)
+    wait_until(lambda: status() == 401, "it goes by its own machine, since it hears no other")
+    second.resume()
+    wait_until(lambda: status() == 503, "it doubts that machine")
+    third.resume()
+    wait_until(lambda: status() == 200, "that machine is outvoted")
 
 
 @pytest.mark.parametrize("gone", ["files", "copies"])

@@ -26,11 +26,15 @@ class ClusterClock {
   [[nodiscard]] int64_t UnixSeconds() const;
 
  private:
+  // Before the first real vote it goes by its own clock, unless two machines have disagreed.
+  enum class Footing : uint8_t { kOwnClock, kDisputed, kVoted };
+
   [[nodiscard]] std::optional<Duration> Verdict(std::vector<Duration> heard,
                                                 uint32_t machines) const;
 
   Host* host_;
   Instant started_;
+  Footing footing_ = Footing::kOwnClock;
   std::deque<Duration> verdicts_;  // The latest few.
 };
 

@@ -214,7 +214,7 @@ void Roster::VoteOnTheTime() {
     if (!member.live || !voters.insert(member.heartbeat.machine()).second) continue;
     offsets.push_back((member.heartbeat.unix_seconds() * 1s) - member.heard.time_since_epoch());
   }
-  clock_.Vote(std::move(offsets), Machines());
+  clock_.Vote(std::move(offsets), MachinesInAll());
 }
 
 void Roster::FindLate() {
