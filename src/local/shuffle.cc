@@ -65,7 +65,7 @@ void RefuseEarlierOutput(const LocalShuffleOptions& options, const Inputs& input
   }
   if (EachIsMeant(options)) return;
   RefuseEpochsOfOneOutput(options.inputs, inputs, limits, [&](std::string_view folder) {
-    return as_folder(folder.empty() ? "." : std::string(folder)) == FolderOf(output);
+    return output.starts_with(as_folder(folder.empty() ? "." : std::string(folder)));
   });
 }
 

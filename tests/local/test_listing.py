@@ -123,6 +123,33 @@ def test_a_glob_takes_in_two_outputs_of_as_many_other_records(eshuf, tmp_path, g
     assert "both/ seems to have been made of" in eshuf.fail("shuffle", *inputs(), "-o", data / "c")
 
 
+@pytest.mark.parametrize(("glob", "quoted"), [("*", True), ("**/*.jsonl", False)])
+def test_a_glob_takes_in_no_epoch_from_a_deeper_folder(eshuf, tmp_path, glob, quoted):
+    data = tmp_path / "data"
+    eshuf.run("shuffle", write_records(tmp_path / "a.jsonl", rows("a")), "-o", data / "base")
+
+    def command(epoch):
+        inputs = [data / glob] if quoted else sorted(data.glob(glob))
+        return "shuffle", *inputs, "-o", data / "epochs" / epoch / ("out" if quoted else "")
+
+    assert eshuf.json(*command("0"))["records"] == 10
+    assert "been made of" in eshuf.fail(*command("1"))
+    [epoch] = data.glob("epochs/**/manifest.json")
+    meant = [data / "base/shard-*", epoch.with_name("shard-*"), tmp_path / "a.jsonl"]
+    assert eshuf.json("shuffle", *meant, "-o", data / "epochs/all")["records"] == 30
+
+
+@pytest.mark.parametrize("flags", [[], ["--format=lines"]])
+def test_a_shells_glob_in_an_output_reads_only_its_shards(eshuf, shuffle, tmp_path, flags):
+    source = write_records(tmp_path / "a.txt", rows("a"))
+    eshuf.run("shuffle", source, "-o", tmp_path / "in", "--shards=2")
+    result = eshuf.json("shuffle", *(tmp_path / "in").iterdir(), "-o", tmp_path / "out", *flags)
+    assert (result["records"], result["files_left_out"]) == (10, 3)
+    write_records(tmp_path / "in/other/manifest.json", rows("b"))
+    write_records(tmp_path / "in/other/a.json", rows("c"))
+    assert shuffle("other/a.json", "other/manifest.json")["records"] == 20
+
+
 def test_an_epoch_of_samples_is_known_under_new_keys(eshuf, tmp_path):
     data, rekey = tmp_path / "data", "--format=webdataset:rekey"
     for label in "ab":

@@ -195,6 +195,17 @@ def test_one_of_several_partitions_far_above_an_input_is_not_dropped_in_silence(
     assert read(shuffle(source, output="stored")).to_pylist() == [{"day": 1}]
 
 
+@pytest.mark.parametrize("given", ["train-*", "train-0.parquet"])
+def test_the_advice_for_a_partition_takes_in_no_other_split(shuffle, refusal, tmp_path, given):
+    for day in "12":
+        for split in "train", "test":
+            write(tmp_path / f"t/day={day}/data/{split}-0.parquet", {"x": [split]})
+    advised = re.search("as in '(.*)'", refusal(tmp_path / "t/day=1/data" / given))[1]
+    assert read(shuffle(advised)).to_pylist() == [{"x": "train", "day": "1"}]
+    said = refusal(tmp_path / "t/day=[1]/data")
+    assert "several splits" in said
+
+
 def test_a_page_without_values_does_not_end_its_column(shuffle, tmp_path):
     draw, kind = random.Random(0), pa.list_(pa.int64())
     rows = [draw.choices(range(50_000), k=draw.randrange(3000) * (n % 10 < 9)) for n in range(600)]

@@ -4,6 +4,8 @@
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "records/format/manifest.h"
+
 namespace eshuf {
 
 std::string_view LastComponent(std::string_view path) { return path.substr(path.rfind('/') + 1); }
@@ -70,8 +72,8 @@ bool IsJobLeftover(std::string_view path) {
     }
   }
   return name == "_SUCCESS" || name == "_metadata" || name == "_common_metadata" ||
-         name.starts_with("_started_") || name.starts_with("_committed_") ||
-         is_named(FolderOf(path), "_spark_metadata");
+         name == kIndexName || name == kDatasetCardName || name.starts_with("_started_") ||
+         name.starts_with("_committed_") || is_named(FolderOf(path), "_spark_metadata");
 }
 
 }  // namespace eshuf

@@ -32,8 +32,8 @@ std::vector<std::string> DescribedFiles(std::string_view path);
 // Whether this is a name under which a well-known tool describes the data in its folder.
 bool IsMetadataName(std::string_view path);
 
-// Whether Hadoop or Spark keeps this file beside a job's output: a marker, a log of its commit, or
-// what an attempt has written.
+// Whether Hadoop, Spark or eshuf keeps this file beside a job's output: a marker, an index, a log
+// of its commit, or what an attempt has written.
 bool IsJobLeftover(std::string_view path);
 
 }  // namespace eshuf

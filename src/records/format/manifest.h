@@ -11,6 +11,8 @@
 namespace eshuf {
 
 inline constexpr std::string_view kManifestName = "manifest.json";
+inline constexpr std::string_view kIndexName = "_index";
+inline constexpr std::string_view kDatasetCardName = ".huggingface.yaml";
 
 // What an unfinished output holds: that of one process, and that of an export.
 inline constexpr std::string_view kDraftName = ".eshuf-draft";

@@ -28,9 +28,9 @@ constexpr uint64_t kUnitFilesMax = 512;
 // single files.
 void AddFiles(const std::string& path, Listing listing, bool sole_input, Inputs& inputs) {
   listing.left_out += std::erase_if(listing.files, [&](const pb::InputFile& file) {
-    if (IsMetadataName(file.path())) return file.path() != path || !sole_input;
     if (!sole_input && IsJobLeftover(file.path())) return true;
-    return file.path() != path && IsOwnManifest(file);
+    return (file.path() != path || !sole_input) &&
+           (IsMetadataName(file.path()) || IsOwnManifest(file));
   });
   std::ranges::sort(listing.files, {}, &pb::InputFile::path);
   CheckOutputsBelow(path, listing.files, inputs);

@@ -84,7 +84,7 @@ struct MadeFile {
 
 void AddTextRecord(MadeFile& file, Random& random, const std::string& format) {
   if (format == "lines") return file.Add(Text(random, {"ab \r\0\"", 6}) + "\n");
-  if (format == "tsv:noheader") return file.Add("1\t\"" + Text(random, "a ") + "\t\"\"\n");
+  if (format == "tsv:noheader") return file.Add("1\t\"a" + Text(random, "a ") + "\t\"\"\n");
   if (random() % 8 == 0) return file.Skip(Text(random, " \t\r") + "\n");
   if (format == "jsonl")
     return file.Add(Text(random, " ") + "{\"" + Text(random, "a ") + "\\\"\\\\\":1}\n");

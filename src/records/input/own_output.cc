@@ -128,10 +128,32 @@ std::set<std::string_view> GlobbedFolders(std::span<const std::string> paths) {
   return folders;
 }
 
+// The outputs that a glob may have found in a folder that `gets_output`.
+std::set<std::string_view> OutputsFoundNear(
+    std::span<const std::string> paths, std::span<const pb::InputFile> files,
+    const std::function<bool(std::string_view)>& gets_output) {
+  std::set<std::string_view> outputs = OutputsAmong(files);
+  if (outputs.size() < 2) return {};
+  const std::set<std::string_view> globbed = GlobbedFolders(paths);
+  std::set<std::string_view> searched;  // By quoted globs that may find the new output too.
+  for (const std::string_view path : paths) {
+    if (!globbed.contains(FolderOf(path))) outputs.erase(JoinPath(std::string(path), ""));
+    const size_t wildcard = path.find_first_of("*?[");
+    if (wildcard == std::string::npos) continue;
+    const std::string_view top = FolderOf(path.substr(0, wildcard + 1));
+    if (outputs.erase(top) == 0 && gets_output(top)) searched.insert(top);
+  }
+  std::erase_if(outputs, [&](std::string_view output) {
+    const auto holds = [&](std::string_view top) { return output.starts_with(top); };
+    return std::ranges::none_of(searched, holds) && !gets_output(FolderOf(output));
+  });
+  return outputs;
+}
+
 }  // namespace
 
 bool IsOwnManifest(const pb::InputFile& file) {
-  if (LastComponent(file.path()) != kManifestName) return false;
+  if (LastComponent(file.path()) != kManifestName || file.stream()) return false;
   std::string head(256, '\0');
   head.resize(StorageFor(file.path()).Open(file)->Read(0, head));
   return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
@@ -186,20 +208,14 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& i
                              const ReadLimits& limits,
                              const std::function<bool(std::string_view)>& gets_output) {
   const std::span<const pb::InputFile> files = inputs.files;
-  std::set<std::string_view> outputs = OutputsAmong(files);
-  if (outputs.size() < 2) return;
-  const std::set<std::string_view> globbed = GlobbedFolders(paths);
-  for (const std::string& path : paths) {
-    if (!globbed.contains(FolderOf(path))) outputs.erase(JoinPath(path, ""));
-  }
-  std::erase_if(outputs, [&](std::string_view output) { return !gets_output(FolderOf(output)); });
+  const std::set<std::string_view> outputs = OutputsFoundNear(paths, files, gets_output);
   const auto is_other = [&](const pb::InputFile& file) {
     return !outputs.contains(FolderOf(file.path()));
   };
   if (outputs.size() > 1 && std::ranges::any_of(files, is_other)) {
     throw Error(ErrorKind::kInvalid,
                 "{} and {} are earlier outputs, and one may have been made of the other inputs. "
-                "Leave it out. To read them all, write to another folder",
+                "Leave it out. To read them all, write outside their folder",
                 *outputs.begin(), *outputs.rbegin());
   }
   struct Counts {
@@ -231,7 +247,7 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& i
   if (suspects.empty()) return;
   throw Error(ErrorKind::kInvalid,
               "{} seems to have been made of the outputs beside it, which would be read along with "
-              "it. Leave it out. To read them all, write to another folder",
+              "it. Leave it out. To read them all, write outside their folder",
               std::ranges::max(suspects, {}, [&](std::string_view output) {
                 return std::pair(counts[output].of_input, output);
               }));

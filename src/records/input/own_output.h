@@ -25,8 +25,8 @@ void CheckOutputsInShellGlob(std::span<const std::string> paths,
 
 // Where the data is itself an output, a glob takes in the epochs that are written beside it. This
 // refuses an output that was made of others, if a glob may have found them in a folder that
-// `gets_output`. Where their counts of records allow that, it reads them within `limits`. Beside
-// other inputs, whose records are not counted yet, it refuses any two.
+// `gets_output` at any depth. Where their counts of records allow that, it reads them within
+// `limits`. Beside other inputs, whose records are not counted yet, it refuses any two.
 void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& inputs,
                              const ReadLimits& limits,
                              const std::function<bool(std::string_view)>& gets_output);

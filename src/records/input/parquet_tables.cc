@@ -112,7 +112,7 @@ class Roots {
 
   [[nodiscard]] std::string_view Of(std::string_view path) const {
     std::string_view root = FolderOf(path);
-    while (!root.empty() && !BeginsOneGiven(root)) root = FolderOf(root);
+    while (!root.empty() && GivenWithin(root).empty()) root = FolderOf(root);
     if (!root.empty() && IsSplitName(NameOf(root)) && PartitionOf(FolderOf(root))) {
       root = FolderOf(root);
     }
@@ -120,12 +120,14 @@ class Roots {
     return root;
   }
 
- private:
-  [[nodiscard]] bool BeginsOneGiven(std::string_view folder) const {
+  // An input that begins with this folder, or else nothing.
+  [[nodiscard]] std::string_view GivenWithin(std::string_view folder) const {
     const auto next = given_.lower_bound(folder);
-    return next != given_.end() && next->starts_with(folder);
+    if (next == given_.end() || !next->starts_with(folder)) return "";
+    return std::string_view(*next).substr(0, next->size() - 1);
   }
 
+ private:
   std::set<std::string, std::less<>> given_;
 };
 
@@ -201,10 +203,11 @@ void RefuseLostPartitions(std::span<const pb::InputFile> files, const Roots& roo
       if (!differs && (!names || std::ranges::none_of(*names, is_sibling))) continue;
       throw Error(ErrorKind::kInvalid,
                   "{} seems to be a partition, but lies too far above the input to become a "
-                  "column. For that column, give a glob, as in '{}{}[=]{}'. To go without it, use "
+                  "column. For that column, make a glob of each such input, as in '{}{}[=]{}'. To "
+                  "go without it, use "
                   "--format parquet",
                   folder, above, name.substr(0, equals),
-                  roots.Of(file.path()).substr(above.size() + equals + 1));
+                  roots.GivenWithin(roots.Of(file.path())).substr(above.size() + equals + 1));
     }
   }
 }

@@ -79,6 +79,14 @@ class SplitsOfFiles {
   std::map<std::set<std::string>, Splits> by_words_;
 };
 
+// `day=[1]` is a glob only in form, which makes a column of that Parquet partition.
+std::string WithoutBrackets(std::string path) {
+  for (size_t at = path.find('['); at != std::string::npos; at = path.find('[', at + 1)) {
+    if (at + 2 < path.size() && path[at + 2] == ']') path.replace(at, 3, 1, path[at + 1]);
+  }
+  return path;
+}
+
 }  // namespace
 
 bool IsSplitName(std::string_view name) {
@@ -92,7 +100,10 @@ void RefuseMixedSplits(std::span<const std::string> paths, std::span<const pb::I
     SplitsOfFiles numbered;
   };
   std::map<std::string, Views, std::less<>> given;
-  for (const std::string& path : paths) given[JoinPath(path, "")];
+  for (const std::string& path : paths) {
+    given[JoinPath(path, "")];
+    given[JoinPath(WithoutBrackets(path), "")];
+  }
   for (const pb::InputFile& file : files) {
     const std::string_view path = file.path();
     const size_t name = FolderOf(path).size();

@@ -11,8 +11,6 @@
 
 namespace eshuf {
 
-inline constexpr std::string_view kDatasetCardName = ".huggingface.yaml";
-
 // Tells outputs apart: a hash of the manifest, and of a Parquet schema, which that does not cover.
 std::string OutputId(const pb::Format& format, const Manifest& manifest);
 

@@ -13,7 +13,6 @@
 
 namespace eshuf {
 
-inline constexpr std::string_view kIndexName = "_index";
 inline constexpr uint64_t kIndexHeaderBytes = 32;
 
 // Each zstd frame of a shard holds this many decoded bytes, but the last.
