@@ -24,6 +24,7 @@
 #include "records/order/job_key.h"
 #include "records/order/shards.h"
 #include "records/output/output_draft.h"
+#include "records/output/shards_as_input.h"
 #include "records/s3/location.h"
 #include "runtime/base/error.h"
 #include "runtime/io/machine_limits.h"
@@ -158,6 +159,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   Budget budget = MakeBudget(request, plain);
   RefuseEarlierOutput(options, inputs, budget.large_limits());
   OutputDraft draft(options.output);
+  CheckShardsAmong(inputs.files, request.memory_bytes, budget.threads());
   const std::string scratch_folder = ScratchFolder(options, draft);
   const std::unique_ptr<Disk> scratch = OpenRealDisk(scratch_folder);
 

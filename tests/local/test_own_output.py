@@ -1,6 +1,7 @@
 """eshuf reads whatever it wrote, with no flag, whichever record came first in a shard."""
 
 import random
+import re
 import shutil
 import subprocess
 
@@ -94,3 +95,49 @@ def test_a_decompressed_shard_must_have_its_size(eshuf, tmp_path):
     assert eshuf.json("shuffle", out, "-o", tmp_path / "whole")["records"] == 8
     (out / "shard-00000.txt").write_bytes(b"a\n")
     assert "cut short" in eshuf.fail("shuffle", out, "-o", tmp_path / "again")
+
+
+def compress_shards(folder, command):
+    if command:
+        subprocess.run([*command.split(), *folder.glob("shard-*")], check=True)
+
+
+@pytest.mark.parametrize("packer", ["gzip", "zstd -q --rm"])
+@pytest.mark.parametrize(("kind", "records"), [("tsv", 8), ("csv:noheader", 9)])
+def test_shards_that_were_compressed_keep_their_format(
+    cluster, name, tmp_path, kind, records, packer
+):
+    out, text = tmp_path / "out", b"".join(b"%c\tx%c\n" % (n, n) for n in b"abcdefghi")
+    cluster.run("shuffle", "-", "-o", out, "--format", kind, "--shards=3", input=text)
+    compress_shards(out, packer)
+    for command in ("shuffle", out, "-o", tmp_path / "again"), ("dataset", "add", name, out):
+        result = cluster.json(*command)
+        assert (result["format"], result["records"]) == (kind, records)
+
+
+@pytest.mark.parametrize(
+    ("flags", "packer"),
+    [([], ""), (["--compress=zstd"], ""), ([], "gzip"), (["--format=fixed:4"], "")],
+)
+def test_a_shard_of_another_epoch_is_refused(cluster, name, tmp_path, flags, packer):
+    text = b"".join(b"%03d\n" % n for n in range(100))
+    for seed in "12":
+        command = ["shuffle", "-", "-o", tmp_path / seed, "--seed", seed, "--shards=2", *flags]
+        cluster.run(*command, input=text)
+        compress_shards(tmp_path / seed, packer)
+    shutil.copy(next(tmp_path.glob("2/shard-00001.*")), tmp_path / "1")
+    for command in (
+        ["shuffle", tmp_path / "1", "-o", tmp_path / "again"],
+        ["dataset", "add", name, tmp_path / "1/shard-*"],
+        ["dataset", "add", name, tmp_path / "1", "--in-place"],
+    ):
+        assert re.search("shard-00001.*of another epoch", cluster.fail(*command))
+
+
+def test_a_shard_may_be_compressed_with_a_large_window(eshuf, tmp_path):
+    out, text = tmp_path / "out", b"".join(b"%0399d\n" % n for n in range(50_000))
+    eshuf.run("shuffle", "-", "-o", out, input=text)
+    compress_shards(out, "zstd -q -1 --rm --long=27")
+    command = ["shuffle", out, "-o", tmp_path / "again"]
+    needed = re.search(r"--memory to (\d+MB)", eshuf.fail(*command, "--memory=32MB"))[1]
+    assert eshuf.json(*command, "--memory", needed)["records"] == 50_000

@@ -206,6 +206,15 @@ def test_the_advice_for_a_partition_takes_in_no_other_split(shuffle, refusal, tm
     assert "several splits" in said
 
 
+def test_a_shard_of_another_epoch_is_refused(eshuf, shuffle, refusal, tmp_path):
+    source = write(tmp_path / "in/a.parquet", {"n": range(100)})
+    for seed in "12":
+        eshuf.run("shuffle", source, "-o", tmp_path / seed, "--seed", seed, "--shards=2")
+    assert len(read(shuffle(tmp_path / "1"))) == 100
+    (tmp_path / "2/shard-00001.parquet").replace(tmp_path / "1/shard-00001.parquet")
+    assert re.search("shard-00001.*of another epoch", refusal(tmp_path / "1"))
+
+
 def test_a_page_without_values_does_not_end_its_column(shuffle, tmp_path):
     draw, kind = random.Random(0), pa.list_(pa.int64())
     rows = [draw.choices(range(50_000), k=draw.randrange(3000) * (n % 10 < 9)) for n in range(600)]

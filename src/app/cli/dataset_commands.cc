@@ -20,8 +20,10 @@
 #include "records/format/parquet_header.h"
 #include "records/format/text/csv_header.h"
 #include "records/input/input.h"
+#include "records/output/shards_as_input.h"
 #include "records/s3/location.h"
 #include "runtime/base/bytes.h"
+#include "runtime/io/machine_limits.h"
 
 namespace eshuf {
 namespace {
@@ -112,6 +114,7 @@ void Add(const Arguments& arguments) {
                 IsParquet(inputs.format) ? "schema and metadata take" : "header takes",
                 FormatSize(inputs.format.header().size()), FormatSize(kHeaderBytesMax));
   }
+  CheckShardsAmong(inputs.files, MemoryAllowed(), CoresAllowed());
   if (arguments.in_place) MakeAbsolute(inputs);
   const AddResult result = Send(connection, options, inputs, arguments.in_place);
   if (!arguments.json) {

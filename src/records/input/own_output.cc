@@ -17,12 +17,6 @@
 namespace eshuf {
 namespace {
 
-bool HasOwnManifest(std::string_view folder) {
-  const std::string path = JoinPath(folder, kManifestName);
-  const std::optional<pb::InputFile> manifest = StorageFor(path).Stat(path);
-  return manifest && IsOwnManifest(*manifest);
-}
-
 // The folders of eshuf's output that `files` has shards of. A glob may pass over their manifests.
 std::set<std::string_view> OutputsAmong(std::span<const pb::InputFile> files) {
   std::set<std::string_view> outputs;
@@ -159,6 +153,12 @@ bool IsOwnManifest(const pb::InputFile& file) {
   return head.find(fmt::format("\"{}\"", kOrderName)) != std::string::npos;
 }
 
+bool HasOwnManifest(std::string_view folder) {
+  const std::string path = JoinPath(folder, kManifestName);
+  const std::optional<pb::InputFile> manifest = StorageFor(path).Stat(path);
+  return manifest && IsOwnManifest(*manifest);
+}
+
 void CheckOutputsBelow(const std::string& path, std::span<const pb::InputFile> files,
                        Inputs& inputs) {
   if (files.size() == 1 && files[0].path() == path) return;
@@ -272,9 +272,7 @@ std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files) {
                   file.path(), kManifestName);
     }
     const ShardEntry& shard = listed->second;
-    if (name != plain) {  // A compressed file has checksums.
-      if (name == shard.name) format = entry->second.format;
-    } else if (shard.bytes == file.size()) {
+    if (name != plain || shard.bytes == file.size()) {
       format = entry->second.format;
     } else if (entry->second.format != kParquetName) {  // Whose manifest gives the rows' size.
       throw Incomplete(entry->first,

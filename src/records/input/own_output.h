@@ -12,6 +12,7 @@
 namespace eshuf {
 
 bool IsOwnManifest(const pb::InputFile& file);
+bool HasOwnManifest(std::string_view folder);
 
 // An output that lies among other data was most likely made from it, and would double it. `files`
 // are what the input `path` expands to.
@@ -32,7 +33,8 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& i
                              const std::function<bool(std::string_view)>& gets_output);
 
 // For each file that is a shard as the manifest beside it lists it, its format. Empty for others.
-// Throws kInvalid if its output is unfinished, or lacks a shard, or has one too many.
+// Throws kInvalid if its output is unfinished, or lacks a shard, or has one too many. What
+// the shards hold is left to CheckShardsAmong.
 std::vector<std::string> ShardFormats(std::span<const pb::InputFile> files);
 
 }  // namespace eshuf

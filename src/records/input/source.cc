@@ -41,11 +41,11 @@ std::unique_ptr<Decoder> MakeDecoder(Compression compression, const ReadLimits& 
 }  // namespace
 
 Compression DetectCompression(const pb::InputFile& file, FileReader& reader) {
-  if (file.shard() && !GivenPath(file).ends_with(".zst")) return Compression::kNone;
+  const bool named = !boost::to_lower_copy(GivenPath(file)).ends_with(DecodedName(GivenPath(file)));
+  if (file.shard() && !named) return Compression::kNone;
   std::string head(kZstdMagic.size(), '\0');
   head.resize(reader.Read(0, head));
   if (BeginsAsZstd(head)) return Compression::kZstd;
-  const bool named = !boost::to_lower_copy(GivenPath(file)).ends_with(DecodedName(GivenPath(file)));
   if (head.starts_with(kGzipMagic) && (named || DecodesAsGzip(reader))) return Compression::kGzip;
   if (named && (kGzipMagic.starts_with(head) || kZstdMagic.starts_with(head))) {
     throw Refusal(file.path(), head.size(), "the compressed data is cut short");
