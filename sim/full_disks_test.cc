@@ -32,8 +32,7 @@ Scenario JobsOnDisks(uint64_t seed, int jobs, std::vector<uint64_t> disk_bytes) 
 }
 
 Fault FaultNamed(std::string_view name, Moment moment, uint64_t aim, Duration lasts = {}) {
-  const auto kind = std::ranges::find(FaultKinds(), name, &FaultKind::name) - FaultKinds().begin();
-  return {.kind = static_cast<size_t>(kind), .moment = moment, .lasts = lasts, .aim = aim};
+  return {.kind = KindNamed(name), .moment = moment, .lasts = lasts, .aim = aim};
 }
 
 // Returns how often `event` happened in all.

@@ -164,6 +164,7 @@ void Ledger::PartChanged(OwnerId upload, const pb::PartRecord& part) {
   if (!parts_[upload].insert_or_assign(part.index(), document).second) return;
   const int owed = faults_->losses.CopiesOwedInFull();
   RequireCopies(Shortfall<pb::Dataset>(document, {owed, owed}, true));
+  faults_->Notice(Moment::kPartConfirmed);
 }
 
 void Ledger::MachineRetired(Instant drain_began) {

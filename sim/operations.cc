@@ -183,13 +183,13 @@ Task<> DrainTwiceAndStopMachine(Strike& strike) {
   co_await StopOnceDrained(strike, *machine);
 }
 
-// The reboot outlasts the healer's grace.
+// The reboot outlasts the healer's grace, and mostly also its longer one beside jobs.
 Task<> DrainBesideAReboot(Strike& strike) {
   Machine* const machine = ChooseLeaver(strike);
   if (machine == nullptr) co_return;
   Machine& other = strike.cluster.machines[strike.dice.Below(strike.cluster.plan.machines)];
   TaskGroup reboot(strike.clock);
-  reboot.Spawn(Reboot(strike.clock, other, strike.dice.Magnitude(20s, 45s)));
+  reboot.Spawn(Reboot(strike.clock, other, strike.dice.Magnitude(40s, 150s)));
   co_await StopOnceDrained(strike, *machine);
   co_await reboot.Join();
 }

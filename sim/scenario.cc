@@ -128,12 +128,29 @@ std::vector<Fault> DrawFaults(Dice& dice, Duration pace) {
 // Loads are so short that few of the other faults begin during one and outlast the healer's rounds.
 Fault DrawOperationDuringALoad(Dice& dice, Duration pace) {
   const std::string_view name = dice.Percent(70) ? "machine_drained_and_stopped" : "users_paused";
-  const auto kind = std::ranges::find(FaultKinds(), name, &FaultKind::name) - FaultKinds().begin();
-  return {.kind = static_cast<size_t>(kind),
+  return {.kind = KindNamed(name),
           .moment = Moment::kUploadBegun,
           .delay = dice.UpTo(pace / 2),
           .lasts = dice.Magnitude(5s, 30s),
           .aim = dice.Next()};
+}
+
+// The healer looks at an upload only once it has a part, and the others then have blocks that
+// nothing lists yet.
+void PauseBetweenParts(Dice& dice, Scenario& scenario) {
+  scenario.datasets.front().parts = dice.Between(2, 3);
+  scenario.faults.push_back({.kind = KindNamed("users_paused"),
+                             .moment = Moment::kPartConfirmed,
+                             .lasts = dice.Magnitude(10s, 30s),
+                             .aim = dice.Next()});
+}
+
+// Only where no machine is to spare does a drain need the one that reboots.
+void DrainTheOnlySpareMachine(Dice& dice, Scenario& scenario) {
+  scenario.cluster.machines = scenario.cluster.copies + 2;
+  scenario.faults.push_back({.kind = KindNamed("machine_drained_beside_a_reboot"),
+                             .moment = Moment::kDatasetConfirmed,
+                             .aim = dice.Next()});
 }
 
 // Large workers, each with several blocks of the first dataset.
@@ -172,6 +189,8 @@ Scenario DrawScenario(uint64_t seed) {
   }
   if (dice.Percent(10)) scenario.faults.push_back(DrawOperationDuringALoad(dice, pace));
   if (dice.Percent(12)) MakeItStream(dice, scenario);
+  if (dice.Percent(4)) PauseBetweenParts(dice, scenario);
+  if (dice.Percent(2)) DrainTheOnlySpareMachine(dice, scenario);
   return scenario;
 }
 

@@ -61,6 +61,7 @@ struct JobPlan {
 // The steps of the work to which faults are tied, so that they hit while something is under way.
 enum class Moment : uint8_t {
   kUploadBegun,
+  kPartConfirmed,
   kDatasetConfirmed,
   kSubmitted,
   kCommitSent,

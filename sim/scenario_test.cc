@@ -10,10 +10,6 @@
 namespace eshuf::sim {
 namespace {
 
-size_t KindNamed(std::string_view name) {
-  return std::ranges::find(FaultKinds(), name, &FaultKind::name) - FaultKinds().begin();
-}
-
 void ExpectJobsToEndBesideAFeud(uint64_t records, uint64_t blocks, Duration within) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     const Scenario scenario{

@@ -534,4 +534,11 @@ void Destroy(Machine& machine) {
 
 std::span<const FaultKind> FaultKinds() { return kKinds; }
 
+size_t KindNamed(std::string_view name) {
+  const size_t kind =
+      std::ranges::find(FaultKinds(), name, &FaultKind::name) - FaultKinds().begin();
+  CHECK(kind < FaultKinds().size());
+  return kind;
+}
+
 }  // namespace eshuf::sim

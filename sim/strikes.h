@@ -54,6 +54,7 @@ struct FaultKind {
 };
 
 std::span<const FaultKind> FaultKinds();
+size_t KindNamed(std::string_view name);  // Its place among those.
 
 // Takes the machine away for good.
 void Destroy(Machine& machine);

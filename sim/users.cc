@@ -191,7 +191,7 @@ Task<> Users::Submit(Job& job) {
   const nlohmann::json request = RequestFor(job.plan, names);
   const nlohmann::json first = co_await PostJob(request);
   const nlohmann::json again = co_await PostJob(request);
-  if (first.at("job") != again.at("job") && !MayFail(job)) {
+  if (first.at("job") != again.at("job") && !faults_->losses.overdrawn()) {
     world_->Fail("one request made two jobs");
   }
   job.id = again.at("job");
@@ -217,9 +217,14 @@ void Users::NoteState(Job& job, const std::string& state_before, const std::stri
   if (state == "committed") faults_->Notice(Moment::kCommitReported);
 }
 
-bool Users::MayFail(const Job& job) const {
+// A job outwaits any silence. It gives its input up only if that cannot be read where it is, or if
+// its silent holders are being drained.
+bool Users::MayFail(const Job& job, std::string_view error) const {
+  const bool gave_up = Mentions(error, "could be read for") ||
+                       Mentions(error, "Input/output error") ||
+                       Mentions(error, "drained or replaced");
   return faults_->losses.overdrawn() ||
-         faults_->troubled() - job.troubled_before >= kTroubleEndured;
+         (gave_up && faults_->troubled() - job.troubled_before >= kTroubleEndured);
 }
 
 Task<> Users::AwaitEnd(Job& job) {
@@ -232,7 +237,7 @@ Task<> Users::AwaitEnd(Job& job) {
     NoteState(job, before, status.value().at("state"));
     if (IsActive(job.state)) host_->Log("job_waiting", "{}", status.value().dump());
     const std::string error = status.value().value("error", "");
-    if (job.state == "failed" && (!MayFail(job) || Mentions(error, "too full"))) {
+    if (job.state == "failed" && (!MayFail(job, error) || Mentions(error, "too full"))) {
       world_->Fail("job {} failed without excuse: {}", job.id, error);
     }
   } while (IsActive(job.state));

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/client/api_client.h"
@@ -65,7 +66,7 @@ class Users {
   Task<nlohmann::json> PostJob(nlohmann::json request);
   Task<> Submit(Job& job);
   Task<> AwaitEnd(Job& job);
-  [[nodiscard]] bool MayFail(const Job& job) const;
+  [[nodiscard]] bool MayFail(const Job& job, std::string_view error) const;
   Task<> MeetFate(Job& job);
   Task<> Cancel(Job& job);
   Task<> ReadEarly(Job& job);
