@@ -120,9 +120,10 @@ def test_the_audits_p_values_mean_what_they_say():
     assert all(140 < count < 260 for count in small.values()), small
 
 
-def test_two_thousand_seeds_through_a_cluster_pass(start_cluster, tmp_path):
-    seeds = 2000
-    records = made_up.with_sizes([4_000_000 // (1 + number) ** 3 for number in range(64)])
+# Only with few records are the seeds enough for the tests of joint positions and of all orders.
+@pytest.mark.parametrize(("count", "seeds", "tests"), [(64, 2000, 7), (4, 240, 10)])
+def test_orders_through_a_cluster_pass(start_cluster, tmp_path, count, seeds, tests):
+    records = made_up.with_sizes([4_000_000 // (1 + number) ** 3 for number in range(count)])
     cluster = start_cluster(workers=3, memory="32MB")
     cluster.run("dataset", "add", "uneven", write_records(tmp_path / "uneven.txt", records))
     numbers = {record: number for number, record in enumerate(records)}
@@ -137,7 +138,7 @@ def test_two_thousand_seeds_through_a_cluster_pass(start_cluster, tmp_path):
         orders = list(pool.map(order_of, range(seeds)))
     assert orders == [reference.order(len(records), seed) for seed in range(seeds)]
     found = findings("judge", input="".join(" ".join(map(str, order)) + "\n" for order in orders))
-    assert len(found) == 7
+    assert len(found) == tests
     assert not rejecting(found)
 
     # Senders write every record to a run once. What is spilled beyond that overflowed a receiver.
