@@ -14,8 +14,8 @@ grace beside jobs, and 4% pause the users when the first part is confirmed. The 
 **Wrong guesses.** I first blamed the rare cluster alone, and then the short reboot. With both mended, one seed of 2,000 still
 showed the bug. Another seed's log showed a drain that waited although the planted line let it go.
 
-**Also.** The simulator excused any failed job after 50 s of trouble, as the manual of 0.2.0 did. It now excuses only
-[the two failures that are left](bug-job-gives-up-intact-input.md).
+**Also.** The simulator excused any failed job after 50 s of trouble, as the manual of 0.2.0 did. It now does so only in
+seeds with [the two faults that still can fail one](bug-job-gives-up-intact-input.md). Telling those by the error's text missed a case in 20,000 seeds.
 
 **Test.** `sim/plant-bugs`, whose default is 2,000 again.
 

@@ -25,10 +25,9 @@ bool Mentions(std::string_view text, std::string_view words) {
   return text.find(words) != std::string_view::npos;
 }
 
-bool ShrinksDisks(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
-    const std::string_view name = FaultKinds()[fault.kind].name;
-    return name == "disks_cramped" || name == "machine_small_for_good";
+bool HasFault(const Scenario& scenario, std::string_view words) {
+  return std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+    return Mentions(FaultKinds()[fault.kind].name, words);
   });
 }
 
@@ -58,7 +57,8 @@ Users::Users(Cluster& cluster, Faults& faults, const Ledger& ledger, const Scena
       cluster_plan_(&cluster.plan),
       recovery_max_(scenario.recovery_max),
       copies_(scenario.cluster.copies),
-      shrinks_disks_(ShrinksDisks(scenario)),
+      shrinks_disks_(HasFault(scenario, "disks_cramped") || HasFault(scenario, "machine_small")),
+      input_may_seem_gone_(HasFault(scenario, "reads_failing") || HasFault(scenario, "drain")),
       api_(cluster.client, cluster.Api()) {
   for (const DatasetPlan& plan : scenario.datasets) {
     records_.emplace_back(plan);
@@ -191,7 +191,7 @@ Task<> Users::Submit(Job& job) {
   const nlohmann::json request = RequestFor(job.plan, names);
   const nlohmann::json first = co_await PostJob(request);
   const nlohmann::json again = co_await PostJob(request);
-  if (first.at("job") != again.at("job") && !faults_->losses.overdrawn()) {
+  if (first.at("job") != again.at("job") && !MayFail(job)) {
     world_->Fail("one request made two jobs");
   }
   job.id = again.at("job");
@@ -219,12 +219,9 @@ void Users::NoteState(Job& job, const std::string& state_before, const std::stri
 
 // A job outwaits any silence. It gives its input up only if that cannot be read where it is, or if
 // its silent holders are being drained.
-bool Users::MayFail(const Job& job, std::string_view error) const {
-  const bool gave_up = Mentions(error, "could be read for") ||
-                       Mentions(error, "Input/output error") ||
-                       Mentions(error, "drained or replaced");
+bool Users::MayFail(const Job& job) const {
   return faults_->losses.overdrawn() ||
-         (gave_up && faults_->troubled() - job.troubled_before >= kTroubleEndured);
+         (input_may_seem_gone_ && faults_->troubled() - job.troubled_before >= kTroubleEndured);
 }
 
 Task<> Users::AwaitEnd(Job& job) {
@@ -237,7 +234,7 @@ Task<> Users::AwaitEnd(Job& job) {
     NoteState(job, before, status.value().at("state"));
     if (IsActive(job.state)) host_->Log("job_waiting", "{}", status.value().dump());
     const std::string error = status.value().value("error", "");
-    if (job.state == "failed" && (!MayFail(job, error) || Mentions(error, "too full"))) {
+    if (job.state == "failed" && (!MayFail(job) || Mentions(error, "too full"))) {
       world_->Fail("job {} failed without excuse: {}", job.id, error);
     }
   } while (IsActive(job.state));

@@ -6,7 +6,6 @@
 #include <deque>
 #include <functional>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "cluster/client/api_client.h"
@@ -66,7 +65,7 @@ class Users {
   Task<nlohmann::json> PostJob(nlohmann::json request);
   Task<> Submit(Job& job);
   Task<> AwaitEnd(Job& job);
-  [[nodiscard]] bool MayFail(const Job& job, std::string_view error) const;
+  [[nodiscard]] bool MayFail(const Job& job) const;
   Task<> MeetFate(Job& job);
   Task<> Cancel(Job& job);
   Task<> ReadEarly(Job& job);
@@ -81,6 +80,7 @@ class Users {
   Duration recovery_max_;
   uint32_t copies_;
   bool shrinks_disks_;
+  bool input_may_seem_gone_;
   ApiClient api_;
   std::vector<Records> records_;
   std::vector<Dataset> datasets_;
