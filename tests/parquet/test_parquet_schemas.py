@@ -187,6 +187,16 @@ def test_empty_lists_do_not_hide_that_class_names_differ(refusal, tmp_path, kind
     assert re.search("c.parquet: .*class names", refusal())
 
 
+@pytest.mark.parametrize(
+    "kind", ["Int64", "boolean", "Float64", "int64[pyarrow]", "int64", "string"]
+)
+def test_pandas_reads_a_partition_of_any_type_as_text(shuffle, tmp_path, kind):
+    frame = pd.DataFrame({"n": [0, 1], "key": pd.array([0, 1], dtype=kind)})
+    frame.to_parquet(tmp_path / "in", partition_cols=["key"])
+    keys = sorted(folder.name.removeprefix("key=") for folder in (tmp_path / "in").iterdir())
+    assert sorted(pd.read_parquet(shuffle()[0])["key"]) == keys
+
+
 def test_a_named_range_index_stays_with_its_rows(shuffle, tmp_path):
     ranges = [pd.RangeIndex(100, 80, -2), pd.Index([7, 3, 4]), pd.RangeIndex(200, 205)]
     for number, ids in enumerate(ranges):

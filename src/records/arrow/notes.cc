@@ -77,6 +77,13 @@ bool IsMasked(const Json& pandas, const pb::ParquetField& column) {
   return name.starts_with("Int") || name.starts_with("UInt") || name == column.type() + "[pyarrow]";
 }
 
+// Whether pandas converts the column as this entry says, as for `Int64`. It ignores `int64`.
+bool IsConverted(const Json& entry) {
+  const Json& type = At(entry, "numpy_type");
+  return type == "boolean" ||
+         (type.is_string() && type.get<std::string>().find_first_of("IUF[") != std::string::npos);
+}
+
 // How many of the field and its parts have their type in `stored`, and not just null.
 size_t TypesKnown(const pb::ParquetField& field, const pb::ParquetField& stored) {
   if (stored.type() != field.type()) return 0;
@@ -106,6 +113,13 @@ class Descriptions {
       if (known > best.first) best = {known, &notes_[i]};
     }
     return *best.second;
+  }
+
+  // Otherwise it is made of folders' names or a range.
+  [[nodiscard]] bool IsStored(const pb::ParquetField& column) const {
+    return std::ranges::any_of(sources_, [&](const NoteSource& source) {
+      return FindChild(*source.row, column.name()) != nullptr;
+    });
   }
 
   [[nodiscard]] Json Entry(const pb::ParquetField& column, const char* list,
@@ -139,10 +153,13 @@ void RewritePandas(const pb::ParquetField& row, const Descriptions& given, Json&
                {"numpy_type", "int64"},
                {"metadata", nullptr}};
     }
-    if (column.has_categories() && At(entry, "pandas_type") == "categorical") {
+    const Json kind = At(entry, "pandas_type");
+    const bool became_text =
+        column.type() == "string" && !given.IsStored(column) && IsConverted(entry);
+    if (column.has_categories() && kind == "categorical") {
       entry["metadata"] = {{"num_categories", column.categories().values_size()},
                            {"ordered", column.categories().ordered()}};
-    } else if (At(entry, "pandas_type") == "categorical") {
+    } else if (kind == "categorical" || became_text) {
       entry.update({{"pandas_type", "object"}, {"numpy_type", "object"}, {"metadata", nullptr}});
     }
     if (!entry.is_null()) columns.push_back(std::move(entry));
