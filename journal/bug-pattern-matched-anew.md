@@ -24,3 +24,6 @@ for runs that load no state, or load it in a loader worker, from where it cannot
 **Cost.** Without `match`, the run first waits for an epoch of the new match, and leaves it and the next one stored. They
 may be another run's, so they are not removed. `submit` on a pattern always makes a dry run first. Older states have no
 match, and are still refused if more datasets match.
+
+**What remains.** Two clients that know nothing of each other still match anew, as do ranks before their process group exists. The later request is
+the same bytes as that of a new run which wants the new dataset. `test_ranks_without_a_process_group_get_one_job_for_a_pattern` is expected to fail.

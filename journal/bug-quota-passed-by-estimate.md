@@ -1,0 +1,13 @@
+# A holdout by content can pass its team's quota
+
+**Found by** an independent audit (by a model) of the manual, and reproduced by a developer (a model).
+
+**How it shows.** A team with a quota of 160 kB holds 100 kB of equal records. Half of them are expected to be held out, so the job is accepted. All
+fall on one side, and the team then stores 200 kB.
+
+**Cause.** The quota is checked when a job is accepted, and a mixture's size is known only when it commits.
+
+**Why it is open.** These ways were only weighed. Failing the job at its commit would break the promise that an accepted job commits. Charging the
+bound, which is the whole source, would refuse the ordinary validation set of a thousandth. The true size counts from the commit on.
+
+**Test.** `test_a_holdout_of_equal_records_stays_within_the_quota` in `tests/open/test_open_caveats.py`, which is expected to fail.
