@@ -367,6 +367,28 @@ def test_a_restore_brings_back_no_removed_job(start_cluster, tmp_path):
     assert cluster.run("cat", cluster.shuffle("text", "--seed", 1)) == b"one\n"
 
 
+@pytest.mark.parametrize("machines_that_know", [1, 3])
+def test_a_restore_brings_back_no_dataset_whose_removal_most_machines_know(
+    start_cluster, tmp_path, machines_that_know
+):
+    cluster = start_cluster(coordinators=1)
+    for name in "gone", "held", "stays":
+        cluster.run("dataset", "add", name, "-", input=b"one\n")
+    job = cluster.shuffle("held", "--seed", 1)
+    cluster.run("backup", tmp_path / "backup.json")
+    for name in "gone", "held":
+        cluster.run("dataset", "rm", name)
+    wait_until(lambda: all(len(finished_ids(x)) == 3 for x in cluster.workers), "the workers know")
+    lose_metadata(cluster)
+    for worker in cluster.workers[machines_that_know:]:
+        (worker.dir / "finished").unlink()
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    listed = {dataset["name"] for dataset in cluster.json("dataset", "list")["datasets"]}
+    assert listed == ({"stays"} if machines_that_know == 3 else {"gone", "held", "stays"})
+    assert cluster.run("cat", job) == b"one\n"
+
+
 def test_a_restore_removes_many_jobs_in_several_steps(start_cluster, tmp_path):
     cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
     cluster.run("dataset", "add", "text", "-", input=b"one\n")
