@@ -1,14 +1,25 @@
-# A load whose client reports no bytes passes its quota
+# A load whose client reported no bytes passed its quota
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Behind a proxy that drops the count from each renewal, a load stores many times its team's quota for as long as it runs.
-The part is refused at its end.
+**How it showed.** Behind a proxy that dropped the count from each renewal, a load stored many times its team's quota for as long as it
+ran. The part was refused at its end.
 
-**Cause.** While a load runs, only its client counts its records' bytes.
+**Cause.** While a load ran, only its client counted its records' bytes. By reading I also found that a part could claim that its
+coded blocks decode to nothing, and then never counted at all.
 
-**Fix.** None yet: it is open, and these ways were only weighed. Workers see blobs, which for tiny coded records are about ten times the
-records' size, and see again each block that is sent anew after a fault. So their counts would refuse honest loads unless they allow a
-large multiple. Listing an upload's blobs on all workers at each renewal would cost more than the load.
+**Fix.** For a team with a quota, a renewal has the workers add up the upload's files. The quota counts records, and a block can be
+twelve times its records. So each request to store a block says how many bytes of records it has, and a worker believes that down to a twelfth.
+The coordinator halves the sum for each copy, since faults leave surplus ones, and takes the client's count if that is higher. So honest loads
+are judged as before. A coded block must not claim fewer bytes than could have been coded into it.
 
-**Test.** `test_a_load_that_reports_no_bytes_is_still_held_to_the_quota` in `tests/operating/test_teams.py`, which is expected to fail.
+**Not taken.** Counters in heartbeats would count a repeated load twice, and miss deletions. The bytes in each block's name would be
+exact, but are a new stored format.
+
+**Tests.** `test_a_load_that_reports_no_bytes_is_still_held_to_the_quota` in `tests/operating/test_teams.py`, and
+`CheckedDataset.TakesOnlyWhatWorkersHaveSignedFor`.
+
+**Cost.** Such a renewal may wait 0.2 s. Workers open each file of the upload, for at most a fifth of the time.
+
+**Limits.** A load that reports nothing is refused at twice the room that is left. One that also lies to the workers is refused at twice
+the disk that honest records of one byte could take. Its last pass then still lasts for two minutes.

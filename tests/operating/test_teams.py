@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 import reference
-from harness import Team, write_records
+from harness import PATIENCE_S, Team, write_records
 
 RECORDS = [b"record %03d\n" % i for i in range(1000)]  # 11,000 bytes.
 
@@ -340,11 +340,9 @@ def test_a_removed_dataset_counts_for_the_team_that_keeps_it(add_team, text):
     assert (stored_bytes(owner), stored_bytes(other)) == (0, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="a load under way counts only what its client reports")
-def test_a_load_that_reports_no_bytes_is_still_held_to_the_quota(start_cluster):
-    cluster = start_cluster(workers=1, coordinators=1)
-    team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", "1MB")["token"])
-    renewals = []
+@contextlib.contextmanager
+def dropping_the_count(cluster, team, on_answer):
+    """The team's loads go through a proxy that says that they have sent nothing."""
 
     class DropsTheCount(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
@@ -358,8 +356,7 @@ def test_a_load_that_reports_no_bytes_is_still_held_to_the_quota(start_cluster):
                 link.request(self.command, self.path, body, headers)
                 answer = link.getresponse()
                 data = answer.read()
-            if self.path == "/v1/uploads" and held() > 2_000_000:
-                renewals.append(answer.status)
+            on_answer(self.path, answer.status)
             self.send_response(answer.status)
             for header in answer.getheaders():
                 if header[0] not in ("eshuf-coordinators", "connection"):
@@ -370,6 +367,24 @@ def test_a_load_that_reports_no_bytes_is_still_held_to_the_quota(start_cluster):
 
         do_GET = do_POST  # noqa: N815
 
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), DropsTheCount) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        team.environment["ESHUF_URL"] = f"http://127.0.0.1:{proxy.server_port}"
+        try:
+            yield
+        finally:
+            proxy.shutdown()
+
+
+def test_a_load_that_reports_no_bytes_is_still_held_to_the_quota(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", "1MB")["token"])
+    renewals = []
+
+    def on_answer(path, status):
+        if path == "/v1/uploads" and (status == 429 or held() > 2_000_000):
+            renewals.append(status)
+
     def held():
         total = 0
         for path in cluster.workers[0].dir.rglob("block-*"):
@@ -377,16 +392,31 @@ def test_a_load_that_reports_no_bytes_is_still_held_to_the_quota(start_cluster):
                 total += path.stat().st_size
         return total
 
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), DropsTheCount) as proxy:
-        threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        team.environment["ESHUF_URL"] = f"http://127.0.0.1:{proxy.server_port}"
-        with team.start(
-            "dataset", "add", "d", "-", "--format=lines", stdin=subprocess.PIPE
-        ) as load:
-            with contextlib.suppress(BrokenPipeError):
-                while len(renewals) < 3:
-                    os.write(load.stdin.fileno(), os.urandom(50_000).hex().encode() + b"\n")
-                    time.sleep(0.02)
-            load.kill()
-        proxy.shutdown()
-    assert renewals != [200] * 3
+    with (
+        dropping_the_count(cluster, team, on_answer),
+        team.start("dataset", "add", "d", "-", "--format=lines", stdin=subprocess.PIPE) as load,
+    ):
+        with contextlib.suppress(BrokenPipeError):
+            while len(renewals) < 3:
+                os.write(load.stdin.fileno(), os.urandom(50_000).hex().encode() + b"\n")
+                time.sleep(0.02)
+        load.kill()
+    assert 429 in renewals[:3]
+
+
+def test_a_load_that_is_refused_at_its_end_is_told_of_the_quota(start_cluster):
+    """The refusal removes the upload, and a renewal hears of that before the refusal arrives."""
+    cluster = start_cluster(workers=1, coordinators=1)
+    team = Team(cluster, "a", cluster.json("team", "add", "a", "--max-stored", "1MB")["token"])
+    gone = threading.Event()
+
+    def on_answer(path, status):
+        if (path, status) == ("/v1/uploads", 404):
+            gone.set()
+        elif path == "/v1/uploads/seal":
+            gone.wait(PATIENCE_S)
+
+    with dropping_the_count(cluster, team, on_answer):
+        records = (b"x" * 99 + b"\n") * 11_000
+        assert "would pass its quota" in team.fail("dataset", "add", "d", "-", input=records)
+    assert gone.is_set()

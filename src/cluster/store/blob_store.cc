@@ -327,6 +327,14 @@ uint64_t BlobStore::NameSum(OwnerId owner) {
   return Succeeds(add_up) ? sum : kUnreadableSum;
 }
 
+uint64_t BlobStore::FileBytes(OwnerId owner) {
+  uint64_t bytes = 0;
+  for (const Disk::NameSource next = WalkNames(owner); const auto name = next();) {
+    Succeeds([&] { bytes += disk_->Open(PathOf(owner, *name))->Size(); });
+  }
+  return bytes;
+}
+
 void BlobStore::RemoveOwner(OwnerId owner) {
   disk_->Remove(FolderOf(owner));
   ForgetFailures(FolderOf(owner));

@@ -142,6 +142,9 @@ class BlobStore {
   uint64_t NameSum(OwnerId owner);
   static constexpr uint64_t kUnreadableSum = 1;  // Of a folder that cannot be read.
 
+  // Of the owner's blobs that can be opened, with their checksums.
+  uint64_t FileBytes(OwnerId owner);
+
   // Makes sure that the owner's blobs, even one still being committed, survive a power loss.
   void SyncNames(OwnerId owner);
 

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "cluster/protocol/coding.h"
+
 namespace eshuf {
 namespace {
 
@@ -176,6 +178,8 @@ Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, std::string_vi
   *store.mutable_blob() = *copy.mutable_blob() = blob;
   store.set_last_copy(placer.MachinesOf(blob).size() + 1 >= session_->grant().copies());
   copy.set_last_copy(store.last_copy());
+  store.set_record_bytes(DecodedDigestOf(block).bytes());
+  copy.set_record_bytes(store.record_bytes());
   for (const WorkerId holder : HoldersOf(blob) | std::views::reverse) {
     *copy.add_sources() = placer.Address(holder);
   }

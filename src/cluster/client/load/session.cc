@@ -76,6 +76,8 @@ Task<> UploadSession::KeepRenewing() {
     Result<> renewed = co_await Try(Renew());
     if (renewed.Is(ErrorKind::kUnavailable)) {
       complained_ = true;
+    } else if (renewed.Is(ErrorKind::kNotFound) && sealing_) {
+      continue;  // A seal that is refused removes the upload, and its answer says why.
     } else {
       renewed.ThrowIfFailed();
     }
@@ -116,7 +118,10 @@ Task<pb::SealReply> UploadSession::Seal(const pb::PartSummary& part, const pb::L
   const Duration patience = (kSealPatience * (1 << std::min(seals_failed_++, 2))) +
                             (1s * (list.block().blob().size() / kMiB));
   pb::SealReply reply;
-  co_await Post("/v1/uploads/seal", request, reply, patience);
+  sealing_ = true;
+  const Result<> sealed = co_await Try(Post("/v1/uploads/seal", request, reply, patience));
+  sealing_ = false;
+  sealed.ThrowIfFailed();
   seals_failed_ = 0;
   co_return reply;
 }

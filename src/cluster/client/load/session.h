@@ -89,6 +89,7 @@ class UploadSession {
   std::string wait_told_;
   bool complained_ = false;
   Signal complaint_;
+  bool sealing_ = false;
   int seals_failed_ = 0;  // In a row.
 };
 

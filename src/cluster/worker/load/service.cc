@@ -8,6 +8,7 @@
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
 #include "cluster/worker/load/key_check.h"
+#include "cluster/worker/load/loaded_bytes.h"
 #include "cluster/worker/load/room.h"
 #include "cluster/worker/load/unit.h"
 #include "cluster/worker/services.h"
@@ -18,10 +19,12 @@ namespace {
 
 class LoadService {
  public:
-  explicit LoadService(WorkerContext& worker) : worker_(&worker), room_(worker), units_(worker) {}
+  explicit LoadService(WorkerContext& worker)
+      : worker_(&worker), room_(worker), units_(worker), loaded_(worker) {}
 
   Task<> Store(const pb::StoreBlock& request, Caller caller) {
     RequireBlock(request.blob(), caller);
+    loaded_.NoteBlock(request.blob(), request.record_bytes());
     caller.channel.set_patience(kFrameHoldPatience);
     const std::shared_ptr<void> room = co_await room_.Take(request.blob().size());
     co_await ReceiveBlob(*worker_, request.blob(), caller.channel);
@@ -31,6 +34,7 @@ class LoadService {
 
   Task<> Copy(const pb::CopyBlock& request, Caller caller) {
     RequireBlock(request.blob(), caller);
+    loaded_.NoteBlock(request.blob(), request.record_bytes());
     const LoadProofs proofs(worker_->secret, OwnerId(request.blob().owner()));
     std::vector<pb::Peer> sources;
     for (const pb::SignedPeer& source : request.sources()) {
@@ -53,6 +57,8 @@ class LoadService {
     }
     co_await units_.Run(request, caller.channel);
   }
+
+  LoadedBytes& loaded() { return loaded_; }
 
  private:
   static void RequireBlock(const pb::Blob& blob, const Caller& caller) {
@@ -83,6 +89,7 @@ class LoadService {
   WorkerContext* worker_;
   LoadRoom room_;
   UnitLoads units_;
+  LoadedBytes loaded_;
 };
 
 }  // namespace
@@ -92,6 +99,7 @@ Task<> ServeLoads(WorkerContext& worker) {
   worker.server.Handle(service, &LoadService::Store);
   worker.server.Handle(service, &LoadService::Copy);
   worker.server.Handle(service, &LoadService::Load);
+  worker.server.Handle(service.loaded(), &LoadedBytes::Count);
   KeyChecks keys(worker);
   worker.server.Handle(keys, &KeyChecks::Check);
   co_await Forever();

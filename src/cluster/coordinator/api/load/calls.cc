@@ -31,8 +31,9 @@ Task<StoredDataset> FindUpload(CoordinatorContext& coordinator, const Principal&
   if (found.Is(ErrorKind::kNotFound) || !caller.Owns(found.value().record) ||
       found.value()->state() == pb::DatasetRecord::REMOVED ||
       found.value()->parts() != request.parts()) {
-    throw Error(ErrorKind::kNotFound, "the upload of {} was removed, or was idle for too long",
-                request.dataset());
+    throw Error(ErrorKind::kNotFound, "the upload of {} was removed, or was idle for too long{}",
+                request.dataset(),
+                caller.team.stored_bytes_max() == 0 ? "" : ", or passed the team's quota");
   }
   co_return found.value();
 }

@@ -11,6 +11,7 @@
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
 #include "cluster/protocol/worker_state.h"
+#include "records/codec/coded_record.h"
 #include "runtime/base/crypto.h"
 
 namespace eshuf {
@@ -44,8 +45,10 @@ void CheckSizes(const pb::Block& block, WorkerMemory memory) {
               digest.bytes() + (digest.records() * sizeof(uint32_t)) == size,
           "has a block whose size does not fit its records");
   const pb::Digest& decoded = DecodedDigestOf(block);
-  Require(decoded.records() == digest.records() && decoded.bytes() <= BlockBlobBytesMax(memory),
-          "has a block that cannot decode to what it says");
+  Require(
+      decoded.records() == digest.records() && decoded.bytes() <= BlockBlobBytesMax(memory) &&
+          digest.bytes() <= decoded.bytes() + CodingBytesMax(decoded.records(), decoded.bytes()),
+      "has a block that cannot decode to what it says");
 }
 
 bool IsLost(const Copies& found, const Roster& roster) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "cluster/protocol/coding.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_proofs.h"
 
@@ -72,6 +73,12 @@ TEST(CheckedDataset, TakesOnlyWhatWorkersHaveSignedFor) {
        }},
       {"an unknown dictionary",
        [&] { block(0)->set_dictionary(1), *block(0)->mutable_decoded() = block(0)->digest(); }},
+      {"fewer bytes than were coded",
+       [&] {
+         list.add_dictionaries(std::string(100, 'x'));
+         block(0)->set_dictionary(DictionaryId(list.dictionaries(0)));
+         block(0)->mutable_decoded()->set_records(10);
+       }},
       {"a huge dictionary", [&] { list.add_dictionaries(std::string(kMiB, 'x')); }},
       {"a file for a blob", [&] { *block(0)->mutable_in_place() = block(1)->in_place(); }},
       {"another file",

@@ -7,6 +7,7 @@
 #include "cluster/coordinator/api/bearers.h"
 #include "cluster/coordinator/api/load/calls.h"
 #include "cluster/coordinator/api/load/checks.h"
+#include "cluster/coordinator/api/load/meter.h"
 #include "cluster/coordinator/api/load/parts.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
@@ -107,11 +108,21 @@ Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, const StoredDat
 }
 
 // A load whose part is recorded has ended, but its client may still wait for the join.
-Task<> RenewLoad(Catalog& catalog, const pb::TeamRecord& team, const StoredDataset& upload,
-                 const pb::UploadRequest& request) {
+// What the workers hold beyond the recorded parts may be of any part, so it counts in the load's
+// own check, and for other loads only if there is no other part.
+Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& team,
+                 const StoredDataset& upload, pb::UploadRequest request) {
   co_await catalog.datasets.KeepAlive(OwnerId(upload->id()));
   std::optional<uint64_t> counted_bytes;
-  if (team.stored_bytes_max() != 0) counted_bytes = request.bytes_sent();
+  if (team.stored_bytes_max() != 0) {
+    counted_bytes = request.bytes_sent();
+    uint64_t held = co_await meter.BytesAtLeast(OwnerId(upload->id()));
+    if (held > request.bytes_sent()) {
+      held -= std::min(held, (co_await TallyParts(catalog.meta, upload.record)).stored_bytes());
+      request.set_bytes_sent(std::max(held, request.bytes_sent()));
+    }
+    if (upload->parts() == 1) counted_bytes = request.bytes_sent();
+  }
   if (co_await catalog.loads.Renew(LoadOf(upload, request), counted_bytes)) {
     co_await RequireRoom(catalog, team, upload, request);
   } else if (!co_await catalog.datasets.Part(OwnerId(upload->id()), request.part())) {
@@ -119,14 +130,15 @@ Task<> RenewLoad(Catalog& catalog, const pb::TeamRecord& team, const StoredDatas
   }
 }
 
-Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, const ApiCall& call) {
+Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& meter,
+                               const ApiCall& call) {
   const auto request = ParseBody<pb::UploadRequest>(call);
   Roster& roster = coordinator.fleet.roster;
   co_await roster.Settled();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request);
   pb::UploadGrant grant;
   if (request.upload() != 0) {
-    co_await RenewLoad(coordinator.catalog, call.caller.team, upload, request);
+    co_await RenewLoad(coordinator.catalog, meter, call.caller.team, upload, request);
   } else if (const auto part = co_await ReadRecord<pb::PartRecord>(
                  coordinator.catalog.meta,
                  keys::Of(keys::kParts, upload->id(), uint64_t{request.part()}))) {
@@ -176,13 +188,16 @@ Task<HttpResponse> GiveUp(CoordinatorContext& coordinator, const ApiCall& call) 
 }  // namespace
 
 Task<> ServeLoadApi(CoordinatorContext& coordinator) {
-  coordinator.router.Add("POST", "/v1/uploads", Access::kWrite, coordinator, GrantUpload);
+  UploadMeter meter(coordinator);
+  coordinator.router.Add("POST", "/v1/uploads", Access::kWrite, [&](const ApiCall& call) {
+    return GrantUpload(coordinator, meter, call);
+  });
   coordinator.router.Add("POST", "/v1/uploads/dictionary", Access::kWrite, coordinator,
                          ProposeDictionary);
   coordinator.router.Add("POST", "/v1/uploads/seal", Access::kWrite, coordinator, SealPart);
   coordinator.router.Add("POST", "/v1/uploads/join", Access::kWrite, coordinator, JoinParts);
   coordinator.router.Add("POST", "/v1/uploads/abandon", Access::kWrite, coordinator, GiveUp);
-  co_return;
+  co_await Forever();
 }
 
 }  // namespace eshuf

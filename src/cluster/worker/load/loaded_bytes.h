@@ -1,0 +1,33 @@
+// How many bytes of records an upload has on this worker, whatever its client says of them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "cluster/protocol/ids.h"
+#include "cluster/protocol/load_messages.pb.h"
+#include "cluster/worker/context.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// The disk tells how large the blocks are. Only the client knows what share of that is records, and
+// it is believed down to the share that the smallest records have.
+class LoadedBytes {
+ public:
+  explicit LoadedBytes(WorkerContext& worker) : worker_(&worker) {}
+
+  void NoteBlock(const pb::Blob& blob, uint64_t record_bytes);
+  Task<pb::LoadedBytes> Count(const pb::CountLoaded& request);
+
+ private:
+  struct Seen {
+    double blob_bytes = 0;
+    double record_bytes = 0;
+  };
+
+  WorkerContext* worker_;
+  std::map<OwnerId, Seen> seen_;
+};
+
+}  // namespace eshuf
