@@ -90,14 +90,18 @@ void EtcdGateway::Prefer(size_t member) {
 
 // Leases never wait in line, so that a busy coordinator does not lose its jobs. Its other
 // work has no rank, and so goes before all requests. Background work must not: it stands in line as
-// a request would that came later by its handicap. Nobody waits for its answer, and it would only
-// begin again, so it keeps its place however long the line is.
+// a request would that came later by its handicap. But the other work can fill all turns for good,
+// so after that time it stands with that. It would only begin again, so it never gives up.
 Task<Semaphore::Permit> EtcdGateway::TurnFor(std::string_view method) {
   if (method.starts_with("lease/")) co_return nullptr;
   TaskTraits traits = host_->traits();
   if (traits.priority == Priority::kBackground) {
-    traits.rank = RankAt(host_->Now() + HandicapOf(traits.priority));
-    co_return co_await WithTraits(*host_, traits, turns_.Acquire());
+    const Duration handicap = HandicapOf(traits.priority);
+    traits.rank = RankAt(host_->Now() + handicap);
+    Result<Semaphore::Permit> turn = co_await Try(
+        Within(*host_, handicap, "etcd", WithTraits(*host_, traits, turns_.Acquire())));
+    if (turn.ok()) co_return std::move(turn.value());
+    co_return co_await WithTraits(*host_, TaskTraits(), turns_.Acquire());
   }
   co_return co_await Within(*host_, kEtcdCallPatience, "etcd", turns_.Acquire());
 }

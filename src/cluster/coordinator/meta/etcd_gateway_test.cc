@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cluster/coordinator/meta/etcd_timing.h"
 #include "runtime/io/rank.h"
 #include "runtime/io/real_host.h"
 #include "runtime/net/http_server.h"
@@ -31,14 +30,14 @@ class EtcdLineTest : public testing::Test {
   }
 
   // With more calls that go first than there are turns. The member answers each, slowly.
-  void KeepBusy(Duration time) {
+  void KeepBusy() {
     for (size_t caller = 0; caller < 2 * EtcdGateway::kCallsAtOnce; ++caller) {
-      serving_.Spawn(CallSlowly(host_->Now() + time));
+      serving_.Spawn(CallSlowly());
     }
   }
 
   std::vector<std::string> Served() {
-    host_->Run(calls_.Join());
+    host_->Run(Within(*host_, 30s, "the line", calls_.Join()));
     return served_;
   }
 
@@ -47,8 +46,8 @@ class EtcdLineTest : public testing::Test {
  private:
   Task<> Call(std::string name) { co_await gateway_.Read(std::move(name), nlohmann::json()); }
 
-  Task<> CallSlowly(Instant until) {
-    while (host_->Now() < until) (void)co_await Try(Call("slow"));
+  Task<> CallSlowly() {
+    while (true) (void)co_await Try(Call("slow"));
   }
 
   Task<> Answer(const HttpRequest& request, HttpReply& reply) {
@@ -83,9 +82,9 @@ TEST_F(EtcdLineTest, TheHealerGoesBeforeARequestThatStandsFarBack) {
   EXPECT_THAT(Served(), ElementsAre("under-way", "healer", "request"));
 }
 
-TEST_F(EtcdLineTest, TheHealerKeepsItsPlaceInALineThatOutlastsARequest) {
+TEST_F(EtcdLineTest, TheHealerGetsATurnAlthoughOtherWorkKeepsTheLineFull) {
   Add("healer", {.priority = Priority::kBackground});
-  KeepBusy(kEtcdCallPatience + 300ms);
+  KeepBusy();
   EXPECT_THAT(Served(), ElementsAre("under-way", "healer"));
 }
 
