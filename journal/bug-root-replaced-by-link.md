@@ -12,10 +12,10 @@ in place, and exported into another team's folder. The cluster's secret was as o
 My first fix resolved a root when it was given. An independent tester (a model) broke that: an administrator who adds a second
 root types the first again, and so granted wherever the team had pointed it meanwhile.
 
-Roots that earlier releases stored are compared as text too. I considered resolving them once at the upgrade, but that would
-make a link that a team had already planted permanent. One that has a link in it now admits nothing, and the refusal says so.
+Roots that earlier releases stored are compared as text too. Resolving them all at the upgrade would make a link that a team had
+already planted permanent, so [only some are](bug-upgrade-voids-linked-root.md). The others admit nothing, and the refusal says so.
 
 **Tests.** `test_a_root_stays_the_folder_that_was_granted`, and `Roots.NoLinkOrDotsLeadOut`.
 
-**Cost.** Roots must be typed by their real paths. After the upgrade, in-place datasets under a root with a link in it cannot be used
+**Cost.** Roots must be typed by their real paths. After the upgrade, in-place datasets under one of those others cannot be used
 until the administrator has done that.

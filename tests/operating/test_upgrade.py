@@ -12,7 +12,7 @@ from test_stored import assert_whole, stored  # noqa: F401
 
 import made_up
 import reference
-from harness import BINARY, ROOT, Eshuf, wait_until
+from harness import BINARY, ROOT, Eshuf, Team, wait_until, write_records
 from stored_cluster import FIRST_PORT, FOLDER
 
 RELEASE_COMMIT = "b2596e1"
@@ -135,3 +135,54 @@ def test_running_nodes_are_replaced_one_by_one(release, make_nodes, tmp_path):  
 
 def promotions(folder):
     return sum(log.read_text().count("etcd_promoted") for log in folder.glob("n*.log"))
+
+
+def add_team_of_0_2_0(cluster, name, root):
+    """Its TeamRecord is as 0.2.0 stored it, with the root as it was typed."""
+
+    def text(field, value):
+        size = len(value)
+        return bytes([field << 3 | 2, size & 127 | 128, size >> 7]) + value
+
+    team = Team(cluster, name, cluster.json("team", "add", name)["token"])
+    key = f"catalog/team/{name}".encode()
+    record = b"\x08\x01" + text(2, name.encode()) + text(3, bytes(root))
+    etcd_call(
+        cluster.etcd[0], "kv/put", key=b64encode(key).decode(), value=b64encode(record).decode()
+    )
+    return team
+
+
+def test_a_root_of_0_2_0_with_a_link_in_it_still_admits_its_files(start_cluster, tmp_path):
+    def admits(team, root):
+        return team.attempt("dataset", "add", "d", root / "a.txt", "--in-place").returncode == 0
+
+    def restart_with_a_linked_root(name):
+        """Teams are taken in the order of their names, so this one's comes last."""
+        team = add_team_of_0_2_0(cluster, name, tmp_path / "scratch/vision")
+        cluster.down()
+        cluster.up()
+        wait_until(lambda: admits(team, tmp_path / "scratch/vision"), "the root is resolved")
+
+    cluster = start_cluster(workers=1, coordinators=1)
+    for folder in "disk", "own":
+        write_records(tmp_path / folder / "vision/a.txt", [b"one\n"])
+    (tmp_path / "scratch").symlink_to(tmp_path / "disk")
+    (tmp_path / "replaced").symlink_to(tmp_path / "disk/vision")
+    hostile = {"replaced": tmp_path / "replaced"}
+    if os.geteuid() == 0:
+        (tmp_path / "planted").symlink_to("disk")
+        os.lchown(tmp_path / "planted", 1234, 1234)
+        (tmp_path / "chain").symlink_to("planted")
+        hostile |= {name: tmp_path / name / "vision" for name in ("planted", "chain")}
+    hostile["later"] = tmp_path / "own/vision"
+    teams = {name: add_team_of_0_2_0(cluster, name, root) for name, root in hostile.items()}
+    restart_with_a_linked_root("y")
+    assert admits(teams["later"], hostile["later"])
+
+    (tmp_path / "own").rename(tmp_path / "aside")
+    (tmp_path / "own").symlink_to("disk")
+    restart_with_a_linked_root("z")
+    for name, team in teams.items():
+        error = team.fail("dataset", "add", "other", hostile[name] / "a.txt", "--in-place")
+        assert "symbolic link" in error

@@ -112,6 +112,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
   services.Spawn(ServeEvents(coordinator));
   services.Spawn(ServeGarbage(coordinator));
   services.Spawn(KeepExchangingRevocations(coordinator));
+  services.Spawn(ResolveOldRoots(coordinator));
   services.Spawn(ServeLoadApi(coordinator));
   services.Spawn(ServeReadApi(coordinator, board));
   services.Spawn(RunJanitor(coordinator, board, presence));

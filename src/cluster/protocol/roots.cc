@@ -1,11 +1,15 @@
 #include "cluster/protocol/roots.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <climits>
 #include <filesystem>
 #include <optional>
 #include <string_view>
 #include <system_error>
+#include <utility>
 
 #include "records/files/posix_files.h"
 #include "records/files/watchdog.h"
@@ -49,6 +53,24 @@ std::optional<std::string> Resolve(const std::string& path) {
   if (!path.starts_with('/')) return std::nullopt;
   // As a folder, so that a mount that hangs does not have its neighbours refused.
   return AskWatched(path + '/', kFileCallPatience, [path] { return FollowLinks(path); });
+}
+
+// Whether the superuser, or this process's user, owns each link on the way.
+bool HasOnlyOwnLinks(const fs::path& path) {
+  fs::path reached;
+  for (const fs::path& step : path) {
+    const fs::path folder = std::exchange(reached, reached / step);
+    struct stat status{};
+    if (lstat(reached.c_str(), &status) != 0) return false;
+    if (!S_ISLNK(status.st_mode)) continue;
+    if (status.st_uid != 0 && status.st_uid != geteuid()) return false;
+    std::error_code failure;
+    const fs::path target = fs::read_symlink(reached, failure);
+    const fs::path real_folder = failure ? fs::path() : fs::canonical(folder, failure);
+    if (failure || !fs::exists(reached, failure) || !HasOnlyOwnLinks(real_folder / target))
+      return false;
+  }
+  return true;
 }
 
 bool IsUnder(const std::string& path, const std::string& root) {
@@ -119,6 +141,17 @@ std::string CheckedRoot(std::string root) {
                 root, *resolved);
   }
   return *resolved;
+}
+
+std::string WithOldLinksResolved(const std::string& root) {
+  if (!root.starts_with('/')) return root;
+  const fs::path parent = fs::path(root).parent_path();
+  const auto resolve = [parent] {
+    return HasOnlyOwnLinks(parent) ? FollowLinks(parent) : std::nullopt;
+  };
+  const std::optional<std::string> resolved =
+      AskWatched(parent.string() + '/', kFileCallPatience, resolve);
+  return resolved ? (*resolved / fs::path(root).filename()).string() : root;
 }
 
 }  // namespace eshuf

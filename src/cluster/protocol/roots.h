@@ -23,4 +23,8 @@ void RequireStillConfined(std::string_view team, std::span<const std::string> ro
 // without a symbolic link, which the team might have made. It blocks.
 std::string CheckedRoot(std::string root);
 
+// For a root that 0.2.0 or earlier stored as it was typed: with the links above its last name
+// resolved, if only the system's administrator can have made them. Otherwise as it is. It blocks.
+std::string WithOldLinksResolved(const std::string& root);
+
 }  // namespace eshuf

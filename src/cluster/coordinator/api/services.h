@@ -17,6 +17,9 @@ Task<> ServeEvents(CoordinatorContext& coordinator);
 Task<> ServeLoadApi(CoordinatorContext& coordinator);
 Task<> ServeReadApi(CoordinatorContext& coordinator, const Board& board);
 
+// Once for each team of 0.2.0 or earlier, whose roots may have links in them. Then it returns.
+Task<> ResolveOldRoots(CoordinatorContext& coordinator);
+
 void AddStatusPage(Router& router);
 void AddDatasetRoutes(CoordinatorContext& coordinator);
 void AddSharingRoutes(CoordinatorContext& coordinator);
