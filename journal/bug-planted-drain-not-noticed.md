@@ -9,7 +9,7 @@ script's default had been raised to 10,000 seeds, where the manual of 0.2.0 prom
 the patch planted hardly any bug. Both bugs also need a rare cluster or moment: no machine to spare, or a pause between two parts.
 
 **Fix.** The patch removes both rules. 2% of seeds drain the only spare machine beside a reboot, which now outlasts the healer's
-grace beside jobs, and 4% pause the users when the first part is confirmed. The two bugs fail 11 and 16 of 2,000 seeds.
+grace beside jobs, and 4% pause the users when the first part is confirmed. The two bugs fail 11 of 2,000 seeds, and 13 of the first 1,530.
 
 **Wrong guesses.** I first blamed the rare cluster alone, and then the short reboot. With both mended, one seed of 2,000 still
 showed the bug. Another seed's log showed a drain that waited although the planted line let it go.
