@@ -5,6 +5,7 @@ from typing import Any, Literal, NotRequired, TypedDict, get_args
 
 from eshuf.epoch import Batch, Epoch
 from eshuf.match import Match
+from eshuf.never_short import NeverShort
 from eshuf.runs import Runs
 from eshuf.world import Place, place_in_environment, place_in_process_group
 
@@ -93,6 +94,9 @@ class Batches:
 
     def read(self, consumed: int = 0, every: int = 1) -> Iterator[Batch]:
         """This rank's slice of the global batch at `consumed`, and of every `every`-th after it."""
+        return NeverShort(self._read(consumed, every))
+
+    def _read(self, consumed: int, every: int) -> Iterator[Batch]:
         size, total = self.global_batch_size, len(self.epoch)
         starts = range(consumed, total - size + 1, size * every)
         first, end = self._slice_of(size)

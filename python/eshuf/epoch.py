@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypeAlias
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.formats import Format, has_header, make_format
 from eshuf.match import Match
+from eshuf.never_short import NeverShort
 from eshuf.runs import Runs
 
 # `bytes` and a list of them, but for Parquet a dict of typed values and a `pyarrow.Table`.
@@ -90,7 +91,7 @@ class Epoch(ABC):
         end = len(self) if end is None else end
         if not 0 <= begin <= end <= len(self):
             raise ValueError(f"{begin} to {end} are not positions in {len(self)} records")
-        return self.read(Runs(begin, end))
+        return NeverShort(self.read(Runs(begin, end)))
 
     def decode(self, record: Record) -> Any:  # noqa: ANN401
         """A record's value, whose type follows the format."""

@@ -3,13 +3,14 @@
 import multiprocessing
 import os
 import secrets
+import weakref
 from typing import Any
 
 import torch
 from torch.utils.data import get_worker_info
 
 _REMEMBERED_LOOPS = 509
-_RANK_BITS, _LOOP_BITS = 22, 40
+_LOOP_BITS = 62
 
 
 def shared_zeros(count: int) -> torch.Tensor:
@@ -27,22 +28,33 @@ class NextStart:
 
     def __init__(self) -> None:
         self._loops = 0  # That this loader worker has begun.
-        self._allocate()
+        self._allocate(0)
+        _all.add(self)
+
+    def __getstate__(self) -> dict[str, Any]:
+        self.own()
+        return self.__dict__
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state)
         for tensor in self._position, self._taker, self._begun:
             share(tensor)
+        _all.add(self)
 
-    def _allocate(self) -> None:
+    def _allocate(self, position: int) -> None:
         self._owner = os.getpid()
-        self._position, self._taker = shared_zeros(1), shared_zeros(1)
+        self._position, self._taker = shared_zeros(1).fill_(position), shared_zeros(1)
         self._begun = shared_zeros(_REMEMBERED_LOOPS)
+
+    def own(self) -> None:
+        """A launcher gives the same memory to all its ranks. Each takes a copy before it changes
+        anything, or starts loader workers."""
+        if self._owner != os.getpid() and get_worker_info() is None:
+            self._allocate(self.pending())
 
     def set(self, position: int) -> None:
         if self._owner != os.getpid():
-            # This process is a rank, and its launcher gave the same memory to the other ranks.
-            self._allocate()
+            self._allocate(0)
         self._position.fill_(position)
         self._taker.fill_(0)
 
@@ -54,16 +66,14 @@ class NextStart:
             self.set(0)
         return position
 
-    def begin(self, rank: int) -> int:
+    def begin(self) -> int:
         """The start of the caller's loop. It is the same for all of that loop's workers."""
-        loop = (self._name_loop() % 2**_LOOP_BITS + 1) << _RANK_BITS | rank
+        self.own()
+        loop = self._name_loop() % 2**_LOOP_BITS + 1
         if self.pending() and self._begun[loop % _REMEMBERED_LOOPS] != loop:
             self._taker.fill_(loop)
         self._begun[loop % _REMEMBERED_LOOPS] = loop
-        taker = int(self._taker)
-        if taker and taker % 2**_RANK_BITS != rank:
-            raise RuntimeError("ranks share this dataset's state: load it in each rank's process")
-        return int(self._position) if taker == loop else 0
+        return int(self._position) if self._taker == loop else 0
 
     def _name_loop(self) -> int:
         """Workers that were started together share a seed, which a program may repeat, and a queue
@@ -75,3 +85,14 @@ class NextStart:
         results = multiprocessing.current_process()._args[3]  # type: ignore[attr-defined]
         pipe = os.fstat(results._writer.fileno()).st_ino
         return hash((worker.seed - worker.id, pipe, self._loops))
+
+
+_all = weakref.WeakSet[NextStart]()
+
+
+def _own_all() -> None:
+    for start in list(_all):
+        start.own()
+
+
+os.register_at_fork(before=_own_all)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -57,6 +58,17 @@ def _bundles(rows: Iterator[bytes]) -> Iterator[list[bytes]]:
         yield bundle
 
 
+@contextlib.contextmanager
+def _signals_blocked() -> Iterator[None]:
+    """A child keeps the mask. A launcher signals all of a trainer's processes, and the trainer
+    may mean to go on. The decoder ends with its input."""
+    before = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, before)
+
+
 class _Decoder:
     """A process of `eshuf decode-rows`. Any thread may call."""
 
@@ -67,7 +79,7 @@ class _Decoder:
         self._socket.settimeout(None)
         self._unsent = _SIZE.pack(len(header)) + header
         self._failure = ""
-        with theirs:
+        with theirs, _signals_blocked():
             try:
                 self._process = subprocess.Popen(
                     self._command,

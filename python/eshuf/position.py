@@ -14,6 +14,7 @@ class Position:
         self.loaded = False  # Then the next loop begins at `consumed`.
         self.follows_epochs = False  # Then it does so only in the state's own epoch.
         self.loads = 0
+        self.saved_size: int | None = None  # Of a batch, in the run that saved the loaded state.
         self.open_loops: set[object] = set()
         self.bypassed: set[object] = set()  # Those that were open at the saving of another's state.
         self._described: object = None  # The loop that `consumed` is of.
@@ -67,11 +68,16 @@ class Position:
     def state(self) -> dict[str, Any]:
         state = dict(self.batches.state(self.consumed))
         if self._loop is not None:
-            state |= {"loop": self._loop, "before": self._before}
+            state |= {
+                "loop": self._loop,
+                "before": self._before,
+                "size": self.batches.global_batch_size,
+            }
         return state | self._progress
 
     def load(self, state: Mapping[str, Any]) -> None:
         self.batches.epoch.take_match_of(state)
         self.consumed = self._before = self.batches.consumed_in(state)
         self.loaded, self._loop, self._progress = True, state.get("loop"), {}
+        self.saved_size = state.get("size")
         self.loads += 1

@@ -10,6 +10,7 @@ from eshuf.batches import Batches, Tail
 from eshuf.callers import calls_from
 from eshuf.epoch import Batch, Epoch
 from eshuf.loop import Loop, Workers, unchanged
+from eshuf.never_short import NeverShort
 from eshuf.next_start import NextStart, share, shared_zeros
 from eshuf.position import Position
 
@@ -40,23 +41,6 @@ def _fault_of_loader() -> str | None:
                 "epoch: go on with the next epoch and load no state, or use an EpochLoader"
             )
     return None
-
-
-class _NeverShort(Iterator[Batch]):
-    """A generator that has raised would end normally at the next call."""
-
-    def __init__(self, batches: Iterator[Batch]) -> None:
-        self._batches = batches
-        self._error: BaseException | None = None
-
-    def __next__(self) -> Batch:
-        if self._error:
-            raise self._error
-        try:
-            return next(self._batches)
-        except BaseException as error:
-            self._error = error
-            raise
 
 
 class EpochDataset(IterableDataset[Batch]):
@@ -101,13 +85,12 @@ class EpochDataset(IterableDataset[Batch]):
         return self.batches.count()
 
     def __iter__(self) -> Iterator[Batch]:
-        rank, ranks = self.batches.place()
-        self._check_loader(ranks)
+        self._check_loader(self.batches.place().ranks)
         self._read_by_workers.fill_(get_worker_info() is not None)
         resuming, self._resuming_worker = self._resuming_worker, False
         if not resuming:
-            self._go_to(self._start.begin(rank) if get_worker_info() else self._start.pending())
-        return _NeverShort(self._read(rank))
+            self._go_to(self._start.begin() if get_worker_info() else self._start.pending())
+        return NeverShort(self._read())
 
     def _go_to(self, consumed: int) -> None:
         self._consumed = consumed
@@ -129,9 +112,9 @@ class EpochDataset(IterableDataset[Batch]):
                 "loop over that loader, without skip_first_batches"
             )
 
-    def _read(self, rank: int) -> Iterator[Batch]:
+    def _read(self) -> Iterator[Batch]:
         if not get_worker_info():  # Only now, since trainers make iterators that they never use.
-            self._go_to(self._start.begin(rank))
+            self._go_to(self._start.begin())
         start, size, every = self._next, self.batches.global_batch_size, _turn()[1]
         for batch in self.batches.read(start, every):
             self._consumed = start + size

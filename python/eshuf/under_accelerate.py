@@ -208,10 +208,11 @@ _looping: list["LoopEnd"] = []  # The last is the one that was last asked for a 
 @functools.cache
 def _watch_optimizers() -> None:
     def note_step(*_: object) -> None:
+        users = [loop for loop in _looping if not loop.only_validated()] or _looping
         for loop in _looping:
             loop.saw_step = True
-        if _looping:
-            _looping[-1].note_use()
+        if users:
+            users[-1].note_use()
 
     register_optimizer_step_post_hook(note_step)
 
@@ -226,6 +227,10 @@ class LoopEnd:
         self.end_of_dataloader, self.remainder = False, 0
         self._gradients = sys.modules["accelerate.state"].GradientState()
         self._gradients._add_dataloader(self)
+
+    def only_validated(self) -> bool:
+        """Whether it gave all its batches without a step, and is open only for being kept."""
+        return self.end_of_dataloader and not self.saw_step and not self._position.trains
 
     def note_use(self) -> None:
         """A step counts for the loop in use, and for those that go on after it. Any other may be

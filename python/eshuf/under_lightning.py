@@ -8,6 +8,7 @@ import itertools
 import math
 from collections.abc import Callable
 from dataclasses import asdict
+from fractions import Fraction
 from functools import partial
 from typing import Any
 
@@ -130,6 +131,21 @@ def _positions(fit: Any) -> list[Position]:  # noqa: ANN401
     return [position for position in found if isinstance(position, Position)]
 
 
+def _pacemaker(fit: Any) -> Position | None:  # noqa: ANN401
+    """The loader whose end is the epoch's. None beside other loaders, whose place is not known."""
+    positions, loaders = _positions(fit), fit._combined_loader
+    has_others = len(positions) < len(loaders.flattened)
+    saved = [each for each in positions if each.saved_size]
+    factors = {Fraction(each.batches.global_batch_size, each.saved_size) for each in saved}
+    if len(factors | {1} if has_others else factors) > 1:
+        raise RuntimeError(
+            "the training loaders would no longer keep in step: to resume within an epoch, keep "
+            "their batch sizes, or change all by the same factor if all are EpochLoaders"
+        )
+    pick = min if loaders._mode == "min_size" else max
+    return None if has_others else pick(positions, key=lambda each: each.batches.count())
+
+
 class _Progress:
     """A batch is trained on once the optimizer has stepped, since no checkpoint holds gradients.
     A module that optimizes by hand need not tell Lightning of its steps, so there batches count."""
@@ -218,7 +234,7 @@ class _Resume:
         fit._restarting = fit.epoch_loop.restarting = self._within
 
     def _enter_epoch(self) -> None:
-        loaders, done = self._fit._combined_loader, self._done
+        done = self._done
         if self._fit.max_batches == math.inf:
             raise RuntimeError(
                 "beside a loader without a length, Lightning reads an EpochLoader ahead, so it "
@@ -226,9 +242,9 @@ class _Resume:
             )
         for position in _positions(self._fit):
             position.follows_epochs = True
-        if len(loaders.flattened) == 1 and not self._progress.is_last_batch:
-            [position] = _positions(self._fit)  # The size of its batches may have changed.
-            done = position.batches.count() - position.batches.count(position.consumed)
+        if not self._progress.is_last_batch and (leader := _pacemaker(self._fit)):
+            # The size of its batches may have changed.
+            done = leader.batches.count() - leader.batches.count(leader.consumed)
             if done >= self._fit.max_batches:
                 self._epoch, self._within = self._epoch + 1, False
         self._count_batches(self._progress.current, done)

@@ -4,6 +4,7 @@ import datetime
 import itertools
 import json
 import pickle
+import signal
 
 import mix_reference
 import pytest
@@ -22,7 +23,7 @@ from tables import (
 )
 from test_s3 import KEYS
 
-from eshuf import Batches, Client, CorruptError, RefusedError, open_folder
+from eshuf import Batches, Client, CorruptError, RefusedError, open_folder, parquet_cluster
 from harness import BINARY, flip_a_bit
 
 pytestmark = needs_arrow
@@ -254,3 +255,16 @@ def test_python_says_which_program_it_lacks(loaded, monkeypatch):
         monkeypatch.setenv("ESHUF_PROGRAM", program)
         with pytest.raises(RefusedError, match=cause):
             list(loaded.epochs[0])
+
+
+def test_signals_for_the_trainer_leave_its_decoder_running(loaded, monkeypatch):
+    receive = parquet_cluster._Decoder._receive
+
+    def signalled(decoder, size):
+        for number in signal.SIGUSR1, signal.SIGTERM, signal.SIGINT, signal.SIGHUP:
+            decoder._process.send_signal(number)
+        return receive(decoder, size)
+
+    monkeypatch.setattr(parquet_cluster._Decoder, "_receive", signalled)
+    epoch = loaded.epochs[0]
+    assert list(map(epoch.decode, epoch.records(0, 200))) == loaded.table[:200].to_pylist()

@@ -204,6 +204,17 @@ def test_a_state_of_another_epoch_is_refused(eshuf, tmp_path):
         second.consumed_in(first.state(4))
 
 
+@pytest.mark.parametrize("read", [iter, lambda epoch: Batches(epoch, 2, tail="short").read()])
+def test_a_read_that_has_failed_never_ends_as_if_it_were_whole(eshuf, tmp_path, read):
+    folder = shuffled_folder(eshuf, tmp_path, made_up.typical(10))
+    records = read(open_folder(folder))
+    shard = max(folder.glob("shard-*"))
+    shard.write_bytes(bytes(shard.stat().st_size))
+    for _ in range(2):
+        with pytest.raises(CorruptError):
+            list(records)
+
+
 @pytest.mark.parametrize("flags", [[], ["--compress", "zstd"]])
 def test_a_damaged_folder_never_gives_a_wrong_record(eshuf, tmp_path, flags):
     pytest.importorskip("zstandard")

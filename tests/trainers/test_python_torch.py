@@ -3,6 +3,7 @@
 import copy
 import gc
 import itertools
+import os
 import pickle
 import signal
 import subprocess
@@ -18,6 +19,7 @@ from harness import PATIENCE_S, ROOT, reserved_port, write_records
 
 pytest.importorskip("torchdata")
 
+from torch.multiprocessing import start_processes
 from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
@@ -233,3 +235,28 @@ def test_a_copied_dataset_applies_a_state_to_one_loop(epoch, copied):
     assert [[*itertools.chain(*loader)] for _ in range(2)] == [ORDER[5 * SIZE :], ORDER]
     with pytest.raises(RuntimeError, match="only their loader knows"):
         dataset.state_dict()
+
+
+def resume_as_rank(rank, dataset, state, start_method, folder):
+    os.environ.update(RANK=str(rank), WORLD_SIZE="2")
+    options = {"num_workers": 1, "multiprocessing_context": start_method}
+    loader = DataLoader(dataset, batch_size=None, persistent_workers=True, **options)
+    if state:
+        next(iter(loader))
+        dataset.load_state_dict(state)
+    (folder / str(rank)).write_text(str([sum(1 for _ in loader) for _ in range(2)]))
+
+
+@pytest.mark.parametrize(
+    ("loaded_by", "start_method"), [("rank", "fork"), ("rank", "spawn"), ("launcher", "fork")]
+)
+def test_ranks_that_got_one_dataset_from_their_launcher_each_resume(
+    epoch, tmp_path, loaded_by, start_method
+):
+    dataset = EpochDataset(epoch, SIZE, tail="drop")
+    state = {"manifest": epoch.digest, "consumed": 5 * SIZE}
+    if loaded_by == "launcher":
+        dataset.load_state_dict(state)
+    arguments = dataset, state if loaded_by == "rank" else None, start_method, tmp_path
+    start_processes(resume_as_rank, arguments, nprocs=2, start_method="fork")
+    assert [(tmp_path / rank).read_text() for rank in "01"] == ["[3, 8]"] * 2

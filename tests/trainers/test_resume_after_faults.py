@@ -335,3 +335,36 @@ def test_accelerate_resumes_two_loaders_that_train_together(epochs, tmp_path, do
     accelerator, *loaders = prepared(epochs)
     accelerator.load_state(tmp_path)
     assert [*map(train, loaders)] == [3 - trained] * 2
+
+
+@pytest.mark.parametrize("mode", ["max_size_cycle", "min_size"])
+@pytest.mark.parametrize("size", [2, 10])
+def test_lightning_resumes_two_loaders_with_another_batch_size(tmp_path, epochs, mode, size):  # noqa: F811
+    def both(size, number):
+        loaders = {name: loader_of(epochs[number], size) for name in ("other", "own")}
+        return lightning.pytorch.utilities.CombinedLoader(loaders, mode)
+
+    fit(tmp_path, partial(both, 5), {(0, 7): stop})
+    assert fit(tmp_path, partial(both, size)) == {1}
+
+
+def test_lightning_refuses_another_batch_size_for_one_of_two_loaders(tmp_path, make):
+    def both(size, number):
+        return {"other": make(number), "own": loader_of(make(number).dataset.batches.epoch, size)}
+
+    fit(tmp_path, partial(both, BATCH // 2), {(0, 5): stop})
+    with pytest.raises(RuntimeError, match="by the same factor"):
+        fit(tmp_path, partial(both, 2 * BATCH))
+    assert fit(tmp_path, partial(both, BATCH // 2)) == {1}
+
+
+def test_accelerate_validates_in_full_if_it_validates_before_each_step(epochs, tmp_path):  # noqa: F811
+    accelerator, training, validation = prepared(epochs)
+    for _ in itertools.islice(loop := iter(training), 2):
+        list(itertools.islice(kept := iter(validation), len(validation)))
+        step()
+    accelerator.save_state(tmp_path)
+    del kept, loop
+    accelerator, training, validation = prepared(epochs)
+    accelerator.load_state(tmp_path)
+    assert (train(training), len([*validation])) == (1, 3)
