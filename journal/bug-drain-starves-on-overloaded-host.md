@@ -14,7 +14,7 @@ turns for 92% of the time, nearly all of it with those questions. A look that lo
 in the line.
 
 **What failed.** Only taking away the limit of 4 s. No look failed any more, but repairs fell from 64 a minute to 21, and the drain
-had not ended after five minutes. With the whole fix it took 243 s, on the same four cores.
+had not ended after five minutes. With the whole fix it took 243 s, on the same four cores, and the drill passed.
 
 **Test.** `EtcdLineTest.TheHealerGetsATurnAlthoughOtherWorkKeepsTheLineFull`. The simulator has no such line.
 
