@@ -68,3 +68,14 @@ As strict as before, or stricter:
 - `OneSlowDiskFailsNoLoad`, and the tests of unreadable sectors, persistent workers and features in lists, keep their cases and gain others.
 - The tests of a file's unreadable end and of an upgrade after a drain left `tests/open` with their faults. They wait for the same states.
 - `test_workers_that_lack_the_mount_fail_no_job_and_no_rebuild` gained a step. The fixture `failed_loaders` changes no assertion.
+
+## From cd08481 to cd5c685
+
+A developer (a model) who wrote none of them read these changes. No check was lost.
+
+- Three TSV inputs that are also valid as quoted TSV gained a stray quote or a letter (b900dcb, 0b4ec9e), since such files are now refused.
+  `test_a_quoted_field_whose_lines_have_all_columns_is_not_cut` requires that refusal, and the right records under both flags.
+- The header notes' inputs begin with a short field. Their old form is now refused, which another test requires.
+- The simulator excuses fewer failed jobs than before (eab441d). Its reboot beside a drain is longer, which makes the fault harder.
+  The planted bug for it removes two guards, since either alone now prevents the loss.
+- The cluster's test of uniformity keeps its 2,000 seeds and gains a run.
