@@ -178,7 +178,6 @@ def test_backups_after_a_restore_into_a_cleared_cluster_can_be_restored(start_cl
     cluster.run("backup", path)
     cluster.run("dataset", "rm", "data")
     wait_until(lambda: cluster.attempt("restore", path).returncode == 0, "it counts as empty")
-    cluster.run("dataset", "rm", "data")
     cluster.run("dataset", "add", "data", "-", input=b"new\n")
     cluster.run("backup", path)
 

@@ -297,11 +297,11 @@ def test_a_restore_brings_back_no_share_of_what_was_removed(start_cluster, tmp_p
     lose_metadata(cluster)
     cluster.up()
     cluster.run("restore", tmp_path / "backup.json")
-    assert json.loads(cluster.request("GET", "/v1/datasets/text").body)["shared_with"] == []
+    assert cluster.request("GET", "/v1/datasets/text").status == 404
     assert listed_jobs(cluster) == set()
 
 
-@pytest.mark.parametrize("kind", ["dataset", "job"])
+@pytest.mark.parametrize("kind", ["dataset", "shares of a dataset", "job"])
 def test_a_removal_tells_the_workers_before_it_answers(start_cluster, tmp_path, kind):
     cluster = start_cluster(workers=1)
     job = share_and_back_up(cluster, tmp_path / "backup.json")
@@ -309,9 +309,16 @@ def test_a_removal_tells_the_workers_before_it_answers(start_cluster, tmp_path, 
     for coordinator in cluster.coordinators:
         coordinator.kill()
     lose_metadata(cluster)
+    if kind == "shares of a dataset":
+        (cluster.workers[0].dir / "finished").unlink()  # So that the dataset itself comes back.
     cluster.up()
     cluster.run("restore", tmp_path / "backup.json")
-    assert (listed_jobs(cluster) == set()) if kind == "job" else (grants(cluster, job)[0] == [])
+    if kind == "job":
+        assert listed_jobs(cluster) == set()
+    elif kind == "dataset":
+        assert cluster.request("GET", "/v1/datasets/text").status == 404
+    else:
+        assert grants(cluster, job)[0] == []
 
 
 def test_a_backup_counts_the_machines_at_a_coordinator_that_is_starting(start_cluster):
