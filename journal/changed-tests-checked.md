@@ -79,3 +79,20 @@ A developer (a model) who wrote none of them read these changes. No check was lo
 - The simulator excuses fewer failed jobs than before (eab441d). Its reboot beside a drain is longer, which makes the fault harder.
   The planted bug for it removes two guards, since either alone now prevents the loss.
 - The cluster's test of uniformity keeps its 2,000 seeds and gains a run.
+
+## From a9a667b to cd08481
+
+A third reviewer (a model), who wrote none of them, read these changes.
+
+| test | what was lost | now |
+|---|---|---|
+| `test_stalled_tls_downloads_keep_a_worker_within_its_memory` (05625c3) | It allows for downloads whose token is not confirmed in time, but so excused a stalled download that was dropped for any cause. | Seven of the 625 are the administrator's, whose token needs no confirming, and all seven must last. The limit of 625, the 503 and the bound on memory were as strict as before. |
+
+As strict as before, or stricter:
+
+- `test_a_replaced_host_also_ends_a_process_that_has_no_lock_yet` (1a9509b) now also waits for the lock that it removes.
+  It still removes it from a running etcd, and requires that none is left.
+- `test_lightning_does_not_guess_the_place_in_a_checkpoint_without_a_state` (85e2e80) keeps its case and assertions. The new case,
+  an error in the next batch, leaves the same three batches trained. The helper `fit` does nothing new unless asked.
+- `test_a_restore_keeps_the_latest_drains` gained a worker's case, and waits for its two marks too.
+- `hanging_mount.c`, `drop_connections_to` and `stored_cluster.py` gained options that earlier tests do not use. All other changes add tests.
