@@ -12,5 +12,8 @@ no batch left and only others train.
 
 **Test.** `test_accelerate_validates_in_full_despite_a_kept_iterator`.
 
-**Still open.** A kept iterator with batches left, if it is the latest of its loader, looks like a second training
-loader. The first validation then lacks the batches that it took. That case of the test is expected to fail.
+**A kept iterator with batches left,** if it is the latest of its loader, makes the same calls as the first of two zipped
+training loaders up to their first step. So no rule at the save can tell them apart. The resumed loop can: if it ends
+without a step while another loader trains, it raises an error that says how many records it lacked. A loop that is
+broken off before its end raises nothing. `test_accelerate_reports_a_validation_that_a_kept_iterator_shortened`
+replaces the case that was expected to fail.

@@ -1,9 +1,18 @@
-# A look at a batch moves the state of a plain loop (open)
+# A look at a batch moved the state of a plain loop
 
 **Found by** an independent tester (a model).
 
 **How it showed.** With a plain `DataLoader` without workers, `next(iter(loader))` after six batches made `dataset.state_dict()` count one.
 
-**Cause.** The dataset has one count, which every loop sets. Only `EpochLoader` knows its loops apart.
+**Cause.** The dataset had one count, which every loop set. Only `EpochLoader` knew its loops apart.
 
-**Not fixed,** for lack of time. `test_a_look_during_a_plain_loop_does_not_move_the_state` is expected to fail.
+**Fix.** The dataset keeps its count in a `Position`, as that loader does. A loop raises an error if it goes on after the
+state of another was saved.
+
+**Why the state does not stay at six.** A look within a loop makes the same calls as a loop that is broken off while an
+earlier look's iterator is kept. To go back to the older loop would mend the first and break the second.
+
+**Test.** `test_a_plain_loop_goes_on_after_a_look_but_not_after_its_state`. It replaces a test that was expected to fail
+and asked for the count of six.
+
+**Cost.** The error comes after the save, so that checkpoint has the look's position.

@@ -9,4 +9,9 @@
 **Fix.** An `EpochLoader` starts new workers if its rank or the number of ranks has changed. Other loaders run no code of
 eshuf in the rank's process when a loop begins, so their persistent workers cannot learn of a change. The manual says so.
 
+**Why they do not raise.** To such a worker, a run that has since started a process group looks like one of a single
+process. To refuse each second loop without a known rank would break all of those. Under `torchrun` the rank is known
+from the start, and under Slurm or MPI the first loop is refused.
+
 **Test.** `test_persistent_workers_follow_a_new_rank`. With a plain `DataLoader` it is expected to fail.
+`test_plain_persistent_workers_keep_a_given_rank` tests the manual's way out.

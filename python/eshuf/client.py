@@ -162,6 +162,11 @@ class Client:
 
     def _post_job(self, fields: dict[str, Any]) -> dict[str, Any]:
         notice_opening()
+        if isinstance(sums := fields.get("consumed"), Sequence) and not isinstance(sums, str):
+            # Repeats have nine decimals, but their sum as floats has more.
+            fields = fields | {
+                "consumed": [round(x, 9) if isinstance(x, float) else x for x in sums]
+            }
         return dict(json.loads(self._api.call("/v1/jobs", fields, method="POST")))
 
     def epochs(

@@ -134,17 +134,14 @@ class Loop(Iterator[Any]):
         start = self._next = self._begin() if self._next is None else self._next
         if self._loads != position.loads and not self._ended:
             raise RuntimeError("a state was loaded during this loop: begin a new loop")
-        if self._name in position.bypassed:
-            position.bypassed.remove(self._name)
-            raise RuntimeError(
-                "during this loop, the loader saved the state of another loop, from which this one "
-                "would resume in the wrong place: look at batches with a loader of their own"
-            )
+        position.report_bypass(self._name)
         if self._end and not self._ended:
             self._end.note_use()
         if self._ended or position.batches.count(start) == 0:
             self._source, self._ended = None, True
             self._open.close()
+            if self._end:
+                self._end.check_whole()
             raise StopIteration
         try:
             batch = self._read(start)
@@ -161,9 +158,9 @@ class Loop(Iterator[Any]):
     def _begin(self) -> int:
         position = self._position
         position.batches.place()
-        under_accelerate.before_loop(position)
+        in_doubt = under_accelerate.before_loop(position)
         if under_accelerate.runs():
-            self._end = under_accelerate.LoopEnd(position)
+            self._end = under_accelerate.LoopEnd(position, position.consumed * in_doubt)
             self._open.callback(self._end.close)
         self._open.enter_context(position.in_loop(self._name))
         self._loads = position.loads

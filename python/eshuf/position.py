@@ -1,4 +1,4 @@
-"""How far an `EpochLoader` has come. Nothing else holds that: its workers are told what to read."""
+"""How far the loops over an `EpochLoader`, or over a bare `EpochDataset`, have come."""
 
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -34,15 +34,25 @@ class Position:
     @contextmanager
     def in_loop(self, loop: object) -> Iterator[None]:
         self.open_loops.add(loop)
-        yield
-        self.open_loops.remove(loop)
-        self.bypassed.discard(loop)
+        try:
+            yield
+        finally:
+            self.open_loops.remove(loop)
+            self.bypassed.discard(loop)
 
     def describes_open_loop(self) -> bool:
         return self._described in self.open_loops
 
     def note_saving(self) -> None:
         self.bypassed |= self.open_loops - {self._described}
+
+    def report_bypass(self, loop: object) -> None:
+        if loop in self.bypassed:
+            self.bypassed.remove(loop)
+            raise RuntimeError(
+                "during this loop, the state of another loop was saved, from which this one would "
+                "resume in the wrong place: look at batches with a dataset and loader of their own"
+            )
 
     def clear(self) -> None:
         self.begin_anew(self._loop)

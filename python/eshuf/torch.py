@@ -66,7 +66,7 @@ class EpochDataset(IterableDataset[Batch]):
         self._loaded_elsewhere: Position | None = None
         self._start = NextStart()
         self._read_by_workers = shared_zeros(1)
-        self._consumed = 0
+        self._reached = Position(self.batches)  # By this process's loops.
         self._next = 0  # Where this process's next global batch begins.
         self._resuming_worker = False
 
@@ -93,7 +93,8 @@ class EpochDataset(IterableDataset[Batch]):
         return NeverShort(self._read())
 
     def _go_to(self, consumed: int) -> None:
-        self._consumed = consumed
+        self._reached.begin(None)
+        self._reached.consumed = consumed
         self._next = consumed + _turn()[0] * self.batches.global_batch_size
 
     def _check_loader(self, ranks: int) -> None:
@@ -116,17 +117,19 @@ class EpochDataset(IterableDataset[Batch]):
         if not get_worker_info():  # Only now, since trainers make iterators that they never use.
             self._go_to(self._start.begin())
         start, size, every = self._next, self.batches.global_batch_size, _turn()[1]
-        for batch in self.batches.read(start, every):
-            self._consumed = start + size
-            start = self._next = start + every * size
-            yield batch
+        with self._reached.in_loop(loop := object()):
+            for batch in self.batches.read(start, every):
+                self._reached.pass_batch(loop, start)
+                start = self._next = start + every * size
+                yield batch
+                self._reached.report_bypass(loop)
 
     def _accelerate_runs(self) -> bool:
         return self._under_accelerate or under_accelerate.runs()
 
     def state_dict(self) -> dict[str, Any]:
         """A `State`. In a loader worker it also says whose turn comes where."""
-        state = dict(self.batches.state(self._consumed))
+        state = dict(self.batches.state(self._reached.consumed))
         if get_worker_info():
             return state | {"next": self._next, "turns": self._turns()}
         if self._read_by_workers:
@@ -134,13 +137,14 @@ class EpochDataset(IterableDataset[Batch]):
                 "loaders and workers read ahead, so only their loader knows what was consumed: "
                 "use the state_dict() of an EpochLoader or a StatefulDataLoader"
             )
+        self._reached.note_saving()
         return state
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        self._consumed = self.batches.consumed_in(state)
+        consumed = self._reached.consumed = self.batches.consumed_in(state)
         if "turns" not in state:
             self._read_by_workers.fill_(0)
-            self._start.set(self._consumed)
+            self._start.set(consumed)
             return
         if state["turns"] != self._turns():
             raise ValueError(

@@ -62,6 +62,8 @@ class _Resume:
         # idle one validates and owes a whole loop, unless it may be the one that trains.
         self.waiting: weakref.WeakKeyDictionary[Position, bool] = weakref.WeakKeyDictionary()
         self.begun = False
+        self.finished = weakref.WeakSet[Position]()  # Their restored state has no batch left.
+        self.stepped = False  # Within any loop, since the load.
         self.training = False  # Another loader than the idle ones is known to train.
         self.accelerator: Callable[[], object] = lambda: None
         # In a process that has trained before, there are also loaders that were...
@@ -75,7 +77,7 @@ class _Resume:
 
     def forget(self, position: Position) -> None:
         self.waiting.pop(position, None)
-        for kind in self.sharing, self.outdated, self.replaced:
+        for kind in self.finished, self.sharing, self.outdated, self.replaced:
             kind.discard(position)
 
     def begin(self, prepared: list[Position], saved: int) -> None:
@@ -122,7 +124,8 @@ def restore(position: Position, state: Saved) -> None:
         _resume.begin(prepared, len(latest))
     if position in _resume.unsaved:  # Its file is left over from an earlier checkpoint.
         return
-    _resume.accelerator, _resume.begun = weakref.ref(accelerator), False
+    _resume.accelerator = weakref.ref(accelerator)
+    _resume.begun = _resume.stepped = False
     _resume.training = any(each.get("trains") for each in latest)
     for each, saved in itertools.product(prepared, latest):
         each.batches.epoch.take_match_of(saved)
@@ -152,8 +155,9 @@ def _load_prepared(position: Position, state: Saved) -> None:
     _load(position, state)
     if "outdated" in state:
         _resume.outdated.add(position)
+    if finished := _is_finished(position):  # Its loop may have stayed open after its last batch.
+        _resume.finished.add(position)
     if position.consumed and not position.trains:
-        finished = _is_finished(position)  # Its loop may have stayed open after its last batch.
         _resume.waiting[position] = state.get("idle", finished) or (finished and _resume.training)
 
 
@@ -173,7 +177,8 @@ def _stop_sharing(position: Position) -> None:
             _resume.replaced.add(each)
 
 
-def before_loop(position: Position) -> None:
+def before_loop(position: Position) -> bool:
+    """Returns whether the loop goes on from a state that may be that of a validation."""
     if position in _resume.replaced:
         raise RuntimeError(
             "after load_state, a newer loader of this epoch went on from this loader's state: give "
@@ -181,9 +186,12 @@ def before_loop(position: Position) -> None:
         )
     if position in _resume.sharing:
         _stop_sharing(position)
+    if position in _resume.finished and _resume.stepped:  # The run has left that loop behind.
+        _resume.outdate(position)
+    _resume.finished.discard(position)
     _resume.outdated.discard(position)
     if position not in _resume.waiting:
-        return
+        return False
     if _resume.has_left_behind(position):
         position.clear()
     elif not _resume.waiting[position]:
@@ -199,7 +207,7 @@ def before_loop(position: Position) -> None:
             "give `prepare` only the loader that trains"
         )
     _resume.begun = True
-    del _resume.waiting[position]
+    return not _resume.waiting.pop(position)
 
 
 _looping: list["LoopEnd"] = []  # The last is the one that was last asked for a batch.
@@ -220,9 +228,10 @@ def _watch_optimizers() -> None:
 class LoopEnd:
     """Tells `gather_for_metrics` what is padding, and `accumulate` when the loop ends."""
 
-    def __init__(self, position: Position) -> None:
+    def __init__(self, position: Position, skipped: int) -> None:
+        """The loop may leave `skipped` records out only if it turns out to train."""
         _watch_optimizers()
-        self._position, self.saw_step = position, False
+        self._position, self._skipped, self.saw_step = position, skipped, False
         _looping.append(self)
         self.end_of_dataloader, self.remainder = False, 0
         self._gradients = sys.modules["accelerate.state"].GradientState()
@@ -238,7 +247,7 @@ class LoopEnd:
         _looping.remove(self)
         _looping.append(self)
         if self.saw_step:
-            self._position.trains = _resume.training = True
+            self._position.trains = _resume.training = _resume.stepped = True
 
     def note_batch(self, start: int) -> None:
         batches = self._position.batches
@@ -246,6 +255,16 @@ class LoopEnd:
         records = len(batches.epoch) - start
         self.remainder = records if records < batches.global_batch_size else 0
         _resume.training |= _resume.begun
+
+    def check_whole(self) -> None:
+        skipped, self._skipped = self._skipped, 0
+        others_train = any(each.trains for each in _prepared(_resume.accelerator()))
+        if skipped and others_train and not self.saw_step:
+            raise RuntimeError(
+                f"this loop did not train, and lacked its first {skipped} records, since an "
+                "iterator of its loader was unfinished at save_state: give `prepare` only the "
+                "loader that trains"
+            )
 
     def close(self) -> None:
         _looping.remove(self)

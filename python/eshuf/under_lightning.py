@@ -18,6 +18,7 @@ from eshuf.position import Position
 _PACKAGES = ("lightning.pytorch", "pytorch_lightning")
 _FIT_LOOPS = [f"{package}.loops.fit_loop" for package in _PACKAGES]
 _COMBINERS = [f"{package}.utilities.combined_loader" for package in _PACKAGES]
+_FINDERS = [f"{each}.callbacks.{x}_finder" for each in _PACKAGES for x in ("lr", "batch_size")]
 _STAGES = ("ready", "started", "processed", "completed")
 
 
@@ -29,6 +30,7 @@ def notice(loader: object) -> None:
     fit = calls[0][0]
     if not _trains_on(fit, loader):
         return
+    _outlast_finder(fit)
     for position in _positions(fit):
         position.progress = _Progress(fit)
     _before(fit, "teardown", partial(_keep_last_states, fit))
@@ -42,6 +44,23 @@ def notice(loader: object) -> None:
         if any("consumed" in state for state in states):
             fit._combined_loader_states_to_load = []
             _before(fit, "reset", _Resume(fit, states).apply)
+
+
+def _outlast_finder(fit: Any) -> None:  # noqa: ANN401
+    """A finder ends by restoring a checkpoint of its own, which drops the one that the run is yet
+    to resume from. So that one is put back."""
+    connector = fit.trainer._checkpoint_connector
+    kept = connector._loaded_checkpoint, connector._ckpt_path
+
+    def restore(*arguments: object) -> None:
+        del connector.restore
+        connector.restore(*arguments)
+        connector._loaded_checkpoint, connector._ckpt_path = kept
+        fit._combined_loader = None
+
+    if connector._loaded_checkpoint and any(calls_from(*_FINDERS)):
+        connector.restore = restore
+        _before(fit.trainer, "_run_stage", partial(vars(connector).pop, "restore", None))
 
 
 def _trains_on(fit: Any, loader: object) -> bool:  # noqa: ANN401

@@ -221,6 +221,8 @@ def test_python_goes_on_after_what_was_consumed(cluster, name):
     first = client.submit(name, seed=3, repeat=[0.3]).wait()
     second = client.submit(name, seed=3, epoch=1, repeat=[0.7], consumed=[0.3]).wait()
     assert sorted(map(int, [*first, *second])) == list(range(500))
+    summed = client.submit(name, seed=3, epoch=1, repeat=[0.7], consumed=[0.1 + 0.2]).wait()
+    assert summed.digest == second.digest
     with pytest.raises(ValueError, match="same place"):
         next(client.epochs(name, range(2), seed=3, consumed=[0.3]))
 

@@ -282,14 +282,27 @@ def test_persistent_workers_follow_a_new_rank(epoch, monkeypatch, kind):
     assert batches == [batch[SIZE // 2 :] for batch in EXPECTED]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a dataset has one count for all")
-def test_a_look_during_a_plain_loop_does_not_move_the_state(epoch):
-    loader = plain(dataset_of(epoch))
-    loop = iter(loader)
-    for _ in range(6):
-        next(loop)
+def test_plain_persistent_workers_keep_a_given_rank(epoch, monkeypatch):
+    dataset = EpochDataset(epoch, SIZE, tail="drop", rank=1, ranks=2)
+    loader = plain(dataset, num_workers=1, persistent_workers=True)
     next(iter(loader))
-    assert loader.dataset.state_dict()["consumed"] == 6 * SIZE
+    monkeypatch.setenv("RANK", "1")
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    assert list(loader) == [batch[SIZE // 2 :] for batch in EXPECTED]
+
+
+def test_a_plain_loop_goes_on_after_a_look_but_not_after_its_state(epoch):
+    loader = plain(dataset_of(epoch))
+    next(kept := iter(loader))
+    loop = iter(loader)
+    assert [next(loop), next(iter(loader)), next(loop)] == [EXPECTED[0], *EXPECTED[:2]]
+    assert (loader.dataset.state_dict()["consumed"], next(loop)) == (2 * SIZE, EXPECTED[2])
+    next(iter(loader))
+    loader.dataset.state_dict()
+    for each in loop, loop, kept:
+        with pytest.raises(RuntimeError, match="of another loop"):
+            next(each)
+    assert list(loader) == EXPECTED
 
 
 def test_a_loop_without_workers_begins_at_its_first_batch(epoch):

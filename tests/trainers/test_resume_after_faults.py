@@ -139,6 +139,17 @@ def test_lightning_does_not_guess_the_place_in_a_checkpoint_without_a_state(tmp_
     assert fit(tmp_path, told) == {1}
 
 
+@pytest.mark.parametrize("finder", ["LearningRateFinder", "BatchSizeFinder"])
+def test_lightning_resumes_beside_a_finder(tmp_path, make, monkeypatch, finder):
+    options = {"num_training_steps": 7, "update_attr": False} if "Rate" in finder else {}
+    make_finder = partial(getattr(lightning.pytorch.callbacks, finder), **options)
+    monkeypatch.setattr(Counter, "configure_callbacks", lambda _: make_finder())
+    monkeypatch.setattr(Counter, "batch_size", BATCH, raising=False)
+    for faults in {(0, 1): stop}, {(0, 4): stop}, {(2, 1): stop}:
+        fit(tmp_path, make, faults, default_root_dir=tmp_path)
+    assert fit(tmp_path, make, default_root_dir=tmp_path) == {1}
+
+
 def test_lightning_needs_no_state_between_epochs(tmp_path, make):
     fit(tmp_path, make, {(0, 4): stop})
     fit(tmp_path, fail)
@@ -297,19 +308,7 @@ def test_no_loop_outlasts_load_state(epochs, tmp_path, later, done):  # noqa: F8
         next(loop)
 
 
-@pytest.mark.parametrize(
-    "validates",
-    [
-        "in a new loop",
-        "by count",
-        pytest.param(
-            "not yet",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="it looks like a second training loader"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("validates", ["in a new loop", "by count"])
 def test_accelerate_validates_in_full_despite_a_kept_iterator(epochs, tmp_path, validates):  # noqa: F811
     accelerator, training, validation = prepared(epochs)
     next(kept := iter(validation))
@@ -368,3 +367,48 @@ def test_accelerate_validates_in_full_if_it_validates_before_each_step(epochs, t
     accelerator, training, validation = prepared(epochs)
     accelerator.load_state(tmp_path)
     assert (train(training), len([*validation])) == (1, 3)
+
+
+@pytest.mark.parametrize("steps", [1, 2])
+def test_accelerate_reports_a_validation_that_a_kept_iterator_shortened(epochs, tmp_path, steps):  # noqa: F811
+    accelerator, training, validation = prepared(epochs)
+    next(kept := iter(validation))
+    train(loop := iter(training), steps)
+    accelerator.save_state(tmp_path)
+    del kept, loop
+    accelerator, training, validation = prepared(epochs)
+    accelerator.load_state(tmp_path)
+    assert train(training) == 3 - steps
+    with pytest.raises(RuntimeError, match="lacked its first 34 records"):
+        list(validation)
+    assert len([*validation]) == 3
+
+
+@pytest.mark.parametrize("stop_in", [0, 1])
+def test_accelerate_resumes_two_loaders_that_train_in_turn(epochs, tmp_path, stop_in):  # noqa: F811
+    accelerator, *loaders = prepared(epochs)
+    assert [*map(train, loaders + loaders[:stop_in])] == [3] * (2 + stop_in)
+    train(loop := iter(loaders[stop_in]), 1)
+    accelerator.save_state(tmp_path)
+    del loop
+    accelerator, *loaders = prepared(epochs)
+    accelerator.load_state(tmp_path)
+    assert [*map(train, loaders * 2)] == [[2, 3, 3, 3], [0, 2, 3, 3]][stop_in]
+
+
+def test_accelerate_gives_a_later_loader_no_finished_state(epochs, tmp_path):  # noqa: F811
+    accelerator = accelerate.Accelerator(cpu=True)
+    train(accelerator.prepare(loader_of(epochs[0])))
+    accelerator.save_state(tmp_path)
+    loaders = accelerator.prepare(loader_of(epochs[1]), loader_of(epochs[0]))
+    accelerator.load_state(tmp_path)
+    assert [*map(train, loaders)] == [3, 3]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Lightning begins the next epoch")
+def test_a_second_fit_finishes_the_epoch_that_max_steps_cut_short(tmp_path, make):
+    def go_on(trainer):
+        trainer.fit_loop.epoch_loop.max_steps = -1
+        trainer.fit(trainer.lightning_module)
+
+    assert fit(tmp_path, make, then=go_on, max_steps=7) == {1}

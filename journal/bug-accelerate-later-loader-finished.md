@@ -1,0 +1,18 @@
+# Under Accelerate, a later loop was empty after a resume
+
+**Found by** random chains of saves and resumes, which the developer (a model) wrote. Five of 1,200 showed it.
+
+**How it showed.** A process went back to a checkpoint, and prepared a loader for a later pass over a finished epoch. That
+pass had no batches. Two loaders that train in turn show it in a new process too: after a stop within the first one's
+second pass, the other's second pass was empty.
+
+**Cause.** A restored state waited for its loader's next loop, however far the run had come by then.
+
+**Fix.** An empty loop is right only while the run is finding its way back to where it was saved. Once an optimizer has
+stepped within a loop, a loader that was restored without a batch left begins anew. That is decided when its loop
+begins. To clear it at the step would change the next checkpoint, and a resume from that would repeat the finished pass.
+
+**Test.** `test_accelerate_gives_a_later_loader_no_finished_state` and `test_accelerate_resumes_two_loaders_that_train_in_turn`.
+
+**Limit.** If two loaders that are used again were both saved after their last batch, both give an empty loop, as any
+loader does from such a state. The manual's recipe makes a new loader for each epoch.
