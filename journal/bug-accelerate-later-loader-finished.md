@@ -12,7 +12,13 @@ second pass, the other's second pass was empty.
 stepped within a loop, a loader that was restored without a batch left begins anew. That is decided when its loop
 begins. To clear it at the step would change the next checkpoint, and a resume from that would repeat the finished pass.
 
-**Test.** `test_accelerate_gives_a_later_loader_no_finished_state` and `test_accelerate_resumes_two_loaders_that_train_in_turn`.
+That left two chains, in which all loaders had finished and no step came first. An earlier `load_state` had marked the
+later loader as outdated, so the checkpoint hid that two loaders read that epoch. It now keeps its start in checkpoints,
+and `load_state` raises its error about unclear states. Of 2,000 chains none is wrong. That error meets 278, all of which
+prepare several loaders of one epoch.
+
+**Test.** `test_accelerate_gives_a_later_loader_no_finished_state`, `test_accelerate_resumes_two_loaders_that_train_in_turn` and
+`test_accelerate_does_not_guess_between_a_finished_and_a_later_loader`.
 
 **Limit.** If two loaders that are used again were both saved after their last batch, both give an empty loop, as any
 loader does from such a state. The manual's recipe makes a new loader for each epoch.

@@ -173,7 +173,9 @@ def _stop_sharing(position: Position) -> None:
     for each in [x for x in same if x in _resume.sharing]:
         loses = each.consumed and not _resume.has_left_behind(each)
         _resume.outdate(each)
-        if loses and same.index(each) < same.index(position):
+        if same.index(each) > same.index(position):
+            _resume.outdated.remove(each)  # Its turn is yet to come, so checkpoints must show it.
+        elif loses:
             _resume.replaced.add(each)
 
 

@@ -412,3 +412,19 @@ def test_a_second_fit_finishes_the_epoch_that_max_steps_cut_short(tmp_path, make
         trainer.fit(trainer.lightning_module)
 
     assert fit(tmp_path, make, then=go_on, max_steps=7) == {1}
+
+
+def test_accelerate_does_not_guess_between_a_finished_and_a_later_loader(epochs, tmp_path):  # noqa: F811
+    def make():
+        return accelerator.prepare(*map(loader_of, [*epochs[:2], epochs[0]]))
+
+    accelerator = accelerate.Accelerator(cpu=True)
+    make()
+    accelerator.save_state(tmp_path)
+    loaders = make()
+    accelerator.load_state(tmp_path)
+    assert [*map(train, loaders[:2])] == [3, 3]
+    accelerator.save_state(tmp_path)
+    make()
+    with pytest.raises(RuntimeError, match="which saved state is whose"):
+        accelerator.load_state(tmp_path)
