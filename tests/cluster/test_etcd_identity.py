@@ -103,12 +103,13 @@ def test_no_member_follows_a_host_that_was_started_with_only_its_own_name(nodes,
     nodes.hosts = hosts
     assert not etcd_has(nodes.member(0), b"fact")
 
+    def decisions():
+        return nodes.logged(1, "etcd_waiting") + nodes.logged(1, "etcd_rejoining")
+
     nodes.disk(1).rename(tmp_path / "disk")
+    at_the_founding = decisions()
     nodes.launch(1)
-    wait_until(
-        lambda: nodes.logged(1, "etcd_waiting") or nodes.logged(1, "etcd_rejoining"),
-        "the member with an empty disk has decided",
-    )
+    wait_until(lambda: decisions() > at_the_founding, "the member with an empty disk has decided")
     nodes.halt(1)
     shutil.rmtree(nodes.disk(1))
     (tmp_path / "disk").rename(nodes.disk(1))
