@@ -294,3 +294,47 @@ def test_a_full_worker_serves_an_epoch_with_many_dictionaries(cluster):
     assert shard.status == 200, shard.body
     same = shard.body == b"".join(order) and unpack_records(by_position.body, end) == order[:end]
     assert same
+
+
+def has_no_room(cluster):
+    urls = [f"http://{one.address}/v1/workers" for one in cluster.coordinators]
+    listed = [json.loads(cluster.request("GET", url).body)["workers"][3] for url in urls]
+    return all(worker["disk_free_bytes"] < 1000 for worker in listed)
+
+
+def test_a_job_on_a_missing_file_fails_beside_a_full_disk(cluster, tmp_path):
+    cluster.add_workers(4, megabytes=100)
+    path = write_records(tmp_path / "a.txt", [b"%d\n" % number for number in range(1000)])
+    cluster.run("dataset", "add", "data", path, "--in-place")
+    path.unlink()
+    with kept_full(cluster, cluster.workers[3]):
+        wait_until(lambda: has_no_room(cluster), "the coordinators know")
+        job = cluster.json("submit", "data", "--seed=1")["job"]
+        wait_until(lambda: cluster.json("status", job)["state"] == "failed", "the job has failed")
+        assert "a.txt" in cluster.json("status", job)["error"]
+
+
+def test_a_job_waits_if_only_a_full_machine_has_its_files(cluster, tmp_path):
+    cluster.add_workers(4, megabytes=100)
+    records = made_up.typical(1000)
+    path = write_records(tmp_path / "mount" / "a.txt", records)
+    cluster.run("dataset", "add", "data", path, "--in-place")
+    for worker in cluster.workers[:3]:
+        worker.kill()
+    enter = cluster.enter
+    hide = f'mount -t tmpfs none {path.parent} && exec "$@"'
+    cluster.enter = [*enter, "unshare", "--mount", "sh", "-c", hide, "sh"]
+    cluster.up()
+    cluster.enter = enter
+    with kept_full(cluster, cluster.workers[3]):
+        wait_until(lambda: has_no_room(cluster), "the coordinators know")
+        job = cluster.json("submit", "data", "--seed=1")["job"]
+
+        def has_waited():
+            status = cluster.json("status", job)
+            assert status["state"] != "failed", status
+            return cluster.logged("job_gives_way") > 0 or status["state"] == "committed"
+
+        wait_until(has_waited, "the job has given way")
+    cluster.run("wait", job)
+    assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))

@@ -6,7 +6,7 @@ import signal
 import pytest
 from test_hanging_files import RECORDS, assert_shuffled, flag  # noqa: F401
 
-from harness import wait_until
+from harness import logged, wait_until
 
 
 @pytest.fixture
@@ -44,3 +44,21 @@ def test_a_worker_whose_disk_hangs_ends_at_sigterm(cluster, flag):  # noqa: F811
     worker = cluster.workers[0]
     os.kill(worker.pid, signal.SIGTERM)
     wait_until(lambda: not worker.alive(), "the worker has ended")
+
+
+def test_health_fails_while_all_disks_hang(flag, start_cluster):  # noqa: F811
+    cluster = start_cluster()
+    for worker in cluster.workers:
+        worker.kill()
+    cluster.environment["HANGING_FOLDER"] = f"{cluster.folder}/worker-"
+    cluster.up()
+    flag.touch()
+    try:
+        wait_until(lambda: logged(cluster.folder, "disk_stalls") >= 3, "all disks stall")
+
+        def names_all():
+            return cluster.attempt("health").stdout.count(b"hang") >= 3
+
+        wait_until(names_all, "health names the disks")
+    finally:
+        flag.unlink()

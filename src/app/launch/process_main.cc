@@ -145,6 +145,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     ReportUsage(heartbeat);
     heartbeat.set_version(ESHUF_VERSION);
     if (first_name != process.name) heartbeat.set_first_name(first_name);
+    heartbeat.set_certificate_begins(certificate.begins);
     heartbeat.set_certificate_expires(certificate.expires);
     heartbeat.set_certificate_misnamed(certificate.misnamed);
     heartbeat.mutable_ips()->Add(ips.begin(), ips.end());

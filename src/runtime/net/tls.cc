@@ -158,10 +158,14 @@ CertificateState InspectCertificate(const std::string& certificate_pem, const st
       .expires = INT64_MAX,
       .misnamed = X509_check_ip_asc(own, host.c_str(), 0) != 1 &&
                   X509_check_host(own, host.data(), host.size(), 0, nullptr) != 1};
+  const auto seconds_of = [&](const ASN1_TIME* time) -> int64_t {
+    std::tm fields{};
+    Require(ASN1_TIME_to_tm(time, &fields) == 1, kWhat);
+    return timegm(&fields);
+  };
   for (const Certificate& certificate : chain) {
-    std::tm end{};
-    Require(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &end) == 1, kWhat);
-    state.expires = std::min<int64_t>(state.expires, timegm(&end));
+    state.expires = std::min(state.expires, seconds_of(X509_get0_notAfter(certificate.get())));
+    state.begins = std::max(state.begins, seconds_of(X509_get0_notBefore(certificate.get())));
   }
   return state;
 }

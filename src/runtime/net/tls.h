@@ -29,6 +29,7 @@ struct TlsServerOptions {
 // What makes clients refuse a certificate although they trust its authority.
 struct CertificateState {
   int64_t expires = 0;  // Unix seconds, of whichever in the chain expires first. 0 without TLS.
+  int64_t begins = 0;   // Of whichever begins last.
   bool misnamed = false;
 };
 

@@ -23,6 +23,7 @@ using nlohmann::json;
 constexpr Duration kLookLasts = 2s;
 constexpr Duration kProbePatience = 1500ms;
 constexpr Duration kReportPatience = 2s;
+constexpr int64_t kClockSlackSeconds = 60;  // The cluster's clock lags a little.
 constexpr size_t kNamesShownMax = 5;
 
 // Each step fills in its part of the answer, and adds what is wrong there.
@@ -39,6 +40,7 @@ class Look {
     co_await steps.Join();
     Workers();
     ProblemWith("processes whose TLS certificate has expired; renew it and restart them", expired_);
+    ProblemWith("processes whose TLS certificate is not yet valid", early_);
     ProblemWith("processes whose TLS certificate lacks the name that they advertise", misnamed_);
     if (versions_.size() > 1) Problem("processes run different versions of eshuf");
     health_.update(
@@ -115,6 +117,7 @@ class Look {
     const int64_t expires = report.certificate_expires();
     const int64_t now = coordinator_->clock().IfKnown().value_or(0);
     if (expires != 0 && expires < now) expired_.push_back(name);
+    if (now != 0 && report.certificate_begins() > now + kClockSlackSeconds) early_.push_back(name);
     if (report.certificate_misnamed()) misnamed_.push_back(name);
   }
 
@@ -133,7 +136,8 @@ class Look {
       }
       if (!member->live) continue;
       ++(drains ? draining : live);
-      const std::string& failure = member->heartbeat.disk_failure();
+      std::string failure = member->heartbeat.disk_failure();
+      if (failure.empty() && member->heartbeat.disk_stalls()) failure = "it hangs, or is very slow";
       if (!failure.empty() && !drains) failing.push_back(fmt::format("{} ({})", name, failure));
       NoteCertificate(name, member->heartbeat);
       ++versions_[member->heartbeat.version()];
@@ -219,6 +223,7 @@ class Look {
   const Board* board_;
   LossWatch* losses_;
   std::vector<std::string> expired_;
+  std::vector<std::string> early_;
   std::vector<std::string> misnamed_;
   json health_{{"teams", json::array()}};
   std::set<std::string> problems_;

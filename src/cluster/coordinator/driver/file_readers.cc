@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/coordinator/driver/run_placer.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
 
 namespace eshuf {
@@ -38,6 +39,17 @@ std::vector<const Member*> FileReaders::Of(uint32_t dataset) {
   }
   std::erase_if(readers, [this](const Member* one) { return !crew_->Reachable(one->id()); });
   return readers;
+}
+
+WorkerId FileReaders::WitnessAmong(uint32_t dataset, const std::vector<const Member*>& readers) {
+  const auto found = refusals_.find(dataset);
+  if (found == refusals_.end()) return kNobody;
+  for (const Member* reader : readers) {
+    if (found->second.witnesses.try_emplace(reader->id(), round_).first->second == round_) {
+      return reader->id();
+    }
+  }
+  return kNobody;
 }
 
 std::string FileReaders::RefusalOf(uint32_t dataset) const {

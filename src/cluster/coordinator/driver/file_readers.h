@@ -24,6 +24,11 @@ class FileReaders {
   // on most of the machines, and no other may be restarting.
   std::vector<const Member*> Of(uint32_t dataset);
 
+  // One of `readers`, none of which has room, to try all the same, or kNobody. It reads before it
+  // writes, so it can still refuse. Each is named only until the next call of EndRound.
+  WorkerId WitnessAmong(uint32_t dataset, const std::vector<const Member*>& readers);
+  void EndRound() { ++round_; }
+
   // The latest cause, or empty.
   [[nodiscard]] std::string RefusalOf(uint32_t dataset) const;
 
@@ -31,11 +36,13 @@ class FileReaders {
   struct Refusals {
     std::set<WorkerId> workers;
     std::string why;
+    std::map<WorkerId, uint64_t> witnesses;  // With the round in which each was tried.
   };
 
   Fleet fleet_;
   Crew* crew_;
   std::map<uint32_t, Refusals> refusals_;
+  uint64_t round_ = 0;
 };
 
 }  // namespace eshuf

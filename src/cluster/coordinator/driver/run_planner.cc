@@ -177,6 +177,7 @@ void RunPlanner::Assign(SlotRange gap) {
   }
   AddRuns(range, range_worker);
   next_reader_ += DivideUp(dealt, stretch);
+  readers_.EndRound();
 }
 
 WorkerId RunPlanner::FindRoom(uint32_t slot, WorkerId previous,
@@ -188,7 +189,7 @@ WorkerId RunPlanner::FindRoom(uint32_t slot, WorkerId previous,
   for (const Member* reader : readers) {
     if (crew_->room().Has(reader->id(), run_bytes)) return reader->id();
   }
-  return kNobody;
+  return readers_.WitnessAmong(slots_->dataset(slot), readers);
 }
 
 // Cuts a worker's stretch of slots into as few runs as its memory allows.

@@ -27,6 +27,7 @@ Task<pb::ProbeReply> Presence::Answer(const pb::Probe& probe) {
   reply.set_incarnation(self());
   reply.set_name(self_.name());
   reply.set_version(ESHUF_VERSION);
+  reply.set_certificate_begins(coordinator_->options.certificate.begins);
   reply.set_certificate_expires(coordinator_->options.certificate.expires);
   reply.set_certificate_misnamed(coordinator_->options.certificate.misnamed);
   reply.set_ready(IsFit(self()));

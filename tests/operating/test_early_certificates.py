@@ -1,9 +1,12 @@
+"""A certificate that begins later."""
+
 import datetime
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
-from open_bugs import open_bug, the_bug, within
 from test_launch import make_certificate, make_nodes  # noqa: F401
+
+from harness import wait_until
 
 
 def valid_from_tomorrow(certificate, key):
@@ -21,7 +24,6 @@ def valid_from_tomorrow(certificate, key):
     certificate.write_bytes(new.public_bytes(serialization.Encoding.PEM))
 
 
-@open_bug("a node reports only when its certificate ends")
 def test_health_names_a_certificate_that_is_not_yet_valid(make_nodes, tmp_path):  # noqa: F811
     nodes = make_nodes(named=1)
     certificate, key = make_certificate(tmp_path, nodes.host(0))
@@ -34,5 +36,5 @@ def test_health_names_a_certificate_that_is_not_yet_valid(make_nodes, tmp_path):
     place = ["--listen", nodes.host(1), "--advertise", nodes.host(1)]
     nodes.launch(1, *place, "--tls-cert", early, "--tls-key", early_key)
     nodes.await_workers(2)
-    with the_bug():
-        assert within(5, lambda: b"certificate" in nodes.attempt("health").stdout)
+    wait_until(lambda: b"not yet valid" in nodes.attempt("health").stdout, "health says so")
+    assert nodes.attempt("health").returncode != 0
