@@ -96,3 +96,12 @@ As strict as before, or stricter:
   an error in the next batch, leaves the same three batches trained. The helper `fit` does nothing new unless asked.
 - `test_a_restore_keeps_the_latest_drains` gained a worker's case, and waits for its two marks too.
 - `hanging_mount.c`, `drop_connections_to` and `stored_cluster.py` gained options that earlier tests do not use. All other changes add tests.
+
+## From cd5c685 to 45cfec3
+
+A developer (a model) who wrote none of them read these changes. No check was lost.
+
+- Three tests of restores required that a removed dataset come back without its shares. They now require that it not come back, and a
+  new case keeps the check of the shares.
+- The test of a host with a wrong list waits for a new decision of the member, where an old line in its log could end the wait.
+- Two expected failures of trainers became tests that require an error, which is what the package promises where it cannot be right.

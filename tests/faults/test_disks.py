@@ -336,5 +336,6 @@ def test_a_job_waits_if_only_a_full_machine_has_its_files(cluster, tmp_path):
             return cluster.logged("job_gives_way") > 0 or status["state"] == "committed"
 
         wait_until(has_waited, "the job has given way")
+    cluster.shell(f"rm {cluster.workers[3].dir}/filler")
     cluster.run("wait", job)
     assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))
