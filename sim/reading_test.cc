@@ -1,4 +1,5 @@
 // What a frozen process and small steps cost readers, in virtual time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <memory>
@@ -97,6 +98,44 @@ TEST(Reading, ASoleHolderThatAnswersLateIsAskedOnce) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     EXPECT_EQ(Play(seed, plan, ReadFromAfar).violation, "");
   }
+}
+
+// The slow machine answers within every time limit.
+Task<> ReadBesideASlowHolder(Cluster& cluster, ApiClient& api, bool spare, double& slowdown) {
+  co_await AddDataset(api, "data", 8'000'000, 8);
+  co_await TimeJob(api, "data", "1", spare);
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  while ((co_await api.Get("/v1/jobs/" + job)).at("all_copies") != true) {
+    co_await api.host().Sleep(1s);
+  }
+  double healthy = 0;
+  co_await TimeRead(api, job, healthy);
+  const size_t slow = *PlacesOf(cluster, "/s-").begin()->second.begin();
+  cluster.machines[slow].workers.front().process.network().slowness = 20;
+  co_await TimeRead(api, job, slowdown);
+  slowdown /= healthy;
+}
+
+double SlowdownByASlowHolder(uint64_t seed, bool spare) {
+  ClusterPlan plan;
+  plan.machines = 3;
+  plan.links.delay = 5ms;
+  double slowdown = 0;
+  const Script script = [&](Cluster& cluster, ApiClient& api) {
+    return ReadBesideASlowHolder(cluster, api, spare, slowdown);
+  };
+  EXPECT_EQ(Play(seed, plan, script).violation, "");
+  return slowdown;
+}
+
+TEST(Reading, ASlowHolderIsSeldomAskedWhileAnotherHasACopy) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) EXPECT_LT(SlowdownByASlowHolder(seed, true), 2);
+}
+
+// Expected to fail, see journal/bug-slow-sole-holder.md.
+TEST(OpenBug, TheSegmentsOfASlowSoleHolderAreRebuilt) {
+  const double slowdown = SlowdownByASlowHolder(1, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 5), "slowdown");
 }
 
 }  // namespace

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kDistrust = 60s;
 constexpr size_t kNearReadsMax = 2;  // At one worker.
 
+// A slow holder takes about one part in this many of a reader's time.
+constexpr int kRestPerReadTime = 16;
+
 // Requests, acknowledgements and handshakes wait in the same queues as data, so these are kept
 // short. A link gets one read for each kWindowMin of the window.
 constexpr size_t kWindowMin = 8;
@@ -26,7 +29,8 @@ HolderChooser::Turn::Turn(HolderChooser& chooser, std::span<const Holder> holder
     const bool own = holder.peer.id() == chooser.worker_;
     const std::string host = own ? "" : SplitAddress(address).host;
     const bool near = own || chooser.own_hosts_.contains(host);
-    ways_.push_back({&holder, near, &chooser.reads_[near ? address : host]});
+    ways_.push_back({&holder, near, &chooser.reads_[near ? address : host],
+                     &chooser.rested_at_[WorkerId(holder.peer.id())]});
   }
   // So that readers with the same choice spread over it.
   const auto first = static_cast<ptrdiff_t>(chooser.host_->Random() % ways_.size());
@@ -43,6 +47,7 @@ HolderChooser::Turn::~Turn() {
 Task<const Holder*> HolderChooser::Turn::Await() {
   if (!large_) {
     chosen_ = &chooser_->BestWay(*this);
+    began_ = chooser_->host_->Now();
     co_return chosen_->holder;
   }
   chooser_->waiting_.push_back(*this);
@@ -59,6 +64,7 @@ void HolderChooser::Turn::Settle(bool succeeded) {
     return;
   }
   chooser_->failed_at_.erase(id);
+  *chosen_->rested_at = now + kRestPerReadTime * (now - began_);
   if (!large_ || chosen_->near) return;
   chooser_->window_.Note(now - began_);
   chooser_->call_times_.Note(now - began_);
@@ -75,7 +81,8 @@ const HolderChooser::Turn::Way& HolderChooser::BestWay(const Turn& turn) const {
     const WorkerId id(way.holder->peer.id());
     const auto failed = failed_at_.find(id);
     const bool distrusted = failed != failed_at_.end() && host_->Now() - failed->second < kDistrust;
-    return std::tuple(id != worker_, way.holder->silent, distrusted, !way.near, *way.reads);
+    return std::tuple(id != worker_, way.holder->silent, distrusted, !way.near, *way.reads,
+                      *way.rested_at);
   });
 }
 

@@ -26,6 +26,8 @@ struct Holder {
 // A holder on the reader's machine comes first, since it costs no link anything. Other reads wait
 // for room in a window, and each place goes to the machine with the fewest reads under way. So
 // reads far ahead keep idle links busy, and a link that others crowd gets only what it alone has.
+// Among equals, a holder rests in proportion to how long its last read took, so a slow one is
+// asked seldom, but often enough to notice that it has recovered.
 class HolderChooser {
  public:
   // One read's wait for a holder, and then its place until it is destroyed.
@@ -50,6 +52,7 @@ class HolderChooser {
       const Holder* holder;
       bool near;
       size_t* reads;  // Under way on that link, or at that worker if it is near.
+      Instant* rested_at;
     };
 
     HolderChooser* chooser_;
@@ -80,6 +83,7 @@ class HolderChooser {
   size_t in_window_ = 0;
   std::map<std::string, size_t> reads_;
   std::map<WorkerId, Instant> failed_at_;
+  std::map<WorkerId, Instant> rested_at_;
   UnlinkingList<Turn> waiting_;  // Oldest first.
 };
 
