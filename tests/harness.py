@@ -62,11 +62,11 @@ def write_records(path, records):
     return path
 
 
-def flip_a_bit(path):
+def flip_a_bit(path, offset=None):
     """As a failing disk does: the file keeps its size and its time."""
     status = path.stat()
     with path.open("r+b") as file:
-        file.seek(random.Random(1).randrange(status.st_size // 2))
+        file.seek(random.Random(1).randrange(status.st_size // 2) if offset is None else offset)
         byte = file.read(1)[0]
         file.seek(-1, 1)
         file.write(bytes([byte ^ 4]))

@@ -1,6 +1,7 @@
 """Losing workers or copies may cost time, but never a byte of what was committed."""
 
 import json
+import random
 from collections import Counter
 
 import pytest
@@ -169,6 +170,23 @@ def test_damaged_copies_are_never_served_and_are_replaced(
     assert cluster.run("cat", epoch.job) == b"".join(epoch.shards)
     wait_until_whole(cluster, epoch.job, cluster.workers, count_blocks(cluster.workers))
     assert [path.read_bytes() == good for path in first_copies(cluster, epoch.job)] == [True] * 2
+
+
+def test_verify_finds_damage_in_the_checksum_of_any_page(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.run(
+        "dataset",
+        "add",
+        "data",
+        "-",
+        input=random.Random(1).randbytes(500_000).hex("\n", 50).encode(),
+    )
+    job = cluster.shuffle("data", "--seed=1", "--shards=1")
+    cluster.run("wait", job, "--all-copies")
+    path = first_copies(cluster, job)[0]
+    trailer_bytes, checksum_bytes = 16, 4
+    flip_a_bit(path, path.stat().st_size - trailer_bytes - 3 * checksum_bytes)
+    assert cluster.json("verify", job)["copies_bad"] == 1
 
 
 def test_an_epoch_lost_with_its_document_is_shuffled_again(start_cluster, tmp_path, records):

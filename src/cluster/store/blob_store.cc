@@ -227,6 +227,14 @@ void BlobReader::ReadCheckingEveryPage(uint64_t offset, std::span<char> into) {
   }
 }
 
+void BlobReader::Verify(uint64_t offset, std::span<char> into) {
+  const size_t head = std::min<uint64_t>(into.size(), RoundUp(offset, page_bytes_) - offset);
+  const size_t pages = (into.size() - head) / page_bytes_ * page_bytes_;
+  Read(offset, into.first(head));
+  Read(offset + head + pages, into.subspan(head + pages));
+  if (pages > 0) ReadCheckingEveryPage(offset + head, into.subspan(head, pages));
+}
+
 uint32_t BlobReader::PrefixCrc(uint64_t size) {
   if (size == 0) return 0;
   char last = 0;

@@ -72,6 +72,9 @@ class BlobReader {
   // Fills `into` with checked bytes. Throws kInvalid if they pass the blob's end.
   void Read(uint64_t offset, std::span<char> into);
 
+  // The same, but also finds damage in the checksums of the pages between the two ends.
+  void Verify(uint64_t offset, std::span<char> into);
+
   // The CRC-32 of the blob's first `size` bytes.
   uint32_t PrefixCrc(uint64_t size);
 

@@ -98,7 +98,7 @@ class ReadService {
       const MemoryPool::Grant grant = co_await worker_->transfers.Take(kFrameBytes);
       const std::span<char> bytes = grant.bytes().first(std::min(kFrameBytes, summer.left()));
       co_await worker_->host.Offload([&] {
-        BlobReader(worker_->blobs, request.blob()).Read(offset, bytes);
+        BlobReader(worker_->blobs, request.blob()).Verify(offset, bytes);
         summer.Add(View(bytes));
       });
       offset += bytes.size();
