@@ -11,4 +11,5 @@ machines could store". The tester also had a script in which two of three disks 
 
 **Test.** `test_a_commit_waits_however_long_a_worker_gets_no_large_packets`.
 
-**Cost.** Such a job keeps its turn until the fault ends or it is cancelled. `health` does not name that worker.
+**Cost.** Such a job keeps its turn until the fault ends or it is cancelled. `health` does not name that worker:
+`test_health_names_a_worker_that_gets_no_large_packets` shows that, and is expected to fail.

@@ -17,4 +17,5 @@ call that hangs widens it by at least one level, so the threads stay few.
 
 **Left.** Three silent folders far apart still close all that lies under their common parent. A write that begins to hang
 in the middle of an export keeps that worker's turn for exports until it is left behind, after two minutes.
-`test_three_folders_that_hang_stop_nothing_beside_them` shows the former, and is expected to fail.
+`test_three_folders_that_hang_stop_nothing_beside_them` shows the former, and
+`test_an_export_whose_writes_hang_delays_no_other` the latter. Both are expected to fail.

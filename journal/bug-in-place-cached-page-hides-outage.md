@@ -15,5 +15,4 @@ The finder's script, with one file on ext4 on a loop device, now waits out an ou
 
 **Cost.** One more open for each probe, and up to 2 MiB to be read again.
 
-**What remains.** The kernel keeps pages that are dirty or that a process has mapped, and a file system may have a cache of its own.
-Those can still hide an outage. `O_DIRECT` was not tried.
+**What remains.** The kernel keeps pages that are dirty or that a process has mapped. See `bug-in-place-mapped-page-hides-outage.md`.

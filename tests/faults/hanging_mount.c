@@ -3,6 +3,7 @@
 // look-up of the name HANGING_NAME, if that is set. Whatever waits keeps touching the flag.
 // A file with the sticky bit has a sector that cannot be read, and one with the setuid bit
 // has no other. With the setgid bit, its first page is cached until somebody evicts it.
+// If others may execute it, that page is mapped, and only a direct read gets past it.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -38,7 +39,8 @@ ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
   hang_if_in_folder(descriptor);
   struct stat status;
   const mode_t mode = fstat(descriptor, &status) == 0 ? status.st_mode : 0;
-  if ((mode & S_ISGID) != 0 && offset + size <= 4096) {
+  const int direct = fcntl(descriptor, F_GETFL) & O_DIRECT;
+  if ((mode & (S_ISGID | S_IXOTH)) != 0 && !direct && offset + size <= 4096) {
     return syscall(SYS_pread64, descriptor, into, size, offset);
   }
   if ((mode & S_ISUID) != 0 || ((mode & S_ISVTX) != 0 && offset < 8192 && offset + size > 4096)) {

@@ -1,8 +1,11 @@
 #include "records/files/watched_storage.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 #include <utility>
 
 #include "records/files/local_storage.h"
@@ -149,6 +152,15 @@ void EvictWatched(const std::string& path, uint64_t offset) {
     const off_t begin = static_cast<off_t>(offset) / kHugePageBytes * kHugePageBytes;
     const posix::OpenFile file(path, O_RDONLY | O_NONBLOCK);
     posix_fadvise(file.get(), begin, kHugePageBytes, POSIX_FADV_DONTNEED);
+
+    // Mapped and dirty pages stay, but a direct read gets past them, where the mount allows one.
+    constexpr off_t kPageBytes = 4 * kKiB;
+    alignas(kPageBytes) std::array<char, kPageBytes> page{};
+    const off_t at = static_cast<off_t>(offset) / kPageBytes * kPageBytes;
+    if (fcntl(file.get(), F_SETFL, O_DIRECT | O_NONBLOCK) == 0 &&
+        pread(file.get(), page.data(), page.size(), at) < 0 && errno == EIO) {
+      throw SystemError(EIO, path);
+    }
   });
 }
 

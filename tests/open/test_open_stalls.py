@@ -1,0 +1,56 @@
+"""Open bugs in which a fault stalls more than it should, or goes unreported."""
+
+import os
+from types import SimpleNamespace
+
+from open_bugs import open_bug, the_bug, within
+from test_firewalls import cluster  # noqa: F401
+from test_hanging_files import RECORDS, flag  # noqa: F401
+
+from harness import wait_until, write_records
+
+
+@open_bug("heartbeats and the calls to a doubted worker fit into small packets")
+def test_health_names_a_worker_that_gets_no_large_packets(cluster):  # noqa: F811
+    def commit_is_refused():
+        return "could store" in cluster.json("status", job).get("waiting_for", "")
+
+    cluster.run("dataset", "add", "data", "-", input=b"\n".join(b"%d" % n for n in range(5000)))
+    cluster.drop_connections_to(cluster.workers[2], only="meta length > 1400")
+    job = cluster.json("submit", "data", "--seed=1", "--shards=1000")["job"]
+    wait_until(commit_is_refused, "the job waits for the worker")
+    with the_bug():
+        assert within(20, lambda: b"worker-2" in cluster.attempt("health").stdout)
+
+
+@open_bug("no coordinator calls the port on which a worker serves downloads")
+def test_health_names_a_worker_whose_download_port_is_blocked(cluster):  # noqa: F811
+    host, port = cluster.workers[2].address.split(":")
+    cluster.drop_connections_to(SimpleNamespace(address=f"{host}:{int(port) + 1}"))
+    with the_bug():
+        assert within(20, lambda: b"worker-2" in cluster.attempt("health").stdout)
+
+
+@open_bug("a write that hangs keeps its worker's turn for exports for two minutes")
+def test_an_export_whose_writes_hang_delays_no_other(start_cluster, tmp_path, flag):  # noqa: F811
+    def a_write_hangs():
+        return flag.stat().st_mtime > 0
+
+    one = start_cluster(workers=1, memory="64MB")
+    one.run("dataset", "add", "data", write_records(tmp_path / "a.txt", RECORDS))
+    large, small = one.shuffle("data", "--seed=1", "--shards=2000"), one.shuffle("data", "--seed=2")
+    silent = tmp_path / "mount" / "out"
+    exports = [one.start("export", large, silent)]
+    try:
+        wait_until(lambda: any(silent.glob("*.txt")), "the export has begun")
+        flag.touch()
+        os.utime(flag, (0, 0))
+        wait_until(a_write_hangs, "a write hangs")
+        exports.append(one.start("export", small, tmp_path / "sound"))
+        with the_bug():
+            assert within(30, lambda: any(tmp_path.glob("sound/*.txt")))
+    finally:
+        flag.unlink(missing_ok=True)
+        for export in exports:
+            export.kill()
+            export.communicate()
