@@ -1,6 +1,7 @@
 // Preloaded into a cluster, it makes every read and write under the folder HANGING_FOLDER wait for
 // as long as the file HANGING_FLAG exists, as a mount does whose server is gone. So does every
 // look-up of the name HANGING_NAME, if that is set. Whatever waits keeps touching the flag.
+// If HANGING_ONLY_WRITES is set, reads go on.
 // A file with the sticky bit has a sector that cannot be read, and one with the setuid bit
 // has no other. With the setgid bit, its first page is cached until somebody evicts it.
 // If others may execute it, that page is mapped, and only a direct read gets past it.
@@ -36,7 +37,7 @@ static void hang_if_in_folder(int descriptor) {
 }
 
 ssize_t pread(int descriptor, void* into, size_t size, off_t offset) {
-  hang_if_in_folder(descriptor);
+  if (getenv("HANGING_ONLY_WRITES") == NULL) hang_if_in_folder(descriptor);
   struct stat status;
   const mode_t mode = fstat(descriptor, &status) == 0 ? status.st_mode : 0;
   const int direct = fcntl(descriptor, F_GETFL) & O_DIRECT;

@@ -32,13 +32,14 @@ def test_health_names_a_worker_whose_download_port_is_blocked(cluster):  # noqa:
 
 
 @open_bug("a write that hangs keeps its worker's turn for exports for two minutes")
-def test_an_export_whose_writes_hang_delays_no_other(start_cluster, tmp_path, flag):  # noqa: F811
+def test_an_export_whose_writes_hang_delays_no_other(start_cluster, tmp_path, flag, monkeypatch):  # noqa: F811
     def a_write_hangs():
         return flag.stat().st_mtime > 0
 
+    monkeypatch.setenv("HANGING_ONLY_WRITES", "1")  # A read is left behind after 5 s.
     one = start_cluster(workers=1, memory="64MB")
     one.run("dataset", "add", "data", write_records(tmp_path / "a.txt", RECORDS))
-    large, small = one.shuffle("data", "--seed=1", "--shards=2000"), one.shuffle("data", "--seed=2")
+    large, small = one.shuffle("data", "--seed=1", "--shards=500"), one.shuffle("data", "--seed=2")
     silent = tmp_path / "mount" / "out"
     exports = [one.start("export", large, silent)]
     try:
