@@ -64,3 +64,8 @@ ssize_t pwrite(int descriptor, const void* from, size_t size, off_t offset) {
   hang_if_in_folder(descriptor);
   return syscall(SYS_pwrite64, descriptor, from, size, offset);
 }
+
+ssize_t write(int descriptor, const void* from, size_t size) {
+  if (getenv("HANGING_ONLY_WRITES") != NULL) hang_if_in_folder(descriptor);
+  return syscall(SYS_write, descriptor, from, size);
+}
