@@ -1,20 +1,15 @@
-# A restore brought back a removed dataset
+# A restore brings back a removed dataset
 
 **Found by** an independent tester (a model).
 
-**How it showed.** Two datasets were removed after a backup, and an epoch kept one of them. After the restore both were listed.
-The kept one took new jobs. The other's blocks were gone, so its jobs failed, and `health` failed for good.
+**How it shows.** Two datasets are removed after a backup, and an epoch keeps one of them. After the restore both are listed.
+The kept one takes new jobs. The other's blocks are gone, so its jobs fail, and `health` fails until it is removed again.
 
-**Cause.** A restore [removed only jobs again](bug-restore-revives-epoch.md). And a dataset that a job keeps is no finished owner.
+**Cause.** A restore [removes only jobs again](bug-restore-revives-epoch.md), since they can be made again.
 
-**Fix.** `dataset rm` tells the workers before it answers, under the inverse of the dataset's id. Before a restore ends, it removes
-each dataset that most of the answering machines know as removed or finished. One machine is not enough, since a dataset cannot be
-made again, and [a folder may be of another history](bug-abandoned-folder-removes-jobs.md).
+**A fix that failed.** `dataset rm` told the workers, under the inverse of the dataset's id, and a restore removed each dataset that most
+machines knew as removed. I took a majority for proof, but it lost data in two ways:
+[after an older backup](bug-old-backup-deletes-kept-dataset.md), and [after a lost removal](bug-restore-deletes-dataset-for-lost-removal.md).
+The workers' word does not say who still needs the data, nor whether the removal held. This bug loses nothing, so the fix is undone.
 
-**Not taken.** A mark in the list of revocations spreads from one folder to all, so one stray folder could have cost a dataset.
-
-**Test.** `test_a_restore_brings_back_no_dataset_whose_removal_most_machines_know` in `tests/operating/test_revoking.py`.
-
-**Cost.** `dataset rm` waits for each worker to sync a small file, for at most 1 s. That file grows by up to 16 bytes for each.
-
-**Limits.** The dataset comes back if half of the machines were emptied, or were down at `dataset rm` while a job keeps it.
+**Test.** `test_a_restore_brings_back_no_removed_dataset` in `tests/open/test_open_restores.py`, which is expected to fail.

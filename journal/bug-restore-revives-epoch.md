@@ -10,7 +10,7 @@ owner's signed addresses worked.
 **Fix.** Every worker keeps the ids of all finished owners in the file `finished`. `rm` tells the workers before it
 answers, and the janitor tells them of every other end within 5 s. Before a restore ends, it asks most machines which of
 its live owners are finished, and removes those jobs. The janitor asks each worker that comes later. Only jobs are removed
-this way, since they can be made again, and only on the word of a file whose checksum is right. [Datasets](bug-restore-revives-dataset.md) need more.
+this way, since they can be made again, and only on the word of a file whose checksum is right.
 
 **Not taken.** A mark for each removed job in the list of revocations would grow with every epoch, in etcd too. Ids are
 given out in order, so ranges of finished ids are hardly more than the owners that still live.

@@ -178,6 +178,7 @@ def test_backups_after_a_restore_into_a_cleared_cluster_can_be_restored(start_cl
     cluster.run("backup", path)
     cluster.run("dataset", "rm", "data")
     wait_until(lambda: cluster.attempt("restore", path).returncode == 0, "it counts as empty")
+    cluster.run("dataset", "rm", "data")
     cluster.run("dataset", "add", "data", "-", input=b"new\n")
     cluster.run("backup", path)
 
@@ -264,6 +265,14 @@ def test_a_backup_goes_to_a_local_file_or_fails(cluster, tmp_path):
     assert json.loads((tmp_path / "elsewhere/file").read_text())["eshuf_backup"] == 1
 
 
+def await_garbage_collection(cluster):
+    cluster.run("dataset", "add", "other", "-", input=b"x\n")
+    [other] = [x["id"] for x in cluster.json("dataset", "list")["datasets"] if x["name"] == "other"]
+    cluster.run("dataset", "rm", "other")
+    blobs = cluster.workers[0].dir / "blobs"
+    wait_until(lambda: not (blobs / other).exists(), "the worker has collected its garbage")
+
+
 def test_a_job_that_fails_after_an_old_backup_leaves_its_later_epoch(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     records = make_records(1000)
@@ -281,14 +290,43 @@ def test_a_job_that_fails_after_an_old_backup_leaves_its_later_epoch(start_clust
     cluster.run("restore", tmp_path / "monday.json")
     cluster.run("undrain", cluster.workers[0].name)
     assert "stays until" in cluster.fail("wait", job)
-    cluster.run("dataset", "add", "other", "-", input=b"x\n")
-    [other] = [x["id"] for x in cluster.json("dataset", "list")["datasets"] if x["name"] == "other"]
-    cluster.run("dataset", "rm", "other")
-    blobs = cluster.workers[0].dir / "blobs"
-    wait_until(lambda: not (blobs / other).exists(), "the worker has collected its garbage")
+    await_garbage_collection(cluster)
     lose_metadata(cluster)
     cluster.run("restore", tmp_path / "friday.json")
     assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))
+
+
+def test_an_old_backup_leaves_the_dataset_that_a_later_epoch_keeps(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.run("dataset", "add", "data", "-", input=b"a\nb\n")
+    [dataset] = cluster.json("dataset", "list")["datasets"]
+    cluster.run("backup", tmp_path / "monday.json")
+    cluster.shuffle("data", "--seed=1")
+    cluster.run("dataset", "rm", "data")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "monday.json")
+    await_garbage_collection(cluster)
+    assert any((cluster.workers[0].dir / "blobs" / dataset["id"]).glob("block-*"))
+
+
+def test_a_restore_keeps_a_dataset_whose_removal_was_lost(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.run("dataset", "add", "data", "-", input=b"a\n")
+    job = cluster.shuffle("data", "--seed=1")
+    cluster.down()
+    for member in cluster.etcd:
+        shutil.copytree(member.dir, tmp_path / "before" / member.dir.name)
+    cluster.up()
+    cluster.run("dataset", "rm", "data")
+    cluster.down()
+    for member in cluster.etcd:
+        shutil.rmtree(member.dir)
+        shutil.copytree(tmp_path / "before" / member.dir.name, member.dir)
+    cluster.up()
+    cluster.run("backup", tmp_path / "backup.json")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup.json")
+    assert cluster.run("cat", cluster.shuffle("data", "--seed=2")) == cluster.run("cat", job)
 
 
 def test_a_backup_may_take_longer_than_other_requests(cluster, tmp_path):

@@ -297,11 +297,11 @@ def test_a_restore_brings_back_no_share_of_what_was_removed(start_cluster, tmp_p
     lose_metadata(cluster)
     cluster.up()
     cluster.run("restore", tmp_path / "backup.json")
-    assert cluster.request("GET", "/v1/datasets/text").status == 404
+    assert json.loads(cluster.request("GET", "/v1/datasets/text").body)["shared_with"] == []
     assert listed_jobs(cluster) == set()
 
 
-@pytest.mark.parametrize("kind", ["dataset", "shares of a dataset", "job"])
+@pytest.mark.parametrize("kind", ["dataset", "job"])
 def test_a_removal_tells_the_workers_before_it_answers(start_cluster, tmp_path, kind):
     cluster = start_cluster(workers=1)
     job = share_and_back_up(cluster, tmp_path / "backup.json")
@@ -309,16 +309,9 @@ def test_a_removal_tells_the_workers_before_it_answers(start_cluster, tmp_path, 
     for coordinator in cluster.coordinators:
         coordinator.kill()
     lose_metadata(cluster)
-    if kind == "shares of a dataset":
-        (cluster.workers[0].dir / "finished").unlink()  # So that the dataset itself comes back.
     cluster.up()
     cluster.run("restore", tmp_path / "backup.json")
-    if kind == "job":
-        assert listed_jobs(cluster) == set()
-    elif kind == "dataset":
-        assert cluster.request("GET", "/v1/datasets/text").status == 404
-    else:
-        assert grants(cluster, job)[0] == []
+    assert (listed_jobs(cluster) == set()) if kind == "job" else (grants(cluster, job)[0] == [])
 
 
 def test_a_backup_counts_the_machines_at_a_coordinator_that_is_starting(start_cluster):
@@ -372,28 +365,6 @@ def test_a_restore_brings_back_no_removed_job(start_cluster, tmp_path):
     assert statuses(cluster, signed)[0] in (403, 404)
     assert listed_jobs(cluster) == kept
     assert cluster.run("cat", cluster.shuffle("text", "--seed", 1)) == b"one\n"
-
-
-@pytest.mark.parametrize("machines_that_know", [1, 3])
-def test_a_restore_brings_back_no_dataset_whose_removal_most_machines_know(
-    start_cluster, tmp_path, machines_that_know
-):
-    cluster = start_cluster(coordinators=1)
-    for name in "gone", "held", "stays":
-        cluster.run("dataset", "add", name, "-", input=b"one\n")
-    job = cluster.shuffle("held", "--seed", 1)
-    cluster.run("backup", tmp_path / "backup.json")
-    for name in "gone", "held":
-        cluster.run("dataset", "rm", name)
-    wait_until(lambda: all(len(finished_ids(x)) == 3 for x in cluster.workers), "the workers know")
-    lose_metadata(cluster)
-    for worker in cluster.workers[machines_that_know:]:
-        (worker.dir / "finished").unlink()
-    cluster.up()
-    cluster.run("restore", tmp_path / "backup.json")
-    listed = {dataset["name"] for dataset in cluster.json("dataset", "list")["datasets"]}
-    assert listed == ({"stays"} if machines_that_know == 3 else {"gone", "held", "stays"})
-    assert cluster.run("cat", job) == b"one\n"
 
 
 def test_a_restore_removes_many_jobs_in_several_steps(start_cluster, tmp_path):

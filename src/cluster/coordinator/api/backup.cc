@@ -133,7 +133,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
     const BackupEntries none;
     FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, machines);
     if (machines == 0) former.machines = co_await MachinesThatDatasetsShow(catalog.meta);
-    if (!co_await RemoveRevived(coordinator, former))
+    if (!co_await RemoveRevivedJobs(coordinator, former))
       co_return JsonResponse({{"entries", count}, {"again", true}});
     co_await UpdateDrains(coordinator, former);
     co_await RegisterAbsentWorkers(coordinator, former.workers);

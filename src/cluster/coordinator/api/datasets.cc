@@ -5,7 +5,7 @@
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/cleanup/removed_jobs.h"
+#include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -80,7 +80,6 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
   if (auto earlier = co_await EarlierAnswer(catalog.meta, call)) {
     const OwnerId id(StoredId(earlier->at("id").get<std::string>()));
     earlier->update(co_await DescribeHolders(catalog.jobs, call.caller, id));
-    co_await TellOfRemovedDataset(coordinator, id);
     (void)co_await Try(ExchangeRevocations(coordinator));
     co_return JsonResponse(*earlier);
   }
@@ -95,7 +94,6 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
     // The holders are not stored, since they may be too many for one transaction.
     const MetaTransaction note = WithAnswer(call, answer, catalog.events.Note(event));
     if (!co_await catalog.datasets.Remove(dataset, note)) continue;
-    co_await TellOfRemovedDataset(coordinator, OwnerId(dataset->id()));
     if (!dataset->shared_with().empty()) (void)co_await Try(ExchangeRevocations(coordinator));
     answer.update(holders);
     co_return JsonResponse(answer);

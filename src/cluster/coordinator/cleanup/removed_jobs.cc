@@ -102,46 +102,6 @@ Task<bool> RemoveSome(CoordinatorContext& coordinator, MetaStore& meta, const Re
   co_return removed < kRemovedInARound;
 }
 
-size_t MachinesOf(const std::vector<const Contact*>& workers) {
-  std::set<std::string_view> machines;
-  for (const Contact* worker : workers) machines.insert(worker->machine);
-  return machines.size();
-}
-
-// A removed dataset stays live while jobs keep it. So its name has an id of its own, which no
-// issuer reaches.
-uint64_t IdOfName(uint64_t dataset) { return ~dataset; }
-
-Task<> RemoveDatasetAgain(Catalog& catalog, Datasets& datasets, StoredDataset dataset) {
-  const MetaTransaction note = catalog.events.Note(
-      DatasetEvent(Actor(), dataset.record, "removed", "it was removed after the backup"));
-  if (!co_await datasets.Remove(std::move(dataset), note)) {
-    throw Error(ErrorKind::kUnavailable, "a dataset changed during the restore");
-  }
-}
-
-// A dataset cannot be made again, so most of the machines that answered must agree. False if some
-// are left for another round.
-Task<bool> RemoveSomeDatasets(CoordinatorContext& coordinator, std::vector<StoredDataset> listed,
-                              const std::vector<Contact>& workers, Exchange& exchange) {
-  std::vector<const Contact*> answered;
-  for (const Contact& worker : workers) {
-    if (exchange.answered.contains(worker.id)) answered.push_back(&worker);
-  }
-  const auto has_ended = [&, machines = MachinesOf(answered)](uint64_t id) {
-    return 2 * MachinesOf(exchange.revived[id]) > machines;
-  };
-  std::erase_if(listed, [&](const StoredDataset& dataset) {
-    return dataset->state() == pb::DatasetRecord::REMOVED ||
-           (!has_ended(dataset->id()) && !has_ended(IdOfName(dataset->id())));
-  });
-  Catalog& catalog = coordinator.catalog;
-  Datasets datasets(coordinator.host, catalog.unfenced, catalog.owners);
-  co_await ForEach(coordinator.host, std::min(listed.size(), kRemovedInARound), kRemovedAtOnce,
-                   [&](size_t i) { return RemoveDatasetAgain(catalog, datasets, listed[i]); });
-  co_return listed.size() <= kRemovedInARound;
-}
-
 // A few folders may be of a history that the cluster has given up, as by going back from an
 // upgrade. So they are believed only about what a restore has brought back. Those that are not
 // believed are asked again, until most machines agree.
@@ -151,46 +111,39 @@ Task<> DropDoubtful(CoordinatorContext& coordinator, Exchange& exchange) {
   const bool restored = (co_await catalog.meta.Get(keys::Of(keys::kLastRestore))).has_value();
   const Revived claimed = exchange.revived;
   for (const auto& [id, witnesses] : claimed) {
-    if (2 * MachinesOf(witnesses) > coordinator.fleet.roster.MachinesInAll()) continue;
+    std::set<std::string_view> machines;
+    for (const Contact* witness : witnesses) machines.insert(witness->machine);
+    if (2 * machines.size() > coordinator.fleet.roster.MachinesInAll()) continue;
     if (restored && co_await catalog.owners.IsRestored(OwnerId(id))) continue;
     for (const Contact* witness : witnesses) exchange.answered.erase(witness->id);
     exchange.revived.erase(id);
   }
 }
 
-Task<> Tell(const Fleet& fleet, uint64_t id) {
-  Exchange exchange{.finished_bounds = {id, id + 1}};
+Task<> Tell(const Fleet& fleet, JobId job) {
+  Exchange exchange{.finished_bounds = {job, job + 1}};
   const std::vector<Contact> workers = co_await LiveWorkers(fleet.roster);
   co_await ExchangeWithAll(fleet, workers, exchange);
-}
-
-Task<> TellAtOnce(const Fleet& fleet, uint64_t id) {
-  (void)co_await Try(Within(fleet.host, kRemovalPatience, "the workers", Tell(fleet, id)));
 }
 
 }  // namespace
 
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
-  return TellAtOnce(coordinator.fleet, job);
+  (void)co_await Try(
+      Within(coordinator.host, kRemovalPatience, "the workers", Tell(coordinator.fleet, job)));
 }
 
-Task<> TellOfRemovedDataset(CoordinatorContext& coordinator, OwnerId dataset) {
-  return TellAtOnce(coordinator.fleet, IdOfName(dataset));
-}
-
-Task<bool> RemoveRevived(CoordinatorContext& coordinator, const FormerCluster& former) {
+Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former) {
   Catalog& catalog = coordinator.catalog;
   if (former.machines == 0 && (co_await catalog.meta.Glimpse(keys::Of(keys::kJobTeams))).count == 0)
     co_return true;
   const Census census = co_await catalog.owners.TakeCensus();
   Exchange exchange{.live = {census.live().begin(), census.live().end()}};
-  auto datasets = co_await ListRecords<pb::DatasetRecord>(catalog.meta, keys::Of(keys::kDatasets));
-  for (const StoredDataset& dataset : datasets) exchange.live.push_back(IdOfName(dataset->id()));
   const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.roster);
   co_await ExchangeWithAll(coordinator.fleet, workers, exchange);
   if (!co_await RemoveSome(coordinator, catalog.unfenced, exchange.revived)) co_return false;
   RequireMostMachines(coordinator.fleet.roster, exchange.answered, former);
-  co_return co_await RemoveSomeDatasets(coordinator, std::move(datasets), workers, exchange);
+  co_return true;
 }
 
 Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {

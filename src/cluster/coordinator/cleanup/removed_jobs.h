@@ -1,6 +1,5 @@
-// Keeps a job or dataset that was removed from coming back with a backup. Every worker is told
-// which owners are finished, and one that is live although the workers know better is removed
-// again.
+// Keeps a job that was removed from coming back with a backup. Every worker is told which owners
+// are finished, and a job that is live although a worker knows better is removed again.
 #pragma once
 
 #include <cstdint>
@@ -17,12 +16,9 @@ namespace eshuf {
 // Tells the live workers at once. Those that fail or are slow are left to RemovedJobs.
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
 
-// As that. But the others learn of it only once no job keeps the dataset.
-Task<> TellOfRemovedDataset(CoordinatorContext& coordinator, OwnerId dataset);
-
 // For a restore that has put back all its entries. False if it has removed hundreds, and must be
 // called again for the rest. Throws as RequireMostMachines does.
-Task<bool> RemoveRevived(CoordinatorContext& coordinator, const FormerCluster& former);
+Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former);
 
 class RemovedJobs {
  public:
