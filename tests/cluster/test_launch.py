@@ -369,10 +369,11 @@ class Nodes(Eshuf):
             *("--dir", self.folder / f"n{index}", "--secret-file", self.secret),
         ]
 
-    def launch(self, index, *flags):
+    def launch(self, index, *flags, under=()):
         flags = flags or ("--listen", self.host(index))
         with (self.folder / f"n{index}.log").open("ab") as log:
-            self.running[index] = self.start(*self.command(index), *flags, stdout=log, stderr=log)
+            command = *self.command(index), *flags
+            self.running[index] = self.start(*command, under=under, stdout=log, stderr=log)
 
     def processes(self, index, role):
         status = self.json("cluster", "status", "--dir", self.folder / f"n{index}")

@@ -171,6 +171,7 @@ void RunCoordinatorProcess(Process& process) {
   const Settings& settings = process.settings;
   const std::string& base = settings.coordinators.at(process.index);
   CoordinatorOptions options{.name = process.name,
+                             .machine = settings.local ? process.name : settings.machine,
                              .secret = process.secret,
                              .copies = settings.copies,
                              .address = AddressAt(base, kRpcPort),

@@ -11,6 +11,7 @@
 #include "cluster/protocol/timing.h"
 #include "cluster/reader/patience.h"
 #include "records/output/shard_check.h"
+#include "records/s3/location.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -78,7 +79,35 @@ Task<> ExportRun::MakeWhole() {
     }
     co_await ForEachShard(Work::kWrite, missing);
   }
+  co_await RequireSeenElsewhere();
   co_await fleet_.host.Offload([&] { output_->Finish(); });
+}
+
+// If this machine lacks the mount, the folder is on its own disk, where its own workers see it too.
+// So if they did all the work, another machine must read a shard. One that fails otherwise than by
+// missing it shows nothing.
+Task<> ExportRun::RequireSeenElsewhere() {
+  const std::string& here = reads_->coordinator.options.machine;
+  if (machines_ != std::set{here} || IsS3Url(folder_)) co_return;
+  const Instant deadline = fleet_.host.Now() + kReadPatienceDefault;
+  for (std::string missed_by;; co_await fleet_.host.Sleep(kPauseBeforeRetry)) {
+    std::set<std::string> asked{here};
+    for (const Member* const worker : fleet_.roster.Usable()) {
+      if (fleet_.host.Now() > deadline) break;
+      if (!asked.insert(worker->heartbeat.machine()).second) continue;
+      Progress progress;
+      const Result<> read = co_await Try(Ask(*worker, Work::kRead, plan_.shards() - 1, progress));
+      state_->bytes_done -= progress.bytes;
+      if (read.ok()) co_return;
+      if (!read.Is(ErrorKind::kNotFound) || !missed_by.empty()) continue;
+      missed_by = worker->heartbeat.machine();
+      fleet_.host.Log("export_unseen", "{} does not see the shards in {}", missed_by, folder_);
+    }
+    if (missed_by.empty()) co_return;
+    if (fleet_.host.Now() <= deadline) continue;
+    const std::string cause = fmt::format("{} has the shards, but {} does not", here, missed_by);
+    throw Error(ErrorKind::kInvalid, "{}", WithDoubtOfSharing(cause, folder_));
+  }
 }
 
 // If it returns false, the folder has changed, and needs another look.
@@ -179,6 +208,7 @@ Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress&
     last_progress_ = fleet_.host.Now();
   }
   call.Finish();
+  machines_.insert(worker.heartbeat.machine());
   state_->whole[shard] = work == Work::kRead ? stamps_[shard] : told.stamp();
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,7 @@ class ExportRun {
   };
 
   Task<> MakeWhole();
+  Task<> RequireSeenElsewhere();
   Task<bool> ProveWhole(const std::vector<uint64_t>& shards);
   Task<> ForEachShard(Work work, const std::vector<uint64_t>& shards);
   Task<> DelegateWithin(OffloadGate& gate, Work work, uint64_t shard);
@@ -73,6 +75,7 @@ class ExportRun {
   std::optional<SharedOutput> output_;
   Instant last_progress_;
   std::map<WorkerId, Load> loads_;
+  std::set<std::string> machines_;  // Whose workers have written or read a shard.
 };
 
 }  // namespace eshuf

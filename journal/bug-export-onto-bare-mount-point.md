@@ -1,0 +1,18 @@
+# An export succeeded onto one host's own disk
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A metadata host had booted without the shared mount. Each export that its coordinator took said "Exported", and shared storage had nothing.
+
+**Cause.** The coordinator made the folder under the bare mount point. The other machines' workers did not find the claim, so the shards went to the one that did, on the same host.
+
+**Fix.** If only workers of the coordinator's machine did the work, a worker of another machine must read a shard before the manifest is written.
+If they all miss it for two minutes, which outlasts the caches of NFS, the export fails with the cause.
+
+**Not taken.** Refusing to make a team's root would have missed the administrator's exports, and roots above the mount point.
+
+**Test.** `test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount` in `tests/faults/test_export_mounts.py`.
+
+**Cost.** One shard is read again in that case. An export to a folder of one host, which the manual never allowed, now fails.
+
+**Limits.** If no other machine answers, nothing can be told, and the export ends as before.

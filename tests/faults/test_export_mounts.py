@@ -1,0 +1,39 @@
+"""Exports while a machine lacks the shared mount."""
+
+import os
+
+import pytest
+from test_launch import make_nodes  # noqa: F401
+
+from harness import wait_until
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+def test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount(
+    make_nodes,  # noqa: F811
+    tmp_path,
+):
+    nodes, shared, bare = make_nodes(named=1), tmp_path / "shared", tmp_path / "bare"
+    shared.mkdir()
+    bare.mkdir()
+    hide = f'mount --bind {bare} {shared} && exec "$@"'
+    nodes.launch(0, under=["unshare", "--mount", "sh", "-c", hide, "sh"])
+    nodes.launch(1)
+    nodes.await_workers(2)
+    nodes.run("dataset", "add", "data", "-", input=b"one\n")
+    job = nodes.shuffle("data", "--seed=1")
+
+    def has_ended_or_doubts():
+        return export.poll() is not None or "export_unseen" in (tmp_path / "n0.log").read_text()
+
+    with nodes.start("export", job, shared / "out") as export:
+        try:
+            wait_until(has_ended_or_doubts, "the shard is written")
+            assert export.poll() is None
+            assert not (bare / "out/manifest.json").exists()
+            # As if NFS had only been slow to show the folder.
+            (shared / "out").symlink_to(bare / "out")
+            assert export.wait() == 0
+        finally:
+            export.kill()
+    nodes.run("verify", shared / "out")
