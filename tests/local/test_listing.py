@@ -123,6 +123,15 @@ def test_a_glob_takes_in_two_outputs_of_as_many_other_records(eshuf, tmp_path, g
     assert "both/ seems to have been made of" in eshuf.fail("shuffle", *inputs(), "-o", data / "c")
 
 
+def test_a_shells_glob_takes_in_no_epoch_from_the_folder_of_another_run(eshuf, tmp_path):
+    data = tmp_path / "data"
+    eshuf.run("shuffle", write_records(tmp_path / "a.jsonl", rows("a")), "-o", data / "base")
+    eshuf.run("shuffle", *sorted(data.glob("**/*.jsonl")), "-o", data / "run1/out")
+    both = sorted(data.glob("**/*.jsonl"))
+    assert "been made of" in eshuf.fail("shuffle", *both, "-o", data / "run2/out")
+    assert eshuf.json("shuffle", *both, "-o", tmp_path / "meant")["records"] == 20
+
+
 @pytest.mark.parametrize(("glob", "quoted"), [("*", True), ("**/*.jsonl", False)])
 def test_a_glob_takes_in_no_epoch_from_a_deeper_folder(eshuf, tmp_path, glob, quoted):
     data = tmp_path / "data"

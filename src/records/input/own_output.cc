@@ -122,6 +122,12 @@ std::set<std::string_view> GlobbedFolders(std::span<const std::string> paths) {
   return folders;
 }
 
+std::string_view CommonFolder(const std::set<std::string_view>& folders) {
+  const std::string_view first = *folders.begin();
+  const size_t same = std::ranges::mismatch(first, *folders.rbegin()).in1 - first.begin();
+  return first.substr(0, first.substr(0, same).rfind('/') + 1);
+}
+
 // The outputs that a glob may have found in a folder that `gets_output`.
 std::set<std::string_view> OutputsFoundNear(
     std::span<const std::string> paths, std::span<const pb::InputFile> files,
@@ -136,6 +142,12 @@ std::set<std::string_view> OutputsFoundNear(
     if (wildcard == std::string::npos) continue;
     const std::string_view top = FolderOf(path.substr(0, wildcard + 1));
     if (outputs.erase(top) == 0 && gets_output(top)) searched.insert(top);
+  }
+  // A shell's glob may have begun in any folder that holds all the shards.
+  const auto is_shard = [&](const std::string& path) { return outputs.contains(FolderOf(path)); };
+  if (outputs.size() > 1 && std::ranges::all_of(paths, is_shard) &&
+      gets_output(CommonFolder(outputs))) {
+    return outputs;
   }
   std::erase_if(outputs, [&](std::string_view output) {
     const auto holds = [&](std::string_view top) { return output.starts_with(top); };
