@@ -21,3 +21,7 @@ class NeverShort(Iterator[T]):
         except BaseException as error:
             self._error = error
             raise
+
+    def close(self) -> None:
+        """Ends the read, as for a generator."""
+        self._items = iter(())

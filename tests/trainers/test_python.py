@@ -215,6 +215,13 @@ def test_a_read_that_has_failed_never_ends_as_if_it_were_whole(eshuf, tmp_path, 
             list(records)
 
 
+def test_a_read_can_be_closed_as_a_generator_can(eshuf, tmp_path):
+    records = iter(open_folder(shuffled_folder(eshuf, tmp_path, made_up.typical(10))))
+    next(records)
+    records.close()
+    assert list(records) == []
+
+
 @pytest.mark.parametrize("flags", [[], ["--compress", "zstd"]])
 def test_a_damaged_folder_never_gives_a_wrong_record(eshuf, tmp_path, flags):
     pytest.importorskip("zstandard")
