@@ -90,12 +90,21 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_
 
 // Ends a load that is past the quota already. What it has sent counts once, also if it is recorded.
 Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, const StoredDataset& upload,
-                   const pb::UploadRequest& request) {
+                   const pb::UploadRequest& request, uint64_t reported_bytes) {
   if (request.bytes_sent() == 0 || team.stored_bytes_max() == 0) co_return;
   const Usage more{.stored_bytes = request.bytes_sent()};
   Result<Allowance> room = co_await Try(CheckQuota(catalog.meta, team, more));
   if (room.Is(ErrorKind::kExhausted)) {
     if (co_await catalog.datasets.Part(OwnerId(request.upload()), request.part())) co_return;
+    if (request.bytes_sent() > reported_bytes) {
+      throw Error(ErrorKind::kExhausted,
+                  "team {} would pass its quota of {}, since the workers hold at least {} of parts "
+                  "of this dataset that are not recorded. What refused or interrupted parts have "
+                  "left is deleted once none is being loaded and all workers answer, or by `eshuf "
+                  "dataset rm`",
+                  team.name(), FormatSize(team.stored_bytes_max()),
+                  FormatSize(request.bytes_sent()));
+    }
   }
   const uint64_t spare_bytes = room.value().spare_bytes;
   const uint64_t earlier_bytes = co_await BytesOfEarlierLoads(catalog.meta, upload.record);
@@ -113,6 +122,7 @@ Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, const StoredDat
 Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& team,
                  const StoredDataset& upload, pb::UploadRequest request) {
   co_await catalog.datasets.KeepAlive(OwnerId(upload->id()));
+  const uint64_t reported_bytes = request.bytes_sent();
   std::optional<uint64_t> counted_bytes;
   if (team.stored_bytes_max() != 0) {
     counted_bytes = request.bytes_sent();
@@ -124,7 +134,7 @@ Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& tea
     if (upload->parts() == 1) counted_bytes = request.bytes_sent();
   }
   if (co_await catalog.loads.Renew(LoadOf(upload, request), counted_bytes)) {
-    co_await RequireRoom(catalog, team, upload, request);
+    co_await RequireRoom(catalog, team, upload, request, reported_bytes);
   } else if (!co_await catalog.datasets.Part(OwnerId(upload->id()), request.part())) {
     throw LoadEnded();
   }
