@@ -118,6 +118,37 @@ def test_a_restore_keeps_a_drain_that_was_given_after_the_loss(start_cluster, tm
     wait_until(lambda: cluster.json("workers")["workers"][0]["draining"], "it is shown as drained")
 
 
+def drained(cluster):
+    return [worker["name"] for worker in cluster.json("workers")["workers"] if worker["draining"]]
+
+
+def test_a_worker_that_is_newer_than_the_backup_and_off_stays_drained(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.flags = ["--workers=2"]
+    cluster.up()
+    cluster.run("drain", "worker-1", "--wait")
+    wait_until((cluster.workers[0].dir / "revoked").exists, "the other worker knows")
+    lose_metadata_while_the_last_worker_is_off(cluster)
+    cluster.run("restore", tmp_path / "backup.json")
+    cluster.workers[-1].resume()
+    wait_until(lambda: drained(cluster) == ["worker-1"], "it is shown as drained")
+
+
+def test_a_backup_of_0_2_0_brings_back_no_drain_that_has_ended(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=2), tmp_path / "backup.json"
+    cluster.run("backup", path)
+    backup = json.loads(path.read_text())
+    backup["entries"] += [[f"catalog/board/draining/worker-{index}", ""] for index in range(2)]
+    text = json.dumps(backup["entries"], separators=(",", ":"))
+    path.write_text(json.dumps(backup | {"sha256": hashlib.sha256(text.encode()).hexdigest()}))
+    cluster.run("undrain", "worker-0")
+    wait_until((cluster.workers[0].dir / "revoked").exists, "the worker knows")
+    lose_metadata(cluster)
+    cluster.run("restore", path)
+    wait_until(lambda: drained(cluster) == ["worker-1"], "only the other is shown as drained")
+
+
 def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
@@ -237,6 +268,20 @@ def test_lost_metadata_fails_health_and_replaces_no_backup(start_cluster, tmp_pa
     cluster.run("dataset", "rm", "nightly")
     wait_until(lambda: cluster.attempt("restore", path).returncode == 0, "it counts as empty")
     wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
+    cluster.run("backup", path)
+
+
+def test_lost_metadata_replaces_no_backup_that_has_only_teams(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
+    cluster.run("team", "add", "gone")
+    cluster.run("backup", path)
+    cluster.run("team", "rm", "gone")
+    team = Team(cluster, "team", cluster.json("team", "add", "team")["token"])
+    cluster.run("backup", path)
+    lose_metadata(cluster)
+    assert "not replaced" in cluster.fail("backup", path)
+    cluster.run("restore", path)
+    team.run("jobs")
     cluster.run("backup", path)
 
 

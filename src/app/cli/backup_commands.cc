@@ -6,6 +6,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -60,6 +61,32 @@ fs::path TargetOf(const std::string& file) {
   return fs::weakly_canonical(fs::absolute(file));
 }
 
+// For the key of each token, whether it is still in force.
+std::map<std::string, bool> TokensIn(const Json& backup) {
+  std::map<std::string, bool> tokens;
+  for (const Json& entry : backup.at("entries")) {
+    const std::string key = entry.at(0);
+    if (!key.starts_with(keys::kTokens)) continue;
+    pb::TokenRecord token;
+    tokens[key] = token.ParseFromString(boost::algorithm::unhex(entry.at(1).get<std::string>())) &&
+                  !token.team().empty();
+  }
+  return tokens;
+}
+
+// A revoked token keeps its key. 0.2.0 deleted it, so a token that is in force in both settles it.
+bool HasForgottenTokens(const Json& later, const Json& earlier) {
+  const std::map<std::string, bool> known = TokensIn(later);
+  bool missed = false;
+  for (const auto& [key, in_force] : TokensIn(earlier)) {
+    if (!in_force) continue;
+    const auto found = known.find(key);
+    if (found != known.end() && found->second) return false;
+    missed |= found == known.end();
+  }
+  return missed;
+}
+
 // Whether `later` comes from metadata that has lost, and not removed, what `earlier` holds.
 bool HasForgotten(const Json& later, const Json& earlier) {
   MetaListing owners;
@@ -69,11 +96,11 @@ bool HasForgotten(const Json& later, const Json& earlier) {
     owners.entries.push_back({key, boost::algorithm::unhex(entry.at(1).get<std::string>())});
   }
   const Census census(owners);
-  return std::ranges::any_of(earlier.at("entries"), [&](const Json& entry) {
-    const std::string key = entry.at(0);
-    return later.at("entries").empty() ||
-           (key.starts_with(keys::kLive) && census.IsOrphan(OwnerId(StoredId(key))));
-  });
+  return HasForgottenTokens(later, earlier) ||
+         std::ranges::any_of(earlier.at("entries"), [&](const Json& entry) {
+           const std::string key = entry.at(0);
+           return key.starts_with(keys::kLive) && census.IsOrphan(OwnerId(StoredId(key)));
+         });
 }
 
 // An earlier backup at the same path stays whole until this one is.

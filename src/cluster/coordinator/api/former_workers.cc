@@ -1,14 +1,15 @@
 #include "cluster/coordinator/api/former_workers.h"
 
 #include <algorithm>
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 // As in fleet/register.cc.
 constexpr const char* kRegisterKey = "fleet/workers-3";
 constexpr Duration kRegisterReadPeriod = 10s;
+
+constexpr size_t kDrainsAtOnce = 32;
 
 // A name that a new worker has taken stays with that one, as it does without a restore.
 void AddMissing(const pb::Register& former, pb::Register& listed) {
@@ -62,20 +65,19 @@ Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta) {
 
 Task<> UpdateDrains(CoordinatorContext& coordinator, const FormerCluster& former) {
   if (former.machines == 0) co_return;
-  const std::set<std::string> revoked = co_await GatherRevocations(coordinator, former);
-  std::map<std::string, std::string> names;  // By id.
-  for (const auto& worker : former.workers.workers()) names[IdText(worker.id())] = worker.name();
-  for (const auto& [id, member] : coordinator.fleet.roster.members()) {
-    names[IdText(id)] = member.heartbeat.name();
+  co_await GatherRevocations(coordinator, former);
+  std::vector<DrainSubject> workers;
+  const Roster& roster = coordinator.fleet.roster;
+  for (const auto& [id, member] : roster.members()) {
+    workers.push_back({IdText(id), member.heartbeat.name(), member.FirstName()});
   }
-  for (const auto& [id, name] : names) {
-    const std::optional<bool> drained = IsMarkedAsDrained(id, revoked);
-    if (!drained) continue;
-    const std::string key = keys::Of(keys::kDraining, id);
-    MetaTransaction change{.conditions = {{key, 0}}, .puts = {{key, name}}};
-    if (!*drained) change = {.deletes = {key}};
-    co_await coordinator.catalog.unfenced.Commit(std::move(change));
+  for (const auto& worker : former.workers.workers()) {
+    if (roster.members().contains(WorkerId(worker.id()))) continue;
+    workers.push_back({IdText(worker.id()), worker.name(), worker.name()});
   }
+  co_await ForEach(coordinator.host, workers.size(), kDrainsAtOnce, [&](size_t i) {
+    return FollowDrainMarks(coordinator.catalog.unfenced, workers[i]);
+  });
 }
 
 Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former) {

@@ -51,12 +51,6 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& /*call*/
   co_return JsonResponse({{"workers", workers}, {"slowest", slowest}});
 }
 
-// A drain is known by the revision of its key, so asking again leaves that alone.
-MetaTransaction BeginDrain(const std::string& id, const std::string& name) {
-  const std::string key = keys::Of(keys::kDraining, id);
-  return {.conditions = {{key, 0}}, .puts = {{key, name}}};
-}
-
 Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presence,
                                const ApiCall& call) {
   const std::string& name = call.arguments[0];
@@ -75,10 +69,8 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   const auto workers = coordinator.fleet.roster.ByName();
   if (workers.contains(name)) id = IdText(workers.at(name)->id());
   if (id.empty()) throw Error(ErrorKind::kNotFound, "no worker named {}", name);
-  MetaTransaction change = BeginDrain(id, name);
-  if (!drain) change = {.deletes = {keys::Of(keys::kDraining, id)}};
   const std::string& old_name = workers.contains(name) ? workers.at(name)->FirstName() : name;
-  if (!drain && id != old_name) change.deletes.push_back(keys::Of(keys::kDraining, old_name));
+  MetaTransaction change = DrainChange({id, name, old_name}, drain);
   // After a loss of the metadata, only the workers have the earlier marks.
   (void)co_await Try(ExchangeRevocations(coordinator));
   co_await AddDrainMark(meta, id, drain, change);

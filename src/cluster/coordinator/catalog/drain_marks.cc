@@ -1,6 +1,7 @@
 #include "cluster/coordinator/catalog/drain_marks.h"
 
 #include <cstdint>
+#include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/teams.h"
@@ -14,22 +15,36 @@ std::string Mark(const std::string& worker, uint64_t number) {
   return HashOfToken(fmt::format("drain:{}:{}", worker, number));
 }
 
+Task<uint64_t> CountMarks(MetaStore& meta, std::string worker) {
+  uint64_t count = 0;
+  while (co_await meta.Get(keys::Of(keys::kTokens, Mark(worker, count)))) ++count;
+  co_return count;
+}
+
 }  // namespace
 
+// A drain is known by the revision of its key, so asking again leaves that alone.
+MetaTransaction DrainChange(const DrainSubject& worker, bool drain) {
+  const std::string key = keys::Of(keys::kDraining, worker.id);
+  if (drain) return {.conditions = {{key, 0}}, .puts = {{key, worker.name}}};
+  if (worker.id == worker.first_name) return {.deletes = {key}};
+  return {.deletes = {key, keys::Of(keys::kDraining, worker.first_name)}};
+}
+
 Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransaction& change) {
-  uint64_t next = 0;
-  while (co_await meta.Get(keys::Of(keys::kTokens, Mark(worker, next)))) ++next;
+  uint64_t next = co_await CountMarks(meta, worker);
   change.conditions.push_back({keys::Of(keys::kTokens, Mark(worker, next)), 0});
   // An earlier release may have begun the drain, and left no mark.
   if (!drain && next == 0) change.puts.push_back(Revocation(Mark(worker, next++)));
   if (drain == (next % 2 == 0)) change.puts.push_back(Revocation(Mark(worker, next)));
 }
 
-std::optional<bool> IsMarkedAsDrained(const std::string& worker,
-                                      const std::set<std::string>& revoked) {
-  uint64_t next = 0;
-  while (revoked.contains(Mark(worker, next))) ++next;
-  return next == 0 ? std::nullopt : std::optional(next % 2 == 1);
+Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker) {
+  const uint64_t next = co_await CountMarks(meta, worker.id);
+  if (next == 0) co_return;
+  MetaTransaction change = DrainChange(worker, next % 2 == 1);
+  change.conditions.push_back({keys::Of(keys::kTokens, Mark(worker.id, next)), 0});
+  co_await meta.Commit(std::move(change));
 }
 
 }  // namespace eshuf

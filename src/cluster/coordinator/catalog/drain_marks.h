@@ -2,8 +2,6 @@
 // revocation of a hash, since the workers keep those for a restore.
 #pragma once
 
-#include <optional>
-#include <set>
 #include <string>
 
 #include "cluster/coordinator/meta/meta_store.h"
@@ -11,12 +9,19 @@
 
 namespace eshuf {
 
+struct DrainSubject {
+  std::string id;
+  std::string name;
+  std::string first_name;  // Releases before 0.3.0 kept a drain under this.
+};
+
+// Drains or undrains the worker. It fails if the worker is drained already.
+MetaTransaction DrainChange(const DrainSubject& worker, bool drain);
+
 // Adds the mark to the transaction that drains or undrains the worker with this id.
 Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransaction& change);
 
-// Whether the last of the worker's marks among these hashes is that of a drain. No value if it has
-// none.
-std::optional<bool> IsMarkedAsDrained(const std::string& worker,
-                                      const std::set<std::string>& revoked);
+// Repeats what the last of the worker's marks stands for, if it has any.
+Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker);
 
 }  // namespace eshuf

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/cleanup/removed_jobs.h"
@@ -60,6 +61,7 @@ class Janitor {
     chores.Spawn(Every(kChorePeriod, &Janitor::ReleaseDatasets));
     chores.Spawn(Every(kChorePeriod, &Janitor::RemoveExpired));
     chores.Spawn(Every(kChorePeriod, &Janitor::TrimSeries));
+    chores.Spawn(Every(kChorePeriod, &Janitor::RepeatDrainsOfLateWorkers));
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::AbandonIdleUploads));
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::ExpireIdleLoads));
     chores.Spawn(Every(kRemovalsToldEvery, &Janitor::TellOfRemovals));
@@ -152,6 +154,21 @@ class Janitor {
                      [&](size_t i) { return catalog_->loads.Expire(loads[i]); });
   }
 
+  // A restore cannot look up the marks of a worker that is off, and that its backup does not list.
+  Task<> RepeatDrainsOfLateWorkers() {
+    std::map<WorkerId, DrainSubject> late;
+    for (const auto& [id, member] : coordinator_->fleet.roster.members()) {
+      if (!member.live || drains_repeated_.contains(id)) continue;
+      late[id] = {IdText(id), member.heartbeat.name(), member.FirstName()};
+    }
+    if (late.empty() || co_await catalog_->meta.Get(keys::Of(keys::kRestoring))) co_return;
+    const bool restored = (co_await catalog_->meta.Get(keys::Of(keys::kLastRestore))).has_value();
+    for (const auto& [id, worker] : late) {
+      if (restored) co_await FollowDrainMarks(catalog_->meta, worker);
+      drains_repeated_.insert(id);
+    }
+  }
+
   Task<> TellOfRemovals() { return removed_jobs_.CatchUp(*coordinator_); }
   Task<> TrimEvents() { return catalog_->events.Trim(); }
   Task<> TrimAttempts() { return catalog_->attempts.Trim(); }
@@ -172,6 +189,7 @@ class Janitor {
   IdleWatch uploads_;
   IdleWatch loads_;
   RemovedJobs removed_jobs_;
+  std::set<WorkerId> drains_repeated_;
 };
 
 }  // namespace
