@@ -97,11 +97,8 @@ void ExchangeDriver::NoteFailure(const Attempt& attempt, const Error& failure) {
   const ErrorKind kind = attempt.unreachable ? ErrorKind::kUnavailable : failure.kind();
   if (kind == ErrorKind::kConflict) throw Error(failure);
   if (kind == ErrorKind::kInvalid) {
-    const bool has_other_readers = runs_.TryOtherReaders(attempt);
-    if (!crew_.TurnToLargerThan(attempt.worker)) {
-      if (has_other_readers) return;
-      throw Error(failure);
-    }
+    if (runs_.TryOtherReaders(attempt)) return;
+    if (!crew_.TurnToLargerThan(attempt.worker)) throw Error(failure);
   }
   if (kind == ErrorKind::kExhausted) {
     crew_.room().NoteFull(attempt.worker, failure.what());

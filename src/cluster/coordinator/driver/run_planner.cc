@@ -35,6 +35,14 @@ void RequireFitsHeap(const pb::RunTask& task, WorkerMemory memory) {
               task.blocks(0).first_number(), FormatSize(memory.total_bytes));
 }
 
+uint64_t BytesInPlace(const JobBlocks& slots, SlotRange range) {
+  uint64_t bytes = 0;
+  for (uint32_t slot = range.begin; slot < range.end; ++slot) {
+    if (slots.in_place(slot)) bytes += slots.bytes(slot);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& slots,
@@ -128,13 +136,9 @@ uint64_t RunPlanner::RunBytesOf(const std::deque<SlotRange>& queued) const {
 }
 
 void RunPlanner::Assign(SlotRange gap) {
-  uint64_t in_place_bytes = 0;
-  for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
-    if (slots_->in_place(slot)) in_place_bytes += slots_->bytes(slot);
-  }
   // Blocks left in place can be read by anyone, so they are dealt out in equal stretches.
   const uint64_t stretch =
-      std::max(DivideUp(in_place_bytes, std::max(crew_->Eligible().size(), 1UL)), kMiB);
+      std::max(DivideUp(BytesInPlace(*slots_, gap), std::max(crew_->Eligible().size(), 1UL)), kMiB);
   uint64_t dealt = 0;
   std::optional<uint32_t> dataset;
   std::vector<const Member*> readers;  // Of that.
@@ -145,7 +149,11 @@ void RunPlanner::Assign(SlotRange gap) {
     WorkerId worker = kNobody;
     const bool in_place = slots_->in_place(slot);
     if (in_place && std::exchange(dataset, slots_->dataset(slot)) != slots_->dataset(slot)) {
-      readers = readers_.Of(slots_->dataset(slot));
+      readers = readers_.Of(slots_->dataset(slot), slot);
+    }
+    if (in_place && readers_.AwaitsTrial(slots_->dataset(slot), slot)) {
+      AddRuns(range, std::exchange(range_worker, kNobody));
+      continue;
     }
     if (!in_place) {
       if (!doubted_.contains(slot)) worker = placer_.Choose(slot, range_worker);
@@ -290,8 +298,9 @@ std::optional<uint32_t> RunPlanner::InPlaceSlotThatFailed(const Attempt& attempt
 
 bool RunPlanner::TryOtherReaders(const Attempt& attempt) {
   const std::optional<uint32_t> slot = InPlaceSlotThatFailed(attempt);
-  if (slot) readers_.NoteRefusal(slots_->dataset(*slot), attempt.worker, attempt.status.failure());
-  return slot.has_value();
+  if (!slot) return false;
+  readers_.NoteRefusal(slots_->dataset(*slot), *slot, attempt.worker, attempt.status.failure());
+  return true;
 }
 
 void RunPlanner::NoteFiles(const Attempt& attempt) {
@@ -316,6 +325,7 @@ void RunPlanner::Ended(const Attempt& attempt) {
     runs_.at(attempt.slots()).done = true;
     slots_done_ += attempt.slots().size();
     slots_->NoteAppearances(attempt.slots(), attempt.status);
+    gaps_to_assign_ |= readers_.NoteRead(attempt.slots());
     return;
   }
   Drop(attempt.slots());
