@@ -15,4 +15,4 @@ behind NAT. A host whose name has left it while it was off logs `node_replaced`,
 `test_a_replaced_host_that_boots_again_waits_for_its_name` in `tests/operating/test_networks.py`.
 
 **Cost.** Such a host starts up to 2 s later while another is silent. If the old machine boots while its replacement is
-down, it runs until that is back.
+down, it runs until that is back. [Other lines of `/etc/hosts`](bug-replaced-host-with-own-hosts-line.md) had the same effect.

@@ -199,25 +199,66 @@ def test_a_replaced_host_that_boots_again_waits_for_its_name(tmp_path):
     run_isolated(tmp_path, "127.0.0.3 meta\n", script)
 
 
+# `start N FLAGS` runs a node at 127.0.0.N, with the file hostsN as its /etc/hosts if there is one.
+THREE_HOSTS = """
+    start() {
+        unshare --mount bash -c '[[ ! -e $0 ]] || mount --bind $0 /etc/hosts; exec "$@"' hosts$1 \\
+            "$program" node --dir n$1 --secret-file secret --memory 64MB --coordinators a,b,c \\
+            --listen 127.0.0.$1 "${@:2}" 2>log$1 &
+    }
+    await() { until grep -qs $1 $2; do sleep 0.1; done; }
+    name() { printf '127.0.0.%s a\\n127.0.0.%s b\\n127.0.0.%s c\\n' "$@" 1<> hosts; }
+    export ESHUF_URL=http://b:7400
+    healthy() { until eshuf health &>/dev/null; do sleep 0.1; done; }
+    running() { eshuf cluster status --dir n$1 --json | grep -c '"running"' || true; }
+    name 2 3 4
+"""
+
+
 @needs_root
 def test_a_host_that_advertises_a_name_asks_the_others_where_it_leads(tmp_path):
     script = """
-        start() {
-            "$program" node --dir n$1 --secret-file secret --memory 64MB --coordinators a,b,c \\
-                --advertise $2 --listen 127.0.0.$1 2>log$1 &
-        }
-        await() { until grep -qs $1 $2; do sleep 0.1; done; }
-        name() { printf '127.0.0.%s a\\n127.0.0.3 b\\n127.0.0.4 c\\n' $1 1<> hosts; }
-        export ESHUF_URL=http://b:7400
-        start 2 a; start 3 b; start 4 c
-        until eshuf health &>/dev/null; do sleep 0.1; done
-        start 5 a
+        start 2 --advertise a; start 3 --advertise b; start 4 --advertise c
+        healthy
+        start 5 --advertise a
         await node_replaced log5
         grep -c node_started log5 || true
-        name 5
+        name 5 3 4
         await node_replaced log2
         await etcd_rejoining log5
-        eshuf cluster status --dir n2 --json | grep -c '"running"' || true
+        running 2
     """
-    hosts = "127.0.0.2 a\n127.0.0.3 b\n127.0.0.4 c\n"
-    assert run_isolated(tmp_path, hosts, script).split() == [b"0", b"0"]
+    assert run_isolated(tmp_path, "", THREE_HOSTS + script).split() == [b"0", b"0"]
+
+
+@needs_root
+def test_a_host_with_its_own_address_in_its_hosts_file_gives_way_to_its_replacement(tmp_path):
+    script = """
+        cp hosts hosts2
+        start 3; start 4; start 2
+        healthy
+        kill $!; wait $!
+        name 5 3 4
+        start 5; replacement=$!
+        await etcd_rejoining log5
+        healthy
+        start 2
+        until grep -qsE 'node_(replaced|started)' log2; do sleep 0.1; done
+        kill $replacement; wait $replacement
+        sleep 7  # It looks twice, while the name leads to no process.
+        grep -c node_started log2 || true
+    """
+    assert run_isolated(tmp_path, "", THREE_HOSTS + script).split() == [b"0"]
+
+
+@needs_root
+def test_all_hosts_come_back_once_their_names_do(tmp_path):
+    script = """
+        start 2; start 3; start 4
+        healthy
+        name 5 6 7
+        for n in 2 3 4; do await node_replaced log$n; done
+        name 2 3 4
+        healthy
+    """
+    run_isolated(tmp_path, "", THREE_HOSTS + script)

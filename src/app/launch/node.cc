@@ -102,7 +102,7 @@ void Remember(const LaunchFolder& folder, const Settings& settings, const std::s
 
 // Until this metadata host's name is known to lead to another machine, while the node's processes
 // run; or is known to lead here, while they do not.
-Task<> UntilNameLeads(bool elsewhere, Host& host, OwnName name) {
+Task<> UntilNameLeads(bool elsewhere, Host& host, OwnName& name) {
   for (std::optional<bool> here; here != !elsewhere;) {
     co_await host.Sleep(kNamesCheckInterval);
     here = co_await name.LeadsHere(elsewhere);

@@ -34,7 +34,6 @@ enum class NameLeads : uint8_t {
   kNowhere,  // It has no address, as when DNS is down.
   kElsewhere,
   kHere,
-  kHereByOwnWord,  // By --advertise, or by a line in /etc/hosts that other machines cannot share.
 };
 
 // For a metadata host, as far as this machine can tell.

@@ -127,15 +127,12 @@ std::string DefaultListenHost(const std::vector<HostAndPort>& hosts,
 
 NameLeads WhereNameLeads(const NodeOptions& options, const Settings& settings) {
   const std::string name = SplitAddress(settings.coordinators.at(settings.named_host)).host;
-  if (name == options.advertise) return NameLeads::kHereByOwnWord;
+  if (name == options.advertise) return NameLeads::kHere;
   const std::vector<std::string> addresses = Resolve(name);
   if (addresses.empty()) return NameLeads::kNowhere;
-  if (!HasThisMachine(addresses, options.listen.empty() ? "" : settings.listen_host))
-    return NameLeads::kElsewhere;
-  const auto is_loopback = [](const std::string& address) { return IsLoopback({address}); };
-  return std::ranges::any_of(addresses, is_loopback) && !is_loopback(settings.listen_host)
-             ? NameLeads::kHereByOwnWord
-             : NameLeads::kHere;
+  return HasThisMachine(addresses, options.listen.empty() ? "" : settings.listen_host)
+             ? NameLeads::kHere
+             : NameLeads::kElsewhere;
 }
 
 Settings PlanNode(const NodeOptions& options) {

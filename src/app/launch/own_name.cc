@@ -30,10 +30,13 @@ Task<std::optional<bool>> OwnName::LeadsHere(bool coordinator_runs) {
   NameLeads leads = NameLeads::kNowhere;
   std::ignore = co_await Try(host_->Offload([&] { leads = WhereNameLeads(options_, settings_); }));
   if (leads == NameLeads::kNowhere) co_return std::nullopt;
-  if (leads != NameLeads::kHereByOwnWord || settings_.coordinators.size() == 1)
-    co_return leads != NameLeads::kElsewhere;
+  if (leads == NameLeads::kElsewhere || settings_.coordinators.size() == 1) {
+    overruled_ = false;
+    co_return leads == NameLeads::kHere;
+  }
   Result<std::optional<bool>> seen = co_await Try(AsOthersSee(coordinator_runs));
-  co_return seen.ok() ? seen.value() : std::nullopt;
+  if (seen.ok() && seen.value()) overruled_ = !*seen.value();
+  co_return !overruled_;
 }
 
 // Addresses would tell nothing behind NAT, so the others say which process they reach by the name.

@@ -16,7 +16,9 @@ class OwnName {
   // For a metadata host.
   OwnName(Host& host, NodeOptions options, Settings settings, std::string secret);
 
-  // No value while that is not known, as when DNS is down. `coordinator_runs` is said of this node.
+  // No value while the name has no address, as when DNS is down. This machine may be alone in
+  // taking the name for its own, as by its /etc/hosts, so the last word of the other metadata hosts
+  // counts for more. `coordinator_runs` is said of this node.
   Task<std::optional<bool>> LeadsHere(bool coordinator_runs);
 
  private:
@@ -26,6 +28,7 @@ class OwnName {
   NodeOptions options_;
   Settings settings_;
   std::string secret_;
+  bool overruled_ = false;
 };
 
 }  // namespace eshuf
