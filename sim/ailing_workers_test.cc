@@ -120,6 +120,33 @@ TEST(AilingWorkers, AWorkerThatJoinedWhileAnotherWasGoneReplacesItByTakingItsNam
   }
 }
 
+// A coordinator that has been paused goes on hearing the heir under its first name for a moment.
+Task<> TakeANameBesideAPausedCoordinator(Cluster& cluster, ApiClient& /*api*/) {
+  Server& heir = cluster.machines[0].workers.front();
+  cluster.machines[1].workers.front().Halt(false);
+  heir.Halt(false);
+  co_await cluster.client.Sleep(5s);
+  heir.disk.Replace({});
+  heir.Resume(false);
+  co_await cluster.client.Sleep(5s);
+  ++cluster.coordinators[0].process.pauses;
+  heir.Halt(false);
+  cluster.machines[0].worker_name = "m1w0";
+  cluster.machines[0].name = "m1";
+  heir.Resume(false);
+  co_await cluster.client.Sleep(15s);
+  --cluster.coordinators[0].process.pauses;
+  co_await cluster.client.Sleep(30s);
+  for (const std::string& url : cluster.Api().urls) {
+    ApiClient one(cluster.client, {.urls = {url}, .token = cluster.Api().token});
+    EXPECT_EQ(co_await Problems(one), "[]");
+  }
+}
+
+TEST(AilingWorkers, ACoordinatorThatHearsOfAReplacementLateDoesNotBringBackTheOldWorker) {
+  PlaySeeds({.machines = 4}, TakeANameBesideAPausedCoordinator);
+}
+
 Task<> RunTwoUnderOneName(Cluster& cluster, ApiClient& api) {
   Server& second = cluster.machines[0].workers.front();
   const auto start_as = [&](const std::string& name, bool emptied) {

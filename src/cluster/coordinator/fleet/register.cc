@@ -64,20 +64,20 @@ void NoteMove(const pb::Heartbeat& mover, const std::string& origin, const Roste
 }
 
 // A new worker that takes the name of one that was already gone leaves the cluster as many machines
-// as it had, also if it first ran under another name.
+// as it had, also if it first ran under another name. The note outlasts the replacement, so that a
+// coordinator that has yet to hear of that does not take the old worker for news.
 std::vector<uint64_t> ReplaceableBy(const Member& member, const Entry* known,
                                     const pb::Register& listed, const Roster& roster) {
-  const bool is_new = member.heartbeat.folder_is_new();
   std::vector<uint64_t> silent;
-  if (!is_new && (known == nullptr || known->may_replace().empty())) return silent;
+  if (known != nullptr) silent.assign(known->may_replace().begin(), known->may_replace().end());
+  std::erase_if(silent, [&](uint64_t id) { return roster.IsLive(WorkerId(id)); });
+  if (!member.heartbeat.folder_is_new()) return silent;
   for (const Entry& other : listed.workers()) {
     const Member* const last = roster.Find(WorkerId(other.id()));
     if (other.stands_in() || (last != nullptr && last->live)) continue;
     // It may be missed only a moment after the new one has been registered.
     const bool went_first = last != nullptr ? last->heard < member.first_heard : known == nullptr;
-    const bool is_noted =
-        known != nullptr && std::ranges::count(known->may_replace(), other.id()) > 0;
-    if (!is_noted && !(is_new && went_first)) continue;
+    if (!went_first || std::ranges::count(silent, other.id()) > 0) continue;
     if (silent.size() < kReplaceableMax) silent.push_back(other.id());
   }
   return silent;
@@ -87,15 +87,19 @@ std::vector<uint64_t> ReplaceableBy(const Member& member, const Entry* known,
 pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
   Entries entries;
   std::map<WorkerId, const Entry*> ids;
+  std::set<uint64_t> once_listed;
   std::set<std::string> machines;
   for (const Entry& entry : listed.workers()) {
     ids.emplace(entry.id(), &entry);
+    once_listed.insert(entry.id());
+    once_listed.insert(entry.may_replace().begin(), entry.may_replace().end());
     if (!entry.uncounted()) machines.insert(entry.machine());
     if (!roster.IsLive(WorkerId(entry.id()))) entries[entry.name()] = entry;
   }
   for (const auto& [id, member] : roster.members()) {
     const pb::Heartbeat& heard = member.heartbeat;
-    const bool is_news = !member.replaced && !ids.contains(id) && !entries.contains(heard.name()) &&
+    const bool is_news = !member.replaced && !once_listed.contains(uint64_t{id}) &&
+                         !entries.contains(heard.name()) &&
                          !heard.name().ends_with(FormerName("", id));
     if (!member.live && !is_news) continue;
     const Entry* const known = ids.contains(id) ? ids.at(id) : nullptr;
