@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from test_launch import etcd_request
@@ -193,6 +194,15 @@ def test_etcd_gets_out_of_a_space_alarm(start_cluster):
     await_problem(cluster, "out of space")
     set_etcd_quota(cluster, "100MB")
     assert sorted(cluster.run("cat", cluster.shuffle("text", "--seed", 2)).split()) == [b"a", b"b"]
+
+
+def test_an_emptied_etcd_member_gets_the_quota_of_the_others(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    set_etcd_quota(cluster, "5000000001")
+    cluster.etcd[0].wipe()
+    cluster.up()
+    arguments = Path(f"/proc/{cluster.etcd[0].pid}/cmdline").read_text().split("\0")
+    assert "--quota-backend-bytes=5000000001" in arguments
 
 
 HEALTHY = {

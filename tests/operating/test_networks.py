@@ -243,12 +243,12 @@ def test_a_host_with_its_own_address_in_its_hosts_file_gives_way_to_its_replacem
         await etcd_rejoining log5
         healthy
         start 2
-        until grep -qsE 'node_(replaced|started)' log2; do sleep 0.1; done
+        await node_replaced log2
         kill $replacement; wait $replacement
         sleep 7  # It looks twice, while the name leads to no process.
-        grep -c node_started log2 || true
+        grep -oE 'node_(replaced|started)' log2 | tail -1
     """
-    assert run_isolated(tmp_path, "", THREE_HOSTS + script).split() == [b"0"]
+    assert run_isolated(tmp_path, "", THREE_HOSTS + script) == b"node_replaced\n"
 
 
 @needs_root

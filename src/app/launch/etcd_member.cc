@@ -39,6 +39,10 @@ constexpr const char* kResumeAnywayFile = "resume-anyway";
 
 // An operator may write the size to which the member's file may grow into this one.
 constexpr const char* kQuotaFile = "quota";
+constexpr uint64_t kQuotaDefault = 2048 * kMiB;
+
+// Half of one file of etcd's log.
+constexpr uint64_t kFreeBytesToRejoin = 32'000'000;
 
 // One line for each start from this disk that has left its log as it was.
 constexpr const char* kFruitlessFile = "fruitless-starts";
@@ -325,6 +329,11 @@ class EtcdMember {
     const size_t followed = First(MayFollow);
     const std::string guide = EtcdUrl(settings_->etcd.at(followed), kEtcdClientPort);
     const std::string own_url = EtcdUrl(base_, kEtcdPeerPort);
+    if (members_[self_].log) {
+      RequireRoom();
+    } else if (!fs::exists(folder_ / kQuotaFile)) {
+      co_await AdoptQuota(guide);
+    }
     json listed = co_await Call(guide, "list", json::object());
     for (const json& member : listed["members"]) {
       if (PeerUrlOf(member) == own_url || OverstaysAsLearner(member)) {
@@ -340,6 +349,32 @@ class EtcdMember {
     co_await Survey();
     Say("etcd_rejoining", "as a learner, since the others have a quorum");
     co_return PeerUrlsOf(added["members"]);
+  }
+
+  // On a full disk, dropping the data may make no room for the copy, as when another writer takes
+  // it. So only the empty file that etcd keeps ready for its log goes, and the next try shows
+  // whether its room stays. The members of a local cluster share one disk, so none could save
+  // another.
+  void RequireRoom() {
+    if (settings_->local || disk_->Space().free_bytes >= kFreeBytesToRejoin) return;
+    for (const std::string& name : disk_->List("data/member/wal")) {
+      if (name.ends_with(".tmp")) disk_->Remove("data/member/wal/" + name);
+    }
+    throw Error(ErrorKind::kExhausted,
+                "the disk of {} is full, so this member keeps its data, and waits for room to copy "
+                "the others'",
+                folder_.string());
+  }
+
+  // One member whose quota is too small has the whole cluster refuse writes.
+  Task<> AdoptQuota(std::string guide) {
+    constexpr std::string_view kMetric = "\netcd_server_quota_backend_bytes ";
+    const HttpRequest request{.method = "GET", .path = "/metrics"};
+    const std::string metrics = (co_await etcd_.http.Send(std::move(guide), request, 5s)).body;
+    const size_t found = metrics.find(kMetric);
+    if (found == std::string::npos) co_return;
+    const double quota = std::strtod(&metrics[found + kMetric.size()], nullptr);
+    if (quota > kQuotaDefault) Save(kQuotaFile, fmt::format("{:.0f}\n", quota));
   }
 
   // etcd allows one learner at a time, so one whose machine died would keep the others out.

@@ -1,0 +1,24 @@
+# A restarted etcd member dropped its data although there was no room for the copy
+
+**Found by** an independent tester (a model), as a lead from a recorded run.
+
+**How it showed.** Another program kept a metadata host's disk full. The host restarted, dropped its data to rejoin, and the program took
+that room too. When a second member then lost its disk, the cluster had no quorum until an operator ran `vote-empty`, even after there
+was room again. No write was lost. If the second member only restarted, the cluster recovered.
+
+**Cause.** A member took for granted that its old files make room for the new ones.
+
+**Fix.** With less than 32 MB free it deletes only the empty file that etcd keeps ready for its log. It rejoins if that room stays, and
+otherwise keeps its data and its place among the voters, and says what it waits for. After the second fault the cluster now recovers
+unaided, at the latest once there is room.
+
+**Ways not taken.** Adding the size of its own files to the free space would have passed the very case that was seen. Starting from its own
+disk beside a quorum is unsafe, since that disk may have been rolled back.
+
+**Test.** `test_an_etcd_member_keeps_its_data_while_deleting_makes_no_room` in `tests/operating/test_metadata_disks.py`. The other test
+there passed before too, and guards the full disk on which rejoining works.
+
+**Cost.** If the disk filled up while the member was stopped, or etcd had used up its spare file, the member now waits for room, where
+dropping its data might have made enough.
+
+**Limits.** A disk that fills only after the member has looked still leaves it without data until there is room.
