@@ -9,6 +9,8 @@ Small reads do not count as under way, so two holders always tied, and the dice 
 reads that another could have served, and they took 37 s. In 98679 it got 81, which took 28 s. The wrong blobs of both
 seeds had no part in the slow reads.
 
+Seeds 4539 and 5005 at `c16b6b4` were traced to the same cause. The slow machine got 95 and 48 such reads, which took 75 and 36 s.
+
 **Fix.** Among holders that tie, one rests for 16 times as long as its last read took. This only breaks ties, so no link
 stands idle for it. Both seeds pass at `7dd74a6` with this change alone.
 

@@ -1,5 +1,6 @@
 // Loads that must outlast what happens around them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <memory>
@@ -91,6 +92,37 @@ TEST(Loading, OneSlowDiskFailsNoLoad) {
       EXPECT_EQ(Play(seed, {.machines = 4}, script).violation, "");
     }
   }
+}
+
+Task<> LoadPartsBesideASlowDisk(Cluster& cluster, ApiClient& api) {
+  const DatasetPlan plan{.records = 200, .record_bytes_max = 100, .blocks = 2, .parts = 2};
+  const Records records(plan);
+  for (uint32_t part = 0; part < 2; ++part) {
+    const std::unique_ptr<BatchSource> source = MakeSource(records, plan, part);
+    AddOptions options{.dataset = "data", .part = part, .parts = 2};
+    co_await AddFromSource(api, std::move(options), *source);
+    cluster.machines[0].workers.front().disk.microseconds_per_call = 1200ms / 1us;
+  }
+}
+
+// Expected to fail, see journal/bug-slow-syncs-fail-loads.md.
+TEST(OpenBug, ALoadOfPartsThatNeedsASlowDiskEnds) {
+  const std::string violation = Play(1, {.machines = 3}, LoadPartsBesideASlowDisk).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "client stopped on an error");
+}
+
+Task<> LoadBesideAHungDisk(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "first", 10'000, 1);
+  ++cluster.machines[0].workers.front().disk.hangs;
+  co_await api.host().Sleep(20s);
+  co_await AddDataset(api, "data", 1'000'000, 60);
+  --cluster.machines[0].workers.front().disk.hangs;
+}
+
+TEST(Loading, NoBlockGoesToADiskThatIsKnownToHang) {
+  Outcome outcome = Play(1, {.machines = 5}, LoadBesideAHungDisk);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_EQ(outcome.counts["load_retry"], 0);
 }
 
 Task<> FailTwiceMinutesApart(Cluster& cluster, ApiClient& api) {

@@ -129,7 +129,7 @@ void BlobWriter::Commit() {
   store_->RequireSoundFolder(OwnerId(blob_.owner()));
   disk.MakeFolder(FolderOf(OwnerId(blob_.owner())));
   store_->permits_.Revoke(OwnerId(blob_.owner()));
-  ++store_->names_unsynced_;
+  ++store_->NamesUnsynced(OwnerId(blob_.owner()));
   {
     const std::scoped_lock lock(store_->replacing_);
     disk.Rename(draft_path_, path_);
@@ -138,7 +138,7 @@ void BlobWriter::Commit() {
   store_->EndDraft(std::exchange(draft_path_, ""));
   store_->ForgetFailures(path_);
   store_->SyncNames(OwnerId(blob_.owner()));
-  --store_->names_unsynced_;
+  --store_->NamesUnsynced(OwnerId(blob_.owner()));
 }
 
 void BlobWriter::Evict() { EvictIfLarge(*file_, blob_.size()); }
@@ -285,7 +285,7 @@ void BlobStore::Tidy() {
 }
 
 void BlobStore::SyncNames(OwnerId owner) {
-  if (names_unsynced_ == 0 && synced_at_start_) return;
+  if (NamesUnsynced(owner) == 0 && synced_at_start_) return;
   disk_->SyncFolder(FolderOf(owner));
   disk_->SyncFolder(kBlobs);
   if (!synced_at_start_) disk_->SyncFolder("");
@@ -382,6 +382,10 @@ void BlobStore::Confirm(const pb::Blob& blob) {
   const BlobReader same_bytes(*this, blob);
   Scrub(OwnerId(blob.owner()), blob.name());
   SyncNames(OwnerId(blob.owner()));
+}
+
+std::atomic<uint32_t>& BlobStore::NamesUnsynced(OwnerId owner) {
+  return names_unsynced_[Crc32(FolderOf(owner)) % names_unsynced_.size()];
 }
 
 std::atomic<uint32_t>& BlobStore::CommitsTo(const std::string& path) {

@@ -169,6 +169,9 @@ class BlobStore {
   // It counts those to some other paths too.
   std::atomic<uint32_t>& CommitsTo(const std::string& path);
 
+  // By its commits that are under way, or have failed. It counts those of some other owners too.
+  std::atomic<uint32_t>& NamesUnsynced(OwnerId owner);
+
   // Spares the file if a good copy may have taken the path since it had that many commits.
   [[noreturn]] void DropDamaged(const std::string& path, uint32_t commits);
 
@@ -182,7 +185,7 @@ class BlobStore {
   DeletionPermits permits_;
   std::mutex replacing_;  // Held to commit a blob, or to drop a damaged one.
   std::array<std::atomic<uint32_t>, 512> commits_{};
-  std::atomic<uint64_t> names_unsynced_ = 0;  // By commits that are under way, or have failed.
+  std::array<std::atomic<uint32_t>, 512> names_unsynced_{};
   std::mutex notes_mutex_;       // For the next four. Never held while the disk is called.
   std::set<std::string> aside_;  // Their paths.
   std::string last_failure_;

@@ -58,6 +58,16 @@ class Blobs : public testing::Test {
   std::string bytes_;
 };
 
+// A sync shows by failing, since the folders are gone.
+TEST_F(Blobs, AnUnfinishedCommitMakesOnlyItsOwnerSync) {
+  Store(OwnerId(2), "a");
+  disk_->MakeFolder("blobs/0000000000000001/a/in-the-way");
+  EXPECT_THROW(Store(OwnerId(1), "a"), Error);
+  disk_->Remove("blobs");
+  EXPECT_THROW(store_.SyncNames(OwnerId(1)), Error);
+  EXPECT_NO_THROW(store_.SyncNames(OwnerId(2)));
+}
+
 TEST_F(Blobs, APermitToDeleteEndsOnceSomebodyElseCountsOnTheOwnersBlobs) {
   const pb::Blob blob = Store(OwnerId(1), "a");
   DeletionPermits& permits = store_.permits();

@@ -74,7 +74,11 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_
       (caller.team.stored_bytes_max() == 0 ? valid : std::min(valid, brief)).count());
 
   const LoadProofs proofs(coordinator.options.secret, OwnerId(grant.upload()));
-  for (const Member* member : coordinator.fleet.roster.Usable()) {
+  const Roster& roster = coordinator.fleet.roster;
+  // A disk that stalls may only be slow, so a load that needs it still tries it.
+  const bool others_suffice = roster.MachinesWritable() >= grant.copies();
+  for (const Member* member : roster.Usable()) {
+    if (others_suffice && member->heartbeat.disk_unwritable()) continue;
     pb::UploadGrant::Worker& worker = *grant.add_workers();
     worker.set_machine(member->heartbeat.machine());
     *worker.mutable_address()->mutable_peer() = member->peer();
