@@ -8,8 +8,10 @@
 #include <string_view>
 #include <utility>
 
+#include "cluster/client/load/upload.h"
 #include "cluster/client/read/job.h"
 #include "sim/beds.h"
+#include "sim/record_source.h"
 #include "sim/script.h"
 
 namespace eshuf::sim {
@@ -136,6 +138,61 @@ TEST(Reading, ASlowHolderIsSeldomAskedWhileAnotherHasACopy) {
 TEST(OpenBug, TheSegmentsOfASlowSoleHolderAreRebuilt) {
   const double slowdown = SlowdownByASlowHolder(1, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 5), "slowdown");
+}
+
+// Its records differ only in their first bytes, so it gets a dictionary of its own.
+Task<> AddCodedDataset(ApiClient& api, uint64_t number) {
+  const DatasetPlan plan{.seed = number, .records = 2400, .record_bytes_max = 2000, .blocks = 4};
+  Records records(plan);
+  for (size_t record = 0; record < records.sizes.size(); ++record) {
+    Dice dice(number);
+    for (size_t at = 10; at + 1 < records.sizes[record]; ++at) {
+      records.bytes[records.offsets[record] + at] = static_cast<char>(dice.Between('a', 'z'));
+    }
+  }
+  const std::unique_ptr<BatchSource> source = MakeSource(records, plan, 0);
+  AddOptions options{.dataset = fmt::format("d{}", number)};
+  co_await AddFromSource(api, std::move(options), *source);
+}
+
+// As Python does, it gives up after 2 s of silence.
+Task<double> TimeRecords(ApiClient& api, const nlohmann::json& listing, int records) {
+  const HttpRequest request{.method = "GET",
+                            .path = listing.at("path"),
+                            .query = {{"begin", "0"}, {"end", std::to_string(records)}}};
+  const std::string holder = listing.at("segments").at(0).at("holders").at(0);
+  const Instant asked = api.host().Now();
+  const HttpResponse answer = co_await api.http().Send(holder, request, 2s);
+  EXPECT_EQ(answer.status, 200) << answer.body;
+  co_return Seconds(api.host().Now() - asked);
+}
+
+Task<> ReadWithBorrowedDictionaries(Cluster& cluster, ApiClient& api) {
+  for (uint64_t number = 0; number < 80; ++number) co_await AddCodedDataset(api, number);
+  co_await TimeJob(api, "d*", "1", false);
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  const nlohmann::json listing = co_await api.Get(JobPath(job, "segments"));
+  for (Server* worker : cluster.Workers()) ++worker->disk.fillers;
+  const auto slow_down = [](Process& process) { process.network().slowness = 50; };
+  co_await TimeRecords(api, listing, 1);
+
+  const double usual = co_await TimeRecords(api, listing, 300);
+  slow_down(cluster.etcd.process);
+  EXPECT_LT(co_await TimeRecords(api, listing, 300), usual + 1) << "each borrowing asks etcd";
+  cluster.etcd.process.network().slowness = 1;
+
+  slow_down(cluster.coordinators.front().process);
+  EXPECT_GT(co_await TimeRecords(api, listing, 300), 2) << "too little is borrowed to tell";
+  for (Server* worker : cluster.Workers()) --worker->disk.fillers;
+}
+
+TEST(Reading, AFullWorkerThatBorrowsDictionariesNeverFallsSilent) {
+  ClusterPlan plan;
+  plan.machines = 3;
+  plan.coordinators = 1;
+  plan.worker_memory_bytes = 20'000'000;
+  plan.links.delay = 1ms;
+  EXPECT_EQ(Play(1, plan, ReadWithBorrowedDictionaries).violation, "");
 }
 
 }  // namespace

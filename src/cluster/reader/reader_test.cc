@@ -287,12 +287,13 @@ TEST_P(StoredEpoch, StridedPositionsAreThoseOfTheFormula) {
                    (random_() % 50'000));
     EXPECT_EQ(strided.Measure(memory_).records, count);
     EXPECT_EQ(strided.Measure(memory_).body_bytes, expected.size());
+    const size_t record_bytes_max = round % 2 == 0 ? SIZE_MAX : 1000 + (random_() % 10'000);
     std::string body;
     for (StridedRecords::Cursor cursor; cursor.part != StridedRecords::Cursor::kDone;) {
       Decoding decoding(codebook_);
       for (const StridedRecords::Cursor begin = cursor;; cursor = begin) {
         const std::string_view piece =
-            strided.Next(cursor, memory_, codebook_ ? &decoding : nullptr);
+            strided.Next(cursor, memory_, record_bytes_max, codebook_ ? &decoding : nullptr);
         if (!decoding.NeedsAnotherPass()) {
           body += piece;
           break;

@@ -181,7 +181,7 @@ bool StridedRecords::coded() const {
 }
 
 std::string_view StridedRecords::Next(Cursor& cursor, std::span<char> memory,
-                                      Decoding* decoding) const {
+                                      size_t record_bytes_max, Decoding* decoding) const {
   std::span<char> piece = memory.subspan(kCacheBytes);
   SegmentSource source{.decoding = decoding, .compute = ComputeHere};
   if (decoding != nullptr) {
@@ -201,8 +201,11 @@ std::string_view StridedRecords::Next(Cursor& cursor, std::span<char> memory,
   }
   if (cursor.part == Cursor::kRecords) {
     Walk walk(*this, cursor, memory);
-    while (!walk.done() && !room.empty())
-      room = room.subspan(walk.Read(cursor.within, room, source));
+    for (size_t left = std::min(room.size(), record_bytes_max); !walk.done() && left > 0;) {
+      const size_t read = walk.Read(cursor.within, room.first(left), source);
+      room = room.subspan(read);
+      left -= read;
+    }
     walk.Save(cursor, Cursor::kCrc);
   }
   cursor.crc = Crc32(filled(), cursor.crc);

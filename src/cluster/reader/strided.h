@@ -73,9 +73,11 @@ class StridedRecords {
   // Whether a codebook is needed.
   [[nodiscard]] bool coded() const;
 
-  // The next piece, in `memory`. Equal cursors and sizes of memory give equal pieces.
+  // The next piece, in `memory`, with at most `record_bytes_max` bytes of records. Equal cursors,
+  // limits and sizes of memory give equal pieces.
   // The decoding is null unless a codebook is needed. A call is one pass of it.
-  std::string_view Next(Cursor& cursor, std::span<char> memory, Decoding* decoding) const;
+  std::string_view Next(Cursor& cursor, std::span<char> memory, size_t record_bytes_max,
+                        Decoding* decoding) const;
 
  private:
   class Walk;

@@ -17,6 +17,21 @@ constexpr size_t kSegmentsKnownMax = 256;
 constexpr size_t kStretchesMax = 32;
 constexpr uint64_t kStrideMax = uint64_t{1} << 62;
 
+// A piece is sent only when it is whole, other readers wait for its buffer, and Python leaves a
+// worker that is silent for 2 s. So pieces that must borrow dictionaries begin small, and their
+// size follows their time. Halving one with few borrowings would only make more of them.
+constexpr size_t kRecordBytesMin = kKiB;
+constexpr Duration kPieceTimeMax = 200ms;
+constexpr int kBorrowingsFew = 2;
+
+size_t NextRecordBytes(size_t bytes, int borrowings, Duration took) {
+  if (borrowings > kBorrowingsFew && took > kPieceTimeMax) {
+    return std::max(bytes / 2, kRecordBytesMin);
+  }
+  if (borrowings > 0 && took < kPieceTimeMax / 2) return std::min(2 * bytes, kMiB);
+  return borrowings < kBorrowingsFew ? std::min(bytes + (bytes / 4), kMiB) : bytes;
+}
+
 class RecordsBody : public Body {
  public:
   RecordsBody(EpochAccess& epochs, JobId job, std::vector<Stretch> stretches)
@@ -32,7 +47,9 @@ class RecordsBody : public Body {
 
   // It also fetches the codebook, while a failure can still be told.
   Task<StridedRecords::Totals> Measure() {
-    co_await CodebookIfNeeded();
+    if (const auto codebook = co_await CodebookIfNeeded(); codebook && codebook->LacksAny()) {
+      next_piece_.record_bytes_max = kRecordBytesMin;
+    }
     const MemoryPool::Grant grant = co_await worker_->readers.Take(StridedRecords::kCacheBytes);
     StridedRecords::Totals totals;
     co_await worker_->host.Offload([&] { totals = records_.Measure(grant.bytes()); });
@@ -45,14 +62,22 @@ class RecordsBody : public Body {
     StridedRecords::Cursor cursor;
     std::string_view bytes;
     Decoding decoding(co_await CodebookIfNeeded());
-    while (true) {
+    const Instant began = worker_->host.Now();
+    size_t bytes_max = piece_.record_bytes_max;
+    int borrowings = 0;
+    for (;; ++borrowings) {
       cursor = piece_.cursor;
-      co_await worker_->host.Offload(
-          [&] { bytes = records_.Next(cursor, buffer, records_.coded() ? &decoding : nullptr); });
+      co_await worker_->host.Offload([&] {
+        bytes = records_.Next(cursor, buffer, bytes_max, records_.coded() ? &decoding : nullptr);
+      });
       if (!decoding.NeedsAnotherPass()) break;
       co_await decoding.Borrow();
     }
-    next_piece_ = {.offset = piece_.offset + bytes.size(), .cursor = cursor};
+    if (cursor.part != StridedRecords::Cursor::kSizes) {
+      bytes_max = NextRecordBytes(bytes_max, borrowings, worker_->host.Now() - began);
+    }
+    next_piece_ = {
+        .offset = piece_.offset + bytes.size(), .cursor = cursor, .record_bytes_max = bytes_max};
     co_return bytes.substr(offset - piece_.offset);
   }
 
@@ -60,6 +85,7 @@ class RecordsBody : public Body {
   struct Piece {
     uint64_t offset = 0;
     StridedRecords::Cursor cursor;
+    size_t record_bytes_max = kMiB;
   };
 
   Task<std::shared_ptr<const Codebook>> CodebookIfNeeded() {

@@ -59,6 +59,13 @@ class Places {
     co_return co_await dictionaries_.Page(epoch, request.begin(), request.end());
   }
 
+  Task<pb::DictionaryPage> GetDictionaryOfDataset(const pb::GetDictionaryOfDataset& request) {
+    pb::DictionaryPage page;
+    co_await dictionaries_.Fetch(OwnerId(request.dataset()), request.index(),
+                                 *page.add_dictionaries());
+    co_return page;
+  }
+
   Task<HttpResponse> GetPlan(const ApiCall& call) {
     const CommittedEpoch epoch = co_await reads_->epochs.Find(call);
     const JobId job(epoch.job.id());
@@ -163,6 +170,7 @@ Task<> ServePlaces(ReadContext& reads) {
   coordinator.server.Handle(places, &Places::LocateSegments);
   coordinator.server.Handle(places, &Places::GetCodebook);
   coordinator.server.Handle(places, &Places::GetDictionaries);
+  coordinator.server.Handle(places, &Places::GetDictionaryOfDataset);
   AddReaderRoute(reads, "plan", std::bind_front(&Places::GetPlan, &places));
   AddOriginRoutes(reads, std::bind_front(&Places::LocateForReader, &places));
   co_await Forever();
