@@ -123,6 +123,21 @@ def test_a_glob_takes_in_two_outputs_of_as_many_other_records(eshuf, tmp_path, g
     assert "both/ seems to have been made of" in eshuf.fail("shuffle", *inputs(), "-o", data / "c")
 
 
+def test_a_glob_takes_in_no_epoch_of_some_of_its_outputs(eshuf, tmp_path):
+    def add_week(number, count):
+        source = write_records(tmp_path / "a.jsonl", rows(f"week {number}", count))
+        eshuf.run("shuffle", source, "-o", tmp_path / f"data/week{number}")
+
+    def command(epoch):
+        return "shuffle", tmp_path / "data/*", "-o", tmp_path / f"data/epoch-{epoch}"
+
+    for number, count in enumerate([10, 12, 22, 5]):
+        add_week(number, count)
+    assert eshuf.json(*command(0))["records"] == 49
+    add_week(4, 7)
+    assert "epoch-0/ seems to have been made of" in eshuf.fail(*command(1))
+
+
 def test_a_shells_glob_takes_in_no_epoch_from_the_folder_of_another_run(eshuf, tmp_path):
     data = tmp_path / "data"
     eshuf.run("shuffle", write_records(tmp_path / "a.jsonl", rows("a")), "-o", data / "base")
@@ -233,6 +248,14 @@ def test_a_shells_double_star_reads_no_folder_beside_its_files(shuffle, tmp_path
     assert "each file in it" in shuffle.refusal("web", "web/a.jsonl", "web/b.jsonl")
     assert shuffle("**")["records"] == 20
     assert shuffle("web", "web/a.jsonl")["records"] == 30
+
+
+def test_a_shells_glob_of_folders_reads_no_folder_beside_those_in_it(shuffle, tmp_path):
+    for name in ("web/a.jsonl", "web/en/a.jsonl", "web/de/a.jsonl"):
+        write_records(tmp_path / "in" / name, rows(name))
+    assert "each folder in it" in shuffle.refusal("web", "web/de", "web/en")
+    assert shuffle("web", "web/en")["records"] == 40
+    assert shuffle("web", "web")["records"] == 60
 
 
 @pytest.mark.parametrize("glob", ["day=1/*", "*/*", "**/part-*"])

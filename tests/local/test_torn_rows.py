@@ -139,6 +139,16 @@ def test_rows_that_are_all_torn_into_equal_halves_are_refused(shuffler, rows):
     assert "backslash" in shuffler.refusal({"a.tsv": b"7\tfirst\\\n8\tsecond\n" * rows})
 
 
+@pytest.mark.parametrize(
+    "header", [b'id\t"Weight\n(kg)"\tlabel\n', b'"Sample\nid"\tweight\tlabel\n']
+)
+def test_a_quoted_line_break_in_a_header_is_found(shuffler, header):
+    files = {"a.tsv": header + b"1\t70\tcat\n" * 3}
+    assert "tsv:quoted" in shuffler.refusal(files, "--format=tsv")
+    shuffler.shards(files, "--format=tsv:quoted")
+    assert shuffler.result["records"] == 3
+
+
 def test_a_row_of_units_is_refused_unless_it_may_be_a_record(shuffler):
     def people(second):
         rows = [b"person,%d,%d\n" % (60 + n, 170 + n) for n in range(9)]

@@ -156,6 +156,20 @@ std::set<std::string_view> OutputsFoundNear(
   return outputs;
 }
 
+// Whether some of the smaller `sizes` add up to `records`. True too if there are too many ways.
+bool MayBeSumOf(const std::multiset<uint64_t>& sizes, uint64_t records) {
+  constexpr size_t kSumsMax = 4096;
+  std::set<uint64_t> sums{0};
+  for (const uint64_t size : sizes) {
+    if (size >= records) break;
+    for (const uint64_t sum : std::vector(sums.begin(), sums.upper_bound(records - size))) {
+      sums.insert(sum + size);
+    }
+    if (sums.contains(records) || sums.size() > kSumsMax) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool IsOwnManifest(const pb::InputFile& file) {
@@ -247,15 +261,17 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& i
     total += manifest.records;
     shards += manifest.shards.size();
   }
+  // Among only some of the shards, a record that is missed shows nothing.
+  const bool can_look = files.size() >= shards;
   std::vector<std::string_view> suspects;
   for (const auto& [output, count] : counts) {
     const bool of_another = sizes.count(count.of_input) > (count.of_input == count.own ? 1 : 0);
-    if (count.of_input > 0 && (of_another || count.of_input == total - count.own)) {
+    if (count.of_input > 0 && (of_another || count.of_input == total - count.own ||
+                               (can_look && MayBeSumOf(sizes, count.of_input)))) {
       suspects.push_back(output);
     }
   }
-  // Among only some of the shards, a record that is missed shows nothing.
-  if (files.size() >= shards) suspects = FoldersOfRepeats(inputs, suspects, limits);
+  if (can_look) suspects = FoldersOfRepeats(inputs, suspects, limits);
   if (suspects.empty()) return;
   throw Error(ErrorKind::kInvalid,
               "{} seems to have been made of the outputs beside it, which would be read along with "

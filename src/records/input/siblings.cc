@@ -68,6 +68,27 @@ void RefuseFoldersBesideTheirFiles(std::span<const std::string> paths,
   }
 }
 
+// A shell's `**/` gives a folder, and also all folders in it.
+void RefuseFoldersBesideTheirFolders(std::span<const std::string> paths,
+                                     std::span<const pb::InputFile> files) {
+  std::set<std::string> given;
+  for (const std::string& path : paths) given.insert(JoinPath(path, ""));
+  std::map<uint32_t, bool> all_given;  // By the sources that have folders in them.
+  for (const pb::InputFile& file : files) {
+    const std::string folder = JoinPath(paths[file.source()], "");
+    const std::string_view parent = FolderOf(file.path());
+    if (parent == folder || !ShellMayHaveMade(folder, file)) continue;
+    all_given.try_emplace(file.source(), true).first->second &= given.contains(std::string(parent));
+  }
+  for (const auto& [source, doubled] : all_given) {
+    if (!doubled) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} is an input, and so is each folder in it, as a shell makes them of `**/`. They "
+                "would be read twice: give it alone. To repeat records, give the same path twice",
+                paths[source]);
+  }
+}
+
 // The pieces of one file, if `files` begin with some: `xaa`, `xab`, or `x00`, `x01`, and so on.
 std::span<const pb::InputFile> PiecesAtStart(std::span<const pb::InputFile> files) {
   const std::string& first = files[0].path();
@@ -97,7 +118,10 @@ std::span<const pb::InputFile> PiecesAtStart(std::span<const pb::InputFile> file
 
 void RefuseDoubles(std::span<const std::string> paths, bool each_is_meant,
                    std::span<const pb::InputFile> files) {
-  if (!each_is_meant) RefuseFoldersBesideTheirFiles(paths, files);
+  if (!each_is_meant) {
+    RefuseFoldersBesideTheirFiles(paths, files);
+    RefuseFoldersBesideTheirFolders(paths, files);
+  }
   const auto group_of = [&](const pb::InputFile& file) -> size_t {
     const bool together = !each_is_meant && ShellMayHaveMade(paths[file.source()], file);
     return together ? paths.size() : file.source();

@@ -44,6 +44,10 @@ class CsvCutter final : public SiftingCutter {
       if (at_end) Refuse(begin, "the file is cut short within its header{}", Hint());
       return std::nullopt;
     }
+    if (reads_input() && dialect_.quotes == Quotes::kUnstated) {
+      const Row quoted = FirstRow(text.substr(above), "\t", Quotes::kDoubled);
+      if (quoted.whole() && quoted.size > row.size) RefuseTornRow(begin + above);
+    }
     mutable_skipped().blank_lines += std::ranges::count(head.substr(0, begin), '\n');
     return Preamble{.bytes = begin + above + row.size,
                     .header = std::string(text.substr(0, above + row.size))};
