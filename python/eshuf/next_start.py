@@ -11,10 +11,20 @@ from torch.utils.data import get_worker_info
 
 _REMEMBERED_LOOPS = 509
 _LOOP_BITS = 62
+_SHARED_AT_ONCE = 4000  # PyTorch copies more with threads, which hang in a forked process.
+
+_spare: dict[int, torch.Tensor] = {}  # By process.
 
 
 def shared_zeros(count: int) -> torch.Tensor:
-    return share(torch.zeros(count, dtype=torch.int64))
+    """Many lie in one piece of shared memory, since each piece holds a descriptor, and Accelerate
+    keeps the loaders of all epochs."""
+    spare = _spare.pop(os.getpid(), None)
+    with torch.inference_mode(False):  # Or they could not be changed after a validation.
+        if spare is None or len(spare) < count:
+            spare = share(torch.zeros(_SHARED_AT_ONCE, dtype=torch.int64))
+        _spare[os.getpid()] = spare[count:]
+        return spare[:count]
 
 
 def share(tensor: torch.Tensor) -> torch.Tensor:

@@ -14,7 +14,8 @@ from eshuf.never_short import NeverShort
 from eshuf.next_start import NextStart, share, shared_zeros
 from eshuf.position import Position
 
-_LOADER_MODULES = (DataLoader.__module__, "torchdata.stateful_dataloader.stateful_dataloader")
+_STATEFUL = "torchdata.stateful_dataloader.stateful_dataloader"
+_LOADER_MODULES = (DataLoader.__module__, _STATEFUL)
 _UNORDERED = "in_order=False would give the ranks different global batches"
 
 
@@ -69,6 +70,7 @@ class EpochDataset(IterableDataset[Batch]):
         self._reached = Position(self.batches)  # By this process's loops.
         self._next = 0  # Where this process's next global batch begins.
         self._resuming_worker = False
+        self._read_ahead = False  # By Accelerate's wrapper of a loader, whose loop has not ended.
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker cannot see who started it."""
@@ -117,12 +119,14 @@ class EpochDataset(IterableDataset[Batch]):
         if not get_worker_info():  # Only now, since trainers make iterators that they never use.
             self._go_to(self._start.begin())
         start, size, every = self._next, self.batches.global_batch_size, _turn()[1]
+        self._read_ahead = any(calls_from("accelerate.data_loader"))
         with self._reached.in_loop(loop := object()):
             for batch in self.batches.read(start, every):
                 self._reached.pass_batch(loop, start)
                 start = self._next = start + every * size
                 yield batch
                 self._reached.report_bypass(loop)
+        self._read_ahead = False
 
     def _accelerate_runs(self) -> bool:
         return self._under_accelerate or under_accelerate.runs()
@@ -132,7 +136,7 @@ class EpochDataset(IterableDataset[Batch]):
         state = dict(self.batches.state(self._reached.consumed))
         if get_worker_info():
             return state | {"next": self._next, "turns": self._turns()}
-        if self._read_by_workers:
+        if self._read_by_workers or (self._read_ahead and not any(calls_from(_STATEFUL))):
             raise RuntimeError(
                 "loaders and workers read ahead, so only their loader knows what was consumed: "
                 "use the state_dict() of an EpochLoader or a StatefulDataLoader"
@@ -144,6 +148,7 @@ class EpochDataset(IterableDataset[Batch]):
         consumed = self._reached.consumed = self.batches.consumed_in(state)
         if "turns" not in state:
             self._read_by_workers.fill_(0)
+            self._read_ahead = False
             self._start.set(consumed)
             return
         if state["turns"] != self._turns():
@@ -181,6 +186,8 @@ class EpochLoader(DataLoader[Any]):
                 f"an EpochLoader reads batches by position, and would never call "
                 f"{type(dataset).__name__}.__iter__: filter or change the records in collate_fn"
             )
+        if options.pop("batch_size", None) is not None:  # Lightning passes None when it predicts.
+            raise TypeError("an EpochLoader takes its batch size from its dataset")
         super().__init__(dataset, batch_size=None, collate_fn=collate_fn, **options)
         if _is_unordered(self):
             raise ValueError(_UNORDERED)

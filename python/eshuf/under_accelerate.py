@@ -106,12 +106,15 @@ def _of_same_epoch(position: Position, prepared: list[Position]) -> list[Positio
 
 
 def _only(found: list[Saved], loaders: list[Position]) -> Saved:
-    if len(loaders) > 1 and len({each["consumed"] for each in found}) > 1:
+    def place(state: Saved) -> tuple[int, bool]:
+        return state["consumed"], bool(state["consumed"] and state.get("trains"))
+
+    if len(loaders) > 1 and len({*map(place, found)}) > 1:
         raise RuntimeError(
             "several prepared EpochLoaders read this epoch, and it is unclear which saved state is "
             "whose: give `prepare` only the loader that trains"
         )
-    return found[0]
+    return max((each for each in found if each["consumed"] == found[0]["consumed"]), key=place)
 
 
 def restore(position: Position, state: Saved) -> None:

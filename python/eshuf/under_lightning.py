@@ -250,6 +250,7 @@ class _Resume:
             self._begin_epoch()
         self._count_epochs()
         self._count_batches(self._progress.total, total)
+        fit.epoch_loop.val_loop._has_run = False  # A finder's validation is not this epoch's.
         fit._restarting = fit.epoch_loop.restarting = self._within
 
     def _enter_epoch(self) -> None:

@@ -150,6 +150,27 @@ def test_lightning_resumes_beside_a_finder(tmp_path, make, monkeypatch, finder):
     assert fit(tmp_path, make, default_root_dir=tmp_path) == {1}
 
 
+@pytest.mark.parametrize("finder", ["LearningRateFinder", "BatchSizeFinder"])
+def test_lightning_resumes_from_a_last_validation_beside_a_finder(
+    tmp_path, make, monkeypatch, finder
+):
+    def save(model):
+        if model.trainer.is_last_batch and model.trainer.checkpoint_callback:
+            model.trainer.save_checkpoint(tmp_path / "validated.ckpt")
+
+    options = {"num_training_steps": 3, "update_attr": False} if "Rate" in finder else {}
+    make_finder = partial(getattr(lightning.pytorch.callbacks, finder), **options)
+    monkeypatch.setattr(Counter, "configure_callbacks", lambda _: make_finder())
+    monkeypatch.setattr(Counter, "batch_size", BATCH, raising=False)
+    monkeypatch.setattr(Counter, "val_dataloader", lambda _: make(0))
+    monkeypatch.setattr(Counter, "validation_step", lambda *_: None)
+    monkeypatch.setattr(Counter, "on_validation_end", save)
+    train_on = partial(fit, tmp_path, make, default_root_dir=tmp_path, val_check_interval=1)
+    train_on({(1, 0): fail})
+    (tmp_path / "validated.ckpt").replace(tmp_path / "last.ckpt")
+    assert train_on() == {1}
+
+
 def test_lightning_needs_no_state_between_epochs(tmp_path, make):
     fit(tmp_path, make, {(0, 4): stop})
     fit(tmp_path, fail)

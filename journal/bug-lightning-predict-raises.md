@@ -1,0 +1,13 @@
+# `Trainer.predict` raised on an `EpochLoader`
+
+**Found by** an independent tester (a model).
+
+**How it showed.** It raised a `MisconfigurationException`.
+
+**Cause.** Lightning makes the loader anew, and passes it `batch_size=None`, which the loader gave a second time.
+
+**Fix.** That value is accepted.
+
+**Test.** `test_lightning_predicts_on_each_record_once` in `tests/trainers/test_plain_use.py`.
+
+**Cost.** Nothing.

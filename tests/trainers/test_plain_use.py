@@ -1,0 +1,75 @@
+"""The frameworks can use an `EpochLoader` wherever they use any loader."""
+
+import os
+
+import pytest
+from test_resume_after_faults import Counter
+from test_resume_matrix import (  # noqa: F401
+    _without_accelerate,
+    accelerate,
+    devices,
+    epochs,
+    folders,
+    lightning,
+    loader_of,
+    step,
+    torch,
+)
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def test_a_new_loader_for_each_epoch_keeps_few_descriptors(epochs):  # noqa: F811
+    accelerator = accelerate.Accelerator(cpu=True)
+    before = len(os.listdir("/proc/self/fd"))
+    for _ in range(300):
+        accelerator.prepare(loader_of(epochs[0]))
+    assert len(os.listdir("/proc/self/fd")) - before < 60
+
+
+def test_lightning_predicts_on_each_record_once(epochs, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(Counter, "predict_step", lambda _, batch: batch)
+    trainer = lightning.Trainer(**devices(), barebones=True)
+    predicted = trainer.predict(Counter(None, {}), loader_of(epochs[0]))
+    assert [*map(list, predicted)] == [*map(list, loader_of(epochs[0]))]
+
+
+def test_a_loader_that_was_made_during_a_validation_works_after_it(epochs):  # noqa: F811
+    with torch.inference_mode():
+        loader = loader_of(epochs[0])
+    assert [*map(list, loader)] == [*map(list, loader_of(epochs[0]))]
+
+
+def test_a_dataset_that_accelerate_reads_ahead_gives_no_state(epochs):  # noqa: F811
+    dataset = loader_of(epochs[0]).dataset
+    loader = torch.utils.data.DataLoader(dataset, batch_size=None, collate_fn=numbers_as_tensor)
+    loop = iter(accelerate.Accelerator(cpu=True).prepare(loader))
+    next(loop)
+    with pytest.raises(RuntimeError, match="read ahead"):
+        dataset.state_dict()
+    list(loop)
+    assert dataset.state_dict()["consumed"] == len(epochs[0])
+
+
+def numbers_as_tensor(records):
+    return torch.tensor([*map(int, records)])
+
+
+def test_a_loader_that_measures_an_epoch_does_not_get_it_repeated(epochs, tmp_path):  # noqa: F811
+    def prepare(*numbers):
+        accelerator = accelerate.Accelerator(cpu=True)
+        return accelerator, [accelerator.prepare(loader_of(epochs[x])) for x in numbers]
+
+    accelerator, loaders = prepare(0, 0, 1, 1)
+    for training, measuring in loaders[:2], loaders[2:]:
+        for _ in training:
+            step()
+        list(measuring)
+    accelerator.save_state(tmp_path)
+
+    accelerator, loaders = prepare(1, 1)
+    with pytest.raises(RuntimeError, match="whose"):
+        accelerator.load_state(tmp_path)
+    accelerator, [training] = prepare(1)
+    accelerator.load_state(tmp_path)
+    assert list(training) == []
