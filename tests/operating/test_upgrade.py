@@ -59,6 +59,18 @@ def test_an_upgrade_just_after_a_drain_invents_no_machine(start_cluster):
     wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
 
 
+def test_health_can_read_the_healers_report_of_0_1_0(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=1)
+    wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
+
+    def answer():
+        key, value = (b64encode(x).decode() for x in (b"healing/report", b'{"troubled": []}'))
+        etcd_call(cluster.etcd[0], "kv/put", key=key, value=value)
+        return cluster.request("GET", "/v1/healing")
+
+    assert {answer().status for _ in range(10)} == {200}
+
+
 def test_a_machine_that_was_drained_before_the_count_hides_no_absent_one(start_cluster):
     def names():
         return [worker["name"].split("-")[0] for worker in cluster.json("workers")["workers"]]

@@ -154,10 +154,10 @@ CertificateState InspectCertificate(const std::string& certificate_pem, const st
   constexpr std::string_view kWhat = "the certificate";
   const std::vector<Certificate> chain = ReadCertificates(certificate_pem, kWhat);
   X509* const own = chain.front().get();
-  CertificateState state{
-      .expires = INT64_MAX,
-      .misnamed = X509_check_ip_asc(own, host.c_str(), 0) != 1 &&
-                  X509_check_host(own, host.data(), host.size(), 0, nullptr) != 1};
+  constexpr int kNoAddress = -2;
+  int match = X509_check_ip_asc(own, host.c_str(), 0);
+  if (match == kNoAddress) match = X509_check_host(own, host.data(), host.size(), 0, nullptr);
+  CertificateState state{.expires = INT64_MAX, .misnamed = match != 1};
   const auto seconds_of = [&](const ASN1_TIME* time) -> int64_t {
     std::tm fields{};
     Require(ASN1_TIME_to_tm(time, &fields) == 1, kWhat);

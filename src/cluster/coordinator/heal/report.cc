@@ -96,7 +96,8 @@ Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster) {
     if (!roster.HearsMost()) {
       throw Error(ErrorKind::kUnavailable, "too few workers are heard to tell which copies exist");
     }
-    report["to_check"] = std::max<uint64_t>({report["to_check"], report["checked"], 1});
+    report["to_check"] = std::max<uint64_t>(
+        {report.value("to_check", uint64_t{0}), report.value("checked", uint64_t{0}), 1});
   }
   const nlohmann::json found = report.value("drains", nlohmann::json::object());
   report.erase("drains");
