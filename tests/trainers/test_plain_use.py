@@ -1,6 +1,6 @@
 """The frameworks can use an `EpochLoader` wherever they use any loader."""
 
-import os
+from pathlib import Path
 
 import pytest
 from test_resume_after_faults import Counter
@@ -21,10 +21,10 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 
 def test_a_new_loader_for_each_epoch_keeps_few_descriptors(epochs):  # noqa: F811
     accelerator = accelerate.Accelerator(cpu=True)
-    before = len(os.listdir("/proc/self/fd"))
+    before = len([*Path("/proc/self/fd").iterdir()])
     for _ in range(300):
         accelerator.prepare(loader_of(epochs[0]))
-    assert len(os.listdir("/proc/self/fd")) - before < 60
+    assert len([*Path("/proc/self/fd").iterdir()]) - before < 60
 
 
 def test_lightning_predicts_on_each_record_once(epochs, monkeypatch):  # noqa: F811

@@ -42,7 +42,7 @@ Task<> FindThoseThatStandStill(EtcdGateway& etcd) {
 Task<> CompareMembers(EtcdGateway& etcd) {
   for (KeyRange range = KeyRange::Under("");;) {
     const int64_t now = (co_await etcd.ReadKeys({.begin = "any"})).revision;
-    if (!range.TurnPage(co_await etcd.ReadKeys(range, now, true))) co_return;
+    if (!range.TurnPage(co_await etcd.ReadWideKeys(range, now, true))) co_return;
   }
 }
 

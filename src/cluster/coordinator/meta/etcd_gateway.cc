@@ -22,6 +22,10 @@ constexpr Duration kReturnPeriod = 5s;
 constexpr size_t kPageEntriesMax = 16'000;
 constexpr size_t kSmallPageBytes = kMiB;
 
+// An entry may have 1 MiB, as that of a wide table's part does.
+constexpr size_t kPageEntriesMin = 8;
+constexpr size_t kLargePageBytes = 8 * kMiB;
+
 // A write that etcd refuses for lack of space may have been applied all the same.
 ErrorKind KindOfGrpcCode(int code) {
   switch (code) {
@@ -62,6 +66,7 @@ bool KeyRange::TurnPage(const MetaPage& page) {
   size_t bytes = 0;
   for (const MetaEntry& entry : page.entries) bytes += entry.key.size() + entry.value.size();
   if (bytes < kSmallPageBytes) limit = std::min(2 * limit, kPageEntriesMax);
+  if (bytes > kLargePageBytes) limit = std::max(limit * kLargePageBytes / bytes, kPageEntriesMin);
   return true;
 }
 
@@ -122,6 +127,15 @@ Task<MetaPage> EtcdGateway::ReadKeys(KeyRange range, int64_t revision, bool ever
   favourite_trusted_until_ = page.ok() ? host_->Now() + kTrustedFor : Instant();
   if (page.ok() && !everyone) NoteLatency(began);
   co_return std::move(page.value());
+}
+
+Task<MetaPage> EtcdGateway::ReadWideKeys(KeyRange& range, int64_t revision, bool everyone) {
+  Result<MetaPage> page = co_await Try(ReadKeys(range, revision, everyone));
+  if (!page.Is(ErrorKind::kUnavailable) || range.limit <= kPageEntriesMin) {
+    co_return std::move(page.value());
+  }
+  range.limit = kPageEntriesMin;
+  co_return co_await ReadKeys(range, revision, everyone);
 }
 
 Task<std::vector<MetaPage>> EtcdGateway::ReadKeyAtEach(std::string key) {

@@ -51,6 +51,10 @@ class EtcdGateway {
   // As MajorityReads::Run. Unlike Read, it never answers with old or damaged data.
   Task<MetaPage> ReadKeys(KeyRange range, int64_t revision = 0, bool everyone = false);
 
+  // The same for a range whose values may be so wide that a usual page takes too long. After a
+  // failure it tries a few entries, and leaves `range` with that limit.
+  Task<MetaPage> ReadWideKeys(KeyRange& range, int64_t revision, bool everyone = false);
+
   // What each member that is up says of a key by itself.
   Task<std::vector<MetaPage>> ReadKeyAtEach(std::string key);
 

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/coordinator/meta/etcd_damage.h"
+#include "cluster/coordinator/meta/etcd_meta_store.h"
 #include "runtime/io/rank.h"
 #include "runtime/io/real_host.h"
 #include "runtime/net/http_server.h"
@@ -86,6 +88,28 @@ TEST_F(EtcdLineTest, TheHealerGetsATurnAlthoughOtherWorkKeepsTheLineFull) {
   Add("healer", {.priority = Priority::kBackground});
   KeepBusy();
   EXPECT_THAT(Served(), ElementsAre("under-way", "healer"));
+}
+
+// Of a member whose values are so wide that it cannot send 100 of them in time.
+Task<> AnswerOnlySmallPages(const HttpRequest& request, HttpReply& reply) {
+  const nlohmann::json asked = nlohmann::json::parse(request.body);
+  if (asked.value("limit", 0) >= 100 && !asked.at("range_end").get<std::string>().empty()) {
+    co_await Forever();
+  }
+  const nlohmann::json entry{{"key", "YQ=="}, {"value", "Yg=="}};
+  co_await reply.Send(JsonResponse({{"header", {{"revision", "7"}}}, {"kvs", {entry}}}));
+}
+
+TEST(EtcdPages, AListingOfAllAndTheMembersComparisonGetPastWideValues) {
+  const std::unique_ptr<RealHost> host = RealHost::Make();
+  const std::unique_ptr<Listener> listener = host->network().Listen("127.0.0.1:0");
+  HttpClient http(*host);
+  EtcdGateway gateway(*host, http, {"http://" + listener->address()});
+  TaskGroup serving(*host);
+  serving.Spawn(ServeHttp(*host, *listener, AnswerOnlySmallPages, {}));
+  EtcdMetaStore meta(gateway);
+  EXPECT_EQ(host->Run(meta.List("catalog/", 0)).entries.size(), 1);
+  EXPECT_TRUE(host->Run(EtcdMembersAgree(gateway)));
 }
 
 }  // namespace

@@ -55,11 +55,14 @@ Task<MetaGlimpse> EtcdMetaStore::Glimpse(std::string prefix) {
 }
 
 Task<MetaListing> EtcdMetaStore::List(std::string prefix, int64_t changed_after) {
+  // Only such a listing, as for a backup, has the headers of all tables. The others fail sooner.
+  const bool is_of_all_kinds = std::ranges::count(prefix, '/') < 2;
   KeyRange range = KeyRange::Under(std::move(prefix));
   range.changed_after = changed_after;
   MetaListing listing;
   for (bool more = true; more;) {
-    MetaPage page = co_await etcd_->ReadKeys(range, listing.revision);
+    MetaPage page = co_await (is_of_all_kinds ? etcd_->ReadWideKeys(range, listing.revision)
+                                              : etcd_->ReadKeys(range, listing.revision));
     listing.revision = page.revision;
     more = range.TurnPage(page);
     std::ranges::move(page.entries, std::back_inserter(listing.entries));
