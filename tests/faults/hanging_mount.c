@@ -1,7 +1,8 @@
 // Preloaded into a cluster, it makes every read and write under the folder HANGING_FOLDER wait for
 // as long as the file HANGING_FLAG exists, as a mount does whose server is gone. So does every
 // look-up of the name HANGING_NAME, if that is set. Whatever waits keeps touching the flag.
-// If HANGING_ONLY_WRITES is set, reads go on.
+// If HANGING_ONLY_WRITES is set, reads go on. If HANGING_READ_ONLY is, writes at an offset fail.
+// If HANGING_THREADS is, no thread wakes the event loop, as if all of them waited for a disk.
 // A file with the sticky bit has a sector that cannot be read, and one with the setuid bit
 // has no other. With the setgid bit, its first page is cached until somebody evicts it.
 // If others may execute it, that page is mapped, and only a direct read gets past it.
@@ -11,6 +12,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/eventfd.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -18,6 +20,15 @@
 
 static void hang(void) {
   while (utime(getenv("HANGING_FLAG"), NULL) == 0) usleep(50000);
+}
+
+static int is_on(const char* fault) {
+  return getenv(fault) != NULL && access(getenv("HANGING_FLAG"), F_OK) == 0;
+}
+
+int eventfd_write(int descriptor, eventfd_t value) {
+  if (is_on("HANGING_THREADS")) return 0;
+  return syscall(SYS_write, descriptor, &value, sizeof value) < 0 ? -1 : 0;
 }
 
 int lstat(const char* path, struct stat* status) {
@@ -61,6 +72,10 @@ int posix_fadvise(int descriptor, off_t offset, off_t size, int advice) {
 }
 
 ssize_t pwrite(int descriptor, const void* from, size_t size, off_t offset) {
+  if (is_on("HANGING_READ_ONLY")) {
+    errno = EROFS;
+    return -1;
+  }
   hang_if_in_folder(descriptor);
   return syscall(SYS_pwrite64, descriptor, from, size, offset);
 }

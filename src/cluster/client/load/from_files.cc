@@ -146,7 +146,16 @@ class FileLoader : public UnitLoader {
     }
   }
 
+  // Such a worker goes on sending steps, which are empty.
+  void ThrowIfStuck(WorkerId worker) const {
+    if (!session_->placer().MayBeStuck(worker)) return;
+    throw Error(ErrorKind::kUnavailable, "worker {} reads nothing; see `eshuf health`",
+                session_->placer().Address(worker).peer().address());
+  }
+
   Task<> Ask(WorkerId worker, size_t number, Setbacks& setbacks) {
+    ThrowIfStuck(worker);
+    Host& host = session_->host();
     const Duration patience = setbacks.Stretch(kStepPatience);
     pb::LoadUnit request;
     request.set_upload(session_->request().upload());
@@ -164,8 +173,11 @@ class FileLoader : public UnitLoader {
     LoadedUnit& unit = part_->units[number];
     unit.list.Clear();
     pb::UnitStep step;
-    while (!step.last()) {
+    for (Instant moved = host.Now(); !step.last();) {
+      if (host.Now() - moved > patience) ThrowIfStuck(worker);
+      const uint64_t bytes_read = step.counts().file_bytes_read();
       co_await call->Receive(step);
+      if (step.counts().file_bytes_read() != bytes_read) moved = host.Now();
       AppendBlocks(unit.list, std::move(*step.mutable_found()));
       if (step.counts().file_bytes_read() > unit.counts.file_bytes_read()) setbacks.NoteProgress();
       part_->Count(unit, step.counts());

@@ -58,6 +58,10 @@ class Placer {
   [[nodiscard]] bool IsPresent(WorkerId worker) const {
     return IsOffered(worker) && !workers_.at(worker).silent;
   }
+  // One whose disk hangs is offered only if the copies cannot do without it.
+  [[nodiscard]] bool MayBeStuck(WorkerId worker) const {
+    return !IsOffered(worker) || workers_.at(worker).listed.stuck();
+  }
   [[nodiscard]] const pb::SignedPeer& Address(WorkerId worker) const {
     return workers_.at(worker).listed.address();
   }

@@ -343,6 +343,19 @@ const Roster::Headcount& Roster::headcount() const {
 
 std::vector<const Member*> Roster::Usable() const { return headcount().usable; }
 
+bool Roster::IsStuck(const Member& member) const {
+  const auto hangs = [](const Member* one) {
+    return one->heartbeat.disk_stalls() && one->heartbeat.disk_unwritable();
+  };
+  return hangs(&member) && !std::ranges::all_of(headcount().usable, hangs);
+}
+
+std::vector<const Member*> Roster::Unstuck() const {
+  std::vector<const Member*> workers = Usable();
+  std::erase_if(workers, [this](const Member* one) { return IsStuck(*one); });
+  return workers;
+}
+
 std::vector<pb::Peer> Roster::Holders(const pb::Blob& blob) const {
   std::vector<pb::Peer> peers;
   peers.reserve(blob.holders_size());

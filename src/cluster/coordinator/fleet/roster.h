@@ -115,6 +115,11 @@ class Roster {
   // The live workers that take new data, so that neighbours are on different machines.
   [[nodiscard]] std::vector<const Member*> Usable() const;
 
+  // Whether its disk hangs while that of some usable worker does not. All its threads may then wait
+  // for the disk, so that it gives signs of life but ends no work, even work that needs no disk.
+  [[nodiscard]] bool IsStuck(const Member& member) const;
+  [[nodiscard]] std::vector<const Member*> Unstuck() const;  // Of the usable ones.
+
   // The blob's holders that have been heard of, the live ones first, and among those the
   // ones that are on time.
   [[nodiscard]] std::vector<pb::Peer> Holders(const pb::Blob& blob) const;

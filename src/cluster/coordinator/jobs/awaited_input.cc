@@ -44,7 +44,7 @@ std::vector<pb::Blob> KeysOf(const PackedDataset& document) {
 
 // Another worker each time, since the mount may hang only on some machines.
 Task<bool> AreSilent(Fleet fleet, pb::InputUnit extents) {
-  const std::vector<const Member*> workers = fleet.roster.Usable();
+  const std::vector<const Member*> workers = fleet.roster.Unstuck();
   if (workers.empty()) co_return true;
   const pb::Peer worker = workers[fleet.host.Random() % workers.size()]->peer();
   pb::TouchFiles request;

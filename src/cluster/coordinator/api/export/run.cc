@@ -92,7 +92,7 @@ Task<> ExportRun::RequireSeenElsewhere() {
   const Instant deadline = fleet_.host.Now() + kReadPatienceDefault;
   for (std::string missed_by;; co_await fleet_.host.Sleep(kPauseBeforeRetry)) {
     std::set<std::string> asked{here};
-    for (const Member* const worker : fleet_.roster.Usable()) {
+    for (const Member* const worker : fleet_.roster.Unstuck()) {
       if (fleet_.host.Now() > deadline) break;
       if (!asked.insert(worker->heartbeat.machine()).second) continue;
       Progress progress;
@@ -200,8 +200,12 @@ Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress&
   RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kWorkerPatience);
   co_await call->Send(request);
   pb::ExportProgress told;
-  while (!told.done()) {
+  for (Instant moved = fleet_.host.Now(); !told.done();) {
+    if (fleet_.host.Now() - moved > kWorkerPatience && fleet_.roster.IsStuck(worker)) {
+      throw Error(ErrorKind::kUnavailable, "its disk hangs");
+    }
     co_await call->Receive(told);
+    if (told.bytes() != progress.bytes) moved = fleet_.host.Now();
     state_->bytes_done += told.bytes() - std::exchange(progress.bytes, told.bytes());
     if (progress.bytes <= progress.bytes_most) continue;
     progress.bytes_most = progress.bytes;
@@ -228,7 +232,7 @@ Task<bool> ExportRun::IsFaultOfShard(Work work, uint64_t shard, Error fault) {
 // Workers may have been refused for different causes, of which only one need be the real one.
 void ExportRun::RequireWillingWorker() {
   std::map<std::string, ErrorKind> causes;
-  for (const Member* const worker : fleet_.roster.Usable()) {
+  for (const Member* const worker : fleet_.roster.Unstuck()) {
     const std::optional<Error>& refusal = loads_[worker->id()].refusal;
     if (!refusal) return;
     if (causes.size() < kCausesToldMax) causes.emplace(refusal->what(), refusal->kind());
@@ -240,7 +244,7 @@ void ExportRun::RequireWillingWorker() {
 bool ExportRun::IsFree(const Member& worker) {
   const Load& load = loads_[worker.id()];
   return worker.live && !load.refusal && load.shards < SlotsOf(worker) &&
-         load.shunned_until <= fleet_.host.Now();
+         load.shunned_until <= fleet_.host.Now() && !fleet_.roster.IsStuck(worker);
 }
 
 // One that holds the middle of the shard if it can, so that fewer bytes travel.

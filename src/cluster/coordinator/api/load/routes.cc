@@ -81,6 +81,7 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_
     if (others_suffice && member->heartbeat.disk_unwritable()) continue;
     pb::UploadGrant::Worker& worker = *grant.add_workers();
     worker.set_machine(member->heartbeat.machine());
+    worker.set_stuck(roster.IsStuck(*member));
     *worker.mutable_address()->mutable_peer() = member->peer();
     worker.mutable_address()->set_signature(proofs.Address(member->peer()));
   }

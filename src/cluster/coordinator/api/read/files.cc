@@ -33,12 +33,16 @@ std::string Sign(ReadContext& reads, const ApiCall& call, const CommittedEpoch& 
                       reads.coordinator.clock().UnixSeconds() + static_cast<int64_t>(seconds));
 }
 
+// Holders that are stuck count only if there is no other.
 std::vector<std::string> LiveUrls(const Roster& roster, const pb::Blob& blob) {
   std::vector<std::string> urls;
-  for (const WorkerId holder : HoldersOf(blob)) {
-    if (roster.IsLive(holder)) urls.push_back(roster.Find(holder)->heartbeat.url());
+  std::vector<std::string> stuck;
+  for (const WorkerId id : HoldersOf(blob)) {
+    if (!roster.IsLive(id)) continue;
+    const Member& holder = *roster.Find(id);
+    (roster.IsStuck(holder) ? stuck : urls).push_back(holder.heartbeat.url());
   }
-  return urls;
+  return urls.empty() ? stuck : urls;
 }
 
 // Throws kUnavailable unless segments `first` to `last` each have a live holder. It also looks
@@ -75,7 +79,7 @@ std::vector<std::string> UrlsBeside(const Roster& roster, const HttpRequest& req
   }
   const std::string ip = SplitAddress(request.peer).host;
   std::vector<std::string> urls;
-  for (const Member* const worker : roster.Usable()) {
+  for (const Member* const worker : roster.Unstuck()) {
     if (std::ranges::count(worker->heartbeat.ips(), ip) > 0)
       urls.push_back(worker->heartbeat.url());
   }
