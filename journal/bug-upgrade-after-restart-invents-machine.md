@@ -6,7 +6,7 @@
 `health` then failed with "silent workers: unheard-4". Draining that name ends it.
 
 **Cause.** At its start, 0.2.0 can count the drained machine. The count is then newer than the drain, so the upgrade
-[takes it for one that leaves that machine out](bug-upgrade-invents-machine.md).
+[takes it for one that leaves that machine out](bug-upgrade-after-drain-invents-machine.md).
 
 **Why it is open.** The metadata is the same as when a machine is really absent, and forgetting that one would let loads settle for fewer
 copies. The steps of the upgrade now say how to avoid it, and how to end it.
