@@ -118,11 +118,7 @@ def test_workers_that_lack_the_mount_fail_no_job_and_no_rebuild(cluster, tmp_pat
     for worker in cluster.workers[1:]:
         worker.kill()
         cluster.shell(f"rm -f {worker.dir}/blobs/{old}/s-*")
-    enter = cluster.enter
-    hide = f'mount -t tmpfs none {path.parent} && exec "$@"'
-    cluster.enter = [*enter, "unshare", "--mount", "sh", "-c", hide, "sh"]
-    cluster.up()
-    cluster.enter = enter
+    cluster.up_without(path.parent)
 
     for seed, job in enumerate([old, cluster.shuffle("placed", "--seed=1")]):
         same = cluster.attempt("cat", job).stdout == b"".join(reference.shuffle(records, seed))

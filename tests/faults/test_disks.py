@@ -41,6 +41,13 @@ class ClusterOnSmallDisks(Cluster):
         self.flags = ["--memory=64MB", f"--workers={self.disks}"]
         self.up()
 
+    def up_without(self, mount):
+        """The processes that are down start again where the folder `mount` is empty."""
+        enter, hide = self.enter, f'mount -t tmpfs none {mount} && exec "$@"'
+        self.enter = [*enter, "unshare", "--mount", "sh", "-c", hide, "sh"]
+        self.up()
+        self.enter = enter
+
     def load(self, name, megabytes):
         """Of records that do not compress."""
         chance = random.Random(name)
@@ -321,11 +328,7 @@ def test_a_job_waits_if_only_a_full_machine_has_its_files(cluster, tmp_path):
     cluster.run("dataset", "add", "data", path, "--in-place")
     for worker in cluster.workers[:3]:
         worker.kill()
-    enter = cluster.enter
-    hide = f'mount -t tmpfs none {path.parent} && exec "$@"'
-    cluster.enter = [*enter, "unshare", "--mount", "sh", "-c", hide, "sh"]
-    cluster.up()
-    cluster.enter = enter
+    cluster.up_without(path.parent)
     with kept_full(cluster, cluster.workers[3]):
         wait_until(lambda: has_no_room(cluster), "the coordinators know")
         job = cluster.json("submit", "data", "--seed=1")["job"]

@@ -28,11 +28,7 @@ def test_a_job_waits_for_the_only_machine_that_has_the_mount(cluster, tmp_path):
     cluster.run("dataset", "add", "placed", path, "--in-place")
     for worker in cluster.workers[1:]:
         worker.kill()
-    enter = cluster.enter
-    hide = f'mount -t tmpfs none {path.parent} && exec "$@"'
-    cluster.enter = [*enter, "unshare", "--mount", "sh", "-c", hide, "sh"]
-    cluster.up()
-    cluster.enter = enter
+    cluster.up_without(path.parent)
 
     cluster.workers[0].pause()
     try:
