@@ -20,5 +20,4 @@ prepare several loaders of one epoch.
 **Test.** `test_accelerate_gives_a_later_loader_no_finished_state`, `test_accelerate_resumes_two_loaders_that_train_in_turn` and
 `test_accelerate_does_not_guess_between_a_finished_and_a_later_loader`.
 
-**Limit.** If two loaders that are used again were both saved after their last batch, both give an empty loop, as any
-loader does from such a state. The manual's recipe makes a new loader for each epoch.
+**Limit.** [Loaders that were all saved after their last batch](bug-reused-loader-gives-empty-loop.md) still give an empty loop.

@@ -22,3 +22,5 @@ there passed before too, and guards the full disk on which rejoining works.
 dropping its data might have made enough.
 
 **Limits.** A disk that fills only after the member has looked still leaves it without data until there is room.
+If a second member loses its disk meanwhile, there is no quorum. Closing that gap takes keeping the old files until the copy is whole,
+which a full disk does not allow. `test_an_etcd_member_keeps_its_data_if_its_disk_fills_as_it_rejoins` is expected to fail.

@@ -16,3 +16,4 @@ If they all miss it for two minutes, which outlasts the caches of NFS, the expor
 **Cost.** One shard is read again in that case. An export to a folder of one host, which the manual never allowed, now fails.
 
 **Limits.** If no other machine answers, nothing can be told, and the export ends as before.
+`test_a_lone_host_that_lacks_the_mount_finishes_no_export` is expected to fail.

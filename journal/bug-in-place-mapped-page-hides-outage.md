@@ -16,4 +16,5 @@ not tried on a real device that fails.
 **Cost.** One more read of 4 KiB for each probe.
 
 **Left.** A cache that answers direct reads too, such as that of a FUSE daemon, can still hide an outage. To eshuf that is a
-file with one readable page, on which a job must fail, so no test can tell the two apart.
+file with one readable page, on which a job must fail, so nothing tells the two apart.
+`test_a_job_waits_for_a_mount_whose_outage_a_cache_hides` is expected to fail.

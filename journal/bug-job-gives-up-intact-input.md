@@ -10,5 +10,9 @@
 [gives a silent worker up](bug-job-fails-after-long-absence.md).
 
 **Not fixed.** Without the limit, a job whose input is really gone would never end, and would not say so. Nothing is lost, and
-the same request works once the holder is back. No test is marked as expected to fail, because
-`Losses.AJobEndsIfNoCopyOfABlockCanBeRead` and `JobsEnd.AJobFailsOnceTheHoldersThatItAwaitsAreDrained` require this end.
+the same request works once the holder is back.
+`Losses.AJobEndsIfNoCopyOfABlockCanBeRead` and `JobsEnd.AJobFailsOnceTheHoldersThatItAwaitsAreDrained` require this end, so a cure
+must tell those faults from these.
+
+**Tests.** `OpenBug.AJobOutlastsMinutesOfReadErrors` and `OpenBug.AJobOutlastsALongRebootOfHoldersThatAreBeingDrained` in
+`sim/jobs_end_test.cc` are expected to fail.

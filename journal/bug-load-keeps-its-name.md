@@ -9,4 +9,4 @@
 **Why no fix is possible.** A load that was confirmed, and that etcd forgot in a rollback, leaves the very same state. Freeing one would delete the
 other's confirmed data ([reclaiming.md](reclaiming.md)). While many machines are silent, nobody can tell whether a list exists.
 
-**Test.** None shows the kept name from outside, since it takes a fault between two steps of one request. The simulator counts `upload_kept`.
+**Test.** `OpenBug.ALoadThatEndsInItsLastStepFreesItsName` in `sim/loading_test.cc` is expected to fail.

@@ -18,3 +18,4 @@ files has another 16th.
 **What remains.** More than about 5,000 files still need more than 32 MB. The refusal says how much. Listing, the checks for doubles and splits,
 and the planning of units all hold the whole list, so a smaller charge for each file would only move the limit. To end it, all of them would
 have to work from a list on disk, which was not tried. The list takes under 2 kB of `--memory` a file.
+`test_the_least_memory_takes_thousands_of_files` is expected to fail with 8,000.

@@ -14,6 +14,5 @@ machine, whose clock decides.
 
 **Cost.** To restore such a backup on a cluster that has shrunk to one machine, give `--machines 1`.
 
-**Limits.** A document has three holders by default, so a larger cluster is still taken for three machines until the others start. While
-only two machines are up and their clocks differ, a coordinator that first heard the wrong one judges tokens by it.
-`test_one_wrong_clock_of_two_ends_no_token` shows that, and is expected to fail.
+**Limits.** A document has three holders by default, so a larger cluster is still taken for three machines until the others start.
+[Two machines whose clocks differ](bug-lone-clock-kept.md) had a bug of their own.

@@ -16,5 +16,5 @@ would refuse `shuffle out new.jsonl -o out2`.
 
 **Cost.** `out/shard-* new.jsonl` must become `out new.jsonl`.
 
-**What remains.** A shell's deeper glob over a link or a compressed copy, or one that matches only some shards, looks
-like names given on purpose.
+**What remains.** A shell's deeper glob that matches only some shards looks like names given on purpose, which must stay allowed.
+[Links and compressed copies](bug-link-under-deeper-shell-glob.md) are now refused.

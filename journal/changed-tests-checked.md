@@ -52,7 +52,7 @@ Another reviewer (a model), who wrote none of them, read these changes.
 
 | test | what was lost | now |
 |---|---|---|
-| `test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of` (213c8a2) | Two unrelated outputs of ten records each could be joined into a folder beside them. | That commit refuses them. The check is back as `test_a_glob_takes_in_two_outputs_of_as_many_other_records`, which is expected to fail. |
+| `test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of` (213c8a2) | Two unrelated outputs of ten records each could be joined into a folder beside them. | That commit refuses them. The check is back as `test_a_glob_takes_in_two_outputs_of_as_many_other_records`, and passes since [its fix](bug-outputs-of-equal-size-refused.md). |
 | `test_a_restore_keeps_the_latest_drains` (34a3488) | A drain that both began and ended after the backup. | It has that case again, and passes. |
 
 Changed with the product's behavior:

@@ -1,8 +1,10 @@
 // A job or a rebuild whose input is intact comes to its end.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <set>
@@ -12,6 +14,7 @@
 
 #include "cluster/client/read/job.h"
 #include "sim/beds.h"
+#include "sim/operations.h"
 #include "sim/script.h"
 
 namespace eshuf::sim {
@@ -184,6 +187,41 @@ Task<> LoseTheHoldersThatAreAwaited(Cluster& cluster, ApiClient& api) {
 
 TEST(JobsEnd, AJobFailsOnceTheHoldersThatItAwaitsAreDrained) {
   PlaySeeds(2, {.machines = 7, .coordinators = 1}, LoseTheHoldersThatAreAwaited);
+}
+
+Task<> FailReadsForMinutes(std::string& end, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 5);
+  co_await TimeJob(api, "data", "first", false);
+  for (Server* worker : cluster.Workers()) ++worker->disk.read_failures;
+  const std::string job = co_await Submit(api, "1");
+  co_await api.host().Sleep(150s);
+  for (Server* worker : cluster.Workers()) --worker->disk.read_failures;
+  end = co_await EndOf(api, job);
+}
+
+// Expected to fail, see journal/bug-job-gives-up-intact-input.md.
+TEST(OpenBug, AJobOutlastsMinutesOfReadErrors) {
+  std::string end;
+  PlaySeeds(1, {.coordinators = 1}, std::bind_front(FailReadsForMinutes, std::ref(end)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end, "committed"), "could be read for 90 s");
+}
+
+Task<> RebootDrainingHolders(std::string& end, Cluster& cluster, ApiClient& api) {
+  const std::set<size_t> away = (co_await AddBlocksThatLieApart(cluster, api)).first;
+  for (const size_t machine : away) WorkerOn(cluster, machine).Halt(false);
+  for (const size_t machine : away) co_await SetDraining(cluster, cluster.machines[machine], true);
+  const std::string job = co_await Submit(api, "1");
+  co_await api.host().Sleep(150s);
+  for (const size_t machine : away) WorkerOn(cluster, machine).Resume(false);
+  end = co_await EndOf(api, job);
+}
+
+// Expected to fail, see the same file.
+TEST(OpenBug, AJobOutlastsALongRebootOfHoldersThatAreBeingDrained) {
+  std::string end;
+  PlaySeeds(1, {.machines = 7, .coordinators = 1},
+            std::bind_front(RebootDrainingHolders, std::ref(end)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end, "committed"), "add the dataset again");
 }
 
 void RestartWith(Cluster& cluster, size_t machine, uint64_t memory_bytes) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <memory>
+#include <nlohmann/json.hpp>
 #include <string>
 #include <utility>
 
@@ -123,6 +124,32 @@ TEST(Loading, NoBlockGoesToADiskThatIsKnownToHang) {
   Outcome outcome = Play(1, {.machines = 5}, LoadBesideAHungDisk);
   EXPECT_EQ(outcome.violation, "");
   EXPECT_EQ(outcome.counts["load_retry"], 0);
+}
+
+// The list of blocks is then on the workers, and not in etcd.
+Task<> LoseEtcdOnceTheListIsStored(Cluster& cluster) {
+  while (PlacesOf(cluster, "/d-").empty()) co_await cluster.client.Sleep(10us);
+  ++cluster.etcd.quorum_losses;
+  co_await cluster.client.Sleep(1s);
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+}
+
+Task<> EndALoadInItsLastStep(Cluster& cluster, ApiClient& api) {
+  co_await Race(cluster.client, AddDataset(api, "data", 10'000, 1),
+                LoseEtcdOnceTheListIsStored(cluster));
+  co_await cluster.client.Sleep(1min);
+  --cluster.etcd.quorum_losses;
+  for (Server& coordinator : cluster.coordinators) coordinator.Resume(false);
+  co_await cluster.client.Sleep(15min);
+  const std::string listed = (co_await api.Get("/v1/datasets")).at("uploads").dump();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, "[]"), "uploading");
+}
+
+// Expected to fail, see journal/bug-load-keeps-its-name.md.
+TEST(OpenBug, ALoadThatEndsInItsLastStepFreesItsName) {
+  Outcome outcome = Play(1, {.coordinators = 1}, EndALoadInItsLastStep);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_GT(outcome.counts["upload_kept"], 0);
 }
 
 Task<> FailTwiceMinutesApart(Cluster& cluster, ApiClient& api) {

@@ -48,6 +48,14 @@ def test_every_value_and_the_schema_come_out_as_they_went_in(shuffle, tmp_path, 
         assert not any(after.row_group(k).sorting_columns for k in range(after.num_row_groups))
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Arrow signs each file's footer")
+def test_a_shard_does_not_tell_the_version_of_arrow(shuffle, tmp_path):
+    """Bytes that name the version differ under every other one, whatever its codecs do."""
+    write(tmp_path / "in/a.parquet", {"n": [1]})
+    [shard] = shuffle()
+    assert not re.search(r"\d+\.\d+\.\d+", pq.read_metadata(shard).created_by)
+
+
 def test_the_output_depends_on_the_rows_alone(shuffle, tmp_path):
     table = pa.concat_tables([of_every_type(1000)] * 20)
     write(tmp_path / "in/a.parquet", table, compression="zstd")

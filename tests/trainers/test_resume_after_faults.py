@@ -417,6 +417,18 @@ def test_accelerate_resumes_two_loaders_that_train_in_turn(epochs, tmp_path, sto
     assert [*map(train, loaders * 2)] == [[2, 3, 3, 3], [0, 2, 3, 3]][stop_in]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the next pass looks like the saved")
+@pytest.mark.parametrize("count", [1, 2])
+def test_accelerate_resumes_reused_loaders_between_two_passes(epochs, tmp_path, count):  # noqa: F811
+    accelerator, *loaders = prepared(epochs)
+    for loader in loaders[:count]:
+        train(loader)
+    accelerator.save_state(tmp_path)
+    accelerator, *loaders = prepared(epochs)
+    accelerator.load_state(tmp_path)
+    assert [*map(train, loaders[:count])] == [3] * count
+
+
 def test_accelerate_gives_a_later_loader_no_finished_state(epochs, tmp_path):  # noqa: F811
     accelerator = accelerate.Accelerator(cpu=True)
     train(accelerator.prepare(loader_of(epochs[0])))
