@@ -6,7 +6,9 @@
 
 **Cause.** Accelerate's wrapper reads one batch ahead, and the dataset refused its state only after reads by workers.
 
-**Fix.** It also refuses while that wrapper's loop has not ended, unless a `StatefulDataLoader` asks.
+**Fix.** It also refuses while that wrapper's loop has not ended, unless a `StatefulDataLoader` asks. At first it also refused
+under `skip_first_batches` alone, which does not read ahead, as a tester (a model) showed. And it went by the dataset's own loop,
+which ends early on the first of several ranks, and never begins on the others.
 
 **Test.** `test_a_dataset_that_accelerate_reads_ahead_gives_no_state` in `tests/trainers/test_plain_use.py`.
 

@@ -6,7 +6,8 @@
 
 **Cause.** The guard compared only datasets and jobs. Its clause for an empty backup was dead, since every backup now lists the workers.
 
-**Fix.** It also refuses if the cluster has never heard of a token of the earlier file, and has none of that file's tokens in force.
+**Fix.** It also refuses if the cluster has never heard of a token of the earlier file. For a file of 0.2.0, which deleted revoked tokens, a token
+that is in force in both excuses that. At first it did for every file, and a tester (a model) lost a newer team that way.
 
 **Test.** `test_lost_metadata_replaces_no_backup_that_has_only_teams` in `tests/faults/test_restore.py`.
 

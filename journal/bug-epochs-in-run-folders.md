@@ -6,7 +6,10 @@
 
 **Cause.** Only a quoted glob tells where it began. Otherwise an output counted only if the new one went under its parent.
 
-**Fix.** If all inputs are shards of outputs, their common folder counts as the glob's.
+**Fix.** If the inputs are all the shards of some outputs, their common folder counts as the glob's. At first some of the shards were
+enough, and a tester (a model) showed that this refused the first shards of two unrelated outputs.
+
+The tester also found the same doubling with `data/*/*`, which names the outputs' folders. Those count too if they are all that their parents hold.
 
 **Test.** `test_a_shells_glob_takes_in_no_epoch_from_the_folder_of_another_run` in `tests/local/test_listing.py`.
 

@@ -6,14 +6,16 @@
 
 **Cause.** The coordinator made the folder under the bare mount point. The other machines' workers did not find the claim, so the shards went to the one that did, on the same host.
 
-**Fix.** If only workers of the coordinator's machine did the work, a worker of another machine must read a shard before the manifest is written.
+**Fix.** If only workers of the coordinator's machine did the work, a worker of another machine must see the first shard, with the same size and time, before the manifest is written.
 If they all miss it for two minutes, which outlasts the caches of NFS, the export fails with the cause.
+
+**A mistake.** At first that worker only had to read a shard. A tester (a model) showed that an earlier export in the real folder passed for it.
 
 **Not taken.** Refusing to make a team's root would have missed the administrator's exports, and roots above the mount point.
 
 **Test.** `test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount` in `tests/faults/test_export_mounts.py`.
 
-**Cost.** One shard is read again in that case. An export to a folder of one host, which the manual never allowed, now fails.
+**Cost.** One more call in that case. An export to a folder of one host, which the manual never allowed, now fails.
 
 **Limits.** If no other machine answers, nothing can be told, and the export ends as before.
 `test_a_lone_host_that_lacks_the_mount_finishes_no_export` is expected to fail.

@@ -6,8 +6,9 @@
 
 **Cause.** An output was compared only if its count was that of one other output, or of all others.
 
-**Fix.** It is also compared if its count is the sum of any of the others', or if there are too many sums to try.
+**Fix.** Whole outputs are always compared. My first fix compared those whose count was a sum of others'. A tester (a model) then deleted the oldest week,
+and no sum fitted. A week that is left still lies wholly in the epoch, so looking finds it.
 
 **Test.** `test_a_glob_takes_in_no_epoch_of_some_of_its_outputs` in `tests/local/test_listing.py`.
 
-**Cost.** With over a dozen outputs of different sizes beside the new one, the inputs are usually read once more.
+**Cost.** If a glob finds several outputs beside the new one, they are read once more. An output whose first 32 records all occur in the others is refused there.

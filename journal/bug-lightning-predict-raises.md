@@ -6,7 +6,7 @@
 
 **Cause.** Lightning makes the loader anew, and passes it `batch_size=None`, which the loader gave a second time.
 
-**Fix.** That value is accepted.
+**Fix.** That value is accepted. With that alone, a tester (a model) found that `predict` began at 0 in spite of a loaded state, so the new loader takes that over.
 
 **Test.** `test_lightning_predicts_on_each_record_once` in `tests/trainers/test_plain_use.py`.
 

@@ -11,3 +11,6 @@
 **Test.** `test_a_read_can_be_closed_as_a_generator_can` in `tests/trainers/test_python.py`.
 
 **Cost.** Nothing.
+
+**Not taken.** A tester (a model) noted that an `EpochLoader`'s loop has no `close()` either. Nor has that of a `DataLoader`, and with one, a
+`yield from` that is abandoned would end a loop that the program goes on with.

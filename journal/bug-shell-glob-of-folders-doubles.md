@@ -6,7 +6,7 @@
 
 **Cause.** A folder was refused only beside its files, not beside its folders.
 
-**Fix.** A folder is refused if all the folders that hold its deeper files are inputs too.
+**Fix.** A folder is refused if all its subfolders that hold files are inputs too. At first every deeper folder had to be one, but a shell does not follow links there.
 
 **Test.** `test_a_shells_glob_of_folders_reads_no_folder_beside_those_in_it` in `tests/local/test_listing.py`.
 

@@ -13,23 +13,25 @@ _REMEMBERED_LOOPS = 509
 _LOOP_BITS = 62
 _SHARED_AT_ONCE = 4000  # PyTorch copies more with threads, which hang in a forked process.
 
-_spare: dict[int, torch.Tensor] = {}  # By process.
+_spare: dict[object, torch.Tensor] = {}
 
 
 def shared_zeros(count: int) -> torch.Tensor:
     """Many lie in one piece of shared memory, since each piece holds a descriptor, and Accelerate
     keeps the loaders of all epochs."""
-    spare = _spare.pop(os.getpid(), None)
+    # PyTorch moves a whole piece when it is passed on under another strategy.
+    user = os.getpid(), torch.multiprocessing.get_sharing_strategy()  # type: ignore[no-untyped-call]
+    spare = _spare.pop(user, None)
     with torch.inference_mode(False):  # Or they could not be changed after a validation.
         if spare is None or len(spare) < count:
             spare = share(torch.zeros(_SHARED_AT_ONCE, dtype=torch.int64))
-        _spare[os.getpid()] = spare[count:]
+        _spare[user] = spare[count:]
         return spare[:count]
 
 
 def share(tensor: torch.Tensor) -> torch.Tensor:
     """In place. A copy by `deepcopy` or `pickle` needs it again, unlike that of a worker."""
-    return tensor.share_memory_()  # type: ignore[no-any-return,no-untyped-call]
+    return tensor if tensor.is_shared() else tensor.share_memory_()  # type: ignore[no-any-return,no-untyped-call]
 
 
 class NextStart:

@@ -70,7 +70,6 @@ class EpochDataset(IterableDataset[Batch]):
         self._reached = Position(self.batches)  # By this process's loops.
         self._next = 0  # Where this process's next global batch begins.
         self._resuming_worker = False
-        self._read_ahead = False  # By Accelerate's wrapper of a loader, whose loop has not ended.
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker cannot see who started it."""
@@ -119,14 +118,12 @@ class EpochDataset(IterableDataset[Batch]):
         if not get_worker_info():  # Only now, since trainers make iterators that they never use.
             self._go_to(self._start.begin())
         start, size, every = self._next, self.batches.global_batch_size, _turn()[1]
-        self._read_ahead = any(calls_from("accelerate.data_loader"))
         with self._reached.in_loop(loop := object()):
             for batch in self.batches.read(start, every):
                 self._reached.pass_batch(loop, start)
                 start = self._next = start + every * size
                 yield batch
                 self._reached.report_bypass(loop)
-        self._read_ahead = False
 
     def _accelerate_runs(self) -> bool:
         return self._under_accelerate or under_accelerate.runs()
@@ -136,7 +133,8 @@ class EpochDataset(IterableDataset[Batch]):
         state = dict(self.batches.state(self._reached.consumed))
         if get_worker_info():
             return state | {"next": self._next, "turns": self._turns()}
-        if self._read_by_workers or (self._read_ahead and not any(calls_from(_STATEFUL))):
+        is_ahead = under_accelerate.reads_ahead(self) and not any(calls_from(_STATEFUL))
+        if self._read_by_workers or is_ahead:
             raise RuntimeError(
                 "loaders and workers read ahead, so only their loader knows what was consumed: "
                 "use the state_dict() of an EpochLoader or a StatefulDataLoader"
@@ -148,7 +146,6 @@ class EpochDataset(IterableDataset[Batch]):
         consumed = self._reached.consumed = self.batches.consumed_in(state)
         if "turns" not in state:
             self._read_by_workers.fill_(0)
-            self._read_ahead = False
             self._start.set(consumed)
             return
         if state["turns"] != self._turns():
@@ -192,6 +189,9 @@ class EpochLoader(DataLoader[Any]):
         if _is_unordered(self):
             raise ValueError(_UNORDERED)
         self._position, self._workers = Position(dataset.batches), Workers()
+        original = dataset._loaded_elsewhere
+        if original and original.loaded and under_lightning.makes_anew():
+            self._position = original
         self.sampler.set_epoch = self._position.set_epoch  # type: ignore[attr-defined]
         dataset._may_be_sharded_again = False
         self._take_datasets_state()

@@ -20,6 +20,17 @@ def runs() -> bool:
     return bool(state and state.is_initialized())
 
 
+def reads_ahead(dataset: object) -> bool:
+    """Whether a plain loader of it that Accelerate has prepared is yet to give its last batch."""
+    loops = sys.modules["accelerate.state"].GradientState().dataloader_references if runs() else ()
+    for loader in loops:
+        source = getattr(loader, "dataset", None)
+        is_own = source is dataset or getattr(source, "dataset", None) is dataset
+        if is_own and type(loader).__name__ != "SkipDataLoader" and not loader.end_of_dataloader:
+            return True
+    return False
+
+
 def _accelerator() -> object:
     """The one that is saving or loading its state now, if any."""
     calls = calls_from("accelerate.accelerator")

@@ -18,6 +18,7 @@ from eshuf.position import Position
 _PACKAGES = ("lightning.pytorch", "pytorch_lightning")
 _FIT_LOOPS = [f"{package}.loops.fit_loop" for package in _PACKAGES]
 _COMBINERS = [f"{package}.utilities.combined_loader" for package in _PACKAGES]
+_CONNECTORS = [f"{package}.trainer.connectors.data_connector" for package in _PACKAGES]
 _FINDERS = [f"{each}.callbacks.{x}_finder" for each in _PACKAGES for x in ("lr", "batch_size")]
 _STAGES = ("ready", "started", "processed", "completed")
 
@@ -73,6 +74,11 @@ def is_look(loader: object) -> bool:
     if fit is None or not _trains_on(fit, loader):
         return False
     return all(caller is not fit._combined_loader for caller, _ in calls_from(*_COMBINERS))
+
+
+def makes_anew() -> bool:
+    """Whether Lightning is replacing a loader by a new one of its dataset, as for predict."""
+    return any(method == "_prepare_dataloader" for _, method in calls_from(*_CONNECTORS))
 
 
 def notice_opening() -> None:

@@ -1,6 +1,7 @@
 """Exports while a machine lacks the shared mount."""
 
 import os
+import shutil
 
 import pytest
 from test_launch import make_nodes  # noqa: F401
@@ -9,9 +10,11 @@ from harness import wait_until
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+@pytest.mark.parametrize("real_has", ["nothing", "another epoch", "this epoch"])
 def test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount(
     make_nodes,  # noqa: F811
     tmp_path,
+    real_has,
 ):
     nodes, shared, bare = make_nodes(named=1), tmp_path / "shared", tmp_path / "bare"
     shared.mkdir()
@@ -22,6 +25,9 @@ def test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount(
     nodes.await_workers(2)
     nodes.run("dataset", "add", "data", "-", input=b"one\n")
     job = nodes.shuffle("data", "--seed=1")
+    if real_has != "nothing":
+        seed = f"--seed={1 if real_has == 'this epoch' else 2}"
+        nodes.run("shuffle", "-", "-o", shared / "out", seed, input=b"one\n")
 
     def has_ended_or_doubts():
         return export.poll() is not None or "export_unseen" in (tmp_path / "n0.log").read_text()
@@ -32,6 +38,7 @@ def test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount(
             assert export.poll() is None
             assert not (bare / "out/manifest.json").exists()
             # As if NFS had only been slow to show the folder.
+            shutil.rmtree(shared / "out", ignore_errors=True)
             (shared / "out").symlink_to(bare / "out")
             assert export.wait() == 0
         finally:

@@ -284,6 +284,12 @@ def test_lost_metadata_replaces_no_backup_that_has_only_teams(start_cluster, tmp
     team.run("jobs")
     cluster.run("backup", path)
 
+    cluster.run("team", "add", "newer")
+    cluster.run("backup", tmp_path / "newer.json")
+    lose_metadata(cluster)
+    cluster.run("restore", path)
+    assert "not replaced" in cluster.fail("backup", tmp_path / "newer.json")
+
 
 def test_a_drain_waits_while_the_metadata_is_lost(start_cluster, tmp_path):
     def waits_for():

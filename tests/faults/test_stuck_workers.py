@@ -1,9 +1,11 @@
 """Work goes round a worker that is heard, but gets nothing done because of its disk."""
 
+import os
+
 import pytest
 from test_hanging_files import RECORDS, assert_shuffled, flag  # noqa: F401
 
-from harness import assert_output, wait_until, write_records
+from harness import assert_output, logged, wait_until, write_records
 from stored_cluster import tar_of
 
 
@@ -61,6 +63,32 @@ def test_an_export_leaves_a_worker_whose_disk_hangs(cluster, flag, tmp_path):  #
     cluster.run("export", job, tmp_path / "out")
     assert_output(tmp_path / "out", RECORDS, seed=1, shard_count=100)
     wait_until_named(cluster)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+def test_an_export_waits_for_its_only_writer(flag, start_cluster, tmp_path):  # noqa: F811
+    cluster, target = start_cluster(workers=2), tmp_path / "shared"
+    target.mkdir()
+    cluster.workers[0].kill()
+    cluster.environment |= {"HANGING_FOLDER": str(cluster.workers[0].dir)}
+    cluster.up()
+    cluster.workers[1].kill()
+    protect = f'mount -o bind,ro {target} {target} && exec "$@"'
+    under = "unshare", "--mount", "sh", "-c", protect, "sh"
+    cluster.run("cluster", "up", "--dir", cluster.folder, *cluster.flags, under=under)
+    cluster.up()
+    job = shuffle_with_spares(cluster)
+    flag.touch()
+    try:
+        wait_until(lambda: logged(cluster.folder, "disk_stalls"), "its disk has long hung")
+        wait_until_named(cluster)
+        export = cluster.start("export", job, target / "out")
+        wait_until(lambda: logged(cluster.folder, "export_refused"), "the other has refused")
+    finally:
+        flag.unlink()
+    with export:
+        assert export.wait() == 0
+    assert_output(target / "out", RECORDS, seed=1, shard_count=100)
 
 
 def test_a_load_in_place_leaves_a_worker_whose_disk_hangs(cluster, flag, tmp_path):  # noqa: F811

@@ -3,6 +3,7 @@
 import gzip
 import os
 import re
+import shutil
 
 import pytest
 from test_formats import tar
@@ -101,7 +102,7 @@ def test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of(
         return "shuffle", *inputs, "-o", output, *flags
 
     for size in sizes:
-        source = write_records(tmp_path / "a.jsonl", rows("a", size))
+        source = write_records(tmp_path / "a.jsonl", rows(f"of {size}", size))
         eshuf.run("shuffle", source, "-o", data / f"base-{size}")
     first = eshuf.json(*command(data / "epoch-0", *flags))["records"]
     assert 0 < first < sum(sizes) if flags else first == sum(sizes)
@@ -136,13 +137,24 @@ def test_a_glob_takes_in_no_epoch_of_some_of_its_outputs(eshuf, tmp_path):
     assert eshuf.json(*command(0))["records"] == 49
     add_week(4, 7)
     assert "epoch-0/ seems to have been made of" in eshuf.fail(*command(1))
+    shutil.rmtree(tmp_path / "data/week2")
+    assert "gone into one" in eshuf.fail(*command(1))
 
 
-def test_a_shells_glob_takes_in_no_epoch_from_the_folder_of_another_run(eshuf, tmp_path):
+def test_some_shards_of_outputs_in_other_folders_are_read(eshuf, tmp_path):
+    for label in "ab":
+        source = write_records(tmp_path / "a.jsonl", rows(label))
+        eshuf.run("shuffle", source, "-o", tmp_path / label / "out", "--shards=2")
+    firsts = sorted(tmp_path.glob("*/out/shard-00000*"))
+    assert eshuf.json("shuffle", *firsts, "-o", tmp_path / "sample")["records"] == 10
+
+
+@pytest.mark.parametrize("glob", ["**/*.jsonl", "*/*"])
+def test_a_shells_glob_takes_in_no_epoch_from_the_folder_of_another_run(eshuf, tmp_path, glob):
     data = tmp_path / "data"
-    eshuf.run("shuffle", write_records(tmp_path / "a.jsonl", rows("a")), "-o", data / "base")
-    eshuf.run("shuffle", *sorted(data.glob("**/*.jsonl")), "-o", data / "run1/out")
-    both = sorted(data.glob("**/*.jsonl"))
+    eshuf.run("shuffle", write_records(tmp_path / "a.jsonl", rows("a")), "-o", data / "0/base")
+    eshuf.run("shuffle", *sorted(data.glob(glob)), "-o", data / "run1/out")
+    both = sorted(data.glob(glob))
     assert "been made of" in eshuf.fail("shuffle", *both, "-o", data / "run2/out")
     assert eshuf.json("shuffle", *both, "-o", tmp_path / "meant")["records"] == 20
 
@@ -251,7 +263,7 @@ def test_a_shells_double_star_reads_no_folder_beside_its_files(shuffle, tmp_path
 
 
 def test_a_shells_glob_of_folders_reads_no_folder_beside_those_in_it(shuffle, tmp_path):
-    for name in ("web/a.jsonl", "web/en/a.jsonl", "web/de/a.jsonl"):
+    for name in ("web/a.jsonl", "web/en/a.jsonl", "web/de/2020/a.jsonl"):
         write_records(tmp_path / "in" / name, rows(name))
     assert "each folder in it" in shuffle.refusal("web", "web/de", "web/en")
     assert shuffle("web", "web/en")["records"] == 40

@@ -73,3 +73,45 @@ def test_a_loader_that_measures_an_epoch_does_not_get_it_repeated(epochs, tmp_pa
     accelerator, [training] = prepare(1)
     accelerator.load_state(tmp_path)
     assert list(training) == []
+
+
+def test_lightning_predicts_from_a_loaded_state(epochs, monkeypatch):  # noqa: F811
+    def resumed(_):
+        loader = loader_of(epochs[0], 10)
+        loader.load_state_dict(loader.dataset.batches.state(30))
+        return loader
+
+    monkeypatch.setattr(Counter, "predict_step", lambda _, batch: batch)
+    monkeypatch.setattr(Counter, "predict_dataloader", resumed)
+    predicted = lightning.Trainer(**devices(), barebones=True).predict(Counter(None, {}))
+    assert [*map(list, predicted)] == [*map(list, loader_of(epochs[0], 10))][3:]
+
+
+def test_a_dataset_whose_first_batches_accelerate_skips_gives_its_state(epochs):  # noqa: F811
+    dataset = loader_of(epochs[0], 10).dataset
+    accelerate.Accelerator(cpu=True)
+    loader = accelerate.skip_first_batches(torch.utils.data.DataLoader(dataset, batch_size=None), 2)
+    assert [dataset.state_dict()["consumed"] for _ in loader][:2] == [30, 40]
+
+
+@pytest.fixture
+def sharing_by_files():
+    usual = torch.multiprocessing.get_sharing_strategy()
+    yield lambda: torch.multiprocessing.set_sharing_strategy("file_system")
+    torch.multiprocessing.set_sharing_strategy(usual)
+
+
+def test_spawned_workers_use_a_state_up_under_another_sharing_strategy(epochs, sharing_by_files):  # noqa: F811
+    other = loader_of(epochs[0], 10).dataset
+    kept = torch.utils.data.DataLoader(
+        other, batch_size=None, num_workers=1, persistent_workers=True
+    )
+    whole = len(list(kept))
+    sharing_by_files()
+    dataset = loader_of(epochs[0], 10).dataset
+    loader = torch.utils.data.DataLoader(
+        dataset, batch_size=None, num_workers=1, multiprocessing_context="spawn"
+    )
+    for each in dataset, other:
+        each.load_state_dict(each.batches.state(30))
+    assert [len(list(each)) for each in (loader, loader, kept)] == [whole - 3, whole, whole - 3]

@@ -74,14 +74,15 @@ std::map<std::string, bool> TokensIn(const Json& backup) {
   return tokens;
 }
 
-// A revoked token keeps its key. 0.2.0 deleted it, so a token that is in force in both settles it.
+// A revoked token keeps its key. But 0.2.0, whose backups count no machines, deleted it, so there a
+// token that is in force in both settles it.
 bool HasForgottenTokens(const Json& later, const Json& earlier) {
   const std::map<std::string, bool> known = TokensIn(later);
   bool missed = false;
   for (const auto& [key, in_force] : TokensIn(earlier)) {
     if (!in_force) continue;
     const auto found = known.find(key);
-    if (found != known.end() && found->second) return false;
+    if (found != known.end() && found->second && !earlier.contains("machines")) return false;
     missed |= found == known.end();
   }
   return missed;

@@ -109,15 +109,16 @@ bool AreAllOfOneFolder(std::span<const std::string> paths) {
   return shown == given;
 }
 
-// The folders of which `paths` name all entries, and more than one.
-std::set<std::string_view> GlobbedFolders(std::span<const std::string> paths) {
+// The folders of which `paths` name all entries, and at least so many.
+std::set<std::string_view> GlobbedFolders(std::span<const std::string> paths,
+                                          size_t entries_min = 2) {
   std::map<std::string_view, std::vector<std::string>> by_folder;
   for (const std::string& path : paths) {
     if (!IsS3Url(path)) by_folder[FolderOf(path)].push_back(path);
   }
   std::set<std::string_view> folders;
   for (const auto& [folder, entries] : by_folder) {
-    if (entries.size() > 1 && AreAllOfOneFolder(entries)) folders.insert(folder);
+    if (entries.size() >= entries_min && AreAllOfOneFolder(entries)) folders.insert(folder);
   }
   return folders;
 }
@@ -128,12 +129,28 @@ std::string_view CommonFolder(const std::set<std::string_view>& folders) {
   return first.substr(0, first.substr(0, same).rfind('/') + 1);
 }
 
+uint64_t CountShards(const std::set<std::string_view>& outputs) {
+  uint64_t shards = 0;
+  for (const std::string_view output : outputs) shards += ManifestIn(output).shards.size();
+  return shards;
+}
+
+// Whether `paths` are `outputs`, as a shell makes them of `FOLDER/*/*`.
+bool AreAllTwoDeep(std::span<const std::string> paths, const std::set<std::string_view>& outputs) {
+  const std::set<std::string_view> parents = GlobbedFolders(paths, 1);
+  return parents.size() > 1 && std::ranges::all_of(paths, [&](const std::string& path) {
+           return outputs.contains(JoinPath(path, "")) && parents.contains(FolderOf(path)) &&
+                  FolderOf(FolderOf(path)) == FolderOf(*parents.begin());
+         });
+}
+
 // The outputs that a glob may have found in a folder that `gets_output`.
 std::set<std::string_view> OutputsFoundNear(
     std::span<const std::string> paths, std::span<const pb::InputFile> files,
     const std::function<bool(std::string_view)>& gets_output) {
   std::set<std::string_view> outputs = OutputsAmong(files);
   if (outputs.size() < 2) return {};
+  if (AreAllTwoDeep(paths, outputs) && gets_output(CommonFolder(outputs))) return outputs;
   const std::set<std::string_view> globbed = GlobbedFolders(paths);
   std::set<std::string_view> searched;  // By quoted globs that may find the new output too.
   for (const std::string_view path : paths) {
@@ -143,10 +160,10 @@ std::set<std::string_view> OutputsFoundNear(
     const std::string_view top = FolderOf(path.substr(0, wildcard + 1));
     if (outputs.erase(top) == 0 && gets_output(top)) searched.insert(top);
   }
-  // A shell's glob may have begun in any folder that holds all the shards.
+  // A shell's glob that has found all their shards may have begun in any folder that holds those.
   const auto is_shard = [&](const std::string& path) { return outputs.contains(FolderOf(path)); };
   if (outputs.size() > 1 && std::ranges::all_of(paths, is_shard) &&
-      gets_output(CommonFolder(outputs))) {
+      gets_output(CommonFolder(outputs)) && paths.size() >= CountShards(outputs)) {
     return outputs;
   }
   std::erase_if(outputs, [&](std::string_view output) {
@@ -154,20 +171,6 @@ std::set<std::string_view> OutputsFoundNear(
     return std::ranges::none_of(searched, holds) && !gets_output(FolderOf(output));
   });
   return outputs;
-}
-
-// Whether some of the smaller `sizes` add up to `records`. True too if there are too many ways.
-bool MayBeSumOf(const std::multiset<uint64_t>& sizes, uint64_t records) {
-  constexpr size_t kSumsMax = 4096;
-  std::set<uint64_t> sums{0};
-  for (const uint64_t size : sizes) {
-    if (size >= records) break;
-    for (const uint64_t sum : std::vector(sums.begin(), sums.upper_bound(records - size))) {
-      sums.insert(sum + size);
-    }
-    if (sums.contains(records) || sums.size() > kSumsMax) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -235,10 +238,11 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& i
                              const std::function<bool(std::string_view)>& gets_output) {
   const std::span<const pb::InputFile> files = inputs.files;
   const std::set<std::string_view> outputs = OutputsFoundNear(paths, files, gets_output);
+  if (outputs.size() < 2) return;
   const auto is_other = [&](const pb::InputFile& file) {
     return !outputs.contains(FolderOf(file.path()));
   };
-  if (outputs.size() > 1 && std::ranges::any_of(files, is_other)) {
+  if (std::ranges::any_of(files, is_other)) {
     throw Error(ErrorKind::kInvalid,
                 "{} and {} are earlier outputs, and one may have been made of the other inputs. "
                 "Leave it out. To read them all, write outside their folder",
@@ -251,7 +255,6 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& i
   std::map<std::string_view, Counts> counts;
   std::multiset<uint64_t> sizes;
   uint64_t total = 0;
-  uint64_t shards = 0;
   for (const std::string_view output : outputs) {
     const Manifest manifest = ManifestIn(output);
     uint64_t of_input = manifest.mix.sources().empty() ? manifest.records : 0;
@@ -259,23 +262,22 @@ void RefuseEpochsOfOneOutput(std::span<const std::string> paths, const Inputs& i
     counts[output] = {.own = manifest.records, .of_input = of_input};
     sizes.insert(manifest.records);
     total += manifest.records;
-    shards += manifest.shards.size();
   }
-  // Among only some of the shards, a record that is missed shows nothing.
-  const bool can_look = files.size() >= shards;
+  // Among only some of the shards, a record that is missed shows nothing, so the counts decide.
+  const bool can_look = files.size() >= CountShards(outputs);
   std::vector<std::string_view> suspects;
   for (const auto& [output, count] : counts) {
     const bool of_another = sizes.count(count.of_input) > (count.of_input == count.own ? 1 : 0);
-    if (count.of_input > 0 && (of_another || count.of_input == total - count.own ||
-                               (can_look && MayBeSumOf(sizes, count.of_input)))) {
+    if (count.of_input > 0 && (can_look || of_another || count.of_input == total - count.own)) {
       suspects.push_back(output);
     }
   }
   if (can_look) suspects = FoldersOfRepeats(inputs, suspects, limits);
   if (suspects.empty()) return;
   throw Error(ErrorKind::kInvalid,
-              "{} seems to have been made of the outputs beside it, which would be read along with "
-              "it. Leave it out. To read them all, write outside their folder",
+              "{} seems to have been made of the outputs beside it, or to have gone into one, so "
+              "its records would be read twice. Leave the later one out. To read them all, write "
+              "outside their folder, or give each as 'OUTPUT/shard-*'",
               std::ranges::max(suspects, {}, [&](std::string_view output) {
                 return std::pair(counts[output].of_input, output);
               }));

@@ -76,9 +76,10 @@ void RefuseFoldersBesideTheirFolders(std::span<const std::string> paths,
   std::map<uint32_t, bool> all_given;  // By the sources that have folders in them.
   for (const pb::InputFile& file : files) {
     const std::string folder = JoinPath(paths[file.source()], "");
-    const std::string_view parent = FolderOf(file.path());
-    if (parent == folder || !ShellMayHaveMade(folder, file)) continue;
-    all_given.try_emplace(file.source(), true).first->second &= given.contains(std::string(parent));
+    const size_t slash = file.path().find('/', folder.size());
+    if (slash == std::string::npos || !ShellMayHaveMade(folder, file)) continue;
+    all_given.try_emplace(file.source(), true).first->second &=
+        given.contains(file.path().substr(0, slash + 1));
   }
   for (const auto& [source, doubled] : all_given) {
     if (!doubled) continue;

@@ -33,6 +33,14 @@ class ExportService {
     co_await caller.channel.Send(status.progress);
   }
 
+  Task<pb::ExportProgress> Look(const pb::LookAtShard& request) {
+    const pb::ShardTarget& target = request.target();
+    pb::ExportProgress seen;
+    co_await worker_->host.Offload(
+        [&] { seen.set_stamp(StampOfShard(target.folder(), target.plan(), target.shard())); });
+    co_return seen;
+  }
+
  private:
   struct Status {
     pb::ExportProgress progress;
@@ -128,6 +136,7 @@ class ExportService {
 Task<> WriteExports(EpochAccess& epochs) {
   ExportService service(epochs);
   epochs.worker().server.Handle(service, &ExportService::Export);
+  epochs.worker().server.Handle(service, &ExportService::Look);
   co_await Forever();
 }
 

@@ -84,22 +84,25 @@ Task<> ExportRun::MakeWhole() {
 }
 
 // If this machine lacks the mount, the folder is on its own disk, where its own workers see it too.
-// So if they did all the work, another machine must read a shard. One that fails otherwise than by
-// missing it shows nothing.
+// So if they did all the work, another machine must see the very file that is here. One that cannot
+// look shows nothing.
 Task<> ExportRun::RequireSeenElsewhere() {
   const std::string& here = reads_->coordinator.options.machine;
   if (machines_ != std::set{here} || IsS3Url(folder_)) co_return;
+  pb::LookAtShard look;
+  *look.mutable_target() = epoch_.layout->MakeTarget(0, folder_, plan_.zstd());
   const Instant deadline = fleet_.host.Now() + kReadPatienceDefault;
   for (std::string missed_by;; co_await fleet_.host.Sleep(kPauseBeforeRetry)) {
+    uint64_t stamp = 0;
+    co_await fleet_.host.Offload([&] { stamp = StampOfShard(folder_, plan_, 0); });
     std::set<std::string> asked{here};
     for (const Member* const worker : fleet_.roster.Unstuck()) {
       if (fleet_.host.Now() > deadline) break;
       if (!asked.insert(worker->heartbeat.machine()).second) continue;
-      Progress progress;
-      const Result<> read = co_await Try(Ask(*worker, Work::kRead, plan_.shards() - 1, progress));
-      state_->bytes_done -= progress.bytes;
-      if (read.ok()) co_return;
-      if (!read.Is(ErrorKind::kNotFound) || !missed_by.empty()) continue;
+      auto seen =
+          co_await Try(fleet_.rpc.Ask<pb::ExportProgress>(worker->peer(), look, kWorkerPatience));
+      if (seen.ok() && stamp != 0 && seen.value().stamp() == stamp) co_return;
+      if (!seen.ok() || !missed_by.empty()) continue;
       missed_by = worker->heartbeat.machine();
       fleet_.host.Log("export_unseen", "{} does not see the shards in {}", missed_by, folder_);
     }
@@ -232,7 +235,7 @@ Task<bool> ExportRun::IsFaultOfShard(Work work, uint64_t shard, Error fault) {
 // Workers may have been refused for different causes, of which only one need be the real one.
 void ExportRun::RequireWillingWorker() {
   std::map<std::string, ErrorKind> causes;
-  for (const Member* const worker : fleet_.roster.Unstuck()) {
+  for (const Member* const worker : fleet_.roster.Usable()) {
     const std::optional<Error>& refusal = loads_[worker->id()].refusal;
     if (!refusal) return;
     if (causes.size() < kCausesToldMax) causes.emplace(refusal->what(), refusal->kind());
