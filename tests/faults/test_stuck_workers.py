@@ -57,6 +57,28 @@ def shuffle_tars(cluster):
         cluster.run("wait", job)
 
 
+def test_a_last_part_reads_the_keys_on_a_disk_that_takes_no_writes(flag, start_cluster):  # noqa: F811
+    def add_part(index):
+        archive = tar_of(f"{index}-{number}" for number in range(9))
+        add = "dataset", "add", "tars", "-", "--format=webdataset"
+        cluster.run(*add, f"--part={index}/2", input=archive)
+
+    cluster = start_cluster(workers=1, copies=1)
+    add_part(0)
+    cluster.workers[0].kill()
+    sound = cluster.environment
+    cluster.environment = sound | {"HANGING_READ_ONLY": "1"}
+    cluster.up()
+    cluster.environment, cluster.flags = sound, ["--copies=1", "--workers=2"]
+    cluster.up()
+    flag.touch()
+    try:
+        wait_until_named(cluster)
+        add_part(1)
+    finally:
+        flag.unlink()
+
+
 def test_an_export_leaves_a_worker_whose_disk_hangs(cluster, flag, tmp_path):  # noqa: F811
     job = shuffle_with_spares(cluster)
     flag.touch()

@@ -41,6 +41,7 @@ void Placer::Offer(const pb::UploadGrant& grant) {
     worker.listed = listed;
     worker.offered = true;
   }
+  for (const pb::Peer& peer : grant.only_readable()) only_readable_[WorkerId(peer.id())] = peer;
   // Uneven parts then make first copies uneven, and only further copies let a job even that out.
   may_keep_first_ = parts_ >= machines.size() && grant.copies() > 1;
 }
@@ -114,6 +115,11 @@ std::vector<pb::Peer> Placer::Holders(const pb::Blob& blob) const {
   std::vector<pb::Peer> peers;
   for (const WorkerId holder : HoldersOf(blob)) {
     if (workers_.contains(holder)) peers.push_back(Address(holder).peer());
+  }
+  for (const WorkerId holder : HoldersOf(blob)) {
+    if (!workers_.contains(holder) && only_readable_.contains(holder)) {
+      peers.push_back(only_readable_.at(holder));
+    }
   }
   return peers;
 }

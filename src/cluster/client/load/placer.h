@@ -74,7 +74,7 @@ class Placer {
   // The machines of those holders that are offered now.
   [[nodiscard]] std::set<std::string_view> MachinesOf(const pb::Blob& blob) const;
 
-  // Those of the blob's holders that were ever offered.
+  // Those of the blob's holders that any grant has named.
   [[nodiscard]] std::vector<pb::Peer> Holders(const pb::Blob& blob) const;
 
  private:
@@ -102,6 +102,7 @@ class Placer {
   std::optional<std::string> own_machine_;
   bool may_keep_first_ = false;
   std::map<WorkerId, Worker> workers_;
+  std::map<WorkerId, pb::Peer> only_readable_;
   std::array<std::set<Rank>, kHops> lines_;  // Of the offered workers.
   size_t calls_ = 0;
 };

@@ -78,7 +78,10 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_
   // A disk that stalls may only be slow, so a load that needs it still tries it.
   const bool others_suffice = roster.MachinesWritable() >= grant.copies();
   for (const Member* member : roster.Usable()) {
-    if (others_suffice && member->heartbeat.disk_unwritable()) continue;
+    if (others_suffice && member->heartbeat.disk_unwritable()) {
+      *grant.add_only_readable() = member->peer();
+      continue;
+    }
     pb::UploadGrant::Worker& worker = *grant.add_workers();
     worker.set_machine(member->heartbeat.machine());
     worker.set_stuck(roster.IsStuck(*member));
