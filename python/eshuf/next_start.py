@@ -31,7 +31,7 @@ def shared_zeros(count: int) -> torch.Tensor:
 
 def share(tensor: torch.Tensor) -> torch.Tensor:
     """In place. A copy by `deepcopy` or `pickle` needs it again, unlike that of a worker."""
-    return tensor if tensor.is_shared() else tensor.share_memory_()  # type: ignore[no-any-return,no-untyped-call]
+    return tensor if tensor.is_shared() else tensor.share_memory_()  # type: ignore[no-untyped-call]
 
 
 class NextStart:
