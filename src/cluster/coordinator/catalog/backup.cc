@@ -6,6 +6,7 @@
 #include <string_view>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "cluster/coordinator/catalog/keys.h"
 
@@ -99,6 +100,16 @@ Task<> PutEntries(MetaStore& meta, const RestoreStep& step, MetaTransaction::Con
   if (!co_await meta.Commit(std::move(complete))) throw Overtaken();
 }
 
+// A few at a time, since together they may be as large as all the metadata.
+Task<> DeletePieces(MetaStore& meta) {
+  constexpr size_t kPiecesAtOnce = 16;
+  while (true) {
+    std::vector<MetaEntry> some = co_await meta.ListFirst(keys::Of(keys::kPieces), kPiecesAtOnce);
+    if (some.empty()) co_return;
+    co_await DeleteEntries(meta, std::move(some));
+  }
+}
+
 }  // namespace
 
 BackupEntries BackupOf(MetaListing catalog) {
@@ -135,7 +146,7 @@ Task<bool> Restore(MetaStore& meta, RestoreStep step) {
   if (!under_way) co_return false;
   co_await PutEntries(meta, step, *under_way);
   if (!step.last) co_return true;
-  co_await DeleteEntries(meta, (co_await meta.List(keys::Of(keys::kPieces), 0)).entries);
+  co_await DeletePieces(meta);
   MetaTransaction end = std::move(step.note);
   end.conditions.push_back(*under_way);
   end.puts.push_back({keys::Of(keys::kFreed), ""});

@@ -264,6 +264,37 @@ TEST_F(CatalogTest, NoStepOfARestoreCallsALiveOrLaterOwnerFinished) {
   for (const OwnerId id : needed) EXPECT_FALSE(IsFinished(id));
 }
 
+// As etcd, whose pages of wide values take too long.
+class StoreOfShortListings : public MemoryMetaStore {
+ public:
+  using MemoryMetaStore::MemoryMetaStore;
+
+  Task<MetaListing> List(std::string prefix, int64_t changed_after) override {
+    co_return Short(co_await MemoryMetaStore::List(std::move(prefix), changed_after), SIZE_MAX);
+  }
+
+  Task<std::vector<MetaEntry>> ListFirst(std::string prefix, size_t limit) override {
+    co_return Short(co_await MemoryMetaStore::List(std::move(prefix), 0), limit).entries;
+  }
+
+ private:
+  static MetaListing Short(MetaListing listing, size_t limit) {
+    listing.entries.resize(std::min(limit, listing.entries.size()));
+    if (listing.entries.size() > 20) throw Error(ErrorKind::kUnavailable, "timed out");
+    return listing;
+  }
+};
+
+TEST_F(CatalogTest, ARestoreNeverListsAllItsPiecesAtOnce) {
+  StoreOfShortListings store(*host_);
+  BackupEntries pieces;
+  for (uint64_t piece = 0; piece < 40; ++piece) {
+    pieces.push_back({keys::Of(keys::kPieces, "catalog/wide", piece), "bytes"});
+  }
+  EXPECT_TRUE(Run(Restore(store, {.backup = "backup", .entries = pieces})));
+  EXPECT_TRUE(Run(store.List(keys::Of(keys::kPieces), 0)).entries.empty());
+}
+
 TEST_F(CatalogTest, NoWriterChangesTheCatalogDuringARestore) {
   const StoredDataset dataset = AddDataset("a");
   const JobId id((*AddJob(dataset, "1"))->id());
