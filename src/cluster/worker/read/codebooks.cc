@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "cluster/worker/read/service.h"
 
@@ -21,7 +20,7 @@ constexpr uint64_t kBookkeepingShare = 48;
 // What is kept for a codebook, for each of its dictionaries and ranges, and for each dictionary
 // that any codebook has.
 constexpr uint64_t kCodebookBytes = 512;
-constexpr uint64_t kItemBytes = 40;
+constexpr uint64_t kItemBytes = 24;
 constexpr uint64_t kKnownBytes = 240;
 
 }  // namespace
@@ -58,34 +57,18 @@ Task<> Codebooks::FetchIndex(JobId job, Entry& entry) {
   entry.index = co_await epochs_->Ask<pb::CodebookIndex>(request);
   entry.bytes = kCodebookBytes +
                 (kItemBytes * (entry.index.dictionaries_size() + entry.index.coding().ends_size()));
-  std::vector<Name> names;
-  names.reserve(entry.index.dictionaries_size());
-  for (const auto& name : entry.index.dictionaries())
-    names.emplace_back(name.owner(), name.index());
-  DictionaryLender lender = [this, job, names = std::move(names)](uint32_t dictionary) {
-    return Lend(job, names.at(dictionary - 1));
-  };
   entry.codebook = std::make_shared<Codebook>(std::move(*entry.index.mutable_coding()), room_,
-                                              epochs_->worker().disk, std::move(lender));
+                                              epochs_->worker().disk,
+                                              std::bind_front(&Codebooks::Lend, this, job));
 }
 
-// One of a dataset is asked for by its name, which spares the coordinator reading the job's record.
-Task<LentDictionary> Codebooks::Lend(JobId job, Name name) {
-  const auto [owner, index] = name;
+Task<LentDictionary> Codebooks::Lend(JobId job, uint32_t dictionary) {
   Semaphore::Permit turn = co_await pages_.Acquire();
-  pb::DictionaryPage page;
-  if (owner == job) {
-    pb::GetDictionaries request;
-    request.set_job(job);
-    request.set_begin(index);
-    request.set_end(index + 1);
-    page = co_await epochs_->Ask<pb::DictionaryPage>(request);
-  } else {
-    pb::GetDictionaryOfDataset request;
-    request.set_dataset(owner);
-    request.set_index(index);
-    page = co_await epochs_->Ask<pb::DictionaryPage>(request);
-  }
+  pb::GetDictionaries request;
+  request.set_job(job);
+  request.set_begin(dictionary - 1);
+  request.set_end(dictionary);
+  const auto page = co_await epochs_->Ask<pb::DictionaryPage>(request);
   co_return LentDictionary{std::move(turn), Decompressor(page.dictionaries(0))};
 }
 

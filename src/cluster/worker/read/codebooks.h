@@ -40,7 +40,7 @@ class Codebooks {
   using Name = std::pair<uint64_t, uint32_t>;
 
   Task<> FetchIndex(JobId job, Entry& entry);
-  Task<LentDictionary> Lend(JobId job, Name name);
+  Task<LentDictionary> Lend(JobId job, uint32_t dictionary);
   Task<> AddSome(JobId job, Entry& entry);
   [[nodiscard]] std::shared_ptr<KeptDictionary> Find(const pb::CodebookIndex::Entry& name) const;
   void KeepWithinBudget();

@@ -23,13 +23,13 @@ class Dictionaries {
   // document cannot be had.
   Task<pb::DictionaryPage> Page(const CommittedEpoch& epoch, uint64_t begin, uint64_t end);
 
-  Task<> Fetch(OwnerId dataset, uint32_t index, std::string& into);  // It throws likewise.
-
  private:
   struct OfDataset {
     Semaphore fetching{1};
     std::vector<std::string> all;
   };
+
+  Task<> Fetch(OwnerId dataset, uint32_t index, std::string& into);
 
   CoordinatorContext* coordinator_;
   std::map<OwnerId, std::shared_ptr<OfDataset>> kept_;

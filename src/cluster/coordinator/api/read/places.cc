@@ -1,5 +1,7 @@
 // Where segments lie.
 #include <algorithm>
+#include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <utility>
@@ -24,6 +26,15 @@ constexpr uint64_t kPageBytesEnough = 16 * kMiB;
 constexpr int kClientPageSegments = 1024;
 
 constexpr int64_t kPassSeconds = 600;
+
+// An epoch whose dictionaries were asked for lately.
+struct Lending {
+  std::shared_ptr<const CommittedEpoch> epoch;
+  Instant until;
+};
+
+constexpr Duration kLendingLasts = 30s;
+constexpr size_t kLendingMax = 32;
 
 class Places {
  public:
@@ -54,16 +65,19 @@ class Places {
     co_return CodebookIndexOf(co_await reads_->epochs.Get(JobId(request.job())));
   }
 
+  // A worker whose disk is full asks for each use. Dictionaries never change, so the job's record
+  // need not be read each time.
   Task<pb::DictionaryPage> GetDictionaries(const pb::GetDictionaries& request) {
-    const CommittedEpoch epoch = co_await reads_->epochs.Get(JobId(request.job()));
-    co_return co_await dictionaries_.Page(epoch, request.begin(), request.end());
-  }
-
-  Task<pb::DictionaryPage> GetDictionaryOfDataset(const pb::GetDictionaryOfDataset& request) {
-    pb::DictionaryPage page;
-    co_await dictionaries_.Fetch(OwnerId(request.dataset()), request.index(),
-                                 *page.add_dictionaries());
-    co_return page;
+    const JobId job(request.job());
+    const Instant now = reads_->coordinator.host.Now();
+    std::erase_if(lending_, [&](const auto& one) { return one.second.until < now; });
+    if (!lending_.contains(job)) {
+      auto found = std::make_shared<const CommittedEpoch>(co_await reads_->epochs.Get(job));
+      if (lending_.size() == kLendingMax) lending_.erase(lending_.begin());
+      lending_[job] = {std::move(found), now + kLendingLasts};
+    }
+    const std::shared_ptr<const CommittedEpoch> epoch = lending_.at(job).epoch;
+    co_return co_await dictionaries_.Page(*epoch, request.begin(), request.end());
   }
 
   Task<HttpResponse> GetPlan(const ApiCall& call) {
@@ -157,6 +171,7 @@ class Places {
 
   ReadContext* reads_;
   Dictionaries dictionaries_;
+  std::map<JobId, Lending> lending_;
 };
 
 }  // namespace
@@ -170,7 +185,6 @@ Task<> ServePlaces(ReadContext& reads) {
   coordinator.server.Handle(places, &Places::LocateSegments);
   coordinator.server.Handle(places, &Places::GetCodebook);
   coordinator.server.Handle(places, &Places::GetDictionaries);
-  coordinator.server.Handle(places, &Places::GetDictionaryOfDataset);
   AddReaderRoute(reads, "plan", std::bind_front(&Places::GetPlan, &places));
   AddOriginRoutes(reads, std::bind_front(&Places::LocateForReader, &places));
   co_await Forever();
