@@ -56,6 +56,30 @@ TEST(Loading, ALoadTriesOnceMoreBeforeItGivesUp) {
   }
 }
 
+Task<> PauseTheClientAfterFailures(Duration failing, Cluster& cluster) {
+  Process& clock = cluster.etcd.process;
+  for (Server* worker : cluster.Workers()) ++worker->disk.read_failures;
+  co_await clock.Sleep(failing);
+  ++cluster.client.pauses;
+  for (Server* worker : cluster.Workers()) --worker->disk.read_failures;
+  co_await clock.Sleep(200s);
+  --cluster.client.pauses;
+}
+
+Task<> LoadThroughAPause(Duration failing, Cluster& cluster, ApiClient& api) {
+  cluster.etcd.process.Start(PauseTheClientAfterFailures(failing, cluster));
+  const Result<> loaded = co_await Try(AddDataset(api, "data", 100'000, 3));
+  EXPECT_THAT(loaded.ok() ? "" : loaded.error().what(),
+              testing::Not(testing::HasSubstr("Input/output")));
+}
+
+TEST(Loading, ALoadThatWasPausedForMinutesBlamesNoEarlierFault) {
+  for (int tenths = 10; tenths < 60; tenths += 2) {
+    const Script script = std::bind_front(LoadThroughAPause, tenths * 100ms);
+    EXPECT_EQ(Play(tenths, {.machines = 1}, script).violation, "");
+  }
+}
+
 // The one long record takes seconds, and the short ones a moment.
 Task<> LoadOverASlowLink(Cluster& cluster, ApiClient& api) {
   const DatasetPlan plan{.records = 200, .record_bytes_max = 10, .giants = 1, .blocks = 20};

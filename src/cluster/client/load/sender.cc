@@ -92,7 +92,7 @@ void Setbacks::GiveUpIfLate(Duration grace) {
     throw Error(ErrorKind::kUnavailable, "the load has waited {:.0f} s for {}. Then run it again",
                 Seconds(kGiveUpAfter), wait);
   }
-  if (cause.kind() == ErrorKind::kDenied) session_->ThrowIfLapsed(ErrorKind::kUnavailable);
+  session_->ThrowIfLapsed(ErrorKind::kUnavailable);
   throw Error(cause.kind(), "could not store {} copies on different machines in {:.0f} s: {}",
               session_->grant().copies(), Seconds(kGiveUpAfter), cause.what());
 }
