@@ -1,6 +1,7 @@
 """Runs the checker's load during a test's faults, and checks its history afterwards."""
 
 import contextlib
+import json
 import os
 import time
 from dataclasses import replace
@@ -52,6 +53,12 @@ class Trial:
         wait_until(lambda: self._commits() >= goal, "jobs commit")
 
 
+def _has_early_read(path):
+    """The load makes those by chance, so a short trial may not have had one yet."""
+    events = map(json.loads, path.read_bytes().split(b"\n")[:-1])
+    return any((event["kind"], event["status"]) == ("read", 409) for event in events)
+
+
 @contextlib.contextmanager
 def under_load(admin, folder, shape=SHAPE):
     recorder = history.Recorder(folder / "history.jsonl")
@@ -62,6 +69,7 @@ def under_load(admin, folder, shape=SHAPE):
         trial = Trial(admin, teams, recorder)
         trial.go_on()
         yield trial
+        wait_until(lambda: _has_early_read(recorder.path), "a read comes before its job's commit")
     seen = History(history.load([recorder.path]))
     assert promises.violations(seen) == [], f"see {recorder.path}"
     trial.counts = counts(seen)
