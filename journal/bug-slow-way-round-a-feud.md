@@ -9,4 +9,4 @@ power for 12 s. A small job ends 48 s after the last fault, where the simulator 
 
 **Why it is open.** Whom to blame in such a feud is a guess, and blaming both ends at once can cost a job all its workers. The check stays as it is.
 
-**Test.** None. It rests on how the dice fall, so the seed shows it only at that commit.
+**Test.** None. It rests on how the dice fall, so the seed shows it only at that commit and at `8ec4cc7`.
