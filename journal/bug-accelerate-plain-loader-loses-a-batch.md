@@ -13,3 +13,6 @@ which ends early on the first of several ranks, and never begins on the others.
 **Test.** `test_a_dataset_that_accelerate_reads_ahead_gives_no_state` in `tests/trainers/test_plain_use.py`.
 
 **Cost.** Such a program needs an `EpochLoader` to save within an epoch.
+
+**A mistake.** Going by Accelerate's list of open loops alone missed wrapped datasets, and refused for ever after a `break`, as another tester (a model) showed.
+The dataset now notes who asks, and consults that list only once its own loop has ended.

@@ -9,7 +9,7 @@
 **Fix.** If the inputs are all the shards of some outputs, their common folder counts as the glob's. At first some of the shards were
 enough, and a tester (a model) showed that this refused the first shards of two unrelated outputs.
 
-The tester also found the same doubling with `data/*/*`, which names the outputs' folders. Those count too if they are all that their parents hold.
+The tester also found the same doubling with `data/*/*`, which names the outputs' folders. Those count too if they are all that their parents hold, and those all the folders beside each other.
 
 **Test.** `test_a_shells_glob_takes_in_no_epoch_from_the_folder_of_another_run` in `tests/local/test_listing.py`.
 

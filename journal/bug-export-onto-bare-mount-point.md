@@ -10,6 +10,7 @@
 If they all miss it for two minutes, which outlasts the caches of NFS, the export fails with the cause.
 
 **A mistake.** At first that worker only had to read a shard. A tester (a model) showed that an earlier export in the real folder passed for it.
+Then the times had to be equal to the nanosecond, which failed exports beside a mount by SFTP, as another showed. Whole seconds count now.
 
 **Not taken.** Refusing to make a team's root would have missed the administrator's exports, and roots above the mount point.
 

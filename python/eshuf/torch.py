@@ -70,6 +70,8 @@ class EpochDataset(IterableDataset[Batch]):
         self._reached = Position(self.batches)  # By this process's loops.
         self._next = 0  # Where this process's next global batch begins.
         self._resuming_worker = False
+        self._wrappers: set[int] = set()  # Those of Accelerate that read the latest loop ahead.
+        self._loop_ended = False
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker cannot see who started it."""
@@ -118,12 +120,19 @@ class EpochDataset(IterableDataset[Batch]):
         if not get_worker_info():  # Only now, since trainers make iterators that they never use.
             self._go_to(self._start.begin())
         start, size, every = self._next, self.batches.global_batch_size, _turn()[1]
+        self._wrappers, self._loop_ended = under_accelerate.callers_that_read_ahead(), False
         with self._reached.in_loop(loop := object()):
             for batch in self.batches.read(start, every):
                 self._reached.pass_batch(loop, start)
                 start = self._next = start + every * size
                 yield batch
                 self._reached.report_bypass(loop)
+        self._loop_ended = True
+
+    def _is_read_ahead(self) -> bool:
+        if not self._wrappers or any(calls_from(_STATEFUL)):
+            return False
+        return not self._loop_ended or under_accelerate.has_batches_left(self._wrappers)
 
     def _accelerate_runs(self) -> bool:
         return self._under_accelerate or under_accelerate.runs()
@@ -133,8 +142,7 @@ class EpochDataset(IterableDataset[Batch]):
         state = dict(self.batches.state(self._reached.consumed))
         if get_worker_info():
             return state | {"next": self._next, "turns": self._turns()}
-        is_ahead = under_accelerate.reads_ahead(self) and not any(calls_from(_STATEFUL))
-        if self._read_by_workers or is_ahead:
+        if self._read_by_workers or self._is_read_ahead():
             raise RuntimeError(
                 "loaders and workers read ahead, so only their loader knows what was consumed: "
                 "use the state_dict() of an EpochLoader or a StatefulDataLoader"
@@ -146,6 +154,7 @@ class EpochDataset(IterableDataset[Batch]):
         consumed = self._reached.consumed = self.batches.consumed_in(state)
         if "turns" not in state:
             self._read_by_workers.fill_(0)
+            self._wrappers = set()
             self._start.set(consumed)
             return
         if state["turns"] != self._turns():
@@ -188,10 +197,11 @@ class EpochLoader(DataLoader[Any]):
         super().__init__(dataset, batch_size=None, collate_fn=collate_fn, **options)
         if _is_unordered(self):
             raise ValueError(_UNORDERED)
-        self._position, self._workers = Position(dataset.batches), Workers()
-        original = dataset._loaded_elsewhere
-        if original and original.loaded and under_lightning.makes_anew():
-            self._position = original
+        self._position: Position = Position(dataset.batches)
+        self._workers = Workers()
+        original = under_lightning.loader_made_anew()
+        if isinstance(original, EpochLoader) and original._position.loaded:
+            self._position = original._position
         self.sampler.set_epoch = self._position.set_epoch  # type: ignore[attr-defined]
         dataset._may_be_sharded_again = False
         self._take_datasets_state()

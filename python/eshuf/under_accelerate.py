@@ -20,15 +20,16 @@ def runs() -> bool:
     return bool(state and state.is_initialized())
 
 
-def reads_ahead(dataset: object) -> bool:
-    """Whether a plain loader of it that Accelerate has prepared is yet to give its last batch."""
-    loops = sys.modules["accelerate.state"].GradientState().dataloader_references if runs() else ()
-    for loader in loops:
-        source = getattr(loader, "dataset", None)
-        is_own = source is dataset or getattr(source, "dataset", None) is dataset
-        if is_own and type(loader).__name__ != "SkipDataLoader" and not loader.end_of_dataloader:
-            return True
-    return False
+def callers_that_read_ahead() -> set[int]:
+    """The ids of the wrappers of a prepared plain loader, if one is asking for a batch."""
+    callers = calls_from("accelerate.data_loader")
+    return {id(each) for each, _ in callers if type(each).__name__ != "SkipDataLoader"}
+
+
+def has_batches_left(wrappers: set[int]) -> bool:
+    """On several ranks, one may have more than the next batch when its dataset ends."""
+    loops = sys.modules["accelerate.state"].GradientState().dataloader_references
+    return any(id(each) in wrappers and not each.end_of_dataloader for each in loops)
 
 
 def _accelerator() -> object:

@@ -12,7 +12,7 @@ from fractions import Fraction
 from functools import partial
 from typing import Any
 
-from eshuf.callers import calls_from
+from eshuf.callers import calls_from, frames_of
 from eshuf.position import Position
 
 _PACKAGES = ("lightning.pytorch", "pytorch_lightning")
@@ -76,9 +76,10 @@ def is_look(loader: object) -> bool:
     return all(caller is not fit._combined_loader for caller, _ in calls_from(*_COMBINERS))
 
 
-def makes_anew() -> bool:
-    """Whether Lightning is replacing a loader by a new one of its dataset, as for predict."""
-    return any(method == "_prepare_dataloader" for _, method in calls_from(*_CONNECTORS))
+def loader_made_anew() -> object:
+    """The loader that Lightning is replacing by a new one of its dataset, as for predict."""
+    frames = (x for x in frames_of(*_CONNECTORS) if x.f_code.co_name == "_prepare_dataloader")
+    return next((frame.f_locals.get("dataloader") for frame in frames), None)
 
 
 def notice_opening() -> None:

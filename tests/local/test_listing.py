@@ -141,6 +141,14 @@ def test_a_glob_takes_in_no_epoch_of_some_of_its_outputs(eshuf, tmp_path):
     assert "gone into one" in eshuf.fail(*command(1))
 
 
+def test_an_output_and_its_subset_are_read_when_named_among_other_folders(eshuf, tmp_path):
+    for name, count in ("web", 14), ("best", 10), ("other", 1):
+        source = write_records(tmp_path / "a.jsonl", rows("a", count))
+        eshuf.run("shuffle", source, "-o", tmp_path / name / "out")
+    named = tmp_path / "web/out", tmp_path / "best/out"
+    assert eshuf.json("shuffle", *named, "-o", tmp_path / "mix")["records"] == 24
+
+
 def test_some_shards_of_outputs_in_other_folders_are_read(eshuf, tmp_path):
     for label in "ab":
         source = write_records(tmp_path / "a.jsonl", rows(label))

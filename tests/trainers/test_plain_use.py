@@ -115,3 +115,23 @@ def test_spawned_workers_use_a_state_up_under_another_sharing_strategy(epochs, s
     for each in dataset, other:
         each.load_state_dict(each.batches.state(30))
     assert [len(list(each)) for each in (loader, loader, kept)] == [whole - 3, whole, whole - 3]
+
+
+def test_a_wrapped_dataset_that_accelerate_reads_ahead_gives_no_state_until_a_load(epochs):  # noqa: F811
+    dataset = loader_of(epochs[0], 10).dataset
+    chain = torch.utils.data.ChainDataset([dataset])
+    loader = torch.utils.data.DataLoader(chain, batch_size=None, collate_fn=numbers_as_tensor)
+    next(iter(accelerate.Accelerator(cpu=True).prepare(loader)))
+    with pytest.raises(RuntimeError, match="read ahead"):
+        dataset.state_dict()
+    dataset.load_state_dict(dataset.batches.state(30))
+    assert dataset.state_dict()["consumed"] == 30
+
+
+def test_lightning_predicts_from_no_other_loaders_state(epochs, monkeypatch):  # noqa: F811
+    resumed = loader_of(epochs[0], 10)
+    other = type(resumed)(resumed.dataset, resumed.collate_fn)
+    resumed.load_state_dict(resumed.dataset.batches.state(30))
+    monkeypatch.setattr(Counter, "predict_step", lambda _, batch: batch)
+    predicted = lightning.Trainer(**devices(), barebones=True).predict(Counter(None, {}), other)
+    assert (len(predicted), len(list(resumed))) == (len(other), len(other) - 3)

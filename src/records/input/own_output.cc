@@ -138,10 +138,12 @@ uint64_t CountShards(const std::set<std::string_view>& outputs) {
 // Whether `paths` are `outputs`, as a shell makes them of `FOLDER/*/*`.
 bool AreAllTwoDeep(std::span<const std::string> paths, const std::set<std::string_view>& outputs) {
   const std::set<std::string_view> parents = GlobbedFolders(paths, 1);
-  return parents.size() > 1 && std::ranges::all_of(paths, [&](const std::string& path) {
-           return outputs.contains(JoinPath(path, "")) && parents.contains(FolderOf(path)) &&
-                  FolderOf(FolderOf(path)) == FolderOf(*parents.begin());
-         });
+  if (parents.size() < 2 ||
+      !AreAllOfOneFolder(std::vector<std::string>(parents.begin(), parents.end())))
+    return false;
+  return std::ranges::all_of(paths, [&](const std::string& path) {
+    return outputs.contains(JoinPath(path, "")) && parents.contains(FolderOf(path));
+  });
 }
 
 // The outputs that a glob may have found in a folder that `gets_output`.

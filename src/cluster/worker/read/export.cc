@@ -37,7 +37,7 @@ class ExportService {
     const pb::ShardTarget& target = request.target();
     pb::ExportProgress seen;
     co_await worker_->host.Offload(
-        [&] { seen.set_stamp(StampOfShard(target.folder(), target.plan(), target.shard())); });
+        [&] { seen.set_stamp(RoughStampOfShard(target.folder(), target.plan(), target.shard())); });
     co_return seen;
   }
 

@@ -94,7 +94,7 @@ Task<> ExportRun::RequireSeenElsewhere() {
   const Instant deadline = fleet_.host.Now() + kReadPatienceDefault;
   for (std::string missed_by;; co_await fleet_.host.Sleep(kPauseBeforeRetry)) {
     uint64_t stamp = 0;
-    co_await fleet_.host.Offload([&] { stamp = StampOfShard(folder_, plan_, 0); });
+    co_await fleet_.host.Offload([&] { stamp = RoughStampOfShard(folder_, plan_, 0); });
     std::set<std::string> asked{here};
     for (const Member* const worker : fleet_.roster.Unstuck()) {
       if (fleet_.host.Now() > deadline) break;
