@@ -15,4 +15,4 @@ which ends early on the first of several ranks, and never begins on the others.
 **Cost.** Such a program needs an `EpochLoader` to save within an epoch.
 
 **A mistake.** Going by Accelerate's list of open loops alone missed wrapped datasets, and refused for ever after a `break`, as another tester (a model) showed.
-The dataset now notes who asks, and consults that list only once its own loop has ended.
+The dataset now notes which wrapper asks, and goes by whether that has given its last batch. Its own end would refuse after a capped loop, as a third showed.

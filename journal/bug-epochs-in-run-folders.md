@@ -10,6 +10,7 @@
 enough, and a tester (a model) showed that this refused the first shards of two unrelated outputs.
 
 The tester also found the same doubling with `data/*/*`, which names the outputs' folders. Those count too if they are all that their parents hold, and those all the folders beside each other.
+Empty ones do not count, since another tester (a model) hid the glob with a `mkdir`.
 
 **Test.** `test_a_shells_glob_takes_in_no_epoch_from_the_folder_of_another_run` in `tests/local/test_listing.py`.
 

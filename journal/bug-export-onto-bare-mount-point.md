@@ -20,3 +20,4 @@ Then the times had to be equal to the nanosecond, which failed exports beside a 
 
 **Limits.** If no other machine answers, nothing can be told, and the export ends as before.
 `test_a_lone_host_that_lacks_the_mount_finishes_no_export` is expected to fail.
+A shard of the same size that was written to the real folder in the same second passes for this export's, as a tester (a model) showed. The test backdates its earlier shard.

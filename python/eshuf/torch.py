@@ -132,7 +132,7 @@ class EpochDataset(IterableDataset[Batch]):
     def _is_read_ahead(self) -> bool:
         if not self._wrappers or any(calls_from(_STATEFUL)):
             return False
-        return not self._loop_ended or under_accelerate.has_batches_left(self._wrappers)
+        return any(under_accelerate.has_batches_left(x, self._loop_ended) for x in self._wrappers)
 
     def _accelerate_runs(self) -> bool:
         return self._under_accelerate or under_accelerate.runs()

@@ -20,16 +20,24 @@ def runs() -> bool:
     return bool(state and state.is_initialized())
 
 
+_wrappers: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+
+
 def callers_that_read_ahead() -> set[int]:
     """The ids of the wrappers of a prepared plain loader, if one is asking for a batch."""
-    callers = calls_from("accelerate.data_loader")
-    return {id(each) for each, _ in callers if type(each).__name__ != "SkipDataLoader"}
+    callers = {
+        id(each): each
+        for each, _ in calls_from("accelerate.data_loader")
+        if hasattr(each, "end_of_dataloader") and type(each).__name__ != "SkipDataLoader"
+    }
+    _wrappers.update(callers)
+    return set(callers)
 
 
-def has_batches_left(wrappers: set[int]) -> bool:
-    """On several ranks, one may have more than the next batch when its dataset ends."""
-    loops = sys.modules["accelerate.state"].GradientState().dataloader_references
-    return any(id(each) in wrappers and not each.end_of_dataloader for each in loops)
+def has_batches_left(wrapper: int, dataset_ended: bool) -> bool:
+    """Its loop may end before its dataset does, and on several ranks after."""
+    loader = _wrappers.get(wrapper)
+    return not (dataset_ended if loader is None else loader.end_of_dataloader)
 
 
 def _accelerator() -> object:

@@ -163,6 +163,7 @@ def test_a_shells_glob_takes_in_no_epoch_from_the_folder_of_another_run(eshuf, t
     eshuf.run("shuffle", write_records(tmp_path / "a.jsonl", rows("a")), "-o", data / "0/base")
     eshuf.run("shuffle", *sorted(data.glob(glob)), "-o", data / "run1/out")
     both = sorted(data.glob(glob))
+    (data / "run2").mkdir()
     assert "been made of" in eshuf.fail("shuffle", *both, "-o", data / "run2/out")
     assert eshuf.json("shuffle", *both, "-o", tmp_path / "meant")["records"] == 20
 

@@ -1,5 +1,6 @@
 """The frameworks can use an `EpochLoader` wherever they use any loader."""
 
+import itertools
 from pathlib import Path
 
 import pytest
@@ -135,3 +136,15 @@ def test_lightning_predicts_from_no_other_loaders_state(epochs, monkeypatch):  #
     monkeypatch.setattr(Counter, "predict_step", lambda _, batch: batch)
     predicted = lightning.Trainer(**devices(), barebones=True).predict(Counter(None, {}), other)
     assert (len(predicted), len(list(resumed))) == (len(other), len(other) - 3)
+
+
+def test_a_dataset_gives_its_state_after_a_prepared_loop_over_a_part_of_it(epochs):  # noqa: F811
+    class Capped(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return itertools.islice(dataset, 3)
+
+    dataset = loader_of(epochs[0], 10).dataset
+    loader = torch.utils.data.DataLoader(Capped(), batch_size=None, collate_fn=numbers_as_tensor)
+    prepared = accelerate.Accelerator(cpu=True).prepare(loader)
+    assert sum(1 for _ in prepared) == 3
+    assert dataset.state_dict()["consumed"] == 30

@@ -138,12 +138,22 @@ uint64_t CountShards(const std::set<std::string_view>& outputs) {
 // Whether `paths` are `outputs`, as a shell makes them of `FOLDER/*/*`.
 bool AreAllTwoDeep(std::span<const std::string> paths, const std::set<std::string_view>& outputs) {
   const std::set<std::string_view> parents = GlobbedFolders(paths, 1);
-  if (parents.size() < 2 ||
-      !AreAllOfOneFolder(std::vector<std::string>(parents.begin(), parents.end())))
-    return false;
-  return std::ranges::all_of(paths, [&](const std::string& path) {
-    return outputs.contains(JoinPath(path, "")) && parents.contains(FolderOf(path));
-  });
+  if (parents.size() < 2) return false;
+  const std::string_view top = FolderOf(*parents.begin());
+  size_t shown = 0;  // The glob passes over files, and over empty folders.
+  for (const std::string& name :
+       NamesIfAllowed(top.empty() ? "." : top).value_or(std::set<std::string>())) {
+    const std::string folder = JoinPath(JoinPath(top, name), "");
+    std::error_code unreadable;
+    if (name.starts_with('.') || !std::filesystem::is_directory(folder, unreadable) ||
+        std::filesystem::is_empty(folder, unreadable))
+      continue;
+    if (!parents.contains(folder)) return false;
+    ++shown;
+  }
+  return shown == parents.size() && std::ranges::all_of(paths, [&](const std::string& path) {
+           return outputs.contains(JoinPath(path, "")) && parents.contains(FolderOf(path));
+         });
 }
 
 // The outputs that a glob may have found in a folder that `gets_output`.
