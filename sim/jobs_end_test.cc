@@ -199,7 +199,7 @@ Task<> FailReadsForMinutes(std::string& end, Cluster& cluster, ApiClient& api) {
   end = co_await EndOf(api, job);
 }
 
-// Expected to fail, see journal/bug-job-gives-up-intact-input.md.
+// Expected to fail, see journal/bugs/job-gives-up-intact-input.md.
 TEST(OpenBug, AJobOutlastsMinutesOfReadErrors) {
   std::string end;
   PlaySeeds(1, {.coordinators = 1}, std::bind_front(FailReadsForMinutes, std::ref(end)));

@@ -130,7 +130,7 @@ Task<> LoadPartsBesideASlowDisk(Cluster& cluster, ApiClient& api) {
   }
 }
 
-// Expected to fail, see journal/bug-slow-syncs-fail-loads.md.
+// Expected to fail, see journal/bugs/slow-syncs-fail-loads.md.
 TEST(OpenBug, ALoadOfPartsThatNeedsASlowDiskEnds) {
   const std::string violation = Play(1, {.machines = 3}, LoadPartsBesideASlowDisk).violation;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "client stopped on an error");
@@ -169,7 +169,7 @@ Task<> EndALoadInItsLastStep(Cluster& cluster, ApiClient& api) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed, "[]"), "uploading");
 }
 
-// Expected to fail, see journal/bug-load-keeps-its-name.md.
+// Expected to fail, see journal/bugs/load-keeps-its-name.md.
 TEST(OpenBug, ALoadThatEndsInItsLastStepFreesItsName) {
   Outcome outcome = Play(1, {.coordinators = 1}, EndALoadInItsLastStep);
   EXPECT_EQ(outcome.violation, "");

@@ -134,7 +134,7 @@ TEST(Reading, ASlowHolderIsSeldomAskedWhileAnotherHasACopy) {
   for (uint64_t seed = 1; seed <= 4; ++seed) EXPECT_LT(SlowdownByASlowHolder(seed, true), 2);
 }
 
-// Expected to fail, see journal/bug-slow-sole-holder.md.
+// Expected to fail, see journal/bugs/slow-sole-holder.md.
 TEST(OpenBug, TheSegmentsOfASlowSoleHolderAreRebuilt) {
   const double slowdown = SlowdownByASlowHolder(1, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 5), "slowdown");

@@ -1,0 +1,19 @@
+# A glob took in earlier epochs if the data was itself an output
+
+**Found by** a developer (a model), while looking for the case behind a tester's report on an output beside a source.
+
+**How it showed.** With `data/base` from `eshuf get`, `shuffle data/* -o data/epoch-1` read `base` and `epoch-0`, and so every
+record twice. The tester's own case was most likely `shuffle data/code data/web`, where `data/web` is an output. That was
+refused with the advice to name the output as an input of its own, which it was.
+
+**Cause.** An output under a glob was refused only beside data that is no output.
+
+**Fix.** If a glob may have found outputs and `shuffle` is to write beside them, it refuses one whose input had as many records as
+another has, or as all the others have. A first fix compared only their sizes, and missed mixtures and holdouts.
+To refuse any two would have stopped `shuffle data/a data/b -o data/both`. The other refusal stays, since
+that command is what a shell makes of `data/*`, but its advice now works.
+
+**Test.** `test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of` and
+`test_the_refusal_of_an_output_beside_a_source_says_how_to_read_both` in `tests/local/test_listing.py`.
+
+**Cost.** Different outputs with equal counts of records were refused too. See `outputs-of-equal-size-refused.md`.

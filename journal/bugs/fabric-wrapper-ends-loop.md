@@ -1,0 +1,15 @@
+# Fabric's wrapper ends a loop after an error
+
+**Found by** the developer (a model), while fixing [the same fault in eshuf](collate-error-ends-epoch.md).
+
+**How it shows.** A program catches an error from `next` on the result of `setup_dataloaders`, and the next call ends the
+loop.
+
+**Cause.** The wrapper's `__iter__` is a generator, and a generator that has raised is finished.
+
+**No fix is possible in a loader.** The second `next` runs no code of eshuf, and the first must raise. Before it, the
+loader cannot know whether the error will be caught, and to refuse the wrapper would break programs that work. Only
+replacing Fabric's class would help. The manual's recipe now leaves the wrapper out, which an `EpochLoader` does not
+need. The loader's state is right either way.
+
+**Test.** `test_a_loop_under_fabric_goes_on_after_an_error`. With the wrapper it is expected to fail.

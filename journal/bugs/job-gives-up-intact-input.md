@@ -1,0 +1,18 @@
+# A job can give up input that would have come back (open)
+
+**Found by** the simulator, once it no longer excused every failure after long trouble.
+
+**How it showed.** In one seed, both disks of a one-machine cluster failed every read for 150 s. In two others, with
+`--copies 1`, the only holder of a block was being drained, and rebooted for over 90 s. The jobs failed, and the data was intact.
+
+**Cause.** A job waits without limit only for a silent holder that still counts. A disk that fails reads for a while looks like
+[one that always will](unreadable-block-hangs-a-job.md), and a drain is also how an operator
+[gives a silent worker up](job-fails-after-long-absence.md).
+
+**Not fixed.** Without the limit, a job whose input is really gone would never end, and would not say so. Nothing is lost, and
+the same request works once the holder is back.
+`Losses.AJobEndsIfNoCopyOfABlockCanBeRead` and `JobsEnd.AJobFailsOnceTheHoldersThatItAwaitsAreDrained` require this end, so a cure
+must tell those faults from these.
+
+**Tests.** `OpenBug.AJobOutlastsMinutesOfReadErrors` and `OpenBug.AJobOutlastsALongRebootOfHoldersThatAreBeingDrained` in
+`sim/jobs_end_test.cc` are expected to fail.
