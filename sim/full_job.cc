@@ -1,5 +1,5 @@
-// Drives the bookkeeping of a job of 15 GB a worker through a real coordinator, with stand-ins for
-// the workers, and prints what each step costs the coordinator. See docs/internals/simulator.md.
+// Drives the bookkeeping of jobs of full size through a real coordinator, with stand-ins for the
+// workers, and prints what each step costs the coordinator. See docs/internals/simulator.md.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <deque>
@@ -19,24 +19,40 @@
 namespace eshuf::sim {
 namespace {
 
-constexpr uint64_t kRecordsPerWorker = 50'000'000;
 constexpr uint64_t kBlockRecords =
     WorkerMemory{kStandInMemoryBytes}.BlockBytes() / kStandInRecordBytes;
 constexpr size_t kPartsAtOnce = 32;
 constexpr int kCopies = 3;
-constexpr Duration kKillAfter = 18s;  // All runs have been made by then, and some segments.
+
+struct Size {
+  uint32_t workers = 800;
+  uint64_t gb_each = 15;
+  uint32_t parts = 0;  // Of the load.
+  uint32_t crowd = 0;  // Jobs at once.
+  bool faults = true;
+
+  [[nodiscard]] uint64_t PartRecords() const {
+    return gb_each * 1'000'000'000 / kStandInRecordBytes * workers / parts;
+  }
+
+  // For one job, in which a worker sends all but its own share of its records.
+  [[nodiscard]] Duration LinkTime() const {
+    return 1us * (gb_each * 1'000'000'000 / kStandInBytesPerMicrosecond * (workers - 1) / workers);
+  }
+};
 
 class FullJob {
  public:
-  FullJob(World& world, uint32_t workers)
+  FullJob(World& world, const Size& size)
       : world_(&world),
+        size_(size),
         cluster_(world, {.machines = 0,
                          .coordinators = 1,
                          .links = {.bytes_per_second = 1'200'000'000},
                          .compute = {.offload = 10us, .cores = 8}}),
         coordinator_(&cluster_.coordinators.front()),
         api_(cluster_.client, cluster_.Api()) {
-    for (uint32_t index = 0; index < workers; ++index) {
+    for (uint32_t index = 0; index < size.workers; ++index) {
       workers_.emplace_back(cluster_.client, commons_, fmt::format("client:{}", 10'000 + index),
                             coordinator_->Address(kRpcPort));
     }
@@ -49,18 +65,31 @@ class FullJob {
   Task<> Run() {
     Host& host = cluster_.client;
     co_await host.Sleep(2s);
+    fmt::print("The links allow a job {:.1f} s. Seconds leave out the coordinator's CPU time.\n\n",
+               Seconds(size_.LinkTime()));
     fmt::print("{:28}{:>9}{:>9}{:>13}{:>10}{:>11}{:>10}\n", "step", "seconds", "CPU s",
                "longest turn", "messages", "bytes", "heap");
     co_await Measure("idle", host.Sleep(10s));
-    co_await Measure("load, a part a worker",
-                     ForEach(host, workers_.size(), kPartsAtOnce,
-                             [this](size_t part) { return AddPart(part); }));
+    co_await Measure("load", ForEach(host, size_.parts, kPartsAtOnce,
+                                     [this](size_t part) { return AddPart(part); }));
     co_await Measure("idle, checking the dataset", host.Sleep(10s));
+    const Instant began = world_->now();
     co_await Measure("job", Shuffle("first"));
+    const Duration job_time = world_->now() - began;
     co_await Measure("manifest and plan", Describe());
-    co_await Measure("job with a worker killed", Race(host, Shuffle("second"), KillOne()));
-    if (!killed_) world_->Fail("the job ended before the worker was killed");
-    co_await Measure("healing", Heal());
+    if (size_.faults) {
+      co_await Measure("job with a worker killed",
+                       Race(host, Shuffle("second"), KillOne(job_time * 7 / 10)));
+      if (!killed_) world_->Fail("the job ended before the worker was killed");
+      co_await Measure("healing", Heal());
+    }
+    if (size_.crowd > 0) {
+      co_await Measure("idle, making spares", host.Sleep(30s));
+      co_await Measure(fmt::format("{} jobs at once", size_.crowd),
+                       ForEach(host, size_.crowd, size_.crowd, [this](size_t index) {
+                         return Shuffle(fmt::format("crowd-{}", index));
+                       }));
+    }
     fmt::print("\n{}connections at once: {}\n", facts_,
                coordinator_->process.network().streams_open_max);
     world_->Stop();
@@ -98,21 +127,21 @@ class FullJob {
     pb::UploadRequest request;
     request.set_dataset("full");
     request.set_part(part);
-    request.set_parts(workers_.size());
+    request.set_parts(size_.parts);
     UploadSession session(api_, request);
     co_await session.Renew();
     const OwnerId upload(session.request().upload());
     const LoadProofs proofs(kSecret, upload);
 
     pb::BlockList list;
-    for (uint64_t first = 0; first < kRecordsPerWorker; first += kBlockRecords) {
-      const uint64_t records = std::min(kBlockRecords, kRecordsPerWorker - first);
+    for (uint64_t first = 0; first < size_.PartRecords(); first += kBlockRecords) {
+      const uint64_t records = std::min(kBlockRecords, size_.PartRecords() - first);
       pb::LoadedBlock& loaded = *list.add_blocks();
       pb::Block& block = *loaded.mutable_block();
       block.mutable_digest()->set_records(records);
       block.mutable_digest()->set_bytes(records * kStandInRecordBytes);
       // Parts must differ. Each pair's marks cancel, since the stand-ins' segments have none.
-      if (first == 0 && (part ^ 1) < workers_.size()) {
+      if (first == 0 && (part ^ 1) < size_.parts) {
         block.mutable_digest()->set_weighted(part % 2 == 0 ? part + 1 : -part);
       }
       block.mutable_blob()->set_size(records * (kStandInRecordBytes + sizeof(uint32_t)));
@@ -120,7 +149,7 @@ class FullJob {
       NameBlock(block, upload, fmt::format("{}-{}", part, list.blocks_size() / 8), first % 8);
       Place(loaded, proofs);
     }
-    CountRecords(list, fmt::format("/data/part-{:05}.txt", part), kRecordsPerWorker);
+    CountRecords(list, fmt::format("/data/part-{:05}.txt", part), size_.PartRecords());
 
     const std::string bytes = list.SerializeAsString();
     pb::LoadedBlock stored;
@@ -165,8 +194,8 @@ class FullJob {
     commons_.counts["bytes in the dataset's document"] = dataset->contents().document().size();
   }
 
-  Task<> KillOne() {
-    co_await cluster_.client.Sleep(kKillAfter);
+  Task<> KillOne(Duration after) {
+    co_await cluster_.client.Sleep(after);
     workers_.back().Kill();
     killed_ = true;
     co_await Forever();
@@ -182,6 +211,7 @@ class FullJob {
   }
 
   World* world_;
+  Size size_;
   Cluster cluster_;
   Server* coordinator_;
   ApiClient api_;
@@ -194,17 +224,25 @@ class FullJob {
 };
 
 int Main(int argc, char** argv) {
-  uint32_t workers = 800;
+  Size size;
   bool verbose = false;
   CLI::App app("Runs a full job's bookkeeping, without its data.");
-  app.add_option("--workers", workers, "Each has 50 million records")
+  app.add_option("--workers", size.workers, "Of 16 GB each")
       ->capture_default_str()
       ->check(CLI::Range(8, 10'000));
+  app.add_option("--gb-each", size.gb_each, "Of records, for each worker")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--parts", size.parts, "Of the load; by default one for each worker");
+  app.add_option("--crowd", size.crowd, "At the end, run so many jobs at once");
+  app.add_flag("!--no-faults", size.faults, "Kill no worker");
   app.add_flag("--verbose", verbose, "Print the coordinator's log");
   CLI11_PARSE(app, argc, argv);
 
+  if (size.parts == 0) size.parts = size.workers;
+
   World world(1, verbose);
-  FullJob job(world, workers);
+  FullJob job(world, size);
   return world.RunAsProgram();
 }
 

@@ -12,10 +12,7 @@
 namespace eshuf::sim {
 namespace {
 
-constexpr uint64_t kDiskBytes = 4'000'000'000'000;
-
-// Of the disk, and of a link of 10 Gbit/s.
-constexpr uint64_t kBytesPerMicrosecond = 1200;
+constexpr uint64_t kDiskBytes = 40'000'000'000'000;
 
 pb::Segment SegmentOf(const pb::ExchangeJob& job, CellRange range) {
   const uint32_t crc = ~range.begin * 0x9e3779b1U;  // The same if it is made again.
@@ -83,37 +80,47 @@ StandIn::Timing StandIn::Begin(const pb::RunTask& request) {
   }
   uint64_t bytes = timing.segment.blob().size();
   for (const pb::BlockSource& source : request.blocks()) bytes += source.block().blob().size();
-  timing.takes = 1us * bytes / kBytesPerMicrosecond * (90 + host_->Random() % 21) / 100;
+  timing.takes = 1us * bytes / kStandInBytesPerMicrosecond * (90 + host_->Random() % 21) / 100;
   return timing;
 }
 
-void StandIn::NoteSources(const std::string& packed) {
+void StandIn::NoteSources(uint64_t job, const std::string& packed) {
   ++commons_->counts["lists of runs sent"];
   commons_->counts["bytes in a list of runs"] = packed.size();
-  if (commons_->packed_sources != packed) {
+  auto& [latest, listed] = commons_->lists[job];
+  if (latest != packed) {
     const pb::RunSources list = UnpackSources(packed);
-    commons_->packed_sources = packed;
-    commons_->sources_version = list.version();
-    commons_->slots_listed = 0;
+    latest = packed;
+    listed = {.version = list.version()};
     for (const pb::RunSources::Source& source : list.sources()) {
-      for (const pb::SlotRange& run : source.runs()) commons_->slots_listed += SlotsOf(run).size();
+      listed.runs += source.runs_size();
+      for (const pb::SlotRange& run : source.runs()) listed.slots += SlotsOf(run).size();
     }
   }
-  sources_version_ = commons_->sources_version;
-  slots_listed_ = commons_->slots_listed;
+  listed_[job] = listed;
+}
+
+// An order task takes a piece of every run, and a real worker pays for each.
+void StandIn::CountPieces(const pb::Segment& segment, uint64_t runs) {
+  commons_->counts["pieces"] += runs;
+  uint64_t& least =
+      commons_->counts.try_emplace("bytes in the least piece", UINT64_MAX).first->second;
+  least = std::min(least, segment.digest().bytes() / runs);
 }
 
 Task<pb::TaskStatus> StandIn::Run(const pb::RunTask& request) {
-  if (!request.sources().empty()) NoteSources(request.sources());
+  const uint64_t job = request.job().id();
+  if (!request.sources().empty()) NoteSources(job, request.sources());
   pb::TaskStatus status;
-  const TaskKey key(request.id().kind(), TaskRangeOf(request.id()));
+  const TaskKey key{job, request.id().kind(), TaskRangeOf(request.id())};
   if (!running_.contains(key) && !request.only_ask()) running_.emplace(key, Begin(request));
   status.set_unknown(!running_.contains(key));
   if (status.unknown()) co_return status;
 
-  const bool may_end = key.first == pb::TaskId::PARTITION || slots_listed_ == request.job().slots();
+  const bool may_end =
+      key.kind == pb::TaskId::PARTITION || listed_[job].slots == request.job().slots();
   if (Timing& waiting = running_.at(key); may_end && !waiting.ends) {
-    Instant& busy_until = busy_until_.at(key.first);
+    Instant& busy_until = busy_until_.at(key.kind);
     waiting.ends = busy_until = std::max(busy_until, host_->Now()) + waiting.takes;
   }
   const Timing timing = running_.at(key);
@@ -121,23 +128,26 @@ Task<pb::TaskStatus> StandIn::Run(const pb::RunTask& request) {
                                     : kStatusWait);
   status.set_seconds(Seconds(host_->Now() - timing.began));
   status.set_fraction(timing.ends ? status.seconds() / Seconds(*timing.ends - timing.began)
-                                  : 0.9 * slots_listed_ / request.job().slots());
-  status.set_sources_version(sources_version_);
+                                  : 0.9 * listed_[job].slots / request.job().slots());
+  status.set_sources_version(listed_[job].version);
   status.set_done(timing.ends && host_->Now() >= *timing.ends);
-  if (status.done() && running_.erase(key) > 0 && key.first != pb::TaskId::PARTITION) {
+  if (status.done() && running_.erase(key) > 0 && key.kind != pb::TaskId::PARTITION) {
     *status.mutable_segment() = timing.segment;
     Hold(timing.segment.blob());
+    CountPieces(timing.segment, listed_[job].runs);
   }
   co_return status;
 }
 
 Task<pb::Empty> StandIn::Cancel(const pb::CancelTask& request) {
-  running_.erase({request.id().kind(), TaskRangeOf(request.id())});
+  running_.erase({request.job(), request.id().kind(), TaskRangeOf(request.id())});
   co_return {};
 }
 
 Task<pb::Empty> StandIn::Keep(const pb::KeepJob& request) {
-  if (request.release()) running_.clear();
+  if (request.release()) {
+    std::erase_if(running_, [&](const auto& task) { return task.first.job == request.job(); });
+  }
   co_return {};
 }
 

@@ -19,14 +19,21 @@ namespace eshuf::sim {
 
 inline constexpr uint64_t kStandInMemoryBytes = 16'000'000'000;
 inline constexpr uint64_t kStandInRecordBytes = 300;
+inline constexpr uint64_t kStandInBytesPerMicrosecond = 1200;  // What 10 Gbit/s carry.
+
+// What a job's list of runs comes to.
+struct ListedRuns {
+  uint64_t version = 0;
+  uint64_t slots = 0;
+  uint64_t runs = 0;
+};
 
 // What all stand-ins share: the bytes of documents, by name, and what they have been asked.
 struct StandInCommons {
   std::map<std::string, std::string> documents;
   std::map<std::string, uint64_t> counts;
-  std::string packed_sources;  // The latest, so that each list is unpacked only once.
-  uint64_t sources_version = 0;
-  uint64_t slots_listed = 0;
+  // Each job's latest list as it was sent, so that it is unpacked only once.
+  std::map<uint64_t, std::pair<std::string, ListedRuns>> lists;
 };
 
 class StandIn {
@@ -47,11 +54,17 @@ class StandIn {
     std::optional<Instant> ends;  // An order task has none while runs are missing.
     pb::Segment segment;
   };
-  using TaskKey = std::pair<pb::TaskId::Kind, TaskRange>;
+  struct TaskKey {
+    uint64_t job;
+    pb::TaskId::Kind kind;
+    TaskRange range;
+    auto operator<=>(const TaskKey&) const = default;
+  };
 
   Task<> Serve(std::string address, std::string coordinator);
   Timing Begin(const pb::RunTask& request);
-  void NoteSources(const std::string& packed);
+  void NoteSources(uint64_t job, const std::string& packed);
+  void CountPieces(const pb::Segment& segment, uint64_t runs);
 
   Task<pb::TaskStatus> Run(const pb::RunTask& request);
   Task<pb::Empty> Cancel(const pb::CancelTask& request);
@@ -69,9 +82,8 @@ class StandIn {
   Host* host_;
   StandInCommons* commons_;
   WorkerId id_;
-  uint64_t sources_version_ = 0;
-  uint64_t slots_listed_ = 0;
-  std::array<Instant, 2> busy_until_{};  // With the tasks of each kind, which take turns.
+  std::map<uint64_t, ListedRuns> listed_;  // By job.
+  std::array<Instant, 2> busy_until_{};    // With the tasks of each kind, which take turns.
   std::map<OwnerId, std::map<std::string, std::pair<uint64_t, uint32_t>>> held_;  // Size and CRC.
   std::map<TaskKey, Timing> running_;
   TaskGroup tasks_;
