@@ -1,13 +1,17 @@
 """Times epochs of several builds of eshuf in turn on a test bed of real machines. Needs root.
 
 Run it on every machine at once, with the same arguments but for --index. The first three hosts hold
-the metadata, and the first prints the results. The defaults are the tenth-scale bed: give it 16
-more machines, with links capped at 1 Gbit/s and disks at 150 MiB/s. For the 800-worker bed, give it
-100 without caps, and --workers 8 --memory 64MB --bytes 480e6 --cache-bytes 0 --jobs 3.
+the metadata, and the first prints the results. Beside those, each --bed needs these machines:
+
+  tenth  16 of 4 cores, with links capped at 1 Gbit/s and disks at 150 MiB/s
+  deep   60 of 2 cores, with links capped at 312 Mbit/s and disks at 80 MiB/s
+  small  100 of 4 cores, without caps; this is the 800-worker bed
+
+You cap them by other means. To load before that, run it with --runs 0, and then with --loaded.
 
 Every shard is read back and compared with its manifest, and all builds must give the same manifest
 for a seed. Bytes sent, read and written are the kernels' counts up to the commit, for each byte of
-records.
+records. The roofline is the longer of the times that links and disks need at their caps.
 """
 
 import argparse
@@ -34,6 +38,17 @@ from bench.epoch.cluster import Cluster
 
 GENERATED = {"random": ("lognormal", 300), "tiny": ("tiny", 8)}  # Sizes, and their mean.
 FILES_EACH = 8
+
+BEDS: dict[str, dict[str, object]] = {
+    "tenth": {"bytes": 2.4e9, "memory": "2560MB", "cache_bytes": 3.5e9}
+    | {"link_mbit": 1000, "disk_mib": 150},
+    "deep": {"bytes": 2e9, "memory": "256MB", "cache_bytes": 6e8, "racks": 10}
+    | {"link_mbit": 312, "disk_mib": 80},
+    "small": {"bytes": 480e6, "memory": "64MB", "cache_bytes": 0, "workers": 8, "jobs": 3},
+}
+
+# A link also carries a label of 6 bytes for each record, and the headers of frames and packets.
+WIRE_BYTES_FOR_EACH = 1.03
 
 
 def make_input(args: argparse.Namespace, data: str, folder: Path, part: str) -> list[str]:
@@ -153,12 +168,22 @@ class Bed:
     def stored_bytes(self, name: str) -> int:
         return sum(self.machines.gather(bed_machine.blob_bytes(self.args.dir / name)))
 
+    def roofline(self, dataset_bytes: float) -> report.Figures:
+        """A machine reads its share, sends all but its own part of that, and writes as much."""
+        share = dataset_bytes / self.worker_count
+        sent = WIRE_BYTES_FOR_EACH * share * (1 - 1 / self.worker_count)
+        link_seconds = sent / (self.args.link_mbit * 1e6 / 8)
+        return {"roofline_seconds": max(link_seconds, share / (self.args.disk_mib * 2**20))}
+
     def epoch(self, name: str, cluster: Cluster, seed: str) -> report.Figures:
         first = self.machines.first
+        dataset_bytes = self.stored_bytes(name) / self.args.copies
         if self.args.cache_bytes:
             bed_machine.drop_page_cache()
         job, used = self.timed(lambda: first and self.submit(cluster, seed))
         figures = self.for_each_byte(used, self.args.at_once)
+        if self.args.link_mbit:
+            figures |= self.roofline(dataset_bytes)
         if b"--all-copies" in cluster.call("wait", "--help"):
             _, later = self.timed(lambda: first and bool(cluster.call("wait", job, "--all-copies")))
             figures["all_copies_seconds"] = used["seconds"] + later["seconds"]
@@ -190,16 +215,16 @@ def parse_arguments(parser: argparse.ArgumentParser, **defaults: object) -> argp
     parser.add_argument("--interface", default="eth0", help="by which it reaches the others")
     parser.add_argument("--programs", nargs="+", required=True, metavar="NAME=PATH")
     parser.add_argument("--data", default="random", help="random, tiny, or SAMPLE[:fixed:BYTES]")
-    parser.add_argument("--bytes", type=float, default=2.4e9, help="of data on each machine")
+    parser.add_argument("--bed", choices=BEDS, default="tenth", help="sets the next defaults")
+    parser.add_argument("--link-mbit", type=float, help="the cap of each link, for the roofline")
+    parser.add_argument("--disk-mib", type=float, help="the cap of each disk, each way")
+    parser.add_argument("--racks", type=int, help="among which the machines are dealt out")
+    parser.add_argument("--copies", type=int, default=3)
+    parser.add_argument("--bytes", type=float, help="of data on each machine")
     parser.add_argument("--workers", type=int, default=1, help="on each machine")
-    parser.add_argument("--memory", default="2560MB", help="of each worker")
+    parser.add_argument("--memory", help="of each worker")
     parser.add_argument("--node-flags", default="", help="more flags of `eshuf node`")
-    parser.add_argument(
-        "--cache-bytes",
-        type=float,
-        default=3.5e9,
-        help="for workers and a cold cache; 0: all, warm",
-    )
+    parser.add_argument("--cache-bytes", type=float, help="for workers and cold cache; 0: warm")
     parser.add_argument("--jobs", type=int, default=1, help="one after another, in each turn")
     parser.add_argument("--at-once", type=int, default=1, help="teams that submit a job together")
     parser.add_argument("--one-team", action="store_true", help="one team submits all those")
@@ -209,7 +234,7 @@ def parse_arguments(parser: argparse.ArgumentParser, **defaults: object) -> argp
     parser.add_argument(
         "--python-paths", nargs="+", default=[], metavar="NAME=PATH", help="if not this tree's"
     )
-    parser.set_defaults(**defaults)
+    parser.set_defaults(**BEDS[parser.parse_known_args()[0].bed] | defaults)
     args = parser.parse_args()
     args.programs = {n: Path(p).resolve() for n, p in (x.split("=") for x in args.programs)}
     paths = (each.split("=") for each in args.python_paths)
@@ -236,7 +261,11 @@ def prepare(args: argparse.Namespace) -> tuple[Bed, dict[str, list[report.Figure
 
 
 def main() -> None:
-    args = parse_arguments(argparse.ArgumentParser(description=__doc__))
+    args = parse_arguments(
+        argparse.ArgumentParser(
+            description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        )
+    )
     bed, runs = prepare(args)
     with bed.small_cache():
         runs |= report.repeat(0, args.runs, bed.round)

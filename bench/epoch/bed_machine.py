@@ -69,6 +69,19 @@ def live_workers(cluster: Cluster) -> int:
         return 0
 
 
+def await_workers(cluster: Cluster, count: int) -> None:
+    deadline = time.monotonic() + START_SECONDS_MAX
+    while live_workers(cluster) < count:
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"the cluster of {cluster.program} did not start")
+        time.sleep(0.5)
+
+
+def children(pid: int) -> list[int]:
+    listings = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for listing in listings for child in listing.read_text().split()]
+
+
 @dataclass(frozen=True)
 class Node(Cluster):
     """The cluster as this machine sees it, and this machine's part of it."""
@@ -93,9 +106,14 @@ def running(args: argparse.Namespace, machines: Machines, name: str) -> Iterator
     workers = args.workers if machines.index >= METADATA_HOSTS else 0
     secret = ["--secret-file", str(args.dir / "secret")]
     node = [program, "node", f"--coordinators={','.join(metadata)}", f"--dir={args.dir / name}"]
-    node += [*secret, f"--workers={workers}", f"--memory={args.memory}", *args.node_flags.split()]
-    if "--plain-http" in subprocess.check_output([program, "node", "--help"], text=True):
-        node.append("--plain-http")  # Releases up to 0.2.0, with which we compare, lack the flag.
+    node += [*secret, f"--workers={workers}", f"--memory={args.memory}"]
+    node += [f"--copies={args.copies}", *args.node_flags.split()]
+    # The releases with which we compare lack these flags.
+    known_flags = subprocess.check_output([program, "node", "--help"], text=True)
+    if "--plain-http" in known_flags:
+        node.append("--plain-http")
+    if args.racks and "--rack" in known_flags:
+        node.append(f"--rack=rack-{machines.index % args.racks}")
     address = {
         "ESHUF_URL": ",".join(f"http://{host}:7400" for host in metadata),
         "ESHUF_TOKEN": subprocess.check_output([program, "token", *secret], text=True).strip(),
@@ -105,12 +123,8 @@ def running(args: argparse.Namespace, machines: Machines, name: str) -> Iterator
         process = subprocess.Popen([*node, f"--advertise={machines.address}"], stderr=log)
     cluster = Node(program, dict(os.environ) | address, process, args.dir / name)
     try:
-        deadline = time.monotonic() + START_SECONDS_MAX
-        expected = args.workers * (len(machines.addresses) - METADATA_HOSTS)
-        while machines.first and live_workers(cluster) < expected:
-            if time.monotonic() > deadline:
-                raise RuntimeError(f"the cluster of {name} did not start")
-            time.sleep(0.5)
+        if machines.first:
+            await_workers(cluster, args.workers * (len(machines.addresses) - METADATA_HOSTS))
         machines.gather()
         time.sleep(args.rest)
         yield cluster

@@ -32,10 +32,9 @@ SLOWNESS = 10
 
 
 def signal_children(node: Node, role: str, number: int) -> None:
-    for listing in Path(f"/proc/{node.process.pid}/task").glob("*/children"):
-        for child in listing.read_text().split():
-            if role in Path(f"/proc/{child}/cmdline").read_text().split("\0"):
-                os.kill(int(child), number)
+    for child in bed_machine.children(node.process.pid):
+        if role in Path(f"/proc/{child}/cmdline").read_text().split("\0"):
+            os.kill(child, number)
 
 
 @contextmanager
