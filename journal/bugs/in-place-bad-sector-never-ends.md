@@ -19,6 +19,12 @@ With twelve such files and six workers, the job had not ended after ten minutes:
 began the count anew. Now errors in any file count, and only a folder that gives nothing resets the count.
 `test_a_job_fails_on_many_files_with_unreadable_sectors` shows it.
 
+That test still hung in 5 of 30 runs at once. A block had to fail three times "while none is read", and its dataset had one
+sound block. A worker on which a task failed lost its finished runs too, so the sound block was read again every 3 s, and each time
+cleared the counts. Whether it was read before its worker failed depended on the order of the tasks, which repeated in each round.
+Now each block has its own count, which only reading that block clears. 60 of 60 runs then ended, 30 at once, in 29 to 67 s.
+`test_a_job_fails_on_a_bad_sector_behind_many_sound_blocks` hung every time before.
+
 **Left.** A file that gives no byte at all, and has no sound neighbour in its block, cannot be told from a mount that gives
 only I/O errors. The job waits, names the file and holds up no other, as the manual says.
 `test_a_job_fails_on_a_lone_file_that_gives_no_byte` shows that, and is expected to fail.

@@ -87,6 +87,16 @@ def test_a_job_fails_on_many_files_with_unreadable_sectors(flag, start_cluster, 
     assert "Input/output error" in cluster.fail("submit", "placed", "--seed=1", "--wait")
 
 
+def test_a_job_fails_on_a_bad_sector_behind_many_sound_blocks(flag, start_cluster, tmp_path):  # noqa: F811
+    """The sound blocks can be read again and again, which says nothing of the bad one."""
+    cluster = start_cluster(workers=1)  # noqa: F811
+    sound = write_records(tmp_path / "a.txt", [b"%099d\n" % 0] * 300_000)
+    bad = write_records(tmp_path / "b.txt", [b"%099d\n" % 1] * 1000)
+    cluster.run("dataset", "add", "placed", sound, bad, "--in-place")
+    bad.chmod(0o1644)
+    assert f"{bad}: Input/output error" in cluster.fail("submit", "placed", "--seed=1", "--wait")
+
+
 def test_a_job_keeps_no_segments_however_often_it_stands_aside(flag, start_cluster, tmp_path):  # noqa: F811
     cluster = start_cluster(workers=1)  # noqa: F811
     path = write_records(tmp_path / "a.txt", [b"a\n"] * 3000)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <ranges>
 #include <utility>
 
 #include "cluster/coordinator/fleet/absentees.h"
@@ -303,19 +302,18 @@ bool RunPlanner::TryOtherReaders(const Attempt& attempt) {
   return true;
 }
 
+// Only a block's own reading clears it. Others may be read any number of times meanwhile.
 void RunPlanner::NoteFiles(const Attempt& attempt) {
   const SlotRange run = attempt.slots();
-  const auto in_place = [this](uint32_t slot) { return slots_->in_place(slot); };
-  if (std::ranges::none_of(std::views::iota(run.begin, run.end), in_place)) return;
-  if (!attempt.failure) {
-    file_failures_.clear();
-    file_failure_.clear();
-    silent_slot_.reset();
-  } else if (!attempt.unreachable && attempt.failure->kind() == ErrorKind::kUnavailable) {
-    file_failure_ = attempt.failure->what();
-    const std::optional<uint32_t> slot = InPlaceSlotThatFailed(attempt);
-    if (++file_failures_[run.begin] >= kFileFailuresOfAll && slot) silent_slot_ = slot;
-  }
+  const uint32_t end = attempt.failure ? run.begin + attempt.status.blocks_read() : run.end;
+  file_failures_.erase(file_failures_.lower_bound(run.begin), file_failures_.lower_bound(end));
+  if (silent_slot_ && *silent_slot_ >= run.begin && *silent_slot_ < end) silent_slot_.reset();
+  if (file_failures_.empty() && !silent_slot_) file_failure_.clear();
+  if (!attempt.failure || attempt.unreachable) return;
+  const std::optional<uint32_t> slot = InPlaceSlotThatFailed(attempt);
+  if (!slot || attempt.failure->kind() != ErrorKind::kUnavailable) return;
+  file_failure_ = attempt.failure->what();
+  if (++file_failures_[*slot] >= kFileFailuresOfAll) silent_slot_ = slot;
 }
 
 void RunPlanner::Ended(const Attempt& attempt) {

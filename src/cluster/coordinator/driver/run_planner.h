@@ -52,7 +52,7 @@ class RunPlanner {
   [[nodiscard]] std::string waiting_for() const;
 
   // A block that has been out of reach for `patience` while a holder is absent, or an in-place one
-  // that fails again and again while none is read.
+  // that fails again and again.
   [[nodiscard]] std::optional<pb::AwaitedInput> AwaitedFor(Duration patience) const;
 
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }  // For a run, on every worker.
@@ -117,10 +117,10 @@ class RunPlanner {
   size_t source_count_ = 0;
   size_t next_reader_;  // It starts anywhere, or each attempt would try the same mounts.
 
-  // Since in-place files were last read: how often each run has failed, and the latest cause.
+  // How often each in-place block has failed since it was last read, and the latest cause.
   std::map<uint32_t, int> file_failures_;
   std::string file_failure_;
-  std::optional<uint32_t> silent_slot_;  // Of a run that has failed too often.
+  std::optional<uint32_t> silent_slot_;  // One that has failed too often.
 
   std::vector<uint32_t> unreachable_;  // Slots that nobody within reach holds.
   std::set<uint32_t> doubted_;         // Slots whose holders must be asked before another try.
