@@ -79,3 +79,5 @@ It took five steps to get the simulated crowd under 5%. Seed 1, of about 3,240 u
   it was 9.6 s and 1.5 s. I did not measure them apart.
 
 [A later entry](crowd-costs.md) has the stall on a hung disk that this left, and takeovers in the budget.
+
+*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*

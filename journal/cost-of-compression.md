@@ -227,3 +227,5 @@ the largest block that it has freed, and the answers had been those blocks. On a
 The target of 3.5 for ranks and workers together is missed by a tenth. zlib's CRC takes 0.5, and stays, since nothing else checks plain HTTP. The workers take 1.4 to 1.5 on the quiet
 machine and 0.7 on the busy one, where waking a thread does not have to wake a core. Reading a large record of a woven blob straight into its place (`ca4ba36`) saves a third of their calls, and no
 time that we could measure.
+
+*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*

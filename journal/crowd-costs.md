@@ -112,3 +112,5 @@ once, but have not tested that. A dead and a slow machine cost less than before.
 had cost 7,** in one run whose logs were lost. The simulated crowd does not show it: 18.9 and 18.6 s now, and 18.9 and 19.5 s at
 f2f6cbd, with 14% more extra tasks now. The rule that keeps a late machine late is the first thing to look at, since its rest grows
 with the number of machines.
+
+*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*

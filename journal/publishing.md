@@ -96,3 +96,5 @@ five seconds.
 `.huggingface.yaml`. The hidden name was chosen, because a README would make the folder an invalid
 input to eshuf. The file also carries the CSV dialect, since pandas takes the first line of every
 shard for a header unless told otherwise.
+
+*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*

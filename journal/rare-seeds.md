@@ -94,3 +94,5 @@ The test of the status page waited ten minutes in several runs. The browsers' pr
 been forgotten, so I blamed a late refusal of the first token for removing the second. That race exists, and
 is now closed. But the cause was plainer: from `785d9c6` to `63cd38e` the refusal said "wrong, expired or
 revoked", and the test waited for "wrong or revoked".
+
+*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*

@@ -188,3 +188,5 @@ lane of 16 KiB, and each step fetched its mark and its rows anew: three or four 
 records now fetch rows up to the next mark, and share them through the cache that steps of bytes use. With the
 run unchanged until that read begins, it takes 34 s in place of over 45. A step whose records overflow its
 lane still takes a second request.
+
+*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*

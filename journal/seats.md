@@ -120,3 +120,5 @@ worst run is the first on a new machine, whose memory has never been touched. Th
 the ideal leaves them out.
 
 [A later entry](crowd-costs.md) profiles the crowd test, the middling jobs and slow cores.
+
+*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*

@@ -190,3 +190,5 @@ The last three rows have one copy, since the disks hold no more. Before the fast
 was never left behind. My guess is that the others wait for their pulls from it, which counts as busy. I tried counting a wait for
 one last worker as idle. It did no harm in nine healthy jobs, but the one trial with slow cores missed its moment, so the change is
 not in. The paused job of 40.6 s was not traced.
+
+*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*

@@ -1,0 +1,123 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. Entries describe the code as it
+was when they were written. [The manual](../docs/internals/README.md) describes it as it is. [bugs/](bugs/) has a short entry for each bug.
+
+To understand the design, read the first entry of each group, in this order.
+
+## The order
+
+| entry | what it found |
+|---|---|
+| [order](order.md) | Capping or redrawing a full bucket changes the odds. Sorting by a keyed cipher does not, and lets the work be cut up in any way. |
+| [uniformity](uniformity.md) | A scatter plot misses four of five biased schemes, so each statistical test is shown to reject one. |
+| [mixtures](mixtures.md) | An epoch that takes only some records needs a witness that shares no code with the filter. |
+| [holdout-by-content](holdout-by-content.md) | With a holdout by position, removing one line put nearly all validation records into training. |
+
+## The exchange
+
+| entry | what it found |
+|---|---|
+| [push-or-pull](push-or-pull.md) | Both were built. Senders keep sorted runs, and receivers pull. |
+| [runs](runs.md) | One form of run, written in parts, serves small workers and filtered rebuilds. |
+| [filling-the-wire](filling-the-wire.md) | Why the first engine used only 61% of its links, and each change that raised it. |
+| [streaming](streaming.md) | Pulling while the runs are still being made overlaps the disk and the link. |
+| [waves](waves.md) | Two passes over the disk in place of four took 1.11 to 1.18 times the floor. |
+| [reading-woven](reading-woven.md) | What the segments that waves write cost their readers. |
+| [relay](relay.md) | Among 1,000 small workers, the requests cost more than their bytes. |
+| [compression](compression.md) | Only compressing each record once, at the load, spares the disks as well as the links. |
+| [dictionaries](dictionaries.md) | A dictionary is stored once with its dataset, not with every epoch. |
+| [cost-of-compression](cost-of-compression.md) | What compression cost loads and reads where cores bind, and how much came back. |
+| [cluster-cpu](cluster-cpu.md) | Where a job's processor time goes. |
+| [one-machine](one-machine.md) | `eshuf shuffle` numbers records as it reads them, and holds all its threads to one memory limit. |
+| [spilling](spilling.md) | On a slow disk, one read and then one write is the floor. |
+
+## Scheduling and stragglers
+
+| entry | what it found |
+|---|---|
+| [second-attempts](second-attempts.md) | Repeating late work elsewhere needs no verdict on who is to blame. It replaced [stragglers](stragglers.md) and [slow-machine](slow-machine.md). |
+| [collapse](collapse.md) | Jobs that judged lateness alone made each other late. One budget for extra work ended that. |
+| [seats](seats.md) | One scheduler, admission by bytes, and fewer workers with tasks. |
+| [many-teams](many-teams.md) | A job of middling size must not spread over every worker. |
+| [crowd-costs](crowd-costs.md) | What thirty teams cost beyond their bytes. |
+| [one-team-and-the-others](one-team-and-the-others.md) | Five ways in which one team stalled the others. |
+
+## Copies and healing
+
+| entry | what it found |
+|---|---|
+| [storage](storage.md) | Everything stored is an immutable blob on the workers' own disks. |
+| [spare-copies](spare-copies.md) | An epoch can commit on one copy, since it can be rebuilt from its dataset. |
+| [good-copies](good-copies.md) | Five losses each lay between two ways of counting copies. One function now counts, and one gate deletes. |
+| [healing](healing.md) | A document's holders are only a hint, so the healer asks the workers. |
+| [rebuilding](rebuilding.md) | The segments that readers wait for are rebuilt first. |
+| [reclaiming](reclaiming.md) | Never deleting single blobs doubled the disk use after one rolling restart. |
+| [draining](draining.md) | Three ways in which "can be stopped" was false. |
+| [disk-space](disk-space.md) | Free space is a hint, and a job that runs out gives way. |
+
+## Metadata
+
+| entry | what it found |
+|---|---|
+| [control-plane](control-plane.md) | Coordinators keep nothing, and a commit is one compare-and-swap in etcd. |
+| [etcd-members](etcd-members.md) | A member cannot tell that its disk was rolled back, so it rejoins as a learner. |
+| [stale-reads](stale-reads.md) | etcd 3.4.23 can answer with old data after a pause, so reads go to a majority. |
+| [etcd-versions](etcd-versions.md) | A node checks the cluster's version before its member drops any data. |
+| [coordinator-heap](coordinator-heap.md) | Parsed documents were most of a coordinator's heap. |
+| [stored-versions](stored-versions.md) | An older program must refuse newer data, and not take it for damage. |
+| [upgrading](upgrading.md) | What a rolling upgrade from 0.1.0 does. |
+
+## Getting data in
+
+| entry | what it found |
+|---|---|
+| [loading](loading.md) | The client carries a load's state and sends each byte once. |
+| [formats](formats.md) | Every format cuts records in place, with one copy and one scan. |
+| [text-checks](text-checks.md) | Which text is refused, and how the guessing grew too far. |
+| [parts-and-splits](parts-and-splits.md) | Two mistakes that put more into an input than was meant. |
+| [tar](tar.md) | A record is the archive's own bytes, which libarchive does not give. |
+| [parquet](parquet.md) | Arrow cannot live in a small worker, so rows travel as plain records. |
+| [parquet-schemas](parquet-schemas.md) | A row's bytes depend on its values, and not on its file's schema. |
+| [token-documents](token-documents.md) | An epoch of token documents is already one stream to cut into sequences. |
+| [object-stores](object-stores.md) | Keys that expire, and stores that differ from MinIO. |
+
+## Getting data out
+
+| entry | what it found |
+|---|---|
+| [reading](reading.md) | Stalled readers, small slices, and a reader on every machine. |
+| [silent-machines](silent-machines.md) | A reader should wait for a silent machine only once. |
+| [publishing](publishing.md) | Locks do not hold across mounts, so each writer has a draft of its own. |
+| [trainers](trainers.md) | A global batch is a stretch of positions, so a loader's state is one number. |
+| [trainer-frameworks](trainer-frameworks.md) | How Lightning and Accelerate went wrong with ranks and resumes. |
+
+## Access
+
+| entry | what it found |
+|---|---|
+| [encryption](encryption.md) | Among 1,000 workers a handshake matters as much as a byte. |
+| [encryption-review](encryption-review.md) | A review by another model changed three things, and found no way in. |
+| [ending-access](ending-access.md) | Three kinds of access came back after they were withdrawn. |
+| [audit-and-health](audit-and-health.md) | A trail for each team and kind, and one answer to "is it healthy?". |
+
+## The runtime
+
+| entry | what it found |
+|---|---|
+| [tasks-and-errors](tasks-and-errors.md) | Destroying a task cancels it, and errors are thrown. |
+| [event-loop](event-loop.md) | The loop is judged by system calls for each message, which led from Asio to bare epoll. |
+| [waiting-for-files](waiting-for-files.md) | Four ways in which a slow file stopped a whole worker. |
+| [worker-slack](worker-slack.md) | Where the last megabytes of a 64 MB worker went. |
+| [layout](layout.md) | The folders show three programs that never include each other. |
+
+## Testing and measuring
+
+| entry | what it found |
+|---|---|
+| [simulator](simulator.md) | Faults are tied to moments, not to times, and planted bugs show that it notices. |
+| [rare-seeds](rare-seeds.md) | What long sweeps found, and where the simulator itself was wrong. |
+| [fault-testing](fault-testing.md) | Clients are recorded under faults, and the record is checked against the promises. |
+| [changed-tests-checked](changed-tests-checked.md) | Which changes made tests weaker, and their repair. |
+| [bed-runs](bed-runs.md) | The runs on real machines behind the performance page. |
+| [baseline](baseline.md), [against-the-first-release](against-the-first-release.md), [earlier-figures](earlier-figures.md) | Figures of earlier versions. |
