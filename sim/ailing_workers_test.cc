@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 
 #include "sim/beds.h"
@@ -184,6 +185,34 @@ TEST(AilingWorkers, AKnownWorkerAtAnothersAddressDoesNotJoinItsMachine) {
   for (const bool restart : {false, true}) {
     PlaySeeds({.machines = 3}, std::bind_front(ReuseAName, restart, true));
   }
+}
+
+size_t FewestHosts(const Cluster& cluster) {
+  size_t fewest = SIZE_MAX;
+  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
+    std::set<size_t> hosts;
+    for (const size_t machine : machines) hosts.insert(machine / 3);
+    fewest = std::min(fewest, hosts.size());
+  }
+  return fewest;
+}
+
+// Each three machines are disks of one host, which an earlier release did not notice.
+Task<> LearnOfSharedHosts(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 2'000'000, 100);
+  EXPECT_LT(FewestHosts(cluster), 3);
+  for (size_t index = 0; index < cluster.plan.machines; ++index) {
+    cluster.machines[index].host_marks = {index / 3};
+    cluster.machines[index].workers.front().Halt(false);
+    cluster.machines[index].workers.front().Resume(false);
+  }
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(co_await Problems(api), "[]");
+  EXPECT_EQ(FewestHosts(cluster), 3);
+}
+
+TEST(AilingWorkers, CopiesThatTurnOutToShareAHostAreSpread) {
+  PlaySeeds({.machines = 9}, LearnOfSharedHosts);
 }
 
 // The first job meets the hang before it is known, and the second one long after.

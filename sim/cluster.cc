@@ -127,6 +127,8 @@ Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& ht
       machine < plan.memory_bytes.size() ? plan.memory_bytes[machine] : plan.worker_memory_bytes;
   WorkerOptions options{.name = machines[machine].worker_name.value_or(server.process.name()),
                         .machine = machines[machine].name.value_or(fmt::format("m{}", machine)),
+                        .rack = machines[machine].rack,
+                        .host_marks = machines[machine].host_marks,
                         .secret = std::string(kSecret),
                         .memory_bytes = machines[machine].memory_bytes.value_or(planned_bytes),
                         .link_users = plan.hardware ? plan.workers_per_machine : 1,

@@ -74,6 +74,8 @@ struct Machine {
   std::optional<uint64_t> memory_bytes;           // Of its workers, from their next start.
   std::optional<std::string> worker_name;         // Likewise, if it has only one.
   std::optional<std::string> name;                // Likewise.
+  std::string rack;                               // Likewise.
+  std::vector<uint64_t> host_marks;               // Likewise.
 };
 
 class Cluster {

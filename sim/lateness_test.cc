@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -20,6 +22,7 @@ struct Cost {
   double seconds = 0;
   uint64_t bytes_sent = 0;
   uint32_t machines_at_work = 0;  // Those that pulled at least half of an even share.
+  std::string slowest;            // As `eshuf workers` names it afterwards.
 };
 
 struct Costs {
@@ -93,9 +96,11 @@ class Trial {
     const auto at_work = std::ranges::count_if(cluster_.machines, [](const Machine& machine) {
       return machine.hardware->link_in.bytes_served >= kJobBytes / kMachines / 2;
     });
+    const nlohmann::json slowest = (co_await api_.Get("/v1/workers")).at("slowest");
     co_return Cost{.seconds = seconds,
                    .bytes_sent = cluster_.BytesSent() - before,
-                   .machines_at_work = static_cast<uint32_t>(at_work)};
+                   .machines_at_work = static_cast<uint32_t>(at_work),
+                   .slowest = slowest.is_null() ? "" : slowest.get<std::string>()};
   }
 
   Strike strike_;
@@ -124,6 +129,7 @@ TEST(Lateness, WithoutAFaultEachByteIsSentOnce) {
   EXPECT_LT(costs.struck.bytes_sent, kJobBytes);
   EXPECT_EQ(costs.struck.machines_at_work, kMachines);
   EXPECT_FALSE(costs.events.contains("worker_suspect"));
+  EXPECT_EQ(costs.next.slowest, "");
 }
 
 TEST(Lateness, AJobDoesNotWaitUntilAPausedWorkerIsTakenForDead) {
@@ -145,6 +151,7 @@ TEST(Lateness, AllCoordinatorsLearnOfASlowLinkFromOneJob) {
     worker.disk.hardware->link_in.slowness = worker.disk.hardware->link_out.slowness = 10;
   });
   ExpectLittleLost(costs);
+  EXPECT_EQ(costs.next.slowest, "m0w0");
   EXPECT_EQ(costs.events.at("worker_suspect"), kCoordinators);
 }
 
@@ -153,6 +160,7 @@ TEST(Lateness, AJobDoesNotWaitForSlowCores) {
       WithOneWorker([](Server& worker) { worker.disk.hardware->cores.slowness = 20; });
   EXPECT_LT(costs.struck.seconds, costs.healthy.seconds + 2);
   EXPECT_TRUE(costs.events.contains("worker_late"));
+  EXPECT_EQ(costs.next.slowest, "m0w0");
 }
 
 // It is late only for a moment, since its partition tasks are then taken away.

@@ -262,3 +262,41 @@ def test_all_hosts_come_back_once_their_names_do(tmp_path):
         healthy
     """
     run_isolated(tmp_path, "", THREE_HOSTS + script)
+
+
+# `start N DISK FLAGS` runs a node for one disk of the host 10.0.0.N, which has its own --machine.
+NODES_FOR_DISKS = """
+    for host in 2 3 4; do ip address add 10.0.0.$host/32 dev lo; done
+    start() {
+        "$program" node --dir n$1-$2 --secret-file secret --memory 64MB --plain-http \\
+            --coordinators meta:7400 --listen 10.0.0.$1 --port 7${2}00 --machine host$1-disk$2 \\
+            "${@:3}" 2>log$1-$2 &
+    }
+    export ESHUF_URL=http://meta:7400
+    live() { until [[ $(eshuf workers 2>/dev/null | grep -c live) == $1 ]]; do sleep 0.1; done; }
+    healthy() { until eshuf health &>/dev/null; do sleep 0.1; done; }
+"""
+
+
+@needs_root
+def test_nodes_at_one_address_are_one_machine_whatever_they_are_called(tmp_path):
+    script = """
+        for disk in 4 5 6; do start 2 $disk --rack r1; done
+        live 3
+        seq 2000000 > data.txt
+        eshuf dataset add first data.txt >&2
+        eshuf health > alone || true
+        for disk in 4 5; do start 3 $disk; start 4 $disk; done
+        live 7
+        eshuf dataset add second data.txt >&2
+        healthy
+        eshuf workers --json
+    """
+    listing = json.loads(run_isolated(tmp_path, "10.0.0.2 meta\n", NODES_FOR_DISKS + script))
+    assert "machine names that share a host" in (tmp_path / "alone").read_text()
+    places = {(worker["machine"], worker["rack"]) for worker in listing["workers"]}
+    assert places == {("host2-disk4", "r1"), ("host3-disk4", None), ("host4-disk4", None)}
+    hosts = {}
+    for block in tmp_path.glob("n*/worker-0/blobs/*/block-0*"):
+        hosts.setdefault(block.parts[-2:], set()).add(block.parts[-5].split("-")[0])
+    assert {len(holders) for holders in hosts.values()} == {3}

@@ -149,18 +149,14 @@ def test_a_late_refusal_does_not_make_the_status_page_forget_the_next_token(clus
         assert stored[1] == cluster.token
 
 
-def test_workers_names_the_one_whose_tasks_are_slowest(cluster, tmp_path, name):
-    add(cluster, tmp_path, name, LARGE)
-
-    def slowest():
-        cluster.run("rm", cluster.shuffle(name))  # One job need not use every worker.
-        listing = cluster.json("workers")
-        paces = {worker["name"]: worker["task_seconds_per_byte"] for worker in listing["workers"]}
-        return min(paces.values()) > 0 and (listing["slowest"], max(paces, key=paces.get))
-
-    named, expected = wait_until(slowest, "every worker has reported a speed")
-    assert named == expected
-    assert b"Slowest: worker-" in cluster.run("workers")
+def test_workers_shows_lateness_and_names_nobody_before_any_job(start_cluster):
+    cluster = start_cluster()
+    listing = cluster.json("workers")
+    assert listing["slowest"] is None
+    assert {worker["lateness"] for worker in listing["workers"]} == {0}
+    text = cluster.run("workers")
+    assert b"LATENESS" in text
+    assert b"Slowest" not in text
 
 
 def test_nodes_restart_one_by_one_while_jobs_run_and_are_read(make_nodes, tmp_path):  # noqa: F811

@@ -34,25 +34,21 @@ std::string StateOf(const Json& worker) {
   return worker["draining"] ? "draining" : "live";
 }
 
-std::string SpeedOf(const Json& worker) {
-  const double pace = worker.value("task_seconds_per_byte", 0.0);
-  return pace > 0 ? FormatSize(static_cast<uint64_t>(1 / pace)) + "/s" : "-";
-}
-
 void ShowWorkers(const Json& listing) {
-  std::vector<std::vector<std::string>> rows = {{"WORKER", "ADDRESS", "STATE", "MEMORY", "PEAK RSS",
-                                                 "DISK FREE", "SENT", "CPU", "TASK SPEED"}};
+  std::vector<std::vector<std::string>> rows = {{"WORKER", "ADDRESS", "MACHINE", "RACK", "STATE",
+                                                 "MEMORY", "PEAK RSS", "DISK FREE", "SENT", "CPU",
+                                                 "LATENESS"}};
   for (const Json& worker : listing["workers"]) {
-    rows.push_back({worker["name"], worker["address"], StateOf(worker),
+    rows.push_back({worker["name"], worker["address"], worker["machine"],
+                    worker["rack"].is_null() ? "-" : TextAt(worker, "rack"), StateOf(worker),
                     FormatSize(worker["memory_bytes"]), FormatSize(worker["peak_rss_bytes"]),
                     FormatSize(worker["disk_free_bytes"]), FormatSize(worker["bytes_sent"]),
-                    fmt::format("{:.1f} s", worker.value("cpu_seconds", 0.0)), SpeedOf(worker)});
+                    fmt::format("{:.1f} s", worker.value("cpu_seconds", 0.0)),
+                    fmt::format("{:.1f}", worker.value("lateness", 0.0))});
   }
   PrintTable(rows);
-  for (const Json& worker : listing["workers"]) {
-    if (worker["name"] != listing["slowest"]) continue;
-    fmt::print("Slowest: {}, whose recent tasks ran at {}\n", TextAt(worker, "name"),
-               SpeedOf(worker));
+  if (!listing["slowest"].is_null()) {
+    fmt::print("Slowest: {}, for which jobs have lately waited most\n", TextAt(listing, "slowest"));
   }
 }
 

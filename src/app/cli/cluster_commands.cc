@@ -153,6 +153,7 @@ void AddNode(CLI::App& app) {
   node.add_option("--listen", flags->listen, "The address to listen on (default: all)");
   node.add_option("--machine", flags->machine,
                   "Nodes with one such name hold one copy between them");
+  node.add_option("--rack", flags->rack, "Machines with one such name may fail together");
   const auto absolute = [](const std::string& path) { return std::filesystem::absolute(path); };
   CLI::Option* certificate = node.add_option("--tls-cert", flags->tls_certificate_file,
                                              "A PEM certificate for the API and shard reads");

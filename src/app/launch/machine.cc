@@ -5,7 +5,10 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ip/udp.hpp>
 
+#include "app/launch/settings.h"
 #include "cluster/protocol/limits.h"
+#include "runtime/base/bytes.h"
+#include "runtime/base/crypto.h"
 #include "runtime/io/machine_limits.h"
 
 namespace eshuf {
@@ -23,6 +26,23 @@ uint64_t DefaultWorkerMemory(uint32_t workers) {
 }
 
 std::string MachineName() { return asio::ip::host_name(); }
+
+bool IsLoopback(const std::string& host) {
+  return host == "localhost" || host == "::1" || host.starts_with("127.");
+}
+
+// The addresses that a machine finds for its own name may be private to it, as in a container. So
+// they join only workers under one running kernel.
+std::vector<uint64_t> HostMarks(const std::string& advertised, const std::string& listen) {
+  if (IsLoopback(advertised) || IsLoopback(listen)) return {};
+  const auto mark = [](const std::string& text) { return LoadAs<uint64_t>(Sha256(text).data()); };
+  const std::string kernel = ReadSmallFile("/proc/sys/kernel/random/boot_id");
+  std::vector<uint64_t> marks{mark(advertised)};
+  for (const std::string& address : Resolve(advertised)) {
+    if (!IsLoopback(address)) marks.push_back(mark(kernel + address));
+  }
+  return marks;
+}
 
 std::vector<std::string> Resolve(const std::string& host) {
   asio::io_context loop;

@@ -13,6 +13,13 @@ uint64_t DefaultWorkerMemory(uint32_t workers);
 
 std::string MachineName();
 
+bool IsLoopback(const std::string& host);
+
+// What the workers of a host have in common, however their nodes are named: the name by which
+// others reach it, and that name's addresses. There are none on loopback, where nodes only play at
+// being machines.
+std::vector<uint64_t> HostMarks(const std::string& advertised, const std::string& listen);
+
 // The numeric addresses of `host`; none if it has none just now.
 std::vector<std::string> Resolve(const std::string& host);
 

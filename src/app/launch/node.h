@@ -22,6 +22,7 @@ struct NodeOptions {
   std::string advertise;
   std::string listen;
   std::string machine;
+  std::string rack;
   std::string tls_certificate_file;
   std::string tls_key_file;
   bool plain_http = false;  // Lets a node without a certificate listen beyond loopback.

@@ -37,10 +37,6 @@ std::vector<HostAndPort> ParseNamedHosts(const NodeOptions& options) {
 
 bool IsWildcard(const std::string& address) { return address == "0.0.0.0" || address == "::"; }
 
-bool IsLoopback(const HostAndPort& named) {
-  return named.host == "localhost" || named.host == "::1" || named.host.starts_with("127.");
-}
-
 std::string FirstAddressOf(const std::string& host) {
   const std::vector<std::string> addresses = Resolve(host);
   if (addresses.empty()) throw Error(ErrorKind::kInvalid, "'{}' has no address", host);
@@ -95,9 +91,7 @@ std::string ReachableAddress(const std::vector<HostAndPort>& hosts, const std::s
 // A loopback address in /etc/hosts says nothing of where the name leads for others.
 bool LeadsPastListener(const std::string& name, const std::string& listen) {
   const std::vector<std::string> addresses = Resolve(name);
-  const auto is_own = [](const std::string& one) {
-    return !IsLoopback({one}) && IsOwnAddress(one);
-  };
+  const auto is_own = [](const std::string& one) { return !IsLoopback(one) && IsOwnAddress(one); };
   return !HasThisMachine(addresses, listen) && std::ranges::any_of(addresses, is_own);
 }
 
@@ -113,7 +107,7 @@ std::string AdvertisedHost(const std::vector<HostAndPort>& hosts, const NodeOpti
 
 std::string DefaultListenHost(const std::vector<HostAndPort>& hosts,
                               const std::string& advertised) {
-  if (std::ranges::all_of(hosts, IsLoopback) && IsLoopback({advertised})) {
+  if (std::ranges::all_of(hosts, IsLoopback, &HostAndPort::host) && IsLoopback(advertised)) {
     return FirstAddressOf(advertised);
   }
   const auto is_ipv6 = [](const std::string& address) {
@@ -150,7 +144,7 @@ Settings PlanNode(const NodeOptions& options) {
   settings.advertised_host = AdvertisedHost(hosts, options, settings);
   if (options.listen.empty())
     settings.listen_host = DefaultListenHost(hosts, settings.advertised_host);
-  if (!IsLoopback({settings.listen_host}) && options.tls_key_file.empty() && !options.plain_http) {
+  if (!IsLoopback(settings.listen_host) && options.tls_key_file.empty() && !options.plain_http) {
     throw Error(ErrorKind::kInvalid,
                 "this node would listen on {}, and send tokens and records over the network "
                 "unencrypted; give --tls-cert and --tls-key, or --plain-http if everyone who can "
@@ -158,6 +152,7 @@ Settings PlanNode(const NodeOptions& options) {
                 settings.listen_host);
   }
   settings.machine = options.machine.empty() ? settings.advertised_host : options.machine;
+  settings.rack = options.rack;
 
   const uint16_t port = settings.named_host >= 0 ? hosts[settings.named_host].port
                                                  : options.port.value_or(kBasePortDefault);

@@ -152,6 +152,8 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   };
   WorkerOptions options{.name = process.name,
                         .machine = settings.local ? process.name : settings.machine,
+                        .rack = settings.rack,
+                        .host_marks = HostMarks(settings.advertised_host, settings.listen_host),
                         .folder = std::filesystem::canonical(process.data),
                         .secret = process.secret,
                         .memory_bytes = settings.memory_bytes,
@@ -172,6 +174,7 @@ void RunCoordinatorProcess(Process& process) {
   const std::string& base = settings.coordinators.at(process.index);
   CoordinatorOptions options{.name = process.name,
                              .machine = settings.local ? process.name : settings.machine,
+                             .rack = settings.rack,
                              .secret = process.secret,
                              .copies = settings.copies,
                              .address = AddressAt(base, kRpcPort),

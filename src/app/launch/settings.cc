@@ -26,6 +26,7 @@ namespace {
 constexpr int kSettingsVersion = 1;
 constexpr std::string_view kSettingsFile = "settings.json";
 constexpr const char* kFirstNamePrefix = "first_name_prefix";
+constexpr const char* kRack = "rack";
 constexpr std::string_view kSecretFile = "secret";
 constexpr std::string_view kLocksFolder = "locks";
 constexpr std::string_view kLogsFolder = "logs";
@@ -94,7 +95,9 @@ std::optional<Settings> LaunchFolder::FindSettings() const {
     if (stored.at("version") != kSettingsVersion) {
       throw Error(ErrorKind::kInvalid, "{} was written by another version of eshuf", file.string());
     }
-    return stored.get<Settings>();
+    auto settings = stored.get<Settings>();
+    settings.rack = stored.value(kRack, "");
+    return settings;
   } catch (const nlohmann::json::exception& error) {
     throw Error(ErrorKind::kCorrupt, "{}: {}", file.string(), error.what());
   }
@@ -116,6 +119,7 @@ std::optional<std::string> LaunchFolder::FirstNamePrefix() const {
 void LaunchFolder::WriteSettings(const Settings& settings) const {
   nlohmann::json stored = settings;
   stored["version"] = kSettingsVersion;
+  if (!settings.rack.empty()) stored[kRack] = settings.rack;
   const std::string first = FirstNamePrefix().value_or(settings.name_prefix);
   if (first != settings.name_prefix) stored[kFirstNamePrefix] = first;
   WritePrivateFile(path_ / kSettingsFile, stored.dump(2) + '\n');

@@ -116,6 +116,8 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   heartbeat.mutable_peer()->set_address(options.address);
   heartbeat.set_name(options.name);
   heartbeat.set_machine(options.machine);
+  heartbeat.set_rack(options.rack);
+  heartbeat.mutable_host_marks()->Assign(options.host_marks.begin(), options.host_marks.end());
   heartbeat.set_url(options.url);
   heartbeat.set_incarnation(worker.incarnation);
   heartbeat.set_folder(options.folder);

@@ -16,7 +16,9 @@ namespace eshuf {
 struct WorkerOptions {
   std::string name;
   std::string machine;
-  std::string folder;  // The path of its disk, which is locked while it runs.
+  std::string rack;
+  std::vector<uint64_t> host_marks;  // Workers that share one are on one host.
+  std::string folder;                // The path of its disk, which is locked while it runs.
   std::string secret;
   std::vector<std::string> coordinators;  // Their RPC addresses.
   uint64_t memory_bytes = 0;

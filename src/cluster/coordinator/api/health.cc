@@ -39,6 +39,7 @@ class Look {
     steps.Spawn(Coordinators());
     co_await steps.Join();
     Workers();
+    Machines();
     ProblemWith("processes whose TLS certificate has expired; renew it and restart them", expired_);
     ProblemWith("processes whose TLS certificate is not yet valid", early_);
     ProblemWith("processes whose TLS certificate lacks the name that they advertise", misnamed_);
@@ -154,6 +155,21 @@ class Look {
     ProblemWith("refused workers; stop them, or give each node its own --advertise or --port",
                 namesakes);
     ProblemWith("refused workers, whose folders are copies and must be emptied", twins);
+  }
+
+  // Whoever gave one host several machine names expects more copies than it can keep.
+  void Machines() {
+    const Roster& roster = coordinator_->fleet.roster;
+    if (roster.MachinesInAll() >= coordinator_->options.DocumentCopies()) return;
+    std::set<std::string> joined;
+    for (const auto& [name, member] : roster.ByName()) {
+      if (member->site.machine == member->machine() || roster.IsDraining(*member)) continue;
+      joined.insert(fmt::format("{} with {}", member->site.machine, member->machine()));
+    }
+    ProblemWith(
+        "machine names that share a host, which leaves too few machines for all copies; add hosts, "
+        "or give each host one --machine",
+        std::vector(joined.begin(), joined.end()));
   }
 
   Task<> Teams() {

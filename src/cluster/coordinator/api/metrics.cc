@@ -18,6 +18,8 @@ constexpr Metric kDiskFree{"eshuf_worker_disk_free_bytes", "worker", "Free space
 constexpr Metric kDiskSize{"eshuf_worker_disk_size_bytes", "worker", "The size of its disk."};
 constexpr Metric kPeakRss{"eshuf_worker_peak_rss_bytes", "worker", "Its peak resident memory."};
 constexpr Metric kPace{"eshuf_worker_task_seconds_per_byte", "worker", "Of its recent tasks."};
+constexpr Metric kLateness{"eshuf_worker_lateness", "worker",
+                           "How much it has lately held jobs up."};
 constexpr Metric kSent{"eshuf_worker_sent_bytes_total", "worker", "Records and blobs sent."};
 constexpr Metric kCpu{"eshuf_worker_cpu_seconds_total", "worker", "CPU time used."};
 constexpr Metric kDamaged{"eshuf_worker_damaged_blobs_total", "worker", "Copies found damaged."};
@@ -49,6 +51,7 @@ void AddWorkers(const Roster& roster, Metrics& metrics) {
     add(kDiskSize, member->heartbeat.disk_total_bytes());
     add(kPeakRss, member->heartbeat.peak_rss_bytes());
     add(kPace, member->heartbeat.task_seconds_per_byte());
+    add(kLateness, roster.ScoreOf(member->id()));
     add(kSent, member->heartbeat.bytes_sent());
     add(kCpu, member->heartbeat.cpu_seconds());
     add(kDamaged, member->heartbeat.blobs_damaged());

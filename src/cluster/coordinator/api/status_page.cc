@@ -34,7 +34,7 @@ constexpr std::string_view kPage = R"html(<!doctype html>
   <h2>Workers</h2>
   <p id="worker-summary"></p>
   <table>
-    <thead><tr><th>Worker<th>Address<th>State<th>Task speed<th>Peak memory<th>Disk free
+    <thead><tr><th>Worker<th>Address<th>State<th>Lateness<th>Peak memory<th>Disk free
     <tbody id="workers">
   </table>
   <h2>Teams</h2>
@@ -93,11 +93,10 @@ function showWorkers({ workers }) {
   const live = workers.filter((worker) => worker.live).length;
   element("worker-summary").textContent =
     `${live} of ${workers.length} live; silent and slowest first, at most ${ROWS}.`;
-  workers.sort((a, b) => a.live - b.live || b.task_seconds_per_byte - a.task_seconds_per_byte);
+  workers.sort((a, b) => a.live - b.live || b.lateness - a.lateness);
   element("workers").replaceChildren(...workers.slice(0, ROWS).map((worker) => {
     const state = worker.live ? (worker.draining ? "draining" : "live") : "silent";
-    const pace = worker.task_seconds_per_byte;
-    return row([worker.name, worker.address, state, pace ? `${size(1 / pace)}/s` : "",
+    return row([worker.name, worker.address, state, worker.lateness.toFixed(1),
                 size(worker.peak_rss_bytes), size(worker.disk_free_bytes)], !worker.live);
   }));
 }

@@ -12,17 +12,22 @@
 namespace eshuf {
 namespace {
 
+// A score fades without ever reaching 0.
+constexpr double kSlowestScoreMin = 0.1;
+
 nlohmann::json Describe(const Member& member, bool draining, Instant now) {
   const pb::Heartbeat& heartbeat = member.heartbeat;
   return {{"name", heartbeat.name()},
           {"id", IdText(member.id())},
           {"run", IdText(heartbeat.incarnation())},
           {"address", member.peer().address()},
-          {"machine", heartbeat.machine()},
+          {"machine", member.machine()},
+          {"rack", heartbeat.rack().empty() ? nlohmann::json() : nlohmann::json(member.rack())},
           {"url", heartbeat.url()},
           {"live", member.live},
           {"draining", draining},
           {"silent_seconds", Seconds(now - member.heard)},
+          {"lateness", member.score.At(now)},
           {"memory_bytes", heartbeat.memory_bytes()},
           {"cores", heartbeat.cores()},
           {"disk_total_bytes", heartbeat.disk_total_bytes()},
@@ -39,14 +44,15 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& /*call*/
   const Roster& roster = coordinator.fleet.roster;
   nlohmann::json workers = nlohmann::json::array();
   nlohmann::json slowest;
-  double slowest_pace = 0;
+  double highest = kSlowestScoreMin;
+  const Instant now = coordinator.host.Now();
   for (const auto& [name, member] : roster.ByName()) {
     if (roster.Find(member->id()) == nullptr && roster.IsDraining(*member)) continue;  // Retired.
-    if (member->live && member->heartbeat.task_seconds_per_byte() > slowest_pace) {
+    if (member->live && member->score.At(now) > highest) {
       slowest = name;
-      slowest_pace = member->heartbeat.task_seconds_per_byte();
+      highest = member->score.At(now);
     }
-    workers.push_back(Describe(*member, roster.IsDraining(*member), coordinator.host.Now()));
+    workers.push_back(Describe(*member, roster.IsDraining(*member), now));
   }
   co_return JsonResponse({{"workers", workers}, {"slowest", slowest}});
 }

@@ -13,6 +13,7 @@ namespace eshuf {
 struct CoordinatorOptions {
   std::string name;
   std::string machine;  // As its workers call it, if it has any.
+  std::string rack;     // Empty if none was named.
   std::string secret;
   uint32_t copies = 2;  // Of epochs.
 

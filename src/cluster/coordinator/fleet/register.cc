@@ -54,12 +54,12 @@ Task<pb::Register> Read(MetaStore& meta, const std::optional<MetaEntry>& stored)
   co_return listed;
 }
 
-void NoteMove(const pb::Heartbeat& mover, const std::string& origin, const Roster& roster,
-              Entries& entries) {
-  if (origin == mover.machine()) return;
+void NoteMove(const Member& mover, const Site& origin, const Roster& roster, Entries& entries) {
+  if (origin == mover.site) return;
   for (auto& [name, other] : entries) {
     if (roster.IsLive(WorkerId(other.id()))) continue;
-    other.set_machine(MachineAfterMove(name, other.machine(), mover, origin));
+    SiteAfterMove(Site::Of(other), origin, mover.site, name == mover.heartbeat.name())
+        .WriteTo(other);
   }
 }
 
@@ -104,7 +104,7 @@ pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
     if (!member.live && !is_news) continue;
     const Entry* const known = ids.contains(id) ? ids.at(id) : nullptr;
     const std::vector<uint64_t> replaceable = ReplaceableBy(member, known, listed, roster);
-    if (known != nullptr) NoteMove(heard, known->machine(), roster, entries);
+    if (known != nullptr) NoteMove(member, Site::Of(*known), roster, entries);
     if (known != nullptr && entries.contains(heard.name()) &&  // It has moved, and replaces nobody.
         std::ranges::count(replaceable, entries.at(heard.name()).id()) == 0) {
       Entry displaced = entries.at(heard.name());
@@ -114,12 +114,12 @@ pb::Register WithMembers(const pb::Register& listed, const Roster& roster) {
     Entry& entry = entries[heard.name()] = {};
     entry.set_id(id);
     entry.set_name(heard.name());
-    entry.set_machine(heard.machine());
+    member.site.WriteTo(entry);
     entry.mutable_may_replace()->Assign(replaceable.begin(), replaceable.end());
     entry.set_uncounted(std::ranges::any_of(listed.uncounted(), [&](const std::string& name) {
       return name == member.FirstName() || name == heard.name();
     }));
-    if (entry.uncounted() || !machines.insert(heard.machine()).second) continue;
+    if (entry.uncounted() || !machines.insert(member.site.machine).second) continue;
     const auto stand_in =
         std::ranges::find_if(entries, [](const auto& one) { return one.second.stands_in(); });
     if (stand_in != entries.end()) entries.erase(stand_in);
@@ -150,17 +150,6 @@ Task<> Reconcile(MetaStore& meta, Roster& roster) {
 
 std::string FormerName(std::string_view name, uint64_t id) {
   return fmt::format("{}-former-{:016x}", name, id);
-}
-
-bool IsFormer(std::string_view machine, std::string_view was) {
-  return machine.starts_with(fmt::format("{}-before-", was));
-}
-
-std::string MachineAfterMove(const std::string& name, const std::string& machine,
-                             const pb::Heartbeat& mover, const std::string& origin) {
-  const bool only_returns = IsFormer(origin, machine) && name != mover.name();
-  if (machine != mover.machine() || machine == origin || only_returns) return machine;
-  return fmt::format("{}-before-{}", machine, origin);
 }
 
 Task<> KeepRegister(Host& host, MetaStore& meta, Roster& roster) {

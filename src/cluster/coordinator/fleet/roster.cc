@@ -62,19 +62,19 @@ void TakeName(const pb::Heartbeat& heartbeat, std::map<WorkerId, Member>& member
   if (has_moved) std::ranges::for_each(unheard, displace);
 }
 
-// See MachineAfterMove.
+// See SiteAfterMove.
 void TakeMachine(const pb::Heartbeat& heartbeat, std::map<WorkerId, Member>& members,
                  std::span<Member> unheard) {
   const WorkerId id(heartbeat.peer().id());
   const auto listed = std::ranges::find(unheard, id, &Member::id);
   if (members.at(id).id() != id && listed == unheard.end()) return;
-  const std::string origin =
-      (members.at(id).id() == id ? members.at(id) : *listed).heartbeat.machine();
-  if (origin == heartbeat.machine()) return;
+  const Site origin = (members.at(id).id() == id ? members.at(id) : *listed).site;
+  const Site destination = Site::Of(heartbeat);
+  if (origin == destination) return;
   const auto displace = [&](Member& other) {
-    pb::Heartbeat& last = other.heartbeat;
-    if (other.live && last.name() != heartbeat.name()) return;
-    last.set_machine(MachineAfterMove(last.name(), last.machine(), heartbeat, origin));
+    const bool loses_its_name = other.heartbeat.name() == heartbeat.name();
+    if (other.live && !loses_its_name) return;
+    other.site = SiteAfterMove(other.site, origin, destination, loses_its_name);
   };
   std::ranges::for_each(members | std::views::values, displace);
   std::ranges::for_each(unheard, displace);
@@ -110,7 +110,8 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
     judged.set_disk_failure("its reads or writes hang");
   }
   if (member.heartbeat.disk_unwritable() != judged.disk_unwritable()) Changed();
-  if (!member.live || member.heartbeat.incarnation() != heartbeat.incarnation()) {
+  const bool arrives = !member.live || member.heartbeat.incarnation() != heartbeat.incarnation();
+  if (arrives) {
     by_id_[WorkerId(heartbeat.peer().id())] = &member;
     const std::span<Member> unheard = unheard_ ? std::span(*unheard_) : std::span<Member>();
     TakeMachine(heartbeat, members_, unheard);
@@ -121,7 +122,10 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   Score score = member.heartbeat.incarnation() == heartbeat.incarnation() ? member.score : Score();
   score.RaiseTo(heartbeat.score(), host_->Now());
   const bool is_shaken = known != nullptr && StateOf(member.heartbeat) != StateOf(heartbeat);
+  judged.set_machine(member.machine());
+  judged.set_rack(member.heartbeat.rack());
   member = {.heartbeat = std::move(judged),
+            .site = Site::Of(heartbeat),
             .first_heard = known != nullptr ? member.first_heard : host_->Now(),
             .heard = host_->Now(),
             .score = score,
@@ -129,6 +133,7 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
             .steady_since = is_shaken || !member.live ? host_->Now() : member.steady_since,
             .was_shaken = is_shaken || member.was_shaken,
             .mute_since = member.live ? member.mute_since : std::nullopt};
+  if (arrives) Regroup();
   late_changes_ += overdue_.erase(member.id());
   disks_.Hear(heartbeat);
   co_return ReplyTo(member);
@@ -236,6 +241,24 @@ void Roster::FindLate() {
 void Roster::Changed() {
   ++generation_;
   changed_.NotifyAll();
+}
+
+void Roster::Regroup() {
+  std::vector<Member*> counted;
+  for (auto& [id, member] : members_) {
+    if (!member.replaced && member.id() == id) counted.push_back(&member);
+  }
+  for (Member& member : unheard_ ? std::span(*unheard_) : std::span<Member>()) {
+    if (Find(member.id()) == nullptr) counted.push_back(&member);
+  }
+  std::vector<const Site*> sites(counted.size());
+  std::ranges::transform(counted, sites.begin(), [](const Member* one) { return &one->site; });
+  for (auto member = counted.begin(); const auto [machine, rack] : GroupIntoMachines(sites)) {
+    pb::Heartbeat& heartbeat = (*member++)->heartbeat;
+    heartbeat.mutable_machine()->assign(machine);
+    heartbeat.mutable_rack()->assign(rack);
+  }
+  headcount_.generation.reset();
 }
 
 Task<> Roster::Settled() {
@@ -390,17 +413,15 @@ void Roster::SetRegister(const pb::Register& listed) {
         member.replaced = false;
         member.heartbeat.set_name(worker.name());
       }
-      if (!member.live && IsFormer(worker.machine(), member.heartbeat.machine())) {
-        member.heartbeat.set_machine(worker.machine());
-      }
+      if (!member.live && IsFormer(Site::Of(worker), member.site)) member.site = Site::Of(worker);
       continue;
     }
-    pb::Heartbeat& heartbeat = unheard.emplace_back(Member{.heard = started_}).heartbeat;
+    unheard.push_back({.site = Site::Of(worker), .heard = started_});
+    pb::Heartbeat& heartbeat = unheard.back().heartbeat;
     heartbeat.mutable_peer()->set_id(worker.id());
     heartbeat.set_name(worker.name());
-    heartbeat.set_machine(worker.machine());
   }
-  headcount_.generation.reset();
+  Regroup();
 }
 
 uint32_t Roster::MachinesInAll() const {

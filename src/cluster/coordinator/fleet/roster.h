@@ -13,6 +13,7 @@
 
 #include "cluster/coordinator/fleet/cluster_clock.h"
 #include "cluster/coordinator/fleet/disks.h"
+#include "cluster/coordinator/fleet/sites.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/membership.pb.h"
 #include "cluster/protocol/score.h"
@@ -30,7 +31,8 @@ namespace eshuf {
 inline constexpr Duration kDrainNewsAgeMax = 1500ms;
 
 struct Member {
-  pb::Heartbeat heartbeat;  // The latest.
+  pb::Heartbeat heartbeat;  // The latest, but with the machine and rack that it counts as in.
+  Site site;                // As it gave them.
   Instant first_heard;
   Instant heard;
   int64_t silent_ticks = 0;
@@ -44,6 +46,13 @@ struct Member {
   [[nodiscard]] WorkerId id() const { return WorkerId(heartbeat.peer().id()); }
   [[nodiscard]] const pb::Peer& peer() const { return heartbeat.peer(); }
   [[nodiscard]] std::string_view host() const { return HostOf(peer().address()); }
+
+  // See sites.h. A machine in no rack is a rack of its own.
+  [[nodiscard]] const std::string& machine() const { return heartbeat.machine(); }
+  [[nodiscard]] const std::string& rack() const {
+    return heartbeat.rack().empty() ? machine() : heartbeat.rack();
+  }
+
   [[nodiscard]] const std::string& FirstName() const {
     return heartbeat.first_name().empty() ? heartbeat.name() : heartbeat.first_name();
   }
@@ -187,7 +196,8 @@ class Roster {
     members_.at(worker).score.Add(amount, host_->Now());
   }
   [[nodiscard]] double ScoreOf(WorkerId worker) const {
-    return Find(worker)->score.At(host_->Now());
+    const Member* const member = Find(worker);
+    return member == nullptr ? 0 : member->score.At(host_->Now());
   }
   [[nodiscard]] const std::set<WorkerId>& overdue() const { return overdue_; }
   [[nodiscard]] const std::set<WorkerId>& suspects() const { return suspects_; }
@@ -220,6 +230,7 @@ class Roster {
   pb::HeartbeatReply ReplyTo(const Member& member);
   pb::HeartbeatReply Refuse(const pb::Heartbeat& heartbeat, bool only_by_name);
   void Changed();
+  void Regroup();
   void FindLate();
   [[nodiscard]] bool MostStall() const;
   void VoteOnTheTime();

@@ -90,7 +90,8 @@ std::vector<WorkerId> Copies::Readable() const {
 
 uint64_t FingerprintOf(const Roster& roster, const Member& worker, uint64_t name_sum) {
   if (name_sum == 0) return 0;
-  const uint64_t run = worker.heartbeat.incarnation() + (roster.IsDraining(worker) ? 1 : 0);
+  const uint64_t run = worker.heartbeat.incarnation() + (roster.IsDraining(worker) ? 1 : 0) +
+                       MachineOf(&worker) + (3 * std::hash<std::string>()(worker.rack()));
   return XXH3_64bits_withSeed(&name_sum, sizeof name_sum, run);
 }
 

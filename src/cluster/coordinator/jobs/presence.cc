@@ -26,6 +26,7 @@ Task<pb::ProbeReply> Presence::Answer(const pb::Probe& probe) {
   pb::ProbeReply reply;
   reply.set_incarnation(self());
   reply.set_name(self_.name());
+  reply.set_rack(coordinator_->options.rack);
   reply.set_version(ESHUF_VERSION);
   reply.set_certificate_begins(coordinator_->options.certificate.begins);
   reply.set_certificate_expires(coordinator_->options.certificate.expires);
