@@ -25,5 +25,4 @@ for runs that load no state, or load it in a loader worker, from where it cannot
 may be another run's, so they are not removed. `submit` on a pattern always makes a dry run first. Older states have no
 match, and are still refused if more datasets match.
 
-**What remains.** Two clients that know nothing of each other still match anew, as do ranks before their process group exists. The later request is
-the same bytes as that of a new run which wants the new dataset. `test_ranks_without_a_process_group_get_one_job_for_a_pattern` is expected to fail.
+**Ranks before their process group exists** still match anew, and [then compare](ranks-slice-different-epochs.md).

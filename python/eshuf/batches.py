@@ -3,11 +3,12 @@
 from collections.abc import Iterator, Mapping
 from typing import Any, Literal, NotRequired, TypedDict, get_args
 
+from eshuf.agreement import agree
 from eshuf.epoch import Batch, Epoch
 from eshuf.match import Match
 from eshuf.never_short import NeverShort
 from eshuf.runs import Runs
-from eshuf.world import Place, place_in_environment, place_in_process_group
+from eshuf.world import Place, members_of, place_in_environment, place_in_process_group
 
 Tail = Literal["drop", "pad", "short"]
 
@@ -26,7 +27,9 @@ class Batches:
     "short" shares them out as they are, which may leave a rank an empty batch.
 
     `rank` and `ranks` default to those of torch.distributed when reading begins, or else to RANK
-    and WORLD_SIZE. A process that is one of several and has neither is refused.
+    and WORLD_SIZE. A process that is one of several and has neither is refused. `group` is a
+    process group to take them from instead. Under torch.distributed, ranks that divide different
+    epochs of one dataset get a ValueError.
     """
 
     def __init__(
@@ -37,23 +40,43 @@ class Batches:
         tail: Tail,
         rank: int | None = None,
         ranks: int | None = None,
+        group: Any = None,  # noqa: ANN401
     ) -> None:
         if tail not in get_args(Tail):
             raise ValueError(f"tail is {tail!r}, and must be one of {get_args(Tail)}")
         if (rank is None) != (ranks is None):
             raise ValueError("give both rank and ranks, or neither")
+        if group is not None:
+            if rank is not None:
+                raise ValueError("give a group or rank and ranks, not both")
+            rank, ranks = group.rank(), group.size()
+        self._members = None if group is None else members_of(group)
         self.epoch, self.global_batch_size, self.tail = epoch, global_batch_size, tail
         self._given = None if rank is None or ranks is None else Place(rank, ranks)
         self._inherited: Place | None = None
         self._checked(self._given or Place(0, 1))
+        self._agree()
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker is in no process group, so it is told its parent's place."""
+        self._agree()
         return self.__dict__ | {"_inherited": place_in_process_group() or self._inherited}
 
+    def _agree(self) -> None:
+        if self._given != (0, 1):
+            agree(self.epoch.claim(self._members))
+
     def place(self) -> Place:
-        known = self._given or place_in_process_group() or self._inherited
-        return self._checked(known or place_in_environment())
+        self._agree()
+        in_group = place_in_process_group() or self._inherited
+        place = self._checked(self._given or in_group or place_in_environment())
+        if place.ranks > 1 and not in_group and self.epoch.is_own_match:
+            raise ValueError(
+                "a pattern may match other datasets for each rank, and without a process group "
+                "they cannot compare: initialize torch.distributed before the loop, or give all "
+                "ranks one list of names, or one `match`"
+            )
+        return place
 
     def _checked(self, place: Place) -> Place:
         if not 0 <= place.rank < place.ranks:

@@ -143,10 +143,12 @@ class Client:
         token gets the job if it exists, and is refused otherwise.
         """
         fields = {"datasets": _names(datasets), "seed": str(seed), "epoch": epoch, **options}
-        return self._submit(fields, find_match(fields, self._post_job))
+        return self._submit(fields, None)
 
-    def _submit(self, fields: Fields, match: Match | None) -> Job:
-        origin = Origin(match, partial(self._submit_again, fields)) if match else None
+    def _submit(self, fields: Fields, given: Match | None) -> Job:
+        match = given or find_match(fields, self._post_job)
+        reopen = partial(self._submit_again, fields)
+        origin = Origin(fields["datasets"], match, not given, reopen) if match else None
         return Job(self._api, self._post_job(pinned(fields, match))["job"], origin)
 
     def _submit_again(self, fields: Fields, match: Match) -> Epoch:
@@ -206,7 +208,8 @@ class Client:
     def _open_in_series(self, series: Series, number: int) -> tuple[Job, Epoch]:
         """The job may expire at any time, or another run with the same seed may push it out."""
         reopen = partial(self._open_with_match, series, number)
-        origin = Origin(series.match, reopen) if series.match else None
+        match = series.match
+        origin = Origin(series.names, match, series.is_new_match, reopen) if match else None
         while True:
             job = Job(self._api, self._submit_within_quota(series, number), origin)
             with contextlib.suppress(NotFoundError):

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, NamedTuple, TypeAlias
 
+from eshuf.agreement import Claim
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.formats import Format, has_header, make_format
 from eshuf.match import Match
@@ -35,7 +36,9 @@ class Shard:
 class Origin(NamedTuple):
     """Of an epoch that was asked for by pattern."""
 
+    patterns: list[str]
     match: Match
+    is_new: bool  # The match was not given.
     reopen: Callable[[Match], "Epoch"]  # The same request's epoch, with another match.
 
 
@@ -61,6 +64,9 @@ class Epoch(ABC):
                 for shard in fields["shards"]
             ]
             self._records: int = fields["records"]
+            mix = fields.get("mix", {})
+            self._source_records = [each["records"] for each in mix.get("sources", [fields])]
+            self._side = mix.get("holdout") or None, mix.get("only_holdout", False)
         except (ValueError, KeyError, TypeError) as error:
             raise CorruptError(f"{place}: its manifest is not eshuf's: {error!r}") from error
         if sum(shard.records for shard in self.shards) != self._records:
@@ -79,6 +85,18 @@ class Epoch(ABC):
         saved, own = state.get("match"), self._origin
         if own and saved and saved != own.match and saved["request"] == own.match["request"]:
             self.__dict__ = own.reopen(saved).__dict__
+
+    def claim(self, readers: object) -> Claim:
+        """For comparing with the other ranks that divide this epoch. `readers` names them."""
+        sources = self._origin.patterns if self._origin else self._source_records
+        dataset = repr([readers, self.format, sources, self._side])
+        words = f"epoch {self.number} of the seed {self.seed!r} ({len(self)} records)"
+        return Claim(hashlib.sha256(dataset.encode()).hexdigest(), self.digest, words)
+
+    @property
+    def is_own_match(self) -> bool:
+        """Whether this run has matched its patterns anew, and was not given their match."""
+        return self._origin is not None and self._origin.is_new
 
     def __len__(self) -> int:
         return self._records

@@ -2,11 +2,10 @@
 
 import hashlib
 import json
-import sys
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
-from eshuf.world import place_in_process_group
+from eshuf.world import place_in_process_group, store_of_ranks
 
 Fields: TypeAlias = dict[str, Any]
 
@@ -34,7 +33,7 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match | None
     if fields.get("consumed"):
         found["consumed"] = [source["start"] for source in preview["sources"]]
     if place_in_process_group():
-        store = sys.modules["torch.distributed"].distributed_c10d._get_default_store()
+        store = store_of_ranks()
         found = json.loads(store.compare_set(f"eshuf/{_key(fields)}", "", json.dumps(found)))
     return {"request": _key(fields), "fields": found}
 

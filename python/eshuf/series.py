@@ -28,11 +28,14 @@ class Series:
             )
         self._api, self._post = api, post
         self._request = fields
+        self.names: list[str] = fields["datasets"]
         self._ids: dict[str, str] = {}
         self.pin(match or find_match(fields, self._post_checked))
+        self.is_new_match = not match
 
     def pin(self, match: Match | None) -> None:
         self._fields, self.match = pinned(self._request, match), match
+        self.is_new_match = False
 
     def spent(self, number: int) -> list[str]:
         """The jobs that `keep_last` will remove once this epoch commits, whichever process read

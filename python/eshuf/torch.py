@@ -59,8 +59,11 @@ class EpochDataset(IterableDataset[Batch]):
         tail: Tail,
         rank: int | None = None,
         ranks: int | None = None,
+        group: Any = None,  # noqa: ANN401
     ) -> None:
-        self.batches = Batches(epoch, global_batch_size, tail=tail, rank=rank, ranks=ranks)
+        self.batches = Batches(
+            epoch, global_batch_size, tail=tail, rank=rank, ranks=ranks, group=group
+        )
         self._may_be_sharded_again = rank is None
         self._under_accelerate = False
         self._fault_of_loader: str | None = None

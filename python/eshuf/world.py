@@ -2,7 +2,7 @@
 
 import os
 import sys
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 # With one of these above its value here, a launcher has started this process as one of several.
 _VALUES_WHEN_ALONE = {
@@ -25,12 +25,25 @@ class Place(NamedTuple):
     ranks: int
 
 
+def process_group() -> Any:  # noqa: ANN401
+    """That of all ranks, or None unless torch.distributed runs. It does not import PyTorch."""
+    groups = getattr(sys.modules.get("torch.distributed"), "group", None)
+    return groups and groups.WORLD
+
+
 def place_in_process_group() -> Place | None:
-    """None unless torch.distributed is running. It does not import PyTorch."""
-    distributed = sys.modules.get("torch.distributed")
-    if distributed and distributed.is_available() and distributed.is_initialized():
-        return Place(distributed.get_rank(), distributed.get_world_size())
-    return None
+    group = process_group()
+    return None if group is None else Place(group.rank(), group.size())
+
+
+def store_of_ranks() -> Any:  # noqa: ANN401
+    """The key-value store of the running process group."""
+    return sys.modules["torch.distributed"].distributed_c10d._get_default_store()
+
+
+def members_of(group: object) -> list[int]:
+    """Their ranks among all."""
+    return list(sys.modules["torch.distributed"].get_process_group_ranks(group))
 
 
 def place_in_environment() -> Place:

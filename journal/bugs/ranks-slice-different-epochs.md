@@ -1,0 +1,22 @@
+# Ranks with seeds of their own each sliced another order
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Four ranks added their rank to the seed, as trainers often do. 1,271 of 4,000 records were never read. Ranks
+that matched a pattern before their process group existed, while a dataset was added, did the same.
+
+**Cause.** A rank takes its slice on trust that the others have the same epoch.
+
+**Fix.** The n-th epoch of a dataset must be the same for all ranks. They compare through the group's store, where the first
+writes and the others read, so none waits. Ranks without a process group cannot compare, so they may not divide the epoch of a
+pattern that they have matched themselves.
+
+**Options that were dropped.**
+
+- A collective hangs if one rank looks at a batch alone.
+- Comparing the n-th epoch of any dataset refuses a rank that alone looks at the validation set.
+- Comparing only when a loop begins misses plain loaders with workers, which run no code of eshuf in the rank's process.
+- torchrun keeps its store through a restart, so the resumed run's first epoch met the first run's. `TORCHELASTIC_RESTART_COUNT`
+  differs between machines, and so cannot name the run. Not comparing after a restart would let a wrong seed pass at the second try.
+
+**Test.** `tests/trainers/test_ranks_agree.py`.

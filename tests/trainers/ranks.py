@@ -1,0 +1,103 @@
+"""Programs of one rank among several. Each prints what it has read, or its ValueError."""
+
+import json
+import subprocess
+import sys
+
+import torch.distributed as dist
+from torch.utils.data import DataLoader
+
+import eshuf
+from eshuf.torch import EpochDataset, EpochLoader
+
+READERS = {
+    "EpochLoader": EpochLoader,
+    "Batches": lambda dataset: dataset.batches.read(),
+    "forked workers": lambda dataset: DataLoader(dataset, None, num_workers=1),
+    "spawned workers": lambda dataset: DataLoader(
+        dataset, None, num_workers=1, multiprocessing_context="spawn"
+    ),
+}
+
+
+def dataset_of(folder, **options):
+    return EpochDataset(eshuf.open_folder(folder), 10, tail="short", **options)
+
+
+def read(dataset, reader="EpochLoader"):
+    return [int(record) for batch in READERS[reader](dataset) for record in batch]
+
+
+def in_turn(action):
+    """Each rank acts while the others wait, so one that waited for another would hang."""
+    outcome = None
+    for turn in range(dist.get_world_size()):
+        if turn == dist.get_rank():
+            try:
+                outcome = action()
+            except ValueError as error:
+                outcome = str(error)
+        dist.barrier()
+    return outcome
+
+
+def own_folders(join, rank, folders):
+    join()
+    return in_turn(lambda: [read(dataset_of(folder)) for folder in folders[rank]])
+
+
+def made_before_the_group(join, rank, folders, reader):
+    dataset = dataset_of(folders[rank])
+    join()
+    return in_turn(lambda: read(dataset, reader))
+
+
+def pairs(join, rank, folders, by_group):
+    join()
+    group = [dist.new_group(each) for each in ([0, 1], [2, 3])][rank // 2]
+    options = {"group": group} if by_group else {"rank": rank % 2, "ranks": 2}
+    return in_turn(lambda: read(dataset_of(folders[rank], **options)))
+
+
+def alone_first(join, rank, look, own, shared):
+    join()
+    if rank == 0:
+        next(iter(EpochLoader(dataset_of(look))))
+        read(dataset_of(own, rank=0, ranks=1))
+    return in_turn(lambda: read(dataset_of(shared)))
+
+
+def own_seeds(join, rank, name, options):
+    def train():
+        epoch = next(eshuf.Client().epochs(name, [0], seed=42 + rank, **options))
+        return read(EpochDataset(epoch, 10, tail="short"))
+
+    join()
+    return in_turn(train)
+
+
+def matched_before_the_group(join, rank, name, binary):
+    if rank == 1:
+        sys.stdin.read()
+        add = [binary, "dataset", "add", f"{name}-late", "-"]
+        subprocess.run(add, input=b"1000\n", check=True, stdout=subprocess.DEVNULL)
+    epoch = eshuf.Client().submit(f"{name}-*", seed=1).wait()
+    print("matched", file=sys.stderr, flush=True)
+    join()
+    return in_turn(lambda: read(EpochDataset(epoch, 10, tail="short")))
+
+
+def main(program, port, rank, ranks, run, arguments):
+    def join():
+        """As under torchrun, the store outlasts the run. Only gloo's keys are the run's own."""
+        store = dist.TCPStore("127.0.0.1", port)
+        dist.init_process_group("gloo", store=dist.PrefixStore(run, store), **place)
+        dist.distributed_c10d._get_default_store = lambda: store
+
+    place = {"rank": rank, "world_size": ranks}
+    print(json.dumps(globals()[program](join, rank, **arguments)))
+    dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main(*json.loads(sys.argv[1]))

@@ -1,0 +1,148 @@
+"""Ranks that divide one dataset read the same epoch, or one of them raises an error."""
+
+import contextlib
+import itertools
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from eshuf import Batches, Client, open_folder
+from harness import PATIENCE_S, new_name, write_records
+
+dist = pytest.importorskip("torch.distributed")
+
+ALL = list(range(100))
+LINES = [b"%d\n" % number for number in ALL]
+
+
+@pytest.fixture(scope="module")
+def folders(eshuf, tmp_path_factory):
+    def shuffled(name, lines, *flags):
+        source = write_records(root / f"{name}.txt", lines)
+        eshuf.run("shuffle", source, "-o", root / name, *flags)
+        return str(root / name)
+
+    root = tmp_path_factory.mktemp("epochs")
+    return {
+        "first": shuffled("first", LINES, "--seed=1"),
+        "next": shuffled("next", LINES, "--seed=1", "--epoch=1"),
+        "other seed": shuffled("seed", LINES, "--seed=2"),
+        "validation": shuffled("validation", LINES[:30], "--seed=1"),
+    }
+
+
+@pytest.fixture
+def store():
+    return dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+
+
+@contextlib.contextmanager
+def started(store, program, count=2, environment=os.environ, **arguments):
+    extra = {"PYTHONPATH": os.pathsep.join(sys.path), "GLOO_SOCKET_IFNAME": "lo"}
+    script, run = Path(__file__).with_name("ranks.py"), new_name()
+    with contextlib.ExitStack() as stack:
+        ranks = []
+        for rank in range(count):
+            words = json.dumps([program, store.port, rank, count, run, arguments], default=str)
+            pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+            process = subprocess.Popen(
+                [sys.executable, script, words], env=environment | extra, text=True, **pipes
+            )
+            ranks.append(stack.enter_context(process))
+            stack.callback(process.kill)
+        yield ranks
+
+
+def outcomes(ranks):
+    said = [rank.communicate(timeout=PATIENCE_S) for rank in ranks]
+    assert [rank.returncode for rank in ranks] == [0] * len(ranks), said
+    return [json.loads(output) for output, _ in said]
+
+
+def run(*arguments, **keywords):
+    with started(*arguments, **keywords) as ranks:
+        return outcomes(ranks)
+
+
+def together(slices):
+    return sorted(itertools.chain(*slices))
+
+
+@pytest.mark.parametrize("options", [{}, {"repeat": [0.5]}], ids=["whole", "a sample"])
+def test_ranks_that_add_their_rank_to_the_seed_are_refused(store, cluster, name, options):
+    cluster.run("dataset", "add", name, "-", input=b"".join(LINES))
+    _, second = run(store, "own_seeds", 2, cluster.environment, name=name, options=options)
+    assert "rank 0 has epoch 0 of the seed '42'" in second
+    assert "rank 1 has epoch 0 of the seed '43'" in second
+
+
+def test_a_rank_that_goes_on_to_another_epoch_is_refused(store, folders):
+    own = [[folders["first"], folders[name]] for name in ("next", "other seed")]
+    assert "would lose and repeat records" in run(store, "own_folders", folders=own)[1]
+
+
+@pytest.mark.parametrize("reader", ["EpochLoader", "Batches", "forked workers", "spawned workers"])
+def test_datasets_from_before_the_group_are_compared_when_they_are_read(store, folders, reader):
+    own = [folders["first"], folders["next"]]
+    _, second = run(store, "made_before_the_group", folders=own, reader=reader)
+    assert "rank 1 has epoch 1" in second
+
+
+def test_ranks_that_match_a_pattern_at_different_times_are_refused(store, cluster, name):
+    cluster.run("dataset", "add", f"{name}-early", "-", input=b"".join(LINES))
+    arguments = {"name": name, "binary": cluster.binary}
+    with started(store, "matched_before_the_group", 2, cluster.environment, **arguments) as ranks:
+        assert "matched\n" in ranks[0].stderr
+        [second, _] = outcomes(ranks[::-1])
+    assert "(100 records), and rank 1 has epoch 0 of the seed '1' (101 records)" in second
+
+
+def test_ranks_without_a_process_group_need_one_match_for_a_pattern(cluster, name):
+    def slices(**options):
+        [epoch] = Client(cluster.url, cluster.token).epochs(f"{name}-*", [0], seed=1, **options)
+        return [Batches(epoch, 10, tail="short", rank=rank, ranks=2) for rank in range(2)]
+
+    cluster.run("dataset", "add", f"{name}-early", "-", input=b"".join(LINES))
+    first, _ = slices()
+    with pytest.raises(ValueError, match="without a process group"):
+        next(first.read())
+    cluster.run("dataset", "add", f"{name}-late", "-", input=b"1000\n")
+    batches = [batch for each in slices(match=first.epoch.match) for batch in each.read()]
+    assert sorted(map(int, together(batches))) == ALL
+
+
+def test_one_rank_may_look_at_other_data_or_read_another_epoch_whole(store, folders):
+    places = {"look": folders["validation"], "own": folders["next"], "shared": folders["first"]}
+    assert together(run(store, "alone_first", **places)) == ALL
+
+
+def test_groups_that_train_apart_say_so(store, folders):
+    own = [folders["first"]] * 2 + [folders["other seed"]] * 2
+    read = run(store, "pairs", 4, folders=own, by_group=True)
+    assert together(read[:2]) == together(read[2:]) == ALL
+    assert "the `group` that does" in run(store, "pairs", 4, folders=own, by_group=False)[2]
+
+
+def test_a_restart_in_the_same_store_is_compared_afresh(store, folders):
+    for name in "first", "next":
+        read = run(store, "own_folders", folders=[[folders[name]]] * 2)
+        assert together(each for [each] in read) == ALL
+    own = [[folders["next"]], [folders["first"]]]
+    assert "rank 1 has epoch 0" in run(store, "own_folders", folders=own)[1]
+
+
+def test_a_rank_reads_on_after_the_store_has_ended_with_rank_0(folders, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    server = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+    store = dist.TCPStore("127.0.0.1", server.port)
+    dist.init_process_group("gloo", store=store, rank=0, world_size=1)
+    try:
+        del server
+        batches = Batches(open_folder(folders["first"]), 10, tail="short", rank=1, ranks=2)
+        assert len(together(batches.read())) == 50
+    finally:
+        dist.destroy_process_group()
