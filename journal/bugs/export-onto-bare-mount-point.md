@@ -1,23 +1,23 @@
 # An export succeeded onto one host's own disk
 
-**Found by** an independent tester (a model).
+**Found by** independent testers (models), four times.
 
-**How it showed.** A metadata host had booted without the shared mount. Each export that its coordinator took said "Exported", and shared storage had nothing.
+**How it showed.** A metadata host had booted without the shared mount. Its coordinator said "Exported", and shared storage had nothing, or
+142 of 200 shards. A worker without the mount could also vouch for a damaged shard by reading its own disk's copy.
 
-**Cause.** The coordinator made the folder under the bare mount point. The other machines' workers did not find the claim, so the shards went to the one that did, on the same host.
+**Cause.** The coordinator made the folder under the bare mount point, where the workers of its own host saw it too.
 
-**Fix.** If only workers of the coordinator's machine did the work, a worker of another machine must see the first shard, with the same size and time, before the manifest is written.
-If they all miss it for two minutes, which outlasts the caches of NFS, the export fails with the cause.
+**What failed.** Three fixes took a shard for proof that another machine saw the same folder: one that it could read, one with the same size
+and nanosecond, which failed exports beside a mount by SFTP, and one with the same size and second. But both folders can hold the same shards.
+They also asked only if no other machine had done any work, and took silence for a yes.
 
-**A mistake.** At first that worker only had to read a shard. A tester (a model) showed that an earlier export in the real folder passed for it.
-Then the times had to be equal to the nanosecond, which failed exports beside a mount by SFTP, as another showed. Whole seconds count now.
+**Fix.** The coordinator writes a file with a random name before any work. A worker of another machine must find it, unless the cluster has no
+other machine, silent ones included. Each worker must find it before it writes or reads a shard, and the coordinator before it finishes.
+The marker lies in the output folder itself and not among the notes, since NFS would remember that folder as missing in a repeated export.
 
 **Not taken.** Refusing to make a team's root would have missed the administrator's exports, and roots above the mount point.
 
-**Test.** `test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount` in `tests/faults/test_export_mounts.py`.
+**Tests.** `tests/faults/test_export_mounts.py`.
 
-**Cost.** One more call in that case. An export to a folder of one host, which the manual never allowed, now fails.
-
-**Limits.** If no other machine answers, nothing can be told, and the export ends as before.
-`test_a_lone_host_that_lacks_the_mount_finishes_no_export` is expected to fail.
-A shard of the same size that was written to the real folder in the same second passes for this export's, as a tester (a model) showed. The test backdates its earlier shard.
+**Cost.** One file and one call for each export, and one `stat` for each shard. Repeating an export needs the right to write, even if all is
+whole. An export fails after two minutes if only its coordinator's machine is left and the others have not been drained.

@@ -22,13 +22,6 @@ uint64_t StampOfShard(const std::string& folder, const pb::OutputPlan& plan, uin
   return XXH3_64bits_withSeed(file->version().data(), file->version().size(), file->size()) | 1;
 }
 
-uint64_t RoughStampOfShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard) {
-  const auto file = StorageFor(folder).Stat(JoinPath(folder, StoredShardName(plan, shard)));
-  if (!file) return 0;
-  const std::string seconds = file->version().substr(0, file->version().find('.'));
-  return XXH3_64bits_withSeed(seconds.data(), seconds.size(), file->size()) | 1;
-}
-
 void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
                   uint64_t stamp) {
   if (StampOfShard(folder, plan, shard) != stamp) return;

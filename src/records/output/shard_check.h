@@ -15,9 +15,6 @@ namespace eshuf {
 // Changes when the shard's file is written to or replaced. It is 0 if there is no such file.
 uint64_t StampOfShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard);
 
-// The same for comparing between machines, whose mounts may give only whole seconds.
-uint64_t RoughStampOfShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard);
-
 // Removes a damaged shard's file, so that SharedOutput::Look finds it missing. A file with another
 // stamp stays, since another attempt may have repaired it.
 void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,

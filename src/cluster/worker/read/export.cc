@@ -8,6 +8,7 @@
 #include "cluster/worker/read/bearer_leases.h"
 #include "cluster/worker/read/service.h"
 #include "records/output/claim.h"
+#include "records/output/marker.h"
 #include "records/output/shard_check.h"
 #include "records/output/shard_writer.h"
 #include "runtime/base/task_group.h"
@@ -33,12 +34,9 @@ class ExportService {
     co_await caller.channel.Send(status.progress);
   }
 
-  Task<pb::ExportProgress> Look(const pb::LookAtShard& request) {
-    const pb::ShardTarget& target = request.target();
-    pb::ExportProgress seen;
-    co_await worker_->host.Offload(
-        [&] { seen.set_stamp(RoughStampOfShard(target.folder(), target.plan(), target.shard())); });
-    co_return seen;
+  Task<pb::ExportProgress> Find(const pb::FindMarker& request) {
+    co_await RequireMarker(request.path());
+    co_return pb::ExportProgress();
   }
 
  private:
@@ -52,6 +50,12 @@ class ExportService {
     }
   };
 
+  Task<> RequireMarker(const std::string& path) {
+    bool seen = false;
+    co_await worker_->host.Offload([&] { seen = SeesMarker(path); });
+    if (!seen) throw Error(ErrorKind::kNotFound, "it does not see a file that was just written");
+  }
+
   Task<> Work(const pb::ExportShard& request, Status& status) {
     const Semaphore::Permit slot = co_await slots_.Acquire();
     const size_t lane_bytes = std::clamp(worker_->work.capacity() / 128, kFrameBytes, 4 * kMiB);
@@ -59,6 +63,7 @@ class ExportService {
     const MemoryPool::Grant memory =
         co_await worker_->work.Take((kLanes * lane_bytes) + heap_bytes);
     co_await bearers_.Confirm(request.bearer());
+    if (!request.marker().empty()) co_await RequireMarker(request.marker());
     ReturnPages(memory.bytes().last(heap_bytes));
     const std::span<char> buffer = memory.bytes().first(kLanes * lane_bytes);
     co_await (request.only_read() ? Read(request, buffer, status) : Write(request, buffer, status));
@@ -136,7 +141,7 @@ class ExportService {
 Task<> WriteExports(EpochAccess& epochs) {
   ExportService service(epochs);
   epochs.worker().server.Handle(service, &ExportService::Export);
-  epochs.worker().server.Handle(service, &ExportService::Look);
+  epochs.worker().server.Handle(service, &ExportService::Find);
   co_await Forever();
 }
 

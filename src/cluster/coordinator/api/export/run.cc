@@ -4,12 +4,15 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <utility>
 #include <vector>
 
 #include "cluster/protocol/export_limits.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/reader/patience.h"
+#include "records/files/storage.h"
+#include "records/output/marker.h"
 #include "records/output/shard_check.h"
 #include "records/s3/location.h"
 #include "runtime/base/task_group.h"
@@ -45,11 +48,19 @@ ExportRun::ExportRun(ReadContext& reads, CommittedEpoch epoch, pb::Bearer bearer
 Task<> ExportRun::Run() {
   co_await fleet_.host.Offload(
       [&] { output_.emplace(folder_, plan_, epoch_.layout->MakeManifest()); });
-  for (int tries = 0;; ++tries) {
+  for (int tries = 0;;) {
     loads_.clear();
     const Result<> exported = co_await Try(MakeWhole());
     if (exported.ok()) co_return;
-    co_await fleet_.host.Offload([&] { output_->PrepareRetry(exported.error(), tries); });
+    co_await fleet_.host.Offload([&] {
+      const std::string marker = std::exchange(marker_, {});
+      if (!marker.empty()) {
+        // Any number of other attempts may finish first, so being swept up by one costs no try.
+        if (exported.Is(ErrorKind::kNotFound) && !SeesMarker(marker)) return;
+        StorageFor(marker).Remove(marker);
+      }
+      output_->PrepareRetry(exported.error(), tries++);
+    });
     co_await fleet_.host.Sleep(kPauseBeforeRetry);
   }
 }
@@ -59,6 +70,7 @@ Task<> ExportRun::Run() {
 Task<> ExportRun::MakeWhole() {
   for (int rounds = 0;;) {
     co_await fleet_.host.Offload([&] { stamps_ = output_->Look(); });
+    if (marker_.empty() && !IsS3Url(folder_)) co_await ProveShared();
     std::vector<uint64_t> missing;
     std::vector<uint64_t> unproven;
     state_->bytes_done = 0;
@@ -79,38 +91,53 @@ Task<> ExportRun::MakeWhole() {
     }
     co_await ForEachShard(Work::kWrite, missing);
   }
-  co_await RequireSeenElsewhere();
-  co_await fleet_.host.Offload([&] { output_->Finish(); });
+  co_await fleet_.host.Offload([&] {
+    RequireMarker();
+    output_->Finish();
+  });
 }
 
 // If this machine lacks the mount, the folder is on its own disk, where its own workers see it too.
-// So if they did all the work, another machine must see the very file that is here. One that cannot
-// look shows nothing.
-Task<> ExportRun::RequireSeenElsewhere() {
+// So a worker of another machine must find the marker, and so must each that is given a shard.
+Task<> ExportRun::ProveShared() {
+  co_await fleet_.host.Offload([&] { marker_ = PutMarker(folder_); });
+  pb::FindMarker find;
+  find.set_path(marker_);
   const std::string& here = reads_->coordinator.options.machine;
-  if (machines_ != std::set{here} || IsS3Url(folder_)) co_return;
-  pb::LookAtShard look;
-  *look.mutable_target() = epoch_.layout->MakeTarget(0, folder_, plan_.zstd());
   const Instant deadline = fleet_.host.Now() + kReadPatienceDefault;
-  for (std::string missed_by;; co_await fleet_.host.Sleep(kPauseBeforeRetry)) {
-    uint64_t stamp = 0;
-    co_await fleet_.host.Offload([&] { stamp = RoughStampOfShard(folder_, plan_, 0); });
+  std::string doubt = "no other machine answers, and those that are gone have not been drained";
+  for (bool told = false; !IsOnlyMachine(); told = true) {
     std::set<std::string> asked{here};
     for (const Member* const worker : fleet_.roster.Unstuck()) {
-      if (fleet_.host.Now() > deadline) break;
-      if (!asked.insert(worker->heartbeat.machine()).second) continue;
-      auto seen =
-          co_await Try(fleet_.rpc.Ask<pb::ExportProgress>(worker->peer(), look, kWorkerPatience));
-      if (seen.ok() && stamp != 0 && seen.value().stamp() == stamp) co_return;
-      if (!seen.ok() || !missed_by.empty()) continue;
-      missed_by = worker->heartbeat.machine();
-      fleet_.host.Log("export_unseen", "{} does not see the shards in {}", missed_by, folder_);
+      const std::string machine = worker->heartbeat.machine();
+      if (fleet_.host.Now() > deadline || !asked.insert(machine).second) continue;
+      const auto found =
+          co_await Try(fleet_.rpc.Ask<pb::ExportProgress>(worker->peer(), find, kWorkerPatience));
+      if (found.ok()) co_return;
+      doubt = fmt::format("{}: {}", machine, found.error().what());
     }
-    if (missed_by.empty()) co_return;
-    if (fleet_.host.Now() <= deadline) continue;
-    const std::string cause = fmt::format("{} has the shards, but {} does not", here, missed_by);
-    throw Error(ErrorKind::kInvalid, "{}", WithDoubtOfSharing(cause, folder_));
+    co_await fleet_.host.Offload([&] { RequireMarker(); });
+    const std::string cause = WithDoubtOfSharing(
+        fmt::format("only {} is known to see the folder ({})", here, doubt), folder_);
+    if (fleet_.host.Now() > deadline) throw Error(ErrorKind::kUnavailable, "{}", cause);
+    if (!told) fleet_.host.Log("export_unseen", "{}", cause);
+    state_->takes_long = true;
+    co_await fleet_.host.Sleep(kPauseBeforeRetry);
   }
+}
+
+// Machines that are silent count.
+bool ExportRun::IsOnlyMachine() const {
+  const auto is_here = [&](const Member* worker) {
+    return worker->heartbeat.machine() == reads_->coordinator.options.machine;
+  };
+  return fleet_.roster.MachinesInAll() == 1 && std::ranges::any_of(fleet_.roster.Usable(), is_here);
+}
+
+// It is gone if another attempt has finished the folder, or if the path now leads elsewhere.
+void ExportRun::RequireMarker() const {
+  if (marker_.empty() || SeesMarker(marker_)) return;
+  throw Error(ErrorKind::kNotFound, "{}: it is missing", marker_);
 }
 
 // If it returns false, the folder has changed, and needs another look.
@@ -198,6 +225,7 @@ Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress&
   *request.mutable_target() = epoch_.layout->MakeTarget(shard, folder_, plan_.zstd());
   request.set_only_read(work == Work::kRead);
   request.set_claim(output_->claim().name);
+  request.set_marker(marker_);
   request.set_index_offset(output_->IndexOffset(shard));
   *request.mutable_bearer() = bearer_;
   RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kWorkerPatience);
@@ -215,7 +243,6 @@ Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress&
     last_progress_ = fleet_.host.Now();
   }
   call.Finish();
-  machines_.insert(worker.heartbeat.machine());
   state_->whole[shard] = work == Work::kRead ? stamps_[shard] : told.stamp();
 }
 
@@ -226,6 +253,7 @@ Task<bool> ExportRun::IsFaultOfShard(Work work, uint64_t shard, Error fault) {
   if (work == Work::kRead && fault.kind() == ErrorKind::kCorrupt) co_return true;
   bool changed = false;
   co_await fleet_.host.Offload([&] {
+    RequireMarker();
     if (work == Work::kWrite) return output_->claim().Require();
     changed = StampOfShard(folder_, plan_, shard) != stamps_[shard];
   });

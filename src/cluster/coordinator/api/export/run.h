@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -33,7 +32,8 @@ class ExportRun {
 
   // Has the workers read the shards that are there, and write those that are missing or damaged.
   // Then writes the manifest. Throws kConflict if the folder holds anything else, kUnavailable if
-  // no worker makes progress for two minutes, or what the storage does here or at all workers.
+  // no worker makes progress or no other machine sees the folder for two minutes, or what the
+  // storage does here or at all workers.
   Task<> Run();
 
  private:
@@ -52,7 +52,9 @@ class ExportRun {
   };
 
   Task<> MakeWhole();
-  Task<> RequireSeenElsewhere();
+  Task<> ProveShared();
+  [[nodiscard]] bool IsOnlyMachine() const;
+  void RequireMarker() const;
   Task<bool> ProveWhole(const std::vector<uint64_t>& shards);
   Task<> ForEachShard(Work work, const std::vector<uint64_t>& shards);
   Task<> DelegateWithin(OffloadGate& gate, Work work, uint64_t shard);
@@ -75,7 +77,7 @@ class ExportRun {
   std::optional<SharedOutput> output_;
   Instant last_progress_;
   std::map<WorkerId, Load> loads_;
-  std::set<std::string> machines_;  // Whose workers have written or read a shard.
+  std::string marker_;  // Its path, once this try has written it. S3 has no mounts, and needs none.
 };
 
 }  // namespace eshuf
