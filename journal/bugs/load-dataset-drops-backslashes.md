@@ -11,6 +11,6 @@ with the next.
 setting of pandas reads a file that has both kinds, and a card cannot hold code. For such a folder the card makes
 `load_dataset` fail with the cause, which is a refusal and not a cure.
 
-**Test.** `test_backslashes_outside_quotes_are_never_dropped`. `test_backslashes_may_be_both_within_and_outside_quotes` is expected to fail.
+**Test.** `test_backslashes_are_never_dropped_unasked`. The card [now refuses](load-dataset-guesses-types.md) all CSV.
 
 **Cost.** One more pass over the bytes of that format.

@@ -10,6 +10,6 @@
 samples have different members. A card's paths cannot name a decompressor, and the members' types would have to be
 guessed, so those two remain.
 
-**Test.** `test_shards_may_be_empty`. `test_any_webdataset_folder_loads` shows the two that remain, and is expected to fail.
+**Test.** `test_shards_may_be_empty`. The card [now refuses](load-dataset-guesses-types.md) all tars.
 
 **Cost.** None.

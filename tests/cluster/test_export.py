@@ -82,17 +82,10 @@ def test_a_lost_index_costs_no_sound_shard(cluster, name, tmp_path):
     assert sound.samefile(tmp_path / "same")
 
 
-@pytest.mark.parametrize("compress", [[], ["--compress=zstd"]])
-@pytest.mark.parametrize("row", [b'1,"x\\"y"\n', b"1,x\\y\n"], ids=["quoted", "unquoted"])
-def test_a_repeat_gives_back_the_card_that_was_lost_or_cut(cluster, name, tmp_path, row, compress):
-    path = write_records(tmp_path / "a.csv", [b"a,b\n", row, b"2,z\n"])
+def test_a_repeat_gives_back_the_card_that_was_lost_or_cut(cluster, name, tmp_path):
+    path = write_records(tmp_path / "a.csv", [b'a,b\n1,"x\\"y"\n2,z\n'])
     cluster.run("dataset", "add", name, path, "--format=csv:backslash")
-    export = [
-        "export",
-        cluster.shuffle(name, "--seed=1", "--shards=2"),
-        tmp_path / "out",
-        *compress,
-    ]
+    export = ["export", cluster.shuffle(name, "--seed=1", "--shards=2"), tmp_path / "out"]
     cluster.run(*export)
     card = tmp_path / "out/.huggingface.yaml"
     right = card.read_text()

@@ -1,4 +1,4 @@
-"""Hugging Face's `datasets.load_dataset` reads a folder of output as it is."""
+"""Hugging Face's `datasets.load_dataset` reads a folder of output rightly, or raises."""
 
 import tarfile
 
@@ -19,26 +19,46 @@ def datasets(monkeypatch, tmp_path):
     return pytest.importorskip("datasets")
 
 
-@pytest.mark.parametrize(
-    ("name", "flags", "header", "row", "values"),
-    [
-        ("a.jsonl", [], b"", b'{"n": %d}\n', lambda n: [n]),
-        ("a.jsonl", ["--compress=zstd"], b"", b'{"n": %d}\n', lambda n: [n]),
-        ("a.txt", [], b"", b"line %d\n", lambda n: [f"line {n}"]),
-        ("a.csv", [], b"sep=;\nn;text\n", b'%d;"a;\nb"\n', lambda n: [n, "a;\nb"]),
-        ("a.csv", ["--format=csv:backslash,noheader"], b"", b'%d,"a\\""\n', lambda n: [n, 'a"']),
-        ("a.tsv", [], b"", b'%d\t"a\n', lambda n: [n, '"a']),
-        ("a.tsv", ["--format=tsv"], b"n\ttext\n", b"%d\ta,b\n", lambda n: [n, "a,b"]),
-    ],
-)
-def test_load_dataset_gives_the_records_in_order(
-    eshuf, datasets, tmp_path, name, flags, header, row, values
-):
-    path = write_records(tmp_path / name, [header, *(row % n for n in NUMBERS)])
+def refuses(datasets, folder, streaming=False):
+    with pytest.raises(FileNotFoundError, match=r"would guess the types.*open_folder"):
+        datasets.load_dataset(str(folder), streaming=streaming, cache_dir=folder.parent / "cache")
+
+
+@pytest.mark.parametrize("flags", [[], ["--compress=zstd"]])
+def test_load_dataset_gives_lines_of_text_in_order(eshuf, datasets, tmp_path, flags):
+    path = write_records(tmp_path / "a.txt", [b"%05d\n" % n for n in NUMBERS])
     eshuf.run("shuffle", path, "-o", tmp_path / "out", "--seed=1", "--shards=3", *flags)
     loaded = datasets.load_dataset(str(tmp_path / "out"), cache_dir=tmp_path / "cache")
-    expected = [values(n) for n in reference.shuffle(NUMBERS, "1")]
-    assert [list(record.values()) for record in loaded["train"]] == expected
+    assert list(loaded["train"]["text"]) == [f"{n:05}" for n in reference.shuffle(NUMBERS, "1")]
+
+
+@pytest.mark.parametrize(
+    ("name", "flags", "header", "row", "text"),
+    [
+        ("a.jsonl", [], b"", b'{"n": "%05d", "text": "a"}\n', "a"),
+        ("a.jsonl", ["--compress=zstd"], b"", b'{"n": "%05d"}\n', None),
+        ("a.csv", [], b"sep=;\nn;text\n", b'%05d;"a;\nb"\n', "a;\nb"),
+        ("a.tsv", [], b"", b'%05d\t"a\n', '"a'),
+        ("a.tsv", ["--format=tsv"], b"n\ttext\n", b"%05d\ta,b\n", "a,b"),
+    ],
+)
+def test_records_without_types_are_read_only_with_the_callers(
+    eshuf, datasets, tmp_path, name, flags, header, row, text
+):
+    path = write_records(tmp_path / name, [header, *(row % n for n in NUMBERS)])
+    names = ["n", "text"] if header or name == "a.jsonl" else ["0", "1"]
+    more = {} if header or name == "a.jsonl" else {"names": names}
+    features = datasets.Features(dict.fromkeys(names, datasets.Value("string")))
+    for seed in "12":
+        out = tmp_path / seed / "out"
+        eshuf.run("shuffle", path, "-o", out, "--seed", seed, "--shards=3", *flags)
+        refuses(datasets, out)
+        refuses(datasets, out, streaming=True)
+        loaded = datasets.load_dataset(
+            str(out), data_files="shard-*", features=features, cache_dir=tmp_path / "cache", **more
+        )
+        expected = [[f"{n:05}", text] for n in reference.shuffle(NUMBERS, seed)]
+        assert [list(record.values()) for record in loaded["train"]] == expected
 
 
 def test_folders_of_one_name_are_different_datasets(eshuf, datasets, tmp_path):
@@ -52,44 +72,34 @@ def test_folders_of_one_name_are_different_datasets(eshuf, datasets, tmp_path):
 
 @pytest.mark.parametrize("streaming", [False, True])
 def test_shards_may_be_empty(eshuf, datasets, tmp_path, streaming):
-    path = write_records(tmp_path / "a.jsonl", [b'{"n": %d}\n' % n for n in NUMBERS])
+    path = write_records(tmp_path / "a.txt", [b"%d\n" % n for n in NUMBERS])
     eshuf.run("shuffle", path, "-o", tmp_path / "out", "--seed=1", "--shards=9")
     loaded = datasets.load_dataset(
         str(tmp_path / "out"), split="train", streaming=streaming, cache_dir=tmp_path / "cache"
     )
-    assert [row["n"] for row in loaded] == reference.shuffle(NUMBERS, "1")
+    assert [int(row["text"]) for row in loaded] == reference.shuffle(NUMBERS, "1")
 
 
-def test_backslashes_outside_quotes_are_never_dropped(eshuf, datasets, tmp_path):
-    def load(name, *rows):
-        path = write_records(tmp_path / f"{name}.csv", [b"id,text\n", *rows])
-        eshuf.run("shuffle", path, "-o", tmp_path / name, "--format=csv:backslash", "--shards=2")
-        return datasets.load_dataset(str(tmp_path / name), cache_dir=tmp_path / "cache")["train"]
-
-    bare = [b"1,\\frac\n", b'2,5" in C:\\\n']
-    assert sorted(row["text"] for row in load("bare", *bare)) == ['5" in C:\\', "\\frac"]
-    with pytest.raises(FileNotFoundError, match="would drop the backslashes"):
-        load("both", *bare, b'3,"a \\"b\\""\n')
-
-
-@pytest.mark.xfail(strict=True, reason="`datasets` unescapes everywhere or nowhere")
-def test_backslashes_may_be_both_within_and_outside_quotes(eshuf, datasets, tmp_path):
-    path = write_records(tmp_path / "a.csv", [b'id,text\n1,\\frac\n2,"a \\"b"\n'])
+def test_backslashes_are_never_dropped_unasked(eshuf, datasets, tmp_path):
+    path = write_records(tmp_path / "a.csv", [b'id,text\n1,"a \\"b"\n'])
     eshuf.run("shuffle", path, "-o", tmp_path / "out", "--format=csv:backslash")
-    loaded = datasets.load_dataset(str(tmp_path / "out"), cache_dir=tmp_path / "cache")
-    assert sorted(row["text"] for row in loaded["train"]) == ["\\frac", 'a "b']
+    refuses(datasets, tmp_path / "out")
+    given = {"data_files": "shard-*", "cache_dir": tmp_path / "cache"}
+    with pytest.raises(datasets.exceptions.DatasetGenerationError):
+        datasets.load_dataset(str(tmp_path / "out"), **given)
+    loaded = datasets.load_dataset(str(tmp_path / "out"), escapechar="\\", **given)
+    assert list(loaded["train"]["text"]) == ['a "b']
 
 
-@pytest.mark.xfail(reason="`datasets` cannot read these, and no card can tell it how", strict=True)
-@pytest.mark.parametrize(
-    ("names", "flags"),
-    [(["0.txt", "1.txt"], ["--compress=zstd"]), (["0.txt", "1.txt", "1.cls"], [])],
-    ids=["compressed", "samples that differ"],
-)
-def test_any_webdataset_folder_loads(eshuf, datasets, tmp_path, names, flags):
+def test_a_member_that_the_first_samples_lack_is_not_dropped(eshuf, datasets, tmp_path):
     with tarfile.open(tmp_path / "a.tar", "w") as archive:
-        for name in names:
+        for name in [*(f"{n}.txt" for n in NUMBERS), "5.cls"]:
             archive.add(write_records(tmp_path / name, [b"1"]), name)
-    eshuf.run("shuffle", tmp_path / "a.tar", "-o", tmp_path / "out", *flags)
-    loaded = datasets.load_dataset(str(tmp_path / "out"), cache_dir=tmp_path / "cache")
-    assert sorted(row["__key__"] for row in loaded["train"]) == ["0", "1"]
+    eshuf.run("shuffle", tmp_path / "a.tar", "-o", tmp_path / "out", "--seed=1")
+    refuses(datasets, tmp_path / "out")
+    features = datasets.Features({"txt": datasets.Value("string"), "cls": datasets.Value("int64")})
+    loaded = datasets.load_dataset(
+        str(tmp_path / "out"), data_files="shard-*", features=features, cache_dir=tmp_path / "cache"
+    )
+    expected = [1 if n == 5 else None for n in reference.shuffle(NUMBERS, "1")]
+    assert list(loaded["train"]["cls"]) == expected

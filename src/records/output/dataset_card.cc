@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
+#include <string_view>
 
 #include "records/format/parquet_header.h"
 #include "records/format/text/csv_header.h"
@@ -14,9 +16,14 @@
 namespace eshuf {
 namespace {
 
-// No file has this name, so `datasets` fails, and shows it.
+// No file has this name, so `datasets` fails, and shows it. It would not show a pattern.
 constexpr std::string_view kRefusal =
-    " \"datasets would drop the backslashes outside quotes here - use eshuf.open_folder\"\n";
+    " \"datasets would guess the types of these records, and may change their values - use "
+    "eshuf.open_folder, or give both features and data_files\"\n";
+
+bool NeedsNoGuess(const pb::Format& format) {
+  return IsParquet(format) || format.extension() == "txt";
+}
 
 std::optional<Dialect> DialectOf(const pb::Format& format) {
   if (format.extension() != "csv" && format.extension() != "tsv") return std::nullopt;
@@ -49,39 +56,13 @@ std::string OutputId(const pb::Format& format, const Manifest& manifest) {
   return Hex(Sha256(description));
 }
 
-BackslashFinder::BackslashFinder(const pb::Format& format) {
-  const std::optional<Dialect> dialect = DialectOf(format);
-  if (dialect && dialect->quotes == Quotes::kBackslash) {
-    separator_ = SeparatorsOf(format.header(), *dialect).front();
-  }
-}
-
-void BackslashFinder::Add(std::string_view bytes) {
-  if (!separator_) return;
-  for (const char byte : bytes) {
-    if (place_ == Place::kEscaped || (place_ == Place::kFieldStart && byte == '"')) {
-      place_ = Place::kQuoted;
-    } else if (place_ == Place::kQuoted) {
-      if (byte == '"') place_ = Place::kFieldStart;  // Another quote would open it again.
-      if (byte != '\\') continue;
-      place_ = Place::kEscaped;
-      found_ |= kWithinQuotes;
-    } else {
-      place_ = byte == separator_ || byte == '\n' ? Place::kFieldStart : Place::kUnquoted;
-      if (byte == '\\') found_ |= kOutsideQuotes;
-    }
-  }
-}
-
 // `datasets` names its cache by this text and the folder's last name, and never looks at the files.
-std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest,
-                            uint32_t backslashes) {
-  const std::optional<Dialect> table = DialectOf(format);
-  const bool misread =
-      table && table->quotes == Quotes::kBackslash && backslashes == BackslashFinder::kAnywhere;
+std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest) {
   std::string yaml = fmt::format(
       "configs:\n- config_name: default\n  description: \"eshuf output {}\"\n  data_files:{}",
-      OutputId(format, manifest), misread ? std::string(kRefusal) : DataFiles(manifest));
+      OutputId(format, manifest),
+      NeedsNoGuess(format) ? DataFiles(manifest) : std::string(kRefusal));
+  const std::optional<Dialect> table = DialectOf(format);
   if (!table) return yaml;
 
   // These are arguments of pandas.read_csv, which would take each shard's first line for a header.
@@ -91,7 +72,9 @@ std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest,
   if (!dialect.header) yaml += "  header: null\n";
   if (SeparatorLineBytes(format.header()) > 0) yaml += "  skiprows: 1\n";
   if (!dialect.has_quoted_fields()) yaml += "  quoting: 3\n";
-  if (backslashes == BackslashFinder::kWithinQuotes) yaml += "  escapechar: \"\\\\\"\n";
+  // Here a backslash escapes only within quotes, but for pandas everywhere or nowhere. It refuses
+  // this value, so the caller must choose.
+  if (dialect.quotes == Quotes::kBackslash) yaml += "  escapechar: \"use eshuf.open_folder\"\n";
   return yaml;
 }
 

@@ -26,7 +26,6 @@ class ShardWriter::State {
         header_(ShardHeader(plan.format(), records_)),
         trailer_(ShardTrailer(plan.format())),
         summer_(plan, header_),
-        backslashes_(plan.format()),
         file_(StorageFor(folder).Create(JoinPath(folder, StoredShardName(plan, shard)))) {
     file_->ExpectSize(plan.record_bytes() / plan.shards());
     if (IsParquet(plan.format())) {
@@ -51,7 +50,6 @@ class ShardWriter::State {
     if (!parquet_) Write(trailer_);
     pb::WrittenShard written = summer_.Finish(trailer_);
     written.set_shard(shard_);
-    written.set_backslashes(backslashes_.found());
     written.set_stored_bytes(written.bytes());
     if (frames_) {
       const std::vector<uint64_t> offsets = frames_->Finish();
@@ -68,7 +66,6 @@ class ShardWriter::State {
 
  private:
   void Write(std::string_view bytes) {
-    backslashes_.Add(bytes);
     if (frames_) {
       frames_->Append(bytes);
     } else {
@@ -81,7 +78,6 @@ class ShardWriter::State {
   std::string header_;
   std::string trailer_;
   ShardSummer summer_;
-  BackslashFinder backslashes_;
   std::unique_ptr<FileWriter> file_;
   std::optional<FrameWriter> frames_;
   std::unique_ptr<ParquetWriter> parquet_;
@@ -119,7 +115,6 @@ Descriptions WriteIndex(FileWriter& index, const std::string& folder, const pb::
                     .records = plan.records(),
                     .mix = plan.mix()};
   manifest.shards.reserve(plan.shards());
-  uint32_t backslashes = 0;
   index.ExpectSize(plan.record_bytes() / kRecordBytesPerIndexByte);
   index.Append(IndexHeader(plan));
   for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
@@ -132,10 +127,8 @@ Descriptions WriteIndex(FileWriter& index, const std::string& folder, const pb::
       throw Error(ErrorKind::kCorrupt, "{}: the notes on shard {} do not fit it", folder, shard);
     }
     index.Append(part.index());
-    backslashes |= part.backslashes();
   }
-  return {.card = DatasetCardYaml(plan.format(), manifest, backslashes),
-          .manifest = ManifestJson(manifest)};
+  return {.card = DatasetCardYaml(plan.format(), manifest), .manifest = ManifestJson(manifest)};
 }
 
 }  // namespace eshuf

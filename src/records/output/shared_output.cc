@@ -7,7 +7,6 @@
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/parquet_header.h"
-#include "records/input/source.h"
 #include "records/output/dataset_card.h"
 #include "records/output/output_reader.h"
 #include "records/output/parquet_shards.h"
@@ -70,22 +69,6 @@ bool HasSchemaOf(const std::string& folder, const pb::Format& format, const Mani
   return false;
 }
 
-uint32_t BackslashesIn(const std::string& folder, const pb::OutputPlan& plan,
-                       const Manifest& manifest) {
-  uint32_t found = 0;
-  std::string bytes(kShardFrameBytes, '\0');
-  for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
-    const auto file = StorageFor(folder).Stat(JoinPath(folder, manifest.shards[shard].name));
-    if (!file) throw NotWritten(folder, shard);
-    Source source(*file, {.decoder_bytes_max = kShardFrameBytes},
-                  plan.zstd() ? Compression::kZstd : Compression::kNone, 0);
-    BackslashFinder finder(plan.format());
-    while (const size_t count = source.Read(bytes)) finder.Add({bytes.data(), count});
-    found |= finder.found();
-  }
-  return found;
-}
-
 // An attempt may have begun one after another had completed that file, and then have been killed.
 void AbortUnfinishedUploads(const std::string& folder, const Manifest& manifest) {
   std::vector<std::string_view> names = {kIndexName};
@@ -126,7 +109,7 @@ bool SharedOutput::IsFinished() const {
   if (!found) return false;
   if (Sha256(*found) != manifest_hash_) throw Occupied(folder(), "another manifest");
   if (IsParquet(plan_.format()) &&
-      !Has(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, 0)) &&
+      !Has(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_)) &&
       !HasSchemaOf(folder(), plan_.format(), manifest_)) {
     throw Occupied(folder(), "these rows, but perhaps with another schema");
   }
@@ -355,20 +338,6 @@ void SharedOutput::FitIndexToShards() const {
   static_cast<void>(PublishIndexFromNotes());
 }
 
-// The shards are read only if the card depends on them, and is none that they could have given.
-void SharedOutput::MendCard() const {
-  std::set<std::string> cards;
-  for (uint32_t backslashes = 0; backslashes <= BackslashFinder::kAnywhere; ++backslashes) {
-    cards.insert(DatasetCardYaml(plan_.format(), manifest_, backslashes));
-    if (!BackslashFinder(plan_.format()).looks()) break;
-  }
-  if (std::ranges::any_of(cards, [&](const auto& card) { return Has(kDatasetCardName, card); })) {
-    return;
-  }
-  const uint32_t backslashes = cards.size() > 1 ? BackslashesIn(folder(), plan_, manifest_) : 0;
-  PublishText(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, backslashes));
-}
-
 void SharedOutput::Finish() const {
   RequireNoOtherShards();
   bool was_finished = IsFinished();
@@ -384,7 +353,7 @@ void SharedOutput::Finish() const {
   Storage& storage = StorageFor(folder());
   if (was_finished) {
     FitIndexToShards();
-    MendCard();
+    PublishText(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_));
   }
   static_cast<void>(RemoveUnfinishedFiles());
   if (IsS3Url(folder())) AbortUnfinishedUploads(folder(), manifest_);

@@ -71,7 +71,6 @@ class SharedOutput {
   void PublishText(std::string_view name, std::string_view text) const;
   [[nodiscard]] std::string PublishIndexFromNotes() const;
   void FitIndexToShards() const;
-  void MendCard() const;
   [[nodiscard]] bool RemoveUnfinishedFiles() const;
 
   pb::OutputPlan plan_;
