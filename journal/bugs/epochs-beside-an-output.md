@@ -13,7 +13,6 @@ another has, or as all the others have. A first fix compared only their sizes, a
 To refuse any two would have stopped `shuffle data/a data/b -o data/both`. The other refusal stays, since
 that command is what a shell makes of `data/*`, but its advice now works.
 
-**Test.** `test_a_glob_takes_in_no_epoch_beside_the_output_that_it_was_made_of` and
-`test_the_refusal_of_an_output_beside_a_source_says_how_to_read_both` in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** Different outputs with equal counts of records were refused too. See `outputs-of-equal-size-refused.md`.

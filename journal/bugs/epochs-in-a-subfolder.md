@@ -9,6 +9,6 @@
 **Fix.** An output counts if the new one goes anywhere under its parent, or under the folder in which a quoted glob begins.
 `'OUTPUT/shard-*'` names an output on purpose, as its folder does.
 
-**Test.** `test_a_glob_takes_in_no_epoch_from_a_deeper_folder` in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** To read two outputs that a glob has found along with other data, the new output must lie outside their folder, and no longer just deeper.

@@ -12,6 +12,6 @@ enough, and a tester (a model) showed that this refused the first shards of two 
 The tester also found the same doubling with `data/*/*`, which names the outputs' folders. Those count too if they are all that their parents hold, and those all the folders beside each other.
 Empty ones do not count, since another tester (a model) hid the glob with a `mkdir`.
 
-**Test.** `test_a_shells_glob_takes_in_no_epoch_from_the_folder_of_another_run` in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** To read an output along with one that was made of it, name their folders, or write outside their common folder.

@@ -9,6 +9,6 @@
 **Fix.** Whole outputs are always compared. My first fix compared those whose count was a sum of others'. A tester (a model) then deleted the oldest week,
 and no sum fitted. A week that is left still lies wholly in the epoch, so looking finds it.
 
-**Test.** `test_a_glob_takes_in_no_epoch_of_some_of_its_outputs` in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** If a glob finds several outputs beside the new one, they are read once more. An output whose first 32 records all occur in the others is refused there.

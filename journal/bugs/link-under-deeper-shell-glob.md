@@ -10,6 +10,6 @@ compressed copy under such a glob, and a shell's `**`, which names folders and a
 **Fix.** All local inputs that a shell could have made are checked together, and one file under two names is refused. So
 is a folder whose files are all named too. The same path may still be given twice, and a quoted glob is checked alone.
 
-**Test.** `test_a_shells_deeper_glob_reaches_no_file_twice` and the two tests after it in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** To read a file under two names on purpose, one of them must be a quoted glob.

@@ -11,8 +11,7 @@ doubled its records too.
 `FOLDER/*`, and both are checked for files that they reach twice. Refusing by where the new output goes was dropped: it
 would refuse `shuffle out new.jsonl -o out2`.
 
-**Test.** `test_a_shells_deeper_glob_takes_in_no_earlier_output` and `test_a_shells_glob_reaches_no_file_twice` in
-`tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** `out/shard-* new.jsonl` must become `out new.jsonl`.
 

@@ -9,6 +9,6 @@
 **Fix.** Inputs that are all the visible entries of one folder are also checked as that folder. Nothing else tells a
 shell's glob from names given on purpose.
 
-**Test.** `test_a_shells_glob_takes_in_no_earlier_output` in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** An output can no longer be read with other data if those are all that their folder holds. Move one of them.

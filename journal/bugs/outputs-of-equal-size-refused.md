@@ -10,8 +10,7 @@
 sizes in bytes was set aside, since rows of tokens are all of one size. Samples of WebDataset are compared without their keys. If
 a glob takes only some shards, the counts still decide.
 
-**Test.** `test_a_glob_takes_in_two_outputs_of_as_many_other_records`, `test_an_epoch_of_samples_is_known_under_new_keys` and
-`test_a_glob_of_some_shards_takes_in_no_epoch_of_their_output` in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** Such a command reads its input once more, on one thread. Two outputs of equal counts that consist of the same few values
 are still refused.

@@ -9,4 +9,4 @@
 **Why it is open.** Undoing that fix would double records in silence, and this refusal names two ways round it. An older test had such
 overlapping outputs. I gave them distinct records, and the tester rightly called that weaker, so its case is the test below.
 
-**Test.** `test_a_glob_reads_an_output_beside_one_that_has_all_its_records` in `tests/open/test_open_caveats.py`, which is expected to fail.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.

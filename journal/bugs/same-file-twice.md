@@ -10,7 +10,6 @@
 suffix of compression. Only files of equal size and time need a second `stat`. For several inputs, see
 `link-under-deeper-shell-glob.md`.
 
-**Test.** `test_one_input_reaches_no_file_twice_by_a_link` and `test_one_input_reads_no_file_beside_its_compressed_copy`
-in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** Equal files that a tool has hard-linked to save space are refused too.

@@ -9,6 +9,6 @@
 **Fix.** The inputs of each folder are judged by themselves. Counts of records cannot clear two outputs if there are other
 inputs too, so `shuffle` then writes none beside them.
 
-**Test.** `test_a_second_input_hides_no_shells_glob` in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** To read such an output along with the data beside it, give it as `'OUTPUT/shard-*'`.

@@ -8,6 +8,6 @@
 
 **Fix.** A folder is refused if all its subfolders that hold files are inputs too. At first every deeper folder had to be one, but a shell does not follow links there.
 
-**Test.** `test_a_shells_glob_of_folders_reads_no_folder_beside_those_in_it` in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** To read a folder and its only subfolder on purpose, give weights or repeats.

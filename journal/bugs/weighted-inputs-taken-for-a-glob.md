@@ -9,6 +9,6 @@ nothing else.
 
 **Fix.** With a weight or a repeat for each, the inputs are taken as meant. So are those of `audit`, which only compares.
 
-**Test.** `test_inputs_with_a_weight_each_are_no_shells_glob` in `tests/local/test_listing.py`.
+**Since then.** [One rule](../one-set.md) has replaced this check, with its cost and its gaps. Its tests are in `tests/local/test_one_set.py`.
 
 **Cost.** Nothing. Without such numbers the list still cannot be told from `data/*`, and is refused.

@@ -3,7 +3,6 @@
 #include <malloc.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <memory>
 #include <set>
 #include <span>
@@ -19,7 +18,6 @@
 #include "records/format/text/csv_header.h"
 #include "records/input/input.h"
 #include "records/input/key_ledger.h"
-#include "records/input/own_output.h"
 #include "records/input/parquet_library.h"
 #include "records/order/job_key.h"
 #include "records/order/shards.h"
@@ -42,32 +40,11 @@ std::string ScratchFolder(const LocalShuffleOptions& options, const OutputDraft&
   return IsS3Url(options.output) ? TemporaryFolder() : draft.folder();
 }
 
-// Whoever gives a number for each input has counted them.
-bool EachIsMeant(const LocalShuffleOptions& options) {
-  return std::max(options.mix.repeats.size(), options.mix.weights.size()) > 1;
-}
-
-// Writing each epoch into the input's folder would shuffle all earlier epochs in with the data.
-void RefuseEarlierOutput(const LocalShuffleOptions& options, const Inputs& inputs,
-                         const ReadLimits& limits) {
-  const auto as_folder = [](const std::string& path) {
-    return JoinPath(
-        IsS3Url(path) ? path
-                      : std::filesystem::weakly_canonical(std::filesystem::absolute(path)).string(),
-        "");
-  };
-  const std::string output = as_folder(options.output);
-  for (const auto& [input, earlier] : inputs.output_below) {
-    if (!output.starts_with(as_folder(input))) continue;
-    throw Error(ErrorKind::kInvalid,
-                "{} is an earlier output, and would be read as part of the input {}. Keep outputs "
-                "outside the input, or name the inputs one by one",
-                earlier, input);
-  }
-  if (EachIsMeant(options)) return;
-  RefuseEpochsOfOneOutput(options.inputs, inputs, limits, [&](std::string_view folder) {
-    return output.starts_with(as_folder(folder.empty() ? "." : std::string(folder)));
-  });
+Sets SetsAllowed(const LocalShuffleOptions& options) {
+  if (options.several_sets) return Sets::kSeveral;
+  // Whoever gives a number for each input has counted them.
+  const bool counted = std::max(options.mix.repeats.size(), options.mix.weights.size()) > 1;
+  return counted ? Sets::kOneForEachInput : Sets::kOne;
 }
 
 // A job on these inputs as datasets has other new keys, and neither's may change. Single files, as
@@ -115,7 +92,7 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
   };
   Inputs inputs = (as_sources ? ListSources : ListInputs)(
       options.inputs, options.format,
-      {EachIsMeant(options), ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
+      {SetsAllowed(options), ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
   RefuseNamesakesApart(options, inputs);
   options.on_listed();
   count(inputs.files.size(), PathBytes(inputs.files));
@@ -157,7 +134,6 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
         std::make_unique<Mixer>(options.mix, options.inputs, inputs, options.seed, options.epoch);
   }
   Budget budget = MakeBudget(request, plain);
-  RefuseEarlierOutput(options, inputs, budget.large_limits());
   OutputDraft draft(options.output);
   CheckShardsAmong(inputs.files, request.memory_bytes, budget.threads());
   const std::string scratch_folder = ScratchFolder(options, draft);

@@ -23,6 +23,7 @@ struct LocalShuffleOptions {
   std::optional<uint64_t> shards;
   MixRequest mix;      // Each input is a source.
   std::string format;  // Empty to follow the file names.
+  bool several_sets = false;
   bool zstd = false;
   std::optional<uint64_t> memory_bytes;  // For the whole process; by default half of what it may.
   std::optional<unsigned> threads;       // By default one for each core.

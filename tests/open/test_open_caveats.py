@@ -102,13 +102,3 @@ def test_a_part_that_fits_is_taken_beside_the_leftovers_of_another(start_cluster
                 assert small.poll() is None
         finally:
             small.kill()
-
-
-@open_bug("an output whose records are all in another looks like one that an epoch was made of")
-def test_a_glob_reads_an_output_beside_one_that_has_all_its_records(eshuf, tmp_path):
-    for count in 10, 14:
-        lines = b"".join(b"%d\n" % number for number in range(count))
-        eshuf.run("shuffle", "-", "-o", tmp_path / f"data/of-{count}", input=lines)
-    result = eshuf.attempt("shuffle", tmp_path / "data/*", "-o", tmp_path / "data/both")
-    with the_bug():
-        assert result.returncode == 0

@@ -159,8 +159,9 @@ def test_folders_of_partitions_become_columns(shuffle, tmp_path):
     root = tmp_path / "user=al/table"
     pq.write_to_dataset(table, root, ["lang", "year"], basename_template="00000{i}_0")
     expected = shuffled(pa.concat_tables([table, table[2:]]))
-    assert read(shuffle(root, root / "lang=fr")) == expected
-    assert read(shuffle(root / "*/*/0*", root / "lang=fr/year=2/000000_0", output="b")) == expected
+    assert read(shuffle(root, root / "lang=fr", flags=["--several-sets"])) == expected
+    inputs = root / "*/*/0*", root / "lang=fr/year=2/000000_0"
+    assert read(shuffle(*inputs, output="b", flags=["--several-sets"])) == expected
 
 
 @pytest.mark.parametrize("ending", ["", "/0.parquet", "/*.parquet"])

@@ -143,7 +143,7 @@ void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifes
                         const pb::Format& format, const RecordSource& output) {
   Inputs inputs =
       ListSources(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
-                  {.each_is_meant = true});
+                  {.sets = Sets::kSeveral});
   if (IsParquet(format)) inputs.format = format;  // For the version of its rows.
   // The inputs may have been loaded together, or each as a dataset or a part.
   if (inputs.namesakes_apart && !Explains(inputs, manifest, output)) {

@@ -36,6 +36,7 @@ struct Arguments {
   std::vector<std::string> inputs;
   std::string format;
   std::string part = "0/1";
+  bool several_sets = false;
   bool in_place = false;
   bool json = false;
 };
@@ -105,7 +106,8 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
 void Add(const Arguments& arguments) {
   const AddOptions options = OptionsFor(arguments);
   Connection connection;
-  Inputs inputs = ListInputs(arguments.inputs, arguments.format);
+  Inputs inputs = ListInputs(arguments.inputs, arguments.format,
+                             {.sets = arguments.several_sets ? Sets::kSeveral : Sets::kOne});
   if (inputs.format.header().size() > kHeaderBytesMax) {
     throw Error(ErrorKind::kInvalid,
                 "{}: its {} {}, and a cluster keeps at most {}. `eshuf "
@@ -197,6 +199,8 @@ void AddDatasetCommands(CLI::App& app) {
   add->add_option("INPUT", arguments->inputs, "Files, folders, globs, s3:// URLs, or - for stdin")
       ->required();
   add->add_option("--format", arguments->format, "The format, if the file names do not settle it");
+  add->add_flag("--several-sets", arguments->several_sets,
+                "Read all files, even outputs beside other data, or copies of a file");
   add->add_flag("--in-place", arguments->in_place,
                 "Only index plain files that all workers see; they must then never change");
   add->add_option("--part", arguments->part, "Add part I of N, with I from 0")->type_name("I/N");

@@ -149,6 +149,8 @@ void AddShuffleCommand(CLI::App& app) {
                    "Count the inputs, show what the epoch would hold, and write nothing");
   command.add_option("--format", options.format,
                      fmt::format("{}; by default it follows the file names", kFormatNames));
+  command.add_flag("--several-sets", options.several_sets,
+                   "Read all files, even outputs beside other data, or copies of a file");
   command.add_option("--compress", arguments->compress, "Compress the shards")
       ->check(CLI::IsMember({"zstd"}));
   command.add_option("--memory", arguments->memory,

@@ -14,8 +14,7 @@
 #include "records/input/key_ledger.h"
 #include "records/input/own_output.h"
 #include "records/input/parquet_tables.h"
-#include "records/input/siblings.h"
-#include "records/input/splits.h"
+#include "records/input/split_text.h"
 #include "records/input/token_files.h"
 
 namespace eshuf {
@@ -33,7 +32,6 @@ void AddFiles(const std::string& path, Listing listing, bool sole_input, Inputs&
            (IsMetadataName(file.path()) || IsOwnManifest(file));
   });
   std::ranges::sort(listing.files, {}, &pb::InputFile::path);
-  CheckOutputsBelow(path, listing.files, inputs);
   std::ranges::move(listing.files, std::back_inserter(inputs.files));
   inputs.files_left_out += listing.left_out;
 }
@@ -190,17 +188,14 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
   }
   LeaveOutDescriptions(inputs);
   CheckStreamsDiffer(inputs.files);
-  if (!options.each_is_meant) CheckOutputsInShellGlob(paths, inputs.files);
   const std::vector<std::string> written = ShardFormats(inputs.files);
   if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
     SettleParquet(paths, format_name, options, inputs);
-    RefuseDoubles(paths, options.each_is_meant, inputs.files);
     return inputs;
   }
-  RefuseMixedSplits(paths, inputs.files);
-  RefuseDoubles(paths, options.each_is_meant, inputs.files);
   SettleFormat(format_name, written, inputs);
   if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);
+  RequireSets(options.sets, paths, inputs.files);
   if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {
     RefuseCutText(inputs.files);
   }

@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -16,6 +15,7 @@
 
 #include "records/format/format.pb.h"
 #include "records/format/skipped.h"
+#include "records/input/one_set.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -24,15 +24,12 @@ struct Inputs {
   pb::Format format;
   std::vector<pb::InputFile> files;  // In the order of their records.
   uint64_t files_left_out = 0;
-  // For an input that consists of folders of eshuf's output, one of those.
-  std::map<std::string, std::string> output_below;
   // The paths of two tars that get new keys, have one name and belong to different inputs, if any.
   std::optional<std::pair<std::string, std::string>> namesakes_apart;
 };
 
 struct ListingOptions {
-  // The paths are known not to come from a shell's glob, so they may overlap and include outputs.
-  bool each_is_meant = false;
+  Sets sets = Sets::kOne;
 
   // The rest keeps the listing within a command's memory.
   uint64_t bytes_max = UINT64_MAX;  // See FileListBytes.
@@ -44,8 +41,7 @@ struct ListingOptions {
   };
 };
 
-// Expands folders and globs, and settles the format. `format_name` is --format, or empty. Refuses
-// one that takes in an output of eshuf along with other data.
+// Expands folders and globs, and settles the format. `format_name` is --format, or empty.
 Inputs ListInputs(std::span<const std::string> paths, std::string_view format_name,
                   const ListingOptions& options = {});
 

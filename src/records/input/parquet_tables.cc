@@ -275,7 +275,7 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   const Roots roots(paths);
   RefuseLoggedTables(inputs.files, roots, /*settled=*/!format_name.empty());
   LeaveOutCompanions(inputs);
-  RefuseMixedSplits(paths, inputs.files);
+  RequireSets(options.sets, paths, inputs.files);
   inputs.format = ParseFormatName(kParquetName);
   const size_t at_once = options.footers_at_once(inputs.files);
   const pb::ParquetSchema schema = SchemaOfAll(inputs.files, roots, at_once);

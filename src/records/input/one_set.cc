@@ -1,0 +1,135 @@
+#include "records/input/one_set.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "records/files/posix_files.h"
+#include "records/format/file_names.h"
+#include "records/format/set_names.h"
+#include "records/input/own_output.h"
+#include "records/input/splits.h"
+#include "records/s3/location.h"
+#include "runtime/base/error.h"
+
+namespace eshuf {
+namespace {
+
+using Files = std::span<const pb::InputFile* const>;
+
+[[noreturn]] void Refuse(std::string_view sets) {
+  throw Error(ErrorKind::kInvalid,
+              "the inputs are several sets of files: {}. Leave one out. To read them all, add "
+              "--several-sets",
+              sets);
+}
+
+// Epochs that are written beside their data are found by the next run's glob.
+void CheckOutputs(Files files) {
+  std::map<std::string_view, bool> has_manifest;
+  const auto output_of = [&](const pb::InputFile* file) -> std::optional<std::string_view> {
+    if (!LastComponent(file->path()).starts_with("shard-")) return std::nullopt;
+    const auto [folder, first] = has_manifest.try_emplace(FolderOf(file->path()));
+    if (first) folder->second = HasOwnManifest(folder->first);
+    return folder->second ? std::optional(folder->first) : std::nullopt;
+  };
+  const auto shard = std::ranges::find_if(files, [&](auto file) { return !!output_of(file); });
+  if (shard == files.end()) return;
+  const std::string_view output = FolderOf((*shard)->path());
+  for (const pb::InputFile* file : files) {
+    if (output_of(file) == output) continue;
+    Refuse(fmt::format("{} is an earlier output, which may have the records of {}",
+                       output.empty() ? "./" : output, output_of(file).value_or(file->path())));
+  }
+}
+
+void CheckSeries(Files files) {
+  std::map<std::string, std::pair<uint64_t, std::string_view>> counts;
+  std::map<std::pair<std::string, uint64_t>, std::string_view> numbers;
+  for (const pb::InputFile* file : files) {
+    const std::string& path = file->path();
+    const std::optional<PlaceInSeries> place = PlaceInSeriesOf(path);
+    if (!place) continue;
+    const auto [count, first] = counts.try_emplace(place->series, place->count, path).first->second;
+    const auto [taken, is_new] = numbers.try_emplace({place->series, place->number}, path);
+    if (is_new && count == place->count) continue;
+    Refuse(fmt::format("by their numbers, {} and {} belong to two versions of the same data",
+                       is_new ? first : taken->second, path));
+  }
+}
+
+void CheckCopies(Files files) {
+  std::map<std::string, std::string_view, std::less<>> paths;  // By their names when decoded.
+  const auto refuse = [](std::string_view original, std::string_view copy) {
+    Refuse(original == copy
+               ? fmt::format("two of them hold {}", copy)
+               : fmt::format("by their names, {} and {} are copies of one file", original, copy));
+  };
+  for (const pb::InputFile* file : files) {
+    const auto [taken, first] = paths.try_emplace(DecodedPath(file->path()), file->path());
+    if (!first) refuse(taken->second, file->path());
+  }
+  for (const auto& [decoded, path] : paths) {
+    for (const std::string& name : OriginalsOf(decoded)) {
+      if (const auto original = paths.find(name); original != paths.end()) {
+        refuse(original->second, path);
+      }
+    }
+  }
+}
+
+// Only files of one size and time need a second `stat`.
+void CheckLinks(Files files) {
+  std::map<std::pair<uint64_t, std::string_view>, std::vector<const pb::InputFile*>> alike;
+  for (const pb::InputFile* file : files) {
+    if (file->size() == 0 || IsS3Url(file->path())) continue;
+    alike[{file->size(), file->version()}].push_back(file);
+  }
+  for (const auto& [size_and_time, group] : alike) {
+    std::map<std::pair<dev_t, ino_t>, std::string_view> paths;
+    for (size_t i = 0; group.size() > 1 && i < group.size(); ++i) {
+      const std::string& path = group[i]->path();
+      const std::optional<struct stat> status = posix::Status(path);
+      if (!status) throw SystemError(ENOENT, path);
+      const auto [taken, first] = paths.try_emplace({status->st_dev, status->st_ino}, path);
+      if (!first) Refuse(fmt::format("{} and {} are the same file", taken->second, path));
+    }
+  }
+}
+
+void CheckCompanions(Files files) {
+  std::set<std::string_view> folders;
+  for (const pb::InputFile* file : files) {
+    std::string_view folder = FolderOf(file->path());
+    while (!folder.empty() && folders.insert(folder).second) folder = FolderOf(folder);
+  }
+  for (const std::string_view folder : folders) {
+    const std::optional<std::string> data = DataFolderBeside(folder);
+    if (!data || !folders.contains(*data)) continue;
+    Refuse(fmt::format("by its name, {} describes or repeats the records of {}", folder, *data));
+  }
+}
+
+}  // namespace
+
+void RequireSets(Sets allowed, std::span<const std::string> paths,
+                 std::span<const pb::InputFile> files) {
+  if (allowed == Sets::kSeveral) return;
+  RefuseMixedSplits(paths, files);
+  std::map<std::string_view, size_t> times_given;
+  std::vector<size_t> set_of_input;
+  for (const std::string& path : paths) {
+    set_of_input.push_back(allowed == Sets::kOne ? times_given[path]++ : set_of_input.size());
+  }
+  std::map<size_t, std::vector<const pb::InputFile*>> sets;
+  for (const pb::InputFile& file : files) sets[set_of_input[file.source()]].push_back(&file);
+  for (const auto& [number, set] : sets) {
+    for (const auto check : {CheckCopies, CheckLinks, CheckOutputs, CheckSeries, CheckCompanions}) {
+      check(set);
+    }
+  }
+}
+
+}  // namespace eshuf
