@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No coordinator gives the cluster's health. Scraping needs the administrator's token."
+      - alert: EshufUnhealthy
+        expr: max(eshuf_healthy) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has a problem. `eshuf health` names it."
       - alert: EshufNoQuorum
         expr: max(eshuf_metadata_quorum) == 0
         for: 1m

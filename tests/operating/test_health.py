@@ -226,6 +226,7 @@ HEALTHY = {
 TROUBLES = {
     "EshufCoordinatorUnscraped": {'up{job="eshuf",instance="a"}': 0},
     "EshufNoMetrics": {"eshuf_healthy": "_"},
+    "EshufUnhealthy": {"eshuf_healthy": 0},
     "EshufNoQuorum": {"eshuf_metadata_quorum": 0},
     "EshufMetadataMemberDown": {'eshuf_metadata_member_voting{member="a"}': 0},
     "EshufMetadataFull": {"eshuf_metadata_full": 1},

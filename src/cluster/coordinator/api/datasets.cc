@@ -1,18 +1,22 @@
 // /v1/datasets: listing and removing.
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
+#include <string>
 
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/coordinator/heal/report.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
 namespace {
 
 Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
-                              const pb::DatasetRecord& dataset) {
+                              const pb::DatasetRecord& dataset,
+                              const std::set<std::string>& damaged) {
   const bool own = dataset.team() == caller.team.name();
   const bool ready = dataset.state() == pb::DatasetRecord::READY;
   nlohmann::json json = {{"name", own ? dataset.name() : dataset.team() + '/' + dataset.name()},
@@ -23,6 +27,7 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
                          {"created", dataset.created()},
                          {"shared_with", dataset.shared_with()}};
   if (ready) {
+    if (damaged.contains(IdText(dataset.id()))) json["state"] = "damaged";
     const pb::DatasetContents& contents = dataset.contents();
     json.update({{"format", contents.format().name()},
                  {"records", contents.records()},
@@ -37,20 +42,23 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
 }
 
 // An upload is not a dataset yet, so it is listed apart.
-Task<HttpResponse> List(Datasets& datasets, const ApiCall& call) {
+Task<HttpResponse> List(Catalog& catalog, const ApiCall& call) {
+  Datasets& datasets = catalog.datasets;
+  const std::set<std::string> damaged = co_await ReadDamaged(catalog.meta);
   nlohmann::json json = {{"datasets", nlohmann::json::array()},
                          {"uploads", nlohmann::json::array()}};
   for (const StoredDataset& dataset : co_await datasets.List(call.caller)) {
-    nlohmann::json one = co_await Describe(datasets, call.caller, dataset.record);
+    nlohmann::json one = co_await Describe(datasets, call.caller, dataset.record, damaged);
     json[dataset->state() == pb::DatasetRecord::READY ? "datasets" : "uploads"].push_back(
         std::move(one));
   }
   co_return JsonResponse(json);
 }
 
-Task<HttpResponse> Get(Datasets& datasets, const ApiCall& call) {
-  const StoredDataset dataset = co_await datasets.Find(call.caller, call.arguments[0]);
-  co_return JsonResponse(co_await Describe(datasets, call.caller, dataset.record));
+Task<HttpResponse> Get(Catalog& catalog, const ApiCall& call) {
+  const StoredDataset dataset = co_await catalog.datasets.Find(call.caller, call.arguments[0]);
+  const std::set<std::string> damaged = co_await ReadDamaged(catalog.meta);
+  co_return JsonResponse(co_await Describe(catalog.datasets, call.caller, dataset.record, damaged));
 }
 
 // The jobs that have the dataset's records, or will. Those that the caller may not see are counted.
@@ -103,9 +111,8 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
 }  // namespace
 
 void AddDatasetRoutes(CoordinatorContext& coordinator) {
-  Datasets& datasets = coordinator.catalog.datasets;
-  coordinator.router.Add("GET", "/v1/datasets", Access::kRead, datasets, List);
-  coordinator.router.Add("GET", "/v1/datasets/{}", Access::kRead, datasets, Get);
+  coordinator.router.Add("GET", "/v1/datasets", Access::kRead, coordinator.catalog, List);
+  coordinator.router.Add("GET", "/v1/datasets/{}", Access::kRead, coordinator.catalog, Get);
   coordinator.router.Add("DELETE", "/v1/datasets/{}", Access::kWrite, coordinator, Remove);
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/store/remote_blobs.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kWidthMax = 1024;
 constexpr size_t kHostsForEachTrickle = 32;
 constexpr size_t kDestinationsCompared = 16;
+constexpr Duration kWatchPause = 250ms;
 
 // When so many workers have failed to fetch a blob, the fault is likely with its holders.
 constexpr size_t kTriesMax = 4;
@@ -26,6 +28,15 @@ size_t SendsAtOnce(const Member& worker) {
 
 }  // namespace
 
+Task<> CopyBatch::Run(Task<> copies) { return Race(*host_, std::move(copies), Watch()); }
+
+Task<> CopyBatch::Watch() {
+  do {
+    co_await host_->Sleep(kWatchPause);
+    called_off_ |= is_outdated_();
+  } while (!called_off_ || under_way_ > 0);
+}
+
 class Copier::Passage {
  public:
   explicit Passage(Gate& gate) : gate_(&gate) { ++gate.load; }
@@ -33,8 +44,7 @@ class Copier::Passage {
   Passage& operator=(const Passage&) = delete;
   ~Passage() {
     --gate_->load;
-    if (entered_) --gate_->running;
-    gate_->line.WakeFirst();
+    Leave();
   }
 
   Task<> Enter(Urgency urgency) {
@@ -42,6 +52,11 @@ class Copier::Passage {
     while (gate_->running >= gate_->limit || !place.first()) co_await place.Wait();
     ++gate_->running;
     entered_ = true;
+  }
+
+  void Leave() {
+    if (std::exchange(entered_, false)) --gate_->running;
+    gate_->line.WakeFirst();
   }
 
  private:
@@ -63,7 +78,9 @@ void Copier::SetLargeJobsRunning(bool running) {
 bool Copier::HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency) const {
   if (worker.heartbeat.disk_unwritable()) return false;
   const Disks& disks = fleet_.roster.disks();
-  if (urgency == Urgency::kLastCopy) return disks.HasRoom(worker.id(), blob.size(), DiskUse::kWork);
+  if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kLastCopy) {
+    return disks.HasRoom(worker.id(), blob.size(), DiskUse::kWork);
+  }
   // A segment is not spread over machines, and can be half as large as a worker's memory.
   const uint64_t for_rebuilds =
       std::max(kRebuildWrites * bytes_lost_ / std::max(fleet_.roster.Machines(), 1U),
@@ -93,7 +110,8 @@ const Member* Copier::ChooseDestination(const pb::Blob& blob, std::span<const Wo
 }
 
 Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
-                            std::function<const Member*()> choose, Duration limit) {
+                            std::function<const Member*()> choose, CopyBatch* batch,
+                            Duration limit) {
   Roster& roster = fleet_.roster;
   std::erase_if(sources, [&](WorkerId source) { return !roster.IsLive(source); });
   if (sources.empty()) co_return false;
@@ -102,7 +120,13 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
   Passage out(sending_[sources.front()]);
   co_await out.Enter(urgency);
   Passage trickle(beside_jobs_);
-  if (urgency > Urgency::kLastCopy) co_await trickle.Enter(urgency);
+  if (urgency >= Urgency::kDataset) {
+    // While it waits for the trickle, it must not keep a last copy from its source.
+    const bool trickles = beside_jobs_.limit != SIZE_MAX;
+    if (trickles) out.Leave();
+    co_await trickle.Enter(urgency);
+    if (trickles) co_await out.Enter(urgency);
+  }
 
   std::vector<pb::Peer> peers;
   for (const WorkerId source : sources) {
@@ -115,10 +139,13 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
   Passage in(receiving_[destination->id()]);
   co_await in.Enter(urgency);
   if (!destination->live || !HasRoom(*destination, blob, urgency)) co_return false;
+  if (batch != nullptr && batch->called_off()) co_return false;
 
   roster.disks().Charge(destination->id(), blob.size());
+  if (batch != nullptr) ++batch->under_way_;
   const Result<> copied = co_await Try(Within(
       fleet_.host, limit, "a copy", CopyRemoteBlob(fleet_.rpc, destination->peer(), blob, peers)));
+  if (batch != nullptr) --batch->under_way_;
   if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination->id());
   if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination->id());
   if (copied.ok()) bytes_copied_ += blob.size();
@@ -126,7 +153,8 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
 }
 
 Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<WorkerId> sources,
-                                           std::vector<WorkerId> apart, Urgency urgency) {
+                                           std::vector<WorkerId> apart, Urgency urgency,
+                                           CopyBatch* batch) {
   const size_t machines = fleet_.roster.MachinesUsable();
   for (std::set<WorkerId> tried; tried.size() < kTriesMax;) {
     const Member* destination = nullptr;
@@ -139,7 +167,8 @@ Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<Wor
     const Duration limit = urgency == Urgency::kCommit && has_rivals
                                ? (500ms + (1s * blob.size() / kMiB)) * (1 << tried.size())
                                : kUnhurried;
-    if (co_await Transfer(blob, sources, urgency, choose, limit)) co_return destination->id();
+    if (co_await Transfer(blob, sources, urgency, choose, batch, limit))
+      co_return destination->id();
     if (destination == nullptr) break;
     tried.insert(destination->id());
   }
@@ -147,9 +176,9 @@ Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<Wor
 }
 
 Task<bool> Copier::CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources,
-                          const Member& destination) {
-  return Transfer(blob, std::move(sources), Urgency::kEvening,
-                  [&destination] { return &destination; });
+                          const Member& destination, CopyBatch& batch) {
+  return Transfer(
+      blob, std::move(sources), Urgency::kEvening, [&destination] { return &destination; }, &batch);
 }
 
 }  // namespace eshuf

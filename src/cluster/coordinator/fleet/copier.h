@@ -10,6 +10,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "cluster/coordinator/fleet/fleet.h"
@@ -19,14 +20,39 @@
 
 namespace eshuf {
 
-// Copies are made in this order.
+// Copies are made in this order. Those from kDataset on only trickle while a large job runs.
 enum class Urgency : uint8_t {
-  kCommit,    // A job waits for it, so a worker that dawdles is given up for another.
-  kLastCopy,  // Of a dataset. It waits for no job, and may use the disks' reserve.
+  kCommit,        // A job waits for it, so a worker that dawdles is given up for another.
+  kLeavingBlock,  // Only draining workers have it. It may use the disks' reserve, as may the next.
+  kLastCopy,      // Of a block.
+  kLeavingSegment,  // Only draining workers have it.
   kDataset,
   kSmallEpoch,
   kLargeEpoch,
   kEvening,
+};
+
+// Copies that were planned together, and that something more urgent may overtake.
+class CopyBatch {
+ public:
+  CopyBatch(Host& host, std::function<bool()> is_outdated)
+      : host_(&host), is_outdated_(std::move(is_outdated)) {}
+
+  // Runs the task that asks for the copies. Once the plan is outdated, no more of them begin, and
+  // the task is cancelled when those under way have ended.
+  Task<> Run(Task<> copies);
+
+  [[nodiscard]] bool called_off() const { return called_off_; }
+
+ private:
+  friend class Copier;
+
+  Task<> Watch();
+
+  Host* host_;
+  std::function<bool()> is_outdated_;
+  bool called_off_ = false;
+  size_t under_way_ = 0;
 };
 
 // Several copies at once fill a link better than one, since each also waits for two disks.
@@ -39,10 +65,12 @@ class Copier {
   // Copies the blob from one of `sources` to a worker with room, on a machine that none of `apart`
   // is on. Returns that worker, or nothing if none could get it.
   Task<std::optional<WorkerId>> Copy(const pb::Blob& blob, std::vector<WorkerId> sources,
-                                     std::vector<WorkerId> apart, Urgency urgency);
+                                     std::vector<WorkerId> apart, Urgency urgency,
+                                     CopyBatch* batch = nullptr);
 
   // The same to one worker.
-  Task<bool> CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources, const Member& destination);
+  Task<bool> CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources, const Member& destination,
+                    CopyBatch& batch);
 
   // How many copies a caller should ask for at once to keep all links busy.
   [[nodiscard]] size_t Width() const;
@@ -73,7 +101,8 @@ class Copier {
 
   // `choose` is called when a source is free. It names the destination, or null for none.
   Task<bool> Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
-                      std::function<const Member*()> choose, Duration limit = kUnhurried);
+                      std::function<const Member*()> choose, CopyBatch* batch,
+                      Duration limit = kUnhurried);
 
   Fleet fleet_;
   Gate beside_jobs_;

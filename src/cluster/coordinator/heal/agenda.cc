@@ -37,10 +37,12 @@ void Agenda::Drop(Holding holding) {
   answered_.NotifyAll();
 }
 
-// Datasets come first, since they alone cannot be made again.
+// Until a look has told better, a holding is taken to need the most urgent copy that it can.
 void Agenda::Enqueue(Holding holding, Lane lane) {
-  std::deque<Holding>& line = lines_[static_cast<size_t>(lane)];
-  line.insert(holding.kind == Holding::kEpoch ? line.end() : line.begin(), holding);
+  const Urgency of_epoch = draining_ ? Urgency::kLeavingSegment : Urgency::kLargeEpoch;
+  const Urgency at_most = holding.kind == Holding::kEpoch ? of_epoch : Urgency::kLeavingBlock;
+  lines_[static_cast<size_t>(lane)].emplace(findings_.at(holding).put_off.value_or(at_most),
+                                            holding);
   enqueued_[static_cast<size_t>(lane)].NotifyAll();
 }
 
@@ -68,6 +70,22 @@ void Agenda::Compare(const Stock& stock) {
   }
 }
 
+void Agenda::Reconsider(bool draining) {
+  draining_ = draining;
+  for (const Lane lane : {Lane::kSmall, Lane::kLargeDataset, Lane::kLargeEpoch}) {
+    lines_[static_cast<size_t>(lane)].clear();
+  }
+  for (auto& [holding, finding] : findings_) {
+    finding.put_off.reset();
+    if (finding.due_ && !finding.busy_) Enqueue(holding, finding.listed.lane);
+  }
+}
+
+bool Agenda::WaitsBefore(Lane lane, Urgency urgency) const {
+  const auto& line = lines_[static_cast<size_t>(lane)];
+  return !line.empty() && line.begin()->first < urgency;
+}
+
 // A line may still name a holding that has been served meanwhile.
 bool Agenda::TryToBegin(Finding& finding, Lane lane) {
   if (finding.busy_) return false;
@@ -81,11 +99,10 @@ bool Agenda::TryToBegin(Finding& finding, Lane lane) {
 }
 
 Task<Holding> Agenda::Begin(Lane lane) {
-  std::deque<Holding>& line = lines_[static_cast<size_t>(lane)];
+  auto& line = lines_[static_cast<size_t>(lane)];
   while (true) {
     while (line.empty()) co_await enqueued_[static_cast<size_t>(lane)].Wait();
-    const Holding holding = line.front();
-    line.pop_front();
+    const Holding holding = line.extract(line.begin()).mapped();
     Finding* const finding = Find(holding);
     if (finding != nullptr && TryToBegin(*finding, lane)) co_return holding;
   }

@@ -5,7 +5,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -13,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/fleet/copier.h"
 #include "cluster/coordinator/heal/balance.h"
 #include "cluster/coordinator/heal/plan.h"
 #include "cluster/protocol/ids.h"
@@ -54,6 +54,10 @@ class Finding {
   [[nodiscard]] bool is_tidy() const {
     return tidy_fingerprint == fingerprint && tidy_gave_way == listed.gave_way;
   }
+  // From when a blob is lost until all have been found. To a new healer, lost ones are only away.
+  [[nodiscard]] bool IsDamaged(bool was_so) const {
+    return left.blobs_lost > 0 || (was_so && (!checked || failing || left.bytes_lost > 0));
+  }
 
   Listed listed;
 
@@ -68,7 +72,8 @@ class Finding {
   std::vector<std::pair<WorkerId, uint64_t>> stored_bytes;
   std::vector<OwnerId> sources;  // The datasets of an epoch that has lost segments.
 
-  Retry look;  // While something is amiss.
+  std::optional<Urgency> put_off;  // Of its next copy, if the last look made way for others.
+  Retry look;                      // While something is amiss.
   Retry rebuild;
   bool rebuild_has_failed = false;
 
@@ -110,7 +115,13 @@ class Agenda {
   // Asks for a look at each holding whose blobs are not what an earlier look found.
   void Compare(const Stock& stock);
 
-  // The next holding in the lane. No other look at it begins before End.
+  // After a change of the workers, any holding may need an urgent copy.
+  void Reconsider(bool draining);
+
+  // Whether a holding that may need a more urgent copy waits in the lane.
+  [[nodiscard]] bool WaitsBefore(Lane lane, Urgency urgency) const;
+
+  // The lane's most urgent holding. No other look at it begins before End.
   Task<Holding> Begin(Lane lane);
   void End(Holding holding);
 
@@ -125,8 +136,9 @@ class Agenda {
   bool TryToBegin(Finding& finding, Lane lane);
 
   Map findings_;
-  std::array<std::deque<Holding>, kLanes> lines_;
+  std::array<std::multimap<Urgency, Holding>, kLanes> lines_;
   std::array<Signal, kLanes> enqueued_;
+  bool draining_ = false;
   uint64_t requests_ = 0;
   std::set<uint64_t> unanswered_;
   size_t tidyings_due_ = 0;  // With those under way.

@@ -47,9 +47,28 @@ std::vector<OwnerId> SourcesOf(const Sight& sight) {
   return datasets;
 }
 
+std::function<bool()> WatchFleet(const Healer& healer) {
+  return [&healer, changes = healer.fleet_changes] { return healer.fleet_changes != changes; };
+}
+
+// A holding whose document is lost has lost all that it lists.
+Task<> CountLostDocuments(CoordinatorContext& coordinator, Holding holding, Finding& finding) {
+  const Inventory records = co_await ReadRecords(coordinator, holding);
+  SurveyScope scope{.owner = holding.owner};
+  const Survey survey =
+      co_await Survey::Take(coordinator.fleet, records.AllBlobs(), std::move(scope));
+  if (Shortfall lost = LostDocuments(records.pointers, survey); !lost.none()) finding.left = lost;
+}
+
 Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
+  Host& host = healer.coordinator.host;
+  const std::function<bool()> fleet_has_changed = WatchFleet(healer);
+  finding.put_off.reset();
   HealingPlan plan;
-  const Sight sight = co_await SeeAndPlan(healer, holding, plan);
+  Result<Sight> seen = co_await Try(SeeAndPlan(healer, holding, plan));
+  if (seen.Is(ErrorKind::kUnavailable))
+    co_await CountLostDocuments(healer.coordinator, holding, finding);
+  const Sight& sight = seen.value();
   finding.left = plan.left;
   finding.only_strays_on.clear();
   finding.fingerprint = sight.survey.fingerprint();
@@ -65,10 +84,18 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
     urgency = finding.listed.lane == Lane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
     healer.copier.RaiseBytesLost(plan.left.bytes_lost);
   }
-  if (co_await Mend(healer.coordinator, healer.copier, sight, plan, urgency, finding.left)) {
+  // However often the workers change, no more than half of the time goes into seeing.
+  const Instant earliest_end = host.Now() + (host.Now() - finding.begun);
+  Rivals rivals{
+      .fleet_has_changed = [&] { return host.Now() >= earliest_end && fleet_has_changed(); },
+      .wait_before = std::bind_front(&Agenda::WaitsBefore, &healer.agenda, finding.listed.lane)};
+  const Mended mended = co_await Mend(healer.coordinator, healer.copier, sight, plan, urgency,
+                                      std::move(rivals), finding.left);
+  if (!fleet_has_changed()) finding.put_off = mended.put_off;
+  if (mended.changed || mended.put_off) {
     healer.agenda.AskForLook(holding);
   } else if (plan.has_surplus_copies || (plan.has_leftovers && !finding.is_tidy())) {
-    finding.tidy.at = finding.tidy.at.value_or(healer.coordinator.host.Now() + kTidyDelay);
+    finding.tidy.at = finding.tidy.at.value_or(host.Now() + kTidyDelay);
     if (!plan.has_surplus_copies) finding.only_strays_on = sight.survey.holders();
   }
 }
@@ -90,6 +117,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
     finding.tidy_fingerprint = co_await DeleteLeftovers(coordinator, holding, std::move(workers));
     co_return;
   }
+  const std::function<bool()> fleet_has_changed = WatchFleet(healer);
   HealingPlan plan;
   const Sight sight = co_await SeeAndPlan(healer, holding, plan);
   // An epoch may have been given more copies on purpose, since it could not be rebuilt. But on full
@@ -100,7 +128,8 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
                      });
   uint64_t moved = 0;
   if (!leans && (moves != Moves::kNone || plan.has_surplus_copies)) {
-    moved = co_await Rearrange(coordinator, healer.copier, sight, healer.balance, moves);
+    moved = co_await Rearrange(coordinator, healer.copier, sight, healer.balance, moves,
+                               fleet_has_changed);
     healer.copies_moved += moved;
     if (moved > 0) coordinator.host.Log("evened_out", "{}: {}", IdText(holding.owner), moved);
   }

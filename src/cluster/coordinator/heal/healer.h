@@ -36,7 +36,8 @@ struct Healer {
   Balance balance{coordinator.fleet.roster};
   std::set<JobId> rebuilding;
   bool jobs_running = false;
-  uint64_t copies_moved = 0;  // To even out the workers.
+  uint64_t fleet_changes = 0;  // That the agenda has been told of.
+  uint64_t copies_moved = 0;   // To even out the workers.
 };
 
 }  // namespace eshuf

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/heal/mend.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -31,32 +32,47 @@ std::vector<WorkerId> ToList(const pb::Blob& blob, const Copies& copies, CopyCou
   return Joined(Joined(holders, copies.away), copies.gone);
 }
 
+// Of the next copy of a blob with so many good ones.
+Urgency UrgencyOf(size_t good, Urgency ordinary) {
+  if (ordinary != Urgency::kDataset) return good == 0 ? Urgency::kLeavingSegment : ordinary;
+  if (good == 0) return Urgency::kLeavingBlock;
+  return good == 1 ? Urgency::kLastCopy : ordinary;
+}
+
 struct Mender {
-  Task<> MendBlob(const std::string& serialized) {
+  // Gives the blob its next copy if it has just `level` good ones, and at the last level all.
+  Task<> MendBlob(const std::string& serialized, size_t level, bool is_last_level) {
+    if (batch.called_off()) co_return;
     pb::Blob blob;
     CHECK(blob.ParseFromString(serialized));
     Copies copies = sight.survey.Of(blob);
     only_spares &= std::ranges::equal(copies.good, blob.holders());
-    while (sight.counts.Missing(copies) > 0) {
-      const std::vector<WorkerId> sources = copies.Readable();
-      const bool is_last =
-          urgency == Urgency::kDataset && sources.size() == 1 && sight.counts.wanted > 1;
-      const std::optional<WorkerId> worker = co_await copier.Copy(
-          blob, sources, Joined(copies.good, copies.away), is_last ? Urgency::kLastCopy : urgency);
+    if (const auto earlier = made.find(blob.name()); earlier != made.end()) {
+      copies.good = Joined(copies.good, earlier->second);
+    }
+    if (copies.good.size() < level) co_return;  // An earlier level has tried in vain.
+    NoteChange(blob, ToList(blob, copies, sight.counts), changes);
+    while (sight.counts.Missing(copies) > 0 && (is_last_level || copies.good.size() == level)) {
+      const std::optional<WorkerId> worker =
+          co_await copier.Copy(blob, copies.Readable(), Joined(copies.good, copies.away),
+                               UrgencyOf(level, urgency), &batch);
       if (!worker) break;
       copies.good.push_back(*worker);
+      made[blob.name()].push_back(*worker);
+      NoteChange(blob, ToList(blob, copies, sight.counts), changes);
       ++copies_made;
       // The last one counts as missing until the next survey has found it listed.
       if (left.copies_missing > 1) --left.copies_missing;
       left.bytes_missing -= std::min(left.bytes_missing, blob.size());
     }
-    NoteChange(blob, ToList(blob, copies, sight.counts), changes);
   }
 
   Copier& copier;
   const Sight& sight;
   Urgency urgency;
   Shortfall& left;
+  CopyBatch batch;
+  std::map<std::string, std::vector<WorkerId>> made;  // By the blob's name.
   HolderChanges changes;
   uint64_t copies_made = 0;
   bool only_spares = sight.holding.kind == Holding::kEpoch;  // No listed copy was lost.
@@ -82,7 +98,7 @@ struct Mover {
   Task<> Move(const pb::Blob& blob, Balance::Move move) {
     if (roster.generation() != generation) co_return;
     std::vector<WorkerId> holders(blob.holders().begin(), blob.holders().end());
-    if (!co_await copier.CopyTo(blob, holders, *move.to)) co_return;
+    if (!co_await copier.CopyTo(blob, holders, *move.to, batch)) co_return;
     std::ranges::replace(holders, move.from, move.to->id());
     NoteChange(blob, holders, changes);
     ++moved;
@@ -94,7 +110,8 @@ struct Mover {
     for (const WorkerId keeper : keepers) {
       const Member& member = *roster.Find(keeper);
       if (Lists(blob, keeper) && !member.was_shaken) continue;
-      if (roster.generation() == generation && co_await copier.CopyTo(blob, good, member)) continue;
+      if (roster.generation() == generation && co_await copier.CopyTo(blob, good, member, batch))
+        continue;
       co_return NoteChange(blob, std::span(good).first(keepers.size()), changes);
     }
     NoteChange(blob, keepers, changes);
@@ -102,6 +119,7 @@ struct Mover {
 
   const Roster& roster;
   Copier& copier;
+  CopyBatch batch;
   uint64_t generation = roster.generation();
   HolderChanges changes;
   uint64_t moved = 0;
@@ -109,26 +127,49 @@ struct Mover {
 
 }  // namespace
 
-Task<bool> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
-                const HealingPlan& plan, Urgency urgency, Shortfall& left) {
-  Mender mender{.copier = copier, .sight = sight, .urgency = urgency, .left = left};
-  co_await ForEach(coordinator.host, plan.to_mend.size(), copier.Width(),
-                   [&](size_t index) { return mender.MendBlob(plan.to_mend[index]); });
-  if (coordinator.fleet.roster.MachinesWritable() >= sight.document_counts.possible) {
-    mender.changes.insert(plan.to_save.begin(), plan.to_save.end());
+Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
+                  const HealingPlan& plan, Urgency urgency, Rivals rivals, Shortfall& left) {
+  Mender mender{.copier = copier,
+                .sight = sight,
+                .urgency = urgency,
+                .left = left,
+                .batch = {coordinator.host, rivals.fleet_has_changed}};
+  const bool can_save =
+      coordinator.fleet.roster.MachinesWritable() >= sight.document_counts.possible;
+  Mended mended;
+  std::vector<const std::string*> blobs;
+  for (size_t level = 0; level < plan.to_mend.size() && !mended.put_off; ++level) {
+    for (const std::string& blob : plan.to_mend[level]) blobs.push_back(&blob);
+    if (blobs.empty()) continue;
+    // What has been rescued from draining workers is listed at once, in a document that stays.
+    const bool has_rescued = (level == 1 && mender.copies_made > 0) ||
+                             (level > 0 && plan.document_is_leaving && can_save);
+    if (has_rescued || rivals.wait_before(UrgencyOf(level, urgency))) {
+      mended.put_off = UrgencyOf(level, urgency);
+      break;
+    }
+    const auto mend = [&](size_t index) {
+      return mender.MendBlob(*blobs[index], level, level + 1 == plan.to_mend.size());
+    };
+    co_await mender.batch.Run(ForEach(coordinator.host, blobs.size(), copier.Width(), mend));
+    if (mender.batch.called_off()) mended.put_off = UrgencyOf(0, urgency);
   }
-  if (mender.changes.empty()) co_return false;
+  if (can_save) mender.changes.insert(plan.to_save.begin(), plan.to_save.end());
+  if (mender.changes.empty()) co_return mended;
   co_await PublishHolders(coordinator, sight.holding, std::move(mender.changes),
                           sight.inventory.pointers);
   const std::string_view event = mender.only_spares ? "spares_made" : "repaired";
   coordinator.host.Log(mender.copies_made == 0 ? "holders_listed" : event, "{}: {} new copies",
                        IdText(sight.holding.owner), mender.copies_made);
-  co_return true;
+  mended.changed = true;
+  co_return mended;
 }
 
 Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
-                         Balance& balance, Moves moves) {
-  Mover mover{.roster = coordinator.fleet.roster, .copier = copier};
+                         Balance& balance, Moves moves, std::function<bool()> fleet_has_changed) {
+  Mover mover{.roster = coordinator.fleet.roster,
+              .copier = copier,
+              .batch = {coordinator.host, std::move(fleet_has_changed)}};
   std::vector<std::pair<pb::Blob, Balance::Move>> proposed;
   std::vector<std::pair<pb::Blob, std::vector<WorkerId>>> surplus;
   const auto consider = [&](const pb::Blob& blob, WorkerId home) {
@@ -148,13 +189,16 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
     }
   };
   co_await sight.inventory.blobs.ForEachInSteps(coordinator.host, consider);
-  co_await ForEach(coordinator.host, surplus.size(), copier.Width(), [&](size_t index) {
-    const auto& [blob, keepers] = surplus[index];
-    return mover.Trim(blob, keepers, sight.survey.Of(blob).good);
-  });
-  co_await ForEach(coordinator.host, proposed.size(), copier.Width(), [&](size_t index) {
-    return mover.Move(proposed[index].first, proposed[index].second);
-  });
+  const auto rearrange = [&](size_t index) {
+    if (index < surplus.size()) {
+      const auto& [blob, keepers] = surplus[index];
+      return mover.Trim(blob, keepers, sight.survey.Of(blob).good);
+    }
+    const auto& [blob, move] = proposed[index - surplus.size()];
+    return mover.Move(blob, move);
+  };
+  co_await mover.batch.Run(
+      ForEach(coordinator.host, surplus.size() + proposed.size(), copier.Width(), rearrange));
   if (!mover.changes.empty()) {
     co_await PublishHolders(coordinator, sight.holding, std::move(mover.changes),
                             sight.inventory.pointers);

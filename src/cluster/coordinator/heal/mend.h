@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/fleet/copier.h"
@@ -12,14 +14,26 @@
 
 namespace eshuf {
 
-// Gives each blob its number of copies on workers that stay, and unlists no good one. `left` begins
-// as the plan's, and shrinks as copies are made. Returns whether a document was changed.
-Task<bool> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
-                const HealingPlan& plan, Urgency urgency, Shortfall& left);
+// What other holdings need, which may be more urgent.
+struct Rivals {
+  std::function<bool()> fleet_has_changed;   // Since this holding was seen.
+  std::function<bool(Urgency)> wait_before;  // Whether one waits for a look, and goes before that.
+};
+
+struct Mended {
+  bool changed = false;            // A document has.
+  std::optional<Urgency> put_off;  // Of the next copy, if it made way before it had tried all.
+};
+
+// Gives each blob its number of copies on workers that stay, and unlists no good one. All get a
+// first such copy before any gets a second, and a second before any gets more. `urgency` is that of
+// a copy that is not one of the last. `left` begins as the plan's, and shrinks as copies are made.
+Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
+                  const HealingPlan& plan, Urgency urgency, Rivals rivals, Shortfall& left);
 
 // Lists no more copies than are wanted, and moves some as `balance` proposes. Returns how many it
 // has moved.
 Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
-                         Balance& balance, Moves moves);
+                         Balance& balance, Moves moves, std::function<bool()> fleet_has_changed);
 
 }  // namespace eshuf

@@ -1,7 +1,6 @@
 #include "cluster/coordinator/heal/plan.h"
 
 #include <algorithm>
-#include <iterator>
 
 #include "runtime/base/bytes.h"
 
@@ -52,7 +51,6 @@ void Shortfall::Add(const Shortfall& other) {
 
 HealingPlan PlanHealing(const Sight& sight) {
   HealingPlan plan;
-  std::deque<std::string> with_a_spare;
   sight.inventory.blobs.ForEach([&](const pb::Blob& blob) {
     for (const WorkerId holder : HoldersOf(blob)) plan.stored_bytes[holder] += blob.size();
     const Copies copies = sight.survey.Of(blob);
@@ -64,9 +62,9 @@ HealingPlan PlanHealing(const Sight& sight) {
         std::clamp(copies.good.size(), sight.counts.possible, sight.counts.wanted);
     if (listed >= enough && std::cmp_equal(listed, blob.holders_size())) return;
     Count(blob, copies, sight.counts, plan.left);
-    (copies.good.size() > 1 ? with_a_spare : plan.to_mend).push_back(blob.SerializeAsString());
+    plan.to_mend[std::min(copies.good.size(), plan.to_mend.size() - 1)].push_back(
+        blob.SerializeAsString());
   });
-  std::ranges::move(with_a_spare, std::back_inserter(plan.to_mend));
 
   for (const Pointer& pointer : sight.inventory.pointers) {
     const pb::Blob& document = pointer.document;
@@ -77,6 +75,7 @@ HealingPlan PlanHealing(const Sight& sight) {
     Count(document, copies, sight.document_counts, plan.left);
     if (!copies.other.empty() || sight.document_counts.Missing(copies) > 0) {
       plan.to_save[document.name()];
+      plan.document_is_leaving |= copies.good.empty() && !copies.other.empty();
     }
   }
 
@@ -85,6 +84,15 @@ HealingPlan PlanHealing(const Sight& sight) {
   plan.has_leftovers |=
       plan.has_surplus_copies || sight.survey.has_stray_data() || old_bytes > kOldDocumentsBytesMax;
   return plan;
+}
+
+Shortfall LostDocuments(std::span<const Pointer> pointers, const Survey& survey) {
+  Shortfall left;
+  for (const Pointer& pointer : pointers) {
+    const Copies copies = survey.Of(pointer.document);
+    if (!copies.readable()) CountLost(pointer.document, copies, left);
+  }
+  return left;
 }
 
 Deletions PlanDeletions(const Sight& sight, const std::function<bool(const std::string&)>& spared) {

@@ -2,11 +2,13 @@
 // These functions call nobody, and any thread may run them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -39,10 +41,11 @@ struct Shortfall {
 struct HealingPlan {
   Shortfall left;
 
-  // Blobs that lack copies or are wrongly listed, those with the fewest copies first. They can be
-  // all of an epoch's, so they are serialized.
-  std::deque<std::string> to_mend;
-  HolderChanges to_save;  // Documents are not copied, but saved anew.
+  // Blobs that lack copies or are wrongly listed: those with no good copy, with one, and with more.
+  // They can be all of an epoch's, so they are serialized.
+  std::array<std::deque<std::string>, 3> to_mend;
+  HolderChanges to_save;             // Documents are not copied, but saved anew.
+  bool document_is_leaving = false;  // Only draining workers have one of those.
 
   bool has_surplus_copies = false;
   bool has_leftovers = false;                 // Those, or strays that are worth deleting.
@@ -50,6 +53,9 @@ struct HealingPlan {
 };
 
 HealingPlan PlanHealing(const Sight& sight);
+
+// What is wrong with a holding whose documents cannot be read, by a survey of those.
+Shortfall LostDocuments(std::span<const Pointer> pointers, const Survey& survey);
 
 // Names of blobs, by the worker that is to delete them.
 using Deletions = std::map<WorkerId, std::vector<std::string>>;

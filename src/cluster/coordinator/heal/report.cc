@@ -72,6 +72,7 @@ Task<> ReportWriter::Write(const HealingReport& report) {
       {"copies_away", report.left.copies_away},
       {"blobs_lost", report.left.blobs_lost},
       {"troubled", report.troubled},
+      {"damaged", report.damaged},
       {"drains", drains}}.dump();
   if (text == written_ && host_->Now() - written_at_ < kRewritePeriod) co_return;
   written_.clear();
@@ -79,6 +80,12 @@ Task<> ReportWriter::Write(const HealingReport& report) {
   co_await meta_->Commit(std::move(put));
   written_ = text;
   written_at_ = host_->Now();
+}
+
+Task<std::set<std::string>> ReadDamaged(MetaStore& meta) {
+  const std::optional<MetaEntry> stored = co_await meta.Get(kReportKey);
+  if (!stored) co_return std::set<std::string>();
+  co_return nlohmann::json::parse(stored->value).value("damaged", std::set<std::string>());
 }
 
 Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,7 @@ struct HealingReport {
   uint64_t dataset_copies_missing = 0;
   uint64_t bytes_copied = 0;
   std::vector<std::string> troubled;
+  std::set<std::string> damaged;  // The datasets that have lost a block or their document.
   DrainStates drains;
 };
 
@@ -76,6 +78,9 @@ class ReportWriter {
   std::string written_;
   Instant written_at_;
 };
+
+// The ids of the datasets that the last report, however old, calls damaged.
+Task<std::set<std::string>> ReadDamaged(MetaStore& meta);
 
 // The body of GET /v1/healing. A report that was made in another situation than this coordinator
 // sees is not `current`, and has everything `to_check`. Throws kUnavailable before the first

@@ -60,6 +60,7 @@ class Rounds {
   // Returns if few workers are heard, so that a coordinator that hears more can take over.
   Task<> Run() {
     co_await roster_->Settled();
+    damaged_ = co_await ReadDamaged(*meta_);
     co_await TakeStock();
     co_await ListHoldings();
     TaskGroup tasks(*host_);
@@ -204,6 +205,12 @@ class Rounds {
     healer_.stock = co_await Stock::Take(coordinator_->fleet);
     agenda_->Compare(healer_.stock);
     const bool changed = std::exchange(state_, state) != state;
+    if (changed) {
+      ++healer_.fleet_changes;
+      agenda_->Reconsider(std::ranges::any_of(roster_->members(), [this](const auto& entry) {
+        return entry.second.live && roster_->IsDraining(entry.second);
+      }));
+    }
     const uint32_t possible = roster_->CopiesWritable(coordinator_->options.DocumentCopies());
     for (auto& [holding, finding] : agenda_->all()) {
       const bool amiss = !finding.left.none() || finding.failing;
@@ -297,11 +304,16 @@ class Rounds {
       if (holding.kind != Holding::kEpoch) {
         report.dataset_copies_missing += finding.left.copies_missing;
       }
+      if (holding.kind == Holding::kDataset &&
+          finding.IsDamaged(damaged_.contains(IdText(holding.owner)))) {
+        report.damaged.insert(IdText(holding.owner));
+      }
       const bool troubled = finding.failing || finding.left.blobs_lost > 0;
       if (troubled && report.troubled.size() < kTroubledShownMax) {
         report.troubled.push_back(IdText(holding.owner));
       }
     }
+    damaged_ = report.damaged;
     ReviewRebuilds();
     co_await reports_.Write(report);
   }
@@ -318,6 +330,7 @@ class Rounds {
   Semaphore listing_{1};
   Semaphore stocktaking_{1};
   Running running_;
+  std::set<std::string> damaged_;  // By the last report, which may be another healer's.
   uint64_t listed_in_ = 0;  // The roster's generation before the last listing. So is the next.
   uint64_t evened_in_ = 0;
   Instant evened_at_;

@@ -20,46 +20,6 @@ Task<bool> SwapPart(MetaStore& meta, Stored<pb::PartRecord> part, pb::Blob docum
   co_return (co_await meta.Commit(std::move(with))).has_value();
 }
 
-// Without the blobs.
-Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
-  Catalog& catalog = coordinator.catalog;
-  Inventory inventory;
-  uint32_t stored_with = 0;
-  if (holding.kind == Holding::kUpload) {
-    const std::string prefix = keys::Under(keys::kParts, holding.owner);
-    for (const auto& part : co_await ListRecords<pb::PartRecord>(catalog.meta, prefix)) {
-      inventory.pointers.push_back({part->contents().document(), part.revision,
-                                    std::bind_front(SwapPart, std::ref(catalog.meta), part)});
-      stored_with = std::max(stored_with, part->contents().copies());
-    }
-  } else if (holding.kind == Holding::kDataset) {
-    StoredDataset set = co_await catalog.datasets.Get(holding.owner);
-    // Epochs come to rely on the copies of a raised flag, so any change records that too.
-    stored_with = std::max(set->contents().copies(), coordinator.options.copies);
-    set.record.mutable_contents()->set_copies(stored_with);
-    const auto swap = [&catalog, set](pb::Blob document, MetaTransaction with) {
-      StoredDataset changed = set;
-      *changed.record.mutable_contents()->mutable_document() = std::move(document);
-      return catalog.datasets.Replace(std::move(changed), std::move(with));
-    };
-    inventory.pointers.push_back({set->contents().document(), set.revision, swap});
-  } else {
-    const std::optional<StoredJob> job = co_await catalog.jobs.Get(holding.job());
-    if (!job) throw Error(ErrorKind::kNotFound, "there is no job {}", IdText(holding.owner));
-    const auto swap = [&catalog, job = *job](pb::Blob document, MetaTransaction with) {
-      StoredJob changed = job;
-      *changed.record.mutable_document() = std::move(document);
-      return catalog.jobs.Replace(std::move(changed), std::move(with));
-    };
-    if ((*job)->has_document()) inventory.pointers = {{(*job)->document(), job->revision, swap}};
-    stored_with = (*job)->copies();
-    inventory.job = *job;
-  }
-  inventory.document_copies = coordinator.options.DocumentCopies(stored_with);
-  inventory.copies = holding.kind == Holding::kEpoch ? stored_with : inventory.document_copies;
-  co_return inventory;
-}
-
 // A blob without holders would read as one left in place.
 void Apply(const HolderChanges& changes, pb::Blob& blob) {
   const auto found = changes.find(blob.name());
@@ -122,6 +82,45 @@ Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Point
 }
 
 }  // namespace
+
+Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
+  Catalog& catalog = coordinator.catalog;
+  Inventory inventory;
+  uint32_t stored_with = 0;
+  if (holding.kind == Holding::kUpload) {
+    const std::string prefix = keys::Under(keys::kParts, holding.owner);
+    for (const auto& part : co_await ListRecords<pb::PartRecord>(catalog.meta, prefix)) {
+      inventory.pointers.push_back({part->contents().document(), part.revision,
+                                    std::bind_front(SwapPart, std::ref(catalog.meta), part)});
+      stored_with = std::max(stored_with, part->contents().copies());
+    }
+  } else if (holding.kind == Holding::kDataset) {
+    StoredDataset set = co_await catalog.datasets.Get(holding.owner);
+    // Epochs come to rely on the copies of a raised flag, so any change records that too.
+    stored_with = std::max(set->contents().copies(), coordinator.options.copies);
+    set.record.mutable_contents()->set_copies(stored_with);
+    const auto swap = [&catalog, set](pb::Blob document, MetaTransaction with) {
+      StoredDataset changed = set;
+      *changed.record.mutable_contents()->mutable_document() = std::move(document);
+      return catalog.datasets.Replace(std::move(changed), std::move(with));
+    };
+    inventory.pointers.push_back({set->contents().document(), set.revision, swap});
+  } else {
+    const std::optional<StoredJob> job = co_await catalog.jobs.Get(holding.job());
+    if (!job) throw Error(ErrorKind::kNotFound, "there is no job {}", IdText(holding.owner));
+    const auto swap = [&catalog, job = *job](pb::Blob document, MetaTransaction with) {
+      StoredJob changed = job;
+      *changed.record.mutable_document() = std::move(document);
+      return catalog.jobs.Replace(std::move(changed), std::move(with));
+    };
+    if ((*job)->has_document()) inventory.pointers = {{(*job)->document(), job->revision, swap}};
+    stored_with = (*job)->copies();
+    inventory.job = *job;
+  }
+  inventory.document_copies = coordinator.options.DocumentCopies(stored_with);
+  inventory.copies = holding.kind == Holding::kEpoch ? stored_with : inventory.document_copies;
+  co_return inventory;
+}
 
 BlobList Inventory::AllBlobs() const {
   BlobList all = blobs;

@@ -65,6 +65,9 @@ Task<bool> IsRemoved(CoordinatorContext& coordinator, Holding holding);
 // What one of the holding's documents lists. Throws as LoadDocument does.
 Task<BlobList> BlobsIn(CoordinatorContext& coordinator, Holding holding, pb::Blob document);
 
+// The inventory without its blobs. Throws kNotFound if the owner is gone.
+Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding);
+
 // Throws kNotFound if the owner is gone, and kUnavailable if a document cannot be had.
 Task<Inventory> TakeInventory(CoordinatorContext& coordinator, Holding holding);
 

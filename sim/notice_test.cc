@@ -1,0 +1,95 @@
+// Many machines are told that they will be taken away, and are drained against that deadline.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
+#include <string>
+
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/records.h"
+#include "runtime/base/bytes.h"
+#include "sim/beds.h"
+#include "sim/cluster.h"
+#include "sim/operations.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+constexpr uint32_t kMachines = 24;
+constexpr uint32_t kLeaving = kMachines / 3;
+
+// A leaving machine's link needs 30 s for all that it holds of the datasets.
+constexpr uint64_t kStoredBytes = 48'000'000;
+constexpr Duration kNotice = 30s;
+
+ClusterPlan SlowLinks() {
+  return {.machines = kMachines,
+          .worker_memory_bytes = 23'000'000,
+          .hardware = HardwareSpeeds{.link_bytes_per_second = 200'000,
+                                     .disk_bytes_per_second = 100'000'000,
+                                     .core_bytes_per_second = 1'000'000'000,
+                                     .core_bytes_per_message = 100,
+                                     .slice_bytes = 4 * kKiB,
+                                     .cached = true}};
+}
+
+Task<> ShuffleForEver(ApiClient& api, nlohmann::json datasets, std::string seed) {
+  for (uint64_t epoch = 0;; ++epoch) {
+    const nlohmann::json request{{"datasets", datasets}, {"seed", seed}, {"epoch", epoch}};
+    nlohmann::json job = co_await api.Post("/v1/jobs", request);
+    const HttpRequest wait{.method = "GET",
+                           .path = "/v1/jobs/" + job.at("job").get<std::string>(),
+                           .query = {{"wait", "10"}}};
+    while (job.at("state") == "queued" || job.at("state") == "running") {
+      job = co_await api.SendForJson(wait);
+    }
+  }
+}
+
+// The notices come one after another, so the healer has begun on the first before it knows of the
+// last.
+Task<> GiveNotice(uint64_t datasets, Cluster& cluster, ApiClient& api) {
+  nlohmann::json names = nlohmann::json::array();
+  for (uint64_t index = 0; index < datasets; ++index) {
+    names.push_back(std::to_string(index));
+    co_await AddDataset(api, names.back(), kStoredBytes / datasets, 1500 / datasets);
+  }
+  TaskGroup teams(cluster.client);
+  for (const char* seed : {"1", "2"}) teams.Spawn(ShuffleForEver(api, names, seed));
+  co_await cluster.client.Sleep(20s);
+
+  const Places blocks = PlacesOf(cluster, kBlocks);
+  std::set<size_t> leaving = blocks.begin()->second;
+  while (leaving.size() < kLeaving) leaving.insert(cluster.world.dice().Below(kMachines));
+  for (const size_t machine : leaving) {
+    co_await SetDraining(cluster, cluster.machines[machine], true);
+    co_await cluster.client.Sleep(1s);
+  }
+  co_await cluster.client.Sleep(kNotice - (kLeaving * 1s));
+  teams.Cancel();
+  for (const size_t machine : leaving) Destroy(cluster.machines[machine]);
+  const Places left = PlacesOf(cluster, kBlocks);
+  const auto is_lost = [&](const std::string& path) { return !left.contains(path); };
+  EXPECT_EQ(std::ranges::count_if(std::views::keys(blocks), is_lost), 0);
+  const MetaListing records = co_await cluster.etcd.store.List(keys::Of(keys::kDatasets), 0);
+  for (const MetaEntry& entry : records.entries) {
+    const pb::Blob document = Decode<pb::DatasetRecord>(entry)->contents().document();
+    EXPECT_FALSE(PlacesOf(cluster, document.name()).empty());
+  }
+}
+
+TEST(Notice, AThirdOfTheMachinesLeaveBesideJobsAndNoBlockIsLost) {
+  EXPECT_EQ(Play(1, SlowLinks(), std::bind_front(GiveNotice, 3)).violation, "");
+}
+
+// More than the healer looks at at once.
+TEST(Notice, NoDatasetsLastCopiesWaitForTheFurtherCopiesOfOthers) {
+  EXPECT_EQ(Play(2, SlowLinks(), std::bind_front(GiveNotice, 100)).violation, "");
+}
+
+}  // namespace
+}  // namespace eshuf::sim
