@@ -33,8 +33,8 @@ a warning. The revocation has to be kept somewhere that outlives etcd, and a res
 
 A revoked token keeps its key in etcd, with an empty record. A restore never overwrites a key, so it only has to fetch the
 lists before it writes tokens. It insists on most machines, although one would nearly always do, because the first to boot
-may be one that was off at the revocation. What a later machine knows still takes effect within 5 s. A revocation does not
-wait for more than 2 s for any worker: ending a stolen token matters more than recording that.
+may be one that was off at the revocation. What a later machine knows still takes effect within 5 s. A revocation takes
+effect before any worker is asked, and is [confirmed once half of the machines have it](bugs/many-revocations.md).
 
 Shares and roots at first still came back. They can be given again after they were withdrawn, so we thought that a list
 that only grows could not describe them. It can, once each giving has a random id: the list then names a giving, and the

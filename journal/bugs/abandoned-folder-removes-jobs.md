@@ -15,7 +15,8 @@ machines have it as finished, as they do when the metadata alone has gone back i
 **Cost.** While such a folder is in use, the janitor reads the list of live owners every 5 s.
 
 **Limits.** After a restore, such a folder cannot be told from a worker that was the only one to hear of a removal. The steps for
-going back say to empty it. An id never names two jobs, since an issuer is not used again once its watermark has gone back.
+going back say to empty it. Asking for a majority there too was weighed again and refused: of three machines, one may have missed the removal and
+another lost its disk, which is within the guarantees, while going back with a later folder is not. An id never names two jobs, since an issuer is not used again once its watermark has gone back.
 
 **A wrong guess.** A repeated `rm` was thought to tell no worker, so that a download could outlive it. It does tell them, and
 downloads do not depend on that list: [they ask a coordinator](download-outlives-access.md).

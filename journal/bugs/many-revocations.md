@@ -1,16 +1,22 @@
-# With some 40,000 revocations, workers recorded no more, and no restore ended
+# A long list of revocations was not recorded
 
-**Found by** an independent tester (a model).
+**Found by** independent testers (models), twice.
 
-**How it showed.** Workers of 64 MB silently kept their old list, and `restore` failed for good with "most machines must
-answer".
+**How it showed.** At some 40,000 revocations, workers of 64 MB silently kept their old list, and `restore` failed for good. Once that was
+mended, at 150,000 `revoke` answered before any worker knew, and a restore revived the token.
 
-**Cause.** The whole list went in one message, and into two sets on the worker. A restore also exchanged it anew for
-each hundred entries.
+**Causes.** First, the whole list went in one message. Then it went in ranges of 2,048, but still all of it to every worker at each revocation, after
+a listing of all of it from etcd, and a worker parsed its whole file for each range. The request gave that 5 s, and ignored the failure.
 
-**Fix.** The list travels in ranges of 2,048, and a worker reads its file in pieces. A restore reuses what it has
-gathered for 20 s, and a revocation waits at most 5 s for the workers.
+**Fix.** A withdrawal is confirmed only once half of the machines have it, and a restore hears more than half. Otherwise it holds, but gets a 503.
+Coordinators keep a copy of the list and fetch only changes. A worker gives 256 sums of its list, and only ranges whose sums differ are
+exchanged: at 150,000, two calls and about 600 hashes for each worker, where it was 74 calls and all of them.
 
-**Test.** `test_a_list_of_revocations_may_outgrow_a_workers_memory` in `tests/operating/test_revoking.py`.
+**Not taken.** Sending each worker what is newer than the last revision that it was told needs state that a restart of either side loses, and
+then costs the whole list for each worker and coordinator. Sums need none, and also mend a damaged file. Removals and drains do not insist on half of
+the machines, since they are how an operator gets out of such a loss.
 
-**What is left.** The list never shrinks, and each revocation sends all of it to every worker.
+**Tests.** `test_a_revocation_is_confirmed_only_once_half_of_the_machines_have_it` and `test_a_list_of_revocations_may_outgrow_a_workers_memory`
+in `tests/operating/test_revoking.py`, and `token_table_test.cc`.
+
+**What is left.** The list never shrinks. etcd still walks it for each listing of changes, and a worker writes its file anew for each addition.

@@ -11,4 +11,4 @@ Restoring Monday's deleted the dataset's blocks. After Tuesday's, the epoch coul
 
 **Test.** `test_an_old_backup_leaves_the_dataset_that_a_later_epoch_keeps` in `tests/faults/test_restore.py`.
 
-**Cost.** Removed datasets are listed again after a restore.
+**Cost.** Removed datasets are listed again after a restore, [as withheld](restore-revives-dataset.md).

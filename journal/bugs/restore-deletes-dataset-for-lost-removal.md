@@ -11,4 +11,4 @@ Restoring any later backup deleted it.
 
 **Test.** `test_a_restore_keeps_a_dataset_whose_removal_was_lost` in `tests/faults/test_restore.py`.
 
-**Cost.** Removed datasets are listed again after a restore.
+**Cost.** Removed datasets are listed again after a restore, [as withheld](restore-revives-dataset.md).

@@ -21,5 +21,9 @@ given out in order, so ranges of finished ids are hardly more than the owners th
 **Cost.** `rm` waits for each worker to sync a small file, for at most 1 s. A restore of jobs waits for most machines, also
 if the cluster has no teams.
 
-**Limits.** A job that expired in the last 5 s before the metadata was lost comes back, and expires again. So does the
-record of a job that had already failed at the backup. While a restore is unfinished, removed jobs are still listed.
+**Later.** While a restore was unfinished, teams could still see and read the removed jobs, or got 401 and 404 for what had not yet arrived. Now
+their tokens get a 503 until it has ended, at one more read of etcd for each check of a token. And `cancel` tells the workers before it answers, as
+`rm` does, since a job that was cancelled in the last 5 s ran again.
+
+**Limits.** A job that expired or failed in the last 5 s before the metadata was lost comes back. So does the record of a job that had already
+failed at the backup.

@@ -377,7 +377,58 @@ def test_a_restore_keeps_a_dataset_whose_removal_was_lost(start_cluster, tmp_pat
     cluster.run("backup", tmp_path / "backup.json")
     lose_metadata(cluster)
     cluster.run("restore", tmp_path / "backup.json")
+    cluster.run("dataset", "keep", "data")
     assert cluster.run("cat", cluster.shuffle("data", "--seed=2")) == cluster.run("cat", job)
+
+
+def states(cluster):
+    return {x["name"]: x["state"] for x in cluster.json("dataset", "list")["datasets"]}
+
+
+def test_a_restore_gives_no_new_job_a_dataset_that_was_replaced(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
+    for name in "web", "wiki":
+        team.run("dataset", "add", name, "-", input=b"old\n")
+    job = team.shuffle("web")
+    cluster.run("backup", tmp_path / "backup.json")
+    team.run("dataset", "rm", "web")
+    for coordinator in cluster.coordinators:
+        coordinator.kill()
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup.json")
+
+    assert states(team) == {"web": "withheld", "wiki": "ready"}
+    for name, seed in ("web", 1), ("web", 2), ("w*", 2):
+        assert "a/web is withheld" in team.fail("submit", name, "--seed", seed)
+    assert b"withheld" in cluster.attempt("health").stdout
+    assert team.run("cat", job) == b"old\n"
+    assert "administrator" in team.fail("dataset", "keep", "web")
+    team.run("dataset", "rm", "web")
+    team.run("dataset", "add", "web", "-", input=b"new\n")
+    assert team.run("cat", team.shuffle("web")) == b"new\n"
+    wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
+
+
+def test_a_kept_dataset_stays_so_until_it_is_removed_again(start_cluster, tmp_path):
+    def state_after_restoring(backup):
+        lose_metadata(cluster)
+        cluster.run("restore", tmp_path / backup)
+        return states(cluster)["data"]
+
+    cluster = start_cluster(workers=1, coordinators=1)
+    cluster.run("dataset", "add", "data", "-", input=b"a\n")
+    cluster.shuffle("data", "--seed=1")
+    cluster.run("backup", tmp_path / "monday.json")
+    cluster.run("dataset", "rm", "data")
+    assert state_after_restoring("monday.json") == "withheld"
+    cluster.run("dataset", "keep", "data")
+    cluster.run("backup", tmp_path / "tuesday.json")
+    assert state_after_restoring("tuesday.json") == "ready"
+    assert cluster.run("cat", cluster.shuffle("data", "--seed=2")) == b"a\n"
+    assert state_after_restoring("monday.json") == "withheld"
+    cluster.run("dataset", "rm", "data")
+    assert state_after_restoring("tuesday.json") == "withheld"
 
 
 def test_a_backup_may_take_longer_than_other_requests(cluster, tmp_path):

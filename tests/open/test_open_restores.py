@@ -11,18 +11,6 @@ from test_upgrade import COUNT_OF_3, DRAIN, add_team_of_0_2_0, upgrade_after
 from harness import Eshuf, wait_until
 
 
-@open_bug("the workers cannot tell whether a removal held, or who still needs the data")
-def test_a_restore_brings_back_no_removed_dataset(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1)
-    cluster.run("dataset", "add", "data", "-", input=b"one\n")
-    cluster.run("backup", tmp_path / "backup.json")
-    cluster.run("dataset", "rm", "data")
-    lose_metadata(cluster)
-    cluster.run("restore", tmp_path / "backup.json")
-    with the_bug():
-        assert cluster.json("dataset", "list")["datasets"] == []
-
-
 @open_bug("the root as it was typed counts as withdrawn, so that a later withdrawal holds")
 def test_a_backup_from_before_the_upgrade_keeps_a_linked_root(start_cluster, tmp_path):
     def roots():

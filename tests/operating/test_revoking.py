@@ -23,6 +23,17 @@ def add_team(cluster, name):
     return Team(cluster, name, cluster.json("team", "add", name)["token"])
 
 
+def withdraw_unrecorded(cluster, method, path, body=None):
+    """The withdrawal holds, but is not confirmed while the workers cannot record it."""
+    answer = cluster.request(method, path, body)
+    assert (answer.status, b"the access has ended" in answer.body) == (503, True)
+
+
+def token_path(cluster, team):
+    [token] = cluster.json("team", "tokens", team)["tokens"]
+    return f"/v1/teams/{team}/tokens/{token['token_id']}"
+
+
 def addresses(team, job):
     """A shard's at a coordinator and at a worker, and that of some records."""
     signed = team.json("urls", job)["urls"][0]
@@ -105,7 +116,7 @@ def test_files_in_place_are_not_read_once_their_root_is_withdrawn(start_cluster,
 
     cluster.workers[0].pause()
     under_way = owner.json("submit", "text", "--seed", 2)["job"]
-    cluster.run("team", "set", "owner", "--root", tmp_path / "elsewhere")
+    withdraw_unrecorded(cluster, "PATCH", "/v1/teams/owner", {"roots": [f"{tmp_path}/elsewhere"]})
     assert "not under the roots of team owner" in owner.fail("wait", under_way)
     cluster.workers[0].resume()
     for team in (owner, other):
@@ -125,7 +136,7 @@ def test_an_export_under_way_ends_with_its_root(start_cluster, tmp_path):
     cluster.workers[0].pause()
     answer = team.request("POST", f"/v1/jobs/{job}/export", {"path": str(tmp_path / "out")})
     assert json.loads(answer.body)["state"] == "running"
-    cluster.run("team", "set", "a", "--no-roots")
+    withdraw_unrecorded(cluster, "PATCH", "/v1/teams/a", {"roots": []})
     log = cluster.folder / "logs" / "coordinator-0.log"
     wait_until(lambda: "export_ended" in log.read_text(), "the export has ended")
     assert "not under the roots" in log.read_text()
@@ -201,7 +212,7 @@ def test_a_worker_that_cannot_ask_serves_no_address(start_cluster):
     urls = addresses(team, team.shuffle("text"))[1:]
     assert statuses(cluster, urls) == [200] * 2
     cluster.workers[0].pause()
-    cluster.run("team", "revoke", "a", team.token)
+    withdraw_unrecorded(cluster, "DELETE", token_path(cluster, "a"))
     time.sleep(2)
     for coordinator in cluster.coordinators:
         coordinator.kill()
@@ -234,6 +245,20 @@ def test_a_restore_brings_no_revoked_token_back(start_cluster, tmp_path):
     teams = (kept, revoked, made, removed)
     assert [team.request("GET", "/v1/jobs").status for team in teams] == [200, 401, 401, 401]
     assert cluster.request("GET", "/v1/teams/revoked/tokens").body.count(b"token_id") == 0
+
+
+def test_a_revocation_is_confirmed_only_once_half_of_the_machines_have_it(start_cluster):
+    cluster = start_cluster(workers=3)
+    team = add_team(cluster, "a")
+    for worker in cluster.workers[1:]:
+        worker.pause()
+    with cluster.start("team", "revoke", "a", team.token) as revoke:
+        assert b"and only 1 have" in revoke.stderr.readline()
+        assert not works(cluster, team.token)
+        cluster.workers[1].resume()
+        revoke.communicate()
+    assert revoke.returncode == 0
+    assert (cluster.workers[1].dir / "revoked").stat().st_size == 64
 
 
 def share_and_back_up(cluster, backup):
@@ -525,7 +550,7 @@ def test_a_list_of_revocations_may_outgrow_a_workers_memory(start_cluster, tmp_p
     cluster.run("backup", tmp_path / "backup.json")
     cluster.run("team", "revoke", "team", team.token)
     revoked = cluster.workers[0].dir / "revoked"
-    wait_until(lambda: revoked.stat().st_size == 32_001 * 64, "the worker has all of them")
+    assert revoked.stat().st_size == 32_001 * 64
     lose_metadata(cluster)
     cluster.up()
     cluster.run("restore", tmp_path / "backup.json")
@@ -546,3 +571,35 @@ def test_a_withdrawal_that_only_a_late_worker_knows_takes_effect(start_cluster, 
     aside.rename(revoked)
     cluster.up()
     wait_until(lambda: grants(cluster, job) == AFTER_WITHDRAWING, "the worker's list is heard")
+
+
+def test_a_team_sees_nothing_of_an_unfinished_restore(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1), tmp_path / "backup.json"
+    team = add_team(cluster, "a")
+    team.run("dataset", "add", "text", "-", input=b"one\n")
+    job = team.shuffle("text")
+    cluster.run("backup", path)
+    team.run("rm", job)
+    lose_metadata(cluster)
+    cluster.up()
+    backup = json.loads(path.read_text())
+    body = {"sha256": backup["sha256"], "entries": backup["entries"]}
+    wait_until(lambda: cluster.request("POST", "/v1/restore", body).status == 200, "it has begun")
+    assert team.request("GET", f"/v1/jobs/{job}").status == 503
+    cluster.run("restore", path)
+    assert team.request("GET", f"/v1/jobs/{job}").status == 404
+
+
+def test_a_job_that_was_cancelled_does_not_run_after_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.run("dataset", "add", "text", "-", input=b"one\n")
+    cluster.run("drain", cluster.workers[0].name)  # So that the job stays queued.
+    job = cluster.json("submit", "text", "--seed=1")["job"]
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.run("cancel", job)
+    for coordinator in cluster.coordinators:
+        coordinator.kill()
+    lose_metadata(cluster)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    assert listed_jobs(cluster) == set()

@@ -91,7 +91,7 @@ def test_the_man_page_has_every_command_and_flag(eshuf):
     ("typed", "offered"),
     [
         ("eshuf sh", ["shuffle", "share"]),
-        ("eshuf dataset ", ["add", "list", "rm"]),
+        ("eshuf dataset ", ["add", "list", "rm", "keep"]),
         ("eshuf dataset add web files --in", ["--in-place"]),
         ("eshuf cluster status --d", ["--dir"]),
         ("eshuf shuffle status --sc", ["--scratch"]),

@@ -1,4 +1,4 @@
-// eshuf dataset add, list and rm.
+// eshuf dataset add, list, rm and keep.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -152,12 +152,13 @@ void ShowList(const nlohmann::json& listing) {
   for (const nlohmann::json& dataset : listing.at("datasets")) {
     rows.push_back({TextAt(dataset, "name"), TextAt(dataset, "records"),
                     FormatSize(dataset.at("bytes")), TextAt(dataset, "format"),
-                    TextAt(dataset, "id"), dataset.at("in_place") ? "ready, in place" : "ready"});
+                    TextAt(dataset, "id"),
+                    TextAt(dataset, "state") + (dataset.at("in_place") ? ", in place" : "")});
   }
   for (const nlohmann::json& upload : listing.at("uploads")) {
     rows.push_back({TextAt(upload, "name"), "-", "-", "-", TextAt(upload, "id"),
-                    fmt::format("uploading, {} of {} parts", TextAt(upload, "parts_arrived"),
-                                TextAt(upload, "parts"))});
+                    fmt::format("{}, {} of {} parts", TextAt(upload, "state"),
+                                TextAt(upload, "parts_arrived"), TextAt(upload, "parts"))});
   }
   PrintTable(rows);
 }
@@ -184,6 +185,13 @@ void ShowRemoved(const nlohmann::json& removed) {
   }
 }
 
+Task<nlohmann::json> Keep(ApiClient& api, const Arguments& arguments) {
+  return api.Post("/v1/datasets/" + PercentEncode(arguments.name) + "/keep",
+                  nlohmann::json::object());
+}
+
+void ShowKept(const nlohmann::json& kept) { fmt::print("Kept {}\n", TextAt(kept, "name")); }
+
 }  // namespace
 
 void AddDatasetCommands(CLI::App& app) {
@@ -209,6 +217,10 @@ void AddDatasetCommands(CLI::App& app) {
   AddApiCommand(*dataset, "rm", "Remove a dataset; epochs made from it stay readable", arguments,
                 Remove, ShowRemoved)
       .add_option("NAME", arguments->name, "The dataset's name")
+      ->required();
+  AddApiCommand(*dataset, "keep", "Let jobs use a removed dataset that a restore has brought back",
+                arguments, Keep, ShowKept)
+      .add_option("NAME", arguments->name, "The dataset's name, or TEAM/NAME")
       ->required();
 }
 

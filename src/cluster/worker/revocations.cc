@@ -27,7 +27,29 @@ class Revocations {
     co_return others;
   }
 
+  Task<pb::RevokedSums> Sum(const pb::RevokedSums& /*request*/) {
+    const Semaphore::Permit turn = co_await turns_.Acquire();
+    HashSums sums{};
+    co_await worker_->host.Offload([&] {
+      SyncName();
+      ForEachStored([&](std::string_view hash) { AddToSums(hash, sums); });
+    });
+    pb::RevokedSums answer;
+    answer.mutable_sums()->Assign(sums.begin(), sums.end());
+    co_return answer;
+  }
+
  private:
+  void ForEachStored(const auto& use) {
+    ReadInPieces([&](std::string_view piece) { ForEachTokenHash(piece, use); });
+  }
+
+  // A rename may have been left unsynced, by a failure or by this worker's last run.
+  void SyncName() {
+    if (!name_is_synced_) worker_->disk.SyncFolder("");
+    name_is_synced_ = true;
+  }
+
   void ReadInPieces(const std::function<void(std::string_view)>& use) {
     std::unique_ptr<File> file;
     try {
@@ -50,15 +72,15 @@ class Revocations {
     const std::set<std::string> known = SplitTokenHashes(told.hashes());
     std::set<std::string> lacking = known;
     std::set<std::string> others;
-    ReadInPieces([&](std::string_view piece) {
-      for (const std::string& hash : SplitTokenHashes(piece)) {
-        if (hash <= told.after() || (!told.last().empty() && hash > told.last())) continue;
-        lacking.erase(hash);
-        if (!known.contains(hash)) others.insert(hash);
-        if (others.size() > kHashesInAMessage) others.erase(std::prev(others.end()));
-      }
+    ForEachStored([&](std::string_view stored) {
+      if (stored <= told.after() || (!told.last().empty() && stored > told.last())) return;
+      const std::string hash(stored);
+      lacking.erase(hash);
+      if (!known.contains(hash)) others.insert(hash);
+      if (others.size() > kHashesInAMessage) others.erase(std::prev(others.end()));
     });
     if (!lacking.empty()) Append(fmt::to_string(fmt::join(lacking, "")));
+    SyncName();
     pb::RevokedTokens answer;
     answer.set_hashes(fmt::to_string(fmt::join(others, "")));
     answer.set_last(others.size() == kHashesInAMessage ? *others.rbegin() : told.last());
@@ -75,12 +97,13 @@ class Revocations {
     });
     draft->Write(size, hashes);
     draft->Sync();
+    name_is_synced_ = false;
     disk.Rename(kDraft, kFile);
-    disk.SyncFolder("");
   }
 
   WorkerContext* worker_;
   Semaphore turns_{1};
+  bool name_is_synced_ = false;
 };
 
 }  // namespace
@@ -88,6 +111,7 @@ class Revocations {
 Task<> ServeRevocations(WorkerContext& worker) {
   Revocations revocations(worker);
   worker.server.Handle(revocations, &Revocations::Exchange);
+  worker.server.Handle(revocations, &Revocations::Sum);
   co_await Forever();
 }
 

@@ -78,37 +78,33 @@ std::string FromHex(const std::string& digits) {
   }
 }
 
-// What the workers said had been revoked. It serves many steps of a restore.
-struct Revoked {
-  std::set<std::string> hashes;
-  std::optional<Instant> gathered;
-};
-
-Task<> LeaveOutRevoked(CoordinatorContext& coordinator, uint64_t machines, Revoked& revoked,
-                       RestoreStep& step) {
-  if (step.first) revoked.gathered.reset();
+// `gathered` is when the workers were last asked, which serves many steps of a restore.
+Task<> LeaveOutRevoked(CoordinatorContext& coordinator, uint64_t machines,
+                       std::optional<Instant>& gathered, RestoreStep& step) {
+  if (step.first) gathered.reset();
   const auto gives_access = [](const MetaTransaction::Put& entry) {
-    return entry.key.starts_with(keys::kTokens) || HasGrants(entry.key, entry.value);
+    return entry.key.starts_with(keys::kTokens) || IsRevocable(entry.key, entry.value);
   };
   if (std::ranges::none_of(step.entries, gives_access)) co_return;
-  if (!revoked.gathered || coordinator.host.Now() - *revoked.gathered > kRevokedLasts) {
+  if (!gathered || coordinator.host.Now() - *gathered > kRevokedLasts) {
     const FormerCluster former =
         co_await ReadFormerCluster(coordinator.catalog.meta, step.entries, machines);
-    revoked.hashes = co_await GatherRevocations(coordinator, former);
-    revoked.gathered = coordinator.host.Now();
+    co_await GatherRevocations(coordinator, former);
+    gathered = coordinator.host.Now();
   }
+  const std::set<std::string>& revoked = coordinator.catalog.teams.table().revoked();
   std::erase_if(step.entries, [&](const MetaTransaction::Put& entry) {
     return entry.key.starts_with(keys::kTokens) &&
-           revoked.hashes.contains(entry.key.substr(keys::kTokens.size()));
+           revoked.contains(entry.key.substr(keys::kTokens.size()));
   });
   for (MetaTransaction::Put& entry : step.entries) {
-    DropGrants(entry.key, entry.value, revoked.hashes);
-    PartFromMakerIfKept(entry, revoked.hashes);
+    ApplyRevocations(entry.key, entry.value, revoked);
+    PartFromMakerIfKept(entry, revoked);
   }
 }
 
-Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& revoked,
-                                   const ApiCall& call) {
+Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
+                                   std::optional<Instant>& gathered, const ApiCall& call) {
   Catalog& catalog = coordinator.catalog;
   const nlohmann::json body = call.Json();
   CheckFields(body, {"sha256", "entries", "machines", "first", "last"});
@@ -127,7 +123,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
   }
   const size_t count = step.entries.size();
   const uint64_t machines = NumberField(body, "machines", 0, UINT32_MAX).value_or(0);
-  co_await LeaveOutRevoked(coordinator, machines, revoked, step);
+  co_await LeaveOutRevoked(coordinator, machines, gathered, step);
   bool taken = co_await Restore(catalog.unfenced, std::move(step));
   if (taken && last) {
     const BackupEntries none;
@@ -136,6 +132,9 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
     if (!co_await RemoveRevivedJobs(coordinator, former))
       co_return JsonResponse({{"entries", count}, {"again", true}});
     co_await UpdateDrains(coordinator, former);
+    // A worker may have come since the earlier steps, and told of entries that were not yet there.
+    co_await catalog.teams.table().Refresh();
+    co_await ApplyRevocations(catalog.unfenced, catalog.teams.table().revoked());
     co_await RegisterAbsentWorkers(coordinator, former.workers);
     RestoreStep end{.backup = backup,
                     .first = false,
@@ -143,6 +142,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator, Revoked& rev
     end.note.puts.push_back(
         {keys::Of(keys::kRestoreTime), std::to_string(coordinator.host.UnixSeconds())});
     taken = co_await Restore(catalog.unfenced, std::move(end));
+    co_await coordinator.host.Sleep(kTrustFor);  // Until no coordinator remembers a refusal.
   }
   co_return JsonResponse({{"entries", count}, {"ended_before", !taken}});
 }
@@ -153,8 +153,8 @@ void AddBackupRoutes(CoordinatorContext& coordinator) {
   coordinator.router.Add("GET", "/v1/backup", Access::kAdmin, coordinator, Backup);
   coordinator.router.Add(
       "POST", "/v1/restore", Access::kAdmin,
-      [&coordinator, revoked = std::make_shared<Revoked>()](const ApiCall& call) {
-        return TakeRestoreStep(coordinator, *revoked, call);
+      [&coordinator, gathered = std::make_shared<std::optional<Instant>>()](const ApiCall& call) {
+        return TakeRestoreStep(coordinator, *gathered, call);
       });
 }
 

@@ -1,4 +1,4 @@
-// /v1/datasets: listing and removing.
+// /v1/datasets: listing, removing, and keeping one that is withheld.
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -7,6 +7,7 @@
 #include "cluster/coordinator/api/changes.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/withheld.h"
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/protocol/ids.h"
@@ -38,6 +39,7 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
     const uint64_t arrived = co_await datasets.CountParts(OwnerId(dataset.id()));
     json["parts_arrived"] = arrived;
   }
+  if (dataset.withheld()) json["state"] = "withheld";
   co_return json;
 }
 
@@ -102,9 +104,24 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
     // The holders are not stored, since they may be too many for one transaction.
     const MetaTransaction note = WithAnswer(call, answer, catalog.events.Note(event));
     if (!co_await catalog.datasets.Remove(dataset, note)) continue;
-    if (!dataset->shared_with().empty()) (void)co_await Try(ExchangeRevocations(coordinator));
+    (void)co_await Try(ExchangeRevocations(coordinator));
     answer.update(holders);
     co_return JsonResponse(answer);
+  }
+}
+
+Task<HttpResponse> Keep(CoordinatorContext& coordinator, const ApiCall& call) {
+  Catalog& catalog = coordinator.catalog;
+  if (auto earlier = co_await EarlierAnswer(catalog.meta, call)) co_return JsonResponse(*earlier);
+  for (;;) {
+    StoredDataset dataset = co_await catalog.datasets.Find(call.caller, call.arguments[0]);
+    const nlohmann::json answer{
+        {"name", call.arguments[0]}, {"id", IdText(dataset->id())}, {"kept", true}};
+    if (!dataset->withheld()) co_return JsonResponse(answer);
+    co_await StopWithholding(catalog.meta, dataset.record);
+    const Event event = DatasetEvent(call.actor(), dataset.record, "kept");
+    const MetaTransaction note = WithAnswer(call, answer, catalog.events.Note(event));
+    if (co_await catalog.datasets.Replace(dataset, note)) co_return JsonResponse(answer);
   }
 }
 
@@ -114,6 +131,7 @@ void AddDatasetRoutes(CoordinatorContext& coordinator) {
   coordinator.router.Add("GET", "/v1/datasets", Access::kRead, coordinator.catalog, List);
   coordinator.router.Add("GET", "/v1/datasets/{}", Access::kRead, coordinator.catalog, Get);
   coordinator.router.Add("DELETE", "/v1/datasets/{}", Access::kWrite, coordinator, Remove);
+  coordinator.router.Add("POST", "/v1/datasets/{}/keep", Access::kAdmin, coordinator, Keep);
 }
 
 }  // namespace eshuf

@@ -79,7 +79,7 @@ class Look {
     }
     health_["metadata"] = {{"quorum", quorum}, {"full", full}, {"members", listed}};
     if (!quorum) co_return;
-    for (const auto step : {&Look::Teams, &Look::Losses, &Look::Healing}) {
+    for (const auto step : {&Look::Teams, &Look::Losses, &Look::Withheld, &Look::Healing}) {
       const Result<> done = co_await Try((this->*step)());
       if (!done.ok()) Problem("{}", done.error().what());
     }
@@ -192,6 +192,19 @@ class Look {
           "datasets or epochs on the workers that the metadata does not know: {}. Restore a "
           "backup, or see `eshuf orphans`",
           forgotten);
+    }
+  }
+
+  // Every team sees the problems, so they name no dataset.
+  Task<> Withheld() {
+    const Principal admin{.admin = true};
+    const auto datasets = co_await coordinator_->catalog.datasets.List(admin);
+    const auto is_withheld = [](const StoredDataset& dataset) { return dataset->withheld(); };
+    if (const auto count = std::ranges::count_if(datasets, is_withheld); count > 0) {
+      Problem(
+          "datasets that were removed and have come back with older metadata: {}. `eshuf dataset "
+          "list` shows them as withheld; give each to `dataset rm` or `dataset keep`",
+          count);
     }
   }
 

@@ -334,14 +334,16 @@ class JobApi {
         throw Error(ErrorKind::kConflict, "job {0} is already committed; `eshuf rm {0}` removes it",
                     call.arguments[0]);
       }
-      if (IsAborted(job.record)) co_return JsonResponse(Describe(job.record));
-      MarkEnded(job.record, Record::CANCELLED, *presence_);
-      if (co_await jobs_->Replace(job, coordinator_->catalog.events.Note(
-                                           JobEvent(call.actor(), job.record, "cancelled")))) {
+      if (!IsAborted(job.record)) {
+        MarkEnded(job.record, Record::CANCELLED, *presence_);
+        const Event event = JobEvent(call.actor(), job.record, "cancelled");
+        if (!co_await jobs_->Replace(job, coordinator_->catalog.events.Note(event))) continue;
         Stop(job.record);
         dispatcher_->CountEnd(job.record);
-        co_return JsonResponse(Describe(job.record));
       }
+      if (job->state() == Record::CANCELLED)
+        co_await TellOfRemoval(*coordinator_, JobId(job->id()));
+      co_return JsonResponse(Describe(job.record));
     }
   }
 

@@ -18,7 +18,7 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
   const std::string& team = call.arguments[1];
   const bool share = call.request.method == "PUT";
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
-    if (!share) (void)co_await Try(ExchangeRevocations(coordinator));
+    if (!share) co_await ExchangeRevocations(coordinator);
     co_return JsonResponse(*earlier);
   }
   for (;;) {
@@ -38,7 +38,7 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
     const Event event =
         kEventOf(call.actor(), thing.record, share ? "shared" : "unshared", "with " + team);
     if (!co_await table.Replace(thing, coordinator.catalog.events.Note(event, ended))) continue;
-    if (!share) (void)co_await Try(ExchangeRevocations(coordinator));
+    if (!share) co_await ExchangeRevocations(coordinator);
     co_return JsonResponse(answer);
   }
 }

@@ -141,18 +141,23 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
   co_return WithToken(coordinator, call, token.answer);
 }
 
-// Returns once no coordinator accepts what was revoked. Workers that miss it now are told
-// later.
+// Returns once no coordinator accepts what was revoked, and no restore can bring it back.
 Task<> SettleRevocations(CoordinatorContext& coordinator) {
   const Instant forgotten = coordinator.host.Now() + kTrustFor;
-  (void)co_await Try(ExchangeRevocations(coordinator));
+  const Result<> recorded = co_await Try(ExchangeRevocations(coordinator));
   co_await coordinator.host.Sleep(forgotten - coordinator.host.Now());
+  recorded.ThrowIfFailed();
 }
 
 Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) {
   const nlohmann::json body = call.Json();
+  // A repeated request cannot tell whether an earlier one withdrew a root.
+  const auto settle = [&] {
+    return body.contains("roots") ? SettleRevocations(coordinator)
+                                  : coordinator.host.Sleep(kTrustFor);
+  };
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
-    co_await SettleRevocations(coordinator);
+    co_await settle();
     co_return JsonResponse(*earlier);
   }
   for (;;) {
@@ -162,8 +167,7 @@ Task<HttpResponse> Change(CoordinatorContext& coordinator, const ApiCall& call) 
     if (!co_await coordinator.catalog.teams.Put(team,
                                                 WithAnswer(call, Describe(team.record), note)))
       continue;
-    co_await (ended.puts.empty() ? coordinator.host.Sleep(kTrustFor)
-                                 : SettleRevocations(coordinator));
+    co_await settle();
     co_return JsonResponse(Describe(team.record));
   }
 }

@@ -148,7 +148,7 @@ TEST_F(CatalogTest, OfACommitAndACancellationOnlyTheFirstHolds) {
   EXPECT_TRUE(IsFinished(OwnerId(cancelled->id())));
 }
 
-TEST_F(CatalogTest, ARemovedDatasetLastsAsLongAsItsJobsAndThenLeavesNothing) {
+TEST_F(CatalogTest, ARemovedDatasetLastsAsLongAsItsJobsAndThenLeavesOnlyAMark) {
   const StoredDataset dataset = AddDataset("a");
   const StoredJob job = *End(*AddJob(dataset, "1"), pb::JobRecord::COMMITTED);
   ASSERT_TRUE(Run(catalog_.datasets.Remove(dataset)));
@@ -158,7 +158,10 @@ TEST_F(CatalogTest, ARemovedDatasetLastsAsLongAsItsJobsAndThenLeavesNothing) {
   ASSERT_TRUE(Run(catalog_.jobs.Remove(job)));
   Run(catalog_.datasets.Release(OwnerId(dataset->id())));
   EXPECT_TRUE(IsFinished(OwnerId(dataset->id())));
+  const std::string mark =
+      keys::Of(keys::kTokens, HashOfToken(fmt::format("removal:{}:0", IdText(dataset->id()))));
   for (const MetaEntry& entry : Run(store_.List(keys::Of(keys::kAll), 0)).entries) {
+    if (entry.key == mark) continue;
     EXPECT_TRUE(entry.key.starts_with(keys::kIssuers) || entry.key == keys::kFreed) << entry.key;
   }
 }

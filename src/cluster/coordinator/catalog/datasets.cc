@@ -8,6 +8,7 @@
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
+#include "cluster/coordinator/catalog/withheld.h"
 #include "cluster/protocol/load_timing.h"
 #include "runtime/base/bytes.h"
 
@@ -336,7 +337,8 @@ Task<StoredDataset> Datasets::Find(const Principal& caller, std::string name) {
     throw Error(ErrorKind::kNotFound, "no dataset named {}", name);
   }
   if (found_.size() == kRecalledMax) found_.clear();
-  if (dataset->record.state() == Record::READY && !dataset->record.header_apart()) {
+  if (dataset->record.state() == Record::READY && !dataset->record.header_apart() &&
+      !dataset->record.withheld()) {
     found_.emplace(full_name, *dataset);
   }
   co_return *dataset;
@@ -364,7 +366,8 @@ Task<bool> Datasets::Replace(StoredDataset changed, MetaTransaction note) {
 }
 
 Task<bool> Datasets::Remove(StoredDataset dataset, MetaTransaction note) {
-  return Unname(std::move(dataset), std::move(note));
+  co_await NoteRemoval(*meta_, dataset.record, note);
+  co_return co_await Unname(std::move(dataset), std::move(note));
 }
 
 Task<bool> Datasets::Unname(StoredDataset dataset, MetaTransaction transaction) {

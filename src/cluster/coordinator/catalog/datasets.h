@@ -82,8 +82,8 @@ class Datasets {
   // Records come without a long header. This fetches it. Throws kNotFound.
   Task<> AddHeader(pb::DatasetRecord& dataset);
 
-  // What Find last found under this name, if that was whole and the caller may see it. It may have
-  // changed since, so whatever is done with it must be on condition of its revision.
+  // What Find last found under this name, if that was fit for a job and the caller may see it. It
+  // may have changed since, so whatever is done with it must be on condition of its revision.
   [[nodiscard]] std::optional<StoredDataset> Recall(const Principal& caller,
                                                     const std::string& name) const;
 

@@ -17,8 +17,8 @@ bool IsShutByRestore(std::string_view key) {
 
 Error Restoring() {
   return {ErrorKind::kUnavailable,
-          "nothing can change until the restore has ended; if it was interrupted, run `eshuf "
-          "restore` again"};
+          "teams are shut out and nothing can change until the restore has ended; if it was "
+          "interrupted, run `eshuf restore` again"};
 }
 
 }  // namespace

@@ -1,9 +1,11 @@
 #include "cluster/coordinator/catalog/grants.h"
 
+#include <type_traits>
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/teams.h"
+#include "cluster/coordinator/catalog/withheld.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
@@ -23,7 +25,9 @@ std::string HashOf(const auto& record, const std::string& name) {
 
 // What `use` says of the entry's record, or false if it has none that can hold grants.
 bool WithRecord(std::string_view key, const std::string& value, const auto& use) {
-  const auto as = [&](auto record) { return record.ParseFromString(value) && use(record); };
+  const auto as = [&](auto record) {
+    return record.ParseFromString(value) && record.version() == VersionFor(record) && use(record);
+  };
   if (key.starts_with(keys::kDatasets)) return as(pb::DatasetRecord());
   if (key.starts_with(keys::kJobs)) return as(pb::JobRecord());
   return key.starts_with(keys::kTeams) && as(pb::TeamRecord());
@@ -54,24 +58,29 @@ template MetaTransaction SetGrants(pb::DatasetRecord&, const std::vector<std::st
 template MetaTransaction SetGrants(pb::JobRecord&, const std::vector<std::string>&, uint64_t);
 template MetaTransaction SetGrants(pb::TeamRecord&, const std::vector<std::string>&, uint64_t);
 
-bool DropGrants(std::string_view key, std::string& value, const std::set<std::string>& revoked) {
+bool ApplyRevocations(std::string_view key, std::string& value,
+                      const std::set<std::string>& revoked) {
   return WithRecord(key, value, [&](auto& record) {
     std::vector<std::string> names(NamesIn(record).begin(), NamesIn(record).end());
     const auto has_ended = [&](const std::string& name) {
       return revoked.contains(HashOf(record, name));
     };
-    if (std::erase_if(names, has_ended) == 0) return false;
+    bool changed = std::erase_if(names, has_ended) != 0;
+    if constexpr (std::is_same_v<decltype(record), pb::DatasetRecord&>) {
+      changed |= WithholdIfRemoved(record, revoked);
+    }
+    if (!changed) return false;
     SetGrants(record, names, 0);
-    value = record.SerializeAsString();
+    value = Encode(record);
     return true;
   });
 }
 
-Task<> DropGrants(MetaStore& meta, const std::set<std::string>& revoked) {
+Task<> ApplyRevocations(MetaStore& meta, const std::set<std::string>& revoked) {
   for (const std::string_view prefix : {keys::kDatasets, keys::kJobs, keys::kTeams}) {
     for (bool done = false; !std::exchange(done, true);) {
       for (MetaEntry& entry : (co_await meta.List(keys::Of(prefix), 0)).entries) {
-        if (!DropGrants(entry.key, entry.value, revoked)) continue;
+        if (!ApplyRevocations(entry.key, entry.value, revoked)) continue;
         MetaTransaction change{.conditions = {{entry.key, entry.revision}},
                                .puts = {{entry.key, entry.value}}};
         if (!co_await meta.Commit(std::move(change))) done = false;
@@ -80,8 +89,9 @@ Task<> DropGrants(MetaStore& meta, const std::set<std::string>& revoked) {
   }
 }
 
-bool HasGrants(std::string_view key, const std::string& value) {
-  return WithRecord(key, value, [](auto& record) { return !NamesIn(record).empty(); });
+bool IsRevocable(std::string_view key, const std::string& value) {
+  return key.starts_with(keys::kDatasets) ||
+         WithRecord(key, value, [](auto& record) { return !NamesIn(record).empty(); });
 }
 
 }  // namespace eshuf

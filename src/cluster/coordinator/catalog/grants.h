@@ -25,13 +25,15 @@ uint64_t GrantId(const auto& record, std::string_view name) {
 template <typename Record>
 MetaTransaction SetGrants(Record& record, const std::vector<std::string>& names, uint64_t random);
 
-// Takes out of any entry of the catalog the grants whose hashes `revoked` has. False if it had
-// none.
-bool DropGrants(std::string_view key, std::string& value, const std::set<std::string>& revoked);
+// Takes out of any entry of the catalog the grants whose hashes `revoked` has, and withholds a
+// dataset whose removal it has. False if nothing changed.
+bool ApplyRevocations(std::string_view key, std::string& value,
+                      const std::set<std::string>& revoked);
 
 // The same for all that is stored.
-Task<> DropGrants(MetaStore& meta, const std::set<std::string>& revoked);
+Task<> ApplyRevocations(MetaStore& meta, const std::set<std::string>& revoked);
 
-[[nodiscard]] bool HasGrants(std::string_view key, const std::string& value);
+// Whether some revocation could change the entry.
+[[nodiscard]] bool IsRevocable(std::string_view key, const std::string& value);
 
 }  // namespace eshuf

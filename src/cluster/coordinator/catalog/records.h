@@ -26,7 +26,9 @@ inline uint32_t VersionFor(const pb::JobRecord& job) {
   return job.has_mix() ? 2 : 1;
 }
 // Those of version 2 would take a dataset whose header is kept apart for one without a header.
+// Those of version 3 would give a withheld one to new jobs.
 inline uint32_t VersionFor(const pb::DatasetRecord& dataset) {
+  if (dataset.withheld()) return 5;
   return dataset.header_apart() ? 3 : 1;
 }
 uint32_t VersionFor(const auto& /*record*/) { return 1; }

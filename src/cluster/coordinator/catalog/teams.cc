@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/catalog/fenced_store.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/keys.h"
@@ -9,6 +10,8 @@
 
 namespace eshuf {
 namespace {
+
+constexpr size_t kRevokedAtOnce = 1000;
 
 // `prefix` holds records of this type. False if one of them, or the fence, changed meanwhile.
 template <typename Record>
@@ -52,8 +55,6 @@ bool MayHaveMade(const std::string& hash, const pb::TokenRecord& maker,
 }
 
 bool IsRevoked(const MetaEntry& token) { return Decode<pb::TokenRecord>(token)->team().empty(); }
-
-std::string HashIn(const MetaEntry& token) { return token.key.substr(keys::kTokens.size()); }
 
 // Is revoked when a token is kept past its maker, so that a restore knows.
 std::string HashOfBond(std::string_view hash) {
@@ -113,8 +114,9 @@ Task<bool> Teams::TryToRemove(StoredTeam team, MetaTransaction note) {
   note.conditions.push_back({keys::Of(keys::kTeams, name), team.revision});
   const MetaTransaction fence{.conditions = note.conditions};
   std::vector<std::string> tokens;
-  for (const MetaEntry& entry : (co_await meta_->List(keys::Of(keys::kTokens), 0)).entries) {
-    if (Decode<pb::TokenRecord>(entry)->team() == name) tokens.push_back(HashIn(entry));
+  co_await table_.Refresh();
+  for (const auto& [hash, token] : table_.Unrevoked()) {
+    if (token.team() == name) tokens.push_back(hash);
   }
   co_await MarkRevoked(std::move(tokens), fence);
   if (co_await HasData(*meta_, name)) {
@@ -147,6 +149,7 @@ Task<> Teams::AddToken(std::string hash, pb::TokenRecord token, MetaTransaction 
 }
 
 Task<std::optional<Principal>> Teams::Identify(std::string hash) {
+  co_await RequireNoRestore(*meta_);
   const std::string key = keys::Of(keys::kTokens, hash);
   const auto token = co_await ReadRecord<pb::TokenRecord>(*meta_, key);
   if (!token || token->record.team().empty()) co_return std::nullopt;
@@ -168,17 +171,13 @@ Task<std::optional<Principal>> Teams::Identify(std::string hash) {
 }
 
 Task<std::vector<std::pair<std::string, pb::TokenRecord>>> Teams::Tokens(std::string team) {
-  const MetaListing listing = co_await meta_->List(keys::Of(keys::kTokens), 0);
+  co_await table_.Refresh();
+  const TokenTable::Tokens all = table_.Unrevoked();
   std::vector<std::pair<std::string, pb::TokenRecord>> tokens;
-  for (const MetaEntry& entry : listing.entries) {
-    pb::TokenRecord token = Decode<pb::TokenRecord>(entry).record;
-    if (token.team() != team) continue;
-    if (EndsWithMaker(token)) {
-      const std::string key = keys::Of(keys::kTokens, token.maker());
-      const auto maker = std::ranges::lower_bound(listing.entries, key, {}, &MetaEntry::key);
-      if (maker == listing.entries.end() || maker->key != key || IsRevoked(*maker)) continue;
+  for (const auto& [hash, token] : all) {
+    if (token.team() == team && (!EndsWithMaker(token) || all.contains(token.maker()))) {
+      tokens.emplace_back(hash, token);
     }
-    tokens.emplace_back(HashIn(entry), token);
   }
   co_return tokens;
 }
@@ -223,21 +222,11 @@ Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token
 Task<> Teams::MarkRevoked(std::vector<std::string> hashes, MetaTransaction fence) {
   while (!hashes.empty()) {
     MetaTransaction batch = fence;
-    for (; !hashes.empty() && batch.puts.size() < kBatchEntries; hashes.pop_back()) {
+    for (; !hashes.empty() && batch.puts.size() < kRevokedAtOnce; hashes.pop_back()) {
       batch.puts.push_back(Revocation(hashes.back()));
     }
     co_await meta_->Commit(std::move(batch));
   }
-}
-
-Task<std::optional<std::string>> Teams::Revoked() {
-  const MetaListing listing = co_await meta_->List(keys::Of(keys::kTokens), 0);
-  if (listing.entries.empty()) co_return std::nullopt;
-  std::string hashes;
-  for (const MetaEntry& entry : listing.entries) {
-    if (IsRevoked(entry)) hashes += HashIn(entry);
-  }
-  co_return hashes;
 }
 
 }  // namespace eshuf

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/records.h"
+#include "cluster/coordinator/catalog/token_table.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
@@ -27,7 +28,7 @@ void PartFromMakerIfKept(MetaTransaction::Put& entry, const std::set<std::string
 
 class Teams {
  public:
-  explicit Teams(MetaStore& meta) : meta_(&meta) {}
+  explicit Teams(MetaStore& meta) : meta_(&meta), table_(meta) {}
 
   Task<StoredTeam> Get(std::string name);  // Throws kNotFound.
   Task<std::vector<StoredTeam>> List();
@@ -46,7 +47,8 @@ class Teams {
   Task<> AddToken(std::string hash, pb::TokenRecord token, MetaTransaction note = {});
 
   // Who holds the token with this hash. No value if it is unknown, or if it or its maker is
-  // revoked. It may have expired.
+  // revoked. It may have expired. Throws kUnavailable during a restore, when the catalog lacks
+  // some entries and still has jobs that were removed.
   Task<std::optional<Principal>> Identify(std::string hash);
 
   // By hash, without those whose maker is revoked.
@@ -61,13 +63,13 @@ class Teams {
 
   Task<> MarkRevoked(std::vector<std::string> hashes, MetaTransaction fence = {});
 
-  // Their hashes, end to end. No value if there is no token at all.
-  Task<std::optional<std::string>> Revoked();
+  TokenTable& table() { return table_; }
 
  private:
   Task<bool> TryToRemove(StoredTeam team, MetaTransaction note);
 
   MetaStore* meta_;
+  TokenTable table_;
 };
 
 }  // namespace eshuf

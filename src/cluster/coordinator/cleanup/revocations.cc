@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
+#include <numeric>
 #include <set>
 #include <string>
 #include <utility>
@@ -20,81 +20,110 @@ constexpr size_t kAskedAtOnce = 128;
 constexpr Duration kPatience = 2s;
 constexpr Duration kPeriod = 5s;
 
-// For each worker, its incarnation and a hash of what it was last told.
-using Told = std::map<WorkerId, std::pair<uint64_t, size_t>>;
+// For each worker, its incarnation and the sum of a list that it has all of.
+using Told = std::map<WorkerId, std::pair<uint64_t, uint64_t>>;
 
-// `known` is sorted.
-pb::RevokedTokens PageAfter(std::string_view known, const std::string& after) {
-  const auto hash_at = [&](size_t index) {
-    return known.substr(index * kTokenHashDigits, kTokenHashDigits);
-  };
-  const size_t count = known.size() / kTokenHashDigits;
-  const auto all = std::views::iota(size_t{0}, count);
-  const size_t first =
-      std::ranges::upper_bound(all, std::string_view(after), {}, hash_at) - all.begin();
+// The hashes past `after`, up to `last`.
+struct HashRange {
+  std::string after;
+  std::string last;
+};
+
+std::vector<HashRange> RangesThatDiffer(const HashSums& ours, const pb::RevokedSums& theirs) {
+  std::vector<HashRange> ranges;
+  bool follows = false;
+  for (int byte = 0; const uint64_t sum : ours) {
+    const bool differs = byte >= theirs.sums_size() || theirs.sums(byte) != sum;
+    const std::string digits = fmt::format("{:02x}", byte++);
+    if (differs && !follows) ranges.push_back({.after = digits});
+    if (differs) ranges.back().last = digits + std::string(kTokenHashDigits - digits.size(), 'f');
+    follows = differs;
+  }
+  return ranges;
+}
+
+pb::RevokedTokens FirstPage(const std::set<std::string>& known, const HashRange& range) {
   pb::RevokedTokens page;
-  page.set_after(after);
-  page.set_hashes(
-      std::string(known.substr(first * kTokenHashDigits, kHashesInAMessage * kTokenHashDigits)));
-  if (first + kHashesInAMessage < count) {
-    page.set_last(std::string(hash_at(first + kHashesInAMessage - 1)));
+  page.set_after(range.after);
+  page.set_last(range.last);
+  auto hash = known.upper_bound(range.after);
+  for (size_t count = 1; hash != known.end() && *hash <= page.last(); ++hash, ++count) {
+    page.mutable_hashes()->append(*hash);
+    if (count == kHashesInAMessage) page.set_last(*hash);
   }
   return page;
 }
 
-Task<> Tell(Fleet fleet, const Member& worker, std::string_view known, size_t known_hash,
-            std::set<std::string>& news, Told& told) {
-  const std::pair state(worker.heartbeat.incarnation(), known_hash);
+// Adds to `news` what only the worker has.
+Task<> Tell(CoordinatorContext& coordinator, const Member& worker, std::set<std::string>& news,
+            Told& told) {
+  const TokenTable& table = coordinator.catalog.teams.table();
+  RpcClient& rpc = coordinator.fleet.rpc;
+  const HashSums ours = table.sums_of_revoked();
+  const std::pair state(worker.heartbeat.incarnation(), std::reduce(ours.begin(), ours.end()));
   if (const auto last = told.find(worker.id()); last != told.end() && last->second == state)
     co_return;
-  std::string after;
-  do {
-    const pb::RevokedTokens page = PageAfter(known, after);
-    auto others = co_await Try(fleet.rpc.Ask<pb::RevokedTokens>(worker.peer(), page, kPatience));
-    if (!others.ok()) co_return;
-    news.merge(SplitTokenHashes(others.value().hashes()));
-    after = others.value().last();
-  } while (!after.empty());
+  const pb::RevokedSums question;
+  auto theirs = co_await Try(rpc.Ask<pb::RevokedSums>(worker.peer(), question, kPatience));
+  if (!theirs.ok()) co_return;
+  for (HashRange& range : RangesThatDiffer(ours, theirs.value())) {
+    while (range.after != range.last) {
+      const pb::RevokedTokens page = FirstPage(table.revoked(), range);
+      auto others = co_await Try(rpc.Ask<pb::RevokedTokens>(worker.peer(), page, kPatience));
+      if (!others.ok()) co_return;
+      news.merge(SplitTokenHashes(others.value().hashes()));
+      range.after = others.value().last();
+    }
+  }
   told[worker.id()] = state;
 }
 
-Task<> Exchange(CoordinatorContext& coordinator, std::string revoked, Told& told) {
+// Of the list as the TokenTable has it.
+Task<> Exchange(CoordinatorContext& coordinator, Told& told) {
   co_await coordinator.fleet.roster.Settled();
   std::vector<const Member*> live;
   for (const auto& [id, member] : coordinator.fleet.roster.members()) {
     if (member.live) live.push_back(&member);
   }
-  const size_t hash = std::hash<std::string>()(revoked);
   std::set<std::string> news;
-  Told now = told;
-  co_await ForEach(coordinator.host, live.size(), kAskedAtOnce, [&](size_t i) {
-    return Tell(coordinator.fleet, *live[i], revoked, hash, news, now);
-  });
+  co_await ForEach(coordinator.host, live.size(), kAskedAtOnce,
+                   [&](size_t i) { return Tell(coordinator, *live[i], news, told); });
+  if (news.empty()) co_return;
+  Teams& teams = coordinator.catalog.teams;
+  co_await teams.table().Refresh();  // Another coordinator may just have told the workers.
+  std::erase_if(news, [&](const auto& hash) { return teams.table().revoked().contains(hash); });
   // First, since they are news only once.
-  if (!news.empty()) co_await DropGrants(coordinator.catalog.unfenced, news);
-  co_await coordinator.catalog.teams.MarkRevoked({news.begin(), news.end()});
-  told = std::move(now);
+  if (!news.empty()) co_await ApplyRevocations(coordinator.catalog.unfenced, news);
+  co_await teams.MarkRevoked({news.begin(), news.end()});
 }
 
-Task<Told> ExchangeAnew(CoordinatorContext& coordinator) {
-  Told told;
-  co_await Exchange(coordinator, (co_await coordinator.catalog.teams.Revoked()).value_or(""), told);
-  co_return told;
-}
-
+// Nobody counts as told until the news are stored.
 Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
-  std::optional<std::string> revoked = co_await coordinator.catalog.teams.Revoked();
-  if (revoked) {
-    co_await Exchange(coordinator, *std::move(revoked), told);
-  } else {
-    told.clear();
-  }
+  TokenTable& table = coordinator.catalog.teams.table();
+  co_await table.Refresh();
+  Told now = table.empty() ? Told() : told;
+  if (!table.empty()) co_await Exchange(coordinator, now);
+  told = std::move(now);
 }
 
 }  // namespace
 
 Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
-  co_await Within(coordinator.host, kPeriod, "the workers", ExchangeAnew(coordinator));
+  co_await coordinator.catalog.teams.table().Refresh();
+  Told told;
+  (void)co_await Try(Within(coordinator.host, kPeriod, "the workers", Exchange(coordinator, told)));
+  const Roster& roster = coordinator.fleet.roster;
+  std::set<std::string> machines;
+  for (const auto& [id, member] : roster.members()) {
+    if (told.contains(id) && !roster.IsDraining(member))
+      machines.insert(member.heartbeat.machine());
+  }
+  if (2 * machines.size() >= roster.MachinesInAll()) co_return;
+  throw Error(ErrorKind::kUnavailable,
+              "the access has ended, but a restore could bring it back until half of the machines "
+              "have recorded that, and only {} have. The others do when they are back; drain any "
+              "that are gone for good",
+              machines.size());
 }
 
 void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
@@ -122,13 +151,15 @@ void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answere
       witnesses.size(), needed);
 }
 
-Task<std::set<std::string>> GatherRevocations(CoordinatorContext& coordinator,
-                                              const FormerCluster& former) {
-  const Told told = co_await ExchangeAnew(coordinator);
+Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& former) {
+  TokenTable& table = coordinator.catalog.teams.table();
+  co_await table.Refresh();
+  Told told;
+  co_await Exchange(coordinator, told);
   std::set<WorkerId> answered;
   for (const auto& [id, state] : told) answered.insert(id);
   RequireMostMachines(coordinator.fleet.roster, answered, former);
-  co_return SplitTokenHashes((co_await coordinator.catalog.teams.Revoked()).value_or(""));
+  co_await table.Refresh();
 }
 
 Task<> KeepExchangingRevocations(CoordinatorContext& coordinator) {

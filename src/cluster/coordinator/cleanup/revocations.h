@@ -4,14 +4,14 @@
 
 #include <cstdint>
 #include <set>
-#include <string>
 
 #include "cluster/coordinator/core/context.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
 
-// With all live workers. Throws kUnavailable if that takes more than a few seconds.
+// With all live workers, for a few seconds at most. Throws kUnavailable unless half of the machines
+// then have the whole list. A restore hears most machines, and so one of those.
 Task<> ExchangeRevocations(CoordinatorContext& coordinator);
 
 // What a backup says of the cluster before its metadata was lost. One of 0.2.0 says nothing.
@@ -25,9 +25,9 @@ struct FormerCluster {
 void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
                          const FormerCluster& former);
 
-// As ExchangeRevocations, however long it takes, and returns the whole list. Throws as above.
-Task<std::set<std::string>> GatherRevocations(CoordinatorContext& coordinator,
-                                              const FormerCluster& former);
+// As ExchangeRevocations, however long it takes. Afterwards the catalog's TokenTable has all that
+// the workers know. Throws as RequireMostMachines does.
+Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& former);
 
 // The same with each worker that starts, or has missed one, until cancelled.
 Task<> KeepExchangingRevocations(CoordinatorContext& coordinator);

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "cluster/coordinator/catalog/jobs.h"
+#include "cluster/coordinator/catalog/withheld.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
@@ -148,6 +149,7 @@ void FindInListing(std::span<const StoredDataset> visible, Draft& draft) {
 Task<> FindWhole(Datasets& datasets, const Principal& caller, const std::string& name,
                  StoredDataset& dataset) {
   if (dataset.revision == 0) dataset = co_await datasets.Find(caller, name);
+  RequireNotWithheld(dataset.record);
   if (dataset->state() == pb::DatasetRecord::READY)
     co_return co_await datasets.AddHeader(dataset.record);
   const uint64_t arrived = co_await datasets.CountParts(OwnerId(dataset->id()));
