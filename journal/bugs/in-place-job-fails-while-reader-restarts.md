@@ -13,6 +13,9 @@ such file or directory", although the file was there.
 
 **Cost.** A job on a file that is really gone fails up to a minute later if a worker has just fallen silent.
 
-**Left.** After that minute the job fails. Without a limit, one dead worker would keep every job on a deleted file from
-ever failing.
-`test_a_job_waits_for_the_only_machine_that_has_the_mount` shows the failure, and is expected to fail.
+**Then.** After that minute the job still failed, although its input was intact. The minute and the majority were both guesses, and
+stored blocks already had a rule without one: a silent worker counts until it is drained. In-place blocks now follow it. The job stands
+aside, and names the file and the workers. `test_a_job_waits_for_the_only_machine_that_has_the_mount_until_it_is_drained` shows both ends.
+
+**Cost.** While a dead worker is not drained, a job on a deleted file waits, and says why, where it used to fail. If the file can be read
+but has other bytes under the same size and time, the job meanwhile starts again and again.

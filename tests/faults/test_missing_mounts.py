@@ -1,6 +1,7 @@
 """In-place files that only some workers see, or not at every moment."""
 
 import subprocess
+import time
 
 import pytest
 from test_disks import cluster  # noqa: F401
@@ -74,3 +75,33 @@ def test_a_missing_mount_leaves_the_job_to_more_than_the_largest_worker(make_nod
     assert any(tmp_path.glob(f"n[013]/worker-*/blobs/{job}/s-*")), "no smaller one made a segment"
     same = nodes.run("cat", job) == b"".join(reference.shuffle(records, 1))
     assert same
+
+
+def test_a_job_waits_for_the_only_machine_that_has_the_mount_until_it_is_drained(cluster, tmp_path):  # noqa: F811
+    def names_both(job):
+        awaited = cluster.json("status", job).get("waiting_for", "")
+        return str(path) in awaited and reader.name in awaited
+
+    cluster.add_workers(3, megabytes=100)
+    records = made_up.typical(1000)
+    path = write_records(tmp_path / "mount" / "a.txt", records)
+    cluster.run("dataset", "add", "placed", path, "--in-place")
+    reader, *others = cluster.workers
+    restart_without(cluster, others, path.parent)
+
+    reader.pause()
+    try:
+        job = cluster.json("submit", "placed", "--seed=1")["job"]
+        time.sleep(75)  # Longer than any restart is waited for.
+        assert cluster.json("status", job)["state"] != "failed"
+        wait_until(lambda: names_both(job), "it names the file and the worker")
+    finally:
+        reader.resume()
+    cluster.run("wait", job)
+    assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))
+
+    reader.kill()
+    job = cluster.json("submit", "placed", "--seed=2")["job"]
+    wait_until(lambda: names_both(job), "the next job waits too")
+    cluster.run("drain", reader.name)
+    assert str(path) in cluster.fail("wait", job)

@@ -2,7 +2,6 @@
 
 import pytest
 from open_bugs import open_bug, state_of, the_bug, within
-from test_disks import cluster  # noqa: F401
 from test_hanging_files import RECORDS, flag  # noqa: F401
 
 from harness import Team, wait_until, write_records
@@ -32,26 +31,6 @@ def test_a_job_waits_for_a_mount_whose_outage_a_cache_hides(start_cluster, tmp_p
     job = one.json("submit", "placed", "--seed=1")["job"]
     with the_bug():
         assert not within(180, lambda: state_of(one, job) == "failed")
-
-
-@open_bug("a worker that has been silent for a minute no longer counts as a reader")
-def test_a_job_waits_for_the_only_machine_that_has_the_mount(cluster, tmp_path):  # noqa: F811
-    cluster.add_workers(3, megabytes=100)
-    path = write_records(tmp_path / "mount" / "a.txt", RECORDS)
-    cluster.run("dataset", "add", "placed", path, "--in-place")
-    for worker in cluster.workers[1:]:
-        worker.kill()
-    cluster.up_without(path.parent)
-
-    cluster.workers[0].pause()
-    try:
-        job = cluster.json("submit", "placed", "--seed=1")["job"]
-        wait_until(lambda: cluster.logged("files_refused") > 0, "the others refuse the file")
-        with the_bug():
-            assert not within(180, lambda: state_of(cluster, job) == "failed")
-    finally:
-        cluster.workers[0].resume()
-    cluster.run("wait", job)
 
 
 @open_bug("three silent folders close all that lies under their common parent")

@@ -31,19 +31,20 @@ Duration FirstGuess(const Sizing& sizing) {
 
 }  // namespace
 
-ExchangeDriver::ExchangeDriver(Fleet fleet, pb::ExchangeJob job, JobBlocks& slots,
-                               const Sizing& sizing, SegmentGoal goal,
+ExchangeDriver::ExchangeDriver(Fleet fleet, Plan& plan, SegmentGoal goal,
                                const std::vector<WorkerSurvey>& surveys)
     : fleet_(fleet),
-      job_(std::move(job)),
-      crew_(fleet, JobId(job_.id()), sizing),
+      job_(plan.job),
+      crew_(fleet, JobId(job_.id()), plan.sizing),
       attempts_(fleet, crew_, job_, news_),
-      runs_(fleet, crew_, attempts_, slots, job_, sizing),
-      segments_(fleet, crew_, attempts_, sizing, job_.team(), std::move(goal), surveys,
-                SegmentBytesForEachCell(slots, job_)),
+      supply_(fleet, crew_, plan.slots, plan.reread),
+      runs_(fleet, crew_, attempts_, plan.slots, supply_, job_, plan.sizing),
+      segments_(fleet, crew_, attempts_, plan.sizing, job_.team(), std::move(goal), surveys,
+                SegmentBytesForEachCell(plan.slots, job_)),
       // Waits for users' files say little of the workers, and one team's mount must not mark them
       // for all. Nor must a rebuild, whose tasks are too short to compare.
-      lateness_(fleet, crew_, FirstGuess(sizing), slots.all_stored() && job_.wanted().empty()),
+      lateness_(fleet, crew_, FirstGuess(plan.sizing),
+                plan.slots.all_stored() && job_.wanted().empty()),
       began_(fleet.host.Now()),
       keep_alive_(fleet.host) {
   for (const auto& [worker, found] : surveys) runs_.Adopt(*worker, found);
@@ -97,7 +98,7 @@ void ExchangeDriver::NoteFailure(const Attempt& attempt, const Error& failure) {
   const ErrorKind kind = attempt.unreachable ? ErrorKind::kUnavailable : failure.kind();
   if (kind == ErrorKind::kConflict) throw Error(failure);
   if (kind == ErrorKind::kInvalid) {
-    if (runs_.TryOtherReaders(attempt)) return;
+    if (supply_.TryOtherReaders(attempt)) return;
     if (!crew_.TurnToLargerThan(attempt.worker)) throw Error(failure);
   }
   if (kind == ErrorKind::kExhausted) {
@@ -116,7 +117,7 @@ void ExchangeDriver::Review() {
   runs_.Review();
   segments_.Review();
   // Order tasks must not keep other jobs out while a block is out of reach, or its run has no room.
-  if (runs_.unreachable_for() > kRestAfterFailure || runs_.lacks_room()) segments_.RecallAll();
+  if (supply_.longest_wait() > kRestAfterFailure || runs_.lacks_room()) segments_.RecallAll();
   if (attempts_.size() > 0) last_busy_ = reviewed_;
   const double fraction = (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());
   if (fraction > best_fraction_) moved_ = reviewed_;
@@ -129,7 +130,7 @@ void ExchangeDriver::ReviewRoom() {
     return crew_.LateWith(attempt->worker) != Late::kNothing;
   });
   try {
-    crew_.room().Review(best_fraction_, all_late && runs_.waiting_for().empty());
+    crew_.room().Review(best_fraction_, all_late && supply_.waiting_for().empty());
   } catch (const Error&) {
     Release();
     throw;
@@ -140,16 +141,16 @@ void ExchangeDriver::ReviewRoom() {
 void ExchangeDriver::GiveWayUnlessInputIsNear(ShuffleProgress& progress) {
   const Duration patience = std::min(kInputPatienceMin + (moved_ - began_), kInputPatienceMax);
   if (reviewed_ - moved_ < patience) return;
-  progress.awaited = runs_.AwaitedFor(patience);
+  progress.awaited = supply_.AwaitedFor(patience);
   if (!progress.awaited) return;
   Release();
   throw Error(ErrorKind::kUnavailable, "waited in vain for {}", progress.awaited->what());
 }
 
 void ExchangeDriver::Report(ShuffleProgress& progress) const {
-  progress.Enter(runs_.source_count() > 0 ? "exchanging" : "partitioning", fleet_.host.Now());
+  progress.Enter(runs_.ever_listed() ? "exchanging" : "partitioning", fleet_.host.Now());
   progress.fraction = best_fraction_;
-  progress.waiting_for = runs_.waiting_for();
+  progress.waiting_for = supply_.waiting_for();
   if (crew_.room().lacking()) progress.waiting_for = "disk space on the workers";
   if (progress.waiting_for.empty() && reviewed_ - last_busy_ > kIdleMax) {
     progress.waiting_for = last_failure_.empty() ? "enough workers to answer" : last_failure_;

@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
+#include "cluster/coordinator/driver/block_supply.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/lateness.h"
+#include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/run_planner.h"
 #include "cluster/coordinator/driver/segment_planner.h"
 #include "cluster/coordinator/driver/shuffle.h"
@@ -18,8 +20,9 @@ namespace eshuf {
 
 class ExchangeDriver {
  public:
-  ExchangeDriver(Fleet fleet, pb::ExchangeJob job, JobBlocks& slots, const Sizing& sizing,
-                 SegmentGoal goal, const std::vector<WorkerSurvey>& surveys);
+  // It refers to the plan's slots.
+  ExchangeDriver(Fleet fleet, Plan& plan, SegmentGoal goal,
+                 const std::vector<WorkerSurvey>& surveys);
 
   // Returns the wanted segments, in order, each synced on one worker. Throws as Shuffle does.
   // It may be called again after either of the next two.
@@ -49,6 +52,7 @@ class ExchangeDriver {
   Signal news_;
   Crew crew_;
   Attempts attempts_;
+  BlockSupply supply_;
   RunPlanner runs_;
   SegmentPlanner segments_;
   Lateness lateness_;

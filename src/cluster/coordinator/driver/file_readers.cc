@@ -3,13 +3,19 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/coordinator/driver/run_placer.h"
-#include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/fleet/absentees.h"
 
 namespace eshuf {
+namespace {
+
+// Fewer may be the fault of one machine's mount.
+constexpr int kFailuresOfAll = 3;
+
+}  // namespace
 
 void FileReaders::NoteRefusal(uint32_t dataset, uint32_t slot, WorkerId worker, std::string why) {
   if (AwaitsTrial(dataset, slot)) return;
+  causes_.erase(dataset);
   Refusals& refusals = refusals_[dataset];
   refusals.slot = slot;
   refusals.why = std::move(why);
@@ -18,40 +24,57 @@ void FileReaders::NoteRefusal(uint32_t dataset, uint32_t slot, WorkerId worker, 
                   refusals.why);
 }
 
-bool FileReaders::NoteRead(SlotRange slots) {
-  for (auto& [dataset, refusals] : refusals_) {
-    if (refusals.slot >= slots.begin && refusals.slot < slots.end) refusals.slot.reset();
-  }
-  const auto is_acquitted = [](const auto& one) { return one.second.on_trial && !one.second.slot; };
-  return std::erase_if(refusals_, is_acquitted) > 0;
+void FileReaders::NoteFailure(uint32_t dataset, uint32_t slot, std::string why) {
+  causes_[dataset] = std::move(why);
+  if (++failures_[slot] >= kFailuresOfAll) silent_slot_ = slot;
 }
 
-std::vector<const Member*> FileReaders::Of(uint32_t dataset, uint32_t slot) {
-  std::vector<const Member*> readers = crew_->Eligible();
-  const auto found = refusals_.find(dataset);
-  if (found == refusals_.end()) return readers;
-  const auto has_refused = [&](const Member* one) {
-    return found->second.workers.contains(one->id());
+void FileReaders::NoteRead(SlotRange slots) {
+  const auto forget_if_read = [slots](std::optional<uint32_t>& slot) {
+    if (slot >= slots.begin && slot < slots.end) slot.reset();
   };
-  std::erase_if(readers, has_refused);
-  if (!readers.empty()) return readers;
+  failures_.erase(failures_.lower_bound(slots.begin), failures_.lower_bound(slots.end));
+  if (failures_.empty()) causes_.clear();
+  forget_if_read(silent_slot_);
+  for (auto& [dataset, refusals] : refusals_) forget_if_read(refusals.slot);
+  std::erase_if(refusals_, [](const auto& one) { return one.second.on_trial && !one.second.slot; });
+}
 
-  const Roster& roster = fleet_.roster;
-  readers = roster.Usable();
-  std::erase_if(readers, has_refused);
-  const auto may_be_restarting = [&](const auto& member) {
-    return !member.second.live && !has_refused(&member.second) &&
-           roster.Silence(member.first) < kRestartMax;
-  };
-  if (readers.empty() && 2 * roster.MachinesUsable() > roster.Machines() &&
-      std::ranges::none_of(roster.members(), may_be_restarting)) {
-    Refusals& refusals = found->second;
-    if (refusals.on_trial) throw Error(ErrorKind::kInvalid, "{}", refusals.why);
-    refusals = {.why = refusals.why, .slot = refusals.slot.value_or(slot), .on_trial = true};
-    readers = crew_->Eligible();
+// Late workers, small ones and those without a seat are tried last.
+std::vector<const Member*> FileReaders::Untried(const Refusals& refusals) const {
+  const auto has_refused = [&](const Member* one) { return refusals.workers.contains(one->id()); };
+  std::vector<const Member*> workers = crew_->Eligible();
+  if (std::ranges::all_of(workers, has_refused)) workers = fleet_.roster.Usable();
+  std::erase_if(workers, has_refused);
+  return workers;
+}
+
+// Their names.
+std::string FileReaders::UntriedAbsentees(const Refusals& refusals) const {
+  std::vector<WorkerId> untried;
+  for (const auto& [name, member] : fleet_.roster.ByName()) {
+    if (!refusals.workers.contains(member->id())) untried.push_back(member->id());
   }
-  std::erase_if(readers, [this](const Member* one) { return !crew_->Reachable(one->id()); });
-  return readers;
+  return Absentees(fleet_.roster).Names(untried);
+}
+
+std::span<const WorkerId> FileReaders::Of(uint32_t dataset, uint32_t slot) {
+  const auto [readers, is_new] = readers_.try_emplace(dataset);
+  if (!is_new) return readers->second;
+  std::vector<const Member*> workers = crew_->Eligible();
+  if (IsRefused(dataset)) {
+    Refusals& refusals = refusals_.at(dataset);
+    if (Untried(refusals).empty() && !fleet_.roster.HasUnheard() &&
+        UntriedAbsentees(refusals).empty() && !refusals.workers.empty()) {
+      if (refusals.on_trial) throw Error(ErrorKind::kInvalid, "{}", refusals.why);
+      refusals = {.why = refusals.why, .slot = refusals.slot.value_or(slot), .on_trial = true};
+    }
+    workers = Untried(refusals);
+  }
+  for (const Member* worker : workers) {
+    if (crew_->Reachable(worker->id())) readers->second.push_back(worker->id());
+  }
+  return readers->second;
 }
 
 bool FileReaders::AwaitsTrial(uint32_t dataset, uint32_t slot) const {
@@ -59,20 +82,29 @@ bool FileReaders::AwaitsTrial(uint32_t dataset, uint32_t slot) const {
   return found != refusals_.end() && found->second.on_trial && found->second.slot != slot;
 }
 
-WorkerId FileReaders::WitnessAmong(uint32_t dataset, const std::vector<const Member*>& readers) {
+WorkerId FileReaders::WitnessAmong(uint32_t dataset, std::span<const WorkerId> readers) {
   const auto found = refusals_.find(dataset);
   if (found == refusals_.end()) return kNobody;
-  for (const Member* reader : readers) {
-    if (found->second.witnesses.try_emplace(reader->id(), round_).first->second == round_) {
-      return reader->id();
-    }
+  for (const WorkerId reader : readers) {
+    if (found->second.witnesses.try_emplace(reader, round_).first->second == round_) return reader;
   }
   return kNobody;
 }
 
-std::string FileReaders::RefusalOf(uint32_t dataset) const {
-  const auto found = refusals_.find(dataset);
-  return found == refusals_.end() ? "" : found->second.why;
+void FileReaders::EndRound() {
+  readers_.clear();
+  ++round_;
+}
+
+std::string FileReaders::FailureOf(uint32_t dataset) const {
+  if (causes_.contains(dataset)) return causes_.at(dataset);
+  if (!IsRefused(dataset)) return "";
+  const Refusals& refusals = refusals_.at(dataset);
+  const std::string absent = UntriedAbsentees(refusals);
+  if (absent.empty()) return refusals.why;
+  return fmt::format(
+      "a worker that can read this: {}. Bring back, or give up with `eshuf drain`: {}",
+      refusals.why, absent);
 }
 
 }  // namespace eshuf

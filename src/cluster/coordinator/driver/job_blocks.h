@@ -41,6 +41,7 @@ class JobBlocks {
     return slots_[slot].partition_bytes;
   }
   [[nodiscard]] uint32_t dataset(uint32_t slot) const { return slots_[slot].dataset; }
+  [[nodiscard]] uint32_t index(uint32_t slot) const { return slots_[slot].index; }
   [[nodiscard]] WorkerId home(uint32_t slot) const { return slots_[slot].home; }
   [[nodiscard]] uint64_t first_number(uint32_t slot) const { return slots_[slot].first_number; }
   [[nodiscard]] std::vector<WorkerId> holders(uint32_t slot) const;

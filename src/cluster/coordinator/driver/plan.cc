@@ -19,7 +19,9 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
     progress.waiting_for = "a live worker";
     co_await fleet.roster.changed().Wait();
   }
-  Plan plan{.slots = std::move(*slots), .coding = JobCoding(spec.datasets, spec.mix)};
+  Plan plan{.slots = std::move(*slots),
+            .coding = JobCoding(spec.datasets, spec.mix),
+            .reread = spec.reread};
   const bool mixes = !spec.mix.sources().empty();
   const pb::Amount& input = plan.slots.input();
   const uint64_t records =

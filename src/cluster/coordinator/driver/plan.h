@@ -15,6 +15,7 @@ struct Plan {
   JobCoding coding;
   Sizing sizing;
   pb::ExchangeJob job;  // What the workers are told.
+  Rereader reread;
 };
 
 // Waits for a live worker. The plan refers to `spec`'s datasets.

@@ -44,7 +44,7 @@ Task<> Rebuild(Fleet fleet, const ShuffleSpec& spec, std::span<const pb::Segment
     plan.job.add_wanted_marks(MarkOf(*blob));
   }
   goal.on_made = [&](const pb::Segment& again) { made(again.blob()); };
-  ExchangeDriver driver(fleet, plan.job, plan.slots, plan.sizing, std::move(goal), {});
+  ExchangeDriver driver(fleet, plan, std::move(goal), {});
   // Nobody takes a rebuild over, so its tasks must stop also if it is cancelled.
   const auto release = [](ExchangeDriver* ending) { ending->Release(); };
   const std::unique_ptr<ExchangeDriver, decltype(release)> releasing(&driver, release);

@@ -5,10 +5,31 @@
 #include <string_view>
 #include <tuple>
 
-namespace eshuf {
+#include "cluster/protocol/task_memory.h"
 
-RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, const Sizing& sizing)
-    : fleet_(fleet), crew_(&crew), slots_(&slots), given_(slots.size()) {
+namespace eshuf {
+namespace {
+
+uint64_t BytesInPlace(const JobBlocks& slots, SlotRange range) {
+  uint64_t bytes = 0;
+  for (uint32_t slot = range.begin; slot < range.end; ++slot) {
+    if (slots.in_place(slot)) bytes += slots.bytes(slot);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSupply& supply,
+                     const pb::ExchangeJob& job, const Sizing& sizing)
+    : fleet_(fleet),
+      crew_(&crew),
+      slots_(&slots),
+      supply_(&supply),
+      cells_(job.cells()),
+      cells_wanted_(PlanOf(job).CellsWanted()),
+      next_reader_(static_cast<uint32_t>(fleet.host.Random())),
+      given_(slots.size()) {
   for (uint32_t slot = 0; slot < slots.size(); ++slot) {
     if (slots.in_place(slot)) continue;
     loads_[slots.home(slot)] += slots.bytes(slot);
@@ -22,35 +43,63 @@ RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, const Sizi
                        : share_bytes_ / std::max<size_t>(crew.Eligible().size(), 1);
 }
 
-WorkerId RunPlacer::Choose(uint32_t slot, WorkerId previous) {
-  const WorkerId holder = ChooseHolder(slot);
-  if (holder == kNobody || !crew_->IsOutgrown(holder)) return FindSeated(holder, previous);
-  const WorkerId larger = FindRoom(slot, 0, kNobody);
-  return larger != kNobody ? larger : holder;
+std::vector<RunPlacer::Stretch> RunPlacer::Place(std::span<const SlotRange> gaps) {
+  lacks_room_ = false;
+  std::vector<Stretch> stretches;
+  for (const SlotRange gap : gaps) PlaceGap(gap, stretches);
+  supply_->EndRound();
+  return stretches;
+}
+
+void RunPlacer::PlaceGap(SlotRange gap, std::vector<Stretch>& stretches) {
+  // Blocks left in place can be read by anyone, so they are dealt out in equal shares.
+  const uint64_t share =
+      std::max(DivideUp(BytesInPlace(*slots_, gap), std::max(crew_->Eligible().size(), 1UL)), kMiB);
+  uint64_t dealt = 0;
+  WorkerId previous = kNobody;
+  for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
+    const std::span<const WorkerId> readers = supply_->ReadersOf(slot);
+    WorkerId worker = kNobody;
+    if (!readers.empty() && slots_->in_place(slot)) {
+      worker = readers[(next_reader_ + (dealt / share)) % readers.size()];
+      dealt += slots_->bytes(slot);
+    } else if (!readers.empty()) {
+      worker = Choose(slot, readers, previous);
+    }
+    if (worker != kNobody && !crew_->room().Has(worker, RunBytes(slot))) {
+      worker = lacks_room_ ? kNobody : FindReaderWithRoom(slot, readers, previous);
+      lacks_room_ = worker == kNobody;
+    }
+    if (worker != kNobody) {
+      Give(slot, worker);
+      if (worker != previous) stretches.push_back({.slots = {.begin = slot}, .worker = worker});
+      stretches.back().slots.end = slot + 1;
+    }
+    previous = worker;
+  }
+  next_reader_ += DivideUp(dealt, share);
 }
 
 // The block's home, unless that is late or has more than its share. Then the holder with the least
 // to do, since all order tasks wait for the last run.
-WorkerId RunPlacer::ChooseHolder(uint32_t slot) {
+WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, WorkerId previous) {
   const WorkerId home = slots_->home(slot);
   const uint64_t counted = given_[slot] ? 0 : slots_->bytes(slot);
   const bool fits_home = loads_[home] - counted < share_bytes_;
-  WorkerId best = kNobody;
-  const auto cost = [&](WorkerId worker) {
+  const WorkerId holder = std::ranges::min(holders, {}, [&](WorkerId worker) {
     return std::tuple(crew_->Rank(worker), worker != home || !fits_home,
                       loads_[worker] - (worker == home ? counted : 0), worker != home);
-  };
-  for (const WorkerId holder : slots_->holders(slot)) {
-    if (crew_->Reachable(holder) && (best == kNobody || cost(holder) < cost(best))) best = holder;
-  }
-  return best;
+  });
+  if (!crew_->IsOutgrown(holder)) return FindSeated(holder, previous);
+  const WorkerId larger = FindRoom(slot, 0, kNobody);
+  return larger != kNobody ? larger : holder;
 }
 
 // A holder that gets no tasks has a neighbour read the block from it: that of the slot before, so
 // that runs stay long, until it has its share, and then the one with the least to do. In a thin job
 // so does any holder.
 WorkerId RunPlacer::FindSeated(WorkerId holder, WorkerId previous) {
-  if (holder == kNobody || !crew_->IsEligible(holder)) return holder;
+  if (!crew_->IsEligible(holder)) return holder;
   if (crew_->IsSeated(holder) && !thin_) return holder;
   const auto is_neighbour = [&, host = fleet_.roster.Find(holder)->host()](WorkerId other) {
     return fleet_.roster.Find(other)->host() == host;
@@ -88,7 +137,39 @@ WorkerId RunPlacer::FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previou
   return best;
 }
 
+WorkerId RunPlacer::FindReaderWithRoom(uint32_t slot, std::span<const WorkerId> readers,
+                                       WorkerId previous) {
+  const WorkerId best = FindRoom(slot, RunBytes(slot), previous);
+  if (!slots_->in_place(slot) || std::ranges::count(readers, best) > 0) return best;
+  for (const WorkerId reader : readers) {
+    if (crew_->room().Has(reader, RunBytes(slot))) return reader;
+  }
+  return supply_->WitnessAmong(slot, readers);
+}
+
+bool RunPlacer::HasBetterThan(WorkerId worker, SlotRange range) const {
+  const auto better = [&, rank = crew_->Rank(worker)](WorkerId other) {
+    return crew_->Reachable(other) && crew_->Rank(other) < rank &&
+           fleet_.roster.disks().HasRoom(other, RunBytes(range.begin), DiskUse::kWork);
+  };
+  for (uint32_t slot = range.begin; slot < range.end; ++slot) {
+    if (slots_->in_place(slot) ? !crew_->IsEligible(worker)
+                               : std::ranges::any_of(slots_->holders(slot), better)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A label is a little longer than a block's note of a size.
+uint64_t RunPlacer::RunBytes(SlotRange range) const {
+  uint64_t bytes = 0;
+  for (uint32_t slot = range.begin; slot < range.end; ++slot) bytes += slots_->bytes(slot);
+  return ShareStart(bytes + (bytes / 64), cells_wanted_, cells_);
+}
+
 void RunPlacer::Give(uint32_t slot, WorkerId worker) {
+  crew_->room().Take(worker, RunBytes(slot));
   const uint64_t bytes = slots_->bytes(slot);
   loads_[worker] += bytes;
   if (!slots_->in_place(slot) && !given_[slot]) loads_[slots_->home(slot)] -= bytes;

@@ -1,10 +1,12 @@
-// Chooses the worker that reads a stored block, and keeps count of what each has been given.
+// Chooses the worker that makes each slot's run, and keeps count of what each has been given.
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
+#include "cluster/coordinator/driver/block_supply.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/job_blocks.h"
 #include "cluster/coordinator/driver/sizing.h"
@@ -12,35 +14,59 @@
 
 namespace eshuf {
 
-inline constexpr WorkerId kNobody(0);
-
 class RunPlacer {
  public:
-  RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, const Sizing& sizing);
+  struct Stretch {
+    SlotRange slots;
+    WorkerId worker;
+  };
+
+  RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSupply& supply,
+            const pb::ExchangeJob& job, const Sizing& sizing);
+
+  // One round of the supply, and throws as that does. It takes disk space for the runs, and leaves
+  // out the blocks that are awaited or find no room.
+  std::vector<Stretch> Place(std::span<const SlotRange> gaps);
+
+  // Whether a run had no room on any worker in the last round.
+  [[nodiscard]] bool lacks_room() const { return lacks_room_; }
 
   // Other jobs keep the workers busy, and one task could take a host's share of this one. So one
   // worker on each host makes its runs, which saves most of the job's tasks and pulls.
   [[nodiscard]] bool thin() const { return thin_; }
 
-  // Both return kNobody if there is none. `previous` has the slot before. The second is for when
-  // the chosen worker has no room for the run.
-  WorkerId Choose(uint32_t slot, WorkerId previous);
-  WorkerId FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previous);
+  // Whether some of these slots would now be given to a worker that is less late.
+  [[nodiscard]] bool HasBetterThan(WorkerId worker, SlotRange range) const;
 
-  void Give(uint32_t slot, WorkerId worker);
-  void CountAdopted(WorkerId worker, uint32_t slots) { loads_[worker] += slots; }
+  // About what the run of these slots takes on a disk.
+  [[nodiscard]] uint64_t RunBytes(SlotRange range) const;
 
  private:
-  WorkerId ChooseHolder(uint32_t slot);
+  // Each returns kNobody if there is none. `previous` has the slot before.
+  WorkerId Choose(uint32_t slot, std::span<const WorkerId> holders, WorkerId previous);
   WorkerId FindSeated(WorkerId holder, WorkerId previous);
+  WorkerId FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previous);
+  WorkerId FindReaderWithRoom(uint32_t slot, std::span<const WorkerId> readers, WorkerId previous);
+
+  void PlaceGap(SlotRange gap, std::vector<Stretch>& stretches);
+  void Give(uint32_t slot, WorkerId worker);
+  [[nodiscard]] uint64_t RunBytes(uint32_t slot) const {
+    return RunBytes({.begin = slot, .end = slot + 1});
+  }
 
   Fleet fleet_;
   Crew* crew_;
   const JobBlocks* slots_;
+  BlockSupply* supply_;
+  uint32_t cells_;
+  uint32_t cells_wanted_;
   bool thin_ = false;
+  bool lacks_room_ = false;
   uint64_t share_bytes_ = 0;  // Of stored blocks, for one worker that gets tasks.
-  std::unordered_map<WorkerId, uint64_t>
-      loads_;                // In bytes. At first each block counts for its home.
+  size_t next_reader_;        // It starts anywhere, or each attempt would try the same mounts.
+
+  // In bytes. At first each block counts for its home.
+  std::unordered_map<WorkerId, uint64_t> loads_;
   std::vector<bool> given_;  // By slot.
 };
 

@@ -70,8 +70,7 @@ class Shuffler {
         spec_(&spec),
         plan_(&plan),
         progress_(&progress),
-        driver_(fleet, plan.job, plan.slots, plan.sizing,
-                {.ranges = EvenRanges(spec.cells, plan.sizing.order_tasks)}, surveys),
+        driver_(fleet, plan, {.ranges = EvenRanges(spec.cells, plan.sizing.order_tasks)}, surveys),
         replicator_(fleet, progress) {}
 
   // Makes whatever segments are missing.
@@ -149,7 +148,7 @@ Task<uint64_t> CountRecords(Fleet fleet, const ShuffleSpec& spec, ShuffleProgres
   Plan plan = co_await MakePlan(fleet, spec, progress);
   plan.slots.AskForWitnesses();
   plan.job.set_id(fleet.host.Random());
-  ExchangeDriver driver(fleet, plan.job, plan.slots, plan.sizing, {}, {});
+  ExchangeDriver driver(fleet, plan, {}, {});
   co_await driver.Run(progress);
   driver.Release();
   uint64_t records = 0;

@@ -26,6 +26,11 @@ struct CopyGoal {
   uint32_t wanted = 1;  // These are made if they can be.
 };
 
+// Has workers store some blocks again from their dataset's source. It is given the dataset's place
+// in the job, and the blocks' places in the dataset. Throws kUnavailable if the source is away, and
+// kInvalid if it has changed, or without a text if there is none. Anything else ends the shuffle.
+using Rereader = std::function<Task<>(uint32_t dataset, std::vector<uint32_t> blocks)>;
+
 struct ShuffleSpec {
   JobId job;  // The owner of the segments.
   std::string team;
@@ -39,6 +44,8 @@ struct ShuffleSpec {
 
   // Asked after the exchange, since the answer may change while that runs. If unset, one copy.
   std::function<Task<CopyGoal>(size_t segments)> copy_goal;
+
+  Rereader reread;  // For blocks that no worker shows. It may be empty.
 
   // From ChooseCells. Store it with the job, so that the next driver can keep this one's work.
   uint32_t cells = 0;

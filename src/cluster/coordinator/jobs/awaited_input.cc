@@ -16,6 +16,9 @@ namespace {
 
 constexpr Duration kTouchPatience = 15s;
 
+// Only a job's driver asks a source, so the job tries again after this long.
+constexpr Duration kSourceAwayPause = 10s;
+
 // Of a blob that no worker shows.
 struct Absence {
   std::string holders;
@@ -42,15 +45,22 @@ std::vector<pb::Blob> KeysOf(const PackedDataset& document) {
   return {document.rest().keys().begin(), document.rest().keys().end()};
 }
 
-// Another worker each time, since the mount may hang only on some machines.
-Task<bool> AreSilent(Fleet fleet, pb::InputUnit extents) {
+bool IsAnyAbsent(const Roster& roster) {
+  std::vector<WorkerId> all;
+  for (const auto& [name, member] : roster.ByName()) all.push_back(member->id());
+  return Absentees(roster).HasAny(all);
+}
+
+// Another worker each time, since the mount may hang only on some machines. What it finds missing
+// or changed, an absent worker may still see.
+Task<bool> AreAway(Fleet fleet, pb::InputUnit extents) {
   const std::vector<const Member*> workers = fleet.roster.Unstuck();
   if (workers.empty()) co_return true;
   const pb::Peer worker = workers[fleet.host.Random() % workers.size()]->peer();
   pb::TouchFiles request;
   *request.mutable_extents() = std::move(extents);
   const auto touched = co_await Try(fleet.rpc.Ask(worker, request, kTouchPatience));
-  co_return touched.Is(ErrorKind::kUnavailable);
+  co_return touched.Is(ErrorKind::kUnavailable) || (!touched.ok() && IsAnyAbsent(fleet.roster));
 }
 
 }  // namespace
@@ -81,6 +91,10 @@ Task<std::optional<pb::AwaitedInput>> FindAwaitedIndex(CoordinatorContext& coord
 
 Task<bool> IsStillAway(CoordinatorContext& coordinator, const pb::AwaitedInput& awaited) {
   const Fleet fleet = coordinator.fleet;
+  if (awaited.source_is_away()) {
+    co_await fleet.host.Sleep(kSourceAwayPause);
+    co_return false;
+  }
   const StoredDataset dataset =
       co_await coordinator.catalog.datasets.Get(OwnerId(awaited.dataset_id()));
   auto found = co_await Try(FindDocument(coordinator, dataset));
@@ -93,7 +107,7 @@ Task<bool> IsStillAway(CoordinatorContext& coordinator, const pb::AwaitedInput& 
     const pb::Block block = found.value()->item(awaited.block());
     if (block.has_in_place()) {
       co_await RequireRoots(coordinator, dataset.record, *found.value());
-      co_return co_await AreSilent(fleet, block.in_place());
+      co_return co_await AreAway(fleet, block.in_place());
     }
     blobs.push_back(block.blob());
   }

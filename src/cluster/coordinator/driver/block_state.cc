@@ -1,0 +1,15 @@
+#include "cluster/coordinator/driver/block_state.h"
+
+namespace eshuf {
+
+BlockState JudgeBlock(const BlockFacts& block) {
+  if (block.source == SourceState::kBeingRead) return BlockState::kBeingReread;
+  if (block.source == SourceState::kAway) return BlockState::kAwaitsSource;
+  if (block.holder_is_absent) return BlockState::kAwaitsHolder;
+  if (block.sought < kLostBlockPatience) return BlockState::kSought;
+  if (!block.holder_has_its_disk) return BlockState::kCopiesLost;
+  if (block.sought < kSilentHolderPatience) return BlockState::kSought;
+  return block.holder_is_live ? BlockState::kCopiesUnreadable : BlockState::kHoldersGivenUp;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,187 @@
+#include "cluster/coordinator/driver/block_supply.h"
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+#include <utility>
+
+#include "cluster/protocol/timing.h"
+
+namespace eshuf {
+namespace {
+
+constexpr Duration kSearchInterval = 1s;
+
+std::string Describe(BlockState state, uint64_t first_number, const std::string& absent_holders) {
+  const std::string records = fmt::format("the records from number {} on", first_number);
+  switch (state) {
+    case BlockState::kSought:
+      return fmt::format("a worker that holds {}", records);
+    case BlockState::kBeingReread:
+      return "records that are being read from their source again";
+    case BlockState::kAwaitsSource:
+      return fmt::format("the source of {}", records);
+    case BlockState::kAwaitsHolder:
+      return fmt::format("a worker that holds {}: {}", records, absent_holders);
+    case BlockState::kCopiesLost:
+      return fmt::format("every copy of {} is lost; add the dataset again", records);
+    case BlockState::kCopiesUnreadable:
+      return fmt::format(
+          "no copy of {} could be read for {} s; see `eshuf health` for failing disks, and add the "
+          "dataset again if they do not recover",
+          records, kSilentHolderPatience / 1s);
+    case BlockState::kHoldersGivenUp:
+      break;
+  }
+  return fmt::format(
+      "the workers that held {} have been drained or replaced; start one of them with its data, or "
+      "add the dataset again",
+      records);
+}
+
+}  // namespace
+
+BlockSupply::BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, Rereader reread)
+    : fleet_(fleet),
+      crew_(&crew),
+      slots_(&slots),
+      files_(fleet, crew),
+      rereads_(fleet.host, std::move(reread)),
+      search_(fleet.host) {}
+
+std::span<const WorkerId> BlockSupply::ReadersOf(uint32_t slot) {
+  std::span<const WorkerId> readers;
+  if (slots_->in_place(slot)) {
+    readers = files_.Of(slots_->dataset(slot), slot);
+    if (files_.AwaitsTrial(slots_->dataset(slot), slot)) return {};
+  } else if (!doubted_.contains(slot)) {
+    holders_ = slots_->holders(slot);
+    std::erase_if(holders_, [this](WorkerId holder) { return !crew_->Reachable(holder); });
+    readers = holders_;
+  }
+  if (readers.empty()) lacking_.push_back(slot);
+  return readers;
+}
+
+// Each block has its own clock, which stands still while this coordinator does.
+void BlockSupply::EndRound() {
+  rereads_.ThrowIfFailed();
+  files_.EndRound();
+  const Instant now = fleet_.host.Now();
+  const Duration passed = std::min(now - std::exchange(round_ended_, now), kStatusWait);
+  std::map<uint32_t, Wait> earlier = std::exchange(waits_, {});
+  foremost_.reset();
+  longest_wait_ = 0s;
+  if (lacking_.empty()) return;
+
+  const Absentees absentees(fleet_.roster);
+  for (const uint32_t slot : lacking_) {
+    Wait& wait = waits_[slot] = earlier[slot];
+    longest_wait_ = std::max(longest_wait_, wait.in_all += passed);
+    const BlockState state = Judge(slot, wait, absentees);
+    if (IsLost(state)) throw Error(ErrorKind::kNotFound, "{}", Explain(slot, state, absentees));
+    if (state == BlockState::kSought) wait.sought += passed;
+    if (state >= BlockState::kAwaitsSource) wait.sought = 0s;
+    if (!foremost_ ||
+        std::tie(state, wait.in_all) > std::tie(foremost_->state, foremost_->waited)) {
+      foremost_ = {.slot = slot, .state = state, .waited = wait.in_all};
+    }
+  }
+  if (foremost_) foremost_->what = Explain(foremost_->slot, foremost_->state, absentees);
+
+  std::vector<uint32_t> slots = std::exchange(lacking_, {});
+  if (search_.running() > 0 || now < next_search_) return;
+  next_search_ = now + kSearchInterval;
+  search_.Spawn(Search(std::move(slots)));
+}
+
+BlockState BlockSupply::Judge(uint32_t slot, const Wait& wait, const Absentees& absentees) const {
+  if (slots_->in_place(slot)) {
+    return files_.IsRefused(slots_->dataset(slot)) ? BlockState::kAwaitsHolder
+                                                   : BlockState::kSought;
+  }
+  const Roster& roster = fleet_.roster;
+  const std::vector<WorkerId> holders = slots_->holders(slot);
+  const auto has_its_disk = [&](WorkerId holder) {
+    return roster.Find(holder) == nullptr || !roster.Find(holder)->replaced;
+  };
+  return JudgeBlock(
+      {.source = rereads_.StateOf(slots_->dataset(slot)),
+       .holder_is_absent = absentees.HasAny(holders),
+       .holder_is_live = std::ranges::any_of(holders, std::bind_front(&Roster::IsLive, &roster)),
+       .holder_has_its_disk = std::ranges::any_of(holders, has_its_disk),
+       .sought = wait.sought});
+}
+
+std::string BlockSupply::Explain(uint32_t slot, BlockState state,
+                                 const Absentees& absentees) const {
+  const uint32_t dataset = slots_->dataset(slot);
+  if (slots_->in_place(slot) && !files_.FailureOf(dataset).empty())
+    return files_.FailureOf(dataset);
+  const std::string what =
+      Describe(state, slots_->first_number(slot), absentees.Names(slots_->holders(slot)));
+  const std::string cause = rereads_.FailureOf(dataset);
+  return cause.empty() ? what : fmt::format("{} ({})", what, cause);
+}
+
+Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
+  std::set<uint32_t> missing(slots.begin(), slots.end());
+  const std::vector<uint32_t> readable = co_await slots_->Rediscover(fleet_, std::move(slots));
+  for (const uint32_t slot : readable) {
+    doubted_.erase(slot);
+    missing.erase(slot);
+  }
+  std::map<uint32_t, std::vector<uint32_t>> by_dataset;
+  for (const uint32_t slot : missing)
+    by_dataset[slots_->dataset(slot)].push_back(slots_->index(slot));
+  for (auto& [dataset, blocks] : by_dataset) {
+    std::ranges::sort(blocks);
+    rereads_.Ask(dataset, std::move(blocks));
+  }
+}
+
+std::optional<uint32_t> BlockSupply::InPlaceSlotThatFailed(const Attempt& attempt) const {
+  if (attempt.kind != pb::TaskId::PARTITION || attempt.unreachable) return std::nullopt;
+  const uint32_t slot = attempt.slots().begin + attempt.status.blocks_read();
+  return slot < attempt.slots().end && slots_->in_place(slot) ? std::optional(slot) : std::nullopt;
+}
+
+bool BlockSupply::TryOtherReaders(const Attempt& attempt) {
+  const std::optional<uint32_t> slot = InPlaceSlotThatFailed(attempt);
+  if (!slot) return false;
+  files_.NoteRefusal(slots_->dataset(*slot), *slot, attempt.worker, attempt.status.failure());
+  return true;
+}
+
+void BlockSupply::NoteEnded(const Attempt& attempt) {
+  const SlotRange run = attempt.slots();
+  if (!attempt.failure) {
+    files_.NoteRead(run);
+  } else if (attempt.failure->kind() == ErrorKind::kNotFound) {
+    for (uint32_t slot = run.begin; slot < run.end; ++slot) doubted_.insert(slot);
+  } else if (const std::optional<uint32_t> slot = InPlaceSlotThatFailed(attempt);
+             slot && attempt.failure->kind() == ErrorKind::kUnavailable) {
+    files_.NoteFailure(slots_->dataset(*slot), *slot, attempt.failure->what());
+  }
+}
+
+std::optional<pb::AwaitedInput> BlockSupply::AwaitedFor(Duration patience) const {
+  if (const std::optional<uint32_t> slot = files_.silent_slot()) {
+    return slots_->Awaited(*slot, waiting_for());
+  }
+  if (!foremost_ || foremost_->state < BlockState::kAwaitsSource || foremost_->waited < patience) {
+    return std::nullopt;
+  }
+  pb::AwaitedInput awaited = slots_->Awaited(foremost_->slot, foremost_->what);
+  awaited.set_source_is_away(foremost_->state == BlockState::kAwaitsSource);
+  return awaited;
+}
+
+std::string BlockSupply::waiting_for() const {
+  if (const std::optional<uint32_t> slot = files_.silent_slot()) {
+    return files_.FailureOf(slots_->dataset(*slot));
+  }
+  return foremost_ ? foremost_->what : "";
+}
+
+}  // namespace eshuf

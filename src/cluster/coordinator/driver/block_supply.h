@@ -1,0 +1,96 @@
+// The one source of a job's blocks, stored or in place. It says who can read a block now. One that
+// nobody can read is awaited: its copies are sought, and its dataset's source is read again. Once
+// nothing is left to wait for, it is lost.
+//
+// A planner asks in rounds, and in each for all the blocks that it wants and has not given out.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/driver/attempts.h"
+#include "cluster/coordinator/driver/block_state.h"
+#include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/file_readers.h"
+#include "cluster/coordinator/driver/job_blocks.h"
+#include "cluster/coordinator/driver/rereads.h"
+#include "cluster/coordinator/fleet/absentees.h"
+#include "cluster/protocol/ids.h"
+
+namespace eshuf {
+
+class BlockSupply {
+ public:
+  BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, Rereader reread);
+
+  // The holders within reach, or the workers that may see the block's files. Empty if the block is
+  // awaited. It lasts until the next call. Throws kInvalid if the files are lost.
+  std::span<const WorkerId> ReadersOf(uint32_t slot);
+
+  // One of an in-place block's readers to try although it has no room, or kNobody.
+  WorkerId WitnessAmong(uint32_t slot, std::span<const WorkerId> readers) {
+    return files_.WitnessAmong(slots_->dataset(slot), readers);
+  }
+
+  // Throws kNotFound if a stored block is lost, and as the job's Rereader does.
+  void EndRound();
+
+  // For every partition task that has ended.
+  void NoteEnded(const Attempt& attempt);
+
+  // For a task that failed with kInvalid. False unless that was on an in-place block, which other
+  // workers are then given.
+  bool TryOtherReaders(const Attempt& attempt);
+
+  // These are as of the last round.
+  [[nodiscard]] bool awaits_any() const { return !waits_.empty(); }
+  [[nodiscard]] Duration longest_wait() const { return longest_wait_; }
+  [[nodiscard]] std::string waiting_for() const;  // For people, or empty.
+
+  // What the job may stand aside for: a block that has been awaited for `patience`, and that it can
+  // do nothing to bring back, or an in-place one that fails again and again.
+  [[nodiscard]] std::optional<pb::AwaitedInput> AwaitedFor(Duration patience) const;
+
+ private:
+  struct Wait {
+    Duration in_all{};
+    Duration sought{};  // See BlockFacts.
+  };
+
+  // The awaited block that best says why the job stands still.
+  struct Foremost {
+    uint32_t slot;
+    BlockState state;
+    Duration waited;
+    std::string what;
+  };
+
+  [[nodiscard]] std::optional<uint32_t> InPlaceSlotThatFailed(const Attempt& attempt) const;
+  [[nodiscard]] BlockState Judge(uint32_t slot, const Wait& wait, const Absentees& absentees) const;
+  [[nodiscard]] std::string Explain(uint32_t slot, BlockState state,
+                                    const Absentees& absentees) const;
+  Task<> Search(std::vector<uint32_t> slots);
+
+  Fleet fleet_;
+  Crew* crew_;
+  JobBlocks* slots_;
+  FileReaders files_;
+  Rereads rereads_;
+
+  std::vector<WorkerId> holders_;  // The last that were returned.
+  std::set<uint32_t> doubted_;     // Slots whose holders must be asked before another try.
+  std::vector<uint32_t> lacking_;  // In this round.
+  std::map<uint32_t, Wait> waits_;
+  std::optional<Foremost> foremost_;
+  Duration longest_wait_{};
+  Instant round_ended_;
+  Instant next_search_;
+  TaskGroup search_;
+};
+
+}  // namespace eshuf

@@ -1,0 +1,48 @@
+#include "cluster/coordinator/driver/rereads.h"
+
+namespace eshuf {
+namespace {
+
+constexpr Duration kPause = 1s;
+constexpr Duration kPauseAfterRefusal = 10s;
+
+}  // namespace
+
+void Rereads::Ask(uint32_t dataset, std::vector<uint32_t> blocks) {
+  if (!reread_) return;
+  Source& source = sources_[dataset];
+  if (host_->Now() < source.next_call) return;
+  source.state = SourceState::kBeingRead;
+  source.next_call = Instant::max();
+  calls_.Spawn(Call(dataset, std::move(blocks)));
+}
+
+Task<> Rereads::Call(uint32_t dataset, std::vector<uint32_t> blocks) {
+  const Result<> read = co_await Try(reread_(dataset, std::move(blocks)));
+  Source& source = sources_[dataset] = {.next_call = host_->Now() + kPause};
+  if (read.ok()) co_return;
+  source.failure = read.error().what();
+  if (read.Is(ErrorKind::kUnavailable)) {
+    source.state = SourceState::kAway;
+  } else if (read.Is(ErrorKind::kInvalid)) {
+    source.state = SourceState::kNone;
+    source.next_call = host_->Now() + kPauseAfterRefusal;
+  } else {
+    failure_ = read.error();
+  }
+}
+
+SourceState Rereads::StateOf(uint32_t dataset) const {
+  if (!reread_) return SourceState::kNone;
+  return sources_.contains(dataset) ? sources_.at(dataset).state : SourceState::kBeingRead;
+}
+
+std::string Rereads::FailureOf(uint32_t dataset) const {
+  return sources_.contains(dataset) ? sources_.at(dataset).failure : "";
+}
+
+void Rereads::ThrowIfFailed() const {
+  if (failure_) throw Error(*failure_);
+}
+
+}  // namespace eshuf
