@@ -16,8 +16,8 @@ constexpr int kWaitForEachRest = 4;
 Crew::Verdicts WithRunsOfSlowMachines(const Roster& roster, Crew::Verdicts verdicts) {
   std::map<std::string_view, std::vector<Late*>> by_machine;
   for (auto& [worker, with] : verdicts) {
-    if (with != Late::kTasks || roster.suspects().contains(worker)) continue;
-    by_machine[roster.Find(worker)->heartbeat.machine()].push_back(&with);
+    if (with != Late::kTasks || roster.Find(worker)->suspect) continue;
+    by_machine[roster.Find(worker)->machine()].push_back(&with);
   }
   for (const auto& [machine, late] : by_machine) {
     if (late.size() < 2) continue;
@@ -38,13 +38,21 @@ bool Crew::TookPart(WorkerId worker) const {
   return state != nullptr && (state->answered || state->tasks != ByKind<uint32_t>{});
 }
 
-bool Crew::Reachable(WorkerId worker) const {
-  if (failed_.contains(worker)) return false;
-  if (fleet_.roster.IsLive(worker)) return true;
-  // Heartbeats can be lost on a crowded link that still carries a task's answers.
+ObservedByJob Crew::Observe(WorkerId worker) const {
+  ObservedByJob observed{.was_late = LateWith(worker)};
   const WorkerState* const state = Find(worker);
-  return state != nullptr && state->answered && fleet_.host.Now() - *state->answered < kDeadAfter;
+  if (state != nullptr && state->answered) {
+    observed.since_answer = fleet_.host.Now() - *state->answered;
+  }
+  return observed;
 }
+
+bool Crew::Answers(WorkerId worker) const {
+  const Member* const member = fleet_.roster.Find(worker);
+  return member != nullptr && (member->live || ConditionOf(*member, Observe(worker)).live);
+}
+
+bool Crew::Reachable(WorkerId worker) const { return !failed_.contains(worker) && Answers(worker); }
 
 Late Crew::LateWith(WorkerId worker) const {
   const auto late = late_.find(worker);
@@ -101,16 +109,15 @@ bool Crew::TurnToLargerThan(WorkerId worker) {
   memory_bytes_ = std::max(memory_bytes_, too_little + 1);
   ++generation_;
   return std::ranges::any_of(roster.members(), [&](const auto& other) {
-    return other.second.heartbeat.memory_bytes() > too_little && !roster.IsDraining(other.second) &&
+    return other.second.heartbeat.memory_bytes() > too_little && !other.second.drains() &&
            roster.Silence(other.first) < kRestartMax;
   });
 }
 
 bool Crew::IsEligible(WorkerId worker) {
   const Member& member = *fleet_.roster.Find(worker);
-  return !Eligible().empty() && member.live && !fleet_.roster.IsDraining(member) &&
-         !failed_.contains(worker) && (all_small_ || !IsTooSmall(member)) &&
-         (all_late_ || !late_.contains(worker));
+  return !Eligible().empty() && member.takes_work() && !failed_.contains(worker) &&
+         (all_small_ || !IsTooSmall(member)) && (all_late_ || !late_.contains(worker));
 }
 
 bool Crew::HasLateNeighbour(const Member& worker) const {
@@ -123,7 +130,7 @@ void Crew::NoteFailure(WorkerId worker, std::string_view why) {
   if (!failed_.emplace(worker, fleet_.host.Now()).second) return;
   ++generation_;
   fleet_.host.Log("worker_failed", "job {:016x} goes on without {}: {}", job_,
-                  fleet_.roster.Find(worker)->heartbeat.name(), why);
+                  fleet_.roster.Find(worker)->name(), why);
 }
 
 Duration Crew::LongestWaitForNew(const Verdicts& verdicts) const {
@@ -166,11 +173,10 @@ void Crew::Review(const Verdicts& verdicts) {
     late.judged = now;
     Late& known = late.with;
     if (with != known) ++generation_;
-    if (with <= std::exchange(known, with) || fleet_.roster.suspects().contains(worker)) continue;
+    if (with <= std::exchange(known, with) || fleet_.roster.Find(worker)->suspect) continue;
     constexpr std::array kWhat{"", "its tasks", "its runs", "a sign of life"};
     fleet_.host.Log("worker_late", "job {:016x}: {} is late with {}", job_,
-                    fleet_.roster.Find(worker)->heartbeat.name(),
-                    kWhat.at(static_cast<size_t>(with)));
+                    fleet_.roster.Find(worker)->name(), kWhat.at(static_cast<size_t>(with)));
   }
   changed_ = needs_review();
   generation_reviewed_ = generation();

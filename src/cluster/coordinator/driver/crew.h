@@ -32,14 +32,6 @@ struct WorkerState {
   bool given_runs = false;
 };
 
-// What a worker is late with. Each includes those before it.
-enum class Late : uint8_t {
-  kNothing,
-  kTasks,  // It gets no more, and those that it has get a second attempt.
-  kPulls,  // Its runs are made again elsewhere.
-  kSigns,  // Of life. So are its segments.
-};
-
 class Crew {
  public:
   using Verdicts = std::map<WorkerId, Late>;
@@ -61,7 +53,13 @@ class Crew {
 
   [[nodiscard]] bool TookPart(WorkerId worker) const;
 
-  // It answers, though perhaps slowly, and has not just failed.
+  // What the job knows of the worker, but for its waits, which Lateness measures.
+  [[nodiscard]] ObservedByJob Observe(WorkerId worker) const;
+
+  // It answers, though perhaps slowly.
+  [[nodiscard]] bool Answers(WorkerId worker) const;
+
+  // It does, and has not just failed.
   [[nodiscard]] bool Reachable(WorkerId worker) const;
 
   [[nodiscard]] Late LateWith(WorkerId worker) const;

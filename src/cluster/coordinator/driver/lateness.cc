@@ -85,25 +85,35 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool r
   } else {
     waits_[pb::TaskId::PARTITION] = {};  // Runs that are made again share the disks with pulls.
   }
-  Crew::Verdicts late;
-  // What a suspect has once been late with is not entrusted to it again whenever it stirs.
-  for (const WorkerId worker : fleet_.roster.suspects()) {
-    late[worker] = std::max(Late::kTasks, crew_->LateWith(worker));
-  }
-  for (const WorkerId worker : fleet_.roster.overdue()) {
-    const WorkerState* const state = crew_->Find(worker);
-    if (state == nullptr || !state->answered ||
-        now - *state->answered > kStatusWait + kLateMargin) {
-      late[worker] = Late::kSigns;
-    }
-  }
-  JudgePulls(under_way, late);
-  JudgeTasks(under_way, pb::TaskId::PARTITION, late);
-  if (!waits_for_seats || !crew_->crowded()) JudgeTasks(under_way, pb::TaskId::ORDER, late);
+  for (const WorkerId worker : fleet_.roster.late()) Observation(worker);
+  MeasurePulls(under_way);
+  MeasureTasks(under_way, pb::TaskId::PARTITION);
+  if (!waits_for_seats || !crew_->crowded()) MeasureTasks(under_way, pb::TaskId::ORDER);
+  Crew::Verdicts late = Verdicts();
   SpreadOverMachines(late);
   KeepWithinBudget(late);
   Charge(late);
   judged_ = now;
+  return late;
+}
+
+ObservedByJob& Lateness::Observation(WorkerId worker) {
+  const auto [entry, is_new] = observed_.try_emplace(worker);
+  if (is_new) entry->second = crew_->Observe(worker);
+  return entry->second;
+}
+
+Crew::Verdicts Lateness::Verdicts() {
+  const Duration patience = Patience();
+  const Duration waited = std::min(fleet_.host.Now() - judged_, kStatusWait);
+  Crew::Verdicts late;
+  for (auto& [worker, observed] : std::exchange(observed_, {})) {
+    observed.patience = patience;
+    const Late with = ConditionOf(*fleet_.roster.Find(worker), observed).late;
+    if (with != Late::kNothing) late[worker] = with;
+    if (!observed.result_is_late()) continue;
+    charges_[worker] = Seconds(waited) / Seconds(std::max(observed.for_result->usual, kLateMargin));
+  }
   return late;
 }
 
@@ -129,8 +139,7 @@ Duration Lateness::Usual(const std::deque<Duration>& waits, std::vector<Duration
 }
 
 // By the time since its last result, which does not depend on how many tasks it runs at once.
-void Lateness::JudgeTasks(std::span<const Attempt* const> under_way, TaskKind kind,
-                          Crew::Verdicts& late) {
+void Lateness::MeasureTasks(std::span<const Attempt* const> under_way, TaskKind kind) {
   const Instant now = fleet_.host.Now();
   std::map<WorkerId, Instant> first_started;
   for (const Attempt* attempt : under_way) {
@@ -146,17 +155,17 @@ void Lateness::JudgeTasks(std::span<const Attempt* const> under_way, TaskKind ki
   }
   const Duration usual = Usual(waits_.at(kind), efforts);
   for (size_t index = 0; const auto [worker, started] : first_started) {
-    if (efforts[index++] <= LateAfter(usual) + Patience()) continue;
-    Raise(late, worker, Late::kTasks);
-    const Duration waited = std::min(now - judged_, kStatusWait);
-    charges_[worker] += Seconds(waited) / Seconds(std::max(usual, kLateMargin));
+    const Wait wait{.length = efforts[index++], .usual = usual};
+    if (wait.Excess() <= 0s) continue;
+    std::optional<Wait>& worst = Observation(worker).for_result;
+    if (!worst || worst->Excess() < wait.Excess()) worst = wait;
   }
 }
 
 // One late pull does not say which end is at fault. So a puller's vote is split among the machines
 // that it waits for, and grows while it gets nothing else. A puller that is at fault itself is late
 // with its task.
-void Lateness::JudgePulls(std::span<const Attempt* const> under_way, Crew::Verdicts& late) {
+void Lateness::MeasurePulls(std::span<const Attempt* const> under_way) {
   const Instant now = fleet_.host.Now();
   std::map<WorkerId, double> votes;
   pullers_ = 0;
@@ -165,8 +174,7 @@ void Lateness::JudgePulls(std::span<const Attempt* const> under_way, Crew::Verdi
     ++pullers_;
     std::set<std::string_view> machines;
     for (const WorkerId source : IdsIn<WorkerId>(attempt->status.stuck_on())) {
-      if (const Member* member = fleet_.roster.Find(source))
-        machines.insert(member->heartbeat.machine());
+      if (const Member* member = fleet_.roster.Find(source)) machines.insert(member->machine());
     }
     for (const WorkerId source : IdsIn<WorkerId>(attempt->status.stuck_on())) {
       if (fleet_.roster.Find(source) == nullptr) continue;
@@ -177,8 +185,7 @@ void Lateness::JudgePulls(std::span<const Attempt* const> under_way, Crew::Verdi
   std::erase_if(votes, [&](const auto& source) { return source.second < quorum; });
   std::erase_if(waited_for_, [&](const auto& source) { return !votes.contains(source.first); });
   for (const auto& [source, count] : votes) {
-    if (now - waited_for_.try_emplace(source, now).first->second < Patience()) continue;
-    Raise(late, source, Late::kPulls);
+    Observation(source).for_pulls = now - waited_for_.try_emplace(source, now).first->second;
   }
 }
 
@@ -187,10 +194,9 @@ void Lateness::JudgePulls(std::span<const Attempt* const> under_way, Crew::Verdi
 void Lateness::SpreadOverMachines(Crew::Verdicts& late) const {
   if (late.size() < 2) return;
   std::map<std::string_view, std::vector<WorkerId>> workers_on;
-  for (const auto [worker, with] : late)
-    workers_on[fleet_.roster.Find(worker)->heartbeat.machine()];
+  for (const auto [worker, with] : late) workers_on[fleet_.roster.Find(worker)->machine()];
   for (const auto& [id, member] : fleet_.roster.members()) {
-    const auto machine = workers_on.find(member.heartbeat.machine());
+    const auto machine = workers_on.find(member.machine());
     if (member.live && machine != workers_on.end()) machine->second.push_back(id);
   }
   for (const auto& [machine, workers] : workers_on) {
@@ -212,7 +218,7 @@ void Lateness::KeepWithinBudget(Crew::Verdicts& late) {
   for (const Late with : {Late::kSigns, Late::kPulls, Late::kTasks}) {
     for (auto& [worker, verdict] : late) {
       if (verdict != with || verdict <= crew_->LateWith(worker) || !crew_->TookPart(worker) ||
-          fleet_.roster.suspects().contains(worker) ||
+          fleet_.roster.Find(worker)->suspect ||
           fleet_.scheduler.extra().TrySpend(*fleet_.roster.Find(worker))) {
         continue;
       }
@@ -234,7 +240,7 @@ void Lateness::Charge(const Crew::Verdicts& late) {
     }
   }
   for (const auto [worker, score] : std::exchange(charges_, {})) {
-    machines_late_.insert(fleet_.roster.Find(worker)->heartbeat.machine());
+    machines_late_.insert(fleet_.roster.Find(worker)->machine());
     if (keeps_score_ && late.at(worker) != Late::kSigns) fleet_.roster.AddToScore(worker, score);
   }
 }

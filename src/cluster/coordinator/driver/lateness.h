@@ -1,5 +1,6 @@
-// Finds the workers that are late for one job, and adds to their scores. A wrong verdict costs only
-// work, within the budget of ExtraWork, since every task gives the same bytes whoever runs it.
+// Measures how long one job waits for each worker, has fleet/condition.h judge that, and adds to
+// the late ones' scores. A wrong verdict costs only work, within the budget of ExtraWork, since
+// every task gives the same bytes whoever runs it.
 #pragma once
 
 #include <cstdint>
@@ -34,8 +35,10 @@ class Lateness {
   [[nodiscard]] Duration Effort(Instant since, Instant started) const;
   [[nodiscard]] Duration Usual(const std::deque<Duration>& waits,
                                std::vector<Duration> so_far) const;
-  void JudgeTasks(std::span<const Attempt* const> under_way, TaskKind kind, Crew::Verdicts& late);
-  void JudgePulls(std::span<const Attempt* const> under_way, Crew::Verdicts& late);
+  ObservedByJob& Observation(WorkerId worker);
+  void MeasureTasks(std::span<const Attempt* const> under_way, TaskKind kind);
+  void MeasurePulls(std::span<const Attempt* const> under_way);
+  Crew::Verdicts Verdicts();
   void SpreadOverMachines(Crew::Verdicts& late) const;
   void KeepWithinBudget(Crew::Verdicts& late);
   void Charge(const Crew::Verdicts& late);
@@ -46,9 +49,10 @@ class Lateness {
   bool keeps_score_;
   Instant began_;
   Instant judged_;
-  double pullers_ = 0;                   // At work in this review.
-  std::map<WorkerId, double> charges_;   // To scores, in this review.
-  std::set<std::string> machines_late_;  // In earlier ones.
+  double pullers_ = 0;                          // At work in this review.
+  std::map<WorkerId, ObservedByJob> observed_;  // In this review.
+  std::map<WorkerId, double> charges_;          // To scores, in this review.
+  std::set<std::string> machines_late_;         // In earlier ones.
   ByKind<Instant> could_begin_{};
   ByKind<std::deque<Duration>> waits_;      // The recent ones for one worker's next result.
   std::map<WorkerId, Instant> waited_for_;  // Since when enough pullers have, by source.

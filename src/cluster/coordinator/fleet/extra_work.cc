@@ -43,9 +43,9 @@ void ExtraWork::Earn(const Member& worker) {
 bool ExtraWork::TrySpend(const Member& worker) {
   const Instant now = host_->Now();
   std::erase_if(paid_for_, [now](const auto& machine) { return machine.second <= now; });
-  if (paid_for_.contains(worker.heartbeat.machine())) return true;
+  if (paid_for_.contains(worker.machine())) return true;
   if (!TryTake(1)) return false;
-  paid_for_[worker.heartbeat.machine()] = now + kPaidFor;
+  paid_for_[worker.machine()] = now + kPaidFor;
   return true;
 }
 

@@ -18,7 +18,7 @@ Task<> Call(Fleet fleet, const Member& worker) {
   Roster& roster = fleet.roster;
   const uint64_t incarnation = worker.heartbeat.incarnation();
   const auto is_in_doubt = [&] {
-    return roster.doubted().contains(worker.id()) && worker.heartbeat.incarnation() == incarnation;
+    return worker.doubted && worker.heartbeat.incarnation() == incarnation;
   };
   const pb::KeepJob nothing;
   for (const Instant began = fleet.host.Now(); is_in_doubt();) {
@@ -39,11 +39,12 @@ Task<> KeepCallingDoubtedWorkers(Fleet fleet) {
   std::map<WorkerId, TaskGroup> calls;
   for (;; co_await fleet.host.Sleep(kHeartbeatInterval)) {
     std::erase_if(calls, [&](const auto& call) {
-      return call.second.running() == 0 || !fleet.roster.doubted().contains(call.first);
+      return call.second.running() == 0 || !fleet.roster.Find(call.first)->doubted;
     });
-    for (const auto& [id, doubted] : fleet.roster.doubted()) {
+    for (const auto& [id, member] : fleet.roster.members()) {
+      if (!member.doubted) continue;
       const auto [call, is_new] = calls.try_emplace(id, fleet.host);
-      if (is_new) call->second.Spawn(Call(fleet, *fleet.roster.Find(id)));
+      if (is_new) call->second.Spawn(Call(fleet, member));
     }
   }
 }

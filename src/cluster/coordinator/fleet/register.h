@@ -4,10 +4,6 @@
 // back. A worker is struck off only when another takes its name.
 #pragma once
 
-#include <cstdint>
-#include <string>
-#include <string_view>
-
 #include "cluster/coordinator/fleet/roster.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/base/task.h"
@@ -15,13 +11,7 @@
 
 namespace eshuf {
 
-// The machines that a roster counts until the register has been read.
-inline constexpr uint32_t kEverSoMany = UINT32_MAX - 1;
-
 // Runs until cancelled.
 Task<> KeepRegister(Host& host, MetaStore& meta, Roster& roster);
-
-// What a worker is called, until it is heard again, once a known worker has moved to its name.
-std::string FormerName(std::string_view name, uint64_t id);
 
 }  // namespace eshuf

@@ -1,0 +1,121 @@
+// What state a worker is in. Others only observe and measure; every verdict is made here, with no
+// I/O. A worker is compared with the rest, so a cluster that is slow all over blames nobody.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "cluster/protocol/timing.h"
+#include "runtime/io/host.h"
+
+namespace eshuf {
+
+enum class Reach : uint8_t {
+  kAnswers,
+  kMute,         // It is heard, but has not said which blobs it has, though it was asked.
+  kUnreachable,  // It is heard, but takes no connections. That counts as silence.
+  kSilent,
+};
+
+// What a worker is late with. Each includes those before it.
+enum class Late : uint8_t {
+  kNothing,
+  kTasks,  // It gets no more, and those that it has get a second attempt.
+  kPulls,  // Its runs are made again elsewhere.
+  kSigns,  // Of life. So are its segments.
+};
+
+enum class DiskState : uint8_t {
+  kSound,
+  kFails,  // It gets no copies, and those that it has are in doubt.
+  kStuck,  // It also hangs, unlike some other. All the worker's threads may be waiting for it.
+};
+
+enum class Duty : uint8_t {
+  kServes,
+  kMaintained,  // While it is away, only its last copies are made again.
+  kLeaves,      // It is drained until it stops, but its machine still owes copies.
+  kDrained,     // It serves what it holds, gets nothing new, and no longer counts.
+};
+
+struct Condition {
+  Reach reach = Reach::kSilent;
+  bool live = false;     // It can be called, and what it holds counts.
+  bool expected = true;  // If not, its silence is no sign that the coordinator is cut off.
+  bool suspect = false;  // Its score stands out, so it is late for every job.
+  Late late = Late::kNothing;
+  DiskState disk = DiskState::kSound;
+  Duty duty = Duty::kServes;
+
+  [[nodiscard]] bool drains() const { return duty >= Duty::kLeaves; }
+  [[nodiscard]] bool takes_work() const { return live && !drains(); }
+  [[nodiscard]] bool disk_fails() const { return disk != DiskState::kSound; }
+  [[nodiscard]] bool stuck() const { return disk == DiskState::kStuck; }
+
+  bool operator==(const Condition&) const = default;
+};
+
+// What a coordinator has observed of a worker.
+struct Observed {
+  std::string_view machine;
+  Duration silence{};        // Since its last heartbeat, less the coordinator's own pauses.
+  bool ousted = false;       // It was never heard, or another has taken its name since.
+  bool was_overdue = false;  // In this silence.
+  bool left_unanswered = false;
+  bool refuses_calls = false;  // Its heartbeats are then ignored, so its silence grows.
+  bool disk_unwritable = false;
+  bool disk_stalls = false;
+  double score = 0;  // See score.h.
+  bool drained = false;
+  bool gave_notice = false;
+  bool maintained = false;
+};
+
+// What is usual among the live workers just now.
+struct Norm {
+  Duration silence = kUsualSilenceMin;
+
+  // What is slow is usually a machine, so each worker is also charged with its machine's median.
+  std::map<std::string, double, std::less<>> machine_scores;
+  double suspect_score = std::numeric_limits<double>::infinity();
+
+  bool most_disks_stall = false;  // They are then only slow, and none fails for that.
+  bool all_disks_hang = false;
+};
+
+Norm NormOf(std::span<const Observed> workers);
+
+// For all jobs. Never more than half of the workers are suspects.
+Condition ConditionOf(const Observed& worker, const Norm& norm);
+
+// How long something has taken, or is forecast to take, beside what its like take.
+struct Wait {
+  Duration length{};
+  Duration usual{};
+
+  [[nodiscard]] Duration Excess() const { return length - LateAfter(usual); }
+};
+
+// What one job has observed of a worker.
+struct ObservedByJob {
+  std::optional<Duration> since_answer;  // To a question about a task.
+  std::optional<Wait> for_result;        // The worst among those that it owes.
+  std::optional<Duration> for_pulls;     // For how long enough pullers have found it late.
+  Duration patience{};                   // What doing without its machine would cost the job.
+  Late was_late = Late::kNothing;
+
+  [[nodiscard]] bool result_is_late() const {
+    return for_result && for_result->Excess() > patience;
+  }
+};
+
+// For one job, given what it is for all.
+Condition ConditionOf(const Condition& for_all, const ObservedByJob& job);
+
+}  // namespace eshuf

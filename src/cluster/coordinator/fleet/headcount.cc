@@ -1,0 +1,73 @@
+#include "cluster/coordinator/fleet/headcount.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+#include <utility>
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kNamesShownMax = 5;
+
+}  // namespace
+
+Headcount Headcount::Of(std::span<const Member* const> counted,
+                        std::span<const std::string_view> refused) {
+  std::set<std::string_view> owing(refused.begin(), refused.end());
+  std::set<std::string_view> staying = owing;
+  std::set<std::string_view> expected;
+  std::set<std::string_view> writable;
+  std::map<std::string_view, size_t> usable_on;
+  std::map<std::pair<size_t, std::string_view>, const Member*> interleaved;
+  for (const Member* const member : counted) {
+    const std::string& machine = member->machine();
+    if (member->duty != Duty::kDrained) owing.insert(machine);
+    if (member->drains()) continue;
+    staying.insert(machine);
+    if (member->expected) expected.insert(machine);
+    if (!member->live) continue;
+    interleaved[{usable_on[machine]++, machine}] = member;
+    if (!member->disk_fails()) writable.insert(machine);
+  }
+  const auto workers = interleaved | std::views::values;
+  return {.owing = static_cast<uint32_t>(owing.size()),
+          .staying = static_cast<uint32_t>(staying.size()),
+          .expected = static_cast<uint32_t>(expected.size()),
+          .usable = static_cast<uint32_t>(usable_on.size()),
+          .writable = static_cast<uint32_t>(writable.size()),
+          .workers = {workers.begin(), workers.end()}};
+}
+
+uint32_t Headcount::CopiesOwed(uint32_t wanted) const { return std::clamp(owing, 1U, wanted); }
+
+uint32_t Headcount::CopiesPossible(uint32_t wanted) const {
+  return std::clamp(HearsMost() ? usable : expected, 1U, wanted);
+}
+
+uint32_t Headcount::CopiesWritable(uint32_t wanted) const {
+  return std::clamp(2 * writable >= expected ? writable : expected, 1U, wanted);
+}
+
+std::string Headcount::Lack(uint32_t copies, std::span<const Member* const> counted) const {
+  std::set<std::string> names;
+  for (const Member* const member : counted) {
+    if (member->duty == Duty::kDrained) continue;
+    if (!member->live) {
+      names.insert(member->name() + " (silent)");
+    } else if (member->drains() || member->disk_fails()) {
+      names.insert(member->name() + (member->drains() ? " (stopping)" : " (its disk fails)"));
+    }
+  }
+  const std::string lack =
+      fmt::format("{} machines that take data, since only {} do", copies, writable);
+  if (names.empty()) return lack + "; see `eshuf health`";
+  return fmt::format("{}. Bring back, or give up with `eshuf drain`: {}{}", lack,
+                     fmt::join(names | std::views::take(kNamesShownMax), ", "),
+                     names.size() > kNamesShownMax ? ", and more" : "");
+}
+
+}  // namespace eshuf

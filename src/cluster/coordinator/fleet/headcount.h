@@ -1,0 +1,51 @@
+// How many machines a cluster has, and so how many copies it owes and can make.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/coordinator/fleet/member.h"
+
+namespace eshuf {
+
+// The machines that are counted until the register has been read.
+inline constexpr uint32_t kEverSoMany = UINT32_MAX - 1;
+
+// Each count is of some of the machines of the one before it.
+struct Headcount {
+  uint32_t owing = 0;     // Those that are not drained.
+  uint32_t staying = 0;   // Nor about to leave.
+  uint32_t expected = 0;  // To answer. See kAbsenceMax.
+  uint32_t usable = 0;    // They do.
+  uint32_t writable = 0;
+
+  // The live workers that take new data, so that neighbours are on different machines.
+  std::vector<const Member*> workers;
+
+  // `counted` has the workers of the register. The machines of `refused` processes count as silent.
+  static Headcount Of(std::span<const Member* const> counted,
+                      std::span<const std::string_view> refused);
+
+  // If not, this coordinator is likely the one that is cut off.
+  [[nodiscard]] bool HearsMost() const { return 2 * usable >= expected; }
+
+  // How many copies are promised when `wanted` are asked for: one on each machine if there are
+  // fewer. A machine counts until it is drained or forgotten, however long it is silent. Whatever
+  // confirms something to a user goes by this.
+  [[nodiscard]] uint32_t CopiesOwed(uint32_t wanted) const;
+
+  // How many of those there can be just now, which is what healing aims for. Silent machines count
+  // only while they are the majority, so that a coordinator that is cut off settles for nothing.
+  [[nodiscard]] uint32_t CopiesPossible(uint32_t wanted) const;
+
+  // The same of a blob that is new, and so is on no disk that refuses writes.
+  [[nodiscard]] uint32_t CopiesWritable(uint32_t wanted) const;
+
+  // What to wait for if so many copies cannot be written just now, in words.
+  [[nodiscard]] std::string Lack(uint32_t copies, std::span<const Member* const> counted) const;
+};
+
+}  // namespace eshuf
