@@ -12,4 +12,4 @@ loader cannot know whether the error will be caught, and to refuse the wrapper w
 replacing Fabric's class would help. The manual's recipe now leaves the wrapper out, which an `EpochLoader` does not
 need. The loader's state is right either way.
 
-**Test.** `test_a_loop_under_fabric_goes_on_after_an_error`. With the wrapper it is expected to fail.
+**Test.** `test_fabrics_wrapper_ends_any_loaders_loop_at_an_error`.

@@ -13,5 +13,5 @@ eshuf in the rank's process when a loop begins, so their persistent workers cann
 process. To refuse each second loop without a known rank would break all of those. Under `torchrun` the rank is known
 from the start, and under Slurm or MPI the first loop is refused.
 
-**Test.** `test_persistent_workers_follow_a_new_rank`. With a plain `DataLoader` it is expected to fail.
-`test_plain_persistent_workers_keep_a_given_rank` tests the manual's way out.
+**Test.** `test_the_persistent_workers_of_an_epoch_loader_follow_a_new_rank`.
+`test_plain_persistent_workers_see_no_later_process_group_with_any_dataset` shows that the rest is PyTorch's way.

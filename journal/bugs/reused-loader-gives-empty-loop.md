@@ -1,4 +1,4 @@
-# A loader that is used for several passes loses one at a resume (open)
+# A loader that is used for several passes loses one at a resume
 
 **Found by** a developer (a model), as the limit of [another fix](accelerate-later-loader-finished.md).
 
@@ -7,7 +7,11 @@ pass, which has no batches, and nothing says so. Under Accelerate that holds for
 
 **Cause.** A loaded state applies to the next loop, and this state has no batch left.
 
-**Why it is open.** A program that resumes in the saved pass makes the same calls, and a whole loop would make it train on that pass
-twice. The manual's recipe makes a new loader for each epoch, and resumes with the saved epoch's.
+**Fix.** A program that resumes in the saved pass makes the same calls, so it must say which pass it is in. `loader.set_epoch` numbers the
+passes, and a state does not apply to a later one. Without numbers, a state from after a loop raises an error as soon as the loader is known
+to be used again: at once if it was before the save, and otherwise at its next loop.
 
-**Test.** `test_accelerate_resumes_reused_loaders_between_two_passes` in `tests/trainers/test_resume_after_faults.py` is expected to fail.
+**What no loader can tell.** A run of two passes without numbers that saves between them makes exactly the calls of a run that saves after its
+only epoch, whose resumed loop must be empty. To refuse both would break the manual's loop.
+
+**Test.** `test_numbered_passes_resume_with_the_next_one` and `test_a_resume_between_passes_without_numbers_is_refused`.

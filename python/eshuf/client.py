@@ -18,7 +18,6 @@ from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
 from eshuf.match import Fields, Match, find_match, pinned
 from eshuf.prefetch import start
 from eshuf.series import Series
-from eshuf.under_lightning import notice_opening
 
 _POLL_SECONDS = 20
 _ANSWER_SECONDS = 5
@@ -59,7 +58,6 @@ class Job:
 
         Raises RefusedError if the job failed or was cancelled, and TimeoutError after the timeout.
         """
-        notice_opening()
         waiting = start(partial(self._await_commit, timeout_seconds, all_copies=all_copies))
         seconds = min(timeout_seconds + _ANSWER_SECONDS, threading.TIMEOUT_MAX)
         if not futures.wait([waiting], seconds).done:
@@ -163,7 +161,6 @@ class Client:
         )
 
     def _post_job(self, fields: dict[str, Any]) -> dict[str, Any]:
-        notice_opening()
         if isinstance(sums := fields.get("consumed"), Sequence) and not isinstance(sums, str):
             # Repeats have nine decimals, but their sum as floats has more.
             fields = fields | {

@@ -15,7 +15,6 @@ from eshuf.errors import CorruptError, RefusedError
 from eshuf.prefetch import prefetched
 from eshuf.runs import Runs
 from eshuf.stores import DiskStore, S3Store, Store
-from eshuf.under_lightning import notice_opening
 
 INDEX = "_index"
 INDEX_HEADER = struct.Struct("<8sIIQQ")
@@ -31,7 +30,6 @@ def open_folder(place: str | os.PathLike[str], patience_seconds: float = 600) ->
 
     A read from S3 that is throttled or broken goes on trying for `patience_seconds`.
     """
-    notice_opening()
     place = os.fspath(place)
     store: Store = DiskStore(Path(place).absolute())
     if place.startswith("s3://"):

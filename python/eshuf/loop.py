@@ -1,18 +1,19 @@
 """One loop over an `EpochLoader`. It names each batch that it wants by its position."""
 
+import hashlib
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
-from typing import Any, ClassVar, NoReturn
+from typing import Any, NoReturn
 
 import torch
 from torch._utils import ExceptionWrapper
 from torch.utils.data import DataLoader, Dataset, get_worker_info
 
-from eshuf import under_accelerate
 from eshuf.batches import Batches
 from eshuf.epoch import Batch
-from eshuf.position import Position
+from eshuf.position import Cursor, Position
+from eshuf.under_accelerate import LoopEnd
 
 _OPTIONS = (
     "num_workers",
@@ -72,11 +73,17 @@ class _Starts:
         return iter(self.starts)
 
 
+def _seeding(generator: torch.Generator, batches: Batches, start: int) -> torch.Generator:
+    """For the workers' seeds. Only a loop from the beginning moves the program's generator, so a
+    resume leaves dropout alone. So the place counts too, or two loops could get the same seeds."""
+    source = generator.clone_state() if start else generator
+    draw = torch.empty((), dtype=torch.int64, device=source.device).random_(generator=source)
+    seed = hashlib.sha256(f"{draw} {batches.epoch.digest} {start}".encode()).digest()[:8]
+    return torch.Generator(source.device).manual_seed(int.from_bytes(seed))
+
+
 class Workers:
     """Reads for a loader's loops. Persistent workers serve one loop at a time."""
-
-    # Accelerate keeps every prepared loader, so there a new loader ends the others' idle workers.
-    _under_accelerate: ClassVar[weakref.WeakSet["Workers"]] = weakref.WeakSet()
 
     def __init__(self) -> None:
         self.lent = 0
@@ -97,16 +104,8 @@ class Workers:
             )
         size = batches.global_batch_size
         inner.sampler.starts = range(start, start + size * batches.count(start), size)  # type: ignore[attr-defined]
-        # Only a loop from the beginning moves the generator, so a resume leaves dropout alone.
-        generator = loader.generator or torch.default_generator
-        inner.generator = generator.clone_state()
-        if start == 0:
-            torch.empty((), dtype=torch.int64).random_(generator=generator)
+        inner.generator = _seeding(loader.generator or torch.default_generator, batches, start)
         if loader.persistent_workers:
-            if under_accelerate.runs() and self not in self._under_accelerate:
-                for other in self._under_accelerate:
-                    other.discard()
-                self._under_accelerate.add(self)
             self._kept, self._made_for = inner, wanted
             self.lent += 1
         return iter(inner)
@@ -124,8 +123,8 @@ class Loop(Iterator[Any]):
         self._next: int | None = None
         self._source: Iterator[Any] | None = None
         self._lent = self._loads = 0
-        self._name, self._ended = object(), False
-        self._end: under_accelerate.LoopEnd | None = None
+        self._cursor, self._end, self._ended = Cursor(), LoopEnd(), False
+        position.unbegun.add(self._cursor)
         self._open = ExitStack()
         weakref.finalize(self, self._open.close)
 
@@ -134,14 +133,10 @@ class Loop(Iterator[Any]):
         start = self._next = self._begin() if self._next is None else self._next
         if self._loads != position.loads and not self._ended:
             raise RuntimeError("a state was loaded during this loop: begin a new loop")
-        position.report_bypass(self._name)
-        if self._end and not self._ended:
-            self._end.note_use()
+        position.report_bypass(self._cursor)
         if self._ended or position.batches.count(start) == 0:
             self._source, self._ended = None, True
             self._open.close()
-            if self._end:
-                self._end.check_whole()
             raise StopIteration
         try:
             batch = self._read(start)
@@ -150,21 +145,16 @@ class Loop(Iterator[Any]):
                 batch.reraise()
         except StopIteration as error:
             raise RuntimeError(f"StopIteration was raised for the batch at {start}") from error
-        position.pass_batch(self._name, start)
-        if self._end:
-            self._end.note_batch(start)
+        position.pass_batch(self._cursor, start)
+        self._end.note_batch(position.batches, start)
         return batch
 
     def _begin(self) -> int:
-        position = self._position
-        position.batches.place()
-        in_doubt = under_accelerate.before_loop(position)
-        if under_accelerate.runs():
-            self._end = under_accelerate.LoopEnd(position, position.consumed * in_doubt)
-            self._open.callback(self._end.close)
-        self._open.enter_context(position.in_loop(self._name))
-        self._loads = position.loads
-        return position.begin(self._name)
+        self._position.batches.place()
+        start = self._open.enter_context(self._position.in_loop(self._cursor))
+        self._open.enter_context(self._end.announced())
+        self._loads = self._position.loads
+        return start
 
     def _read(self, start: int) -> Any:  # noqa: ANN401
         """After any error, the next call begins anew at the same batch."""

@@ -1,93 +1,152 @@
 """How far the loops over an `EpochLoader`, or over a bare `EpochDataset`, have come."""
 
-from collections.abc import Callable, Iterator, Mapping
+import weakref
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
 from eshuf.batches import Batches
+
+_BETWEEN_PASSES = (
+    "the loaded state is from after a loop over a loader that is used again, so it is unclear "
+    "whether the resumed run is still in that pass: begin with the next pass and load no state. "
+    "Passes that are numbered with loader.set_epoch resume from anywhere"
+)
+
+
+class Cursor:
+    """The place of one loop."""
+
+    consumed: int | None = None  # Until it begins, unless a trainer has said where.
 
 
 class Position:
     def __init__(self, batches: Batches) -> None:
         self.batches = batches
         self.consumed = 0
-        self.loaded = False  # Then the next loop begins at `consumed`.
-        self.follows_epochs = False  # Then it does so only in the state's own epoch.
-        self.loads = 0
-        self.saved_size: int | None = None  # Of a batch, in the run that saved the loaded state.
-        self.open_loops: set[object] = set()
-        self.bypassed: set[object] = set()  # Those that were open at the saving of another's state.
-        self._described: object = None  # The loop that `consumed` is of.
-        self.trains = False  # An optimizer was seen to step within one of its loops.
-        self.progress: Callable[[], dict[str, int]] = dict  # A trainer's `step` and `batch`.
-        self._before = 0  # Where the first batch since the trainer's last step began.
-        self._progress: dict[str, int] = {}  # When that batch was given out.
-        self._loop: int | None = None
+        self.loads = self.loops = 0  # So far.
+        self.kept_by_trainer = False  # Then no resume depends on `state`.
+        self.refusal: str | None = None  # Why no loop may begin before a state is loaded.
+        self.unbegun = weakref.WeakSet[Cursor]()
+        self.open_loops: set[Cursor] = set()
+        self._bypassed: set[Cursor] = set()  # They were open at the saving of another's state.
+        self._described: Cursor | None = None  # The loop that `consumed` is of.
+        self._loaded: dict[str, Any] | None = None  # The state that the next loop begins with.
+        self._pass: int | None = None  # The program's number for the latest or the coming loop.
+        self._pass_is_coming = False
+        self._reused = False  # A loop has followed a whole one.
 
-    def begin(self, loop: object) -> int:
-        """Where a new loop starts. It uses a loaded state up."""
-        if not self.loaded:
-            self.consumed = 0
-        self.loaded, self._described = False, loop
-        return self.consumed
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy has none of the loops."""
+        return self.__dict__ | {"unbegun": None, "open_loops": set()}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__ = state | {"unbegun": weakref.WeakSet()}
+
+    @property
+    def loaded(self) -> bool:
+        """Whether the next loop goes on from a loaded state. A later pass does not."""
+        saved = self._loaded
+        if saved is None or self._pass is None:
+            return saved is not None
+        return bool(self._pass <= saved.get("pass", self._pass))
+
+    def start(self) -> int:
+        """Of the next loop."""
+        return self.consumed if self.loaded else 0
 
     @contextmanager
-    def in_loop(self, loop: object) -> Iterator[None]:
-        self.open_loops.add(loop)
+    def in_loop(self, cursor: Cursor) -> Iterator[int]:
+        """Begins a loop, and gives its start. That uses a loaded state up."""
+        if cursor.consumed is None:
+            self._check_pass()
+            self.rewind()
+            cursor.consumed = self.consumed
+        self.unbegun.discard(cursor)
+        self._loaded, self._described, self._pass_is_coming = None, cursor, False
+        self.open_loops.add(cursor)
+        self.loops += 1
         try:
-            yield
+            yield cursor.consumed
         finally:
-            self.open_loops.remove(loop)
-            self.bypassed.discard(loop)
+            self.open_loops.remove(cursor)
+            self._bypassed.discard(cursor)
 
-    def describes_open_loop(self) -> bool:
-        return self._described in self.open_loops
+    def _check_pass(self) -> None:
+        """A state from after a loop gives an empty one. That is right if each epoch has its own
+        loader, but a program that loops over one again may have counted that pass as done."""
+        if self.refusal:
+            raise RuntimeError(self.refusal)
+        saved = self._loaded or {}
+        if saved.get("ended") and not ("pass" in saved and self._pass_is_coming):
+            self.refusal = _BETWEEN_PASSES  # For the loop after the empty one.
+            if saved.get("reused"):
+                raise RuntimeError(self.refusal)
+
+    def _is_finished(self) -> bool:
+        return self.consumed > 0 and self.batches.count(self.consumed) == 0
+
+    def rewind(self) -> None:
+        """To where the next loop will begin."""
+        if not self.loaded:
+            self._reused |= self._is_finished()
+            self.consumed = 0
+
+    def before_loop(self, _number: int) -> None:
+        """Frameworks call it as their sampler's `set_epoch`. Fabric counts from 0 in each run, so
+        the number means nothing."""
+        self.rewind()
+
+    def unload(self) -> None:
+        self._loaded = None
+        self.rewind()
+
+    def resume_unbegun(self, consumed: int) -> None:
+        """Gives a start to the iterators that a trainer has made, which no look can take away."""
+        self._loaded, self.refusal, self.consumed = None, None, consumed
+        for cursor in self.unbegun:
+            cursor.consumed = consumed
+
+    def pass_batch(self, cursor: Cursor, start: int) -> None:
+        end = min(start + self.batches.global_batch_size, len(self.batches.epoch))
+        self.consumed, cursor.consumed, self._described = end, end, cursor
+
+    def set_pass(self, number: int) -> None:
+        if number != self._pass and self._loaded is None:
+            reused = self._reused or self._is_finished()
+            # In one statement, since a signal's handler may save the state.
+            self.consumed, self._pass, self._reused = 0, number, reused
+        self._pass, self._pass_is_coming = number, True
 
     def note_saving(self) -> None:
-        self.bypassed |= self.open_loops - {self._described}
+        if not self.kept_by_trainer:
+            self._bypassed |= self.open_loops - {self._described}
 
-    def report_bypass(self, loop: object) -> None:
-        if loop in self.bypassed:
-            self.bypassed.remove(loop)
+    def report_bypass(self, cursor: Cursor) -> None:
+        if cursor in self._bypassed:
+            self._bypassed.remove(cursor)
             raise RuntimeError(
                 "during this loop, the state of another loop was saved, from which this one would "
                 "resume in the wrong place: look at batches with a dataset and loader of their own"
             )
 
-    def clear(self) -> None:
-        self.begin_anew(self._loop)
-
-    def begin_anew(self, loop: int | None) -> None:
-        """In one statement, since a signal's handler may save the state."""
-        self.consumed, self._before, self._progress, self._loop = 0, 0, {}, loop
-        self.loaded = False
-
-    def pass_batch(self, loop: object, start: int) -> None:
-        now = self.progress()
-        if not now or now["step"] != self._progress.get("step"):
-            self._before, self._progress = start, now
-        self.consumed, self._described = start + self.batches.global_batch_size, loop
-
-    def set_epoch(self, loop: int) -> None:
-        """Takes a trainer's number for the coming loop. That alone is no reason to drop a loaded
-        state, since Fabric counts from 0 in each run."""
-        if loop != self._loop and (self.follows_epochs or not self.loaded):
-            self.begin_anew(loop)
-        self._loop = loop
-
     def state(self) -> dict[str, Any]:
-        state = dict(self.batches.state(self.consumed))
-        if self._loop is not None:
-            state |= {
-                "loop": self._loop,
-                "before": self._before,
-                "size": self.batches.global_batch_size,
-            }
-        return state | self._progress
+        if self._loaded and self.loaded:
+            return self._loaded | self.batches.state(self.consumed)
+        state = dict(self.batches.state(0 if self._loaded else self.consumed))
+        if self._pass is not None:
+            state["pass"] = self._pass
+        if self._reused:
+            state["reused"] = True
+        if not self._loaded and self._is_finished() and self._described not in self.open_loops:
+            state["ended"] = True
+        return state
 
     def load(self, state: Mapping[str, Any]) -> None:
-        self.batches.epoch.take_match_of(state)
-        self.consumed = self._before = self.batches.consumed_in(state)
-        self.loaded, self._loop, self._progress = True, state.get("loop"), {}
-        self.saved_size = state.get("size")
+        self.consumed = self.batches.consumed_in(state)
+        self._loaded = {name: state[name] for name in ("pass", "reused", "ended") if name in state}
+        self._loaded["consumed"] = self.consumed
+        self._reused, self.refusal = state.get("reused", False), None
+        if not self._pass_is_coming:
+            self._pass = state.get("pass")
         self.loads += 1

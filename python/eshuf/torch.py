@@ -1,47 +1,21 @@
 """An epoch as a PyTorch dataset of batches, and a loader that knows where it is."""
 
+import weakref
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from typing import Any, NoReturn
 
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
-from eshuf import under_accelerate, under_lightning
+from eshuf import misuse, under_accelerate, under_lightning
 from eshuf.batches import Batches, Tail
-from eshuf.callers import calls_from
+from eshuf.bookmark import Bookmark
 from eshuf.epoch import Batch, Epoch
 from eshuf.loop import Loop, Workers, unchanged
 from eshuf.never_short import NeverShort
-from eshuf.next_start import NextStart, share, shared_zeros
-from eshuf.position import Position
+from eshuf.position import Cursor, Position
+from eshuf.shared_flag import SharedFlag
 
-_STATEFUL = "torchdata.stateful_dataloader.stateful_dataloader"
-_LOADER_MODULES = (DataLoader.__module__, _STATEFUL)
-_UNORDERED = "in_order=False would give the ranks different global batches"
-
-
-def _turn() -> tuple[int, int]:
-    """This loader worker's number, and how many take turns. Without any, the loop reads itself."""
-    worker = get_worker_info()
-    return (worker.id, worker.num_workers) if worker else (0, 1)
-
-
-def _is_unordered(loader: object) -> bool:
-    return not getattr(loader, "in_order", True)
-
-
-def _fault_of_loader() -> str | None:
-    """Why the loader that is starting this worker would lose or repeat batches."""
-    for loader, method in calls_from(*_LOADER_MODULES):
-        if method != "_get_iterator":
-            continue
-        if _is_unordered(loader) and loader.num_workers > 1:
-            return _UNORDERED
-        if (getattr(loader, "next_iter_state", None) or {}).get("_iterator_finished"):
-            return (
-                "this state is from after the loop's end, so StatefulDataLoader would repeat the "
-                "epoch: go on with the next epoch and load no state, or use an EpochLoader"
-            )
-    return None
+__all__ = ["Bookmark", "EpochDataset", "EpochLoader"]
 
 
 class EpochDataset(IterableDataset[Batch]):
@@ -67,99 +41,108 @@ class EpochDataset(IterableDataset[Batch]):
         self._may_be_sharded_again = rank is None
         self._under_accelerate = False
         self._fault_of_loader: str | None = None
+        self._followed = False  # A Bookmark follows an EpochLoader of it.
         self._loaded_elsewhere: Position | None = None
-        self._start = NextStart()
-        self._read_by_workers = shared_zeros(1)
-        self._reached = Position(self.batches)  # By this process's loops.
-        self._next = 0  # Where this process's next global batch begins.
+        self._position = Position(self.batches)  # Of this process's loops.
+        self._has_state, self._read_ahead = SharedFlag(), SharedFlag()
+        self._next = 0  # Where this loader worker's next global batch begins.
         self._resuming_worker = False
-        self._wrappers: set[int] = set()  # Those of Accelerate that read the latest loop ahead.
+        self._wrappers: list[Callable[[], Any]] = []  # Accelerate's, of the latest loop.
         self._loop_ended = False
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker cannot see who started it."""
         return self.__dict__ | {
             "_under_accelerate": self._accelerate_runs(),
-            "_fault_of_loader": _fault_of_loader(),
+            "_fault_of_loader": misuse.fault_of_loader(),
+            "_wrappers": [],
         }
-
-    def __setstate__(self, state: dict[str, Any]) -> None:
-        self.__dict__.update(state)
-        share(self._read_by_workers)
 
     def __len__(self) -> int:
         return self.batches.count()
 
     def __iter__(self) -> Iterator[Batch]:
-        self._check_loader(self.batches.place().ranks)
-        self._read_by_workers.fill_(get_worker_info() is not None)
-        resuming, self._resuming_worker = self._resuming_worker, False
-        if not resuming:
-            self._go_to(self._start.begin() if get_worker_info() else self._start.pending())
-        return NeverShort(self._read())
-
-    def _go_to(self, consumed: int) -> None:
-        self._reached.begin(None)
-        self._reached.consumed = consumed
-        self._next = consumed + _turn()[0] * self.batches.global_batch_size
-
-    def _check_loader(self, ranks: int) -> None:
-        if get_worker_info() and (fault := self._fault_of_loader or _fault_of_loader()):
+        self._check_accelerate(self.batches.place().ranks)
+        worker = get_worker_info()
+        self._read_ahead.set(worker is not None)
+        if worker is None:
+            return NeverShort(self._read())
+        if fault := self._fault_of_loader or misuse.fault_of_loader():
             raise ValueError(fault)
+        if not self._resuming_worker:
+            self._position.consumed, self._next = 0, worker.id * self.batches.global_batch_size
+        self._resuming_worker = False
+        return NeverShort(self._read_in_turn(worker.num_workers))
+
+    def _check_accelerate(self, ranks: int) -> None:
         if not self._accelerate_runs():
             return
+        if self._followed or (self._loaded_elsewhere and self._loaded_elsewhere.loaded):
+            raise RuntimeError(
+                "the EpochLoader of this dataset keeps its place, and skips its batches itself: "
+                "loop over that loader, without skip_first_batches"
+            )
         if ranks > 1 and self._may_be_sharded_again:
             raise RuntimeError(
                 "Accelerate would shard these batches a second time, and drop records: use an "
                 "EpochLoader, or give rank=0 and ranks=1 to leave the sharding to Accelerate"
             )
-        if self._loaded_elsewhere and self._loaded_elsewhere.loaded:
-            raise RuntimeError(
-                "the EpochLoader has a loaded state, and skips its batches itself: "
-                "loop over that loader, without skip_first_batches"
-            )
 
     def _read(self) -> Iterator[Batch]:
-        if not get_worker_info():  # Only now, since trainers make iterators that they never use.
-            self._go_to(self._start.begin())
-        start, size, every = self._next, self.batches.global_batch_size, _turn()[1]
-        self._wrappers, self._loop_ended = under_accelerate.callers_that_read_ahead(), False
-        with self._reached.in_loop(loop := object()):
-            for batch in self.batches.read(start, every):
-                self._reached.pass_batch(loop, start)
-                start = self._next = start + every * size
+        """It begins at its first `next`, since trainers make iterators that they never use."""
+        self._wrappers = [*map(weakref.ref, misuse.wrappers_that_read_ahead())]
+        self._loop_ended = False
+        self._has_state.set(False)
+        with self._position.in_loop(cursor := Cursor()) as start:
+            for batch in self.batches.read(start):
+                self._position.pass_batch(cursor, start)
+                start += self.batches.global_batch_size
                 yield batch
-                self._reached.report_bypass(loop)
+                self._position.report_bypass(cursor)
         self._loop_ended = True
 
-    def _is_read_ahead(self) -> bool:
-        if not self._wrappers or any(calls_from(_STATEFUL)):
-            return False
-        return any(under_accelerate.has_batches_left(x, self._loop_ended) for x in self._wrappers)
+    def _read_in_turn(self, workers: int) -> Iterator[Batch]:
+        if self._has_state or self._position.loaded:
+            raise RuntimeError(
+                "loader workers cannot tell which loop a dataset's state is for: load it into an "
+                "EpochLoader, or use num_workers=0"
+            )
+        size = self.batches.global_batch_size
+        for batch in self.batches.read(self._next, workers):
+            self._position.consumed = self._next + size
+            self._next += workers * size
+            yield batch
+
+    def _is_read_ahead_by_accelerate(self) -> bool:
+        """A wrapper's loop may end before its dataset does, and on several ranks after."""
+        wrappers = [each() for each in self._wrappers]
+        ended = (self._loop_ended if x is None else x.end_of_dataloader for x in wrappers)
+        return not all(ended) and not misuse.is_torchdata_calling()
 
     def _accelerate_runs(self) -> bool:
         return self._under_accelerate or under_accelerate.runs()
 
     def state_dict(self) -> dict[str, Any]:
         """A `State`. In a loader worker it also says whose turn comes where."""
-        state = dict(self.batches.state(self._reached.consumed))
         if get_worker_info():
-            return state | {"next": self._next, "turns": self._turns()}
-        if self._read_by_workers or self._is_read_ahead():
+            state = self.batches.state(self._position.consumed)
+            return {**state, "next": self._next, "turns": self._turns()}
+        if self._read_ahead or self._is_read_ahead_by_accelerate():
             raise RuntimeError(
                 "loaders and workers read ahead, so only their loader knows what was consumed: "
                 "use the state_dict() of an EpochLoader or a StatefulDataLoader"
             )
-        self._reached.note_saving()
-        return state
+        self._position.note_saving()
+        return self._position.state()
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        consumed = self._reached.consumed = self.batches.consumed_in(state)
         if "turns" not in state:
-            self._read_by_workers.fill_(0)
-            self._wrappers = set()
-            self._start.set(consumed)
+            self._position.load(state)
+            self._has_state.set(True)
+            self._read_ahead.set(False)
+            self._wrappers = []
             return
+        self._position.consumed = self.batches.consumed_in(state)
         if state["turns"] != self._turns():
             raise ValueError(
                 f"the state is for [loader workers, global batch size] = {state['turns']}, "
@@ -180,10 +163,6 @@ class EpochLoader(DataLoader[Any]):
 
     dataset: EpochDataset
 
-    # With these, Accelerate does not shard the loader again, and puts its state in checkpoints.
-    _is_accelerate_prepared = True
-    use_stateful_dataloader = True
-
     def __init__(
         self,
         dataset: EpochDataset,
@@ -198,47 +177,58 @@ class EpochLoader(DataLoader[Any]):
         if options.pop("batch_size", None) is not None:  # Lightning passes None when it predicts.
             raise TypeError("an EpochLoader takes its batch size from its dataset")
         super().__init__(dataset, batch_size=None, collate_fn=collate_fn, **options)
-        if _is_unordered(self):
-            raise ValueError(_UNORDERED)
-        self._position: Position = Position(dataset.batches)
+        if misuse.is_unordered(self):
+            raise ValueError(misuse.UNORDERED)
+        elsewhere = dataset._loaded_elsewhere
+        if "batch_sampler" in options and elsewhere and elsewhere.loaded:  # So does Lightning.
+            raise RuntimeError(
+                "Lightning predicts with a loader of its own, which would lack the loaded state: "
+                "load it into the dataset"
+            )
+        self._position = Position(dataset.batches)
         self._workers = Workers()
-        original = under_lightning.loader_made_anew()
-        if isinstance(original, EpochLoader) and original._position.loaded:
-            self._position = original._position
-        self.sampler.set_epoch = self._position.set_epoch  # type: ignore[attr-defined]
-        dataset._may_be_sharded_again = False
-        self._take_datasets_state()
+        self.sampler.set_epoch = self._position.before_loop  # type: ignore[attr-defined]
+
+    @property
+    def _is_accelerate_prepared(self) -> NoReturn:
+        """The first thing that `prepare` asks of a loader."""
+        raise RuntimeError(
+            "an EpochLoader is already divided among the ranks, so leave it out of `prepare`. To "
+            "have it in checkpoints, give an eshuf.torch.Bookmark to register_for_checkpointing, "
+            "and loop over bookmark.follow(loader)"
+        )
 
     def __len__(self) -> int:
-        under_lightning.notice(self)
+        under_lightning.before_measuring(self._position)
         return super().__len__()
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
         self._take_datasets_state()
-        self.dataset._read_by_workers.fill_(1)
-        is_look = under_lightning.is_look(self)
-        return Loop(
-            self, Position(self.dataset.batches) if is_look else self._position, self._workers
-        )
+        self.dataset._read_ahead.set(True)
+        return Loop(self, self._position, self._workers)
 
     def _take_datasets_state(self) -> None:
-        if consumed := self.dataset._start.take():
-            self.load_state_dict(self.dataset.batches.state(consumed))
+        if self.dataset._position.loaded:
+            self.load_state_dict(self.dataset._position.state())
 
-    def set_epoch(self, loop: int) -> None:
-        self._position.set_epoch(loop)
+    def set_epoch(self, number: int) -> None:
+        """Numbers the coming pass, for a loader that is used again. A state says which pass it is
+        of, and does not apply to a later one."""
+        self._position.set_pass(number)
 
     def state_dict(self) -> dict[str, Any]:
         """A `State` that counts every batch that the loop was given. All ranks have the same."""
-        position = self._position
-        position.note_saving()
-        state = under_accelerate.state_of(position) if under_accelerate.runs() else position.state()
-        under_lightning.notice_saving(state)
-        return state
+        under_lightning.before_saving(self._position)
+        self._take_datasets_state()
+        self._position.note_saving()
+        return self._position.state()
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         if "turns" in state:
             raise ValueError("this is the state of one loader worker, not that of a loader")
-        under_accelerate.restore(self._position, state)
-        self.dataset._start.take()
+        self.dataset.batches.epoch.take_match_of(state)
+        self._position.load(state)
+        self.dataset._position.unload()
+        self.dataset._has_state.set(False)
+        self.dataset._read_ahead.set(True)
         self.dataset._loaded_elsewhere = self._position

@@ -8,16 +8,15 @@ import warnings
 from pathlib import Path
 
 import torch
+import training
 from torch.utils.data import DataLoader
+from training import lightning, numbers
 
 import eshuf
-from eshuf.torch import EpochDataset, EpochLoader
+from eshuf.lightning import EpochCallback
+from eshuf.torch import Bookmark, EpochDataset, EpochLoader
 
 SIZE = 10
-
-
-def numbers(records):
-    return torch.tensor([int(record) for record in records])
 
 
 def dataset_of(folder):
@@ -29,13 +28,8 @@ def note(log, rank, batch):
         print(json.dumps(batch.tolist()), file=file)
 
 
-def step():
-    torch.optim.SGD([torch.nn.Parameter(torch.zeros(()))]).step()
-
-
 def fit(folders, log, checkpoints, save, resume=None, loader=None, **options):
     """With several folders, each of Lightning's epochs reads another."""
-    import lightning
 
     class Model(lightning.LightningModule):
         def __init__(self):
@@ -60,7 +54,7 @@ def fit(folders, log, checkpoints, save, resume=None, loader=None, **options):
         logger=False,
         enable_progress_bar=False,
         enable_model_summary=False,
-        callbacks=[saver],
+        callbacks=[saver, EpochCallback()],
         reload_dataloaders_every_n_epochs=int(len(folders) > 1),
         **options,
     )
@@ -75,10 +69,11 @@ def accelerate(folder, log, checkpoint, plain=False):
 
     dataset = dataset_of(folder)
     accelerator = Accelerator(cpu=True)
-    loader = (
-        DataLoader(dataset, None, collate_fn=numbers) if plain else EpochLoader(dataset, numbers)
-    )
-    loader = accelerator.prepare(loader)
+    accelerator.register_for_checkpointing(bookmark := Bookmark())
+    if plain:
+        loader = accelerator.prepare(DataLoader(dataset, None, collate_fn=numbers))
+    else:
+        loader = bookmark.follow(EpochLoader(dataset, numbers))
     if resumed := Path(checkpoint).exists():
         accelerator.load_state(checkpoint)
     accelerator.wait_for_everyone()
@@ -90,47 +85,12 @@ def accelerate(folder, log, checkpoint, plain=False):
     accelerator.end_training()
 
 
-def accelerate_epochs(folders, log, checkpoint, first=0):
-    """Makes a loader for each epoch. Saves after three batches of the last, or resumes there."""
-    from accelerate import Accelerator
-
-    accelerator = Accelerator(cpu=True)
-    for folder in folders[first:]:
-        loader = accelerator.prepare(EpochLoader(dataset_of(folder), numbers))
-        _validation = [EpochLoader(dataset_of(folders[0]), numbers) for _ in range(9)]
-        if first:
-            accelerator.load_state(checkpoint)
-        for count, batch in enumerate(loader):
-            note(log, accelerator.process_index, batch)
-            if (folder, count, first) == (folders[-1], 2, 0):
-                accelerator.save_state(checkpoint)
-    accelerator.end_training()
-
-
-def accelerate_validation(folders, log, checkpoint, resume=False):
-    """Saves within a training loop, after a loop of a prepared validation loader. Or it resumes."""
-    from accelerate import Accelerator
-
-    accelerator = Accelerator(cpu=True)
-    training, validation = (
-        accelerator.prepare(EpochLoader(dataset_of(folder), numbers)) for folder in folders[:2]
-    )
-    if resume:
-        accelerator.load_state(checkpoint)
-    for batch in validation:
-        note(log, accelerator.process_index, batch)
-    for _ in training:
-        step()
-        break
-    if not resume:
-        accelerator.save_state(checkpoint)
-    accelerator.end_training()
-
-
 def matrix(framework, folders, to):
     """Runs tests of the matrix as one of several ranks."""
-    import test_resume_after_faults as faults
-    import test_resume_matrix as tests
+    import test_accelerate
+    import test_lightning as tests
+    import test_lightning_faults as faults
+    from test_resume_matrix import test_a_loop_resumes_twice_from_any_place
 
     logging.disable(logging.WARNING)
     warnings.simplefilter("ignore")
@@ -142,11 +102,13 @@ def matrix(framework, folders, to):
         tests.test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch(epochs, to, 100)
         tests.test_lightning_asks_for_no_epoch_after_the_last(epochs, to)
     elif framework == "faults":
-        make = lambda number: tests.loader_of(epochs[number], faults.BATCH)  # noqa: E731
+        make = lambda number: training.loader_of(epochs[number], faults.BATCH)  # noqa: E731
         faults.test_lightning_trains_again_on_what_it_had_only_accumulated(to, make, faults.stop, 0)
-        faults.test_accelerate_goes_back_to_a_checkpoint_in_one_process(epochs, to / "two", False)
+        test_accelerate.test_accelerate_goes_back_to_a_checkpoint_in_one_process(
+            epochs, to / "two", False
+        )
     else:
-        tests.test_a_loop_resumes_twice_from_any_place(epochs, to, getattr(tests, framework), True)
+        test_a_loop_resumes_twice_from_any_place(epochs, to, getattr(training, framework), True)
     torch.distributed.barrier()
     torch.distributed.destroy_process_group()
 

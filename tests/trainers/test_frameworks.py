@@ -2,34 +2,16 @@
 
 import itertools
 import json
-import os
-import subprocess
-import sys
 
 import pytest
-from test_python import plain_batches, shuffled_folder
+from plain_epochs import plain_batches
 
-import reference
-from harness import PATIENCE_S, reserved_port
-
-pytest.importorskip("lightning")
-pytest.importorskip("accelerate")
-
+from training import COUNT, TWO_RANKS, launch  # isort: skip
 import frameworks
 
+import reference
+
 pytestmark = pytest.mark.filterwarnings("ignore")
-
-COUNT = 100
-TWO_RANKS = [{"RANK": x, "LOCAL_RANK": x, "WORLD_SIZE": "2", "LOCAL_WORLD_SIZE": "2"} for x in "01"]
-
-
-@pytest.fixture(scope="module")
-def folders(eshuf, tmp_path_factory):
-    records = [b"%d\n" % i for i in range(COUNT)]
-    return [
-        str(shuffled_folder(eshuf, tmp_path_factory.mktemp("epoch"), records, "--epoch", epoch))
-        for epoch in range(3)
-    ]
 
 
 def batches_of(*epochs):
@@ -43,34 +25,6 @@ def noted(log):
         for x in sorted(log.parent.glob(f"{log.name}.*"))
     )
     return [list(itertools.chain(*step)) for step in zip(*ranks, strict=True)]
-
-
-def launch(program, environments=({},), **arguments):
-    """Runs a process for each environment, and returns the exit code and errors of the first."""
-    shared = {
-        "MASTER_ADDR": "127.0.0.1",
-        "PYTHONPATH": os.pathsep.join(sys.path),
-        "OMP_NUM_THREADS": "1",
-    }
-    command = [sys.executable, frameworks.__file__, program, json.dumps(arguments, default=str)]
-    with reserved_port() as port:
-        shared["MASTER_PORT"] = str(port)
-        processes = [
-            subprocess.Popen(
-                command, env=os.environ | shared | own, stderr=subprocess.PIPE, text=True
-            )
-            for own in environments
-        ]
-        try:
-            errors = processes[0].communicate(timeout=PATIENCE_S)[1]
-            if processes[0].returncode == 0:
-                for process in processes[1:]:
-                    process.communicate(timeout=PATIENCE_S)
-        finally:
-            for process in processes:
-                process.kill()
-                process.communicate()
-    return processes[0].returncode, errors
 
 
 @pytest.mark.parametrize("fresh_epochs", [False, True])
@@ -128,23 +82,6 @@ def test_accelerate_neither_shards_again_nor_loses_the_state(folders, tmp_path):
         code, errors = accelerate(folder=folders[0], log=log, checkpoint=tmp_path / "saved")
         assert code == 0, errors
         assert noted(log) == batches_of(0, 0)[done:]
-
-
-def test_accelerate_resumes_in_a_later_epoch(folders, tmp_path):
-    places = {"folders": folders, "checkpoint": tmp_path / "saved"}
-    for first, batches in (0, batches_of(0, 1, 2)), (2, batches_of(2)[3:]):
-        code, errors = launch("accelerate_epochs", log=tmp_path / str(first), first=first, **places)
-        assert code == 0, errors
-        assert noted(tmp_path / str(first)) == batches
-
-
-def test_accelerate_resumes_a_prepared_validation_loader_whole(folders, tmp_path):
-    places = {"folders": folders, "checkpoint": tmp_path / "saved"}
-    for resume in (False, True):
-        log = tmp_path / str(resume)
-        code, errors = launch("accelerate_validation", log=log, resume=resume, **places)
-        assert code == 0, errors
-        assert noted(log) == batches_of(1)
 
 
 def test_a_loader_that_accelerate_would_shard_again_is_refused(folders, tmp_path):

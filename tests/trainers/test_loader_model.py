@@ -6,11 +6,13 @@ import multiprocessing
 import os
 import random
 import sys
+from pathlib import Path
 
 import pytest
-from test_python import plain_batches, shuffled_folder
-from test_python_torch import ORDER, RECORDS, SIZE, failed_loaders, stateful, steps  # noqa: F401
+from plain_epochs import plain_batches, shuffled_folder
 
+import made_up
+import reference
 from eshuf import UnavailableError, open_folder
 from eshuf.folder_epoch import FolderEpoch
 
@@ -18,17 +20,29 @@ pytest.importorskip("torchdata")
 
 import torch
 from torch.utils.data import DataLoader
+from torchdata.stateful_dataloader import StatefulDataLoader
 
 from eshuf.torch import EpochDataset, EpochLoader
 
 pytestmark = pytest.mark.filterwarnings("ignore:This DataLoader will create", "ignore:'set_vital'")
 
+RECORDS = made_up.typical(103)
+ORDER = reference.shuffle(RECORDS, 7)
+SIZE = 12
 BAD = ORDER[40]
 
 
 @pytest.fixture(scope="module")
 def epoch(eshuf, tmp_path_factory):
     return open_folder(shuffled_folder(eshuf, tmp_path_factory.mktemp("epoch"), RECORDS))
+
+
+def stateful(dataset, **options):
+    return StatefulDataLoader(dataset, batch_size=None, **options)
+
+
+def steps(ranks):
+    return (list(itertools.chain(*step)) for step in zip(*ranks, strict=True))
 
 
 def refuse_bad(records):
@@ -56,6 +70,8 @@ class Ranks:
         self.described = None  # The loop whose position the state has.
 
     def load(self, state, consumed):
+        """As from within a loop. Those from between passes have tests of their own."""
+        state = {name: state[name] for name in ("manifest", "consumed")}
         for loader in self.loaders:
             loader.load_state_dict(state)
         self.consumed, self.loaded, self.loops = consumed, True, []
@@ -155,8 +171,7 @@ def test_a_loop_does_not_outlast_a_load(epoch):
     assert list(loader) == EXPECTED[1:]
 
 
-@pytest.mark.parametrize("kind", [EpochLoader, plain])
-def test_a_worker_that_starts_after_a_peek_and_a_load_leaves_the_state(epoch, kind):
+def test_a_worker_that_starts_after_a_peek_and_a_load_leaves_the_state(epoch):
     loaded, began = multiprocessing.Event(), multiprocessing.Event()
 
     def collate(records):
@@ -164,7 +179,7 @@ def test_a_worker_that_starts_after_a_peek_and_a_load_leaves_the_state(epoch, ki
             began.set()
         return records
 
-    loader = kind(
+    loader = EpochLoader(
         dataset_of(epoch),
         collate_fn=collate,
         num_workers=2,
@@ -172,8 +187,7 @@ def test_a_worker_that_starts_after_a_peek_and_a_load_leaves_the_state(epoch, ki
         worker_init_fn=lambda worker: worker and loaded.wait(),
     )
     next(iter(loader))
-    owner = loader if kind is EpochLoader else loader.dataset
-    owner.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
+    loader.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
     loaded.set()
     began.wait()
     assert [list(loader), list(loader)] == [EXPECTED[4:], EXPECTED]
@@ -231,28 +245,37 @@ def test_batches_out_of_order_are_refused(epoch, kind, start):
 
 
 @pytest.mark.parametrize("start", ["fork", "spawn"])
-def test_a_worker_that_misses_the_resumed_loop_does_not_shorten_the_next(epoch, start):
+@pytest.mark.parametrize("running", [False, True])
+@pytest.mark.usefixtures("failed_loaders")
+def test_loader_workers_refuse_a_datasets_state_and_leave_it(epoch, start, running):
     dataset = dataset_of(epoch)
+    loader = plain(dataset, num_workers=1, persistent_workers=True, multiprocessing_context=start)
+    if running:
+        assert list(loader) == EXPECTED
     dataset.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
-    options = {"num_workers": 2, "multiprocessing_context": start}
-    torch.manual_seed(0)
-    assert next(iter(plain(dataset, worker_init_fn=await_the_end, **options))) == EXPECTED[4]
-    torch.manual_seed(0)
-    assert list(plain(dataset, **options)) == EXPECTED
+    with pytest.raises(RuntimeError, match="load it into an EpochLoader"):
+        list(loader)
+    assert list(EpochLoader(dataset, num_workers=1)) == EXPECTED[4:]
 
 
-def await_the_end(worker):
-    """Keeps all but the first worker from starting until their loop is over."""
-    if worker:
-        sys._getframe(1).f_locals["done_event"].wait()
+@pytest.fixture
+def sharing_by_files():
+    usual = torch.multiprocessing.get_sharing_strategy()
+    yield lambda: torch.multiprocessing.set_sharing_strategy("file_system")
+    torch.multiprocessing.set_sharing_strategy(usual)
 
 
-def test_a_state_reaches_persistent_workers_after_another_loaders_loops(epoch):
-    dataset = dataset_of(epoch)
-    loader, other = (plain(dataset, num_workers=1, persistent_workers=True) for _ in range(2))
-    assert [*map(list, [loader, other, other])] == [EXPECTED] * 3
-    dataset.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
-    assert [list(loader), list(other)] == [EXPECTED[4:], EXPECTED]
+@pytest.mark.usefixtures("failed_loaders")
+def test_workers_see_a_state_after_a_change_of_the_sharing_strategy(epoch, sharing_by_files):
+    kept = plain(dataset_of(epoch), num_workers=1, persistent_workers=True)
+    assert list(kept) == EXPECTED
+    sharing_by_files()
+    assert (
+        list(plain(dataset_of(epoch), num_workers=1, multiprocessing_context="spawn")) == EXPECTED
+    )
+    kept.dataset.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
+    with pytest.raises(RuntimeError, match="load it into an EpochLoader"):
+        list(kept)
 
 
 def test_a_state_that_describes_a_look_within_a_loop_is_reported(epoch):
@@ -266,20 +289,28 @@ def test_a_state_that_describes_a_look_within_a_loop_is_reported(epoch):
         next(loop)
 
 
-CANNOT_LEARN = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="no code of eshuf runs in the rank's process"
-)
-
-
-@pytest.mark.parametrize("kind", [EpochLoader, pytest.param(plain, marks=CANNOT_LEARN)])
-def test_persistent_workers_follow_a_new_rank(epoch, monkeypatch, kind):
-    loader = kind(dataset_of(epoch), num_workers=1, persistent_workers=True)
+def test_the_persistent_workers_of_an_epoch_loader_follow_a_new_rank(epoch, monkeypatch):
+    loader = EpochLoader(dataset_of(epoch), num_workers=1, persistent_workers=True)
     next(iter(loader))
     monkeypatch.setenv("RANK", "1")
     monkeypatch.setenv("WORLD_SIZE", "2")
-    batches = list(loader)
-    del loader  # A failure's traceback would keep its worker.
-    assert batches == [batch[SIZE // 2 :] for batch in EXPECTED]
+    assert list(loader) == [batch[SIZE // 2 :] for batch in EXPECTED]
+
+
+def test_plain_persistent_workers_see_no_later_process_group_with_any_dataset(monkeypatch):
+    class Asking(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            yield torch.distributed.is_initialized()
+
+    kept, fresh = (plain(Asking(), num_workers=1, persistent_workers=x) for x in (True, False))
+    assert [*kept, *fresh] == [False, False]
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    store = torch.distributed.HashStore()
+    torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
+    try:
+        assert [*kept, *fresh] == [False, True]
+    finally:
+        torch.distributed.destroy_process_group()
 
 
 def test_plain_persistent_workers_keep_a_given_rank(epoch, monkeypatch):
@@ -310,3 +341,42 @@ def test_a_loop_without_workers_begins_at_its_first_batch(epoch):
     first, second = iter(loader), iter(loader)
     loader.dataset.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
     assert [list(first), list(second)] == [EXPECTED[4:], EXPECTED]
+
+
+def test_a_signal_never_finds_a_pass_with_anothers_position(epoch):
+    def note(*_):
+        state = loader.state_dict()
+        seen.add((state["pass"], state["consumed"]))
+        return note
+
+    loader, seen, tracer = EpochLoader(dataset_of(epoch)), set(), sys.gettrace()
+    loader.set_epoch(0)
+    list(loader)
+    sys.settrace(note)
+    try:
+        loader.set_epoch(1)
+    finally:
+        sys.settrace(tracer)
+    assert seen == {(0, len(EXPECTED) * SIZE), (1, 0)}
+
+
+def test_many_loaders_keep_few_descriptors(epoch):
+    before = len([*Path("/proc/self/fd").iterdir()])
+    _kept = [EpochLoader(dataset_of(epoch)) for _ in range(300)]
+    assert len([*Path("/proc/self/fd").iterdir()]) - before < 60
+
+
+def test_a_loader_that_was_made_during_a_validation_works_after_it(epoch):
+    with torch.inference_mode():
+        loader = EpochLoader(dataset_of(epoch))
+    assert list(loader) == EXPECTED
+
+
+def test_workers_of_the_next_epoch_draw_other_numbers_than_those_of_a_resumed_loop(epochs):
+    def draws(epoch, consumed):
+        loader = EpochLoader(dataset_of(epoch), lambda _: torch.rand(1).item(), num_workers=1)
+        loader.load_state_dict({"manifest": epoch.digest, "consumed": consumed})
+        return {*loader}
+
+    torch.manual_seed(0)
+    assert not draws(epochs[0], SIZE) & draws(epochs[1], 0)

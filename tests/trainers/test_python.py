@@ -18,6 +18,7 @@ import time
 import numpy as np
 import pytest
 from epochs import commit, make_records
+from plain_epochs import client_of, plain_batches, shuffled_folder
 from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Minio, Proxy
 from test_formats import npy, tar, tfrecord
 
@@ -97,19 +98,9 @@ INPUTS = {
 }
 
 
-def client_of(cluster, **options):
-    return Client(cluster.url, cluster.token, **options)
-
-
 def decoded(epoch, records):
     values = map(epoch.decode, records)
     return [value.tolist() if isinstance(value, np.ndarray) else value for value in values]
-
-
-def shuffled_folder(eshuf, tmp_path, records, *flags):
-    source = write_records(tmp_path / "in.txt", records)
-    eshuf.run("shuffle", source, "-o", tmp_path / "out", "--seed", 7, "--shards", 3, *flags)
-    return tmp_path / "out"
 
 
 def global_batches(epoch, size, tail, ranks, consumed=0):
@@ -118,15 +109,6 @@ def global_batches(epoch, size, tail, ranks, consumed=0):
     assert {share.count(consumed) for share in shares} == {len(steps)}
     assert all(max(map(len, step)) - min(map(len, step)) <= 1 for step in steps)
     return [list(itertools.chain(*step)) for step in steps]
-
-
-def plain_batches(order, size, tail, consumed=0):
-    batches = [order[start : start + size] for start in range(consumed, len(order), size)]
-    if batches and len(batches[-1]) < size and tail != "short":
-        last = batches.pop()
-        padding = itertools.islice(itertools.cycle(order), size - len(last))
-        batches += [[*last, *padding]] * (tail == "pad")
-    return batches
 
 
 @pytest.mark.parametrize("kind", INPUTS)

@@ -1,7 +1,6 @@
 """The PyTorch dataset under each kind of loader, and the training example."""
 
 import copy
-import gc
 import itertools
 import os
 import pickle
@@ -10,7 +9,7 @@ import subprocess
 import sys
 
 import pytest
-from test_python import client_of, plain_batches, shuffled_folder
+from plain_epochs import client_of, plain_batches, shuffled_folder
 
 import made_up
 import reference
@@ -35,13 +34,6 @@ SIZE = 12
 @pytest.fixture(scope="module")
 def epoch(eshuf, tmp_path_factory):
     return open_folder(shuffled_folder(eshuf, tmp_path_factory.mktemp("epoch"), RECORDS))
-
-
-@pytest.fixture
-def failed_loaders():
-    """Ends their workers. A cycle keeps them alive, and their later end could fail another test."""
-    yield
-    gc.collect()
 
 
 def stateful(dataset, **options):
@@ -75,7 +67,7 @@ def test_a_state_resumes_on_other_numbers_of_ranks_and_workers(epoch, done):
     got = list(itertools.islice(steps(before), done))
     state = before[0].state_dict()
     assert state == before[1].state_dict()
-    assert state == {"manifest": epoch.digest, "consumed": min(done * SIZE, len(ORDER))}
+    assert state.items() >= {("manifest", epoch.digest), ("consumed", min(done * SIZE, len(ORDER)))}
     got += steps(loaders(EpochLoader, epoch, 3, state=state, num_workers=1))
     assert got == plain_batches(ORDER, SIZE, "pad")
 
@@ -111,8 +103,17 @@ def test_stateful_data_loader_resumes_twice(epoch):
     assert got == plain_batches(ORDER, SIZE, "pad")
 
 
-@pytest.mark.parametrize("kind", ["EpochLoader", "StatefulDataLoader", "DataLoader"])
-@pytest.mark.parametrize(("workers", "persistent"), [(0, False), (3, False), (2, True)])
+@pytest.mark.parametrize(
+    ("kind", "workers", "persistent"),
+    [
+        ("DataLoader", 0, False),
+        *(
+            (kind, *workers)
+            for kind in ("EpochLoader", "StatefulDataLoader")
+            for workers in [(0, False), (3, False), (2, True)]
+        ),
+    ],
+)
 def test_a_state_shortens_one_loop_and_not_the_length(epoch, kind, workers, persistent):
     options = {"num_workers": workers, "persistent_workers": persistent}
     expected = plain_batches(ORDER, SIZE, "pad")
@@ -228,35 +229,32 @@ def test_ranks_agree_on_a_pattern_that_comes_to_match_more_between_them(cluster,
 
 
 @pytest.mark.parametrize("copied", [copy.deepcopy, lambda x: pickle.loads(pickle.dumps(x))])
-def test_a_copied_dataset_applies_a_state_to_one_loop(epoch, copied):
+@pytest.mark.usefixtures("failed_loaders")
+def test_a_copied_dataset_knows_that_loader_workers_read_it(epoch, copied):
     dataset = copied(EpochDataset(epoch, SIZE, tail="short"))
-    dataset.load_state_dict({"manifest": epoch.digest, "consumed": 5 * SIZE})
-    loader = DataLoader(dataset, batch_size=None, num_workers=2)
-    assert [[*itertools.chain(*loader)] for _ in range(2)] == [ORDER[5 * SIZE :], ORDER]
+    assert [*itertools.chain(*DataLoader(dataset, batch_size=None, num_workers=2))] == ORDER
     with pytest.raises(RuntimeError, match="only their loader knows"):
         dataset.state_dict()
 
 
-def resume_as_rank(rank, dataset, state, start_method, folder):
+def resume_as_rank(rank, dataset, state, workers, folder):
     os.environ.update(RANK=str(rank), WORLD_SIZE="2")
-    options = {"num_workers": 1, "multiprocessing_context": start_method}
-    loader = DataLoader(dataset, batch_size=None, persistent_workers=True, **options)
+    loader = EpochLoader(dataset, num_workers=1) if workers else DataLoader(dataset, None)
     if state:
         next(iter(loader))
         dataset.load_state_dict(state)
     (folder / str(rank)).write_text(str([sum(1 for _ in loader) for _ in range(2)]))
 
 
-@pytest.mark.parametrize(
-    ("loaded_by", "start_method"), [("rank", "fork"), ("rank", "spawn"), ("launcher", "fork")]
-)
+@pytest.mark.parametrize("loaded_by", ["rank", "launcher"])
+@pytest.mark.parametrize("workers", [False, True])
 def test_ranks_that_got_one_dataset_from_their_launcher_each_resume(
-    epoch, tmp_path, loaded_by, start_method
+    epoch, tmp_path, loaded_by, workers
 ):
     dataset = EpochDataset(epoch, SIZE, tail="drop")
     state = {"manifest": epoch.digest, "consumed": 5 * SIZE}
     if loaded_by == "launcher":
         dataset.load_state_dict(state)
-    arguments = dataset, state if loaded_by == "rank" else None, start_method, tmp_path
+    arguments = dataset, state if loaded_by == "rank" else None, workers, tmp_path
     start_processes(resume_as_rank, arguments, nprocs=2, start_method="fork")
     assert [(tmp_path / rank).read_text() for rank in "01"] == ["[3, 8]"] * 2

@@ -20,7 +20,7 @@ LINES = [b"%d\n" % number for number in ALL]
 
 
 @pytest.fixture(scope="module")
-def folders(eshuf, tmp_path_factory):
+def kinds(eshuf, tmp_path_factory):
     def shuffled(name, lines, *flags):
         source = write_records(root / f"{name}.txt", lines)
         eshuf.run("shuffle", source, "-o", root / name, *flags)
@@ -80,14 +80,14 @@ def test_ranks_that_add_their_rank_to_the_seed_are_refused(store, cluster, name,
     assert "rank 1 has epoch 0 of the seed '43'" in second
 
 
-def test_a_rank_that_goes_on_to_another_epoch_is_refused(store, folders):
-    own = [[folders["first"], folders[name]] for name in ("next", "other seed")]
+def test_a_rank_that_goes_on_to_another_epoch_is_refused(store, kinds):
+    own = [[kinds["first"], kinds[name]] for name in ("next", "other seed")]
     assert "would lose and repeat records" in run(store, "own_folders", folders=own)[1]
 
 
 @pytest.mark.parametrize("reader", ["EpochLoader", "Batches", "forked workers", "spawned workers"])
-def test_datasets_from_before_the_group_are_compared_when_they_are_read(store, folders, reader):
-    own = [folders["first"], folders["next"]]
+def test_datasets_from_before_the_group_are_compared_when_they_are_read(store, kinds, reader):
+    own = [kinds["first"], kinds["next"]]
     _, second = run(store, "made_before_the_group", folders=own, reader=reader)
     assert "rank 1 has epoch 1" in second
 
@@ -115,34 +115,34 @@ def test_ranks_without_a_process_group_need_one_match_for_a_pattern(cluster, nam
     assert sorted(map(int, together(batches))) == ALL
 
 
-def test_one_rank_may_look_at_other_data_or_read_another_epoch_whole(store, folders):
-    places = {"look": folders["validation"], "own": folders["next"], "shared": folders["first"]}
+def test_one_rank_may_look_at_other_data_or_read_another_epoch_whole(store, kinds):
+    places = {"look": kinds["validation"], "own": kinds["next"], "shared": kinds["first"]}
     assert together(run(store, "alone_first", **places)) == ALL
 
 
-def test_groups_that_train_apart_say_so(store, folders):
-    own = [folders["first"]] * 2 + [folders["other seed"]] * 2
+def test_groups_that_train_apart_say_so(store, kinds):
+    own = [kinds["first"]] * 2 + [kinds["other seed"]] * 2
     read = run(store, "pairs", 4, folders=own, by_group=True)
     assert together(read[:2]) == together(read[2:]) == ALL
     assert "the `group` that does" in run(store, "pairs", 4, folders=own, by_group=False)[2]
 
 
-def test_a_restart_in_the_same_store_is_compared_afresh(store, folders):
+def test_a_restart_in_the_same_store_is_compared_afresh(store, kinds):
     for name in "first", "next":
-        read = run(store, "own_folders", folders=[[folders[name]]] * 2)
+        read = run(store, "own_folders", folders=[[kinds[name]]] * 2)
         assert together(each for [each] in read) == ALL
-    own = [[folders["next"]], [folders["first"]]]
+    own = [[kinds["next"]], [kinds["first"]]]
     assert "rank 1 has epoch 0" in run(store, "own_folders", folders=own)[1]
 
 
-def test_a_rank_reads_on_after_the_store_has_ended_with_rank_0(folders, monkeypatch):
+def test_a_rank_reads_on_after_the_store_has_ended_with_rank_0(kinds, monkeypatch):
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
     server = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
     store = dist.TCPStore("127.0.0.1", server.port)
     dist.init_process_group("gloo", store=store, rank=0, world_size=1)
     try:
         del server
-        batches = Batches(open_folder(folders["first"]), 10, tail="short", rank=1, ranks=2)
+        batches = Batches(open_folder(kinds["first"]), 10, tail="short", rank=1, ranks=2)
         assert len(together(batches.read())) == 50
     finally:
         dist.destroy_process_group()

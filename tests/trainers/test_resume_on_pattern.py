@@ -3,8 +3,8 @@
 import itertools
 
 import pytest
-from test_python import client_of
-from test_resume_matrix import (  # noqa: F401
+from plain_epochs import client_of
+from training import (
     COUNT,
     EPOCHS,
     SIZE,
@@ -12,7 +12,6 @@ from test_resume_matrix import (  # noqa: F401
     Fabric,
     Plain,
     Stateful,
-    _without_accelerate,
     fit,
     loader_of,
     numbers,

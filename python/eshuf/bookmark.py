@@ -1,0 +1,83 @@
+"""The place of a whole run, as one object for a checkpoint."""
+
+import contextlib
+import json
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from eshuf.match import Match
+
+if TYPE_CHECKING:
+    from eshuf.torch import EpochLoader
+
+Loader = TypeVar("Loader", bound="EpochLoader")
+
+
+class Bookmark:
+    """Follows the loader that trains, from epoch to epoch. It exists before any loader does, so a
+    framework can restore it first: give it to Accelerate's `register_for_checkpointing`."""
+
+    def __init__(self) -> None:
+        self._loader: EpochLoader | None = None
+        self._saved: dict[str, Any] | None = None  # Loaded, and no loop has gone on from it yet.
+        self._loops = 0  # Those of the loader when it was given that.
+
+    @property
+    def epoch(self) -> int:
+        """The epoch to begin with: its number, or that which its loader's `set_epoch` was given."""
+        return int(self._state().get("epoch", 0))
+
+    @property
+    def match(self) -> Match | None:
+        """What the run's patterns stood for, for `Client.epochs`."""
+        return self._state().get("match")
+
+    def follow(self, loader: Loader) -> Loader:
+        """Makes this the loader that trains, and returns it. It gets a loaded state, which must be
+        of its epoch."""
+        if saved := self._waiting():
+            if self._loader is not None:
+                self._loader._position.unload()
+            self._give(saved, loader)
+        loader.dataset._followed = True
+        self._loader, self._loops = loader, loader._position.loops
+        return loader
+
+    def state_dict(self) -> dict[str, str]:
+        """One text, since torch.distributed.checkpoint loads only the keys that it expects."""
+        if self._loader is not None:
+            self._loader.state_dict()  # Which tells its other loops that they were passed over.
+        return {"bookmark": json.dumps(self._state())}
+
+    def load_state_dict(self, state: Mapping[str, str]) -> None:
+        self._saved = json.loads(state["bookmark"])
+        if self._loader is not None:
+            position = self._loader._position
+            position.loads, self._loops = position.loads + 1, position.loops
+            position.refusal = (
+                "the Bookmark has loaded a state that is not of this loader's epoch: begin at "
+                "bookmark.epoch, and have it follow that epoch's loader"
+            )
+            with contextlib.suppress(ValueError):
+                self._loader.load_state_dict(self._saved)
+
+    def _give(self, saved: dict[str, Any], loader: "EpochLoader") -> None:
+        if "manifest" in saved:
+            loader.load_state_dict(saved)
+        else:  # It is from before the first loader.
+            loader._position.refusal = None
+            loader._position.unload()
+            self._saved = None
+
+    def _waiting(self) -> dict[str, Any] | None:
+        if self._loader is not None and self._loader._position.loops != self._loops:
+            self._saved = None
+        return self._saved
+
+    def _state(self) -> dict[str, Any]:
+        if saved := self._waiting():
+            return saved
+        if self._loader is None:
+            return {"epoch": 0}
+        state = self._loader._position.state()
+        return state | {"epoch": state.get("pass", self._loader.dataset.batches.epoch.number)}

@@ -1,0 +1,39 @@
+"""Fixtures of the tests of trainers."""
+
+import gc
+import sys
+
+import pytest
+from plain_epochs import shuffled_folder
+
+from eshuf import open_folder
+
+
+@pytest.fixture(scope="session")
+def folders(eshuf, tmp_path_factory):
+    """Three epochs of the numbers below 100."""
+    records = [b"%d\n" % i for i in range(100)]
+    return [
+        str(shuffled_folder(eshuf, tmp_path_factory.mktemp("epoch"), records, "--epoch", epoch))
+        for epoch in range(3)
+    ]
+
+
+@pytest.fixture
+def epochs(folders):
+    return [open_folder(folder) for folder in folders]
+
+
+@pytest.fixture
+def failed_loaders():
+    """Ends their workers. A cycle keeps them alive, and their later end could fail another test."""
+    yield
+    gc.collect()
+
+
+@pytest.fixture(autouse=True)
+def _without_accelerate():
+    yield
+    if state := sys.modules.get("accelerate.state"):
+        state.AcceleratorState._reset_state(reset_partial_state=True)
+        state.GradientState._reset_state()

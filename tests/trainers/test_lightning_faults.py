@@ -1,0 +1,334 @@
+"""Under Lightning, a resume is right after errors, in an accumulation and beside other uses."""
+
+import contextlib
+import itertools
+from functools import partial
+
+import pytest
+from training import COUNT, EPOCHS, devices, lightning, loader_of, ranks, torch
+
+import eshuf
+from eshuf.lightning import EpochCallback
+from harness import reserved_port
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+BATCH = 20
+
+
+class Counter(lightning.LightningModule):
+    """Its weights count how often the optimizer has stepped on each record of each epoch."""
+
+    def __init__(self, make, faults):
+        super().__init__()
+        self.counts = torch.nn.Parameter(torch.zeros(EPOCHS, COUNT))
+        self.make, self.faults = make, faults
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), lr=ranks() * self.trainer.accumulate_grad_batches)
+
+    def train_dataloader(self):
+        return self.make(self.current_epoch)
+
+    def training_step(self, batch, batch_idx):
+        self.faults.get((self.current_epoch, batch_idx), bool)(self.trainer)
+        batch = batch["own"] if isinstance(batch, dict) else batch
+        return -self.counts[self.current_epoch, batch].sum()
+
+
+def stop(trainer):
+    trainer.should_stop = True  # As `max_time` does.
+
+
+def fail(*_):
+    raise InterruptedError
+
+
+def fit(folder, make, faults=(), then=bool, callback=True, **options):
+    """Goes on from the folder's checkpoint, and replaces it however the run ends."""
+    model, path = Counter(make, dict(faults)), folder / "last.ckpt"
+    trainer = lightning.Trainer(
+        **devices(),
+        logger=False,
+        enable_progress_bar=False,
+        callbacks=[
+            lightning.pytorch.callbacks.OnExceptionCheckpoint(folder, "last"),
+            *[EpochCallback()] * callback,
+        ],
+        max_epochs=EPOCHS,
+        reload_dataloaders_every_n_epochs=1,
+        **options,
+    )
+    with contextlib.suppress(InterruptedError):
+        trainer.fit(model, ckpt_path=path if path.exists() else None)
+        then(trainer)
+        trainer.save_checkpoint(path)
+    return {*model.counts.round().flatten().tolist()}
+
+
+@pytest.fixture
+def make(epochs):
+    return lambda number: loader_of(epochs[number], BATCH)
+
+
+@pytest.mark.parametrize("fault", [stop, fail])
+@pytest.mark.parametrize("beside", [None, 50], ids=["alone", "beside a loader that cycles"])
+def test_lightning_trains_again_on_what_it_had_only_accumulated(tmp_path, make, fault, beside):
+    def both(number):
+        return {"other": loader_of(make(0).dataset.batches.epoch, beside), "own": make(number)}
+
+    train_on = partial(fit, tmp_path, both if beside else make, accumulate_grad_batches=3)
+    for place in (0, 0), (0, 1), (0, 3), (1, 2), (1, 4), (2, 3):
+        train_on({place: fault})
+    assert train_on() == {1}
+
+
+@pytest.mark.parametrize("source", ["cluster", "job", "folder"])
+def test_lightning_keeps_its_place_through_an_outage_at_a_resume(tmp_path, make, source):
+    fit(tmp_path, make, {(1, 2): stop})
+    with reserved_port() as port:
+        client = eshuf.Client(f"127.0.0.1:{port}", "token", patience_seconds=0)
+        opening = {
+            "cluster": lambda number: next(client.epochs("web", [number], seed=7)),
+            "job": lambda _: client.job("job").wait(),
+            "folder": lambda _: eshuf.open_folder(tmp_path / "unmounted"),
+        }
+        with pytest.raises(eshuf.EshufError):
+            fit(tmp_path, opening[source])
+    assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_keeps_its_place_if_the_saved_datasets_cannot_be_had(tmp_path, make, monkeypatch):
+    fit(tmp_path, make, {(1, 2): stop})
+    with monkeypatch.context() as broken:
+        broken.setattr(eshuf.Epoch, "take_match_of", fail)
+        fit(tmp_path, make)
+    assert fit(tmp_path, make) == {1}
+
+
+def forget_the_place(folder):
+    saved = torch.load(folder / "last.ckpt")
+    del saved["eshuf"]
+    saved["loops"]["fit_loop"]["state_dict"] = {}
+    torch.save(saved, folder / "last.ckpt")
+
+
+@pytest.mark.parametrize("where", ["train_dataloader", "configure_optimizers"])
+def test_lightning_keeps_its_place_through_the_programs_error_at_a_resume(
+    tmp_path, make, monkeypatch, where
+):
+    fit(tmp_path, make, {(1, 2): stop})
+    with monkeypatch.context() as broken:
+        broken.setattr(Counter, where, fail)
+        fit(tmp_path, make)
+    assert fit(tmp_path, make) == {1}
+
+
+@pytest.mark.parametrize("place", [None, (1, 2)])
+def test_a_trainer_without_the_callback_is_refused_and_loses_nothing(tmp_path, make, place):
+    if place:
+        fit(tmp_path, make, {place: stop})
+    with pytest.raises(RuntimeError, match=r"add eshuf\.lightning\.EpochCallback"):
+        fit(tmp_path, make, callback=False)
+    assert fit(tmp_path, make) == {1}
+
+
+def test_a_loader_that_only_validates_needs_no_callback(tmp_path, make, monkeypatch):
+    monkeypatch.setattr(Counter, "val_dataloader", lambda _: make(0))
+    monkeypatch.setattr(Counter, "validation_step", lambda *_: None)
+    assert fit(tmp_path, plain, callback=False) == {1}
+
+
+def plain(_):
+    return torch.utils.data.DataLoader(range(COUNT), BATCH)
+
+
+def test_a_second_fit_leaves_out_the_rest_of_an_epoch_with_any_loader(tmp_path, make):
+    def go_on(trainer):
+        trainer.fit_loop.epoch_loop.max_steps = -1
+        trainer.callbacks = [each for each in trainer.callbacks if isinstance(each, EpochCallback)]
+        trainer.fit(trainer.lightning_module)
+        trained.append(trainer.lightning_module.counts.sum(dim=1).tolist())
+
+    trained = []
+    fit(tmp_path / "plain", plain, then=go_on, callback=False, max_steps=7)
+    fit(tmp_path / "ours", make, then=go_on, max_steps=7)
+    assert trained == [[COUNT, 2 * BATCH, COUNT]] * 2
+
+
+@pytest.mark.parametrize("faults", [{(1, 2): stop}, {(1, 3): fail}], ids=["stop", "error"])
+def test_lightning_does_not_guess_the_place_in_a_checkpoint_without_a_state(tmp_path, make, faults):
+    def told(number):
+        loader = make(number)
+        if number == 1:
+            digest = loader.dataset.batches.epoch.digest
+            loader.load_state_dict({"manifest": digest, "consumed": 3 * BATCH})
+        return loader
+
+    fit(tmp_path, make, faults)
+    forget_the_place(tmp_path)
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="does not have a state for each EpochLoader"):
+            fit(tmp_path, make)
+    assert fit(tmp_path, told) == {1}
+
+
+@pytest.mark.parametrize("finder", ["LearningRateFinder", "BatchSizeFinder"])
+def test_lightning_resumes_beside_a_finder(tmp_path, make, monkeypatch, finder):
+    options = {"num_training_steps": 7, "update_attr": False} if "Rate" in finder else {}
+    make_finder = partial(getattr(lightning.pytorch.callbacks, finder), **options)
+    monkeypatch.setattr(Counter, "configure_callbacks", lambda _: make_finder())
+    monkeypatch.setattr(Counter, "batch_size", BATCH, raising=False)
+    for faults in {(0, 1): stop}, {(0, 4): stop}, {(2, 1): stop}:
+        fit(tmp_path, make, faults, default_root_dir=tmp_path)
+    assert fit(tmp_path, make, default_root_dir=tmp_path) == {1}
+
+
+@pytest.mark.parametrize("finder", ["LearningRateFinder", "BatchSizeFinder"])
+def test_lightning_resumes_from_a_last_validation_beside_a_finder(
+    tmp_path, make, monkeypatch, finder
+):
+    def save(model):
+        if model.trainer.is_last_batch and model.trainer.checkpoint_callback:
+            model.trainer.save_checkpoint(tmp_path / "validated.ckpt")
+
+    options = {"num_training_steps": 3, "update_attr": False} if "Rate" in finder else {}
+    make_finder = partial(getattr(lightning.pytorch.callbacks, finder), **options)
+    monkeypatch.setattr(Counter, "configure_callbacks", lambda _: make_finder())
+    monkeypatch.setattr(Counter, "batch_size", BATCH, raising=False)
+    monkeypatch.setattr(Counter, "val_dataloader", lambda _: make(0))
+    monkeypatch.setattr(Counter, "validation_step", lambda *_: None)
+    monkeypatch.setattr(Counter, "on_validation_end", save)
+    train_on = partial(fit, tmp_path, make, default_root_dir=tmp_path, val_check_interval=1)
+    train_on({(1, 0): fail})
+    (tmp_path / "validated.ckpt").replace(tmp_path / "last.ckpt")
+    assert train_on() == {1}
+
+
+def test_lightning_needs_no_state_between_epochs(tmp_path, make):
+    fit(tmp_path, make, {(0, 4): stop})
+    forget_the_place(tmp_path)
+    assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_does_not_resume_a_loader_that_it_read_ahead(tmp_path, make):
+    def both(number):
+        return {"other": itertools.islice(range(5), 5), "own": make(number)}
+
+    fit(tmp_path, both, {(0, 1): stop})
+    with pytest.raises(RuntimeError, match="without a length"):
+        fit(tmp_path, both)
+
+
+@pytest.mark.parametrize("hook", ["on_train_start", "on_train_batch_end"])
+def test_a_look_at_a_batch_leaves_lightnings_place_alone(tmp_path, make, monkeypatch, hook):
+    def look(model, *_):
+        next(iter(model.trainer.train_dataloader))
+
+    monkeypatch.setattr(Counter, hook, look)
+    fit(tmp_path, make, {(1, 2): stop})
+    assert fit(tmp_path, make) == {1}
+
+
+@pytest.mark.parametrize("place", [(1, 2), (1, 4)])
+@pytest.mark.parametrize("use", ["look", "validate"])
+def test_lightning_keeps_its_place_after_fit(tmp_path, make, monkeypatch, use, place):
+    uses = {
+        "look": lambda trainer: next(iter(trainer.train_dataloader)),
+        "validate": lambda trainer: trainer.validate(trainer.lightning_module, make(0)),
+    }
+
+    def then(trainer):
+        with monkeypatch.context() as patch:
+            patch.setattr(Counter, "validation_step", lambda *_: None)
+            uses[use](trainer)
+
+    fit(tmp_path, make, {place: stop}, then)
+    assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_saves_the_place_of_its_latest_fit(tmp_path, make):
+    def go_on(trainer):
+        trainer.save_checkpoint(path := tmp_path / "first.ckpt")
+        trainer.should_stop = False
+        trainer.fit(trainer.lightning_module, ckpt_path=path)
+
+    fit(tmp_path, make, {(0, 1): stop, (1, 2): fail}, go_on)
+    assert fit(tmp_path, make) == {1}
+
+
+def test_lightning_gives_no_batch_past_its_limit_after_an_interrupt(tmp_path, make, monkeypatch):
+    def fail_after_the_last(loop):
+        if loop.batch_progress.is_last_batch:
+            fail()
+
+    with monkeypatch.context() as patch:
+        loop = lightning.pytorch.loops._TrainingEpochLoop
+        patch.setattr(loop, "_save_loggers_on_train_batch_end", fail_after_the_last)
+        fit(tmp_path, make, limit_train_batches=2)
+    fit(tmp_path, make, limit_train_batches=2)
+    counts = torch.load(tmp_path / "last.ckpt")["state_dict"]["counts"]
+    assert counts.sum(dim=1).tolist() == [2 * BATCH] * EPOCHS
+
+
+@pytest.mark.parametrize("mode", ["max_size_cycle", "max_size"])
+@pytest.mark.parametrize("place", [(0, 0), (0, 1), (0, 2), (1, 3)])
+def test_a_shorter_loader_resumes_where_it_was(tmp_path, make, epochs, monkeypatch, mode, place):
+    def both(number):
+        loaders = {"other": loader_of(epochs[0], 50), "own": make(number)}
+        return lightning.pytorch.utilities.CombinedLoader(loaders, mode)
+
+    def note(_model, batch, _):
+        seen.append(batch["other"] is not None and batch["other"].tolist())
+
+    seen = []
+    monkeypatch.setattr(Counter, "on_train_batch_start", note)
+    fit(tmp_path / "unbroken", both)
+    unbroken, seen = seen, []
+    fit(tmp_path, both, {place: stop})
+    assert (fit(tmp_path, both), seen) == ({1}, unbroken)
+
+
+@pytest.mark.parametrize("mode", ["max_size_cycle", "min_size", "max_size"])
+@pytest.mark.parametrize("size", [2, 10])
+def test_lightning_resumes_two_loaders_with_another_batch_size(tmp_path, epochs, mode, size):
+    def both(size, number):
+        loaders = {name: loader_of(epochs[number], size) for name in ("other", "own")}
+        return lightning.pytorch.utilities.CombinedLoader(loaders, mode)
+
+    fit(tmp_path, partial(both, 5), {(0, 7): stop})
+    assert fit(tmp_path, partial(both, size)) == {1}
+
+
+def test_lightning_refuses_another_batch_size_for_one_of_two_loaders(tmp_path, make):
+    def both(size, number):
+        return {"other": make(number), "own": loader_of(make(number).dataset.batches.epoch, size)}
+
+    fit(tmp_path, partial(both, BATCH // 2), {(0, 5): stop})
+    with pytest.raises(RuntimeError, match="by the same factor"):
+        fit(tmp_path, partial(both, 2 * BATCH))
+    assert fit(tmp_path, partial(both, BATCH // 2)) == {1}
+
+
+def test_lightning_predicts_on_each_record_once(epochs, monkeypatch):
+    monkeypatch.setattr(Counter, "predict_step", lambda _, batch: batch)
+    trainer = lightning.Trainer(**devices(), barebones=True)
+    predicted = trainer.predict(Counter(None, {}), loader_of(epochs[0]))
+    assert [*map(list, predicted)] == [*map(list, loader_of(epochs[0]))]
+
+
+def test_lightning_predicts_from_a_datasets_state_and_refuses_a_loaders(epochs, monkeypatch):
+    def predict(owner):
+        def resumed(_):
+            loader = loader_of(epochs[0], 10)
+            owner(loader).load_state_dict(loader.dataset.batches.state(30))
+            return loader
+
+        monkeypatch.setattr(Counter, "predict_dataloader", resumed)
+        return lightning.Trainer(**devices(), barebones=True).predict(Counter(None, {}))
+
+    monkeypatch.setattr(Counter, "predict_step", lambda _, batch: batch)
+    predicted = predict(lambda loader: loader.dataset)
+    assert [*map(list, predicted)] == [*map(list, loader_of(epochs[0], 10))][3:]
+    with pytest.raises(RuntimeError, match="load it into the dataset"):
+        predict(lambda loader: loader)
