@@ -15,6 +15,7 @@ Tail = Literal["drop", "pad", "short"]
 
 class State(TypedDict):
     manifest: str  # Its SHA-256.
+    order: NotRequired[str]  # The epoch's, which also fits other numbers of shards.
     consumed: int  # Records, by all ranks together.
     match: NotRequired[Match]
 
@@ -55,6 +56,7 @@ class Batches:
         self._given = None if rank is None or ranks is None else Place(rank, ranks)
         self._inherited: Place | None = None
         self._checked(self._given or Place(0, 1))
+        _ = epoch.order  # It may take a request, which `state` must not wait for.
         self._agree()
 
     def __getstate__(self) -> dict[str, Any]:
@@ -93,18 +95,19 @@ class Batches:
         return full + (rest > 0 and self.tail != "drop")
 
     def state(self, consumed: int) -> State:
-        state: State = {"manifest": self.epoch.digest, "consumed": min(consumed, len(self.epoch))}
-        if match := self.epoch.match:
+        epoch, consumed = self.epoch, min(consumed, len(self.epoch))
+        state: State = {"manifest": epoch.digest, "order": epoch.order, "consumed": consumed}
+        if match := epoch.match:
             state["match"] = match
         return state
 
     def consumed_in(self, state: Mapping[str, Any]) -> int:
         """Raises ValueError unless the state is of this epoch."""
-        if state.get("manifest") != self.epoch.digest:
+        if state.get("manifest") != self.epoch.digest and state.get("order") != self.epoch.order:
             rematched = self.epoch.match and state.get("match") not in (None, self.epoch.match)
             raise ValueError(
                 f"the state is of the manifest {state.get('manifest')}, not of this epoch's, "
-                f"{self.epoch.digest}: the data, seed, epoch or shards differ"
+                f"{self.epoch.digest}: the data, seed or epoch differ"
                 + (
                     ". If a pattern has matched anew, give `epochs` the `match`"
                     if rematched

@@ -3,17 +3,20 @@
 import hashlib
 import itertools
 import json
+import zlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, NamedTuple, TypeAlias
 
 from eshuf.agreement import Claim
 from eshuf.errors import CorruptError, RefusedError
-from eshuf.formats import Format, has_header, make_format
+from eshuf.formats import Format, has_header, header_for, make_format, trailer_bytes
+from eshuf.lookup import Lookup
 from eshuf.match import Match
 from eshuf.never_short import NeverShort
+from eshuf.records_crc import records_crc
 from eshuf.runs import Runs
 
 # `bytes` and a list of them, but for Parquet a dict of typed values and a `pyarrow.Table`.
@@ -73,6 +76,22 @@ class Epoch(ABC):
             raise CorruptError(f"{place}: the counts in its manifest do not add up")
         uncompressed = manifest.replace(b'.zst", "records"', b'", "records"')
         self.digest = hashlib.sha256(uncompressed).hexdigest()
+        self._request = json.dumps(fields | {"shards": None}, sort_keys=True)
+
+    def __repr__(self) -> str:
+        """Grain refuses a checkpoint if this has changed."""
+        return f"<eshuf epoch {self.number} with the digest {self.digest}>"
+
+    @cached_property
+    def order(self) -> str:
+        """A hash that is equal for epochs of the same records in the same order, whatever their
+        numbers of shards."""
+        header, trailer = self.header, trailer_bytes(self.format)
+        counts = {0} | {shard.records for shard in self.shards}
+        heads = {count: zlib.crc32(header_for(self.format, header, count)) for count in counts}
+        parts = [(heads[x.records], x.bytes - len(header) - trailer, x.crc32) for x in self.shards]
+        contents = heads[0], sum(size for _, size, _ in parts), records_crc(parts, trailer)
+        return hashlib.sha256(f"{self._request} {contents}".encode()).hexdigest()
 
     @property
     def match(self) -> Match | None:
@@ -91,7 +110,7 @@ class Epoch(ABC):
         sources = self._origin.patterns if self._origin else self._source_records
         dataset = repr([readers, self.format, sources, self._side])
         words = f"epoch {self.number} of the seed {self.seed!r} ({len(self)} records)"
-        return Claim(hashlib.sha256(dataset.encode()).hexdigest(), self.digest, words)
+        return Claim(hashlib.sha256(dataset.encode()).hexdigest(), self.order, words)
 
     @property
     def is_own_match(self) -> bool:
@@ -103,6 +122,18 @@ class Epoch(ABC):
 
     def __iter__(self) -> Iterator[Record]:
         return self.records()
+
+    def __getitem__(self, position: int | slice) -> Record:
+        """It reads ahead while the positions that are asked for keep to a pattern."""
+        return self._lookup.one(position)
+
+    def __getitems__(self, positions: Iterable[int]) -> list[Record]:
+        return self._lookup.many(positions)
+
+    @cached_property
+    def _lookup(self) -> Lookup:
+        size = sum(shard.bytes for shard in self.shards)
+        return Lookup(self.read, len(self), size, mutable=self.format == "parquet")
 
     def records(self, begin: int = 0, end: int | None = None) -> Iterator[Record]:
         """The records at the positions from `begin` up to `end`, with their bytes as stored."""

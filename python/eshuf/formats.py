@@ -209,6 +209,19 @@ def has_header(name: str) -> bool:
     return family == "npy" or (family in ("csv", "tsv") and _Dialect.parse(name).has_header)
 
 
+def header_for(name: str, header: bytes, records: int) -> bytes:
+    """That of a shard with so many records, given any shard's. NumPy's counts its rows."""
+    if name != "npy" or not header:
+        return header
+    counted = re.sub(rb"('shape': \()\d+", rb"\g<1>%d" % records, header)
+    return counted.rstrip().ljust(len(header) - 1) + b"\n"
+
+
+def trailer_bytes(name: str) -> int:
+    """The zeros after a shard's records."""
+    return 1024 if name.startswith("webdataset") else 0
+
+
 def header_in(name: str, head: bytes) -> bytes | None:
     """The header of a shard that begins with `head`, or None if it is longer."""
     if name == "npy":

@@ -13,11 +13,11 @@ Fields: TypeAlias = dict[str, Any]
 Match: TypeAlias = dict[str, Any]
 
 _AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
-_KEEPING = {"keep_last", "expire_after_seconds", "spare"}  # These do not change an epoch.
+_KEEPING = frozenset({"keep_last", "expire_after_seconds", "spare"})  # These change no epoch.
 
 
-def _key(fields: Fields) -> str:
-    request = {name: fields[name] for name in fields.keys() - _KEEPING}
+def _key(fields: Fields, without: frozenset[str] = _KEEPING | {"shards"}) -> str:
+    request = {name: fields[name] for name in fields.keys() - without}
     return hashlib.sha256(json.dumps(request, sort_keys=True).encode()).hexdigest()
 
 
@@ -42,6 +42,6 @@ def pinned(fields: Fields, match: Match | None) -> Fields:
     """A request for the same job, which stays so if a pattern comes to match more."""
     if match is None:
         return fields
-    if match["request"] != _key(fields):
-        raise ValueError("the match is that of a run with other datasets, amounts, seed or shards")
+    if match["request"] not in (_key(fields), _key(fields, _KEEPING)):  # As 0.3.0 saved it.
+        raise ValueError("the match is that of a run with other datasets, amounts or seed")
     return {name: fields[name] for name in fields.keys() - _AMOUNTS} | dict(match["fields"])

@@ -136,6 +136,34 @@ def test_each_format_is_the_same_from_a_cluster_and_from_folders(cluster, name, 
         assert decoded(epoch, itertools.chain(*batches)) == expected[123:]
 
 
+@pytest.mark.parametrize("kind", INPUTS)
+def test_a_state_fits_any_number_of_shards(cluster, name, tmp_path, kind):
+    def batches_of(shards):
+        folder = tmp_path / str(shards)
+        cluster.run("shuffle", source, "-o", folder, "--seed=7", "--shards", shards, *flags)
+        return Batches(open_folder(folder), 70, tail="short")
+
+    file_name, content, values, flags = INPUTS[kind]()
+    source = write_records(tmp_path / file_name, [content])
+    cluster.run("dataset", "add", name, source, *flags)
+    epoch = client_of(cluster).submit(name, seed=7, shards=3).wait()
+    state = Batches(epoch, 70, tail="short").state(123)
+    for batches in map(batches_of, [1, 151]):  # The second has shards of 9 records and of 10.
+        rest = itertools.chain(*batches.read(batches.consumed_in(state)))
+        assert decoded(batches.epoch, rest) == reference.shuffle(values, 7)[123:]
+
+
+@pytest.mark.parametrize("other", [b"a,b\n1,2\n3,5\n", b"a,b\n3,4\n1,2\n", b"a,c\n1,2\n3,4\n"])
+def test_other_data_of_the_same_size_has_another_order(eshuf, tmp_path, other):
+    def order_of(text, shards):
+        folder = tmp_path / f"{text.hex()}-{shards}"
+        eshuf.run("shuffle", "-", "-o", folder, "--seed=1", "--format=csv", shards, input=text)
+        return open_folder(folder).order
+
+    own = order_of(b"a,b\n1,2\n3,4\n", "--shards=1")
+    assert order_of(b"a,b\n1,2\n3,4\n", "--shards=3") == own != order_of(other, "--shards=1")
+
+
 @pytest.mark.parametrize("tail", ["drop", "pad", "short"])
 @pytest.mark.parametrize("count", [0, 1, 5, 24, 29])
 def test_global_batches_are_the_same_for_any_ranks_from_any_position(eshuf, tmp_path, count, tail):

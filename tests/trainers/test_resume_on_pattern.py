@@ -105,3 +105,11 @@ def test_other_loaders_need_the_match(cluster, name, grow, tmp_path):
     match = first.loader.dataset.batches.epoch.match
     run(Stateful(tmp_path), Run(cluster, name, match=match), (0, SIZE), None, seen)
     assert seen == order()
+
+
+def test_a_state_brings_its_datasets_back_in_other_shards(cluster, name, grow, tmp_path):
+    seen = []
+    run(Plain(tmp_path), Run(cluster, name, shards=2), None, (0, SIZE), seen)
+    grow()
+    run(Plain(tmp_path), Run(cluster, name, shards=5), (0, SIZE), None, seen)
+    assert seen == order()
