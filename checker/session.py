@@ -23,7 +23,7 @@ class Session:
         with tempfile.NamedTemporaryFile(prefix="eshuf-checker-", suffix=".txt") as file:
             file.writelines(expected.records(data))
             file.flush()
-            flags = [f"--part={part}/{parts}"] if parts > 1 else []
+            flags = ["--format=lines", *([f"--part={part}/{parts}"] if parts > 1 else [])]
             begin = now()
             answer = self.client.command("dataset", "add", _name(dataset), file.name, *flags)
         sent = {"dataset": dataset, "part": part, "parts": parts, "data": data}

@@ -22,8 +22,13 @@ wrong. The last ones counted the manifests' records, and read all inputs once mo
 `--several-sets` ends the check, so a wrong refusal costs one flag and a wrong pass is never the price of convenience. Two spellings
 count as that flag, since 0.3.0 documented them: an input given twice, and a weight or a repeat for each input.
 
-**Cost.** `shuffle out-a out-b` and `shuffle out new.jsonl` need the flag, since they are what a shell makes of `data/*`. So do rotated
-logs (`a.log`, `a.log.1`), which have the names of a repeated download.
+**Cost.** `shuffle out-a out-b` and `shuffle out new.jsonl` need the flag, since they are what a shell makes of `data/*`.
+
+**False refusals.** Old and new were run with `--dry-run` on files of this Debian 12 machine: all 41 tables, and a seeded sample of 2,000 files
+of text and 1,000 of code, from the installed packages and the tests' Python environment. Both refuse the same 5, all for a good reason (a
+comment above a table, a table without a header, HTML, UTF-16 and UTF-32), and give equal counts for the rest. Of the 939 folders that hold
+those files and no subfolder, read with `--format lines`, 0.3.0 refuses 11. My first rule took any added ending for a copy, and refused 61,
+most for `changelog.Debian.amd64.gz` beside `changelog.Debian.gz`. Now the ending must follow a format's extension. That leaves 12: the one more is `utf_old.h` beside `utf.h`.
 
 **What the rule does not claim.** It goes by names, links and manifests. A copy under an unrelated name is a file like any other.
 

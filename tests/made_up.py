@@ -5,7 +5,8 @@ import random
 
 from harness import write_records
 
-_NO_NEWLINES = bytes.maketrans(b"\n", b" ")
+# With NUL among them, random bytes are binary data, which needs `--format lines`.
+_AS_TEXT = bytes.maketrans(b"\n\0", b" 0")
 
 
 def with_sizes(sizes, seed=0):
@@ -14,7 +15,7 @@ def with_sizes(sizes, seed=0):
     records = []
     for number, size in enumerate(sizes):
         label = b"%x " % number
-        filler = generator.randbytes(max(0, size - len(label) - 1)).translate(_NO_NEWLINES)
+        filler = generator.randbytes(max(0, size - len(label) - 1)).translate(_AS_TEXT)
         records.append(label + filler + b"\n")
     return records
 

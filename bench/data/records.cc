@@ -105,7 +105,10 @@ void Records::Append(uint64_t number, std::string& out) const {
       std::memcpy(&out[at], &bits, sizeof bits);
     }
     out.resize(end);
-    for (size_t at = begin; (at = out.find('\n', at)) != std::string::npos;) out[at] = ' ';
+    // With NUL among them, random bytes are binary data, which needs `--format lines`.
+    for (const char byte : {'\n', '\0'}) {
+      for (size_t at = begin; (at = out.find(byte, at)) != std::string::npos;) out[at] = ' ';
+    }
   }
   out += '\n';
 }

@@ -1,10 +1,12 @@
-# Binary data that is named as text is cut at each LF
+# Binary data that was named as text was cut at each LF
 
 **Found by** an independent audit (by a model).
 
-**How it shows.** Random bytes in `a.txt` or `a.tsv` are shuffled as lines. Under any other name they are refused.
+**How it showed.** Random bytes in `a.txt` or `a.tsv` were shuffled as lines. Under any other name they were refused.
 
-**Why it is open.** The manual promises that NUL and invalid UTF-8 in a text file pass through, and lines of random bytes are such a file. The check was
-tried on these names, and refused them ([text-checks.md](../text-checks.md)). Formats that have magic bytes are refused under any name.
+**Cause.** Those names were spared, because the tests' own records were lines of random bytes. No user's text looks like that.
 
-**Test.** `test_binary_data_that_is_named_as_text_is_refused` in `tests/open/test_open_caveats.py`, which is expected to fail.
+**Fix.** They are refused under these names too, and `--format lines` takes any bytes. Stray NULs and invalid UTF-8 still pass without it.
+The tests' made-up records no longer hold NUL, and the checker names its format.
+
+**Test.** `test_a_file_that_is_not_what_its_name_says` in `tests/local/test_text_inputs.py`.

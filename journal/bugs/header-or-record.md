@@ -26,4 +26,4 @@ needs `--format csv`.
 **Why nothing more is possible.** Take a table with a header, and the headerless table whose first record has those
 same words. They are one file, so any rule is wrong for one of them. Whoever neither reads the note nor names the format
 gets the convention. A refusal would have to meet `prompt,response` above texts, and every list of words or of their
-translations, which are the most ordinary tables of all. `test_a_table_of_words_has_its_two_records` is expected to fail.
+translations, which are the most ordinary tables of all. So it is the format's rule, which `test_a_first_row_of_words_is_what_the_format_says` holds.

@@ -13,4 +13,5 @@ and the flag is required. See [holdout-by-content.md](../holdout-by-content.md).
 
 **Cost.** Commands with `--holdout` need the flag. By content, a job takes 2 to 9% more CPU time.
 
-**What remains.** By position, records still change sides. `test_a_holdout_by_position_outlasts_the_removal_of_a_record` is expected to fail.
+**The rule that remains.** By position, a record's place decides, which is what that choice is for. The manual says that it is only for
+sources that never change, and `test_a_holdout_by_position_keeps_aligned_files_aligned` holds what it promises.

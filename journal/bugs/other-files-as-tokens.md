@@ -16,4 +16,4 @@ not. Magic numbers of four bytes count if none is zero.
 **Cost.** A file whose first two tokens spell such a number is refused.
 
 **What remains.** A header or an index that neither a name nor a magic number shows cannot be told from tokens.
-`test_a_header_of_an_unknown_kind_becomes_no_row_of_tokens` is expected to fail.
+That every byte belongs to a row is the format's rule, so the manual states it, and `tests/local/test_bundles.py` holds it.

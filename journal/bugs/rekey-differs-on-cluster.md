@@ -27,4 +27,4 @@ dataset for each has other keys. The samples, their data and their order are the
 fixed both results: `shuffle a/0.tar b/0.tar` equals the job on `dataset add both a/0.tar b/0.tar`, and that differs from the job on
 two datasets, whose keys are in their stored bytes. One command cannot equal two different jobs. Refusing it would refuse
 `data/*/*.tar` as a shell expands it, and refusing the job would strand stored datasets.
-`test_single_tars_of_one_name_get_the_keys_of_separate_datasets` is expected to fail.
+So the rule is that `shuffle` gives the keys of one dataset, which `test_single_tars_of_one_name_get_the_keys_of_one_dataset` holds.

@@ -12,3 +12,5 @@ member.
 **Test.** `test_a_link_leaves_no_sample_without_its_data` in `tests/cluster/test_binary_inputs.py`.
 
 **Cost.** Such a tar must be packed again.
+
+**Later.** A tar of nothing but links gave no records. Without `--format`, a sample of links is now refused too (`tests/local/test_bundles.py`).

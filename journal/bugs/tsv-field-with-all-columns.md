@@ -21,7 +21,10 @@ old form.
 **Cost.** Lines with quotes are scanned once more, until the first stray quote. The refusal comes only at the file's end. Plain
 text whose only quotes enclose whole rows needs `tsv:unquoted`.
 
-**What remains.** A file that has both a quoted line break and a stray quote fits neither reading, and no rule can say which
-quotes are meant. And without `--format`, a `.tsv` file is `lines`, which threads and workers split anywhere, so no reader sees all
-of it. A verdict from each piece would depend on the number of threads, so only the first 64 KiB count.
-`test_a_quoted_field_is_not_cut_where_nothing_else_shows_quoting` is expected to fail for both.
+**A second fix.** A quote in the middle of a field, as in `5" disk`, no longer shows that quotes are plain, since `tsv:quoted` reads such a
+file too. And without `--format`, only the first 64 KiB had counted, since threads split a file of `lines`. Not splitting it would have
+put every large `.tsv` file on one thread. Instead, a reader whose piece has a line that ends within quotes reads the file from its start,
+up to the first broken quote. So the verdict is that of the whole file, whatever the pieces (`Input.WhetherQuotesArePlainDoesNotDependOnUnits`).
+
+The same reading now chooses the advice. eshuf had advised `--format tsv` for a table of quoted fields, whose values then kept their quotes
+in Python (`test_the_advised_format_gives_the_fields`).

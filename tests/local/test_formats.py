@@ -286,21 +286,41 @@ def test_csv_rows_stay_whole_under_one_header_a_shard(shuffler, separator):
     ],
 )
 def test_csv_files_that_were_joined_read_as_the_files_would(shuffler, header, again):
-    rows = [b"word\n", b"id,texts\n", b'"id,text"\n', b'"x\nid,text\n"\n']
+    rows = [b"words\n", b"id,texts\n", b'"id,text"\n', b'"x\nid,text\n"\n']
     apart = shuffler.shards({"1.csv": header + b"".join(rows), "2.csv": again + b"".join(rows)})
-    assert shuffler.shards({"a.csv": header + b"".join([*rows, again, *rows, again])}) == apart
+    files = {"a.csv": header + b"".join([*rows, again, *rows, again])}
+    assert shuffler.shards(files, "--format=csv:skip-headers") == apart
     assert (shuffler.result["records"], shuffler.result["headers_skipped"]) == (8, 2)
 
 
-@pytest.mark.parametrize("header", [b"0,1\n", b'"0";"1.5"\n', b",0,1\n"])
-def test_rows_that_equal_a_header_of_numbers_are_data(shuffler, header):
-    shuffler.shards({"a.csv": header * 4 + BOM + header}, "--format=csv")
-    assert (shuffler.result["records"], shuffler.result["headers_skipped"]) == (3, 1)
+@pytest.mark.parametrize("header", [b"a,b\n", b"text\n", b"0,1\n", b'"0";"1.5"\n', b",0,1\n"])
+def test_a_row_that_equals_the_header_is_what_the_format_says(shuffler, eshuf, header):
+    files = {"a.csv": header * 4 + BOM + header}
+    advised = re.findall(r"--format ([a-z:-]*)", shuffler.refusal(files, "--format=csv"))
+    for option, counts in zip(advised, [(0, 4), (3, 1)], strict=True):
+        shuffler.shards(files, "--format", option)
+        assert (shuffler.result["records"], shuffler.result["headers_skipped"]) == counts
+        assert shuffler.result["format"] == "csv"
+    assert eshuf.json("shuffle", shuffler.out, "-o", f"{shuffler.out}2")["records"] == 3
 
 
-def test_dataset_add_counts_repeated_headers(cluster, name):
-    added = cluster.json("dataset", "add", name, "-", "--format=csv", input=b"a,b\n1,2\n" * 3)
-    assert (added["records"], added["headers_skipped"]) == (3, 2)
+def test_a_header_after_a_byte_order_mark_is_no_record(shuffler):
+    shuffler.shards({"a.csv": (BOM + b"word\none\n") * 3})
+    assert (shuffler.result["records"], shuffler.result["headers_skipped"]) == (3, 2)
+
+
+@pytest.mark.parametrize("flags", [[], ["--in-place"]])
+def test_each_dataset_keeps_what_it_made_of_such_rows(cluster, name, tmp_path, flags):
+    path = write_records(tmp_path / "a.csv", [b"a,b\n1,2\n" * 3])
+    assert "equals the header" in cluster.fail("dataset", "add", name, path, *flags)
+    for option, counts in ("skip", (3, 2)), ("keep", (5, 0)):
+        command = "dataset", "add", f"{name}-{option}", path, f"--format=csv:{option}-headers"
+        added = cluster.json(*command, *flags)
+        assert (added["records"], added["headers_skipped"]) == counts
+    cluster.run("get", cluster.shuffle(f"{name}-*", "--shards=1"), "-o", tmp_path / "out")
+    cluster.run("verify", tmp_path / "out")
+    rows = (tmp_path / "out/shard-00000.csv").read_bytes().split()[1:]
+    assert sorted(rows) == [b"1,2"] * 6 + [b"a,b"] * 2
 
 
 def test_a_shard_may_begin_as_no_input_could(shuffler):

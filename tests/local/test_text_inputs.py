@@ -41,7 +41,7 @@ def only_names(value):
         ("part-r-0.deflate", zlib.compress(PROSE), "zlib"),
         ("part-r-0.snappy", struct.pack(">II", 262_144, 3000) + NOISE, "binary"),
         ("part-0", NOISE, "binary"),
-        ("a.csv", NOISE, "binary"),
+        *((name, NOISE, "binary") for name in ("a.txt", "a.tsv", "a.csv")),
         ("a.jsonl", NOISE, "binary|not JSON"),
         ("a.txt", PROSE.decode().encode("utf-16-le"), "UTF-16"),
         ("a.txt", bytes(100_000), "zeros"),
@@ -223,6 +223,47 @@ def test_a_header_of_years_is_settled_by_naming_the_format(shuffler):
     files = {"a.csv": b"country,2019,2020\nPeru,1,2\nChad,3,4\n"}
     assert "--format csv" in shuffler.refusal(files)
     assert all(s.startswith(b"country,") for s in shuffler.shards(files, "--format=csv"))
+
+
+def test_a_run_of_years_is_a_header(shuffler):
+    table = b"country,2019,2020,2021\nPeru,1,2,3\nChad,3,4,5\n"
+    assert all(shard.startswith(b"country,") for shard in shuffler.shards({"a.csv": table}))
+    assert "like a header" in shuffler.refusal({"a.tsv": table.replace(b",", b"\t")})
+    assert "like data" in shuffler.refusal({"a.csv": table + b"Mali,1990,1991,1992\n"})
+
+
+NESTED = b'{"messages": [{"role": "user"}]}\n'
+TOPICS = b"".join(b"t%c\tThis is a sentence.\n" % letter for letter in b"abcdefgh")
+SIZES = b"".join(b"t%c\t1\n" % letter for letter in b"abcdefgh")
+
+
+@pytest.mark.parametrize(
+    ("extension", "parts", "records"),
+    [
+        ("json", [NESTED * 2, NESTED], 3),
+        ("json", [NESTED, b"", NESTED * 2, NESTED], 4),
+        ("tsv", [TOPICS, b"food\tCinnamon\n" + TOPICS], 17),
+        ("csv", [b"a,b\nx,y\n", b"a,b\na,z\n"], 2),
+    ],
+)
+def test_one_part_settles_the_doubts_about_the_others(shuffler, extension, parts, records):
+    shuffler.shards({f"day={n}/part-{n}.{extension}": part for n, part in enumerate(parts)})
+    assert shuffler.result["records"] == records
+    shuffler.refusal({f"{'abcd'[n]}.{extension}": part for n, part in enumerate(parts)})
+
+
+@pytest.mark.parametrize(
+    ("extension", "parts", "cause"),
+    [
+        ("json", [NESTED, NESTED], "one JSON object"),
+        ("json", [NESTED * 2, b"[1, 2]"], "one JSON array"),
+        ("tsv", [b"", b"topic\ttext\n" + TOPICS, TOPICS], "like a header"),
+        ("tsv", [SIZES, b"topic\tsize\n" + SIZES], "like a header"),
+        ("csv", [b"a,b\nx,y\n", b"1,2\n3,4\n"], "differs"),
+    ],
+)
+def test_parts_settle_no_more_than_they_show(shuffler, extension, parts, cause):
+    assert cause in shuffler.refusal({f"{n}.{extension}": part for n, part in enumerate(parts)})
 
 
 @pytest.mark.parametrize("order", ["le", "be"])

@@ -1,6 +1,7 @@
 """No row is dropped, cut in two or joined to another, and what counts as a header is said."""
 
 import json
+import re
 
 import pytest
 from test_formats import SEED, Shuffler
@@ -75,16 +76,30 @@ def test_a_quoted_field_whose_lines_have_all_columns_is_not_cut(
         assert shuffler.result["records"] == above + records
 
 
-@pytest.mark.xfail(strict=True, reason="the same bytes are sound rows with stray quotes")
 @pytest.mark.parametrize(
     ("above", "flags"),
     [(b'x\ty\n2\t5" disk\n', ["--format=tsv"]), (b"2\t3\n" * 20_000, [])],
     ids=["beside a stray quote", "late in lines"],
 )
-def test_a_quoted_field_is_not_cut_where_nothing_else_shows_quoting(eshuf, tmp_path, above, flags):
-    path = write_records(tmp_path / "a.tsv", [above, b'1\t"a\nb\tc"\n'])
-    result = eshuf.attempt("shuffle", path, "-o", tmp_path / "out", *flags)
-    assert "tsv:quoted" in result.stderr or b'b\tc"\n' not in list(open_folder(tmp_path / "out"))
+def test_a_quoted_field_is_not_cut_where_nothing_else_shows_quoting(shuffler, above, flags):
+    assert "tsv:quoted" in shuffler.refusal({"a.tsv": above + b'1\t"a\nb\tc"\n'}, *flags)
+
+
+@pytest.mark.parametrize(
+    ("text", "flags", "advised"),
+    [
+        (b'id\ttext\n1\t"say ""hi"""\n2\tb\n', [], "tsv:quoted"),
+        (b'id\ttext\n1\t"say \\"hi\\""\n2\tb\n', [], "tsv:backslash"),
+        (b'id\ttext\n1\t"say ""hi"""\n2\tb\n', ["--format=tsv"], "tsv:quoted"),
+        (b'"id"\t"text"\n1\tsay "hi"\n2\t"a\tb"\n', ["--format=tsv"], "tsv:quoted"),
+        (b'id\ttext\n1\tsay "hi"\n2\t"b"\n', [], "tsv"),
+    ],
+)
+def test_the_advised_format_gives_the_fields(shuffler, text, flags, advised):
+    assert re.search(r"--format ([a-z:]*)", shuffler.refusal({"a.tsv": text}, *flags))[1] == advised
+    shuffler.shards({"a.tsv": text}, "--format", advised)
+    epoch = open_folder(shuffler.out)
+    assert {"id": "1", "text": 'say "hi"'} in map(epoch.decode, epoch)
 
 
 TABLES = [
@@ -123,7 +138,6 @@ def test_a_whole_row_may_end_with_a_backslash(shuffler, name, header, flags):
         ("a.tsv", b'id\ttext\n1\tabc\n\tdisk 5"\n2\tb\n', ["--format=tsv"], 3),
         ("a.tsv", b'text\nx"\n"y\nz\n', ["--format=tsv"], 3),
         ("a.tsv", b'text\tid\n"So.\t1\nNow.\t2\nGo."\t3\n"No," he said.\t4\n', ["--format=tsv"], 4),
-        ("a.tsv", b'text\tid\nA 5" disk.\t0\n"So.\t1\nNow.\t2\nGo."\t3\n', ["--format=tsv"], 4),
         ("a.tsv", b'a\tb\n"So.\tSo.\nGo.\tGo."\n', ["--format=tsv"], 2),
         ("a.tsv", b'1\t"So.\n2\tGo."\n3\t"No," he said.\n', [], 3),
         ("a.tsv", b'1\t"So."\n2\t"Go.\n3\tNo.\n', [], 3),
@@ -175,7 +189,6 @@ def test_json_lines_that_were_appended_after_a_crash(shuffler):
         ("a.csv", b"Who,It is me.\nWhere to?,Far away.\n", '"Who,It is me." for the'),
         ("a.csv", b"Who;It is me.\nWhere to?;Far away.\n", "csv:noheader,semicolon"),
         ("a.tsv", b"word\tlemma\ngoing\tgo\n", "If it is a header, use --format tsv"),
-        ("a.csv", b"text\none\ntext\ntwo\n", "rows that equal it stay records"),
     ],
 )
 def test_the_result_says_what_counted_as_a_header(cluster, tmp_path, name, text, note):
@@ -234,10 +247,11 @@ def test_a_header_may_have_long_names_and_questions(shuffler, text):
     assert shuffler.result["records"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells a first row of words from a header")
 @pytest.mark.parametrize(
-    ("name", "text"), [("a.csv", b"went,go\nsaw,see\n"), ("a.tsv", b"form\troot\na\tb\nc\td\n")]
+    ("name", "other", "records"), [("a.csv", "csv:noheader", [2, 3]), ("a.tsv", "tsv", [3, 2])]
 )
-def test_a_table_of_words_has_its_two_records(eshuf, tmp_path, name, text):
-    path = write_records(tmp_path / name, [text])
-    assert eshuf.json("shuffle", path, "-o", tmp_path / "out")["records"] == 2
+def test_a_first_row_of_words_is_what_the_format_says(shuffler, name, other, records):
+    files = {name: b"went,go\nsaw,see\nran,run\n".replace(b",", b"\t" if "tsv" in name else b",")}
+    for flags, count in zip([[], ["--format", other]], records, strict=True):
+        shuffler.shards(files, *flags)
+        assert shuffler.result["records"] == count

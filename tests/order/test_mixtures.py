@@ -185,6 +185,17 @@ def test_a_record_keeps_its_side_when_the_data_around_it_changes(mixer):
     assert trained - {b"new\n"} == set(records) - held_out
 
 
+def test_a_holdout_by_position_keeps_aligned_files_aligned(mixer):
+    def held_out(language):
+        mixer.sources([[b"%s %d\n" % (language, number) for number in range(1000)]])
+        shards = mixer.shards(*flags_for(holdout="0.1", only_holdout=True))
+        return {line.split()[1] for line in reference.lines(b"".join(shards))}
+
+    english = held_out(b"en")
+    assert 60 < len(english) < 140
+    assert held_out(b"de") == english
+
+
 @pytest.mark.parametrize("extension", ["txt", "txt.gz"])
 def test_equal_records_may_all_fall_into_a_tiny_holdout(mixer, extension):
     lines = [b"%020d\n" % n for n in range(20_000)]

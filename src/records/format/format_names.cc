@@ -44,14 +44,18 @@ const Known& FindKnown(std::string_view name) {
   throw Error(ErrorKind::kInvalid, "there is no format `{}`. Use {}", name, kFormatNames);
 }
 
+const Known* KnownBy(std::string_view extension) {
+  return std::ranges::find_if(kFormats, [&](const Known& candidate) {
+    return !extension.empty() && std::ranges::count(candidate.extensions, extension) > 0;
+  });
+}
+
 std::string_view KindOf(const pb::InputFile& file) {
-  const std::string extension = ExtensionOf(file);
+  const std::string extension = ExtensionOf(file.path());
   if (const auto foreign = ForeignExtension(extension)) {
     throw Error(ErrorKind::kInvalid, "{}: {}", file.path(), *foreign);
   }
-  const auto* const known = std::ranges::find_if(kFormats, [&](const Known& candidate) {
-    return !extension.empty() && std::ranges::count(candidate.extensions, extension) > 0;
-  });
+  const Known* const known = KnownBy(extension);
   if (known != kFormats.end() && known != kFormats.begin()) return known->name;
   return IsDocument(file) ? kDocument : kFormats.front().name;
 }
@@ -87,15 +91,19 @@ std::string_view NameFromFiles(std::span<const pb::InputFile> files) {
 
 }  // namespace
 
-std::string ExtensionOf(const pb::InputFile& file) {
-  const std::string name = DecodedName(WithoutShardNumber(DecodedName(file.path())));
+std::string ExtensionOf(std::string_view path) {
+  const std::string name = DecodedName(WithoutShardNumber(DecodedName(path)));
   const size_t dot = name.rfind('.');
   return dot == std::string::npos ? "" : name.substr(dot + 1);
 }
 
+bool IsExtensionOfFormat(std::string_view extension) {
+  return KnownBy(extension) != kFormats.end();
+}
+
 bool IsDocument(const pb::InputFile& file) {
   const std::string name = DecodedName(file.path());
-  return std::ranges::count(kDocumentExtensions, ExtensionOf(file)) > 0 ||
+  return std::ranges::count(kDocumentExtensions, ExtensionOf(file.path())) > 0 ||
          std::ranges::count(kDocumentStems, name.substr(0, name.find('.'))) > 0;
 }
 
@@ -111,17 +119,24 @@ pb::Format ParseFormatName(std::string_view name) {
   format.set_name(std::string(format.new_keys() ? "webdataset" : name));
   const Known& known = FindKnown(format.name());
   format.set_extension(std::string(known.extensions.front()));
-  if (known.make == MakeCsvFormat) format.set_name(Dialect::Parse(name).Name());
+  if (known.make == MakeCsvFormat) {
+    format.set_name(Dialect::Parse(name).With(pb::InputFile::UNSTATED).Name());
+  }
   if (const uint64_t row_bytes = MakeRecordFormat(format)->row_bytes(); row_bytes > 0) {
     format.set_name(fmt::format("fixed:{}", row_bytes));
   }
   return format;
 }
 
+pb::InputFile::HeaderRows HeaderRowsIn(std::string_view name) {
+  const bool table = name.starts_with("csv:") || name.starts_with("tsv:");
+  return table ? Dialect::Parse(name).header_rows : pb::InputFile::UNSTATED;
+}
+
 pb::Format ChooseFormat(std::span<const pb::InputFile> files, std::string_view format_name) {
   pb::Format format = ParseFormatName(format_name.empty() ? NameFromFiles(files) : format_name);
   format.set_guessed(format_name.empty());
-  const auto is_tsv = [](const pb::InputFile& file) { return ExtensionOf(file) == "tsv"; };
+  const auto is_tsv = [](const pb::InputFile& file) { return ExtensionOf(file.path()) == "tsv"; };
   if (format.name() == "lines" && std::ranges::all_of(files, is_tsv)) format.set_extension("tsv");
   return format;
 }

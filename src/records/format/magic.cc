@@ -27,6 +27,10 @@ constexpr std::string_view kZlib = "this is zlib data. Pipe it in through `pigz 
 constexpr std::string_view kWebPage =
     "this is HTML or XML, as a server sends when a download fails. Download the file again";
 constexpr std::string_view kTar = "this is a tar archive. Use --format webdataset, or unpack it";
+constexpr std::string_view kHeaded =
+    "by its name, it has a header before its rows. Save them as .npy first";
+constexpr std::string_view kUnfinished =
+    "by its name, this download is unfinished. Finish it, or else rename the file";
 
 constexpr std::array kMagics = std::to_array<Magic>({
     {"\xff\xfe\0\0"sv, "", kUtf32},
@@ -69,8 +73,51 @@ constexpr std::array kMagics = std::to_array<Magic>({
     {"%PDF-", "", "this is a PDF document, not text"},
     {"\x89PNG\r\n", "", "this is a PNG image. Images are shuffled as WebDataset tars"},
     {"\xff\xd8\xff", "", "this is a JPEG image. Images are shuffled as WebDataset tars"},
+    {"TNTIDX\0\0"sv, "", "this is an index of fairseq. Save its rows as .npy first"},
+    {"GGUF", "gguf", "this is a GGUF file, with a header. Save its rows as .npy first"},
+    {"\x83\xaf\x70\xd1", "array_record",
+     "this is an ArrayRecord file. Convert it to TFRecord first"},
+    {"", "mds", "this is a binary shard of MosaicML's Streaming. Convert it to JSON lines first"},
+    {"", "pbin", kHeaded},
+    {"", "fbin", kHeaded},
+    {"", "u8bin", kHeaded},
+    {"", "idx3-ubyte", kHeaded},
+    {"", "part", kUnfinished},
+    {"", "partial", kUnfinished},
+    {"", "crdownload", kUnfinished},
+    {"", "incomplete", kUnfinished},
+    {"", "gstmp", kUnfinished},
     {"ustar\0"sv, "", kTar, 257},
     {"ustar  \0"sv, "", kTar, 257},
+});
+
+// Text whose lines are no records by themselves. Each row needs all that it gives.
+constexpr std::string_view kWarc =
+    "this is a web archive (WARC, WET or WAT), whose pages have several lines. Convert it to JSON "
+    "lines first";
+constexpr std::string_view kFasta =
+    "this is FASTA, whose records have several lines. Put each on one line, as `seqkit fx2tab` "
+    "does";
+constexpr std::string_view kFastq =
+    "this is FASTQ, whose records have four lines. Put each on one line, as `paste - - - -` does";
+constexpr std::string_view kConll =
+    "this is CoNLL, whose sentences have a line for each word. Convert it to JSON lines first";
+constexpr std::string_view kArff =
+    "this is ARFF, which has a header of several lines. Save it as CSV first";
+constexpr std::string_view kSubtitles =
+    "these are subtitles, whose records have several lines. Convert them to JSON lines first";
+constexpr std::string_view kGenome =
+    "this is VCF or SAM, which has a header of several lines. Save it as TSV first";
+
+constexpr std::array kNotLines = std::to_array<Magic>({
+    {"WARC/1.", "", kWarc},       {"WARC/0.", "", kWarc},     {"", "fasta", kFasta},
+    {">", "fa", kFasta},  // Persian has that extension too.
+    {">", "faa", kFasta},         {">", "fna", kFasta},       {"", "fastq", kFastq},
+    {"@", "fq", kFastq},          {"", "conll", kConll},      {"", "conllu", kConll},
+    {"# sent_id = ", "", kConll}, {"# newdoc", "", kConll},   {"-DOCSTART-", "", kConll},
+    {"", "arff", kArff},          {"@relation ", "", kArff},  {"@RELATION ", "", kArff},
+    {"", "srt", kSubtitles},      {"WEBVTT", "", kSubtitles}, {"##fileformat=VCF", "", kGenome},
+    {"@HD\tVN:", "", kGenome},
 });
 
 // Tokens may well begin with two or three given bytes, or with a few more if some are zeros.
@@ -80,7 +127,7 @@ bool IsUnlikeTokens(std::string_view bytes) {
 
 std::optional<std::string_view> FindMagic(std::string_view head, bool binary) {
   for (const Magic& magic : kMagics) {
-    if ((!binary || IsUnlikeTokens(magic.bytes)) &&
+    if (!magic.bytes.empty() && (!binary || IsUnlikeTokens(magic.bytes)) &&
         head.substr(std::min(magic.offset, head.size())).starts_with(magic.bytes)) {
       return magic.advice;
     }
@@ -97,6 +144,13 @@ std::optional<std::string_view> ForeignMagicInText(std::string_view head) {
 
 std::optional<std::string_view> ForeignMagicInBinary(std::string_view head) {
   return FindMagic(head, /*binary=*/true);
+}
+
+std::optional<std::string_view> WhyNotLines(std::string_view extension, std::string_view head) {
+  const auto* const magic = std::ranges::find_if(kNotLines, [&](const Magic& row) {
+    return (row.extension.empty() || row.extension == extension) && head.starts_with(row.bytes);
+  });
+  return magic == kNotLines.end() ? std::nullopt : std::optional(magic->advice);
 }
 
 std::optional<std::string_view> ForeignExtension(std::string_view extension) {

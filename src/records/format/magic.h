@@ -16,6 +16,9 @@ std::optional<std::string_view> ForeignMagicInText(std::string_view head);
 // The same for binary data, which can begin with a short magic by chance.
 std::optional<std::string_view> ForeignMagicInBinary(std::string_view head);
 
+// The same for text that has records of several lines, or a header of several lines.
+std::optional<std::string_view> WhyNotLines(std::string_view extension, std::string_view head);
+
 // The same for a name's extension that belongs to a format which cannot be shuffled as it is.
 std::optional<std::string_view> ForeignExtension(std::string_view extension);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -56,6 +57,10 @@ class Cutter {
   // Refuses a file that ends at this length, if its preamble or its records so far speak against
   // it.
   virtual void CheckLength(uint64_t /*file_bytes*/) const {}
+
+  // Comes when only a part of a file has been cut. If that leaves a doubt, `next_bytes` gives the
+  // file from its start, in pieces, and then nothing.
+  virtual void CheckWholeFile(const std::function<std::string_view()>& /*next_bytes*/) const {}
 
   // Said after a record, or the preamble, is found to be too large or never to end.
   [[nodiscard]] virtual std::string_view Hint() const { return ""; }

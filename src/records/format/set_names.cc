@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "records/format/file_names.h"
+#include "records/format/format_names.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -17,9 +18,9 @@ constexpr std::string_view kDigits = "0123456789";
 
 // As editors, browsers, file managers and people mark a copy, at the end of a name or its stem.
 constexpr std::array kCopyMarks = std::to_array<std::string_view>(
-    {"~",     "(1)",   " (1)",  " (2)", " (3)",    " copy",   " (copy)",  " - copy", "-copy",
-     "_copy", ".bak",  "-bak",  "_bak", ".backup", "-backup", "_backup",  ".old",    "-old",
-     "_old",  ".orig", ".part", ".tmp", "/bak",    "/backup", "/backups", "/old"});
+    {"~",    "(1)",   " (1)",  " (2)",    " (3)",    " copy",   " (copy)",  " - copy",
+     ".bak", "-bak",  "_bak",  ".backup", "-backup", "_backup", ".old",     "-old",
+     "_old", ".orig", ".part", ".tmp",    "/bak",    "/backup", "/backups", "/old"});
 
 constexpr std::array kCompanions = std::to_array<std::pair<std::string_view, std::string_view>>({
     {"attributes/", "documents/"},       // Dolma
@@ -36,9 +37,12 @@ std::string DecodedPath(std::string_view path) {
 
 std::vector<std::string> OriginalsOf(std::string_view decoded_path) {
   std::vector<std::string> originals;
-  const std::string_view name = LastComponent(decoded_path);
-  if (name.find('.') != name.rfind('.')) {
-    originals.push_back(DecodedPath(decoded_path.substr(0, decoded_path.rfind('.'))));
+  // `corpus.tok.en` may stand beside `corpus.tok`, but a format's extension ends a name.
+  const std::string_view shorter = decoded_path.substr(0, decoded_path.rfind('.'));
+  const std::string decoded = DecodedPath(shorter);
+  if (LastComponent(decoded_path).find('.') != std::string::npos &&
+      (decoded != shorter || IsExtensionOfFormat(ExtensionOf(shorter)))) {
+    originals.push_back(decoded);
   }
   // With a slash in front, the topmost folder of a relative path is found like any other.
   const std::string path = fmt::format("/{}", decoded_path);
@@ -72,6 +76,17 @@ std::optional<PlaceInSeries> PlaceInSeriesOf(std::string_view path) {
   return PlaceInSeries{.series = DecodedPath(fmt::format("{}*{}", path.substr(0, begin), rest)),
                        .number = *number,
                        .count = *count};
+}
+
+std::optional<std::string> TableOfPart(std::string_view path) {
+  if (LastComponent(path).find_first_of(kDigits) == std::string::npos) return std::nullopt;
+  std::string table;
+  bool in_partition = false;
+  for (size_t at = 0, name = FolderOf(path).size(); at < path.size(); ++at) {
+    in_partition = at < name && (path[at] == '=' || (in_partition && path[at] != '/'));
+    if (!in_partition && kDigits.find(path[at]) == std::string::npos) table += path[at];
+  }
+  return table;
 }
 
 std::optional<std::string> DataFolderBeside(std::string_view folder) {

@@ -19,7 +19,8 @@ TEST(SetNames, ACopyNamesItsOriginal) {
 }
 
 TEST(SetNames, OrdinaryNamesAreNoCopies) {
-  for (const char* name : {"a.txt", "a.txt.gz", "train.en", "gold/a.txt", "v1.2/a.txt", "-"}) {
+  for (const char* name :
+       {"a.txt", "a.txt.gz", "train.tok.en", "a.log.1", "gold/a.txt", "v1.2/a.txt", "-"}) {
     EXPECT_THAT(OriginalsOf(DecodedPath(name)), IsEmpty()) << name;
   }
 }

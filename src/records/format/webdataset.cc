@@ -4,12 +4,14 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "records/format/file_names.h"
+#include "records/format/format_names.h"
 #include "records/format/magic.h"
 #include "records/format/record_format.h"
 #include "records/format/tar.h"
@@ -29,6 +31,16 @@ std::string LowerCase(std::string_view text) {
   std::string lower(text);
   for (char& c : lower) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
   return lower;
+}
+
+// A download is often a tar of such files. In JSON that is one value, no `{` follows a `}`.
+bool HoldsManyRecords(std::string_view name, std::string_view data) {
+  constexpr std::array kExtensions = std::to_array<std::string_view>(
+      {"tar", "jsonl", "ndjson", "csv", "tsv", "parquet", "tfrecord", "tfrecords"});
+  const std::string extension = ExtensionOf(name);
+  if (extension != "json") return std::ranges::count(kExtensions, extension) > 0;
+  return DecodedName(name).size() < LastComponent(name).size() ||
+         data.find("}\n{") != std::string::npos || data.find("}\r\n{") != std::string::npos;
 }
 
 uint64_t HashOf(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
@@ -136,6 +148,9 @@ class SampleCutter final : public Cutter {
              key_, member->name);
     }
     if (window.pending().size() < member->bytes()) return false;
+    only_bundles_ = (suffixes_.empty() ? guessed() : only_bundles_) &&
+                    HoldsManyRecords(member->name, window.pending().substr(member->head_bytes,
+                                                                           member->data_bytes));
     key_ = *key;
     suffixes_.push_back(std::move(suffix));
     Keep(window, *member);
@@ -148,11 +163,13 @@ class SampleCutter final : public Cutter {
     const auto key = SampleKeyOf(member.name);
     if (!key || (!link && member.kind != TarMember::Kind::kFile)) return;
     if (link) link_ = member.name;
-    if (link ? suffixes_.empty() || *key != key_ : SampleKeyOf(link_) != key) return;
+    const bool in_sample = link ? !suffixes_.empty() && *key == key_ : SampleKeyOf(link_) == key;
+    if (!in_sample && !(link && guessed())) return;
     Refuse(offset,
            "{} is a link, so its sample would lack that data. Pack it with `tar --dereference "
-           "--hard-dereference`",
-           link_);
+           "--hard-dereference`{}",
+           link_,
+           in_sample ? "" : ". To skip samples that are only links, use --format webdataset");
   }
 
   void NoteOriginal() {
@@ -181,10 +198,10 @@ class SampleCutter final : public Cutter {
       Refuse(window.open_offset(), "the members of the sample `{}` lie apart. {}", key_,
              kSortAdvice);
     }
-    if (guessed() && suffixes_.size() == 1 && DecodedName(suffixes_[0]) == ".tar") {
+    if (only_bundles_) {
       Refuse(window.open_offset(),
-             "this is a tar of tars, such as {}{}. Unpack it. If each is one sample, use --format "
-             "webdataset",
+             "this is a tar of tars or of other files that hold many records, such as {}{}, so "
+             "unpack it. If each is one sample, use --format webdataset",
              key_, suffixes_[0]);
     }
     if (file_label_) GiveNewKey(window);
@@ -221,6 +238,8 @@ class SampleCutter final : public Cutter {
   std::optional<ScatterCheck> scatter_;
   std::vector<pb::SampleKeys::Original> originals_;
   std::string link_;  // The name of the last one.
+  bool only_bundles_ =
+      false;  // The format was guessed, and the sample's members have many records each.
   uint64_t skip_bytes_ = 0;
   bool ended_ = false;
 };

@@ -121,6 +121,7 @@ void ExtentReader::Fill() {
   try {
     if (!started_) CheckHeader(ReadStart());
     CutRecords();
+    if (done_ && bounds_ == Bounds::kPlanned) CheckWholeFile();
   } catch (const Error&) {
     source_->CheckUnchanged();  // If it has changed, that is the cause.
     throw;
@@ -149,6 +150,17 @@ void ExtentReader::CutRecords() {
   }
   if (bounds_ == Bounds::kPlanned && extent_.begin() == 0) cutter_->CheckLength(window_->offset());
   done_ = true;
+}
+
+void ExtentReader::CheckWholeFile() const {
+  if (extent_.begin() == 0 && extent_.end() == extent_.file().size()) return;
+  std::optional<Source> file;
+  std::string bytes;
+  cutter_->CheckWholeFile([&] {
+    if (!file) file.emplace(extent_.file(), limits_);
+    bytes.resize(kSampleBytes);
+    return std::string_view(bytes.data(), file->Read(bytes));
+  });
 }
 
 // False if the window has no room.

@@ -50,6 +50,7 @@ class ExtentReader {
 
  private:
   void CutRecords();
+  void CheckWholeFile() const;
   void CheckHeader(const std::string& header) const;
   std::string ReadFileStart();
   void SkipTo(uint64_t offset);

@@ -9,6 +9,7 @@
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
+#include "records/format/set_names.h"
 #include "records/format/text/csv_header.h"
 #include "records/input/extent_reader.h"
 #include "records/input/key_ledger.h"
@@ -99,6 +100,21 @@ void FindNamesakesApart(Inputs& inputs) {
   }
 }
 
+// One part of a table answers for the others. A header would be in the first part that is not
+// empty, and JSON has several lines in the largest.
+void MarkFollowingParts(Inputs& inputs) {
+  const bool by_size = inputs.format.name() == "jsonl";
+  std::map<std::string, pb::InputFile*> leaders;
+  for (pb::InputFile& file : inputs.files) {
+    const std::optional<std::string> table = TableOfPart(file.path());
+    if (!table || file.size() == 0) continue;
+    pb::InputFile*& leader = leaders.try_emplace(*table, &file).first->second;
+    if (leader->path() == file.path()) continue;
+    (by_size && file.size() > leader->size() ? std::exchange(leader, &file) : &file)
+        ->set_follows_part(true);
+  }
+}
+
 // From the first file that has one. Readers check the others.
 void TakeHeader(Inputs& inputs) {
   const std::unique_ptr<RecordFormat> format = MakeRecordFormat(inputs.format);
@@ -125,6 +141,8 @@ void SettleFormat(std::string_view format_name, const std::vector<std::string>& 
     }
   };
   mark_shards();
+  const pb::InputFile::HeaderRows header_rows = HeaderRowsIn(format_name);
+  for (pb::InputFile& file : inputs.files) file.set_header_rows(header_rows);
   TakeHeader(inputs);
   mark_shards();
   for (size_t i = 0; inputs.format.guessed() && i < written.size(); ++i) {
@@ -198,6 +216,7 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
   RequireSets(options.sets, paths, inputs.files);
   if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {
     RefuseCutText(inputs.files);
+    MarkFollowingParts(inputs);
   }
   if (HasKeys(inputs.format)) CountNamesakes(inputs);
   if (inputs.format.new_keys()) FindNamesakesApart(inputs);

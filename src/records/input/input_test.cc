@@ -97,7 +97,7 @@ void AddTextRecord(MadeFile& file, Random& random, const std::string& format) {
 
 MadeFile MakeText(Random& random, const std::string& format, size_t count) {
   MadeFile file{.bytes = random() % 2 == 0 ? "\xef\xbb\xbf" : ""};
-  if (format == "csv") file.bytes += "x;\"y\nz\"\n";
+  if (format == "csv:skip-headers") file.bytes += "x;\"y\nz\"\n";
   for (size_t i = 0; i < count; ++i) AddTextRecord(file, random, format);
   if (file.bytes.size() > 20 && !file.bytes.ends_with("\n\n") && random() % 2 == 0)
     file.bytes.pop_back();
@@ -214,9 +214,9 @@ MadeFile ReadAll(const std::string& path, const std::string& format = "",
 
 class EveryFormat : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(Input, EveryFormat,
-                         testing::Values("lines", "jsonl", "csv", "csv:backslash,noheader",
-                                         "tsv:noheader", "fixed:13", "npy", "tfrecord",
-                                         "webdataset"));
+                         testing::Values("lines", "jsonl", "csv:skip-headers",
+                                         "csv:backslash,noheader", "tsv:noheader", "fixed:13",
+                                         "npy", "tfrecord", "webdataset"));
 
 TEST_P(EveryFormat, RecordsDoNotDependOnUnitsBatchesOrCompression) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
@@ -288,6 +288,36 @@ TEST(Input, ATableLeftInPlaceByAnOlderVersionIsCutAsItWas) {
   std::vector<uint32_t> sizes(2);
   Reread(inputs.format, extents, bytes, sizes);
   EXPECT_EQ(bytes, "1\t2\n3\t4\n");
+}
+
+TEST(Input, RowsThatEqualTheHeaderAreCutAsAnOlderVersionDid) {
+  TestFolder folder;
+  for (const auto& [header, records] :
+       {std::pair("x,y\n", "1,2\n3,4\n"), {"0,1\n", "1,2\n0,1\n3,4\n"}}) {
+    const std::string path = folder.Write("a", fmt::format("{0}1,2\n{0}3,4\n", header));
+    const Inputs inputs = ListInputs({&path, 1}, "csv");
+    pb::InputUnit extents = PlanUnits(inputs, kGiB).front();
+    extents.mutable_extents(0)->set_begin(4);
+    std::string bytes(std::string_view(records).size(), '\0');
+    std::vector<uint32_t> sizes(bytes.size() / 4);
+    Reread(inputs.format, extents, bytes, sizes);
+    EXPECT_EQ(bytes, records);
+  }
+}
+
+TEST(Input, WhetherQuotesArePlainDoesNotDependOnUnits) {
+  TestFolder folder;
+  std::string rows;
+  while (rows.size() < 100'000) rows += "1\t2\n";
+  const std::string quoted = fmt::format("{0}3\t\"a\nb\tc\"\n{0}", rows);
+  const std::string plain = "4\t\"No,\" he said.\n";
+  for (const uint64_t unit_bytes : {uint64_t{999}, uint64_t{100'005}, kGiB}) {
+    EXPECT_THAT([&] { ReadAll(folder.Write("a.tsv", quoted), "", unit_bytes); },
+                FailsWith("byte 100000: a quoted field seems to hold a line break"));
+    for (const std::string& text : {plain + quoted, quoted + plain}) {
+      EXPECT_EQ(ReadAll(folder.Write("a.tsv", text), "", unit_bytes).records.size(), 50'003);
+    }
+  }
 }
 
 TEST(Input, EveryCutOfACompressedFileIsRefused) {

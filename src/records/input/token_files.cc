@@ -19,7 +19,7 @@ constexpr std::array kOtherExtensions = std::to_array<std::string_view>(
     {"idx", "index", "loss", "metadata", "csv", "tsv", "json", "jsonl", "txt", "log", "parquet"});
 
 bool IsNamedAsOther(const pb::InputFile& file) {
-  return IsDocument(file) || std::ranges::count(kOtherExtensions, ExtensionOf(file)) > 0;
+  return IsDocument(file) || std::ranges::count(kOtherExtensions, ExtensionOf(file.path())) > 0;
 }
 
 void CheckNames(std::span<const pb::InputFile> files) {

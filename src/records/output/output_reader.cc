@@ -104,6 +104,7 @@ std::string ReadShard(const std::string& folder, const pb::OutputPlan& plan,
   const Pages buffer(limits.BufferBytes());
   pb::InputUnit unit;
   *unit.add_extents() = MakeExtent(file, header.size(), Window::kNoStop);
+  unit.mutable_extents(0)->mutable_file()->set_shard(true);
   const auto reader = OpenUnit(plan.format(), unit, limits, buffer.bytes(),
                                ExtentReader::Bounds::kExact, compression);
   ShardSummer summer(plan, header);

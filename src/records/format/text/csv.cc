@@ -5,6 +5,7 @@
 #include "records/format/record_format.h"
 #include "records/format/text/csv_header.h"
 #include "records/format/text/dialect.h"
+#include "records/format/text/quoted_reading.h"
 #include "records/format/text/quoting.h"
 #include "records/format/text/table_sample.h"
 #include "records/format/text/text_checks.h"
@@ -23,10 +24,10 @@ class CsvCutter final : public SiftingCutter {
   CsvCutter(const pb::InputFile& file, const pb::Format& format, const Dialect& dialect)
       : SiftingCutter(file, RepeatedHeader(format.header(), dialect).FirstBytes(),
                       BlanksOf(file, SeparatorsOf(format.header(), dialect))),
-        dialect_(dialect),
+        dialect_(dialect.With(file.shard() ? pb::InputFile::KEPT : file.header_rows())),
+        follows_part_(file.follows_part()),
         quoting_(SeparatorsOf(format.header(), dialect), dialect.quotes),
         header_(format.header(), dialect),
-        breaks_(header_.names()),
         escapes_(format.header().substr(SeparatorLineBytes(format.header())),
                  SeparatorsOf(format.header(), dialect), dialect.quotes) {}
 
@@ -47,6 +48,7 @@ class CsvCutter final : public SiftingCutter {
     if (reads_input() && dialect_.quotes == Quotes::kUnstated) {
       const Row quoted = FirstRow(text.substr(above), "\t", Quotes::kDoubled);
       if (quoted.whole() && quoted.size > row.size) RefuseTornRow(begin + above);
+      as_quoted_.AddHeader(text.substr(above, row.size), begin + above);
     }
     mutable_skipped().blank_lines += std::ranges::count(head.substr(0, begin), '\n');
     return Preamble{.bytes = begin + above + row.size,
@@ -59,6 +61,7 @@ class CsvCutter final : public SiftingCutter {
     if (rows.starts_with("{\"") || rows.starts_with("[{")) {
       Refuse(0, "this is JSON, not CSV. Use --format jsonl");
     }
+    if (follows_part_) return;  // Whose header it must have.
     const std::string likely = LikelySeparators(rows, dialect_);
     const char own = likely.empty() ? ',' : likely.front();
     const auto sample = [&](const char& separator) {
@@ -121,7 +124,10 @@ class CsvCutter final : public SiftingCutter {
   }
 
   void CheckLength(uint64_t /*file_bytes*/) const override {
-    if (const std::optional<uint64_t> offset = breaks_.first()) RefuseTornRow(*offset);
+    if (const std::optional<uint64_t> offset = as_quoted_.first_break()) RefuseTornRow(*offset);
+    if (const std::optional<uint64_t> offset = as_quoted_.first_quoted()) {
+      Refuse(*offset, "its fields seem to be quoted. If they are, use {}", BothQuotings());
+    }
   }
 
   [[nodiscard]] std::string_view Hint() const override {
@@ -202,7 +208,7 @@ class CsvCutter final : public SiftingCutter {
   void CheckWhole(Text text, size_t end, bool lacks_quote) {
     const size_t begin = text.bytes.rfind('\n', end - 1) + 1;
     const std::string_view line = text.bytes.substr(begin, end - begin);
-    breaks_.Add(line, text.offset + begin);
+    as_quoted_.Add(text.bytes.substr(begin, line.size() + 1), text.offset + begin);
     if (!lacks_quote) return;
     if (TabsIn(line) < TabsIn(header_.names()) || EndsOpenField(line, text.offset + begin)) {
       RefuseTornRow(text.offset + begin);
@@ -214,9 +220,14 @@ class CsvCutter final : public SiftingCutter {
   [[noreturn]] void RefuseTornRow(uint64_t offset) const {
     Refuse(offset,
            "this line lacks a quote, and seems to be a piece of a row whose quoted field holds a "
-           "line break. To keep such rows whole, use --format {}. If quotes are plain text here, "
-           "use --format {}",
-           dialect_.With(Quotes::kDoubled).Name(), dialect_.With(Quotes::kNone).Name());
+           "line break. To keep such rows whole, use {}",
+           BothQuotings());
+  }
+
+  [[nodiscard]] std::string BothQuotings() const {
+    return fmt::format("--format {}. If quotes are plain text here, use --format {}",
+                       dialect_.With(as_quoted_.quotes().value_or(Quotes::kDoubled)).Name(),
+                       dialect_.With(Quotes::kNone).Name());
   }
 
   // For a line that lacks a quote, and no tab of the header's. Plain text has stray quotes too, so
@@ -252,7 +263,12 @@ class CsvCutter final : public SiftingCutter {
   }
 
   [[nodiscard]] bool IsRecord(std::string_view row) const override {
-    return !dialect_.header || (!row.starts_with(kByteOrderMark) && !header_.Matches(row));
+    if (!dialect_.header) return true;
+    if (row.starts_with(kByteOrderMark)) return false;
+    const bool kept = dialect_.header_rows == pb::InputFile::UNSTATED
+                          ? !reads_input() && !header_.unlike_data()
+                          : dialect_.header_rows == pb::InputFile::KEPT;
+    return kept ? !header_.IsSeparatorLine(row) : !header_.Matches(row);
   }
 
   void Skip(std::string_view row, uint64_t offset) override {
@@ -262,13 +278,23 @@ class CsvCutter final : public SiftingCutter {
              "from the first file's `{:.200}`",
              IdentityOf(WithoutMark(row), dialect_), header_.names());
     }
-    if (!header_.IsSeparatorLine(WithoutMark(row))) ++mutable_skipped().headers;
+    if (header_.IsSeparatorLine(WithoutMark(row))) return;
+    if (reads_input() && dialect_.header_rows == pb::InputFile::UNSTATED &&
+        !row.starts_with(kByteOrderMark)) {
+      Refuse(offset,
+             "this row equals the header. If files were joined here, use --format {}. If it is a "
+             "record, use --format {}",
+             dialect_.With(pb::InputFile::SKIPPED).Name(),
+             dialect_.With(pb::InputFile::KEPT).Name());
+    }
+    ++mutable_skipped().headers;
   }
 
   Dialect dialect_;
+  bool follows_part_;
   Quoting quoting_;
   RepeatedHeader header_;
-  QuotedBreaks breaks_;
+  QuotedReading as_quoted_;  // Only if the quoting is not stated.
   EscapedBreaks escapes_;
   uint64_t backslash_offset_ = Window::kNoStop;  // Of the first closing quote after a backslash.
   // After the first line that ends within what may be a quoted field.

@@ -93,10 +93,8 @@ RepeatedHeader::RepeatedHeader(std::string_view header, const Dialect& dialect)
       unlike_data_(IsUnlikeData(names_, SeparatorsOf(header, dialect))) {}
 
 bool RepeatedHeader::Matches(std::string_view row) const {
-  const bool marked = row.starts_with(kByteOrderMark);
   row = WithoutMark(row);
-  return IsSeparatorLine(row) ||
-         ((marked || unlike_data_) && BeginsLikeNames(row) && IdentityOf(row, dialect_) == names_);
+  return IsSeparatorLine(row) || (BeginsLikeNames(row) && IdentityOf(row, dialect_) == names_);
 }
 
 bool RepeatedHeader::IsSeparatorLine(std::string_view row) const {
@@ -123,28 +121,19 @@ bool RepeatedHeader::BeginsLikeNames(std::string_view row) const {
 std::vector<std::string> HeaderNotes(const pb::Format& format,
                                      std::span<const pb::InputFile> files) {
   const auto is_table = [](const pb::InputFile& file) {
-    return ExtensionOf(file) == "tsv" && !file.shard();
+    return ExtensionOf(file.path()) == "tsv" && !file.shard();
   };
   if (format.name() == "lines" && format.guessed() && std::ranges::any_of(files, is_table)) {
     return {"Took each file's first row for a record. If it is a header, use --format tsv"};
   }
   const bool table = format.name().starts_with("csv") || format.name().starts_with("tsv");
-  if (!table || format.header().empty()) return {};
+  if (!table || format.header().empty() || !format.guessed()) return {};
   const Dialect dialect = Dialect::Parse(format.name());
-  const std::string names(RepeatedHeader(format.header(), dialect).names());
-  const std::string separators = SeparatorsOf(format.header(), dialect);
-  std::vector<std::string> notes;
-  if (format.guessed()) {
-    Dialect headless = dialect.With(separators.front());
-    headless.header = false;
-    notes.push_back(fmt::format("Took {:?} for the header. If it is a record, use --format {}",
-                                names.substr(0, 80), headless.Name()));
-  }
-  if (!IsUnlikeData(names, separators)) {
-    notes.emplace_back(
-        "Data may look like this header, so any later rows that equal it stay records");
-  }
-  return notes;
+  Dialect headless = dialect.With(SeparatorsOf(format.header(), dialect).front());
+  headless.header = false;
+  return {fmt::format("Took {:?} for the header. If it is a record, use --format {}",
+                      RepeatedHeader(format.header(), dialect).names().substr(0, 80),
+                      headless.Name())};
 }
 
 }  // namespace eshuf

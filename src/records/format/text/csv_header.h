@@ -35,11 +35,14 @@ class RepeatedHeader {
  public:
   RepeatedHeader(std::string_view header, const Dialect& dialect);
 
+  // The row is the header or its `sep=;` line, after a byte order mark or not.
   [[nodiscard]] bool Matches(std::string_view row) const;
   [[nodiscard]] bool IsSeparatorLine(std::string_view row) const;
   // A row that begins with none of these is no header.
   [[nodiscard]] std::string FirstBytes() const;
   [[nodiscard]] const std::string& names() const { return names_; }
+  // It has several names, and not only numbers.
+  [[nodiscard]] bool unlike_data() const { return unlike_data_; }
 
  private:
   [[nodiscard]] bool BeginsLikeNames(std::string_view row) const;

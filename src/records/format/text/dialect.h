@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "records/format/format.pb.h"
+
 namespace eshuf {
 
 inline constexpr std::string_view kSeparators = ",;\t|\x01";  // The likeliest first.
@@ -29,11 +31,14 @@ struct Dialect {
   }
   [[nodiscard]] Dialect With(Quotes other) const;
   [[nodiscard]] Dialect With(char other_separator) const;
+  [[nodiscard]] Dialect With(pb::InputFile::HeaderRows other) const;
 
   bool tsv = false;
   Quotes quotes = Quotes::kDoubled;
   bool header = true;
   std::optional<char> separator;  // If it is not left to the header to show.
+  // It goes with each input file, and is no part of a dataset's or a shard's format.
+  pb::InputFile::HeaderRows header_rows = pb::InputFile::UNSTATED;
 };
 
 }  // namespace eshuf

@@ -102,13 +102,15 @@ bool IsScalar(std::string_view value) {
 class JsonlCutter final : public SiftingCutter {
  public:
   explicit JsonlCutter(const pb::InputFile& file)
-      : SiftingCutter(file, ""), named_json_(DecodedName(GivenPath(file)).ends_with(".json")) {}
+      : SiftingCutter(file, ""),
+        named_json_(DecodedName(GivenPath(file)).ends_with(".json")),
+        follows_part_(file.follows_part()) {}
 
   // Refuses one JSON document, which would be torn apart or be a single record.
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
     const size_t begin = head.find_first_not_of(kBlanks);
     if (begin == std::string::npos || !guessed()) return Preamble{};
-    may_be_document_ = head[begin] == '[' || (named_json_ && head[begin] == '{');
+    may_be_document_ = head[begin] == '[' || (named_json_ && !follows_part_ && head[begin] == '{');
     const size_t end = head.find('\n', begin);
     const std::string_view line = Trimmed(head.substr(begin, end - begin));
     if (kOpening.find(line.front()) == std::string::npos) {
@@ -211,6 +213,7 @@ class JsonlCutter final : public SiftingCutter {
   }
 
   bool named_json_;
+  bool follows_part_;
   bool may_be_document_ = false;
   uint64_t last_line_offset_ = Window::kNoStop;
 };

@@ -3,7 +3,10 @@
 #include <algorithm>
 
 #include "records/format/file_names.h"
+#include "records/format/format_names.h"
+#include "records/format/magic.h"
 #include "records/format/record_format.h"
+#include "records/format/text/quoted_reading.h"
 #include "records/format/text/table_sample.h"
 #include "records/format/text/text_checks.h"
 #include "records/format/text/text_records.h"
@@ -19,42 +22,48 @@ class LinesCutter final : public Cutter {
  public:
   explicit LinesCutter(const pb::InputFile& file)
       : Cutter(file),
-        tsv_(DecodedName(GivenPath(file)).ends_with(".tsv")),
-        named_as_text_(tsv_ || DecodedName(GivenPath(file)).ends_with(".txt")) {}
+        extension_(ExtensionOf(GivenPath(file))),
+        tsv_(extension_ == "tsv"),
+        follows_part_(file.follows_part()) {}
 
   void CheckGuess(std::string_view /*header*/, std::string_view below) const override {
-    if (LooksBinary(below)) {
-      if (!named_as_text_) Refuse(0, "{}{}", kBinaryData, kOrAsLines);
-    } else if (const auto cause = ForeignLineEnds(below, ToleratedEnds(below))) {
+    if (LooksBinary(below, tsv_ || extension_ == "txt")) Refuse(0, "{}{}", kBinaryData, kOrAsLines);
+    if (const auto cause = ForeignLineEnds(below, ToleratedEnds(below))) {
       Refuse(0, "{}{}", *cause, kOrAsLines);
     }
+    if (const auto cause = WhyNotLines(extension_, below)) Refuse(0, "{}{}", *cause, kOrAsLines);
     if (!tsv_) return;
     // A first record may well end with empty fields.
     const bool one_field = below.find('\t') > below.find('\n');
     if (TableSample(below, "\t", Quotes::kDoubled).BeginsWithTitle(one_field)) {
       Refuse(0, "its first row looks like a title or a comment. Remove it{}", kOrAsLines);
     }
-    if (TableSample(below, "\t", Quotes::kNone).BeginsWithHeader()) {
+    QuotedReading sample;
+    sample.Add(below.substr(0, below.rfind('\n') + 1), 0);
+    if (TableSample(below, "\t", Quotes::kNone).BeginsWithHeader(!follows_part_)) {
+      const bool quoted = sample.first_quoted() || sample.first_break();
       Refuse(0,
              "its first row looks like a header. To keep it at the top of every shard, use "
-             "--format tsv. If it is a record, use --format lines");
+             "--format {}. If it is a record, use --format {}",
+             quoted ? QuotedName(sample) : "tsv",
+             sample.first_break() ? QuotedName(sample) + ",noheader" : "lines");
     }
-    QuotedBreaks breaks;
-    for (size_t at = 0, end = 0; (end = below.find('\n', at)) != std::string::npos; at = end + 1) {
-      breaks.Add(below.substr(at, end - at), at);
-    }
-    if (const std::optional<uint64_t> offset = breaks.first()) RefuseTornRow(*offset);
+    RefuseBreaks(sample);
   }
 
   void Cut(Window& window) override {
     std::string_view text = window.pending();
     if (tsv_ && guessed()) {
       const UntornLines lines = FindTornLine(text, window.at_end());
-      if (lines.torn) RefuseTornRow(window.offset() + lines.bytes);
+      if (lines.torn) {
+        FollowQuotes(text.substr(0, text.find('\n', lines.bytes) + 1), window.offset());
+        RefuseTornRow(window.offset() + lines.bytes, as_quoted_);
+      }
       const UntornLines unescaped = FindEscapedBreak(text, window.at_end());
       if (unescaped.torn)
         Refuse(window.offset() + unescaped.bytes, "{}{}", kEscapedBreak, kOrAsLines);
       text = text.substr(0, std::min(lines.bytes, unescaped.bytes));
+      FollowQuotes(text, window.offset());
     }
     ByteFinder finder;
     ForEachChunk(window, text, [&](size_t at, uint64_t chunk_offset) {
@@ -62,12 +71,49 @@ class LinesCutter final : public Cutter {
     });
   }
 
+  void CheckLength(uint64_t /*file_bytes*/) const override { RefuseBreaks(as_quoted_); }
+
+  // This ends at the first quote that breaks the rules, which in plain text comes soon.
+  void CheckWholeFile(const std::function<std::string_view()>& next_bytes) const override {
+    if (!as_quoted_.met_break()) return;
+    QuotedReading whole;
+    for (uint64_t offset = 0; whole.quotes();) {
+      const std::string_view bytes = next_bytes();
+      const size_t mark =
+          offset == 0 && bytes.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+      whole.Add(bytes.empty() ? "\n" : bytes.substr(mark), offset + mark);
+      if (bytes.empty()) break;
+      offset += bytes.size();
+    }
+    RefuseBreaks(whole);
+  }
+
  private:
-  [[noreturn]] void RefuseTornRow(uint64_t offset) const {
+  void FollowQuotes(std::string_view text, uint64_t offset) {
+    for (size_t at = text.find('"'); at != std::string::npos && as_quoted_.quotes();
+         at = text.find('"', at)) {
+      const size_t begin = text.rfind('\n', at) + 1;
+      at = text.find('\n', at);
+      if (at != std::string::npos)
+        as_quoted_.Add(text.substr(begin, at + 1 - begin), offset + begin);
+    }
+  }
+
+  static std::string QuotedName(const QuotedReading& reading) {
+    return Dialect::Parse("tsv").With(reading.quotes().value_or(Quotes::kDoubled)).Name();
+  }
+
+  void RefuseBreaks(const QuotedReading& reading) const {
+    if (const std::optional<uint64_t> offset = reading.first_break())
+      RefuseTornRow(*offset, reading);
+  }
+
+  [[noreturn]] void RefuseTornRow(uint64_t offset, const QuotedReading& reading) const {
     Refuse(offset,
            "a quoted field seems to hold a line break. To keep such rows whole, use --format "
-           "tsv:quoted, or without a header --format tsv:quoted,noheader. If quotes are "
-           "plain text here, use --format lines");
+           "{0}, or without a header --format {0},noheader. If quotes are "
+           "plain text here, use --format lines",
+           QuotedName(reading));
   }
 
   [[nodiscard]] size_t ToleratedEnds(std::string_view sample) const {
@@ -76,8 +122,10 @@ class LinesCutter final : public Cutter {
     return sample_got_lf() && EndsWithForeignLineEnd(sample) ? 0 : kStrayEnds;
   }
 
+  std::string extension_;
   bool tsv_;
-  bool named_as_text_;
+  bool follows_part_;
+  QuotedReading as_quoted_;
 };
 
 class LinesFormat final : public RecordFormat {

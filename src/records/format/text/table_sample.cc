@@ -6,6 +6,7 @@
 #include <set>
 
 #include "records/format/text/quoting.h"
+#include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
@@ -46,6 +47,31 @@ bool IsProse(std::string_view field) {
          (field.size() > kNameBytesMax || std::ranges::any_of(kSentenceEnds, ends));
 }
 
+// Statistical offices name a column for each year.
+bool HasRunOfYears(std::span<const std::string_view> fields) {
+  constexpr int kYearsMin = 3;
+  int run = 0;
+  int last = 0;
+  for (const std::string_view field : fields) {
+    const int year = ParseWholeNumber<uint16_t>(field).value_or(0);
+    run = year < 1800 || year > 2100 ? 0 : 1 + (year == last + 1 ? run : 0);
+    if (run == kYearsMin) return true;
+    last = year;
+  }
+  return false;
+}
+
+// Whether the first row is a header although it has numbers.
+bool NumbersAreNames(std::span<const std::vector<std::string_view>> rows) {
+  const auto& first = rows.front();
+  // pandas writes no name above its index, and numbers above columns that have no names.
+  if (first.size() > 1 && first[0].empty() && first[1] == "0") return true;
+  const auto is_record_of_years = [&](const auto& row) {
+    return row != first && HasRunOfYears(row);
+  };
+  return HasRunOfYears(first) && std::ranges::none_of(rows, is_record_of_years);
+}
+
 size_t Width(std::span<const std::string_view> fields) {
   while (!fields.empty() && fields.back().empty()) fields = fields.first(fields.size() - 1);
   return fields.size();
@@ -75,8 +101,7 @@ bool TableSample::IsTable(std::span<const Fields> rows) {
 int TableSample::HeaderEvidence(std::span<const Fields> rows, bool sentences_count) {
   if (rows.empty()) return 0;
   const Fields& first = rows.front();
-  // pandas writes no name above its index, and numbers above columns that have no names.
-  if (first.size() > 1 && first[0].empty() && first[1] == "0") return 1;
+  if (NumbersAreNames(rows)) return 1;
   const bool only_names =
       sentences_count && first.size() > 1 && std::ranges::all_of(first, [](auto field) {
         return field.empty() || KindOf(field) == Kind::kName;

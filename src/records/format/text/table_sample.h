@@ -15,8 +15,11 @@ class TableSample {
   // `text` may end anywhere, and must outlive the sample.
   TableSample(std::string_view text, std::string_view separators, Quotes quotes);
 
-  // The first row has names above numbers, or only names and one of them above sentences.
-  [[nodiscard]] bool BeginsWithHeader() const { return HeaderEvidence(rows_, true) > 0; }
+  // The first row has names above numbers, or a run of years. If `sentences_count`, it may also
+  // have only names, and one of them above sentences.
+  [[nodiscard]] bool BeginsWithHeader(bool sentences_count) const {
+    return HeaderEvidence(rows_, sentences_count) > 0;
+  }
   // The first row has numbers above numbers, or values that come again below, or prose above prose.
   [[nodiscard]] bool BeginsWithData() const;
   // Comments come first, or a narrower row above a table. Unless it is `surely_table`, the

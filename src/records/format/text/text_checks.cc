@@ -101,8 +101,9 @@ bool IsFullOfControls(std::string_view sample, bool with_nul) {
 
 // Text may use control characters as separators or for colours, but not NUL among them. Most
 // containers begin with a length.
-bool LooksBinary(std::string_view sample) {
-  return sample.substr(0, 16).find("\0\0"sv) != std::string::npos ||
+bool LooksBinary(std::string_view sample, bool named_as_text) {
+  const size_t start_bytes = std::min<size_t>(16, named_as_text ? sample.find('\n') : SIZE_MAX);
+  return sample.substr(0, start_bytes).find("\0\0"sv) != std::string::npos ||
          IsFullOfControls(sample, /*with_nul=*/true);
 }
 
@@ -132,8 +133,10 @@ std::optional<std::string> ForeignLineEndAtStart(std::string_view text) {
 }
 
 std::optional<std::string> ForeignLineEnds(std::string_view text, size_t tolerated) {
-  // In a line that has its LF and control characters of all kinds, a CR is one more of those.
-  if (text.ends_with('\n') && IsFullOfControls(text, /*with_nul=*/false)) return std::nullopt;
+  // In a line that has control characters of all kinds, a CR is one more of those. Its LF may lie
+  // beyond the sample.
+  const bool line = text.ends_with('\n') || text.size() > kSampleBytes / 2;
+  if (line && IsFullOfControls(text, /*with_nul=*/false)) return std::nullopt;
   // Line ends after the last line show nothing.
   text = text.substr(0, text.find_last_not_of(kBlanks) + 1);
   if (text.find('\n') != std::string::npos) return std::nullopt;

@@ -14,7 +14,7 @@ namespace eshuf {
 inline constexpr size_t kSampleBytes = 64 * kKiB;
 
 // Judges by control characters alone, so text in any script and any 8-bit encoding passes.
-bool LooksBinary(std::string_view sample);
+bool LooksBinary(std::string_view sample, bool named_as_text = false);
 
 // Why this is no text of any format. Only magic bytes count, unless the format was `guessed`.
 std::optional<std::string_view> WhyNotText(std::string_view sample, bool guessed);

@@ -90,35 +90,6 @@ bool IsIndentedEndOfField(std::string_view line) {
          (after == line.size() || line[after] == '\t' || line[after] == '\r');
 }
 
-QuotedBreaks::QuotedBreaks(std::string_view header) {
-  if (!header.empty()) tabs_ = TabsIn(FirstRow(header, "\t", Quotes::kDoubled).unquoted);
-}
-
-void QuotedBreaks::Add(std::string_view line, uint64_t offset) {
-  if (!sound_ || offset < seen_bytes_ || line.find('"') == std::string::npos) return;
-  seen_bytes_ = offset + line.size() + 1;
-  if (line.ends_with('\r')) line.remove_suffix(1);
-  if (!quoted_) {
-    row_offset_ = offset;
-    row_tabs_ = 0;
-  }
-  for (size_t at = 0; at < line.size() && sound_; ++at) {
-    if (line[at] != '"') {
-      row_tabs_ += static_cast<int>(line[at] == '\t' && !quoted_);
-    } else if (quoted_ && line.substr(at + 1).starts_with('"')) {
-      ++at;
-    } else {
-      sound_ =
-          quoted_ ? at + 1 == line.size() || line[at + 1] == '\t' : at == 0 || line[at - 1] == '\t';
-      quoted_ = !quoted_;
-    }
-  }
-  if (quoted_ || row_offset_ == offset) return;
-  if (!tabs_) tabs_ = row_tabs_;
-  sound_ = sound_ && row_tabs_ == tabs_;
-  if (!first_) first_ = row_offset_;
-}
-
 EscapedBreaks::EscapedBreaks(std::string_view header, std::string separators, Quotes quotes)
     : separators_(std::move(separators)),
       quotes_(quotes),

@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -36,29 +35,6 @@ bool FirstFieldCloses(std::string_view line);
 
 // For a line with an odd number of quotes: it begins with a tab, and its last quote ends a field.
 bool IsIndentedEndOfField(std::string_view line);
-
-// Follows TSV from its start, for a quoted field whose lines may each pass for a row. Plain text
-// has quotes that span lines too, but then others that break the rules of quoting.
-class QuotedBreaks {
- public:
-  // `header` is empty if there is none.
-  explicit QuotedBreaks(std::string_view header = "");
-
-  // `line` lacks its LF. Lines may come again, and any without a quote may be left out.
-  void Add(std::string_view line, uint64_t offset);
-
-  // Where the first row of several lines begins, if the text so far is a soundly quoted table.
-  [[nodiscard]] std::optional<uint64_t> first() const { return sound_ ? first_ : std::nullopt; }
-
- private:
-  std::optional<ptrdiff_t> tabs_;  // Of every row.
-  std::optional<uint64_t> first_;
-  bool sound_ = true;
-  uint64_t seen_bytes_ = 0;
-  bool quoted_ = false;
-  uint64_t row_offset_ = 0;
-  ptrdiff_t row_tabs_ = 0;
-};
 
 // Follows the rows of a whole file, for one that ends with a backslash and goes on in the next.
 class EscapedBreaks {
