@@ -15,6 +15,8 @@ Three patterns cover those samplers: consecutive positions, equal runs at equal 
 out of order, as from Grain's threads. A position with no pattern is read alone and leaves the read-ahead as it is. A loader worker's turns
 within a rank's steps are not learned, so W workers each read all of their rank's records.
 
+Grain itself could not be installed, so the tests only imitate its order.
+
 Parquet rows are dicts that a program may change. Giving each out only once made a second pass over a small epoch read row by row, so they are
 held as pickles.
 

@@ -39,6 +39,8 @@ resumed run trained on every record once, by the count in its weights.
 loader trains, and nothing is left to guess. `prepare` could have stayed legal, with an error only at `save_state`, but that would come after
 hours of training. It also kept every loader, with its workers and descriptors.
 
+The tests that `bugs/accelerate-*` name went with those guesses. `tests/trainers/test_accelerate.py` has their situations.
+
 The bookmark's state is one text, since `torch.distributed.checkpoint` loads only the keys that a fresh object has.
 
 ## Plain loaders with workers

@@ -49,6 +49,8 @@ class EpochCallback(_Callback):  # type: ignore[misc]
         if stage == "fit":
             self._loaded = {}
             under_lightning.callbacks[self] = []
+            if _processed(trainer) == 0:  # It may have served another trainer.
+                self._trained = None
 
     def teardown(self, trainer: Any, pl_module: Any, stage: str) -> None:
         self._loaded = {}

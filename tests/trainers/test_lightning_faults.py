@@ -332,3 +332,14 @@ def test_lightning_predicts_from_a_datasets_state_and_refuses_a_loaders(epochs, 
     assert [*map(list, predicted)] == [*map(list, loader_of(epochs[0], 10))][3:]
     with pytest.raises(RuntimeError, match="load it into the dataset"):
         predict(lambda loader: loader)
+
+
+def test_a_callback_brings_no_place_from_an_earlier_trainer(tmp_path, make):
+    callback, options = EpochCallback(), {"logger": False, "default_root_dir": tmp_path}
+    finder = lightning.pytorch.callbacks.LearningRateFinder(num_training_steps=3, update_attr=False)
+    for others in [], [finder]:
+        trainer = lightning.Trainer(
+            **devices(), callbacks=[callback, *others], max_steps=2, **options
+        )
+        trainer.fit(model := Counter(make, {}))
+        assert model.counts[0, next(iter(make(0)))].tolist() == [1] * BATCH
