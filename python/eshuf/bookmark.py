@@ -2,15 +2,21 @@
 
 import contextlib
 import json
+import weakref
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from eshuf.match import Match
+from eshuf.position import Position
 
 if TYPE_CHECKING:
     from eshuf.torch import EpochLoader
 
 Loader = TypeVar("Loader", bound="EpochLoader")
+
+
+def _progress(position: Position) -> object:
+    return position.loops, position.consumed
 
 
 class Bookmark:
@@ -21,6 +27,7 @@ class Bookmark:
         self._loader: EpochLoader | None = None
         self._saved: dict[str, Any] | None = None  # Loaded, and no loop has gone on from it yet.
         self._loops = 0  # Those of the loader when it was given that.
+        self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
 
     @property
     def epoch(self) -> int:
@@ -39,12 +46,20 @@ class Bookmark:
             if self._loader is not None:
                 self._loader._position.unload()
             self._give(saved, loader)
+        if self._loader is not None:
+            self._left[self._loader._position] = _progress(self._loader._position)
+        self._left.pop(loader._position, None)
         loader.dataset._followed = True
         self._loader, self._loops = loader, loader._position.loops
         return loader
 
     def state_dict(self) -> dict[str, str]:
         """One text, since torch.distributed.checkpoint loads only the keys that it expects."""
+        if any(each.open_loops and _progress(each) != then for each, then in self._left.items()):
+            raise RuntimeError(
+                "a loop has gone on over a loader that this Bookmark no longer follows: call "
+                "`follow` just before each training loop, and for no other loader"
+            )
         if self._loader is not None:
             self._loader.state_dict()  # Which tells its other loops that they were passed over.
         return {"bookmark": json.dumps(self._state())}

@@ -69,6 +69,17 @@ def test_a_bookmark_refuses_the_loader_of_another_epoch(epochs, tmp_path):
     assert take(resumed.make(epochs[1])) == 2
 
 
+@pytest.mark.parametrize("before", [0, 1], ids=["all followed at once", "a validation followed"])
+def test_a_bookmark_is_not_saved_while_another_loader_trains(epochs, before):
+    bookmark = Bookmark()
+    take(loop := iter(bookmark.follow(loader_of(epochs[0]))), before)
+    bookmark.follow(loader_of(epochs[1]))
+    bookmark.state_dict()  # So far, the loop may be one that was given up.
+    next(loop)
+    with pytest.raises(RuntimeError, match="no longer follows"):
+        bookmark.state_dict()
+
+
 def test_a_bookmark_keeps_its_place_in_a_distributed_checkpoint(epochs, tmp_path):
     from torch.distributed import checkpoint
 
