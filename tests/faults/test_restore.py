@@ -450,3 +450,33 @@ def test_a_backup_may_take_longer_than_other_requests(cluster, tmp_path):
         server.shutdown()
     assert result.returncode == 0, result.stderr
     assert json.loads((tmp_path / "backup.json").read_text()) == json.loads(body)
+
+
+def test_a_large_backup_comes_in_pages_that_show_one_moment(start_cluster, tmp_path):
+    def page(name):
+        return json.loads(cluster.request("GET", f"/v1/backup?page={name}").body)
+
+    cluster, path = start_cluster(workers=1, coordinators=1), tmp_path / "backup.json"
+    header = b",".join(b"gene_%010d" % column for column in range(28_000)) + b"\n"
+    table = write_records(tmp_path / "wide.csv", [header, b",".join([b"1"] * 28_000) + b"\n"])
+    for number in range(20):
+        cluster.run("dataset", "add", f"wide-{number}", table)
+    cluster.run("backup", path)
+    backup = json.loads(path.read_text())
+    whole = json.loads(cluster.request("GET", "/v1/backup").body)
+    keys = [key for key, _ in backup["entries"]]
+    assert [key for key, _ in whole["entries"]] == keys
+
+    pages = [page("first")]
+    cluster.run("dataset", "add", "later", "-", input=b"a\n")
+    while "next" in pages[-1]:
+        pages.append(page(pages[-1]["next"]))
+    assert len(pages) > 2
+    assert [key for one in pages for key, _ in one["entries"]] == keys
+    (tmp_path / "page.json").write_text(json.dumps(pages[-1]))
+    assert "no backup" in cluster.fail("restore", tmp_path / "page.json")
+
+    lose_metadata(cluster)
+    cluster.run("restore", path)
+    assert len(states(cluster)) == 20
+    assert cluster.run("cat", cluster.shuffle("wide-19", "--seed=1")) == table.read_bytes()

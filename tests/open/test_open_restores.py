@@ -1,14 +1,11 @@
 """Open bugs of backups, restores and upgrades."""
 
-import contextlib
-import http.server
-import threading
 
 from open_bugs import open_bug, the_bug, within
 from test_restore import drained, lose_metadata
 from test_upgrade import COUNT_OF_3, DRAIN, add_team_of_0_2_0, upgrade_after
 
-from harness import Eshuf, wait_until
+from harness import wait_until
 
 
 @open_bug("the root as it was typed counts as withdrawn, so that a later withdrawal holds")
@@ -58,25 +55,3 @@ def test_a_restore_keeps_a_drain_that_was_given_while_no_worker_answered(start_c
     with the_bug():
         assert marks.stat().st_size == 3 * 64
     wait_until(lambda: drained(cluster), "it is shown as drained")
-
-
-@open_bug("a backup is one answer, in hex, and the command takes no answer of over 1 GiB")
-def test_a_backup_may_be_as_large_as_the_metadata(cluster, tmp_path):
-    """The server stands for a coordinator with over 512 MiB of metadata, by padding its answer."""
-    pieces = [cluster.request("GET", "/v1/backup").body, *[b" " * 2**20] * 1024]
-
-    class Large(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            self.send_response(200)
-            self.send_header("Content-Length", sum(map(len, pieces)))
-            self.end_headers()
-            with contextlib.suppress(ConnectionError):
-                self.wfile.writelines(pieces)
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Large) as server:
-        threading.Thread(target=server.serve_forever).start()
-        command = Eshuf(ESHUF_URL=f"http://127.0.0.1:{server.server_port}", ESHUF_TOKEN="any")
-        result = command.attempt("backup", tmp_path / "backup.json")
-        server.shutdown()
-    with the_bug():
-        assert result.returncode == 0, result.stderr

@@ -1,18 +1,17 @@
 #include "app/cli/backup_commands.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <filesystem>
-#include <fstream>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "app/cli/api_command.h"
+#include "app/cli/backup_file.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/owners.h"
 #include "runtime/base/bytes.h"
@@ -27,8 +26,8 @@ namespace fs = std::filesystem;
 // Of the text of a request's entries, and of one entry. Together they stay under a request's 1 MiB.
 constexpr size_t kRestoreRequestBytes = 400 * kKiB;
 
-// The coordinator answers once it has listed all. etcd keeps the moment of a listing for as long.
-constexpr Duration kBackupPatience = 5min;
+// A page may have some hundred thousand keys.
+constexpr Duration kPagePatience = 45s;
 
 // The last step may wait for the coordinators to learn of absent workers.
 constexpr Duration kRestoreStepPatience = 30s;
@@ -37,20 +36,6 @@ struct Arguments {
   std::string file;
   std::optional<uint32_t> machines;
 };
-
-// Only a whole backup is safe to restore: it must list all that is still alive.
-bool IsWhole(Json& backup) {
-  return backup.is_object() && backup["eshuf_backup"] == 1 &&
-         backup["sha256"] == Hex(Sha256(backup["entries"].dump()));
-}
-
-std::optional<Json> ReadBackup(const fs::path& path) {
-  std::ifstream file(path);
-  if (!file) throw SystemError(errno, path.string());
-  Json backup = Json::parse(file, nullptr, false);
-  if (!IsWhole(backup)) return std::nullopt;
-  return backup;
-}
 
 fs::path TargetOf(const std::string& file) {
   if (file == "-" || file.find("://") != std::string::npos ||
@@ -61,136 +46,154 @@ fs::path TargetOf(const std::string& file) {
   return fs::weakly_canonical(fs::absolute(file));
 }
 
-// For the key of each token, whether it is still in force.
-std::map<std::string, bool> TokensIn(const Json& backup) {
-  std::map<std::string, bool> tokens;
-  for (const Json& entry : backup.at("entries")) {
-    const std::string key = entry.at(0);
-    if (!key.starts_with(keys::kTokens)) continue;
-    pb::TokenRecord token;
-    tokens[key] = token.ParseFromString(boost::algorithm::unhex(entry.at(1).get<std::string>())) &&
-                  !token.team().empty();
+// What a backup knows of tokens and owners, whether they have ended or not.
+class Knowledge {
+ public:
+  void Add(const std::string& key, const std::string& digits) {
+    if (!key.starts_with(keys::kTokens) && !key.starts_with(keys::kOwners)) return;
+    std::string value;
+    try {
+      value = boost::algorithm::unhex(digits);
+    } catch (const boost::algorithm::hex_decode_error&) {
+      return;  // The checksum will show that.
+    }
+    if (key.starts_with(keys::kOwners)) {
+      owners_.entries.push_back({key, value});
+    } else {
+      pb::TokenRecord token;
+      tokens_[key] = token.ParseFromString(value) && !token.team().empty();
+    }
   }
-  return tokens;
-}
 
-// A revoked token keeps its key. But 0.2.0, whose backups count no machines, deleted it, so there a
-// token that is in force in both settles it.
-bool HasForgottenTokens(const Json& later, const Json& earlier) {
-  const std::map<std::string, bool> known = TokensIn(later);
-  bool missed = false;
-  for (const auto& [key, in_force] : TokensIn(earlier)) {
-    if (!in_force) continue;
-    const auto found = known.find(key);
-    if (found != known.end() && found->second && !earlier.contains("machines")) return false;
-    missed |= found == known.end();
+  // Whether this comes from metadata that has lost, and not removed, what `earlier` holds.
+  [[nodiscard]] bool HasForgotten(const Knowledge& earlier, const BackupHead& head) const {
+    const Census census(owners_);
+    return HasForgottenTokens(earlier, head) ||
+           std::ranges::any_of(earlier.owners_.entries, [&](const MetaEntry& entry) {
+             return entry.key.starts_with(keys::kLive) &&
+                    census.IsOrphan(OwnerId(StoredId(entry.key)));
+           });
   }
-  return missed;
-}
 
-// Whether `later` comes from metadata that has lost, and not removed, what `earlier` holds.
-bool HasForgotten(const Json& later, const Json& earlier) {
-  MetaListing owners;
-  for (const Json& entry : later.at("entries")) {
-    const std::string key = entry.at(0);
-    if (!key.starts_with(keys::kOwners)) continue;
-    owners.entries.push_back({key, boost::algorithm::unhex(entry.at(1).get<std::string>())});
+ private:
+  // A revoked token keeps its key. But 0.2.0, whose backups count no machines, deleted it, so there
+  // a token that is in force in both settles it.
+  [[nodiscard]] bool HasForgottenTokens(const Knowledge& earlier, const BackupHead& head) const {
+    bool missed = false;
+    for (const auto& [key, in_force] : earlier.tokens_) {
+      if (!in_force) continue;
+      const auto found = tokens_.find(key);
+      if (found != tokens_.end() && found->second && !head.machines) return false;
+      missed |= found == tokens_.end();
+    }
+    return missed;
   }
-  const Census census(owners);
-  return HasForgottenTokens(later, earlier) ||
-         std::ranges::any_of(earlier.at("entries"), [&](const Json& entry) {
-           const std::string key = entry.at(0);
-           return key.starts_with(keys::kLive) && census.IsOrphan(OwnerId(StoredId(key)));
-         });
-}
 
-// An earlier backup at the same path stays whole until this one is.
-void SaveFile(const fs::path& path, std::string_view bytes) {
-  const std::unique_ptr<Disk> folder = OpenRealDisk(path.parent_path());
-  const std::string draft = fmt::format(".{}.{}.draft", path.filename().string(), getpid());
-  try {
-    const std::unique_ptr<File> file = folder->Create(draft);
-    file->Write(0, bytes);
-    file->Sync();
-    folder->Rename(draft, path.filename());
-  } catch (const Error&) {
-    folder->Remove(draft);
-    throw;
+  std::map<std::string, bool> tokens_;  // By key, whether each is still in force.
+  MetaListing owners_;
+};
+
+void RequireReplaceable(const fs::path& target, const Knowledge& later, const std::string& file) {
+  if (!fs::exists(target)) return;
+  Knowledge earlier;
+  const auto head = BackupReader(target).Read(std::bind_front(&Knowledge::Add, &earlier));
+  if (head && later.HasForgotten(earlier, *head)) {
+    throw Error(ErrorKind::kConflict,
+                "{} holds what this cluster has never heard of, or has lost, so it is not "
+                "replaced. Restore it, or move it away",
+                file);
   }
-  folder->SyncFolder("");
 }
 
 Task<Json> Backup(ApiClient& api, const Arguments& arguments) {
   const fs::path target = TargetOf(arguments.file);
-  const HttpRequest request{.method = "GET", .path = "/v1/backup"};
-  Json backup = co_await api.SendForJson(request, kBackupPatience);
-  if (!IsWhole(backup)) throw Error(ErrorKind::kCorrupt, "the backup was damaged on its way");
-  const std::optional<Json> earlier = fs::exists(target) ? ReadBackup(target) : std::nullopt;
-  if (earlier && HasForgotten(backup, *earlier)) {
-    throw Error(ErrorKind::kConflict,
-                "{} holds what this cluster has never heard of, or has lost, so it is not "
-                "replaced. Restore it, or move it away",
-                arguments.file);
+  BackupWriter writer(target);
+  Knowledge knowledge;
+  Json page{{"next", "first"}};
+  while (page.contains("next")) {
+    const HttpRequest request{
+        .method = "GET", .path = "/v1/backup", .query = {{"page", page["next"]}}};
+    page = co_await api.SendForJson(request, kPagePatience);
+    if (page["sha256"] != Hex(Sha256(page["entries"].dump()))) {
+      throw Error(ErrorKind::kCorrupt, "the backup was damaged on its way");
+    }
+    writer.Add(page["entries"]);
+    for (const Json& entry : page["entries"]) knowledge.Add(entry.at(0), entry.at(1));
   }
-  SaveFile(target, backup.dump() + '\n');
-  co_return Json{{"file", arguments.file}, {"entries", backup.at("entries").size()}};
+  RequireReplaceable(target, knowledge, arguments.file);
+  writer.Publish(page.at("machines"));
+  co_return Json{{"file", arguments.file}, {"entries", writer.entries()}};
 }
 
-// The entries of each request. A wide value is sent in pieces, and then an entry that counts them.
-std::vector<Json> BatchesOf(const Json& entries) {
-  std::vector<Json> batches;
-  size_t room_bytes = 0;
-  const auto add = [&](Json entry) {
-    if (room_bytes == 0 || batches.back().size() == kBatchEntries) {
-      batches.push_back(Json::array());
-      room_bytes = kRestoreRequestBytes;
-    }
-    room_bytes -= std::min(room_bytes, entry.dump().size());
-    batches.back().push_back(std::move(entry));
-  };
-  for (const Json& entry : entries) {
-    const std::string key = entry.at(0);
-    const std::string digits = entry.at(1);
-    if (digits.size() <= kRestoreRequestBytes) {
-      add(entry);
-      continue;
-    }
+// Sends a backup's entries in requests. A request waits until it is known not to be the last.
+class Restorer {
+ public:
+  Restorer(Connection& connection, const std::string& sha256, uint64_t machines)
+      : connection_(&connection),
+        request_{{"sha256", sha256}, {"machines", machines}, {"first", true}, {"last", false}} {}
+
+  // A wide value is sent in pieces, and then an entry that counts them.
+  void Add(const std::string& key, const std::string& digits) {
+    if (digits.size() <= kRestoreRequestBytes) return Batch(Json::array({key, digits}));
     uint64_t pieces = 0;
     for (size_t at = 0; at < digits.size(); at += kRestoreRequestBytes) {
-      add(Json::array(
+      Batch(Json::array(
           {keys::Of(keys::kPieces, key, pieces++), digits.substr(at, kRestoreRequestBytes)}));
     }
-    // Alone, since it may fill a transaction.
-    batches.push_back(Json::array({Json::array({key, pieces})}));
-    room_bytes = 0;
+    room_bytes_ = 0;  // It goes alone, since it may fill a transaction.
+    Batch(Json::array({key, pieces}));
+    room_bytes_ = 0;
   }
-  return batches;
-}
 
-Task<Json> Restore(ApiClient& api, const Arguments& arguments) {
-  const std::optional<Json> backup = ReadBackup(arguments.file);
-  if (!backup) {
+  void Finish() {
+    request_["last"] = true;
+    Send();
+    if (ended_before_) fmt::print(stderr, "This backup has been restored already.\n");
+  }
+
+ private:
+  void Batch(Json entry) {
+    if (room_bytes_ == 0 || request_["entries"].size() == kBatchEntries) Send();
+    room_bytes_ -= std::min(room_bytes_, entry.dump().size());
+    request_["entries"].push_back(std::move(entry));
+  }
+
+  void Send() {
+    const HttpRequest step{.method = "POST", .path = "/v1/restore", .body = request_.dump()};
+    for (bool again = !ended_before_ && !request_["entries"].empty(); again;) {
+      const Json answer =
+          connection_->Run(connection_->api().SendForJson(step, kRestoreStepPatience));
+      again = answer.value("again", false);
+      ended_before_ = answer.value("ended_before", false);
+      request_["first"] = false;
+    }
+    request_["entries"] = Json::array();
+    room_bytes_ = kRestoreRequestBytes;
+  }
+
+  Connection* connection_;
+  Json request_;
+  size_t room_bytes_ = kRestoreRequestBytes;
+  bool ended_before_ = false;
+};
+
+Json Restore(const Arguments& arguments) {
+  Connection connection;
+  BackupReader reader(arguments.file);
+  const auto read = [&](const BackupReader::Use& use) {
+    if (const std::optional<BackupHead> head = reader.Read(use)) return *head;
     throw Error(ErrorKind::kInvalid, "{} is damaged, or no backup that this eshuf can read",
                 arguments.file);
+  };
+  const BackupHead head = read([](const std::string& /*key*/, const std::string& /*digits*/) {});
+  Restorer restorer(connection, head.sha256,
+                    arguments.machines.value_or(head.machines.value_or(0)));
+  if (read(std::bind_front(&Restorer::Add, &restorer)).sha256 != head.sha256) {
+    throw Error(ErrorKind::kInvalid, "{} has changed during the restore", arguments.file);
   }
-  const std::vector<Json> batches = BatchesOf(backup->at("entries"));
-  for (const Json& batch : batches) {
-    const Json request = {{"sha256", backup->at("sha256")},
-                          {"entries", batch},
-                          {"machines", arguments.machines.value_or(backup->value("machines", 0U))},
-                          {"first", &batch == &batches.front()},
-                          {"last", &batch == &batches.back()}};
-    const HttpRequest step{.method = "POST", .path = "/v1/restore", .body = request.dump()};
-    Json answer = {{"again", true}};
-    while (answer.value("again", false))
-      answer = co_await api.SendForJson(step, kRestoreStepPatience);
-    if (answer.value("ended_before", false)) {
-      fmt::print(stderr, "This backup has been restored already.\n");
-      break;
-    }
-  }
+  restorer.Finish();
   fmt::print(stderr, "`eshuf orphans` lists the data that was added since the backup.\n");
-  co_return Json{{"file", arguments.file}, {"entries", backup->at("entries").size()}};
+  return {{"file", arguments.file}, {"entries", head.entries}};
 }
 
 void ShowEntries(const Json& done) {
@@ -206,8 +209,9 @@ void AddBackupCommands(CLI::App& app) {
       .add_option("FILE", arguments->file, "The file to write")
       ->required();
   CLI::App& restore =
-      AddApiCommand(app, "restore", "Put a backup into a cluster that has lost its metadata",
-                    arguments, Restore, ShowEntries);
+      *app.add_subcommand("restore", "Put a backup into a cluster that has lost its metadata");
+  const CLI::Option* json = restore.add_flag("--json")->description("Print the result as JSON");
+  restore.callback([=] { (json->count() != 0 ? PrintJson : ShowEntries)(Restore(*arguments)); });
   restore.add_option("FILE", arguments->file, "A file that `eshuf backup` wrote")->required();
   restore.add_option("--machines", arguments->machines,
                      "How many machines the cluster has, if they are fewer than at the backup");

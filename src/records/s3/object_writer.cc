@@ -1,7 +1,5 @@
 #include "records/s3/object_writer.h"
 
-#include <openssl/evp.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -17,28 +15,8 @@ constexpr uint64_t kPieceBytes = 128 * kKiB;
 
 }  // namespace
 
-ObjectWriter::Hash::Hash(const EVP_MD* kind)
-    : kind_(kind), context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
-  CHECK(EVP_DigestInit(context_.get(), kind_) == 1);
-}
-
-void ObjectWriter::Hash::Add(std::string_view bytes) {
-  CHECK(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1);
-}
-
-std::string ObjectWriter::Hash::Take() {
-  std::string hash(EVP_MD_get_size(kind_), '\0');
-  auto* const into = reinterpret_cast<unsigned char*>(hash.data());
-  CHECK(EVP_DigestFinal(context_.get(), into, nullptr) == 1);
-  CHECK(EVP_DigestInit(context_.get(), kind_) == 1);
-  return hash;
-}
-
 ObjectWriter::ObjectWriter(S3Location location)
-    : location_(std::move(location)),
-      spool_(CreateTemporaryFile()),
-      sha256_(EVP_sha256()),
-      md5_(EVP_md5()) {}
+    : location_(std::move(location)), spool_(CreateTemporaryFile()) {}
 
 void ObjectWriter::Append(std::string_view bytes) {
   while (!bytes.empty()) {

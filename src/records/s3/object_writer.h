@@ -1,8 +1,6 @@
 // Writes an object of any size. Calls block, and throw as S3Connection does.
 #pragma once
 
-#include <openssl/types.h>
-
 #include <algorithm>
 #include <cstdint>
 #include <memory>
@@ -14,6 +12,7 @@
 #include "records/s3/connection.h"
 #include "records/s3/open_uploads.h"
 #include "runtime/base/bytes.h"
+#include "runtime/base/running_hash.h"
 #include "runtime/io/disk.h"
 
 namespace eshuf {
@@ -42,17 +41,6 @@ class ObjectWriter {
   bool CommitUnlessTaken();
 
  private:
-  class Hash {
-   public:
-    explicit Hash(const EVP_MD* kind);
-    void Add(std::string_view bytes);
-    std::string Take();  // Raw bytes. It then begins anew.
-
-   private:
-    const EVP_MD* kind_;
-    std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_;
-  };
-
   HttpResponse Send(std::string method, HttpQuery query, HttpHeaders headers, std::string body);
   HttpResponse SendSpool(HttpQuery query);
   HttpResponse Deliver(S3Request request);
@@ -64,8 +52,8 @@ class ObjectWriter {
   uint64_t spooled_bytes_ = 0;
   uint64_t part_bytes_ = S3PartBytes(0);
   bool unless_taken_ = false;
-  Hash sha256_;
-  Hash md5_;
+  RunningHash sha256_ = RunningHash::Sha256();
+  RunningHash md5_ = RunningHash::Md5();
   std::string mark_;  // Random, and kept with a multipart object, so that it can be told as ours.
   std::optional<OpenUpload> upload_;
   std::vector<std::string> part_etags_;

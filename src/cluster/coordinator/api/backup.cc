@@ -16,7 +16,6 @@
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/fleet/register.h"
-#include "cluster/coordinator/heal/claim.h"
 #include "cluster/coordinator/heal/loss_watch.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -24,17 +23,20 @@
 namespace eshuf {
 namespace {
 
-// A listing that ends sooner cannot lose its revision to the janitor.
-constexpr Duration kHoldHistoryAfter = 5s;
+constexpr std::string_view kFirstPage = "first";
+constexpr size_t kPageBytes = 4 * kMiB;
+
+// After each page of a backup but the last. The command tries for a minute to get the next.
+constexpr Duration kHistoryHeld = 90s;
 
 constexpr Duration kRevokedLasts = 20s;
 constexpr Duration kRegisterPatience = 10s;
 
-Task<> HoldHistory(Host& host, MetaStore& meta) {
-  for (const std::string key = keys::Of(keys::kBackups, host.Random());;) {
-    co_await host.Sleep(kHoldHistoryAfter);
-    (void)co_await Try(WhileClaiming(host, meta, key, Forever()));
-  }
+// Keeps the janitor from compacting.
+Task<> HoldHistory(MetaStore& meta) {
+  const int64_t lease = co_await meta.GrantLease(kHistoryHeld);
+  MetaTransaction hold{.puts = {{.key = keys::Of(keys::kBackups, lease), .lease = lease}}};
+  co_await meta.Commit(std::move(hold));
 }
 
 Task<uint32_t> CountMachines(Host& host, const Roster& roster) {
@@ -42,40 +44,71 @@ Task<uint32_t> CountMachines(Host& host, const Roster& roster) {
   co_return roster.Machines();
 }
 
-Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
-  MetaStore& meta = coordinator.catalog.meta;
-  LossWatch watch;
-  if ((co_await meta.Glimpse(keys::Of(keys::kOwners))).count == 0 &&
-      co_await watch.CountForgotten(coordinator) > 0) {
-    throw Error(ErrorKind::kConflict,
-                "the metadata is empty, though the workers hold data; restore a backup first");
-  }
-  TaskGroup hold(coordinator.host);
-  hold.Spawn(HoldHistory(coordinator.host, meta));
-  MetaListing catalog = co_await meta.List(keys::Of(keys::kAll), 0);
-  const uint32_t machines =
-      co_await Within(coordinator.host, kRegisterPatience, "the register of workers",
-                      CountMachines(coordinator.host, coordinator.fleet.roster));
-  co_await AddWorkersToBackup(meta, catalog);
-  HttpResponse response;
-  co_await coordinator.host.Offload([&] {
-    nlohmann::json backup{
-        {"eshuf_backup", 1}, {"machines", machines}, {"entries", nlohmann::json::array()}};
-    for (const MetaTransaction::Put& entry : BackupOf(std::move(catalog))) {
-      backup["entries"].push_back(nlohmann::json::array({entry.key, Hex(entry.value)}));
-    }
-    backup["sha256"] = Hex(Sha256(backup["entries"].dump()));
-    response = JsonResponse(backup);
-  });
-  co_return response;
-}
-
 std::string FromHex(const std::string& digits) {
   try {
     return boost::algorithm::unhex(digits);
   } catch (const boost::algorithm::hex_decode_error&) {
-    throw Error(ErrorKind::kInvalid, "an entry's value is not in hex");
+    throw Error(ErrorKind::kInvalid, "an entry's value or a page's name is not in hex");
   }
+}
+
+Task<> RequireNotLost(CoordinatorContext& coordinator) {
+  LossWatch watch;
+  if ((co_await coordinator.catalog.meta.Glimpse(keys::Of(keys::kOwners))).count == 0 &&
+      co_await watch.CountForgotten(coordinator) > 0) {
+    throw Error(ErrorKind::kConflict,
+                "the metadata is empty, though the workers hold data; restore a backup first");
+  }
+}
+
+// A page's name is "first", or the revision, a dot, and the key at which it begins, in hex. This
+// adds its entries, and returns the name of the next one, if any.
+Task<std::string> AddPage(CoordinatorContext& coordinator, std::string name,
+                          nlohmann::json& entries) {
+  MetaStore& meta = coordinator.catalog.meta;
+  const bool is_first = name == kFirstPage;
+  const size_t dot = name.find('.');
+  const auto revision = static_cast<int64_t>(ParseId(name.substr(0, dot)).value_or(0));
+  if (is_first) {
+    co_await RequireNotLost(coordinator);
+  } else if (revision <= 0 || dot == std::string::npos) {
+    throw Error(ErrorKind::kInvalid, "a page is '{}', or the `next` of another", kFirstPage);
+  }
+  const std::string from = is_first ? "" : FromHex(name.substr(dot + 1));
+  BackupPage page = co_await ListForBackup(meta, revision, from, kPageBytes);
+  if (is_first) co_await AddWorkersToBackup(meta, page.listing);
+  const std::string next = IdText(page.listing.revision) + '.' + Hex(page.next);
+  if (!page.next.empty()) (void)co_await Try(HoldHistory(meta));  // etcd may be full.
+  co_await coordinator.host.Offload([&] {
+    for (const MetaTransaction::Put& entry : BackupOf(std::move(page.listing))) {
+      entries.push_back(nlohmann::json::array({entry.key, Hex(entry.value)}));
+    }
+  });
+  co_return page.next.empty() ? "" : next;
+}
+
+// One page if the query names one, and otherwise the whole backup. Only that says what it is.
+Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& call) {
+  nlohmann::json backup{{"entries", nlohmann::json::array()}};
+  if (const auto page = call.request.query.find("page"); page != call.request.query.end()) {
+    const std::string next = co_await AddPage(coordinator, page->second, backup["entries"]);
+    if (!next.empty()) backup["next"] = next;
+  } else {
+    for (std::string next(kFirstPage); !next.empty();) {
+      next = co_await AddPage(coordinator, next, backup["entries"]);
+    }
+    backup["eshuf_backup"] = 1;
+  }
+  const uint32_t machines =
+      co_await Within(coordinator.host, kRegisterPatience, "the register of workers",
+                      CountMachines(coordinator.host, coordinator.fleet.roster));
+  backup["machines"] = machines;
+  HttpResponse response;
+  co_await coordinator.host.Offload([&] {
+    backup["sha256"] = Hex(Sha256(backup["entries"].dump()));
+    response = JsonResponse(backup);
+  });
+  co_return response;
 }
 
 // `gathered` is when the workers were last asked, which serves many steps of a restore.
@@ -112,10 +145,12 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
   const bool last = body.value("last", false);
   RestoreStep step{
       .backup = backup, .first = body.value("first", true), .completes = last, .last = false};
+  std::vector<std::string> joined;
   for (const nlohmann::json& entry : body.at("entries")) {
     MetaTransaction::Put put{.key = entry.at(0)};
     if (entry.at(1).is_number_unsigned()) {
       put.value = co_await JoinPieces(catalog.unfenced, put.key, entry.at(1));
+      joined.push_back(put.key);
     } else {
       put.value = FromHex(entry.at(1));
     }
@@ -125,6 +160,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
   const uint64_t machines = NumberField(body, "machines", 0, UINT32_MAX).value_or(0);
   co_await LeaveOutRevoked(coordinator, machines, gathered, step);
   bool taken = co_await Restore(catalog.unfenced, std::move(step));
+  for (const std::string& key : joined) co_await DropPieces(catalog.unfenced, key);
   if (taken && last) {
     const BackupEntries none;
     FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, machines);

@@ -1,8 +1,11 @@
 #include "cluster/coordinator/catalog/backup.h"
 
 #include <algorithm>
+#include <array>
 #include <initializer_list>
+#include <iterator>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <tuple>
 #include <utility>
@@ -17,12 +20,54 @@ bool StartsWithAny(std::string_view key, std::initializer_list<std::string_view>
   return std::ranges::any_of(prefixes, [key](auto prefix) { return key.starts_with(prefix); });
 }
 
+constexpr int kUsualStage = 2;
+constexpr int kIssuersStage = 4;
+
+// The prefixes that are not of the usual stage. The workers are asked about all that follows them.
+constexpr std::array<std::pair<std::string_view, int>, 13> kStages{{
+    {keys::kWorkersAtBackup, -1},
+    {keys::kLive, 0},
+    {keys::kUses, 0},
+    {keys::kDatasets, 1},
+    {keys::kParts, 1},
+    {keys::kJobs, 1},
+    {keys::kTeams, 1},
+    {keys::kRemoved, 3},
+    {keys::kSeries, 3},
+    {keys::kExpiries, 3},
+    {keys::kActive, 3},
+    {keys::kIssuers, kIssuersStage},
+    {keys::kRestored, kIssuersStage},
+}};
+
 int RestoreStage(std::string_view key) {
-  if (key == keys::kWorkersAtBackup) return -1;  // They are asked about the rest.
-  if (StartsWithAny(key, {keys::kLive, keys::kUses})) return 0;
-  if (StartsWithAny(key, {keys::kDatasets, keys::kParts, keys::kJobs, keys::kTeams})) return 1;
-  if (StartsWithAny(key, {keys::kRemoved, keys::kSeries, keys::kExpiries, keys::kActive})) return 3;
-  return key.starts_with(keys::kRestored) ? 4 : 2;
+  for (const auto& [prefix, stage] : kStages) {
+    if (key.starts_with(prefix)) return stage;
+  }
+  return kUsualStage;
+}
+
+// All of the catalog, in the order of restoring. Wide values have spans of their own.
+std::vector<KeySpan> SpansByStage() {
+  std::set<std::string> bounds;
+  const auto add = [&](std::string_view prefix) {
+    std::string bound(prefix);
+    bounds.insert(bound);
+    ++bound.back();
+    bounds.insert(bound);
+  };
+  add(keys::kAll);
+  add(keys::kHeaders);
+  add(keys::kDictionaries);
+  for (const auto& [prefix, stage] : kStages) add(prefix);
+  std::vector<KeySpan> spans;
+  for (auto end = std::next(bounds.begin()); end != bounds.end(); ++end) {
+    spans.push_back({*std::prev(end), *end});
+  }
+  std::ranges::sort(spans, {}, [](const KeySpan& span) {
+    return std::pair(RestoreStage(span.begin), span.begin);
+  });
+  return spans;
 }
 
 // An issuer may be there both open and closed. Then the later watermark stands.
@@ -101,10 +146,10 @@ Task<> PutEntries(MetaStore& meta, const RestoreStep& step, MetaTransaction::Con
 }
 
 // A few at a time, since together they may be as large as all the metadata.
-Task<> DeletePieces(MetaStore& meta) {
+Task<> DeletePieces(MetaStore& meta, std::string prefix) {
   constexpr size_t kPiecesAtOnce = 16;
   while (true) {
-    std::vector<MetaEntry> some = co_await meta.ListFirst(keys::Of(keys::kPieces), kPiecesAtOnce);
+    std::vector<MetaEntry> some = co_await meta.ListFirst(prefix, kPiecesAtOnce);
     if (some.empty()) co_return;
     co_await DeleteEntries(meta, std::move(some));
   }
@@ -134,6 +179,24 @@ BackupEntries BackupOf(MetaListing catalog) {
   return entries;
 }
 
+Task<BackupPage> ListForBackup(MetaStore& meta, int64_t revision, std::string from, size_t bytes) {
+  std::vector<KeySpan> spans = SpansByStage();
+  if (!from.empty()) {
+    const auto has_it = [&](const KeySpan& span) { return span.begin <= from && from < span.end; };
+    spans.erase(spans.begin(), std::ranges::find_if(spans, has_it));
+    if (spans.empty()) throw Error(ErrorKind::kInvalid, "no page of a backup begins there");
+    spans.front().begin = from;
+  }
+  BackupPage page{.listing = co_await meta.ListSpans(spans, revision, bytes)};
+  // The issuers are on one page, since two of them may become one entry.
+  if (!spans.empty() && RestoreStage(spans.front().begin) == kIssuersStage) {
+    MetaListing rest = co_await meta.ListSpans(spans, page.listing.revision, SIZE_MAX);
+    std::ranges::move(rest.entries, std::back_inserter(page.listing.entries));
+  }
+  if (!spans.empty()) page.next = spans.front().begin;
+  co_return page;
+}
+
 Task<bool> Restore(MetaStore& meta, RestoreStep step) {
   CheckName("backup", step.backup);
   for (const MetaTransaction::Put& entry : step.entries) {
@@ -146,7 +209,7 @@ Task<bool> Restore(MetaStore& meta, RestoreStep step) {
   if (!under_way) co_return false;
   co_await PutEntries(meta, step, *under_way);
   if (!step.last) co_return true;
-  co_await DeletePieces(meta);
+  co_await DeletePieces(meta, keys::Of(keys::kPieces));
   MetaTransaction end = std::move(step.note);
   end.conditions.push_back(*under_way);
   end.puts.push_back({keys::Of(keys::kFreed), ""});
@@ -160,11 +223,16 @@ Task<std::string> JoinPieces(MetaStore& meta, std::string key, uint64_t count) {
   const MetaListing pieces = co_await meta.List(keys::Under(keys::kPieces, key), 0);
   std::string value;
   for (const MetaEntry& piece : pieces.entries) value += piece.value;
-  // They are deleted at the end of the restore, and by then the entry is in its own way.
-  if (pieces.entries.size() != count && !co_await meta.Get(key)) {
+  // The value is not needed if the entry has been stored before.
+  if (pieces.entries.size() != count && !co_await meta.Get(key) &&
+      !co_await meta.Get(keys::Of(keys::kRestoredWhole))) {
     throw Error(ErrorKind::kConflict, "pieces of {} are missing; run the restore again", key);
   }
   co_return value;
+}
+
+Task<> DropPieces(MetaStore& meta, std::string key) {
+  if (co_await meta.Get(key)) co_await DeletePieces(meta, keys::Under(keys::kPieces, key));
 }
 
 }  // namespace eshuf

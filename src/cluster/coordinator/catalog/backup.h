@@ -16,6 +16,15 @@ using BackupEntries = std::vector<MetaTransaction::Put>;
 // what keeps data alive comes before what lets it be deleted. Throws kConflict during a restore.
 BackupEntries BackupOf(MetaListing catalog);
 
+struct BackupPage {
+  MetaListing listing;  // BackupOf gives the pages' entries, which end to end are the backup's.
+  std::string next;     // The key at which the next page begins. Empty after the last.
+};
+
+// About so many bytes of the catalog as of `revision`, or of now if that is 0. The first page has
+// an empty `from`.
+Task<BackupPage> ListForBackup(MetaStore& meta, int64_t revision, std::string from, size_t bytes);
+
 // The next entries of a backup. They may also be pieces of a value, under keys::kPieces.
 struct RestoreStep {
   std::string backup;  // Its checksum.
@@ -35,5 +44,8 @@ Task<bool> Restore(MetaStore& meta, RestoreStep step);
 
 // The `count` pieces that were restored for this key, end to end.
 Task<std::string> JoinPieces(MetaStore& meta, std::string key, uint64_t count);
+
+// If the key has been restored, so that etcd never needs room for all the metadata twice.
+Task<> DropPieces(MetaStore& meta, std::string key);
 
 }  // namespace eshuf

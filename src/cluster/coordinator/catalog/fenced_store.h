@@ -38,6 +38,10 @@ class FencedStore final : public MetaStore {
   Task<std::vector<MetaEntry>> ListFirst(std::string prefix, size_t limit) override {
     return store_->ListFirst(std::move(prefix), limit);
   }
+  Task<MetaListing> ListSpans(std::vector<KeySpan>& spans, int64_t revision,
+                              size_t bytes) override {
+    return store_->ListSpans(spans, revision, bytes);
+  }
   Task<std::vector<MetaMember>> Members() override { return store_->Members(); }
   Task<int64_t> GrantLease(Duration time_to_live) override {
     return store_->GrantLease(time_to_live);

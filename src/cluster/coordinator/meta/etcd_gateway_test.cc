@@ -108,7 +108,8 @@ TEST(EtcdPages, AListingOfAllAndTheMembersComparisonGetPastWideValues) {
   TaskGroup serving(*host);
   serving.Spawn(ServeHttp(*host, *listener, AnswerOnlySmallPages, {}));
   EtcdMetaStore meta(gateway);
-  EXPECT_EQ(host->Run(meta.List("catalog/", 0)).entries.size(), 1);
+  std::vector<KeySpan> all = {{"catalog/", "catalog0"}};
+  EXPECT_EQ(host->Run(meta.ListSpans(all, 0, SIZE_MAX)).entries.size(), 1);
   EXPECT_TRUE(host->Run(EtcdMembersAgree(gateway)));
 }
 

@@ -18,6 +18,9 @@ using nlohmann::json;
 // this key, where a majority can be asked for it.
 constexpr std::string_view kReceiptKey("\0", 1);
 
+// Its entries may have 1 MiB each. Pages grow from there if they do not.
+constexpr size_t kFirstOfASpan = 16;
+
 json PutOf(std::string_view key, std::string_view value, int64_t lease = 0) {
   return {{"request_put", {{"key", Base64(key)}, {"value", Base64(value)}, {"lease", lease}}}};
 }
@@ -55,14 +58,11 @@ Task<MetaGlimpse> EtcdMetaStore::Glimpse(std::string prefix) {
 }
 
 Task<MetaListing> EtcdMetaStore::List(std::string prefix, int64_t changed_after) {
-  // Only such a listing, as for a backup, has the headers of all tables. The others fail sooner.
-  const bool is_of_all_kinds = std::ranges::count(prefix, '/') < 2;
   KeyRange range = KeyRange::Under(std::move(prefix));
   range.changed_after = changed_after;
   MetaListing listing;
   for (bool more = true; more;) {
-    MetaPage page = co_await (is_of_all_kinds ? etcd_->ReadWideKeys(range, listing.revision)
-                                              : etcd_->ReadKeys(range, listing.revision));
+    MetaPage page = co_await etcd_->ReadKeys(range, listing.revision);
     listing.revision = page.revision;
     more = range.TurnPage(page);
     std::ranges::move(page.entries, std::back_inserter(listing.entries));
@@ -75,6 +75,25 @@ Task<std::vector<MetaEntry>> EtcdMetaStore::ListFirst(std::string prefix, size_t
   KeyRange range = KeyRange::Under(std::move(prefix));
   range.limit = limit;
   co_return (co_await etcd_->ReadKeys(range)).entries;
+}
+
+Task<MetaListing> EtcdMetaStore::ListSpans(std::vector<KeySpan>& spans, int64_t revision,
+                                           size_t bytes) {
+  MetaListing listing{.revision = revision};
+  for (size_t listed_bytes = 0; !spans.empty(); spans.erase(spans.begin())) {
+    KeyRange range{.begin = spans.front().begin, .end = spans.front().end, .limit = kFirstOfASpan};
+    for (bool more = true; more; spans.front().begin = range.begin) {
+      if (listed_bytes >= bytes) co_return listing;
+      MetaPage page = co_await etcd_->ReadWideKeys(range, listing.revision);
+      listing.revision = page.revision;
+      more = range.TurnPage(page);
+      for (MetaEntry& entry : page.entries) {
+        listed_bytes += entry.key.size() + entry.value.size();
+        listing.entries.push_back(std::move(entry));
+      }
+    }
+  }
+  co_return listing;
 }
 
 Task<std::vector<MetaMember>> EtcdMetaStore::Members() { return etcd_->Survey(); }

@@ -21,6 +21,7 @@ class EtcdMetaStore final : public MetaStore {
   Task<MetaListing> List(std::string prefix, int64_t changed_after) override;
   Task<MetaGlimpse> Glimpse(std::string prefix) override;
   Task<std::vector<MetaEntry>> ListFirst(std::string prefix, size_t limit) override;
+  Task<MetaListing> ListSpans(std::vector<KeySpan>& spans, int64_t revision, size_t bytes) override;
   Task<std::vector<MetaMember>> Members() override;
   Task<std::optional<int64_t>> Commit(MetaTransaction transaction) override;
   Task<int64_t> GrantLease(Duration time_to_live) override;

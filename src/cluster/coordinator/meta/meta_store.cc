@@ -39,6 +39,22 @@ Task<std::vector<MetaEntry>> MetaStore::ListFirst(std::string prefix, size_t lim
   co_return std::move(listing.entries);
 }
 
+Task<MetaListing> MetaStore::ListSpans(std::vector<KeySpan>& spans, int64_t revision,
+                                       size_t /*bytes*/) {
+  const MetaListing all = co_await List("", 0);
+  if (revision != 0 && revision != all.revision) {
+    throw Error(ErrorKind::kConflict, "the store no longer has revision {}", revision);
+  }
+  MetaListing listing{.revision = all.revision};
+  const auto find = [&](const std::string& key) {
+    return std::ranges::lower_bound(all.entries, key, {}, &MetaEntry::key);
+  };
+  for (const auto& [begin, end] : std::exchange(spans, {})) {
+    listing.entries.insert(listing.entries.end(), find(begin), find(end));
+  }
+  co_return listing;
+}
+
 Task<std::vector<MetaMember>> MetaStore::Members() {
   const bool answers = (co_await Try(Get("any"))).ok();
   co_return std::vector<MetaMember>{{.address = "memory", .version = "1", .votes = answers}};

@@ -26,6 +26,12 @@ struct MetaListing {
   int64_t revision = 0;            // Of the store, at the one moment that the entries show.
 };
 
+// The keys from `begin` up to, but not including, `end`.
+struct KeySpan {
+  std::string begin;
+  std::string end;
+};
+
 struct MetaGlimpse {
   uint64_t count = 0;
   std::optional<MetaEntry> first;
@@ -83,6 +89,10 @@ class MetaStore {
 
   // The first `limit` entries of List.
   virtual Task<std::vector<MetaEntry>> ListFirst(std::string prefix, size_t limit);
+
+  // Lists the spans in their order as of `revision`, or of now if that is 0, and takes what it has
+  // listed off them. A store that keeps its history stops once it has about so many bytes.
+  virtual Task<MetaListing> ListSpans(std::vector<KeySpan>& spans, int64_t revision, size_t bytes);
 
   // It never throws, and takes at most a few seconds.
   virtual Task<std::vector<MetaMember>> Members();
