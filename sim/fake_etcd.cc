@@ -27,6 +27,7 @@ Task<MetaPage> Answer(FakeEtcd& etcd, Question& question, size_t member, int64_t
       const bool wanted = changed_after
                               ? entry.key.starts_with(key) && entry.revision > *changed_after
                               : entry.key == key;
+      if (changed_after && entry.key.starts_with(key)) ++answer.count;
       if (wanted) answer.entries.push_back(entry);
     }
   } else if (changed_after) {
@@ -37,8 +38,8 @@ Task<MetaPage> Answer(FakeEtcd& etcd, Question& question, size_t member, int64_t
   }
   if (revision > answer.revision) throw Error(ErrorKind::kConflict, "etcd: a future revision");
   if (revision != 0) co_return answers.at(revision);
-  co_return question.answers[answer.revision] = {.entries = std::move(answer.entries),
-                                                 .revision = answer.revision};
+  co_return question.answers[answer.revision] = {
+      .entries = std::move(answer.entries), .count = answer.count, .revision = answer.revision};
 }
 
 Task<std::optional<int64_t>> Apply(FakeEtcd& etcd, MetaTransaction transaction) {
@@ -91,7 +92,8 @@ Task<MetaListing> FakeEtcdClient::Read(std::string key, std::optional<int64_t> c
   MetaPage page = co_await reads_.Run([&](size_t member, int64_t revision) {
     return Call(Answer(*etcd_, question, member, revision));
   });
-  co_return MetaListing{.entries = std::move(page.entries), .revision = page.revision};
+  co_return MetaListing{
+      .entries = std::move(page.entries), .revision = page.revision, .count = page.count};
 }
 
 Task<std::optional<MetaEntry>> FakeEtcdClient::Get(std::string key) {

@@ -31,6 +31,8 @@ namespace {
 // It must fit twice into one transaction of etcd.
 constexpr size_t kHeaderBytesMax = 450'000;
 
+constexpr size_t kHoldersShownMax = 20;
+
 struct Arguments {
   std::string name;
   std::vector<std::string> inputs;
@@ -170,12 +172,18 @@ Task<nlohmann::json> Remove(ApiClient& api, const Arguments& arguments) {
 void ShowRemoved(const nlohmann::json& removed) {
   fmt::print("Removed {}\n", TextAt(removed, "name"));
   std::vector<std::vector<std::string>> rows = {{"JOB", "TEAM", "SEED", "EPOCH", "STATE"}};
-  for (const nlohmann::json& job : removed.value("held_by", nlohmann::json::array())) {
+  const nlohmann::json holders = removed.value("held_by", nlohmann::json::array());
+  for (const nlohmann::json& job : holders) {
+    if (rows.size() > kHoldersShownMax) break;
     rows.push_back({job["job"], job["team"], job["seed"], TextAt(job, "epoch"), job["state"]});
   }
-  if (rows.size() > 1) {
+  if (!holders.empty()) {
     fmt::print("These epochs hold its records until `eshuf rm` removes them:\n");
     PrintTable(rows);
+  }
+  if (holders.size() > kHoldersShownMax) {
+    fmt::print("and {} more, which `eshuf jobs --dataset {} --limit {}` lists\n",
+               holders.size() - kHoldersShownMax, TextAt(removed, "id"), holders.size());
   }
   if (const int others = removed.value("held_by_others", 0); others != 0) {
     fmt::print(

@@ -64,10 +64,10 @@ Task<HttpResponse> Get(Catalog& catalog, const ApiCall& call) {
 }
 
 // The jobs that have the dataset's records, or will. Those that the caller may not see are counted.
-Task<nlohmann::json> DescribeHolders(Jobs& jobs, const Principal& caller, OwnerId dataset) {
+Task<nlohmann::json> DescribeHolders(Catalog& catalog, const Principal& caller, OwnerId dataset) {
   nlohmann::json seen = nlohmann::json::array();
   size_t others = 0;
-  for (const StoredJob& job : co_await jobs.List("")) {
+  for (const auto& [key, job] : *co_await catalog.all_jobs.Read()) {
     if (IsAborted(job.record) ||
         std::ranges::count(job->datasets(), dataset, &pb::JobRecord::Input::id) == 0) {
       continue;
@@ -89,7 +89,7 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
   Catalog& catalog = coordinator.catalog;
   if (auto earlier = co_await EarlierAnswer(catalog.meta, call)) {
     const OwnerId id(StoredId(earlier->at("id").get<std::string>()));
-    earlier->update(co_await DescribeHolders(catalog.jobs, call.caller, id));
+    earlier->update(co_await DescribeHolders(catalog, call.caller, id));
     (void)co_await Try(ExchangeRevocations(coordinator));
     co_return JsonResponse(*earlier);
   }
@@ -97,7 +97,7 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
     const StoredDataset dataset = co_await catalog.datasets.Find(call.caller, call.arguments[0]);
     call.caller.MustOwn(dataset.record);
     const nlohmann::json holders =
-        co_await DescribeHolders(catalog.jobs, call.caller, OwnerId(dataset->id()));
+        co_await DescribeHolders(catalog, call.caller, OwnerId(dataset->id()));
     const Event event = DatasetEvent(call.actor(), dataset.record, "removed");
     nlohmann::json answer{
         {"name", call.arguments[0]}, {"id", IdText(dataset->id())}, {"removed", true}};

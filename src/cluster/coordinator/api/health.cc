@@ -174,7 +174,7 @@ class Look {
 
   Task<> Teams() {
     Catalog& catalog = coordinator_->catalog;
-    std::map<std::string, Usage> usages = co_await MeasureUsageOfAll(catalog.meta);
+    std::map<std::string, Usage> usages = co_await MeasureUsageOfAll(catalog);
     std::map<std::string, uint64_t> quotas{{std::string(kAdminTeam), 0}};
     for (const StoredTeam& team : co_await catalog.teams.List())
       quotas[team->name()] = team->stored_bytes_max();
@@ -197,9 +197,10 @@ class Look {
 
   // Every team sees the problems, so they name no dataset.
   Task<> Withheld() {
-    const Principal admin{.admin = true};
-    const auto datasets = co_await coordinator_->catalog.datasets.List(admin);
-    const auto is_withheld = [](const StoredDataset& dataset) { return dataset->withheld(); };
+    const auto& datasets = *co_await coordinator_->catalog.all_datasets.Read();
+    const auto is_withheld = [](const auto& one) {
+      return one.second->withheld() && one.second->state() != pb::DatasetRecord::REMOVED;
+    };
     if (const auto count = std::ranges::count_if(datasets, is_withheld); count > 0) {
       Problem(
           "datasets that were removed and have come back with older metadata: {}. `eshuf dataset "

@@ -177,7 +177,7 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
   const std::string& own = call.caller.team.name();
   std::map<std::string, Usage> usages;
   if (call.caller.admin) {
-    usages = co_await MeasureUsageOfAll(meta);
+    usages = co_await MeasureUsageOfAll(coordinator.catalog);
   } else {
     usages[own] = co_await MeasureUsage(meta, own);
   }

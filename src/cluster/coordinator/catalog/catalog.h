@@ -9,6 +9,7 @@
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/loads.h"
 #include "cluster/coordinator/catalog/owners.h"
+#include "cluster/coordinator/catalog/record_table.h"
 #include "cluster/coordinator/catalog/teams.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/io/host.h"
@@ -26,7 +27,9 @@ struct Catalog {
         datasets(host, meta, owners),
         loads(host, meta),
         jobs(meta, owners, events),
-        teams(meta) {}
+        teams(meta),
+        all_datasets(meta, keys::kDatasets),
+        all_jobs(meta, keys::kJobs) {}
 
   // Throws kUnavailable unless the store has a quorum.
   Task<> Ping() const { co_await meta.Get(keys::Of(keys::kFreed)); }
@@ -41,6 +44,8 @@ struct Catalog {
   Loads loads;
   Jobs jobs;
   Teams teams;
+  RecordTable<pb::DatasetRecord> all_datasets;
+  RecordTable<pb::JobRecord> all_jobs;
 };
 
 }  // namespace eshuf

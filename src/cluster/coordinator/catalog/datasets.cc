@@ -8,6 +8,7 @@
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
+#include "cluster/coordinator/catalog/record_table.h"
 #include "cluster/coordinator/catalog/withheld.h"
 #include "cluster/protocol/load_timing.h"
 #include "runtime/base/bytes.h"
@@ -388,12 +389,13 @@ Task<bool> Datasets::Unname(StoredDataset dataset, MetaTransaction transaction) 
 Task<> Datasets::Release(OwnerId id) {
   const auto dataset = co_await ReadRecord<Record>(*meta_, RecordKey(id));
   if (!dataset || dataset->record.state() != Record::REMOVED) co_return;
-  if (!(co_await meta_->List(keys::Under(keys::kUses, id), 0)).entries.empty()) co_return;
+  if ((co_await meta_->Glimpse(keys::Under(keys::kUses, id))).count > 0) co_return;
   MetaListing parts = co_await meta_->List(keys::Under(keys::kParts, id), 0);
   co_await DeleteEntries(*meta_, std::move(parts.entries));
   MetaTransaction transaction{
       .conditions = {{RecordKey(id), dataset->revision}},
-      .deletes = {RecordKey(id), keys::Of(keys::kRemoved, id), keys::Of(keys::kHeaders, id)}};
+      .deletes = {keys::Of(keys::kRemoved, id), keys::Of(keys::kHeaders, id)}};
+  AddDeletion(RecordKey(id), id, transaction);
   Owners::Finish(id, transaction);
   co_await meta_->Commit(std::move(transaction));
 }

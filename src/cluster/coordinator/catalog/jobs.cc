@@ -9,6 +9,7 @@
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/catalog/record_table.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
@@ -263,9 +264,10 @@ Task<bool> Jobs::Replace(StoredJob changed, MetaTransaction note) {
 Task<bool> Jobs::Remove(StoredJob job, Actor by, std::string why) {
   MetaTransaction transaction{
       .conditions = {{RecordKey(job.record), job.revision}},
-      .deletes = {RecordKey(job.record), keys::Of(keys::kJobTeams, job->id()),
-                  keys::Of(keys::kActive, job->id()), keys::Of(keys::kExpiries, job->id())}};
+      .deletes = {keys::Of(keys::kJobTeams, job->id()), keys::Of(keys::kActive, job->id()),
+                  keys::Of(keys::kExpiries, job->id())}};
   transaction.puts = SetGrants(job.record, {}, 0).puts;
+  AddDeletion(RecordKey(job.record), job->id(), transaction);
   if (!IsAborted(job.record)) AddEndOfRequest(job.record, transaction);
   if (!IsAborted(job.record) || job->keeps_blobs()) AddLettingGo(job.record, transaction);
   transaction =

@@ -56,6 +56,7 @@ inline constexpr std::string_view kRestoreTime = "restore/time";  // Of that end
 inline constexpr std::string_view kRestoredWhole = "restore/whole";  // It takes no more entries
 inline constexpr std::string_view kPieces = "restore/piece/";  // KEY/INDEX: part of a wide value
 inline constexpr std::string_view kBackups = "backup/";        // RANDOM, while a long one is taken
+inline constexpr std::string_view kDeleted = "deleted/";       // SLOT: the key of a deleted record
 inline constexpr std::string_view kAttempts = "attempt/";      // TEAM/REQUEST: its latest attempt
 
 inline std::string Of(std::string_view prefix, std::string_view name = "") {

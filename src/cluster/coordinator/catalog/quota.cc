@@ -5,7 +5,9 @@
 #include <set>
 #include <sstream>
 #include <utility>
+#include <vector>
 
+#include "cluster/coordinator/catalog/catalog.h"
 #include "cluster/coordinator/catalog/jobs.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/loads.h"
@@ -35,39 +37,47 @@ Task<pb::PartTally> TallyParts(MetaStore& meta, pb::DatasetRecord upload) {
 
 namespace {
 
-// Of one team, or of all if `team` is empty.
-Task<std::map<std::string, Usage>> Measure(MetaStore& meta, std::string team) {
-  std::map<std::string, Usage> usages;
-  const auto datasets = co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets));
-  std::map<uint64_t, uint64_t> removed;  // By id: the bytes of those that only jobs keep.
-  for (const auto& dataset : datasets) {
-    if (dataset->state() == pb::DatasetRecord::REMOVED) {
-      removed[dataset->id()] = StoredBytes(dataset->contents());
-      continue;
-    }
-    if (!team.empty() && dataset->team() != team) continue;
-    Usage& usage = usages[dataset->team()];
-    if (dataset->state() == pb::DatasetRecord::UPLOADING) {
-      usage.stored_bytes += (co_await TallyParts(meta, dataset.record)).stored_bytes();
+// Adds up teams' usage: first that of the datasets, and then that of the jobs.
+class UsageSum {
+ public:
+  void Add(const pb::DatasetRecord& dataset) {
+    if (dataset.state() == pb::DatasetRecord::REMOVED) {
+      removed_[dataset.id()] = StoredBytes(dataset.contents());
+    } else if (dataset.state() == pb::DatasetRecord::UPLOADING) {
+      uploads_.push_back(dataset);
     } else {
-      usage.stored_bytes += StoredBytes(dataset->contents());
+      usages_[dataset.team()].stored_bytes += StoredBytes(dataset.contents());
     }
   }
-  const std::string prefix = team.empty() ? keys::Of(keys::kJobs) : keys::Under(keys::kJobs, team);
-  std::set<std::pair<std::string, uint64_t>> kept;  // Team and dataset.
-  for (const StoredJob& job : co_await ListRecords<pb::JobRecord>(meta, prefix)) {
-    Usage& usage = usages[job->team()];
-    if (IsActive(job.record)) ++usage.jobs;
-    if (IsAborted(job.record)) continue;
-    usage.stored_bytes += job->bytes();
-    for (const pb::JobRecord::Input& input : job->datasets()) {
-      if (removed.contains(input.id()) && kept.emplace(job->team(), input.id()).second) {
-        usage.stored_bytes += removed[input.id()];
+
+  void Add(const pb::JobRecord& job) {
+    Usage& usage = usages_[job.team()];
+    if (IsActive(job)) ++usage.jobs;
+    if (IsAborted(job)) return;
+    usage.stored_bytes += job.bytes();
+    for (const pb::JobRecord::Input& input : job.datasets()) {
+      if (removed_.contains(input.id()) && kept_.emplace(job.team(), input.id()).second) {
+        usage.stored_bytes += removed_[input.id()];
       }
     }
   }
-  co_return usages;
-}
+
+  // With the parts of the uploads of one team, or of all if `team` is empty.
+  Task<std::map<std::string, Usage>> Total(MetaStore& meta, std::string team) {
+    for (const pb::DatasetRecord& upload : uploads_) {
+      if (!team.empty() && upload.team() != team) continue;
+      const pb::PartTally tally = co_await TallyParts(meta, upload);
+      usages_[upload.team()].stored_bytes += tally.stored_bytes();
+    }
+    co_return std::move(usages_);
+  }
+
+ private:
+  std::map<std::string, Usage> usages_;
+  std::vector<pb::DatasetRecord> uploads_;
+  std::map<uint64_t, uint64_t> removed_;  // By id: the bytes of those that only jobs keep.
+  std::set<std::pair<std::string, uint64_t>> kept_;  // Team and dataset.
+};
 
 std::optional<Error> Refusal(const pb::TeamRecord& team, Usage usage, Usage more) {
   if (team.stored_bytes_max() != 0 &&
@@ -104,10 +114,23 @@ MetaTransaction Guard(const MetaEntry& last_growth, std::string note) {
 }  // namespace
 
 Task<Usage> MeasureUsage(MetaStore& meta, std::string team) {
-  co_return (co_await Measure(meta, team))[team];
+  UsageSum sum;
+  for (const auto& one : co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets))) {
+    sum.Add(one.record);
+  }
+  for (const auto& one :
+       co_await ListRecords<pb::JobRecord>(meta, keys::Under(keys::kJobs, team))) {
+    sum.Add(one.record);
+  }
+  co_return (co_await sum.Total(meta, team))[team];
 }
 
-Task<std::map<std::string, Usage>> MeasureUsageOfAll(MetaStore& meta) { return Measure(meta, ""); }
+Task<std::map<std::string, Usage>> MeasureUsageOfAll(Catalog& catalog) {
+  UsageSum sum;
+  for (const auto& [key, dataset] : *co_await catalog.all_datasets.Read()) sum.Add(dataset.record);
+  for (const auto& [key, job] : *co_await catalog.all_jobs.Read()) sum.Add(job.record);
+  co_return co_await sum.Total(catalog.meta, "");
+}
 
 Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more) {
   if (!HasQuota(team)) co_return Allowance{};
@@ -152,6 +175,15 @@ Task<MetaTransaction> CheckQuotaForJob(MetaStore& meta, pb::TeamRecord team, Usa
   co_return Guard(last_growth,
                   fmt::format("{} {} {}", unix_seconds, usage.stored_bytes + more.stored_bytes,
                               usage.jobs + more.jobs));
+}
+
+Task<MetaTransaction> CheckQuotaForCommit(MetaStore& meta, std::string team,
+                                          uint64_t estimated_bytes, uint64_t bytes) {
+  if (bytes <= estimated_bytes) co_return MetaTransaction();
+  const auto limits = co_await ReadRecord<pb::TeamRecord>(meta, keys::Of(keys::kTeams, team));
+  if (!limits) co_return MetaTransaction();
+  const Usage more{.stored_bytes = bytes - estimated_bytes};
+  co_return (co_await CheckQuota(meta, limits->record, more)).guard;
 }
 
 }  // namespace eshuf

@@ -10,6 +10,8 @@
 
 namespace eshuf {
 
+struct Catalog;
+
 struct Usage {
   uint64_t stored_bytes = 0;  // Of datasets, recorded parts, and epochs that are made or to be.
   uint64_t jobs = 0;          // Queued or running.
@@ -29,7 +31,7 @@ void AddToTally(const pb::PartRecord& part, pb::PartTally& tally);
 Task<pb::PartTally> TallyParts(MetaStore& meta, pb::DatasetRecord upload);
 
 Task<Usage> MeasureUsage(MetaStore& meta, std::string team);
-Task<std::map<std::string, Usage>> MeasureUsageOfAll(MetaStore& meta);
+Task<std::map<std::string, Usage>> MeasureUsageOfAll(Catalog& catalog);
 
 // Throws kExhausted if the team has no room for `more`. A team without quotas costs nothing.
 Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more);
@@ -39,6 +41,11 @@ Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more);
 // time.
 Task<MetaTransaction> CheckQuotaForJob(MetaStore& meta, pb::TeamRecord team, Usage more,
                                        int64_t unix_seconds);
+
+// For the write that commits a mixture, which has counted as its estimate until then. Throws
+// kExhausted if the team has no room for what it has beyond that.
+Task<MetaTransaction> CheckQuotaForCommit(MetaStore& meta, std::string team,
+                                          uint64_t estimated_bytes, uint64_t bytes);
 
 inline bool HasQuota(const pb::TeamRecord& team) {
   return team.stored_bytes_max() != 0 || team.jobs_max() != 0;

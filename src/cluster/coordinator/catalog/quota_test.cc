@@ -6,24 +6,13 @@
 #include <string>
 #include <utility>
 
+#include "cluster/coordinator/catalog/catalog.h"
+#include "cluster/coordinator/catalog/counting_store.h"
 #include "cluster/coordinator/catalog/keys.h"
-#include "cluster/coordinator/meta/memory_meta_store.h"
 #include "runtime/io/real_host.h"
 
 namespace eshuf {
 namespace {
-
-class CountingStore : public MemoryMetaStore {
- public:
-  using MemoryMetaStore::MemoryMetaStore;
-
-  Task<MetaListing> List(std::string prefix, int64_t changed_after) override {
-    ++listings;
-    return MemoryMetaStore::List(std::move(prefix), changed_after);
-  }
-
-  int listings = 0;
-};
 
 class Quota : public testing::Test {
  protected:
@@ -63,7 +52,8 @@ TEST_F(Quota, AllTeamsAreMeasuredInAsFewReadsAsOne) {
   store_.listings = 0;
   host_->Run(MeasureUsage(store_, "t7"));
   const int for_one = std::exchange(store_.listings, 0);
-  const auto usages = host_->Run(MeasureUsageOfAll(store_));
+  Catalog catalog(*host_, store_);
+  const auto usages = host_->Run(MeasureUsageOfAll(catalog));
   EXPECT_EQ(store_.listings, for_one);
   EXPECT_EQ(usages.size(), 50);
   EXPECT_EQ(usages.at("t7").stored_bytes, 10);

@@ -7,9 +7,9 @@
 #include <string>
 #include <utility>
 
+#include "cluster/coordinator/catalog/counting_store.h"
 #include "cluster/coordinator/catalog/teams.h"
 #include "cluster/coordinator/catalog/tokens.h"
-#include "cluster/coordinator/meta/memory_meta_store.h"
 #include "runtime/io/real_host.h"
 
 namespace eshuf {
@@ -18,19 +18,6 @@ namespace {
 using testing::IsEmpty;
 using testing::Key;
 using testing::UnorderedElementsAre;
-
-class CountingStore final : public MemoryMetaStore {
- public:
-  using MemoryMetaStore::MemoryMetaStore;
-
-  Task<MetaListing> List(std::string prefix, int64_t changed_after) override {
-    MetaListing listing = co_await MemoryMetaStore::List(std::move(prefix), changed_after);
-    listed += listing.entries.size();
-    co_return listing;
-  }
-
-  size_t listed = 0;
-};
 
 class TokenTableTest : public testing::Test {
  protected:
@@ -53,10 +40,10 @@ class TokenTableTest : public testing::Test {
 TEST_F(TokenTableTest, ARevocationCostsTheSameHoweverManyCameBefore) {
   Add("kept");
   for (int i = 0; i < 500; ++i) Revoke(std::to_string(i));
-  store_.listed = 0;
+  store_.entries_listed = 0;
   Add("stolen");
   Revoke("stolen");
-  EXPECT_EQ(store_.listed, 4);
+  EXPECT_EQ(store_.entries_listed, 4);
   EXPECT_EQ(table_.revoked().size(), 501);
   EXPECT_THAT(table_.Unrevoked(), UnorderedElementsAre(Key(HashOfToken("kept"))));
 }

@@ -25,7 +25,8 @@ Task<size_t> LossWatch::CountForgotten(CoordinatorContext& coordinator) {
     workers_ = workers;
     asked_ = coordinator.host.Now();
   }
-  const Census census = co_await catalog.owners.TakeCensus();
+  // Without a restore, each live owner is below its issuer's watermark, so those need no listing.
+  const Census census(co_await catalog.meta.List(keys::Of(keys::kIssuers), 0));
   co_return std::ranges::count_if(held_, [&](OwnerId id) { return census.IsOrphan(id); });
 }
 

@@ -162,7 +162,7 @@ class Rounds {
              {is_loading ? -last_part : last_part, Lane::kLargeDataset});
       }
     }
-    for (const StoredJob& job : co_await coordinator_->catalog.jobs.List("")) {
+    for (const auto& [key, job] : *co_await coordinator_->catalog.all_jobs.Read()) {
       if (NoteJob(job)) gone.erase({Holding::kEpoch, OwnerId(job->id())});
     }
     for (const Holding holding : gone) agenda_->Drop(holding);

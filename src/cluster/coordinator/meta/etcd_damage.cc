@@ -12,7 +12,10 @@ namespace {
 
 constexpr Duration kRemovalPeriod = 200ms;
 constexpr Duration kComparisonPeriod = 10s;
-constexpr int kRestForEachComparison = 100;  // So that a large store is not kept busy.
+
+// So that a large store is not kept busy: about a hundred times what they cost a member.
+constexpr Duration kRestForEachKey = 4ms;
+constexpr Duration kRestForEachByte = 2us;
 
 // A deposed leader answers with old data only for a moment.
 constexpr Duration kStaleAtMost = 2s;
@@ -39,22 +42,27 @@ Task<> FindThoseThatStandStill(EtcdGateway& etcd) {
 }
 
 // Each page is compared at a revision of its own, since all of them may outlast the history.
-Task<> CompareMembers(EtcdGateway& etcd) {
+// Returns for how long to rest afterwards.
+Task<Duration> CompareMembers(EtcdGateway& etcd) {
+  Duration rest{};
   for (KeyRange range = KeyRange::Under("");;) {
     const int64_t now = (co_await etcd.ReadKeys({.begin = "any"})).revision;
-    if (!range.TurnPage(co_await etcd.ReadWideKeys(range, now, true))) co_return;
+    const MetaPage page = co_await etcd.ReadWideKeys(range, now, true);
+    for (const MetaEntry& entry : page.entries) {
+      rest += kRestForEachKey + (kRestForEachByte * std::ssize(entry.value));
+    }
+    if (!range.TurnPage(page)) co_return std::max(kComparisonPeriod, rest);
   }
 }
 
 Task<> KeepComparing(Host& host, EtcdGateway& etcd) {
-  while (true) {
+  for (Instant due = host.Now();;) {
     co_await FindThoseThatStandStill(etcd);
-    const Instant began = host.Now();
-    const bool done = (co_await Try(CompareMembers(etcd))).ok();
-    // Most of a short one may have been spent waiting for a quorum.
-    const Duration busy = host.Now() - began - kComparisonPeriod / 2;
-    co_await host.Sleep(done ? std::max(kComparisonPeriod, kRestForEachComparison * busy)
-                             : kComparisonPeriod / 2);
+    if (host.Now() >= due) {
+      Result<Duration> rest = co_await Try(CompareMembers(etcd));
+      if (rest.ok()) due = host.Now() + rest.value();
+    }
+    co_await host.Sleep(host.Now() >= due ? kComparisonPeriod / 2 : kComparisonPeriod);
   }
 }
 
@@ -76,7 +84,7 @@ Task<> KeepRemoving(Host& host, EtcdGateway& etcd) {
 Task<bool> EtcdMembersAgree(EtcdGateway& etcd) {
   const uint64_t before = etcd.reads().disagreements();
   co_await FindThoseThatStandStill(etcd);
-  Result<> compared = co_await Try(CompareMembers(etcd));
+  Result<Duration> compared = co_await Try(CompareMembers(etcd));
   if (etcd.reads().disagreements() != before) co_return false;
   compared.ThrowIfFailed();
   co_return true;

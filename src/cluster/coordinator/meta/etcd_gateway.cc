@@ -43,6 +43,31 @@ ErrorKind KindOfGrpcCode(int code) {
 // A linearizable read that gives no key.
 json QuorumProbe() { return {{"key", "AA=="}, {"count_only", true}}; }
 
+json RequestFor(const KeyRange& range, int64_t revision) {
+  return {{"key", Base64(range.begin)},
+          {"range_end", Base64(range.end)},
+          {"limit", range.limit},
+          {"revision", revision},
+          {"min_mod_revision", range.changed_after == 0 ? 0 : range.changed_after + 1}};
+}
+
+// A transaction that only reads is as linearizable as a read, and writes nothing to the log.
+json RequestFor(const std::set<std::string>& keys, int64_t revision) {
+  json reads = json::array();
+  for (const std::string& key : keys) {
+    reads.push_back({{"request_range", {{"key", Base64(key)}, {"revision", revision}}}});
+  }
+  return {{"success", std::move(reads)}};
+}
+
+void AddEntries(json& reply, MetaPage& page) {
+  for (const json& pair : reply["kvs"]) {
+    page.entries.push_back({.key = FromBase64(pair.value("key", "")),
+                            .value = FromBase64(pair.value("value", "")),
+                            .revision = EtcdNumber(pair, "mod_revision")});
+  }
+}
+
 Task<> AddIfAnswered(Task<MetaPage> read, std::vector<MetaPage>& pages) {
   Result<MetaPage> page = co_await Try(std::move(read));
   if (page.ok()) pages.push_back(std::move(page.value()));
@@ -148,21 +173,16 @@ Task<std::vector<MetaPage>> EtcdGateway::ReadKeyAtEach(std::string key) {
 }
 
 Task<MetaPage> EtcdGateway::ReadKeysAt(const KeyRange& range, size_t member, int64_t revision) {
-  json request{{"key", Base64(range.begin)},
-               {"range_end", Base64(range.end)},
-               {"limit", range.limit},
-               {"revision", revision},
-               {"min_mod_revision", range.changed_after == 0 ? 0 : range.changed_after + 1}};
-  json reply = co_await Ask(members_[member], "kv/range", std::move(request), kEtcdCallPatience);
+  const bool is_range = range.each.empty();
+  json request = is_range ? RequestFor(range, revision) : RequestFor(range.each, revision);
+  json reply = co_await Ask(members_[member], is_range ? "kv/range" : "kv/txn", std::move(request),
+                            kEtcdCallPatience);
   MetaPage page{.count = static_cast<uint64_t>(EtcdNumber(reply, "count")),
                 .more = reply.value("more", false),
                 .revision = revision != 0 ? revision : EtcdRevision(reply),
                 .author = reply.at("header").value("member_id", "0")};
-  for (const json& pair : reply["kvs"]) {
-    page.entries.push_back({.key = FromBase64(pair.value("key", "")),
-                            .value = FromBase64(pair.value("value", "")),
-                            .revision = EtcdNumber(pair, "mod_revision")});
-  }
+  AddEntries(reply, page);
+  for (json& response : reply["responses"]) AddEntries(response["response_range"], page);
   co_return page;
 }
 

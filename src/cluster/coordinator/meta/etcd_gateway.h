@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ struct KeyRange {
   std::string end;
   size_t limit = 2000;
   int64_t changed_after = 0;
+  std::set<std::string> each;  // If any, these keys in place of all the above, in one page.
 };
 
 // A `method` is a path under /v3/, such as "kv/range". Calls throw kNotFound for an unknown lease

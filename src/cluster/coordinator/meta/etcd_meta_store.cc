@@ -21,6 +21,8 @@ constexpr std::string_view kReceiptKey("\0", 1);
 // Its entries may have 1 MiB each. Pages grow from there if they do not.
 constexpr size_t kFirstOfASpan = 16;
 
+constexpr size_t kKeysInACall = 64;
+
 json PutOf(std::string_view key, std::string_view value, int64_t lease = 0) {
   return {{"request_put", {{"key", Base64(key)}, {"value", Base64(value)}, {"lease", lease}}}};
 }
@@ -42,7 +44,37 @@ json RequestOf(const MetaTransaction& transaction) {
 
 }  // namespace
 
+Task<std::optional<MetaEntry>> EtcdMetaStore::GetWithOthers(std::string key) {
+  WaitingGet own{.key = std::move(key)};
+  waiting_.push_back(own);
+  const Semaphore::Permit turn = co_await background_.Acquire();
+  if (own.answer) co_return std::move(own.answer->value());
+  const uint64_t call = own.call = ++calls_;
+  KeyRange range{.each = {own.key}};
+  for (WaitingGet& other : waiting_) {
+    if (other.answer || range.each.size() == kKeysInACall) continue;
+    range.each.insert(other.key);
+    other.call = call;
+  }
+  Result<MetaPage> page = co_await Try(etcd_->ReadKeys(std::move(range)));
+  for (WaitingGet& one : waiting_) {
+    if (one.call != call) continue;
+    if (!page.ok()) {
+      one.answer.emplace(page.error());
+      continue;
+    }
+    const std::vector<MetaEntry>& entries = page.value().entries;
+    const auto found = std::ranges::find(entries, one.key, &MetaEntry::key);
+    one.answer.emplace(found == entries.end() ? std::nullopt : std::optional(*found));
+  }
+  CHECK(own.answer.has_value());
+  co_return std::move(own.answer->value());
+}
+
 Task<std::optional<MetaEntry>> EtcdMetaStore::Get(std::string key) {
+  if (etcd_->host().traits().priority == Priority::kBackground) {
+    co_return co_await GetWithOthers(std::move(key));
+  }
   const KeyRange range{.begin = std::move(key)};
   MetaPage page = co_await etcd_->ReadKeys(range);
   if (page.entries.empty()) co_return std::nullopt;
@@ -63,6 +95,7 @@ Task<MetaListing> EtcdMetaStore::List(std::string prefix, int64_t changed_after)
   MetaListing listing;
   for (bool more = true; more;) {
     MetaPage page = co_await etcd_->ReadKeys(range, listing.revision);
+    if (listing.revision == 0) listing.count = page.count;
     listing.revision = page.revision;
     more = range.TurnPage(page);
     std::ranges::move(page.entries, std::back_inserter(listing.entries));

@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/meta/etcd_gateway.h"
 #include "cluster/coordinator/meta/meta_store.h"
+#include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
@@ -30,7 +31,21 @@ class EtcdMetaStore final : public MetaStore {
   Task<> Compact(int64_t revision) override;
 
  private:
+  struct WaitingGet : UnlinkingHook {
+    std::string key;
+    uint64_t call = 0;  // The last that has asked for it.
+    std::optional<Result<std::optional<MetaEntry>>> answer;
+  };
+
+  Task<std::optional<MetaEntry>> GetWithOthers(std::string key);
+
   EtcdGateway* etcd_;
+
+  // A call costs etcd as much as twenty more keys in it do. So background work, which reads a
+  // record for each dataset and epoch, has one call at a time, for all the keys that wait.
+  Semaphore background_{1};
+  UnlinkingList<WaitingGet> waiting_;
+  uint64_t calls_ = 0;
 };
 
 }  // namespace eshuf

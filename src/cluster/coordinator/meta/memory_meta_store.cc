@@ -17,6 +17,7 @@ Task<MetaListing> MemoryMetaStore::List(std::string prefix, int64_t changed_afte
   for (auto at = values_.lower_bound(prefix); at != values_.end(); ++at) {
     const auto& [key, value] = *at;
     if (!key.starts_with(prefix)) break;
+    ++listing.count;
     if (value.revision <= changed_after) continue;
     listing.entries.push_back({key, value.bytes, value.revision});
   }

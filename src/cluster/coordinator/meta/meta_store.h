@@ -24,6 +24,7 @@ struct MetaEntry {
 struct MetaListing {
   std::vector<MetaEntry> entries;  // By key.
   int64_t revision = 0;            // Of the store, at the one moment that the entries show.
+  uint64_t count = 0;              // From List: of the keys under the prefix, changed or not.
 };
 
 // The keys from `begin` up to, but not including, `end`.

@@ -168,6 +168,7 @@ TEST_P(MetaStoreTest, ListsByPrefixAndRevision) {
   EXPECT_THAT(Keys("j/\xff"), ElementsAre("j/\xff"));
   EXPECT_THAT(Keys("\xff"), ElementsAre("\xff\xff"));
   EXPECT_THAT(Keys("j/", before), ElementsAre("j/a"));
+  EXPECT_EQ(host_->Run(store_->List("j/", before)).count, 4);
   EXPECT_EQ(host_->Run(store_->List("none", 0)).revision, last);
   const MetaGlimpse glimpse = host_->Run(store_->Glimpse("j/"));
   EXPECT_EQ(glimpse.count, 4);
@@ -186,6 +187,40 @@ TEST_P(MetaStoreTest, LongListingShowsOneMoment) {
     ASSERT_EQ(listing.entries.size(), 4500);
     EXPECT_EQ(listing.entries.front().value, listing.entries.back().value);
     EXPECT_EQ(listing.entries.back().revision, listing.revision);
+  }
+}
+
+Task<> WriteAndReadBack(MetaStore& store, std::string key) {
+  for (int round = 0; round < 5; ++round) {
+    const MetaTransaction put{.puts = {{key, std::to_string(round)}}};
+    const int64_t revision = (co_await store.Commit(put)).value_or(0);
+    const MetaEntry written{key, std::to_string(round), revision};
+    EXPECT_TRUE(co_await store.Get(key) == written);
+    EXPECT_FALSE(co_await store.Get(key + "-missing"));
+  }
+}
+
+TEST_P(MetaStoreTest, EachBackgroundReadGetsItsOwnLatestEntry) {
+  host_->Run(ForEach(*host_, 100, 100, [&](size_t i) {
+    return AtPriority(*host_, Priority::kBackground, WriteAndReadBack(*store_, std::to_string(i)));
+  }));
+}
+
+TEST_P(MetaStoreTest, ListsSpansInTheirOrderAtOneRevision) {
+  host_->Run(PutRows(250));
+  std::vector<KeySpan> spans = {{"row/00100", "row/00250"}, {"row/", "row/00100"}};
+  MetaListing all = host_->Run(store_->ListSpans(spans, 0, 100));
+  EXPECT_EQ(spans.empty(), GetParam() == "Memory");
+  Put("row/00099", "new");
+  while (!spans.empty()) {
+    for (const MetaEntry& entry : host_->Run(store_->ListSpans(spans, all.revision, 100)).entries) {
+      all.entries.push_back(entry);
+    }
+  }
+  ASSERT_EQ(all.entries.size(), 250);
+  for (size_t i = 0; i < 250; ++i) {
+    EXPECT_EQ(all.entries[i].key, fmt::format("row/{:05}", (i + 100) % 250));
+    EXPECT_EQ(all.entries[i].value, "old");
   }
 }
 

@@ -1,0 +1,72 @@
+#include "cluster/coordinator/catalog/record_table.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/catalog/keys.h"
+
+namespace eshuf {
+namespace {
+
+// So many of the newest records are fetched each time. A store that still has one of them at its
+// revision has not been emptied, nor gone back to before it.
+constexpr size_t kWitnesses = 128;
+
+constexpr uint64_t kDeletionHints = 1024;
+
+}  // namespace
+
+void AddDeletion(std::string key, uint64_t id, MetaTransaction& transaction) {
+  // An id's low bits rise, and its high ones tell its issuer.
+  transaction.puts.push_back({keys::Of(keys::kDeleted, (id + (id >> 32)) % kDeletionHints), key});
+  transaction.deletes.push_back(std::move(key));
+}
+
+template <typename Record>
+void RecordTable<Record>::Add(const MetaListing& listing) {
+  for (const MetaEntry& entry : listing.entries) records_[entry.key] = Decode<Record>(entry);
+  revision_ = listing.revision;
+}
+
+// False unless the changes account for every record that the store has.
+template <typename Record>
+Task<bool> RecordTable<Record>::CatchUp() {
+  if (revision_ == 0 || records_.size() <= kWitnesses) co_return false;
+  std::vector<int64_t> revisions;
+  revisions.reserve(records_.size());
+  for (const auto& [key, record] : records_) revisions.push_back(record.revision);
+  std::ranges::nth_element(revisions, revisions.begin() + kWitnesses, std::greater());
+  const int64_t settled = revisions[kWitnesses];
+  const MetaListing changed = co_await meta_->List(prefix_, settled);
+  const MetaListing hints = co_await meta_->List(keys::Of(keys::kDeleted), revision_);
+  const auto is_witness = [&](const MetaEntry& entry) {
+    const auto known = records_.find(entry.key);
+    return known != records_.end() && known->second.revision == entry.revision;
+  };
+  if (std::ranges::none_of(changed.entries, is_witness)) co_return false;
+  revision_ = 0;  // In case a record is damaged.
+  std::erase_if(records_, [&](const auto& one) { return one.second.revision > settled; });
+  for (const MetaEntry& hint : hints.entries) {
+    if (hint.revision <= changed.revision) records_.erase(hint.value);
+  }
+  Add(changed);
+  co_return records_.size() == changed.count;
+}
+
+template <typename Record>
+Task<const typename RecordTable<Record>::Records*> RecordTable<Record>::Read() {
+  const Semaphore::Permit turn = co_await turns_.Acquire();
+  if (!co_await CatchUp()) {
+    revision_ = 0;
+    records_.clear();
+    Add(co_await meta_->List(prefix_, 0));
+  }
+  co_return &records_;
+}
+
+template class RecordTable<pb::JobRecord>;
+template class RecordTable<pb::DatasetRecord>;
+
+}  // namespace eshuf
