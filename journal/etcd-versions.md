@@ -23,6 +23,20 @@ strings `3.4.23` and `3.4.0` were changed to `3.5.30` and `3.5.0`. With 0.2.0, t
 real 3.5.30 had: one member's data dropped, and then 0 of 3 voting. Now both hosts are refused, keep their data, and
 vote again with the newer program. 3.6 has still never been run.
 
+## Which one to ship
+
+3.4 is past its end of life. Debian 12 and its backports have only 3.4.23, conda-forge 3.4.16, Debian 13 has 3.5.16, and Debian's unstable 3.5.30.
+None has 3.6 or 3.7.
+
+| option | verdict |
+|---|---|
+| 3.5.16 | It lacks the same fixes of stale reads and of defragmentation, and adds the lost promotions below, which every restart here would plant. The step cannot be undone |
+| 3.5.30 | It is the best of them, but unstable keeps no version for good, so a build could not be repeated, and might one day bring a 3.6 that no cluster on 3.4 can take |
+| stay, say so, and accept later ones | chosen |
+
+3.7 was refused because it drops `--experimental-peer-skip-client-san-verification`. By etcd's guide to that upgrade, 3.6 has the same flag without
+the prefix, and 3.7 wants members of 3.6.11 or later. Both rules follow from reading alone.
+
 ## What etcd's changelogs say
 
 | fault | fixed in | what it means here |

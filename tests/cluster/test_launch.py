@@ -595,7 +595,7 @@ def with_etcd(folder, version):
     return eshuf
 
 
-@pytest.mark.parametrize("version", ["3.4.16", "3.5.2", "3.7.0", "unknown"])
+@pytest.mark.parametrize("version", ["3.4.16", "3.5.2", "3.8.0", "unknown"])
 def test_an_etcd_of_an_unknown_version_is_refused(tmp_path, version):
     refusal = with_etcd(tmp_path, version).fail("cluster", "up", "--dir", tmp_path / "cluster")
     assert version in refusal

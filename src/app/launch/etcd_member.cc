@@ -426,13 +426,17 @@ class EtcdMember {
         "--listen-peer-urls=" + EtcdUrl(listen_base, kEtcdPeerPort),
         "--listen-client-urls=" + EtcdUrl(listen_base, kEtcdClientPort),
         // A peer may connect from any of its machine's addresses; its certificate is proof enough.
-        "--experimental-peer-skip-client-san-verification",
+        // The flag has its plain name from 3.6, and only that from 3.7.
+        fmt::format("--{}peer-skip-client-san-verification",
+                    program_.version[1] < 6 ? "experimental-" : ""),
         // That check refuses a learner while any voter is down. Here only stopped members are
         // removed and only learners added, and neither can cost the quorum.
         "--strict-reconfig-check=false",
         // An election starts within twice this, which the gateway's reads wait out.
-        "--election-timeout=1300", "--pre-vote", "--auto-compaction-mode=periodic",
-        "--auto-compaction-retention=5m", "--snapshot-count=10000", "--logger=zap",
+        "--election-timeout=1300", "--pre-vote",
+        // The janitor compacts much sooner, except during a backup, which this must outlast.
+        "--auto-compaction-mode=periodic", "--auto-compaction-retention=30m",
+        "--snapshot-count=10000", "--logger=zap",
         fmt::format("--max-txn-ops={}", MetaTransaction::kOperationsMax), "--log-outputs=stderr",
         "--log-level=error"};
     if (fs::exists(folder_ / kQuotaFile)) {

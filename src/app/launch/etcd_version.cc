@@ -16,6 +16,9 @@ namespace {
 // promotion.
 constexpr EtcdVersion kOldestBefore36{3, 5, 26};
 
+// As etcd's guide to the upgrade asks.
+constexpr EtcdVersion kOldestBefore37{3, 6, 11};
+
 Task<> Ask(EtcdAccess& etcd, const std::string& base, EtcdVersions& versions) {
   Result<HttpResponse> response = co_await Try(etcd.http.Send(
       EtcdUrl(base, kEtcdPeerPort), {.method = "GET", .path = "/version"}, kEtcdProbePatience));
@@ -31,10 +34,12 @@ std::string AdviceFor(EtcdVersion own, const EtcdVersions& versions) {
   const int minor = versions.cluster[1];
   if (own[1] < minor) return fmt::format("etcd cannot go back, so use 3.{} again", minor);
   if (own[1] > minor + 1) return fmt::format("first upgrade all members to 3.{}", minor + 1);
-  const auto too_old = [](EtcdVersion member) { return member < kOldestBefore36; };
-  if (own[1] == 6 && std::ranges::any_of(versions.members, too_old)) {
-    return fmt::format("first upgrade all members to {} or a later 3.5",
-                       fmt::join(kOldestBefore36, "."));
+  for (const EtcdVersion oldest : {kOldestBefore36, kOldestBefore37}) {
+    const auto too_old = [&](EtcdVersion member) { return member < oldest; };
+    if (own[1] == oldest[1] + 1 && std::ranges::any_of(versions.members, too_old)) {
+      return fmt::format("first upgrade all members to {} or a later 3.{}", fmt::join(oldest, "."),
+                         oldest[1]);
+    }
   }
   return "";
 }

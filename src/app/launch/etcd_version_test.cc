@@ -44,6 +44,12 @@ TEST(EtcdVersion, NoMemberThatMayHaveLostAPromotionIsFollowedBy36) {
               HasSubstr("3.5.26"));
 }
 
+TEST(EtcdVersion, OnlyALate36IsFollowedBy37) {
+  const TestFolder empty;
+  EXPECT_THAT(Refusal({3, 7, 5}, {{3, 6, 0}, {{3, 6, 17}, {3, 6, 4}}}, empty), HasSubstr("3.6.11"));
+  EXPECT_EQ(Refusal({3, 7, 5}, {{3, 6, 0}, {{3, 6, 11}, {3, 7, 5}}}, empty), "");
+}
+
 TEST(EtcdVersion, TheFolderCountsOnlyWithDataAndWhileNoMemberRuns) {
   TestFolder folder;
   folder.Write("version", "3.5.16");

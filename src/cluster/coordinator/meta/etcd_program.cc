@@ -15,10 +15,10 @@
 namespace eshuf {
 namespace {
 
-// The oldest that eshuf has been run with. 3.7 has dropped a flag that members are started with.
+// The oldest that eshuf has been run with, and the first whose changes have not been read.
 constexpr EtcdVersion kOldestOf34{3, 4, 23};
 constexpr EtcdVersion kOldestOf35{3, 5, 16};
-constexpr EtcdVersion kTooNew{3, 7, 0};
+constexpr EtcdVersion kTooNew{3, 8, 0};
 
 std::filesystem::path Locate() {
   std::filesystem::path beside =
@@ -63,7 +63,7 @@ EtcdProgram FindEtcdProgram() {
   if (version < (version[1] == 5 ? kOldestOf35 : kOldestOf34) || version >= kTooNew) {
     throw Error(
         ErrorKind::kInvalid,
-        "{} says '{}', and eshuf needs etcd 3.4 from 3.4.23, 3.5 from 3.5.16, or 3.6; put one "
+        "{} says '{}', and eshuf needs etcd 3.4 from 3.4.23, 3.5 from 3.5.16, 3.6 or 3.7; put one "
         "beside eshuf",
         program.string(), version_line);
   }
