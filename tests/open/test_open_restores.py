@@ -1,6 +1,5 @@
 """Open bugs of backups, restores and upgrades."""
 
-
 from open_bugs import open_bug, the_bug, within
 from test_restore import drained, lose_metadata
 from test_upgrade import COUNT_OF_3, DRAIN, add_team_of_0_2_0, upgrade_after
