@@ -31,7 +31,9 @@ Wrong guesses, which the matrix found: that a place within an epoch has a batch 
 that Lightning has done with a loader when it reports an error (it measures it once more).
 
 **Check.** Six kinds of run saved in every hook, 270 checkpoints in all, once under 0.3.0 and once with the callback. From each of the 540, the
-resumed run trained on every record once, by the count in its weights.
+resumed run trained on every record once, by the count in its weights. Then 1,000 runs with random options were each interrupted or stopped five times, at random
+lines of Lightning's loops and of the callback. None trained wrongly, but 14 ended in a false refusal, from two causes: an interrupt between two
+assignments of the callback, and one before Lightning had measured a new loader. The first led to a third, a manual step that fails between its optimizers.
 
 ## Accelerate
 

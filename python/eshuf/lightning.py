@@ -58,6 +58,8 @@ class EpochCallback(_Callback):  # type: ignore[misc]
 
     def on_exception(self, trainer: Any, *_: Any) -> None:
         self._follow(trainer)
+        for position in _positions(trainer):  # Lightning may not have measured them yet.
+            position.kept_by_trainer = True
         self._leave()
 
     def _leave(self) -> None:
@@ -81,7 +83,7 @@ class EpochCallback(_Callback):  # type: ignore[misc]
             place = Place(**checkpoint[_KEY])
         else:
             place = place_without_callback(loop, step, automatic=pl_module.automatic_optimization)
-        place = self._trained = start_of_resume(place, loop)
+        place = self._trained = replace(start_of_resume(place, loop), step=step)
         is_done = 0 <= trainer.max_steps <= step or 0 <= trainer.max_epochs <= place.epoch
         loop = checkpoint["loops"]["fit_loop"] = counted_to(place, loop, is_done=is_done)
         checkpoint[_KEY] = asdict(place)
@@ -132,9 +134,9 @@ class EpochCallback(_Callback):  # type: ignore[misc]
         automatic = trainer.lightning_module.automatic_optimization
         stepped = automatic and trainer.global_step > self._taken.step
         if stepped or _processed(trainer) > self._taken.total:
-            self._taken = _after_batch(trainer, self._taken)
-            if stepped or not automatic:
-                self._trained = self._taken
+            taken = _after_batch(trainer, self._taken)
+            trained = taken if stepped or not automatic else self._trained
+            self._taken, self._trained = taken, trained  # At once, since Ctrl-C may save them.
 
 
 def _loaders(trainer: Any) -> list[object]:

@@ -343,3 +343,31 @@ def test_a_callback_brings_no_place_from_an_earlier_trainer(tmp_path, make):
         )
         trainer.fit(model := Counter(make, {}))
         assert model.counts[0, next(iter(make(0)))].tolist() == [1] * BATCH
+
+
+def test_a_manual_step_that_fails_after_one_of_its_optimizers_is_repeated(
+    tmp_path, make, monkeypatch
+):
+    def by_hand(model, batch, batch_idx):
+        optimizer = model.optimizers()
+        optimizer.zero_grad()
+        optimizer.step()
+        model.manual_backward(automatic(model, batch, batch_idx))
+        optimizer.step()
+
+    automatic = Counter.training_step
+    monkeypatch.setattr(Counter, "training_step", by_hand)
+    monkeypatch.setattr(Counter, "automatic_optimization", False)
+    fit(tmp_path, make, {(1, 2): fail})
+    assert fit(tmp_path, make) == {1}
+
+
+def test_an_interrupt_before_lightning_has_measured_a_loader_is_saved(tmp_path, make, monkeypatch):
+    def interrupted(number):
+        if number == 1:
+            broken.setattr(lightning.pytorch.loops.fit_loop, "has_len_all_ranks", fail)
+        return make(number)
+
+    with monkeypatch.context() as broken:
+        assert fit(tmp_path, interrupted) == {0, 1}
+    assert fit(tmp_path, make) == {1}
