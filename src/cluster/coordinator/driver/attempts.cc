@@ -11,12 +11,6 @@ namespace {
 
 constexpr int kCallFailuresMax = 2;
 
-// A request that the kernel has taken may still be on its way, and nothing shows how far it is.
-Duration PatienceFor(size_t request_bytes) {
-  constexpr uint64_t kSlowestBytesPerSecond = 4 * kKiB;
-  return kTaskCallPatience + (Duration(1s) * request_bytes / kSlowestBytesPerSecond);
-}
-
 pb::TaskId TaskIdOf(const AttemptId& attempt) {
   pb::TaskId id;
   id.set_kind(attempt.kind);
@@ -46,6 +40,13 @@ Attempts::Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& 
   job_ = shared.SerializeAsString();
 }
 
+// A request that the kernel has taken may still be on its way, and nothing shows how far it is.
+Duration Attempts::PatienceFor(size_t request_bytes) const {
+  constexpr uint64_t kSlowestBytesPerSecond = 4 * kKiB;
+  return kTaskCallPatience + fleet_.roster.slack() +
+         (Duration(1s) * request_bytes / kSlowestBytesPerSecond);
+}
+
 void Attempts::Start(AttemptId id, const pb::RunTask& details, Scheduler::Seat seat) {
   CHECK(!Has(id));
   Entry& entry = entries_[id];
@@ -71,9 +72,10 @@ Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Cal
   *request.mutable_id() = TaskIdOf(attempt);
   request.set_extra(attempt.extra);
   RpcClient::Call call =
-      co_await fleet_.rpc.Open(fleet_.roster.Find(attempt.worker)->peer(), kTaskCallPatience);
+      co_await fleet_.rpc.Open(fleet_.roster.Find(attempt.worker)->peer(), PatienceFor(0));
   while (true) {
     request.set_only_ask(calls.known);
+    request.set_slack_ms(fleet_.roster.slack() / 1ms);
     // They can stand in for an order task's details, which are just the job.
     std::shared_ptr<const std::string> sources;
     if (orders && std::exchange(worker.sources_version, sources_version_) != sources_version_) {
@@ -81,6 +83,7 @@ Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Cal
     }
     const std::string& rest = calls.known || details.empty() ? job_ : details;
     call->set_patience(PatienceFor(sources ? sources->size() : rest.size()));
+    calls.asked = fleet_.host.Now();
     co_await call->SendMerged(request, sources ? *sources : rest);
     pb::TaskStatus status;
     co_await call->Receive(status);
@@ -96,10 +99,17 @@ Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Cal
   call.Finish();
 }
 
+// A call that times out says only that the worker is slow, which is for Lateness to judge, or that
+// it takes no connections, which is for the roster.
 Task<> Attempts::Follow(Attempt& attempt, std::string details) {
   for (CallState calls; !attempt.failure;) {
+    calls.asked = fleet_.host.Now();
     const Result<> asked = co_await Try(AskUntilEnded(attempt, details, calls));
     if (asked.ok()) break;
+    if (fleet_.host.Now() - calls.asked >= kTaskCallPatience && crew_->Answers(attempt.worker)) {
+      fleet_.roster.Doubt(attempt.worker);
+      continue;
+    }
     fleet_.rpc.CloseIdle(fleet_.roster.Find(attempt.worker)->peer());
     attempt.unreachable = ++calls.failures == kCallFailuresMax;
     if (attempt.unreachable) attempt.failure = asked.error();
@@ -169,6 +179,7 @@ Task<> Attempts::SendSources(WorkerId worker, std::shared_ptr<const std::string>
   (*crew_)[worker].sources_version = sources_version_;
   pb::RunTask request;
   request.set_only_ask(true);
+  request.set_slack_ms(fleet_.roster.slack() / 1ms);
   Result<RpcClient::Call> call =
       co_await Try(fleet_.rpc.Open(fleet_.roster.Find(worker)->peer(), kTaskCallPatience));
   pb::TaskStatus no_task;

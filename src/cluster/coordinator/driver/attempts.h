@@ -89,8 +89,10 @@ class Attempts {
   struct CallState {
     bool known = false;  // Whether the worker has the task.
     int failures = 0;    // In a row.
+    Instant asked;
   };
 
+  [[nodiscard]] Duration PatienceFor(size_t request_bytes) const;
   Task<> Follow(Attempt& attempt, std::string details);
   Task<> AskUntilEnded(Attempt& attempt, const std::string& details, CallState& calls);
   Task<> SendSources(WorkerId worker, std::shared_ptr<const std::string> sources);

@@ -122,7 +122,8 @@ Crew::Verdicts Lateness::Verdicts() {
 // cause the next.
 Duration Lateness::Patience() const {
   const Duration share = (fleet_.host.Now() - began_) / std::max(fleet_.roster.Machines(), 1U);
-  return std::min<Duration>(share * (1 + machines_late_.size()), kPatienceMax);
+  return std::min<Duration>(share * (1 + machines_late_.size()), kPatienceMax) +
+         fleet_.roster.slack();
 }
 
 // `so_far` has the present wait for each busy worker. If that is long for a third of the job's
@@ -135,7 +136,7 @@ Duration Lateness::Usual(const std::deque<Duration>& waits, std::vector<Duration
   if (so_far.size() <= third) return earlier;
   std::ranges::nth_element(so_far, so_far.begin() + static_cast<ptrdiff_t>(third), std::greater());
   return std::clamp(spread * so_far[third], earlier,
-                    std::max(earlier, kSlowdownMax * first_guess_));
+                    std::max(earlier, kSlowdownMax * (first_guess_ + fleet_.roster.slack())));
 }
 
 // By the time since its last result, which does not depend on how many tasks it runs at once.

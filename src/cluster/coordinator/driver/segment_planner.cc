@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/protocol/timing.h"
+
 namespace eshuf {
 namespace {
 
@@ -108,7 +110,9 @@ void SegmentPlanner::Ended(Attempt& attempt) {
 
 void SegmentPlanner::Review() {
   any_may_be_free_ = true;
-  if (in_doubt_.empty()) cuts_ = goal_.may_split && !crew_->crowded();
+  // Each part pulls from every source, which only idle workers can afford.
+  const bool are_busy = crew_->crowded() || fleet_.roster.slack() > kLateMargin;
+  if (in_doubt_.empty()) cuts_ = goal_.may_split && !are_busy;
   if (crew_->troubled()) {
     SplitWaitingShare();
     for (const Attempt* attempt : attempts_->UnderWay()) {

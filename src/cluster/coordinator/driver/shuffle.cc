@@ -122,7 +122,8 @@ class Shuffler {
       cut_patience_ = std::min(2 * patience, kCutPatienceMax);  // The next may be no quicker.
       driver_.DropHolder(CellsOf(segment), holder);
     };
-    shards_ = co_await CutShards(fleet_, segments_, count, cut_patience_, failed);
+    shards_ =
+        co_await CutShards(fleet_, segments_, count, cut_patience_ + fleet_.roster.slack(), failed);
   }
 
   HolderFailed dropper() {

@@ -13,6 +13,13 @@ namespace {
 // Of a worker's score and its machine's together.
 constexpr double kSuspectScore = 3;
 
+// The stalls of so many machines, and of one in so many more, are their own fault.
+constexpr size_t kMachinesThatMayStall = 2;
+constexpr size_t kMachinesForEachThatMayStall = 50;
+
+// The longest stall of a job is far longer than those seen before it.
+constexpr int kSlackForEachStall = 3;
+
 bool IsHeard(const Observed& worker) { return !worker.ousted && worker.silence <= kDeadAfter; }
 
 Reach ReachOf(const Observed& worker) {
@@ -55,6 +62,19 @@ auto MedianOf(const Workers& workers, const auto& measure) {
   return LowerMedian(std::vector(values.begin(), values.end()));
 }
 
+Duration UsualStall(std::span<const Observed> workers) {
+  if (std::ranges::all_of(workers, [](const Observed& one) { return one.stall == 0s; })) return 0s;
+  std::map<std::string_view, Duration> by_machine;
+  for (const Observed& worker : workers) {
+    by_machine[worker.machine] = std::max(by_machine[worker.machine], worker.stall);
+  }
+  const auto values = by_machine | std::views::values;
+  std::vector stalls(values.begin(), values.end());
+  std::ranges::sort(stalls, std::greater());
+  const size_t excused = kMachinesThatMayStall + (stalls.size() / kMachinesForEachThatMayStall);
+  return stalls[std::min(excused, stalls.size() - 1)];
+}
+
 void CompareScores(const Workers& live, Norm& norm) {
   const auto may_be_suspect = [](const Observed* one) { return 2 * one->score >= kSuspectScore; };
   if (std::ranges::none_of(live, may_be_suspect)) return;
@@ -88,7 +108,8 @@ Norm NormOf(std::span<const Observed> workers) {
   for (const Observed& worker : workers) {
     if (IsHeard(worker)) live.push_back(&worker);
   }
-  Norm norm{.silence = std::max(MedianOf(live, &Observed::silence) * 3 / 2, kUsualSilenceMin)};
+  Norm norm{.silence = std::max(MedianOf(live, &Observed::silence) * 3 / 2, kUsualSilenceMin),
+            .slack = kSlackForEachStall * UsualStall(workers)};
   CompareScores(live, norm);
   CompareDisks(std::move(live), norm);
   return norm;
@@ -100,10 +121,12 @@ Condition ConditionOf(const Observed& worker, const Norm& norm) {
                       .expected = worker.silence < kAbsenceMax,
                       .disk = DiskOf(worker, norm),
                       .duty = DutyOf(worker)};
-  if (!condition.live) return condition;
+  condition.stalls = !condition.live && !worker.ousted && worker.silence <= kDeadAfter + norm.slack;
+  if (!condition.live && !condition.stalls) return condition;
   condition.suspect = TotalScore(worker, norm) >= norm.suspect_score;
   if (condition.suspect) condition.late = Late::kTasks;
-  if (worker.was_overdue || worker.silence > LateAfter(norm.silence)) condition.late = Late::kSigns;
+  if (worker.was_overdue || worker.silence > LateAfter(norm.silence) + norm.slack)
+    condition.late = Late::kSigns;
   return condition;
 }
 
@@ -111,7 +134,7 @@ Condition ConditionOf(const Observed& worker, const Norm& norm) {
 Condition ConditionOf(const Condition& for_all, const ObservedByJob& job) {
   Condition worker = for_all;
   const Duration unanswered = job.since_answer.value_or(Duration::max());
-  worker.live |= unanswered < kDeadAfter;
+  worker.live |= worker.stalls || unanswered < kDeadAfter;
   if (worker.late == Late::kSigns && unanswered > kStatusWait + kLateMargin) return worker;
   // What a suspect has once been late with is not entrusted to it again whenever it stirs.
   worker.late = worker.suspect ? std::max(Late::kTasks, job.was_late) : Late::kNothing;

@@ -47,6 +47,7 @@ enum class Duty : uint8_t {
 struct Condition {
   Reach reach = Reach::kSilent;
   bool live = false;     // It can be called, and what it holds counts.
+  bool stalls = false;   // It is not, but others have lately come back from as long a silence.
   bool expected = true;  // If not, its silence is no sign that the coordinator is cut off.
   bool suspect = false;  // Its score stands out, so it is late for every job.
   Late late = Late::kNothing;
@@ -65,6 +66,7 @@ struct Condition {
 struct Observed {
   std::string_view machine;
   Duration silence{};        // Since its last heartbeat, less the coordinator's own pauses.
+  Duration stall{};          // By how much its heartbeats have lately been late, at most.
   bool ousted = false;       // It was never heard, or another has taken its name since.
   bool was_overdue = false;  // In this silence.
   bool left_unanswered = false;
@@ -80,6 +82,10 @@ struct Observed {
 // What is usual among the live workers just now.
 struct Norm {
   Duration silence = kUsualSilenceMin;
+
+  // Where cores are short, most heartbeats are on time, but any may be late by seconds. So every
+  // wait grows by this, which follows from the stalls that several machines have come back from.
+  Duration slack{};
 
   // What is slow is usually a machine, so each worker is also charged with its machine's median.
   std::map<std::string, double, std::less<>> machine_scores;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "cluster/protocol/score.h"
@@ -160,6 +161,28 @@ TEST(Condition, WhatMostWorkersShareMarksNone) {
   }
   EXPECT_THAT(Those(workers, is_late), IsEmpty());
   EXPECT_THAT(Those(workers, &Condition::disk_fails), IsEmpty());
+}
+
+TEST(Condition, OnlyTheStallsOfSeveralMachinesLengthenTheWaits) {
+  std::vector<Observed> workers = FourMachines();
+  for (size_t index = 0; index < 6; ++index) workers[index].stall = 5s;
+  EXPECT_EQ(NormOf(workers).slack, 0s);
+  workers[6].stall = 1s;
+  const Norm norm = NormOf(workers);
+  EXPECT_EQ(norm.slack, 3s);
+
+  const std::vector<std::pair<Observed, Condition>> cases{
+      {{.silence = 2s}, Live()},
+      {{.silence = 3s}, {.stalls = true}},
+      {{.silence = 5s}, {.stalls = true, .late = Late::kSigns}},
+      {{.silence = 6s}, {}},
+      {{.silence = 3s, .ousted = true}, {}},
+  };
+  for (const auto& [observed, expected] : cases) {
+    const Condition condition = ConditionOf(observed, norm);
+    EXPECT_EQ(condition, expected) << Seconds(observed.silence);
+    EXPECT_EQ(ConditionOf(condition, ObservedByJob()).live, expected.live || expected.stalls);
+  }
 }
 
 TEST(Condition, NoWorkerIsStuckIfAllDisksHang) {

@@ -18,6 +18,7 @@ constexpr int64_t kSilentTicksMax = kDeadAfter / kReviewInterval;
 constexpr int64_t kDiskAgeTicks = DivideUp(3 * kHeartbeatInterval / kReviewInterval, 2);
 constexpr int64_t kVoteTicks = kHeartbeatInterval / kReviewInterval;
 constexpr Duration kSettlingTime = 3 * kHeartbeatInterval;
+constexpr Duration kUsualGapMax = kHeartbeatInterval + kReviewInterval;
 constexpr size_t kShownMax = 65'536;
 
 // A change to this may change where copies can be, and which count.
@@ -76,6 +77,11 @@ void Roster::Note(const pb::Heartbeat& heartbeat, Member& member) {
   member.heartbeat.set_rack(std::move(*earlier.mutable_rack()));
   member.site = Site::Of(heartbeat);
   member.said_unwritable = heartbeat.disk_unwritable();
+  // After a longer silence it was away, and not short of cores.
+  const double stall = Seconds((member.silent_ticks * kReviewInterval) - kUsualGapMax);
+  if (earlier.incarnation() == heartbeat.incarnation() && stall < Score::kMax) {
+    member.stall_seconds.RaiseTo(stall, now);
+  }
   member.heard = now;
   member.silent_ticks = 0;
   member.ousted = member.replaced = false;
@@ -131,6 +137,8 @@ Observed Roster::Observe(const Member& member) const {
       !member.heartbeat.folder_is_new() && draining_names_.contains(member.FirstName());
   return {.machine = member.machine(),
           .silence = member.silent_ticks * kReviewInterval,
+          .stall = std::chrono::floor<std::chrono::milliseconds>(
+              1s * member.stall_seconds.At(host_->Now())),
           .ousted = member.ousted,
           .was_overdue = member.late == Late::kSigns && member.silent_ticks > 0,
           .left_unanswered = member.mute_since.has_value(),
@@ -156,7 +164,8 @@ void Roster::Review(Member& member) {
   if (member.suspect && !was.suspect) {
     host_->Log("worker_suspect", "{} gets no new work for a while", member.name());
   }
-  if (was.late != member.late || was.suspect != member.suspect) ++late_changes_;
+  if (was.late != member.late || was.suspect != member.suspect || was.stalls != member.stalls)
+    ++late_changes_;
   late_.erase(member.id());
   if (member.late != Late::kNothing) late_.insert(member.id());
   if (StandingOf(was) != StandingOf(member)) Changed();

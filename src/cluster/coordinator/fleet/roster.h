@@ -153,6 +153,7 @@ class Roster {
 
   // The workers that are late for all jobs.
   [[nodiscard]] const std::set<WorkerId>& late() const { return late_; }
+  [[nodiscard]] Duration slack() const { return norm_.slack; }
   [[nodiscard]] bool IsLate(WorkerId id) const { return late_.contains(id); }
 
   // Has all workers keep their links' queues short for a few seconds, since more may follow.

@@ -63,10 +63,10 @@ class ExchangeService {
       co_return refusal;
     }
     const RunningTask* task = FindOrStart(request);
-    for (Duration held{}; task != nullptr && !task->over() && held < kStatusWait;) {
+    const Instant last = worker_->host.Now() + kStatusWait;
+    while (task != nullptr && !task->over() && worker_->host.Now() < last) {
       const std::shared_ptr<Signal> ended = task->ended();
       co_await WaitAtMost(worker_->host, *ended, kReviewInterval);
-      held += kReviewInterval;
       task = FindTask(JobId(request.job().id()), KeyOf(request.id()));
       if (task != nullptr && task->stuck()) break;
     }
@@ -111,7 +111,8 @@ class ExchangeService {
 
   Task<> Pull(const pb::Pull& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
-    caller.channel.set_patience(kFrameHoldPatience);
+    const Job* const asked = Find(JobId(request.job()));
+    caller.channel.set_patience(kFrameHoldPatience + (asked != nullptr ? asked->state.slack : 0s));
     Result<> sent = co_await Try(SendPieces(request, caller.channel));
     if (Job* job = Find(JobId(request.job())); job != nullptr && sent.Is(ErrorKind::kCorrupt)) {
       for (const pb::SlotRange& slots : request.runs()) job->state.runs.erase(SlotsOf(slots));
@@ -133,8 +134,9 @@ class ExchangeService {
       co_await worker_->host.Sleep(kSweepInterval);
       for (auto& [id, job] : jobs_) {
         ++job->idle_sweeps;
-        GiveUp(*job, [now = worker_->host.Now()](const auto& task) {
-          return now - task.second.asked > (task.second.stuck() ? kStuckIdleMax : kTaskIdleMax);
+        GiveUp(*job, [now = worker_->host.Now(), slack = job->state.slack](const auto& task) {
+          return now - task.second.asked >
+                 slack + (task.second.stuck() ? kStuckIdleMax : kTaskIdleMax);
         });
       }
       std::erase_if(jobs_,
@@ -204,13 +206,14 @@ class ExchangeService {
     }
     Job& job = *jobs_.at(JobId(request.job().id()));
     job.state.job.set_attempt(request.job().attempt());
+    job.state.slack = 1ms * request.slack_ms();
     if (!request.sources().empty()) {
       job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job.slots());
       job.state.news.NotifyAll();
     }
     // A paused worker reads old questions on waking, before its next sweep. They revive nothing.
-    GiveUp(job, [now = worker_->host.Now()](const auto& task) {
-      return now - task.second.asked > kTaskIdleMax;
+    GiveUp(job, [now = worker_->host.Now(), slack = job.state.slack](const auto& task) {
+      return now - task.second.asked > slack + kTaskIdleMax;
     });
     if (request.only_ask() && !job.tasks.contains(KeyOf(request.id()))) return nullptr;
     TaskContext context{

@@ -39,7 +39,8 @@ struct JobState {
   SourceList sources;
   std::set<WorkerId> failed_holders;  // Of blocks.
   OrderTurns order_turns;
-  Signal news;  // The sources changed, or a pull ended.
+  Duration slack{};  // As the driver last gave it.
+  Signal news;       // The sources changed, or a pull ended.
 };
 
 struct TaskContext {

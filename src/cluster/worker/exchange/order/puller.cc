@@ -141,7 +141,7 @@ std::list<Puller::Source>::iterator Puller::TakeUpNext() {
 // more. If all sources are slow, moving their runs only cuts off the pulls, so each gets as long as
 // has been lost that way.
 bool Puller::IsLate(const Source& source, Instant now) const {
-  if (!source.busy() || now - source.asked <= wasted_) return false;
+  if (!source.busy() || now - source.asked <= wasted_ + task_->state.slack) return false;
   if (pulls_done_ < std::clamp<size_t>(sources_total_ / 2, 2, kPullsToCompare)) {
     return !source.answering && now - source.asked > LateAfter(kLateMargin);
   }
@@ -235,7 +235,8 @@ Task<> Puller::Receive(Source& source) {
   request.set_job(task_->state.job.id());
   SetRange(request, range_);
   for (const SlotRange run : source.asking) SetRange(*request.add_runs(), run);
-  RpcClient::Call call = co_await task_->worker.rpc.Open(source.peer, kPullPatience);
+  RpcClient::Call call =
+      co_await task_->worker.rpc.Open(source.peer, kPullPatience + task_->state.slack);
   co_await call->Send(request);
   pb::PullReply reply;
   co_await call->Receive(reply);

@@ -1,0 +1,55 @@
+# Stalls, and the work that they made
+
+## The problem
+
+With too few cores for its workers, a wide job did its work several times or never ended. 800 workers on 12 cores took 69 s and made 406%
+extra pulls. [The budget](collapse.md) covered verdicts of lateness, but a worker that was taken for dead cost nothing, and two calls that
+timed out were enough for that.
+
+## Making it small
+
+- **Real processes.** `bench.epoch.wide --hosts 150 --bytes-each 4.5e6`, with all workers on one core, made 19% and 39% extra pulls. With 150
+  busy loops on that core too, the job had not committed when it was stopped after over 200 s. It had logged 2,036 silent workers, of which
+  2,033 came back, and 1,326 failed ones.
+- **The simulator.** Its slow cores are a fair queue, which delays everybody alike, and medians handle that. A real scheduler runs most workers
+  soon and a few after seconds. So in `sim/overload_test.cc` each of 40 workers runs for up to 40 ms, and then stalls for 20 ms to a given limit.
+
+## Each change, in the order in which it was made
+
+Pulls beyond those of a calm job, useful or not, and virtual seconds. One seed each. The calm job takes 2.5 s.
+
+| | stalls of up to 1 s | 2 s | 4 s |
+|---|---|---|---|
+| before | 59%, 41 s | 592%, 178 s | never made its runs |
+| a call that times out is repeated while the worker is heard, and the coordinator's waits have slack | 54%, 34 s | 124%, 78 s | 2,164% after 400 s |
+| the workers' waits have it too, and a question is held by the clock and not for four wake-ups | 0%, 36 s | 103%, 72 s | 1,912% after 400 s |
+| it raises the limit on how slow all may be, second attempts stay whole, and the commit's questions have it | 0%, 36 s | 0%, 68 s | 0% until the commit |
+
+With all of them, the real job beside the busy loops committed in 26 s with 0.1% extra pulls, and the next in 12 s with none. The machine was
+busy with other work, so only the counts mean much. The simulated crowd has the same counts as before.
+
+## Options
+
+| option | why, or why not |
+|---|---|
+| 30 s of patience for calls | It gave 7% on a smaller job. But a machine without power would cost every job 30 s, and it leaves the heartbeats and the workers' own waits. |
+| charge every silent worker to the budget | The budget grows by one machine in 5 s, so a lost tenth of 800 would hold jobs for 400 s. |
+| compare a silence with the median of all | That was the rule. In the first real runs ten of 150 workers were overdue, and the median was normal. |
+| slack from the silences that ended (chosen) | A silence that ends proves that a verdict would have been wrong, and dead machines give none. So losing many at once is noticed as soon as before. |
+| the same slack before a worker is dead for everything | It would also spare the commit and the healer. But they would count the copies on a dead machine for up to 38 s, so only jobs' scratch work has it. |
+
+## Wrong guesses
+
+- I expected the calls to be the whole loop. In the milder real runs they failed for 3 workers, and 21 verdicts of lateness did the rest. Each was
+  within the budget, but a task that is cut into eight cells pulls eight times as often, so 5% of the cells made 39% of the pulls.
+- A task that its worker has dropped is started again as a useful one, so the metrics hide that part. The test counts all pulls.
+
+## What it costs
+
+After three or more machines come back from a pause of under 12 s, jobs take longer to give up a machine that then dies: three times
+that pause at first, and half as much after each 15 s.
+
+## What is left
+
+With stalls of up to 4 s, most workers count as dead at any moment. The exchange ends without extra work, but the commit wants copies that cannot
+be made just then, and the job makes those segments again.

@@ -1,0 +1,94 @@
+// Workers that share too few cores all stall now and then. That must cost time, but little work.
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "sim/beds.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+ClusterPlan Plan() {
+  ClusterPlan plan = BedNamed("small").cluster;
+  plan.machines = 40;
+  plan.workers_per_machine = plan.coordinators = 1;
+  plan.hardware->core_bytes_per_second = 10'000'000;
+  return plan;
+}
+
+// Useful and extra, since a task that a worker has dropped counts as useful once more.
+Task<double> PullsSoFar(ApiClient& api) {
+  co_await api.host().Sleep(5s);
+  const HttpRequest request{.method = "GET", .path = "/metrics"};
+  const std::string metrics = (co_await api.Send(request)).body;
+  double pulls = 0;
+  for (const std::string_view kind : {"useful", "extra"}) {
+    const std::string series = fmt::format("eshuf_pulls_total{{kind=\"{}\"}} ", kind);
+    pulls += std::stod(metrics.substr(metrics.find(series) + series.size(), 32));
+  }
+  co_return pulls;
+}
+
+struct Trial {
+  Duration longest_stall;
+  bool one_freezes = false;  // For good, which shows only as a longer silence.
+  bool over = false;
+};
+
+// Most stalls are short, and a few are nearly the longest.
+Task<> Stall(Cluster& cluster, Process& worker, const Trial& trial) {
+  Dice& dice = cluster.world.dice();
+  while (!trial.over) {
+    co_await cluster.client.Sleep(dice.UpTo(40ms));
+    ++worker.pauses;
+    co_await cluster.client.Sleep(dice.Magnitude(20ms, trial.longest_stall));
+    --worker.pauses;
+  }
+}
+
+Task<> Freeze(Cluster& cluster, Duration after) {
+  co_await cluster.client.Sleep(after);
+  ++cluster.Workers().front()->process.pauses;
+}
+
+Task<> ShuffleWhileAllStall(Trial trial, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000'000, 400);
+  co_await TimeJob(api, "data", "calm", false);
+  const double calm = co_await PullsSoFar(api);
+
+  TaskGroup faults(cluster.client);
+  for (Server* worker : cluster.Workers()) {
+    faults.Spawn(Stall(cluster, worker->process, trial));
+  }
+  if (trial.one_freezes) faults.Spawn(Freeze(cluster, 20s));
+  co_await Within(cluster.client, 300s, "the job", TimeJob(api, "data", "stalling", false));
+  trial.over = true;
+  co_await faults.Join();
+  const double pulls = co_await PullsSoFar(api) - calm;
+  // A lost worker's task is done again, and each of its ten blocks may become a source of its own.
+  EXPECT_LE(pulls, (trial.one_freezes ? 1 + (11.0 / 40) : 1.1) * calm);
+}
+
+Counts EventsOf(uint64_t seed, Trial trial) {
+  const Outcome outcome = Play(seed, Plan(), std::bind_front(ShuffleWhileAllStall, trial));
+  EXPECT_EQ(outcome.violation, "");
+  return outcome.counts;
+}
+
+TEST(Overload, StallsThatDelayHeartbeatsMakeFewExtraPulls) { EventsOf(1, {.longest_stall = 1s}); }
+
+TEST(Overload, StallsThatOutlastCallsMakeFewExtraPulls) {
+  for (const uint64_t seed : {1, 2}) {
+    EXPECT_TRUE(EventsOf(seed, {.longest_stall = 2s}).contains("worker_silent"));
+  }
+}
+
+TEST(Overload, AWorkerThatNeverComesBackIsStillDoneWithout) {
+  EXPECT_TRUE(EventsOf(1, {.longest_stall = 1s, .one_freezes = true}).contains("runs_given_up"));
+}
+
+}  // namespace
+}  // namespace eshuf::sim
