@@ -25,9 +25,11 @@ def epochs(folders):
 
 
 @pytest.fixture
-def failed_loaders():
+def failed_loaders(monkeypatch):
     """Ends their workers. A cycle keeps them alive, and their later end could fail another test."""
     yield
+    # Their queues are collected first, so PyTorch would wait 5 s for each before it ends it.
+    monkeypatch.setattr("torch.utils.data._utils.MP_STATUS_CHECK_INTERVAL", 0.1)
     gc.collect()
 
 
