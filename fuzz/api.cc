@@ -6,6 +6,7 @@
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/meta/memory_meta_store.h"
 #include "fuzz/harness.h"
+#include "sim/fake_disk.h"
 
 namespace eshuf::fuzz {
 namespace {
@@ -15,7 +16,9 @@ constexpr std::string_view kSecret = "the fuzzed cluster's secret";
 Task<> Coordinate(Scene& scene) {
   MemoryMetaStore meta(scene.host);
   CoordinatorOptions options{.name = "here", .secret = std::string(kSecret)};
-  co_await RunCoordinator(scene.host, meta, *scene.rpc, *scene.http, std::move(options));
+  sim::FakeDisk disk(scene.world);
+  disk.before_change = [] {};
+  co_await RunCoordinator(scene.host, meta, disk, *scene.rpc, *scene.http, std::move(options));
 }
 
 Task<> Ask(Scene& scene, std::string_view input) {

@@ -51,6 +51,7 @@ To understand the design, read the first entry of each group, in this order.
 | [spare-copies](spare-copies.md) | An epoch can commit on one copy, since it can be rebuilt from its dataset. |
 | [good-copies](good-copies.md) | Five losses each lay between two ways of counting copies. One function now counts, and one gate deletes. |
 | [healing](healing.md) | A document's holders are only a hint, so the healer asks the workers. |
+| [source-as-last-copy](source-as-last-copy.md) | Lost blocks are read again by their record numbers, and another zstd changes more than one blob. |
 | [rebuilding](rebuilding.md) | The segments that readers wait for are rebuilt first. |
 | [reclaiming](reclaiming.md) | Never deleting single blobs doubled the disk use after one rolling restart. |
 | [draining](draining.md) | Three ways in which "can be stopped" was false. |

@@ -119,7 +119,7 @@ Task<> Cluster::Coordinate(Server& server, Listener& rpc, Listener& http) {
   FakeEtcdClient meta(etcd, server.process);
   CoordinatorOptions options{
       .name = server.process.name(), .secret = std::string(kSecret), .copies = plan.copies};
-  co_await RunCoordinator(server.process, meta, rpc, http, std::move(options));
+  co_await RunCoordinator(server.process, meta, server.disk, rpc, http, std::move(options));
 }
 
 Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& http) {

@@ -156,6 +156,7 @@ TEST(JobsEnd, ALongOutageIsNotTakenForALoss) {
 }
 
 Task<> KeepTheIndexAway(Cluster& cluster, ApiClient& api) {
+  ++cluster.coordinators.front().disk.write_bans;  // So that it has no copy.
   co_await AddDataset(api, "data", 200'000, 40);
   const json dataset = co_await api.Get("/v1/datasets/data");
   co_await api.host().Sleep(60s);  // Until the documents of its parts are deleted.

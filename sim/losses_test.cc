@@ -291,6 +291,7 @@ TEST(Losses, ARestoreDeletesNoBlockWhoseDocumentIsOnLateMachines) {
 
 // The healer's claim is held by nobody who heals.
 Task<> SubmitJustAfterARestore(Cluster& cluster, ApiClient& api) {
+  for (Server& coordinator : cluster.coordinators) ++coordinator.disk.write_bans;  // No copy there.
   co_await AddDataset(api, "data", 100'000, 10);
   const json backup = co_await api.Get("/v1/backup");
   for (const size_t machine : MachinesWith(cluster, "/d-")) {

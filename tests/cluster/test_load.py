@@ -290,7 +290,6 @@ def test_a_repeat_never_claims_what_the_cluster_has_lost(start_cluster, tmp_path
     cluster.run("dataset", "add", "data", path)
     next(filter(blocks_of, cluster.workers)).wipe()
     cluster.up()
-    assert "has been lost" in cluster.fail("dataset", "add", "data", path)
-    cluster.run("dataset", "rm", "data")
-    cluster.run("dataset", "add", "data", path)
+    assert cluster.json("dataset", "add", "data", path)["blocks_repaired"] > 0
+    path.unlink()
     assert_holds(cluster, "data", records, tmp_path)

@@ -107,16 +107,17 @@ def test_up_on_a_copied_folder_starts_nothing(start_cluster, tmp_path):
     assert list(copy.glob("logs/*")) == []
 
 
-def test_a_repeated_load_is_refused_once_a_block_was_found_damaged(start_cluster, tmp_path):
+def test_a_repeated_load_replaces_a_block_that_was_found_damaged(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     path = write_records(tmp_path / "a.txt", [b"%d\n" % number for number in range(10_000)])
     cluster.run("dataset", "add", "data", path)
     [block] = cluster.workers[0].dir.glob("blobs/*/block-0*")
+    sound = block.read_bytes()
     flip_a_bit(block)
     cluster.run("submit", "data", "--seed", 1)
     wait_until(lambda: cluster.json("workers")["workers"][0]["blobs_damaged"], "it is found")
-    wait_until(lambda: cluster.attempt("dataset", "add", "data", path).returncode, "all know")
-    assert "has been lost" in cluster.fail("dataset", "add", "data", path)
+    wait_until(lambda: cluster.json("dataset", "add", "data", path)["blocks_repaired"], "all know")
+    assert block.read_bytes() == sound
 
 
 def test_the_copies_of_a_raised_flag_stay_when_it_is_lowered(start_cluster, tmp_path):

@@ -40,25 +40,36 @@ struct Arguments {
   std::string part = "0/1";
   bool several_sets = false;
   bool in_place = false;
+  bool cache = false;
   bool json = false;
 };
 
 AddOptions OptionsFor(const Arguments& arguments) {
   const Part part = ParsePart(arguments.part);
-  return {
-      .dataset = arguments.name, .part = part.index, .parts = part.count, .is_own_host = IsOwnHost};
+  return {.dataset = arguments.name,
+          .part = part.index,
+          .parts = part.count,
+          .cache = arguments.cache,
+          .is_own_host = IsOwnHost};
 }
 
-void MakeAbsolute(Inputs& inputs) {
+void RequirePlainFiles(const Inputs& inputs) {
   if (IsParquet(inputs.format)) {
     throw Error(ErrorKind::kInvalid,
                 "workers do not read Parquet, so it cannot be added --in-place");
   }
-  for (pb::InputFile& file : inputs.files) {
+  for (const pb::InputFile& file : inputs.files) {
     if (file.stream() || IsS3Url(file.path())) {
       throw Error(ErrorKind::kInvalid, "{}: --in-place needs plain files that all workers see",
                   file.path());
     }
+  }
+}
+
+// For the workers.
+void MakeAbsolute(Inputs& inputs) {
+  for (pb::InputFile& file : inputs.files) {
+    if (file.stream() || IsS3Url(file.path())) continue;
     file.set_path(std::filesystem::absolute(file.path()).string());
   }
 }
@@ -83,6 +94,9 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
   fmt::print("{} {}{}: {} records, {}, format {}\n", result.repeated ? "Already have" : "Added",
              part, options.dataset, digest.records(), FormatSize(digest.bytes()),
              inputs.format.name());
+  if (result.blocks_repaired > 0) {
+    fmt::print("Sent {} blocks again, which the cluster had lost\n", result.blocks_repaired);
+  }
   for (const std::string& note : HeaderNotes(inputs.format, inputs.files)) {
     fmt::print("{}\n", note);
   }
@@ -119,7 +133,8 @@ void Add(const Arguments& arguments) {
                 FormatSize(inputs.format.header().size()), FormatSize(kHeaderBytesMax));
   }
   CheckShardsAmong(inputs.files, MemoryAllowed(), CoresAllowed());
-  if (arguments.in_place) MakeAbsolute(inputs);
+  if (arguments.in_place) RequirePlainFiles(inputs);
+  if (arguments.in_place || arguments.cache) MakeAbsolute(inputs);
   const AddResult result = Send(connection, options, inputs, arguments.in_place);
   if (!arguments.json) {
     PrintAdded(options, inputs, result);
@@ -131,6 +146,7 @@ void Add(const Arguments& arguments) {
              {"parts", options.parts},
              {"parts_missing", result.parts_missing},
              {"repeated", result.repeated},
+             {"blocks_repaired", result.blocks_repaired},
              {"read_by", ReadBy(result)},
              {"format", inputs.format.name()},
              {"records", result.summary.digest().records()},
@@ -219,6 +235,10 @@ void AddDatasetCommands(CLI::App& app) {
                 "Read all files, even outputs beside other data, or copies of a file");
   add->add_flag("--in-place", arguments->in_place,
                 "Only index plain files that all workers see; they must then never change");
+  add->add_flag(
+         "--cache", arguments->cache,
+         "Keep one copy, and read lost data from the files again; they must then never change")
+      ->excludes("--in-place");
   add->add_option("--part", arguments->part, "Add part I of N, with I from 0")->type_name("I/N");
 
   AddApiCommand(*dataset, "list", "List the datasets that you can use", arguments, List, ShowList);

@@ -188,12 +188,13 @@ void RunCoordinatorProcess(Process& process) {
   EtcdAccess etcd(*host, process.secret, settings.etcd);
   etcd.gateway.Prefer(process.index);
   EtcdMetaStore meta(etcd.gateway);
+  const auto disk = OpenRealDisk(process.data);
   TaskGroup tasks(*host);
-  tasks.Spawn(RunCoordinator(*host, meta, *rpc, *http, options));
+  tasks.Spawn(RunCoordinator(*host, meta, *disk, *rpc, *http, options));
   tasks.Spawn(PromoteEtcdLearners(*host, etcd.gateway));
   tasks.Spawn(KeepClearingSpaceAlarms(*host, etcd.gateway));
   tasks.Spawn(KeepRemovingDamagedMembers(*host, etcd.gateway));
-  tasks.Spawn(host->Interrupted());
+  tasks.Spawn(UntilToldToStop(*host));
   host->Run(tasks.JoinAny());
 }
 

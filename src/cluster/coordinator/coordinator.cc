@@ -9,6 +9,7 @@
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/core/shelf_keeper.h"
 #include "cluster/coordinator/fleet/reach.h"
 #include "cluster/coordinator/fleet/register.h"
 #include "runtime/base/bytes.h"
@@ -66,8 +67,8 @@ Task<> Listen(CoordinatorContext& coordinator, const Board& board, Listener& rpc
 
 }  // namespace
 
-Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Listener& http_listener,
-                      CoordinatorOptions options) {
+Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_listener,
+                      Listener& http_listener, CoordinatorOptions options) {
   if (options.address.empty()) options.address = rpc_listener.address();
   RpcClient rpc(host, MakeClusterPass(options.secret));
   // Large jobs keep calls open to every worker, so one idle connection each would leave none, and
@@ -78,7 +79,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
   Scheduler scheduler(host, roster);
   const Fleet fleet{host, rpc, roster, scheduler};
   Catalog catalog(host, meta);
-  Documents documents(fleet);
+  Shelves shelves(fleet, disk, server, options);
+  Documents documents(fleet, shelves);
   Gatekeeper gatekeeper(host, roster.clock(), catalog.teams, options.secret);
   Metrics counters;
   Router router(host, gatekeeper, counters,
@@ -111,6 +113,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Listener& rpc_listener, Liste
   services.Spawn(ServeJobs(coordinator, board, presence));
   services.Spawn(ServeEvents(coordinator));
   services.Spawn(ServeGarbage(coordinator));
+  services.Spawn(KeepShelf(coordinator));
   services.Spawn(KeepExchangingRevocations(coordinator));
   services.Spawn(ResolveOldRoots(coordinator));
   services.Spawn(ServeLoadApi(coordinator));

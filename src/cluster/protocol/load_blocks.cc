@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include <utility>
-#include <vector>
 
+#include "cluster/protocol/block_builder.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "records/codec/coded_record.h"
@@ -28,16 +28,10 @@ uint64_t BlockBlobBytesMax(WorkerMemory memory) {
 }
 
 pb::Block DescribeBlock(const RecordBatch& batch) {
-  Digest digest;
-  SequenceHash sequence;
-  for (const uint32_t size : batch.sizes) {
-    const uint64_t hash = XXH3_64bits(batch.bytes.data() + digest.bytes, size);
-    digest.AddHashed(digest.records, size, hash);
-    sequence.Add(hash);
-  }
+  RecordTally tally;
+  for (const uint32_t size : batch.sizes) tally.Add({batch.bytes.data() + tally.bytes(), size});
   pb::Block block;
-  *block.mutable_digest() = ToMessage(digest);
-  block.mutable_digest()->set_sequence(sequence.value());
+  *block.mutable_digest() = tally.Message();
   block.mutable_blob()->set_size(batch.bytes.size() + batch.sizes.size_bytes());
   return block;
 }
@@ -53,47 +47,29 @@ uint64_t CodedBlobBytesMax(const pb::Block& plain) {
 pb::Block CodeBlock(const pb::Block& plain, std::string_view records,
                     std::span<const uint32_t> sizes, const Dictionary& dictionary,
                     const ByteSink& sink) {
-  pb::Block block;
-  pb::Blob& blob = *block.mutable_blob();
-  const ByteSink summed = [&](std::string_view bytes) {
-    blob.set_size(blob.size() + bytes.size());
-    blob.set_crc(Crc32(bytes, blob.crc()));
-    sink(bytes);
-  };
-  std::string chunk(kChunkBytes, '\0');
-  ChunkWriter out(chunk, summed);
-  XXH3_state_t hash;
-  XXH3_INITSTATE(&hash);
-  std::vector<uint32_t> coded_sizes;
-  coded_sizes.reserve(sizes.size());
-  const ByteSink add_part = [&](std::string_view part) {
-    XXH3_64bits_update(&hash, part.data(), part.size());
-    coded_sizes.back() += part.size();
-    out.Append(part);
-  };
-
-  Compressor compressor(dictionary);
-  Digest digest;
+  BlobBuilder builder(&dictionary, sizes.size(), sink);
   for (const uint32_t size : sizes) {
-    XXH3_64bits_reset(&hash);
-    coded_sizes.push_back(0);
-    EncodeRecord(compressor, records.substr(0, size), add_part);
-    digest.AddHashed(digest.records, coded_sizes.back(), XXH3_64bits_digest(&hash));
+    builder.Add(records.substr(0, size));
     records.remove_prefix(size);
   }
-  out.Append(BytesOf(std::span(coded_sizes)));
-  out.Flush();
-  *block.mutable_digest() = ToMessage(digest);
+  pb::Block block = builder.Finish();
   *block.mutable_decoded() = plain.digest();
   block.set_dictionary(DictionaryId(dictionary.bytes()));
   return block;
 }
 
 void NameBlock(pb::Block& block, OwnerId upload, std::string_view unit_label, uint64_t index) {
+  block.mutable_blob()->set_owner(upload);
+  block.mutable_blob()->set_name(fmt::format("{}{}-{}-", kBlockNamePrefix, unit_label, index));
+  RenameBlock(block);
+}
+
+std::string_view StemOf(std::string_view name) { return name.substr(0, name.rfind('-') + 1); }
+
+void RenameBlock(pb::Block& block) {
   pb::Blob& blob = *block.mutable_blob();
-  blob.set_owner(upload);
-  blob.set_name(fmt::format("{}{}-{}-{:016x}{:08x}", kBlockNamePrefix, unit_label, index,
-                            block.digest().sum(), blob.crc()));
+  blob.set_name(
+      fmt::format("{}{:016x}{:08x}", StemOf(blob.name()), block.digest().sum(), blob.crc()));
 }
 
 pb::Block DescribeBytes(std::string_view bytes, const pb::UploadRequest& upload,
@@ -163,9 +139,16 @@ void RequireSamePart(const pb::UploadRequest& upload, const pb::PartSummary& arr
                               : arrived.in_place() != 0 || !sent.digest().has_sequence();
   const bool same_records =
       same_format && same_order && FromMessage(arrived.digest()) == FromMessage(sent.digest());
-  if (same_records && (arrived.in_place() == 0 || arrived.in_place() == sent.in_place())) return;
+  const bool same_places = arrived.in_place() == 0 || arrived.in_place() == sent.in_place();
+  if (same_records && same_places && (!arrived.cached() || sent.cached())) return;
   const std::string part =
       upload.parts() > 1 ? fmt::format("part {}/{} of ", upload.part(), upload.parts()) : "";
+  if (same_records && arrived.cached()) {
+    throw Error(ErrorKind::kConflict,
+                "{}dataset {} was added with --cache, so the cluster has one copy and still needs "
+                "its source. Choose another name, or remove it with `eshuf dataset rm`",
+                part, upload.dataset());
+  }
   if (same_records) {
     throw Error(ErrorKind::kConflict,
                 "{}dataset {} was added --in-place, {}. Choose another name, or remove it with "

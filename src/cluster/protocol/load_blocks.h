@@ -21,6 +21,9 @@ namespace eshuf {
 // An upload's pass stores blobs only under names that begin so. No document has such a name.
 inline constexpr std::string_view kBlockNamePrefix = "block-";
 
+// A worker's note of what it has made of a unit of input is named so, followed by the unit's label.
+inline constexpr std::string_view kUnitNotePrefix = "unit-";
+
 // What zstd allows a window by default.
 inline constexpr uint64_t kUsualWindowBytes = 128 * kMiB;
 
@@ -46,6 +49,12 @@ pb::Block CodeBlock(const pb::Block& plain, std::string_view records,
 // Names the block's blob after its place in the upload and after its bytes, so that a name never
 // comes to mean other bytes, even if the input changes between two attempts.
 void NameBlock(pb::Block& block, OwnerId upload, std::string_view unit_label, uint64_t index);
+
+// A name without its last word, which follows from the bytes.
+std::string_view StemOf(std::string_view name);
+
+// For a named block that has come to have other bytes.
+void RenameBlock(pb::Block& block);
 
 // A named block that holds other bytes than records. `what` is a word for them.
 pb::Block DescribeBytes(std::string_view bytes, const pb::UploadRequest& upload,
@@ -75,7 +84,7 @@ class PartDigest {
 pb::Digest DigestOf(const pb::BlockList& list);
 
 // Throws kConflict unless what arrived can stand for what was sent: the same records in the same
-// format, and if they were left in place, in the very same files.
+// format, and if they were left in place, in the very same files. A cache stands only for a cache.
 void RequireSamePart(const pb::UploadRequest& upload, const pb::PartSummary& arrived,
                      const pb::PartSummary& sent);
 

@@ -77,10 +77,6 @@ bool IsUnder(const std::string& path, const std::string& root) {
   return path == root || path.starts_with(root.ends_with('/') ? root : root + '/');
 }
 
-bool IsUnderAny(const std::string& path, std::span<const std::string> roots) {
-  return std::ranges::any_of(roots, [&](const std::string& root) { return IsUnder(path, root); });
-}
-
 Error Outside(std::string_view path, std::string_view team, std::string_view remark = "") {
   return {ErrorKind::kDenied,
           "{0} is not under the roots of team {1}{2}; an administrator can give it one with "
@@ -100,6 +96,10 @@ std::string RemarkOnLinks(std::span<const std::string> roots) {
 }
 
 }  // namespace
+
+bool IsUnderAny(const std::string& path, std::span<const std::string> roots) {
+  return std::ranges::any_of(roots, [&](const std::string& root) { return IsUnder(path, root); });
+}
 
 void Confine(std::string_view team, std::span<const std::string> roots,
              std::vector<std::string>& paths) {

@@ -8,6 +8,9 @@
 
 namespace eshuf {
 
+// By the text alone.
+bool IsUnderAny(const std::string& path, std::span<const std::string> roots);
+
 // Replaces each absolute path or s3:// URL, which need not exist yet, by the one to use: with
 // symbolic links and ".." resolved, and marked so that Storage follows no link that appears later.
 // Throws kDenied unless each then lies under one of the roots.

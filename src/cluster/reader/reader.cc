@@ -33,6 +33,16 @@ Task<> NoteTime(Host& host, Task<> read, Duration& lately) {
   lately = std::max<Duration>(host.Now() - began, lately * 3 / 4);
 }
 
+bool HaveSameRecords(const PlacedSegment& a, const PlacedSegment& b) {
+  return a.first_position == b.first_position && a.end_position() == b.end_position();
+}
+
+Task<> FindRows(const PlacedSegment& placed, uint64_t first, uint64_t count, BlobRangeReader read,
+                SegmentSlice& slice) {
+  const pb::Segment segment = placed.segment;
+  slice = co_await FindRecords(segment, first, count, std::move(read));
+}
+
 bool SameLiveHolders(const PlacedSegment& a, const PlacedSegment& b) {
   const auto same = [](const pb::Peer& x, const pb::Peer& y) {
     return x.id() == y.id() && x.address() == y.address();
@@ -71,10 +81,10 @@ void EpochReader::SetPage(pb::SegmentPage page) {
 std::optional<int> EpochReader::PlaceOfPart(const pb::SegmentPage& part) const {
   const std::optional<int> first = index_.AtPosition(part.first_position());
   if (!first || part.segments().empty()) return std::nullopt;
-  const auto name = [](const pb::Segment& segment) { return segment.blob().name(); };
+  const auto records = [](const pb::Segment& segment) { return segment.digest().records(); };
   const auto there =
       page_.segments() | std::views::drop(*first) | std::views::take(part.segments_size());
-  return std::ranges::equal(there, part.segments(), {}, name, name) ? first : std::nullopt;
+  return std::ranges::equal(there, part.segments(), {}, records, records) ? first : std::nullopt;
 }
 
 Task<PlacedSegment> EpochReader::AtPosition(uint64_t position) {
@@ -135,6 +145,20 @@ Task<> EpochReader::Persist(PlacedSegment& placed, std::function<Task<>()> attem
   co_await Retry([&] { return TryHolders(placed, attempt, std::exchange(again, true)); });
 }
 
+Task<> EpochReader::OutlastRecoding(PlacedSegment& placed, std::function<Task<>()> read) {
+  while (true) {
+    const Result<> done = co_await Try(read());
+    if (done.ok()) co_return;
+    const std::optional<int> index = index_.AtPosition(placed.first_position);
+    PlacedSegment now = index ? Place(*index) : placed;
+    if (!HaveSameRecords(now, placed) ||
+        now.segment.blob().name() == placed.segment.blob().name()) {
+      throw Error(done.error());
+    }
+    placed = std::move(now);
+  }
+}
+
 Task<> EpochReader::ReportPlace(pb::LocateSegments place) {
   const std::optional<int> present = index_.At(place);
   if (!present) co_return;
@@ -161,6 +185,7 @@ Task<> EpochReader::Refresh(PlacedSegment& placed) {
   if (located.Is(ErrorKind::kUnavailable) || located.Is(ErrorKind::kExhausted)) co_return;
   located.ThrowIfFailed();
   if (fresh.segment.blob().name() != placed.segment.blob().name()) {
+    if (HaveSameRecords(fresh, placed)) throw Error(ErrorKind::kConflict, "it has been recoded");
     stored_anew_ = true;
     throw Error(ErrorKind::kUnavailable, "the epoch was stored anew during the read; repeat it");
   }
@@ -217,6 +242,12 @@ size_t EpochReader::RoomIn(std::span<char> buffer, const pb::Segment& segment) {
 Task<> EpochReader::ReadBytes(PlacedSegment& placed, uint64_t offset, size_t size,
                               std::span<char> buffer, TableCache& tables) {
   if (!IsCoded(placed.segment)) co_return co_await ReadBlob(placed, offset, buffer.first(size));
+  co_await OutlastRecoding(placed,
+                           [&] { return ReadCodedBytes(placed, offset, size, buffer, tables); });
+}
+
+Task<> EpochReader::ReadCodedBytes(PlacedSegment& placed, uint64_t offset, size_t size,
+                                   std::span<char> buffer, TableCache& tables) {
   const pb::Segment segment = placed.segment;
   const uint64_t rows_max = buffer.size() / kBufferBytesPerRow;
   const BlobRangeReader read_table = TableOf(placed, tables);
@@ -276,17 +307,21 @@ Task<> EpochReader::ReadBlob(PlacedSegment& placed, uint64_t offset, std::span<c
 }
 
 Task<SegmentSlice> EpochReader::ReadRows(PlacedSegment& placed, uint64_t position, uint64_t count) {
-  const pb::Segment segment = placed.segment;
-  co_return co_await FindRecords(segment, position - placed.first_position, count, BlobOf(placed));
+  const uint64_t first = position - placed.first_position;
+  SegmentSlice slice;
+  co_await OutlastRecoding(placed,
+                           [&] { return FindRows(placed, first, count, BlobOf(placed), slice); });
+  co_return slice;
 }
 
 Task<SegmentSlice> EpochReader::ReadRows(PlacedSegment& placed, uint64_t position, uint64_t count,
                                          TableCache& tables) {
-  const pb::Segment segment = placed.segment;
   const uint64_t first = position - placed.first_position;
   const uint64_t end =
-      std::min(RoundUp(first + count, kRecordsPerMark), segment.digest().records());
-  SegmentSlice slice = co_await FindRecords(segment, first, end - first, TableOf(placed, tables));
+      std::min(RoundUp(first + count, kRecordsPerMark), placed.segment.digest().records());
+  SegmentSlice slice;
+  co_await OutlastRecoding(
+      placed, [&] { return FindRows(placed, first, end - first, TableOf(placed, tables), slice); });
   slice.rows.resize(count);
   co_return slice;
 }

@@ -106,6 +106,11 @@ class EpochReader {
   // is also cancelled and begun anew when the segment turns out to have other live holders.
   Task<> Persist(PlacedSegment& placed, std::function<Task<>()> attempt);
 
+  // Runs `read`, and again whenever it has failed because the segment was rebuilt in other bytes,
+  // which `placed` then describes. Rows of the old bytes are of no use. ReadBytes and ReadRows do
+  // this themselves.
+  Task<> OutlastRecoding(PlacedSegment& placed, std::function<Task<>()> read);
+
   // If the next segments from `place` on lack spares, or a holder has just failed, tells a
   // coordinator where the reader is, so that lost ones are rebuilt before they are needed, and
   // learns who is silent. Never throws.
@@ -122,6 +127,8 @@ class EpochReader {
     bool tried = false;
   };
 
+  Task<> ReadCodedBytes(PlacedSegment& placed, uint64_t offset, size_t size, std::span<char> buffer,
+                        TableCache& tables);
   BlobRangeReader BlobOf(PlacedSegment& placed);
   BlobRangeReader TableOf(PlacedSegment& placed, TableCache& tables);
   Task<> ReadBlob(PlacedSegment& placed, uint64_t offset, std::span<char> into);

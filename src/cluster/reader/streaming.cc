@@ -61,25 +61,34 @@ class Pipeline {
     PlacedSegment placed = co_await reader_->AtPosition(begin);
     if (taken_ != begin) co_return;  // Another lane took this step meanwhile.
     taken_ = std::min({end_, placed.end_position(), begin + RecordsPerStep(placed, buffer)});
-    const SegmentSlice slice = co_await reader_->ReadRows(placed, begin, taken_ - begin, tables_);
+    SegmentSlice slice = co_await reader_->ReadRows(placed, begin, taken_ - begin, tables_);
 
     uint64_t offset = 0;
     const uint64_t end = slice.bytes();
-    Portion portion{.rows = slice.rows};
     do {
       const size_t size =
           std::min<uint64_t>(EpochReader::RoomIn(buffer, placed.segment), end - offset);
-      co_await reader_->ReadRecords(placed, slice.rows, offset, size, buffer);
+      const auto read = [&, again = false]() mutable {
+        return ReadRecords(placed, begin, slice, std::exchange(again, true), offset, size, buffer);
+      };
+      co_await reader_->OutlastRecoding(placed, read);
       co_await TurnOf(begin);
-      portion.bytes = View(buffer.first(size));
+      Portion portion{.bytes = View(buffer.first(size))};
+      if (offset == 0) portion.rows = slice.rows;
       co_await sink_(portion);
-      portion.rows = {};
       offset += size;
     } while (offset < end);
     PassTurn(slice.rows.size());
   }
 
  private:
+  // `slice` has the rows from `position` on, which may be `stale`.
+  Task<> ReadRecords(PlacedSegment& placed, uint64_t position, SegmentSlice& slice, bool stale,
+                     uint64_t skip, size_t size, std::span<char> buffer) {
+    if (stale) slice = co_await reader_->ReadRows(placed, position, slice.rows.size());
+    co_await reader_->ReadRecords(placed, slice.rows, skip, size, buffer);
+  }
+
   Task<> Scout(bool by_bytes) {
     while (true) {
       co_await reader_->host().Sleep(kReportInterval);

@@ -1,6 +1,7 @@
 #include "cluster/store/remote_blobs.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
@@ -41,6 +42,12 @@ Task<> CopyRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
 uint64_t MarkOf(const pb::Blob& blob) {
   const uint64_t seed = std::rotl(blob.size(), 32) ^ blob.crc();
   return XXH3_64bits_withSeed(blob.name().data(), blob.name().size(), seed);
+}
+
+uint64_t MarkOfRecords(const pb::Segment& segment) {
+  const std::array<uint64_t, 3> facts{segment.digest().records(), segment.decoded_bytes(),
+                                      segment.records_crc()};
+  return XXH3_64bits(facts.data(), sizeof facts);
 }
 
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,

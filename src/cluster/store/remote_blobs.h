@@ -27,6 +27,9 @@ Task<> CopyRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
 // Of its name, size and CRC. A full dataset has over a million copies, which are compared by this.
 uint64_t MarkOf(const pb::Blob& blob);
 
+// Of a segment's decoded records, which are the same however they are coded.
+uint64_t MarkOfRecords(const pb::Segment& segment);
+
 // One call for bytes [offset, offset + size) of a blob, which then come as frames.
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
                                      uint64_t offset, uint64_t size, Duration patience);

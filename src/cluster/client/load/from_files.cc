@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/client/load/sources.h"
 #include "cluster/client/load/units.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/ids.h"
@@ -71,6 +72,7 @@ class FileSource : public BatchSource {
   }
 
   [[nodiscard]] const pb::InputUnit& unit(size_t number) const { return units_[number]; }
+  [[nodiscard]] const std::vector<pb::InputUnit>& units() const { return units_; }
 
  private:
   const Inputs* inputs_;
@@ -83,7 +85,9 @@ class FileLoader : public UnitLoader {
   FileLoader(PartLoad& part, const Inputs& inputs, bool in_place)
       : part_(&part),
         session_(&part.session),
+        inputs_(&inputs),
         in_place_(in_place),
+        cache_(part.session.request().cache()),
         source_(inputs, part.session.host().cores()),
         here_(MakeSourceLoader(part, source_)) {}
 
@@ -98,7 +102,12 @@ class FileLoader : public UnitLoader {
     co_await here_->Load(std::move(units));
   }
 
-  [[nodiscard]] bool repeatable() const override { return source_.repeatable(); }
+  [[nodiscard]] BatchSource& source() override { return source_; }
+
+  void AddSources(pb::BlockList& whole) const override {
+    if (in_place_) return;
+    NoteSources(*inputs_, source_.units(), part_->units, session_->grant().roots(), whole);
+  }
 
  private:
   [[nodiscard]] pb::LoadUnit::Keep keep() const {
@@ -109,15 +118,19 @@ class FileLoader : public UnitLoader {
   Task<> OfferToWorkers(size_t number) {
     if (IsParquet(part_->format)) co_return;
     const auto in_s3 = [](const pb::Extent& extent) { return IsS3Url(extent.file().path()); };
-    if (!in_place_ && !std::ranges::all_of(source_.unit(number).extents(), in_s3)) co_return;
+    const bool only_workers = in_place_ || cache_;
+    if (!only_workers && !std::ranges::all_of(source_.unit(number).extents(), in_s3)) co_return;
     if (part_->format.header().size() > kWorkersHeaderBytesMax) {
-      if (!in_place_) co_return;
-      throw Error(ErrorKind::kInvalid, "a header of more than {} cannot be added --in-place",
-                  FormatSize(kWorkersHeaderBytesMax));
+      if (!only_workers) co_return;
+      throw Error(ErrorKind::kInvalid, "a header of more than {} cannot be added {}",
+                  FormatSize(kWorkersHeaderBytesMax), cache_ ? "with --cache" : "--in-place");
     }
     LoadedUnit& unit = part_->units[number];
     Result<> read = co_await Try(HaveRead(number));
     unit.by_worker = read.ok();
+    if (cache_ && read.Is(ErrorKind::kNotFound)) {
+      throw Error(ErrorKind::kInvalid, "--cache is refused, since {}", read.error().what());
+    }
     if (!in_place_ && read.Is(ErrorKind::kNotFound)) {
       unit.list.Clear();
       co_return;
@@ -135,6 +148,10 @@ class FileLoader : public UnitLoader {
       weight.set_size(weight.size() + extent.end() - extent.begin());
     }
     Setbacks setbacks(*session_);
+    for (const WorkerId reader : part_->leftovers.Readers(part_->Label(number))) {
+      if (!session_->placer().IsPresent(reader)) continue;
+      if ((co_await Try(Ask(reader, number, setbacks))).ok()) co_return;
+    }
     while (true) {
       const std::optional<Placer::Choice> choice = co_await setbacks.Choose(weight);
       if (!choice) continue;
@@ -175,9 +192,10 @@ class FileLoader : public UnitLoader {
     pb::UnitStep step;
     for (Instant moved = host.Now(); !step.last();) {
       if (host.Now() - moved > patience) ThrowIfStuck(worker);
-      const uint64_t bytes_read = step.counts().file_bytes_read();
+      const pb::ReadCounts before = step.counts();
       co_await call->Receive(step);
-      if (step.counts().file_bytes_read() != bytes_read) moved = host.Now();
+      if (!step.has_counts()) *step.mutable_counts() = before;
+      if (step.counts().file_bytes_read() != before.file_bytes_read()) moved = host.Now();
       AppendBlocks(unit.list, std::move(*step.mutable_found()));
       if (step.counts().file_bytes_read() > unit.counts.file_bytes_read()) setbacks.NoteProgress();
       part_->Count(unit, step.counts());
@@ -194,7 +212,9 @@ class FileLoader : public UnitLoader {
 
   PartLoad* part_;
   UploadSession* session_;
+  const Inputs* inputs_;
   bool in_place_;
+  bool cache_;
   FileSource source_;
   std::unique_ptr<UnitLoader> here_;
   Semaphore copies_{kCopiesAtOnce};

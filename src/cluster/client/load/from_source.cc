@@ -213,7 +213,7 @@ class SourceLoader : public UnitLoader {
     co_await pass.Run();
   }
 
-  [[nodiscard]] bool repeatable() const override { return source_->repeatable(); }
+  [[nodiscard]] BatchSource& source() override { return *source_; }
 
  private:
   PartLoad* part_;

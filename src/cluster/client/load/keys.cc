@@ -19,7 +19,7 @@ KeyChecker::KeyChecker(UploadSession& session, BlockSender& sender)
 
 Task<> KeyChecker::Note(pb::SampleKeys keys) {
   co_await session_->host().Offload([&] { ledger_->Add(keys); });
-  if (!session_->sending()) co_return;
+  if (!session_->sending() && !session_->repairing()) co_return;
   for (pb::SampleKeys::Run& run : *keys.mutable_runs()) run.set_part(session_->request().part());
   keys.set_version(1);
   keys.AppendToString(&unsent_);

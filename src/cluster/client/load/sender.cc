@@ -98,8 +98,25 @@ void Setbacks::GiveUpIfLate(Duration grace) {
 }
 
 Task<> BlockSender::Store(pb::LoadedBlock& loaded, std::string_view bytes) {
+  co_await AdoptLeftovers(loaded);
   Setbacks setbacks(*session_);
   co_await Finish(loaded, bytes, setbacks);
+}
+
+// A worker that is asked to fetch a block that it has only checks its copy, and signs for it.
+Task<> BlockSender::AdoptLeftovers(pb::LoadedBlock& loaded) {
+  const Placer& placer = session_->placer();
+  pb::Blob& blob = *loaded.mutable_block()->mutable_blob();
+  for (const WorkerId worker : leftovers_->Holders(blob.name())) {
+    if (!LacksCopies(blob) || !placer.IsPresent(worker)) continue;
+    pb::Blob with_it = blob;
+    with_it.add_holders(worker);
+    if (placer.MachinesOf(with_it).size() == placer.MachinesOf(blob).size()) continue;
+    pb::Receipt receipt;
+    if (!(co_await Try(Call(worker, loaded.block(), {}, kCallPatience, receipt))).ok()) continue;
+    blob.add_holders(worker);
+    loaded.add_receipts(receipt.signature());
+  }
 }
 
 Task<> BlockSender::Finish(pb::LoadedBlock& loaded, std::string_view bytes, Setbacks& setbacks) {
@@ -115,6 +132,7 @@ Task<> BlockSender::Finish(pb::LoadedBlock& loaded, std::string_view bytes, Setb
 Task<bool> BlockSender::Replicate(pb::LoadedBlock& loaded) {
   const pb::Blob& blob = loaded.block().blob();
   if (blob.holders().empty()) co_return false;
+  co_await AdoptLeftovers(loaded);
   Setbacks setbacks(*session_);
   while (LacksCopies(blob) && !setbacks.any()) co_await TryNextWorker(loaded, {}, setbacks);
   if (!LacksCopies(blob)) co_return true;

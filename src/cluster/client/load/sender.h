@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/client/load/leftovers.h"
 #include "cluster/client/load/session.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
@@ -51,7 +52,8 @@ Task<std::string> DownloadPatiently(UploadSession& session, const pb::Blob& blob
 
 class BlockSender {
  public:
-  explicit BlockSender(UploadSession& session) : session_(&session) {}
+  BlockSender(UploadSession& session, const Leftovers& leftovers)
+      : session_(&session), leftovers_(&leftovers) {}
 
   // These add holders and their receipts until the block has the copies that the grant asks for.
   // They throw only after minutes without success, or seconds if the disks are full.
@@ -64,6 +66,7 @@ class BlockSender {
 
  private:
   [[nodiscard]] bool LacksCopies(const pb::Blob& blob) const;
+  Task<> AdoptLeftovers(pb::LoadedBlock& loaded);
   Task<> Finish(pb::LoadedBlock& loaded, std::string_view bytes, Setbacks& setbacks);
   Task<> TryNextWorker(pb::LoadedBlock& loaded, std::string_view bytes, Setbacks& setbacks);
   Task<> AddCopy(WorkerId worker, pb::LoadedBlock& loaded, std::string_view bytes,
@@ -76,6 +79,7 @@ class BlockSender {
   void NoteSuccess(uint64_t bytes, bool sent, Duration took);
 
   UploadSession* session_;
+  const Leftovers* leftovers_;
   Semaphore relays_{8};        // Each holds a block in memory.
   Semaphore second_calls_{2};  // Few, so that they add little to a link that is merely slow.
   std::array<CallTimes, 2> call_times_;  // Of calls that fetch a block, and of those that send one.

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kGrantPatience = 5s;
 constexpr Duration kSealPatience = 8s;
+constexpr Duration kRepairPatience = 60s;
 
 // With those of ParallelRpc and the calls under way, this stays within the usual 1,024 descriptors.
 constexpr size_t kIdleConnectionsMax = 32;
@@ -39,6 +40,7 @@ Task<> UploadSession::Renew() {
   if (request_.upload() == 0) {
     memory_ = {grant.memory_bytes()};
     sending_ = !grant.has_arrived();
+    repairing_ = grant.arrived().needs_repair();
   }
   request_.set_upload(grant.upload());
   if (grant.pass().key() != grant_.pass().key()) rpc_.set_pass(grant.pass());
@@ -132,6 +134,15 @@ Task<pb::JoinReply> UploadSession::Join(bool keys_checked) {
   request.set_keys_checked(keys_checked);
   pb::JoinReply reply;
   co_await Insist("/v1/uploads/join", request, reply, kSealPatience + 50ms * request_.parts());
+  co_return reply;
+}
+
+Task<pb::RepairReply> UploadSession::Repair(const pb::LoadedBlock& list) {
+  pb::RepairRequest request;
+  *request.mutable_upload() = request_;
+  *request.mutable_list() = list;
+  pb::RepairReply reply;
+  co_await Post("/v1/uploads/repair", request, reply, kRepairPatience);
   co_return reply;
 }
 

@@ -8,6 +8,7 @@
 #include "cluster/client/load/placer.h"
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/load_messages.pb.h"
+#include "cluster/protocol/source.pb.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 #include "runtime/net/parallel_rpc.h"
@@ -51,6 +52,8 @@ class UploadSession {
 
   Task<pb::JoinReply> Join(bool keys_checked);
 
+  Task<pb::RepairReply> Repair(const pb::LoadedBlock& list);
+
   // One of the upload's blobs, from its holders. Throws as RemoteBlobStream does.
   Task<std::string> Download(const pb::Blob& blob);
 
@@ -65,6 +68,9 @@ class UploadSession {
 
   // False if the part had arrived before, so that its records are only to be compared.
   [[nodiscard]] bool sending() const { return sending_; }
+
+  // Whether it had arrived, and the cluster has lost some of it since.
+  [[nodiscard]] bool repairing() const { return repairing_; }
 
   RpcClient& rpc() { return rpc_; }
   ParallelRpc& bulk() { return bulk_; }
@@ -81,6 +87,7 @@ class UploadSession {
   pb::UploadGrant grant_;
   WorkerMemory memory_{};
   bool sending_ = true;
+  bool repairing_ = false;
   Instant renewed_;
   RpcClient rpc_;
   ParallelRpc bulk_;

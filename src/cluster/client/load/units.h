@@ -62,7 +62,8 @@ struct PartLoad {
   }
 
   UploadSession session;
-  BlockSender sender{session};
+  Leftovers leftovers;
+  BlockSender sender{session, leftovers};
   PartDictionary dictionary{session};
   pb::Format format;
   std::optional<KeyChecker> keys;  // If the format has any.
@@ -82,7 +83,11 @@ class UnitLoader {
   // again for the sake of those blocks that have lost their holders.
   virtual Task<> Load(std::vector<size_t> units) = 0;
 
-  [[nodiscard]] virtual bool repeatable() const = 0;
+  // What the units are read from, if this process reads them.
+  [[nodiscard]] virtual BatchSource& source() = 0;
+
+  // Notes in the list of all units from where workers can read its blocks again.
+  virtual void AddSources(pb::BlockList& /*whole*/) const {}
 };
 
 std::unique_ptr<UnitLoader> MakeSourceLoader(PartLoad& part, BatchSource& source);

@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/client/load/repair.h"
+#include "cluster/client/load/sources.h"
 #include "cluster/client/load/stored_part.h"
 #include "cluster/client/load/units.h"
 #include "cluster/protocol/digests.h"
@@ -27,6 +29,7 @@ pb::UploadRequest RequestFor(const AddOptions& options) {
   request.set_dataset(options.dataset);
   request.set_part(options.part);
   request.set_parts(options.parts);
+  request.set_cache(options.cache);
   return request;
 }
 
@@ -66,6 +69,7 @@ class Upload {
     *result_.summary.mutable_format() = part.format;
     result_.summary.mutable_format()->clear_guessed();  // It makes no part differ from another.
     result_.summary.set_in_place(in_place);
+    result_.summary.set_cached(session_->request().cache());
   }
 
   Task<AddResult> Run(const AddOptions& options) {
@@ -84,10 +88,16 @@ class Upload {
  private:
   Task<> LoadAndSeal() {
     pb::SealReply reply = session_->grant().arrived();
+    if (session_->grant().resumes()) co_await part_->leftovers.Find(*session_);
     part_->units.resize(co_await loader_->Plan());
-    std::vector<size_t> all(part_->units.size());
-    std::iota(all.begin(), all.end(), 0);
-    co_await loader_->Load(std::move(all));
+    PartRepair repair(*part_, loader_->source());
+    if (session_->repairing() && !loader_->source().repeatable()) {
+      co_await repair.RemakeWhileLoading();
+    } else {
+      std::vector<size_t> all(part_->units.size());
+      std::iota(all.begin(), all.end(), 0);
+      co_await loader_->Load(std::move(all));
+    }
     if (part_->keys) co_await part_->keys->CheckPart();
     if (session_->sending()) reply = co_await Seal();
     *result_.summary.mutable_digest() = DigestOf(WholeList());
@@ -97,6 +107,12 @@ class Upload {
       stored.set_sequence(sequence);
     }
     RequireSamePart(session_->request(), reply.summary(), result_.summary);
+    // A cache goes by the files that were given last.
+    if (!session_->sending() && (session_->repairing() || reply.summary().cached())) {
+      pb::BlockList whole = WholeList();
+      if (!reply.summary().cached()) whole.clear_files();
+      result_.blocks_repaired = co_await repair.Finish(std::move(*whole.mutable_files()));
+    }
     if (reply.parts_missing() == 0) co_await Join();
     result_.parts_missing = reply.parts_missing();
     result_.repeated = !session_->sending();
@@ -145,6 +161,7 @@ class Upload {
     for (pb::DatasetFile& file : *list.mutable_files()) {
       if (identities_.contains(file.path())) file.set_identity(identities_.at(file.path()));
     }
+    loader_->AddSources(list);
     if (const Dictionary* dictionary = part_->dictionary.get())
       list.add_dictionaries(dictionary->bytes());
     if (part_->keys)
@@ -165,7 +182,7 @@ class Upload {
   Task<> MendUnit(size_t unit, std::set<size_t>& to_read_again) {
     for (pb::LoadedBlock& loaded : *part_->units[unit].list.mutable_blocks()) {
       if (loaded.block().has_in_place()) continue;
-      co_await Mend(loaded, loader_->repeatable());
+      co_await Mend(loaded, loader_->source().repeatable());
       if (loaded.receipts().empty()) to_read_again.insert(unit);
     }
   }
@@ -220,6 +237,7 @@ Task<AddResult> AddFromSource(ApiClient& api, AddOptions options, BatchSource& s
 }
 
 Task<AddResult> AddFiles(ApiClient& api, AddOptions options, const Inputs& inputs, bool in_place) {
+  if (options.cache) RequireCacheable(inputs);
   PartLoad part(api, RequestFor(options), inputs.format, std::move(options.on_progress));
   if (in_place) part.dictionary.ChooseNone();
   const std::unique_ptr<UnitLoader> loader = MakeFileLoader(part, inputs, in_place);

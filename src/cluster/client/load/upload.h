@@ -41,6 +41,7 @@ struct AddOptions {
   std::string dataset;
   uint32_t part = 0;
   uint32_t parts = 1;
+  bool cache = false;  // Only for AddFiles. See pb::DatasetContents::cached.
   std::function<void(uint64_t file_bytes_read)> on_progress;
 
   // Whether a host's name or address is this machine's. It may block, and may be left empty.
@@ -50,20 +51,23 @@ struct AddOptions {
 struct AddResult {
   pb::PartSummary summary;
   uint32_t parts_missing = 0;  // The dataset exists once this is 0.
-  bool repeated = false;       // The same records were there already, so nothing was sent.
+  bool repeated = false;       // The same records were there already, so nothing was sent,
+  size_t blocks_repaired = 0;  // but for these, which the cluster had lost.
   pb::ReadCounts counts;
   size_t units_read_here = 0;
   size_t units_read_by_workers = 0;
 };
 
 // These return once every block has its synced copies and the part is recorded. Repeating one is
-// harmless. They ride out faults, and throw kConflict if the part is there with other records.
+// harmless, and sends only what the cluster lacks. They ride out faults, and throw kConflict if the
+// part is there with other records.
 
 // This process reads the records and sends them.
 Task<AddResult> AddFromSource(ApiClient& api, AddOptions options, BatchSource& source);
 
 // The workers read the objects in S3 that they may and can, and this process reads the rest.
 // With `in_place`, the workers read all the files, whose paths must be absolute, and store nothing.
+// They also read all of a cache.
 Task<AddResult> AddFiles(ApiClient& api, AddOptions options, const Inputs& inputs, bool in_place);
 
 }  // namespace eshuf

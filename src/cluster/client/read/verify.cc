@@ -133,7 +133,8 @@ class Verifier {
     EpochReader& reader = job_->reader();
     PlacedSegment placed = co_await reader.AtPosition(layout_->segments().first_position(index));
     std::vector<pb::Peer> good;
-    co_await reader.Persist(placed, [&] { return CheckCopies(placed, pieces_[index], good); });
+    const auto check = [&] { return CheckCopies(placed, pieces_[index], good); };
+    co_await reader.OutlastRecoding(placed, [&] { return reader.Persist(placed, check); });
     counts_.good += good.size();
     counts_.bad += placed.segment.blob().holders_size() - good.size();
     progress_(DecodedBytesOf(placed.segment));

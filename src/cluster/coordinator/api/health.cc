@@ -29,8 +29,8 @@ constexpr size_t kNamesShownMax = 5;
 // Each step fills in its part of the answer, and adds what is wrong there.
 class Look {
  public:
-  Look(CoordinatorContext& coordinator, const Board& board, LossWatch& losses)
-      : coordinator_(&coordinator), board_(&board), losses_(&losses) {}
+  Look(CoordinatorContext& coordinator, const Board& board, LossWatch& losses, SourceWatch& sources)
+      : coordinator_(&coordinator), board_(&board), losses_(&losses), sources_(&sources) {}
 
   Task<json> Take() {
     co_await coordinator_->fleet.roster.Settled();
@@ -79,7 +79,8 @@ class Look {
     }
     health_["metadata"] = {{"quorum", quorum}, {"full", full}, {"members", listed}};
     if (!quorum) co_return;
-    for (const auto step : {&Look::Teams, &Look::Losses, &Look::Withheld, &Look::Healing}) {
+    for (const auto step :
+         {&Look::Teams, &Look::Losses, &Look::Withheld, &Look::Sources, &Look::Healing}) {
       const Result<> done = co_await Try((this->*step)());
       if (!done.ok()) Problem("{}", done.error().what());
     }
@@ -209,6 +210,12 @@ class Look {
     }
   }
 
+  Task<> Sources() {
+    if (const size_t gone = co_await sources_->Look(*coordinator_); gone > 0) {
+      Problem("caches that cannot be read from their source again: {}", gone);
+    }
+  }
+
   // After a harmless change, such as a cluster's start, the healer soon has a current report.
   // Beside a large job it yields, and may need far longer than a caller should wait.
   Task<json> AwaitReport() {
@@ -252,6 +259,7 @@ class Look {
   CoordinatorContext* coordinator_;
   const Board* board_;
   LossWatch* losses_;
+  SourceWatch* sources_;
   std::vector<std::string> expired_;
   std::vector<std::string> early_;
   std::vector<std::string> misnamed_;
@@ -292,7 +300,7 @@ Task<json> HealthCheck::For(const Principal& caller) {
   const bool is_fresh = caller.admin ? began_ > asked : host.Now() - looked_ <= kLookLasts;
   if (health_.is_null() || !is_fresh || workers != workers_) {
     const Instant began = host.Now();
-    Look look(*coordinator_, *board_, losses_);
+    Look look(*coordinator_, *board_, losses_, sources_);
     health_ = co_await look.Take();
     began_ = began;
     looked_ = host.Now();
@@ -302,6 +310,11 @@ Task<json> HealthCheck::For(const Principal& caller) {
   std::erase_if(health["teams"].get_ref<json::array_t&>(), [&](const json& team) {
     return !caller.admin && team["name"] != caller.team.name();
   });
+  for (const GoneSource& gone : sources_.gone()) {
+    if (health["healthy"] == true || (!caller.admin && gone.team != caller.team.name())) continue;
+    health["problems"].push_back(fmt::format("dataset {}/{} rests on a source that is gone: {}",
+                                             gone.team, gone.dataset, gone.cause));
+  }
   co_return health;
 }
 

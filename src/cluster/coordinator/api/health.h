@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/core/source/watch.h"
 #include "cluster/coordinator/heal/loss_watch.h"
 #include "cluster/coordinator/jobs/board.h"
 #include "runtime/base/signal.h"
@@ -27,6 +28,7 @@ class HealthCheck {
   const Board* board_;
   Semaphore looking_{1};
   LossWatch losses_;
+  SourceWatch sources_;
   nlohmann::json health_;
   Instant began_;
   Instant looked_;

@@ -29,7 +29,8 @@ Task<std::shared_ptr<const Document>> Documents::Load(pb::Blob blob) {
     co_return std::static_pointer_cast<const Document>(found->second->document);
   }
   co_await fleet_.roster.Settled();
-  const auto document = co_await LoadDocument<Document>(fleet_, blob);
+  std::string bytes = co_await shelves_->Load(blob);
+  const auto document = co_await ParseDocument<Document>(fleet_.host, blob, std::move(bytes));
   Remember(blob, document);
   co_return document;
 }

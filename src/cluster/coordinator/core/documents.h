@@ -7,6 +7,7 @@
 #include <memory>
 #include <utility>
 
+#include "cluster/coordinator/core/shelves.h"
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/coordinator/fleet/packed.h"
 #include "cluster/protocol/ids.h"
@@ -17,9 +18,12 @@ namespace eshuf {
 
 class Documents {
  public:
-  explicit Documents(Fleet fleet) : fleet_(fleet) {}
+  Documents(Fleet fleet, Shelves& shelves) : fleet_(fleet), shelves_(&shelves) {}
 
-  // Callers that want the same document share one fetch. Throws as LoadDocument does.
+  [[nodiscard]] Shelves& shelves() const { return *shelves_; }
+
+  // Callers that want the same document share one fetch. If no holder gives it, it comes from
+  // the shelves. Throws as LoadBytes and ParseDocument do.
   Task<std::shared_ptr<const PackedDataset>> Dataset(pb::Blob blob);
   Task<std::shared_ptr<const PackedEpoch>> Epoch(pb::Blob blob);
 
@@ -43,6 +47,7 @@ class Documents {
   void Keep(const pb::Blob& blob, uint64_t bytes, std::shared_ptr<const void> document);
 
   Fleet fleet_;
+  Shelves* shelves_;
   std::list<Entry> recent_;  // The last used first.
   std::map<Key, std::list<Entry>::iterator> index_;
   std::map<Key, std::weak_ptr<Semaphore>> fetching_;

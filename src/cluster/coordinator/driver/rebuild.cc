@@ -1,5 +1,6 @@
 #include "cluster/coordinator/driver/rebuild.h"
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <utility>
@@ -28,22 +29,25 @@ Task<> ThrowWhenCutOff(Fleet fleet) {
 }  // namespace
 
 Task<> Rebuild(Fleet fleet, const ShuffleSpec& spec, std::span<const pb::Segment> lost,
-               std::function<void(const pb::Blob&)> made) {
+               std::function<void(const pb::Segment&)> made) {
   ShuffleProgress progress;
   Plan plan = co_await MakePlan(fleet, spec, progress);
   SegmentGoal goal{.may_split = false};
-  std::map<CellRange, const pb::Blob*> expected;
+  std::map<CellRange, const pb::Segment*> expected;
   for (const pb::Segment& segment : lost) {
     goal.ranges.push_back(CellsOf(segment));
-    expected[CellsOf(segment)] = &segment.blob();
+    expected[CellsOf(segment)] = &segment;
   }
   // Its runs lack most records, so they must never be taken for those of another exchange.
   plan.job.set_id(fleet.host.Random());
-  for (const auto& [range, blob] : expected) {
+  const bool recoded = std::ranges::any_of(
+      spec.datasets, [](const auto& dataset) { return dataset->rest().recoding() != 0; });
+  for (const auto& [range, segment] : expected) {
     SetRange(*plan.job.add_wanted(), range);
-    plan.job.add_wanted_marks(MarkOf(*blob));
+    plan.job.add_wanted_marks(MarkOf(segment->blob()));
+    if (recoded) plan.job.add_wanted_record_marks(MarkOfRecords(*segment));
   }
-  goal.on_made = [&](const pb::Segment& again) { made(again.blob()); };
+  goal.on_made = std::move(made);
   ExchangeDriver driver(fleet, plan, std::move(goal), {});
   // Nobody takes a rebuild over, so its tasks must stop also if it is cancelled.
   const auto release = [](ExchangeDriver* ending) { ending->Release(); };

@@ -15,6 +15,6 @@ namespace eshuf {
 // soon as that has synced it. Any number of rebuilds of one epoch may run at once. Throws as
 // Shuffle does, and kUnavailable once no worker is live.
 Task<> Rebuild(Fleet fleet, const ShuffleSpec& spec, std::span<const pb::Segment> lost,
-               std::function<void(const pb::Blob&)> made);
+               std::function<void(const pb::Segment&)> made);
 
 }  // namespace eshuf

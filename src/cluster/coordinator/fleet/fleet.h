@@ -40,12 +40,12 @@ Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob);
 // Of a pb::Dataset, and so of its blocks, and of a pb::Epoch. Version 1 has no coded records.
 inline constexpr uint32_t kDocumentVersion = 3;
 
-// Of a PackedDataset or a PackedEpoch. Throws as LoadBytes does, and kInvalid for a later version.
+// Of a PackedDataset or a PackedEpoch. Throws kInvalid for a later version.
 template <typename Document>
-Task<std::shared_ptr<const Document>> LoadDocument(Fleet fleet, const pb::Blob& blob) {
-  std::string bytes = co_await LoadBytes(fleet, blob);
+Task<std::shared_ptr<const Document>> ParseDocument(Host& host, const pb::Blob& blob,
+                                                    std::string bytes) {
   std::shared_ptr<const Document> document;
-  co_await MoveBytes(fleet.host, bytes.size(),
+  co_await MoveBytes(host, bytes.size(),
                      [&] { document = std::make_shared<const Document>(std::move(bytes)); });
   if (document->rest().version() == 0 || document->rest().version() > kDocumentVersion) {
     throw Error(ErrorKind::kInvalid, "the document {} has version {}, and needs a newer eshuf",

@@ -56,10 +56,12 @@ class Finding {
   }
   // From when a blob is lost until all have been found. To a new healer, lost ones are only away.
   [[nodiscard]] bool IsDamaged(bool was_so) const {
-    return left.blobs_lost > 0 || (was_so && (!checked || failing || left.bytes_lost > 0));
+    return (left.blobs_lost > 0 && !source_will_do) ||
+           (was_so && (!checked || failing || left.bytes_lost > 0));
   }
 
   Listed listed;
+  bool source_will_do = false;  // It has one, and the last try to read from that has not failed.
 
   // Of the last look that has ended. One that is under way keeps `left` up to date.
   bool checked = false;

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/core/source/reread.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/heal/gate.h"
 #include "cluster/coordinator/heal/mend.h"
@@ -69,6 +70,8 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   if (seen.Is(ErrorKind::kUnavailable))
     co_await CountLostDocuments(healer.coordinator, holding, finding);
   const Sight& sight = seen.value();
+  const bool has_source = holding.kind != Holding::kEpoch && sight.inventory.has_source;
+  finding.source_will_do = has_source && !finding.failing;
   finding.left = plan.left;
   finding.only_strays_on.clear();
   finding.fingerprint = sight.survey.fingerprint();
@@ -92,7 +95,11 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   const Mended mended = co_await Mend(healer.coordinator, healer.copier, sight, plan, urgency,
                                       std::move(rivals), finding.left);
   if (!fleet_has_changed()) finding.put_off = mended.put_off;
-  if (mended.changed || mended.put_off) {
+  bool changed = mended.changed || mended.put_off;
+  if (!changed && has_source && plan.left.blobs_lost > 0) {
+    changed = co_await RereadLostBlocks(healer.coordinator, holding, sight.inventory, sight.survey);
+  }
+  if (changed) {
     healer.agenda.AskForLook(holding);
   } else if (plan.has_surplus_copies || (plan.has_leftovers && !finding.is_tidy())) {
     finding.tidy.at = finding.tidy.at.value_or(host.Now() + kTidyDelay);
@@ -111,7 +118,7 @@ bool LacksRoomForBlocks(const CoordinatorContext& coordinator) {
 
 Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   CoordinatorContext& coordinator = healer.coordinator;
-  const Moves moves = std::exchange(finding.moves, Moves::kNone);
+  Moves moves = std::exchange(finding.moves, Moves::kNone);
   if (auto workers = std::exchange(finding.only_strays_on, {});
       !workers.empty() && moves == Moves::kNone) {
     finding.tidy_fingerprint = co_await DeleteLeftovers(coordinator, holding, std::move(workers));
@@ -120,6 +127,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   const std::function<bool()> fleet_has_changed = WatchFleet(healer);
   HealingPlan plan;
   const Sight sight = co_await SeeAndPlan(healer, holding, plan);
+  if (sight.inventory.cached) moves = Moves::kNone;  // A file's blocks stay together.
   // An epoch may have been given more copies on purpose, since it could not be rebuilt. But on full
   // disks, those copies may be what keeps its dataset from getting its own back.
   const bool leans = plan.has_surplus_copies && !LacksRoomForBlocks(coordinator) &&
@@ -198,6 +206,7 @@ Task<> Healer::Look(Holding holding, Finding& finding) {
   if (!healed.ok() && co_await IsRemoved(coordinator, holding)) co_return agenda.Drop(holding);
   finding.checked = true;
   if (!healed.ok()) finding.fingerprint = in_stock;
+  finding.source_will_do &= healed.ok();
   if (!std::exchange(finding.failing, !healed.ok()) && finding.failing) {
     host.Log("repair_failed", "{}: {}", IdText(holding.owner), healed.error().what());
   }

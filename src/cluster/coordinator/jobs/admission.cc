@@ -226,9 +226,10 @@ uint64_t InputDiskBytes(std::span<const StoredDataset> inputs, uint32_t copies) 
   for (const StoredDataset& input : inputs) {
     const pb::DatasetContents& contents = input->contents();
     if (contents.in_place() || !counted.insert(input->id()).second) continue;
-    bytes += BytesAsStored(contents) + (contents.records() * kBlockBytesForEachRecord);
+    bytes += (contents.cached() ? 1 : copies) *
+             (BytesAsStored(contents) + (contents.records() * kBlockBytesForEachRecord));
   }
-  return copies * bytes;
+  return bytes;
 }
 
 uint64_t NextTurn(JobQueue queue, const pb::JobRecord& job) {

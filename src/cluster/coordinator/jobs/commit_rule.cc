@@ -28,6 +28,7 @@ struct Standing {
 // A document that healing has saved on few machines leaves an older one on the silent ones, so only
 // the blobs that it lists must be whole with those.
 Task<> WeighOne(CoordinatorContext& coordinator, const StoredDataset& dataset, Standing& all) {
+  if (dataset->contents().cached()) co_return;
   const Fleet& fleet = coordinator.fleet;
   const pb::Blob& document = dataset->contents().document();
   const BlobList listed(co_await OrUnavailable(coordinator.documents.Dataset(document)));

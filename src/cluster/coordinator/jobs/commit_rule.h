@@ -2,6 +2,7 @@
 //
 // With `--copies N`, an epoch survives the loss of any N machines from its commit on. That rests on
 // the N + 1 copies of its datasets, from which a lost segment is made again. So one copy is enough.
+// A cache has its source instead, however many copies it lacks.
 // The others, its spares, only save readers a wait, and the healer makes them afterwards.
 #pragma once
 

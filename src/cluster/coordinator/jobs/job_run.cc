@@ -7,6 +7,8 @@
 
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/coordinator/core/source/reread.h"
+#include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/driver/job_coding.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
@@ -176,6 +178,7 @@ class JobDriver {
                            {.inputs = std::exchange(start.inputs, {}), .crowded = start.crowded});
     };
     ShuffleSpec spec = co_await Persist<ShuffleSpec>(load);
+    if (!co_await AdoptCoding(RecodingOf(spec.datasets))) co_return;
     index_patience_ = kJobDocumentPatience;
     TaskGroup preparing(*host_);
     preparing.Spawn(PrepareForCommit(coordinator, job_));
@@ -190,6 +193,18 @@ class JobDriver {
                   Shuffle(coordinator.fleet, spec, *progress_,
                           std::bind_front(&JobDriver::Commit, this, std::cref(spec))),
                   UntilRootWithdrawn(coordinator, job_, spec.datasets));
+  }
+
+  // Runs and segments of blocks that have been recoded since must not meet new ones, nor share
+  // their names. False if the job has given way for that, or is no longer this coordinator's.
+  Task<bool> AdoptCoding(uint64_t recoding) {
+    if (recoding == job_.recoding()) co_return true;
+    const auto adopt = [&](Record& job) {
+      job.set_recoding(recoding);
+      if (job_.attempts() > 1) GiveWay(job);
+    };
+    co_await Store(adopt);
+    co_return job_.attempts() <= 1 && stored_ && stored_->record.attempts() == job_.attempts();
   }
 
   // Waits, however long, while too few machines take data.
@@ -236,7 +251,11 @@ class JobDriver {
     const auto save = [&, met = judged_] { return Save(epoch, met); };
     const pb::Blob document = co_await Persist<pb::Blob>(save, Duration::max());
     coordinator_->documents.Remember(document, epoch);
+    const bool has_source = std::ranges::any_of(
+        spec.datasets, [](const auto& dataset) { return HasSource(dataset->rest()); });
+    if (has_source) co_await coordinator_->documents.shelves().Keep(document, /*vital=*/false);
     const auto point = [&](Record& job) {
+      job.set_has_source(has_source);
       *job.mutable_document() = document;
       moved.Note(job);
       if (job.has_mix()) ReplaceEstimates(*epoch, job);
@@ -323,6 +342,11 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
     return LoadInput(coordinator, job.datasets(static_cast<int>(index)), start.inputs[index],
                      spec.datasets[index]);
   });
+  spec.reread = [&coordinator, inputs = job.datasets(), documents = spec.datasets](
+                    uint32_t place, std::vector<uint32_t> blocks) {
+    const OwnerId dataset(inputs[static_cast<int>(place)].id());
+    return RereadForShuffle(coordinator, dataset, documents[place], std::move(blocks));
+  };
   co_return spec;
 }
 

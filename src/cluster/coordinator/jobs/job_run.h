@@ -18,7 +18,7 @@ struct JobStart {
   bool crowded = false;               // As in ShuffleSpec.
 };
 
-// With the datasets' documents loaded. Throws as LoadDocument does.
+// With the datasets' documents loaded. Throws as Documents does.
 Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, pb::JobRecord job, JobStart start);
 
 // Gives the job its final state, and the time at which it is to be removed. While too few clocks

@@ -1,14 +1,18 @@
 // What an upload's pass lets a client ask of a worker.
 #include "cluster/worker/blobs/service.h"
 
+#include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
+#include "cluster/worker/load/input_access.h"
 #include "cluster/worker/load/key_check.h"
 #include "cluster/worker/load/loaded_bytes.h"
+#include "cluster/worker/load/reread.h"
 #include "cluster/worker/load/room.h"
 #include "cluster/worker/load/unit.h"
 #include "cluster/worker/services.h"
@@ -17,10 +21,12 @@
 namespace eshuf {
 namespace {
 
+constexpr int kNamesInAPage = 512;
+
 class LoadService {
  public:
-  explicit LoadService(WorkerContext& worker)
-      : worker_(&worker), room_(worker), units_(worker), loaded_(worker) {}
+  LoadService(WorkerContext& worker, Semaphore& unit_turns)
+      : worker_(&worker), room_(worker), unit_turns_(&unit_turns), loaded_(worker) {}
 
   Task<> Store(const pb::StoreBlock& request, Caller caller) {
     RequireBlock(request.blob(), caller);
@@ -55,7 +61,27 @@ class LoadService {
     if (expires != 0 && expires < co_await worker_->server.TimeToJudge(expires)) {
       throw Error(ErrorKind::kDenied, "the list of roots has expired");
     }
-    co_await units_.Run(request, caller.channel);
+    co_await LoadUnit(*worker_, request, *unit_turns_, caller.channel);
+  }
+
+  Task<> Find(const pb::FindLeft& request, Caller caller) {
+    caller.Require(pb::Claims::WRITE, request.upload());
+    const std::string blocks = fmt::format("{}{}-", kBlockNamePrefix, request.part());
+    const std::string notes = fmt::format("{}{}-", kUnitNotePrefix, request.part());
+    Disk::NameSource next;
+    for (bool more = true; more;) {
+      pb::LeftNames page;
+      co_await worker_->host.Offload([&] {
+        if (!next) next = worker_->blobs.WalkNames(OwnerId(request.upload()));
+        while (page.names_size() < kNamesInAPage) {
+          const std::optional<std::string> name = next();
+          if (!name) break;
+          if (name->starts_with(blocks) || name->starts_with(notes)) page.add_names(*name);
+        }
+      });
+      more = !page.names().empty();
+      co_await caller.channel.Send(page);
+    }
   }
 
   LoadedBytes& loaded() { return loaded_; }
@@ -88,20 +114,25 @@ class LoadService {
 
   WorkerContext* worker_;
   LoadRoom room_;
-  UnitLoads units_;
+  Semaphore* unit_turns_;
   LoadedBytes loaded_;
 };
 
 }  // namespace
 
 Task<> ServeLoads(WorkerContext& worker) {
-  LoadService service(worker);
+  Semaphore unit_turns(UnitsAtOnce(worker.memory));
+  LoadService service(worker, unit_turns);
   worker.server.Handle(service, &LoadService::Store);
   worker.server.Handle(service, &LoadService::Copy);
   worker.server.Handle(service, &LoadService::Load);
+  worker.server.Handle(service, &LoadService::Find);
   worker.server.Handle(service.loaded(), &LoadedBytes::Count);
   KeyChecks keys(worker);
   worker.server.Handle(keys, &KeyChecks::Check);
+  SourceReads rereads(worker, unit_turns);
+  worker.server.Handle(rereads, &SourceReads::Reread);
+  worker.server.Handle(rereads, &SourceReads::Check);
   co_await Forever();
 }
 

@@ -9,17 +9,9 @@
 
 namespace eshuf {
 
-class UnitLoads {
- public:
-  explicit UnitLoads(WorkerContext& worker);
-
-  // Sends UnitSteps up to the last. The request's roots must have been checked to be genuine.
-  // Refuses a file that lies outside them once links are resolved.
-  Task<> Run(const pb::LoadUnit& request, Channel& caller);
-
- private:
-  WorkerContext* worker_;
-  Semaphore heap_turns_;  // Decoders, TLS and compressing take memory that is in no pool.
-};
+// Sends UnitSteps up to the last. The request's roots must have been checked to be genuine.
+// Refuses a file that lies outside them once links are resolved. For the turns, see UnitsAtOnce.
+Task<> LoadUnit(WorkerContext& worker, const pb::LoadUnit& request, Semaphore& unit_turns,
+                Channel& caller);
 
 }  // namespace eshuf

@@ -44,6 +44,14 @@ Load LoadOf(const StoredDataset& upload, const pb::UploadRequest& request) {
           .incarnation = request.incarnation()};
 }
 
+const pb::Blob& DocumentOf(const StoredDataset& upload, const pb::PartRecord& part) {
+  return (upload->has_contents() ? upload->contents() : part.contents()).document();
+}
+
+uint32_t CopiesOfBlocks(const CoordinatorContext& coordinator, bool cached) {
+  return cached ? 1 : coordinator.fleet.roster.CopiesOwed(coordinator.options.DocumentCopies());
+}
+
 std::pair<WorkerMemory, WorkerMemory> MemoryRange(const Roster& roster) {
   const std::vector<const Member*> workers = roster.Usable();
   if (workers.empty()) throw Error(ErrorKind::kUnavailable, "the cluster has no running worker");

@@ -26,6 +26,12 @@ Task<StoredDataset> FindUpload(CoordinatorContext& coordinator, const Principal&
 
 Load LoadOf(const StoredDataset& upload, const pb::UploadRequest& request);
 
+// The one that lists the part's blocks just now.
+const pb::Blob& DocumentOf(const StoredDataset& upload, const pb::PartRecord& part);
+
+// How many copies of each block a load must make just now.
+uint32_t CopiesOfBlocks(const CoordinatorContext& coordinator, bool cached);
+
 // The least and the most that a worker has. Throws kUnavailable if none takes data.
 std::pair<WorkerMemory, WorkerMemory> MemoryRange(const Roster& roster);
 

@@ -194,11 +194,12 @@ Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset) {
     const Copies found = survey.Of(blob);
     if (found.readable()) return;
     const bool lost = IsLost(found, fleet.roster);
-    throw Error(
-        lost ? ErrorKind::kConflict : ErrorKind::kUnavailable,
-        "dataset {0} was added before, but some of it {1}. To load it anew, first run `eshuf "
-        "dataset rm {0}`",
-        dataset, lost ? "has been lost" : "is only on workers that cannot give it");
+    throw Error(lost ? ErrorKind::kConflict : ErrorKind::kUnavailable,
+                "dataset {0} was added before, but some of it {1}. {2}", dataset,
+                lost ? "has been lost" : "is only on workers that cannot give it",
+                IsDocumentName(blob.name())
+                    ? "To load it anew, first run `eshuf dataset rm " + dataset + "`"
+                    : "Repeat its parts to repair it");
   });
 }
 

@@ -32,18 +32,22 @@ Task<> AddWorker(RpcClient& rpc, pb::Peer worker, OwnerId upload, uint64_t& byte
 
 }  // namespace
 
-Task<uint64_t> UploadMeter::BytesAtLeast(OwnerId upload) {
+Task<uint64_t> UploadMeter::BytesAtLeast(Load load) {
+  const OwnerId upload = load.upload;
   Host& host = coordinator_->host;
   std::erase_if(readings_, [&](const auto& entry) {
     return entry.second.next_due < host.Now() - kUploadIdleMax;
   });
-  if (const auto [entry, is_new] = readings_.try_emplace(upload, 0, host.Now());
-      entry->second.next_due <= host.Now()) {
-    entry->second.next_due = Instant::max();
+  Reading& known = readings_.try_emplace(upload, 0, host.Now()).first->second;
+  known.first_bytes.try_emplace(load.incarnation);
+  if (known.next_due <= host.Now()) {
+    known.next_due = Instant::max();
     countings_.Spawn(Count(upload));
     co_await WaitAtMost(host, counted_, kWaitMax);
   }
-  co_return readings_[upload].bytes;
+  Reading& reading = readings_[upload];
+  const uint64_t first = reading.first_bytes[load.incarnation].value_or(reading.bytes);
+  co_return reading.bytes - std::min(reading.bytes, first);
 }
 
 Task<> UploadMeter::Count(OwnerId upload) {
@@ -52,14 +56,19 @@ Task<> UploadMeter::Count(OwnerId upload) {
   const Instant began = host.Now();
   std::vector<pb::Peer> workers;
   for (const Member* worker : fleet.roster.Usable()) workers.push_back(worker->peer());
+  const auto loads = readings_[upload].first_bytes;
   uint64_t bytes = 0;
   co_await ForEach(host, workers.size(), kAskedAtOnce,
                    [&](size_t i) { return AddWorker(fleet.rpc, workers[i], upload, bytes); });
   bytes /= kSlackFactor * fleet.roster.CopiesOwed(coordinator_->options.DocumentCopies());
   const Duration pause =
       (kPauseForEachWorker * workers.size()) + (kPauseForTimeTaken * (host.Now() - began));
-  readings_[upload] = {.bytes = bytes - std::min(bytes, kSlackBytes),
-                       .next_due = host.Now() + std::min(pause, kPauseMax)};
+  Reading& reading = readings_[upload];
+  reading.bytes = bytes - std::min(bytes, kSlackBytes);
+  reading.next_due = host.Now() + std::min(pause, kPauseMax);
+  for (const auto& [load, first] : loads) {
+    reading.first_bytes[load] = std::min(first.value_or(reading.bytes), reading.bytes);
+  }
   counted_.NotifyAll();
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/protocol/ids.h"
@@ -17,14 +18,16 @@ class UploadMeter {
   explicit UploadMeter(CoordinatorContext& coordinator)
       : coordinator_(&coordinator), countings_(coordinator.host) {}
 
-  // The bytes of records that the upload had at least, at its last count. It begins the next if one
-  // is due, and waits a moment for that. Blocks that faults have left twice are allowed for.
-  Task<uint64_t> BytesAtLeast(OwnerId upload);
+  // The bytes of records that the upload has gained at least, from its first count during this load
+  // to its last. It begins the next if one is due, and waits a moment for that. Blocks that faults
+  // have left twice are allowed for. What earlier loads have left is the healer's to delete.
+  Task<uint64_t> BytesAtLeast(Load load);
 
  private:
   struct Reading {
     uint64_t bytes = 0;
     Instant next_due;  // Far off while the workers are being asked.
+    std::map<uint64_t, std::optional<uint64_t>> first_bytes;  // By the incarnations of loads.
   };
 
   Task<> Count(OwnerId upload);

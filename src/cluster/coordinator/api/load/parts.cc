@@ -10,6 +10,7 @@
 
 #include "cluster/coordinator/api/load/calls.h"
 #include "cluster/coordinator/api/load/checks.h"
+#include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
@@ -19,7 +20,6 @@
 namespace eshuf {
 namespace {
 
-constexpr uint64_t kListBytesMax = 256 * kMiB;
 constexpr size_t kPartsFetchedAtOnce = 32;
 constexpr size_t kPartsComparedMax = 64;
 
@@ -34,8 +34,10 @@ pb::PartSummary SummaryOf(const PackedDataset& dataset) {
 }
 
 Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, OwnerId upload,
-                               std::shared_ptr<const PackedDataset> dataset, bool whole) {
+                               std::shared_ptr<const PackedDataset> dataset, bool whole,
+                               bool cached) {
   pb::DatasetContents contents;
+  contents.set_cached(cached);
   co_await coordinator.host.Offload([&] {
     dataset = std::make_shared<const PackedDataset>(WithHomes(*dataset));
     const Digest digest = DigestOf(*dataset);
@@ -48,14 +50,21 @@ Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, OwnerId upload,
       }
     }
     contents.set_in_place(std::ranges::any_of(dataset->items(), &pb::Block::has_in_place));
+    contents.set_has_source(HasSource(dataset->rest()));
   });
   const uint32_t copies = coordinator.options.DocumentCopies();
-  const uint32_t owed = coordinator.fleet.roster.CopiesOwed(copies);
+  const uint32_t owed = CopiesOfBlocks(coordinator, cached);
   if (const std::string wait = coordinator.fleet.roster.WaitFor(owed); !wait.empty()) {
     throw Error(ErrorKind::kUnavailable, "the load needs {}", wait);
   }
   *contents.mutable_document() =
       co_await SaveDocument(coordinator.fleet, upload, dataset->bytes(), copies, owed);
+  Shelves& shelves = coordinator.documents.shelves();
+  co_await shelves.Keep(contents.document(), cached);
+  // Keys cannot be read from the source again.
+  for (const pb::Blob& keys : dataset->rest().keys()) {
+    if (cached) co_await shelves.Keep(keys, cached);
+  }
   *contents.mutable_format() = dataset->rest().format();
   contents.set_copies(coordinator.options.copies);
   contents.set_files(dataset->rest().files().size());
@@ -87,7 +96,11 @@ Task<std::shared_ptr<const PackedDataset>> FetchPart(CoordinatorContext& coordin
     dataset = std::make_shared<const PackedDataset>(
         CheckedDataset(std::move(list), request.format(), secret, upload, memory));
   });
-  const uint32_t owed = roster.CopiesOwed(coordinator.options.DocumentCopies());
+  const bool cached = request.upload().cache();
+  if (cached && !std::ranges::all_of(dataset->rest().files(), &pb::DatasetFile::has_source)) {
+    throw Error(ErrorKind::kInvalid, "a cache needs a source for each of its files");
+  }
+  const uint32_t owed = CopiesOfBlocks(coordinator, cached);
   co_await NoteShortBlobs(coordinator.fleet, BlobList(dataset), std::move(states), owed, refusal);
   co_return refusal.doubted().empty() ? dataset : nullptr;
 }
@@ -98,6 +111,11 @@ Task<> RequireJoinable(Datasets& datasets, const StoredDataset& upload, uint32_t
                        const pb::PartSummary& summary) {
   const std::optional<pb::PartRecord> one = co_await datasets.AnyPart(OwnerId(upload->id()));
   if (!one) co_return;
+  if (one->index() != index && one->contents().cached() != summary.cached()) {
+    throw Error(ErrorKind::kInvalid,
+                "part {} was added {} --cache, and all parts must agree on that", one->index(),
+                one->contents().cached() ? "with" : "without");
+  }
   std::vector<pb::PartRecord> others = {*one};
   pb::Format format = summary.format();
   if (upload->parts() <= kPartsComparedMax ||
@@ -127,8 +145,8 @@ Task<> Record(CoordinatorContext& coordinator, const pb::TeamRecord& team,
   pb::PartRecord part;
   part.set_index(load.part);
   part.set_fingerprint(summary.SerializeAsString());
-  *part.mutable_contents() =
-      co_await Save(coordinator, load.upload, std::move(dataset), upload->parts() == 1);
+  *part.mutable_contents() = co_await Save(coordinator, load.upload, std::move(dataset),
+                                           upload->parts() == 1, summary.cached());
   Result<LoadFence> fence = co_await Try(catalog.loads.Fence(load));
   if (!fence.ok() && co_await catalog.datasets.Part(load.upload, load.part)) co_return;
   Result<> recorded =
@@ -136,17 +154,19 @@ Task<> Record(CoordinatorContext& coordinator, const pb::TeamRecord& team,
   if (!recorded.Is(ErrorKind::kConflict)) recorded.ThrowIfFailed();
 }
 
-Task<> FetchPiece(Fleet fleet, const pb::PartRecord& part,
+Task<> FetchPiece(Documents& documents, const pb::PartRecord& part,
                   std::shared_ptr<const PackedDataset>& piece) {
-  piece = co_await OrUnavailable(LoadDocument<PackedDataset>(fleet, part.contents().document()));
+  piece = co_await OrUnavailable(documents.Dataset(part.contents().document()));
 }
 
 // The parts as one.
-Task<std::shared_ptr<const PackedDataset>> FetchWhole(Fleet fleet,
+Task<std::shared_ptr<const PackedDataset>> FetchWhole(CoordinatorContext& coordinator,
                                                       const std::vector<pb::PartRecord>& parts) {
+  const Fleet& fleet = coordinator.fleet;
   std::vector<std::shared_ptr<const PackedDataset>> pieces(parts.size());
-  co_await ForEach(fleet.host, parts.size(), kPartsFetchedAtOnce,
-                   [&](size_t index) { return FetchPiece(fleet, parts[index], pieces[index]); });
+  co_await ForEach(fleet.host, parts.size(), kPartsFetchedAtOnce, [&](size_t index) {
+    return FetchPiece(coordinator.documents, parts[index], pieces[index]);
+  });
   RequireDistinct(parts, pieces);
   pb::Dataset rest;
   rest.set_version(kDocumentVersion);
@@ -183,6 +203,7 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
   auto dataset = co_await FetchPart(coordinator, OwnerId(upload->id()), request, refusal);
   if (!dataset) co_return ProtobufResponse(refusal);
   pb::PartSummary summary = SummaryOf(*dataset);
+  summary.set_cached(request.upload().cache());
   co_await RequireJoinable(datasets, upload, index, summary);
   summary.set_in_place(request.in_place());
   co_await Record(coordinator, call.caller.team, upload, LoadOf(upload, request.upload()),
@@ -208,27 +229,32 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   std::optional<LoadFence> fence;
   co_await coordinator.fleet.roster.Settled();
   const uint32_t owed = coordinator.fleet.roster.CopiesOwed(coordinator.options.DocumentCopies());
-  if (parts.size() == 1) {
+  // Parts that were recorded at the same time may disagree. The healer makes what a cache lacks.
+  const bool cached = std::ranges::all_of(parts, [](auto& one) { return one.contents().cached(); });
+  if (parts.size() == 1 && !cached) {
     // Its seal has just counted the copies, unless its client died in between.
     BlobList blobs(co_await OrUnavailable(coordinator.documents.Dataset(contents.document())));
     blobs.Append(BlobList(contents.document()));
     const auto has_shown = [](const Member& member) { return !member.was_shaken; };
     co_await RequireAllCopies(coordinator.fleet, std::move(blobs), has_shown, owed, upload->name());
-  } else {
+  } else if (parts.size() > 1) {
     pb::JoinReply reply;
-    auto whole = co_await FetchWhole(coordinator.fleet, parts);
+    auto whole = co_await FetchWhole(coordinator, parts);
     *reply.mutable_keys_to_check() = whole->rest().keys();
     if (!reply.keys_to_check().empty() && !request.keys_checked())
       co_return ProtobufResponse(reply);
     const auto has_shown = [](const Member& /*member*/) { return false; };
-    co_await RequireAllCopies(coordinator.fleet, BlobList(whole), has_shown, owed, upload->name());
+    if (!cached) {
+      co_await RequireAllCopies(coordinator.fleet, BlobList(whole), has_shown, owed,
+                                upload->name());
+    }
     // Until it is recorded, the new document is like a block of a load.
     const Load joining{.upload = OwnerId(upload->id()),
                        .part = upload->parts(),
                        .incarnation = coordinator.host.Random()};
     co_await coordinator.catalog.loads.Begin(joining);
     co_await coordinator.fleet.roster.DrainsKnown();
-    contents = co_await Save(coordinator, OwnerId(upload->id()), std::move(whole), true);
+    contents = co_await Save(coordinator, OwnerId(upload->id()), std::move(whole), true, cached);
     fence = co_await coordinator.catalog.loads.Fence(joining);
   }
   const Event event = DatasetEvent(call.actor(), upload.record, "added",

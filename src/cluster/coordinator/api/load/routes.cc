@@ -9,10 +9,10 @@
 #include "cluster/coordinator/api/load/checks.h"
 #include "cluster/coordinator/api/load/meter.h"
 #include "cluster/coordinator/api/load/parts.h"
+#include "cluster/coordinator/api/load/repair.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/cleanup/uploads.h"
-#include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
@@ -23,26 +23,6 @@ namespace eshuf {
 namespace {
 
 constexpr uint32_t kPartsForEachGrantLife = 100;
-
-const pb::Blob& DocumentOf(const StoredDataset& upload, const pb::PartRecord& part) {
-  return (upload->has_contents() ? upload->contents() : part.contents()).document();
-}
-
-// So that a repeat does not report as safe what the cluster has lost since.
-Task<> RequireIntact(CoordinatorContext& coordinator, const StoredDataset& upload,
-                     const pb::PartRecord& part) {
-  const pb::Blob& document = DocumentOf(upload, part);
-  const Fleet& fleet = coordinator.fleet;
-  auto dataset = co_await Try(coordinator.documents.Dataset(document));
-  if (!dataset.ok()) {
-    co_await RequireCopies(fleet, BlobList(document), upload->name());
-    throw Error(ErrorKind::kUnavailable, "{}", dataset.error().what());
-  }
-  BlobList blobs(dataset.value());
-  blobs.Append(BlobList(document));
-  if ((co_await RedundancyOf(fleet, document, blobs)).good > 0) co_return;
-  co_await RequireCopies(fleet, blobs, upload->name());
-}
 
 // Only the records themselves tell the order of a part that 0.2.0 or earlier stored.
 Task<> PointToRecords(Datasets& datasets, const StoredDataset& upload, const pb::PartRecord& part,
@@ -84,6 +64,7 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_
     }
     pb::UploadGrant::Worker& worker = *grant.add_workers();
     worker.set_machine(member->heartbeat.machine());
+    worker.set_rack(member->heartbeat.rack());
     worker.set_stuck(roster.IsStuck(*member));
     *worker.mutable_address()->mutable_peer() = member->peer();
     worker.mutable_address()->set_signature(proofs.Address(member->peer()));
@@ -105,13 +86,11 @@ Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, const StoredDat
   if (room.Is(ErrorKind::kExhausted)) {
     if (co_await catalog.datasets.Part(OwnerId(request.upload()), request.part())) co_return;
     if (request.bytes_sent() > reported_bytes) {
-      throw Error(ErrorKind::kExhausted,
-                  "team {} would pass its quota of {}, since the workers hold at least {} of parts "
-                  "of this dataset that are not recorded. What refused or interrupted parts have "
-                  "left is deleted once none is being loaded and all workers answer, or by `eshuf "
-                  "dataset rm`",
-                  team.name(), FormatSize(team.stored_bytes_max()),
-                  FormatSize(request.bytes_sent()));
+      throw Error(
+          ErrorKind::kExhausted,
+          "team {} would pass its quota of {}, since the workers have been sent at least {} "
+          "of parts of this dataset that are not recorded",
+          team.name(), FormatSize(team.stored_bytes_max()), FormatSize(request.bytes_sent()));
     }
   }
   const uint64_t spare_bytes = room.value().spare_bytes;
@@ -125,8 +104,8 @@ Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, const StoredDat
 }
 
 // A load whose part is recorded has ended, but its client may still wait for the join.
-// What the workers hold beyond the recorded parts may be of any part, so it counts in the load's
-// own check, and for other loads only if there is no other part.
+// What the workers have gained beyond the recorded parts may be of any part, so it counts in the
+// load's own check, and for other loads only if there is no other part.
 Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& team,
                  const StoredDataset& upload, pb::UploadRequest request) {
   co_await catalog.datasets.KeepAlive(OwnerId(upload->id()));
@@ -134,7 +113,7 @@ Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& tea
   std::optional<uint64_t> counted_bytes;
   if (team.stored_bytes_max() != 0) {
     counted_bytes = request.bytes_sent();
-    uint64_t held = co_await meter.BytesAtLeast(OwnerId(upload->id()));
+    uint64_t held = co_await meter.BytesAtLeast(LoadOf(upload, request));
     if (held > request.bytes_sent()) {
       held -= std::min(held, (co_await TallyParts(catalog.meta, upload.record)).stored_bytes());
       request.set_bytes_sent(std::max(held, request.bytes_sent()));
@@ -146,6 +125,12 @@ Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& tea
   } else if (!co_await catalog.datasets.Part(OwnerId(upload->id()), request.part())) {
     throw LoadEnded();
   }
+}
+
+// Of the same part. One that was killed is listed for a while yet, and keeps its blocks.
+Task<bool> HasLoads(MetaStore& meta, Load load) {
+  const std::string of_upload = keys::Under(keys::kLoads, load.upload);
+  co_return (co_await meta.Glimpse(keys::Under(of_upload, uint64_t{load.part}))).count > 0;
 }
 
 Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& meter,
@@ -160,17 +145,20 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& met
   } else if (const auto part = co_await ReadRecord<pb::PartRecord>(
                  coordinator.catalog.meta,
                  keys::Of(keys::kParts, upload->id(), uint64_t{request.part()}))) {
-    co_await RequireIntact(coordinator, upload, part->record);
+    const bool needs_repair = co_await NeedsRepair(coordinator, upload, part->record);
     *grant.mutable_arrived() = co_await ArrivedPart(coordinator, upload, request.part());
+    grant.mutable_arrived()->set_needs_repair(needs_repair);
     co_await PointToRecords(coordinator.catalog.datasets, upload, part->record,
                             *grant.mutable_arrived());
   } else {
+    grant.set_resumes(co_await HasLoads(coordinator.catalog.meta, LoadOf(upload, request)));
     co_await coordinator.catalog.loads.Begin(LoadOf(upload, request));
   }
   co_await roster.DrainsKnown();
   grant.set_upload(upload->id());
   grant.set_memory_bytes(MemoryRange(roster).first.total_bytes);
-  grant.set_copies(roster.CopiesOwed(coordinator.options.DocumentCopies()));
+  grant.set_copies(CopiesOfBlocks(
+      coordinator, upload->has_contents() ? upload->contents().cached() : request.cache()));
   grant.set_waits_for(roster.WaitFor(grant.copies()));
   Authorize(coordinator, call.caller, upload->parts(), grant);
   co_return ProtobufResponse(grant);
@@ -214,6 +202,7 @@ Task<> ServeLoadApi(CoordinatorContext& coordinator) {
                          ProposeDictionary);
   coordinator.router.Add("POST", "/v1/uploads/seal", Access::kWrite, coordinator, SealPart);
   coordinator.router.Add("POST", "/v1/uploads/join", Access::kWrite, coordinator, JoinParts);
+  coordinator.router.Add("POST", "/v1/uploads/repair", Access::kWrite, coordinator, RepairPart);
   coordinator.router.Add("POST", "/v1/uploads/abandon", Access::kWrite, coordinator, GiveUp);
   co_await Forever();
 }

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <memory>
-#include <type_traits>
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
+#include "cluster/store/remote_blobs.h"
 
 namespace eshuf {
 namespace {
@@ -32,25 +32,49 @@ void Apply(const HolderChanges& changes, pb::Blob& blob) {
   if (!holders.empty()) blob.mutable_holders()->Assign(holders.begin(), holders.end());
 }
 
+// Returns whether its bytes have changed.
+template <typename Item>
+bool ApplyToItem(const HolderChanges& changes, Item& item) {
+  if (!item.has_blob()) return false;
+  const auto found = changes.find(item.blob().name());
+  if (found == changes.end() || found->second.recoded.empty()) {
+    Apply(changes, *item.mutable_blob());
+    return false;
+  }
+  CHECK(item.ParseFromString(found->second.recoded));
+  return true;
+}
+
+void ApplyToRest(const HolderChanges& /*changes*/, const PackedEpoch& /*epoch*/,
+                 pb::Epoch& /*rest*/) {}
+
+void ApplyToRest(const HolderChanges& changes, const PackedDataset& dataset, pb::Dataset& rest) {
+  for (pb::Blob& keys : *rest.mutable_keys()) Apply(changes, keys);
+  const auto recodes = [](const auto& change) { return !change.second.recoded.empty(); };
+  if (std::ranges::none_of(changes, recodes)) return;
+  for (pb::Block block : dataset.items()) {
+    if (ApplyToItem(changes, block)) NoteRecoding(rest, block.blob());
+  }
+}
+
 // Returns `blob` itself if there is no need to save it.
 template <typename Document>
 Task<pb::Blob> SaveChanged(CoordinatorContext& coordinator, const pb::Blob& blob,
                            Task<std::shared_ptr<const Document>> load, const HolderChanges& changes,
                            uint32_t copies) {
   const auto document = co_await OrUnavailable(std::move(load));
-  auto rest = document->rest();
-  if constexpr (std::is_same_v<Document, PackedDataset>) {
-    for (pb::Blob& keys : *rest.mutable_keys()) Apply(changes, keys);
-  }
   const auto changed_items = [&](const typename Document::Sink& add) {
     for (auto item : document->items()) {
-      if (item.has_blob()) Apply(changes, *item.mutable_blob());
+      ApplyToItem(changes, item);
       add(item);
     }
   };
   std::shared_ptr<const Document> changed;
-  co_await coordinator.host.Offload(
-      [&] { changed = std::make_shared<Document>(rest, document->dictionaries(), changed_items); });
+  co_await coordinator.host.Offload([&] {
+    auto rest = document->rest();
+    ApplyToRest(changes, *document, rest);
+    changed = std::make_shared<Document>(rest, document->dictionaries(), changed_items);
+  });
   if (changed->bytes() == document->bytes() && !changes.contains(blob.name())) co_return blob;
   const pb::Blob saved =
       co_await SaveDocument(coordinator.fleet, OwnerId(blob.owner()), changed->bytes(), copies);
@@ -65,9 +89,20 @@ uint32_t CopiesForReaders(const Roster& roster, Holding holding, const pb::Blob&
   return std::clamp(MachinesWithRoom(roster, 2 * document.size(), DiskUse::kWork), 1U, copies);
 }
 
+// An epoch without a source is of no use once all workers are lost, and can otherwise be made
+// again.
+Task<bool> ShelveAndSwap(CoordinatorContext& coordinator, Holding holding, const Inventory& records,
+                         const Pointer& pointer, pb::Blob saved) {
+  if (holding.kind != Holding::kEpoch || records.has_source) {
+    co_await coordinator.documents.shelves().Keep(saved, /*vital=*/records.cached);
+  }
+  co_return co_await pointer.swap(std::move(saved), {});
+}
+
 // False if the record has changed since it was read.
-Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Pointer& pointer,
-                   const pb::Blob& base, const HolderChanges& changes, uint32_t copies) {
+Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Inventory& records,
+                   const Pointer& pointer, const pb::Blob& base, const HolderChanges& changes,
+                   uint32_t copies) {
   Documents& documents = coordinator.documents;
   pb::Blob saved;
   if (holding.kind == Holding::kEpoch) {
@@ -78,7 +113,7 @@ Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Point
     saved = co_await SaveChanged(coordinator, base, documents.Dataset(base), changes, copies);
   }
   if (saved.SerializeAsString() == pointer.document.SerializeAsString()) co_return true;
-  co_return co_await pointer.swap(std::move(saved), {});
+  co_return co_await ShelveAndSwap(coordinator, holding, records, pointer, std::move(saved));
 }
 
 }  // namespace
@@ -93,12 +128,17 @@ Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
       inventory.pointers.push_back({part->contents().document(), part.revision,
                                     std::bind_front(SwapPart, std::ref(catalog.meta), part)});
       stored_with = std::max(stored_with, part->contents().copies());
+      inventory.has_source |= part->contents().has_source();
+      inventory.cached =
+          part->contents().cached() && (inventory.cached || inventory.pointers.size() == 1);
     }
   } else if (holding.kind == Holding::kDataset) {
     StoredDataset set = co_await catalog.datasets.Get(holding.owner);
     // Epochs come to rely on the copies of a raised flag, so any change records that too.
     stored_with = std::max(set->contents().copies(), coordinator.options.copies);
     set.record.mutable_contents()->set_copies(stored_with);
+    inventory.has_source = set->contents().has_source();
+    inventory.cached = set->contents().cached();
     const auto swap = [&catalog, set](pb::Blob document, MetaTransaction with) {
       StoredDataset changed = set;
       *changed.record.mutable_contents()->mutable_document() = std::move(document);
@@ -116,9 +156,11 @@ Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
     if ((*job)->has_document()) inventory.pointers = {{(*job)->document(), job->revision, swap}};
     stored_with = (*job)->copies();
     inventory.job = *job;
+    inventory.has_source = (*job)->has_source();
   }
   inventory.document_copies = coordinator.options.DocumentCopies(stored_with);
   inventory.copies = holding.kind == Holding::kEpoch ? stored_with : inventory.document_copies;
+  if (inventory.cached) inventory.copies = 1;
   co_return inventory;
 }
 
@@ -134,6 +176,11 @@ void NoteChange(const pb::Blob& blob, std::span<const WorkerId> holders, HolderC
     if (change.added.erase(holder) == 0) change.removed.insert(holder);
   }
   if (!change.added.empty() || !change.removed.empty()) changes[blob.name()] = std::move(change);
+}
+
+void NoteRecoding(pb::Dataset& rest, const pb::Blob& blob) {
+  const uint64_t mark = MarkOf(blob);
+  rest.set_recoding(XXH3_64bits_withSeed(&mark, sizeof mark, rest.recoding()) | 1);
 }
 
 // A removed dataset's record stays, and it is repaired, for as long as an epoch needs it.
@@ -170,8 +217,21 @@ Task<> PublishHolders(CoordinatorContext& coordinator, Holding holding, HolderCh
       if (surveyed.empty()) {
         copies = CopiesForReaders(coordinator.fleet.roster, holding, pointer.document, copies);
       }
-      done &= co_await Publish(coordinator, holding, pointer, pointer.document, changes, copies);
+      done &= co_await Publish(coordinator, holding, records, pointer, pointer.document, changes,
+                               copies);
     }
+  }
+}
+
+Task<> PublishDocument(CoordinatorContext& coordinator, Holding holding, pb::Blob old,
+                       std::shared_ptr<const PackedDataset> document) {
+  const Inventory records = co_await ReadRecords(coordinator, holding);
+  for (const Pointer& pointer : records.pointers) {
+    if (pointer.document.name() != old.name()) continue;
+    const pb::Blob saved = co_await SaveDocument(coordinator.fleet, holding.owner,
+                                                 document->bytes(), records.document_copies);
+    coordinator.documents.Remember(saved, document);
+    co_await ShelveAndSwap(coordinator, holding, records, pointer, saved);
   }
 }
 
@@ -183,7 +243,7 @@ Task<> ReplaceDocument(CoordinatorContext& coordinator, Holding holding, pb::Blo
     if (pointer.document.SerializeAsString() != lost.SerializeAsString()) continue;
     const uint32_t copies =
         CopiesForReaders(coordinator.fleet.roster, holding, found, records.document_copies);
-    co_await Publish(coordinator, holding, pointer, found, changes, copies);
+    co_await Publish(coordinator, holding, records, pointer, found, changes, copies);
   }
 }
 

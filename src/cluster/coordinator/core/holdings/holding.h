@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 #include <span>
 #include <string>
@@ -43,7 +44,9 @@ struct Inventory {
   BlobList blobs;       // That their documents list.
   uint32_t copies = 0;  // Wanted of each of those.
   uint32_t document_copies = 0;
-  StoredJob job;  // Of an epoch.
+  StoredJob job;            // Of an epoch.
+  bool has_source = false;  // Of an epoch: one of its datasets has.
+  bool cached = false;
 
   [[nodiscard]] BlobList AllBlobs() const;  // With the documents.
 };
@@ -51,6 +54,7 @@ struct Inventory {
 struct HolderChange {
   std::set<WorkerId> added;
   std::set<WorkerId> removed;
+  std::string recoded;  // If not empty, the serialized block or segment that takes its place.
 };
 
 // By blob name. An entry for a document has that saved anew, even if nothing in it changes.
@@ -59,10 +63,26 @@ using HolderChanges = std::map<std::string, HolderChange>;
 // Adds what makes `holders` the blob's holders, if they are not.
 void NoteChange(const pb::Blob& blob, std::span<const WorkerId> holders, HolderChanges& changes);
 
+// For the block or segment `made`, which has the records of `lost` and perhaps other bytes.
+template <typename Item>
+void NoteRemade(const pb::Blob& lost, Item made, WorkerId holder, HolderChanges& changes) {
+  HolderChange& change = changes[lost.name()];
+  if (made.blob().name() == lost.name()) {
+    change.added.insert(holder);
+    return;
+  }
+  made.mutable_blob()->clear_holders();
+  made.mutable_blob()->add_holders(holder);
+  change.recoded = made.SerializeAsString();
+}
+
+// For a dataset in which this blob takes the place of one with other bytes.
+void NoteRecoding(pb::Dataset& rest, const pb::Blob& blob);
+
 // Whether the owner has certainly been removed, which explains any failure to repair it.
 Task<bool> IsRemoved(CoordinatorContext& coordinator, Holding holding);
 
-// What one of the holding's documents lists. Throws as LoadDocument does.
+// What one of the holding's documents lists. Throws as Documents does.
 Task<BlobList> BlobsIn(CoordinatorContext& coordinator, Holding holding, pb::Blob document);
 
 // The inventory without its blobs. Throws kNotFound if the owner is gone.
@@ -78,6 +98,10 @@ Task<Inventory> TakeInventory(CoordinatorContext& coordinator, Holding holding);
 // TakeInventory and SaveDocument do.
 Task<> PublishHolders(CoordinatorContext& coordinator, Holding holding, HolderChanges changes,
                       std::span<const Pointer> surveyed = {});
+
+// Saves a dataset's or a part's new document, and points to it if the record still points to `old`.
+Task<> PublishDocument(CoordinatorContext& coordinator, Holding holding, pb::Blob old,
+                       std::shared_ptr<const PackedDataset> document);
 
 // Points each record that still points to `lost` to the document `found`, with the changes.
 Task<> ReplaceDocument(CoordinatorContext& coordinator, Holding holding, pb::Blob lost,

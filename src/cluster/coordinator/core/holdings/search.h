@@ -29,7 +29,7 @@ Task<> FindMovedBlobs(CoordinatorContext& coordinator, Holding holding);
 Task<std::vector<StoredDataset>> DatasetsOf(CoordinatorContext& coordinator,
                                             const pb::JobRecord& job);
 
-// The dataset's document, after a search if it takes one. Throws as LoadDocument does.
+// The dataset's document, after a search if it takes one. Throws as Documents does.
 Task<std::shared_ptr<const PackedDataset>> FindDocument(CoordinatorContext& coordinator,
                                                         StoredDataset dataset);
 

@@ -52,6 +52,11 @@ void Rebuilder::Urge(JobId job, const pb::Segment& segment) {
   Demand& demand = DemandFor(job);
   demand.wanted.insert(segment.begin());
   demand.waited_for = true;
+  const auto refusal = refusals_.find(job);
+  if (refusal != refusals_.end() && host_->Now() < refusal->second.until &&
+      refusal->second.cells.contains(segment.begin())) {
+    throw Error(ErrorKind::kConflict, "records of this epoch are lost: {}", refusal->second.cause);
+  }
 }
 
 // Looking ahead must not turn a short round into a whole scan, for which the reader would then
@@ -90,6 +95,12 @@ Rebuilder::Demand& Rebuilder::DemandFor(JobId job) {
 Task<> Rebuilder::Serve(JobId job, Demand& demand) {
   do {
     const Result<> served = co_await Try(RebuildWanted(job, demand));
+    if (served.Is(ErrorKind::kNotFound) && demand.rebuilding) {
+      std::erase_if(refusals_, [&](const auto& old) { return old.second.until < host_->Now(); });
+      refusals_[job] = {.cells = demand.lost,
+                        .cause = served.error().what(),
+                        .until = host_->Now() + kRestAfterFailure};
+    }
     if (!served.ok()) {
       demand = {};
       co_await NoteFailure(job, served.error());
@@ -106,6 +117,8 @@ Task<> Rebuilder::RebuildWanted(JobId job, Demand& demand) {
   if (epoch.document) {
     lost = co_await ConfirmWanted(*epoch.document, demand);
     demand.rebuilding = !lost.empty();
+    demand.lost.clear();
+    for (const pb::Segment& segment : lost) demand.lost.insert(segment.begin());
   } else {
     demand.wanted.clear();
     demand.rebuilding = co_await IsLost(coordinator_->fleet, epoch.job.document());

@@ -36,6 +36,7 @@ class Rebuilder {
   Task<bool> AReaderWaits();
 
   // For a reader that has got no copy of the segment, or of the document. Cheap to call often.
+  // Throws kConflict, with the cause, if a rebuild has just found that the segment cannot be made.
   void Urge(JobId job, const pb::Segment& segment);
   void UrgeDocument(JobId job);
 
@@ -51,8 +52,14 @@ class Rebuilder {
   // What this coordinator does for one epoch's readers. Segments are named by their first cell.
   struct Demand {
     std::set<uint32_t> wanted;
+    std::set<uint32_t> lost;  // Those of the latest round.
     bool rebuilding = false;
     bool waited_for = false;  // If not, the losses only lie ahead of readers.
+  };
+  struct Refusal {
+    std::set<uint32_t> cells;
+    std::string cause;
+    Instant until;
   };
   struct Epoch {
     pb::JobRecord job;
@@ -80,6 +87,7 @@ class Rebuilder {
   std::map<JobId, Demand> demands_;
   std::set<JobId> looking_ahead_;
   std::map<JobId, Instant> failed_at_;
+  std::map<JobId, Refusal> refusals_;
   Semaphore wanted_rounds_;
   Semaphore round_ahead_{1};
   Semaphore early_round_{1};

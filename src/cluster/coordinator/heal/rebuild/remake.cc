@@ -3,9 +3,12 @@
 #include <map>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/coordinator/core/holdings/holding.h"
 #include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/coordinator/core/source/reread.h"
+#include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/coordinator/driver/rebuild.h"
 #include "cluster/coordinator/jobs/job_run.h"
 #include "cluster/protocol/ids.h"
@@ -30,15 +33,52 @@ Task<> UntilRemoved(CoordinatorContext& coordinator, JobId job) {
   } while (!co_await IsRemoved(coordinator, epoch));
 }
 
-// The names of the datasets with a block that no live worker is listed for, by id.
-Task<std::map<OwnerId, std::string>> OutOfReach(Fleet fleet, const pb::JobRecord& job,
-                                                const ShuffleSpec& spec) {
-  std::map<OwnerId, std::string> names;
-  for (size_t index = 0; const pb::JobRecord::Input& input : job.datasets()) {
-    const Redundancy found = co_await ListedRedundancyOf(fleet, BlobList(spec.datasets[index++]));
-    if (found.good == 0) names.emplace(input.id(), input.name());
+// The places of the blocks for which no live worker is listed.
+Task<std::vector<uint32_t>> OutOfReach(Fleet fleet, std::shared_ptr<const PackedDataset> dataset) {
+  const auto has_shown = [](const Member& /*member*/) { return true; };
+  const Survey listed = co_await Survey::Recall(fleet, BlobList(dataset), has_shown);
+  std::vector<uint32_t> blocks;
+  co_await fleet.host.Offload([&] {
+    for (uint32_t index = 0; index < dataset->size(); ++index) {
+      const pb::Block block = dataset->item(index);
+      if (!block.has_in_place() && !listed.Of(block.blob()).readable()) blocks.push_back(index);
+    }
+  });
+  co_return blocks;
+}
+
+// Has each block listed for a live worker, by a search or from the source. False if that had to
+// change a dataset's document.
+Task<bool> BringWithinReach(CoordinatorContext& coordinator, const pb::JobRecord& job,
+                            const ShuffleSpec& spec, bool searched) {
+  bool as_it_was = true;
+  for (uint32_t place = 0; const pb::JobRecord::Input& input : job.datasets()) {
+    const auto& dataset = spec.datasets[place++];
+    const auto lacking = co_await OutOfReach(coordinator.fleet, dataset);
+    if (lacking.empty()) continue;
+    as_it_was = false;
+    const Result<> read =
+        co_await Try(RereadForShuffle(coordinator, OwnerId(input.id()), dataset, lacking));
+    if (read.Is(ErrorKind::kNotFound) || read.Is(ErrorKind::kUnavailable)) read.ThrowIfFailed();
+    if (searched) {
+      const std::string_view cause = read.ok() ? "" : read.error().what();
+      throw Error(ErrorKind::kUnavailable, "a part of dataset {} is out of reach{}{}", input.name(),
+                  cause.empty() ? "" : ", and ", cause);
+    }
+    co_await FindMovedBlobs(coordinator, {Holding::kDataset, OwnerId(input.id())});
   }
-  co_return names;
+  co_return as_it_was;
+}
+
+// Segments of recoded blocks must not share their names with those of before. See
+// pb::JobRecord::recoding.
+Task<uint32_t> CellsForCoding(Jobs& jobs, JobId id, uint64_t recoding) {
+  StoredJob job = RequireCommitted(id, co_await jobs.Get(id));
+  if (job->recoding() == recoding) co_return job->cells();
+  job.record.set_recoding(recoding);
+  job.record.set_cells(job->cells() + 1);
+  if (co_await jobs.Replace(job)) co_return job->cells();
+  throw Error(ErrorKind::kUnavailable, "the job's record has changed");
 }
 
 class SegmentRemaker {
@@ -55,8 +95,10 @@ class SegmentRemaker {
 
  private:
   Task<> Make() {
-    const auto note = [this](const pb::Blob& blob) {
-      unlisted_[blob.name()].added.insert(blob.holders().begin(), blob.holders().end());
+    std::map<uint32_t, const pb::Blob*> by_cell;
+    for (const pb::Segment& segment : lost_) by_cell[segment.begin()] = &segment.blob();
+    const auto note = [&](const pb::Segment& made) {
+      NoteRemade(*by_cell.at(made.begin()), made, WorkerId(made.blob().holders(0)), unlisted_);
       made_.NotifyAll();
     };
     co_await Rebuild(coordinator_->fleet, spec_, lost_, note);
@@ -114,13 +156,7 @@ Task<ShuffleSpec> SpecForRemaking(CoordinatorContext& coordinator, const pb::Job
   for (bool searched = false;; searched = true) {
     ShuffleSpec spec = co_await SpecOf(coordinator, job, JobStart());
     spec.resumed = false;
-    const auto lacking = co_await OutOfReach(coordinator.fleet, job, spec);
-    if (lacking.empty()) co_return spec;
-    for (const auto& [id, name] : lacking) {
-      if (searched)
-        throw Error(ErrorKind::kUnavailable, "a part of dataset {} is out of reach", name);
-      co_await FindMovedBlobs(coordinator, {Holding::kDataset, id});
-    }
+    if (co_await BringWithinReach(coordinator, job, spec, searched)) co_return spec;
   }
 }
 
@@ -141,6 +177,7 @@ Task<> RemakeEpoch(CoordinatorContext& coordinator, ShuffleSpec spec, pb::Blob l
   const JobId job = spec.job;
   // This takes a whole shuffle, so it is worth asking the holders first.
   for (const auto& dataset : spec.datasets) {
+    if (HasSource(dataset->rest())) continue;
     const BlobList blocks(dataset);
     const Survey survey = co_await Survey::Take(coordinator.fleet, blocks);
     co_await blocks.ForEachInSteps(host, [&](const pb::Blob& blob, WorkerId home) {
@@ -148,6 +185,7 @@ Task<> RemakeEpoch(CoordinatorContext& coordinator, ShuffleSpec spec, pb::Blob l
       throw Error(ErrorKind::kUnavailable, "no worker has {} of its datasets", blob.name());
     });
   }
+  spec.cells = co_await CellsForCoding(coordinator.catalog.jobs, job, RecodingOf(spec.datasets));
   host.Log("rebuild_begun", "job {}: all, since its document is lost", IdText(job));
   ShuffleProgress progress;
   const auto publish = [&, fits = spec.fits_shard_names](pb::Epoch epoch) {

@@ -9,8 +9,8 @@
 
 namespace eshuf {
 
-// Throws kUnavailable if a part of the datasets is out of reach, so that no rebuild begins that
-// cannot end.
+// Has what the datasets lack read from their sources first. Throws kUnavailable if a part is still
+// out of reach, so that no rebuild begins that cannot end, or else as RereadForShuffle does.
 Task<ShuffleSpec> SpecForRemaking(CoordinatorContext& coordinator, const pb::JobRecord& job);
 
 // These two return early if the job is removed, and throw as Shuffle does.

@@ -57,12 +57,18 @@ Task<> PullAndWrite(TaskContext& task, CellRange range, std::optional<BlobWriter
   while (!segment.has_blob()) co_await worker.host.Offload(step);
 }
 
-// Of a segment that is made again.
-void RequireAsRecorded(const pb::ExchangeJob& job, CellRange range, const pb::Blob& blob) {
+// A segment that is made again must have the bytes that it had. If its dataset has been recoded it
+// may also have just the same records, and is then given a name that follows from its bytes.
+std::string NameAsRecorded(const pb::ExchangeJob& job, CellRange range, const pb::Segment& made) {
+  const pb::Blob& blob = made.blob();
   const auto wanted =
       std::ranges::lower_bound(job.wanted(), range.begin, {}, &pb::CellRange::begin);
-  if (wanted == job.wanted().end()) return;
-  if (job.wanted_marks(static_cast<int>(wanted - job.wanted().begin())) == MarkOf(blob)) return;
+  const auto index = static_cast<int>(wanted - job.wanted().begin());
+  if (wanted == job.wanted().end() || job.wanted_marks(index) == MarkOf(blob)) return blob.name();
+  if (index < job.wanted_record_marks_size() &&
+      job.wanted_record_marks(index) == MarkOfRecords(made)) {
+    return fmt::format("{}-{:016x}{:08x}", blob.name(), made.digest().sum(), blob.crc());
+  }
   throw Error(ErrorKind::kInvalid, "{} came out differently when it was made again", blob.name());
 }
 
@@ -73,9 +79,10 @@ Task<std::optional<pb::Segment>> MakeSegment(TaskContext& task, CellRange range)
   Semaphore::Permit write_turn;
   co_await PullAndWrite(task, range, writer, segment, write_turn);
   if (!writer) co_return std::nullopt;
-  RequireAsRecorded(task.state.job, range, segment.blob());
+  segment.mutable_blob()->set_name(NameAsRecorded(task.state.job, range, segment));
   // The next task has the memory while this one waits for the disk.
   BlobWriter& blob = *writer;
+  blob.Rename(segment.blob().name());
   co_await task.worker.host.Offload([&] {
     blob.Commit();
     blob.Evict();
@@ -89,7 +96,7 @@ Task<std::optional<pb::Segment>> FindMade(TaskContext& task, CellRange range) {
   pb::Segment segment;
   const Result<> found = co_await Try(task.worker.host.Offload([&] {
     segment = DescribeSegment(store, OwnerId(job.owner()), job.cells(), range);
-    RequireAsRecorded(job, range, segment.blob());
+    segment.mutable_blob()->set_name(NameAsRecorded(job, range, segment));
     store.Confirm(segment.blob());
   }));
   if (!found.ok()) co_return std::nullopt;

@@ -1,0 +1,63 @@
+# The source is the last copy
+
+## The problem
+
+With three copies on random machines, 8 of 800 lost at once cost a dataset of 12 TB a block with a chance of 21%
+(calculated). One lost block killed the dataset and all its epochs, with the files intact in S3: a repeated load was
+refused, and a new one was another dataset. And those files were stored three more times.
+
+## Where a lost block is read
+
+| option | for | against |
+|---|---|---|
+| in the partition task, as a block left in place is | needs no disk | a compressed file is read from its start by each run of each job and each rebuild; every reader of blocks needs a second path |
+| **stored again as an ordinary blob** | read once for all; the exchange, copying and deletion do not change | one write of the lost share, which healing would make anyway |
+
+## What the document holds
+
+| option | added to the document |
+|---|---|
+| each block's extents, as in place | a path and a version for each block: about twice the document |
+| the load's units and limits, to repeat its cutting | little, but a later release must cut batches exactly as this one does |
+| **each file's version, and an offset where a unit begins within a file** | about 60 bytes a file, and 7 for every eighth block (calculated) |
+
+The last needs only that a file gives the same records. The same code then repairs a dataset from any input that has those
+records, a pipe too. Its price: a lone lost block of a plain file costs on average half a unit, which is four blocks. A cache
+loses whole units, so it pays nothing.
+
+## Who reads
+
+Thirty jobs, the healer and readers' rebuilds can all miss the same blocks, on three coordinators. A claim in etcd would
+make all wait for one coordinator, and for its lease if it dies. Instead the worker is chosen by rendezvous hashing, and takes
+requests for one place in turn. That needs no agreement, and a disagreement costs only a second reading. It spreads stretches
+at random, not evenly: of 280 on 54 workers, the busiest gets about twice the mean (calculated).
+
+## Another zstd
+
+zstd promises that frames decode, not that it writes the same ones. Refusing such a block would have made `--cache` lose
+data at an upgrade of the operating system. Not compressing caches would double the disk for text. Linking one zstd for ever
+only moves the problem to the first security fix. So blocks and segments may be replaced by others with the same records.
+
+The first guess was that only the dataset's document had to change. But a job that is taken over adopts runs and segments by
+their names, and those would then mix two codings: the digests would not add up, and a segment's name would mean two things.
+Giving way already makes all of a job's work void, so a job does that. A reader that waited for a segment also failed with
+"stored anew" when its name changed, and now finds its rows again.
+
+The test preloads a library that changes zstd's level. No second version of zstd was run.
+
+## Documents
+
+| option | against |
+|---|---|
+| in etcd, in pieces | 396 MB for 120 TB, written anew at each healing, in a store of a few GB and in every backup |
+| one copy without holders on each coordinator | recoding and repairs change it too, and it needs the search for stand-ins to be used |
+| **the very blob, on each coordinator** | three more writes for each change of a dataset's holders |
+
+With the very blob, loading a document only has one more place to look. Epochs without a source are left out: they are
+useless once all workers are lost, and can otherwise be shuffled again. That spares small jobs three more syncs on etcd's disks.
+
+## Local files
+
+Workers do not read local files unless `--cache` or `--in-place` says that they all see them. Machines may have different
+files of equal size and time at one path, and a load would then take the wrong one unnoticed. But a file under a root is
+remembered all the same, since what is read *again* is proved by its digests.

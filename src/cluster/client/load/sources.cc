@@ -1,0 +1,80 @@
+#include "cluster/client/load/sources.h"
+
+#include <filesystem>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/protocol/roots.h"
+#include "records/format/parquet_header.h"
+#include "records/s3/location.h"
+
+namespace eshuf {
+namespace {
+
+// Null for one that is given twice, since a dataset's list of files does not tell the two apart.
+std::map<std::string_view, const pb::InputFile*> FilesByPath(const Inputs& inputs) {
+  std::map<std::string_view, const pb::InputFile*> files;
+  for (const pb::InputFile& file : inputs.files) {
+    const auto [entry, is_new] = files.try_emplace(file.path(), &file);
+    if (!is_new) entry->second = nullptr;
+  }
+  return files;
+}
+
+}  // namespace
+
+void RequireCacheable(const Inputs& inputs) {
+  if (IsParquet(inputs.format)) {
+    throw Error(ErrorKind::kInvalid, "--cache is refused, since workers do not read Parquet");
+  }
+  for (const auto& [path, file] : FilesByPath(inputs)) {
+    if (file == nullptr) {
+      throw Error(ErrorKind::kInvalid,
+                  "--cache is refused, since {} is given twice. Give it once, and repeat its "
+                  "records with `submit --repeat`",
+                  path);
+    }
+    if (file->stream()) {
+      throw Error(ErrorKind::kInvalid, "--cache is refused, since {} can be read only once", path);
+    }
+  }
+}
+
+void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
+                 std::span<const LoadedUnit> loaded, const pb::SignedRoots& roots,
+                 pb::BlockList& whole) {
+  if (IsParquet(inputs.format)) return;
+  std::set<std::string_view> read_by_workers;
+  int first_block = 0;
+  for (size_t unit = 0; unit < planned.size(); ++unit) {
+    for (const pb::Extent& extent : planned[unit].extents()) {
+      if (loaded[unit].by_worker) read_by_workers.insert(extent.file().path());
+    }
+    const pb::BlockList& list = loaded[unit].list;
+    const pb::Extent& first = planned[unit].extents(0);
+    if (!list.blocks().empty() && list.files(0).path() == first.file().path()) {
+      whole.mutable_blocks(first_block)->mutable_block()->set_source_begin(first.begin());
+    }
+    first_block += list.blocks_size();
+  }
+
+  const std::vector<std::string> folders(roots.roots().begin(), roots.roots().end());
+  const auto listed = FilesByPath(inputs);
+  for (pb::DatasetFile& file : *whole.mutable_files()) {
+    const pb::InputFile* const source = listed.at(file.path());
+    if (source == nullptr || source->stream()) continue;
+    std::string path = file.path();
+    if (!read_by_workers.contains(path)) {
+      if (IsS3Url(path)) continue;
+      path = std::filesystem::absolute(path);
+      if (!IsUnderAny(std::filesystem::path(path).lexically_normal(), folders)) continue;
+    }
+    *file.mutable_source() = *source;
+    file.mutable_source()->set_path(path == file.path() ? "" : path);
+  }
+}
+
+}  // namespace eshuf

@@ -1,0 +1,22 @@
+// Which of a part's files workers may read again, should they lose blocks.
+#pragma once
+
+#include <span>
+
+#include "cluster/client/load/units.h"
+#include "cluster/protocol/load_messages.pb.h"
+#include "records/input/input.h"
+
+namespace eshuf {
+
+// Throws kInvalid, with the cause, if some of the input can have no source.
+void RequireCacheable(const Inputs& inputs);
+
+// `whole` lists the blocks of all the `loaded` units, which were `planned` so. A file gets a source
+// if workers have read it, or if it is a local one under the team's roots. That they see the same
+// file there need not be known, since digests prove whatever is read again.
+void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
+                 std::span<const LoadedUnit> loaded, const pb::SignedRoots& roots,
+                 pb::BlockList& whole);
+
+}  // namespace eshuf

@@ -1,0 +1,13 @@
+// Makes a coordinator's shelf hold what the metadata points to, and in time nothing else.
+#pragma once
+
+#include "cluster/coordinator/core/context.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Runs until cancelled. It deletes nothing of an owner that the metadata does not know, and no old
+// document before the shelf has the new one.
+Task<> KeepShelf(CoordinatorContext& coordinator);
+
+}  // namespace eshuf

@@ -1,0 +1,56 @@
+// Copies of documents in the coordinators' own folders, so that they outlive all workers. Without
+// its document, a dataset could be neither read again from its source nor repaired.
+//
+// Each coordinator has a shelf of blobs. A blob's name always means the same bytes, so a shelf that
+// is old or empty can only lack one, and fetches that from the workers or the other shelves.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/core/options.h"
+#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/protocol/blobs.pb.h"
+#include "cluster/store/blob_store.h"
+#include "runtime/base/signal.h"
+#include "runtime/base/task.h"
+#include "runtime/io/disk.h"
+
+namespace eshuf {
+
+class Shelves {
+ public:
+  Shelves(Fleet fleet, Disk& disk, RpcServer& server, const CoordinatorOptions& options);
+
+  // Has all coordinators fetch the blob. Returns once most have synced it, or no more of them can
+  // just now. If it is `vital` and none has, this throws kUnavailable.
+  Task<> Keep(pb::Blob blob, bool vital);
+
+  // From its holders, or else from a shelf. Throws what LoadBytes threw.
+  Task<std::string> Load(pb::Blob blob);
+
+  [[nodiscard]] const std::vector<pb::Peer>& peers() const { return peers_; }  // This one first.
+
+  // The rest is of this coordinator's own shelf. Whatever uses its disk must not be cancelled while
+  // the coordinator runs.
+
+  Task<> Fetch(pb::Blob blob);  // Unless it is here and whole.
+  Task<> UseStore(std::function<void(BlobStore&)> use);
+
+ private:
+  Task<pb::Empty> Copy(const pb::CopyBlob& request);
+  Task<> Read(const pb::ReadBlob& request, Caller caller);
+
+  Fleet fleet_;
+  Disk* disk_;
+  std::vector<pb::Peer> peers_;
+  std::optional<BlobStore> store_;
+  Semaphore disk_turn_{1};  // So a disk that hangs takes one thread.
+  Semaphore fetching_{4};   // Each holds a document in memory.
+  size_t requests_ = 0;
+};
+
+}  // namespace eshuf

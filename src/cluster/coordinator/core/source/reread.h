@@ -1,0 +1,42 @@
+// The source is a dataset's last copy: workers read lost blocks from it again, and store them.
+//
+// Jobs, rebuilds and the healer may all ask at once, on any coordinators. They choose the same
+// worker for a stretch of the source, which reads it once.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/core/holdings/holding.h"
+#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/protocol/load_messages.pb.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// What workers may read for the dataset just now.
+Task<pb::SignedRoots> PresentRoots(CoordinatorContext& coordinator,
+                                   const pb::DatasetRecord& dataset);
+
+// Stores and lists one copy of each block that has none, nor a holder that may be restarting.
+// A cache's keys come from the shelves. Returns whether there was any. Throws kInvalid, naming the
+// file, if the source has changed, is gone or may not be read, and kUnavailable if another try may
+// help.
+Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
+                            const Inventory& inventory, const Survey& survey);
+
+// The same for those of `blocks`, which are places in `document`, that no worker can give just now.
+// The error is kNotFound in place of kInvalid if no silent holder is worth waiting for. It is
+// kConflict if the dataset has been recoded since `document`, so that what was planned with that
+// cannot be finished.
+Task<> RereadForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
+                        std::shared_ptr<const PackedDataset> document,
+                        std::vector<uint32_t> blocks);
+
+// Of a job's datasets together. 0 if none was ever recoded. See pb::Dataset::recoding.
+uint64_t RecodingOf(std::span<const std::shared_ptr<const PackedDataset>> datasets);
+
+}  // namespace eshuf

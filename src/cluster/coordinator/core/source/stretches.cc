@@ -1,0 +1,110 @@
+#include "cluster/coordinator/core/source/stretches.h"
+
+#include <algorithm>
+#include <set>
+#include <string>
+
+#include "cluster/protocol/coding.h"
+#include "runtime/base/error.h"
+
+namespace eshuf {
+namespace {
+
+// Finds the files of records whose numbers never fall.
+class FileWalk {
+ public:
+  explicit FileWalk(const pb::Dataset& rest) : rest_(&rest) {}
+
+  int FileOf(uint64_t record) {
+    for (; index_ < rest_->files_size(); first_record_ += rest_->files(index_++).records()) {
+      if (record < first_record_ + rest_->files(index_).records()) return index_;
+    }
+    throw Error(ErrorKind::kCorrupt, "a dataset has more records than its files");
+  }
+
+  [[nodiscard]] uint64_t first_record() const { return first_record_; }  // Of the last one found.
+
+ private:
+  const pb::Dataset* rest_;
+  int index_ = 0;
+  uint64_t first_record_ = 0;
+};
+
+void RequireSources(const pb::Dataset& rest, const SourceStretch& stretch) {
+  for (int index = stretch.first_file; index <= stretch.last_file; ++index) {
+    if (rest.files(index).has_source()) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{}: the workers cannot read it, so repeat `eshuf dataset add`",
+                rest.files(index).path());
+  }
+}
+
+}  // namespace
+
+bool HasSource(const pb::Dataset& dataset) {
+  return std::ranges::any_of(dataset.files(), &pb::DatasetFile::has_source);
+}
+
+std::vector<SourceStretch> PlanStretches(const PackedDataset& dataset,
+                                         std::span<const uint32_t> blocks) {
+  std::vector<SourceStretch> stretches;
+  FileWalk files(dataset.rest());
+  SourceStretch start;      // The last place where reading can begin.
+  uint64_t read_until = 0;  // By the last stretch.
+  uint64_t first = 0;
+  for (uint32_t index = 0; const pb::Block& block : dataset.items()) {
+    const uint64_t end = first + block.digest().records();
+    const int file = files.FileOf(first);
+    if (block.source_begin() != 0) {
+      start = {.first_record = first, .first_file = file, .begin = block.source_begin()};
+      if (!stretches.empty() && stretches.back().last_file == file && stretches.back().end == 0) {
+        stretches.back().end = block.source_begin();
+      }
+    } else if (file != start.first_file) {
+      start = {.first_record = files.first_record(), .first_file = file};
+    }
+    if (!blocks.empty() && blocks.front() == index) {
+      blocks = blocks.subspan(1);
+      if (start.first_record >= read_until) stretches.push_back(start);
+      stretches.back().wanted.push_back({.block = index, .first_record = first});
+      stretches.back().last_file = files.FileOf(end - 1);
+      read_until = end;
+    }
+    first = end;
+    ++index;
+  }
+  for (const SourceStretch& stretch : stretches) RequireSources(dataset.rest(), stretch);
+  return stretches;
+}
+
+pb::RereadUnit RequestFor(const PackedDataset& dataset, const SourceStretch& stretch) {
+  pb::RereadUnit request;
+  *request.mutable_format() = dataset.rest().format();
+  for (int index = stretch.first_file; index <= stretch.last_file; ++index) {
+    pb::Extent& extent = *request.mutable_unit()->add_extents();
+    extent = WholeSourceOf(dataset.rest().files(index));
+    if (index == stretch.first_file) extent.set_begin(stretch.begin);
+    if (index == stretch.last_file && stretch.end != 0) extent.set_end(stretch.end);
+  }
+  std::set<uint64_t> named;
+  for (const SourceStretch::Wanted& wanted : stretch.wanted) {
+    pb::LostBlock& lost = *request.add_blocks();
+    lost.set_first_record(wanted.first_record - stretch.first_record);
+    *lost.mutable_block() = dataset.item(wanted.block);
+    named.insert(lost.block().dictionary());
+  }
+  for (const std::string_view dictionary : dataset.dictionaries()) {
+    if (named.contains(DictionaryId(dictionary))) request.add_dictionaries(std::string(dictionary));
+  }
+  return request;
+}
+
+pb::Extent WholeSourceOf(const pb::DatasetFile& file) {
+  pb::Extent extent;
+  *extent.mutable_file() = file.source();
+  if (file.source().path().empty()) extent.mutable_file()->set_path(file.path());
+  extent.set_end(file.source().size());
+  return extent;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,44 @@
+// Which stretches of a dataset's source must be read to make some of its blocks again.
+//
+// The files' counts of records tell which files a block came from. Reading can begin at the start
+// of a file, and wherever the load began one of its units: see pb::Block::source_begin.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/protocol/source.pb.h"
+
+namespace eshuf {
+
+// Whether workers can read some of its files again.
+bool HasSource(const pb::Dataset& dataset);
+
+struct SourceStretch {
+  uint64_t first_record = 0;  // In the dataset. The same for all who want blocks from there.
+  int first_file = 0;
+  uint64_t begin = 0;  // In that file.
+  int last_file = 0;
+  uint64_t end = 0;  // In that file, or 0 for its end.
+
+  struct Wanted {
+    uint32_t block;
+    uint64_t first_record;  // In the dataset.
+  };
+  std::vector<Wanted> wanted;
+};
+
+// No record is in two stretches. `blocks` are places in the document, and ascend. Throws kInvalid,
+// naming the file, if one has records of a file that workers cannot read. It is pure.
+std::vector<SourceStretch> PlanStretches(const PackedDataset& dataset,
+                                         std::span<const uint32_t> blocks);
+
+// Without the roots.
+pb::RereadUnit RequestFor(const PackedDataset& dataset, const SourceStretch& stretch);
+
+// Of a file that has a source: the whole of it, as it was listed.
+pb::Extent WholeSourceOf(const pb::DatasetFile& file);
+
+}  // namespace eshuf

@@ -1,0 +1,53 @@
+#include "cluster/worker/load/input_access.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/protocol/roots.h"
+#include "records/input/input.h"
+#include "records/s3/location.h"
+#include "records/s3/settings.h"
+
+namespace eshuf {
+
+uint64_t DecoderBytesMax(WorkerMemory memory) {
+  return std::max(memory.total_bytes / 128, 4 * kMiB);
+}
+
+uint64_t UnitsAtOnce(WorkerMemory memory) {
+  constexpr uint64_t kTlsBytes = 3 * kMiB / 2;
+  constexpr uint64_t kCodingBytes = 3 * kMiB / 2;
+  const uint64_t bytes_each = DecoderBytesMax(memory) + kTlsBytes + kCodingBytes;
+  return std::max<uint64_t>(memory.total_bytes / 10 / bytes_each, 1);
+}
+
+void Reading(const std::function<void()>& read) {
+  try {
+    read();
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    const bool bad = (error.kind() == ErrorKind::kInvalid || error.kind() == ErrorKind::kCorrupt) &&
+                     dynamic_cast<const WindowTooLarge*>(&error) == nullptr;
+    throw Error(bad ? ErrorKind::kInvalid : ErrorKind::kNotFound, "{}{}",
+                bad ? "" : "the workers cannot read the input: ", error.what());
+  }
+}
+
+void AdmitFiles(const pb::SignedRoots& roots, pb::InputUnit& unit) {
+  std::vector<std::string> paths;
+  for (const pb::Extent& extent : unit.extents()) paths.push_back(extent.file().path());
+  if (!roots.anywhere()) {
+    Confine(roots.team(), std::vector(roots.roots().begin(), roots.roots().end()), paths);
+  }
+  for (auto resolved = paths.begin(); pb::Extent & extent : *unit.mutable_extents()) {
+    const std::string given = std::exchange(*extent.mutable_file()->mutable_path(), *resolved++);
+    extent.mutable_file()->set_given_path(given == extent.file().path() ? "" : given);
+    if (IsS3Url(given) && !ReadS3Settings().signs()) {
+      throw Error(ErrorKind::kDenied, "{}: they have no AWS credentials", given);
+    }
+  }
+}
+
+}  // namespace eshuf
