@@ -153,6 +153,10 @@ TEST(Healing, ADrainedMachineIsNotWaitedForThoughItWasNeverHeard) {
 
 // Release 0.2.0 kept only the number of machines, and each drain under a worker's name.
 Task<> TakeOverFromAnEarlierRelease(Cluster& cluster, ApiClient& api) {
+  co_await SetDraining(cluster, cluster.machines[3], true);
+  co_await cluster.client.Sleep(2s);
+  co_await AddDataset(api, "old", 1000, 1);
+  const std::string by_id = keys::Of(keys::kDraining, cluster.machines[3].workers.front().Id());
   for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
   cluster.etcd.process.Kill();
   Destroy(cluster.machines[0]);
@@ -160,16 +164,22 @@ Task<> TakeOverFromAnEarlierRelease(Cluster& cluster, ApiClient& api) {
   cluster.machines[3].workers.front().Resume(false);
   MetaTransaction earlier{
       .puts = {{"fleet/machines-1", "3"}, {keys::Of(keys::kDraining, "m3w0"), ""}},
-      .deletes = {"fleet/workers-3"}};
+      .deletes = {"fleet/workers-3", by_id}};
   co_await cluster.etcd.store.Commit(std::move(earlier));
   for (Server& coordinator : cluster.coordinators) coordinator.Resume(false);
   co_await cluster.client.Sleep(20s);
   EXPECT_FALSE((co_await Try(AddDataset(api, "data", 1000, 1))).ok());
-  const HttpRequest drain{.method = "PUT", .path = "/v1/workers/unheard-3/drain"};
+  const nlohmann::json workers = (co_await api.Get("/v1/workers")).at("workers");
+  const std::string absent = workers.back().at("name");
+  EXPECT_EQ(workers.size(), 4);
+  EXPECT_TRUE(absent.starts_with("unheard-"));
+  const HttpRequest drain{.method = "PUT", .path = "/v1/workers/" + absent + "/drain"};
   co_await api.SendForJson(drain);
   EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[3], 20s));
   co_await AddDataset(api, "data", 1000, 1);
-  EXPECT_EQ(PlacesOf(cluster, kBlocks).begin()->second, (std::set<size_t>{1, 2}));
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), 2);
+  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks))
+    EXPECT_EQ(machines, (std::set<size_t>{1, 2}));
 }
 
 TEST(Healing, TheMachinesAndDrainsOfAnEarlierReleaseStillCount) {

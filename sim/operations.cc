@@ -5,9 +5,11 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/records.h"
+#include "cluster/worker/notice.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf::sim {
@@ -88,6 +90,8 @@ Task<> StopOnceDrained(Strike& strike, Machine& machine) {
   co_await pause.Join();
 }
 
+Task<> Pass(Host& clock, Duration time) { co_await clock.Sleep(time); }
+
 Task<> Reboot(Host& clock, Machine& machine, Duration lasts) {
   for (Server& worker : machine.workers) worker.Halt(false);
   co_await clock.Sleep(lasts);
@@ -154,6 +158,17 @@ Task<> ReplaceDisks(Cluster& cluster, Machine& machine) {
   co_await SetDraining(cluster, machine, false);
 }
 
+Task<> GiveNotice(Cluster& cluster, const Machine& machine) {
+  std::vector<std::string> coordinators;
+  coordinators.reserve(cluster.coordinators.size());
+  for (const Server& one : cluster.coordinators) coordinators.push_back(one.Address(kRpcPort));
+  std::vector<std::string> workers;
+  workers.reserve(machine.workers.size());
+  for (const Server& one : machine.workers) workers.push_back(one.process.name());
+  RpcClient rpc(cluster.client, MakeClusterPass(std::string(kSecret)));
+  co_await eshuf::GiveNotice(rpc, std::move(coordinators), std::move(workers));
+}
+
 Task<> Restore(ApiClient& api, const nlohmann::json& backup, size_t entries_max) {
   const nlohmann::json& entries = backup.at("entries");
   for (size_t index = 0; index < std::min(entries.size(), entries_max); ++index) {
@@ -192,6 +207,28 @@ Task<> DrainBesideAReboot(Strike& strike) {
   reboot.Spawn(Reboot(strike.clock, other, strike.dice.Magnitude(40s, 150s)));
   co_await StopOnceDrained(strike, *machine);
   co_await reboot.Join();
+}
+
+Task<> RebootWithNotice(Strike& strike) {
+  Cluster& cluster = strike.cluster;
+  Machine& machine = cluster.machines[strike.dice.Below(cluster.plan.machines)];
+  Log(strike, fmt::format("fault_{}", strike.name), machine);
+  co_await Race(strike.clock, GiveNotice(cluster, machine), Pass(strike.clock, strike.lasts));
+  co_await Reboot(strike.clock, machine, strike.dice.Magnitude(100ms, 25s));
+}
+
+// The maintenance may end before the machine is back, or after.
+Task<> RebootInMaintenance(Strike& strike) {
+  Cluster& cluster = strike.cluster;
+  Machine& machine = cluster.machines[strike.dice.Below(cluster.plan.machines)];
+  Log(strike, fmt::format("fault_{}", strike.name), machine);
+  const int64_t until = strike.clock.UnixSeconds() + (strike.dice.Magnitude(5s, 40s) / 1s);
+  MetaTransaction change;
+  for (Server& worker : machine.workers) {
+    change.puts.push_back({keys::Of(keys::kMaintenance, worker.Id()), IdText(until)});
+  }
+  co_await cluster.etcd.store.Commit(std::move(change));
+  co_await Reboot(strike.clock, machine, strike.dice.Magnitude(10s, 30s));
 }
 
 // Some pauses are so long that the cluster gives their loads up.

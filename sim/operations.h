@@ -25,6 +25,9 @@ Task<bool> AwaitDrained(Cluster& cluster, Host& host, Machine& machine, Duration
 // Drains the machine, gives it empty disks, and takes it back.
 Task<> ReplaceDisks(Cluster& cluster, Machine& machine);
 
+// Waits as a node with --drain-on-term does, but for its deadline.
+Task<> GiveNotice(Cluster& cluster, const Machine& machine);
+
 // As `eshuf restore` does, unless it is interrupted after that many entries.
 Task<> Restore(ApiClient& api, const nlohmann::json& backup, size_t entries_max = SIZE_MAX);
 
@@ -33,6 +36,8 @@ Task<> DrainMachine(Strike& strike);
 Task<> DrainAndStopMachine(Strike& strike);
 Task<> DrainTwiceAndStopMachine(Strike& strike);
 Task<> DrainBesideAReboot(Strike& strike);
+Task<> RebootWithNotice(Strike& strike);
+Task<> RebootInMaintenance(Strike& strike);
 Task<> PauseUsers(Strike& strike);
 Task<> RestartMachinesInTurn(Strike& strike);
 

@@ -463,6 +463,8 @@ constexpr auto kKinds = std::to_array<FaultKind>({
     {"machine_drained_and_stopped", 4, DrainAndStopMachine},
     {"machine_drained_twice_and_stopped", 3, DrainTwiceAndStopMachine},
     {"machine_drained_beside_a_reboot", 3, DrainBesideAReboot},
+    {"machine_rebooted_with_notice", 3, RebootWithNotice},
+    {"machine_rebooted_in_maintenance", 2, RebootInMaintenance},
     {"users_paused", 4, PauseUsers},
     {"machines_restarted_in_turn", 2, RestartMachinesInTurn},
     {"cluster_power_lost", 4, Blackout},

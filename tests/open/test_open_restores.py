@@ -1,8 +1,8 @@
 """Open bugs of backups, restores and upgrades."""
 
-from open_bugs import open_bug, the_bug, within
+from open_bugs import open_bug, the_bug
 from test_restore import drained, lose_metadata
-from test_upgrade import COUNT_OF_3, DRAIN, add_team_of_0_2_0, upgrade_after
+from test_upgrade import add_team_of_0_2_0
 
 from harness import wait_until
 
@@ -26,14 +26,6 @@ def test_a_backup_from_before_the_upgrade_keeps_a_linked_root(start_cluster, tmp
     cluster.run("restore", tmp_path / "before.json")
     with the_bug():
         assert roots() != []
-
-
-@open_bug("the metadata is the same as when a machine is absent")
-def test_a_count_that_includes_a_drained_machine_invents_none(start_cluster):
-    cluster = start_cluster(coordinators=1)
-    upgrade_after(cluster, DRAIN, COUNT_OF_3)
-    with the_bug():
-        assert within(10, lambda: cluster.attempt("health").returncode == 0)
 
 
 @open_bug("only the workers know how to number a drain while the metadata is lost")

@@ -39,10 +39,11 @@ def test_stored_folders_start_as_nodes_one_by_one(stored, make_nodes, tmp_path):
     wait_until(lambda: nodes.attempt("health").returncode == 0, "the cluster is healthy")
 
 
-def upgrade_after(cluster, *writes):
+def upgrade_after(cluster, *writes, without="nothing"):
     """Leaves the metadata with these keys and values of 0.2.0, and without a register."""
     cluster.coordinators[0].kill()
-    etcd_call(cluster.etcd[0], "kv/deleterange", key=b64encode(b"fleet/workers-3").decode())
+    for key in "fleet/workers-3", without:
+        etcd_call(cluster.etcd[0], "kv/deleterange", key=b64encode(key.encode()).decode())
     for write in writes:
         key, value = (b64encode(text).decode() for text in write)
         etcd_call(cluster.etcd[0], "kv/put", key=key, value=value)
@@ -53,9 +54,11 @@ def upgrade_after(cluster, *writes):
 COUNT_OF_3, DRAIN = (b"fleet/machines-1", b"3"), (b"catalog/board/draining/worker-2", b"")
 
 
-def test_an_upgrade_just_after_a_drain_invents_no_machine(start_cluster):
+@pytest.mark.parametrize("writes", [(COUNT_OF_3, DRAIN), (DRAIN, COUNT_OF_3)])
+def test_a_count_that_includes_a_drained_machine_invents_none(start_cluster, writes):
     cluster = start_cluster(coordinators=1)
-    upgrade_after(cluster, COUNT_OF_3, DRAIN)
+    cluster.run("dataset", "add", "data", "-", input=b"one\n")
+    upgrade_after(cluster, *writes)
     wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
 
 
@@ -71,21 +74,24 @@ def test_health_can_read_the_healers_report_of_0_1_0(start_cluster):
     assert {answer().status for _ in range(10)} == {200}
 
 
-def test_a_machine_that_was_drained_before_the_count_hides_no_absent_one(start_cluster):
+def test_a_drained_machine_hides_no_absent_one_that_holds_data(start_cluster):
     def names():
         return [worker["name"].split("-")[0] for worker in cluster.json("workers")["workers"]]
 
-    cluster = start_cluster(coordinators=1)
-    upgrade_after(cluster, DRAIN, COUNT_OF_3)
+    cluster = start_cluster(workers=4, coordinators=1)
+    drained = cluster.json("drain", "worker-2", "--wait")["id"]
+    cluster.run("dataset", "add", "data", "-", input=b"one\n")
+    cluster.workers[3].wipe()  # A new worker comes in its place, and holds nothing either.
+    upgrade_after(cluster, DRAIN, COUNT_OF_3, without=f"catalog/board/draining/{drained}")
     key = b64encode(b"fleet/workers-3").decode()
 
     def all_are_registered():
         listed = etcd_call(cluster.etcd[0], "kv/range", key=key).get("kvs", [{"value": ""}])
         register = b64decode(listed[0]["value"])
-        return all(b"\x12\x08worker-%d\x1a" % index in register for index in range(3))
+        return all(b"\x12\x08worker-%d\x1a" % index in register for index in range(4))
 
     wait_until(all_are_registered, "all workers are registered")
-    assert names() == ["unheard", "worker", "worker", "worker"]
+    assert names() == ["unheard", "worker", "worker", "worker", "worker"]
 
 
 @pytest.fixture(scope="module")

@@ -1,6 +1,7 @@
 """The .deb and the tarball work away from the checkout. Nothing is installed on the machine."""
 
 import gzip
+import itertools
 import re
 import subprocess
 import sys
@@ -104,18 +105,20 @@ def test_bash_completes_commands_and_their_flags(typed, offered):
     assert output_of("bash", "-c", script, completion, *typed.split(" ")).split() == offered
 
 
-def test_a_requeued_slurm_job_gets_a_new_folder(tmp_path):
+def test_the_slurm_script_gives_a_requeued_job_a_new_folder_and_flags_their_defaults(tmp_path):
     for name, text in {"scontrol": "echo a", "srun": 'printf "%s\\n" "$@"'}.items():
         (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
         (tmp_path / name).chmod(0o755)
 
-    def folder(**more):
+    def node(*flags, **more):
         job = {"SLURM_JOB_ID": "42", "SLURM_JOB_NODELIST": "a", "SLURM_CPUS_ON_NODE": "1"}
         words = subprocess.check_output(
-            ["bash", ROOT / "packaging/eshuf.sbatch", "secret", "local", "--plain-http"],
+            ["bash", ROOT / "packaging/eshuf.sbatch", "secret", "local", "--plain-http", *flags],
             env={"PATH": f"{tmp_path}:/usr/bin:/bin"} | job | more,
             text=True,
         ).splitlines()
-        return words[words.index("--dir") + 1]
+        return dict(itertools.pairwise(words))
 
-    assert folder() != folder(SLURM_RESTART_COUNT="1")
+    assert node()["--dir"] != node(SLURM_RESTART_COUNT="1")["--dir"]
+    assert (node()["--drain-on-term"], node()["--forget-after"]) == ("20", "5m")
+    assert "--forget-after" not in node("--forget-after=2h")

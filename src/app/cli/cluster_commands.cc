@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "app/cli/commands.h"
+#include "app/cli/option_checks.h"
 #include "app/launch/children.h"
 #include "app/launch/local_cluster.h"
 #include "app/launch/node.h"
@@ -20,6 +21,7 @@ namespace {
 
 constexpr uint32_t kWorkersMax = 10'000;
 constexpr uint32_t kCopiesMax = 5;
+constexpr uint64_t kDaySeconds = 86'400;
 
 struct FolderFlags {
   std::string dir;
@@ -154,6 +156,14 @@ void AddNode(CLI::App& app) {
   node.add_option("--machine", flags->machine,
                   "Nodes with one such name hold one copy between them");
   node.add_option("--rack", flags->rack, "Machines with one such name may fail together");
+  node.add_option("--drain-on-term", flags->drain_seconds,
+                  "On SIGTERM, drain its workers for at most so long before it stops")
+      ->type_name("SECONDS")
+      ->transform(WholeNumber(0, kDaySeconds));
+  node.add_option("--forget-after", flags->forget_after_seconds,
+                  "When a silent worker stops counting, if that is safe (default 1h)")
+      ->transform(SecondsWithUnit())
+      ->check(CLI::Range(uint64_t{1}, 3650 * kDaySeconds).description(""));
   const auto absolute = [](const std::string& path) { return std::filesystem::absolute(path); };
   CLI::Option* certificate = node.add_option("--tls-cert", flags->tls_certificate_file,
                                              "A PEM certificate for the API and shard reads");

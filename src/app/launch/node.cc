@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
 #include <map>
 
 #include "app/launch/children.h"
@@ -12,9 +13,11 @@
 #include "app/launch/process_lock.h"
 #include "app/launch/process_main.h"
 #include "app/launch/status.h"
+#include "cluster/worker/notice.h"
 #include "runtime/base/bytes.h"
 #include "runtime/io/address.h"
 #include "runtime/io/backoff.h"
+#include "runtime/io/poller.h"
 #include "runtime/io/real_host.h"
 
 namespace eshuf {
@@ -133,25 +136,77 @@ void SayReplaced(Host& host, const Settings& settings) {
            settings.coordinators.at(settings.named_host));
 }
 
-Task<> NoteInterruption(RealHost& host, bool& interrupted) {
-  co_await host.Interrupted();
-  interrupted = true;
+// A machine that shuts down may send SIGTERM more than once.
+Task<> UntilSigint(RealHost& host) {
+  while (LatestInterrupt() != SIGINT) co_await host.Interrupted();
 }
 
-// Until `until` ends, or `run_until` gives up on it.
-void RunProcesses(RealHost& host, const LaunchFolder& folder, const Settings& settings,
-                  const std::string& secret, const auto& run_until, Task<> until) {
-  Remember(folder, settings, secret);
-  host.Log("node_started", "{} workers of {} on machine {}, {}", settings.workers,
-           FormatSize(settings.memory_bytes), settings.machine,
-           settings.named_host >= 0
-               ? "a coordinator and an etcd member"
-               : "and no coordinator or etcd member while no name in --coordinators leads here");
-  Children children(folder, Children::Bond::kAttached);
-  run_until(Race(host, std::move(until), Supervise(host, children, settings.Processes())));
-  host.Run(StopProcesses(host, folder));
-  children.KillAll();
+Task<> OutOfTime(Host& host, Duration limit) {
+  co_await host.Sleep(limit);
+  host.Log("drain_given_up", "its time is up");
 }
+
+// The processes of a node, from its start until it is told to stop.
+class Node {
+ public:
+  Node(RealHost& host, const LaunchFolder& folder, const NodeOptions& options, std::string secret)
+      : host_(&host), folder_(&folder), options_(&options), secret_(std::move(secret)) {}
+
+  [[nodiscard]] bool interrupted() const { return interrupted_; }
+
+  // Unless the node is told to stop first. So is the next.
+  void Await(Task<> until) { host_->Run(Race(*host_, UntilInterrupted(), std::move(until))); }
+
+  void RunProcesses(const Settings& settings, Task<> until) {
+    Remember(*folder_, settings, secret_);
+    host_->Log(
+        "node_started", "{} workers of {} on machine {}, {}", settings.workers,
+        FormatSize(settings.memory_bytes), settings.machine,
+        settings.named_host >= 0
+            ? "a coordinator and an etcd member"
+            : "and no coordinator or etcd member while no name in --coordinators leads here");
+    Children children(*folder_, Children::Bond::kAttached);
+    host_->Run(
+        Race(*host_, UntilDrained(settings),
+             Race(*host_, std::move(until), Supervise(*host_, children, settings.Processes()))));
+    host_->Run(StopProcesses(*host_, *folder_));
+    children.KillAll();
+  }
+
+ private:
+  Task<> UntilInterrupted() {
+    co_await host_->Interrupted();
+    interrupted_ = true;
+  }
+
+  // A process that got the signal too is restarted meanwhile.
+  Task<> UntilDrained(Settings settings) {
+    co_await UntilInterrupted();
+    if (LatestInterrupt() != SIGTERM || options_->drain_seconds == 0 || settings.workers == 0)
+      co_return;
+    std::vector<std::string> coordinators;
+    coordinators.reserve(settings.coordinators.size());
+    for (const std::string& base : settings.coordinators) {
+      coordinators.push_back(AddressAt(base, kRpcPort));
+    }
+    std::vector<std::string> workers;
+    for (const ProcessId process : settings.Processes()) {
+      if (process.role == Role::kWorker) workers.push_back(settings.name_prefix + process.Name());
+    }
+    RpcClient rpc(*host_, MakeClusterPass(secret_));
+    TaskGroup ends(*host_);
+    ends.Spawn(UntilSigint(*host_));
+    ends.Spawn(OutOfTime(*host_, options_->drain_seconds * 1s));
+    ends.Spawn(GiveNotice(rpc, std::move(coordinators), std::move(workers)));
+    co_await ends.JoinAny();
+  }
+
+  RealHost* host_;
+  const LaunchFolder* folder_;
+  const NodeOptions* options_;
+  std::string secret_;
+  bool interrupted_ = false;
+};
 
 }  // namespace
 
@@ -164,36 +219,31 @@ void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::
                 "{} is in use by another node; each needs a folder of its own",
                 folder.path().string());
   const auto host = RealHost::Make({.log_name = settings.name_prefix + "node"});
-  bool interrupted = false;
-  const auto run_until = [&](Task<> task) {
-    host->Run(Race(*host, NoteInterruption(*host, interrupted), std::move(task)));
-  };
+  Node node(*host, folder, options, secret);
   // The children of a node that was killed a moment ago may still hold their ports.
   if (const auto stored = folder.FindSettings(); stored && !stored->local) {
     host->Run(StopProcesses(*host, folder));
     if (HasMember(folder, stored) && stored->etcd == settings.etcd && settings.named_host < 0) {
       SayReplaced(*host, *stored);
-      run_until(UntilNamed(*host, options, settings));
+      node.Await(UntilNamed(*host, options, settings));
     }
-    if (!interrupted) host->Run(AwaitPorts(*host, settings));
+    if (!node.interrupted()) host->Run(AwaitPorts(*host, settings));
   }
-  while (!interrupted) {
+  while (!node.interrupted()) {
     CheckCanRun(*host, settings);
     if (settings.named_host < 0) {
-      RunProcesses(*host, folder, settings, secret, run_until,
-                   UntilNamed(*host, options, settings));
+      node.RunProcesses(settings, UntilNamed(*host, options, settings));
       continue;
     }
     OwnName name(*host, options, settings, secret);
     if (host->Run(name.LeadsHere(false)) != false) {
       host->Run(CheckEtcdProgram(*host, folder, settings, secret));
-      RunProcesses(*host, folder, settings, secret, run_until,
-                   Race(*host, UntilNameLeads(true, *host, name),
-                        WatchEtcd(*host, folder, settings, secret)));
+      node.RunProcesses(settings, Race(*host, UntilNameLeads(true, *host, name),
+                                       WatchEtcd(*host, folder, settings, secret)));
     }
-    if (interrupted) break;
+    if (node.interrupted()) break;
     SayReplaced(*host, settings);
-    run_until(UntilNameLeads(false, *host, name));
+    node.Await(UntilNameLeads(false, *host, name));
   }
 }
 

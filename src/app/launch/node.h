@@ -23,6 +23,8 @@ struct NodeOptions {
   std::string listen;
   std::string machine;
   std::string rack;
+  uint64_t drain_seconds = 0;         // After SIGTERM, at most.
+  uint64_t forget_after_seconds = 0;  // 0 for the default.
   std::string tls_certificate_file;
   std::string tls_key_file;
   bool plain_http = false;  // Lets a node without a certificate listen beyond loopback.
@@ -40,8 +42,8 @@ enum class NameLeads : uint8_t {
 // For a metadata host, as far as this machine can tell.
 NameLeads WhereNameLeads(const NodeOptions& options, const Settings& settings);
 
-// Runs the node's processes, restarting any that ends, until SIGINT or SIGTERM. A node that
-// is no named host becomes one as soon as one of the names leads to it.
+// Runs the node's processes, restarting any that ends, until SIGINT, or SIGTERM and the drain that
+// follows it. A node that is no named host becomes one as soon as one of the names leads to it.
 void RunNode(const LaunchFolder& folder, const NodeOptions& options, const std::string& secret);
 
 }  // namespace eshuf

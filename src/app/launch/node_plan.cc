@@ -135,6 +135,7 @@ Settings PlanNode(const NodeOptions& options) {
       .workers = options.workers,
       .memory_bytes = options.memory_bytes.value_or(DefaultWorkerMemory(options.workers)),
       .copies = options.copies,
+      .forget_after_seconds = options.forget_after_seconds,
       .listen_host = options.listen.empty() ? "" : FirstAddressOf(options.listen),
       .tls_certificate_file = options.tls_certificate_file,
       .tls_key_file = options.tls_key_file};

@@ -179,6 +179,7 @@ void RunCoordinatorProcess(Process& process) {
                              .copies = settings.copies,
                              .address = AddressAt(base, kRpcPort),
                              .certificate = CertificateOf(settings)};
+  if (settings.forget_after_seconds != 0) options.forget_after = settings.forget_after_seconds * 1s;
   for (const std::string& each : settings.coordinators)
     options.all_addresses.push_back(AddressAt(each, kRpcPort));
   const auto host = RealHost::Make({.log_name = process.name});

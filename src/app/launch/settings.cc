@@ -27,6 +27,7 @@ constexpr int kSettingsVersion = 1;
 constexpr std::string_view kSettingsFile = "settings.json";
 constexpr const char* kFirstNamePrefix = "first_name_prefix";
 constexpr const char* kRack = "rack";
+constexpr const char* kForgetAfter = "forget_after_seconds";
 constexpr std::string_view kSecretFile = "secret";
 constexpr std::string_view kLocksFolder = "locks";
 constexpr std::string_view kLogsFolder = "logs";
@@ -97,6 +98,7 @@ std::optional<Settings> LaunchFolder::FindSettings() const {
     }
     auto settings = stored.get<Settings>();
     settings.rack = stored.value(kRack, "");
+    settings.forget_after_seconds = stored.value(kForgetAfter, uint64_t{0});
     return settings;
   } catch (const nlohmann::json::exception& error) {
     throw Error(ErrorKind::kCorrupt, "{}: {}", file.string(), error.what());
@@ -120,6 +122,7 @@ void LaunchFolder::WriteSettings(const Settings& settings) const {
   nlohmann::json stored = settings;
   stored["version"] = kSettingsVersion;
   if (!settings.rack.empty()) stored[kRack] = settings.rack;
+  if (settings.forget_after_seconds != 0) stored[kForgetAfter] = settings.forget_after_seconds;
   const std::string first = FirstNamePrefix().value_or(settings.name_prefix);
   if (first != settings.name_prefix) stored[kFirstNamePrefix] = first;
   WritePrivateFile(path_ / kSettingsFile, stored.dump(2) + '\n');

@@ -50,6 +50,7 @@ struct Settings {
   uint32_t workers = 0;
   uint64_t memory_bytes = 0;
   uint32_t copies = 0;
+  uint64_t forget_after_seconds = 0;  // 0 for the default.
   std::string listen_host;
   std::string advertised_host;
   std::string tls_certificate_file;  // With the next, or neither.

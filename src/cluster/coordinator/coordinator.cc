@@ -11,7 +11,6 @@
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/core/shelf_keeper.h"
 #include "cluster/coordinator/fleet/reach.h"
-#include "cluster/coordinator/fleet/register.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/address.h"
@@ -106,7 +105,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
 
   TaskGroup services(host);
   services.Spawn(roster.Run());
-  services.Spawn(KeepRegister(host, meta, roster));
+  services.Spawn(ServeMembership(coordinator));
   services.Spawn(KeepCallingDoubtedWorkers(fleet));
   services.Spawn(board.Run());
   services.Spawn(presence.Run());

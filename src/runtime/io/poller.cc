@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <span>
 #include <system_error>
@@ -84,11 +85,25 @@ void Poller::RunPosted() {
   for (const std::function<void()>& act : acts) act();
 }
 
+namespace {
+
+std::atomic<int>& LatestSignal() {
+  static constinit std::atomic<int> number = 0;
+  return number;
+}
+
+}  // namespace
+
+int LatestInterrupt() { return LatestSignal(); }
+
 Task<> WaitForInterrupt(Poller& poller) {
   static const Descriptor bell = MakeBell();
   struct Handlers {
     Handlers() {
-      Set([](int) { eventfd_write(bell.get(), 1); });
+      Set([](int number) {
+        LatestSignal() = number;
+        eventfd_write(bell.get(), 1);
+      });
     }
     Handlers(const Handlers&) = delete;
     Handlers& operator=(const Handlers&) = delete;

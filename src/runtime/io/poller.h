@@ -71,4 +71,7 @@ class Poller {
 // Returns at the next SIGINT or SIGTERM. One task of a process may wait at a time.
 Task<> WaitForInterrupt(Poller& poller);
 
+// Which of the two came last, or 0.
+int LatestInterrupt();
+
 }  // namespace eshuf

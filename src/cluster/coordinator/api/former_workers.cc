@@ -9,14 +9,11 @@
 
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/fleet/register.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
-
-// As in fleet/register.cc.
-constexpr const char* kRegisterKey = "fleet/workers-3";
-constexpr Duration kRegisterReadPeriod = 10s;
 
 constexpr size_t kDrainsAtOnce = 32;
 

@@ -13,6 +13,7 @@ namespace eshuf {
 Task<> ServeJobs(CoordinatorContext& coordinator, Board& board, Presence& presence);
 Task<> ServeMetrics(CoordinatorContext& coordinator, const Board& board,
                     const Dispatcher& dispatcher);
+Task<> ServeMembership(CoordinatorContext& coordinator);
 Task<> ServeEvents(CoordinatorContext& coordinator);
 Task<> ServeLoadApi(CoordinatorContext& coordinator);
 Task<> ServeReadApi(CoordinatorContext& coordinator, const Board& board);

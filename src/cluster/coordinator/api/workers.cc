@@ -1,5 +1,6 @@
-// /v1/workers: what the workers last reported, and which of them are being drained.
+// /v1/workers: what the workers last reported, and which are being drained or in maintenance.
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 
 #include "cluster/coordinator/api/changes.h"
@@ -7,6 +8,7 @@
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/heal/report.h"
 
 namespace eshuf {
@@ -15,7 +17,11 @@ namespace {
 // A score fades without ever reaching 0.
 constexpr double kSlowestScoreMin = 0.1;
 
-nlohmann::json Describe(const Member& member, bool draining, Instant now) {
+constexpr uint64_t kMaintenanceSecondsMax = 30 * 86'400UL;
+
+nlohmann::json Describe(const Member& member, const Roster& roster, Instant now) {
+  nlohmann::json maintained_until;
+  if (roster.IsInMaintenance(member.id())) maintained_until = roster.maintenance().at(member.id());
   const pb::Heartbeat& heartbeat = member.heartbeat;
   return {{"name", heartbeat.name()},
           {"id", IdText(member.id())},
@@ -25,7 +31,8 @@ nlohmann::json Describe(const Member& member, bool draining, Instant now) {
           {"rack", heartbeat.rack().empty() ? nlohmann::json() : nlohmann::json(member.rack())},
           {"url", heartbeat.url()},
           {"live", member.live},
-          {"draining", draining},
+          {"draining", member.drains()},
+          {"maintained_until", maintained_until},
           {"silent_seconds", Seconds(now - member.heard)},
           {"lateness", member.score.At(now)},
           {"memory_bytes", heartbeat.memory_bytes()},
@@ -40,19 +47,29 @@ nlohmann::json Describe(const Member& member, bool draining, Instant now) {
           {"cpu_seconds", heartbeat.cpu_seconds()}};
 }
 
-Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
-  const Roster& roster = coordinator.fleet.roster;
+// Who is in a rack decides what is drained, so that answer waits until it is whole.
+Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
+  Roster& roster = coordinator.fleet.roster;
+  const auto rack = call.request.query.find("rack");
+  const bool by_rack = rack != call.request.query.end();
+  if (by_rack) {
+    co_await roster.Settled();
+    if (roster.Machines() == kEverSoMany) {
+      throw Error(ErrorKind::kUnavailable, "the register of workers has not been read yet");
+    }
+  }
   nlohmann::json workers = nlohmann::json::array();
   nlohmann::json slowest;
   double highest = kSlowestScoreMin;
   const Instant now = coordinator.host.Now();
   for (const auto& [name, member] : roster.ByName()) {
-    if (roster.Find(member->id()) == nullptr && roster.IsDraining(*member)) continue;  // Retired.
+    const bool has_retired = roster.Find(member->id()) == nullptr && member->drains();
+    if (by_rack ? member->heartbeat.rack() != rack->second : has_retired) continue;
     if (member->live && member->score.At(now) > highest) {
       slowest = name;
       highest = member->score.At(now);
     }
-    workers.push_back(Describe(*member, roster.IsDraining(*member), now));
+    workers.push_back(Describe(*member, roster, now));
   }
   co_return JsonResponse({{"workers", workers}, {"slowest", slowest}});
 }
@@ -69,7 +86,7 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   co_await coordinator.fleet.roster.Settled();
   // A worker that has moved or retired is still found by the name under which it was drained.
   std::string id;
-  for (const auto& [key, earlier] : co_await ListDrains(meta)) {
+  for (const auto& [key, earlier] : co_await ListDrains(meta, coordinator.fleet.roster)) {
     if (earlier.name == name || key == name) id = key;
   }
   const auto workers = coordinator.fleet.roster.ByName();
@@ -89,10 +106,44 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   co_return JsonResponse(answer);
 }
 
+Task<HttpResponse> SetMaintenance(CoordinatorContext& coordinator, Presence& presence,
+                                  const ApiCall& call) {
+  const std::string& name = call.arguments[0];
+  const nlohmann::json body = call.Json();
+  CheckFields(body, {"seconds"});
+  const std::optional<uint64_t> seconds = NumberField(body, "seconds", 0, kMaintenanceSecondsMax);
+  if (!seconds) throw Error(ErrorKind::kInvalid, "the field seconds is missing");
+  MetaStore& meta = coordinator.catalog.meta;
+  std::optional<nlohmann::json> answer = co_await EarlierAnswer(meta, call);
+  if (!answer) {
+    co_await coordinator.fleet.roster.Settled();
+    const auto workers = coordinator.fleet.roster.ByName();
+    if (!workers.contains(name)) throw Error(ErrorKind::kNotFound, "no worker named {}", name);
+    const WorkerId id = workers.at(name)->id();
+    answer = {{"name", name}, {"id", IdText(id)}, {"maintained_until", nullptr}};
+    MetaTransaction change;
+    if (*seconds == 0) {
+      change.deletes.push_back(keys::Of(keys::kMaintenance, id));
+    } else {
+      const uint64_t until = coordinator.clock().UnixSeconds() + *seconds;
+      (*answer)["maintained_until"] = until;
+      change.puts.push_back({keys::Of(keys::kMaintenance, id), IdText(until)});
+    }
+    change = WithAnswer(call, *answer, std::move(change));
+    const Event event = ClusterEvent(call.actor(), "maintain", name);
+    co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
+  }
+  co_await presence.HaveAllLook();
+  co_return JsonResponse(*answer);
+}
+
 }  // namespace
 
 void AddWorkerRoutes(CoordinatorContext& coordinator, Presence& presence) {
   coordinator.router.Add("GET", "/v1/workers", Access::kRead, coordinator, List);
+  coordinator.router.Add(
+      "PUT", "/v1/workers/{}/maintenance", Access::kAdmin,
+      [&](const ApiCall& call) { return SetMaintenance(coordinator, presence, call); });
   for (const char* method : {"PUT", "DELETE"}) {
     coordinator.router.Add(
         method, "/v1/workers/{}/drain", Access::kAdmin,

@@ -40,6 +40,7 @@ inline constexpr std::string_view kBoard = "catalog/board/";
 inline constexpr std::string_view kActive = "catalog/board/job/";  // ID: a JobRecord, in brief
 inline constexpr std::string_view kCoordinators = "catalog/board/coordinator/";  // RUN, on a lease
 inline constexpr std::string_view kDraining = "catalog/board/draining/";         // WORKER
+inline constexpr std::string_view kMaintenance = "catalog/board/maintenance/";   // WORKER: its end
 inline constexpr std::string_view kAdmission = "catalog/board/admission";  // At each large start
 
 inline constexpr std::string_view kTeams = "catalog/team/";          // NAME: a TeamRecord

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/fleet/forgetting.h"
 #include "runtime/net/tls.h"
 
 namespace eshuf {
@@ -16,6 +17,7 @@ struct CoordinatorOptions {
   std::string rack;     // Empty if none was named.
   std::string secret;
   uint32_t copies = 2;  // Of epochs.
+  Duration forget_after = kForgetAfterDefault;
 
   // How other coordinators reach the RPC listener: "HOST:PORT". If empty, the listener's address.
   std::string address;

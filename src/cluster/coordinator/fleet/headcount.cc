@@ -20,16 +20,18 @@ Headcount Headcount::Of(std::span<const Member* const> counted,
   std::set<std::string_view> owing(refused.begin(), refused.end());
   std::set<std::string_view> staying = owing;
   std::set<std::string_view> expected;
+  std::set<std::string_view> heard;
   std::set<std::string_view> writable;
   std::map<std::string_view, size_t> usable_on;
   std::map<std::pair<size_t, std::string_view>, const Member*> interleaved;
   for (const Member* const member : counted) {
     const std::string& machine = member->machine();
-    if (member->duty != Duty::kDrained) owing.insert(machine);
-    if (member->drains()) continue;
-    staying.insert(machine);
+    if (member->duty == Duty::kDrained) continue;
+    owing.insert(machine);
+    if (!member->drains()) staying.insert(machine);
     if (member->expected) expected.insert(machine);
-    if (!member->live) continue;
+    if (member->live) heard.insert(machine);
+    if (!member->takes_work()) continue;
     interleaved[{usable_on[machine]++, machine}] = member;
     if (!member->disk_fails()) writable.insert(machine);
   }
@@ -37,6 +39,7 @@ Headcount Headcount::Of(std::span<const Member* const> counted,
   return {.owing = static_cast<uint32_t>(owing.size()),
           .staying = static_cast<uint32_t>(staying.size()),
           .expected = static_cast<uint32_t>(expected.size()),
+          .heard = static_cast<uint32_t>(heard.size()),
           .usable = static_cast<uint32_t>(usable_on.size()),
           .writable = static_cast<uint32_t>(writable.size()),
           .workers = {workers.begin(), workers.end()}};

@@ -14,12 +14,13 @@ namespace eshuf {
 // The machines that are counted until the register has been read.
 inline constexpr uint32_t kEverSoMany = UINT32_MAX - 1;
 
-// Each count is of some of the machines of the one before it.
+// A machine that is leaving counts like a silent one, except that it is heard.
 struct Headcount {
-  uint32_t owing = 0;     // Those that are not drained.
-  uint32_t staying = 0;   // Nor about to leave.
+  uint32_t owing = 0;     // Those that are not drained. All of the next are among them.
+  uint32_t staying = 0;   // They are not leaving.
   uint32_t expected = 0;  // To answer. See kAbsenceMax.
-  uint32_t usable = 0;    // They do.
+  uint32_t heard = 0;
+  uint32_t usable = 0;  // They are heard and stay.
   uint32_t writable = 0;
 
   // The live workers that take new data, so that neighbours are on different machines.
@@ -30,7 +31,7 @@ struct Headcount {
                       std::span<const std::string_view> refused);
 
   // If not, this coordinator is likely the one that is cut off.
-  [[nodiscard]] bool HearsMost() const { return 2 * usable >= expected; }
+  [[nodiscard]] bool HearsMost() const { return 2 * heard >= expected; }
 
   // How many copies are promised when `wanted` are asked for: one on each machine if there are
   // fewer. A machine counts until it is drained or forgotten, however long it is silent. Whatever

@@ -29,6 +29,7 @@ TEST(Headcount, GivesTheCopiesOfThreeThatAreOwedPossibleAndWritable) {
       {{kWell, kWell, kSilent}, {3, 2, 2}},
       {{kWell, kWell, kAway}, {3, 2, 2}},
       {{kWell, kWell, kLeaving}, {3, 2, 2}},
+      {{kWell, kLeaving, kLeaving}, {3, 1, 3}},
       {{kWell, kWell, kRetired}, {2, 2, 2}},
       {{kWell, kWell, kReadOnly}, {3, 3, 2}},
       {{kWell, kSilent, kSilent}, {3, 3, 3}},

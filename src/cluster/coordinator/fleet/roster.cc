@@ -382,9 +382,13 @@ const Member* Roster::Place(uint64_t bytes, std::span<const WorkerId> holders,
 
 void Roster::SetDraining(const std::set<std::string>& workers) {
   draining_.clear();
-  draining_names_ = workers;
+  draining_names_.clear();
   for (const std::string& worker : workers) {
-    if (const std::optional<uint64_t> id = ParseWholeNumber(worker, 16)) draining_.emplace(*id);
+    if (const std::optional<uint64_t> id = ParseWholeNumber(worker, 16)) {
+      draining_.emplace(*id);
+    } else {
+      draining_names_.insert(worker);
+    }
   }
   ReviewAll();
   Changed();
@@ -398,6 +402,11 @@ void Roster::NoteDrainsRead(Instant began) {
 Task<> Roster::DrainsKnown() {
   const Instant oldest = host_->Now() - kDrainNewsAgeMax;
   while (drains_read_ < oldest) co_await drains_read_again_.Wait();
+}
+
+void Roster::NoteNotice(WorkerId id) {
+  members_.at(id).gave_notice = true;
+  Review(members_.at(id));
 }
 
 void Roster::SetMaintenance(std::map<WorkerId, int64_t> until) {

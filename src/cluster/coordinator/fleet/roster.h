@@ -94,7 +94,8 @@ class Roster {
   void SetRegister(WorkerList listed);
 
   // See Headcount.
-  [[nodiscard]] uint32_t MachinesInAll() const { return headcount().staying; }
+  [[nodiscard]] uint32_t MachinesInAll() const { return headcount().owing; }
+  [[nodiscard]] uint32_t MachinesStaying() const { return headcount().staying; }
   [[nodiscard]] uint32_t Machines() const { return headcount().expected; }
   [[nodiscard]] uint32_t MachinesUsable() const { return headcount().usable; }
   [[nodiscard]] uint32_t MachinesWritable() const { return headcount().writable; }
@@ -137,13 +138,18 @@ class Roster {
   // These workers keep serving what they hold, and get nothing new. Each is given by its id in hex,
   // or by its name if a release before 0.3.0 drained it.
   void SetDraining(const std::set<std::string>& workers);
+  [[nodiscard]] const std::set<std::string>& drains_by_name() const { return draining_names_; }
   void NoteDrainsRead(Instant began);
   Task<> DrainsKnown();  // See kDrainNewsAgeMax.
   [[nodiscard]] bool IsDraining(const Member& member) const { return member.drains(); }
 
+  // The node of this live worker is about to stop it. See Duty::kLeaves.
+  void NoteNotice(WorkerId id);
+
   // Until when, in Unix seconds, each of these workers is in maintenance.
   void SetMaintenance(std::map<WorkerId, int64_t> until);
   [[nodiscard]] bool IsInMaintenance(WorkerId id) const;
+  [[nodiscard]] const std::map<WorkerId, int64_t>& maintenance() const { return maintained_until_; }
 
   // See Score.
   void AddToScore(WorkerId worker, double amount) {

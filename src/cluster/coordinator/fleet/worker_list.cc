@@ -31,8 +31,7 @@ void Describe(const Member& member, WorkerList::Entry& entry) {
 }  // namespace
 
 WorkerList::WorkerList(const pb::Register& stored)
-    : struck_off_(stored.struck_off().begin(), stored.struck_off().end()),
-      uncounted_(stored.uncounted().begin(), stored.uncounted().end()) {
+    : struck_off_(stored.struck_off().begin(), stored.struck_off().end()) {
   for (const Entry& entry : stored.workers()) entries_.emplace(entry.id(), entry);
 }
 
@@ -40,9 +39,6 @@ pb::Register WorkerList::Stored() const {
   pb::Register stored;
   for (const auto& [id, entry] : entries_) *stored.add_workers() = entry;
   stored.mutable_struck_off()->Assign(struck_off_.begin(), struck_off_.end());
-  if (std::ranges::any_of(stored.workers(), &Entry::stands_in)) {
-    stored.mutable_uncounted()->Assign(uncounted_.begin(), uncounted_.end());
-  }
   return stored;
 }
 
@@ -109,13 +105,8 @@ bool WorkerList::TakeStandInsPlace(const Member& member, std::vector<WorkerId>& 
   const auto stand_in =
       std::ranges::find_if(silent, [this](WorkerId id) { return entries_.at(id).stands_in(); });
   if (stand_in == silent.end()) return false;
-  if (std::ranges::count(uncounted_, member.FirstName()) > 0 ||
-      std::ranges::count(uncounted_, member.name()) > 0) {
-    entries_[member.id()].set_uncounted(true);
-    return false;
-  }
   const auto has_its_machine = [&](const Entry& other) {
-    return !other.uncounted() && other.machine() == member.site.machine;
+    return other.machine() == member.site.machine;
   };
   if (std::ranges::any_of(entries_ | std::views::values, has_its_machine)) return false;
   entries_.erase(*stand_in);

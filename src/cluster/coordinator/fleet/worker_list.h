@@ -45,7 +45,6 @@ class WorkerList {
 
   std::map<WorkerId, Entry> entries_;
   std::vector<uint64_t> struck_off_;  // The latest ones, oldest first.
-  std::vector<std::string> uncounted_;
 };
 
 }  // namespace eshuf

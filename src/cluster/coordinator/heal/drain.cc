@@ -18,10 +18,9 @@ constexpr const char* kRestore =
 // The order matters. A writer that is not listed has either ended, so that the check sees its data,
 // or begins so late that it knows of the drain.
 Task<> DrainWatch::Update() {
-  const auto drains = co_await ListDrains(coordinator_->catalog.meta);
+  const auto drains = co_await ListDrains(coordinator_->catalog.meta, coordinator_->fleet.roster);
   std::erase_if(states_, [&](const auto& state) { return !drains.contains(state.first); });
   for (const auto& [id, drain] : drains) {
-    if (drain.name.empty()) co_await BindToId(id, drain.revision);
     if (states_[id].revision != drain.revision)
       states_[id] = {.revision = drain.revision, .waits_for = kCopying};
   }
@@ -57,19 +56,6 @@ Task<> DrainWatch::Update() {
   }
 }
 
-// Releases before 0.3.0 kept a drain under the worker's name, where a replacement would inherit it.
-Task<> DrainWatch::BindToId(std::string name, int64_t revision) {
-  const std::string key = keys::Of(keys::kDraining, name);
-  MetaTransaction change{.conditions = {{key, revision}}};
-  for (const auto& [present_name, worker] : coordinator_->fleet.roster.ByName()) {
-    if (worker->FirstName() != name) continue;
-    change.deletes = {key};
-    if (worker->heartbeat.folder_is_new()) continue;
-    change.puts.push_back({keys::Of(keys::kDraining, worker->id()), present_name});
-  }
-  if (!change.deletes.empty()) co_await coordinator_->catalog.meta.Commit(std::move(change));
-}
-
 Task<Writers> DrainWatch::ListWriters() {
   MetaStore& meta = coordinator_->catalog.meta;
   std::multimap<OwnerId, std::string> loads;
@@ -97,7 +83,7 @@ std::string DrainWatch::WhyNeeded(const std::string& id, const Dependence& depen
   const Member* const worker = roster.Find(WorkerId(ParseId(id).value_or(0)));
   if (worker != nullptr && !roster.IsDraining(*worker)) return kCopying;
   // Healing settles for one copy on each machine that answers, but a drain must not.
-  const uint32_t owed = std::min(roster.MachinesInAll(), coordinator_->options.DocumentCopies());
+  const uint32_t owed = std::min(roster.MachinesStaying(), coordinator_->options.DocumentCopies());
   if (std::string wait = roster.WaitFor(owed); !wait.empty()) return wait;
   if (dependence.on_all_silent && (worker == nullptr || !worker->live)) {
     return "it to answer, since it may hold data that is missing";

@@ -26,7 +26,6 @@ class DrainWatch {
   [[nodiscard]] const DrainStates& states() const { return states_; }
 
  private:
-  Task<> BindToId(std::string name, int64_t revision);
   Task<Writers> ListWriters();
   [[nodiscard]] std::string WhyNeeded(const std::string& id, const Dependence& dependence) const;
 

@@ -16,8 +16,11 @@ constexpr uint64_t kFileBytes = 4 * kKiB;
 // survey shows that the change has held.
 void Count(const pb::Blob& blob, const Copies& copies, CopyCounts counts, Shortfall& left) {
   const bool is_short = copies.good.size() < counts.possible;
+  // A machine that is leaving stays listed while it owes a copy that no other can take.
+  const size_t listed = CountListed(blob, copies.good);
+  const bool has_no_heir = listed >= counts.possible && listed < counts.owed;
   for (const WorkerId worker : copies.other) {
-    if (is_short || Lists(blob, worker)) left.needed.workers.insert(worker);
+    if (is_short || (Lists(blob, worker) && !has_no_heir)) left.needed.workers.insert(worker);
   }
   if (is_short) left.needed.workers.insert(copies.gone.begin(), copies.gone.end());
   if (copies.good.size() < counts.wanted) {

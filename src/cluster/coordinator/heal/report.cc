@@ -44,11 +44,16 @@ uint64_t HashOfWorkers(const Roster& roster) {
   return sum;
 }
 
-Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta) {
+Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta, const Roster& roster) {
   const MetaListing listing = co_await meta.List(keys::Of(keys::kDraining), 0);
   std::map<std::string, Drain> drains;
   for (const MetaEntry& entry : listing.entries) {
     drains[entry.key.substr(keys::kDraining.size())] = {entry.value, entry.revision};
+  }
+  for (const auto& [id, member] : roster.members()) {
+    if (member.duty != Duty::kLeaves) continue;
+    const auto run = static_cast<int64_t>(member.heartbeat.incarnation() / 2);
+    drains.try_emplace(IdText(id), Drain{.name = member.name(), .revision = -run});
   }
   co_return drains;
 }
@@ -92,7 +97,7 @@ Task<nlohmann::json> ReadReport(MetaStore& meta, const Roster& roster) {
   const std::optional<MetaEntry> stored = co_await meta.Get(kReportKey);
   if (!stored) throw Error(ErrorKind::kUnavailable, "the stored data has not been checked yet");
   nlohmann::json report = nlohmann::json::parse(stored->value);
-  const std::map<std::string, Drain> drains = co_await ListDrains(meta);
+  const std::map<std::string, Drain> drains = co_await ListDrains(meta, roster);
   const std::optional<Situation> situation = co_await ReadSituation(meta, roster);
   const auto is_of_now = [&](const nlohmann::json& finding) {
     return situation && finding.value("situation", nlohmann::json()) == ToJson(situation);

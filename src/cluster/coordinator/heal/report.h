@@ -34,8 +34,8 @@ struct Drain {
   int64_t revision = 0;  // Tells it from an earlier drain of the same worker.
 };
 
-// By the end of each key, which is the worker's id.
-Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta);
+// By the end of each key, which is the worker's id. A worker that is leaving has no key.
+Task<std::map<std::string, Drain>> ListDrains(MetaStore& meta, const Roster& roster);
 
 // Jobs, loads and rebuilds: whatever stores blobs that no document lists yet. Each has its key in
 // the metadata store, and a few words for people.

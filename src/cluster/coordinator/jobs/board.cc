@@ -34,6 +34,7 @@ void Board::Show(const MetaListing& listing) {
   std::map<JobId, pb::JobRecord> jobs;
   Coordinators coordinators;
   std::set<std::string> draining;
+  std::map<WorkerId, int64_t> maintenance;
   MetaEntry admission{.value = IdText(0)};
   for (const MetaEntry& entry : listing.entries) {
     if (entry.key.starts_with(keys::kActive)) {
@@ -42,11 +43,14 @@ void Board::Show(const MetaListing& listing) {
       coordinators[StoredId(entry.key)] = Decode<pb::CoordinatorRecord>(entry);
     } else if (entry.key.starts_with(keys::kDraining)) {
       draining.insert(entry.key.substr(keys::kDraining.size()));
+    } else if (entry.key.starts_with(keys::kMaintenance)) {
+      maintenance[WorkerId(StoredId(entry.key))] = static_cast<int64_t>(StoredId(entry.value));
     } else if (entry.key == keys::kAdmission) {
       admission = entry;
     }
   }
   if (std::exchange(draining_, draining) != draining) roster_->SetDraining(draining);
+  roster_->SetMaintenance(std::move(maintenance));
   jobs_ = std::move(jobs);
   coordinators_ = std::move(coordinators);
   admissions_ = {.revision = admission.revision, .disk_bytes = StoredId(admission.value)};

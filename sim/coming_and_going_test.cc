@@ -1,0 +1,153 @@
+// Machines that stop with notice, are in maintenance, or are gone for so long that they are
+// forgotten.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "sim/beds.h"
+#include "sim/operations.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+using testing::HasSubstr;
+
+void PlaySeeds(const ClusterPlan& plan, const Script& script) {
+  for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(Play(seed, plan, script).violation, "") << seed;
+}
+
+Server& WorkerOn(Cluster& cluster, size_t machine) {
+  return cluster.machines[machine].workers.front();
+}
+
+void Destroy(Cluster& cluster, size_t machine) {
+  WorkerOn(cluster, machine).Halt(true);
+  cluster.machines[machine].present = false;
+}
+
+// Of every coordinator, which must agree.
+Task<std::string> Problems(Cluster& cluster) {
+  std::set<std::string> answers;
+  for (const std::string& url : cluster.Api().urls) {
+    ApiClient one(cluster.client, {.urls = {url}, .token = cluster.Api().token});
+    answers.insert((co_await one.Get("/v1/health")).at("problems").dump());
+  }
+  EXPECT_EQ(answers.size(), 1);
+  co_return *answers.begin();
+}
+
+size_t FewestCopies(const Cluster& cluster) {
+  size_t fewest = SIZE_MAX;
+  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
+    fewest = std::min(fewest, machines.size());
+  }
+  return fewest;
+}
+
+// As `node --drain-on-term` does, but for the stop. It must end by itself within `limit`.
+Task<> Leave(Cluster& cluster, size_t machine, Duration limit) {
+  return Within(cluster.client, limit, "the drain", GiveNotice(cluster, cluster.machines[machine]));
+}
+
+Task<> LeaveForGood(Cluster& cluster, size_t machine) {
+  co_await Leave(cluster, machine, 2min);
+  Destroy(cluster, machine);
+}
+
+Task<> KeepSubmitting(ApiClient& api, int& committed) {
+  for (;; co_await api.host().Sleep(1s)) {
+    co_await TimeJob(api, "data", std::to_string(committed));
+    ++committed;
+  }
+}
+
+Task<> ReclaimAThird(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 1'000'000, 200);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  int committed = 0;
+  TaskGroup jobs(cluster.client);
+  jobs.Spawn(KeepSubmitting(api, committed));
+  co_await cluster.client.Sleep(3s);
+  co_await ForEach(cluster.client, 4, 4, std::bind_front(LeaveForGood, std::ref(cluster)));
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+  EXPECT_GE(FewestCopies(cluster), 3);
+  for (const int before = committed; committed == before && jobs.running() > 0;) {
+    co_await cluster.client.Sleep(1s);
+  }
+  EXPECT_EQ(jobs.running(), 1);
+  jobs.Cancel();
+  co_await cluster.client.Sleep(90s);
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+}
+
+TEST(Notice, AThirdOfTheMachinesLeaveBesideJobsAndAreSoonForgotten) {
+  PlaySeeds({.machines = 12}, ReclaimAThird);
+}
+
+Task<> RebootOneOfThree(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "old", 100'000, 10);
+  co_await Leave(cluster, 0, 30s);
+  const Result<> while_leaving = co_await Try(AddDataset(api, "new", 100'000, 10));
+  EXPECT_THAT(while_leaving.ok() ? "" : while_leaving.error().what(), HasSubstr("m0w0 (stopping)"));
+  WorkerOn(cluster, 0).Halt(false);
+  co_await cluster.client.Sleep(5min);
+  EXPECT_THAT(co_await Problems(cluster), HasSubstr("silent workers: m0w0"));
+  WorkerOn(cluster, 0).Resume(false);
+  co_await AddDataset(api, "new", 100'000, 10);
+  co_await cluster.client.Sleep(30s);
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+  EXPECT_EQ(FewestCopies(cluster), 3);
+}
+
+TEST(Notice, LowersNoCopiesThatAreOwedAndEndsWithTheRun) {
+  PlaySeeds({.machines = 3}, RebootOneOfThree);
+}
+
+Task<> StopEverything(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 10);
+  const auto leave = [&cluster](size_t machine) { return Leave(cluster, machine, 3s); };
+  co_await ForEach(cluster.client, cluster.plan.machines, cluster.plan.machines, leave);
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+  co_await Leave(cluster, 0, 20s);
+}
+
+TEST(Notice, WaitsForNothingWhenTheWholeClusterStops) { PlaySeeds({}, StopEverything); }
+
+Task<> ComeBackAfterAnHour(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  WorkerOn(cluster, 0).Halt(false);
+  co_await cluster.client.Sleep(59min);
+  EXPECT_THAT(co_await Problems(cluster), HasSubstr("silent workers: m0w0"));
+  co_await cluster.client.Sleep(2min);
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+  WorkerOn(cluster, 0).Resume(false);
+  co_await cluster.client.Sleep(5s);
+  WorkerOn(cluster, 0).Halt(false);
+  co_await cluster.client.Sleep(1min);
+  EXPECT_THAT(co_await Problems(cluster), HasSubstr("silent workers: m0w0"));
+}
+
+TEST(Forgetting, AWorkerStopsCountingAfterAnHourAndCountsAgainWhenItIsBack) {
+  EXPECT_EQ(Play(1, {.machines = 4}, ComeBackAfterAnHour).violation, "");
+}
+
+Task<> StayAwayWithTheOnlyCopies(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  WorkerOn(cluster, 0).Halt(false);
+  co_await cluster.client.Sleep(65min);
+  EXPECT_THAT(co_await Problems(cluster), HasSubstr("silent workers: m0w0"));
+}
+
+TEST(Forgetting, SparesAWorkerThatMayHoldWhatIsMissing) {
+  EXPECT_EQ(Play(1, {.machines = 3, .copies = 1}, StayAwayWithTheOnlyCopies).violation, "");
+}
+
+}  // namespace
+}  // namespace eshuf::sim

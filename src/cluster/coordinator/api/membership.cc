@@ -1,0 +1,151 @@
+// Workers that come and go: keeps the register, answers nodes that are about to stop, and forgets
+// workers that are gone.
+#include <algorithm>
+#include <array>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/coordinator/api/old_workers.h"
+#include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/fleet/forgetting.h"
+#include "cluster/coordinator/fleet/register.h"
+#include "cluster/coordinator/heal/report.h"
+#include "runtime/base/task_group.h"
+
+namespace eshuf {
+namespace {
+
+constexpr Duration kDrainsPeriod = 500ms;
+constexpr Duration kAskedAgainWithin = 10s;
+constexpr Duration kForgettingPeriod = 5s;
+
+// Missing spares do not count: a busy cluster always lacks some, and no silent worker has them.
+bool NothingIsMissing(const nlohmann::json& report) {
+  const auto is_zero = [&](const char* field) { return report.value(field, uint64_t{1}) == 0; };
+  return report.at("current") == true && report.at("troubled").empty() &&
+         std::ranges::all_of(
+             std::array{"to_check", "blobs_lost", "copies_away", "dataset_copies_missing"},
+             is_zero);
+}
+
+class Membership {
+ public:
+  explicit Membership(CoordinatorContext& coordinator)
+      : coordinator_(&coordinator),
+        roster_(&coordinator.fleet.roster),
+        meta_(&coordinator.catalog.meta),
+        register_(coordinator.host, coordinator.catalog.unfenced, *roster_,
+                  [this] { return RegisterOfOldRelease(*meta_); }) {
+    coordinator.server.Handle(*this, &Membership::HearNotice);
+  }
+
+  Task<> Run() {
+    TaskGroup tasks(coordinator_->host);
+    tasks.Spawn(register_.Run());
+    tasks.Spawn(KeepBindingOldDrains(*coordinator_));
+    tasks.Spawn(Repeat(kDrainsPeriod, &Membership::ReadDrains));
+    tasks.Spawn(Repeat(kForgettingPeriod, &Membership::Forget));
+    tasks.Spawn(Repeat(kForgettingPeriod, &Membership::DropEndedMaintenance));
+    co_await tasks.Join();
+  }
+
+ private:
+  Task<> Repeat(Duration period, Task<> (Membership::*step)()) {
+    while (true) {
+      co_await coordinator_->host.Sleep(period);
+      (void)co_await Try((this->*step)());
+    }
+  }
+
+  // A worker in maintenance is expected back, so its data stays.
+  Task<pb::NoticeReply> HearNotice(const pb::Notice& notice) {
+    co_await roster_->Settled();
+    co_await roster_->DrainsKnown();
+    const std::set<std::string_view> names(notice.workers().begin(), notice.workers().end());
+    pb::NoticeReply reply;
+    for (const auto& [id, worker] : roster_->members()) {
+      if (!worker.live || !names.contains(worker.name())) continue;
+      roster_->NoteNotice(id);
+      if (!worker.drains()) continue;
+      asked_until_ = coordinator_->host.Now() + kAskedAgainWithin;
+      const std::string wait = drains_.value(IdText(id), "the next check");
+      if (!wait.empty()) reply.set_waits_for(wait);
+    }
+    reply.set_in_vain(roster_->MachinesUsable() == 0);
+    co_return reply;
+  }
+
+  // Once for all the nodes that ask, since a third of the cluster may.
+  Task<> ReadDrains() {
+    if (coordinator_->host.Now() >= asked_until_) {
+      drains_.clear();
+      co_return;
+    }
+    Result<nlohmann::json> report = co_await Try(ReadReport(*meta_, *roster_));
+    drains_ = report.ok() ? report.value().at("drains") : nlohmann::json::object();
+  }
+
+  [[nodiscard]] std::map<WorkerId, std::string> Forgettable() const {
+    std::set<std::string_view> writing;
+    for (const Member* const worker : roster_->Usable()) {
+      if (!worker->disk_fails()) writing.insert(worker->machine());
+    }
+    const CoordinatorOptions& options = coordinator_->options;
+    std::map<WorkerId, std::string> workers;
+    for (const auto& [name, worker] : roster_->ByName()) {
+      const Absentee absentee{.worker = static_cast<const Condition&>(*worker),
+                              .silence = worker->silent_ticks * kReviewInterval,
+                              .gave_notice = worker->gave_notice,
+                              .machine_writes = writing.contains(worker->machine()),
+                              .machines_writable = roster_->MachinesWritable()};
+      if (MayForget(absentee, options.forget_after, options.DocumentCopies())) {
+        workers[worker->id()] = name;
+      }
+    }
+    return workers;
+  }
+
+  Task<> Forget() {
+    std::map<WorkerId, std::string> workers = Forgettable();
+    if (workers.empty() || !NothingIsMissing(co_await ReadReport(*meta_, *roster_))) co_return;
+    const std::map<WorkerId, std::string> still = Forgettable();
+    std::erase_if(workers, [&](const auto& one) { return !still.contains(one.first); });
+    const auto keys = std::views::keys(workers);
+    const std::vector<WorkerId> ids(keys.begin(), keys.end());
+    co_await register_.Forget(ids);
+    for (const auto& [id, name] : workers) {
+      coordinator_->host.Log("worker_forgotten", "{} no longer counts", name);
+    }
+  }
+
+  Task<> DropEndedMaintenance() {
+    if (roster_->maintenance().empty()) co_return;
+    for (const MetaEntry& one : (co_await meta_->List(keys::Of(keys::kMaintenance), 0)).entries) {
+      if (std::cmp_greater(StoredId(one.value), roster_->clock().UnixSeconds())) continue;
+      MetaTransaction drop{.conditions = {{one.key, one.revision}}, .deletes = {one.key}};
+      co_await meta_->Commit(std::move(drop));
+    }
+  }
+
+  CoordinatorContext* coordinator_;
+  Roster* roster_;
+  MetaStore* meta_;
+  Register register_;
+  Instant asked_until_ = Instant::min();
+  nlohmann::json drains_ = nlohmann::json::object();  // As in the healer's report.
+};
+
+}  // namespace
+
+Task<> ServeMembership(CoordinatorContext& coordinator) {
+  Membership membership(coordinator);
+  co_await membership.Run();
+}
+
+}  // namespace eshuf

@@ -1,0 +1,63 @@
+#include "cluster/worker/notice.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "cluster/protocol/limits.h"
+#include "cluster/protocol/membership.pb.h"
+#include "runtime/base/task_group.h"
+
+namespace eshuf {
+namespace {
+
+constexpr Duration kCallPatience = 3s;
+
+// Longer than a coordinator takes to restart.
+constexpr Duration kSilenceMax = 15s;
+
+using Replies = std::vector<std::optional<pb::NoticeReply>>;
+
+Task<> Tell(RpcClient& rpc, std::string address, const pb::Notice& notice,
+            std::optional<pb::NoticeReply>& reply) {
+  pb::Peer coordinator;
+  coordinator.set_address(std::move(address));
+  auto answer = co_await Try(rpc.Ask<pb::NoticeReply>(coordinator, notice, kCallPatience));
+  if (answer.ok()) reply = std::move(answer.value());
+}
+
+}  // namespace
+
+Task<> GiveNotice(RpcClient& rpc, std::vector<std::string> coordinators,
+                  std::vector<std::string> workers) {
+  Host& host = rpc.host();
+  pb::Notice notice;
+  notice.mutable_workers()->Assign(workers.begin(), workers.end());
+  std::string shown;
+  for (Instant answered = host.Now(); host.Now() - answered < kSilenceMax;
+       co_await host.Sleep(kHeartbeatInterval)) {
+    Replies replies(coordinators.size());
+    co_await ForEach(host, replies.size(), replies.size(), [&](size_t index) {
+      return Tell(rpc, coordinators[index], notice, replies[index]);
+    });
+    std::erase(replies, std::nullopt);
+    if (replies.empty()) continue;
+    answered = host.Now();
+    // A coordinator that is cut off also hears nobody, so all must agree.
+    std::erase_if(replies, [](const auto& reply) { return reply->in_vain(); });
+    if (replies.empty()) {
+      host.Log("drain_given_up", "no other worker takes data");
+      co_return;
+    }
+    if (std::ranges::any_of(replies, [](const auto& one) { return one->waits_for().empty(); })) {
+      host.Log("node_drained", "its workers can be stopped");
+      co_return;
+    }
+    if (std::exchange(shown, replies.front()->waits_for()) != shown) {
+      host.Log("node_draining", "waiting for {}", shown);
+    }
+  }
+  host.Log("drain_given_up", "no coordinator answers");
+}
+
+}  // namespace eshuf
