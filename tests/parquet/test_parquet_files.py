@@ -402,6 +402,16 @@ def test_a_row_group_may_be_larger_than_the_memory(eshuf, tmp_path):
     assert read(shards_in(tmp_path / "out")) == shuffled(pa.table({"text": text}))
 
 
+def test_long_texts_that_repeat_are_stored_once_in_a_row_group(shuffle, tmp_path):
+    dice = random.Random(1)
+    prompts = [dice.randbytes(2000).hex() for _ in range(50)]
+    table = pa.table({"system": dice.choices(prompts, k=6000), "n": range(6000)})
+    write(tmp_path / "in/a.parquet", table)
+    [shard] = shuffle()
+    assert read([shard]) == shuffled(table)
+    assert shard.stat().st_size < 1.2 * pq.read_metadata(shard).num_row_groups * 50 * 4000
+
+
 def test_a_page_that_does_not_fit_is_refused_with_its_size(shuffle, refusal, tmp_path):
     table = pa.table({"text": [f"{n:05}" * 20_000 for n in range(1000)]})
     source = write(tmp_path / "in/a.parquet", table, data_page_size=2**30, use_dictionary=False)
