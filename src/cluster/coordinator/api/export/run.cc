@@ -103,13 +103,13 @@ Task<> ExportRun::ProveShared() {
   co_await fleet_.host.Offload([&] { marker_ = PutMarker(folder_); });
   pb::FindMarker find;
   find.set_path(marker_);
-  const std::string& here = reads_->coordinator.options.machine;
   const Instant deadline = fleet_.host.Now() + kReadPatienceDefault;
   std::string doubt = "no other machine answers, and those that are gone have not been drained";
   for (bool told = false; !IsOnlyMachine(); told = true) {
+    const std::string here = ThisMachine();
     std::set<std::string> asked{here};
     for (const Member* const worker : fleet_.roster.Unstuck()) {
-      const std::string machine = worker->heartbeat.machine();
+      const std::string machine = worker->machine();
       if (fleet_.host.Now() > deadline || !asked.insert(machine).second) continue;
       const auto found =
           co_await Try(fleet_.rpc.Ask<pb::ExportProgress>(worker->peer(), find, kWorkerPatience));
@@ -126,12 +126,20 @@ Task<> ExportRun::ProveShared() {
   }
 }
 
+// Several names that share a host are one machine.
+std::string ExportRun::ThisMachine() const {
+  const std::string& given = reads_->coordinator.options.machine;
+  for (const auto& [name, worker] : fleet_.roster.ByName()) {
+    if (worker->site.machine == given) return worker->machine();
+  }
+  return given;
+}
+
 // Machines that are silent count.
 bool ExportRun::IsOnlyMachine() const {
-  const auto is_here = [&](const Member* worker) {
-    return worker->heartbeat.machine() == reads_->coordinator.options.machine;
-  };
-  return fleet_.roster.MachinesInAll() == 1 && std::ranges::any_of(fleet_.roster.Usable(), is_here);
+  const std::vector<const Member*> usable = fleet_.roster.Usable();
+  return fleet_.roster.MachinesInAll() == 1 &&
+         std::ranges::count(usable, ThisMachine(), &Member::machine) > 0;
 }
 
 // It is gone if another attempt has finished the folder, or if the path now leads elsewhere.

@@ -53,6 +53,7 @@ class ExportRun {
 
   Task<> MakeWhole();
   Task<> ProveShared();
+  [[nodiscard]] std::string ThisMachine() const;
   [[nodiscard]] bool IsOnlyMachine() const;
   void RequireMarker() const;
   Task<bool> ProveWhole(const std::vector<uint64_t>& shards);
