@@ -11,9 +11,9 @@ void Fuzz(std::string_view input) {
   folder.Write(kManifestName, CutAt(input, kSeparator));
   folder.Write(kIndexName, CutAt(input, kSeparator));
   try {
-    for (const ShardEntry& shard : ReadManifest(folder.path).shards) {
-      CHECK(shard.name.find('/') == std::string::npos);
-      folder.Write(shard.name, CutAt(input, kSeparator));
+    for (const std::string& name : ShardFileNames(ReadManifest(folder.path))) {
+      CHECK(name.find('/') == std::string::npos);
+      folder.Write(name, CutAt(input, kSeparator));
     }
     const Manifest verified = VerifyFolder(folder.path);
     uint64_t records = 0;

@@ -1,11 +1,13 @@
 // A file of any format, plain or compressed: "FORMAT\n" and its bytes. However it is cut into units
-// and batches, it must give the same records.
+// and batches, it must give the same records. For `megatron`, the bytes are an index, "\n--\n" and
+// the data.
 #include "records/input/input.h"
 
 #include <optional>
 #include <vector>
 
 #include "fuzz/harness.h"
+#include "records/format/megatron_index.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf::fuzz {
@@ -37,10 +39,12 @@ Records Read(const Inputs& inputs, uint64_t unit_bytes, size_t batch_bytes) {
 
 void Fuzz(std::string_view input) {
   const std::string_view format = CutAt(input, "\n");
-  const std::string suffix = input.starts_with("\x1f\x8b") ? ".gz" : "";
   Folder folder;
-  const std::string path =
-      folder.Write(input.starts_with("\x28\xb5") ? "a.zst" : "a" + suffix, input);
+  if (IsMegatron(format)) folder.Write("a.idx", CutAt(input, "\n--\n"));
+  std::string name = IsMegatron(format) ? "a.bin" : "a";
+  if (input.starts_with("\x1f\x8b")) name += ".gz";
+  if (input.starts_with("\x28\xb5")) name += ".zst";
+  const std::string path = folder.Write(name, input);
   const auto attempt = [&](uint64_t unit_bytes, size_t batch_bytes) -> std::optional<Records> {
     try {
       return Read(ListInputs(std::span(&path, 1), format), unit_bytes, batch_bytes);

@@ -24,6 +24,8 @@ API = [
     b'POST /v1/teams/team/tokens {"read_only":true}\nGET /v1/teams/team/tokens\nGET /v1/teams',
     b"DELETE /v1/teams/team/tokens/0123\nPUT /v1/datasets/a%2Fb/shares/admin\nGET /v1/datasets",
     b"GET %b/shards/a\nGET %b/positions/1\nGET /v1/jobs?limit=1\nGET /metrics" % (JOB, JOB),
+    b"GET %b/positions?begin=1&end=2&sequence_length=3&from=4" % JOB,
+    b"GET %b/segments?token=1" % JOB,
     b'POST %b/export {"path":"s3://a/b","compress":"zstd"}' % JOB,
     *(b"POST /v1/uploads%b \x0a\x01a\x18\x01" % step for step in (b"", b"/seal", b"/join")),
 ]
@@ -57,17 +59,39 @@ def files() -> Iterator[tuple[str, bytes]]:
     yield "csv", b'a,b\r\n1,"x\n""y"\r\n\n2,z'
     yield "fixed:4", bytes(range(16))
     yield "npy", b"\x93NUMPY\x01\x00\x76\x00" + header + bytes(range(12))
+    tokens = struct.pack("<8H", 5, 9, 1, 2, 9, 9, 3, 9)
+    yield "tokens:uint16:9", tokens
+    yield (
+        "tokens:uint16:9",
+        b"\x93NUMPY\x01\x00\x76\x00" + header.replace(b"3, 2", b"8,  ") + tokens,
+    )
+    yield (
+        "tokens:uint32:9:drop-remainder",
+        struct.pack("<256i3I", 20240801, 7, 3, *[0] * 253, 1, 9, 2),
+    )
     yield "tfrecord", (length + masked_crc(length) + b"hi" + masked_crc(b"hi")) * 3
     yield "webdataset", tar(tarfile.GNU_FORMAT)
     yield "webdataset:rekey", tar(tarfile.PAX_FORMAT)
 
 
+def megatron() -> tuple[bytes, bytes]:
+    """An index and its data. One document has two sequences, and one has none."""
+    arrays = struct.pack("<4i4q5q", 2, 1, 3, 2, 0, 4, 6, 12, 0, 2, 2, 3, 4)
+    return b"MMIDIDX\0\0" + struct.pack("<QBQQ", 1, 8, 4, 5) + arrays, bytes(range(16))
+
+
 def output(eshuf: str, name: str, data: bytes, *flags: str) -> bytes:
     with tempfile.TemporaryDirectory() as folder:
-        command = [eshuf, "shuffle", "-", "-o", f"{folder}/out", "--seed=1", "--shards=2"]
-        subprocess.run([*command, f"--format={name}", *flags], input=data, check=True)
+        Path(folder, "a.bin").write_bytes(data)
+        if name == "megatron":
+            Path(folder, "a.idx").write_bytes(megatron()[0])
+        command = [eshuf, "shuffle", f"{folder}/a.bin", "-o", f"{folder}/out", "--seed=1"]
+        subprocess.run([*command, "--shards=2", f"--format={name}", *flags], check=True)
         out = Path(folder, "out")
-        paths = [out / "manifest.json", out / "_index", *sorted(out.glob("shard-*"))]
+        shards = sorted(
+            out.glob("shard-*"), key=lambda path: (path.name[:11], path.suffix != ".idx")
+        )
+        paths = [out / "manifest.json", out / "_index", *shards]
         return b"\n--\n".join(path.read_bytes() for path in paths)
 
 
@@ -79,6 +103,8 @@ def main() -> None:
         seeds["input"] += [f"{name}\n".encode() + x for x in (data, gzip.compress(data), zstd)]
         seeds["frames"].append(zstd + b"\\\0\2\0")
         seeds["folder"] += [output(eshuf, name, data), output(eshuf, name, data, "--compress=zstd")]
+    seeds["input"].append(b"megatron\n" + b"\n--\n".join(megatron()))
+    seeds["folder"].append(output(eshuf, "megatron", megatron()[1]))
     for target, inputs in seeds.items():
         Path(folder, target).mkdir(parents=True, exist_ok=True)
         for number, seed in enumerate(inputs):

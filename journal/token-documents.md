@@ -1,6 +1,6 @@
 # Documents of tokens, and packed sequences
 
-*This work was taken out before the release of 0.3.0.*
+*This work was taken out before the release of 0.3.0, and came back after it. The last sections say what changed then.*
 
 ## The problem
 
@@ -77,3 +77,24 @@ We kept two threads for a disk and eight for S3. `pread` was left out, since it 
 
 A segment's table finds rows by position, so the coordinator bisects it for the two ends of a range of tokens, and then reads the
 rows between. A range takes one request for each 16,384 documents.
+
+## When it came back
+
+- **The `.idx` of an export** was committed before the writer looked for its claim, and a repeated export checked only its size. Now it
+  gets its name in the same step as its shard, and a repeat checks every entry against the others and against the marks of `_index`.
+- **Advice that tore tokens.** `fixed:2049`, a row counted in tokens, was told to add `:drop-remainder`, which then cut every other row
+  within a token. So were streams whose type was in doubt. The flag is now named only where the size or the type can be right.
+- **Dictionaries that a small worker borrows** came after this work. Tokens and records now share the one body that makes a piece in
+  several passes.
+
+## The source of each token
+
+| way | why not |
+|---|---|
+| `locate` for each batch | Every rank would ask a coordinator at every step, and the coordinator reads the rows itself. |
+| a source in each record | Shards would no longer be plain tokens. |
+| a number beside each token | Eight bytes for a token of two. |
+| **a second read of the same positions, which gives only numbers** | Chosen. It costs 12 bytes for each part of a document, and decodes nothing. |
+
+These were judged by arithmetic, and only the last was built. The client turns numbers into sources, so a worker needs to know nothing
+of mixtures. A folder holds no numbers, and so cannot tell.

@@ -4,10 +4,10 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Literal, NotRequired, TypedDict, get_args
 
 from eshuf.agreement import agree
-from eshuf.epoch import Batch, Epoch
 from eshuf.match import Match
 from eshuf.never_short import NeverShort
 from eshuf.runs import Runs
+from eshuf.samples import Batch, Samples
 from eshuf.world import Place, members_of, place_in_environment, place_in_process_group
 
 Tail = Literal["drop", "pad", "short"]
@@ -35,7 +35,7 @@ class Batches:
 
     def __init__(
         self,
-        epoch: Epoch,
+        epoch: Samples,
         global_batch_size: int,
         *,
         tail: Tail,
@@ -107,7 +107,7 @@ class Batches:
             rematched = self.epoch.match and state.get("match") not in (None, self.epoch.match)
             raise ValueError(
                 f"the state is of the manifest {state.get('manifest')}, not of this epoch's, "
-                f"{self.epoch.digest}: the data, seed or epoch differ"
+                f"{self.epoch.digest}: the data, seed, epoch or sequences differ"
                 + (
                     ". If a pattern has matched anew, give `epochs` the `match`"
                     if rematched

@@ -13,7 +13,7 @@ from typing import Any, Literal, TypedDict, Unpack
 
 from eshuf.api import Api, Patience
 from eshuf.cluster_epoch import ClusterEpoch, Reshuffle
-from eshuf.epoch import Epoch, Origin, holds_parquet
+from eshuf.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
 from eshuf.match import Fields, Match, find_match, pinned
 from eshuf.prefetch import start
@@ -89,6 +89,10 @@ class Job:
             from eshuf.parquet_cluster import ParquetClusterEpoch
 
             epoch = ParquetClusterEpoch(manifest, self._api, self._path, reshuffle)
+        elif holds_tokens(manifest):
+            from eshuf.token_cluster import TokenClusterEpoch
+
+            epoch = TokenClusterEpoch(manifest, self._api, self._path, reshuffle)
         else:
             epoch = ClusterEpoch(manifest, self._api, self._path, reshuffle)
         epoch._origin = self._origin

@@ -5,6 +5,7 @@ while a request is overdue, after one has failed, and often while segments have 
 """
 
 import contextlib
+import copy
 import io
 import itertools
 import json
@@ -41,13 +42,46 @@ _ASKING_SECONDS = 0.25
 _AVOID_SECONDS = 60.0
 _LISTING_SECONDS = 60.0
 _SPARELESS_LISTING_SECONDS = 2.0
-_RECORD_OVERHEAD_BYTES = 16  # For its size, as sent and as unpacked.
 
 # Trainers seed `random` alike on all ranks, and count on no one else drawing from it.
 _dice = random.SystemRandom()
 
 # Given the digest of a removed epoch, has it shuffled again and returns the path of the new job.
 Reshuffle: TypeAlias = Callable[[str], str]
+
+
+class View(NamedTuple):
+    """What is read at the selected positions."""
+
+    unit: str  # What positions count, as a listing's parameter.
+    options: str  # For workers.
+    overhead_bytes: int  # The memory that each takes beside its bytes.
+    # Divides a checked body among its stretches, which have so many positions. Raises ValueError.
+    unpack: Callable[[bytes, list[int]], list[Iterator[Any]]]
+
+
+def _unpack_records(body: bytes, counts: list[int]) -> list[Iterator[bytes]]:
+    """Cutting would only compete for the interpreter, so it is done lazily."""
+    start = 4 * sum(counts)
+    parts: list[Iterator[bytes]] = []
+    for before, count in zip(itertools.accumulate(counts, initial=0), counts, strict=False):
+        if start > len(body):
+            break
+        sizes = struct.unpack_from(f"<{count}I", body, 4 * before)
+        stream = io.BytesIO(body)
+        stream.seek(start)
+        parts.append(map(stream.read, sizes))
+        start += sum(sizes)
+    if start + 4 != len(body):
+        raise ValueError("its answer has another number of records")
+    return parts
+
+
+def _unpack_numbers(body: bytes, counts: list[int]) -> list[Iterator[int]]:
+    if len(body) != 8 * sum(counts) + 4:
+        raise ValueError("its answer has another number of records")
+    firsts = zip(itertools.accumulate(counts, initial=0), counts, strict=False)
+    return [iter(struct.unpack_from(f"<{count}Q", body, 8 * first)) for first, count in firsts]
 
 
 class _Stretch(NamedTuple):
@@ -61,6 +95,8 @@ class _Stretch(NamedTuple):
 
 
 class ClusterEpoch(Epoch):
+    _view = View("position", "", 16, _unpack_records)
+
     def __init__(
         self, manifest: bytes, api: Api, job_path: str, reshuffle: Reshuffle | None
     ) -> None:
@@ -74,13 +110,24 @@ class ClusterEpoch(Epoch):
         windows = prefetched(self._windows(runs), _WINDOWS_AHEAD)
         return itertools.chain.from_iterable(itertools.chain.from_iterable(windows))
 
+    def _read_as(self, view: View, runs: Runs) -> Iterator[Any]:
+        reader = copy.copy(self)
+        reader._view = view
+        return reader.read(runs)
+
+    def _read_numbers(self, runs: Runs) -> Iterator[int]:
+        return self._read_as(View("position", "&numbers=1", 48, _unpack_numbers), runs)
+
+    def _ask_job(self, path: str) -> bytes:
+        return self._call(path)
+
     def _call(
         self, what: str, first_bytes: int | None = None, patience: Patience | None = None
     ) -> bytes:
         while True:
             path = self._job_path
             try:
-                return self._api.call(f"{path}/{what}", first_bytes=first_bytes, patience=patience)
+                return self._api.call(path + what, first_bytes=first_bytes, patience=patience)
             except NotFoundError:
                 if self._reshuffle is None or (new_path := self._reshuffle(self.digest)) == path:
                     raise
@@ -91,7 +138,7 @@ class ClusterEpoch(Epoch):
     def _read_header(self) -> bytes:
         shard, size = self.shards[0], 64 << 10
         while shard.bytes > 0:
-            head = self._call(f"shards/{shard.name}", first_bytes=size)
+            head = self._call(f"/shards/{shard.name}", first_bytes=size)
             if (header := header_in(self.format, head)) is not None:
                 return header
             if size >= shard.bytes:
@@ -101,17 +148,19 @@ class ClusterEpoch(Epoch):
 
     def _stretches(self, runs: Runs, patience: Patience, options: str = "") -> Iterator[_Stretch]:
         """Those of one listing, which begins with the first selected record."""
-        query, listed_at = f"position={runs.next_from(runs.begin)}{options}", time.monotonic()
-        listing: dict[str, Any] = json.loads(self._call(f"segments?{query}", patience=patience))
+        query = f"{self._view.unit}={runs.next_from(runs.begin)}{options}"
+        listed_at = time.monotonic()
+        listing: dict[str, Any] = json.loads(self._call(f"/segments?{query}", patience=patience))
         if not listing["segments"]:
             raise CorruptError(f"{self._job_path} lists no records from {runs.begin} on")
         for segment in listing["segments"]:
             record_bytes = segment["bytes"] / (segment["end"] - segment["begin"])
-            records_max = max(1, int(_REQUEST_BYTES / (record_bytes + _RECORD_OVERHEAD_BYTES)))
+            record_bytes += self._view.overhead_bytes
+            records_max = max(1, int(_REQUEST_BYTES / record_bytes))
             rest = runs.within(segment["begin"], segment["end"])
             while len(rest) > 0:
                 part = rest.first(records_max)
-                memory_bytes = int(len(part) * (record_bytes + _RECORD_OVERHEAD_BYTES))
+                memory_bytes = int(len(part) * record_bytes)
                 yield _Stretch(part, memory_bytes, segment["holders"], listing["path"], listed_at)
                 rest = rest.within(part.end, rest.end)
 
@@ -197,9 +246,12 @@ class ClusterEpoch(Epoch):
             f"begin={begins}&end={ends}&offset={runs.offset}&run={runs.run}&stride={runs.stride}"
         )
         try:
-            send = partial(_download, holder, f"{path}?{query}", timeout)
+            send = partial(_download, holder, f"{path}?{query}{self._view.options}", timeout)
             body = self._while_listed(holder, bundle[0], send)
-            return _unpack(body, [len(stretch.runs) for stretch in bundle], holder)
+            try:
+                return self._view.unpack(body, [len(stretch.runs) for stretch in bundle])
+            except ValueError as error:
+                raise UnavailableError(f"{holder}: {error}") from None
         except UnavailableError:
             self._failed_at = time.monotonic()
             self._avoid_until[holder] = self._failed_at + _AVOID_SECONDS
@@ -233,6 +285,8 @@ def _download(holder: str, path: str, timeout_seconds: float) -> bytes:
     answer = request(holder + path, timeout_seconds, {})
     if answer.status != 200:
         raise UnavailableError(f"{holder}: {answer.describe()}")
+    if zlib.crc32(memoryview(answer.body)[:-4]).to_bytes(4, "little") != answer.body[-4:]:
+        raise UnavailableError(f"{holder}: its answer fails its checksum")
     return answer.body
 
 
@@ -248,21 +302,3 @@ def _bundles(
             bundle, size = [], 0
     if bundle:
         yield bundle
-
-
-def _unpack(body: bytes, counts: list[int], holder: str) -> list[Iterator[bytes]]:
-    """Checks at once. Cutting would only compete for the interpreter, so it is done lazily."""
-    start = 4 * sum(counts)
-    crc = zlib.crc32(memoryview(body)[:-4]).to_bytes(4, "little")
-    if len(body) < start + 4 or crc != body[-4:]:
-        raise UnavailableError(f"{holder}: its answer fails its checksum")
-    parts: list[Iterator[bytes]] = []
-    for before, count in zip(itertools.accumulate(counts, initial=0), counts, strict=False):
-        sizes = struct.unpack_from(f"<{count}I", body, 4 * before)
-        stream = io.BytesIO(body)
-        stream.seek(start)
-        parts.append(map(stream.read, sizes))
-        start += sum(sizes)
-    if start + 4 != len(body):
-        raise UnavailableError(f"{holder}: its answer has another number of records")
-    return parts

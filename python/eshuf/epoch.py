@@ -1,14 +1,16 @@
 """A committed epoch, wherever it is kept."""
 
+import bisect
 import hashlib
 import itertools
 import json
+import math
 import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
-from typing import Any, NamedTuple, TypeAlias
+from functools import cached_property, partial
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
 from eshuf.agreement import Claim
 from eshuf.errors import CorruptError, RefusedError
@@ -18,14 +20,24 @@ from eshuf.match import Match
 from eshuf.never_short import NeverShort
 from eshuf.records_crc import records_crc
 from eshuf.runs import Runs
+from eshuf.samples import Batch
+from eshuf.sources import Sources, WithSources
 
-# `bytes` and a list of them, but for Parquet a dict of typed values and a `pyarrow.Table`.
+if TYPE_CHECKING:
+    from eshuf.sequences import Sequences
+
+# `bytes`, but for Parquet a dict of typed values.
 Record: TypeAlias = Any
-Batch: TypeAlias = Any
+
+ONLY_ON_A_CLUSTER = "a folder does not say where its records came from: ask its job"
 
 
 def holds_parquet(manifest: bytes) -> bool:
     return b'\n  "format": "parquet",\n' in manifest
+
+
+def holds_tokens(manifest: bytes) -> bool:
+    return any(b'\n  "format": "%b:' % family in manifest for family in (b"tokens", b"megatron"))
 
 
 @dataclass(frozen=True)
@@ -69,6 +81,9 @@ class Epoch(ABC):
             self._records: int = fields["records"]
             mix = fields.get("mix", {})
             self._source_records = [each["records"] for each in mix.get("sources", [fields])]
+            self._numbers_of_sources: list[int] = [
+                math.ceil(each["repeat"]) * each["records"] for each in mix.get("sources", ())
+            ]
             self._side = mix.get("holdout") or None, mix.get("only_holdout", False)
         except (ValueError, KeyError, TypeError) as error:
             raise CorruptError(f"{place}: its manifest is not eshuf's: {error!r}") from error
@@ -138,9 +153,57 @@ class Epoch(ABC):
     def records(self, begin: int = 0, end: int | None = None) -> Iterator[Record]:
         """The records at the positions from `begin` up to `end`, with their bytes as stored."""
         end = len(self) if end is None else end
+        self._check(begin, end)
+        return NeverShort(self.read(Runs(begin, end)))
+
+    def _check(self, begin: int, end: int) -> None:
         if not 0 <= begin <= end <= len(self):
             raise ValueError(f"{begin} to {end} are not positions in {len(self)} records")
-        return NeverShort(self.read(Runs(begin, end)))
+
+    def sequences(self, length: int) -> "Sequences":
+        """Documents of tokens, packed end to end into sequences of `length` tokens."""
+        from eshuf.sequences import Sequences
+
+        return Sequences(self, length)
+
+    def locate(self, begin: int, end: int) -> list[dict[str, Any]]:
+        """Where each record from `begin` up to `end` came from, as `eshuf locate --json` says."""
+        self._check(begin, end)
+        return self._locate(f"begin={begin}&end={end}")
+
+    def _locate(self, query: str) -> list[dict[str, Any]]:
+        found: list[dict[str, Any]] = []
+        page = {"next": 0}
+        while "next" in page:
+            page = answer = json.loads(self._ask_job(f"/positions?{query}&from={page['next']}"))
+            found += answer["records"]
+        return found
+
+    def with_sources(self) -> WithSources:
+        """For `Batches` and loaders: each batch comes with the dataset of each of its records."""
+        return WithSources(self)
+
+    @cached_property
+    def sources(self) -> Sources:
+        listed = json.loads(self._ask_job("")).get("sources")
+        if not listed:
+            raise RefusedError("eshuf 0.1.0 made this job, and kept no counts of its datasets")
+        counts = self._numbers_of_sources or [each["records"] for each in listed]
+        return Sources([each["name"] for each in listed], list(itertools.accumulate(counts)))
+
+    def read_sources(self, runs: Runs, size: int) -> Iterator[list[int]]:
+        """As `read_batches`, with each record's place in `sources`."""
+        places = map(partial(bisect.bisect_right, self.sources.ends), self._read_numbers(runs))
+        return (list(itertools.islice(places, size)) for _ in range(len(runs) // size))
+
+    def join_sources(self, parts: Sequence[list[int]]) -> list[int]:
+        return list(itertools.chain(*parts))
+
+    def _ask_job(self, path: str) -> bytes:
+        raise RefusedError(ONLY_ON_A_CLUSTER)
+
+    def _read_numbers(self, runs: Runs) -> Iterator[int]:
+        raise RefusedError(ONLY_ON_A_CLUSTER)
 
     def decode(self, record: Record) -> Any:  # noqa: ANN401
         """A record's value, whose type follows the format."""

@@ -4,13 +4,14 @@ import bisect
 import os
 import struct
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, chain, pairwise
 from pathlib import Path
+from typing import NamedTuple
 
-from eshuf.epoch import Epoch, Shard, holds_parquet
+from eshuf.epoch import Epoch, Shard, holds_parquet, holds_tokens
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.prefetch import prefetched
 from eshuf.runs import Runs
@@ -36,6 +37,10 @@ def open_folder(place: str | os.PathLike[str], patience_seconds: float = 600) ->
         bucket, _, prefix = place.removeprefix("s3://").partition("/")
         store = S3Store(bucket, prefix and prefix.removesuffix("/") + "/", patience_seconds)
     manifest = store.read("manifest.json")
+    if holds_tokens(manifest):
+        from eshuf.token_folder import TokenFolderEpoch
+
+        return TokenFolderEpoch(manifest, store, place)
     if not holds_parquet(manifest):
         return FolderEpoch(manifest, store, place)
     from eshuf.parquet_folder import ParquetFolderEpoch
@@ -55,14 +60,26 @@ def read_index_header(store: Store, place: str, shards: int) -> tuple[int, int]:
 
 
 @dataclass(frozen=True)
-class _IndexedShard:
+class IndexedShard:
     """Block i of a shard lies between its marks i and i + 1."""
 
     shard: Shard
+    number: int
     first_position: int
     offsets: tuple[int, ...]
     crcs: tuple[int, ...]
     frame_offsets: list[int]
+
+
+class Span(NamedTuple):
+    """Blocks that are worth one read."""
+
+    indexed: IndexedShard
+    blocks: list[int]
+
+    @property
+    def offsets(self) -> tuple[int, int]:
+        return self.indexed.offsets[self.blocks[0]], self.indexed.offsets[self.blocks[-1] + 1]
 
 
 class FolderEpoch(Epoch):
@@ -77,8 +94,13 @@ class FolderEpoch(Epoch):
         self._index_offsets = list(accumulate(parts, initial=INDEX_HEADER.size))
 
     def read(self, runs: Runs) -> Iterator[bytes]:
-        spans = prefetched(self._reads(runs), _SPANS_AHEAD)
-        return chain.from_iterable(chain.from_iterable(spans))
+        def edges(indexed: IndexedShard) -> range:
+            first, step = indexed.first_position, self._block_records
+            return range(first, first + len(indexed.offsets) * step, step)
+
+        spans = self._spans(runs, self._first_positions, edges)
+        reads = (partial(self._read_span, span, runs) for span in spans)
+        return chain.from_iterable(chain.from_iterable(prefetched(reads, _SPANS_AHEAD)))
 
     def _read_header(self) -> bytes:
         indexed = self._load_index(0)
@@ -96,7 +118,7 @@ class FolderEpoch(Epoch):
         frames = max(1, -(-shard.bytes // self._frame_bytes)) + 1 if self._frame_bytes else 0
         return marks * MARK.size, frames * _FRAME_OFFSET.size
 
-    def _load_index(self, number: int) -> _IndexedShard:
+    def _load_index(self, number: int) -> IndexedShard:
         shard = self.shards[number]
         begin, end = self._index_offsets[number : number + 2]
         part = self._store.read(INDEX, begin, end)
@@ -114,45 +136,46 @@ class FolderEpoch(Epoch):
             or not all(0 < b - a <= 2 * self._frame_bytes for a, b in pairwise(frame_offsets))
         ):
             raise self._damaged(INDEX)
-        return _IndexedShard(shard, self._first_positions[number], offsets, crcs, frame_offsets)
+        return IndexedShard(
+            shard, number, self._first_positions[number], offsets, crcs, frame_offsets
+        )
 
-    def _reads(self, runs: Runs) -> Iterator[Callable[[], Iterator[list[bytes]]]]:
+    def _spans(
+        self, runs: Runs, firsts: list[int], edges: Callable[[IndexedShard], Sequence[int]]
+    ) -> Iterator[Span]:
+        """Those that hold what is selected. In what the runs count, `firsts` say where the shards
+        begin, and `edges` where a shard's blocks do."""
         position = runs.next_from(runs.begin)
         while position < runs.end:
-            number = bisect.bisect_right(self._first_positions, position) - 1
-            indexed = self._load_index(number)
-            shard_end = self._first_positions[number + 1]
-            for blocks in self._spans(indexed, runs.within(position, shard_end)):
-                yield partial(self._read_span, indexed, blocks, runs)
+            number = bisect.bisect_right(firsts, position) - 1
+            indexed, shard_end = self._load_index(number), firsts[number + 1]
+            yield from self._spans_in(indexed, runs.within(position, shard_end), edges(indexed))
             position = runs.next_from(shard_end)
 
-    def _spans(self, indexed: _IndexedShard, runs: Runs) -> Iterator[list[int]]:
-        """The blocks that hold selected records, in groups that are worth one read."""
+    def _spans_in(self, indexed: IndexedShard, runs: Runs, edges: Sequence[int]) -> Iterator[Span]:
         offsets, gap_bytes = indexed.offsets, max(self._store.gap_bytes, self._frame_bytes)
-        span: list[int] = []
+        blocks: list[int] = []
         position = runs.begin
         while position < runs.end:
-            block = (position - indexed.first_position) // self._block_records
-            if span and (
-                offsets[block] - offsets[span[-1] + 1] > gap_bytes
-                or offsets[block + 1] - offsets[span[0]] > _SPAN_BYTES
+            block = bisect.bisect_right(edges, position) - 1
+            if blocks and (
+                offsets[block] - offsets[blocks[-1] + 1] > gap_bytes
+                or offsets[block + 1] - offsets[blocks[0]] > _SPAN_BYTES
             ):
-                yield span
-                span = []
-            span.append(block)
-            position = runs.next_from(indexed.first_position + (block + 1) * self._block_records)
-        yield span
+                yield Span(indexed, blocks)
+                blocks = []
+            blocks.append(block)
+            position = runs.next_from(edges[block + 1])
+        yield Span(indexed, blocks)
 
-    def _read_span(
-        self, indexed: _IndexedShard, blocks: list[int], runs: Runs
-    ) -> Iterator[list[bytes]]:
+    def _read_span(self, span: Span, runs: Runs) -> Iterator[list[bytes]]:
         """Reads at once. Cutting would only compete for the interpreter, so it is done lazily."""
+        indexed, (begin, end) = span.indexed, span.offsets
         offsets, crcs = indexed.offsets, indexed.crcs
-        begin = offsets[blocks[0]]
-        span = self._read_decoded(indexed, begin, offsets[blocks[-1] + 1])
+        whole = self._read_decoded(indexed, begin, end)
 
         def cut(block: int) -> list[bytes]:
-            content = span[offsets[block] - begin : offsets[block + 1] - begin]
+            content = whole[offsets[block] - begin : offsets[block + 1] - begin]
             if zlib.crc32(content, crcs[block]) != crcs[block + 1]:
                 raise self._damaged(f"{indexed.shard.name} from byte {offsets[block]}")
             before = block * self._block_records
@@ -162,9 +185,9 @@ class FolderEpoch(Epoch):
                 raise self._damaged(INDEX)
             return runs.pick(records, indexed.first_position + before)
 
-        return map(cut, blocks)
+        return map(cut, span.blocks)
 
-    def _read_decoded(self, indexed: _IndexedShard, begin: int, end: int) -> bytes:
+    def _read_decoded(self, indexed: IndexedShard, begin: int, end: int) -> bytes:
         if begin == end:
             return b""
         if not self._frame_bytes:

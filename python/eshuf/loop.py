@@ -11,8 +11,8 @@ from torch._utils import ExceptionWrapper
 from torch.utils.data import DataLoader, Dataset, get_worker_info
 
 from eshuf.batches import Batches
-from eshuf.epoch import Batch
 from eshuf.position import Cursor, Position
+from eshuf.samples import Batch
 from eshuf.under_accelerate import LoopEnd
 
 _OPTIONS = (

@@ -32,6 +32,12 @@ class ParquetClusterEpoch(ParquetEpoch):
         self._rows = ClusterEpoch(manifest, api, job_path, reshuffle)
         self._rows_header = api.call(f"{job_path}/header")
 
+    def _ask_job(self, path: str) -> bytes:
+        return self._rows._ask_job(path)
+
+    def _read_numbers(self, runs: Runs) -> Iterator[int]:
+        return self._rows._read_numbers(runs)
+
     def _read_footer(self) -> bytes:
         return self._empty_file
 

@@ -7,8 +7,9 @@ from functools import cached_property
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from eshuf.epoch import Batch, Epoch, Record
+from eshuf.epoch import Epoch, Record
 from eshuf.runs import Runs
+from eshuf.samples import Batch
 
 
 def open_file(source: object, metadata: pq.FileMetaData | None = None) -> pq.ParquetFile:

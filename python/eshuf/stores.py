@@ -14,6 +14,8 @@ from eshuf.errors import RefusedError
 class Store(Protocol):
     # Bytes that are cheaper to read and drop than another request is.
     gap_bytes: ClassVar[int]
+    # Threads that hide its delay. More would only fight over the interpreter.
+    reads_ahead: ClassVar[int]
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
         """Those bytes of the file, or fewer if it ends before. Any thread may call."""
@@ -23,6 +25,7 @@ class Store(Protocol):
 class DiskStore:
     folder: Path
     gap_bytes: ClassVar[int] = 0
+    reads_ahead: ClassVar[int] = 2
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
         try:
@@ -39,6 +42,7 @@ class S3Store:
     prefix: str  # Empty, or ends in a slash.
     patience_seconds: float
     gap_bytes: ClassVar[int] = 512 << 10
+    reads_ahead: ClassVar[int] = 8
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
         with contextlib.suppress(RefusedError):

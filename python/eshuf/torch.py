@@ -9,10 +9,10 @@ from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 from eshuf import misuse, under_accelerate, under_lightning
 from eshuf.batches import Batches, Tail
 from eshuf.bookmark import Bookmark
-from eshuf.epoch import Batch, Epoch
 from eshuf.loop import Loop, Workers, unchanged
 from eshuf.never_short import NeverShort
 from eshuf.position import Cursor, Position
+from eshuf.samples import Batch, Samples
 from eshuf.shared_flag import SharedFlag
 
 __all__ = ["Bookmark", "EpochDataset", "EpochLoader"]
@@ -27,7 +27,7 @@ class EpochDataset(IterableDataset[Batch]):
 
     def __init__(
         self,
-        epoch: Epoch,
+        epoch: Samples,
         global_batch_size: int,
         *,
         tail: Tail,

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "records/format/tokens.h"
 #include "records/input/holdout.h"
 #include "records/input/key_ledger.h"
 #include "records/order/appearances.h"
@@ -17,6 +18,7 @@ Mixer::Mixer(MixRequest request, std::span<const std::string> names, const Input
       sources_(names.size()) {
   for (const std::string& name : names) sizes_.push_back({.name = name, .named_by = sizes_.size()});
   for (const pb::InputFile& file : inputs.files) sources_[file.source()].file_bytes += file.size();
+  CountSizeInBytes(request_, TokenBytesOf(inputs.format));
   CheckMixRequest(request_, sizes_);
   if (request_.holdout_by == "content") RequireContentOnly(inputs.format);
   if (request_.weights.empty()) mix_ = ResolveMixture(request_, sizes_, epoch_);

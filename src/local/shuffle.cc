@@ -92,7 +92,8 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
   };
   Inputs inputs = (as_sources ? ListSources : ListInputs)(
       options.inputs, options.format,
-      {SetsAllowed(options), ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
+      {SetsAllowed(options), options.columns, ListingBytesMax(request.memory_bytes), refuse,
+       footers_at_once});
   RefuseNamesakesApart(options, inputs);
   options.on_listed();
   count(inputs.files.size(), PathBytes(inputs.files));

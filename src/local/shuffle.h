@@ -24,6 +24,7 @@ struct LocalShuffleOptions {
   MixRequest mix;      // Each input is a source.
   std::string format;  // Empty to follow the file names.
   bool several_sets = false;
+  std::vector<std::string> columns;
   bool zstd = false;
   std::optional<uint64_t> memory_bytes;  // For the whole process; by default half of what it may.
   std::optional<unsigned> threads;       // By default one for each core.

@@ -11,38 +11,12 @@ import zipfile
 import zlib
 
 import pytest
+from routes import SEED, Route, in_order
 from test_formats import joined, samples, tar, tfrecord
+from token_files import llmc
 
 import reference
 from harness import write_records
-
-SEED = "42"
-
-
-class Route:
-    """Shuffles a folder of files that are given as {name: content}."""
-
-    def __init__(self, cluster, name, folder, in_cluster):
-        self.cluster, self.name, self.in_cluster = cluster, name, in_cluster
-        self.input, self.out = folder / "in", folder / "out"
-
-    def _command(self, files, flags):
-        for name, content in files.items():
-            write_records(self.input / name, [content])
-        if self.in_cluster:
-            return ["dataset", "add", self.name, self.input, *flags]
-        return ["shuffle", self.input, "-o", self.out, "--seed", SEED, "--shards", 1, *flags]
-
-    def shard(self, files, *flags):
-        self.result = self.cluster.json(*self._command(files, flags))
-        if self.in_cluster:
-            job = self.cluster.shuffle(self.name, "--seed", SEED, "--shards", 1)
-            self.cluster.run("get", job, "-o", self.out)
-        self.cluster.run("verify", self.out)
-        return next(self.out.glob("shard-*")).read_bytes()
-
-    def refusal(self, files, *flags):
-        return self.cluster.fail(*self._command(files, flags))
 
 
 @pytest.fixture(params=["one machine", "cluster"])
@@ -50,17 +24,8 @@ def route(request, cluster, name, tmp_path):
     return Route(cluster, name, tmp_path, request.param == "cluster")
 
 
-def llmc(tokens, width=2, announced=None):
-    magic = (20240520, 1) if width == 2 else (20240801, 7)
-    return struct.pack("<3i", *magic, announced or len(tokens) // width).ljust(1024, b"\0") + tokens
-
-
 def rows(stream, size):
     return [stream[at : at + size] for at in range(0, len(stream) - size + 1, size)]
-
-
-def in_order(records):
-    return b"".join(reference.shuffle(records, SEED))
 
 
 @pytest.mark.parametrize("width", [2, 4])

@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Minio, Proxy, is_setting
+from token_files import documents, index_of
 
 import reference
 from harness import Eshuf, assert_output, logged, wait_until, write_records
@@ -359,6 +360,18 @@ def test_workers_load_and_export_objects_through_every_fault(s3_cluster, proxy, 
     assert json.loads(s3_cluster.run("manifest", job)) == json.loads(
         (out / "manifest.json").read_bytes()
     )
+
+
+def test_workers_read_and_write_megatrons_indexes(s3_cluster, bucket, tmp_path):
+    records = documents(25_000, eos=None)
+    bucket.put("in/a.bin", b"".join(records))
+    bucket.put("in/a.idx", index_of(records))
+    assert s3_cluster.json("dataset", "add", "data", bucket.url("in/a"))["read_by"] == "workers"
+    s3_cluster.run("export", s3_cluster.shuffle("data", "--seed=1"), bucket.url("out"))
+    s3_cluster.run("verify", bucket.url("out"))
+    out, shuffled = bucket.download("out/", tmp_path / "out"), reference.shuffle(records, 1)
+    assert (out / "shard-00000.bin").read_bytes() == b"".join(shuffled)
+    assert (out / "shard-00000.idx").read_bytes() == index_of(shuffled)
 
 
 def test_workers_meet_every_fault_of_a_read_themselves(s3_cluster, proxy, bucket):

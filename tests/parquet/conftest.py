@@ -10,7 +10,8 @@ def shuffle(eshuf, tmp_path):
     def run(*inputs, flags=(), output="out"):
         inputs, folder = inputs or [tmp_path / "in"], tmp_path / output
         run.result = eshuf.json("shuffle", *inputs, "-o", folder, "--seed", SEED, *flags)
-        assert eshuf.json("audit", folder, "--input", *inputs)["ok"]
+        columns = [flag for flag in flags if str(flag).startswith("--columns=")]
+        assert eshuf.json("audit", folder, *columns, "--input", *inputs)["ok"]
         return shards_in(folder)
 
     return run

@@ -114,6 +114,20 @@ def test_a_logical_type_of_a_later_parquet_is_read_as_its_bytes(shuffle, tmp_pat
     assert read(shuffle()).to_pylist() == [{"day": 3}]
 
 
+def test_columns_are_picked_in_the_order_given(shuffle, refusal, tmp_path):
+    write(tmp_path / "in/lang=en/a.parquet", {"url": ["u"], "text": ["a"], "id": [1]})
+    write(tmp_path / "in/lang=fr/b.parquet", {"id": ["one"], "text": ["b"]})
+    assert "--columns" in refusal()
+    expected = shuffled(pa.table({"lang": ["en", "fr"], "text": ["a", "b"]}))
+    assert read(shuffle(flags=["--columns=lang,text"])) == expected
+    assert re.search(
+        "b.parquet: .*no column `url`.*`text`", refusal(tmp_path / "in", "--columns=url")
+    )
+    assert "twice" in refusal(tmp_path / "in", "--columns=text,text")
+    (tmp_path / "a.csv").write_text("text\na\n")
+    assert "is for Parquet" in refusal(tmp_path / "a.csv", "--columns=text")
+
+
 def tensors(*shape):
     return pa.ExtensionArray.from_storage(
         pa.fixed_shape_tensor(pa.int8(), shape), pa.array([range(6)], pa.list_(pa.int8(), 6))
@@ -205,6 +219,8 @@ def test_a_named_range_index_stays_with_its_rows(shuffle, tmp_path):
     found = pd.concat(map(pd.read_parquet, shuffle(flags=["--shards", 2])))
     assert (found.index.name, len(found)) == ("id", 18)
     assert list(found["text"]) == [f"doc {n}" for n in found.index]
+    [shard] = shuffle(flags=["--columns=text"], output="text")
+    assert pd.read_parquet(shard).index.name is None
 
 
 def test_a_range_index_may_have_a_number_for_its_name(shuffle, tmp_path):

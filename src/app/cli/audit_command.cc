@@ -13,6 +13,7 @@
 #include "app/audit/whole_records.h"
 #include "app/cli/commands.h"
 #include "app/cli/connection.h"
+#include "app/cli/option_checks.h"
 #include "app/cli/progress_bar.h"
 #include "cluster/protocol/digests.h"
 #include "records/format/format_names.h"
@@ -30,6 +31,7 @@ struct AuditArguments {
   std::string target;
   std::vector<std::string> inputs;
   std::string format;
+  std::vector<std::string> columns;
   std::string heat_map;
   bool json = false;
 };
@@ -143,7 +145,7 @@ void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifes
                         const pb::Format& format, const RecordSource& output) {
   Inputs inputs =
       ListSources(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
-                  {.sets = Sets::kSeveral});
+                  {.sets = Sets::kSeveral, .columns = arguments.columns});
   if (IsParquet(format)) inputs.format = format;  // For the version of its rows.
   // The inputs may have been loaded together, or each as a dataset or a part.
   if (inputs.namesakes_apart && !Explains(inputs, manifest, output)) {
@@ -222,6 +224,7 @@ void AddAuditCommand(CLI::App& app) {
   command->add_option("--input", arguments->inputs,
                       "What was shuffled, in the same order. A job needs none");
   command->add_option("--format", arguments->format, "Of the input. Default: the manifest's");
+  AddColumnsOption(*command, arguments->columns);
   command->add_option("--heat-map", arguments->heat_map, "Draw input against output position")
       ->type_name("FILE.svg")
       ->check([](const std::string& path) {

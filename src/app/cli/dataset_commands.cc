@@ -12,13 +12,16 @@
 #include "app/cli/api_command.h"
 #include "app/cli/commands.h"
 #include "app/cli/connection.h"
+#include "app/cli/option_checks.h"
 #include "app/cli/part.h"
 #include "app/cli/progress_bar.h"
 #include "app/cli/table.h"
 #include "app/launch/machine.h"
 #include "cluster/client/load/upload.h"
+#include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/format/text/csv_header.h"
+#include "records/format/tokens.h"
 #include "records/input/input.h"
 #include "records/output/shards_as_input.h"
 #include "records/s3/location.h"
@@ -38,6 +41,7 @@ struct Arguments {
   std::vector<std::string> inputs;
   std::string format;
   std::string part = "0/1";
+  std::vector<std::string> columns;
   bool several_sets = false;
   bool in_place = false;
   bool cache = false;
@@ -71,6 +75,7 @@ void MakeAbsolute(Inputs& inputs) {
   for (pb::InputFile& file : inputs.files) {
     if (file.stream() || IsS3Url(file.path())) continue;
     file.set_path(std::filesystem::absolute(file.path()).string());
+    if (file.has_index()) file.mutable_index()->set_path(MegatronIndexPath(file.path()));
   }
 }
 
@@ -100,6 +105,9 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
   for (const std::string& note : HeaderNotes(inputs.format, inputs.files)) {
     fmt::print("{}\n", note);
   }
+  if (const uint64_t token_bytes = TokenBytesOf(inputs.format); token_bytes > 0) {
+    fmt::print("They hold {} tokens\n", digest.bytes() / token_bytes);
+  }
   if (inputs.files_left_out > 0) {
     fmt::print("Left out {} hidden or metadata files\n", inputs.files_left_out);
   }
@@ -122,8 +130,9 @@ void PrintAdded(const AddOptions& options, const Inputs& inputs, const AddResult
 void Add(const Arguments& arguments) {
   const AddOptions options = OptionsFor(arguments);
   Connection connection;
-  Inputs inputs = ListInputs(arguments.inputs, arguments.format,
-                             {.sets = arguments.several_sets ? Sets::kSeveral : Sets::kOne});
+  Inputs inputs = ListInputs(
+      arguments.inputs, arguments.format,
+      {.sets = arguments.several_sets ? Sets::kSeveral : Sets::kOne, .columns = arguments.columns});
   if (inputs.format.header().size() > kHeaderBytesMax) {
     throw Error(ErrorKind::kInvalid,
                 "{}: its {} {}, and a cluster keeps at most {}. `eshuf "
@@ -231,6 +240,7 @@ void AddDatasetCommands(CLI::App& app) {
   add->add_option("INPUT", arguments->inputs, "Files, folders, globs, s3:// URLs, or - for stdin")
       ->required();
   add->add_option("--format", arguments->format, "The format, if the file names do not settle it");
+  AddColumnsOption(*add, arguments->columns);
   add->add_flag("--several-sets", arguments->several_sets,
                 "Read all files, even outputs beside other data, or copies of a file");
   add->add_flag("--in-place", arguments->in_place,

@@ -187,6 +187,7 @@ void ShowStatus(const Json& job) {
       {"copies",
        TextAt(job, "copies") +
            (job.value("all_copies", false) ? ", and all exist" : " wanted, and not all exist")}};
+  if (job.contains("tokens")) rows.push_back({"tokens", TextAt(job, "tokens")});
   for (const Json& phase : job.value("phases", Json::array())) {
     rows.push_back({phase["phase"], fmt::format("{:.3f} s", phase.value("seconds", 0.0))});
   }

@@ -33,8 +33,9 @@ void AddMixOptions(CLI::App& command, MixRequest& request) {
   AddList(command, "--weights", request.weights,
           "For each source, its share of the epoch, such as 70,20,10");
   command.add_option_function<std::string>(
-      "--size", [&request](const std::string& size) { request.size_bytes = ParseEpochSize(size); },
-      "With --weights: the epoch's size, such as 2TB; by default that of all sources");
+      "--size", [&request](const std::string& size) { ParseEpochSize(size, request); },
+      "With --weights: the epoch's size, such as 2TB or 10B-tokens; by default that of all "
+      "sources");
   command
       .add_option("--records", request.records,
                   "With --weights: the epoch's count of records, which the weights then share")
@@ -58,6 +59,7 @@ nlohmann::json MixFields(const MixRequest& request) {
   if (!request.repeats.empty()) fields["repeat"] = request.repeats;
   if (!request.weights.empty()) fields["weights"] = request.weights;
   if (request.size_bytes) fields["size"] = *request.size_bytes;
+  if (request.size_tokens) fields["size"] = fmt::format("{} tokens", *request.size_tokens);
   if (request.records) fields["records"] = *request.records;
   if (request.repeat_max) fields["max_repeat"] = *request.repeat_max;
   if (request.holdout) fields["holdout"] = *request.holdout;
@@ -70,10 +72,12 @@ nlohmann::json MixFields(const MixRequest& request) {
 void PrintSources(const nlohmann::json& report, std::FILE* to) {
   const std::string about = report.value("estimated", false) ? "about " : "";
   std::vector<std::vector<std::string>> rows = {{"SOURCE", "REPEAT", "RECORDS", "SIZE", "SHARE"}};
+  if (report.contains("tokens")) rows.back().emplace_back("TOKENS");
   for (const nlohmann::json& source : report.at("sources")) {
     rows.push_back({source.at("name"), fmt::to_string(source.at("repeat").get<double>()),
                     about + source.at("records").dump(), about + FormatSize(source.at("bytes")),
                     fmt::format("{:.3g}%", 100 * source.at("share").get<double>())});
+    if (source.contains("tokens")) rows.back().push_back(about + source.at("tokens").dump());
   }
   PrintTable(rows, to);
   if (!report.contains("holdout")) return;

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "runtime/base/bytes.h"
 
@@ -30,6 +31,13 @@ inline CLI::Validator SecondsWithUnit() {
   return CLI::AsNumberWithUnit(
       std::map<std::string, uint64_t>{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}},
       CLI::AsNumberWithUnit::UNIT_REQUIRED);
+}
+
+inline void AddColumnsOption(CLI::App& command, std::vector<std::string>& columns) {
+  command.add_option("--columns", columns, "Of Parquet, keep only these columns, in this order")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("NAME,...");
 }
 
 }  // namespace eshuf

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <filesystem>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -10,11 +11,13 @@
 #include <string>
 #include <vector>
 
+#include "app/cli/api_command.h"
 #include "app/cli/commands.h"
 #include "app/cli/connection.h"
 #include "app/cli/option_checks.h"
 #include "app/cli/part.h"
 #include "app/cli/progress_bar.h"
+#include "app/cli/table.h"
 #include "app/launch/machine.h"
 #include "cluster/client/read/job.h"
 #include "cluster/client/read/parquet.h"
@@ -34,6 +37,7 @@ struct ReadArguments {
   std::string compress;
   std::optional<std::string> shard;
   std::string position;
+  std::optional<uint64_t> sequence_length;
   std::optional<std::string> part;
   uint32_t seconds = 24 * 3600;
   uint32_t patience_seconds = kReadPatienceDefault / 1s;
@@ -189,7 +193,48 @@ void Verify(const ReadArguments& arguments) {
          {{"ok", true}, {"copies_good", copies.good}, {"copies_bad", copies.bad}});
 }
 
+void PrintOrigins(const nlohmann::json& origins) {
+  std::vector<std::string> fields = {"position", "dataset", "file", "record_in_file", "record"};
+  if (!origins.empty() && origins.front().contains("tokens")) {
+    fields.insert(fields.end(), {"first_token", "tokens"});
+  }
+  std::vector<std::vector<std::string>> rows(1);
+  for (const std::string& field : fields) rows.back().push_back(boost::to_upper_copy(field));
+  for (const nlohmann::json& origin : origins) {
+    rows.emplace_back();
+    for (const std::string& field : fields) rows.back().push_back(TextAt(origin, field.c_str()));
+  }
+  PrintTable(rows);
+}
+
+void LocateRange(const ReadArguments& arguments) {
+  const std::string_view range = arguments.position;
+  const size_t colon = range.find(':');
+  const std::optional<uint64_t> begin = ParseWholeNumber(range.substr(0, colon));
+  const std::optional<uint64_t> end = colon == std::string::npos
+                                          ? begin.value_or(0) + 1
+                                          : ParseWholeNumber(range.substr(colon + 1));
+  if (!begin || !end) {
+    throw Error(ErrorKind::kInvalid, "'{}' is no range. Write 100:200 for 100 up to 199", range);
+  }
+  HttpQuery query{{"begin", std::to_string(*begin)}, {"end", std::to_string(*end)}};
+  if (arguments.sequence_length) {
+    query["sequence_length"] = std::to_string(*arguments.sequence_length);
+  }
+  Connection cluster;
+  nlohmann::json origins = nlohmann::json::array();
+  for (nlohmann::json page = {{"next", 0}}; page.contains("next");) {
+    query["from"] = page.at("next").dump();
+    page = nlohmann::json::parse(Fetch(cluster, JobPath(arguments.job, "positions"), query));
+    std::ranges::move(page.at("records"), std::back_inserter(origins));
+  }
+  arguments.json ? PrintJson({{"records", origins}}) : PrintOrigins(origins);
+}
+
 void Locate(const ReadArguments& arguments) {
+  if (arguments.sequence_length || arguments.position.find(':') != std::string::npos) {
+    return LocateRange(arguments);
+  }
   Connection cluster;
   const nlohmann::json origin = cluster.Run(
       cluster.api().Get(JobPath(arguments.job, "positions/" + PercentEncode(arguments.position))));
@@ -262,9 +307,16 @@ void AddReadCommands(CLI::App& app) {
         ->capture_default_str();
   }
 
-  add("locate", "Say which input record is at a position of the output", Locate)
-      ->add_option("POSITION", arguments->position, "Counted from 0")
+  CLI::App* const locate =
+      add("locate", "Say which input records are at positions of the output", Locate);
+  locate
+      ->add_option("POSITION", arguments->position,
+                   "Counted from 0, or BEGIN:END for those from BEGIN up to END")
       ->required();
+  locate
+      ->add_option("--sequence-length", arguments->sequence_length,
+                   "POSITION counts sequences of so many tokens, and not records")
+      ->transform(WholeNumber(1, UINT32_MAX));
 
   add("urls", "Print signed addresses of a committed job's shards", PrintUrls)
       ->add_option("--seconds", arguments->seconds, "For how long they work")

@@ -14,6 +14,7 @@
 #include "app/cli/progress_bar.h"
 #include "local/shuffle.h"
 #include "records/format/format_names.h"
+#include "records/format/tokens.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
 #include "runtime/base/bytes.h"
@@ -33,7 +34,8 @@ struct Arguments {
 };
 
 nlohmann::json ReportOf(const LocalShuffleResult& result) {
-  return ReportSources(result.plan.mix(), result.plan.epoch(), result.sources);
+  return ReportSources(result.plan.mix(), result.plan.epoch(), result.sources,
+                       TokenBytesOf(result.plan.format()));
 }
 
 LocalShuffleResult ShuffleWithProgress(const Arguments& arguments) {
@@ -74,6 +76,9 @@ void PrintJson(const LocalShuffleResult& result, const std::string& output, doub
                               {"seconds", seconds},
                               {"cpu_seconds", usage.cpu_seconds},
                               {"peak_rss_bytes", usage.peak_rss_bytes}};
+  if (const uint64_t token_bytes = TokenBytesOf(result.plan.format()); token_bytes > 0) {
+    json["tokens"] = result.plan.record_bytes() / token_bytes;
+  }
   if (!result.sources.empty()) json.update(ReportOf(result));
   fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
@@ -149,6 +154,7 @@ void AddShuffleCommand(CLI::App& app) {
                    "Count the inputs, show what the epoch would hold, and write nothing");
   command.add_option("--format", options.format,
                      fmt::format("{}; by default it follows the file names", kFormatNames));
+  AddColumnsOption(command, options.columns);
   command.add_flag("--several-sets", options.several_sets,
                    "Read all files, even outputs beside other data, or copies of a file");
   command.add_option("--compress", arguments->compress, "Compress the shards")

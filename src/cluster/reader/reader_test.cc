@@ -282,10 +282,10 @@ TEST_P(StoredEpoch, StridedPositionsAreThoseOfTheFormula) {
     expected += records;
     AppendAs(expected, Crc32(expected));
 
-    const StridedRecords strided(store_, stretches);
+    const StridedRecords strided(store_, stretches, Selection::kContents);
     memory_.resize(StridedRecords::kCacheBytes + kDecodingScratchBytesMin + 10'000 +
                    (random_() % 50'000));
-    EXPECT_EQ(strided.Measure(memory_).records, count);
+    EXPECT_EQ(strided.Measure(memory_).count, count);
     EXPECT_EQ(strided.Measure(memory_).body_bytes, expected.size());
     const size_t record_bytes_max = round % 2 == 0 ? SIZE_MAX : 1000 + (random_() % 10'000);
     std::string body;

@@ -94,6 +94,7 @@ class StridedRecords::Walk {
 
   [[nodiscard]] bool done() const { return stretch_ == records_->stretches_.size(); }
   [[nodiscard]] uint64_t size() const { return window_.rows[position_ - window_begin_].size; }
+  [[nodiscard]] uint64_t number() const { return window_.rows[position_ - window_begin_].number; }
 
   // Fills the front of `room` from the selected records of the window, `within` bytes into the
   // first, and steps past those that it finishes. Returns how many bytes that are.
@@ -166,19 +167,22 @@ class StridedRecords::Walk {
   uint64_t position_ = 0;
 };
 
-StridedRecords::Totals StridedRecords::Measure(std::span<char> memory) const {
-  Totals totals;
+bool NeedsCodebook(std::span<const Stretch> stretches, Selection selection) {
+  const auto coded = [](const Stretch& each) { return IsCoded(each.placed->segment); };
+  return selection == Selection::kContents && std::ranges::any_of(stretches, coded);
+}
+
+StridedTotals StridedRecords::Measure(std::span<char> memory) const {
+  StridedTotals totals;
   for (Walk walk(*this, {}, memory); !walk.done(); walk.Step()) {
-    ++totals.records;
-    totals.body_bytes += sizeof(uint32_t) + walk.size();
+    ++totals.count;
+    totals.body_bytes +=
+        selection_ == Selection::kNumbers ? sizeof(uint64_t) : sizeof(uint32_t) + walk.size();
   }
   return totals;
 }
 
-bool StridedRecords::coded() const {
-  return std::ranges::any_of(stretches_,
-                             [](const Stretch& each) { return IsCoded(each.placed->segment); });
-}
+bool StridedRecords::coded() const { return NeedsCodebook(stretches_, selection_); }
 
 std::string_view StridedRecords::Next(Cursor& cursor, std::span<char> memory,
                                       size_t record_bytes_max, Decoding* decoding) const {
@@ -188,15 +192,20 @@ std::string_view StridedRecords::Next(Cursor& cursor, std::span<char> memory,
     source.scratch = Carve<char>(piece, std::max(piece.size() / 3, kDecodingScratchBytesMin));
   }
   std::span<char> room = piece;
-  const auto put = [&room](uint32_t value) {
+  const auto put = [&room](auto value) {
     std::memcpy(room.data(), &value, sizeof value);
     room = room.subspan(sizeof value);
   };
   const auto filled = [&] { return View(piece.first(piece.size() - room.size())); };
 
-  if (cursor.part == Cursor::kSizes) {
+  if (cursor.part == Cursor::kSizes && selection_ == Selection::kNumbers) {
     Walk walk(*this, cursor, memory);
-    for (; !walk.done() && room.size() >= sizeof(uint32_t); walk.Step()) put(walk.size());
+    for (; !walk.done() && room.size() >= sizeof(uint64_t); walk.Step()) put(walk.number());
+    walk.Save(cursor, Cursor::kCrc);
+  } else if (cursor.part == Cursor::kSizes) {
+    Walk walk(*this, cursor, memory);
+    for (; !walk.done() && room.size() >= sizeof(uint32_t); walk.Step())
+      put(static_cast<uint32_t>(walk.size()));
     walk.Save(cursor, Cursor::kRecords);
   }
   if (cursor.part == Cursor::kRecords) {

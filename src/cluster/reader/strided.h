@@ -2,6 +2,7 @@
 //
 //   a 32-bit size for each record, then the records, then the CRC-32 of all that
 //
+// With Selection::kNumbers it is a 64-bit number for each record, then the CRC-32.
 // It is made piece by piece from a cursor, so a reader costs no memory between pieces.
 // Calls block.
 #pragma once
@@ -46,6 +47,15 @@ struct Stretch {
   StridedPositions positions;
 };
 
+enum class Selection : uint8_t { kContents, kNumbers };
+
+struct StridedTotals {
+  uint64_t count = 0;  // Of the selected positions.
+  uint64_t body_bytes = 4;
+};
+
+bool NeedsCodebook(std::span<const Stretch> stretches, Selection selection);
+
 class StridedRecords {
  public:
   // The front of every call's memory caches pages of the blob.
@@ -58,17 +68,14 @@ class StridedRecords {
     uint64_t position = 0;  // Or 0 for the beginning of the stretch.
     uint64_t within = 0;    // Bytes of the record at `position` that have been given.
     uint32_t crc = 0;
+
+    [[nodiscard]] bool decodes() const { return part != kSizes; }
   };
 
-  struct Totals {
-    uint64_t records = 0;
-    uint64_t body_bytes = 4;
-  };
+  StridedRecords(BlobStore& store, std::vector<Stretch> stretches, Selection selection)
+      : store_(&store), stretches_(std::move(stretches)), selection_(selection) {}
 
-  StridedRecords(BlobStore& store, std::vector<Stretch> stretches)
-      : store_(&store), stretches_(std::move(stretches)) {}
-
-  [[nodiscard]] Totals Measure(std::span<char> memory) const;
+  [[nodiscard]] StridedTotals Measure(std::span<char> memory) const;
 
   // Whether a codebook is needed.
   [[nodiscard]] bool coded() const;
@@ -84,6 +91,7 @@ class StridedRecords {
 
   BlobStore* store_;
   std::vector<Stretch> stretches_;
+  Selection selection_;
 };
 
 }  // namespace eshuf

@@ -22,4 +22,9 @@ int64_t ClaimedExpiry(std::string_view ticket);
 // Throws kDenied if it is not this cluster's, or has expired. The caller confirms the bearer.
 pb::Bearer CheckTicket(std::string_view secret, std::string_view ticket, int64_t unix_seconds);
 
+// In a signed folder on a worker, it gives the epoch as a stream of tokens of this size.
+inline std::string TokensName(uint64_t token_bytes) {
+  return "tokens/" + std::to_string(token_bytes);
+}
+
 }  // namespace eshuf

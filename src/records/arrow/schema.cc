@@ -167,11 +167,31 @@ pb::ParquetField ColumnsOf(const FileSchema& own, std::span<const std::string> f
   return row;
 }
 
-pb::ParquetSchema SchemaOf(ParquetFile& file, std::span<const std::string> folder_keys) {
+void KeepColumns(std::span<const std::string> names, pb::ParquetSchema& schema) {
+  const pb::ParquetField all = schema.row();
+  schema.mutable_row()->clear_children();
+  for (const std::string& name : names) {
+    if (FindChild(schema.row(), name) != nullptr) {
+      throw parquet::ParquetException("--columns names `", name, "` twice");
+    }
+    if (const pb::ParquetField* column = FindChild(all, name)) {
+      *schema.mutable_row()->add_children() = *column;
+    } else if (!schema.no_rows()) {
+      std::string found;
+      for (const pb::ParquetField& other : all.children()) found += " `" + other.name() + '`';
+      throw parquet::ParquetException(
+          fmt::format("it has no column `{}`, only{:.500}", name, found));
+    }
+  }
+}
+
+pb::ParquetSchema SchemaOf(ParquetFile& file, std::span<const std::string> folder_keys,
+                           std::span<const std::string> columns) {
   const FileSchema own(file.footer().metadata);
   pb::ParquetSchema schema;
   schema.set_no_rows(file.footer().rows_before.back() == 0);
   *schema.mutable_row() = ColumnsOf(own, folder_keys);
+  if (!columns.empty()) KeepColumns(columns, schema);
   for (pb::ParquetField& column : *schema.mutable_row()->mutable_children()) {
     const FieldView stored = own.row().Child(column.name());
     if (stored.shape != nullptr) ReadCategories(file, *stored.read, column);
@@ -262,10 +282,11 @@ std::shared_ptr<parquet::FileMetaData> MetadataOf(const std::string& empty_file)
 void RequireArrow() {}
 
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
-                                    std::span<const std::string> folder_keys) {
+                                    std::span<const std::string> folder_keys,
+                                    std::span<const std::string> columns) {
   ParquetFile opened(file);
   try {
-    return SchemaOf(opened, folder_keys);
+    return SchemaOf(opened, folder_keys, columns);
   } catch (const Error&) {
     throw;
   } catch (const std::exception& error) {

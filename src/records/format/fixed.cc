@@ -9,15 +9,21 @@
 namespace eshuf {
 namespace {
 
+// Whoever counted a row in tokens must not be led to drop the remainder, which would hide that
+// rows end within tokens.
+std::string HintFor(uint64_t row_bytes) {
+  std::string hint = ". BYTES in --format fixed:BYTES is the size of a row in bytes, not in tokens";
+  if (row_bytes % 2 != 0) return hint;
+  return fmt::format(
+      "{}. To leave out what follows the last whole row of a stream of tokens{}, use --format "
+      "fixed:{}{}",
+      hint, row_bytes % 4 == 0 ? "" : " of 16 bits", row_bytes, kDropRemainder);
+}
+
 class FixedCutter final : public RowCutter {
  public:
   FixedCutter(const pb::InputFile& file, uint64_t row_bytes, bool drop_remainder)
-      : RowCutter(file, row_bytes),
-        drop_remainder_(drop_remainder),
-        hint_(fmt::format(". BYTES in --format fixed:BYTES is the size of a row in bytes, not in "
-                          "tokens. To leave out what follows the last whole row of a stream of "
-                          "tokens, use --format fixed:{}{}",
-                          row_bytes, kDropRemainder)) {}
+      : RowCutter(file, row_bytes), drop_remainder_(drop_remainder), hint_(HintFor(row_bytes)) {}
 
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
     if (const auto foreign = ForeignMagicInBinary(head)) Refuse(0, "{}", *foreign);

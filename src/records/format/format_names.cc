@@ -25,6 +25,8 @@ constexpr std::array kFormats = std::to_array<Known>({
     {"csv", {"csv"}, MakeCsvFormat, true},
     {"tsv", {"tsv"}, MakeCsvFormat, true},
     {"fixed", {"bin"}, MakeFixedFormat, true},
+    {"tokens", {"bin"}, MakeTokensFormat, true},
+    {"megatron", {"bin"}, MakeMegatronFormat, true},
     {"npy", {"npy"}, MakeNpyFormat},
     {"parquet", {"parquet"}, MakeParquetFormat},
     {"webdataset", {"tar"}, MakeWebdatasetFormat},
@@ -83,7 +85,9 @@ std::string_view NameFromFiles(std::span<const pb::InputFile> files) {
                 odd.first->path(), odd_kind, most.first->path(), kind);
   }
   if (kind == "fixed") {
-    throw Error(ErrorKind::kInvalid, "{}: give the size of a row with --format fixed:BYTES",
+    throw Error(ErrorKind::kInvalid,
+                "{}: give the size of a row with --format fixed:BYTES, or for documents of tokens "
+                "their type and last id with --format tokens:TYPE:EOS",
                 most.first->path());
   }
   return kind == kDocument ? kFormats.front().name : kind;
@@ -113,7 +117,8 @@ std::unique_ptr<RecordFormat> MakeRecordFormat(const pb::Format& format) {
 
 pb::Format ParseFormatName(std::string_view name) {
   pb::Format format;
-  format.set_drop_remainder(name.starts_with("fixed:") && name.ends_with(kDropRemainder));
+  format.set_drop_remainder((name.starts_with("fixed:") || name.starts_with("tokens:")) &&
+                            name.ends_with(kDropRemainder));
   if (format.drop_remainder()) name.remove_suffix(kDropRemainder.size());
   format.set_new_keys(name == "webdataset:rekey");
   format.set_name(std::string(format.new_keys() ? "webdataset" : name));

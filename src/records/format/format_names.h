@@ -8,12 +8,12 @@
 
 namespace eshuf {
 
-// After `fixed:BYTES` in --format.
+// After `fixed:BYTES` or `tokens:TYPE:EOS` in --format.
 inline constexpr std::string_view kDropRemainder = ":drop-remainder";
 
 inline constexpr std::string_view kFormatNames =
-    "lines, jsonl, csv[:OPTIONS], tsv[:OPTIONS], fixed:BYTES[:drop-remainder], npy, parquet, "
-    "tfrecord or webdataset[:rekey]";
+    "lines, jsonl, csv[:OPTIONS], tsv[:OPTIONS], fixed:BYTES[:drop-remainder], npy, "
+    "tokens:TYPE:EOS[:drop-remainder], megatron, parquet, tfrecord or webdataset[:rekey]";
 
 // In lower case, without a dot, and before any suffix of compression or number of a shard.
 std::string ExtensionOf(std::string_view path);

@@ -44,7 +44,7 @@ constexpr std::array kMagics = std::to_array<Magic>({
     {"\0\0\0\0{"sv, "safetensors", "this is a safetensors file. Save its rows as .npy first", 4},
     {"version https://git-lfs.github.com/spec/", "",
      "this is a Git LFS pointer, not the data. Fetch that with `git lfs pull`"},
-    {"MMIDIDX\0"sv, "", "this is Megatron's index of a .bin file. Save its rows as .npy first"},
+    {"MMIDIDX\0"sv, "", "this is Megatron's index of a .bin file. Name that file instead"},
     {"LITPKDS", "", "this is a packed file of Lit-GPT, with a header. Save its rows as .npy first"},
     {"x\x9c", "zz", kZlib},
     {"x\xda", "zlib", kZlib},

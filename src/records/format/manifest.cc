@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "records/format/megatron_index.h"
 #include "records/format/record_format.h"
 #include "records/order/job_key.h"
 #include "records/order/mix_request.h"
@@ -97,6 +99,21 @@ bool HasSixDigits(std::string_view first_shard_name) {
 
 std::string ShardName(const pb::Format& format, uint64_t shard) {
   return fmt::format("shard-{:0{}}.{}", shard, format.six_digits() ? 6 : 5, format.extension());
+}
+
+std::vector<std::string> ShardFileNames(const Manifest& manifest) {
+  std::vector<std::string> names;
+  for (const ShardEntry& shard : manifest.shards) {
+    if (IsMegatron(manifest.format)) names.push_back(MegatronIndexPath(shard.name));
+    names.push_back(shard.name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+bool BelongsToShards(std::span<const std::string> file_names, const std::string& name) {
+  return std::ranges::binary_search(file_names, name) ||
+         std::ranges::binary_search(file_names, name + ".idx");
 }
 
 // Laid out here, so that its bytes do not depend on a library's version.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -44,6 +45,12 @@ struct Manifest {
   pb::Mixture mix;  // Without sources, unless it changes anything.
   std::vector<ShardEntry> shards;
 };
+
+// The shards, and their .idx files if they have any. Sorted.
+std::vector<std::string> ShardFileNames(const Manifest& manifest);
+
+// Whether the name is among those, or that of the folder in which Megatron keeps a shard's cache.
+bool BelongsToShards(std::span<const std::string> file_names, const std::string& name);
 
 std::string ManifestJson(const Manifest& manifest);
 Manifest ParseManifest(std::string_view json);  // Throws kInvalid, also for a later version.

@@ -3,18 +3,16 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <vector>
 
 #include "records/format/magic.h"
+#include "records/format/npy_header.h"
 #include "records/format/row_cutter.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
 
-constexpr std::string_view kNpyMagic = "\x93NUMPY";
-constexpr size_t kVersionEnd = 8;
 constexpr size_t kAlignment = 64;
 constexpr size_t kRowsDigits = 21;  // NumPy leaves room for the count to grow.
 
@@ -30,51 +28,16 @@ struct Array {
   }
 };
 
-Error Malformed() { return {ErrorKind::kInvalid, "its NumPy header cannot be read"}; }
-
-// What follows `'key':` in the dictionary.
-std::string_view ValueOf(std::string_view dictionary, std::string_view key) {
-  const size_t colon = dictionary.find(':', dictionary.find(key));
-  if (colon == std::string::npos) throw Malformed();
-  const size_t begin = dictionary.find_first_not_of(' ', colon + 1);
-  if (begin == std::string::npos) throw Malformed();
-  return dictionary.substr(begin);
-}
-
-std::vector<uint64_t> NumbersIn(std::string_view text) {
-  std::vector<uint64_t> numbers;
-  while (true) {
-    text.remove_prefix(std::min(text.find_first_of("0123456789"), text.size()));
-    if (text.empty()) return numbers;
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), numbers.emplace_back());
-    if (error != std::errc()) throw Malformed();
-    text.remove_prefix(end - text.data());
-  }
-}
-
-uint64_t ItemBytes(std::string_view type) {
-  const std::vector<uint64_t> numbers = NumbersIn(type);
-  if (type.size() < 3 || numbers.empty() || numbers[0] >= kGiB ||
-      std::string_view("biufcmMSUV").find(type[1]) == std::string::npos) {
-    throw Error(ErrorKind::kInvalid,
-                "its array holds objects or named fields. Save it as an array of numbers");
-  }
-  return numbers[0] * (type[1] == 'U' ? 4 : 1);
-}
-
-Array ParseArray(std::string_view dictionary) {
-  const std::string_view descr = ValueOf(dictionary, "descr");
-  const bool quoted = descr[0] == '\'' || descr[0] == '"';
-  Array array{.type = std::string(quoted ? descr.substr(1, descr.find(descr[0], 1) - 1) : "")};
-  array.row_bytes = ItemBytes(array.type);
-  const std::string_view tuple = ValueOf(dictionary, "shape");
-  const std::vector<uint64_t> shape = NumbersIn(tuple.substr(0, tuple.find(')')));
+Array ArrayOf(const NpyHeader& header) {
+  Array array{.type = header.type, .row_bytes = header.item_bytes};
+  const std::vector<uint64_t>& shape = header.shape;
   if (shape.size() < 2) {
     throw Error(ErrorKind::kInvalid,
-                "its array has no rows, only single values. Save it after "
+                "its array has no rows, only single values. For documents of tokens, use --format "
+                "tokens:TYPE:EOS. Or save it after "
                 "`.reshape(-1, TOKENS_IN_A_ROW)`, or `.reshape(-1, 1)` to shuffle those values");
   }
-  if (!ValueOf(dictionary, "fortran_order").starts_with("False")) {
+  if (header.fortran_order) {
     throw Error(ErrorKind::kInvalid,
                 "its array is in Fortran order. Save it after `numpy.ascontiguousarray`");
   }
@@ -97,17 +60,17 @@ class NpyCutter final : public RowCutter {
     if (!head.starts_with(kNpyMagic)) {
       Refuse(0, "{}",
              ForeignMagicInBinary(head).value_or(
-                 "it has no NumPy header. For bare rows of tokens, use --format fixed:BYTES"));
+                 "it has no NumPy header. For documents of tokens, such as OLMo's, use --format "
+                 "tokens:TYPE:EOS, and for bare rows --format fixed:BYTES"));
     }
-    const std::optional<std::string_view> dictionary = DictionaryIn(head);
-    if (!dictionary && at_end) Refuse(head.size(), "the file is cut short within its NumPy header");
-    if (!dictionary) return std::nullopt;
     try {
-      array_ = ParseArray(*dictionary);
+      const std::optional<NpyHeader> header = NpyHeader::Read(head, at_end);
+      if (!header) return std::nullopt;
+      array_ = ArrayOf(*header);
+      rows_offset_ = header->bytes;
     } catch (const Error& error) {
       Refuse(0, "{}", error.what());
     }
-    rows_offset_ = dictionary->end() - head.begin();
     return Preamble{.bytes = rows_offset_, .header = array_.Dictionary(0)};
   }
 
@@ -121,17 +84,6 @@ class NpyCutter final : public RowCutter {
   }
 
  private:
-  [[nodiscard]] std::optional<std::string_view> DictionaryIn(std::string_view head) const {
-    if (head.size() < kVersionEnd + 4) return std::nullopt;
-    const int version = static_cast<unsigned char>(head[kNpyMagic.size()]);
-    if (version < 1 || version > 3) Refuse(0, "version {} of NumPy's format is unknown", version);
-    const size_t begin = kVersionEnd + (version == 1 ? 2 : 4);
-    const size_t size =
-        version == 1 ? LoadAs<uint16_t>(&head[kVersionEnd]) : LoadAs<uint32_t>(&head[kVersionEnd]);
-    if (head.size() < begin + size) return std::nullopt;
-    return head.substr(begin, size);
-  }
-
   Array array_;
   uint64_t rows_offset_ = 0;
 };
@@ -149,7 +101,8 @@ class NpyFormat final : public RecordFormat {
   [[nodiscard]] std::string ShardHeader(uint64_t records) const override {
     std::string dictionary = array_.Dictionary(records);
     dictionary.append(kRowsDigits - std::to_string(records).size(), ' ');
-    dictionary.append(kAlignment - ((kVersionEnd + 2 + dictionary.size() + 1) % kAlignment), ' ');
+    dictionary.append(kAlignment - ((kNpyVersionEnd + 2 + dictionary.size() + 1) % kAlignment),
+                      ' ');
     dictionary += '\n';
     std::string header(kNpyMagic);
     AppendAs<uint16_t>(header, 1);  // Version 1.0.
@@ -164,8 +117,8 @@ class NpyFormat final : public RecordFormat {
 }  // namespace
 
 std::unique_ptr<RecordFormat> MakeNpyFormat(const pb::Format& format) {
-  return std::make_unique<NpyFormat>(format.header().empty() ? Array{}
-                                                             : ParseArray(format.header()));
+  return std::make_unique<NpyFormat>(
+      format.header().empty() ? Array{} : ArrayOf(NpyHeader::FromDictionary(format.header())));
 }
 
 }  // namespace eshuf

@@ -10,6 +10,8 @@ namespace eshuf {
 namespace {
 
 constexpr std::string_view kVersionLine = "{\"version\":2}\n";
+constexpr std::string_view kPickColumns =
+    "`shuffle` and `dataset add` can leave it out with --columns";
 
 // Its columns are known only as texts, which are good for comparing them.
 pb::ParquetSchema ParseFirstVersion(std::string_view header) {
@@ -40,7 +42,8 @@ void RequireChildren(const pb::ParquetField& wanted, const pb::ParquetField& fou
                      const std::string& path, std::string_view otherwise) {
   for (const pb::ParquetField& child : wanted.children()) {
     if (FindChild(found, child.name()) != nullptr) continue;
-    throw Error(ErrorKind::kInvalid, "column `{}` is {}", PathOf(path, child), otherwise);
+    throw Error(ErrorKind::kInvalid, "column `{}` is {}. {}", PathOf(path, child), otherwise,
+                kPickColumns);
   }
 }
 
@@ -76,8 +79,8 @@ bool Widen(pb::ParquetField& field, const pb::ParquetField& other, const std::st
   if (MayTake(field, other.meaning())) field.set_meaning(other.meaning());
   if (field.type() != other.type() ||
       (field.meaning() != other.meaning() && !MayTake(other, field.meaning()))) {
-    throw Error(ErrorKind::kInvalid, "column `{}` is {:.300}, not {:.300}", path,
-                other.type() + other.meaning(), field.type() + field.meaning());
+    throw Error(ErrorKind::kInvalid, "column `{}` is {:.300}, not {:.300}. {}", path,
+                other.type() + other.meaning(), field.type() + field.meaning(), kPickColumns);
   }
   RequireChildren(field, other, path, "missing");
   RequireChildren(other, field, path, "extra");

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -24,6 +25,9 @@ struct Preamble {
   std::string header;  // As in pb::Format. Empty if the file has none.
 };
 
+// Fills the span with a file's bytes from the offset on, or throws.
+using RangeReader = std::function<void(uint64_t, std::span<char>)>;
+
 // Finds the records of one file, or of a part of one that begins with a record.
 class Cutter {
  public:
@@ -38,6 +42,9 @@ class Cutter {
     guessed_ = guessed;
   }
   [[nodiscard]] bool guessed() const { return guessed_; }
+
+  // Comes first, for a file that has an index.
+  virtual void OpenIndex(const pb::InputFile& /*index*/, const RangeReader& /*read*/) {}
 
   // Given the start of the file. No value asks for a longer start, unless `at_end`.
   virtual std::optional<Preamble> ReadPreamble(std::string_view /*head*/, bool /*at_end*/) {
@@ -95,8 +102,10 @@ class RecordFormat {
 
   // Text may begin with a BOM, and may lack its last LF.
   [[nodiscard]] virtual bool is_text() const { return false; }
-  // Whether every LF ends a record, so that a reader may start anywhere.
-  [[nodiscard]] virtual bool splits_at_newlines() const { return false; }
+  // A byte or a token that ends a record wherever it stands, so that a reader may start anywhere.
+  [[nodiscard]] virtual std::string_view terminator() const { return ""; }
+  // Not 0 if records are documents of tokens of this size. A reader may then start at any token.
+  [[nodiscard]] virtual uint64_t token_bytes() const { return 0; }
   // Not 0 if all records have this size.
   [[nodiscard]] virtual uint64_t row_bytes() const { return 0; }
   [[nodiscard]] virtual bool has_header() const { return false; }
@@ -124,6 +133,8 @@ std::unique_ptr<RecordFormat> MakeJsonlFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeCsvFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeFixedFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeNpyFormat(const pb::Format& format);
+std::unique_ptr<RecordFormat> MakeTokensFormat(const pb::Format& format);
+std::unique_ptr<RecordFormat> MakeMegatronFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeParquetFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeTfrecordFormat(const pb::Format& format);
 std::unique_ptr<RecordFormat> MakeWebdatasetFormat(const pb::Format& format);

@@ -6,6 +6,8 @@
 #include "records/format/magic.h"
 #include "records/format/text/text_checks.h"
 #include "records/format/text/text_records.h"
+#include "records/format/tokens.h"
+#include "records/input/megatron_files.h"
 
 namespace eshuf {
 namespace {
@@ -29,12 +31,16 @@ ExtentReader::ExtentReader(const pb::Format& format, const pb::Extent& extent,
   }
   const bool planned = bounds == Bounds::kPlanned;
   if (planned && !extent.file().shard()) cutter_->BeginInput(format.guessed());
+  if (const pb::InputFile& index = extent.file().index(); extent.file().has_index()) {
+    index_ = StorageFor(index.path()).Open(index);
+    cutter_->OpenIndex(index, RangesOf(index, *index_));
+  }
   uint64_t offset = compression == Compression::kNone ? extent.begin() : 0;
   if (planned && offset == 0) {
     source_.emplace(extent.file(), limits);
   } else {
-    // The byte before the extent says whether a line begins with it.
-    if (planned && record_format_->splits_at_newlines()) --offset;
+    // What stands before the extent says whether a record begins with it.
+    if (planned) offset -= std::min(offset, record_format_->terminator().size());
     source_.emplace(extent.file(), limits, compression, offset);
   }
   if (!source_->compressed()) source_->ExpectEnd(extent.end());
@@ -55,8 +61,8 @@ std::string ExtentReader::ReadStart() {
     SkipTo(extent_.begin());
   } else if (extent_.begin() == 0) {
     return ReadFileStart();
-  } else if (record_format_->splits_at_newlines()) {
-    SkipLine();
+  } else if (!record_format_->terminator().empty()) {
+    SkipRecord();
   }
   return "";
 }
@@ -64,7 +70,8 @@ std::string ExtentReader::ReadStart() {
 std::string ExtentReader::ReadFileStart() {
   const bool shard = extent_.file().shard();
   if (shard && !record_format_->has_header()) return "";
-  const size_t sample_bytes = record_format_->is_text() ? kSampleBytes : kMagicBytes;
+  const bool sampled = record_format_->is_text() || !record_format_->terminator().empty();
+  const size_t sample_bytes = sampled ? kSampleBytes : kMagicBytes;
   while (window_->pending().size() < sample_bytes && !window_->at_end()) CHECK(ReadMore());
   if (record_format_->is_text() && !shard) {
     const bool any_bytes = format_->name() == "lines" && !format_->guessed();
@@ -99,12 +106,13 @@ void ExtentReader::SkipTo(uint64_t offset) {
   }
 }
 
-void ExtentReader::SkipLine() {
+void ExtentReader::SkipRecord() {
+  const std::string_view terminator = record_format_->terminator();
   while (window_->wants_record() && !window_->at_end()) {
     CHECK(ReadMore());
-    const size_t newline = window_->pending().find('\n');
-    window_->Drop(newline == std::string::npos ? window_->pending().size() : newline + 1);
-    if (newline != std::string::npos) return;
+    const std::string_view pending = window_->pending();
+    if (const size_t end = EndOfToken(pending, terminator); end > 0) return window_->Drop(end);
+    window_->Drop(pending.size() - (pending.size() % terminator.size()));
   }
 }
 
@@ -123,10 +131,15 @@ void ExtentReader::Fill() {
     CutRecords();
     if (done_ && bounds_ == Bounds::kPlanned) CheckWholeFile();
   } catch (const Error&) {
-    source_->CheckUnchanged();  // If it has changed, that is the cause.
+    CheckUnchanged();  // If it has changed, that is the cause.
     throw;
   }
+  CheckUnchanged();
+}
+
+void ExtentReader::CheckUnchanged() {
   source_->CheckUnchanged();
+  if (index_) index_->CheckUnchanged();
 }
 
 void ExtentReader::CutRecords() {

@@ -54,9 +54,10 @@ class ExtentReader {
   void CheckHeader(const std::string& header) const;
   std::string ReadFileStart();
   void SkipTo(uint64_t offset);
-  void SkipLine();
+  void SkipRecord();
   bool ReadMore();
   bool EndLastLine();
+  void CheckUnchanged();
   void CheckSize(size_t record_bytes, uint64_t offset) const;
 
   const pb::Format* format_;
@@ -66,6 +67,7 @@ class ExtentReader {
   Window* window_;
   Bounds bounds_;
   std::optional<Source> source_;
+  std::unique_ptr<FileReader> index_;  // Or null.
   std::unique_ptr<Cutter> cutter_;
   uint64_t end_offset_ = Window::kNoStop;  // No byte is read from here on.
   bool started_ = false;

@@ -13,6 +13,7 @@
 #include "records/format/text/csv_header.h"
 #include "records/input/extent_reader.h"
 #include "records/input/key_ledger.h"
+#include "records/input/megatron_files.h"
 #include "records/input/own_output.h"
 #include "records/input/parquet_tables.h"
 #include "records/input/split_text.h"
@@ -44,7 +45,7 @@ Inputs ListFiles(std::span<const std::string> paths, const ListingOptions& optio
   const auto list_bytes = [&] { return FileListBytes(found, path_bytes); };
   for (size_t index = 0; index < paths.size(); ++index) {
     const uint64_t room = options.bytes_max - std::min(options.bytes_max, list_bytes());
-    Listing listing = StorageFor(paths[index]).List(paths[index], room);
+    Listing listing = ListWithMegatronPrefix(paths[index], room, paths);
     found += listing.found;
     path_bytes += listing.path_bytes;
     if (list_bytes() > options.bytes_max) continue;
@@ -159,8 +160,9 @@ void SettleFormat(std::string_view format_name, const std::vector<std::string>& 
 std::vector<uint64_t> SplitPoints(const pb::Format& format, const RecordFormat& record_format,
                                   const pb::InputFile& file, uint64_t unit_bytes) {
   // Their readers find the next line or row group themselves.
-  const bool anywhere = record_format.splits_at_newlines() || IsParquet(format);
-  const uint64_t step = anywhere ? 1 : record_format.row_bytes();
+  const bool anywhere = record_format.terminator().size() == 1 || IsParquet(format);
+  const uint64_t step =
+      anywhere ? 1 : std::max(record_format.row_bytes(), record_format.token_bytes());
   if (step == 0 || file.size() <= unit_bytes || !CanReread(file)) return {};
   // In text, no extent may begin within a BOM.
   const uint64_t begin = anywhere
@@ -205,11 +207,17 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
                     : ": metadata, and names that begin with . or _ are left out");
   }
   LeaveOutDescriptions(inputs);
+  const std::string named = PairTokenFiles(format_name, inputs);
+  format_name = named;
   CheckStreamsDiffer(inputs.files);
   const std::vector<std::string> written = ShardFormats(inputs.files);
   if (AreParquet(inputs.files, format_name.empty() ? written.front() : format_name)) {
     SettleParquet(paths, format_name, options, inputs);
     return inputs;
+  }
+  if (!options.columns.empty()) {
+    throw Error(ErrorKind::kInvalid,
+                "--columns is for Parquet. Other records are kept as they are");
   }
   SettleFormat(format_name, written, inputs);
   if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);

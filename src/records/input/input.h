@@ -30,6 +30,7 @@ struct Inputs {
 
 struct ListingOptions {
   Sets sets = Sets::kOne;
+  std::vector<std::string> columns{};  // Of Parquet, those to keep. All, if there are none.
 
   // The rest keeps the listing within a command's memory.
   uint64_t bytes_max = UINT64_MAX;  // See FileListBytes.

@@ -6,7 +6,8 @@ namespace eshuf {
 void RequireArrow() { throw ArrowNeeded(); }
 
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& /*file*/,
-                                    std::span<const std::string> /*folder_keys*/) {
+                                    std::span<const std::string> /*folder_keys*/,
+                                    std::span<const std::string> /*columns*/) {
   throw ArrowNeeded();
 }
 

@@ -28,9 +28,11 @@ class ArrowNeeded : public Error {
 // A command calls this before it does anything that must not be done twice.
 void RequireArrow();
 
-// Each of `folder_keys` that the file lacks becomes a column.
+// Each of `folder_keys` that the file lacks becomes a column. If there are `columns`, only those
+// are kept, in their order.
 pb::ParquetSchema ReadParquetSchema(const pb::InputFile& file,
-                                    std::span<const std::string> folder_keys);
+                                    std::span<const std::string> folder_keys,
+                                    std::span<const std::string> columns);
 
 // Puts the one file that shards are modelled on in the place of the schema's files.
 void SettleSchema(pb::ParquetSchema& schema);

@@ -223,16 +223,16 @@ void DropRowNumbersUnlessShared(pb::ParquetSchema& one, pb::ParquetSchema& other
 }
 
 pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots& roots,
-                              size_t at_once) {
+                              std::span<const std::string> columns, size_t at_once) {
   pb::ParquetSchema joined;
   joined.set_no_rows(true);
   std::string first;
   while (!files.empty()) {
     std::vector<pb::ParquetSchema> schemas(std::min(files.size(), kSchemasAtOnce));
-    InParallel(schemas.size(), std::min(at_once, RequestsAtOnce(files.front().path())),
-               [&](size_t i) {
-                 schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots));
-               });
+    InParallel(
+        schemas.size(), std::min(at_once, RequestsAtOnce(files.front().path())), [&](size_t i) {
+          schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots), columns);
+        });
     for (size_t i = 0; i < schemas.size(); ++i) {
       if (joined.no_rows()) first = files[i].path();
       try {
@@ -278,8 +278,10 @@ void SettleParquet(std::span<const std::string> paths, std::string_view format_n
   RequireSets(options.sets, paths, inputs.files);
   inputs.format = ParseFormatName(kParquetName);
   const size_t at_once = options.footers_at_once(inputs.files);
-  const pb::ParquetSchema schema = SchemaOfAll(inputs.files, roots, at_once);
-  if (format_name.empty()) RefuseLostPartitions(inputs.files, roots, schema.row());
+  const pb::ParquetSchema schema = SchemaOfAll(inputs.files, roots, options.columns, at_once);
+  if (format_name.empty() && options.columns.empty()) {
+    RefuseLostPartitions(inputs.files, roots, schema.row());
+  }
   inputs.format.set_header(ParquetHeaderOf(schema));
 }
 

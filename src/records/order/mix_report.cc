@@ -12,7 +12,7 @@ double FromBillionths(__uint128_t billionths) { return static_cast<double>(billi
 }  // namespace
 
 nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
-                             std::span<const SourceAmount> sources) {
+                             std::span<const SourceAmount> sources, uint64_t token_bytes) {
   uint64_t bytes = 0;
   for (const SourceAmount& source : sources) bytes += source.amount.bytes();
   nlohmann::json report = {{"sources", nlohmann::json::array()}};
@@ -26,7 +26,9 @@ nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
                                  {"records", amount.records()},
                                  {"bytes", amount.bytes()},
                                  {"share", FromBillionths(share)}});
+    if (token_bytes > 0) report["sources"].back()["tokens"] = amount.bytes() / token_bytes;
   }
+  if (token_bytes > 0) report["tokens"] = bytes / token_bytes;
   if (HoldsOut(mix)) {
     report.update({{"holdout", FromBillionths(mix.holdout())},
                    {"holdout_by", mix.holdout_by_content() ? "content" : "position"},

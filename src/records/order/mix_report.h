@@ -15,8 +15,8 @@ struct SourceAmount {
 };
 
 // An object with `sources`, and with `holdout`, `holdout_by` and `only_holdout` if records are held
-// out. A `mix` without sources takes each once.
+// out. A `mix` without sources takes each once. `token_bytes` is 0 unless records are documents.
 nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
-                             std::span<const SourceAmount> sources);
+                             std::span<const SourceAmount> sources, uint64_t token_bytes);
 
 }  // namespace eshuf

@@ -1,6 +1,8 @@
 #include "records/order/mix_request.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cctype>
 #include <string_view>
@@ -17,6 +19,8 @@ using Integer = boost::multiprecision::number<boost::multiprecision::cpp_int_bac
 constexpr uint64_t kWeightedRepeatMax = 10 * kBillion;
 constexpr size_t kDecimalBytesMax = 40;
 constexpr unsigned kExponentMax = 40;
+constexpr std::string_view kTokensUnit = "tokens";
+constexpr std::string_view kCountSuffixes = "kmbt";
 
 // Every decimal that is accepted is a whole number of units of 10 to the minus this.
 constexpr unsigned kPlaces = kDecimalBytesMax + kExponentMax;
@@ -57,6 +61,20 @@ Integer ParseWeight(const std::string& text) {
     throw Error(ErrorKind::kInvalid, "a weight must be more than 0; leave its source out instead");
   }
   return weight;
+}
+
+// As "2.5B tokens", "300M-tokens" or "1e9tokens".
+uint64_t ParseTokenCount(std::string_view text) {
+  std::string count = boost::to_lower_copy(std::string(text));
+  count.erase(count.size() - kTokensUnit.size());
+  count.erase(count.find_last_not_of(" -_") + 1);
+  const size_t suffix = count.empty() ? std::string::npos : kCountSuffixes.find(count.back());
+  if (suffix != std::string::npos) count.pop_back();
+  const Integer tokens = ParseDecimal(count, "a count of tokens, before its K, M, B or T,") *
+                         PowerOfTen(suffix == std::string::npos ? 0 : 3 * (suffix + 1)) /
+                         PowerOfTen(kPlaces);
+  if (tokens < PowerOfTen(17)) return tokens.convert_to<uint64_t>();
+  throw Error(ErrorKind::kInvalid, "the size '{}' is too large", text);
 }
 
 // For each source, the place of its value among `count`.
@@ -204,15 +222,30 @@ pb::Mixture ResolveMixture(const MixRequest& request, std::span<const MixSource>
   return mix;
 }
 
-uint64_t ParseEpochSize(std::string_view text) {
-  const uint64_t bytes = ParseSize(text);
+void ParseEpochSize(std::string_view text, MixRequest& request) {
+  if (boost::iends_with(text, kTokensUnit)) {
+    request.size_tokens = ParseTokenCount(text);
+    return;
+  }
+  request.size_bytes = ParseSize(text);
   const size_t unit = text.find_first_not_of("0123456789. ");
-  if (unit == std::string_view::npos || std::tolower(text[unit]) != 'b') return bytes;
+  if (unit == std::string_view::npos || std::tolower(text[unit]) != 'b') return;
   throw Error(
       ErrorKind::kInvalid,
       "the size '{}' could mean bytes or billions. A size counts bytes, as in 2TB or a plain "
-      "number; to count records, use --records",
+      "number, or tokens, as in 10B-tokens; to count records, use --records",
       text);
+}
+
+void CountSizeInBytes(MixRequest& request, uint64_t token_bytes) {
+  if (!request.size_tokens) return;
+  if (token_bytes == 0) {
+    throw Error(ErrorKind::kInvalid,
+                "a size in tokens needs documents of tokens: the format tokens:TYPE:EOS, or "
+                "Megatron's files");
+  }
+  request.size_bytes = *request.size_tokens * token_bytes;
+  request.size_tokens.reset();
 }
 
 std::string BillionthsText(__uint128_t billionths) {

@@ -18,6 +18,7 @@ struct MixRequest {
   std::vector<std::string> repeats;
   std::vector<std::string> weights;
   std::optional<uint64_t> size_bytes;
+  std::optional<uint64_t> size_tokens;  // CountSizeInBytes must come before the calls below.
   std::optional<uint64_t> records;
   std::optional<std::string> holdout;
   std::optional<std::string> holdout_by;
@@ -43,8 +44,12 @@ void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sourc
 pb::Mixture ResolveMixture(const MixRequest& request, std::span<const MixSource> sources,
                            uint64_t epoch);
 
-// As ParseSize, but it refuses "10B", by which people mean billions.
-uint64_t ParseEpochSize(std::string_view text);
+// Reads a count such as "10B tokens", or a size as ParseSize does. It refuses "10B" alone, by
+// which people mean billions.
+void ParseEpochSize(std::string_view text, MixRequest& request);
+
+// `token_bytes` is 0 unless the sources are documents of tokens.
+void CountSizeInBytes(MixRequest& request, uint64_t token_bytes);
 
 // "0.75" for 750,000,000.
 std::string BillionthsText(__uint128_t billionths);

@@ -81,8 +81,7 @@ void RemoveDraft(const std::string& draft) {
 // In the order in which they move up. The manifest is last: without it a folder is no output.
 std::vector<std::string> FilesOf(const std::string& manifest_json) {
   std::vector<std::string> names = {std::string(kIndexName), std::string(kDatasetCardName)};
-  for (ShardEntry& shard : ParseManifest(manifest_json).shards)
-    names.push_back(std::move(shard.name));
+  std::ranges::move(ShardFileNames(ParseManifest(manifest_json)), std::back_inserter(names));
   names.emplace_back(kManifestName);
   return names;
 }

@@ -1,12 +1,12 @@
 #include "records/output/output_reader.h"
 
 #include <algorithm>
-#include <set>
 
 #include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
+#include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/input/unit_reader.h"
 #include "records/output/parquet_shards.h"
@@ -88,7 +88,13 @@ void CheckFraming(const pb::InputFile& file, Compression compression, const Shar
 std::string ReadShard(const std::string& folder, const pb::OutputPlan& plan,
                       const ShardEntry& entry,
                       const std::function<void(const RecordBatch&)>& take) {
-  const pb::InputFile file = FileOf(folder, entry.name);
+  pb::InputFile file = FileOf(folder, entry.name);
+  if (IsMegatron(plan.format().name())) {
+    *file.mutable_index() = FileOf(folder, MegatronIndexPath(entry.name));
+    if (file.index().size() != MegatronIndexBytes(entry.records)) {
+      throw Damaged(file.index().path(), "its size does not fit {} records", entry.records);
+    }
+  }
   if (IsParquet(plan.format())) {
     ReadParquetShard(plan.format().header(), file, entry, take);
     return "";
@@ -151,10 +157,10 @@ std::vector<uint64_t> PartOffsets(const pb::OutputPlan& plan, const Manifest& ma
 }
 
 void CheckNoOtherData(const std::string& folder, const Manifest& manifest) {
-  std::set<std::string_view> known = {kManifestName, "lost+found"};
-  for (const ShardEntry& shard : manifest.shards) known.insert(shard.name);
+  const std::vector<std::string> own = ShardFileNames(manifest);
   for (const std::string& name : StorageFor(folder).Names(folder)) {
-    if (!known.contains(name) && !IsHiddenName(name)) {
+    if (name == kManifestName || name == "lost+found" || IsHiddenName(name)) continue;
+    if (!BelongsToShards(own, name)) {
       throw Damaged(JoinPath(folder, name), "the manifest does not list it");
     }
   }

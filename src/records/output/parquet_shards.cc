@@ -65,7 +65,7 @@ std::string ParquetHeaderOfShard(const pb::InputFile& shard) {
   Storage& storage = StorageFor(path);
   if (const auto index = storage.Stat(path))
     storage.Open(*index)->Read(kRowsVersionOffset, version);
-  pb::ParquetSchema schema = ReadParquetSchema(shard, {});
+  pb::ParquetSchema schema = ReadParquetSchema(shard, {}, {});
   schema.set_old_rows(version.front() == 0);
   return ParquetHeaderOf(schema);
 }

@@ -2,6 +2,8 @@
 
 #include "records/files/storage.h"
 #include "records/format/magic.h"
+#include "records/format/megatron_index.h"
+#include "records/input/megatron_files.h"
 #include "records/order/digest.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/checksum.h"
@@ -14,12 +16,46 @@ pb::InputFile FileAt(const std::string& path) {
   throw Error(ErrorKind::kNotFound, "{}: it is missing", path);
 }
 
+uint64_t StampOf(const std::string& path) {
+  const auto file = StorageFor(path).Stat(path);
+  if (!file) return 0;
+  return XXH3_64bits_withSeed(file->version().data(), file->version().size(), file->size()) | 1;
+}
+
+// Lengths and offsets repeat each other, so damage to either shows. `marks` may be empty.
+bool FitsMegatronIndex(const std::string& shard_path, const pb::OutputPlan& plan,
+                       const ShardEntry& entry, std::string_view marks) {
+  const auto file = StorageFor(shard_path).Stat(MegatronIndexPath(shard_path));
+  if (!file || file->size() != MegatronIndexBytes(entry.records)) return false;
+  const std::unique_ptr<FileReader> reader = StorageFor(shard_path).Open(*file);
+  try {
+    MegatronIndex index(*file, RangesOf(*file, *reader));
+    if (index.type().FormatName() != plan.format().name()) return false;
+    if (index.documents() != entry.records) return false;
+    uint64_t start = 0;
+    for (uint64_t document = 0; document < entry.records; ++document) {
+      if (!marks.empty() && document % RecordsPerMark(plan) == 0) {
+        if (LoadAs<uint64_t>(marks.data()) != start) return false;
+        marks.remove_prefix(sizeof start + sizeof(uint32_t));
+      }
+      const uint64_t bytes = index.Measure(document, start);
+      if (bytes == 0) return false;
+      start += bytes;
+    }
+    return start == entry.bytes;
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kInvalid) throw;
+    return false;
+  }
+}
+
 }  // namespace
 
 uint64_t StampOfShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard) {
-  const auto file = StorageFor(folder).Stat(JoinPath(folder, StoredShardName(plan, shard)));
-  if (!file) return 0;
-  return XXH3_64bits_withSeed(file->version().data(), file->version().size(), file->size()) | 1;
+  const std::string path = JoinPath(folder, StoredShardName(plan, shard));
+  const uint64_t stamp = StampOf(path);
+  if (stamp == 0 || !IsMegatron(plan.format().name())) return stamp;
+  return stamp ^ (StampOf(MegatronIndexPath(path)) << 1);
 }
 
 void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
@@ -48,16 +84,20 @@ ShardCheck::ShardCheck(const std::string& folder, const pb::OutputPlan& plan, ui
               plan.zstd() ? Compression::kZstd : Compression::kNone, 0),
       expected_bytes_(bytes),
       expected_crc_(crc32) {
-  if (!index_offset) return;
   const ShardEntry entry{.records = ShardRecords(plan, shard), .bytes = bytes};
-  const uint64_t marks_bytes = MarksBytes(plan, entry);
-  const uint64_t part_bytes = marks_bytes + FrameOffsetsBytes(plan, entry);
-  marks_ = ReadRange(FileAt(JoinPath(folder, kIndexName)), *index_offset, part_bytes);
-  if (marks_.size() != part_bytes ||
-      (plan.zstd() && !FramesBeginAt(file_, std::string_view(marks_).substr(marks_bytes)))) {
-    throw WrongIndex();
+  if (index_offset) {
+    const uint64_t marks_bytes = MarksBytes(plan, entry);
+    const uint64_t part_bytes = marks_bytes + FrameOffsetsBytes(plan, entry);
+    marks_ = ReadRange(FileAt(JoinPath(folder, kIndexName)), *index_offset, part_bytes);
+    if (marks_.size() != part_bytes ||
+        (plan.zstd() && !FramesBeginAt(file_, std::string_view(marks_).substr(marks_bytes)))) {
+      throw WrongIndex();
+    }
+    marks_.resize(marks_bytes);
   }
-  marks_.resize(marks_bytes);
+  if (IsMegatron(plan.format().name()) && !FitsMegatronIndex(file_.path(), plan, entry, marks_)) {
+    throw Error(ErrorKind::kCorrupt, "{} differs from its .idx file", file_.path());
+  }
 }
 
 Error ShardCheck::WrongIndex() const {

@@ -12,7 +12,8 @@
 
 namespace eshuf {
 
-// Changes when the shard's file is written to or replaced. It is 0 if there is no such file.
+// Changes when the shard's file, or its .idx, is written to or replaced. It is 0 if there is no
+// such file.
 uint64_t StampOfShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard);
 
 // Removes a damaged shard's file, so that SharedOutput::Look finds it missing. A file with another

@@ -15,12 +15,6 @@ constexpr uint32_t kIndexVersion = 1;
 constexpr uint64_t kMarkBytes = 12;
 constexpr uint64_t kMarkDistanceBytes = 64 * kKiB;
 
-// Every how many records there is a mark.
-uint64_t Stride(const pb::OutputPlan& plan) {
-  if (plan.record_bytes() == 0) return 1;
-  return std::max<uint64_t>(ShareStart(kMarkDistanceBytes, plan.records(), plan.record_bytes()), 1);
-}
-
 // Parquet compresses its pages instead.
 bool HasFrames(const pb::OutputPlan& plan) { return plan.zstd() && !IsParquet(plan.format()); }
 
@@ -28,18 +22,23 @@ uint64_t RowsVersionField(const pb::Format& format) { return HasOldRows(format) 
 
 }  // namespace
 
+uint64_t RecordsPerMark(const pb::OutputPlan& plan) {
+  if (plan.record_bytes() == 0) return 1;
+  return std::max<uint64_t>(ShareStart(kMarkDistanceBytes, plan.records(), plan.record_bytes()), 1);
+}
+
 std::string IndexHeader(const pb::OutputPlan& plan) {
   std::string header = "eshufidx";
   AppendAs<uint32_t>(header, kIndexVersion);
   AppendAs<uint32_t>(header, HasFrames(plan) ? kShardFrameBytes : 0);
-  AppendAs<uint64_t>(header,
-                     IsParquet(plan.format()) ? RowsVersionField(plan.format()) : Stride(plan));
+  AppendAs<uint64_t>(
+      header, IsParquet(plan.format()) ? RowsVersionField(plan.format()) : RecordsPerMark(plan));
   AppendAs<uint64_t>(header, plan.shards());
   return header;
 }
 
 uint64_t MarksBytes(const pb::OutputPlan& plan, const ShardEntry& shard) {
-  return (DivideUp(shard.records, Stride(plan)) + 1) * kMarkBytes;
+  return (DivideUp(shard.records, RecordsPerMark(plan)) + 1) * kMarkBytes;
 }
 
 uint64_t FrameOffsetsBytes(const pb::OutputPlan& plan, const ShardEntry& shard) {
@@ -64,7 +63,7 @@ ShardEntry EntryOf(const pb::OutputPlan& plan, const pb::WrittenShard& written) 
 }
 
 ShardSummer::ShardSummer(const pb::OutputPlan& plan, std::string_view header)
-    : stride_(Stride(plan)), sized_bytes_(header.size()) {
+    : stride_(RecordsPerMark(plan)), sized_bytes_(header.size()) {
   Sum(header);
 }
 

@@ -27,6 +27,7 @@ uint64_t FrameOffsetsBytes(const pb::OutputPlan& plan, const ShardEntry& shard);
 // The manifest's entry for a shard.
 ShardEntry EntryOf(const pb::OutputPlan& plan, const pb::WrittenShard& written);
 std::string StoredShardName(const pb::OutputPlan& plan, uint64_t shard);
+uint64_t RecordsPerMark(const pb::OutputPlan& plan);
 uint64_t ShardRecords(const pb::OutputPlan& plan, uint64_t shard);
 
 // Works out a shard's size, CRC and marks as its bytes go by.

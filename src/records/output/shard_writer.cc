@@ -7,6 +7,7 @@
 #include "records/format/parquet_header.h"
 #include "records/output/dataset_card.h"
 #include "records/output/frame_writer.h"
+#include "records/output/megatron_index_writer.h"
 #include "records/output/parquet_shards.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/error.h"
@@ -33,6 +34,10 @@ class ShardWriter::State {
       parquet_ = ParquetWriter::Open(plan.format().header(), codec, threads, *file_);
       return;
     }
+    if (const std::string& format = plan.format().name(); IsMegatron(format)) {
+      megatron_.emplace(JoinPath(folder, MegatronIndexPath(ShardName(plan.format(), shard))),
+                        MegatronType::OfFormat(format), records_);
+    }
     if (plan.zstd()) frames_.emplace(*file_, threads);
     Write(header_);
   }
@@ -40,6 +45,7 @@ class ShardWriter::State {
   void Append(std::string_view bytes, std::span<const uint32_t> sizes) {
     summer_.Add(bytes, sizes);
     if (parquet_) return parquet_->Append(bytes, sizes);
+    if (megatron_) megatron_->Add(sizes);
     Write(bytes);
   }
 
@@ -61,6 +67,7 @@ class ShardWriter::State {
       written.set_index(ParquetIndexPart(written.crc32(), marks));
       written.set_stored_bytes(marks.back().offset);
     }
+    if (megatron_) file_ = megatron_->EndBeside(std::move(file_));
     return written;
   }
 
@@ -81,6 +88,7 @@ class ShardWriter::State {
   std::unique_ptr<FileWriter> file_;
   std::optional<FrameWriter> frames_;
   std::unique_ptr<ParquetWriter> parquet_;
+  std::optional<MegatronIndexWriter> megatron_;
 };
 
 uint64_t ShardWriter::CompressorBytes(const pb::Format& format, bool zstd) {

@@ -124,12 +124,9 @@ void SharedOutput::RequireOurs() const {
 
 // In S3, a late upload of an earlier export may have left one.
 void SharedOutput::RequireNoOtherShards() const {
-  std::vector<std::string_view> own;
-  own.reserve(manifest_.shards.size());
-  for (const ShardEntry& shard : manifest_.shards) own.emplace_back(shard.name);
-  std::ranges::sort(own);
+  const std::vector<std::string> own = ShardFileNames(manifest_);
   for (const std::string& name : NamesIn(folder())) {
-    if (name.starts_with("shard-") && !std::ranges::binary_search(own, name)) {
+    if (name.starts_with("shard-") && !BelongsToShards(own, name)) {
       throw Occupied(folder(), name);
     }
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/protocol/roots.h"
+#include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/s3/location.h"
 
@@ -74,6 +75,9 @@ void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
     }
     *file.mutable_source() = *source;
     file.mutable_source()->set_path(path == file.path() ? "" : path);
+    if (source->has_index()) {
+      file.mutable_source()->mutable_index()->set_path(MegatronIndexPath(path));
+    }
   }
 }
 

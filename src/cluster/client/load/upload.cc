@@ -39,6 +39,7 @@ uint64_t HashOfPlaces(const Inputs& inputs) {
   for (const pb::InputFile& file : inputs.files) {
     const std::string path = std::filesystem::path(file.path()).lexically_normal();
     places += fmt::format("{}:{}:{}\n", path.size(), path, file.version());
+    if (file.has_index()) places += file.index().version() + '\n';
   }
   return LoadAs<uint64_t>(Sha256(places).data()) | 1;
 }

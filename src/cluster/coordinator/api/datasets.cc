@@ -11,6 +11,7 @@
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/protocol/ids.h"
+#include "records/format/tokens.h"
 
 namespace eshuf {
 namespace {
@@ -35,6 +36,9 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
                  {"bytes", contents.bytes()},
                  {"files", contents.files()},
                  {"in_place", contents.in_place()}});
+    if (const uint64_t token_bytes = TokenBytesOf(contents.format()); token_bytes > 0) {
+      json["tokens"] = contents.bytes() / token_bytes;
+    }
   } else {
     const uint64_t arrived = co_await datasets.CountParts(OwnerId(dataset.id()));
     json["parts_arrived"] = arrived;

@@ -17,7 +17,9 @@ std::vector<std::string> FilesInPlace(const PackedDataset& document) {
   for (const pb::Block& block : document.items()) {
     for (const pb::Extent& extent : block.in_place().extents()) {
       const std::string& path = extent.file().path();
-      if (paths.empty() || paths.back() != path) paths.push_back(path);
+      if (!paths.empty() && paths.back() == path) continue;
+      if (extent.file().has_index()) paths.push_back(extent.file().index().path());
+      paths.push_back(path);
     }
   }
   return paths;

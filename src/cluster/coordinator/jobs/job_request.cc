@@ -14,6 +14,7 @@
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
 #include "cluster/protocol/ids.h"
+#include "records/format/tokens.h"
 #include "records/input/holdout.h"
 #include "records/input/input.h"
 #include "records/order/job_key.h"
@@ -160,6 +161,8 @@ Task<> FindWhole(Datasets& datasets, const Principal& caller, const std::string&
 
 JobRequest Completed(Draft draft) {
   const pb::Format format = CommonFormat(draft.inputs);
+  draft.job.set_token_bytes(TokenBytesOf(format));
+  CountSizeInBytes(draft.mix, draft.job.token_bytes());
   if (draft.mix.holdout_by == "content") RequireContentOnly(format);
   for (size_t index = 0; const StoredDataset& dataset : draft.inputs) {
     draft.sources[index++].whole =

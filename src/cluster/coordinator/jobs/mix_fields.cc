@@ -44,17 +44,19 @@ std::vector<std::string> DecimalsField(const Json& body, const char* name) {
 MixRequest ReadMixFields(const Json& body) {
   const Json size = body.value("size", Json());
   const Json by = body.value("holdout_by", Json());
-  return {.repeats = DecimalsField(body, "repeat"),
-          .weights = DecimalsField(body, "weights"),
-          .size_bytes = size.is_string() ? ParseEpochSize(size.get<std::string>())
-                                         : NumberField(body, "size", 0, UINT64_MAX),
-          .records = NumberField(body, "records", 0, UINT64_MAX),
-          .holdout = DecimalField(body, "holdout"),
-          .holdout_by =
-              by.is_null() ? std::nullopt : std::optional<std::string>(by.is_string() ? by : ""),
-          .only_holdout = FlagField(body, "only_holdout").value_or(false),
-          .repeat_max = DecimalField(body, "max_repeat"),
-          .consumed = DecimalsField(body, "consumed")};
+  MixRequest request{
+      .repeats = DecimalsField(body, "repeat"),
+      .weights = DecimalsField(body, "weights"),
+      .size_bytes = size.is_string() ? std::nullopt : NumberField(body, "size", 0, UINT64_MAX),
+      .records = NumberField(body, "records", 0, UINT64_MAX),
+      .holdout = DecimalField(body, "holdout"),
+      .holdout_by =
+          by.is_null() ? std::nullopt : std::optional<std::string>(by.is_string() ? by : ""),
+      .only_holdout = FlagField(body, "only_holdout").value_or(false),
+      .repeat_max = DecimalField(body, "max_repeat"),
+      .consumed = DecimalsField(body, "consumed")};
+  if (size.is_string()) ParseEpochSize(size.get<std::string>(), request);
+  return request;
 }
 
 Json DescribeSources(const pb::JobRecord& job) {
@@ -63,7 +65,7 @@ Json DescribeSources(const pb::JobRecord& job) {
   for (const pb::JobRecord::Input& input : job.datasets()) {
     sources.push_back({input.name(), input.amount()});
   }
-  Json json = ReportSources(job.mix(), job.epoch(), sources);
+  Json json = ReportSources(job.mix(), job.epoch(), sources, job.token_bytes());
   json["estimated"] = job.state() != pb::JobRecord::COMMITTED && DrawsAny(job.mix());
   return json;
 }

@@ -7,6 +7,7 @@
 
 #include "cluster/protocol/roots.h"
 #include "records/input/input.h"
+#include "records/input/megatron_files.h"
 #include "records/s3/location.h"
 #include "records/s3/settings.h"
 
@@ -36,14 +37,15 @@ void Reading(const std::function<void()>& read) {
 }
 
 void AdmitFiles(const pb::SignedRoots& roots, pb::InputUnit& unit) {
-  std::vector<std::string> paths;
-  for (const pb::Extent& extent : unit.extents()) paths.push_back(extent.file().path());
+  const std::vector<pb::InputFile*> files = FilesAndIndexes(unit);
+  std::vector<std::string> paths(files.size());
+  std::ranges::transform(files, paths.begin(), &pb::InputFile::path);
   if (!roots.anywhere()) {
     Confine(roots.team(), std::vector(roots.roots().begin(), roots.roots().end()), paths);
   }
-  for (auto resolved = paths.begin(); pb::Extent & extent : *unit.mutable_extents()) {
-    const std::string given = std::exchange(*extent.mutable_file()->mutable_path(), *resolved++);
-    extent.mutable_file()->set_given_path(given == extent.file().path() ? "" : given);
+  for (auto resolved = paths.begin(); pb::InputFile* const file : files) {
+    const std::string given = std::exchange(*file->mutable_path(), *resolved++);
+    file->set_given_path(given == file->path() ? "" : given);
     if (IsS3Url(given) && !ReadS3Settings().signs()) {
       throw Error(ErrorKind::kDenied, "{}: they have no AWS credentials", given);
     }

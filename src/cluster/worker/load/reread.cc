@@ -82,6 +82,7 @@ class UnitReread {
 };
 
 void RequireAsListed(const pb::InputFile& listed, const pb::InputFile& admitted) {
+  if (listed.has_index()) RequireAsListed(listed.index(), admitted.index());
   const std::optional<pb::InputFile> now = StorageFor(admitted.path()).Stat(admitted.path());
   if (!now) throw Error(ErrorKind::kInvalid, "{}: no such file", listed.path());
   if (now->size() == listed.size() && now->version() == listed.version()) return;

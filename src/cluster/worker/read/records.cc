@@ -6,8 +6,10 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/protocol/coding.h"
 #include "cluster/reader/numbers.h"
 #include "cluster/reader/strided.h"
+#include "cluster/reader/strided_tokens.h"
 #include "cluster/worker/read/body.h"
 
 namespace eshuf {
@@ -15,6 +17,7 @@ namespace {
 
 constexpr size_t kSegmentsKnownMax = 256;
 constexpr size_t kStretchesMax = 32;
+constexpr uint64_t kTokensMax = uint64_t{1} << 60;  // Beyond any epoch.
 constexpr uint64_t kStrideMax = uint64_t{1} << 62;
 
 // A piece is sent only when it is whole, other readers wait for its buffer, and Python leaves a
@@ -32,26 +35,25 @@ size_t NextRecordBytes(size_t bytes, int borrowings, Duration took) {
   return borrowings < kBorrowingsFew ? std::min(bytes + (bytes / 4), kMiB) : bytes;
 }
 
-class RecordsBody : public Body {
+// Of StridedRecords or StridedTokens.
+template <typename Strided>
+class StridedBody : public Body {
  public:
-  RecordsBody(EpochAccess& epochs, JobId job, std::vector<Stretch> stretches)
-      : epochs_(&epochs),
-        worker_(&epochs.worker()),
-        job_(job),
-        records_(worker_->blobs, std::move(stretches)) {}
+  StridedBody(EpochAccess& epochs, JobId job, Strided strided)
+      : epochs_(&epochs), worker_(&epochs.worker()), job_(job), records_(std::move(strided)) {}
 
   [[nodiscard]] size_t buffer_bytes() const override {
-    return StridedRecords::kCacheBytes +
-           std::clamp(worker_->readers.capacity() / 16, 240 * kKiB, kMiB);
+    constexpr size_t kLeast = StridedTokens::kMemoryBytesMin - StridedRecords::kCacheBytes;
+    return StridedRecords::kCacheBytes + std::clamp(worker_->readers.capacity() / 16, kLeast, kMiB);
   }
 
   // It also fetches the codebook, while a failure can still be told.
-  Task<StridedRecords::Totals> Measure() {
+  Task<StridedTotals> Measure() {
     if (const auto codebook = co_await CodebookIfNeeded(); codebook && codebook->LacksAny()) {
       next_piece_.record_bytes_max = kRecordBytesMin;
     }
     const MemoryPool::Grant grant = co_await worker_->readers.Take(StridedRecords::kCacheBytes);
-    StridedRecords::Totals totals;
+    StridedTotals totals;
     co_await worker_->host.Offload([&] { totals = records_.Measure(grant.bytes()); });
     co_return totals;
   }
@@ -59,7 +61,7 @@ class RecordsBody : public Body {
   Task<std::string_view> Fill(uint64_t offset, uint64_t /*wanted_bytes*/,
                               std::span<char> buffer) override {
     if (offset == next_piece_.offset) piece_ = next_piece_;
-    StridedRecords::Cursor cursor;
+    typename Strided::Cursor cursor;
     std::string_view bytes;
     Decoding decoding(co_await CodebookIfNeeded());
     const Instant began = worker_->host.Now();
@@ -73,7 +75,7 @@ class RecordsBody : public Body {
       if (!decoding.NeedsAnotherPass()) break;
       co_await decoding.Borrow();
     }
-    if (cursor.part != StridedRecords::Cursor::kSizes) {
+    if (cursor.decodes()) {
       bytes_max = NextRecordBytes(bytes_max, borrowings, worker_->host.Now() - began);
     }
     next_piece_ = {
@@ -84,7 +86,7 @@ class RecordsBody : public Body {
  private:
   struct Piece {
     uint64_t offset = 0;
-    StridedRecords::Cursor cursor;
+    typename Strided::Cursor cursor;
     size_t record_bytes_max = kMiB;
   };
 
@@ -96,7 +98,7 @@ class RecordsBody : public Body {
   EpochAccess* epochs_;
   WorkerContext* worker_;
   JobId job_;
-  StridedRecords records_;
+  Strided records_;
   Piece piece_;
   Piece next_piece_;
 };
@@ -121,6 +123,13 @@ std::vector<StridedPositions> ParsePositions(const HttpRequest& request) {
   return all;
 }
 
+// The segment's first position and the one after its last: of tokens, unless `token_bytes` is 0.
+std::pair<uint64_t, uint64_t> BoundsOf(const PlacedSegment& placed, uint64_t token_bytes) {
+  if (token_bytes == 0) return {placed.first_position, placed.end_position()};
+  const uint64_t end_byte = placed.first_byte + DecodedBytesOf(placed.segment);
+  return {DivideUp(placed.first_byte, token_bytes), end_byte / token_bytes};
+}
+
 }  // namespace
 
 RecordService::RecordService(EpochAccess& epochs)
@@ -132,47 +141,76 @@ Task<pb::Empty> RecordService::ConfirmCommitted(JobId job) {
   return epochs_->Ask<pb::Empty>(request);
 }
 
-RecordService::Segment RecordService::Known(JobId job, uint64_t position) const {
-  const auto next = known_.upper_bound({job, position});
-  const bool found =
-      next != known_.end() && next->first.first == job && next->second->first_position <= position;
-  return found ? next->second : nullptr;
+RecordService::Segment RecordService::Known(JobId job, uint64_t token_bytes,
+                                            uint64_t position) const {
+  for (auto [known, last] = known_.equal_range(job); known != last; ++known) {
+    const auto [begin, end] = BoundsOf(*known->second, token_bytes);
+    if (begin <= position && position < end) return known->second;
+  }
+  return nullptr;
 }
 
-Task<RecordService::Segment> RecordService::SegmentAt(JobId job, uint64_t position) {
-  if (const Segment placed = Known(job, position)) co_return placed;
+Task<RecordService::Segment> RecordService::SegmentAt(JobId job, uint64_t token_bytes,
+                                                      uint64_t position) {
+  if (const Segment placed = Known(job, token_bytes, position)) co_return placed;
   const Semaphore::Permit turn = co_await locating_.Acquire();
-  if (const Segment placed = Known(job, position)) co_return placed;
-  const auto placed =
-      std::make_shared<PlacedSegment>(co_await epochs_->Reader(job).AtPosition(position));
+  if (const Segment placed = Known(job, token_bytes, position)) co_return placed;
+  EpochReader reader = epochs_->Reader(job);
+  Task<PlacedSegment> finding = token_bytes == 0
+                                    ? reader.AtPosition(position)
+                                    : reader.AtByte(std::min(position, kTokensMax) * token_bytes);
+  const auto placed = std::make_shared<PlacedSegment>(co_await std::move(finding));
   if (known_.size() == kSegmentsKnownMax) known_.clear();
-  co_return known_[{job, placed->end_position()}] = placed;
+  co_return known_.emplace(job, placed)->second;
 }
 
-// A refusal forgets what was known, since the epoch may have been stored anew.
-Task<> RecordService::Send(JobId job, const HttpRequest& request, HttpReply& reply) {
+// A refusal, here or for want of a copy, forgets what was known, since the epoch may have been
+// stored anew.
+Task<std::vector<Stretch>> RecordService::Locate(JobId job, uint64_t token_bytes,
+                                                 const HttpRequest& request) {
   co_await committed_.Get(job);
   std::vector<Stretch> stretches;
   for (const StridedPositions& positions : ParsePositions(request)) {
-    stretches.push_back({co_await SegmentAt(job, positions.begin), positions});
-    const uint64_t end = stretches.back().placed->end_position();
+    stretches.push_back({co_await SegmentAt(job, token_bytes, positions.begin), positions});
+    const uint64_t end = BoundsOf(*stretches.back().placed, token_bytes).second;
     if (positions.end <= end) continue;
     known_.clear();
     throw Error(ErrorKind::kInvalid, "the segment that holds {} ends at {}", positions.begin, end);
   }
-  RecordsBody body(*epochs_, job, std::move(stretches));
-  Result<StridedRecords::Totals> totals = co_await Try(body.Measure());
+  co_return stretches;
+}
+
+template <typename Strided>
+Task<> RecordService::Answer(JobId job, Strided strided, std::string count_header,
+                             const HttpRequest& request, HttpReply& reply) {
+  StridedBody<Strided> body(*epochs_, job, std::move(strided));
+  Result<StridedTotals> totals = co_await Try(body.Measure());
   if (!totals.ok()) {
     known_.clear();
     throw Error(ErrorKind::kUnavailable, "this worker has no good copy: {}", totals.error().what());
   }
   const HttpHeaders headers{{"content-type", "application/octet-stream"},
-                            {"eshuf-records", std::to_string(totals.value().records)}};
+                            {count_header, std::to_string(totals.value().count)}};
   co_await reply.SendHead(200, headers, totals.value().body_bytes);
   if (request.method == "HEAD") co_return;
   Patience patience(epochs_->worker().host, kReadPatienceDefault);
   co_await SendBody(epochs_->worker(), reply.stream(), body, 0, totals.value().body_bytes,
                     patience);
+}
+
+Task<> RecordService::Send(JobId job, uint64_t token_bytes, const HttpRequest& request,
+                           HttpReply& reply) {
+  BlobStore& blobs = epochs_->worker().blobs;
+  const Selection selection =
+      request.query.contains("numbers") ? Selection::kNumbers : Selection::kContents;
+  std::vector<Stretch> stretches = co_await Locate(job, token_bytes, request);
+  Task<> answering =
+      token_bytes == 0
+          ? Answer(job, StridedRecords(blobs, std::move(stretches), selection), "eshuf-records",
+                   request, reply)
+          : Answer(job, StridedTokens(blobs, std::move(stretches), selection, token_bytes),
+                   "eshuf-tokens", request, reply);
+  co_await std::move(answering);
 }
 
 }  // namespace eshuf

@@ -1,15 +1,17 @@
-// Records by position over HTTP, from this worker's own copies of segments. See
+// Records or tokens by position over HTTP, from this worker's own copies of segments. See
 // docs/internals/readers.md.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <utility>
+#include <string>
+#include <vector>
 
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/fresh_answers.h"
 #include "cluster/reader/reader.h"
+#include "cluster/reader/strided.h"
 #include "cluster/worker/read/service.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -22,20 +24,26 @@ class RecordService {
  public:
   explicit RecordService(EpochAccess& epochs);
 
-  // The job's ticket must have been checked.
-  Task<> Send(JobId job, const HttpRequest& request, HttpReply& reply);
+  // The job's ticket must have been checked. Positions count tokens unless `token_bytes` is 0.
+  Task<> Send(JobId job, uint64_t token_bytes, const HttpRequest& request, HttpReply& reply);
 
  private:
   using Segment = std::shared_ptr<const PlacedSegment>;
 
+  Task<std::vector<Stretch>> Locate(JobId job, uint64_t token_bytes, const HttpRequest& request);
+  Task<Segment> SegmentAt(JobId job, uint64_t token_bytes, uint64_t position);
+  [[nodiscard]] Segment Known(JobId job, uint64_t token_bytes,
+                              uint64_t position) const;  // Or null.
+
   Task<pb::Empty> ConfirmCommitted(JobId job);
-  Task<Segment> SegmentAt(JobId job, uint64_t position);
-  [[nodiscard]] Segment Known(JobId job, uint64_t position) const;  // Null if it is not.
+  template <typename Strided>
+  Task<> Answer(JobId job, Strided strided, std::string count_header, const HttpRequest& request,
+                HttpReply& reply);
 
   EpochAccess* epochs_;
   FreshAnswers<pb::Empty> committed_;
   Semaphore locating_{1};
-  std::map<std::pair<JobId, uint64_t>, Segment> known_;  // By job and end position.
+  std::multimap<JobId, Segment> known_;
 };
 
 }  // namespace eshuf

@@ -84,10 +84,7 @@ class ReadService {
     if (!place) {
       throw Error(ErrorKind::kUnavailable, "this team has too many reads open at this worker");
     }
-    co_await RaceGently(worker_->host,
-                        name == "records"
-                            ? records_.Send(JobId(bearer.job()), request, reply)
-                            : SendShard(*epochs_, JobId(bearer.job()), name, request, reply),
+    co_await RaceGently(worker_->host, Send(JobId(bearer.job()), name, request, reply),
                         bearers_.AwaitDenial(bearer));
   }
 
@@ -120,6 +117,16 @@ class ReadService {
   }
 
  private:
+  Task<> Send(JobId job, const std::string& name, const HttpRequest& request, HttpReply& reply) {
+    if (name == "records") return records_.Send(job, 0, request, reply);
+    for (const uint64_t token_bytes : {1, 2, 4, 8}) {
+      if (name == TokensName(token_bytes)) {
+        return records_.Send(job, token_bytes, request, reply);
+      }
+    }
+    return SendShard(*epochs_, job, name, request, reply);
+  }
+
   EpochAccess* epochs_;
   WorkerContext* worker_;
   RecordService records_;

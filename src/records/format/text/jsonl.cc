@@ -221,7 +221,7 @@ class JsonlCutter final : public SiftingCutter {
 class JsonlFormat final : public RecordFormat {
  public:
   [[nodiscard]] bool is_text() const override { return true; }
-  [[nodiscard]] bool splits_at_newlines() const override { return true; }
+  [[nodiscard]] std::string_view terminator() const override { return "\n"; }
   [[nodiscard]] std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const override {
     return std::make_unique<JsonlCutter>(file);
   }

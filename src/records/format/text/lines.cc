@@ -131,7 +131,7 @@ class LinesCutter final : public Cutter {
 class LinesFormat final : public RecordFormat {
  public:
   [[nodiscard]] bool is_text() const override { return true; }
-  [[nodiscard]] bool splits_at_newlines() const override { return true; }
+  [[nodiscard]] std::string_view terminator() const override { return "\n"; }
   [[nodiscard]] std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const override {
     return std::make_unique<LinesCutter>(file);
   }

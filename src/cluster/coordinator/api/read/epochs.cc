@@ -23,6 +23,12 @@ std::shared_ptr<const pb::Epoch> WithCountsOnly(const PackedEpoch& epoch) {
 
 }  // namespace
 
+uint64_t RequireTokenBytes(const CommittedEpoch& epoch) {
+  if (epoch.job.token_bytes() > 0) return epoch.job.token_bytes();
+  throw Error(ErrorKind::kInvalid, "an epoch of the format {} has no documents of tokens",
+              epoch.layout->epoch().format().name());
+}
+
 EpochOutline::EpochOutline(const PackedEpoch& epoch) : layout(WithCountsOnly(epoch)) {
   for (const pb::Segment& segment : epoch.items()) {
     holders.insert(segment.blob().holders().begin(), segment.blob().holders().end());

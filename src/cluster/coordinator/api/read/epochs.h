@@ -40,6 +40,9 @@ struct CommittedEpoch {
   const EpochLayout* layout;  // The outline's.
 };
 
+// Throws kInvalid unless its records are documents of tokens.
+uint64_t RequireTokenBytes(const CommittedEpoch& epoch);
+
 // Calls throw kUnavailable while the epoch's document cannot be had.
 class CommittedEpochs {
  public:

@@ -178,8 +178,17 @@ Task<HttpResponse> GetTicket(ReadContext& reads, const ApiCall& call) {
 Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
   const CommittedEpoch epoch = co_await reads.epochs.Find(call);
   const SegmentIndex& index = epoch.layout->segments();
+  // If it is not 0, the listing counts tokens in the place of records.
+  const uint64_t token_bytes = call.request.query.contains("token") ? RequireTokenBytes(epoch) : 0;
+  const auto start_of = [&](int segment) {
+    return token_bytes > 0 ? index.first_byte(segment) / token_bytes
+                           : index.first_position(segment);
+  };
+  const uint64_t wanted = std::min(
+      start_of(index.size()), QueryNumber(call.request, token_bytes > 0 ? "token" : "position", 0));
   const int first =
-      index.AtPosition(QueryNumber(call.request, "position", 0)).value_or(index.size());
+      (token_bytes > 0 ? index.AtByte(wanted * token_bytes) : index.AtPosition(wanted))
+          .value_or(index.size());
   const uint64_t limit = std::clamp<uint64_t>(
       QueryNumber(call.request, "limit", kSegmentsListedDefault), 1, kSegmentsListedMax);
   if (first < index.size() && QueryNumber(call.request, "failed", 0) != 0) {
@@ -191,13 +200,14 @@ Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
   for (int i = first; i < index.size() && segments.size() < limit; ++i) {
     const pb::Segment segment = epoch.document->item(i);
     if (segment.digest().records() == 0) continue;
-    segments.push_back({{"begin", index.first_position(i)},
-                        {"end", index.first_position(i + 1)},
+    segments.push_back({{"begin", start_of(i)},
+                        {"end", start_of(i + 1)},
                         {"bytes", DecodedBytesOf(segment)},
                         {"holders", LiveUrls(reads.coordinator.fleet.roster, segment.blob())}});
   }
+  const std::string name = token_bytes > 0 ? TokensName(token_bytes) : "records";
   co_return JsonResponse({{"records", epoch.layout->records()},
-                          {"path", Sign(reads, call, epoch, kHourSeconds) + "/records"},
+                          {"path", Sign(reads, call, epoch, kHourSeconds) + "/" + name},
                           {"segments", std::move(segments)}});
 }
 

@@ -1,70 +1,172 @@
-// Where a record of an epoch came from.
+// Where the records of an epoch came from.
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "cluster/coordinator/api/read/services.h"
+#include "cluster/reader/numbers.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
 
 namespace eshuf {
 namespace {
 
-// Names the dataset and the file that hold an input record.
-void AddOrigin(const pb::JobRecord& job,
-               const std::vector<std::shared_ptr<const PackedDataset>>& datasets, uint64_t record,
-               nlohmann::json& answer) {
-  for (size_t i = 0; i < datasets.size(); ++i) {
-    for (const pb::DatasetFile& file : datasets[i]->rest().files()) {
-      if (record < file.records()) {
-        answer["dataset"] = job.datasets(static_cast<int>(i)).name();
-        answer["file"] = file.path();
-        answer["record_in_file"] = record;
-        return;
+constexpr uint64_t kOriginsPerAnswerMax = 16'384;
+
+using Json = nlohmann::json;
+using DatasetDocuments = std::vector<std::shared_ptr<const PackedDataset>>;
+
+struct PlacedRow : RecordRow {
+  uint64_t position;
+  uint64_t byte;  // Among the epoch's record bytes.
+};
+
+// Names records by their numbers. It takes long for many files, so it runs through Host::Offload.
+class Origins {
+ public:
+  Origins(const CommittedEpoch& epoch, const DatasetDocuments& datasets)
+      : job_(&epoch.job), layout_(epoch.layout), first_numbers_(FirstNumbers(job_->mix())) {
+    uint64_t records = 0;
+    for (int dataset = 0; const auto& document : datasets) {
+      dataset_firsts_.push_back(records);
+      for (const pb::DatasetFile& file : document->rest().files()) {
+        files_.push_back({.end = records += file.records(), .dataset = dataset, .file = &file});
       }
-      record -= file.records();
+      ++dataset;
     }
   }
-  throw Error(ErrorKind::kCorrupt, "the datasets' files have fewer records than the epoch");
+
+  [[nodiscard]] Json Of(const PlacedRow& row) const {
+    const uint64_t shard = ShardAt(layout_->records(), row.position, layout_->shards());
+    Json origin{{"position", row.position},
+                {"bytes", row.size},
+                {"shard", ShardName(layout_->epoch().format(), shard)},
+                {"record_in_shard", row.position - layout_->ShardPosition(shard)}};
+    uint64_t record = row.number;  // In the datasets, end to end.
+    if (job_->has_mix()) {
+      const Appearance appearance = AppearanceOf(job_->mix(), first_numbers_, row.number);
+      origin.update({{"number", row.number}, {"appearance", appearance.earlier}});
+      record = dataset_firsts_.at(appearance.source) + appearance.index;
+    }
+    const auto found = std::ranges::upper_bound(files_, record, {}, &File::end);
+    if (found == files_.end()) {
+      throw Error(ErrorKind::kCorrupt, "the datasets' files have fewer records than the epoch");
+    }
+    origin.update({{"record", record},
+                   {"dataset", job_->datasets(found->dataset).name()},
+                   {"file", found->file->path()},
+                   {"record_in_file", record - (found->end - found->file->records())}});
+    if (const uint64_t token_bytes = job_->token_bytes(); token_bytes > 0) {
+      origin.update({{"first_token", row.byte / token_bytes}, {"tokens", row.size / token_bytes}});
+    }
+    return origin;
+  }
+
+ private:
+  struct File {
+    uint64_t end;  // The number after that of its last record.
+    int dataset;
+    const pb::DatasetFile* file;
+  };
+
+  const pb::JobRecord* job_;
+  const EpochLayout* layout_;
+  std::vector<uint64_t> first_numbers_;
+  std::vector<uint64_t> dataset_firsts_;
+  std::vector<File> files_;
+};
+
+// The position of the record that holds one of the epoch's bytes.
+Task<uint64_t> PositionAt(EpochReader& reader, uint64_t byte) {
+  PlacedSegment placed = co_await reader.AtByte(byte);
+  uint64_t position = placed.first_position;
+  for (uint64_t end = placed.end_position(); end - position > 1;) {
+    const uint64_t middle = position + ((end - position) / 2);
+    const SegmentSlice slice = co_await reader.ReadRows(placed, middle, 1);
+    (placed.first_byte + slice.offset <= byte ? position : end) = middle;
+  }
+  co_return position;
 }
 
-// The number that the record has in the datasets, end to end.
-uint64_t InputNumberOf(const pb::JobRecord& job, uint64_t number, nlohmann::json& answer) {
-  if (!job.has_mix()) return number;
-  const Appearance appearance = AppearanceOf(job.mix(), FirstNumbers(job.mix()), number);
-  answer.update({{"number", number}, {"appearance", appearance.earlier}});
-  uint64_t first = 0;
-  for (int source = 0; source < appearance.source; ++source) {
-    first += job.mix().sources(source).records();
+// JSON objects with commas between them, since a tree of them would take far more memory.
+Task<std::string> OriginsOf(ReadContext& reads, const CommittedEpoch& epoch, EpochReader& reader,
+                            uint64_t begin, uint64_t end) {
+  std::vector<PlacedRow> rows;
+  for (uint64_t position = begin; position < end;) {
+    PlacedSegment placed = co_await reader.AtPosition(position);
+    const SegmentSlice slice =
+        co_await reader.ReadRows(placed, position, std::min(end, placed.end_position()) - position);
+    for (uint64_t byte = placed.first_byte + slice.offset; const RecordRow& row : slice.rows) {
+      rows.push_back({row, position++, std::exchange(byte, byte + row.size)});
+    }
   }
-  return first + appearance.index;
+  const DatasetDocuments datasets = co_await reads.epochs.Datasets(epoch.job);
+  std::string text;
+  co_await reads.coordinator.host.Offload([&] {
+    const Origins origins(epoch, datasets);
+    for (const PlacedRow& row : rows) {
+      if (!text.empty()) text += ',';
+      text += origins.Of(row).dump(-1, ' ', false, Json::error_handler_t::replace);
+    }
+  });
+  co_return text;
+}
+
+HttpResponse AnswerWith(std::string json) {
+  return {.headers = {{"content-type", "application/json"}}, .body = std::move(json) + '\n'};
 }
 
 Task<HttpResponse> GetOrigin(ReadContext& reads, const SegmentLocator& locator,
                              const ApiCall& call) {
   const CommittedEpoch epoch = co_await reads.epochs.Find(call);
-  const EpochLayout& layout = *epoch.layout;
-  const uint64_t position = ParseWholeNumber(call.arguments[1]).value_or(layout.records());
-  if (position >= layout.records()) {
+  const uint64_t records = epoch.layout->records();
+  const uint64_t position = ParseWholeNumber(call.arguments[1]).value_or(records);
+  if (position >= records) {
     throw Error(ErrorKind::kInvalid, "positions count from 0, and this epoch has {} records",
-                layout.records());
+                records);
   }
   EpochReader reader(reads.coordinator.fleet.rpc, locator, {.job = JobId(epoch.job.id())});
-  PlacedSegment placed = co_await reader.AtPosition(position);
-  const RecordRow row = (co_await reader.ReadRows(placed, position, 1)).rows.front();
-  const uint64_t shard = ShardAt(layout.records(), position, layout.shards());
+  co_return AnswerWith(co_await OriginsOf(reads, epoch, reader, position, position + 1));
+}
 
-  nlohmann::json answer{{"position", position},
-                        {"bytes", row.size},
-                        {"shard", ShardName(layout.epoch().format(), shard)},
-                        {"record_in_shard", position - layout.ShardPosition(shard)}};
-  const uint64_t record = InputNumberOf(epoch.job, row.number, answer);
-  answer["record"] = record;
-  AddOrigin(epoch.job, co_await reads.epochs.Datasets(epoch.job), record, answer);
-  co_return JsonResponse(answer);
+// The bytes of one of the sequences that the request counts, or 0 if it counts positions.
+uint64_t SequenceBytes(const HttpRequest& request, const CommittedEpoch& epoch) {
+  if (!request.query.contains("sequence_length")) return 0;
+  const uint64_t length = QueryNumber(request, "sequence_length", 0);
+  if (length == 0 || length > UINT32_MAX) {
+    throw Error(ErrorKind::kInvalid, "a sequence has from 1 to {} tokens", UINT32_MAX);
+  }
+  return length * RequireTokenBytes(epoch);
+}
+
+Task<HttpResponse> GetOrigins(ReadContext& reads, const SegmentLocator& locator,
+                              const ApiCall& call) {
+  const CommittedEpoch epoch = co_await reads.epochs.Find(call);
+  const uint64_t bytes = epoch.layout->record_bytes();
+  const uint64_t step = SequenceBytes(call.request, epoch);
+  const uint64_t count = step > 0 ? DivideUp(bytes, step) : epoch.layout->records();
+  uint64_t begin = QueryNumber(call.request, "begin", 0);
+  uint64_t end = QueryNumber(call.request, "end", count);
+  if (begin > end || end > count) {
+    throw Error(ErrorKind::kInvalid, "{} to {} is no range in this epoch, which has {} {}", begin,
+                end, count, step > 0 ? "sequences, the last of them perhaps short" : "records");
+  }
+  EpochReader reader(reads.coordinator.fleet.rpc, locator, {.job = JobId(epoch.job.id())});
+  if (step > 0 && begin < end) {
+    begin = co_await PositionAt(reader, begin * step);
+    end = 1 + co_await PositionAt(reader, std::min(end * step, bytes) - 1);
+  }
+  begin = std::clamp(QueryNumber(call.request, "from", 0), begin, end);
+  const uint64_t next = std::min(end, begin + kOriginsPerAnswerMax);
+  const std::string origins = co_await OriginsOf(reads, epoch, reader, begin, next);
+  const std::string more = next < end ? fmt::format(R"("next":{},)", next) : "";
+  co_return AnswerWith(fmt::format(R"({{{}"records":[{}]}})", more, origins));
 }
 
 }  // namespace
 
 void AddOriginRoutes(ReadContext& reads, const SegmentLocator& locator) {
+  AddReaderRoute(reads, "positions", std::bind_front(GetOrigins, std::ref(reads), locator));
   AddReaderRoute(reads, "positions/{}", std::bind_front(GetOrigin, std::ref(reads), locator));
 }
 

@@ -1,0 +1,115 @@
+"""Trains a tiny language model on the packed sequences of a job. See docs/pretraining.md.
+
+It resumes from its checkpoint on any number of ranks. Given another job, it keeps the weights and
+begins that job.
+"""
+
+import argparse
+import os
+import signal
+import zlib
+from pathlib import Path
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
+from train import save
+
+import eshuf
+from eshuf.sequences import TokenBatch
+from eshuf.torch import EpochDataset, EpochLoader
+
+VOCABULARY = 257
+LENGTH = 128
+GLOBAL_BATCH_SIZE = 24
+CHECKPOINT_STEPS = 20
+
+
+class Model(torch.nn.Module):
+    """It predicts the next token from this one and its place in its document."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.tokens = torch.nn.Embedding(VOCABULARY, 32)
+        self.positions = torch.nn.Embedding(LENGTH, 32)
+        self.head = torch.nn.Linear(32, VOCABULARY)
+
+    def forward(self, inputs: torch.Tensor, positions: torch.Tensor) -> Any:  # noqa: ANN401
+        return self.head(torch.tanh(self.tokens(inputs) + self.positions(positions)))
+
+
+def losses_of(model: torch.nn.Module, batch: TokenBatch) -> torch.Tensor:
+    logits = model(torch.from_numpy(batch.inputs), torch.from_numpy(batch.position_ids()))
+    labels = torch.from_numpy(batch.labels)
+    return torch.nn.functional.cross_entropy(logits.transpose(1, 2), labels, reduction="none")
+
+
+def add_to_checksum(checksum: int, batch: TokenBatch) -> int:
+    """Of the steps' tokens in order, however ranks have shared them."""
+    rows = zip(batch.numbers.tolist(), batch.inputs, strict=True)
+    total = torch.tensor(sum(zlib.crc32(row.tobytes(), number) for number, row in rows))
+    dist.all_reduce(total)
+    return zlib.crc32(b"%d" % int(total), checksum)
+
+
+def pretrain(args: argparse.Namespace) -> None:
+    torch.manual_seed(0)
+    client, model = eshuf.Client(), Model()
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.02)
+    sequences = client.job(args.job).wait().sequences(LENGTH)
+    loader = EpochLoader(EpochDataset(sequences, GLOBAL_BATCH_SIZE, tail="drop"))
+    step = checksum = 0
+    if args.checkpoint.exists():
+        saved = torch.load(args.checkpoint)
+        model.load_state_dict(saved["model"])
+        optimizer.load_state_dict(saved["optimizer"])
+        step, checksum = saved["step"], saved["checksum"]
+        if saved["job"] == args.job:
+            loader.load_state_dict(saved["data"])
+    replicated, first = DistributedDataParallel(model), dist.get_rank() == 0
+    if first:
+        print(f"{dist.get_world_size()} ranks start after step {step}", flush=True)
+
+    def checkpoint() -> None:
+        place = {"job": args.job, "data": loader.state_dict(), "step": step, "checksum": checksum}
+        weights = {"model": model.state_dict(), "optimizer": optimizer.state_dict()}
+        save(place | weights, args.checkpoint)
+
+    for batch in loader:
+        optimizer.zero_grad()
+        torch.autograd.backward(losses_of(replicated, batch).mean())
+        optimizer.step()
+        step, checksum = step + 1, add_to_checksum(checksum, batch)
+        if step == args.kill_at_step:
+            os.kill(os.getpid(), signal.SIGKILL)
+        if first and step % CHECKPOINT_STEPS == 0:
+            checkpoint()
+
+    if first:
+        checkpoint()
+        held_out = client.job(args.validation).wait().sequences(LENGTH).with_sources()
+        [(batch, sources)] = eshuf.Batches(
+            held_out, len(held_out), tail="drop", rank=0, ranks=1
+        ).read()
+        with torch.no_grad():
+            losses = losses_of(model, batch)
+        print(f"step {step}: tokens {checksum:08x}, validation loss {losses.mean():.3f}")
+        for number, name in enumerate(held_out.names):
+            print(f"  of {name}: {losses[sources == number].mean():.3f}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("checkpoint", type=Path)
+    parser.add_argument("job")
+    parser.add_argument("validation", help="the job of the validation set")
+    parser.add_argument("--kill-at-step", type=int, help="send this process SIGKILL there")
+    args = parser.parse_args()
+    dist.init_process_group("gloo")
+    pretrain(args)
+    dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,74 @@
+"""What `Batches` divides among ranks: an epoch, or another way to look at one."""
+
+from abc import abstractmethod
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, Protocol, TypeAlias
+
+from eshuf.agreement import Claim
+from eshuf.match import Match
+from eshuf.runs import Runs
+
+# A list of `bytes`, but for Parquet a `pyarrow.Table`, and for sequences a `TokenBatch`.
+Batch: TypeAlias = Any
+
+
+class Samples(Protocol):
+    """`Epoch` describes these members."""
+
+    @property
+    def number(self) -> int: ...
+    @property
+    def digest(self) -> str: ...
+    @property
+    def order(self) -> str: ...
+    @property
+    def match(self) -> Match | None: ...
+    @property
+    def is_own_match(self) -> bool: ...
+    def take_match_of(self, state: Mapping[str, Any]) -> None: ...
+    def claim(self, readers: object) -> Claim: ...
+    def __len__(self) -> int: ...
+    def read_batches(self, runs: Runs, size: int) -> Iterator[Batch]: ...
+    def join(self, batches: Sequence[Batch]) -> Batch: ...
+
+
+class Derived(Samples):
+    """Samples that are made from others. They follow those to the epoch of a saved match."""
+
+    def __init__(self, base: Samples) -> None:
+        self._base = base
+
+    @property
+    def number(self) -> int:
+        return self._base.number
+
+    @property
+    def digest(self) -> str:
+        return self._base.digest
+
+    @property
+    def order(self) -> str:
+        return self._base.order
+
+    @property
+    def match(self) -> Match | None:
+        return self._base.match
+
+    @property
+    def is_own_match(self) -> bool:
+        return self._base.is_own_match
+
+    def take_match_of(self, state: Mapping[str, Any]) -> None:
+        self._base.take_match_of(state)
+
+    def claim(self, readers: object) -> Claim:
+        return self._base.claim(readers)
+
+    def __len__(self) -> int:
+        return len(self._base)
+
+    @abstractmethod
+    def read_batches(self, runs: Runs, size: int) -> Iterator[Batch]: ...
+
+    @abstractmethod
+    def join(self, batches: Sequence[Batch]) -> Batch: ...

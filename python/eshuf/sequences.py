@@ -1,0 +1,158 @@
+"""An epoch's stream of tokens, cut into sequences of one length wherever documents end."""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from eshuf.agreement import Claim
+from eshuf.epoch import Epoch
+from eshuf.runs import Runs
+from eshuf.samples import Derived
+from eshuf.sources import Sources, WithSources
+from eshuf.token_epoch import TokenEpoch
+
+_Columns: TypeAlias = Sequence[NDArray[Any]]  # Arrays with an entry for each token.
+
+
+class TokenBatch(NamedTuple):
+    """Arrays with a row for each sequence. They share no memory."""
+
+    inputs: NDArray[np.int64]
+    labels: NDArray[np.int64]  # The token after each input.
+    starts: NDArray[np.bool_]  # Whether a document begins with the input.
+    numbers: NDArray[np.int64]  # Each sequence's place in the epoch.
+
+    def cu_seqlens(self) -> NDArray[np.int32]:
+        """Where each document or row begins among the flattened inputs, and where they end."""
+        starts = np.asarray(self.starts).copy()  # A DataLoader may have made it a tensor.
+        starts[:, 0] = True
+        return np.append(np.flatnonzero(starts), starts.size).astype(np.int32)
+
+    def position_ids(self) -> NDArray[np.int64]:
+        """Counts from 0 wherever a document or a row begins."""
+        bounds = self.cu_seqlens()
+        firsts = np.repeat(bounds[:-1], np.diff(bounds))
+        return (np.arange(int(bounds[-1]), dtype=np.int64) - firsts).reshape(self.starts.shape)
+
+
+class Sequences(Derived):
+    """Sequence s has the epoch's tokens from `s * length` on. `Batches` takes it for an epoch.
+
+    Each token is an input once, but for the last `tail_tokens`, which are from 1 to `length`.
+    """
+
+    def __init__(self, epoch: Epoch, length: int) -> None:
+        if not isinstance(epoch, TokenEpoch):
+            raise ValueError(
+                f"an epoch of the format {epoch.format} has no documents of tokens. Load the data "
+                "with --format tokens:TYPE:EOS, or from Megatron's files"
+            )
+        if length < 1:
+            raise ValueError(f"a sequence cannot have {length} tokens")
+        super().__init__(epoch)
+        self.epoch, self.length = epoch, length
+
+    @property
+    def tokens(self) -> int:
+        return self.epoch.tokens
+
+    @property
+    def tail_tokens(self) -> int:
+        return self.tokens - len(self) * self.length
+
+    @property
+    def digest(self) -> str:
+        return f"{self.epoch.digest} in sequences of {self.length}"
+
+    @property
+    def order(self) -> str:
+        return f"{self.epoch.order} in sequences of {self.length}"
+
+    def claim(self, readers: object) -> Claim:
+        whole = self.epoch.claim(readers)
+        return whole._replace(
+            order=self.order, words=f"{whole.words} in sequences of {self.length}"
+        )
+
+    def __len__(self) -> int:
+        return max(0, self.tokens - 1) // self.length
+
+    def batch(self, begin: int, end: int) -> TokenBatch:
+        """The sequences from `begin` up to `end`."""
+        self._check(begin, end)
+        return self.join(list(self.read_batches(Runs(begin, end), max(1, end - begin))))
+
+    def locate(self, begin: int, end: int) -> list[dict[str, Any]]:
+        """As `Epoch.locate`, for the documents that have inputs in these sequences."""
+        self._check(begin, end)
+        return self.epoch._locate(f"begin={begin}&end={end}&sequence_length={self.length}")
+
+    def with_sources(self) -> WithSources:
+        """As `Epoch.with_sources`, with the dataset of each input."""
+        return WithSources(self)
+
+    @property
+    def sources(self) -> Sources:
+        return self.epoch.sources
+
+    def _check(self, begin: int, end: int) -> None:
+        if not 0 <= begin <= end <= len(self):
+            raise ValueError(f"{begin} to {end} is no range in {len(self)} sequences")
+
+    def read_batches(self, runs: Runs, size: int) -> Iterator[TokenBatch]:
+        """As `Epoch.read_batches`. If the runs have gaps, each must be a batch."""
+        length = self.length
+        for number, (ids, starts) in self._read(self.epoch.read_tokens, runs, size):
+            yield TokenBatch(
+                ids[:-1].astype(np.int64).reshape(size, length),
+                ids[1:].astype(np.int64).reshape(size, length),
+                starts[:-1].reshape(size, length),
+                np.arange(number, number + size, dtype=np.int64),
+            )
+
+    def join(self, batches: Sequence[TokenBatch]) -> TokenBatch:
+        rows = np.zeros((0, self.length), np.int64)
+        none = TokenBatch(rows, rows, rows.astype(np.bool_), rows[:, 0])
+        return TokenBatch(*map(np.concatenate, zip(none, *batches, strict=True)))
+
+    def read_sources(self, runs: Runs, size: int) -> Iterator[NDArray[np.int64]]:
+        ends = np.array(self.sources.ends, np.uint64)
+        pieces = self._read(lambda each: zip(self.epoch.read_token_numbers(each)), runs, size)
+        for _, (numbers,) in pieces:
+            yield ends.searchsorted(numbers[:-1], "right").reshape(size, self.length)
+
+    def join_sources(self, parts: Sequence[NDArray[np.int64]]) -> NDArray[np.int64]:
+        return np.concatenate([np.zeros((0, self.length), np.int64), *parts])
+
+    def _read(
+        self, read: Callable[[Runs], Iterator[_Columns]], runs: Runs, size: int
+    ) -> Iterator[tuple[int, _Columns]]:
+        """Each batch's first sequence, and what `read` gives for its inputs and its last label."""
+        if len(runs) == 0:
+            return iter(())
+        first, gapless = runs.next_from(runs.begin), runs.run == runs.stride
+        step, length, count = size if gapless else runs.stride, self.length, size * self.length
+        firsts = range(first, first + len(runs) // size * step, step)
+        begin, end = first * length, firsts[-1] * length + count + 1
+        selected = (
+            Runs(begin, end) if gapless else Runs(begin, end, begin, count + 1, step * length)
+        )
+        # Without gaps, a batch's last label is also the next one's first input.
+        return zip(firsts, _recut(read(selected), count + 1, overlap=int(gapless)), strict=True)
+
+
+def _recut(pieces: Iterator[_Columns], count: int, overlap: int) -> Iterator[_Columns]:
+    """Copies of `count` tokens at a time, each beginning with the last `overlap` of the last."""
+    held: list[_Columns] = []
+    missing = count
+    for piece in pieces:
+        begin = 0
+        while begin + missing <= len(piece[0]):
+            end = begin + missing
+            held.append([column[begin:end] for column in piece])
+            yield [np.concatenate(parts) for parts in zip(*held, strict=True)]
+            held, begin, missing = [], end - overlap, count
+        held.append([column[begin:] for column in piece])
+        missing -= len(piece[0]) - begin
