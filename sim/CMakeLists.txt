@@ -14,7 +14,8 @@ target_link_libraries(simulate PRIVATE eshuf_simulation)
 add_executable(scenario_test EXCLUDE_FROM_ALL access_test.cc ailing_workers_test.cc beds.cc
   coming_and_going_test.cc damaged_test.cc expiry_test.cc
   full_disks_test.cc healing_test.cc jobs_end_test.cc late_rebuild_test.cc lateness_test.cc loading_test.cc
-  losses_test.cc notice_test.cc overload_test.cc reading_test.cc scenario_test.cc script.cc spill_test.cc)
+  losses_test.cc notice_test.cc overload_test.cc racks_test.cc
+  reading_test.cc scenario_test.cc script.cc spill_test.cc)
 target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
 
 add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc)
@@ -29,6 +30,9 @@ target_link_libraries(crowd PRIVATE eshuf_simulation)
 add_executable(heal_times EXCLUDE_FROM_ALL beds.cc heal_times.cc)
 target_link_libraries(heal_times PRIVATE eshuf_simulation)
 
+add_executable(holder_sets EXCLUDE_FROM_ALL beds.cc holder_sets.cc script.cc)
+target_link_libraries(holder_sets PRIVATE eshuf_simulation)
+
 add_executable(reader_waits EXCLUDE_FROM_ALL beds.cc reader_waits.cc)
 target_link_libraries(reader_waits PRIVATE eshuf_simulation)
 
@@ -41,7 +45,7 @@ endif()
 include(GoogleTest)
 gtest_discover_tests(scenario_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 
-add_dependencies(unit_tests crowd fault_times heal_times reader_waits simulate scenario_test)
+add_dependencies(unit_tests crowd fault_times heal_times holder_sets reader_waits simulate scenario_test)
 if(ESHUF_SANITIZE)
   add_test(NAME simulator COMMAND simulate --seeds 200 --repeats 10)
 else()

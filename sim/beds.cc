@@ -82,9 +82,24 @@ Bed SharedHosts() {
   return bed;
 }
 
+// As in a real cluster of 800 with 12 TB, a link needs 36 s for what its machine holds. But a
+// machine has only an eighth of the blocks.
+Bed ManyMachines() {
+  Bed bed = SmallWorkers();
+  bed.cluster.machines = 800;
+  bed.cluster.workers_per_machine = 1;
+  bed.cluster.coordinators = 1;
+  bed.cluster.hardware->link_bytes_per_second = 150'000;
+  bed.cluster.hardware->slice_bytes = 2 * kKiB;
+  bed.job_bytes = 1'440'000'000;
+  bed.blocks = 47'000;
+  return bed;
+}
+
 }  // namespace
 
 Bed BedNamed(std::string_view name) {
+  if (name == "wide") return ManyMachines();
   if (name == "crowd") return CrowdedWorkers();
   if (name == "shared") return SharedHosts();
   return name == "small" ? SmallWorkers() : LargeWorkers();

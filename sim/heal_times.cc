@@ -101,8 +101,8 @@ int Main(int argc, char** argv) {
   Options options;
   CLI::App app("Measures, in virtual time, how fast the copies of lost machines come back.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--bed", options.bed, "Many small workers, or a few large ones")
-      ->check(CLI::IsMember({"small", "large"}));
+  app.add_option("--bed", options.bed, "Many small workers, a few large ones, or 800 machines")
+      ->check(CLI::IsMember({"small", "large", "wide"}));
   app.add_option("--lost", options.lost, "How many machines")->check(CLI::Range(1, 2));
   app.add_flag("--progress", options.progress, "Print each report of the healer");
   CLI11_PARSE(app, argc, argv);

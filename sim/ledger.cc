@@ -341,6 +341,40 @@ std::string Ledger::MissingCopy() const {
   return found;
 }
 
+std::string Ledger::SharedRack() const {
+  std::vector<pb::Blob> blobs;
+  const auto add = [&](const pb::Blob& document, const std::vector<pb::Blob>& listed) {
+    blobs.push_back(document);
+    blobs.insert(blobs.end(), listed.begin(), listed.end());
+  };
+  for (const OwnerId owner : live_) {
+    if (committed_.contains(JobId(owner))) {
+      const pb::Blob& document = jobs_.at(JobId(owner)).document();
+      add(document, BlobsOf<pb::Epoch>(document));
+    } else if (datasets_.contains(owner) && datasets_.at(owner).has_contents()) {
+      const pb::Blob& document = datasets_.at(owner).contents().document();
+      add(document, BlobsOf<pb::Dataset>(document));
+    }
+  }
+  for (const pb::Blob& blob : blobs) {
+    std::set<std::string> all;
+    std::set<std::string> with_it;
+    for (const Machine& machine : cluster_->machines) {
+      if (!machine.present || machine.drained) continue;
+      all.insert(machine.rack);
+      for (const Server& worker : machine.workers) {
+        if (IsHolder(worker.disk, blob) && worker.disk.Durable(PathOf(blob)) != nullptr)
+          with_it.insert(machine.rack);
+      }
+    }
+    if (with_it.size() < std::min(all.size(), CopiesOf(blob, false).size())) {
+      return fmt::format("{} of {} is in only {} racks", blob.name(), IdText(blob.owner()),
+                         with_it.size());
+    }
+  }
+  return "";
+}
+
 std::set<std::string> Ledger::ListedByAnyDocument() const {
   std::set<std::string> paths;
   const auto add = [&](auto document, const std::string& file) {

@@ -25,6 +25,7 @@ class Ledger {
   // Each of these names something that is still amiss, or is empty.
   [[nodiscard]] std::string UnfinishedJob() const;
   [[nodiscard]] std::string MissingCopy() const;
+  [[nodiscard]] std::string SharedRack() const;
   [[nodiscard]] std::string DeadSpace() const;
   [[nodiscard]] std::string SurplusCopy() const;
 

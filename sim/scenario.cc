@@ -191,6 +191,7 @@ Scenario DrawScenario(uint64_t seed) {
   if (dice.Percent(12)) MakeItStream(dice, scenario);
   if (dice.Percent(4)) PauseBetweenParts(dice, scenario);
   if (dice.Percent(2)) DrainTheOnlySpareMachine(dice, scenario);
+  if (dice.Percent(25)) scenario.racks = dice.Between(2, 4);
   return scenario;
 }
 
@@ -202,6 +203,7 @@ std::string Describe(const Scenario& scenario) {
       cluster.machines, cluster.workers_per_machine, FormatSize(cluster.worker_memory_bytes),
       cluster.coordinators, cluster.copies, Seconds(cluster.links.delay),
       FormatSize(cluster.links.bytes_per_second), Seconds(cluster.compute.offload));
+  if (scenario.racks > 0) text += fmt::format("in {} racks\n", scenario.racks);
   for (const DatasetPlan& dataset : scenario.datasets) {
     text += fmt::format(
         "dataset: {} records of up to {} bytes and {} giants, {} blocks, {} parts\n",

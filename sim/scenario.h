@@ -100,6 +100,9 @@ struct Scenario {
   Amnesia amnesia = Amnesia::kNone;
   bool loses_two_once_healed = false;
 
+  // The machines are dealt to so many racks, if any. Once all has healed, one rack is destroyed.
+  uint32_t racks = 0;
+
   // How long after the last fault any request may still be without its answer.
   Duration recovery_max = 45s;
 };

@@ -31,6 +31,9 @@ class Simulation {
         ledger_(cluster_, faults_),
         users_(cluster_, faults_, ledger_, scenario),
         old_store_(cluster_.etcd.process) {
+    for (size_t index = 0; scenario.racks > 0 && index < cluster_.machines.size(); ++index) {
+      cluster_.machines[index].rack = fmt::format("r{}", index % scenario.racks);
+    }
     cluster_.client.Start(Run());
     operator_.Spawn(Operate(cluster_, faults_.losses, director_));
   }
@@ -57,6 +60,11 @@ class Simulation {
     } else if (scenario_->loses_two_once_healed && CanHealWhole()) {
       co_await Await("copies do not come back", &Ledger::MissingCopy);
       LoseTwoMachines();
+      co_await users_.ReadCommitted();
+    } else if (scenario_->racks > 0 && CanHealWhole() && scenario_->cluster.disk_bytes.empty()) {
+      co_await Await("copies do not come back", &Ledger::MissingCopy);
+      co_await Await("copies are not spread", &Ledger::SharedRack);
+      LoseARack();
       co_await users_.ReadCommitted();
     } else if (CanHealWhole() && cluster_.MachinesInUse() >= cluster_.DocumentCopies() &&
                scenario_->cluster.disk_bytes.empty() && world_->dice().Percent(30)) {
@@ -149,6 +157,22 @@ class Simulation {
       if (!machine.present) continue;
       Destroy(machine);
       ++lost;
+    }
+  }
+
+  // Half of the machines must stay, or the coordinators take themselves for cut off.
+  void LoseARack() {
+    const std::string rack = fmt::format("r{}", world_->dice().Below(scenario_->racks));
+    const auto stays = [&](const Machine& one) {
+      return one.present && !one.drained && one.rack != rack;
+    };
+    if (cluster_.plan.copies == 1 ||
+        2 * std::ranges::count_if(cluster_.machines, stays) < std::ssize(cluster_.machines))
+      return;
+    world_->Log("fault", "fault_rack_lost_once_healed", rack);
+    ledger_.copies_are_owed = false;
+    for (Machine& machine : cluster_.machines) {
+      if (machine.present && machine.rack == rack) Destroy(machine);
     }
   }
 

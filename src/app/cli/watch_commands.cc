@@ -60,6 +60,12 @@ void ShowHealth(const Json& health) {
                               TextAt(workers, "draining"), TextAt(workers, "silent"))},
       {"versions", fmt::to_string(fmt::join(versions, ", "))},
       {"copies", Copies(health)}};
+  for (const Json shared = metadata.value("shared_racks", Json::object());
+       const auto& [rack, hosts] : shared.items()) {
+    rows.push_back(
+        {"rack " + rack, fmt::format("has the metadata hosts {}",
+                                     fmt::join(hosts.get<std::vector<std::string>>(), ", "))});
+  }
   for (const Json& team : health["teams"]) {
     const uint64_t quota = team["stored_bytes_max"];
     rows.push_back({"team " + TextAt(team, "name"),

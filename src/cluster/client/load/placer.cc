@@ -24,7 +24,8 @@ Placer::Placer(Host& host, const pb::UploadRequest& upload)
 
 void Placer::Offer(const pb::UploadGrant& grant) {
   for (auto& [id, worker] : workers_) worker.offered = false;
-  lines_ = {};
+  offered_.clear();
+  std::vector<Location> locations;
   const uint64_t count = grant.workers().size();
   uint64_t turn = count - ShareStart(count, start_, kWhole);
   std::set<std::string_view> machines;
@@ -33,48 +34,58 @@ void Placer::Offer(const pb::UploadGrant& grant) {
     const WorkerId id(listed.address().peer().id());
     const auto [entry, is_new] = workers_.try_emplace(id);
     Worker& worker = entry->second;
-    for (size_t hop = 0; hop < kHops; ++hop) {
-      if (is_new) worker.ranks[hop] = Rank(0, hop == 0 ? turn % count : host_->Random(), id);
-      lines_[hop].insert(worker.ranks[hop]);
-    }
+    if (is_new) worker.turn = turn % count;
     ++turn;
     worker.listed = listed;
+    worker.location = LocationNamed(listed.machine(), listed.rack());
     worker.offered = true;
+    offered_.push_back(&worker);
+    locations.push_back(worker.location);
   }
+  topology_ = Topology(std::move(locations));
+  copies_ = grant.copies();
   for (const pb::Peer& peer : grant.only_readable()) only_readable_[WorkerId(peer.id())] = peer;
   // Uneven parts then make first copies uneven, and only further copies let a job even that out.
   may_keep_first_ = parts_ >= machines.size() && grant.copies() > 1;
 }
 
-Placer::Worker* Placer::NextInLine(size_t hop,
-                                   const std::function<bool(const std::string&)>& machine_fits) {
-  const std::set<Rank>& line = lines_[hop];
-  Worker* chosen = nullptr;
-  for (const auto& [bytes, tie, id] : line) {
-    Worker& worker = workers_.at(id);
-    if (IsShunned(worker) || !machine_fits(worker.listed.machine())) continue;
-    if (chosen == nullptr || worker.calls < chosen->calls) chosen = &worker;
-    if (worker.calls < kLagFactor * DivideUp(calls_ + 1, line.size())) break;
-  }
-  return chosen;
+Placer::Worker* Placer::Place(std::span<const Location> holders, size_t hop,
+                              const std::function<bool(const Worker&)>& fits) {
+  const size_t calls_max = kLagFactor * DivideUp(calls_ + 1, std::max<size_t>(offered_.size(), 1));
+  const auto bid = [&](size_t index) -> std::optional<Bid> {
+    const Worker& worker = *offered_[index];
+    if (IsShunned(worker) || !fits(worker)) return std::nullopt;
+    if (worker.calls >= calls_max)
+      return Bid{.is_late = true, .load = static_cast<int64_t>(worker.calls)};
+    const auto [firsts, seconds, all] = worker.bytes;
+    if (hop == 0) return Bid{.load = firsts, .turn = worker.turn};
+    if (hop == 1) return Bid{.load = all + seconds, .turn = static_cast<uint64_t>(seconds)};
+    return Bid{.load = all};
+  };
+  const std::optional<size_t> chosen = PlaceCopy(
+      topology_, {.holders = holders, .set_size = copies_, .chance = host_->Random()}, bid);
+  return chosen ? offered_[*chosen] : nullptr;
 }
 
 std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob,
                                              std::span<const WorkerId> failed) {
   const size_t hop = std::min<size_t>(blob.holders().size(), kHops - 1);
-  const std::set<std::string_view> taken = MachinesOf(blob);
+  std::vector<Location> holders;
+  for (const WorkerId holder : HoldersOf(blob)) {
+    if (IsOffered(holder)) holders.push_back(workers_.at(holder).location);
+  }
   Worker* chosen = nullptr;
   if (hop == 0 && own_machine_ && may_keep_first_ && failed.empty()) {
-    chosen = NextInLine(hop, [&](const std::string& machine) { return machine == own_machine_; });
+    chosen = Place(holders, hop,
+                   [&](const Worker& one) { return one.listed.machine() == own_machine_; });
   }
-  std::multiset<std::string_view> avoided(taken.begin(), taken.end());
-  for (const WorkerId worker : failed) avoided.insert(workers_.at(worker).listed.machine());
-  const auto is_fit = [&](const std::string& machine) { return !avoided.contains(machine); };
-  if (chosen == nullptr) chosen = NextInLine(hop, is_fit);
   // If all others have failed, the one that did so longest ago is tried again.
-  for (; chosen == nullptr && !failed.empty(); failed = failed.subspan(1)) {
-    avoided.erase(avoided.find(workers_.at(failed.front()).listed.machine()));
-    chosen = NextInLine(hop, is_fit);
+  for (size_t forgiven = 0; chosen == nullptr && forgiven <= failed.size(); ++forgiven) {
+    std::vector<Location> avoided;
+    for (const WorkerId worker : failed.subspan(forgiven))
+      avoided.push_back(workers_.at(worker).location);
+    chosen =
+        Place(holders, hop, [&](const Worker& one) { return !HasMachine(avoided, one.location); });
   }
   if (chosen == nullptr) return std::nullopt;
   ++chosen->calls;
@@ -139,14 +150,7 @@ bool Placer::IsShunned(const Worker& worker) const {
 }
 
 void Placer::Give(Worker& worker, size_t hop, int64_t bytes) {
-  for (const size_t counted : std::set{hop, kHops - 1}) {
-    std::set<Rank>& line = lines_[counted];
-    Rank& rank = worker.ranks[counted];
-    line.erase(rank);
-    std::get<0>(rank) += bytes;
-    if (counted > 0) std::get<1>(rank) = host_->Random();
-    if (worker.offered) line.insert(rank);
-  }
+  for (const size_t counted : std::set{hop, kHops - 1}) worker.bytes[counted] += bytes;
 }
 
 }  // namespace eshuf

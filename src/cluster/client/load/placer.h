@@ -10,10 +10,10 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <tuple>
 #include <utility>
 #include <vector>
 
+#include "cluster/placement/place.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_messages.pb.h"
 #include "runtime/io/host.h"
@@ -23,12 +23,11 @@ namespace eshuf {
 // For how long a worker that keeps failing is left alone.
 inline constexpr Duration kShunMax = 8s;
 
-// A copy goes to the worker that has been given the fewest bytes, unless that one is failing or
-// lagging. First and second copies are counted apart, so each kind comes out even, and so
-// does the passing on, which falls to the holder of the copy before. Further copies even out what a
-// worker has in all, so that disks fill together. Among equals, first copies go
-// round the workers from a place that differs for each part, so that many small parts are even
-// together; the others go by chance, so that no two workers are mirrors.
+// Tells PlaceCopy which workers are failing or lagging, and how many bytes each has been given.
+// First copies come out even by themselves. Among equals they go round the workers from a place
+// that differs for each part, so that many small parts are even together. Further copies even out
+// what a worker has in all, so that disks fill together, and also the passing on, which falls to
+// the holder of the copy before.
 class Placer {
  public:
   struct Choice {
@@ -80,11 +79,11 @@ class Placer {
  private:
   static constexpr size_t kHops = 3;  // To the first copy, to the second, and to any other.
 
-  using Rank = std::tuple<uint64_t, uint64_t, WorkerId>;  // Bytes given, tie-break, worker.
-
   struct Worker {
     pb::UploadGrant::Worker listed;
-    std::array<Rank, kHops> ranks;
+    Location location;
+    std::array<int64_t, kHops> bytes{};  // Of first copies, of second ones, and of all.
+    uint64_t turn = 0;                   // For a first copy.
     bool offered = false;
     bool silent = false;
     size_t calls = 0;
@@ -92,9 +91,10 @@ class Placer {
     Instant shunned_until;
   };
 
-  Worker* NextInLine(size_t hop, const std::function<bool(const std::string&)>& machine_fits);
+  Worker* Place(std::span<const Location> holders, size_t hop,
+                const std::function<bool(const Worker&)>& fits);
   [[nodiscard]] bool IsShunned(const Worker& worker) const;
-  void Give(Worker& worker, size_t hop, int64_t bytes);
+  static void Give(Worker& worker, size_t hop, int64_t bytes);
 
   Host* host_;
   uint64_t start_;  // Where this part begins its round, as a fraction of 2^64.
@@ -103,7 +103,9 @@ class Placer {
   bool may_keep_first_ = false;
   std::map<WorkerId, Worker> workers_;
   std::map<WorkerId, pb::Peer> only_readable_;
-  std::array<std::set<Rank>, kHops> lines_;  // Of the offered workers.
+  std::vector<Worker*> offered_;  // In the order of the next.
+  Topology topology_;
+  uint32_t copies_ = 0;
   size_t calls_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -15,6 +16,7 @@ namespace {
 
 pb::UploadGrant GrantOf(uint64_t workers, uint64_t machines) {
   pb::UploadGrant grant;
+  grant.set_copies(3);
   for (uint64_t id = 0; id < workers; ++id) {
     pb::UploadGrant::Worker& worker = *grant.add_workers();
     worker.mutable_address()->mutable_peer()->set_id(id);
@@ -102,7 +104,7 @@ TEST_F(PlacerTest, FurtherCopiesAreEvenAndScattered) {
     for (const WorkerId holder : HoldersOf(blob)) {
       ++copies[holder];
       machines.insert(holder % 25);
-      partners[blob.holders(0)].insert(holder);
+      partners[holder].insert(blob.holders().begin(), blob.holders().end());
     }
     ASSERT_EQ(machines.size(), 3);
     ++passed_on[blob.holders(1)];
@@ -110,6 +112,32 @@ TEST_F(PlacerTest, FurtherCopiesAreEvenAndScattered) {
   for (const auto& [worker, count] : passed_on) EXPECT_NEAR(count, 45, 1);
   for (const auto& [worker, count] : copies) EXPECT_NEAR(count, 135, 2);
   for (const auto& [worker, others] : partners) EXPECT_GT(others.size(), 35);
+}
+
+// 8 machines that are lost at once are 56 of the 85 million triples.
+TEST_F(PlacerTest, EightOf800MachinesSeldomTakeABlockWithThem) {
+  for (const uint64_t racks : {800, 40, 3}) {
+    pb::UploadGrant grant = GrantOf(800, 800);
+    for (uint64_t id = 0; auto& worker : *grant.mutable_workers())
+      worker.set_rack(std::to_string(id++ % racks));
+    Placer placer = MakePlacer(grant);
+    std::set<std::set<uint64_t>> sets;
+    std::map<uint64_t, int> copies;
+    for (int block = 0; block < 40'000; ++block) {
+      const pb::Blob blob = Place(placer, 3);
+      std::set<uint64_t> in_racks;
+      for (const uint64_t holder : blob.holders()) {
+        in_racks.insert(holder % racks);
+        ++copies[holder];
+      }
+      ASSERT_EQ(in_racks.size(), 3);
+      sets.emplace(blob.holders().begin(), blob.holders().end());
+    }
+    EXPECT_LT(static_cast<double>(sets.size()) * 56 / 85'013'600, 0.005);
+    const auto [least, most] = std::ranges::minmax(std::views::values(copies));
+    EXPECT_GE(least, 140) << racks;
+    EXPECT_LE(most, 160) << racks;
+  }
 }
 
 TEST_F(PlacerTest, NeverPutsTwoCopiesOnOneMachine) {

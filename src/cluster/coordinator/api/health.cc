@@ -39,6 +39,7 @@ class Look {
     steps.Spawn(Coordinators());
     co_await steps.Join();
     Workers();
+    Racks();
     Machines();
     ProblemWith("processes whose TLS certificate has expired; renew it and restart them", expired_);
     ProblemWith("processes whose TLS certificate is not yet valid", early_);
@@ -111,6 +112,7 @@ class Look {
     described.update({{"state", probed.ready() ? "ready" : "not ready"},
                       {"name", probed.name()},
                       {"version", probed.version()}});
+    if (!probed.rack().empty()) hosts_by_rack_[probed.rack()].insert(address);
     NoteCertificate(probed.name(), probed);
     ++versions_[probed.version()];
   }
@@ -173,6 +175,22 @@ class Look {
         std::vector(joined.begin(), joined.end()));
   }
 
+  // It is a problem only if another rack could have one of them.
+  void Racks() {
+    const bool has_free_rack =
+        std::ranges::any_of(coordinator_->fleet.roster.Usable(), [&](const Member* one) {
+          return !one->heartbeat.rack().empty() && !hosts_by_rack_.contains(one->rack());
+        });
+    json& shared = health_["metadata"]["shared_racks"] = json::object();
+    for (const auto& [rack, hosts] : hosts_by_rack_) {
+      if (hosts.size() < 2) continue;
+      shared[rack] = hosts;
+      if (has_free_rack)
+        Problem("metadata hosts share the rack {}, though other racks have none: {}", rack,
+                fmt::join(hosts, ", "));
+    }
+  }
+
   Task<> Teams() {
     Catalog& catalog = coordinator_->catalog;
     std::map<std::string, Usage> usages = co_await MeasureUsageOfAll(catalog);
@@ -232,8 +250,9 @@ class Look {
   Task<> Healing() {
     const json report = co_await AwaitReport();
     json healing;
-    for (const char* field : {"copies_missing", "dataset_copies_missing", "bytes_missing",
-                              "bytes_copied", "copies_away", "blobs_lost", "to_check"}) {
+    for (const char* field :
+         {"copies_missing", "dataset_copies_missing", "bytes_missing", "bytes_copied",
+          "copies_away", "blobs_lost", "blobs_sharing_racks", "to_check"}) {
       healing[field] = report.value(field, uint64_t{0});
     }
     const bool is_current = report.at("current");
@@ -251,6 +270,10 @@ class Look {
     if (healing["dataset_copies_missing"] != 0) {
       Problem("copies that datasets lack: {}", healing["dataset_copies_missing"].dump());
     }
+    if (healing["blobs_sharing_racks"] != 0) {
+      Problem("blobs whose copies have yet to be spread over the racks: {}",
+              healing["blobs_sharing_racks"].dump());
+    }
     if (const size_t troubled = report.at("troubled").size(); troubled != 0) {
       Problem("datasets or epochs that cannot be healed just now: {}", troubled);
     }
@@ -263,6 +286,7 @@ class Look {
   std::vector<std::string> expired_;
   std::vector<std::string> early_;
   std::vector<std::string> misnamed_;
+  std::map<std::string, std::set<std::string>> hosts_by_rack_;  // The coordinators' addresses.
   json health_{{"teams", json::array()}};
   std::set<std::string> problems_;
   std::map<std::string, uint64_t> versions_;  // How many processes run each.

@@ -122,7 +122,7 @@ bool Crew::IsEligible(WorkerId worker) {
 
 bool Crew::HasLateNeighbour(const Member& worker) const {
   return std::ranges::any_of(late_, [&](const auto& late) {
-    return fleet_.roster.SharesMachine(worker, std::span(&late.first, 1));
+    return fleet_.roster.Find(late.first)->machine() == worker.machine();
   });
 }
 

@@ -82,9 +82,10 @@ Task<> Replicator::Copy(const Survey& survey, pb::Segment& segment, uint32_t cop
 // No value if no other machine could take a copy, whatever its room.
 std::optional<bool> Replicator::RoomFor(const pb::Blob& blob) const {
   const Roster& roster = fleet_.roster;
+  const std::vector<Location> holders = LocationsOf(roster, HoldersOf(blob));
   std::vector<const Member*> others = roster.Usable();
   std::erase_if(others, [&](const Member* one) {
-    return one->heartbeat.disk_unwritable() || roster.SharesMachine(*one, HoldersOf(blob));
+    return one->disk_fails() || HasMachine(holders, LocationOf(*one));
   });
   if (others.empty()) return std::nullopt;
   return std::ranges::any_of(others, [&](const Member* other) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <string_view>
-#include <tuple>
 #include <utility>
 
 #include "cluster/store/remote_blobs.h"
@@ -76,7 +75,7 @@ void Copier::SetLargeJobsRunning(bool running) {
 }
 
 bool Copier::HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency) const {
-  if (worker.heartbeat.disk_unwritable()) return false;
+  if (worker.disk_fails()) return false;
   const Disks& disks = fleet_.roster.disks();
   if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kLastCopy) {
     return disks.HasRoom(worker.id(), blob.size(), DiskUse::kWork);
@@ -88,25 +87,23 @@ bool Copier::HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency
   return disks.HasRoom(worker.id(), blob.size() + for_rebuilds, DiskUse::kStore);
 }
 
-// Among a few that can take it, one that is on time, receives least, and then is emptiest.
+// A worker's load is what it receives, and then how full it is.
 const Member* Copier::ChooseDestination(const pb::Blob& blob, std::span<const WorkerId> apart,
-                                        const std::set<WorkerId>& tried, Urgency urgency) {
-  const std::vector<const Member*> usable = fleet_.roster.Usable();
-  const size_t start = fleet_.host.Random() >> 1;
-  std::vector<const Member*> fit;
-  for (size_t step = 0; step < usable.size() && fit.size() < kDestinationsCompared; ++step) {
-    const Member& worker = *usable[(start + step) % usable.size()];
-    if (!tried.contains(worker.id()) && !fleet_.roster.SharesMachine(worker, apart) &&
-        HasRoom(worker, blob, urgency)) {
-      fit.push_back(&worker);
-    }
-  }
-  if (fit.empty()) return nullptr;
-  return *std::ranges::min_element(fit, {}, [this](const Member* worker) {
-    const int tenths_full = static_cast<int>(10 * fleet_.roster.disks().Fullness(worker->id()));
-    return std::tuple(fleet_.roster.IsLate(worker->id()), receiving_[worker->id()].load,
-                      tenths_full);
-  });
+                                        const std::set<WorkerId>& tried, Urgency urgency,
+                                        size_t set_size) {
+  const Roster& roster = fleet_.roster;
+  const auto bid = [&](const Member& worker) -> std::optional<Bid> {
+    if (tried.contains(worker.id()) || !HasRoom(worker, blob, urgency)) return std::nullopt;
+    return Bid{.is_late = roster.IsLate(worker.id()),
+               .load = static_cast<int64_t>(receiving_[worker.id()].load),
+               .turn = static_cast<uint64_t>(10 * roster.disks().Fullness(worker.id()))};
+  };
+  const std::vector<Location> holders = LocationsOf(roster, apart);
+  return takers_.Place({.holders = holders,
+                        .set_size = set_size,
+                        .chance = fleet_.host.Random(),
+                        .compared = kDestinationsCompared},
+                       bid);
 }
 
 Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
@@ -154,12 +151,12 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
 
 Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<WorkerId> sources,
                                            std::vector<WorkerId> apart, Urgency urgency,
-                                           CopyBatch* batch) {
+                                           size_t set_size, CopyBatch* batch) {
   const size_t machines = fleet_.roster.MachinesUsable();
   for (std::set<WorkerId> tried; tried.size() < kTriesMax;) {
     const Member* destination = nullptr;
     const auto choose = [&] {
-      return destination = ChooseDestination(blob, apart, tried, urgency);
+      return destination = ChooseDestination(blob, apart, tried, urgency, set_size);
     };
     // The last that could take it is given all the time that it needs.
     const bool has_rivals =

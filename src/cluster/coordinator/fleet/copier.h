@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/coordinator/fleet/takers.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -62,11 +63,11 @@ class Copier {
  public:
   explicit Copier(Fleet fleet) : fleet_(fleet) {}
 
-  // Copies the blob from one of `sources` to a worker with room, on a machine that none of `apart`
-  // is on. Returns that worker, or nothing if none could get it.
+  // Copies the blob from one of `sources` to a worker with room, which PlaceCopy chooses beside the
+  // holders `apart`. Returns that worker, or nothing if none could get it.
   Task<std::optional<WorkerId>> Copy(const pb::Blob& blob, std::vector<WorkerId> sources,
                                      std::vector<WorkerId> apart, Urgency urgency,
-                                     CopyBatch* batch = nullptr);
+                                     size_t set_size = 0, CopyBatch* batch = nullptr);
 
   // The same to one worker.
   Task<bool> CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources, const Member& destination,
@@ -97,7 +98,8 @@ class Copier {
 
   [[nodiscard]] bool HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency) const;
   const Member* ChooseDestination(const pb::Blob& blob, std::span<const WorkerId> apart,
-                                  const std::set<WorkerId>& tried, Urgency urgency);
+                                  const std::set<WorkerId>& tried, Urgency urgency,
+                                  size_t set_size);
 
   // `choose` is called when a source is free. It names the destination, or null for none.
   Task<bool> Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
@@ -105,6 +107,7 @@ class Copier {
                       Duration limit = kUnhurried);
 
   Fleet fleet_;
+  Takers takers_{fleet_.roster};
   Gate beside_jobs_;
   std::map<WorkerId, Gate> sending_;  // By worker. So is the next.
   std::map<WorkerId, Gate> receiving_;

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/fleet/takers.h"
 #include "cluster/store/remote_blobs.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/crypto.h"
@@ -45,8 +46,17 @@ class Placement {
   bool SendToNext() {
     std::vector<WorkerId> taken(blob_->holders().begin(), blob_->holders().end());
     taken.insert(taken.end(), sending_.begin(), sending_.end());
-    const Member* const member = fleet_.roster.Place(blob_->size(), taken, tried_);
+    Roster& roster = fleet_.roster;
+    const std::vector<Location> holders = LocationsOf(roster, taken);
+    const auto bid = [&](const Member& worker) -> std::optional<Bid> {
+      if (tried_.contains(worker.id())) return std::nullopt;
+      if (!roster.disks().HasRoom(worker.id(), blob_->size(), DiskUse::kWork)) return std::nullopt;
+      return Bid{.is_late = roster.IsLate(worker.id())};
+    };
+    const Member* const member =
+        takers_.Place({.holders = holders, .chance = fleet_.host.Random(), .compared = 1}, bid);
     if (member == nullptr) return false;
+    roster.disks().Charge(member->id(), blob_->size());
     tried_.insert(member->id());
     sending_.insert(member->id());
     sends_.Spawn(SendTo(member->peer()));
@@ -75,6 +85,7 @@ class Placement {
   Fleet fleet_;
   pb::Blob* blob_;
   std::string_view bytes_;
+  Takers takers_{fleet_.roster};
   std::set<WorkerId> tried_;
   std::set<WorkerId> sending_;
   std::optional<Error> failure_;

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "cluster/coordinator/fleet/roster.h"
+#include "cluster/protocol/limits.h"
 
 namespace eshuf {
 
@@ -13,8 +14,19 @@ namespace eshuf {
 inline uint32_t MachinesWithRoom(const Roster& roster, uint64_t bytes, DiskUse use) {
   std::set<std::string_view> with_room;
   for (const Member* worker : roster.Usable()) {
-    if (!worker->heartbeat.disk_unwritable() && roster.disks().HasRoom(worker->id(), bytes, use))
-      with_room.insert(worker->heartbeat.machine());
+    if (!worker->disk_fails() && roster.disks().HasRoom(worker->id(), bytes, use))
+      with_room.insert(worker->machine());
+  }
+  return with_room.size();
+}
+
+// Those that take a further copy of a block just now.
+inline size_t RacksWithRoom(const Roster& roster) {
+  std::set<std::string_view> with_room;
+  for (const Member* worker : roster.Usable()) {
+    const uint64_t bytes = WorkerMemory{worker->heartbeat.memory_bytes()}.BlockBytes();
+    if (!worker->disk_fails() && roster.disks().HasRoom(worker->id(), bytes, DiskUse::kStore))
+      with_room.insert(worker->rack());
   }
   return with_room.size();
 }

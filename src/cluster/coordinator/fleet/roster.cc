@@ -29,11 +29,7 @@ auto StandingOf(const Condition& worker) {
 }  // namespace
 
 Roster::Roster(Host& host, RpcServer& server)
-    : host_(&host),
-      started_(host.Now()),
-      clock_(host),
-      twins_(host),
-      next_place_(host.Random() % 1'000'000) {
+    : host_(&host), started_(host.Now()), clock_(host), twins_(host) {
   server.Handle(*this, &Roster::Hear);
 }
 
@@ -362,22 +358,6 @@ std::vector<pb::Peer> Roster::Holders(const pb::Blob& blob) const {
 
 std::string Roster::WaitFor(uint32_t copies) const {
   return MachinesWritable() >= copies ? "" : headcount().Lack(copies, Counted());
-}
-
-const Member* Roster::Place(uint64_t bytes, std::span<const WorkerId> holders,
-                            const std::set<WorkerId>& shunned) {
-  const std::vector<const Member*>& usable = headcount().workers;
-  for (size_t tries = 0; tries < 2 * usable.size(); ++tries) {
-    const Member& member = *usable[next_place_++ % usable.size()];
-    if (member.heartbeat.disk_unwritable()) continue;
-    if (tries < usable.size() && IsLate(member.id())) continue;
-    if (disks_.HasRoom(member.id(), bytes, DiskUse::kWork) && !shunned.contains(member.id()) &&
-        !SharesMachine(member, holders)) {
-      disks_.Charge(member.id(), bytes);
-      return &member;
-    }
-  }
-  return nullptr;
 }
 
 void Roster::SetDraining(const std::set<std::string>& workers) {

@@ -113,20 +113,6 @@ class Roster {
   // What to wait for if so many copies cannot be written just now, in words. Otherwise empty.
   [[nodiscard]] std::string WaitFor(uint32_t copies) const;
 
-  [[nodiscard]] bool SharesMachine(const Member& member, const auto& holders) const {
-    return std::ranges::any_of(holders, [&](WorkerId id) {
-      const Member* const holder = Find(id);
-      return holder != nullptr && !holder->replaced &&
-             holder->heartbeat.machine() == member.heartbeat.machine();
-    });
-  }
-
-  // The next usable worker in turn with room for `bytes`, on a machine that none of `holders` is
-  // on, and not among `shunned`. One that is late is chosen last. Its disk is charged. Null if
-  // there is none.
-  const Member* Place(uint64_t bytes, std::span<const WorkerId> holders,
-                      const std::set<WorkerId>& shunned);
-
   [[nodiscard]] const ClusterClock& clock() const { return clock_; }
 
   Disks& disks() { return disks_; }
@@ -212,7 +198,6 @@ class Roster {
   uint64_t late_changes_ = 0;
   mutable std::optional<Headcount> headcount_;
   int64_t ticks_ = 0;
-  size_t next_place_;
   uint64_t generation_ = 0;
   Signal changed_;
 };

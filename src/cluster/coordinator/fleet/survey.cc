@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/fleet/takers.h"
 #include "cluster/store/remote_blobs.h"
 #include "records/order/digest.h"
 #include "runtime/base/task_group.h"
@@ -17,10 +18,6 @@ using Held = std::pair<uint64_t, WorkerId>;
 constexpr Duration kPatienceOfAJob = 1s;
 constexpr size_t kAskedAtOnce = 32;
 constexpr size_t kWorkForEachBlob = 512;  // In bytes that take as long to copy.
-
-uint64_t MachineOf(const Member* member) {
-  return member == nullptr ? 0 : std::hash<std::string>()(member->heartbeat.machine());
-}
 
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.heartbeat.disk_unwritable(); }
@@ -48,7 +45,7 @@ Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redun
   std::set<WorkerId> silent;
   if (roster.MachinesWritable() < roster.MachinesInAll()) {
     for (const auto& [name, member] : roster.ByName()) {
-      machine_of[member->id()] = MachineOf(member);
+      machine_of[member->id()] = LocationOf(*member).machine;
       const bool hangs = member->heartbeat.disk_unwritable() && member->mute_since;
       if ((!member->live || hangs) && !roster.IsDraining(*member)) silent.insert(member->id());
     }
@@ -90,16 +87,18 @@ std::vector<WorkerId> Copies::Readable() const {
 
 uint64_t FingerprintOf(const Roster& roster, const Member& worker, uint64_t name_sum) {
   if (name_sum == 0) return 0;
+  const Location location = LocationOf(worker);
   const uint64_t run = worker.heartbeat.incarnation() + (roster.IsDraining(worker) ? 1 : 0) +
-                       MachineOf(&worker) + (3 * std::hash<std::string>()(worker.rack()));
+                       location.machine + (3 * location.rack);
   return XXH3_64bits_withSeed(&name_sum, sizeof name_sum, run);
 }
 
 Copies Survey::Of(const pb::Blob& blob) const {
   Copies copies;
   const auto is_apart = [&](WorkerId id, const std::vector<WorkerId>& others) {
-    return std::ranges::none_of(
-        others, [&](WorkerId other) { return WorkerOf(other).machine == WorkerOf(id).machine; });
+    return std::ranges::none_of(others, [&](WorkerId other) {
+      return WorkerOf(other).location.machine == WorkerOf(id).location.machine;
+    });
   };
   const auto add_sound = [&](WorkerId id) {
     const bool stays = WorkerOf(id).word != Worker::kAnsweredDraining;
@@ -118,12 +117,24 @@ Copies Survey::Of(const pb::Blob& blob) const {
   }
   const bool is_spared = scope_.beside_jobs && copies.good.size() > 1;
   for (const WorkerId id : std::exchange(copies.gone, {})) {
-    const bool may_return = WorkerOf(id).word == Worker::kSilent &&
-                            WorkerOf(id).silence <= (is_spared ? kHealingGraceBesideJobs : grace_);
+    // Beside workers that are maintained, a last copy gets one more, and no other blob gets any.
+    const bool is_excused =
+        WorkerOf(id).is_maintained && !copies.good.empty() &&
+        (copies.good.size() > 1 || std::cmp_less(copies.away.size() + 2, blob.holders_size()));
+    const bool may_return =
+        WorkerOf(id).word == Worker::kSilent &&
+        (is_excused || WorkerOf(id).silence <= (is_spared ? kHealingGraceBesideJobs : grace_));
     const bool counts = may_return && is_apart(id, copies.good) && is_apart(id, copies.away);
     (counts ? copies.away : copies.gone).push_back(id);
   }
   return copies;
+}
+
+std::vector<Location> Survey::LocationsOf(const std::vector<WorkerId>& workers) const {
+  std::vector<Location> locations;
+  locations.reserve(workers.size());
+  for (const WorkerId id : workers) locations.push_back(WorkerOf(id).location);
+  return locations;
 }
 
 const Survey::Worker& Survey::WorkerOf(WorkerId id) const {
@@ -142,6 +153,13 @@ bool Survey::CouldMissADocument(const Roster& roster, uint32_t copies) const {
     if (hides) seen.erase(member.heartbeat.machine());
   }
   return seen.size() + std::min(copies, (roster.Machines() + 1) / 2) <= roster.Machines();
+}
+
+Survey::Survey(const BlobList& blobs, SurveyScope scope, std::vector<Answer> answers)
+    : scope_(std::move(scope)), grace_(kHealingGrace) {
+  Seek(blobs);
+  for (Answer& answer : answers) Note(std::move(answer));
+  std::ranges::sort(held_);
 }
 
 Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
@@ -177,7 +195,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
     const Member* const member = roster.Find(id);
     if (member == nullptr || member->replaced) return;
     if (IsSound(*member) && !member->mute_since && has_shown(*member)) {
-      survey.workers_[id] = {.word = Worker::kTrusted, .machine = MachineOf(member)};
+      survey.workers_[id] = {.word = Worker::kTrusted, .location = LocationOf(*member)};
     } else {
       in_doubt.insert(id);
     }
@@ -206,16 +224,20 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
 }
 
 // Returns the listed holders.
+std::set<WorkerId> Survey::Seek(const BlobList& blobs) {
+  std::set<WorkerId> workers;
+  blobs.ForEach([&](const pb::Blob& blob) {
+    scope_.owner = OwnerId(blob.owner());
+    sought_.push_back(MarkOf(blob));
+    workers.insert(blob.holders().begin(), blob.holders().end());
+  });
+  std::ranges::sort(sought_);
+  return workers;
+}
+
 Task<std::set<WorkerId>> Survey::Seek(Host& host, const BlobList& blobs) {
   std::set<WorkerId> workers;
-  co_await MoveBytes(host, blobs.size() * kWorkForEachBlob, [&] {
-    blobs.ForEach([&](const pb::Blob& blob) {
-      scope_.owner = OwnerId(blob.owner());
-      sought_.push_back(MarkOf(blob));
-      workers.insert(blob.holders().begin(), blob.holders().end());
-    });
-    std::ranges::sort(sought_);
-  });
+  co_await MoveBytes(host, blobs.size() * kWorkForEachBlob, [&] { workers = Seek(blobs); });
   co_return workers;
 }
 
@@ -230,25 +252,39 @@ Task<> Survey::AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience
 Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
   Roster& roster = fleet.roster;
   const Member* const member = roster.Find(id);
-  Worker& worker = workers_[id] = {.machine = member == nullptr ? id : MachineOf(member)};
+  Answer answer{.worker = id,
+                .location = member == nullptr ? Location{id, id} : LocationOf(*member)};
   if (member != nullptr && member->live) {
     pb::ListBlobs request;
     request.set_owner(scope_.owner);
     request.set_permit(scope_.permit);
     auto held = co_await Try(ListBlobsOn(fleet.rpc, member->peer(), request, patience));
     roster.NoteAnswer(id, held.ok());
+    asked_in_vain_ |= !held.ok();
     if (held.ok()) {
-      const bool leaves = !scope_.draining_count && roster.IsDraining(*member);
-      worker.word = leaves ? Worker::kAnsweredDraining : Worker::kAnswered;
-      worker.silence = 0s;
-      worker.name_sum = held.value().name_sum();
-      fingerprint_ += FingerprintOf(roster, *member, worker.name_sum);
-      co_return Note(id, std::move(held.value()));
+      fingerprint_ += FingerprintOf(roster, *member, held.value().name_sum());
+      answer.held = std::move(held.value());
+      answer.is_draining = roster.IsDraining(*member);
     }
-    asked_in_vain_ = true;
   }
-  all_answered_ = false;
-  worker.silence = std::max<Duration>(roster.Silence(id), 1us);
+  answer.silence = roster.Silence(id);
+  answer.is_maintained = grace_ > 0s && roster.IsInMaintenance(id);
+  Note(std::move(answer));
+}
+
+void Survey::Note(Answer answer) {
+  Worker& worker = workers_[answer.worker] = {.location = answer.location};
+  if (!answer.held) {
+    all_answered_ = false;
+    worker.silence = std::max<Duration>(answer.silence, 1us);
+    worker.is_maintained = answer.is_maintained;
+    return;
+  }
+  const bool leaves = answer.is_draining && !scope_.draining_count;
+  worker.word = leaves ? Worker::kAnsweredDraining : Worker::kAnswered;
+  worker.silence = 0s;
+  worker.name_sum = answer.held->name_sum();
+  Note(answer.worker, std::move(*answer.held));
 }
 
 void Survey::Note(WorkerId worker, pb::HeldBlobs held) {

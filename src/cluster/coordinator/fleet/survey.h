@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <unordered_map>
@@ -13,6 +14,7 @@
 
 #include "cluster/coordinator/fleet/blob_list.h"
 #include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/placement/topology.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
@@ -23,8 +25,9 @@ namespace eshuf {
 struct Copies {
   std::vector<WorkerId> good;   // Each on a machine of its own.
   std::vector<WorkerId> other;  // As sound, but on a draining worker or a machine that has one.
-  std::vector<WorkerId> away;   // Listed and silent, but their machines may only be restarting.
-  std::vector<WorkerId> gone;   // The other listed holders that are silent, or cannot read it.
+  std::vector<WorkerId>
+      away;  // Listed and silent, but their machines may only be restarting or maintained.
+  std::vector<WorkerId> gone;  // The other listed holders that are silent, or cannot read it.
 
   [[nodiscard]] bool readable() const { return !good.empty() || !other.empty(); }
   [[nodiscard]] std::vector<WorkerId> Readable() const;
@@ -53,6 +56,21 @@ WorkerTest HasShown(const Roster& roster, const pb::Blob& document);
 // Of blobs that have one owner. It never changes once it is taken, so any thread may read it.
 class Survey {
  public:
+  // What became of asking one worker.
+  struct Answer {
+    WorkerId worker;
+    Location location;
+    std::optional<pb::HeldBlobs> held;  // No value if it did not answer.
+    Duration silence{};
+    bool is_draining = false;
+    bool is_maintained = false;
+  };
+
+  Survey() = default;
+
+  // As Take, from answers that are at hand.
+  Survey(const BlobList& blobs, SurveyScope scope, std::vector<Answer> answers);
+
   // Costs one request for each live holder. If that leaves a blob without a copy, all other workers
   // are asked too: the list may be older than the last healing.
   static Task<Survey> Take(Fleet fleet, BlobList blobs, SurveyScope scope = {});
@@ -63,6 +81,8 @@ class Survey {
 
   // `blob` is one of those surveyed.
   [[nodiscard]] Copies Of(const pb::Blob& blob) const;
+
+  [[nodiscard]] std::vector<Location> LocationsOf(const std::vector<WorkerId>& workers) const;
 
   // What is no copy of a surveyed blob, by name: other blobs, and other or unreadable bytes under a
   // surveyed name. Without a permit, only whether there is any but `documents`.
@@ -88,16 +108,19 @@ class Survey {
   struct Worker {
     enum Word : uint8_t { kSilent, kTrusted, kAnswered, kAnsweredDraining };
     Word word = kSilent;
-    uint64_t machine = 0;  // A hash of its name.
+    Location location;
     Duration silence = Duration::max();
+    bool is_maintained = false;
     uint64_t name_sum = 0;
     std::set<std::string> unreadable;
     bool folder_unreadable = false;
   };
 
+  std::set<WorkerId> Seek(const BlobList& blobs);
   Task<std::set<WorkerId>> Seek(Host& host, const BlobList& blobs);
   Task<> AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience);
   Task<> Ask(Fleet fleet, WorkerId id, Duration patience);
+  void Note(Answer answer);
   void Note(WorkerId worker, pb::HeldBlobs held);
   [[nodiscard]] const Worker& WorkerOf(WorkerId id) const;
 

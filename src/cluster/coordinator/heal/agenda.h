@@ -68,6 +68,7 @@ class Finding {
   Shortfall left;
   uint64_t fingerprint = 0;               // See Stock.
   uint32_t copies_possible = UINT32_MAX;  // Of its document, with the machines that there were.
+  size_t racks = SIZE_MAX;                // See Sight.
   Instant begun = Instant::min();
   std::optional<int64_t> revision;  // Of the record that it read.
   bool failing = false;
@@ -83,6 +84,7 @@ class Finding {
   std::vector<WorkerId> only_strays_on;      // If it has no other leftovers.
   std::optional<uint64_t> tidy_fingerprint;  // At which there was nothing more to delete.
   uint32_t tidy_gave_way = 0;                // As listed when that tidying began.
+  std::optional<uint64_t> regrouped_in;      // The change of the workers after which no more could.
   Moves moves = Moves::kNone;                // For its next tidying.
 
  private:

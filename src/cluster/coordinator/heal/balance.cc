@@ -25,6 +25,11 @@ uint64_t Tolerance(const Member& worker, const WorkerSpace& space, uint64_t shar
   return (share / 4) + std::min(blocks, space.capacity_bytes / 20);
 }
 
+std::vector<WorkerId> Without(std::vector<WorkerId> workers, WorkerId one) {
+  std::erase(workers, one);
+  return workers;
+}
+
 }  // namespace
 
 std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers) {
@@ -110,13 +115,13 @@ bool Balance::Weigh(const StoredBytesByWorker& stored) {
   }
   const std::vector<uint64_t> shares = FairShares(spaces);
 
-  excess_.clear();
-  takers_.clear();
+  standings_.clear();
   bool uneven = false;
   for (size_t index = 0; index < workers.size(); ++index) {
     const auto excess = static_cast<int64_t>(spaces[index].stored_bytes - shares[index]);
-    excess_[workers[index]->id()] = excess;
-    if (excess < 0) takers_.push_back(workers[index]);
+    const auto slack = static_cast<int64_t>(shares[index] / 8);
+    standings_[workers[index]->id()] = {
+        .excess = excess, .slack = slack, .is_far = std::abs(excess) > slack};
     uneven |= std::cmp_greater(std::abs(excess),
                                Tolerance(*workers[index], spaces[index], shares[index]));
   }
@@ -133,35 +138,106 @@ bool Balance::IsLopsided() const {
   return most > 0.8 && least < 0.5;
 }
 
-int64_t Balance::Excess(WorkerId worker) const {
-  const auto found = excess_.find(worker);
-  return found == excess_.end() ? 0 : found->second;
+Balance::Standing Balance::StandingOf(WorkerId worker) const {
+  const auto found = standings_.find(worker);
+  return found == standings_.end() ? Standing() : found->second;
 }
 
-std::optional<Balance::Move> Balance::Propose(uint64_t bytes, std::span<const WorkerId> holders,
-                                              WorkerId fixed) {
-  std::vector<WorkerId> staying(holders.begin(), holders.end());
-  const auto giver = std::ranges::max_element(
-      staying, {}, [&](WorkerId holder) { return holder == fixed ? 0 : Excess(holder); });
-  const WorkerId from = *giver;
-  if (from == fixed || Excess(from) <= 0) return std::nullopt;
-  staying.erase(giver);
-  for (size_t tries = takers_.size(); tries > 0; --tries) {
-    const size_t index = next_taker_++ % takers_.size();
-    const Member* const taker = takers_[index];
-    if (Excess(taker->id()) >= 0) {
-      takers_.erase(takers_.begin() + static_cast<ptrdiff_t>(index));
-    } else if (std::cmp_greater(Excess(from) - Excess(taker->id()), bytes) &&
-               !roster_->IsDraining(*taker) && !roster_->SharesMachine(*taker, staying)) {
-      return Move{from, taker};
+int64_t Balance::Excess(WorkerId worker) const { return StandingOf(worker).excess; }
+
+size_t Balance::RacksOf(const Stored& blob, std::optional<Move> move) const {
+  std::vector<WorkerId> holders = blob.holders;
+  if (move) std::ranges::replace(holders, move->from, move->to->id());
+  return CountRacks(LocationsOf(*roster_, holders));
+}
+
+const Member* Balance::Place(const Stored& blob, const std::vector<WorkerId>& staying,
+                             bool only_in_set, const Test& takes) {
+  const auto bid = [&](const Member& worker) -> std::optional<Bid> {
+    if (!takes(worker.id()) || std::ranges::count(blob.holders, worker.id()) > 0 ||
+        !roster_->disks().HasRoom(worker.id(), blob.bytes, DiskUse::kStore)) {
+      return std::nullopt;
+    }
+    return Bid{.load = Excess(worker.id())};
+  };
+  const std::vector<Location> holders = LocationsOf(*roster_, staying);
+  return takers_.Place({.holders = holders,
+                        .set_size = blob.set_size,
+                        .only_in_set = only_in_set,
+                        .chance = proposals_ += 2},
+                       bid);
+}
+
+// Only a few workers share sets with a new one, so those give more than their excess. They are
+// not made up for in turn, or one new worker would move data all over the cluster.
+std::optional<Balance::Move> Balance::EvenOut(const Stored& blob, Moves moves) {
+  const bool within_sets = moves == Moves::kWithinSets && blob.set_size > 1;
+  std::vector<WorkerId> givers =
+      Without(blob.holders, moves == Moves::kAll ? WorkerId() : blob.home);
+  std::ranges::sort(givers, std::greater(),
+                    [this](WorkerId giver) { return std::pair(Excess(giver), giver); });
+  for (const WorkerId from : givers) {
+    const Standing giver = StandingOf(from);
+    if (giver.excess <= (within_sets ? -giver.slack : 0)) continue;
+    const auto takes = [&](WorkerId worker) {
+      const Standing taker = StandingOf(worker);
+      if (within_sets && !taker.is_far && !(giver.is_far && giver.excess > 0)) return false;
+      return taker.excess < 0 && std::cmp_greater(giver.excess - taker.excess, blob.bytes);
+    };
+    const Move move{from, Place(blob, Without(blob.holders, from), within_sets, takes)};
+    if (move.to != nullptr && RacksOf(blob, move) >= RacksOf(blob)) return move;
+  }
+  return std::nullopt;
+}
+
+std::optional<Balance::Move> Balance::Spread(const Stored& blob) {
+  std::vector<WorkerId> givers = Without(blob.holders, blob.home);
+  std::ranges::sort(givers, std::greater(),
+                    [this](WorkerId giver) { return std::pair(Excess(giver), giver); });
+  for (const bool only_in_set : {true, false}) {
+    for (const WorkerId from : givers) {
+      const auto takes = [](WorkerId /*worker*/) { return true; };
+      const Move move{from, Place(blob, Without(blob.holders, from), only_in_set, takes)};
+      if (move.to != nullptr && RacksOf(blob, move) > RacksOf(blob)) return move;
     }
   }
   return std::nullopt;
 }
 
+// As many holders as are in one set stay, and the home always does. So each move brings it nearer.
+std::optional<Balance::Move> Balance::Regroup(const Stored& blob) {
+  const bool has_home = std::ranges::count(blob.holders, blob.home) > 0;
+  std::vector<std::vector<WorkerId>> parts{{has_home ? blob.home : blob.holders.front()}};
+  for (const WorkerId holder : Without(blob.holders, parts.front().front())) {
+    for (size_t index = parts.size(); index-- > 0;) {
+      std::vector<WorkerId> more = parts[index];
+      more.push_back(holder);
+      if (takers_.topology().SetsWith(LocationsOf(*roster_, more), blob.set_size).empty()) continue;
+      parts.push_back(std::move(more));
+    }
+  }
+  const size_t most = std::ranges::max(parts, {}, std::ranges::size).size();
+  const auto takes = [&](WorkerId worker) { return Excess(worker) <= StandingOf(worker).slack; };
+  std::optional<Move> best;
+  const auto gain = [this](Move move) { return Excess(move.from) - Excess(move.to->id()); };
+  for (const std::vector<WorkerId>& staying : parts) {
+    const Member* const to = staying.size() == most ? Place(blob, staying, true, takes) : nullptr;
+    if (to == nullptr) continue;
+    for (const WorkerId from : blob.holders) {
+      const Move move{from, to};
+      if (std::ranges::count(staying, from) > 0 || RacksOf(blob, move) < RacksOf(blob) ||
+          HasMachine(LocationsOf(*roster_, Without(blob.holders, from)), LocationOf(*to))) {
+        continue;
+      }
+      if (!best || gain(move) > gain(*best)) best = move;
+    }
+  }
+  return best;
+}
+
 void Balance::Shift(WorkerId from, WorkerId to, uint64_t bytes) {
-  excess_[from] -= static_cast<int64_t>(bytes);
-  excess_[to] += static_cast<int64_t>(bytes);
+  standings_[from].excess -= static_cast<int64_t>(bytes);
+  standings_[to].excess += static_cast<int64_t>(bytes);
 }
 
 }  // namespace eshuf

@@ -4,12 +4,15 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/fleet/takers.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -25,8 +28,9 @@ struct WorkerSpace {
 // What each should store.
 std::vector<uint64_t> FairShares(std::span<const WorkerSpace> workers);
 
-// Which copies may move to even out the workers. A job is quickest if blocks are at their homes.
-enum class Moves : uint8_t { kNone, kAllButHomes, kAll };
+// Which copies may move to even out the workers. Blocks are safest on the fixed sets of holders,
+// and a job is quickest if they are at their homes.
+enum class Moves : uint8_t { kNone, kWithinSets, kAllButHomes, kAll };
 
 // What must stay free, so that the others can take what the `losses` largest or fullest machines
 // have of `bytes` that have only one copy. `stored` says where those lie, as far as that is known.
@@ -40,7 +44,15 @@ class Balance {
     const Member* to;
   };
 
-  explicit Balance(const Roster& roster) : roster_(&roster) {}
+  // A blob whose copies are all good.
+  struct Stored {
+    uint64_t bytes = 0;
+    std::vector<WorkerId> holders;
+    WorkerId home;
+    size_t set_size = 0;  // See CopyWanted.
+  };
+
+  explicit Balance(const Roster& roster) : roster_(&roster), takers_(roster) {}
 
   // Returns whether some worker is so far from its share that data should move.
   bool Weigh(const StoredBytesByWorker& stored);
@@ -51,17 +63,35 @@ class Balance {
   // What a worker stores beyond its share; negative if it stores less.
   [[nodiscard]] int64_t Excess(WorkerId worker) const;
 
-  // A move of one of a blob's copies, but not that on `fixed`, that makes things more even.
-  std::optional<Move> Propose(uint64_t bytes, std::span<const WorkerId> holders, WorkerId fixed);
+  // Each proposes to move one copy, and never so that fewer racks have one. The first makes the
+  // workers more even, the second gives the blob one more rack, and the third takes it nearer to a
+  // fixed set.
+  std::optional<Move> EvenOut(const Stored& blob, Moves moves);
+  std::optional<Move> Spread(const Stored& blob);
+  std::optional<Move> Regroup(const Stored& blob);
 
   // Counts a copy as moved. Either worker may be 0.
   void Shift(WorkerId from, WorkerId to, uint64_t bytes);
 
  private:
+  struct Standing {
+    int64_t excess = 0;
+    int64_t slack = 0;  // By which it may pass its share, or fall short, for the sake of the sets.
+    bool is_far = false;  // It was beyond that when it was weighed.
+  };
+  using Test = std::function<bool(WorkerId)>;
+
+  [[nodiscard]] Standing StandingOf(WorkerId worker) const;
+  [[nodiscard]] size_t RacksOf(const Stored& blob, std::optional<Move> move = {}) const;
+
+  // Where one more copy beside those of `staying` would go, of the workers that pass the test.
+  const Member* Place(const Stored& blob, const std::vector<WorkerId>& staying, bool only_in_set,
+                      const Test& takes);
+
   const Roster* roster_;
-  std::map<WorkerId, int64_t> excess_;
-  std::vector<const Member*> takers_;
-  size_t next_taker_ = 0;
+  Takers takers_;
+  std::unordered_map<WorkerId, Standing> standings_;
+  uint64_t proposals_ = 0;
 };
 
 }  // namespace eshuf

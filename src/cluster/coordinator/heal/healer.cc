@@ -61,6 +61,15 @@ Task<> CountLostDocuments(CoordinatorContext& coordinator, Holding holding, Find
   if (Shortfall lost = LostDocuments(records.pointers, survey); !lost.none()) finding.left = lost;
 }
 
+bool MustRegroup(const Healer& healer, const Finding& finding, const HealingPlan& plan) {
+  return plan.has_too_many_sets && plan.left.none() && finding.regrouped_in != healer.fleet_changes;
+}
+
+bool MustRearrange(const Healer& healer, const Finding& finding, const HealingPlan& plan) {
+  return plan.has_surplus_copies || plan.left.blobs_sharing_racks > 0 ||
+         MustRegroup(healer, finding, plan);
+}
+
 Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   Host& host = healer.coordinator.host;
   const std::function<bool()> fleet_has_changed = WatchFleet(healer);
@@ -76,6 +85,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.only_strays_on.clear();
   finding.fingerprint = sight.survey.fingerprint();
   finding.copies_possible = sight.document_counts.possible;
+  finding.racks = std::min(sight.racks, sight.document_counts.wanted);
   finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
   finding.sources = plan.left.blobs_lost > 0 ? SourcesOf(sight) : std::vector<OwnerId>();
   if (plan.left.blobs_lost == 0) finding.rebuild = {};
@@ -99,11 +109,12 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   if (!changed && has_source && plan.left.blobs_lost > 0) {
     changed = co_await RereadLostBlocks(healer.coordinator, holding, sight.inventory, sight.survey);
   }
+  const bool rearranges = MustRearrange(healer, finding, plan);
   if (changed) {
     healer.agenda.AskForLook(holding);
-  } else if (plan.has_surplus_copies || (plan.has_leftovers && !finding.is_tidy())) {
+  } else if (rearranges || (plan.has_leftovers && !finding.is_tidy())) {
     finding.tidy.at = finding.tidy.at.value_or(host.Now() + kTidyDelay);
-    if (!plan.has_surplus_copies) finding.only_strays_on = sight.survey.holders();
+    if (!rearranges) finding.only_strays_on = sight.survey.holders();
   }
 }
 
@@ -114,6 +125,20 @@ bool LacksRoomForBlocks(const CoordinatorContext& coordinator) {
   const uint64_t block_bytes = WorkerMemory{workers.front()->heartbeat.memory_bytes()}.BlockBytes();
   return LacksRoomForCopies(roster, coordinator.options.DocumentCopies(), block_bytes,
                             DiskUse::kStore);
+}
+
+// Whether some worker is so far from its share that data should move. No value while it is unknown
+// what the workers store, or some of them may be restarting.
+std::optional<bool> Weigh(Healer& healer) {
+  StoredBytesByWorker stored;
+  bool settled = true;
+  for (const auto& [holding, finding] : healer.agenda.all()) {
+    for (const auto& [worker, bytes] : finding.stored_bytes) stored[worker] += bytes;
+    settled &= finding.left.copies_away == 0;
+    if (holding.kind != Holding::kEpoch) settled &= finding.is_idle();
+  }
+  const bool uneven = healer.balance.Weigh(stored);
+  return settled ? std::optional(uneven) : std::nullopt;
 }
 
 Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
@@ -135,30 +160,22 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
                        return !dataset.left.none();
                      });
   uint64_t moved = 0;
-  if (!leans && (moves != Moves::kNone || plan.has_surplus_copies)) {
-    moved = co_await Rearrange(coordinator, healer.copier, sight, healer.balance, moves,
-                               fleet_has_changed);
+  if (!leans && (moves != Moves::kNone || MustRearrange(healer, finding, plan))) {
+    Rearrangement wanted{moves, MustRegroup(healer, finding, plan), fleet_has_changed};
+    const bool regroups = wanted.regroups;
+    if (regroups && moves == Moves::kNone) (void)Weigh(healer);
+    moved =
+        co_await Rearrange(coordinator, healer.copier, sight, healer.balance, std::move(wanted));
+    if (regroups && moved == 0 && !fleet_has_changed()) finding.regrouped_in = healer.fleet_changes;
     healer.copies_moved += moved;
     if (moved > 0) coordinator.host.Log("evened_out", "{}: {}", IdText(holding.owner), moved);
   }
-  if (moved == 0 && !plan.has_leftovers) co_return;
+  const bool cannot_spread = moved == 0 && plan.left.blobs_sharing_racks > 0;
+  if (moved == 0 && !plan.has_leftovers && !cannot_spread) co_return;
   const uint64_t left = co_await DeleteLeftovers(coordinator, holding, sight.survey.holders());
   if (leans) throw Error(ErrorKind::kUnavailable, "its copies stay while a dataset lacks some");
+  if (cannot_spread) throw Error(ErrorKind::kUnavailable, "no other rack takes its copies");
   finding.tidy_fingerprint = left;
-}
-
-// Whether some worker is so far from its share that data should move. No value while it is unknown
-// what the workers store, or some of them may be restarting.
-std::optional<bool> Weigh(Healer& healer) {
-  StoredBytesByWorker stored;
-  bool settled = true;
-  for (const auto& [holding, finding] : healer.agenda.all()) {
-    for (const auto& [worker, bytes] : finding.stored_bytes) stored[worker] += bytes;
-    settled &= finding.left.copies_away == 0;
-    if (holding.kind != Holding::kEpoch) settled &= finding.is_idle();
-  }
-  const bool uneven = healer.balance.Weigh(stored);
-  return settled ? std::optional(uneven) : std::nullopt;
 }
 
 // Datasets come first, since they stay for longer; and then those with the most to give.
@@ -182,7 +199,7 @@ void BeginPass(Healer& healer, Moves moves) {
 
 Task<> Healer::EvenOut() {
   bool is_moving = false;
-  for (const Moves moves : {Moves::kAllButHomes, Moves::kAll}) {
+  for (const Moves moves : {Moves::kWithinSets, Moves::kAllButHomes, Moves::kAll}) {
     do {
       std::optional<bool> uneven;
       while (!(uneven = Weigh(*this))) co_await coordinator.host.Sleep(kPassPause);

@@ -14,6 +14,9 @@
 namespace eshuf {
 namespace {
 
+// One pass regroups at most one block in so many, since a copy is on two disks until the pass ends.
+constexpr size_t kBlocksForEachRegrouped = 8;
+
 std::vector<WorkerId> Joined(std::vector<WorkerId> workers, const std::vector<WorkerId>& more) {
   workers.insert(workers.end(), more.begin(), more.end());
   return workers;
@@ -55,7 +58,7 @@ struct Mender {
     while (sight.counts.Missing(copies) > 0 && (is_last_level || copies.good.size() == level)) {
       const std::optional<WorkerId> worker =
           co_await copier.Copy(blob, copies.Readable(), Joined(copies.good, copies.away),
-                               UrgencyOf(level, urgency), &batch);
+                               UrgencyOf(level, urgency), sight.set_size(), &batch);
       if (!worker) break;
       copies.good.push_back(*worker);
       made[blob.name()].push_back(*worker);
@@ -79,12 +82,19 @@ struct Mender {
 };
 
 // The copy at home; then unlisted ones, so that a worker that returns gets back what it had; and
-// then those on the workers that store least.
+// then those on the workers that store least. But each rack has one before any has two.
 std::vector<WorkerId> BestCopies(const pb::Blob& blob, std::vector<WorkerId> good, WorkerId home,
-                                 size_t wanted, Balance& balance) {
+                                 const Sight& sight, Balance& balance) {
+  const size_t wanted = sight.counts.wanted;
   std::ranges::sort(good, {}, [&](WorkerId worker) {
     return std::tuple(worker != home, Lists(blob, worker), balance.Excess(worker));
   });
+  const std::vector<Location> locations = sight.survey.LocationsOf(good);
+  std::map<WorkerId, std::pair<size_t, size_t>> ranks;
+  for (size_t rank = 0; rank < good.size(); ++rank) {
+    ranks[good[rank]] = {CountInRack(std::span(locations).first(rank), locations[rank].rack), rank};
+  }
+  std::ranges::sort(good, {}, [&](WorkerId worker) { return ranks[worker]; });
   for (size_t rank = 0; const WorkerId worker : good) {
     balance.Shift(Lists(blob, worker) ? worker : WorkerId(), rank++ < wanted ? worker : WorkerId(),
                   blob.size());
@@ -166,10 +176,10 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
 }
 
 Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
-                         Balance& balance, Moves moves, std::function<bool()> fleet_has_changed) {
+                         Balance& balance, Rearrangement wanted) {
   Mover mover{.roster = coordinator.fleet.roster,
               .copier = copier,
-              .batch = {coordinator.host, std::move(fleet_has_changed)}};
+              .batch = {coordinator.host, std::move(wanted.fleet_has_changed)}};
   std::vector<std::pair<pb::Blob, Balance::Move>> proposed;
   std::vector<std::pair<pb::Blob, std::vector<WorkerId>>> surplus;
   const auto consider = [&](const pb::Blob& blob, WorkerId home) {
@@ -177,13 +187,20 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
     const auto is_good = [&](WorkerId holder) { return std::ranges::count(good, holder) > 0; };
     if (!std::ranges::all_of(HoldersOf(blob), is_good)) return;
     if (good.size() > sight.counts.wanted) {
-      surplus.emplace_back(blob, BestCopies(blob, good, home, sight.counts.wanted, balance));
+      surplus.emplace_back(blob, BestCopies(blob, good, home, sight, balance));
       return;
     }
-    if (moves == Moves::kNone || std::cmp_not_equal(good.size(), blob.holders_size())) return;
+    if (std::cmp_not_equal(good.size(), blob.holders_size())) return;
     if (good.size() < sight.counts.possible) return;  // Any room for it should take a copy.
-    const WorkerId fixed = moves == Moves::kAllButHomes ? home : WorkerId();
-    if (const auto move = balance.Propose(blob.size(), good, fixed)) {
+    const Balance::Stored stored{blob.size(), good, home, sight.set_size()};
+    std::optional<Balance::Move> move;
+    if (sight.SharesRacks(good)) move = balance.Spread(stored);
+    if (!move && wanted.moves != Moves::kNone) move = balance.EvenOut(stored, wanted.moves);
+    if (!move && wanted.regroups &&
+        proposed.size() * kBlocksForEachRegrouped < sight.inventory.blobs.size()) {
+      move = balance.Regroup(stored);
+    }
+    if (move) {
       balance.Shift(move->from, move->to->id(), blob.size());
       proposed.emplace_back(blob, *move);
     }
@@ -199,6 +216,14 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
   };
   co_await mover.batch.Run(
       ForEach(coordinator.host, surplus.size() + proposed.size(), copier.Width(), rearrange));
+  for (const Pointer& pointer : sight.inventory.pointers) {
+    const pb::Blob& document = pointer.document;
+    std::vector<WorkerId> good = sight.survey.Of(document).good;
+    good.resize(CountListed(document, good));
+    if (!sight.SharesRacks(good)) continue;
+    mover.changes[document.name()];
+    ++mover.moved;
+  }
   if (!mover.changes.empty()) {
     co_await PublishHolders(coordinator, sight.holding, std::move(mover.changes),
                             sight.inventory.pointers);

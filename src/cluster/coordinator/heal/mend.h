@@ -31,9 +31,15 @@ struct Mended {
 Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
                   const HealingPlan& plan, Urgency urgency, Rivals rivals, Shortfall& left);
 
-// Lists no more copies than are wanted, and moves some as `balance` proposes. Returns how many it
-// has moved.
+struct Rearrangement {
+  Moves moves = Moves::kNone;
+  bool regroups = false;
+  std::function<bool()> fleet_has_changed;
+};
+
+// Lists no more copies than are wanted, spreads over the racks those that share one, and moves some
+// as `balance` proposes. Returns how many it has moved.
 Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
-                         Balance& balance, Moves moves, std::function<bool()> fleet_has_changed);
+                         Balance& balance, Rearrangement wanted);
 
 }  // namespace eshuf

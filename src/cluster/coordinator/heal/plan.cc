@@ -1,6 +1,7 @@
 #include "cluster/coordinator/heal/plan.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "runtime/base/bytes.h"
 
@@ -48,12 +49,14 @@ void Shortfall::Add(const Shortfall& other) {
   copies_away += other.copies_away;
   blobs_lost += other.blobs_lost;
   bytes_lost += other.bytes_lost;
+  blobs_sharing_racks += other.blobs_sharing_racks;
   needed.workers.insert(other.needed.workers.begin(), other.needed.workers.end());
   needed.on_all_silent |= other.needed.on_all_silent;
 }
 
 HealingPlan PlanHealing(const Sight& sight) {
   HealingPlan plan;
+  std::unordered_set<uint64_t> sets;
   sight.inventory.blobs.ForEach([&](const pb::Blob& blob) {
     for (const WorkerId holder : HoldersOf(blob)) plan.stored_bytes[holder] += blob.size();
     const Copies copies = sight.survey.Of(blob);
@@ -63,11 +66,17 @@ HealingPlan PlanHealing(const Sight& sight) {
     const size_t listed = CountListed(blob, copies.good);
     const size_t enough =
         std::clamp(copies.good.size(), sight.counts.possible, sight.counts.wanted);
-    if (listed >= enough && std::cmp_equal(listed, blob.holders_size())) return;
+    if (listed >= enough && std::cmp_equal(listed, blob.holders_size())) {
+      if (listed != copies.good.size()) return;  // Until the surplus is gone.
+      plan.left.blobs_sharing_racks += sight.SharesRacks(copies.good) ? 1 : 0;
+      if (sight.set_size() > 1) sets.insert(HashOfMachines(sight.survey.LocationsOf(copies.good)));
+      return;
+    }
     Count(blob, copies, sight.counts, plan.left);
     plan.to_mend[std::min(copies.good.size(), plan.to_mend.size() - 1)].push_back(
         blob.SerializeAsString());
   });
+  plan.has_too_many_sets = sets.size() > kSetsForEachMachineMax * sight.machines;
 
   for (const Pointer& pointer : sight.inventory.pointers) {
     const pb::Blob& document = pointer.document;
@@ -79,6 +88,8 @@ HealingPlan PlanHealing(const Sight& sight) {
     if (!copies.other.empty() || sight.document_counts.Missing(copies) > 0) {
       plan.to_save[document.name()];
       plan.document_is_leaving |= copies.good.empty() && !copies.other.empty();
+    } else if (sight.SharesRacks(copies.good)) {
+      ++plan.left.blobs_sharing_racks;
     }
   }
 

@@ -32,6 +32,9 @@ struct Shortfall {
   uint64_t bytes_lost = 0;     // Of those, and of blobs whose only copies are away.
   Dependence needed;
 
+  // They have all their copies, but on fewer racks than they could. Not a part of none().
+  uint64_t blobs_sharing_racks = 0;
+
   [[nodiscard]] bool none() const {
     return copies_missing + copies_away + blobs_lost + needed.workers.size() == 0;
   }
@@ -47,6 +50,7 @@ struct HealingPlan {
   HolderChanges to_save;             // Documents are not copied, but saved anew.
   bool document_is_leaving = false;  // Only draining workers have one of those.
 
+  bool has_too_many_sets = false;  // See kSetsForEachMachineMax.
   bool has_surplus_copies = false;
   bool has_leftovers = false;                 // Those, or strays that are worth deleting.
   std::map<WorkerId, uint64_t> stored_bytes;  // Of listed copies.

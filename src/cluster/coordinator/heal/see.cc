@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/fleet/room_for_copies.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -56,6 +57,10 @@ size_t CopyCounts::Missing(const Copies& copies) const {
   return possible - std::min(copies.good.size() + copies.away.size(), possible);
 }
 
+bool Sight::SharesRacks(const std::vector<WorkerId>& holders) const {
+  return CountRacks(survey.LocationsOf(holders)) < std::min(holders.size(), racks);
+}
+
 Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope) {
   Sight sight{.holding = holding, .inventory = co_await FindInventory(coordinator, holding)};
   scope.owner = holding.owner;
@@ -70,6 +75,8 @@ Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope sc
   sight.document_counts = {.wanted = inventory.document_copies,
                            .owed = roster.CopiesOwed(inventory.document_copies),
                            .possible = roster.CopiesWritable(inventory.document_copies)};
+  sight.machines = roster.MachinesWritable();
+  sight.racks = RacksWithRoom(roster);
   co_return sight;
 }
 

@@ -53,6 +53,16 @@ struct Sight {
   Survey survey;
   CopyCounts counts;
   CopyCounts document_counts;
+  size_t machines = 0;  // That take data.
+  size_t racks = 0;     // With room.
+
+  // See CopyWanted.
+  [[nodiscard]] size_t set_size() const {
+    return holding.kind == Holding::kEpoch ? 0 : counts.wanted;
+  }
+
+  // Whether more racks could have one of these copies.
+  [[nodiscard]] bool SharesRacks(const std::vector<WorkerId>& holders) const;
 };
 
 // Throws as FindInventory does.

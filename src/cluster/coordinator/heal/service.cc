@@ -12,6 +12,7 @@
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/heal/claim.h"
 #include "cluster/coordinator/heal/drain.h"
 #include "cluster/coordinator/heal/healer.h"
@@ -212,9 +213,11 @@ class Rounds {
       }));
     }
     const uint32_t possible = roster_->CopiesWritable(coordinator_->options.DocumentCopies());
+    const size_t racks = std::min<size_t>(RacksWithRoom(*roster_), possible);
     for (auto& [holding, finding] : agenda_->all()) {
       const bool amiss = !finding.left.none() || finding.failing;
-      if (amiss ? !changed : possible <= finding.copies_possible) continue;
+      if (amiss ? !changed : possible <= finding.copies_possible && racks <= finding.racks)
+        continue;
       finding.look = finding.rebuild = {};
       agenda_->AskForLook(holding);
     }

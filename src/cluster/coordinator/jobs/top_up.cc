@@ -17,7 +17,7 @@ Task<> Copy(Copier& copier, const pb::Blob& blob, Copies found, uint32_t copies,
             HolderChanges& changes) {
   while (found.good.size() < copies) {
     const std::optional<WorkerId> worker =
-        co_await copier.Copy(blob, found.Readable(), found.good, Urgency::kCommit);
+        co_await copier.Copy(blob, found.Readable(), found.good, Urgency::kCommit, copies);
     if (!worker) throw Error(ErrorKind::kUnavailable, "{} cannot be copied", blob.name());
     found.good.push_back(*worker);
   }

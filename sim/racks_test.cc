@@ -1,0 +1,176 @@
+// Racks and the fixed sets of holders, through losses of many machines at once.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
+#include <string>
+
+#include "cluster/placement/topology.h"
+#include "sim/beds.h"
+#include "sim/cluster.h"
+#include "sim/operations.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+void Stop(Machine& machine) {
+  machine.present = false;
+  machine.workers.front().Halt(true);
+}
+
+void Start(Machine& machine) {
+  machine.present = true;
+  machine.workers.front().Resume(true);
+}
+
+Task<> DealToRacks(Cluster& cluster, size_t racks) {
+  for (size_t index = 0; index < cluster.plan.machines; ++index) {
+    Stop(cluster.machines[index]);
+    cluster.machines[index].rack = fmt::format("r{}", index % racks);
+    Start(cluster.machines[index]);
+  }
+  co_await cluster.client.Sleep(3s);
+}
+
+void InRack(Cluster& cluster, std::string_view rack, void (*act)(Machine&)) {
+  for (Machine& machine : cluster.machines) {
+    if (machine.rack == rack) act(machine);
+  }
+}
+
+// That any blob of that kind is in.
+size_t FewestRacks(const Cluster& cluster, std::string_view kind) {
+  size_t fewest = SIZE_MAX;
+  for (const auto& [path, holders] : PlacesOf(cluster, kind)) {
+    std::set<std::string> racks;
+    for (const size_t machine : holders) racks.insert(cluster.machines[machine].rack);
+    fewest = std::min(fewest, racks.size());
+  }
+  return fewest;
+}
+
+size_t CountSets(const Cluster& cluster) {
+  const Places places = PlacesOf(cluster, kBlocks);
+  const auto holders = std::views::values(places);
+  return std::set(holders.begin(), holders.end()).size();
+}
+
+Task<> ExpectNoProblem(ApiClient& api) {
+  const nlohmann::json health = co_await api.Get("/v1/health");
+  EXPECT_EQ(health.at("problems"), nlohmann::json::array());
+}
+
+Task<> LoseTwoRacks(Cluster& cluster, ApiClient& api) {
+  co_await DealToRacks(cluster, 5);
+  co_await AddDataset(api, "data", 1'000'000, 500);
+  EXPECT_EQ(FewestRacks(cluster, kBlocks), 3);
+  co_await TimeJob(api, "data", "1");
+  co_await cluster.client.Sleep(5s);
+  EXPECT_EQ(FewestRacks(cluster, "/s-"), 2);
+  InRack(cluster, "r0", Destroy);
+  InRack(cluster, "r1", Destroy);
+  co_await TimeJob(api, "data", "2");
+  co_await cluster.client.Sleep(40s);
+  EXPECT_EQ(FewestRacks(cluster, kBlocks), 3);
+}
+
+TEST(Racks, TwoAreLostAtOnceAndNoBlockIs) {
+  EXPECT_EQ(Play(1, {.machines = 20}, LoseTwoRacks).violation, "");
+}
+
+// One dataset is healed without the rack, and the other is loaded without it.
+Task<> LoadBesideADarkRack(Cluster& cluster, ApiClient& api) {
+  co_await DealToRacks(cluster, 3);
+  co_await AddDataset(api, "before", 500'000, 100);
+  InRack(cluster, "r2", Stop);
+  const Instant began = cluster.world.now();
+  co_await AddDataset(api, "during", 400'000, 100);
+  EXPECT_LT(cluster.world.now() - began, 15s);
+  co_await TimeJob(api, "during", "1");
+  co_await cluster.client.Sleep(40s);
+  EXPECT_EQ(FewestRacks(cluster, kBlocks), 2);
+  InRack(cluster, "r2", Start);
+  co_await cluster.client.Sleep(40s);
+  EXPECT_EQ(FewestRacks(cluster, kBlocks), 3);
+  for (const auto& [path, holders] : PlacesOf(cluster, kBlocks)) EXPECT_EQ(holders.size(), 3);
+  co_await ExpectNoProblem(api);
+}
+
+TEST(Racks, ADarkOneStopsNoLoadAndGetsItsCopiesWhenItReturns) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    EXPECT_EQ(Play(seed, {.machines = 9}, LoadBesideADarkRack).violation, "");
+  }
+}
+
+Task<> NameRacksLater(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 1'000'000, 300);
+  co_await TimeJob(api, "data", "1");
+  co_await cluster.client.Sleep(5s);
+  co_await DealToRacks(cluster, 3);
+  EXPECT_LT(FewestRacks(cluster, kBlocks), 3);
+  const nlohmann::json health = co_await api.Get("/v1/health");
+  EXPECT_THAT(health.at("problems").dump(), testing::HasSubstr("spread over the racks"));
+  co_await cluster.client.Sleep(40s);
+  EXPECT_EQ(FewestRacks(cluster, kBlocks), 3);
+  EXPECT_EQ(FewestRacks(cluster, "/s-"), 2);
+  co_await ExpectNoProblem(api);
+}
+
+TEST(Racks, ThatAreNamedLaterGetTheCopiesOfWhatIsStored) {
+  EXPECT_EQ(Play(1, {.machines = 12}, NameRacksLater).violation, "");
+}
+
+constexpr uint32_t kMachines = 40;
+
+Task<> LoseAndDrain(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 3'000'000, 3000);
+  EXPECT_LE(CountSets(cluster), kSetsForEachMachine * kMachines);
+  for (Machine& machine : cluster.machines | std::views::take(2)) Destroy(machine);
+  co_await cluster.client.Sleep(30s);
+  EXPECT_LE(CountSets(cluster), kSetsForEachMachine * (kMachines - 2));
+  const auto leaving = cluster.machines | std::views::drop(2) | std::views::take(8);
+  for (Machine& machine : leaving) co_await SetDraining(cluster, machine, true);
+  for (Machine& machine : leaving) {
+    EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, machine, 60s));
+    Destroy(machine);
+  }
+  EXPECT_LE(CountSets(cluster), kSetsForEachMachine * (kMachines - 10));
+  EXPECT_EQ(cluster.world.outcome().counts.count("evened_out"), 0);
+}
+
+TEST(Sets, StayFewThroughLossesAndDrainsWithoutAMove) {
+  EXPECT_EQ(Play(1, {.machines = kMachines}, LoseAndDrain).violation, "");
+}
+
+// New names give the machines other sets, which leaves the blocks as if they were placed by chance.
+// Healing then adds more sets than are allowed, since each stays when a machine goes.
+Task<> RenameMachines(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 3'000'000, 3000);
+  for (Machine& machine : cluster.machines | std::views::take(kMachines)) {
+    Stop(machine);
+    machine.name = "new-" + machine.workers.front().process.name();
+    Start(machine);
+  }
+  co_await cluster.client.Sleep(10s);
+  for (Machine& machine : cluster.machines | std::views::take(2)) Destroy(machine);
+  for (Machine& machine : cluster.machines | std::views::drop(2) | std::views::take(8)) {
+    co_await SetDraining(cluster, machine, true);
+  }
+  co_await cluster.client.Sleep(200s);
+  for (Machine& machine : cluster.machines | std::views::drop(2) | std::views::take(8))
+    Destroy(machine);
+  EXPECT_LE(CountSets(cluster), kSetsForEachMachineMax * (kMachines - 10));
+  EXPECT_GT(cluster.world.outcome().counts.count("evened_out"), 0);
+  co_await TimeJob(api, "data", "1");
+}
+
+TEST(Sets, ThatHaveBecomeTooManyAreMadeFewAgain) {
+  EXPECT_EQ(Play(1, {.machines = kMachines}, RenameMachines).violation, "");
+}
+
+}  // namespace
+}  // namespace eshuf::sim

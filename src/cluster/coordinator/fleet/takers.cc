@@ -1,0 +1,24 @@
+#include "cluster/coordinator/fleet/takers.h"
+
+#include <utility>
+
+namespace eshuf {
+
+const Topology& Takers::topology() {
+  if (std::exchange(generation_, roster_->generation()) == roster_->generation()) return topology_;
+  workers_ = roster_->Usable();
+  std::erase_if(workers_, [](const Member* worker) { return worker->disk_fails(); });
+  std::vector<Location> locations;
+  locations.reserve(workers_.size());
+  for (const Member* worker : workers_) locations.push_back(LocationOf(*worker));
+  topology_ = Topology(std::move(locations));
+  return topology_;
+}
+
+const Member* Takers::Place(const CopyWanted& wanted, const BidOf& bid) {
+  const std::optional<size_t> chosen =
+      PlaceCopy(topology(), wanted, [&](size_t worker) { return bid(*workers_[worker]); });
+  return chosen ? workers_[*chosen] : nullptr;
+}
+
+}  // namespace eshuf
