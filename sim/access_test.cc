@@ -6,7 +6,10 @@
 #include <nlohmann/json.hpp>
 #include <string>
 #include <utility>
+#include <vector>
 
+#include "cluster/coordinator/catalog/teams.h"
+#include "cluster/coordinator/catalog/tokens.h"
 #include "sim/beds.h"
 #include "sim/cluster.h"
 #include "sim/script.h"
@@ -95,6 +98,54 @@ TEST(Access, NothingThatRacesWithATeamsRemovalPassesToItsHeir) {
   for (const Rival rival : {Rival::kLoad, Rival::kJob, Rival::kShare, Rival::kToken}) {
     EXPECT_EQ(Play(1, {.coordinators = 1}, std::bind_front(RemoveTeamsBeside, rival)).violation,
               "");
+  }
+}
+
+Task<> WithdrawMany(Cluster& cluster, int count) {
+  std::vector<std::string> hashes(count);
+  for (std::string& hash : hashes) hash = HashOfToken(std::to_string(count--));
+  Teams teams(cluster.etcd.store);
+  co_await teams.MarkRevoked(std::move(hashes));
+}
+
+Task<> Delete(ApiClient& api, std::string path) { co_await api.Delete(std::move(path)); }
+
+// Of five machines, only the middle one hears both the withdrawal and the restore. The coordinators
+// outlive the metadata, with their copies of it.
+Task<> WithdrawAndLoseTheMetadata(Cluster& cluster, ApiClient& admin) {
+  const auto worker = [&](size_t index) { return &cluster.machines[index].workers.front(); };
+  const std::string token = co_await AddTeam(admin, "t");
+  co_await AddDataset(admin, "data", 10'000, 1);
+  const json backup = co_await admin.Get("/v1/backup");
+  co_await WithdrawMany(cluster, 10'000);
+  for (const size_t index : {0, 1, 2}) worker(index)->Halt(true);
+  TaskGroup revoking(cluster.client);
+  revoking.Spawn(Delete(admin, "/v1/teams/t/tokens/" + TokenId(HashOfToken(token))));
+  co_await cluster.client.Sleep(20s);
+  EXPECT_EQ(revoking.running(), 1);
+  worker(2)->Resume(true);
+  co_await revoking.Join();
+  co_await admin.Delete("/v1/datasets/data");
+
+  for (const size_t index : {2, 3, 4}) worker(index)->Halt(true);
+  cluster.etcd.process.Kill();
+  MemoryMetaStore empty(cluster.etcd.process);
+  std::swap(cluster.etcd.store, empty);
+  for (const size_t index : {0, 1, 2}) worker(index)->Resume(true);
+  json step = backup;
+  step.erase("eshuf_backup");
+  step["last"] = true;
+  const HttpRequest restore{.method = "POST", .path = "/v1/restore", .body = step.dump()};
+  co_await admin.Send(restore, 30s);
+  ApiClient team(cluster.client, OneCoordinator(cluster, 0, token));
+  EXPECT_TRUE((co_await Try(team.Get("/v1/jobs"))).Is(ErrorKind::kDenied));
+  const json job{{"datasets", {"data"}}, {"seed", "1"}};
+  EXPECT_TRUE((co_await Try(admin.Post("/v1/jobs", job))).Is(ErrorKind::kConflict));
+}
+
+TEST(Access, WhatWasWithdrawnOrRemovedStaysSoAfterARestoreOnOtherMachines) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    EXPECT_EQ(Play(seed, {.machines = 5}, WithdrawAndLoseTheMetadata).violation, "");
   }
 }
 

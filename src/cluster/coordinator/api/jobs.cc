@@ -305,7 +305,14 @@ class JobApi {
   Task<HttpResponse> List(const ApiCall& call) {
     const Principal& caller = call.caller;
     const JobFilter filter(call.request.query);
-    std::vector<StoredJob> jobs = co_await jobs_->List(caller.admin ? "" : caller.team.name());
+    std::vector<StoredJob> jobs;
+    if (caller.admin) {
+      for (const auto& [key, job] : *co_await coordinator_->catalog.all_jobs.Read()) {
+        jobs.push_back(job);
+      }
+    } else {
+      jobs = co_await jobs_->List(caller.team.name());
+    }
     std::erase_if(jobs, [&](const StoredJob& job) { return !filter.Passes(job.record); });
     const size_t total = jobs.size();
     std::ranges::sort(jobs, std::greater(), [](const StoredJob& job) {

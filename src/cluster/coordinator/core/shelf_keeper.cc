@@ -93,7 +93,7 @@ class ShelfKeeper {
       }
     }
     if (!any_source) co_return wanted;
-    for (const StoredJob& job : co_await catalog_->jobs.List("")) {
+    for (const auto& [key, job] : *co_await catalog_->all_jobs.Read()) {
       if (job->has_source()) wanted[OwnerId(job->id())].documents.push_back(job->document());
     }
     co_return wanted;
