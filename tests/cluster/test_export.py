@@ -38,12 +38,14 @@ def test_an_export_ends_with_the_access_that_began_it(start_cluster, tmp_path, w
     cluster.workers[0].pause()
     answer = other.request("POST", f"/v1/jobs/{job}/export", {"path": str(out)})
     assert json.loads(answer.body)["state"] == "running"
-    if withdrawn == "token":
-        cluster.run("team", "revoke", "other", other.token)
-    elif withdrawn == "share":
-        owner.run("unshare", "job", job, "other")
-    else:
-        owner.run("rm", job)
+    [token] = cluster.json("team", "tokens", "other")["tokens"]
+    # A withdrawal holds at once, but is not confirmed while the only worker cannot record it.
+    caller, path, status = {
+        "token": (cluster, f"/v1/teams/other/tokens/{token['token_id']}", 503),
+        "share": (owner, f"/v1/jobs/{job}/shares/other", 503),
+        "job": (owner, f"/v1/jobs/{job}", 200),
+    }[withdrawn]
+    assert caller.request("DELETE", path).status == status
     wait_until(lambda: logged(cluster.folder, "export_ended"), "the export has ended")
     cause = {"token": "is revoked", "share": "was unshared", "job": "no job"}[withdrawn]
     log = (cluster.folder / "logs" / "coordinator-0.log").read_text()
