@@ -1,6 +1,6 @@
 """An epoch's stream of tokens, cut into sequences of one length wherever documents end."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -8,12 +8,15 @@ from numpy.typing import NDArray
 
 from eshuf.agreement import Claim
 from eshuf.epoch import Epoch
+from eshuf.lookup import Lookup
 from eshuf.runs import Runs
 from eshuf.samples import Derived
 from eshuf.sources import Sources, WithSources
 from eshuf.token_epoch import TokenEpoch
 
 _Columns: TypeAlias = Sequence[NDArray[Any]]  # Arrays with an entry for each token.
+
+_BYTES_A_TOKEN = 17  # In a `TokenBatch`.
 
 
 class TokenBatch(NamedTuple):
@@ -53,6 +56,10 @@ class Sequences(Derived):
             raise ValueError(f"a sequence cannot have {length} tokens")
         super().__init__(epoch)
         self.epoch, self.length = epoch, length
+        self._lookups: dict[str, Lookup] = {}  # By digest, since a state may replace the epoch.
+
+    def __repr__(self) -> str:
+        return f"{self.epoch!r}.sequences({self.length})"
 
     @property
     def tokens(self) -> int:
@@ -78,6 +85,23 @@ class Sequences(Derived):
 
     def __len__(self) -> int:
         return max(0, self.tokens - 1) // self.length
+
+    def __getitem__(self, number: int | slice) -> Any:  # noqa: ANN401
+        """One row of a `TokenBatch`. PyTorch's `default_collate` makes a batch of such rows."""
+        return self._lookup().one(number)
+
+    def __getitems__(self, numbers: Iterable[int]) -> list[TokenBatch]:
+        return self._lookup().many(numbers)
+
+    def _lookup(self) -> Lookup:
+        if self.epoch.digest not in self._lookups:
+            lookup = Lookup(self._rows, len(self), self.tokens * _BYTES_A_TOKEN, mutable=True)
+            self._lookups.setdefault(self.epoch.digest, lookup)
+        return self._lookups[self.epoch.digest]
+
+    def _rows(self, runs: Runs) -> Iterator[TokenBatch]:
+        for batch in self.read_batches(runs, runs.run):
+            yield from map(TokenBatch._make, zip(*batch, strict=True))
 
     def batch(self, begin: int, end: int) -> TokenBatch:
         """The sequences from `begin` up to `end`."""

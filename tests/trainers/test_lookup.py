@@ -1,5 +1,6 @@
 """`epoch[i]` gives the record at that position. Samplers with a pattern need few reads."""
 
+import array
 import pickle
 import random
 import threading
@@ -158,3 +159,23 @@ def test_each_caller_gets_a_parquet_row_of_its_own(eshuf, tmp_path):
         row["tokens"].clear()
     assert epoch[:] == reference.shuffle(rows, 7)
     assert epoch.order == open_folder(tmp_path / "1").order
+
+
+@pytest.mark.parametrize("source", ["folder", "cluster"])
+@pytest.mark.parametrize("length", [1, 16])
+def test_sequences_are_indexed_as_the_rows_of_their_batch(cluster, name, tmp_path, source, length):
+    data = pytest.importorskip("torch.utils.data")
+    documents = [array.array("H", [*range(1, 2 + i % 40), 0]).tobytes() for i in range(400)]
+    path, flag = write_records(tmp_path / "in.bin", documents), "--format=tokens:uint16:0"
+    if source == "folder":
+        cluster.run("shuffle", path, "-o", tmp_path / "out", "--shards=3", flag)
+        sequences = open_folder(tmp_path / "out").sequences(length)
+    else:
+        cluster.run("dataset", "add", name, path, flag)
+        sequences = client_of(cluster).submit(name, seed=7, shards=3).wait().sequences(length)
+    whole, numbers = sequences.batch(0, len(sequences)), range(len(sequences))
+    for asked in numbers, numbers[1::2], [x for x in numbers if x % 12 < 3], [7, 7, -1, 300, 2]:
+        loaded = data.DataLoader(sequences, 5, sampler=asked)
+        for column, parts in zip(whole, zip(*loaded, strict=True), strict=True):
+            assert [x for part in parts for x in part.tolist()] == column[[*asked]].tolist()
+    assert sequences[9].labels.tolist() == whole.labels[9].tolist()
