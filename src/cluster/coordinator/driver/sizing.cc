@@ -18,6 +18,14 @@ constexpr uint64_t kPieceBytesWanted = 128 * kKiB;
 // Below this, the pull itself costs more than its bytes.
 constexpr uint64_t kPieceBytesMin = 32 * kKiB;
 
+// An order task takes a piece of every run, at about 4 microseconds of one thread each. Pieces of
+// this size leave that thread about two thirds of its time at 10 Gbit/s.
+constexpr uint64_t kRunPieceBytesWanted = 16 * kKiB;
+
+// Tasks grow for that, but one must be left to pull while two sort and write.
+constexpr uint64_t kOrdersAtOnceMin = 3;
+constexpr uint64_t kGrownTaskBytesMax = 2 * kGiB;
+
 // With fewer, a link stands idle between its tasks, and the last ones end long after the rest.
 constexpr uint64_t kTasksForEachLink = 12;
 
@@ -59,6 +67,7 @@ struct Setting {
   uint64_t link_users = 1;
   uint64_t input_bytes = 0;
   uint64_t order_bytes = 0;
+  uint64_t runs = 0;
   bool crowded = false;
 
   [[nodiscard]] uint64_t room() const { return LargeTaskBytesMax(memory); }
@@ -71,13 +80,16 @@ struct Setting {
   }
 };
 
-// The size at which a task's pulls are cheap. Keeping a link busy is worth smaller ones.
+// The size at which a task's pulls and pieces are cheap. Keeping a link busy is worth smaller ones.
 uint64_t OrderTaskBytesWanted(const Setting& job) {
   uint64_t piece = kPieceBytesWanted;
   if (job.TasksForLink() > 1) {
     piece = std::clamp(job.share() / job.TasksForLink() / job.workers, kPieceBytesMin, piece);
   }
-  return std::max(job.workers * piece, 4 * kMiB);
+  const uint64_t for_runs =
+      std::min({job.runs * kRunPieceBytesWanted, job.room() / kOrdersAtOnceMin,
+                job.share() / kTasksForEachLink, kGrownTaskBytesMax});
+  return std::max({job.workers * piece, for_runs, 4 * kMiB});
 }
 
 uint64_t OrderTasksAtOnce(const Setting& job) {
@@ -155,11 +167,10 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
   if (job.holders == 0) throw Error(ErrorKind::kUnavailable, "no worker is live");
   job.workers = KeepSeated(roster.Usable()).size();
 
-  Sizing sizing{.memory = job.memory,
-                .order_tasks = OrderTasks(job),
-                .share_bytes = job.share(),
-                .crowded = crowded};
+  Sizing sizing{.memory = job.memory, .share_bytes = job.share(), .crowded = crowded};
   SizePartitions(job, sizing);
+  job.runs = job.order_bytes / sizing.partition_bytes_max;
+  sizing.order_tasks = OrderTasks(job);
   // While other jobs keep the links busy, waiting order tasks would only keep memory from them.
   sizing.streams =
       !crowded && job.memory.ScanBytes() > 0 && job.share() > job.memory.ScanBytes() / 8;
