@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/sizing.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <string_view>
 #include <vector>
@@ -125,12 +126,17 @@ void SizePartitions(const Setting& job, Sizing& sizing) {
   const uint64_t scan_bytes = std::max(job.memory.BlockBytes() / 4 * 5, kTaskBytesMin);
   const bool own_pool = job.memory.ScanBytes() >= 2 * scan_bytes;
   const uint64_t room = own_pool ? job.memory.ScanBytes() : job.room();
-  const uint64_t at_once = own_pool
-                               ? std::min(room / scan_bytes, std::max(job.cores, kScansAtOnceMin))
-                               : std::clamp<uint64_t>(room / kTaskBytesAmple, 1, job.cores);
+  uint64_t at_once = own_pool ? std::min(room / scan_bytes, std::max(job.cores, kScansAtOnceMin))
+                              : std::clamp<uint64_t>(room / kTaskBytesAmple, 1, job.cores);
+  // Runs and order tasks of this size would together make the pieces that are wanted.
+  const auto wanted = std::clamp<uint64_t>(
+      std::llround(std::sqrt(static_cast<double>(job.order_bytes) * kRunPieceBytesWanted)), 1,
+      kGrownTaskBytesMax);
+  at_once = std::min(at_once, std::max(room / wanted, kScansAtOnceMin));
   sizing.partition_tasks_at_once = static_cast<uint32_t>(at_once);
-  sizing.partition_bytes_max = std::min({(room / at_once) - 64, kPartitionBytesAmple,
-                                         std::max(job.share() / at_once, kTaskBytesAmple / 2)});
+  sizing.partition_bytes_max =
+      std::min({(room / at_once) - 64, std::max(kPartitionBytesAmple, wanted),
+                std::max(job.share() / at_once, kTaskBytesAmple / 2)});
   if (job.small() && !own_pool) {
     sizing.partition_bytes_max =
         std::min(sizing.partition_bytes_max, job.memory.WorkBytes() - job.room());

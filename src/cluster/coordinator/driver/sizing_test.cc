@@ -67,6 +67,34 @@ TEST(Sizing, PullsGrowWithAJobsBytes) {
   }
 }
 
+TEST(Sizing, TasksGrowOnlyAsFarAsTheirPiecesNeed) {
+  constexpr WorkerMemory kMemory{16'000'000'000};
+  constexpr uint64_t kTerabyte = 1'000'000'000'000;
+  struct Case {
+    uint64_t bytes;
+    uint64_t piece_bytes_min;
+    uint32_t scans_at_once;
+    uint32_t orders_at_once_min;
+  };
+  TestFleet cluster;
+  for (uint64_t id = 1; id <= 800; ++id) cluster.AddWorker(WorkerId(id), kMemory.total_bytes, 8);
+  // The first is held back by its links, which need twelve tasks each, and the last by memory.
+  for (const Case one : {Case{kTerabyte / 2, 9000, 8, 9}, Case{12 * kTerabyte, 14'000, 3, 7},
+                         Case{120 * kTerabyte, 3000, 3, 3}}) {
+    SCOPED_TRACE(one.bytes);
+    const Sizing sizing = SizeJob(cluster.roster, one.bytes / 300, one.bytes, false);
+    EXPECT_GE(sizing.partition_bytes_max / sizing.order_tasks, one.piece_bytes_min);
+    EXPECT_EQ(sizing.partition_tasks_at_once, one.scans_at_once);
+    EXPECT_GE(sizing.order_tasks_at_once, one.orders_at_once_min);
+    EXPECT_LE(sizing.partition_tasks_at_once * sizing.partition_bytes_max, kMemory.ScanBytes());
+    pb::ExchangeJob job;
+    job.set_records(one.bytes / 300);
+    job.set_bytes(one.bytes);
+    job.set_cells(sizing.order_tasks);
+    EXPECT_LE(sizing.order_tasks_at_once * OrderBytesWanted(job, 1), LargeTaskBytesMax(kMemory));
+  }
+}
+
 TEST(Sizing, AWorkerAloneOnItsLinkGetsMoreAndSmallerTasks) {
   const auto tasks_each = [](uint64_t workers_per_machine, bool crowded) {
     TestFleet cluster;
