@@ -43,6 +43,7 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
   job.set_bytes(bytes);
   job.set_cells(spec.cells);
   job.set_slots(plan.slots.size());
+  job.set_pulling_tasks(plan.sizing.pulling_tasks);
   job.set_team(spec.team);
   job.set_attempt(spec.attempt);
   plan.coding.AddTo(job);

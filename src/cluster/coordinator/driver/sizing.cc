@@ -188,6 +188,8 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
   const uint64_t begun = std::min(fit, std::min(kStreamingTasksMax / job.workers,
                                                 DivideUp(sizing.order_tasks, 3 * job.workers)));
   sizing.order_tasks_at_once = static_cast<uint32_t>(std::max(OrderTasksAtOnce(job), begun));
+  // The other half sort and write meanwhile.
+  sizing.pulling_tasks = static_cast<uint32_t>(OrderTasksAtOnce(job) / 2);
   return sizing;
 }
 

@@ -16,6 +16,7 @@ struct Sizing {
   uint64_t partition_bytes_max;
   uint32_t partition_tasks_at_once;  // On one worker. So is the next.
   uint32_t order_tasks_at_once;
+  uint32_t pulling_tasks;  // Of those.
   uint64_t order_tasks;
   uint64_t share_bytes;  // Of the job, for one worker.
   bool crowded;  // Other jobs keep the workers busy, so it is to be cheap rather than quick.

@@ -122,6 +122,14 @@ TEST(Sizing, OnlyALongJobOnLargeIdleWorkersStreams) {
   EXPECT_FALSE(size(64'000'000, 2'400'000'000, false).streams);
 }
 
+TEST(Sizing, HalfOfTheTasksThatAWorkersCoresCanUsePullAtOnce) {
+  for (const uint32_t cores : {4, 8, 16, 32}) {
+    TestFleet cluster;
+    cluster.AddWorker(WorkerId(1), 16 * kGiB, cores);
+    EXPECT_EQ(SizeJob(cluster.roster, 20'000'000, 6'000'000'000, false).pulling_tasks, cores / 2);
+  }
+}
+
 TEST(Sizing, FollowsTheSmallestWorkerAndNeedsOne) {
   TestFleet cluster;
   EXPECT_THROW(SizeJob(cluster.roster, 1, 1, false), Error);

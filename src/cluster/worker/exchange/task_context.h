@@ -24,7 +24,7 @@ namespace eshuf {
 // A job's order tasks on one worker pull and write a few at a time, in turn. All at once they would
 // all end each step together, and the link and the disk would take turns in standing idle.
 struct OrderTurns {
-  Semaphore pulling{2};              // Tasks that pull during the scan need none.
+  std::optional<Semaphore> pulling;  // Tasks that pull during the scan need none.
   std::optional<Semaphore> writing;  // Until the segment is synced. It depends on the cores.
 };
 

@@ -21,7 +21,9 @@ Task<> PullAndWrite(TaskContext& task, CellRange range, std::optional<BlobWriter
   const pb::ExchangeJob& job = task.state.job;
   const ExchangePlan& plan = task.state.plan;
   Semaphore::Permit pull_turn;
-  if (task.state.sources.whole()) pull_turn = co_await task.state.order_turns.pulling.Acquire();
+  std::optional<Semaphore>& pulling = task.state.order_turns.pulling;
+  if (!pulling) pulling.emplace(std::max(2U, job.pulling_tasks()));
+  if (task.state.sources.whole()) pull_turn = co_await pulling->Acquire();
   const uint64_t bytes_max = LargeTaskBytesMax(worker.memory);
   const uint32_t passes = OrderPasses(plan, range.size(), bytes_max);
   const MemoryPool::Grant grant = co_await task.Begin(
