@@ -214,8 +214,9 @@ Task<> Puller::PullFrom(Source& source) {
       CHECK(SlotsReceived(run) == 0);
       std::fill_n(have_.begin() + run.begin, run.size(), true);
       slots_received_ += run.size();
-      std::erase(source.runs, run);
     }
+    std::erase_if(source.runs,
+                  [&](SlotRange run) { return std::ranges::binary_search(source.asking, run); });
     if (source.peer.id() != task_->worker.id) {
       ++pulls_done_;
       slots_pulled_ += SlotsIn(source.asking);
