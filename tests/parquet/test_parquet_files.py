@@ -412,6 +412,19 @@ def test_long_texts_that_repeat_are_stored_once_in_a_row_group(shuffle, tmp_path
     assert shard.stat().st_size < 1.2 * pq.read_metadata(shard).num_row_groups * 50 * 4000
 
 
+def test_dictionaries_of_short_values_stay_within_memory(eshuf, tmp_path):
+    dice, rows = random.Random(1), 1_500_000
+
+    def column():
+        buffers = [None, pa.py_buffer(dice.randbytes(4 * rows))]
+        return pa.Array.from_buffers(pa.binary(4), rows, buffers).cast(pa.binary())
+
+    table = pa.table({str(n): column() for n in range(8)})
+    source = write(tmp_path / "a.parquet", table, row_group_size=100_000)
+    flags = ["--memory=220MB", "--shards=4", "--threads=8"]
+    assert eshuf.json("shuffle", source, "-o", tmp_path / "out", *flags)["peak_rss_bytes"] < 220e6
+
+
 def test_a_page_that_does_not_fit_is_refused_with_its_size(shuffle, refusal, tmp_path):
     table = pa.table({"text": [f"{n:05}" * 20_000 for n in range(1000)]})
     source = write(tmp_path / "in/a.parquet", table, data_page_size=2**30, use_dictionary=False)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/vector.hpp>
 #include <cstring>
+#include <functional>
 #include <utility>
 
 #include "records/arrow/categories.h"
@@ -22,13 +23,17 @@ class ColumnFeed {
 namespace {
 
 constexpr size_t kBatchLevels = 1024;
+constexpr uint64_t kLongTextBytes = 128;
+
+// It is told whether the column's first values are long texts.
+using WriterMaker = std::function<std::shared_ptr<parquet::ColumnWriter>(bool)>;
 
 template <typename Physical>
 class TypedFeed final : public ColumnFeed {
  public:
-  TypedFeed(std::shared_ptr<parquet::ColumnWriter> writer, const RowLeaf& leaf)
-      : writer_(std::static_pointer_cast<parquet::TypedColumnWriter<Physical>>(std::move(writer))),
-        column_(writer_->descr()),
+  TypedFeed(WriterMaker make_writer, const parquet::ColumnDescriptor& column, const RowLeaf& leaf)
+      : make_writer_(std::move(make_writer)),
+        column_(&column),
         leaf_(&leaf),
         defined_(leaf.row_levels.back()) {}
 
@@ -52,7 +57,7 @@ class TypedFeed final : public ColumnFeed {
 
   int64_t Close() override {
     Flush();
-    return writer_->Close();
+    return Writer().Close();
   }
 
  private:
@@ -87,15 +92,27 @@ class TypedFeed final : public ColumnFeed {
     }
   }
 
+  parquet::TypedColumnWriter<Physical>& Writer() {
+    if (writer_) return *writer_;
+    uint64_t bytes = 0;
+    if constexpr (std::is_same_v<Value, parquet::ByteArray>) {
+      for (const Value& value : values_) bytes += value.len;
+    }
+    writer_ = std::static_pointer_cast<parquet::TypedColumnWriter<Physical>>(
+        make_writer_(bytes > kLongTextBytes * values_.size()));
+    return *writer_;
+  }
+
   void Flush() {
     if (definitions_.empty()) return;
-    writer_->WriteBatch(std::ssize(definitions_), definitions_.data(), repetitions_.data(),
+    Writer().WriteBatch(std::ssize(definitions_), definitions_.data(), repetitions_.data(),
                         values_.data());
     definitions_.clear();
     repetitions_.clear();
     values_.clear();
   }
 
+  WriterMaker make_writer_;
   std::shared_ptr<parquet::TypedColumnWriter<Physical>> writer_;
   const parquet::ColumnDescriptor* column_;
   const RowLeaf* leaf_;
@@ -105,12 +122,11 @@ class TypedFeed final : public ColumnFeed {
   boost::container::vector<Value> values_;  // Unlike the standard one, it is an array of bool too.
 };
 
-std::unique_ptr<ColumnFeed> MakeFeed(std::shared_ptr<parquet::ColumnWriter> writer,
-                                     const RowLeaf& leaf) {
-  return WithPhysicalType(*writer->descr(),
-                          [&]<typename Physical>(Physical) -> std::unique_ptr<ColumnFeed> {
-                            return std::make_unique<TypedFeed<Physical>>(std::move(writer), leaf);
-                          });
+std::unique_ptr<ColumnFeed> MakeFeed(WriterMaker make_writer,
+                                     const parquet::ColumnDescriptor& column, const RowLeaf& leaf) {
+  return WithPhysicalType(column, [&]<typename Physical>(Physical) -> std::unique_ptr<ColumnFeed> {
+    return std::make_unique<TypedFeed<Physical>>(std::move(make_writer), column, leaf);
+  });
 }
 
 }  // namespace
@@ -124,10 +140,14 @@ RowGroup::RowGroup(const parquet::SchemaDescriptor& schema, std::span<const Leaf
   for (const LeafPlan& plan : plans) {
     Column& column = columns_[plan.leaf.column];
     column.properties = plan.properties;
-    auto writer = parquet::ColumnWriter::Make(
-        column.metadata, column.pages.Collector(column.codec()), column.properties.get());
-    if (plan.categories != nullptr) PutCategories(*plan.categories, *writer);
-    column.feed = MakeFeed(std::move(writer), plan.leaf);
+    const auto make_writer = [&column, &plan](bool long_texts) {
+      const auto& properties = long_texts ? plan.long_text_properties : plan.properties;
+      auto writer = parquet::ColumnWriter::Make(
+          column.metadata, column.pages.Collector(column.codec()), properties.get());
+      if (plan.categories != nullptr) PutCategories(*plan.categories, *writer);
+      return writer;
+    };
+    column.feed = MakeFeed(make_writer, *column.metadata->descr(), plan.leaf);
   }
 }
 

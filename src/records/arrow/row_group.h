@@ -21,6 +21,8 @@ class ColumnFeed;
 struct LeafPlan {
   RowLeaf leaf;
   std::shared_ptr<parquet::WriterProperties> properties;
+  // These allow a larger dictionary, whose hash table would be too large for short values.
+  std::shared_ptr<parquet::WriterProperties> long_text_properties;
   const pb::ParquetField::Categories* categories = nullptr;
 };
 

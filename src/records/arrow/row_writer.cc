@@ -24,7 +24,7 @@ constexpr uint64_t kSliceBytesPerColumn = kKiB;
 constexpr uint64_t kGroupBytes = 8 * kMiB;
 constexpr int64_t kPageBytes = 192 * kKiB;
 constexpr int64_t kDictionaryBytes = 128 * kKiB;
-// The dictionary of texts, such as prompts that repeat, of a list of integers, or of a categorical.
+// The dictionary of long texts, such as prompts, of a list of integers, or of a categorical.
 constexpr int64_t kVocabularyBytes = kMiB;
 static_assert(kVocabularyBytes >= 4 * kCategoriesBytesMax);
 constexpr size_t kStatisticBytes = 256;  // A longer minimum or maximum is left out.
@@ -81,13 +81,13 @@ bool HoldsTokens(const parquet::ColumnDescriptor& column) {
 }
 
 std::shared_ptr<parquet::WriterProperties> PropertiesFor(const parquet::ColumnDescriptor& column,
-                                                         PageCodec codec, bool categorical) {
+                                                         PageCodec codec, bool categorical,
+                                                         bool long_texts) {
   parquet::WriterProperties::Builder builder;
-  const parquet::Type::type type = column.physical_type();
-  const bool many_bytes = categorical || HoldsTokens(column) || type == parquet::Type::BYTE_ARRAY;
   builder.memory_pool(RecyclingPool())
       ->data_pagesize(kPageBytes)
-      ->dictionary_pagesize_limit(many_bytes ? kVocabularyBytes : kDictionaryBytes)
+      ->dictionary_pagesize_limit(
+          categorical || long_texts || HoldsTokens(column) ? kVocabularyBytes : kDictionaryBytes)
       ->max_statistics_size(kStatisticBytes)
       ->disable_write_page_index();
   if (codec == PageCodec::kSnappy) builder.compression(parquet::Compression::SNAPPY);
@@ -99,6 +99,7 @@ std::shared_ptr<parquet::WriterProperties> PropertiesFor(const parquet::ColumnDe
   }
   if (codec == PageCodec::kNone && !categorical) builder.disable_dictionary();
   // A dictionary compares values, and to it all NaNs are alike, and so are 0 and -0.
+  const parquet::Type::type type = column.physical_type();
   if (type == parquet::Type::FLOAT || type == parquet::Type::DOUBLE) builder.disable_dictionary();
   return builder.build();
 }
@@ -129,10 +130,12 @@ class Model {
     const pb::ParquetField* top =
         FindChild(schema_.row(), schema().GetColumnRoot(leaf.column)->name());
     const bool categorical = top != nullptr && top->has_categories();
-    auto properties = PropertiesFor(*schema().Column(leaf.column), codec, categorical);
-    plans_.push_back({.leaf = std::move(leaf),
-                      .properties = std::move(properties),
-                      .categories = categorical ? &top->categories() : nullptr});
+    const parquet::ColumnDescriptor& column = *schema().Column(leaf.column);
+    plans_.push_back(
+        {.leaf = std::move(leaf),
+         .properties = PropertiesFor(column, codec, categorical, /*long_texts=*/false),
+         .long_text_properties = PropertiesFor(column, codec, categorical, /*long_texts=*/true),
+         .categories = categorical ? &top->categories() : nullptr});
   }
 
   pb::ParquetSchema schema_;
