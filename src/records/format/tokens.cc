@@ -6,6 +6,7 @@
 #include "records/format/format_names.h"
 #include "records/format/llmc.h"
 #include "records/format/magic.h"
+#include "records/format/megatron_index.h"
 #include "records/format/npy_header.h"
 #include "records/format/record_format.h"
 #include "records/format/text/text_checks.h"
@@ -221,7 +222,10 @@ class TokensFormat final : public RecordFormat {
 
 }  // namespace
 
-uint64_t TokenBytesOf(const pb::Format& format) { return MakeRecordFormat(format)->token_bytes(); }
+uint64_t TokenBytesOf(const pb::Format& format) {
+  const bool has_tokens = format.name().starts_with("tokens") || IsMegatron(format.name());
+  return has_tokens ? MakeRecordFormat(format)->token_bytes() : 0;
+}
 
 size_t EndOfToken(std::string_view tokens, std::string_view token) {
   if (token.size() == 1) return tokens.find(token.front()) + 1;
