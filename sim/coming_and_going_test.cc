@@ -120,6 +120,34 @@ Task<> StopEverything(Cluster& cluster, ApiClient& api) {
 
 TEST(Notice, WaitsForNothingWhenTheWholeClusterStops) { PlaySeeds({}, StopEverything); }
 
+Task<> Maintain(ApiClient& api, std::string worker, Duration length) {
+  HttpRequest request{.method = "PUT", .path = "/v1/workers/" + worker + "/maintenance"};
+  request.body = nlohmann::json{{"seconds", length / 1s}}.dump();
+  co_await api.SendForJson(std::move(request));
+}
+
+Task<> StayAwayTooLong(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  co_await cluster.client.Sleep(20s);
+  const Places before = PlacesOf(cluster, kBlocks);
+  co_await Maintain(api, "m0w0", 5min);
+  co_await Leave(cluster, 0, 1s);
+  WorkerOn(cluster, 0).Halt(false);
+  for (Server& coordinator : cluster.coordinators) {
+    coordinator.Halt(false);
+    coordinator.Resume(false);
+  }
+  co_await cluster.client.Sleep(4min);
+  EXPECT_EQ(PlacesOf(cluster, kBlocks), before);
+  EXPECT_THAT(co_await Problems(cluster), HasSubstr("m0w0 (in maintenance)"));
+  co_await cluster.client.Sleep(2min);
+  cluster.machines[0].present = false;
+  EXPECT_EQ(FewestCopies(cluster), 3);
+  EXPECT_TRUE((co_await cluster.etcd.store.List("catalog/board/maintenance/", 0)).entries.empty());
+}
+
+TEST(Maintenance, MovesNoDataUntilItsTimeIsUp) { PlaySeeds({}, StayAwayTooLong); }
+
 Task<> ComeBackAfterAnHour(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);
   WorkerOn(cluster, 0).Halt(false);

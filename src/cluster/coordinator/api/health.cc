@@ -26,6 +26,19 @@ constexpr Duration kReportPatience = 2s;
 constexpr int64_t kClockSlackSeconds = 60;  // The cluster's clock lags a little.
 constexpr size_t kNamesShownMax = 5;
 
+std::string_view WhySilent(const Member& worker) {
+  if (worker.reach == Reach::kUnreachable) return " (is heard, but takes no connections)";
+  return worker.duty == Duty::kMaintained ? " (in maintenance)" : "";
+}
+
+// Also what is no reason to keep copies off it.
+std::string_view DiskTrouble(const Member& worker) {
+  const pb::Heartbeat& said = worker.heartbeat;
+  if (worker.disk_fails() && !said.disk_unwritable()) return "its reads or writes hang";
+  if (!said.disk_failure().empty()) return said.disk_failure();
+  return said.disk_stalls() ? "it hangs, or is very slow" : "";
+}
+
 // Each step fills in its part of the answer, and adds what is wrong there.
 class Look {
  public:
@@ -133,15 +146,11 @@ class Look {
     std::vector<std::string> silent;
     std::vector<std::string> failing;
     for (const auto& [name, member] : roster.ByName()) {
-      const bool drains = roster.IsDraining(*member);
-      if (!member->live && !drains) {
-        const bool is_heard = roster.IsUnreachable(member->id());
-        silent.push_back(is_heard ? name + " (is heard, but takes no connections)" : name);
-      }
+      const bool drains = member->drains();
+      if (!member->live && !drains) silent.push_back(name + std::string(WhySilent(*member)));
       if (!member->live) continue;
       ++(drains ? draining : live);
-      std::string failure = member->heartbeat.disk_failure();
-      if (failure.empty() && member->heartbeat.disk_stalls()) failure = "it hangs, or is very slow";
+      const std::string_view failure = DiskTrouble(*member);
       if (!failure.empty() && !drains) failing.push_back(fmt::format("{} ({})", name, failure));
       NoteCertificate(name, member->heartbeat);
       ++versions_[member->heartbeat.version()];
@@ -166,7 +175,7 @@ class Look {
     if (roster.MachinesInAll() >= coordinator_->options.DocumentCopies()) return;
     std::set<std::string> joined;
     for (const auto& [name, member] : roster.ByName()) {
-      if (member->site.machine == member->machine() || roster.IsDraining(*member)) continue;
+      if (member->site.machine == member->machine() || member->drains()) continue;
       joined.insert(fmt::format("{} with {}", member->site.machine, member->machine()));
     }
     ProblemWith(

@@ -36,7 +36,7 @@ Task<std::vector<Contact>> LiveWorkers(Roster& roster) {
   std::vector<Contact> live;
   for (const auto& [id, member] : roster.members()) {
     if (!member.live) continue;
-    live.push_back({id, member.heartbeat.incarnation(), member.peer(), member.heartbeat.machine()});
+    live.push_back({id, member.heartbeat.incarnation(), member.peer(), member.machine()});
   }
   co_return live;
 }

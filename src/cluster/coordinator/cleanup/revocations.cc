@@ -115,8 +115,7 @@ Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
   const Roster& roster = coordinator.fleet.roster;
   std::set<std::string> machines;
   for (const auto& [id, member] : roster.members()) {
-    if (told.contains(id) && !roster.IsDraining(member))
-      machines.insert(member.heartbeat.machine());
+    if (told.contains(id) && !member.drains()) machines.insert(member.machine());
   }
   if (2 * machines.size() >= roster.MachinesInAll()) co_return;
   throw Error(ErrorKind::kUnavailable,
@@ -134,8 +133,8 @@ void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answere
   std::set<std::string> witnesses;
   for (const auto& [id, member] : roster.members()) {
     if (!answered.contains(id)) continue;
-    machines.insert(member.heartbeat.machine());
-    if (known.empty() || known.contains(id)) witnesses.insert(member.heartbeat.machine());
+    machines.insert(member.machine());
+    if (known.empty() || known.contains(id)) witnesses.insert(member.machine());
   }
   // Once the former workers are registered, the roster has those too that are gone for good.
   const uint64_t counted = known.empty() ? roster.Machines() : machines.size();

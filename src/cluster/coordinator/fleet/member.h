@@ -26,9 +26,8 @@ struct Doubted {
 // Its Condition is the verdict on the rest, which is what has been observed. The roster renews it
 // at each of its ticks, and whenever it notes something.
 struct Member : Condition {
-  pb::Heartbeat heartbeat;  // The latest, but with the machine, rack and disk as they count.
+  pb::Heartbeat heartbeat;  // The latest, but with the machine and rack that it counts as in.
   Site site;                // As it gave them.
-  bool said_unwritable = false;
   Instant first_heard;
   Instant heard;
   int64_t silent_ticks = 0;

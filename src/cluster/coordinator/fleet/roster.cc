@@ -57,6 +57,7 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   if (arrives && !is_new) host_->Log("worker_back", "{}", heartbeat.name());
   Note(heartbeat, member);
   if (arrives) Admit(member);
+  // A disk that only stalls keeps its room, so that no job gives way for one that is merely busy.
   disks_.Hear(heartbeat);
   co_return ReplyTo(member);
 }
@@ -72,7 +73,6 @@ void Roster::Note(const pb::Heartbeat& heartbeat, Member& member) {
   member.heartbeat.set_machine(std::move(*earlier.mutable_machine()));
   member.heartbeat.set_rack(std::move(*earlier.mutable_rack()));
   member.site = Site::Of(heartbeat);
-  member.said_unwritable = heartbeat.disk_unwritable();
   // After a longer silence it was away, and not short of cores.
   const double stall = Seconds((member.silent_ticks * kReviewInterval) - kUsualGapMax);
   if (earlier.incarnation() == heartbeat.incarnation() && stall < Score::kMax) {
@@ -139,7 +139,7 @@ Observed Roster::Observe(const Member& member) const {
           .was_overdue = member.late == Late::kSigns && member.silent_ticks > 0,
           .left_unanswered = member.mute_since.has_value(),
           .refuses_calls = member.doubted && member.doubted->unreachable,
-          .disk_unwritable = member.said_unwritable,
+          .disk_unwritable = member.heartbeat.disk_unwritable(),
           .disk_stalls = member.heartbeat.disk_stalls(),
           .score = member.score.At(host_->Now()),
           .drained = draining_.contains(member.id()) || drained_by_name,
@@ -150,11 +150,6 @@ Observed Roster::Observe(const Member& member) const {
 void Roster::Review(Member& member) {
   const Condition was =
       std::exchange(static_cast<Condition&>(member), ConditionOf(Observe(member), norm_));
-  // A disk that stalls keeps its room, so that no job gives way for a disk that is merely busy.
-  member.heartbeat.set_disk_unwritable(member.disk_fails());
-  if (member.disk_fails() && !member.said_unwritable) {
-    member.heartbeat.set_disk_failure("its reads or writes hang");
-  }
   if (was == member) return;
   if (was.live && !member.live && !member.ousted) host_->Log("worker_silent", "{}", member.name());
   if (member.suspect && !was.suspect) {
@@ -319,10 +314,6 @@ void Roster::NoteReached(WorkerId id, bool reached) {
   if (!member.doubted || std::exchange(member.doubted->unreachable, true)) return;
   host_->Log("worker_unreachable", "{} is heard, but takes no connections at {}", member.name(),
              member.peer().address());
-}
-
-bool Roster::IsUnreachable(WorkerId id) const {
-  return Find(id) != nullptr && Find(id)->reach == Reach::kUnreachable;
 }
 
 const Headcount& Roster::headcount() const {

@@ -73,7 +73,6 @@ class Roster {
 
   // Ends the doubt, or else has the worker's heartbeats count for nothing until it restarts.
   void NoteReached(WorkerId id, bool reached);
-  [[nodiscard]] bool IsUnreachable(WorkerId id) const;
 
   // When all live holders of a document's blobs last showed them. See RedundancyOf.
   [[nodiscard]] Instant ShownAt(const pb::Blob& document) const;
@@ -82,7 +81,6 @@ class Roster {
   // The live workers that take new data, so that neighbours are on different machines.
   [[nodiscard]] std::vector<const Member*> Usable() const;
 
-  [[nodiscard]] bool IsStuck(const Member& member) const { return member.stuck(); }
   [[nodiscard]] std::vector<const Member*> Unstuck() const;  // Of the usable ones.
 
   // The blob's holders that have been heard of, the live ones first, and among those the
@@ -127,7 +125,6 @@ class Roster {
   [[nodiscard]] const std::set<std::string>& drains_by_name() const { return draining_names_; }
   void NoteDrainsRead(Instant began);
   Task<> DrainsKnown();  // See kDrainNewsAgeMax.
-  [[nodiscard]] bool IsDraining(const Member& member) const { return member.drains(); }
 
   // The node of this live worker is about to stop it. See Duty::kLeaves.
   void NoteNotice(WorkerId id);

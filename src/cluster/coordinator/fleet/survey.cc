@@ -20,7 +20,7 @@ constexpr size_t kAskedAtOnce = 32;
 constexpr size_t kWorkForEachBlob = 512;  // In bytes that take as long to copy.
 
 // A disk that fails its test may have lost any copy, though no read has met that yet.
-bool IsSound(const Member& member) { return member.live && !member.heartbeat.disk_unwritable(); }
+bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
 
 Task<pb::HeldBlobs> ListBlobsOn(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request,
                                 Duration patience) {
@@ -46,8 +46,8 @@ Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redun
   if (roster.MachinesWritable() < roster.MachinesInAll()) {
     for (const auto& [name, member] : roster.ByName()) {
       machine_of[member->id()] = LocationOf(*member).machine;
-      const bool hangs = member->heartbeat.disk_unwritable() && member->mute_since;
-      if ((!member->live || hangs) && !roster.IsDraining(*member)) silent.insert(member->id());
+      const bool hangs = member->disk_fails() && member->reach == Reach::kMute;
+      if ((!member->live || hangs) && !member->drains()) silent.insert(member->id());
     }
   }
   const auto on_silent_machines = [&](const Copies& copies) {
@@ -85,10 +85,10 @@ std::vector<WorkerId> Copies::Readable() const {
   return workers;
 }
 
-uint64_t FingerprintOf(const Roster& roster, const Member& worker, uint64_t name_sum) {
+uint64_t FingerprintOf(const Member& worker, uint64_t name_sum) {
   if (name_sum == 0) return 0;
   const Location location = LocationOf(worker);
-  const uint64_t run = worker.heartbeat.incarnation() + (roster.IsDraining(worker) ? 1 : 0) +
+  const uint64_t run = worker.heartbeat.incarnation() + (worker.drains() ? 1 : 0) +
                        location.machine + (3 * location.rack);
   return XXH3_64bits_withSeed(&name_sum, sizeof name_sum, run);
 }
@@ -145,12 +145,12 @@ const Survey::Worker& Survey::WorkerOf(WorkerId id) const {
 
 bool Survey::CouldMissADocument(const Roster& roster, uint32_t copies) const {
   std::set<std::string_view> seen;
-  for (const Member* member : roster.Usable()) seen.insert(member->heartbeat.machine());
+  for (const Member* member : roster.Usable()) seen.insert(member->machine());
   for (const auto& [id, member] : roster.members()) {
     const bool is_silent = workers_.contains(id) ? WorkerOf(id).silence > 0s : !member.live;
     const bool hides = (is_silent && roster.Silence(id) < kAbsenceMax) ||
                        !WorkerOf(id).unreadable.empty() || WorkerOf(id).folder_unreadable;
-    if (hides) seen.erase(member.heartbeat.machine());
+    if (hides) seen.erase(member.machine());
   }
   return seen.size() + std::min(copies, (roster.Machines() + 1) / 2) <= roster.Machines();
 }
@@ -194,7 +194,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
   const auto recall = [&](WorkerId id) {
     const Member* const member = roster.Find(id);
     if (member == nullptr || member->replaced) return;
-    if (IsSound(*member) && !member->mute_since && has_shown(*member)) {
+    if (IsSound(*member) && member->reach == Reach::kAnswers && has_shown(*member)) {
       survey.workers_[id] = {.word = Worker::kTrusted, .location = LocationOf(*member)};
     } else {
       in_doubt.insert(id);
@@ -262,9 +262,9 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
     roster.NoteAnswer(id, held.ok());
     asked_in_vain_ |= !held.ok();
     if (held.ok()) {
-      fingerprint_ += FingerprintOf(roster, *member, held.value().name_sum());
+      fingerprint_ += FingerprintOf(*member, held.value().name_sum());
       answer.held = std::move(held.value());
-      answer.is_draining = roster.IsDraining(*member);
+      answer.is_draining = member->drains();
     }
   }
   answer.silence = roster.Silence(id);

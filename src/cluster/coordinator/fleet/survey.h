@@ -46,7 +46,7 @@ struct SurveyScope {
 
 // What one worker adds to an owner's fingerprint. That changes if a blob comes, goes or turns out
 // unreadable, and if a worker with one falls silent, restarts, is drained, or counts as elsewhere.
-uint64_t FingerprintOf(const Roster& roster, const Member& worker, uint64_t name_sum);
+uint64_t FingerprintOf(const Member& worker, uint64_t name_sum);
 
 using WorkerTest = std::function<bool(const Member&)>;
 

@@ -62,10 +62,9 @@ RoomKept RoomToKeepFree(const Roster& roster, uint64_t bytes,
   std::map<std::string_view, double> stored_on;
   for (const Member* worker : roster.Usable()) {
     const Disks::Disk& disk = roster.disks().Of(worker->id());
-    by_machine[worker->heartbeat.machine()] +=
-        static_cast<double>(disk.total_bytes) / tenants[&disk];
+    by_machine[worker->machine()] += static_cast<double>(disk.total_bytes) / tenants[&disk];
     if (const auto held = stored.find(worker->id()); held != stored.end()) {
-      stored_on[worker->heartbeat.machine()] += static_cast<double>(held->second);
+      stored_on[worker->machine()] += static_cast<double>(held->second);
     }
   }
   // The loss of one that is far larger than all the others is never made up for.

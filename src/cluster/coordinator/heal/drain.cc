@@ -81,7 +81,7 @@ Task<Writers> DrainWatch::ListWriters() {
 std::string DrainWatch::WhyNeeded(const std::string& id, const Dependence& dependence) const {
   const Roster& roster = coordinator_->fleet.roster;
   const Member* const worker = roster.Find(WorkerId(ParseId(id).value_or(0)));
-  if (worker != nullptr && !roster.IsDraining(*worker)) return kCopying;
+  if (worker != nullptr && !worker->drains()) return kCopying;
   // Healing settles for one copy on each machine that answers, but a drain must not.
   const uint32_t owed = std::min(roster.MachinesStaying(), coordinator_->options.DocumentCopies());
   if (std::string wait = roster.WaitFor(owed); !wait.empty()) return wait;

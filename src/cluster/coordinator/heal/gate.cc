@@ -67,7 +67,7 @@ class Gate {
     for (const WorkerId worker : sight.survey.holders()) {
       uint64_t sum = sight.survey.NameSumOf(worker);
       for (const std::string& name : deletions[worker]) sum -= HashOfBlobName(name);
-      fingerprint += FingerprintOf(fleet_.roster, *fleet_.roster.Find(worker), sum);
+      fingerprint += FingerprintOf(*fleet_.roster.Find(worker), sum);
     }
     co_return fingerprint;
   }

@@ -133,6 +133,8 @@ TEST(PlanHealing, SaysWhatIsWrongAndWhatToDo) {
       {{.block = "ennu"}, "2 missing, last copy, needs 2 3"},
       {{.block = "gggu"}, "surplus, leftovers"},
       {{.block = "gg", .document = "gg", .machines = 2}, ""},
+      {{.block = "ggd", .document = "gg", .machines = 2}, "mend, needs 3"},
+      {{.block = "ggd", .document = "gg", .machines = 2, .machines_silent = 1}, "mend"},
       {{.racks = "aab"}, "shares racks"},
       {{.document = "ggn"}, "missing, save, needs 102"},
       {{.document = "ddd"}, "3 missing, save, at once, needs 100 101 102"},

@@ -40,7 +40,7 @@ Task<> Stock::Ask(Fleet fleet, const Member& worker) {
       request.set_after_owner(page.owners(index));
       if (page.name_sums(index) == 0) continue;
       Owner& owner = owners_[OwnerId(page.owners(index))];
-      owner.fingerprint += FingerprintOf(fleet.roster, worker, page.name_sums(index));
+      owner.fingerprint += FingerprintOf(worker, page.name_sums(index));
       owner.workers.push_back(worker.id());
     }
     if (!page.more()) co_return;

@@ -208,8 +208,8 @@ class Rounds {
     const bool changed = std::exchange(state_, state) != state;
     if (changed) {
       ++healer_.fleet_changes;
-      agenda_->Reconsider(std::ranges::any_of(roster_->members(), [this](const auto& entry) {
-        return entry.second.live && roster_->IsDraining(entry.second);
+      agenda_->Reconsider(std::ranges::any_of(roster_->members(), [](const auto& entry) {
+        return entry.second.live && entry.second.drains();
       }));
     }
     const uint32_t possible = roster_->CopiesWritable(coordinator_->options.DocumentCopies());

@@ -77,8 +77,8 @@ uint64_t DocumentBytes(const pb::JobRecord& job) {
 uint64_t LargestDocument(const Roster& roster, uint32_t copies) {
   std::map<std::string_view, uint64_t> most_on;
   for (const Member* member : roster.Usable()) {
-    if (member->heartbeat.disk_unwritable()) continue;
-    uint64_t& most = most_on[member->heartbeat.machine()];
+    if (member->disk_fails()) continue;
+    uint64_t& most = most_on[member->machine()];
     const Disks::Disk& disk = roster.disks().Of(member->id());
     most = std::max(most, disk.free_bytes + disk.kept_bytes);
   }
@@ -90,7 +90,7 @@ uint64_t LargestDocument(const Roster& roster, uint32_t copies) {
 
 bool HasHeardOfAll(const Roster& roster) {
   return std::ranges::all_of(roster.ByName(), [&](const auto& named) {
-    return roster.Find(named.second->id()) != nullptr || roster.IsDraining(*named.second);
+    return roster.Find(named.second->id()) != nullptr || named.second->drains();
   });
 }
 
@@ -189,7 +189,7 @@ Capacity MeasureCapacity(const Roster& roster, uint32_t document_copies) {
     capacity.work_bytes += WorkerMemory{member->heartbeat.memory_bytes()}.WorkBytes();
     const Disks::Disk* const disk = &roster.disks().Of(member->id());
     if (counted.insert(disk).second) capacity.disk_free_bytes += room_on(disk);
-    disks_by_machine[member->heartbeat.machine()].insert(disk);
+    disks_by_machine[member->machine()].insert(disk);
   }
   for (const Disks::Disk* disk : counted) {
     capacity.disk_free_bytes -= std::min(capacity.disk_free_bytes, disk->lacking_bytes);

@@ -42,7 +42,7 @@ class KeyCheck {
   [[nodiscard]] std::vector<const Member*> Workers() const {
     std::vector<const Member*> workers = fleet_.roster.Unstuck();
     if (workers.empty()) throw Error(ErrorKind::kUnavailable, "no worker can compare the keys");
-    const auto fails = [](const Member* one) { return one->heartbeat.disk_unwritable(); };
+    const auto fails = [](const Member* one) { return one->disk_fails(); };
     if (!std::ranges::all_of(workers, fails)) std::erase_if(workers, fails);
     return workers;
   }
@@ -66,7 +66,7 @@ class KeyCheck {
   Task<> CheckOnceStuck(const Member& worker, uint32_t slice) {
     do {
       co_await fleet_.host.Sleep(kHeartbeatInterval);
-    } while (!fleet_.roster.IsStuck(worker));
+    } while (!worker.stuck());
     co_await CheckSlice(slice);
   }
 

@@ -240,7 +240,7 @@ Task<> ExportRun::Ask(const Member& worker, Work work, uint64_t shard, Progress&
   co_await call->Send(request);
   pb::ExportProgress told;
   for (Instant moved = fleet_.host.Now(); !told.done();) {
-    if (fleet_.host.Now() - moved > kWorkerPatience && fleet_.roster.IsStuck(worker)) {
+    if (fleet_.host.Now() - moved > kWorkerPatience && worker.stuck()) {
       throw Error(ErrorKind::kUnavailable, "its disk hangs");
     }
     co_await call->Receive(told);
@@ -283,7 +283,7 @@ void ExportRun::RequireWillingWorker() {
 bool ExportRun::IsFree(const Member& worker) {
   const Load& load = loads_[worker.id()];
   return worker.live && !load.refusal && load.shards < SlotsOf(worker) &&
-         load.shunned_until <= fleet_.host.Now() && !fleet_.roster.IsStuck(worker);
+         load.shunned_until <= fleet_.host.Now() && !worker.stuck();
 }
 
 // One that holds the middle of the shard if it can, so that fewer bytes travel.

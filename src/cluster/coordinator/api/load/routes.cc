@@ -58,14 +58,14 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_
   // A disk that stalls may only be slow, so a load that needs it still tries it.
   const bool others_suffice = roster.MachinesWritable() >= grant.copies();
   for (const Member* member : roster.Usable()) {
-    if (others_suffice && member->heartbeat.disk_unwritable()) {
+    if (others_suffice && member->disk_fails()) {
       *grant.add_only_readable() = member->peer();
       continue;
     }
     pb::UploadGrant::Worker& worker = *grant.add_workers();
-    worker.set_machine(member->heartbeat.machine());
+    worker.set_machine(member->machine());
     worker.set_rack(member->heartbeat.rack());
-    worker.set_stuck(roster.IsStuck(*member));
+    worker.set_stuck(member->stuck());
     *worker.mutable_address()->mutable_peer() = member->peer();
     worker.mutable_address()->set_signature(proofs.Address(member->peer()));
   }

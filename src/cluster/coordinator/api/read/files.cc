@@ -40,7 +40,7 @@ std::vector<std::string> LiveUrls(const Roster& roster, const pb::Blob& blob) {
   for (const WorkerId id : HoldersOf(blob)) {
     if (!roster.IsLive(id)) continue;
     const Member& holder = *roster.Find(id);
-    (roster.IsStuck(holder) ? stuck : urls).push_back(holder.heartbeat.url());
+    (holder.stuck() ? stuck : urls).push_back(holder.heartbeat.url());
   }
   return urls.empty() ? stuck : urls;
 }

@@ -30,7 +30,7 @@ const Member* Choose(Roster& roster, uint64_t seed, uint64_t bytes,
                      const std::set<WorkerId>& tried) {
   std::vector<const Member*> workers = roster.Unstuck();
   std::erase_if(workers, [&](const Member* worker) {
-    return tried.contains(worker->id()) || worker->heartbeat.disk_unwritable() ||
+    return tried.contains(worker->id()) || worker->disk_fails() ||
            !roster.disks().HasRoom(worker->id(), bytes, DiskUse::kWork);
   });
   if (workers.empty()) return nullptr;
@@ -91,7 +91,7 @@ class DocumentReread {
     co_await call->Send(request);
     for (pb::RereadStep step; !step.last();) {
       co_await call->Receive(step);
-      if (step.stored_size() > request.blocks_size() || fleet_.roster.IsStuck(worker)) {
+      if (step.stored_size() > request.blocks_size() || worker.stuck()) {
         throw Error(ErrorKind::kUnavailable, "worker {} stores nothing", worker.heartbeat.name());
       }
       for (int index = 0; const pb::Block& block : step.stored()) {
