@@ -8,7 +8,7 @@ add_library(eshuf_simulation STATIC EXCLUDE_FROM_ALL
   strikes.cc users.cc)
 target_link_libraries(eshuf_simulation PUBLIC eshuf_fakes)
 
-add_executable(simulate EXCLUDE_FROM_ALL main.cc sweep.cc)
+add_executable(simulate EXCLUDE_FROM_ALL main.cc mass_loss.cc sweep.cc)
 target_link_libraries(simulate PRIVATE eshuf_simulation)
 
 add_executable(scenario_test EXCLUDE_FROM_ALL access_test.cc ailing_workers_test.cc beds.cc
@@ -53,5 +53,6 @@ else()
   # Its meter replaces operator new, as the sanitizers do.
   add_dependencies(unit_tests full_job)
   add_test(NAME crowd COMMAND crowd)
+  add_test(NAME mass_loss COMMAND simulate --first 1000000000 --seeds 100 --repeats 5)
   add_test(NAME full_job COMMAND full_job --workers 10)
 endif()

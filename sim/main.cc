@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "runtime/base/bytes.h"
-#include "sim/simulation.h"
+#include "sim/mass_loss.h"
 #include "sim/strikes.h"
 #include "sim/sweep.h"
 
@@ -26,7 +26,7 @@ void KeepMemoryCheap() {
 }
 
 int Replay(uint64_t seed) {
-  const Outcome outcome = Simulate(seed, true);
+  const Outcome outcome = SimulateSeed(seed, true);
   fmt::print("seed {}, trace {:016x}: {}\n", seed, outcome.trace,
              outcome.violation.empty() ? "passed" : outcome.violation);
   return outcome.violation.empty() ? 0 : 1;

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "runtime/base/bytes.h"
-#include "sim/simulation.h"
+#include "sim/mass_loss.h"
 
 namespace eshuf::sim {
 
@@ -103,7 +103,7 @@ SweepResult Sweep(const SweepOptions& options) {
 void PrintOutcomes(uint64_t first, uint64_t seeds) {
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
     alarm(kSecondsPerSeedMax);
-    const nlohmann::json outcome = Simulate(seed, false);
+    const nlohmann::json outcome = SimulateSeed(seed, false);
     fmt::print("{}\n", outcome.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
     static_cast<void>(std::fflush(stdout));
   }

@@ -68,12 +68,19 @@ Task<> Shelves::Keep(pb::Blob blob, bool vital) {
 }
 
 Task<std::string> Shelves::Load(pb::Blob blob) {
-  Result<std::string> held = co_await Try(LoadBytes(fleet_, blob));
-  if (held.ok()) co_return std::move(held.value());
+  const auto is_live = [this](WorkerId holder) { return fleet_.roster.IsLive(holder); };
+  const bool holders_first = std::ranges::all_of(HoldersOf(blob), is_live);
+  Result<std::string> first = co_await Try(holders_first ? LoadBytes(fleet_, blob) : Take(blob));
+  if (first.ok()) co_return std::move(first.value());
+  Result<std::string> second = co_await Try(holders_first ? Take(blob) : LoadBytes(fleet_, blob));
+  co_return std::move((second.ok() || !holders_first ? second : first).value());
+}
+
+Task<std::string> Shelves::Take(pb::Blob blob) {
   std::string bytes(blob.size(), '\0');
   RemoteBlobStream stream(fleet_.rpc, blob, peers_, 0, blob.size(), kShelfPatience);
-  const Result<> read = co_await Try(stream.ReadAll(bytes));
-  if (!read.ok() || Crc32(bytes) != blob.crc()) throw Error(held.error());
+  co_await stream.ReadAll(bytes);
+  if (Crc32(bytes) != blob.crc()) throw Error(ErrorKind::kCorrupt, "{} is damaged", blob.name());
   co_return bytes;
 }
 

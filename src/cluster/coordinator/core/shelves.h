@@ -29,7 +29,8 @@ class Shelves {
   // just now. If it is `vital` and none has, this throws kUnavailable.
   Task<> Keep(pb::Blob blob, bool vital);
 
-  // From its holders, or else from a shelf. Throws what LoadBytes threw.
+  // From its holders or from a shelf, which comes first if a holder is silent. Throws what
+  // LoadBytes threw.
   Task<std::string> Load(pb::Blob blob);
 
   [[nodiscard]] const std::vector<pb::Peer>& peers() const { return peers_; }  // This one first.
@@ -41,6 +42,7 @@ class Shelves {
   Task<> UseStore(std::function<void(BlobStore&)> use);
 
  private:
+  Task<std::string> Take(pb::Blob blob);
   Task<pb::Empty> Copy(const pb::CopyBlob& request);
   Task<> Read(const pb::ReadBlob& request, Caller caller);
 

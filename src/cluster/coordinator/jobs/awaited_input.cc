@@ -91,12 +91,13 @@ Task<std::optional<pb::AwaitedInput>> FindAwaitedIndex(CoordinatorContext& coord
 
 Task<bool> IsStillAway(CoordinatorContext& coordinator, const pb::AwaitedInput& awaited) {
   const Fleet fleet = coordinator.fleet;
-  if (awaited.source_is_away()) {
+  const StoredDataset dataset =
+      co_await coordinator.catalog.datasets.Get(OwnerId(awaited.dataset_id()));
+  // Only another try shows what the source gives. A cache's holders are not waited for.
+  if (awaited.source_is_away() || (awaited.has_block() && dataset->contents().cached())) {
     co_await fleet.host.Sleep(kSourceAwayPause);
     co_return false;
   }
-  const StoredDataset dataset =
-      co_await coordinator.catalog.datasets.Get(OwnerId(awaited.dataset_id()));
   auto found = co_await Try(FindDocument(coordinator, dataset));
   std::vector<pb::Blob> blobs;
   if (!found.ok()) {
