@@ -85,6 +85,7 @@ def wait_until_healthy(cluster):
 def test_a_cache_has_one_copy_and_its_jobs_and_readers_wait_for_no_worker(start_cluster, source):
     cluster = start_cluster(workers=5)
     assert cluster.json("dataset", "add", "data", source, "--cache")["read_by"] == "workers"
+    assert b"ready, cache" in cluster.run("dataset", "list")
     loaded = blocks(cluster.workers)
     assert len(loaded) == len(names(loaded)) > 20
     by_unit = {(path.name.split("-")[2], path.parent) for path in loaded}

@@ -180,7 +180,8 @@ void ShowList(const nlohmann::json& listing) {
     rows.push_back({TextAt(dataset, "name"), TextAt(dataset, "records"),
                     FormatSize(dataset.at("bytes")), TextAt(dataset, "format"),
                     TextAt(dataset, "id"),
-                    TextAt(dataset, "state") + (dataset.at("in_place") ? ", in place" : "")});
+                    TextAt(dataset, "state") + (dataset.at("in_place") ? ", in place" : "") +
+                        (dataset.at("cache") ? ", cache" : "")});
   }
   for (const nlohmann::json& upload : listing.at("uploads")) {
     rows.push_back({TextAt(upload, "name"), "-", "-", "-", TextAt(upload, "id"),

@@ -35,7 +35,8 @@ Task<nlohmann::json> Describe(Datasets& datasets, const Principal& caller,
                  {"records", contents.records()},
                  {"bytes", contents.bytes()},
                  {"files", contents.files()},
-                 {"in_place", contents.in_place()}});
+                 {"in_place", contents.in_place()},
+                 {"cache", contents.cached()}});
     if (const uint64_t token_bytes = TokenBytesOf(contents.format()); token_bytes > 0) {
       json["tokens"] = contents.bytes() / token_bytes;
     }
