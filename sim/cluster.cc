@@ -140,7 +140,10 @@ Task<> Cluster::Work(size_t machine, Server& server, Listener& rpc, Listener& ht
     options.coordinators.push_back(coordinator.Address(kRpcPort));
   }
   // Before a fault can damage the file that holds the id.
-  options.report_usage = [&server](pb::Heartbeat& /*heartbeat*/) { server.Id(); };
+  options.report_usage = [&server](pb::Heartbeat& heartbeat) {
+    server.Id();
+    heartbeat.set_version(ESHUF_VERSION);
+  };
   return RunWorker(server.process, server.disk, rpc, http, std::move(options));
 }
 

@@ -11,6 +11,10 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kShelfPatience = 2s;
+
+// For another's shelf, while somebody waits. What that misses soon comes to this one.
+constexpr Duration kHastyPatience = 200ms;
+
 constexpr uint64_t kBytesInASecond = 8 * kMiB;
 
 // More than these can only be waiting for a disk that hangs.
@@ -67,28 +71,34 @@ Task<> Shelves::Keep(pb::Blob blob, bool vital) {
               keeping.request.blob().name(), keeping.failure);
 }
 
-Task<std::string> Shelves::Load(pb::Blob blob) {
+Task<std::string> Shelves::Load(pb::Blob blob) { return Find(std::move(blob), kHastyPatience); }
+
+Task<std::string> Shelves::Find(pb::Blob blob, Duration for_others) {
   const auto is_live = [this](WorkerId holder) { return fleet_.roster.IsLive(holder); };
   const bool holders_first = std::ranges::all_of(HoldersOf(blob), is_live);
-  Result<std::string> first = co_await Try(holders_first ? LoadBytes(fleet_, blob) : Take(blob));
-  if (first.ok()) co_return std::move(first.value());
-  Result<std::string> second = co_await Try(holders_first ? Take(blob) : LoadBytes(fleet_, blob));
-  co_return std::move((second.ok() || !holders_first ? second : first).value());
+  std::optional<std::string> shelved;
+  if (!holders_first) shelved = co_await Take(blob, for_others);
+  if (shelved) co_return *std::move(shelved);
+  Result<std::string> held = co_await Try(LoadBytes(fleet_, blob));
+  if (!held.ok() && holders_first) shelved = co_await Take(blob, for_others);
+  co_return shelved ? *std::move(shelved) : std::move(held.value());
 }
 
-Task<std::string> Shelves::Take(pb::Blob blob) {
+Task<std::optional<std::string>> Shelves::Take(pb::Blob blob, Duration for_others) {
   std::string bytes(blob.size(), '\0');
-  RemoteBlobStream stream(fleet_.rpc, blob, peers_, 0, blob.size(), kShelfPatience);
-  co_await stream.ReadAll(bytes);
-  if (Crc32(bytes) != blob.crc()) throw Error(ErrorKind::kCorrupt, "{} is damaged", blob.name());
-  co_return bytes;
+  for (Duration patience = kShelfPatience; const pb::Peer& peer : peers_) {
+    RemoteBlobStream stream(fleet_.rpc, blob, {peer}, 0, blob.size(),
+                            std::exchange(patience, for_others));
+    if ((co_await Try(stream.ReadAll(bytes))).ok() && Crc32(bytes) == blob.crc()) co_return bytes;
+  }
+  co_return std::nullopt;
 }
 
 Task<> Shelves::Fetch(pb::Blob blob) {
   const Semaphore::Permit turn = co_await fetching_.Acquire();
   const auto confirm = [&](BlobStore& store) { store.Confirm(blob); };
   if ((co_await Try(UseStore(confirm))).ok()) co_return;
-  const std::string bytes = co_await Load(blob);
+  const std::string bytes = co_await Find(blob, kShelfPatience);
   const auto write = [&](BlobStore& store) {
     RequireRoom(disk_->Space(), bytes.size());
     BlobWriter writer(store, OwnerId(blob.owner()), blob.name());

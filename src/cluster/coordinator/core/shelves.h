@@ -42,7 +42,8 @@ class Shelves {
   Task<> UseStore(std::function<void(BlobStore&)> use);
 
  private:
-  Task<std::string> Take(pb::Blob blob);
+  Task<std::string> Find(pb::Blob blob, Duration for_others);
+  Task<std::optional<std::string>> Take(pb::Blob blob, Duration for_others);
   Task<pb::Empty> Copy(const pb::CopyBlob& request);
   Task<> Read(const pb::ReadBlob& request, Caller caller);
 
