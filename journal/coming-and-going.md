@@ -19,6 +19,10 @@ document, while most machines had given notice. When a whole cluster stops, each
 coordinator hears nobody who takes data, and the nodes stop within 3 s in the simulator. One such answer is not enough, since a
 coordinator that is cut off gives it too.
 
+A tester (a model) found two faults. A coordinator skipped workers that it did not hear, so a node whose worker had been paused for 3 s was told
+that it could stop, with a block's only copy. And a drain never ended beside a machine in maintenance, whose copy counted for the healer but not
+for the drain. Now a silent worker is waited for, and maintenance excuses no copy of a blob that a drain waits for.
+
 ## Forgetting
 
 Draining a dead worker automatically was the obvious way, but it would stay drained when it came back. It is struck off the register

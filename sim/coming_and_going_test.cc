@@ -110,6 +110,40 @@ TEST(Notice, LowersNoCopiesThatAreOwedAndEndsWithTheRun) {
   PlaySeeds({.machines = 3}, RebootOneOfThree);
 }
 
+Task<> RebootOneOfThreeDuringALoad(Cluster& cluster, ApiClient& api) {
+  cluster.client.slowness = 1000;
+  TaskGroup load(cluster.client);
+  load.Spawn(AddDataset(api, "data", 2'000'000, 200));
+  while (WorkerOn(cluster, 0).disk.BlobPaths().size() < 10) co_await cluster.client.Sleep(10ms);
+  co_await Leave(cluster, 0, 30s);
+  EXPECT_EQ(load.running(), 1);
+  WorkerOn(cluster, 0).Halt(false);
+  WorkerOn(cluster, 0).Resume(false);
+  co_await load.Join();
+  EXPECT_EQ(FewestCopies(cluster), 3);
+}
+
+TEST(Notice, DoesNotWaitForALoadThatWaitsForIt) {
+  PlaySeeds({.machines = 3}, RebootOneOfThreeDuringALoad);
+}
+
+Task<> LeaveWhilePaused(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 100'000, 20);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  ++WorkerOn(cluster, 0).process.pauses;
+  co_await cluster.client.Sleep(4s);
+  TaskGroup leaving(cluster.client);
+  leaving.Spawn(LeaveForGood(cluster, 0));
+  co_await cluster.client.Sleep(20s);
+  --WorkerOn(cluster, 0).process.pauses;
+  co_await leaving.Join();
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+}
+
+TEST(Notice, WaitsForAWorkerThatIsSilentJustThen) {
+  PlaySeeds({.machines = 3, .copies = 1}, LeaveWhilePaused);
+}
+
 Task<> StopEverything(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);
   const auto leave = [&cluster](size_t machine) { return Leave(cluster, machine, 3s); };
@@ -147,6 +181,18 @@ Task<> StayAwayTooLong(Cluster& cluster, ApiClient& api) {
 }
 
 TEST(Maintenance, MovesNoDataUntilItsTimeIsUp) { PlaySeeds({}, StayAwayTooLong); }
+
+Task<> DrainBesideMaintenance(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  co_await Maintain(api, "m0w0", 1h);
+  WorkerOn(cluster, 0).Halt(false);
+  co_await SetDraining(cluster, cluster.machines[1], true);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[1], 90s));
+  Destroy(cluster, 1);
+  EXPECT_GE(FewestCopies(cluster), 3);
+}
+
+TEST(Maintenance, HoldsUpNoDrainOfAnotherMachine) { PlaySeeds({}, DrainBesideMaintenance); }
 
 Task<> ComeBackAfterAnHour(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);

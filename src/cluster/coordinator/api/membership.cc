@@ -67,16 +67,19 @@ class Membership {
   Task<pb::NoticeReply> HearNotice(const pb::Notice& notice) {
     co_await roster_->Settled();
     co_await roster_->DrainsKnown();
-    const std::set<std::string_view> names(notice.workers().begin(), notice.workers().end());
+    std::set<std::string_view> unheard(notice.workers().begin(), notice.workers().end());
     pb::NoticeReply reply;
     for (const auto& [id, worker] : roster_->members()) {
-      if (!worker.live || !names.contains(worker.name())) continue;
-      roster_->NoteNotice(id);
-      if (!worker.drains()) continue;
+      if (worker.replaced || !unheard.contains(worker.name())) continue;
+      if (worker.live) roster_->NoteNotice(id);
+      if (worker.duty == Duty::kServes) continue;  // It is silent, and may hold anything.
+      unheard.erase(worker.name());
+      if (worker.duty == Duty::kMaintained) continue;
       asked_until_ = coordinator_->host.Now() + kAskedAgainWithin;
       const std::string wait = drains_.value(IdText(id), "the next check");
       if (!wait.empty()) reply.set_waits_for(wait);
     }
+    if (!unheard.empty()) reply.set_waits_for(fmt::format("{} to answer", *unheard.begin()));
     reply.set_in_vain(roster_->MachinesUsable() == 0);
     co_return reply;
   }

@@ -117,9 +117,10 @@ Copies Survey::Of(const pb::Blob& blob) const {
   }
   const bool is_spared = scope_.beside_jobs && copies.good.size() > 1;
   for (const WorkerId id : std::exchange(copies.gone, {})) {
-    // Beside workers that are maintained, a last copy gets one more, and no other blob gets any.
+    // Beside workers that are maintained, a last copy gets one more, and no other blob gets any,
+    // unless a drain waits for it.
     const bool is_excused =
-        WorkerOf(id).is_maintained && !copies.good.empty() &&
+        WorkerOf(id).is_maintained && !copies.good.empty() && copies.other.empty() &&
         (copies.good.size() > 1 || std::cmp_less(copies.away.size() + 2, blob.holders_size()));
     const bool may_return =
         WorkerOf(id).word == Worker::kSilent &&

@@ -39,6 +39,10 @@ Task<> DrainWatch::Update() {
   const Writers writers = co_await ListWriters();
   const Dependence dependence = co_await check_();
   const bool metadata_is_lost = co_await losses_.CountForgotten(*coordinator_) > 0;
+  // They then wait for a machine that is leaving, so it must not wait for them.
+  const Roster& roster = coordinator_->fleet.roster;
+  const bool writers_need_leavers =
+      roster.MachinesStaying() < roster.CopiesOwed(coordinator_->options.DocumentCopies());
 
   for (auto& [id, state] : states_) {
     if (is_over(state)) continue;
@@ -49,6 +53,7 @@ Task<> DrainWatch::Update() {
       state.older_writers.reset();
       continue;
     }
+    if (state.revision < 0 && writers_need_leavers) continue;
     Writers older = state.older_writers.value_or(writers);
     std::erase_if(older, [&](const auto& writer) { return !writers.contains(writer.first); });
     if (!older.empty()) state.waits_for = older.begin()->second + " to end";

@@ -124,6 +124,7 @@ TEST(PlanHealing, SaysWhatIsWrongAndWhatToDo) {
       {{.block = "gAA", .beside_jobs = true}, "2 missing, last copy, needs 2 3"},
       {{.block = "ggm"}, "away, mend, needs 3"},
       {{.block = "gmm"}, "missing, away, last copy, needs 2 3"},
+      {{.block = "gdm"}, "2 missing, last copy, needs 2 3"},
       {{.block = "ggd"}, "missing, mend, needs 3"},
       {{.block = "gdd"}, "2 missing, last copy, needs 2 3"},
       {{.block = "ddd"}, "3 missing, rescue, needs 1 2 3"},

@@ -31,7 +31,8 @@ uint64_t HashOfWorkers(const Roster& roster);
 struct Drain {
   std::string name;  // Of the worker when it was asked for. Empty if its key is that name, as it
                      // was before release 0.3.0.
-  int64_t revision = 0;  // Tells it from an earlier drain of the same worker.
+  // Tells it from an earlier drain of the same worker. Negative if the worker is only leaving.
+  int64_t revision = 0;
 };
 
 // By the end of each key, which is the worker's id. A worker that is leaving has no key.
