@@ -14,7 +14,7 @@ since etcd would otherwise need room for such metadata twice. The file's format 
 **Not taken.** A higher limit would only move the failure to memory. One streamed answer could not go on at another coordinator, and the router has no such answers.
 
 **Measured,** once, on a busy machine, with 200 such datasets: the file had 519 MB, and the command's memory peaked at 156 MB. No backup of over 512 MiB of metadata
-was run, for lack of disk.
+was run, for lack of disk. With 80 datasets, a file of 207 MB was restored by a command of 29 MB.
 
 **What is left.** The coordinator still reached 1.1 GB, and etcd 3.1 GB. With no backup at all they reached 0.7 and 0.8 GB, probably in the comparison of the members, whose
 pages are limited by count and not by bytes. `GET /v1/backup` without `page` still holds everything at once.

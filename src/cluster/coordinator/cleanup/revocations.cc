@@ -115,7 +115,7 @@ Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
   const Roster& roster = coordinator.fleet.roster;
   std::set<std::string> machines;
   for (const auto& [id, member] : roster.members()) {
-    if (told.contains(id) && !member.drains()) machines.insert(member.machine());
+    if (told.contains(id) && member.duty != Duty::kDrained) machines.insert(member.machine());
   }
   if (2 * machines.size() >= roster.MachinesInAll()) co_return;
   throw Error(ErrorKind::kUnavailable,
