@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 
 import pytest
 
@@ -91,7 +92,8 @@ def test_a_repeat_gives_back_the_card_that_was_lost_or_cut(cluster, name, tmp_pa
     cluster.run(*export)
     card = tmp_path / "out/.huggingface.yaml"
     right = card.read_text()
-    for harm in card.unlink, lambda: os.truncate(card, 9):
+    old = re.sub("data_files: .*", 'data_files: "shard-*"', right)  # As 0.3.0 wrote it.
+    for harm in card.unlink, lambda: os.truncate(card, 9), lambda: card.write_text(old):
         harm()
         cluster.run(*export)
         assert card.read_text() == right

@@ -12,6 +12,7 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/streaming.h"
 #include "cluster/reader/strided.h"
+#include "cluster/reader/strided_tokens.h"
 #include "cluster/store/record_reading.h"
 #include "cluster/store/segment_writer.h"
 #include "records/codec/test_text.h"
@@ -125,6 +126,27 @@ class StoredEpoch : public testing::TestWithParam<Storage> {
     bytes_ += portion.bytes;
     rows_.insert(rows_.end(), portion.rows.begin(), portion.rows.end());
     co_return;
+  }
+
+  // As long as it is measured to be.
+  template <typename Strided>
+  std::string BodyOf(const Strided& strided, size_t bytes_max) {
+    std::string body;
+    typename Strided::Cursor cursor;
+    for (const uint64_t bytes = strided.Measure(memory_).body_bytes; body.size() < bytes;) {
+      Decoding decoding(codebook_);
+      for (const auto begin = cursor;; cursor = begin) {
+        const std::string_view piece =
+            strided.Next(cursor, memory_, bytes_max, strided.coded() ? &decoding : nullptr);
+        if (!decoding.NeedsAnotherPass()) {
+          body += piece;
+          break;
+        }
+        host_->Run(decoding.Borrow());
+      }
+    }
+    EXPECT_EQ(strided.Measure(memory_).body_bytes, body.size());
+    return body;
   }
 
   [[nodiscard]] std::string Joined(size_t begin, size_t end) const {
@@ -265,6 +287,7 @@ TEST_P(StoredEpoch, StridedPositionsAreThoseOfTheFormula) {
     std::vector<Stretch> stretches;
     std::string expected;
     std::string records;
+    std::string numbers;
     for (const uint64_t position : {0, 800, 1, 9702}) {
       const auto placed = std::make_shared<PlacedSegment>(host_->Run(reader_.AtPosition(position)));
       const uint64_t margin = 1 + (placed->segment.digest().records() / 8);
@@ -276,6 +299,7 @@ TEST_P(StoredEpoch, StridedPositionsAreThoseOfTheFormula) {
           continue;
         AppendAs<uint32_t>(expected, records_[p].size());
         records += records_[p];
+        AppendAs(numbers, kFirstNumber + p);
       }
     }
     const uint64_t count = expected.size() / 4;
@@ -286,22 +310,67 @@ TEST_P(StoredEpoch, StridedPositionsAreThoseOfTheFormula) {
     memory_.resize(StridedRecords::kCacheBytes + kDecodingScratchBytesMin + 10'000 +
                    (random_() % 50'000));
     EXPECT_EQ(strided.Measure(memory_).count, count);
-    EXPECT_EQ(strided.Measure(memory_).body_bytes, expected.size());
     const size_t record_bytes_max = round % 2 == 0 ? SIZE_MAX : 1000 + (random_() % 10'000);
-    std::string body;
-    for (StridedRecords::Cursor cursor; cursor.part != StridedRecords::Cursor::kDone;) {
-      Decoding decoding(codebook_);
-      for (const StridedRecords::Cursor begin = cursor;; cursor = begin) {
-        const std::string_view piece =
-            strided.Next(cursor, memory_, record_bytes_max, codebook_ ? &decoding : nullptr);
-        if (!decoding.NeedsAnotherPass()) {
-          body += piece;
-          break;
+    ASSERT_TRUE(BodyOf(strided, record_bytes_max) == expected) << "round " << round;
+    AppendAs(numbers, Crc32(numbers));
+    ASSERT_TRUE(BodyOf(StridedRecords(store_, stretches, Selection::kNumbers), 1) == numbers);
+  }
+}
+
+// Each byte is a token.
+TEST_P(StoredEpoch, StridedTokensAreThoseOfTheFormula) {
+  constexpr size_t kFrameTokens = 32 * kKiB;
+  const std::string all = Joined(0, records_.size());
+  std::vector<uint32_t> record_of;
+  for (size_t i = 0; i < records_.size(); ++i)
+    record_of.insert(record_of.end(), records_[i].size(), i);
+  memory_.resize(StridedTokens::kMemoryBytesMin);
+  for (const uint64_t stride : {1, 3001, 50'000, 400'000}) {
+    StridedPositions positions{
+        .offset = random_() % stride, .width = 1 + (random_() % stride), .stride = stride};
+    std::vector<Stretch> stretches;
+    std::vector<uint64_t> selected;
+    std::vector<std::pair<uint32_t, uint64_t>> parts;
+    for (const uint64_t position : {800, 1, 9702}) {
+      const auto placed = std::make_shared<PlacedSegment>(host_->Run(reader_.AtPosition(position)));
+      const uint64_t bytes = DecodedBytesOf(placed->segment);
+      positions.begin = placed->first_byte + (random_() % (bytes / 8));
+      positions.end = placed->first_byte + bytes - (random_() % (bytes / 8));
+      stretches.push_back({placed, positions});
+      for (uint64_t p = positions.begin; p < positions.end; ++p) {
+        if ((p + stride - positions.offset) % stride >= positions.width) continue;
+        if (selected.empty() || selected.back() != p - 1 || record_of[p - 1] != record_of[p]) {
+          parts.emplace_back(0, kFirstNumber + record_of[p]);
         }
-        host_->Run(decoding.Borrow());
+        ++parts.back().first;
+        selected.push_back(p);
       }
     }
-    ASSERT_TRUE(body == expected) << "round " << round;
+    std::string frames;
+    for (size_t first = 0; first < selected.size(); first += kFrameTokens) {
+      const size_t count = std::min(kFrameTokens, selected.size() - first);
+      std::vector<uint8_t> bits(DivideUp(count, 8));
+      for (size_t i = 0; i < count; ++i) {
+        const uint64_t p = selected[first + i];
+        frames += all[p];
+        if (record_of[p - 1] != record_of[p]) bits[i / 8] |= 1 << (i % 8);
+      }
+      frames += BytesOf(std::span(bits));
+    }
+    std::string numbers;
+    for (const auto& [tokens, number] : parts) {
+      AppendAs(numbers, tokens);
+      AppendAs(numbers, number);
+    }
+    AppendAs(frames, Crc32(frames));
+    AppendAs(numbers, Crc32(numbers));
+    for (const size_t bytes_max : {size_t{1}, kMiB}) {
+      ASSERT_TRUE(BodyOf(StridedTokens(store_, stretches, Selection::kContents, 1), bytes_max) ==
+                  frames)
+          << stride;
+    }
+    ASSERT_TRUE(BodyOf(StridedTokens(store_, stretches, Selection::kNumbers, 1), 1) == numbers)
+        << stride;
   }
 }
 
