@@ -199,19 +199,6 @@ def test_the_quota_counts_what_the_mixture_takes(cluster, name, tmp_path):
     assert "quota" in team.fail("submit", "a", "--repeat", 0.3)
 
 
-def test_a_holdout_of_equal_records_stays_within_the_quota(cluster, name):
-    team = Team(cluster, name, cluster.json("team", "add", name, "--max-stored=160kB")["token"])
-    team.run("dataset", "add", "a", "-", input=b"the same.\n" * 10_000)
-    submit = "submit", "a", "--seed=1", "--holdout=0.5", "--holdout-by=content", "--wait"
-    sides = [], ["--only-holdout"]
-    results = [team.attempt(*submit, *side) for side in sides]
-    [failed] = [side for side, result in zip(sides, results, strict=True) if result.returncode]
-    assert "would pass its quota" in results[sides.index(failed)].stderr
-    assert team.json("team", "list")["teams"][0]["stored_bytes"] == 100_000
-    cluster.run("team", "set", name, "--max-stored=200kB")
-    assert team.json(*submit, *failed)["bytes"] == 100_000
-
-
 def test_python_and_http_take_numbers_as_they_are_written(cluster, names, sources):
     client = eshuf.Client(cluster.url, cluster.token)
     sizes = [sum(map(len, source)) for source in sources]

@@ -177,13 +177,4 @@ Task<MetaTransaction> CheckQuotaForJob(MetaStore& meta, pb::TeamRecord team, Usa
                               usage.jobs + more.jobs));
 }
 
-Task<MetaTransaction> CheckQuotaForCommit(MetaStore& meta, std::string team,
-                                          uint64_t estimated_bytes, uint64_t bytes) {
-  if (bytes <= estimated_bytes) co_return MetaTransaction();
-  const auto limits = co_await ReadRecord<pb::TeamRecord>(meta, keys::Of(keys::kTeams, team));
-  if (!limits) co_return MetaTransaction();
-  const Usage more{.stored_bytes = bytes - estimated_bytes};
-  co_return (co_await CheckQuota(meta, limits->record, more)).guard;
-}
-
 }  // namespace eshuf

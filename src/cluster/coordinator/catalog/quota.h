@@ -42,11 +42,6 @@ Task<Allowance> CheckQuota(MetaStore& meta, pb::TeamRecord team, Usage more);
 Task<MetaTransaction> CheckQuotaForJob(MetaStore& meta, pb::TeamRecord team, Usage more,
                                        int64_t unix_seconds);
 
-// For the write that commits a mixture, which has counted as its estimate until then. Throws
-// kExhausted if the team has no room for what it has beyond that.
-Task<MetaTransaction> CheckQuotaForCommit(MetaStore& meta, std::string team,
-                                          uint64_t estimated_bytes, uint64_t bytes);
-
 inline bool HasQuota(const pb::TeamRecord& team) {
   return team.stored_bytes_max() != 0 || team.jobs_max() != 0;
 }

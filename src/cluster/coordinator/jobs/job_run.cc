@@ -5,7 +5,6 @@
 #include <memory>
 #include <utility>
 
-#include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/core/source/reread.h"
 #include "cluster/coordinator/core/source/stretches.h"
@@ -23,7 +22,6 @@
 #include "records/files/posix_files.h"
 #include "records/format/manifest.h"
 #include "records/order/mixture.h"
-#include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
@@ -275,13 +273,6 @@ class JobDriver {
     co_await Store(end);
   }
 
-  Task<std::optional<StoredJob>> UpdateWithinQuota(StoredJob changed, uint64_t counted_bytes) {
-    Catalog& catalog = coordinator_->catalog;
-    MetaTransaction guard =
-        co_await CheckQuotaForCommit(catalog.meta, job_.team(), counted_bytes, changed->bytes());
-    co_return co_await catalog.jobs.Update(std::move(changed), std::move(guard));
-  }
-
   // Changes the job unless it is no longer this coordinator's to change. A write without an answer
   // may have been applied. Writing again at the same revision is safe, and if that is refused, the
   // record says what happened.
@@ -291,11 +282,7 @@ class JobDriver {
            stored_->record.driver() == presence_->self()) {
       StoredJob changed = *stored_;
       change(changed.record);
-      auto updated = co_await Try(UpdateWithinQuota(std::move(changed), stored_->record.bytes()));
-      if (updated.Is(ErrorKind::kExhausted)) {
-        throw Error(ErrorKind::kInvalid, "the mixture has more than its estimate of {}, and {}",
-                    FormatSize(stored_->record.bytes()), updated.error().what());
-      }
+      auto updated = co_await Try(jobs.Update(std::move(changed)));
       if (updated.ok() && updated.value()) {
         stored_ = updated.value();
         co_return;
