@@ -34,6 +34,26 @@ def _exchange(address, method, target, body, headers):
         return response.status, response.getheaders(), response.read()
 
 
+def _send(address, method, path, body=b"", more_headers=(), **query):
+    now = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+    scope = [now[:8], "us-east-1", "s3", "aws4_request"]
+    path = urllib.parse.quote(path)
+    query = urllib.parse.urlencode(sorted(query.items()), quote_via=urllib.parse.quote)
+    headers = {"host": address, "x-amz-content-sha256": "UNSIGNED-PAYLOAD"}
+    headers = dict(sorted({**headers, "x-amz-date": now, **dict(more_headers)}.items()))
+    lines = [f"{name}:{value}" for name, value in headers.items()]
+    request = "\n".join([method, path, query, *lines, "", ";".join(headers), "UNSIGNED-PAYLOAD"])
+    digest = hashlib.sha256(request.encode()).hexdigest()
+    key = f"AWS4{SECRET_KEY}".encode()
+    for step in [*scope, "\n".join(["AWS4-HMAC-SHA256", now, "/".join(scope), digest])]:
+        key = hmac.digest(key, step.encode(), "sha256")
+    headers["authorization"] = (
+        f"AWS4-HMAC-SHA256 Credential={ACCESS_KEY}/{'/'.join(scope)}, "
+        f"SignedHeaders={';'.join(headers)}, Signature={key.hex()}"
+    )
+    return _exchange(address, method, f"{path}?{query}", body, headers)
+
+
 class Minio:
     def __init__(self, folder):
         with reserved_port() as port:
@@ -62,36 +82,15 @@ class Minio:
     def _ready(self):
         assert self.process.poll() is None, "minio ended"
         with contextlib.suppress(OSError):
-            return self._send("GET", "/")[0] == 200
+            return _send(self.address, "GET", "/")[0] == 200
         return False
 
     def stop(self):
         self.process.kill()
         self.process.wait()
 
-    def _send(self, method, path, body=b"", more_headers=(), **query):
-        now = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
-        scope = [now[:8], "us-east-1", "s3", "aws4_request"]
-        path = urllib.parse.quote(path)
-        query = urllib.parse.urlencode(sorted(query.items()), quote_via=urllib.parse.quote)
-        headers = {"host": self.address, "x-amz-content-sha256": "UNSIGNED-PAYLOAD"}
-        headers = dict(sorted({**headers, "x-amz-date": now, **dict(more_headers)}.items()))
-        lines = [f"{name}:{value}" for name, value in headers.items()]
-        request = "\n".join(
-            [method, path, query, *lines, "", ";".join(headers), "UNSIGNED-PAYLOAD"]
-        )
-        digest = hashlib.sha256(request.encode()).hexdigest()
-        key = f"AWS4{SECRET_KEY}".encode()
-        for step in [*scope, "\n".join(["AWS4-HMAC-SHA256", now, "/".join(scope), digest])]:
-            key = hmac.digest(key, step.encode(), "sha256")
-        headers["authorization"] = (
-            f"AWS4-HMAC-SHA256 Credential={ACCESS_KEY}/{'/'.join(scope)}, "
-            f"SignedHeaders={';'.join(headers)}, Signature={key.hex()}"
-        )
-        return _exchange(self.address, method, f"{path}?{query}", body, headers)
-
     def call(self, method, path, body=b"", **query):
-        status, _, answer = self._send(method, path, body, **query)
+        status, _, answer = _send(self.address, method, path, body, **query)
         assert status < 300, answer
         return answer
 
@@ -133,7 +132,8 @@ class Bucket:
 
 
 class Proxy(http.server.ThreadingHTTPServer):
-    """Passes requests on. `meddle(request)` may act first, and may return the name of a fault."""
+    """Passes requests on. `meddle(request)` may act first, and may return the name of a fault.
+    `amend(request, status, headers, body)` returns the last three as they are to be sent."""
 
     request_queue_size = 256
 
@@ -143,6 +143,7 @@ class Proxy(http.server.ThreadingHTTPServer):
         self.tls = None
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.meddle = lambda request: None
+        self.amend = lambda request, *answer: answer
         self.requests = []  # (method, path, fault), in order of arrival.
         self.lock = threading.Lock()
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
@@ -194,6 +195,13 @@ class _Relay(http.server.BaseHTTPRequestHandler):
             status, code = self.REFUSALS[fault]
             headers = [("x-amz-bucket-region", "eu-west-1")] if status == 301 else []
             answer = f" \n<Error><Code>{code}</Code></Error>".encode() if code else b" \n"
+        elif fault == "sign anew":
+            url = urllib.parse.urlsplit(self.path)
+            query = dict(urllib.parse.parse_qsl(url.query, keep_blank_values=True))
+            kept = {name: self.headers[name] for name in ["range"] if name in self.headers}
+            status, headers, answer = _send(
+                self.server.upstream, self.command, url.path, body, kept, **query
+            )
         else:
             if fault == "flip a bit":
                 body = bytes([body[0] ^ 1]) + body[1:]
@@ -203,10 +211,13 @@ class _Relay(http.server.BaseHTTPRequestHandler):
         self.close_connection = fault in ("lose the answer", "cut the answer")
         if fault == "lose the answer":
             return
+        headers = {name.lower(): value for name, value in headers}
+        if self.command != "HEAD":
+            headers.pop("content-length", None)
+        status, headers, answer = self.server.amend(self, status, headers, answer)
         self.send_response_only(status)
-        headers = {"content-length": len(answer)} | {name.lower(): value for name, value in headers}
-        for name, value in headers.items():
-            if name not in ("transfer-encoding", "connection"):
+        for name, value in ({"content-length": len(answer)} | headers).items():
+            if name not in ("transfer-encoding", "connection") and value is not None:
                 self.send_header(name, value)
         self.end_headers()
         if self.command != "HEAD":

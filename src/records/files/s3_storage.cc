@@ -72,7 +72,6 @@ Listing ListMatches(const S3Location& prefix, const std::string& pattern, uint64
   std::set<std::string> folders;
   ForEachObject(prefix, /*one_level=*/false, [&](const S3Object& object) {
     const std::string& key = object.location.key;
-    if (!key.starts_with(prefix.key)) return;
     folders.insert(key.substr(0, key.rfind('/') + 1));
     const Match match = MatchOf(wanted, Split(key.substr(folder_size)));
     if (match == Match::kNo || MarksFolder(object)) return;

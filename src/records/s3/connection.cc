@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
+#include <exception>
 #include <fstream>
 #include <iterator>
 #include <mutex>
@@ -26,8 +27,19 @@ constexpr Duration kPatienceAtTheEnd = 5s;
 constexpr Duration kPauseFirst = 50ms;
 constexpr Duration kPauseMax = 10s;
 
+constexpr uint32_t kAttemptsDefault = 12;
 // A service that has never answered is more likely misnamed than busy.
-constexpr int kAttemptsBeforeAnyAnswer = 5;
+constexpr uint32_t kAttemptsBeforeAnyAnswer = 5;
+constexpr int kRedirectsMax = 3;
+
+// S3 takes minutes to spread a busy prefix over more servers.
+constexpr Duration kThrottlingMax = 15min;
+
+// The service works, and asks for fewer requests.
+class Throttled : public Error {
+ public:
+  explicit Throttled(const Error& error) : Error(error) {}
+};
 
 struct Shared {
   std::mutex mutex;
@@ -37,7 +49,7 @@ struct Shared {
 
   std::condition_variable writes_changed;
   size_t writes_under_way = 0;
-  bool writes_ended = false;
+  std::atomic<bool> writes_ended = false;
   bool write_in_doubt = false;  // Since they ended.
 };
 
@@ -71,29 +83,32 @@ ErrorKind KindOf(int status, std::string_view code) {
 // Completing an upload can fail after the status 200 has been sent. The body then has an error of
 // any code, or nothing.
 void CheckCompleted(const HttpResponse& response) {
-  const Xml xml = ParseXml(response.body);
-  if (xml.count("CompleteMultipartUploadResult") > 0) return;
-  const std::string code = TextAt(xml, "Error.Code");
+  const XmlAnswer answer = XmlAnswer::Parse(response.body);
+  if (answer.root_name.starts_with("Complete") ||
+      (!answer.is_error() && answer.root.count("ETag") > 0)) {
+    return;
+  }
+  const std::string code = TextAt(answer.root, "Code");
   ErrorKind kind = ErrorKind::kUnavailable;
   if (code == "PreconditionFailed") kind = ErrorKind::kConflict;
   if (code == "NoSuchUpload") kind = ErrorKind::kNotFound;
   throw Error(kind, "the upload was not completed: {:.60} {:.300}", code,
-              TextAt(xml, "Error.Message"));
+              TextAt(answer.root, "Message"));
 }
 
 Error FailureOf(const HttpResponse& response, std::string_view hint) {
-  const Xml xml = ParseXml(response.body);
-  const std::string code = TextAt(xml, "Error.Code");
-  const std::string reason =
-      code.empty() ? fmt::format("HTTP status {}", response.status)
-                   : fmt::format("{:.60}: {:.300}", code, TextAt(xml, "Error.Message"));
+  const Xml xml = XmlAnswer::Parse(response.body).root;
+  const std::string code = TextAt(xml, "Code");
+  const std::string reason = code.empty()
+                                 ? fmt::format("HTTP status {}", response.status)
+                                 : fmt::format("{:.60}: {:.300}", code, TextAt(xml, "Message"));
   const ErrorKind kind = KindOf(response.status, code);
   return {kind, "{}{}", reason, kind == ErrorKind::kDenied ? hint : ""};
 }
 
 // The refusal of a HEAD has no body, and so no code.
 bool MayMeanExpiredKeys(const HttpResponse& response) {
-  const std::string code = TextAt(ParseXml(response.body), "Error.Code");
+  const std::string code = TextAt(XmlAnswer::Parse(response.body).root, "Code");
   return code == "ExpiredToken" || code == "InvalidAccessKeyId" ||
          (code.empty() && response.status == 400);
 }
@@ -101,7 +116,7 @@ bool MayMeanExpiredKeys(const HttpResponse& response) {
 // Where the service says that the bucket is, or "".
 std::string RegionIn(const HttpResponse& response) {
   const std::string header(HeaderOf(response.headers, "x-amz-bucket-region"));
-  return header.empty() ? TextAt(ParseXml(response.body), "Error.Region") : header;
+  return header.empty() ? TextAt(XmlAnswer::Parse(response.body).root, "Region") : header;
 }
 
 std::string ReadAuthorities(const std::string& path) {
@@ -152,18 +167,23 @@ Task<> S3Connection::WriteOnce(const S3Request& request, HttpResponse& response)
   Shared& shared = TheShared();
   {
     std::unique_lock lock(shared.mutex);
-    shared.writes_changed.wait(lock, [&] { return !shared.writes_ended; });
+    shared.writes_changed.wait(lock, [&] { return !shared.writes_ended.load(); });
     ++shared.writes_under_way;
   }
   answered_ = false;
-  const Result<> sent = co_await Try(SendOnce(request, response));
+  std::exception_ptr failure;
+  try {
+    co_await SendOnce(request, response);
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
   {
     const std::scoped_lock lock(shared.mutex);
     --shared.writes_under_way;
     shared.write_in_doubt |= shared.writes_ended && !answered_;
   }
   shared.writes_changed.notify_all();
-  sent.ThrowIfFailed();
+  if (failure) std::rethrow_exception(failure);
 }
 
 Task<> S3Connection::SendOnce(const S3Request& request, HttpResponse& response) {
@@ -171,17 +191,46 @@ Task<> S3Connection::SendOnce(const S3Request& request, HttpResponse& response) 
   response = co_await download.ReadRest();
   if (request.method != "POST") co_return;
   if (request.query.contains("uploadId")) CheckCompleted(response);
-  if (ParseXml(response.body).count("Error") > 0) throw FailureOf(response, "");
+  if (XmlAnswer::Parse(response.body).is_error()) throw FailureOf(response, "");
 }
 
 Task<HttpDownload> S3Connection::Open(const S3Request& request) {
-  // Read afresh, so that a long-running worker follows a credentials file that is rotated.
-  const S3Settings settings = ReadS3Settings();
   KeyCache& keys = TheShared().keys;
-  const S3Credentials credentials = keys.KeysFor(settings, host_->UnixSeconds());
-  const auto moved = regions_.find(request.location.bucket);
-  const std::string region = moved == regions_.end() ? settings.region : moved->second;
+  for (int redirects = 0;; ++redirects) {
+    // Read afresh, so that a long-running worker follows a credentials file that is rotated.
+    const S3Settings settings = ReadS3Settings();
+    const S3Credentials credentials = keys.KeysFor(settings, host_->UnixSeconds());
+    const auto moved = regions_.find(request.location.bucket);
+    const std::string region = moved == regions_.end() ? settings.region : moved->second;
+    answered_ = false;
+    HttpDownload download = co_await Ask(request, settings, credentials, region);
+    TheShared().ever_answered = answered_ = true;
+    if (download.head().status < 300) co_return download;
+
+    const HttpResponse refusal = co_await download.ReadRest();
+    if (const std::string told = RegionIn(refusal); !told.empty() && told != region) {
+      regions_[request.location.bucket] = told;
+      if (redirects < kRedirectsMax) continue;
+      throw Error(ErrorKind::kUnavailable, "the bucket is in the region {}", told);
+    }
+    // The refusal of a HEAD has no code to tell throttling by.
+    if (refusal.status == 503 || refusal.status == 429) throw Throttled(FailureOf(refusal, ""));
+    if (MayMeanExpiredKeys(refusal)) {
+      keys.NoteRefused(credentials);
+      if (keys.KeysFor(ReadS3Settings(), host_->UnixSeconds()) != credentials) {
+        throw Error(ErrorKind::kUnavailable, "{}", FailureOf(refusal, "").what());
+      }
+    }
+    throw FailureOf(refusal, settings.signs() ? ""
+                                              : " (no AWS credentials are set; a role or SSO needs "
+                                                "a credential_process)");
+  }
+}
+
+Task<HttpDownload> S3Connection::Ask(const S3Request& request, const S3Settings& settings,
+                                     const S3Credentials& credentials, const std::string& region) {
   const S3Address address = AddressOf(request.location, settings.endpoint, region);
+  const bool directory = !request.location.Zone().empty();
   HttpRequest http{.method = request.method,
                    .path = address.path,
                    .query = request.query,
@@ -189,28 +238,15 @@ Task<HttpDownload> S3Connection::Open(const S3Request& request) {
                    .body = request.body};
   const Url target = SplitUrl(address.origin);
   http.headers["host"] = target.authority;
+  if (settings.requester_pays) http.headers["x-amz-request-payer"] = "requester";
+  if (directory) http.headers.erase("content-md5");
   if (settings.signs()) {
     SignRequest(http, request.upload.piece ? request.upload_sha256 : Sha256(request.body),
-                credentials, region, host_->UnixSeconds());
+                credentials, region, host_->UnixSeconds(), directory ? "s3express" : "s3");
   }
-  HttpDownload download = co_await Deliver(target, std::move(http), request.upload, settings);
-  TheShared().ever_answered = answered_ = true;
-  if (download.head().status < 300) co_return download;
-
-  const HttpResponse refusal = co_await download.ReadRest();
-  if (const std::string told = RegionIn(refusal); !told.empty() && told != region) {
-    regions_[request.location.bucket] = told;
-    throw Error(ErrorKind::kUnavailable, "the bucket is in the region {}", told);
-  }
-  if (MayMeanExpiredKeys(refusal)) {
-    keys.NoteRefused(credentials);
-    if (keys.KeysFor(ReadS3Settings(), host_->UnixSeconds()) != credentials) {
-      throw Error(ErrorKind::kUnavailable, "{}", FailureOf(refusal, "").what());
-    }
-  }
-  throw FailureOf(refusal, settings.signs() ? ""
-                                            : " (no AWS credentials are set; a role or SSO needs "
-                                              "a credential_process)");
+  // Google's servers change this header before they check the signature.
+  if (request.accepts_gzip) http.headers["accept-encoding"] = "gzip";
+  return Deliver(target, std::move(http), request.upload, settings);
 }
 
 Task<HttpDownload> S3Connection::Deliver(Url target, HttpRequest request, const HttpUpload& upload,
@@ -228,12 +264,26 @@ Task<HttpDownload> S3Connection::Deliver(Url target, HttpRequest request, const 
 
 Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()> attempt) {
   Backoff pauses(kPauseFirst, kPauseMax);
-  for (int attempts = 1;; ++attempts) {
-    const Result<> outcome = co_await Try(attempt());
-    if (outcome.ok()) co_return;
-    if (!outcome.Is(ErrorKind::kUnavailable) || attempts >= ReadS3Settings().attempts_max ||
-        (attempts >= kAttemptsBeforeAnyAnswer && !TheShared().ever_answered)) {
-      throw Error(outcome.error().kind(), "{}: {}", location.Url(), outcome.error().what());
+  const Instant begun = host_->Now();
+  for (uint32_t failures = 0;;) {
+    try {
+      co_return co_await attempt();
+    } catch (const Error& error) {
+      const std::optional<uint32_t> set = ReadS3Settings().attempts_max;
+      const bool waits =
+          dynamic_cast<const Throttled*>(&error) != nullptr && !set && !TheShared().writes_ended;
+      if (waits && host_->Now() - begun > kThrottlingMax) {
+        throw Error(error.kind(), "{}: {}, for {:.0f} s now", location.Url(), error.what(),
+                    Seconds(kThrottlingMax));
+      }
+      if (!waits) ++failures;
+      if (error.kind() != ErrorKind::kUnavailable || failures >= set.value_or(kAttemptsDefault) ||
+          (failures >= kAttemptsBeforeAnyAnswer && !TheShared().ever_answered)) {
+        throw Error(error.kind(), "{}: {}{}", location.Url(), error.what(),
+                    set && failures >= *set && error.kind() == ErrorKind::kUnavailable
+                        ? " (AWS_MAX_ATTEMPTS allows no more)"
+                        : "");
+      }
     }
     const Duration pause = pauses.Next();
     co_await host_->Sleep(pause / 2 + Duration(host_->Random() % (pause / 2).count()));

@@ -24,6 +24,10 @@ struct S3Request {
   HttpHeaders headers;
   std::string body;
 
+  // For an object with Content-Encoding: gzip, which Google's store would otherwise decode. It is
+  // not the default, since other stores would then compress plain objects.
+  bool accepts_gzip = false;
+
   // In place of `body`, with its SHA-256.
   HttpUpload upload;
   std::string upload_sha256;
@@ -55,10 +59,11 @@ class S3Connection {
   // A whole successful answer. The request must be safe to repeat.
   Task<HttpResponse> Send(S3Request request);
 
-  // One attempt, up to the head of a successful answer.
+  // One attempt, up to the head of a successful answer. It follows the bucket to its region.
   Task<HttpDownload> Open(const S3Request& request);
 
-  // Repeats `attempt` while it throws kUnavailable, with growing and randomised pauses.
+  // Repeats `attempt` while it throws kUnavailable, with growing and randomised pauses. Throttling
+  // uses up no attempts, unless their number is set, but has a limit of time.
   Task<> Persist(const S3Location& location, std::function<Task<>()> attempt);
 
   [[nodiscard]] Host& host() const { return *host_; }
@@ -76,6 +81,8 @@ class S3Connection {
 
   Task<> WriteOnce(const S3Request& request, HttpResponse& response);
   Task<> SendOnce(const S3Request& request, HttpResponse& response);
+  Task<HttpDownload> Ask(const S3Request& request, const S3Settings& settings,
+                         const S3Credentials& credentials, const std::string& region);
   Task<HttpDownload> Deliver(Url target, HttpRequest request, const HttpUpload& upload,
                              const S3Settings& settings);
   HttpClient& SecureClient(const std::optional<Proxy>& proxy, const std::string& ca_file);

@@ -33,10 +33,13 @@ std::string_view DomainOf(std::string_view region) {
   return "amazonaws.com";
 }
 
-std::string AmazonsUrl(const S3Endpoint& endpoint, std::string_view region) {
+std::string AmazonsUrl(const S3Endpoint& endpoint, std::string_view region, std::string_view zone) {
   if (!IsHostLabel(region)) throw Error(ErrorKind::kInvalid, "'{}' is not an AWS region", region);
-  return fmt::format("https://s3{}{}.{}.{}", endpoint.fips ? "-fips" : "",
-                     endpoint.dual_stack ? ".dualstack" : "", region, DomainOf(region));
+  const std::string_view fips = endpoint.fips ? "-fips" : "";
+  return fmt::format(
+      "https://{}{}.{}.{}",
+      zone.empty() ? fmt::format("s3{}", fips) : fmt::format("s3express{}-{}", fips, zone),
+      endpoint.dual_stack ? ".dualstack" : "", region, DomainOf(region));
 }
 
 }  // namespace
@@ -54,9 +57,18 @@ S3Location S3Location::Parse(std::string_view url) {
   return location;
 }
 
+std::string_view S3Location::Zone() const {
+  constexpr std::string_view kEnding = "--x-s3";
+  if (!bucket.ends_with(kEnding)) return "";
+  const std::string_view rest = std::string_view(bucket).substr(0, bucket.size() - kEnding.size());
+  const size_t dashes = rest.rfind("--");
+  return dashes == std::string::npos || !IsHostLabel(rest) ? "" : rest.substr(dashes + 2);
+}
+
 S3Address AddressOf(const S3Location& location, const S3Endpoint& endpoint,
                     std::string_view region) {
-  const Url url = SplitUrl(endpoint.url.empty() ? AmazonsUrl(endpoint, region) : endpoint.url);
+  const Url url =
+      SplitUrl(endpoint.url.empty() ? AmazonsUrl(endpoint, region, location.Zone()) : endpoint.url);
   const std::string base = url.path.substr(0, url.path.find_last_not_of('/') + 1);
   const std::string key = "/" + boost::replace_all_copy(PercentEncode(location.key), "%2F", "/");
   const bool in_host = endpoint.style == AddressingStyle::kAuto

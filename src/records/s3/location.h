@@ -16,6 +16,15 @@ struct S3Location {
 
   [[nodiscard]] std::string Url() const { return "s3://" + bucket + "/" + key; }
 
+  // Not empty for a directory bucket of S3 Express, which is named `NAME--ZONE--x-s3`. It has an
+  // endpoint of its own, lists only whole folders and in no order, and takes no MD5.
+  [[nodiscard]] std::string_view Zone() const;
+
+  // The longest start of the key that the bucket takes as the prefix of a listing.
+  [[nodiscard]] std::string ListablePrefix() const {
+    return Zone().empty() ? key : key.substr(0, key.rfind('/') + 1);
+  }
+
   std::string bucket;
   std::string key;
 };

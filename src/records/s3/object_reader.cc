@@ -10,6 +10,11 @@ namespace {
 
 constexpr uint64_t kStartBytes = 64 * kKiB;
 
+Error Changed(const S3Object& object) {
+  return {ErrorKind::kInvalid, "the object has changed since it was listed with the ETag {}",
+          object.etag};
+}
+
 }  // namespace
 
 ObjectReader::ObjectReader(S3Object object)
@@ -55,23 +60,30 @@ Task<> ObjectReader::Request(uint64_t offset, uint64_t end) {
   const std::string range = fmt::format("{}-{}", offset, end - 1);
   const S3Request request{.method = "GET",
                           .location = object_.location,
-                          .headers = {{"if-match", object_.etag}, {"range", "bytes=" + range}}};
-  Result<HttpDownload> opened = co_await Try(s3_->Open(request));
-  if (opened.Is(ErrorKind::kConflict) ||
-      (opened.ok() && HeaderOf(opened.value().head().headers, "etag") != object_.etag)) {
-    throw Error(ErrorKind::kInvalid, "the object has changed since it was listed with the ETag {}",
-                object_.etag);
+                          .headers = {{"if-match", object_.etag}, {"range", "bytes=" + range}},
+                          .accepts_gzip = accepts_gzip_};
+  std::optional<HttpDownload> download;
+  try {
+    download.emplace(co_await s3_->Open(request));
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kConflict) throw;
+    throw Changed(object_);
   }
-  const HttpResponse& head = opened.value().head();
+  const HttpResponse& head = download->head();
   const bool as_asked =
       head.status == 206
           ? HeaderOf(head.headers, "content-range") ==
                 fmt::format("bytes {}/{}", range, object_.size)
           : offset == 0 && HeaderOf(head.headers, "content-length") == std::to_string(object_.size);
+  if (!as_asked && !std::exchange(accepts_gzip_, true)) {
+    download.reset();
+    co_return co_await Request(offset, end);
+  }
+  if (QuotedEtag(HeaderOf(head.headers, "etag")) != object_.etag) throw Changed(object_);
   if (!as_asked) {
     throw Error(ErrorKind::kInvalid, "the answer is not bytes {} of {}", range, object_.size);
   }
-  download_.emplace(std::move(opened.value()));
+  download_ = std::move(download);
   position_ = offset;
   download_end_ = end;
 }

@@ -36,6 +36,7 @@ class ObjectReader {
   std::optional<HttpDownload> download_;
   uint64_t position_ = 0;  // Of the next byte of the download.
   uint64_t download_end_ = 0;
+  bool accepts_gzip_ = false;  // Once an answer has not been the stored bytes.
 };
 
 }  // namespace eshuf

@@ -102,7 +102,7 @@ void ObjectWriter::SendPart() {
     mark_ = Hex(SecureRandomBytes(16));
     const HttpResponse begun =
         Send("POST", {{"uploads", ""}}, {{std::string(kMarkHeader), mark_}}, "");
-    std::string id = TextAt(ParseXml(begun.body), "InitiateMultipartUploadResult.UploadId");
+    std::string id = TextAt(XmlAnswer::Parse(begun.body).root, "UploadId");
     if (id.empty()) {
       throw Error(ErrorKind::kInvalid, "{}: the endpoint began no upload", location_.Url());
     }

@@ -1,11 +1,13 @@
 #include "records/s3/objects.h"
 
 #include <algorithm>
-#include <charconv>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <utility>
 
 #include "records/s3/connection.h"
 #include "records/s3/xml.h"
+#include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
@@ -16,52 +18,68 @@ Error NotS3(const S3Location& location) {
   return {ErrorKind::kInvalid, "{}: the endpoint does not answer as S3 does", location.Url()};
 }
 
-S3Object MakeObject(S3Location location, std::string_view size, std::string etag) {
-  S3Object object{.location = std::move(location), .etag = std::move(etag)};
-  if (std::from_chars(size.begin(), size.end(), object.size).ec != std::errc()) {
-    throw NotS3(object.location);
-  }
-  return object;
-}
-
-void AddPage(const Xml& page, const std::string& bucket, std::vector<S3Object>& objects) {
-  const bool encoded = TextAt(page, "EncodingType") == "url";
-  const auto location_of = [&](std::string key) -> S3Location {
-    if (encoded) std::ranges::replace(key, '+', ' ');
-    return {.bucket = bucket, .key = encoded ? PercentDecode(key) : key};
-  };
-  for (const auto& [name, entry] : page) {
-    if (name == "Contents") {
-      objects.push_back(MakeObject(location_of(TextAt(entry, "Key")), TextAt(entry, "Size"),
-                                   TextAt(entry, "ETag")));
-    } else if (name == "CommonPrefixes") {
-      objects.push_back({.location = location_of(TextAt(entry, "Prefix"))});
-    }
-  }
+S3Object MakeObject(S3Location location, std::string size, std::string_view etag) {
+  boost::trim(size);
+  const std::optional<uint64_t> bytes = ParseWholeNumber<uint64_t>(size);
+  if (!bytes) throw NotS3(location);
+  return {.location = std::move(location), .size = *bytes, .etag = QuotedEtag(etag)};
 }
 
 // Keys are asked for URL-encoded, because XML cannot carry every character that a key can have.
-S3Request ListingOf(const S3Location& prefix) {
-  return {.method = "GET",
-          .location = {.bucket = prefix.bucket},
-          .query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix.key}}};
+S3Request ListingOf(const S3Location& prefix, bool one_level) {
+  S3Request request{
+      .method = "GET",
+      .location = {.bucket = prefix.bucket},
+      .query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix.ListablePrefix()}}};
+  if (one_level) request.query["delimiter"] = "/";
+  return request;
+}
+
+struct Page {
+  std::vector<S3Object> objects;
+  std::string next_token;  // Empty on the last page.
+};
+
+Page ParsePage(const HttpResponse& response, const S3Location& prefix) {
+  const XmlAnswer answer = XmlAnswer::Parse(response.body);
+  const Xml& xml = answer.root;
+  if (!answer.root_name.starts_with("List") && xml.count("IsTruncated") == 0) throw NotS3(prefix);
+  const bool encoded = TextAt(xml, "EncodingType") == "url";
+  const auto location_of = [&](std::string key) -> S3Location {
+    if (encoded) std::ranges::replace(key, '+', ' ');
+    return {.bucket = prefix.bucket, .key = encoded ? PercentDecode(key) : key};
+  };
+  Page page;
+  for (const auto& [name, entry] : xml) {
+    if (name == "Contents") {
+      page.objects.push_back(MakeObject(location_of(TextAt(entry, "Key")), TextAt(entry, "Size"),
+                                        TextAt(entry, "ETag")));
+    } else if (name == "CommonPrefixes") {
+      page.objects.push_back({.location = location_of(TextAt(entry, "Prefix"))});
+    }
+  }
+  std::erase_if(page.objects, [&](const S3Object& object) {
+    return !object.location.key.starts_with(prefix.key);
+  });
+  if (boost::iequals(boost::trim_copy(TextAt(xml, "IsTruncated")), "true")) {
+    page.next_token = TextAt(xml, "NextContinuationToken");
+    if (page.next_token.empty()) throw NotS3(prefix);
+  }
+  return page;
 }
 
 // A key comes before all others that begin with it. The `refusal` of a HEAD has no body, so only
 // that of the listing can give a reason.
 bool IsMissingFromListing(S3Connection& s3, const S3Location& location, const Error& refusal) {
-  S3Request request = ListingOf(location);
+  S3Request request = ListingOf(location, /*one_level=*/false);
   request.query["max-keys"] = "1";
   Result<HttpResponse> response = s3.Run(Try(s3.Send(std::move(request))));
   if (response.Is(ErrorKind::kDenied)) {
     throw Error(ErrorKind::kDenied, "{}; listing it failed too: {}", refusal.what(),
                 response.error().what());
   }
-  const Xml xml = ParseXml(response.value().body);
-  const auto page = xml.get_child_optional("ListBucketResult");
-  if (!page) throw NotS3(location);
-  std::vector<S3Object> objects;
-  AddPage(*page, location.bucket, objects);
+  if (!location.Zone().empty()) return false;
+  const std::vector<S3Object> objects = ParsePage(response.value(), location).objects;
   return objects.empty() || objects.front().location.key != location.key;
 }
 
@@ -73,18 +91,27 @@ Task<> Delete(S3Connection& connection, const S3Location& location) {
 
 }  // namespace
 
+std::string QuotedEtag(std::string_view etag) {
+  return etag.empty() || etag.ends_with('"') ? std::string(etag) : fmt::format("\"{}\"", etag);
+}
+
 std::optional<S3Object> FindObject(const S3Location& location) {
   if (location.key.empty() || location.key.ends_with('/')) return std::nullopt;
   const S3Connection::Lease s3 = S3Connection::Borrow();
-  Result<HttpResponse> response = s3->Run(Try(s3->Send({.method = "HEAD", .location = location})));
+  S3Request request{.method = "HEAD", .location = location};
+  Result<HttpResponse> response = s3->Run(Try(s3->Send(request)));
+  if (response.ok() && HeaderOf(response.value().headers, "content-length").empty()) {
+    request.accepts_gzip = true;
+    response = s3->Run(Try(s3->Send(request)));
+  }
   if (response.Is(ErrorKind::kNotFound)) return std::nullopt;
   // Ceph refuses a missing key to those who may list only under a prefix.
   if (response.Is(ErrorKind::kDenied) && IsMissingFromListing(*s3, location, response.error())) {
     return std::nullopt;
   }
   const HttpHeaders& headers = response.value().headers;
-  return MakeObject(location, HeaderOf(headers, "content-length"),
-                    std::string(HeaderOf(headers, "etag")));
+  return MakeObject(location, std::string(HeaderOf(headers, "content-length")),
+                    HeaderOf(headers, "etag"));
 }
 
 std::vector<S3Object> ListObjects(const S3Location& prefix, bool one_level) {
@@ -95,19 +122,13 @@ std::vector<S3Object> ListObjects(const S3Location& prefix, bool one_level) {
 
 void ForEachObject(const S3Location& prefix, bool one_level,
                    const std::function<void(const S3Object&)>& take) {
-  S3Request request = ListingOf(prefix);
-  if (one_level) request.query["delimiter"] = "/";
+  S3Request request = ListingOf(prefix, one_level);
   const S3Connection::Lease s3 = S3Connection::Borrow();
   while (true) {
-    const Xml xml = ParseXml(s3->Run(s3->Send(request)).body);
-    const auto page = xml.get_child_optional("ListBucketResult");
-    if (!page) throw NotS3(prefix);
-    std::vector<S3Object> objects;
-    AddPage(*page, prefix.bucket, objects);
-    for (const S3Object& object : objects) take(object);
-    if (TextAt(*page, "IsTruncated") != "true") return;
-    const std::string token = TextAt(*page, "NextContinuationToken");
-    if (token.empty() || std::exchange(request.query["continuation-token"], token) == token) {
+    const Page page = ParsePage(s3->Run(s3->Send(request)), prefix);
+    for (const S3Object& object : page.objects) take(object);
+    if (page.next_token.empty()) return;
+    if (std::exchange(request.query["continuation-token"], page.next_token) == page.next_token) {
       throw NotS3(prefix);
     }
   }

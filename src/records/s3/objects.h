@@ -19,6 +19,9 @@ struct S3Object {
   std::string etag;  // With its quotes.
 };
 
+// Some stores list an ETag without its quotes.
+std::string QuotedEtag(std::string_view etag);
+
 std::optional<S3Object> FindObject(const S3Location& location);
 
 // All objects whose keys begin with the prefix's. With `one_level`, those with a further slash

@@ -41,11 +41,10 @@ void Abort(const S3Location& location, const std::string& id, Duration patience)
 bool AbortUploadsOf(const S3Location& location) {
   const S3Request list{.method = "GET",
                        .location = {.bucket = location.bucket},
-                       .query = {{"uploads", ""}, {"prefix", location.key}}};
-  const Xml xml = ParseXml(TryFor(kPatienceAfterSuccess, list));
-  const auto listing = xml.get_child_optional("ListMultipartUploadsResult");
-  if (!listing) return false;
-  for (const auto& [name, upload] : *listing) {
+                       .query = {{"uploads", ""}, {"prefix", location.ListablePrefix()}}};
+  const XmlAnswer listing = XmlAnswer::Parse(TryFor(kPatienceAfterSuccess, list));
+  if (listing.root_name.empty() || listing.is_error()) return false;
+  for (const auto& [name, upload] : listing.root) {
     if (name == "Upload" && TextAt(upload, "Key") == location.key) {
       Abort(location, TextAt(upload, "UploadId"), kPatienceAfterSuccess);
     }

@@ -52,6 +52,16 @@ TEST(Location, PutsTheBucketWhereTheServiceWantsIt) {
             "https://data.s3-fips.dualstack.us-east-2.amazonaws.com");
 }
 
+TEST(Location, ADirectoryBucketHasTheEndpointOfItsZone) {
+  EXPECT_EQ(UrlFor("s3://my--data--use1-az4--x-s3/a", "", "us-east-1"),
+            "https://my--data--use1-az4--x-s3.s3express-use1-az4.us-east-1.amazonaws.com/a");
+  const S3Endpoint variant{.fips = true, .dual_stack = true};
+  EXPECT_EQ(AddressOf({.bucket = "b--usw2-lax1-az1--x-s3"}, variant, "us-west-2").origin,
+            "https://b--usw2-lax1-az1--x-s3.s3express-fips-usw2-lax1-az1.dualstack.us-west-2."
+            "amazonaws.com");
+  EXPECT_EQ(S3Location::Parse("s3://b--elsewhere.example--x-s3").Zone(), "");
+}
+
 TEST(Location, NoNameCanLeadToAnotherHost) {
   for (const char* url : {"s3://", "s3://a:80/b", "s3://a@b/c", "s3://a#/b", "s3://../b"}) {
     EXPECT_THROW(S3Location::Parse(url), Error) << url;

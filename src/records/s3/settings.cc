@@ -9,13 +9,13 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <cctype>
-#include <charconv>
 #include <cstdlib>
 #include <fstream>
 #include <initializer_list>
 #include <map>
 #include <string_view>
 
+#include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -245,12 +245,16 @@ S3Settings ReadS3Settings(const Environment& environment) {
                       .https = ProxyVariable(environment, "https_proxy"),
                       .bypassed = ProxyVariable(environment, "no_proxy")};
   settings.ca_file = sources.Either("ca_bundle");
-  const std::string attempts = sources.Either("max_attempts");
-  const std::string_view digits = attempts;
-  if (!digits.empty() &&
-      (std::from_chars(digits.begin(), digits.end(), settings.attempts_max).ptr != digits.end() ||
-       settings.attempts_max < 1)) {
-    throw Error(ErrorKind::kInvalid, "AWS_MAX_ATTEMPTS: '{}' is not a number from 1", attempts);
+  if (const std::string attempts = sources.Either("max_attempts"); !attempts.empty()) {
+    settings.attempts_max = ParseWholeNumber<uint32_t>(attempts);
+    if (settings.attempts_max.value_or(0) == 0) {
+      throw Error(ErrorKind::kInvalid, "AWS_MAX_ATTEMPTS: '{}' is not a number from 1", attempts);
+    }
+  }
+  const std::string payer = sources.Either("request_payer");
+  settings.requester_pays = payer == "requester";
+  if (!payer.empty() && !settings.requester_pays) {
+    throw Error(ErrorKind::kInvalid, "AWS_REQUEST_PAYER: '{}' is not `requester`", payer);
   }
   return settings;
 }

@@ -39,7 +39,8 @@ struct S3Settings {
   S3Endpoint endpoint;
   ProxySettings proxies;
   std::string ca_file;
-  int attempts_max = 12;
+  std::optional<uint32_t> attempts_max;
+  bool requester_pays = false;
 
   [[nodiscard]] bool signs() const {
     return !credentials.access_key.empty() || !credential_process.empty();

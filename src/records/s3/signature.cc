@@ -11,7 +11,8 @@
 namespace eshuf {
 
 void SignRequest(HttpRequest& request, std::string_view body_sha256,
-                 const S3Credentials& credentials, std::string_view region, int64_t unix_seconds) {
+                 const S3Credentials& credentials, std::string_view region, int64_t unix_seconds,
+                 std::string_view service) {
   const std::string time = fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(unix_seconds));
   const std::string day = time.substr(0, time.find('T'));
   request.headers["x-amz-date"] = time;
@@ -32,7 +33,7 @@ void SignRequest(HttpRequest& request, std::string_view body_sha256,
 
   std::string key = "AWS4" + credentials.secret_key;
   std::string scope;
-  for (const std::string_view step : {std::string_view(day), region, {"s3"}, {"aws4_request"}}) {
+  for (const std::string_view step : {std::string_view(day), region, service, {"aws4_request"}}) {
     key = HmacSha256(key, step);
     scope += fmt::format("{}{}", scope.empty() ? "" : "/", step);
   }

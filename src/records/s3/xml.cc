@@ -4,16 +4,29 @@
 #include <sstream>
 
 namespace eshuf {
+namespace {
 
-Xml ParseXml(const std::string& text) {
+Xml WithoutPrefixes(const Xml& xml) {
+  Xml plain(xml.data());
+  for (const auto& [name, child] : xml) {
+    plain.push_back({name.substr(name.find(':') + 1), WithoutPrefixes(child)});
+  }
+  return plain;
+}
+
+}  // namespace
+
+XmlAnswer XmlAnswer::Parse(const std::string& text) {
   std::istringstream stream(text);
   Xml xml;
   try {
-    boost::property_tree::read_xml(stream, xml);
+    boost::property_tree::read_xml(stream, xml, boost::property_tree::xml_parser::no_comments);
   } catch (const boost::property_tree::xml_parser_error&) {
     return {};
   }
-  return xml;
+  if (xml.empty()) return {};
+  const auto& [name, root] = xml.front();
+  return {.root_name = name.substr(name.find(':') + 1), .root = WithoutPrefixes(root)};
 }
 
 std::string FormatXml(const Xml& xml) {

@@ -8,11 +8,19 @@ namespace eshuf {
 
 using Xml = boost::property_tree::ptree;
 
-// Text that is not XML gives a tree with nothing in it.
-Xml ParseXml(const std::string& text);
+// Stores differ in what they call the root, and in the prefixes of namespaces.
+struct XmlAnswer {
+  // Text that is not XML gives an answer with nothing in it.
+  static XmlAnswer Parse(const std::string& text);
 
-// The text of the element at a path such as "Error.Code", or "" if there is none.
-inline std::string TextAt(const Xml& xml, const char* path) { return xml.get(path, ""); }
+  [[nodiscard]] bool is_error() const { return root_name == "Error"; }
+
+  std::string root_name;
+  Xml root;  // No name has a prefix.
+};
+
+// The text of the element with this name, or "" if there is none.
+inline std::string TextAt(const Xml& xml, const char* name) { return xml.get(name, ""); }
 
 std::string FormatXml(const Xml& xml);
 
