@@ -28,7 +28,7 @@ count as that flag, since 0.3.0 documented them: an input given twice, and a wei
 of text and 1,000 of code, from the installed packages and the tests' Python environment. Both refuse the same 5, all for a good reason (a
 comment above a table, a table without a header, HTML, UTF-16 and UTF-32), and give equal counts for the rest. Of the 939 folders that hold
 those files and no subfolder, read with `--format lines`, 0.3.0 refuses 11. My first rule took any added ending for a copy, and refused 61,
-most for `changelog.Debian.amd64.gz` beside `changelog.Debian.gz`. Now the ending must follow a format's extension. That leaves 12: the one more is `utf_old.h` beside `utf.h`.
+most for `changelog.Debian.amd64.gz` beside `changelog.Debian.gz`. Now the ending must follow a format's extension. A stem's mark, as in `utf_old.h`, also counts only before one. That leaves the same 11.
 
 **What the rule does not claim.** It goes by names, links and manifests. A copy under an unrelated name is a file like any other.
 

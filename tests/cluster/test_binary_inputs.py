@@ -219,12 +219,10 @@ def test_sources_with_tars_of_one_name_get_no_other_keys_than_as_datasets(cluste
     assert "audit failed" in cluster.fail("audit", mixtures[0], "--input", *weeks[::-1], REKEY)
 
 
-@pytest.mark.xfail(strict=True, reason="single files stand for one dataset, whose keys must stay")
-def test_single_tars_of_one_name_get_the_keys_of_separate_datasets(cluster, name, tmp_path):
+def test_single_tars_of_one_name_get_the_keys_of_one_dataset(cluster, name, tmp_path):
     tars = [week / "0.tar" for week in two_weeks(tmp_path, ["0.tar", "0.tar"])]
-    for path in tars:
-        cluster.run("dataset", "add", name + path.parent.name, path, REKEY)
-    job = cluster.shuffle(f"{name}w?", "--seed", SEED)
+    cluster.run("dataset", "add", name, *tars, REKEY)
+    job = cluster.shuffle(name, "--seed", SEED)
     cluster.run("shuffle", *tars, "-o", tmp_path / "out", "--seed", SEED, REKEY)
     assert cluster.run("manifest", job) == (tmp_path / "out/manifest.json").read_bytes()
 

@@ -48,6 +48,7 @@ def test_an_extension_of_fasta_may_be_that_of_a_language(shuffler):
     [
         [("corpus/0.jsonl", ROWS), ("corpus/1.jsonl", ROWS)],
         [("README.md", b"# Data"), ("train.csv", b"a\n1\n")],
+        [("0.jsonl", ROWS), ("0.jsonl.md5", b"12"), ("1.jsonl", ROWS), ("1.jsonl.md5", b"12")],
         [("0.json", ROWS), ("1.json", ROWS)],
         [("a.0.json.gz", b"..."), ("a.1.json.gz", b"..."), ("b.0.json.gz", b"...")],
     ],

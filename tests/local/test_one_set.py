@@ -48,12 +48,15 @@ def spellings(folder):
 @pytest.mark.parametrize(
     ("one", "other", "cause"),
     [
-        ("a.jsonl", "a.jsonl.gz", "copies of one file"),
-        ("a.txt", "a.txt.bak", "copies of one file"),
-        ("a.txt.gz", "a.txt.gz.1", "copies of one file"),
-        ("a.jsonl", "a (1).jsonl", "copies of one file"),
-        ("web/a.jsonl", "web/backup/a.jsonl", "copies of one file"),
-        ("web/a.jsonl", "web.old/a.jsonl", "copies of one file"),
+        ("a.jsonl", "a.jsonl.gz", "the same records"),
+        ("a.txt", "a.txt.bak", "the same records"),
+        ("a.txt.gz", "a.txt.gz.1", "the same records"),
+        ("a.jsonl", "a (1).jsonl", "the same records"),
+        ("web/a.jsonl", "web/backup/a.jsonl", "the same records"),
+        ("web/a.jsonl", "web.old/a.jsonl", "the same records"),
+        ("a.json", "a.jsonl", "the same records"),
+        ("x.jsonl", "x-00000-of-00002.jsonl", "the same records"),
+        ("x_0_of_1.json", "x_1_of_2.jsonl", "two versions"),
         ("x-00000-of-00002.jsonl", "x-00002-of-00003.jsonl", "two versions"),
         ("x-0-of-1-0a1b2c3d4e5f6a7b.json", "x-0-of-1-9f8e7d6c5b4a3f2e.json", "two versions"),
         ("documents/a.jsonl", "attributes/quality/a.jsonl", "attributes/ describes"),
@@ -64,6 +67,7 @@ def test_two_sets_are_refused_in_any_spelling(shuffle, data, one, other, cause):
     write(data, one, other)
     for inputs in spellings(data):
         assert cause in shuffle.refusal(*inputs, records=20)
+    assert cause in shuffle.refusal(data / one, f"{data}/./{other}", records=20)
     assert shuffle(data / one) == shuffle(data / other) == 10
 
 
@@ -113,7 +117,7 @@ def test_inputs_overlap_only_if_one_is_given_again(shuffle, data):
     write(data, "a.jsonl", "en/a.jsonl")
     for inner in "a.jsonl", "en", "*.jsonl":
         assert "two of them hold" in shuffle.refusal(data, data / inner, records=30)
-    assert "the same file" in shuffle.refusal(data, data / "../data", records=40)
+    assert "the same records" in shuffle.refusal(data, data / "../data", records=40)
     assert shuffle(data, data) == 40
     assert shuffle(data / "a.jsonl", data / "en", data / "a.jsonl") == 30
 

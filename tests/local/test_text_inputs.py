@@ -242,14 +242,14 @@ SIZES = b"".join(b"t%c\t1\n" % letter for letter in b"abcdefgh")
     [
         ("json", [NESTED * 2, NESTED], 3),
         ("json", [NESTED, b"", NESTED * 2, NESTED], 4),
-        ("tsv", [TOPICS, b"food\tCinnamon\n" + TOPICS], 17),
-        ("csv", [b"a,b\nx,y\n", b"a,b\na,z\n"], 2),
+        ("tsv", [TOPICS * 2, b"food\tCinnamon\n" + TOPICS], 25),
+        ("csv", [b"a,b\nx,yy\n", b"a,b\na,z\n"], 2),
     ],
 )
 def test_one_part_settles_the_doubts_about_the_others(shuffler, extension, parts, records):
-    shuffler.shards({f"day={n}/part-{n}.{extension}": part for n, part in enumerate(parts)})
+    shuffler.shards({f"day={n}/part-{n:05}.{extension}": part for n, part in enumerate(parts)})
     assert shuffler.result["records"] == records
-    shuffler.refusal({f"{'abcd'[n]}.{extension}": part for n, part in enumerate(parts)})
+    shuffler.refusal({f"set-{n}.{extension}": part for n, part in enumerate(parts)})
 
 
 @pytest.mark.parametrize(
@@ -258,12 +258,14 @@ def test_one_part_settles_the_doubts_about_the_others(shuffler, extension, parts
         ("json", [NESTED, NESTED], "one JSON object"),
         ("json", [NESTED * 2, b"[1, 2]"], "one JSON array"),
         ("tsv", [b"", b"topic\ttext\n" + TOPICS, TOPICS], "like a header"),
-        ("tsv", [SIZES, b"topic\tsize\n" + SIZES], "like a header"),
+        ("tsv", [b"topic\ttext\n", b"topic\ttext\n" + TOPICS, b"topic\ttext\n"], "like a header"),
+        ("tsv", [b"src\ttgt\na\tb\n", b"src\ttgt\nc\td\n"], "begin with the same row"),
+        ("tsv", [SIZES * 2, b"topic\tsize\n" + SIZES], "like a header"),
         ("csv", [b"a,b\nx,y\n", b"1,2\n3,4\n"], "differs"),
     ],
 )
 def test_parts_settle_no_more_than_they_show(shuffler, extension, parts, cause):
-    assert cause in shuffler.refusal({f"{n}.{extension}": part for n, part in enumerate(parts)})
+    assert cause in shuffler.refusal({f"{n:05}.{extension}": part for n, part in enumerate(parts)})
 
 
 @pytest.mark.parametrize("order", ["le", "be"])

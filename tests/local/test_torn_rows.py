@@ -102,6 +102,13 @@ def test_the_advised_format_gives_the_fields(shuffler, text, flags, advised):
     assert {"id": "1", "text": 'say "hi"'} in map(epoch.decode, epoch)
 
 
+def test_advice_for_quoted_fields_also_names_the_plain_reading(shuffler):
+    files = {"a.tsv": b'id\ttext\n1\t"So.\n2\tGo."\n3\tNo.\n'}
+    assert "--format tsv:unquoted" in shuffler.refusal(files)
+    shuffler.shards(files, "--format=tsv:unquoted")
+    assert shuffler.result["records"] == 3
+
+
 TABLES = [
     ("a.tsv", b"", []),
     ("a.tsv", b"id,text,label\n", ["--format=tsv"]),

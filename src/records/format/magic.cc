@@ -30,7 +30,7 @@ constexpr std::string_view kTar = "this is a tar archive. Use --format webdatase
 constexpr std::string_view kHeaded =
     "by its name, it has a header before its rows. Save them as .npy first";
 constexpr std::string_view kUnfinished =
-    "by its name, this download is unfinished. Finish it, or else rename the file";
+    "by its name, this file is unfinished. Finish it, or else rename the file";
 
 constexpr std::array kMagics = std::to_array<Magic>({
     {"\xff\xfe\0\0"sv, "", kUtf32},
@@ -87,6 +87,8 @@ constexpr std::array kMagics = std::to_array<Magic>({
     {"", "crdownload", kUnfinished},
     {"", "incomplete", kUnfinished},
     {"", "gstmp", kUnfinished},
+    {"", "tmp", kUnfinished},
+    {"", "_copying_", kUnfinished},
     {"ustar\0"sv, "", kTar, 257},
     {"ustar  \0"sv, "", kTar, 257},
 });
@@ -110,13 +112,26 @@ constexpr std::string_view kGenome =
     "this is VCF or SAM, which has a header of several lines. Save it as TSV first";
 
 constexpr std::array kNotLines = std::to_array<Magic>({
-    {"WARC/1.", "", kWarc},       {"WARC/0.", "", kWarc},     {"", "fasta", kFasta},
+    {"WARC/1.", "", kWarc},
+    {"WARC/0.", "", kWarc},
+    {"", "fasta", kFasta},
     {">", "fa", kFasta},  // Persian has that extension too.
-    {">", "faa", kFasta},         {">", "fna", kFasta},       {"", "fastq", kFastq},
-    {"@", "fq", kFastq},          {"", "conll", kConll},      {"", "conllu", kConll},
-    {"# sent_id = ", "", kConll}, {"# newdoc", "", kConll},   {"-DOCSTART-", "", kConll},
-    {"", "arff", kArff},          {"@relation ", "", kArff},  {"@RELATION ", "", kArff},
-    {"", "srt", kSubtitles},      {"WEBVTT", "", kSubtitles}, {"##fileformat=VCF", "", kGenome},
+    {">", "faa", kFasta},
+    {">", "fna", kFasta},
+    {"", "fastq", kFastq},
+    {"@", "fq", kFastq},
+    {"", "conll", kConll},
+    {"", "conllu", kConll},
+    {"# sent_id = ", "", kConll},
+    {"# newdoc", "", kConll},
+    {"-DOCSTART-", "", kConll},
+    {"", "arff", kArff},
+    {"@relation ", "", kArff},
+    {"@RELATION ", "", kArff},
+    {"<", "xml", "this is XML, whose records are no lines. Convert it to JSON lines first"},
+    {"", "srt", kSubtitles},
+    {"WEBVTT", "", kSubtitles},
+    {"##fileformat=VCF", "", kGenome},
     {"@HD\tVN:", "", kGenome},
 });
 

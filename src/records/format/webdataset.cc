@@ -148,9 +148,7 @@ class SampleCutter final : public Cutter {
              key_, member->name);
     }
     if (window.pending().size() < member->bytes()) return false;
-    only_bundles_ = (suffixes_.empty() ? guessed() : only_bundles_) &&
-                    HoldsManyRecords(member->name, window.pending().substr(member->head_bytes,
-                                                                           member->data_bytes));
+    if (guessed()) NoteKind(*member, window.pending());
     key_ = *key;
     suffixes_.push_back(std::move(suffix));
     Keep(window, *member);
@@ -170,6 +168,16 @@ class SampleCutter final : public Cutter {
            "--hard-dereference`{}",
            link_,
            in_sample ? "" : ". To skip samples that are only links, use --format webdataset");
+  }
+
+  // A file of records may have its checksum beside it.
+  void NoteKind(const TarMember& member, std::string_view bytes) {
+    if (suffixes_.empty()) has_bundle_ = has_other_ = false;
+    const std::string extension = ExtensionOf(member.name);
+    if (extension == "md5" || extension == "sha256") return;
+    const bool bundle =
+        HoldsManyRecords(member.name, bytes.substr(member.head_bytes, member.data_bytes));
+    (bundle ? has_bundle_ : has_other_) = true;
   }
 
   void NoteOriginal() {
@@ -198,7 +206,7 @@ class SampleCutter final : public Cutter {
       Refuse(window.open_offset(), "the members of the sample `{}` lie apart. {}", key_,
              kSortAdvice);
     }
-    if (only_bundles_) {
+    if (has_bundle_ && !has_other_) {
       Refuse(window.open_offset(),
              "this is a tar of tars or of other files that hold many records, such as {}{}, so "
              "unpack it. If each is one sample, use --format webdataset",
@@ -237,9 +245,9 @@ class SampleCutter final : public Cutter {
   std::vector<Rename> renames_;
   std::optional<ScatterCheck> scatter_;
   std::vector<pb::SampleKeys::Original> originals_;
-  std::string link_;  // The name of the last one.
-  bool only_bundles_ =
-      false;  // The format was guessed, and the sample's members have many records each.
+  std::string link_;         // The name of the last one.
+  bool has_bundle_ = false;  // The open sample has a member of many records.
+  bool has_other_ = false;
   uint64_t skip_bytes_ = 0;
   bool ended_ = false;
 };

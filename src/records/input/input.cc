@@ -9,14 +9,13 @@
 #include "records/format/file_names.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
-#include "records/format/set_names.h"
 #include "records/format/text/csv_header.h"
 #include "records/input/extent_reader.h"
 #include "records/input/key_ledger.h"
 #include "records/input/megatron_files.h"
 #include "records/input/own_output.h"
 #include "records/input/parquet_tables.h"
-#include "records/input/split_text.h"
+#include "records/input/text_parts.h"
 #include "records/input/token_files.h"
 
 namespace eshuf {
@@ -98,21 +97,6 @@ void FindNamesakesApart(Inputs& inputs) {
     if (first.source() == file.source()) continue;
     inputs.namesakes_apart.emplace(first.path(), file.path());
     return;
-  }
-}
-
-// One part of a table answers for the others. A header would be in the first part that is not
-// empty, and JSON has several lines in the largest.
-void MarkFollowingParts(Inputs& inputs) {
-  const bool by_size = inputs.format.name() == "jsonl";
-  std::map<std::string, pb::InputFile*> leaders;
-  for (pb::InputFile& file : inputs.files) {
-    const std::optional<std::string> table = TableOfPart(file.path());
-    if (!table || file.size() == 0) continue;
-    pb::InputFile*& leader = leaders.try_emplace(*table, &file).first->second;
-    if (leader->path() == file.path()) continue;
-    (by_size && file.size() > leader->size() ? std::exchange(leader, &file) : &file)
-        ->set_follows_part(true);
   }
 }
 
@@ -223,8 +207,7 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
   if (inputs.format.name().starts_with("fixed:")) SettleTokenFiles(inputs);
   RequireSets(options.sets, paths, inputs.files);
   if (inputs.format.guessed() && MakeRecordFormat(inputs.format)->is_text()) {
-    RefuseCutText(inputs.files);
-    MarkFollowingParts(inputs);
+    CompareTextParts(inputs);
   }
   if (HasKeys(inputs.format)) CountNamesakes(inputs);
   if (inputs.format.new_keys()) FindNamesakesApart(inputs);

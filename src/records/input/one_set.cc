@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <filesystem>
 #include <map>
 #include <set>
 #include <vector>
@@ -18,6 +19,12 @@ namespace eshuf {
 namespace {
 
 using Files = std::span<const pb::InputFile* const>;
+
+// The same for `d/a` and `./d/a`.
+std::string FullPath(std::string_view path) {
+  if (IsS3Url(path)) return std::string(path);
+  return std::filesystem::absolute(path.empty() ? "." : path).lexically_normal();
+}
 
 [[noreturn]] void Refuse(std::string_view sets) {
   throw Error(ErrorKind::kInvalid,
@@ -39,9 +46,10 @@ void CheckOutputs(Files files) {
   if (shard == files.end()) return;
   const std::string_view output = FolderOf((*shard)->path());
   for (const pb::InputFile* file : files) {
-    if (output_of(file) == output) continue;
+    const std::optional<std::string_view> own = output_of(file);
+    if (own && FullPath(*own) == FullPath(output)) continue;
     Refuse(fmt::format("{} is an earlier output, which may have the records of {}",
-                       output.empty() ? "./" : output, output_of(file).value_or(file->path())));
+                       output.empty() ? "./" : output, own.value_or(file->path())));
   }
 }
 
@@ -50,10 +58,10 @@ void CheckSeries(Files files) {
   std::map<std::pair<std::string, uint64_t>, std::string_view> numbers;
   for (const pb::InputFile* file : files) {
     const std::string& path = file->path();
-    const std::optional<PlaceInSeries> place = PlaceInSeriesOf(path);
+    const std::optional<PlaceInSeries> place = PlaceInSeriesOf(FullPath(path));
     if (!place) continue;
-    const auto [count, first] = counts.try_emplace(place->series, place->count, path).first->second;
-    const auto [taken, is_new] = numbers.try_emplace({place->series, place->number}, path);
+    const auto [count, first] = counts.try_emplace(place->whole, place->count, path).first->second;
+    const auto [taken, is_new] = numbers.try_emplace({place->whole, place->number}, path);
     if (is_new && count == place->count) continue;
     Refuse(fmt::format("by their numbers, {} and {} belong to two versions of the same data",
                        is_new ? first : taken->second, path));
@@ -61,18 +69,18 @@ void CheckSeries(Files files) {
 }
 
 void CheckCopies(Files files) {
-  std::map<std::string, std::string_view, std::less<>> paths;  // By their names when decoded.
+  std::map<std::string, std::string_view, std::less<>> paths;  // By their plain paths.
   const auto refuse = [](std::string_view original, std::string_view copy) {
     Refuse(original == copy
                ? fmt::format("two of them hold {}", copy)
-               : fmt::format("by their names, {} and {} are copies of one file", original, copy));
+               : fmt::format("by their names, {} and {} hold the same records", original, copy));
   };
   for (const pb::InputFile* file : files) {
-    const auto [taken, first] = paths.try_emplace(DecodedPath(file->path()), file->path());
+    const auto [taken, first] = paths.try_emplace(PlainPath(FullPath(file->path())), file->path());
     if (!first) refuse(taken->second, file->path());
   }
-  for (const auto& [decoded, path] : paths) {
-    for (const std::string& name : OriginalsOf(decoded)) {
+  for (const auto& [plain, path] : paths) {
+    for (const std::string& name : OriginalsOf(plain)) {
       if (const auto original = paths.find(name); original != paths.end()) {
         refuse(original->second, path);
       }
@@ -100,12 +108,13 @@ void CheckLinks(Files files) {
 }
 
 void CheckCompanions(Files files) {
-  std::set<std::string_view> folders;
+  std::set<std::string> folders;
   for (const pb::InputFile* file : files) {
-    std::string_view folder = FolderOf(file->path());
-    while (!folder.empty() && folders.insert(folder).second) folder = FolderOf(folder);
+    const std::string path = FullPath(file->path());
+    std::string_view folder = FolderOf(path);
+    while (!folder.empty() && folders.emplace(folder).second) folder = FolderOf(folder);
   }
-  for (const std::string_view folder : folders) {
+  for (const std::string& folder : folders) {
     const std::optional<std::string> data = DataFolderBeside(folder);
     if (!data || !folders.contains(*data)) continue;
     Refuse(fmt::format("by its name, {} describes or repeats the records of {}", folder, *data));

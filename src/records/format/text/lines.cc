@@ -45,8 +45,10 @@ class LinesCutter final : public Cutter {
       Refuse(0,
              "its first row looks like a header. To keep it at the top of every shard, use "
              "--format {}. If it is a record, use --format {}",
-             quoted ? QuotedName(sample) : "tsv",
-             sample.first_break() ? QuotedName(sample) + ",noheader" : "lines");
+             quoted
+                 ? QuotedName(sample) + ", or if quotes are plain text here --format tsv:unquoted"
+                 : "tsv",
+             sample.first_break() ? QuotedName(sample) + ",noheader or --format lines" : "lines");
     }
     RefuseBreaks(sample);
   }
@@ -61,7 +63,10 @@ class LinesCutter final : public Cutter {
       }
       const UntornLines unescaped = FindEscapedBreak(text, window.at_end());
       if (unescaped.torn)
-        Refuse(window.offset() + unescaped.bytes, "{}{}", kEscapedBreak, kOrAsLines);
+        Refuse(window.offset() + unescaped.bytes,
+               "{}. If its fields are quoted, use --format tsv:quoted, or without a header "
+               "--format tsv:quoted,noheader{}",
+               kEscapedBreak, kOrAsLines);
       text = text.substr(0, std::min(lines.bytes, unescaped.bytes));
       FollowQuotes(text, window.offset());
     }
@@ -112,7 +117,7 @@ class LinesCutter final : public Cutter {
     Refuse(offset,
            "a quoted field seems to hold a line break. To keep such rows whole, use --format "
            "{0}, or without a header --format {0},noheader. If quotes are "
-           "plain text here, use --format lines",
+           "plain text here, use --format tsv:unquoted, or without a header --format lines",
            QuotedName(reading));
   }
 

@@ -1,10 +1,12 @@
-#include "records/input/split_text.h"
+#include "records/input/text_parts.h"
 
 #include <algorithm>
+#include <map>
 
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
-#include "records/input/input.h"
+#include "records/format/set_names.h"
+#include "records/input/extent_reader.h"
 
 namespace eshuf {
 namespace {
@@ -34,8 +36,6 @@ std::span<const pb::InputFile> PiecesAtStart(std::span<const pb::InputFile> file
   return all_taken && (round || count > 2) ? files.first(count) : files.first(0);
 }
 
-}  // namespace
-
 void RefuseCutText(std::span<const pb::InputFile> files) {
   for (; files.size() > 1; files = files.subspan(1)) {
     const std::span<const pb::InputFile> pieces = PiecesAtStart(files);
@@ -50,6 +50,45 @@ void RefuseCutText(std::span<const pb::InputFile> files) {
                   piece.path(), pieces[index + 1].path());
     }
   }
+}
+
+// `split` leaves a header in the first part, a program puts it in all, and JSON has several lines
+// in the largest.
+void MarkFollowingParts(Inputs& inputs) {
+  std::map<std::string, std::vector<pb::InputFile*>> tables;
+  for (pb::InputFile& file : inputs.files) {
+    const std::optional<std::string> table = TableOfPart(file.path());
+    if (table && file.size() > 0) tables[*table].push_back(&file);
+  }
+  for (const auto& [table, parts] : tables) {
+    for (pb::InputFile* part : parts) part->set_follows_part(true);
+    std::ranges::max(parts, {}, &pb::InputFile::size)->clear_follows_part();
+    if (inputs.format.name() != "jsonl") parts.front()->clear_follows_part();
+  }
+}
+
+// Words above words look like any row, but not if they begin two different files.
+void RefuseCommonFirstRow(const Inputs& inputs) {
+  const pb::InputFile& one = inputs.files.front();
+  const pb::InputFile& other = inputs.files.back();
+  if (one.path() == other.path() || one.stream() || other.stream() || one.shard()) return;
+  const std::string rows = ReadFileStart(inputs.format, one, /*check_length=*/false).below;
+  const std::string others = ReadFileStart(inputs.format, other, /*check_length=*/false).below;
+  const std::string first = rows.substr(0, rows.find('\n') + 1);
+  if (first.find('\t') == std::string::npos || !others.starts_with(first) || rows == others) return;
+  throw Error(
+      ErrorKind::kInvalid,
+      "{} and {} begin with the same row. If it is their header, use --format tsv. If it is "
+      "a record, use --format lines",
+      one.path(), other.path());
+}
+
+}  // namespace
+
+void CompareTextParts(Inputs& inputs) {
+  RefuseCutText(inputs.files);
+  MarkFollowingParts(inputs);
+  if (inputs.format.extension() == "tsv") RefuseCommonFirstRow(inputs);
 }
 
 }  // namespace eshuf
