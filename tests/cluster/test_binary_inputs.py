@@ -11,8 +11,8 @@ import zipfile
 import zlib
 
 import pytest
+from format_files import joined, samples, tar, tfrecord
 from routes import SEED, Route, in_order
-from test_formats import joined, samples, tar, tfrecord
 from token_files import llmc
 
 import reference

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import mix_reference
 import pytest
-from test_formats import tar
+from format_files import tar
 
 import eshuf
 import made_up

@@ -4,7 +4,7 @@ import gzip
 import json
 
 import pytest
-from test_formats import tar
+from format_files import tar
 
 import reference
 from harness import Team, write_records

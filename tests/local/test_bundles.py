@@ -5,16 +5,11 @@ import io
 import tarfile
 
 import pytest
-from test_formats import Shuffler, tar
+from format_files import tar
 
 import reference
 
 ROWS = b'{"a": 1}\n{"a": 2}\n'
-
-
-@pytest.fixture
-def shuffler(eshuf, tmp_path):
-    return Shuffler(eshuf, tmp_path)
 
 
 @pytest.mark.parametrize(

@@ -9,17 +9,11 @@ import struct
 import zlib
 
 import pytest
-from test_formats import SEED, Shuffler
+from format_files import SEED
 
 import reference
 from eshuf import Client, open_folder
 from harness import write_records
-
-
-@pytest.fixture
-def shuffler(eshuf, tmp_path):
-    return Shuffler(eshuf, tmp_path)
-
 
 PROSE = b"".join(b"This is sentence number %d.\n" % number for number in range(300))
 NOISE = random.Random(1).randbytes(3000)

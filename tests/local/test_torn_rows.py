@@ -4,16 +4,11 @@ import json
 import re
 
 import pytest
-from test_formats import SEED, Shuffler
+from format_files import SEED
 
 import reference
 from eshuf import open_folder
 from harness import new_name, write_records
-
-
-@pytest.fixture
-def shuffler(eshuf, tmp_path):
-    return Shuffler(eshuf, tmp_path)
 
 
 @pytest.mark.parametrize("flags", [["--format=tsv"], ["--format=tsv:quoted"], ["--format=csv"], []])

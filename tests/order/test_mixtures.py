@@ -12,7 +12,7 @@ from fractions import Fraction
 import mix_reference
 import numpy as np
 import pytest
-from test_formats import joined, npy, samples, tar, tfrecord
+from format_files import joined, npy, samples, tar, tfrecord
 
 import made_up
 import reference

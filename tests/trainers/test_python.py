@@ -18,9 +18,9 @@ import time
 import numpy as np
 import pytest
 from epochs import commit, make_records
+from format_files import npy, tar, tfrecord
 from plain_epochs import client_of, plain_batches, shuffled_folder
 from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Minio, Proxy
-from test_formats import npy, tar, tfrecord
 
 import made_up
 import reference
