@@ -81,7 +81,10 @@ rows between. A range takes one request for each 16,384 documents.
 ## When it came back
 
 - **The `.idx` of an export** was committed before the writer looked for its claim, and a repeated export checked only its size. Now it
-  gets its name in the same step as its shard, and a repeat checks every entry against the others and against the marks of `_index`.
+  gets its name in the same step as its shard, and a repeat checks every entry. At first it compared them only with each
+  other and with the marks of `_index`. A tester (a model) put another epoch's `.idx` beside a small shard: `verify` passed, and readers gave torn
+  documents. So `_index` now has a CRC of each shard's sizes, and Python reads all of a shard's lengths, 4 bytes a document, to check it.
+- **DataTrove's `.ds.index`** passed for documents under the EOS 0, as that tester found. The check of names that `fixed` has now applies too.
 - **Advice that tore tokens.** `fixed:2049`, a row counted in tokens, was told to add `:drop-remainder`, which then cut every other row
   within a token. So were streams whose type was in doubt. The flag is now named only where the size or the type can be right.
 - **Dictionaries that a small worker borrows** came after this work. Tokens and records now share the one body that makes a piece in

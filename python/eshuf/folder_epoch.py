@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, chain, pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from eshuf.epoch import Epoch, Shard, holds_parquet, holds_tokens
 from eshuf.errors import CorruptError, RefusedError
@@ -69,6 +69,8 @@ class IndexedShard:
     offsets: tuple[int, ...]
     crcs: tuple[int, ...]
     frame_offsets: list[int]
+    sizes_crc: bytes  # Only Megatron's shards have one.
+    lengths: Any = None  # Of their documents, in tokens.
 
 
 class Span(NamedTuple):
@@ -112,11 +114,15 @@ class FolderEpoch(Epoch):
     def _damaged(self, what: str) -> CorruptError:
         return CorruptError.in_folder(self._place, what)
 
-    def _index_bytes(self, shard: Shard) -> tuple[int, int]:
-        """Of the shard's marks, and of its frame offsets."""
+    def _index_bytes(self, shard: Shard) -> tuple[int, int, int]:
+        """Of the shard's marks, of the CRC of its records' sizes, and of its frame offsets."""
         marks = -(-shard.records // self._block_records) + 1
         frames = max(1, -(-shard.bytes // self._frame_bytes)) + 1 if self._frame_bytes else 0
-        return marks * MARK.size, frames * _FRAME_OFFSET.size
+        return (
+            marks * MARK.size,
+            4 * self.format.startswith("megatron"),
+            frames * _FRAME_OFFSET.size,
+        )
 
     def _load_index(self, number: int) -> IndexedShard:
         shard = self.shards[number]
@@ -124,9 +130,10 @@ class FolderEpoch(Epoch):
         part = self._store.read(INDEX, begin, end)
         if len(part) != end - begin:
             raise self._damaged(INDEX)
-        marks_bytes, _ = self._index_bytes(shard)
+        marks_bytes, crc_bytes, _ = self._index_bytes(shard)
+        sizes_crc, frames = part[marks_bytes:][:crc_bytes], part[marks_bytes + crc_bytes :]
         offsets, crcs = zip(*MARK.iter_unpack(part[:marks_bytes]), strict=True)
-        frame_offsets = [offset for [offset] in _FRAME_OFFSET.iter_unpack(part[marks_bytes:])]
+        frame_offsets = [offset for [offset] in _FRAME_OFFSET.iter_unpack(frames)]
         # The last mark ties the index to the manifest. Only zeros follow a shard's records.
         trailer_bytes = shard.bytes - offsets[-1]
         if (
@@ -137,7 +144,7 @@ class FolderEpoch(Epoch):
         ):
             raise self._damaged(INDEX)
         return IndexedShard(
-            shard, number, self._first_positions[number], offsets, crcs, frame_offsets
+            shard, number, self._first_positions[number], offsets, crcs, frame_offsets, sizes_crc
         )
 
     def _spans(

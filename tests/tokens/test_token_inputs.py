@@ -1,6 +1,7 @@
 """Documents of tokens as input. Most cases run on one machine and through a cluster."""
 
 import gzip
+import shutil
 import struct
 import subprocess
 
@@ -21,6 +22,7 @@ from token_files import (
 )
 
 import reference
+from eshuf import CorruptError, open_folder
 from harness import Eshuf, Team, write_records
 
 SMALL = documents(200)
@@ -290,6 +292,32 @@ def test_a_shards_lost_index_is_noticed_and_exported_again(cluster, name, tmp_pa
         index.write_bytes(changed(sound, offset, bytes([sound[offset] ^ 1])))
         cluster.run("export", job, out)
         assert files_in(out) == whole, offset
+
+
+def test_another_epochs_index_tears_no_document(cluster, name, tmp_path):
+    """It has the same size, and lists the same bytes in all."""
+    data = write_megatron(tmp_path / "a", [bytes([n]) * 2 * n for n in range(1, 60)])
+    cluster.run("dataset", "add", name, data)
+    job, out = cluster.shuffle(name, "--seed=1"), tmp_path / "out"
+    cluster.run("export", job, out)
+    whole = files_in(out)
+    cluster.run("shuffle", data, "-o", tmp_path / "other", "--seed=2")
+    (tmp_path / "other/shard-00000.idx").rename(out / "shard-00000.idx")
+    assert "shard-00000.idx" in cluster.fail("verify", out)
+    assert "shard-00000.idx" in cluster.fail("shuffle", out, "-o", tmp_path / "again")
+    with pytest.raises(CorruptError, match=r"shard-00000\.idx"):
+        list(open_folder(out))
+    cluster.run("export", job, out)
+    assert files_in(out) == whole
+
+
+def test_what_lies_beside_a_stream_is_no_document_and_is_believed(route):
+    ends = np.cumsum([51] * 40).astype("<u8").tobytes()
+    files = {"0.ds": (b"\1\1" * 50 + bytes(2)) * 40, "0.ds.index": ends}
+    assert "0.ds.index is an index" in route.refusal(files, "--format=tokens:uint16:0")
+    shutil.rmtree(route.input)
+    files = {"a.bin": STREAM[:20_000], "a.idx": INDEX}
+    assert "its index lists" in route.refusal(files, f"--format={FORMAT}:drop-remainder")
 
 
 def test_an_index_left_in_place_must_be_under_the_roots_and_stay_as_it_is(cluster, name, tmp_path):

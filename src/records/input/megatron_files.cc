@@ -8,6 +8,7 @@
 #include "records/format/format_names.h"
 #include "records/format/megatron_index.h"
 #include "records/format/tokens.h"
+#include "records/input/token_files.h"
 
 namespace eshuf {
 namespace {
@@ -58,15 +59,22 @@ void ForgetIndexes(std::string_view format_name, Inputs& inputs) {
   const uint64_t token_bytes = TokenBytesOf(ParseFormatName(format_name));
   ForEachFile(inputs, [&](pb::InputFile& file) {
     if (!file.has_index()) return;
-    MegatronType type{.bytes = token_bytes};
+    const std::unique_ptr<FileReader> reader = StorageFor(file.index().path()).Open(file.index());
+    std::optional<MegatronIndex> index;
     try {
-      type = TypeIn(file.index());
+      index.emplace(file.index(), RangesOf(file.index(), *reader));
     } catch (const Error& error) {
       if (error.kind() != ErrorKind::kInvalid) throw;
     }
-    if (type.bytes != token_bytes) {
+    if (index && index->type().bytes != token_bytes) {
       throw Refusal(file.path(), 0, "its index says that its tokens are {}, but the format is {}",
-                    type.name, format_name);
+                    index->type().name, format_name);
+    }
+    if (index && index->data_bytes() != file.size() && CanReread(file)) {
+      throw Refusal(
+          file.path(), 0,
+          "it has {} bytes, but its index lists {}. If the index is the wrong one, remove it",
+          file.size(), index->data_bytes());
     }
     file.clear_index();
   });
@@ -113,6 +121,7 @@ std::string PairTokenFiles(std::string_view format_name, Inputs& inputs) {
   if (by_eos) {
     LeaveOutDolmaLists(inputs);
     ForgetIndexes(format_name, inputs);
+    CheckNamesOfTokenFiles(inputs.files);
   }
   if (by_eos || (format_name.empty() && indexes.empty())) return std::string(format_name);
 

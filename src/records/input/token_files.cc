@@ -22,7 +22,16 @@ bool IsNamedAsOther(const pb::InputFile& file) {
   return IsDocument(file) || std::ranges::count(kOtherExtensions, ExtensionOf(file.path())) > 0;
 }
 
-void CheckNames(std::span<const pb::InputFile> files) {
+// 0 unless the file has llm.c's header.
+uint32_t TokenBytesOf(const pb::InputFile& file) {
+  if (file.stream() || file.shard()) return 0;
+  const auto header = LlmcHeader::Parse(FirstBytesOf(file, LlmcHeader::kBytes));
+  return header ? header->TokenBytes(file.size() - LlmcHeader::kBytes) : 0;
+}
+
+}  // namespace
+
+void CheckNamesOfTokenFiles(std::span<const pb::InputFile> files) {
   for (const pb::InputFile& file : files) {
     const std::string name = DecodedName(file.path());
     const size_t dot = name.rfind('.');
@@ -35,23 +44,14 @@ void CheckNames(std::span<const pb::InputFile> files) {
   const auto tokens = std::ranges::find_if_not(files, IsNamedAsOther);
   if (other == files.end() || tokens == files.end()) return;
   throw Error(ErrorKind::kInvalid,
-              "by its name, {} is an index or a note, and does not hold rows as {} does. Name only "
-              "the files of rows, with a glob",
+              "by its name, {} is an index or a note, and does not hold data as {} does. Name only "
+              "the files of data, with a glob",
               other->path(), tokens->path());
 }
 
-// 0 unless the file has llm.c's header.
-uint32_t TokenBytesOf(const pb::InputFile& file) {
-  if (file.stream() || file.shard()) return 0;
-  const auto header = LlmcHeader::Parse(FirstBytesOf(file, LlmcHeader::kBytes));
-  return header ? header->TokenBytes(file.size() - LlmcHeader::kBytes) : 0;
-}
-
-}  // namespace
-
 void SettleTokenFiles(Inputs& inputs) {
   const std::vector<pb::InputFile>& files = inputs.files;
-  CheckNames(files);
+  CheckNamesOfTokenFiles(files);
   const uint32_t first = TokenBytesOf(files.front());
   inputs.format.set_token_bytes(first);
   if (first == 0) return;

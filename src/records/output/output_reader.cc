@@ -44,30 +44,6 @@ std::string HeaderOf(const pb::OutputPlan& plan, const pb::InputFile& shard) {
   return format->MakeCutter(shard)->ReadPreamble(head, /*at_end=*/true).value().header;
 }
 
-// The plan that would have written this folder. Throws kCorrupt if there is none.
-pb::OutputPlan PlanOf(const std::string& folder, const Manifest& manifest) {
-  const std::string& first = manifest.shards.front().name;
-  pb::OutputPlan plan;
-  pb::Format& format = *plan.mutable_format() = ParseFormatName(manifest.format);
-  if (DecodedName(first).ends_with(".tsv")) format.set_extension("tsv");
-  format.set_six_digits(HasSixDigits(first));
-  plan.set_records(manifest.records);
-  plan.set_shards(manifest.shards.size());
-  plan.set_zstd(first.ends_with(".zst"));
-  format.set_header(HeaderOf(plan, FileOf(folder, first)));
-  for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
-    const ShardEntry& entry = manifest.shards[shard];
-    const uint64_t framing =
-        ShardHeader(format, entry.records).size() + ShardTrailer(format).size();
-    if (entry.name != StoredShardName(plan, shard) || entry.records != ShardRecords(plan, shard) ||
-        entry.bytes < framing + entry.records) {
-      throw Damaged(JoinPath(folder, kManifestName), "its entry for {} is wrong", entry.name);
-    }
-    plan.set_record_bytes(plan.record_bytes() + entry.bytes - framing);
-  }
-  return plan;
-}
-
 // Checks the bytes around the records, and that the file ends with them.
 void CheckFraming(const pb::InputFile& file, Compression compression, const ShardEntry& entry,
                   std::string_view header, std::string_view trailer) {
@@ -91,9 +67,6 @@ std::string ReadShard(const std::string& folder, const pb::OutputPlan& plan,
   pb::InputFile file = FileOf(folder, entry.name);
   if (IsMegatron(plan.format().name())) {
     *file.mutable_index() = FileOf(folder, MegatronIndexPath(entry.name));
-    if (file.index().size() != MegatronIndexBytes(entry.records)) {
-      throw Damaged(file.index().path(), "its size does not fit {} records", entry.records);
-    }
   }
   if (IsParquet(plan.format())) {
     ReadParquetShard(plan.format().header(), file, entry, take);
@@ -134,6 +107,12 @@ void VerifyShard(const std::string& folder, const pb::OutputPlan& plan, const Sh
                  const pb::InputFile& index, uint64_t index_offset, uint64_t part_bytes) {
   const std::string part = ReadRange(index, index_offset, part_bytes);
   if (IsParquet(plan.format())) CheckParquetFile(FileOf(folder, entry.name), entry, part);
+  if (IsMegatron(plan.format().name())) {
+    const pb::InputFile own = FileOf(folder, MegatronIndexPath(entry.name));
+    if (!IsMegatronIndexOf(own, plan, entry, part)) {
+      throw Damaged(own.path(), "it is damaged, or of another epoch than {}", kIndexName);
+    }
+  }
   const std::string marks = ReadShard(folder, plan, entry, [](const RecordBatch&) {});
   if (part.size() != part_bytes || !part.starts_with(marks) ||
       (plan.zstd() && !FramesBeginAt(FileOf(folder, entry.name), part.substr(marks.size())))) {
@@ -167,6 +146,29 @@ void CheckNoOtherData(const std::string& folder, const Manifest& manifest) {
 }
 
 }  // namespace
+
+pb::OutputPlan PlanOfFolder(const std::string& folder, const Manifest& manifest) {
+  const std::string& first = manifest.shards.front().name;
+  pb::OutputPlan plan;
+  pb::Format& format = *plan.mutable_format() = ParseFormatName(manifest.format);
+  if (DecodedName(first).ends_with(".tsv")) format.set_extension("tsv");
+  format.set_six_digits(HasSixDigits(first));
+  plan.set_records(manifest.records);
+  plan.set_shards(manifest.shards.size());
+  plan.set_zstd(first.ends_with(".zst"));
+  format.set_header(HeaderOf(plan, FileOf(folder, first)));
+  for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
+    const ShardEntry& entry = manifest.shards[shard];
+    const uint64_t framing =
+        ShardHeader(format, entry.records).size() + ShardTrailer(format).size();
+    if (entry.name != StoredShardName(plan, shard) || entry.records != ShardRecords(plan, shard) ||
+        entry.bytes < framing + entry.records) {
+      throw Damaged(JoinPath(folder, kManifestName), "its entry for {} is wrong", entry.name);
+    }
+    plan.set_record_bytes(plan.record_bytes() + entry.bytes - framing);
+  }
+  return plan;
+}
 
 void RecallShards(const std::string& folder, const pb::OutputPlan& plan, const Manifest& manifest,
                   const std::function<void(const pb::WrittenShard&)>& take) {
@@ -208,7 +210,7 @@ Manifest ReadManifest(const std::string& folder) {
 
 Manifest VerifyFolder(const std::string& folder) {
   Manifest manifest = ReadManifest(folder);
-  const pb::OutputPlan plan = PlanOf(folder, manifest);
+  const pb::OutputPlan plan = PlanOfFolder(folder, manifest);
   CheckNoOtherData(folder, manifest);
   const pb::InputFile index = FileOf(folder, kIndexName);
   const std::vector<uint64_t> offsets = PartOffsets(plan, manifest, index);
@@ -226,7 +228,7 @@ Manifest VerifyFolder(const std::string& folder) {
 void ReadFolderRecords(const std::string& folder,
                        const std::function<void(const RecordBatch&)>& take) {
   const Manifest manifest = ReadManifest(folder);
-  const pb::OutputPlan plan = PlanOf(folder, manifest);
+  const pb::OutputPlan plan = PlanOfFolder(folder, manifest);
   for (const ShardEntry& shard : manifest.shards) ReadShard(folder, plan, shard, take);
 }
 

@@ -12,6 +12,9 @@ namespace eshuf {
 // Throws kNotFound if the folder has none, and so is no finished output.
 Manifest ReadManifest(const std::string& folder);
 
+// The plan that would have written this folder. Throws kCorrupt if there is none.
+pb::OutputPlan PlanOfFolder(const std::string& folder, const Manifest& manifest);
+
 // Checks every shard's size, CRC, record count and part of the index, on all cores, and that the
 // folder holds no other data. Throws kCorrupt, naming the first file at fault.
 Manifest VerifyFolder(const std::string& folder);

@@ -22,34 +22,29 @@ uint64_t StampOf(const std::string& path) {
   return XXH3_64bits_withSeed(file->version().data(), file->version().size(), file->size()) | 1;
 }
 
-// Lengths and offsets repeat each other, so damage to either shows. `marks` may be empty.
-bool FitsMegatronIndex(const std::string& shard_path, const pb::OutputPlan& plan,
-                       const ShardEntry& entry, std::string_view marks) {
-  const auto file = StorageFor(shard_path).Stat(MegatronIndexPath(shard_path));
-  if (!file || file->size() != MegatronIndexBytes(entry.records)) return false;
-  const std::unique_ptr<FileReader> reader = StorageFor(shard_path).Open(*file);
+}  // namespace
+
+bool IsMegatronIndexOf(const pb::InputFile& file, const pb::OutputPlan& plan,
+                       const ShardEntry& entry, std::string_view part) {
+  const uint64_t marks_bytes = MarksBytes(plan, entry);
+  if (file.size() != MegatronIndexBytes(entry.records) || part.size() < marks_bytes) return false;
+  const std::unique_ptr<FileReader> reader = StorageFor(file.path()).Open(file);
   try {
-    MegatronIndex index(*file, RangesOf(*file, *reader));
+    MegatronIndex index(file, RangesOf(file, *reader));
     if (index.type().FormatName() != plan.format().name()) return false;
     if (index.documents() != entry.records) return false;
-    uint64_t start = 0;
-    for (uint64_t document = 0; document < entry.records; ++document) {
-      if (!marks.empty() && document % RecordsPerMark(plan) == 0) {
-        if (LoadAs<uint64_t>(marks.data()) != start) return false;
-        marks.remove_prefix(sizeof start + sizeof(uint32_t));
-      }
-      const uint64_t bytes = index.Measure(document, start);
-      if (bytes == 0) return false;
-      start += bytes;
+    uint32_t crc = 0;
+    for (uint64_t document = 0, start = 0; document < entry.records; ++document) {
+      const auto size = static_cast<uint32_t>(index.Measure(document, start));
+      crc = Crc32(BytesOf(std::span(&size, 1)), crc);
+      start += size;
     }
-    return start == entry.bytes;
+    return crc == LoadAs<uint32_t>(&part[marks_bytes - sizeof crc]);
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kInvalid) throw;
     return false;
   }
 }
-
-}  // namespace
 
 uint64_t StampOfShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard) {
   const std::string path = JoinPath(folder, StoredShardName(plan, shard));
@@ -78,26 +73,30 @@ bool FramesBeginAt(const pb::InputFile& file, std::string_view offsets) {
 }
 
 ShardCheck::ShardCheck(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
-                       uint64_t bytes, uint32_t crc32, std::optional<uint64_t> index_offset)
+                       uint64_t bytes, uint32_t crc32, uint64_t index_offset,
+                       const std::optional<pb::WrittenShard>& note)
     : file_(FileAt(JoinPath(folder, StoredShardName(plan, shard)))),
       source_(file_, {.decoder_bytes_max = kShardFrameBytes},
               plan.zstd() ? Compression::kZstd : Compression::kNone, 0),
       expected_bytes_(bytes),
       expected_crc_(crc32) {
   const ShardEntry entry{.records = ShardRecords(plan, shard), .bytes = bytes};
-  if (index_offset) {
+  if (!note) {
     const uint64_t marks_bytes = MarksBytes(plan, entry);
     const uint64_t part_bytes = marks_bytes + FrameOffsetsBytes(plan, entry);
-    marks_ = ReadRange(FileAt(JoinPath(folder, kIndexName)), *index_offset, part_bytes);
+    marks_ = ReadRange(FileAt(JoinPath(folder, kIndexName)), index_offset, part_bytes);
     if (marks_.size() != part_bytes ||
         (plan.zstd() && !FramesBeginAt(file_, std::string_view(marks_).substr(marks_bytes)))) {
       throw WrongIndex();
     }
     marks_.resize(marks_bytes);
   }
-  if (IsMegatron(plan.format().name()) && !FitsMegatronIndex(file_.path(), plan, entry, marks_)) {
+  if (!IsMegatron(plan.format().name())) return;
+  const auto index = StorageFor(folder).Stat(MegatronIndexPath(file_.path()));
+  if (!index || !IsMegatronIndexOf(*index, plan, entry, note ? note->index() : marks_)) {
     throw Error(ErrorKind::kCorrupt, "{} differs from its .idx file", file_.path());
   }
+  if (!note) marks_.resize(marks_.size() - sizeof(uint32_t));
 }
 
 Error ShardCheck::WrongIndex() const {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "records/format/format.pb.h"
+#include "records/format/manifest.h"
 #include "records/input/source.h"
 
 namespace eshuf {
@@ -24,13 +25,18 @@ void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_
 // Whether `offsets` tile the file, each at the start of a frame.
 bool FramesBeginAt(const pb::InputFile& file, std::string_view offsets);
 
+// Whether `file` is the .idx that was written with a shard. `part` is the shard's part of `_index`.
+bool IsMegatronIndexOf(const pb::InputFile& file, const pb::OutputPlan& plan,
+                       const ShardEntry& entry, std::string_view part);
+
 // Compares a shard's file with the manifest and the index, step by step. It is not for Parquet.
 class ShardCheck {
  public:
   // `bytes` and `crc32` are the manifest's. `index_offset` is where the shard's part of the index
-  // begins, if that is to be checked too. Throws kNotFound if there is no such file.
+  // begins. While the shard has a note, the index is still to take that in, and is not read. Throws
+  // kNotFound if there is no such file.
   ShardCheck(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard, uint64_t bytes,
-             uint32_t crc32, std::optional<uint64_t> index_offset);
+             uint32_t crc32, uint64_t index_offset, const std::optional<pb::WrittenShard>& note);
 
   // Reads on, and returns how many bytes it has decoded: 0 once the file has proved whole.
   // Throws kCorrupt if it is not.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/order/shards.h"
 #include "runtime/base/checksum.h"
@@ -38,7 +39,8 @@ std::string IndexHeader(const pb::OutputPlan& plan) {
 }
 
 uint64_t MarksBytes(const pb::OutputPlan& plan, const ShardEntry& shard) {
-  return (DivideUp(shard.records, RecordsPerMark(plan)) + 1) * kMarkBytes;
+  return ((DivideUp(shard.records, RecordsPerMark(plan)) + 1) * kMarkBytes) +
+         (IsMegatron(plan.format().name()) ? sizeof(uint32_t) : 0);
 }
 
 uint64_t FrameOffsetsBytes(const pb::OutputPlan& plan, const ShardEntry& shard) {
@@ -64,10 +66,12 @@ ShardEntry EntryOf(const pb::OutputPlan& plan, const pb::WrittenShard& written) 
 
 ShardSummer::ShardSummer(const pb::OutputPlan& plan, std::string_view header)
     : stride_(RecordsPerMark(plan)), sized_bytes_(header.size()) {
+  if (IsMegatron(plan.format().name())) sizes_crc_ = 0;
   Sum(header);
 }
 
 void ShardSummer::Add(std::string_view bytes, std::span<const uint32_t> sizes) {
+  if (sizes_crc_ && !sizes.empty()) sizes_crc_ = Crc32(BytesOf(sizes), *sizes_crc_);
   while (!sizes.empty()) {
     if (records_ % stride_ == 0) marks_ahead_.push_back(sized_bytes_);
     const size_t count = std::min(sizes.size(), stride_ - (records_ % stride_));
@@ -89,6 +93,7 @@ void ShardSummer::Add(std::string_view bytes, std::span<const uint32_t> sizes) {
 pb::WrittenShard ShardSummer::Finish(std::string_view trailer) {
   CHECK(bytes_ == sized_bytes_);
   Mark();
+  if (sizes_crc_) AppendAs(marks_, *sizes_crc_);
   Sum(trailer);
   pb::WrittenShard written;
   written.set_bytes(bytes_);

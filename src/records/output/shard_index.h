@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -20,7 +21,8 @@ inline constexpr uint64_t kShardFrameBytes = kMiB;
 
 std::string IndexHeader(const pb::OutputPlan& plan);
 
-// The size of a shard's marks, and of the frame offsets that follow them.
+// The size of a shard's marks, and of the frame offsets that follow them. Megatron's marks
+// end with the CRC of the records' sizes, which nothing in the shard itself tells.
 uint64_t MarksBytes(const pb::OutputPlan& plan, const ShardEntry& shard);
 uint64_t FrameOffsetsBytes(const pb::OutputPlan& plan, const ShardEntry& shard);
 
@@ -53,6 +55,7 @@ class ShardSummer {
   std::deque<uint64_t> marks_ahead_;
   uint64_t bytes_ = 0;
   uint32_t crc_ = 0;
+  std::optional<uint32_t> sizes_crc_;
   std::string marks_;
 };
 

@@ -6,11 +6,14 @@
 
 #include "records/files/in_parallel.h"
 #include "records/format/file_names.h"
+#include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
 #include "records/input/own_output.h"
 #include "records/input/source.h"
 #include "records/output/output_reader.h"
 #include "records/output/parquet_shards.h"
+#include "records/output/shard_check.h"
+#include "records/output/shard_index.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 
@@ -77,6 +80,27 @@ void CheckShards(const Manifest& manifest, std::span<const pb::InputFile* const>
   }
 }
 
+// Another epoch's .idx may have the same size, and list the same bytes in all.
+void CheckMegatronIndexes(const std::string& folder, const Manifest& manifest,
+                          std::span<const pb::InputFile* const> files) {
+  std::map<std::string, const pb::InputFile*> indexes;
+  for (const pb::InputFile* const file : files) {
+    if (file->has_index()) indexes[DecodedName(file->path())] = &file->index();
+  }
+  if (indexes.empty()) return;
+  const pb::OutputPlan plan = PlanOfFolder(folder, manifest);
+  RecallShards(folder, plan, manifest, [&](const pb::WrittenShard& written) {
+    const ShardEntry& entry = manifest.shards[written.shard()];
+    const auto index = indexes.find(DecodedName(entry.name));
+    if (index == indexes.end() || IsMegatronIndexOf(*index->second, plan, entry, written.index()))
+      return;
+    throw Error(ErrorKind::kInvalid,
+                "{}: it differs from what the {} beside it says, so it is damaged, changed or of "
+                "another epoch",
+                index->second->path(), kIndexName);
+  });
+}
+
 }  // namespace
 
 void CheckShardsAmong(std::span<const pb::InputFile> files, uint64_t memory_bytes,
@@ -87,8 +111,10 @@ void CheckShardsAmong(std::span<const pb::InputFile> files, uint64_t memory_byte
     by_folder[std::string(FolderOf(file.path()))].push_back(&file);
   }
   for (const auto& [folder, shards] : by_folder) {
-    if (HasOwnManifest(folder))
-      CheckShards(ReadManifest(folder), shards, memory_bytes, threads_max);
+    if (!HasOwnManifest(folder)) continue;
+    const Manifest manifest = ReadManifest(folder);
+    CheckShards(manifest, shards, memory_bytes, threads_max);
+    if (IsMegatron(manifest.format)) CheckMegatronIndexes(folder, manifest, shards);
   }
 }
 

@@ -73,12 +73,10 @@ class ExportService {
     const pb::ShardTarget& target = request.target();
     std::unique_ptr<ShardCheck> check;
     co_await worker_->host.Offload([&] {
-      // While a shard has a note, the index is still to take that in.
       const Claim claim{.folder = target.folder(), .name = request.claim()};
-      std::optional<uint64_t> in_index;
-      if (!claim.ReadNote(target.plan(), target.shard())) in_index = request.index_offset();
       check = std::make_unique<ShardCheck>(target.folder(), target.plan(), target.shard(),
-                                           target.bytes(), target.crc32(), in_index);
+                                           target.bytes(), target.crc32(), request.index_offset(),
+                                           claim.ReadNote(target.plan(), target.shard()));
     });
     const Result<> read = co_await Try(ReadToEnd(*check, buffer, status));
     co_await worker_->host.Offload([&] { check.reset(); });  // Closing blocks too.
