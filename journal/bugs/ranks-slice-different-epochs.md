@@ -11,6 +11,10 @@ that matched a pattern before their process group existed, while a dataset was a
 writes and the others read, so none waits. Ranks without a process group cannot compare, so they may not divide the epoch of a
 pattern that they have matched themselves.
 
+**Second fix.** The ranks first compared when they made a dataset. Another tester (a model) showed that this missed a state that only one rank
+loads, other batch sizes, one rank number on two hosts, and copies of different sizes, and that it refused a rank that alone made a loader to print
+its length. Now loops compare, from their second batch on, and a whole loop must be made by all ranks whatever its dataset.
+
 **Options that were dropped.**
 
 - A collective hangs if one rank looks at a batch alone.

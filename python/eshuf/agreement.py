@@ -1,9 +1,10 @@
-"""Has the ranks that divide a dataset compare their epochs. See docs/internals/trainers.md.
+"""Has the ranks that divide a dataset compare what they read. See docs/internals/trainers.md.
 
 The process group's store keeps what the first rank said, so no rank waits for another.
 """
 
 import contextlib
+import hashlib
 import os
 import weakref
 from collections import Counter
@@ -13,10 +14,10 @@ from eshuf.world import process_group, store_of_ranks
 
 
 class Claim(NamedTuple):
-    """That this rank reads its slices of an epoch."""
+    """The n-th different `answer` to a `question` must be the same for all ranks that give one."""
 
-    dataset: str  # Equal for all epochs of a dataset, and for all ranks that divide it.
-    order: str
+    question: str
+    answer: str
     words: str  # For an error's message.
 
 
@@ -25,26 +26,22 @@ class _Membership:
 
     def __init__(self, group: Any) -> None:  # noqa: ANN401
         self.group, self.process = weakref.ref(group), os.getpid()
+        self.faults: dict[tuple[str, str], str | None] = {}  # Of each question and answer.
         self._prefix: str | None = None
-        self._epochs = Counter[str]()  # Of each dataset, so far.
+        self._answers = Counter[str]()
 
     def compare(self, claim: Claim) -> str | None:
-        """The n-th epoch of a dataset must be the same for all ranks. Says why, if it is not."""
+        """Says how another rank differs, if one does."""
         group: Any = self.group()
         store = store_of_ranks()
         self._prefix = self._prefix or _join(store, group.rank(), group.size())
-        self._epochs[claim.dataset] += 1
-        key = f"{self._prefix}/{claim.dataset}/{self._epochs[claim.dataset]}"
-        own = f"rank {group.rank()} has {claim.words}"
-        first = store.compare_set(key, "", f"{claim.order}\n{own}").decode()
-        order, _, theirs = first.partition("\n")
-        if order == claim.order:
-            return None
-        return (
-            f"{theirs}, and {own}. Slices of different epochs would lose and repeat records: give "
-            "all ranks the same datasets, seed and epoch. If they do not divide one dataset, give "
-            "each the `group` that does, or rank=0 and ranks=1"
-        )
+        self._answers[claim.question] += 1
+        question = hashlib.sha256(claim.question.encode()).hexdigest()
+        key = f"{self._prefix}/{question}/{self._answers[claim.question]}"
+        own = f"rank {group.rank()} {claim.words}"
+        first = store.compare_set(key, "", f"{claim.answer}\n{own}").decode()
+        answer, _, theirs = first.partition("\n")
+        return None if answer == claim.answer else f"{theirs}, and {own}"
 
 
 def _join(store: Any, rank: int, ranks: int) -> str:  # noqa: ANN401
@@ -59,34 +56,34 @@ def _join(store: Any, rank: int, ranks: int) -> str:  # noqa: ANN401
 
 
 _membership: _Membership | None = None
-_waiting: dict[tuple[str, str], Claim] = {}  # For a process group, the oldest first.
-_faults: dict[tuple[str, str], str | None] = {}
 
 
 def agree(claim: Claim) -> None:
-    """Raises ValueError if another rank has claimed another epoch in this one's place. Without a
-    process group, the claim waits for one."""
-    _waiting.setdefault(claim[:2], claim)
-    _compare_waiting()
-    if fault := _faults.get(claim[:2]):
-        raise ValueError(fault)
+    """Raises ValueError if another rank has claimed otherwise."""
+    if (membership := _current()) is None:
+        return
+    faults = membership.faults
+    # A fork shares its parent's connection to the store.
+    if claim[:2] not in faults and membership.process == os.getpid():
+        faults[claim[:2]] = None
+        # The store ends with rank 0, which may have finished. MPI's groups have none.
+        with contextlib.suppress(RuntimeError):
+            faults[claim[:2]] = membership.compare(claim)
+    if fault := faults.get(claim[:2]):
+        raise ValueError(
+            f"{fault}. That would lose and repeat records: give all ranks the same datasets, seed, "
+            "epoch, batch size and state, and each its own rank. If they do not divide one "
+            "dataset, give each the `group` that does, or rank=0 and ranks=1"
+        )
 
 
-def _compare_waiting() -> None:
+def _current() -> _Membership | None:
     global _membership
     if (group := process_group()) is None:
-        return
+        return None
     if _membership is None or _membership.group() is not group:
         _membership = _Membership(group)
-        _faults.clear()
-    if _membership.process != os.getpid():  # A fork shares its parent's connection to the store.
-        return
-    for name in [*_waiting]:
-        if (claim := _waiting.pop(name, None)) and name not in _faults:
-            _faults[name] = None
-            # The store ends with rank 0, which may have finished. MPI's groups have none.
-            with contextlib.suppress(RuntimeError):
-                _faults[name] = _membership.compare(claim)
+    return _membership
 
 
-os.register_at_fork(before=_compare_waiting)  # So a loader worker inherits the outcome.
+os.register_at_fork(before=_current)  # So that a fork knows that the group is not its own.

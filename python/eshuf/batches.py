@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping
 from typing import Any, Literal, NotRequired, TypedDict, get_args
 
-from eshuf.agreement import agree
+from eshuf.agreement import Claim, agree
 from eshuf.match import Match
 from eshuf.never_short import NeverShort
 from eshuf.runs import Runs
@@ -29,8 +29,8 @@ class Batches:
 
     `rank` and `ranks` default to those of torch.distributed when reading begins, or else to RANK
     and WORLD_SIZE. A process that is one of several and has neither is refused. `group` is a
-    process group to take them from instead. Under torch.distributed, ranks that divide different
-    epochs of one dataset get a ValueError.
+    process group to take them from instead. Under torch.distributed, ranks whose slices do not fit
+    together get a ValueError.
     """
 
     def __init__(
@@ -57,19 +57,44 @@ class Batches:
         self._inherited: Place | None = None
         self._checked(self._given or Place(0, 1))
         _ = epoch.order  # It may take a request, which `state` must not wait for.
-        self._agree()
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker is in no process group, so it is told its parent's place."""
-        self._agree()
         return self.__dict__ | {"_inherited": place_in_process_group() or self._inherited}
 
-    def _agree(self) -> None:
-        if self._given != (0, 1):
-            agree(self.epoch.claim(self._members))
+    def compare_at(self, start: int, number: int, *, with_start: bool = True) -> None:
+        """Raises ValueError if other ranks read otherwise. Call it before a loop from `start` gives
+        the batch with this number, or ends. One rank may take a first batch alone."""
+        left = self.count(start) - number
+        begins, ends = number == 1 or number == left == 0, number > 0 and left == 1
+        if not (begins or ends) or self.place().ranks == 1:
+            return
+        _, order, words = self.epoch.claim(self._members)
+        if begins:
+            self.compare_epoch("loop")
+        if begins and with_start:
+            question = f"start {order} {self._members}"
+            agree(Claim(question, str(start), f"begins after {start} records"))
+        if ends and self._is_for_all():  # Whatever its dataset, the others owe the rest of it.
+            agree(Claim(f"end {self._members}", order, f"has read its slices of {words}"))
+
+    def compare_epoch(self, occasion: str) -> None:
+        if (group := place_in_process_group()) is None or self.place().ranks == 1:
+            return
+        dataset, order, words = self.epoch.claim(self._members)
+        size, rank = self.global_batch_size, self.place().rank
+        words = f"has {words} in batches of {size}"
+        agree(Claim(f"{occasion} {dataset}", f"{order} {size}", words))
+        if self._is_for_all():
+            question = f"slice {rank} {order} {self._members}"
+            agree(Claim(question, str(group.rank), f"reads the slices of rank {rank}"))
+
+    def _is_for_all(self) -> bool:
+        """Whether each process of the group has a slice of its own."""
+        group = place_in_process_group()
+        return bool(group and self.place().ranks == len(self._members or range(group.ranks)))
 
     def place(self) -> Place:
-        self._agree()
         in_group = place_in_process_group() or self._inherited
         place = self._checked(self._given or in_group or place_in_environment())
         if place.ranks > 1 and not in_group and self.epoch.is_own_match:
@@ -120,9 +145,22 @@ class Batches:
 
     def read(self, consumed: int = 0, every: int = 1) -> Iterator[Batch]:
         """This rank's slice of the global batch at `consumed`, and of every `every`-th after it."""
-        return NeverShort(self._read(consumed, every))
+        batches = self.read_alone(consumed, every)
+        # A program may read again from where an error stopped it, so its start is its own.
+        return NeverShort(
+            self.compared(batches, consumed, with_start=False) if every == 1 else batches
+        )
 
-    def _read(self, consumed: int, every: int) -> Iterator[Batch]:
+    def compared(
+        self, batches: Iterator[Batch], start: int, *, with_start: bool
+    ) -> Iterator[Batch]:
+        self.compare_at(start, 0, with_start=with_start)
+        for number, batch in enumerate(batches, 1):
+            yield batch
+            self.compare_at(start, number, with_start=with_start)
+
+    def read_alone(self, consumed: int, every: int = 1) -> Iterator[Batch]:
+        """As `read`, without comparing with the other ranks."""
         size, total = self.global_batch_size, len(self.epoch)
         starts = range(consumed, total - size + 1, size * every)
         first, end = self._slice_of(size)

@@ -125,7 +125,7 @@ class Epoch(ABC):
         sources = self._origin.patterns if self._origin else self._source_records
         dataset = repr([readers, self.format, sources, self._side])
         words = f"epoch {self.number} of the seed {self.seed!r} ({len(self)} records)"
-        return Claim(hashlib.sha256(dataset.encode()).hexdigest(), self.order, words)
+        return Claim(dataset, self.order, words)
 
     @property
     def is_own_match(self) -> bool:

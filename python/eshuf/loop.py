@@ -55,7 +55,7 @@ class _ByPosition(Dataset[Any]):
     def __getitem__(self, start: int) -> Any:  # noqa: ANN401
         worker = get_worker_info()
         every = worker.num_workers if worker else 1
-        stream = self._ahead.pop(start, None) or self.batches.read(start, every)
+        stream = self._ahead.pop(start, None) or self.batches.read_alone(start, every)
         batch = next(stream)
         self._ahead = {start + every * self.batches.global_batch_size: stream}
         try:
@@ -122,7 +122,7 @@ class Loop(Iterator[Any]):
         self._loader, self._position, self._workers = loader, position, workers
         self._next: int | None = None
         self._source: Iterator[Any] | None = None
-        self._lent = self._loads = 0
+        self._start = self._lent = self._loads = 0
         self._cursor, self._end, self._ended = Cursor(), LoopEnd(), False
         position.unbegun.add(self._cursor)
         self._open = ExitStack()
@@ -134,6 +134,8 @@ class Loop(Iterator[Any]):
         if self._loads != position.loads and not self._ended:
             raise RuntimeError("a state was loaded during this loop: begin a new loop")
         position.report_bypass(self._cursor)
+        number = (start - self._start) // position.batches.global_batch_size
+        position.batches.compare_at(self._start, number)
         if self._ended or position.batches.count(start) == 0:
             self._source, self._ended = None, True
             self._open.close()
@@ -151,10 +153,10 @@ class Loop(Iterator[Any]):
 
     def _begin(self) -> int:
         self._position.batches.place()
-        start = self._open.enter_context(self._position.in_loop(self._cursor))
+        self._start = self._open.enter_context(self._position.in_loop(self._cursor))
         self._open.enter_context(self._end.announced())
         self._loads = self._position.loads
-        return start
+        return self._start
 
     def _read(self, start: int) -> Any:  # noqa: ANN401
         """After any error, the next call begins anew at the same batch."""

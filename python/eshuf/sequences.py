@@ -80,7 +80,7 @@ class Sequences(Derived):
     def claim(self, readers: object) -> Claim:
         whole = self.epoch.claim(readers)
         return whole._replace(
-            order=self.order, words=f"{whole.words} in sequences of {self.length}"
+            answer=self.order, words=f"{whole.words} in sequences of {self.length}"
         )
 
     def __len__(self) -> int:

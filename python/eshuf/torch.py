@@ -1,5 +1,6 @@
 """An epoch as a PyTorch dataset of batches, and a loader that knows where it is."""
 
+import os
 import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NoReturn
@@ -49,14 +50,21 @@ class EpochDataset(IterableDataset[Batch]):
         self._resuming_worker = False
         self._wrappers: list[Callable[[], Any]] = []  # Accelerate's, of the latest loop.
         self._loop_ended = False
+        self._disagreement: str | None = None
+        _for_other_loaders[self] = None
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker cannot see who started it."""
+        _compare_for_workers()
         return self.__dict__ | {
             "_under_accelerate": self._accelerate_runs(),
             "_fault_of_loader": misuse.fault_of_loader(),
             "_wrappers": [],
         }
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__.update(state)
+        _for_other_loaders[self] = None
 
     def __len__(self) -> int:
         return self.batches.count()
@@ -67,7 +75,7 @@ class EpochDataset(IterableDataset[Batch]):
         self._read_ahead.set(worker is not None)
         if worker is None:
             return NeverShort(self._read())
-        if fault := self._fault_of_loader or misuse.fault_of_loader():
+        if fault := self._disagreement or self._fault_of_loader or misuse.fault_of_loader():
             raise ValueError(fault)
         if not self._resuming_worker:
             self._position.consumed, self._next = 0, worker.id * self.batches.global_batch_size
@@ -94,7 +102,8 @@ class EpochDataset(IterableDataset[Batch]):
         self._loop_ended = False
         self._has_state.set(False)
         with self._position.in_loop(cursor := Cursor()) as start:
-            for batch in self.batches.read(start):
+            batches = self.batches.read_alone(start)
+            for batch in self.batches.compared(batches, start, with_start=True):
                 self._position.pass_batch(cursor, start)
                 start += self.batches.global_batch_size
                 yield batch
@@ -108,7 +117,7 @@ class EpochDataset(IterableDataset[Batch]):
                 "EpochLoader, or use num_workers=0"
             )
         size = self.batches.global_batch_size
-        for batch in self.batches.read(self._next, workers):
+        for batch in self.batches.read_alone(self._next, workers):
             self._position.consumed = self._next + size
             self._next += workers * size
             yield batch
@@ -155,6 +164,22 @@ class EpochDataset(IterableDataset[Batch]):
         return [worker.num_workers if worker else 0, self.batches.global_batch_size]
 
 
+_for_other_loaders = weakref.WeakKeyDictionary[EpochDataset, None]()  # The oldest first.
+
+
+def _compare_for_workers() -> None:
+    """Other loaders run none of this code in the rank's process, so it compares its datasets with
+    the other ranks' before it starts any process. A loader worker then raises the error."""
+    for dataset in [*_for_other_loaders]:
+        try:
+            dataset.batches.compare_epoch("workers")
+        except ValueError as error:
+            dataset._disagreement = str(error)
+
+
+os.register_at_fork(before=_compare_for_workers)
+
+
 class EpochLoader(DataLoader[Any]):
     """A DataLoader whose state fits any number of ranks and loader workers, and any batch size.
 
@@ -187,6 +212,7 @@ class EpochLoader(DataLoader[Any]):
             )
         self._position = Position(dataset.batches)
         self._workers = Workers()
+        _for_other_loaders.pop(dataset, None)
         self.sampler.set_epoch = self._position.before_loop  # type: ignore[attr-defined]
 
     @property

@@ -1,5 +1,6 @@
 """Programs of one rank among several. Each prints what it has read, or its ValueError."""
 
+import itertools
 import json
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from eshuf.torch import EpochDataset, EpochLoader
 READERS = {
     "EpochLoader": EpochLoader,
     "Batches": lambda dataset: dataset.batches.read(),
+    "no workers": lambda dataset: DataLoader(dataset, None),
     "forked workers": lambda dataset: DataLoader(dataset, None, num_workers=1),
     "spawned workers": lambda dataset: DataLoader(
         dataset, None, num_workers=1, multiprocessing_context="spawn"
@@ -20,8 +22,8 @@ READERS = {
 }
 
 
-def dataset_of(folder, **options):
-    return EpochDataset(eshuf.open_folder(folder), 10, tail="short", **options)
+def dataset_of(folder, size=10, **options):
+    return EpochDataset(eshuf.open_folder(folder), size, tail="short", **options)
 
 
 def read(dataset, reader="EpochLoader"):
@@ -62,9 +64,30 @@ def pairs(join, rank, folders, by_group):
 def alone_first(join, rank, look, own, shared):
     join()
     if rank == 0:
-        next(iter(EpochLoader(dataset_of(look))))
+        list(itertools.islice(EpochLoader(dataset_of(look)), 2))
+        kept = EpochLoader(dataset_of(own))
+        next(iter(kept))
         read(dataset_of(own, rank=0, ranks=1))
     return in_turn(lambda: read(dataset_of(shared)))
+
+
+def own_options(join, rank, folder, options, reader):
+    def train():
+        own = dict(options[rank])
+        consumed = own.pop("consumed", None)
+        dataset = dataset_of(folder, **own)
+        if consumed is not None:
+            dataset.load_state_dict(dataset.batches.state(consumed))
+        return read(dataset, reader)
+
+    join()
+    return in_turn(train)
+
+
+def made_alike(join, rank, folders):
+    join()
+    loaders = [EpochLoader(dataset_of(folder)) for folder in folders]
+    return in_turn(lambda: len([*loaders[rank]]))
 
 
 def own_seeds(join, rank, name, options):

@@ -92,13 +92,33 @@ def test_datasets_from_before_the_group_are_compared_when_they_are_read(store, k
     assert "rank 1 has epoch 1" in second
 
 
+@pytest.mark.parametrize(
+    ("options", "reader", "cause"),
+    [
+        ([{"consumed": 30}, {}], "EpochLoader", "after 30 records, and rank 1 begins after 0"),
+        ([{}, {"consumed": 100}], "no workers", "after 0 records, and rank 1 begins after 100"),
+        ([{}, {"size": 12}], "EpochLoader", "in batches of 12"),
+        ([{"rank": 0, "ranks": 2}] * 2, "forked workers", "rank 1 reads the slices of rank 0"),
+    ],
+)
+def test_ranks_whose_slices_do_not_fit_together_are_refused(store, kinds, options, reader, cause):
+    arguments = {"folder": kinds["first"], "options": options, "reader": reader}
+    assert cause in run(store, "own_options", **arguments)[1]
+
+
+@pytest.mark.parametrize("other", ["next", "validation"])
+def test_ranks_that_make_the_same_loaders_and_read_different_ones_are_refused(store, kinds, other):
+    first, second = run(store, "made_alike", folders=[kinds["first"], kinds[other]])
+    assert (first, "would lose and repeat records" in second) == (10, True)
+
+
 def test_ranks_that_match_a_pattern_at_different_times_are_refused(store, cluster, name):
     cluster.run("dataset", "add", f"{name}-early", "-", input=b"".join(LINES))
     arguments = {"name": name, "binary": cluster.binary}
     with started(store, "matched_before_the_group", 2, cluster.environment, **arguments) as ranks:
         assert "matched\n" in ranks[0].stderr
         [second, _] = outcomes(ranks[::-1])
-    assert "(100 records), and rank 1 has epoch 0 of the seed '1' (101 records)" in second
+    assert "in batches of 10, and rank 1 has epoch 0 of the seed '1' (101 records)" in second
 
 
 def test_ranks_without_a_process_group_need_one_match_for_a_pattern(cluster, name):
