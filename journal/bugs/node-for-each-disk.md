@@ -18,6 +18,10 @@ than are wanted. `health` fails if the joining leaves too few machines for all c
 | The kernel's boot id | It would also join containers and network namespaces that stand for machines, as in this project's tests. |
 | Both together (chosen) | It joins a host's DNS name and its address, and has neither fault. |
 
+A second tester (a model) found that Debian's line `127.0.1.1 NAME` hid a metadata host's address, and that a second node there advertised
+127.0.0.1. Such a name is now a mark of every node on that host, and their default for `--advertise`. Marking all of a host's interfaces, or its
+network namespace, would also do. But machines that are restored from one snapshot of memory have the same boot id, bridges and namespace.
+
 **Tests.** `Sites.*`, `AilingWorkers.CopiesThatTurnOutToShareAHostAreSpread`, and
 `test_nodes_at_one_address_are_one_machine_whatever_they_are_called`.
 

@@ -300,3 +300,21 @@ def test_nodes_at_one_address_are_one_machine_whatever_they_are_called(tmp_path)
     for block in tmp_path.glob("n*/worker-0/blobs/*/block-0*"):
         hosts.setdefault(block.parts[-2:], set()).add(block.parts[-5].split("-")[0])
     assert {len(holders) for holders in hosts.values()} == {3}
+
+
+@needs_root
+def test_a_host_whose_name_leads_to_loopback_is_one_machine_that_others_can_reach(tmp_path):
+    script = """
+        ip address add 10.0.0.2/32 dev lo
+        start() {
+            "$program" node --dir n$1 --secret-file secret --memory 64MB --plain-http \\
+                --coordinators meta:7400 --port "$@" 2>log$1 &
+        }
+        start 7400; start 7500; start 7600 --advertise 10.0.0.2
+        export ESHUF_URL=http://meta:7400
+        until [[ $(eshuf workers 2>/dev/null | grep -c live) == 3 ]]; do sleep 0.1; done
+        eshuf workers --json
+    """
+    workers = json.loads(run_isolated(tmp_path, "127.0.1.1 meta\n", script))["workers"]
+    assert {one["address"] for one in workers} == {"meta:7404", "meta:7504", "10.0.0.2:7604"}
+    assert len({one["machine"] for one in workers}) == 1

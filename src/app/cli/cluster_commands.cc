@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
+#include <cctype>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -28,6 +30,12 @@ struct FolderFlags {
   bool json = false;
   bool show_token = false;
 };
+
+// For Option::check, of a name that listings show.
+std::string WithoutControls(const std::string& name) {
+  const auto is_control = [](unsigned char letter) { return std::iscntrl(letter) != 0; };
+  return std::ranges::any_of(name, is_control) ? "it has a control character" : "";
+}
 
 void AddDirFlag(CLI::App& command, std::string& dir) {
   command.add_option("--dir", dir, "The folder for data, settings and logs")
@@ -154,8 +162,10 @@ void AddNode(CLI::App& app) {
   node.add_option("--advertise", flags->advertise, "The name or address by which others reach it");
   node.add_option("--listen", flags->listen, "The address to listen on (default: all)");
   node.add_option("--machine", flags->machine,
-                  "Nodes with one such name hold one copy between them");
-  node.add_option("--rack", flags->rack, "Machines with one such name may fail together");
+                  "Nodes with one such name hold one copy between them")
+      ->check(WithoutControls);
+  node.add_option("--rack", flags->rack, "Machines with one such name may fail together")
+      ->check(WithoutControls);
   node.add_option("--drain-on-term", flags->drain_seconds,
                   "On SIGTERM, drain its workers for at most so long before it stops")
       ->type_name("SECONDS")

@@ -21,6 +21,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr size_t kRequestsAtOnce = 16;
+constexpr uint64_t kMaintenanceSecondsMax = 30 * 86'400UL;  // As the API has it.
 
 struct Arguments {
   std::vector<std::string> workers;
@@ -149,6 +150,10 @@ void ShowDraining(const Json& answer) {
 }
 
 Task<Json> Maintain(ApiClient& api, const Arguments& arguments) {
+  if (arguments.seconds > kMaintenanceSecondsMax) {
+    throw Error(ErrorKind::kInvalid,
+                "--for may be at most 30d; drain a worker that stays away longer");
+  }
   HttpRequest request{.method = "PUT", .path = "/maintenance"};
   request.body = Json{{"seconds", arguments.seconds}}.dump();
   co_return Together(arguments, co_await AskForEach(api, arguments, std::move(request)));

@@ -9,6 +9,7 @@
 #include "cluster/protocol/limits.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
+#include "runtime/io/address.h"
 #include "runtime/io/machine_limits.h"
 
 namespace eshuf {
@@ -31,15 +32,24 @@ bool IsLoopback(const std::string& host) {
   return host == "localhost" || host == "::1" || host.starts_with("127.");
 }
 
+bool IsOwnNameAtLoopback(const std::string& host) {
+  return !IsLoopback(host) && std::ranges::any_of(Resolve(host), IsLoopback);
+}
+
 // The addresses that a machine finds for its own name may be private to it, as in a container. So
 // they join only workers under one running kernel.
-std::vector<uint64_t> HostMarks(const std::string& advertised, const std::string& listen) {
+std::vector<uint64_t> HostMarks(const std::string& advertised, const std::string& listen,
+                                std::span<const std::string> coordinators) {
   if (IsLoopback(advertised) || IsLoopback(listen)) return {};
   const auto mark = [](const std::string& text) { return LoadAs<uint64_t>(Sha256(text).data()); };
   const std::string kernel = ReadSmallFile("/proc/sys/kernel/random/boot_id");
   std::vector<uint64_t> marks{mark(advertised)};
   for (const std::string& address : Resolve(advertised)) {
     if (!IsLoopback(address)) marks.push_back(mark(kernel + address));
+  }
+  for (const std::string& coordinator : coordinators) {
+    const std::string name = SplitAddress(coordinator).host;
+    if (name != advertised && IsOwnNameAtLoopback(name)) marks.push_back(mark(name));
   }
   return marks;
 }

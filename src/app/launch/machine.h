@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,10 +16,15 @@ std::string MachineName();
 
 bool IsLoopback(const std::string& host);
 
-// What the workers of a host have in common, however their nodes are named: the name by which
-// others reach it, and that name's addresses. There are none on loopback, where nodes only play at
-// being machines.
-std::vector<uint64_t> HostMarks(const std::string& advertised, const std::string& listen);
+// Whether it is a name that leads to loopback here, as a machine's own does by Debian's /etc/hosts.
+// For others it leads to this machine.
+bool IsOwnNameAtLoopback(const std::string& host);
+
+// What the workers of a host have in common, however their nodes are named: the names by which
+// others reach it, and their addresses. There are none on loopback, where nodes only play at being
+// machines. `coordinators` are "HOST:PORT".
+std::vector<uint64_t> HostMarks(const std::string& advertised, const std::string& listen,
+                                std::span<const std::string> coordinators);
 
 // The numeric addresses of `host`; none if it has none just now.
 std::vector<std::string> Resolve(const std::string& host);

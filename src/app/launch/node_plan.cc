@@ -81,6 +81,7 @@ int32_t FindSelf(const std::vector<HostAndPort>& hosts, const NodeOptions& optio
 std::string ReachableAddress(const std::vector<HostAndPort>& hosts, const std::string& listen) {
   if (IsOneAddress(listen)) return listen;
   for (const HostAndPort& named : hosts) {
+    if (IsOwnNameAtLoopback(named.host)) return named.host;
     for (const std::string& address : Resolve(named.host)) {
       if (std::string source = SourceAddressTowards(address); !source.empty()) return source;
     }
