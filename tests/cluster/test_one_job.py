@@ -120,3 +120,15 @@ def test_a_cache_is_refused_if_the_workers_have_no_credentials(start_cluster, bu
     refusal = cluster.fail(*arguments, env=cluster.environment | KEYS)
     assert "--cache is refused" in refusal
     assert "no AWS credentials" in refusal
+
+
+def test_one_worker_that_can_still_read_the_source_is_enough(start_cluster, bucket):
+    cluster = start_cluster(workers=8)
+    arguments, options = add(cluster, bucket)
+    cluster.run(*arguments, **options)
+    for worker in cluster.workers[1:]:
+        worker.wipe()
+    cluster.environment = {k: v for k, v in cluster.environment.items() if k not in KEYS}
+    cluster.up()
+    job = cluster.shuffle("data", "--seed", 1)
+    assert cluster.run("cat", job) == b"".join(reference.shuffle(RECORDS, 1))

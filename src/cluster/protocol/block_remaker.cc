@@ -97,10 +97,10 @@ std::string_view BlockRemaker::TakeRecord() {
   return record;
 }
 
-Error BlockRemaker::Changed(const std::string& from_path) const {
-  if (from_path == path_) return {ErrorKind::kInvalid, "{}: changed since it was added", path_};
-  return {ErrorKind::kInvalid, "{}, {} or a file between them: changed since it was added",
-          from_path, path_};
+RecordsDiffer BlockRemaker::Changed(const std::string& from_path) const {
+  const std::string files =
+      from_path == path_ ? path_ : fmt::format("{}, {} or a file between them", from_path, path_);
+  return RecordsDiffer(Error(ErrorKind::kInvalid, "{}: changed since it was added", files));
 }
 
 }  // namespace eshuf

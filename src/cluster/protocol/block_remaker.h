@@ -24,8 +24,14 @@ DictionariesById PrepareDictionaries(const google::protobuf::RepeatedPtrField<st
 // Whether each has records, and begins after the one before it has ended.
 bool AreInOrder(const google::protobuf::RepeatedPtrField<pb::LostBlock>& blocks);
 
-// Calls block, and throw as UnitReader does. They throw kInvalid, naming a file, unless the input
-// has the records that were loaded.
+// Of kind kInvalid. It names a file.
+class RecordsDiffer : public Error {
+ public:
+  explicit RecordsDiffer(const Error& error) : Error(error) {}
+};
+
+// Calls block, and throw as UnitReader does. They throw RecordsDiffer unless the input has the
+// records that were loaded.
 class BlockRemaker {
  public:
   // `path` is that of the reader's first file. The reader and the dictionaries must outlive this.
@@ -41,7 +47,7 @@ class BlockRemaker {
  private:
   void RequireRecord();
   std::string_view TakeRecord();
-  [[nodiscard]] Error Changed(const std::string& from_path) const;
+  [[nodiscard]] RecordsDiffer Changed(const std::string& from_path) const;
 
   UnitReader* reader_;
   const DictionariesById* dictionaries_;

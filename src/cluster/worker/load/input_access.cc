@@ -5,7 +5,9 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/protocol/block_remaker.h"
 #include "cluster/protocol/roots.h"
+#include "records/files/posix_files.h"
 #include "records/input/input.h"
 #include "records/input/megatron_files.h"
 #include "records/s3/location.h"
@@ -27,12 +29,16 @@ uint64_t UnitsAtOnce(WorkerMemory memory) {
 void Reading(const std::function<void()>& read) {
   try {
     read();
+  } catch (const RecordsDiffer& error) {
+    throw Error(ErrorKind::kConflict, "{}", error.what());
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
     const bool bad = (error.kind() == ErrorKind::kInvalid || error.kind() == ErrorKind::kCorrupt) &&
                      dynamic_cast<const WindowTooLarge*>(&error) == nullptr;
+    std::string cause = error.what();
+    if (cause.starts_with(posix::kNoLinks)) cause.erase(0, posix::kNoLinks.size());
     throw Error(bad ? ErrorKind::kInvalid : ErrorKind::kNotFound, "{}{}",
-                bad ? "" : "the workers cannot read the input: ", error.what());
+                bad ? "" : "the workers cannot read the input: ", cause);
   }
 }
 

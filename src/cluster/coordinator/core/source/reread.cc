@@ -14,8 +14,9 @@
 namespace eshuf {
 namespace {
 
-// Fewer refusals may be the fault of one machine's mount or credentials.
-constexpr size_t kWorkersTried = 3;
+// Of tries that take long: those that fail on the way, or find other records. A worker that cannot
+// open a file says so at once, and may only lack the mount or the credentials, so all are asked.
+constexpr size_t kLongTriesMax = 3;
 constexpr size_t kStretchesForEachWorker = 4;
 
 // A worker sends a step twice a second.
@@ -26,16 +27,18 @@ uint64_t Mix(uint64_t value, uint64_t seed) {
 }
 
 // The one with room that ranks first for `seed`, so that a change of the others does not move it.
-const Member* Choose(Roster& roster, uint64_t seed, uint64_t bytes,
-                     const std::set<WorkerId>& tried) {
+// Those that come `last` have refused something else.
+const Member* Choose(Roster& roster, uint64_t seed, uint64_t bytes, const std::set<WorkerId>& tried,
+                     const std::set<WorkerId>& last) {
   std::vector<const Member*> workers = roster.Unstuck();
   std::erase_if(workers, [&](const Member* worker) {
     return tried.contains(worker->id()) || worker->disk_fails() ||
            !roster.disks().HasRoom(worker->id(), bytes, DiskUse::kWork);
   });
   if (workers.empty()) return nullptr;
-  const Member* const best =
-      std::ranges::max(workers, {}, [&](const Member* one) { return Mix(one->id(), seed); });
+  const Member* const best = std::ranges::max(workers, {}, [&](const Member* one) {
+    return std::pair(!last.contains(one->id()), Mix(one->id(), seed));
+  });
   roster.disks().Charge(best->id(), bytes);
   return best;
 }
@@ -71,14 +74,17 @@ class DocumentReread {
     std::optional<Error> setback;
     std::set<WorkerId> tried;
     const uint64_t seed = Mix(stretch.first_record, request.blocks(0).block().blob().owner());
-    while (tried.size() < kWorkersTried) {
-      const Member* const worker = Choose(fleet_.roster, seed, BytesOfBlocks(request), tried);
+    for (size_t long_tries = 0; long_tries < kLongTriesMax;) {
+      const Member* const worker =
+          Choose(fleet_.roster, seed, BytesOfBlocks(request), tried, refusers_);
       if (worker == nullptr) break;
       tried.insert(worker->id());
       const Result<> read = co_await Try(Ask(*worker, request));
       if (request.blocks().empty()) co_return;
       const bool refused = read.Is(ErrorKind::kInvalid) || read.Is(ErrorKind::kNotFound);
-      (refused ? refusal : setback) = read.error();
+      if (refused) refusers_.insert(worker->id());
+      long_tries += refused ? 0 : 1;
+      (refused || read.Is(ErrorKind::kConflict) ? refusal : setback) = read.error();
     }
     if (refusal && !setback) throw Error(ErrorKind::kInvalid, "{}", refusal->what());
     setback_ = Error(ErrorKind::kUnavailable, "{}",
@@ -107,6 +113,7 @@ class DocumentReread {
   const PackedDataset* document_;
   pb::SignedRoots roots_;
   HolderChanges changes_;
+  std::set<WorkerId> refusers_;
   std::optional<Error> setback_;
 };
 
@@ -133,7 +140,7 @@ bool IsLost(const Copies& copies) { return !copies.readable() && copies.away.emp
 
 Task<> FetchKeys(CoordinatorContext& coordinator, const pb::Blob& keys, HolderChanges& changes) {
   const Fleet& fleet = coordinator.fleet;
-  const Member* const worker = Choose(fleet.roster, MarkOf(keys), keys.size(), {});
+  const Member* const worker = Choose(fleet.roster, MarkOf(keys), keys.size(), {}, {});
   if (worker == nullptr) throw Error(ErrorKind::kUnavailable, "no worker has room for keys");
   co_await CopyRemoteBlob(fleet.rpc, worker->peer(), keys, coordinator.documents.shelves().peers());
   changes[keys.name()].added.insert(worker->id());
