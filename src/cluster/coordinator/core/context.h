@@ -29,6 +29,7 @@ struct CoordinatorContext {
   CoordinatorOptions options;
   Semaphore joining{1};  // Of an upload's parts, which takes as much memory as its whole index.
   std::map<OwnerId, Semaphore> topping_up{};  // One job at a time mends a dataset. See top_up.h.
+  Instant reread_progressed{};                // When a lost block last came back from its source.
 };
 
 }  // namespace eshuf

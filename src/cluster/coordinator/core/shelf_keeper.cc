@@ -82,13 +82,16 @@ class ShelfKeeper {
       of_owner.with_keys |= contents.cached() && HasKeys(contents.format());
       any_source |= contents.has_source();
     };
-    for (const StoredDataset& dataset :
-         co_await ListRecords<pb::DatasetRecord>(catalog_->meta, keys::Of(keys::kDatasets))) {
+    std::vector<OwnerId> uploads;
+    for (const auto& [key, dataset] : *co_await catalog_->all_datasets.Read()) {
       if (dataset->contents().has_document()) {
         add(dataset->contents());
-        continue;
+      } else {
+        uploads.emplace_back(dataset->id());
       }
-      for (const pb::PartRecord& part : co_await catalog_->datasets.Parts(OwnerId(dataset->id()))) {
+    }
+    for (const OwnerId upload : uploads) {
+      for (const pb::PartRecord& part : co_await catalog_->datasets.Parts(upload)) {
         add(part.contents());
       }
     }

@@ -52,8 +52,12 @@ uint64_t BytesOfBlocks(const pb::RereadUnit& request) {
 // For the blocks of one document.
 class DocumentReread {
  public:
-  DocumentReread(Fleet fleet, const PackedDataset& document, pb::SignedRoots roots)
-      : fleet_(fleet), document_(&document), roots_(std::move(roots)) {}
+  DocumentReread(CoordinatorContext& coordinator, const PackedDataset& document,
+                 pb::SignedRoots roots)
+      : fleet_(coordinator.fleet),
+        progressed_(&coordinator.reread_progressed),
+        document_(&document),
+        roots_(std::move(roots)) {}
 
   // A refusal ends all at once. After another failure, those that are under way are finished.
   Task<> Run(std::span<const SourceStretch> stretches) {
@@ -102,6 +106,7 @@ class DocumentReread {
       }
       for (int index = 0; const pb::Block& block : step.stored()) {
         NoteRemade(request.blocks(index++).block().blob(), block, worker.id(), changes_);
+        *progressed_ = fleet_.host.Now();
       }
       request.mutable_blocks()->DeleteSubrange(0, step.stored_size());
     }
@@ -110,6 +115,7 @@ class DocumentReread {
   }
 
   Fleet fleet_;
+  Instant* progressed_;
   const PackedDataset* document_;
   pb::SignedRoots roots_;
   HolderChanges changes_;
@@ -122,7 +128,7 @@ Task<> Reread(CoordinatorContext& coordinator, Holding holding, const PackedData
               const std::vector<uint32_t>& blocks) {
   Host& host = coordinator.host;
   const StoredDataset dataset = co_await coordinator.catalog.datasets.Get(holding.owner);
-  DocumentReread rereader(coordinator.fleet, document,
+  DocumentReread rereader(coordinator, document,
                           co_await PresentRoots(coordinator, dataset.record));
   std::vector<SourceStretch> stretches;
   Result<> read = co_await Try(host.Offload([&] { stretches = PlanStretches(document, blocks); }));
@@ -152,6 +158,9 @@ bool MayComeBack(const Roster& roster, const Copies& copies, bool cached) {
   const auto is_replaced = [&](WorkerId id) { return roster.Silence(id) == Duration::max(); };
   return !copies.away.empty() || (!cached && !std::ranges::all_of(copies.gone, is_replaced));
 }
+
+// It has no text, since there is nothing to add to what the job says of the holders.
+Error NoSource() { return {ErrorKind::kInvalid, ""}; }
 
 Task<> RequireSameCoding(CoordinatorContext& coordinator, const StoredDataset& dataset,
                          const PackedDataset& document) {
@@ -205,7 +214,7 @@ Task<> RereadForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
   Datasets& datasets = coordinator.catalog.datasets;
   const StoredDataset stored = co_await datasets.Get(dataset);
   co_await RequireSameCoding(coordinator, stored, *document);
-  if (!stored->contents().has_source()) throw Error(ErrorKind::kInvalid, "");
+  if (!stored->contents().has_source()) throw NoSource();
   // It has the holders that healing has added since.
   document = co_await OrUnavailable(FindDocument(coordinator, stored));
   BlobList blobs;

@@ -29,9 +29,9 @@ Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
                             const Inventory& inventory, const Survey& survey);
 
 // The same for those of `blocks`, which are places in `document`, that no worker can give just now.
-// The error is kNotFound in place of kInvalid if no silent holder is worth waiting for. It is
-// kConflict if the dataset has been recoded since `document`, so that what was planned with that
-// cannot be finished.
+// A dataset without a source gives kInvalid without a text. The error is kNotFound in place of
+// kInvalid if no silent holder is worth waiting for. It is kConflict if the dataset has been
+// recoded since `document`, so that what was planned with that cannot be finished.
 Task<> RereadForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
                         std::shared_ptr<const PackedDataset> document,
                         std::vector<uint32_t> blocks);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/core/source/reread.h"
 #include "cluster/coordinator/core/source/stretches.h"
 #include "runtime/base/task_group.h"
@@ -60,9 +59,10 @@ Task<> SourceWatch::Check(CoordinatorContext& coordinator, const pb::DatasetReco
 Task<size_t> SourceWatch::Look(CoordinatorContext& coordinator) {
   static_assert(kFilesInALook % kFilesInARequest == 0);
   Host& host = coordinator.host;
-  std::vector<StoredDataset> caches =
-      co_await ListRecords<pb::DatasetRecord>(coordinator.catalog.meta, keys::Of(keys::kDatasets));
-  std::erase_if(caches, [](const StoredDataset& one) { return !one->contents().cached(); });
+  std::vector<StoredDataset> caches;
+  for (const auto& [key, dataset] : *co_await coordinator.catalog.all_datasets.Read()) {
+    if (dataset->contents().cached()) caches.push_back(dataset);
+  }
   std::map<OwnerId, Watched> listed;
   for (const StoredDataset& cache : caches) {
     listed[OwnerId(cache->id())] = watched_[OwnerId(cache->id())];

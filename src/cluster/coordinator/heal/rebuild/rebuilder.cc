@@ -78,7 +78,8 @@ bool Rebuilder::IsRebuilding(JobId job) const {
   const auto demand = demands_.find(job);
   const auto failed = failed_at_.find(job);
   return demand != demands_.end() && demand->second.rebuilding &&
-         (failed == failed_at_.end() || host_->Now() - failed->second > kFailureRemembered);
+         (failed == failed_at_.end() || host_->Now() - failed->second > kFailureRemembered ||
+          failed->second < coordinator_->reread_progressed);
 }
 
 // The work is not that of the request that has started it, and does not take its place in lines.

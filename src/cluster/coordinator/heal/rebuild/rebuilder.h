@@ -45,7 +45,8 @@ class Rebuilder {
   void NoteReader(JobId job, const PackedEpoch& epoch, size_t index);
 
   // Whether readers should go on waiting. After a rebuild has failed, the next ones do not count,
-  // or readers would wait for ever for one that always fails.
+  // or readers would wait for ever for one that always fails. They count again once a source has
+  // given blocks, which may take long after a large loss.
   [[nodiscard]] bool IsRebuilding(JobId job) const;
 
  private:
