@@ -316,6 +316,16 @@ def test_a_backup_goes_to_a_local_file_or_fails(cluster, tmp_path):
     assert json.loads((tmp_path / "elsewhere/file").read_text())["eshuf_backup"] == 1
 
 
+def test_a_backup_is_restored_from_a_pipe(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1, coordinators=1), tmp_path / "backup.json"
+    cluster.run("dataset", "add", "data", "-", input=b"a\n")
+    cluster.run("backup", path)
+    lose_metadata(cluster)
+    assert "damaged" in cluster.fail("restore", "/dev/stdin", input=path.read_bytes()[:-9])
+    cluster.run("restore", "/dev/stdin", input=path.read_bytes())
+    assert states(cluster) == {"data": "ready"}
+
+
 def await_garbage_collection(cluster):
     cluster.run("dataset", "add", "other", "-", input=b"x\n")
     [other] = [x["id"] for x in cluster.json("dataset", "list")["datasets"] if x["name"] == "other"]

@@ -3,7 +3,10 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
+#include <utility>
 
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
@@ -56,8 +59,14 @@ void BackupWriter::Publish(uint64_t machines) {
   folder_->SyncFolder("");
 }
 
-BackupReader::BackupReader(const std::filesystem::path& path) : file_(path) {
-  if (!file_) throw SystemError(errno, path.string());
+BackupReader::BackupReader(const std::filesystem::path& path)
+    : file_(std::make_unique<std::ifstream>(path)) {
+  if (!*file_) throw SystemError(errno, path.string());
+  if (std::filesystem::is_directory(path)) throw SystemError(EISDIR, path.string());
+  if (std::filesystem::is_regular_file(path)) return;
+  auto copy = std::make_unique<std::stringstream>();
+  *copy << file_->rdbuf();
+  file_ = std::move(copy);
 }
 
 std::optional<BackupHead> BackupReader::Read(const Use& use) {
@@ -69,9 +78,9 @@ std::optional<BackupHead> BackupReader::Read(const Use& use) {
     use(value[0].get_ref<const std::string&>(), value[1].get_ref<const std::string&>());
     return false;
   };
-  file_.clear();
-  file_.seekg(0);
-  Json rest = Json::parse(file_, keep, false);
+  file_->clear();
+  file_->seekg(0);
+  Json rest = Json::parse(*file_, keep, false);
   BackupHead head{.sha256 = checksum.Take(), .entries = checksum.count()};
   if (!rest.is_object() || rest["eshuf_backup"] != 1 || rest["entries"] != Json::array() ||
       rest["sha256"] != head.sha256) {

@@ -3,8 +3,8 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <fstream>
 #include <functional>
+#include <istream>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -61,7 +61,8 @@ struct BackupHead {
   uint64_t entries = 0;
 };
 
-// Keeps to the file that it has opened, even if another takes its name.
+// Keeps to the file that it has opened, even if another takes its name. What comes from a pipe
+// is held in memory, since a restore reads it twice.
 class BackupReader {
  public:
   explicit BackupReader(const std::filesystem::path& path);
@@ -72,7 +73,7 @@ class BackupReader {
   std::optional<BackupHead> Read(const Use& use);
 
  private:
-  std::ifstream file_;
+  std::unique_ptr<std::istream> file_;
 };
 
 }  // namespace eshuf
