@@ -54,6 +54,7 @@ To understand the design, read the first entry of each group, in this order.
 | [source-as-last-copy](source-as-last-copy.md) | Lost blocks are read again by their record numbers, and another zstd changes more than one blob. |
 | [rebuilding](rebuilding.md) | The segments that readers wait for are rebuilt first. |
 | [reclaiming](reclaiming.md) | Never deleting single blobs doubled the disk use after one rolling restart. |
+| [few-sets-of-holders](few-sets-of-holders.md) | Eight rings of machines make the loss of a block 50 times rarer, and nothing has to be stored. |
 | [draining](draining.md) | Three ways in which "can be stopped" was false. |
 | [disk-space](disk-space.md) | Free space is a hint, and a job that runs out gives way. |
 

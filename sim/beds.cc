@@ -82,17 +82,16 @@ Bed SharedHosts() {
   return bed;
 }
 
-// As in a real cluster of 800 with 12 TB, a link needs 36 s for what its machine holds. But a
-// machine has only an eighth of the blocks.
+// A machine has a 16th of the blocks of a real one among 800 with 12 TB, and its link needs a tenth
+// of the time for them.
 Bed ManyMachines() {
   Bed bed = SmallWorkers();
   bed.cluster.machines = 800;
   bed.cluster.workers_per_machine = 1;
   bed.cluster.coordinators = 1;
-  bed.cluster.hardware->link_bytes_per_second = 150'000;
-  bed.cluster.hardware->slice_bytes = 2 * kKiB;
-  bed.job_bytes = 1'440'000'000;
-  bed.blocks = 47'000;
+  bed.cluster.hardware->link_bytes_per_second = 750'000;
+  bed.job_bytes = 720'000'000;
+  bed.blocks = 24'000;
   return bed;
 }
 

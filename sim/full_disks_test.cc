@@ -47,6 +47,29 @@ uint64_t ExpectAllToCommit(uint64_t seeds, const std::string& event, const auto&
   return count;
 }
 
+// Each disk that is left has room for most of the lost segment, and so together for much more.
+Task<> LoseASegmentThatFitsNowhere(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 8'000'000, 200);
+  co_await TimeJob(api, "data", "1");
+  co_await cluster.client.Sleep(20s);
+  const Places segments = PlacesOf(cluster, "/s-");
+  const auto& [path, holders] = *segments.begin();
+  const uint64_t bytes =
+      cluster.machines[*holders.begin()].workers.front().disk.Durable(path)->bytes.size();
+  for (Server* worker : cluster.Workers())
+    worker->disk.sizes.insert(worker->disk.UsedBytes() + (bytes * 9 / 10));
+  for (const size_t machine : holders) Destroy(cluster.machines[machine]);
+  co_await cluster.client.Sleep(120s);
+  EXPECT_TRUE(PlacesOf(cluster, "/s-").contains(path));
+}
+
+TEST(FullDisks, RoomIsGatheredForALostSegmentThatFitsOnNoDisk) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    EXPECT_EQ(Play(seed, {.machines = 12}, LoseASegmentThatFitsNowhere).violation, "");
+  }
+}
+
 // The six machines that are left hold the dataset, 31 epochs and little more. The runs of all jobs
 // at once would take half as much again.
 TEST(FullDisks, ABurstOfJobsAfterTwoMachinesAreLost) {

@@ -20,9 +20,6 @@ struct Options {
   bool progress = false;
 };
 
-// More than all workers write meanwhile to test their disks.
-constexpr uint64_t kDiskTestBytes = 1000;
-
 class HealTimes {
  public:
   HealTimes(World& world, Options options)
@@ -41,21 +38,28 @@ class HealTimes {
     co_await host.Sleep(2s);
     co_await AddDataset(api_, "data", bed_.job_bytes, bed_.blocks);
     co_await host.Sleep(30s);
+    uint64_t lost_bytes = 0;
     for (uint32_t index = 0; index < options_.lost; ++index) {
-      for (Server& worker : cluster_.machines[index].workers) worker.Halt(true);
+      for (Server& worker : cluster_.machines[index].workers) {
+        worker.Halt(true);
+        for (const std::string& path : worker.disk.BlobPaths()) {
+          if (path.find("/block-0") != std::string::npos)
+            lost_bytes += worker.disk.Durable(path)->bytes.size();
+        }
+      }
     }
     const Instant lost = host.Now();
     const uint64_t before = BytesWritten();
-    while (BytesWritten() < before + kDiskTestBytes) co_await host.Sleep(10ms);
+    while (BytesWritten() < before + lost_bytes / 100) co_await host.Sleep(10ms);
     const Instant began = host.Now();
-    Instant copied = began;
-    uint64_t written = before;
-    for (bool healed = false; !healed; healed = co_await IsHealed()) {
+    while (BytesWritten() < before + lost_bytes) {
       co_await host.Sleep(10ms);
-      if (std::exchange(written, BytesWritten()) + kDiskTestBytes <= BytesWritten())
-        copied = host.Now();
+      if (options_.progress) (void)co_await IsHealed();
     }
-    Print(Seconds(began - lost), Seconds(copied - began), written - before);
+    const Instant copied = host.Now();
+    while (!co_await IsHealed()) co_await host.Sleep(10ms);
+    Print(Seconds(began - lost), Seconds(copied - began), lost_bytes);
+    fmt::print("All was listed {:.1f} s after the loss.\n", Seconds(host.Now() - lost));
     world_->Stop();
   }
 

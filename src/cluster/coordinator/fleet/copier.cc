@@ -77,7 +77,8 @@ void Copier::SetLargeJobsRunning(bool running) {
 bool Copier::HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency) const {
   if (worker.disk_fails()) return false;
   const Disks& disks = fleet_.roster.disks();
-  if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kLastCopy) {
+  if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kLastCopy ||
+      urgency == Urgency::kMakingRoom) {
     return disks.HasRoom(worker.id(), blob.size(), DiskUse::kWork);
   }
   // A segment is not spread over machines, and can be half as large as a worker's memory.
@@ -173,9 +174,9 @@ Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<Wor
 }
 
 Task<bool> Copier::CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources,
-                          const Member& destination, CopyBatch& batch) {
+                          const Member& destination, Urgency urgency, CopyBatch& batch) {
   return Transfer(
-      blob, std::move(sources), Urgency::kEvening, [&destination] { return &destination; }, &batch);
+      blob, std::move(sources), urgency, [&destination] { return &destination; }, &batch);
 }
 
 }  // namespace eshuf

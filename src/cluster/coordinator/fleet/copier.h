@@ -27,6 +27,7 @@ enum class Urgency : uint8_t {
   kLeavingBlock,  // Only draining workers have it. It may use the disks' reserve, as may the next.
   kLastCopy,      // Of a block.
   kLeavingSegment,  // Only draining workers have it.
+  kMakingRoom,      // For a lost segment that fits on no disk. It may use the reserve too.
   kDataset,
   kSmallEpoch,
   kLargeEpoch,
@@ -71,7 +72,7 @@ class Copier {
 
   // The same to one worker.
   Task<bool> CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources, const Member& destination,
-                    CopyBatch& batch);
+                    Urgency urgency, CopyBatch& batch);
 
   // How many copies a caller should ask for at once to keep all links busy.
   [[nodiscard]] size_t Width() const;

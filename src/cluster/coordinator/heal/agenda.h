@@ -85,7 +85,8 @@ class Finding {
   std::optional<uint64_t> tidy_fingerprint;  // At which there was nothing more to delete.
   uint32_t tidy_gave_way = 0;                // As listed when that tidying began.
   std::optional<uint64_t> regrouped_in;      // The change of the workers after which no more could.
-  Moves moves = Moves::kNone;                // For its next tidying.
+  bool vacates = false;                      // In its next tidying. So is the next.
+  Moves moves = Moves::kNone;
 
  private:
   friend class Agenda;

@@ -151,10 +151,10 @@ size_t Balance::RacksOf(const Stored& blob, std::optional<Move> move) const {
 }
 
 const Member* Balance::Place(const Stored& blob, const std::vector<WorkerId>& staying,
-                             bool only_in_set, const Test& takes) {
+                             bool only_in_set, const Test& takes, DiskUse use) {
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (!takes(worker.id()) || std::ranges::count(blob.holders, worker.id()) > 0 ||
-        !roster_->disks().HasRoom(worker.id(), blob.bytes, DiskUse::kStore)) {
+        !roster_->disks().HasRoom(worker.id(), blob.bytes, use)) {
       return std::nullopt;
     }
     return Bid{.load = Excess(worker.id())};
@@ -232,6 +232,32 @@ std::optional<Balance::Move> Balance::Regroup(const Stored& blob) {
     }
   }
   return best;
+}
+
+std::optional<WorkerId> Balance::WantRoom(uint64_t bytes) {
+  const std::vector<const Member*> workers = roster_->Usable();
+  if (workers.empty()) return std::nullopt;
+  const auto room_on = [this](const Member* worker) {
+    const Disks::Disk& disk = roster_->disks().Of(worker->id());
+    return disk.free_bytes + disk.kept_bytes;
+  };
+  const Member* const emptiest = std::ranges::max(workers, {}, room_on);
+  vacating_ = emptiest->id();
+  bytes_to_vacate_ = bytes - std::min(bytes, room_on(emptiest));
+  return bytes_to_vacate_ > 0 ? std::optional(vacating_) : std::nullopt;
+}
+
+std::optional<Balance::Move> Balance::Vacate(const Stored& blob) {
+  if (bytes_to_vacate_ == 0 || std::ranges::count(blob.holders, vacating_) == 0)
+    return std::nullopt;
+  const auto takes = [this](WorkerId worker) {
+    return &roster_->disks().Of(worker) != &roster_->disks().Of(vacating_);
+  };
+  const Move move{vacating_,
+                  Place(blob, Without(blob.holders, vacating_), false, takes, DiskUse::kWork)};
+  if (move.to == nullptr) return std::nullopt;
+  bytes_to_vacate_ -= std::min(bytes_to_vacate_, blob.bytes);
+  return move;
 }
 
 void Balance::Shift(WorkerId from, WorkerId to, uint64_t bytes) {

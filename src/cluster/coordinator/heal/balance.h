@@ -70,6 +70,11 @@ class Balance {
   std::optional<Move> Spread(const Stored& blob);
   std::optional<Move> Regroup(const Stored& blob);
 
+  // Picks the worker with the most room, if even that has less than `bytes`. Vacate then proposes
+  // to move copies off it until it has that much. `blob` has only the holders that are good.
+  std::optional<WorkerId> WantRoom(uint64_t bytes);
+  std::optional<Move> Vacate(const Stored& blob);
+
   // Counts a copy as moved. Either worker may be 0.
   void Shift(WorkerId from, WorkerId to, uint64_t bytes);
 
@@ -86,12 +91,14 @@ class Balance {
 
   // Where one more copy beside those of `staying` would go, of the workers that pass the test.
   const Member* Place(const Stored& blob, const std::vector<WorkerId>& staying, bool only_in_set,
-                      const Test& takes);
+                      const Test& takes, DiskUse use = DiskUse::kStore);
 
   const Roster* roster_;
   Takers takers_;
   std::unordered_map<WorkerId, Standing> standings_;
   uint64_t proposals_ = 0;
+  WorkerId vacating_;
+  uint64_t bytes_to_vacate_ = 0;
 };
 
 }  // namespace eshuf

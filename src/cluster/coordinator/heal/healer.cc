@@ -144,8 +144,9 @@ std::optional<bool> Weigh(Healer& healer) {
 Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   CoordinatorContext& coordinator = healer.coordinator;
   Moves moves = std::exchange(finding.moves, Moves::kNone);
+  const bool vacates = std::exchange(finding.vacates, false);
   if (auto workers = std::exchange(finding.only_strays_on, {});
-      !workers.empty() && moves == Moves::kNone) {
+      !workers.empty() && moves == Moves::kNone && !vacates) {
     finding.tidy_fingerprint = co_await DeleteLeftovers(coordinator, holding, std::move(workers));
     co_return;
   }
@@ -160,8 +161,8 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
                        return !dataset.left.none();
                      });
   uint64_t moved = 0;
-  if (!leans && (moves != Moves::kNone || MustRearrange(healer, finding, plan))) {
-    Rearrangement wanted{moves, MustRegroup(healer, finding, plan), fleet_has_changed};
+  if (!leans && (moves != Moves::kNone || vacates || MustRearrange(healer, finding, plan))) {
+    Rearrangement wanted{moves, MustRegroup(healer, finding, plan), vacates, fleet_has_changed};
     const bool regroups = wanted.regroups;
     if (regroups && moves == Moves::kNone) (void)Weigh(healer);
     moved =
@@ -196,6 +197,24 @@ void BeginPass(Healer& healer, Moves moves) {
 }
 
 }  // namespace
+
+// A segment needs its room on one disk, perhaps beside its runs. Only on disks that are too
+// small for their workers' memory can the free space be enough, and yet too scattered.
+void Healer::GatherRoom(uint64_t segment_bytes) {
+  if (segment_bytes == 0) {
+    gathering = {};
+    return;
+  }
+  if (gathering.at && !gathering.IsDue(coordinator.host.Now())) return;
+  Postpone(*this, gathering);
+  const std::optional<WorkerId> worker = balance.WantRoom(2 * segment_bytes);
+  if (!worker) return;
+  for (auto& [holding, finding] : agenda.all()) {
+    if (std::ranges::count(std::views::keys(finding.stored_bytes), *worker) == 0) continue;
+    finding.vacates = true;
+    agenda.AskForTidying(holding);
+  }
+}
 
 Task<> Healer::EvenOut() {
   bool is_moving = false;

@@ -25,6 +25,9 @@ struct Healer {
   // Makes an epoch's lost segments again, which may take minutes, and takes it off `rebuilding`.
   Task<> Rebuild(Holding epoch);
 
+  // Moves copies off one worker if the largest lost segment fits on none. Call it at every review.
+  void GatherRoom(uint64_t segment_bytes);
+
   // Gives each worker its fair share, in passes until one moves nothing.
   Task<> EvenOut();
 
@@ -35,6 +38,7 @@ struct Healer {
   Copier copier{coordinator.fleet};
   Balance balance{coordinator.fleet.roster};
   std::set<JobId> rebuilding;
+  Retry gathering;
   bool jobs_running = false;
   uint64_t fleet_changes = 0;  // That the agenda has been told of.
   uint64_t copies_moved = 0;   // To even out the workers.

@@ -103,12 +103,28 @@ std::vector<WorkerId> BestCopies(const pb::Blob& blob, std::vector<WorkerId> goo
   return good;
 }
 
+std::optional<Balance::Move> ProposeMove(const pb::Blob& blob, const Balance::Stored& stored,
+                                         const Sight& sight, const Rearrangement& wanted,
+                                         Balance& balance) {
+  const std::vector<WorkerId>& good = stored.holders;
+  if (CountListed(blob, good) != good.size()) return std::nullopt;
+  if (wanted.vacates) return balance.Vacate(stored);
+  // Any room for a blob that lacks a copy should take one.
+  if (std::cmp_not_equal(good.size(), blob.holders_size()) || good.size() < sight.counts.possible)
+    return std::nullopt;
+  std::optional<Balance::Move> move;
+  if (sight.SharesRacks(good)) move = balance.Spread(stored);
+  if (!move && wanted.moves != Moves::kNone) move = balance.EvenOut(stored, wanted.moves);
+  if (!move && wanted.regroups) move = balance.Regroup(stored);
+  return move;
+}
+
 struct Mover {
   // Once a worker has come or gone, a repair may be waiting for this to end.
   Task<> Move(const pb::Blob& blob, Balance::Move move) {
     if (roster.generation() != generation) co_return;
     std::vector<WorkerId> holders(blob.holders().begin(), blob.holders().end());
-    if (!co_await copier.CopyTo(blob, holders, *move.to, batch)) co_return;
+    if (!co_await copier.CopyTo(blob, holders, *move.to, urgency, batch)) co_return;
     std::ranges::replace(holders, move.from, move.to->id());
     NoteChange(blob, holders, changes);
     ++moved;
@@ -120,7 +136,8 @@ struct Mover {
     for (const WorkerId keeper : keepers) {
       const Member& member = *roster.Find(keeper);
       if (Lists(blob, keeper) && !member.was_shaken) continue;
-      if (roster.generation() == generation && co_await copier.CopyTo(blob, good, member, batch))
+      if (roster.generation() == generation &&
+          co_await copier.CopyTo(blob, good, member, Urgency::kEvening, batch))
         continue;
       co_return NoteChange(blob, std::span(good).first(keepers.size()), changes);
     }
@@ -129,6 +146,7 @@ struct Mover {
 
   const Roster& roster;
   Copier& copier;
+  Urgency urgency;
   CopyBatch batch;
   uint64_t generation = roster.generation();
   HolderChanges changes;
@@ -179,30 +197,20 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
                          Balance& balance, Rearrangement wanted) {
   Mover mover{.roster = coordinator.fleet.roster,
               .copier = copier,
+              .urgency = wanted.vacates ? Urgency::kMakingRoom : Urgency::kEvening,
               .batch = {coordinator.host, std::move(wanted.fleet_has_changed)}};
   std::vector<std::pair<pb::Blob, Balance::Move>> proposed;
   std::vector<std::pair<pb::Blob, std::vector<WorkerId>>> surplus;
   const auto consider = [&](const pb::Blob& blob, WorkerId home) {
-    const std::vector<WorkerId> good = sight.survey.Of(blob).good;
-    const auto is_good = [&](WorkerId holder) { return std::ranges::count(good, holder) > 0; };
-    if (!std::ranges::all_of(HoldersOf(blob), is_good)) return;
-    if (good.size() > sight.counts.wanted) {
+    const Balance::Stored stored{blob.size(), sight.survey.Of(blob).good, home, sight.set_size()};
+    const std::vector<WorkerId>& good = stored.holders;
+    const bool listed_are_good = std::cmp_equal(CountListed(blob, good), blob.holders_size());
+    if (listed_are_good && good.size() > sight.counts.wanted) {
       surplus.emplace_back(blob, BestCopies(blob, good, home, sight, balance));
-      return;
-    }
-    if (std::cmp_not_equal(good.size(), blob.holders_size())) return;
-    if (good.size() < sight.counts.possible) return;  // Any room for it should take a copy.
-    const Balance::Stored stored{blob.size(), good, home, sight.set_size()};
-    std::optional<Balance::Move> move;
-    if (sight.SharesRacks(good)) move = balance.Spread(stored);
-    if (!move && wanted.moves != Moves::kNone) move = balance.EvenOut(stored, wanted.moves);
-    if (!move && wanted.regroups &&
-        proposed.size() * kBlocksForEachRegrouped < sight.inventory.blobs.size()) {
-      move = balance.Regroup(stored);
-    }
-    if (move) {
+    } else if (const auto move = ProposeMove(blob, stored, sight, wanted, balance)) {
       balance.Shift(move->from, move->to->id(), blob.size());
       proposed.emplace_back(blob, *move);
+      wanted.regroups &= proposed.size() * kBlocksForEachRegrouped < sight.inventory.blobs.size();
     }
   };
   co_await sight.inventory.blobs.ForEachInSteps(coordinator.host, consider);

@@ -34,6 +34,7 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
 struct Rearrangement {
   Moves moves = Moves::kNone;
   bool regroups = false;
+  bool vacates = false;  // See Balance::WantRoom. Then nothing else moves.
   std::function<bool()> fleet_has_changed;
 };
 

@@ -38,7 +38,9 @@ void CountLost(const pb::Blob& blob, const Copies& copies, Shortfall& left) {
   left.needed.workers.insert(copies.gone.begin(), copies.gone.end());
   left.bytes_lost += blob.size();
   left.copies_away += copies.away.size();
-  if (copies.away.empty()) ++left.blobs_lost;
+  if (!copies.away.empty()) return;
+  ++left.blobs_lost;
+  left.largest_lost = std::max(left.largest_lost, blob.size());
 }
 
 }  // namespace
@@ -49,6 +51,7 @@ void Shortfall::Add(const Shortfall& other) {
   copies_away += other.copies_away;
   blobs_lost += other.blobs_lost;
   bytes_lost += other.bytes_lost;
+  largest_lost = std::max(largest_lost, other.largest_lost);
   blobs_sharing_racks += other.blobs_sharing_racks;
   needed.workers.insert(other.needed.workers.begin(), other.needed.workers.end());
   needed.on_all_silent |= other.needed.on_all_silent;

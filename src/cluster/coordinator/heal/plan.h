@@ -30,6 +30,7 @@ struct Shortfall {
   uint64_t copies_away = 0;    // On workers that may only be restarting.
   uint64_t blobs_lost = 0;     // With no copy left.
   uint64_t bytes_lost = 0;     // Of those, and of blobs whose only copies are away.
+  uint64_t largest_lost = 0;   // Of the blobs with no copy left.
   Dependence needed;
 
   // They have all their copies, but on fewer racks than they could. Not a part of none().

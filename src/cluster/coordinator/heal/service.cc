@@ -265,6 +265,7 @@ class Rounds {
   void ReviewRebuilds() {
     const auto has_lost = [](const Finding& one) { return one.failing || one.left.blobs_lost > 0; };
     uint64_t bytes_lost = 0;
+    uint64_t largest_lost = 0;
     uint64_t bytes_without_spare = 0;
     std::map<WorkerId, uint64_t> stored_without_spare;
     bool copying_datasets = false;
@@ -274,6 +275,7 @@ class Rounds {
         continue;
       }
       bytes_lost += finding.left.bytes_lost;
+      largest_lost = std::max(largest_lost, finding.left.largest_lost);
       bytes_without_spare += finding.listed.bytes_without_spare;
       if (finding.listed.bytes_without_spare > 0) {
         for (const auto& [worker, bytes] : finding.stored_bytes)
@@ -288,6 +290,7 @@ class Rounds {
       }
     }
     healer_.copier.set_bytes_lost(bytes_lost);
+    healer_.GatherRoom(largest_lost);
     roster_->set_room_kept(RoomToKeepFree(*roster_, bytes_without_spare, stored_without_spare,
                                           coordinator_->options.copies));
   }
