@@ -70,6 +70,16 @@ def test_a_repeat_mends_any_byte_of_the_index_and_a_lost_card(cluster, name, tmp
         assert {path.name: path.read_bytes() for path in out.iterdir()} == whole, offset
 
 
+def test_many_exports_to_one_folder_all_end_well(cluster, name, tmp_path):
+    """Each that finishes removes the markers of the others."""
+    cluster.run("dataset", "add", name, write_records(tmp_path / "a.txt", RECORDS))
+    job, out = cluster.shuffle(name, "--seed=1", "--shards=20"), tmp_path / "out"
+    exports = [cluster.start("export", job, out) for _ in range(16)]
+    assert [export.wait() for export in exports] == [0] * 16
+    assert_output(out, RECORDS, 1, shard_count=20)
+    assert [path.name for path in out.glob(".*")] == [".huggingface.yaml"]
+
+
 def test_a_lost_index_costs_no_sound_shard(cluster, name, tmp_path):
     cluster.run("dataset", "add", name, write_records(tmp_path / "a.txt", RECORDS))
     out = tmp_path / "out"

@@ -279,6 +279,26 @@ NODES_FOR_DISKS = """
 
 
 @needs_root
+def test_another_node_of_its_own_host_is_no_witness_of_an_export(tmp_path):
+    script = """
+        mkdir shared bare
+        start 3 4
+        hide='mount --bind bare shared && exec "$@"'
+        for disk in 3 4; do
+            unshare --mount sh -c "$hide" sh "$program" node --dir n2-$disk --secret-file secret \\
+                --memory 64MB --plain-http --coordinators meta:7400 --listen 10.0.0.2 \\
+                --port 7${disk}00 --machine host2-disk$disk 2>log2-$disk &
+        done
+        live 3
+        seq 9 | eshuf dataset add data - >&2
+        eshuf export "$(eshuf submit data --seed 1 --wait)" "$PWD/shared/out" >&2 &
+        until grep -q export_unseen log2-4 || [[ -e bare/out/manifest.json ]]; do sleep 0.1; done
+    """
+    run_isolated(tmp_path, "10.0.0.2 meta\n", NODES_FOR_DISKS + script)
+    assert not list(tmp_path.glob("bare/out/[!.]*"))
+
+
+@needs_root
 def test_nodes_at_one_address_are_one_machine_whatever_they_are_called(tmp_path):
     script = """
         for disk in 4 5 6; do start 2 $disk --rack r1; done
