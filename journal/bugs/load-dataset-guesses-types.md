@@ -11,6 +11,9 @@ changes which come first, and the card declared no types.
 `data_files` and `features` gets the rows, and the card still supplies the separator and the quoting. The search for backslashes in
 `csv:backslash` shards, which only the card needed, is gone.
 
+**A mistake.** Even with `features`, pandas took the text `NA` for a missing value, and guessed the types of columns without names, as
+another tester (a model) showed. The card now turns the first off, and raises until the caller gives names.
+
 **Not taken.** True types need every record parsed while shards are written, and a copy of pyarrow's and pandas' guesses. Declaring all
 columns of a CSV as text would turn a program's numbers into strings without a word. One shard is no safe exception, since `datasets`
 guesses for each piece of a file.

@@ -40,6 +40,8 @@ def test_load_dataset_gives_lines_of_text_in_order(eshuf, datasets, tmp_path, fl
         ("a.csv", [], b"sep=;\nn;text\n", b'%05d;"a;\nb"\n', "a;\nb"),
         ("a.tsv", [], b"", b'%05d\t"a\n', '"a'),
         ("a.tsv", ["--format=tsv"], b"n\ttext\n", b"%05d\ta,b\n", "a,b"),
+        ("a.csv", [], b"n,text\n", b"%05d,NA\n", "NA"),
+        ("a.csv", ["--format=csv:noheader"], b"", b"%05d,\n", ""),
     ],
 )
 def test_records_without_types_are_read_only_with_the_callers(
@@ -78,6 +80,17 @@ def test_shards_may_be_empty(eshuf, datasets, tmp_path, streaming):
         str(tmp_path / "out"), split="train", streaming=streaming, cache_dir=tmp_path / "cache"
     )
     assert [int(row["text"]) for row in loaded] == reference.shuffle(NUMBERS, "1")
+
+
+def test_columns_without_a_header_need_names(eshuf, datasets, tmp_path):
+    path = write_records(tmp_path / "a.csv", [b"00007,a\n"])
+    eshuf.run("shuffle", path, "-o", tmp_path / "out", "--format=csv:noheader")
+    features = datasets.Features(dict.fromkeys("01", datasets.Value("string")))
+    given = {"data_files": "shard-*", "features": features, "cache_dir": tmp_path / "cache"}
+    with pytest.raises(datasets.exceptions.DatasetGenerationError):
+        datasets.load_dataset(str(tmp_path / "out"), **given)
+    loaded = datasets.load_dataset(str(tmp_path / "out"), names=["0", "1"], **given)
+    assert list(loaded["train"]) == [{"0": "00007", "1": "a"}]
 
 
 def test_backslashes_are_never_dropped_unasked(eshuf, datasets, tmp_path):

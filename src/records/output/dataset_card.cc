@@ -69,7 +69,9 @@ std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest) 
   const Dialect& dialect = *table;
   yaml += fmt::format("  sep: \"\\x{:02x}\"\n",
                       static_cast<unsigned char>(SeparatorsOf(format.header(), dialect).front()));
-  if (!dialect.header) yaml += "  header: null\n";
+  yaml += "  keep_default_na: false\n";  // Or the texts NA and null would be missing values.
+  // Types apply only to columns with names. It refuses this value, so the caller must give some.
+  if (!dialect.header) yaml += "  header: null\n  names: 0\n";
   if (SeparatorLineBytes(format.header()) > 0) yaml += "  skiprows: 1\n";
   if (!dialect.has_quoted_fields()) yaml += "  quoting: 3\n";
   // Here a backslash escapes only within quotes, but for pandas everywhere or nowhere. It refuses
