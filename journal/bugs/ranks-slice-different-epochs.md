@@ -13,7 +13,8 @@ pattern that they have matched themselves.
 
 **Second fix.** The ranks first compared when they made a dataset. Another tester (a model) showed that this missed a state that only one rank
 loads, other batch sizes, one rank number on two hosts, and copies of different sizes, and that it refused a rank that alone made a loader to print
-its length. Now loops compare, from their second batch on, and a whole loop must be made by all ranks whatever its dataset.
+its length. Now loops compare, from their second batch on, and folders at one path count as one dataset. A rule that all ranks must finish the same loops,
+whatever their datasets, caught copies at different paths too. It was taken back, since it ended sound runs late: one rank may leave a validation early.
 
 **Options that were dropped.**
 

@@ -65,34 +65,24 @@ class Batches:
     def compare_at(self, start: int, number: int, *, with_start: bool = True) -> None:
         """Raises ValueError if other ranks read otherwise. Call it before a loop from `start` gives
         the batch with this number, or ends. One rank may take a first batch alone."""
-        left = self.count(start) - number
-        begins, ends = number == 1 or number == left == 0, number > 0 and left == 1
-        if not (begins or ends) or self.place().ranks == 1:
+        begins = number == 1 or number == self.count(start) == 0
+        if not begins or self.place().ranks == 1:
             return
-        _, order, words = self.epoch.claim(self._members)
-        if begins:
-            self.compare_epoch("loop")
-        if begins and with_start:
-            question = f"start {order} {self._members}"
+        self.compare_epoch("loop")
+        if with_start:
+            question = f"start {self.epoch.order} {self._members}"
             agree(Claim(question, str(start), f"begins after {start} records"))
-        if ends and self._is_for_all():  # Whatever its dataset, the others owe the rest of it.
-            agree(Claim(f"end {self._members}", order, f"has read its slices of {words}"))
 
     def compare_epoch(self, occasion: str) -> None:
         if (group := place_in_process_group()) is None or self.place().ranks == 1:
             return
-        dataset, order, words = self.epoch.claim(self._members)
-        size, rank = self.global_batch_size, self.place().rank
-        words = f"has {words} in batches of {size}"
-        agree(Claim(f"{occasion} {dataset}", f"{order} {size}", words))
-        if self._is_for_all():
-            question = f"slice {rank} {order} {self._members}"
+        size, (rank, ranks), members = self.global_batch_size, self.place(), self._members
+        for dataset, order, words in self.epoch.claims():
+            question = f"{occasion} {dataset} {members}"
+            agree(Claim(question, f"{order} {size}", f"has {words} in batches of {size}"))
+        if members is None and ranks == group.ranks:  # Each process has a slice of its own.
+            question = f"slice {rank} {self.epoch.order}"
             agree(Claim(question, str(group.rank), f"reads the slices of rank {rank}"))
-
-    def _is_for_all(self) -> bool:
-        """Whether each process of the group has a slice of its own."""
-        group = place_in_process_group()
-        return bool(group and self.place().ranks == len(self._members or range(group.ranks)))
 
     def place(self) -> Place:
         in_group = place_in_process_group() or self._inherited

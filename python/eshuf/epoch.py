@@ -67,6 +67,7 @@ class Epoch(ABC):
     _origin: Origin | None = None
 
     def __init__(self, manifest: bytes, place: str) -> None:
+        self._place = place
         try:
             fields = json.loads(manifest)
             if fields["version"] != 1:
@@ -120,12 +121,12 @@ class Epoch(ABC):
         if own and saved and saved != own.match and saved["request"] == own.match["request"]:
             self.__dict__ = own.reopen(saved).__dict__
 
-    def claim(self, readers: object) -> Claim:
-        """For comparing with the other ranks that divide this epoch. `readers` names them."""
+    def claims(self) -> list[Claim]:
+        """That this is the epoch of a dataset, under each name that other ranks may know it by."""
         sources = self._origin.patterns if self._origin else self._source_records
-        dataset = repr([readers, self.format, sources, self._side])
         words = f"epoch {self.number} of the seed {self.seed!r} ({len(self)} records)"
-        return Claim(dataset, self.order, words)
+        names = repr([self.format, sources, self._side]), self._place
+        return [Claim(name, self.order, words) for name in names]
 
     @property
     def is_own_match(self) -> bool:

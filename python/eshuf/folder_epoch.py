@@ -87,7 +87,7 @@ class Span(NamedTuple):
 class FolderEpoch(Epoch):
     def __init__(self, manifest: bytes, store: Store, place: str) -> None:
         super().__init__(manifest, place)
-        self._store, self._place = store, place
+        self._store = store
         self._frame_bytes, self._block_records = read_index_header(store, place, len(self.shards))
         if self._block_records == 0:
             raise self._damaged(INDEX)

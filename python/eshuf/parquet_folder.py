@@ -28,7 +28,7 @@ class ParquetFolderEpoch(ParquetEpoch):
 
     def __init__(self, manifest: bytes, store: Store, place: str) -> None:
         super().__init__(manifest, place)
-        self._store, self._place = store, place
+        self._store = store
         self._first_positions = [0, *accumulate(shard.records for shard in self.shards)]
         read_index_header(store, place, len(self.shards))
         index, begin = store.read(INDEX), INDEX_HEADER.size

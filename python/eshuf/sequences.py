@@ -77,11 +77,11 @@ class Sequences(Derived):
     def order(self) -> str:
         return f"{self.epoch.order} in sequences of {self.length}"
 
-    def claim(self, readers: object) -> Claim:
-        whole = self.epoch.claim(readers)
-        return whole._replace(
-            answer=self.order, words=f"{whole.words} in sequences of {self.length}"
-        )
+    def claims(self) -> list[Claim]:
+        return [
+            Claim(name, self.order, f"{words} in sequences of {self.length}")
+            for name, _, words in self.epoch.claims()
+        ]
 
     def __len__(self) -> int:
         return max(0, self.tokens - 1) // self.length

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import subprocess
 import sys
 
@@ -82,6 +83,12 @@ def own_options(join, rank, folder, options, reader):
 
     join()
     return in_turn(train)
+
+
+def own_host(join, rank, hosts, reader):
+    os.chdir(f"{hosts}/{rank}")
+    join()
+    return in_turn(lambda: read(dataset_of("epoch"), reader))
 
 
 def made_alike(join, rank, folders):

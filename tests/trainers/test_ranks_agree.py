@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -106,10 +107,22 @@ def test_ranks_whose_slices_do_not_fit_together_are_refused(store, kinds, option
     assert cause in run(store, "own_options", **arguments)[1]
 
 
-@pytest.mark.parametrize("other", ["next", "validation"])
-def test_ranks_that_make_the_same_loaders_and_read_different_ones_are_refused(store, kinds, other):
-    first, second = run(store, "made_alike", folders=[kinds["first"], kinds[other]])
+def test_ranks_that_make_the_same_loaders_and_read_different_ones_are_refused(store, kinds):
+    first, second = run(store, "made_alike", folders=[kinds["first"], kinds["next"]])
     assert (first, "would lose and repeat records" in second) == (10, True)
+
+
+@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers"])
+def test_hosts_whose_copies_at_one_path_differ_in_size_are_refused(store, kinds, tmp_path, reader):
+    for host, kind in enumerate(["first", "validation"]):
+        shutil.copytree(kinds[kind], tmp_path / str(host) / "epoch")
+    assert "(30 records)" in run(store, "own_host", hosts=tmp_path, reader=reader)[1]
+
+
+def test_ranks_may_read_two_datasets_in_different_turns(store, kinds):
+    both = [kinds["first"], kinds["validation"]]
+    (first, second), (third, fourth) = run(store, "own_folders", folders=[both, both[::-1]])
+    assert (together([first, fourth]), together([second, third])) == (ALL, ALL[:30])
 
 
 def test_ranks_that_match_a_pattern_at_different_times_are_refused(store, cluster, name):
