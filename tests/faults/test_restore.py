@@ -172,12 +172,12 @@ def test_a_part_is_found_in_the_dataset_that_it_became(start_cluster, tmp_path):
     records = make_records(3000)
     parts = [b"".join(records[begin : begin + 1000]) for begin in range(0, 3000, 1000)]
     cluster.run("dataset", "add", "data", "-", "--part=1/3", input=parts[1])
-    documents = list(cluster.folder.glob("worker-*/blobs/*/d-*"))
+    [document] = {path.name for path in cluster.folder.glob("worker-*/blobs/*/d-*")}
     cluster.run("backup", tmp_path / "backup.json")
     for index in (0, 2):
         cluster.run("dataset", "add", "data", "-", f"--part={index}/3", input=parts[index])
     cluster.down()
-    for path in documents:
+    for path in cluster.folder.glob(f"*/blobs/*/{document}"):  # On the coordinators' shelves too.
         path.unlink()
     lose_metadata(cluster)
     cluster.run("restore", tmp_path / "backup.json")
