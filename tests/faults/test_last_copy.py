@@ -2,6 +2,7 @@
 
 import gzip
 import io
+import json
 import os
 import shutil
 import subprocess
@@ -137,6 +138,24 @@ def test_a_coordinator_fills_an_empty_folder_and_deletes_what_is_removed(start_c
     wait_until(lambda: not any(documents()), "the documents are deleted")
 
 
+def test_a_cache_outlives_a_restore_from_before_it_was_healed(start_cluster, source, tmp_path):
+    cluster = start_cluster(workers=4)
+    cluster.run("dataset", "add", "data", source, "--cache")
+    cluster.run("backup", tmp_path / "backup.json")
+    (old,) = names(cluster.folder.glob("worker-*/blobs/*/d-*"))
+    empty(cluster, fullest(cluster))
+    wait_until(lambda: logged(cluster.folder, "source_reread"), "the blocks are back")
+    wait_until_healthy(cluster)
+    cluster.down()
+    for path in cluster.folder.glob(f"*/blobs/*/{old}"):
+        path.unlink()
+    for process in cluster.etcd + cluster.coordinators + fullest(cluster):
+        shutil.rmtree(process.dir)
+    cluster.up()
+    cluster.run("restore", tmp_path / "backup.json")
+    shuffle_and_check(cluster, 1)
+
+
 def test_the_healer_brings_back_parts_and_keys_by_itself(start_cluster, tmp_path):
     cluster = start_cluster()
     for name in ("a0", "a1", "b"):
@@ -252,6 +271,16 @@ def test_a_repeated_load_repairs_a_damaged_dataset(start_cluster, source, other_
     assert_epoch(cluster, old, 1)
     shuffle_and_check(cluster, 2)
     wait_until(lambda: cluster.json("dataset", "list")["datasets"] == [before], "it is whole")
+
+
+def test_two_loads_of_files_name_their_blocks_alike(cluster, name, source):
+    """Which is what lets one resume the other, also if their records are compressed."""
+    found = []
+    for dataset in (f"{name}-a", f"{name}-b"):
+        cluster.run("dataset", "add", dataset, source)
+        owner = json.loads(cluster.request("GET", f"/v1/datasets/{dataset}").body)["id"]
+        found.append(names(path for path in blocks(cluster.workers) if path.parent.name == owner))
+    assert found[0] == found[1] != set()
 
 
 def test_a_killed_load_is_resumed(start_cluster):

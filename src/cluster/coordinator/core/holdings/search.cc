@@ -28,6 +28,7 @@ struct Document {
   BlobList blobs;
   pb::PartRecord part;  // Of an upload, which points to it.
   Digest digest;
+  bool cached = false;
 };
 
 std::string IdentityOf(const Digest& digest, const pb::Format& format, uint64_t files) {
@@ -46,7 +47,8 @@ Task<std::vector<Document>> PointedTo(Catalog& catalog, Holding holding) {
   const auto add = [&](const pb::DatasetContents& contents, const Digest& digest) {
     documents.push_back({.blob = contents.document(),
                          .identity = IdentityOf(digest, contents.format(), contents.files()),
-                         .digest = digest});
+                         .digest = digest,
+                         .cached = contents.cached()});
   };
   Digest whole;
   for (const pb::PartRecord& part : co_await catalog.datasets.Parts(holding.owner)) {
@@ -123,8 +125,9 @@ bool MayReturn(const Roster& roster, const pb::Blob& document, const Copies& cop
 }
 
 // Takes the candidate that lacks the fewest blobs.
-Task<> Replace(CoordinatorContext& coordinator, Holding holding, const pb::Blob& lost,
+Task<> Replace(CoordinatorContext& coordinator, Holding holding, const Document& pointed_to,
                const std::vector<Document>& candidates) {
+  const pb::Blob& lost = pointed_to.blob;
   BlobList all;
   for (const Document& candidate : candidates) all.Append(candidate.blobs);
   const Survey survey = co_await Survey::Take(coordinator.fleet, all);
@@ -142,8 +145,9 @@ Task<> Replace(CoordinatorContext& coordinator, Holding holding, const pb::Blob&
     changes = UnlistedHolders(best->blobs, survey);
   });
   // A dataset is of no use without all its blocks, and the workers that have the rest may have the
-  // lost document too.
-  if (best->blob.name() != lost.name() && fewest > 0 && holding.kind != Holding::kEpoch) co_return;
+  // lost document too. What an epoch or a cache lacks can be made again.
+  const bool needs_all = holding.kind != Holding::kEpoch && !pointed_to.cached;
+  if (best->blob.name() != lost.name() && fewest > 0 && needs_all) co_return;
   co_await ReplaceDocument(coordinator, holding, lost, best->blob, std::move(changes));
   coordinator.host.Log("document_found", "{}: {} in place of {}", IdText(holding.owner),
                        best->blob.name(), lost.name());
@@ -171,7 +175,7 @@ Task<> SearchForDocuments(CoordinatorContext& coordinator, Holding holding) {
     }
     const std::vector<Document> candidates =
         co_await CandidatesFor(coordinator, holding, document, stand_ins);
-    if (!candidates.empty()) co_await Replace(coordinator, holding, document.blob, candidates);
+    if (!candidates.empty()) co_await Replace(coordinator, holding, document, candidates);
   }
   if (!survey.all_answered()) throw Error(ErrorKind::kUnavailable, "a worker does not answer");
 }
