@@ -1,26 +1,22 @@
 """The Python package without PyTorch: every format from every place, batches, jobs and faults."""
 
-import csv
 import filecmp
-import io
 import itertools
 import json
 import os
 import pickle
-import random
 import shutil
 import socket
 import subprocess
 import sys
-import tarfile
 import time
 
 import numpy as np
 import pytest
 from epochs import commit, make_records
-from format_files import npy, tar, tfrecord
 from plain_epochs import client_of, plain_batches, shuffled_folder
 from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Minio, Proxy
+from sample_inputs import INPUTS
 
 import made_up
 import reference
@@ -37,65 +33,6 @@ from eshuf import (
 )
 from eshuf import cluster_epoch as cluster_reader
 from harness import PATIENCE_S, ROOT, Team, new_name, wait_until, write_records
-
-COUNT = 1500
-
-
-def text_input():
-    values = [f"{i} \u2028\0 \r {'x' * (i % 400)}" if i % 50 else "" for i in range(COUNT)]
-    return "a.txt", "".join(value + "\n" for value in values).encode(), values, []
-
-
-def json_input():
-    values = [{"id": i, "text": "é\n" * (i % 90)} for i in range(COUNT)]
-    return "a.jsonl", "\n \n".join(map(json.dumps, values)).encode(), values, []
-
-
-def csv_input(separator=";", above=""):
-    columns = ["id", 'two\nlines, "quoted"' + "." * 140_000, "size"]
-    rows = [[str(i), f'a{separator}"\n' * (i % 60), f'{i}" disk'] for i in range(COUNT)]
-    file = io.StringIO()
-    csv.writer(file, delimiter=separator).writerow(columns)
-    for number, text, size in rows:
-        file.write(separator.join([number, '"' + text.replace('"', '""') + '"', size]) + "\n")
-    values = [dict(zip(columns, row, strict=True)) for row in rows]
-    return "a.csv", (above + file.getvalue()).encode(), values, []
-
-
-def fixed_input():
-    values = [random.Random(i).randbytes(2000) for i in range(COUNT)]
-    return "a.bin", b"".join(values), values, ["--format", "fixed:2000"]
-
-
-def npy_input():
-    array = np.arange(COUNT * 60, dtype=">i4").reshape(COUNT, 3, 20)
-    return "a.npy", npy(array), array.tolist(), []
-
-
-def tfrecord_input():
-    values = [random.Random(i).randbytes(i % 150) for i in range(COUNT)]
-    return "a.tfrecord", b"".join(map(tfrecord, values)), values, []
-
-
-def webdataset_input(dialect):
-    keys = [f"v1.2/{'é' * (i % 3) * 30}/{i:060}" for i in range(COUNT // 3)]
-    values = [{"__key__": key, "a.b": b"x" * i, "cls": b"%d" % i} for i, key in enumerate(keys)]
-    members = [(f"{x['__key__']}.{part}", x[part]) for x in values for part in ("a.b", "cls")]
-    return "a.tar", tar(members, dialect), values, []
-
-
-INPUTS = {
-    "lines": text_input,
-    "jsonl": json_input,
-    "csv": csv_input,
-    "csv with sep=": lambda: csv_input(":", "sep=:\r\n"),
-    "fixed": fixed_input,
-    "npy": npy_input,
-    "tfrecord": tfrecord_input,
-    "pax tar": lambda: webdataset_input(tarfile.PAX_FORMAT),
-    "gnu tar": lambda: webdataset_input(tarfile.GNU_FORMAT),
-    "ustar": lambda: webdataset_input(tarfile.USTAR_FORMAT),
-}
 
 
 def decoded(epoch, records):

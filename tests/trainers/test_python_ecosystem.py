@@ -8,7 +8,7 @@ import tarfile
 import threading
 
 import pytest
-from test_python import json_input, webdataset_input
+from sample_inputs import json_input, webdataset_input
 
 import reference
 from harness import ROOT, write_records

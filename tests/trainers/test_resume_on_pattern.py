@@ -64,6 +64,25 @@ def test_a_state_brings_its_datasets_back(cluster, name, grow, tmp_path, framewo
     assert seen == order()
 
 
+def test_a_bookmarks_match_spares_the_cluster_an_epoch_of_the_new_one(
+    cluster, name, grow, tmp_path
+):
+    def epochs_of(framework):
+        numbers, match = range(framework.bookmark.epoch, EPOCHS), framework.bookmark.match
+        return client_of(cluster).epochs(f"{name}-*", numbers, seed=7, match=match)
+
+    first, second = Accelerate(tmp_path), Accelerate(tmp_path)
+    next(iter(first.make(next(epochs_of(first)))))
+    first.save()
+    grow()
+    second.restore()
+    seen = []
+    for epoch in epochs_of(second):
+        assert len(epoch) == COUNT
+        seen += [(epoch.number, x) for batch in second.make(epoch) for x in batch.tolist()]
+    assert seen == order()[SIZE:]
+
+
 def test_lightning_brings_a_states_datasets_back(cluster, name, grow, tmp_path):
     whole = fit(Run(cluster, name), tmp_path)
     grow()
