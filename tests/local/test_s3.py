@@ -19,6 +19,7 @@ from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Minio, Proxy, is_setting
 from token_files import documents, index_of
 
 import reference
+from eshuf import open_folder
 from harness import Eshuf, assert_output, logged, wait_until, write_records
 
 KEYS = {"AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
@@ -373,6 +374,9 @@ def test_workers_read_and_write_megatrons_indexes(s3_cluster, bucket, tmp_path):
     out, shuffled = bucket.download("out/", tmp_path / "out"), reference.shuffle(records, 1)
     assert (out / "shard-00000.bin").read_bytes() == b"".join(shuffled)
     assert (out / "shard-00000.idx").read_bytes() == index_of(shuffled)
+    s3_cluster.run("shuffle", bucket.url("in/"), "-o", bucket.url("local"), "--seed=1")
+    same = list(open_folder(bucket.url("local"))) == shuffled
+    assert same
 
 
 def test_workers_meet_every_fault_of_a_read_themselves(s3_cluster, proxy, bucket):

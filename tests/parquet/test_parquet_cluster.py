@@ -268,3 +268,16 @@ def test_signals_for_the_trainer_leave_its_decoder_running(loaded, monkeypatch):
     monkeypatch.setattr(parquet_cluster._Decoder, "_receive", signalled)
     epoch = loaded.epochs[0]
     assert list(map(epoch.decode, epoch.records(0, 200))) == loaded.table[:200].to_pylist()
+
+
+def test_a_dataset_keeps_only_the_columns_that_are_named(cluster, name, tmp_path):
+    first = write(tmp_path / "a.parquet", {"url": ["u"], "text": ["a"], "id": [1]})
+    second = write(tmp_path / "b.parquet", {"id": [2], "text": ["b"], "score": [0.5]})
+    for part, path in enumerate([first, second]):
+        cluster.run("dataset", "add", name, path, f"--part={part}/2", "--columns=id,text")
+    job = cluster.shuffle(name, "--seed", SEED)
+    cluster.run("get", job, "-o", tmp_path / "out")
+    assert read(shards_in(tmp_path / "out")) == shuffled(
+        pa.table({"id": [1, 2], "text": ["a", "b"]})
+    )
+    cluster.run("audit", job, "--input", first, second, "--columns=id,text")

@@ -5,7 +5,7 @@ import os
 
 import pytest
 from routes import SEED, in_order
-from token_files import FORMAT, documents, index_of, write_megatron
+from token_files import FORMAT, documents, index_of, llmc, write_megatron
 
 from harness import Team, wait_until, write_records
 
@@ -30,6 +30,16 @@ def add_and_lose(start_cluster, folder, *flags, meanwhile=lambda: None):
 def test_lost_blocks_of_tokens_are_read_again(start_cluster, tmp_path, flags):
     _, team = add_and_lose(start_cluster, tmp_path / "in", *flags)
     same = team.run("cat", team.shuffle("data", SEED)) == in_order(LARGE + SMALL)
+    assert same
+
+
+def test_a_stream_with_a_header_and_a_remainder_is_read_in_place(cluster, name, tmp_path):
+    files = [llmc(b"".join(records) + b"rest") for records in (LARGE, SMALL)]
+    for number, content in enumerate(files):
+        write_records(tmp_path / f"in/{number}.bin", [content])
+    flags = ["--in-place", f"--format={FORMAT}:drop-remainder"]
+    cluster.run("dataset", "add", name, tmp_path / "in", *flags)
+    same = cluster.run("cat", cluster.shuffle(name, "--seed", SEED)) == in_order(LARGE + SMALL)
     assert same
 
 
