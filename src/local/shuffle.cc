@@ -62,7 +62,7 @@ void RefuseNamesakesApart(const LocalShuffleOptions& options, const Inputs& inpu
 
 uint64_t PathBytes(std::span<const pb::InputFile> files) {
   uint64_t bytes = 0;
-  for (const pb::InputFile& file : files) bytes += file.path().size();
+  for (const pb::InputFile& file : files) bytes += file.path().size() + file.index().path().size();
   return bytes;
 }
 
@@ -96,7 +96,8 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
        footers_at_once});
   RefuseNamesakesApart(options, inputs);
   options.on_listed();
-  count(inputs.files.size(), PathBytes(inputs.files));
+  const size_t indexes = std::ranges::count_if(inputs.files, &pb::InputFile::has_index);
+  count(inputs.files.size() + indexes, PathBytes(inputs.files));
   request.with_keys = HasKeys(inputs.format);
   request.compressor_bytes = ShardWriter::CompressorBytes(inputs.format, options.zstd);
   return {.inputs = std::move(inputs), .request = request};
