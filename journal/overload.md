@@ -44,12 +44,42 @@ busy with other work, so only the counts mean much. The simulated crowd has the 
   within the budget, but a task that is cut into eight cells pulls eight times as often, so 5% of the cells made 39% of the pulls.
 - A task that its worker has dropped is started again as a useful one, so the metrics hide that part. The test counts all pulls.
 
+## At full width
+
+800 hosts on 12 quiet cores, the first job of each cluster, three runs in turn, every output checked. It was measured before the next section's changes.
+
+| | seconds | extra pulls | CPU-seconds a GB |
+|---|---|---|---|
+| before (1cf08e0) | 93.3, 52.5, 45.2 | 604%, 407%, 246% | 51.9, 27.9, 24.6 |
+| after (03b79a8) | 22.7, 22.4, 21.8 | 0, 0.12%, 0 | 13.3, 13.2, 12.9 |
+
+## Sick machines are no overload
+
+An independent tester (a model) paused 3 of 24 workers for 8 s in every 12. At first any three machines set the slack, so each pause cost the job
+under way all 8 s, and 15 jobs ended in 36 s where 0.3.0 ended 39. A worker that froze afterwards still attracted new runs, which cost a job
+7.9 s in place of 0.3. Now the slack is bounded by what a quarter of the machines show, and a silent worker ranks last. The same script
+gives 43 jobs, and 0.2 s. The two small real tests then had 0 and 0.4% extra pulls.
+
+## The commit
+
+With stalls of up to 4 s, many workers count as dead at any moment, and the commit wants copies of the segments. That made work in three more ways.
+
+| seeds 1, 2 and 3 | extra pulls |
+|---|---|
+| the commit's survey has slack (without it, seed 1 had not ended after 1,500 s, even with the next row's first form) | 161%, 75%, 55% |
+| a holder that was silent during a round of copies is not blamed for it | 42%, 32%, 55% |
+| a driver that takes over also asks the workers that stall, and with slack | 0 in all of six seeds |
+
+The last row also has the previous section's changes. My first form of the second excused all holders after any round that made a copy. It gave the
+same counts, and I took the one that names the cause. I had blamed the copies for all that was left, but the log showed `job_lacks_copies`, and a
+second driver that forgot the segments of whoever was silent just then.
+
 ## What it costs
 
-After three or more machines come back from a pause of under 12 s, jobs take longer to give up a machine that then dies: three times
+After over a quarter of the machines come back from a pause of under 12 s, jobs take longer to give up a machine that then dies: three times
 that pause at first, and half as much after each 15 s.
 
 ## What is left
 
-With stalls of up to 4 s, most workers count as dead at any moment. The exchange ends without extra work, but the commit wants copies that cannot
-be made just then, and the job makes those segments again.
+The healer has no slack, so it copies blobs of workers that only stall, and jobs took 170 to 850 s with stalls of up to 4 s. With stalls of up to 8 s,
+where most machines count as dead, no job committed in 1,500 s; that was not tried again after the last change.

@@ -65,7 +65,7 @@ Duration Crew::LateFor(WorkerId worker) const {
 }
 
 std::tuple<Late, double> Crew::Rank(WorkerId worker) const {
-  const Late late = LateWith(worker);
+  const Late late = fleet_.roster.Find(worker)->stalls ? Late::kSigns : LateWith(worker);
   return {late, late == Late::kNothing ? 0 : fleet_.roster.ScoreOf(worker)};
 }
 

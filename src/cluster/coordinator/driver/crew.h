@@ -68,7 +68,8 @@ class Crew {
   // If not, no worker is late or failing, and none had changed at the last review.
   [[nodiscard]] bool troubled() const { return changed_ || !late_.empty() || !failed_.empty(); }
 
-  // Lower for a better worker. All that are on time rank alike.
+  // Lower for a better worker. All that are on time rank alike. One that stalls keeps its work, but
+  // is the last to get more.
   [[nodiscard]] std::tuple<Late, double> Rank(WorkerId worker) const;
 
   // The workers that may be given tasks, starting from a place of this job's own. Late ones, and

@@ -20,10 +20,17 @@ std::string LackOfRoomForCommit(uint32_t copies) {
 
 Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, HolderFailed failed) {
   if (goal.wanted == 1) co_return true;
+  const Instant began = fleet_.host.Now();
   const std::set<pb::Segment*> lacking = co_await Reach(segments, goal.needed);
+  // Nothing is copied from a silent worker. If it only stalled, another round is all that it takes.
+  const auto has_stalled = [&](const Member& holder) {
+    return holder.stalls || (holder.steady_since >= began && fleet_.roster.slack() > 0s);
+  };
   for (const pb::Segment* segment : lacking) {
     if (!HasPlaceFor(segment->blob(), goal.needed)) continue;
-    for (const WorkerId holder : HoldersOf(segment->blob())) failed(*segment, holder);
+    for (const WorkerId holder : HoldersOf(segment->blob())) {
+      if (!has_stalled(*fleet_.roster.Find(holder))) failed(*segment, holder);
+    }
   }
   if (!lacking.empty()) {
     co_await fleet_.host.Sleep(kPauseBeforeRetry);

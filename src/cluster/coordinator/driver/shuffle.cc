@@ -18,8 +18,8 @@ namespace {
 constexpr Duration kCutPatienceMax = 60s;
 
 Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, WorkerSurvey& survey) {
-  Result<pb::JobSurvey> found =
-      co_await Try(fleet.rpc.Ask<pb::JobSurvey>(survey.worker->peer(), request, 2s));
+  Result<pb::JobSurvey> found = co_await Try(
+      fleet.rpc.Ask<pb::JobSurvey>(survey.worker->peer(), request, 2s + fleet.roster.slack()));
   if (found.ok()) survey.found = std::move(found.value());
 }
 
@@ -27,7 +27,7 @@ Task<std::vector<WorkerSurvey>> SurveyWorkers(Fleet fleet, const ShuffleSpec& sp
   co_await fleet.roster.Settled();
   std::vector<WorkerSurvey> surveys;
   for (const auto& [id, member] : fleet.roster.members()) {
-    if (member.live) surveys.push_back({.worker = &member});
+    if (member.live || member.stalls) surveys.push_back({.worker = &member});
   }
   pb::SurveyJob request;
   request.set_job(spec.job);

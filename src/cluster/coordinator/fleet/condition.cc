@@ -17,6 +17,10 @@ constexpr double kSuspectScore = 3;
 constexpr size_t kMachinesThatMayStall = 2;
 constexpr size_t kMachinesForEachThatMayStall = 50;
 
+// Overload shows on a quarter of the machines at least. Stalls that are so many times longer than
+// theirs are of sick machines, however many those are.
+constexpr int kStallSpreadMax = 10;
+
 // The longest stall of a job is far longer than those seen before it.
 constexpr int kSlackForEachStall = 3;
 
@@ -72,7 +76,8 @@ Duration UsualStall(std::span<const Observed> workers) {
   std::vector stalls(values.begin(), values.end());
   std::ranges::sort(stalls, std::greater());
   const size_t excused = kMachinesThatMayStall + (stalls.size() / kMachinesForEachThatMayStall);
-  return stalls[std::min(excused, stalls.size() - 1)];
+  return std::min(stalls[std::min(excused, stalls.size() - 1)],
+                  kStallSpreadMax * stalls[stalls.size() / 4]);
 }
 
 void CompareScores(const Workers& live, Norm& norm) {

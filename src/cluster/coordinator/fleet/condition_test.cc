@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -183,6 +184,18 @@ TEST(Condition, OnlyTheStallsOfSeveralMachinesLengthenTheWaits) {
     EXPECT_EQ(condition, expected) << Seconds(observed.silence);
     EXPECT_EQ(ConditionOf(condition, ObservedByJob()).live, expected.live || expected.stalls);
   }
+}
+
+TEST(Condition, SickMachinesAmongCalmOnesLengthenNoWait) {
+  const std::string machines = "abcdefghijklmnopqrstuvwx";
+  std::vector<Observed> workers;
+  for (const char& machine : machines) workers.push_back({.machine = {&machine, 1}});
+  for (size_t index = 0; index < 6; ++index) workers[index].stall = 8s;
+  EXPECT_EQ(NormOf(workers).slack, 0s);
+  workers[6].stall = 100ms;
+  EXPECT_EQ(NormOf(workers).slack, 3s);
+  workers[6].stall = 1s;
+  EXPECT_EQ(NormOf(workers).slack, 24s);
 }
 
 TEST(Condition, NoWorkerIsStuckIfAllDisksHang) {

@@ -211,7 +211,7 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
     const std::set<WorkerId> listed = co_await survey.Seek(fleet.host, blobs);
     std::erase_if(in_doubt, [&](WorkerId id) { return !listed.contains(id); });
   }
-  co_await survey.AskAll(fleet, in_doubt, kPatienceOfAJob);
+  co_await survey.AskAll(fleet, in_doubt, kPatienceOfAJob + roster.slack());
   // One that is merely busy must not cause more copies to be made.
   for (const WorkerId id : in_doubt) {
     const Member& member = *roster.Find(id);
