@@ -9,7 +9,7 @@ namespace eshuf {
 
 Absentees::Absentees(const Roster& roster) {
   for (const auto& [name, member] : roster.ByName()) {
-    if (roster.Silence(member->id()) > 0s && !member->drains()) {
+    if (member->reach != Reach::kAnswers && !member->drains()) {
       names_[member->id()] = name;
     }
   }

@@ -10,7 +10,8 @@
 
 namespace eshuf {
 
-// As of its making. A worker stops counting when it is drained, or comes back with an empty disk.
+// As of its making. A worker stops counting when it is drained or forgotten, or comes back with an
+// empty disk.
 class Absentees {
  public:
   explicit Absentees(const Roster& roster);

@@ -95,7 +95,7 @@ const Member* Copier::ChooseDestination(const pb::Blob& blob, std::span<const Wo
   const Roster& roster = fleet_.roster;
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (tried.contains(worker.id()) || !HasRoom(worker, blob, urgency)) return std::nullopt;
-    return Bid{.is_late = roster.IsLate(worker.id()),
+    return Bid{.is_late = worker.late != Late::kNothing,
                .load = static_cast<int64_t>(receiving_[worker.id()].load),
                .turn = static_cast<uint64_t>(10 * roster.disks().Fullness(worker.id()))};
   };

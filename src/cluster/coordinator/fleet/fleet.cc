@@ -51,7 +51,7 @@ class Placement {
     const auto bid = [&](const Member& worker) -> std::optional<Bid> {
       if (tried_.contains(worker.id())) return std::nullopt;
       if (!roster.disks().HasRoom(worker.id(), blob_->size(), DiskUse::kWork)) return std::nullopt;
-      return Bid{.is_late = roster.IsLate(worker.id())};
+      return Bid{.is_late = worker.late != Late::kNothing};
     };
     const Member* const member =
         takers_.Place({.holders = holders, .chance = fleet_.host.Random(), .compared = 1}, bid);

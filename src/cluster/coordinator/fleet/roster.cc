@@ -256,6 +256,11 @@ bool Roster::IsLive(WorkerId id) const {
   return member != nullptr && member->live;
 }
 
+bool Roster::IsReplaced(WorkerId id) const {
+  const Member* const member = Find(id);
+  return member != nullptr && member->replaced;
+}
+
 std::vector<const Member*> Roster::Counted() const {
   std::vector<const Member*> counted;
   for (const Members* const group : {&members_, &unheard_}) {
@@ -340,7 +345,7 @@ std::vector<pb::Peer> Roster::Holders(const pb::Blob& blob) const {
     for (const WorkerId id : HoldersOf(blob)) {
       const Member* const member = Find(id);
       if (member == nullptr || member->replaced) continue;
-      if (rank == (member->live ? static_cast<int>(IsLate(id)) : 2))
+      if (rank == (member->live ? static_cast<int>(member->late != Late::kNothing) : 2))
         peers.push_back(member->peer());
     }
   }

@@ -1,12 +1,10 @@
 // What one coordinator knows of the workers, from their heartbeats and from the register.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <set>
-#include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -52,6 +50,7 @@ class Roster {
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] const Member* Find(WorkerId id) const;  // Null if never heard of.
   [[nodiscard]] bool IsLive(WorkerId id) const;
+  [[nodiscard]] bool IsReplaced(WorkerId id) const;  // See Member::replaced.
 
   // The workers that have not been replaced, by name. Of one that is known only from the register,
   // the heartbeat has just the id, name and machine, and the pointer lasts until the caller waits.
@@ -80,7 +79,6 @@ class Roster {
 
   // The live workers that take new data, so that neighbours are on different machines.
   [[nodiscard]] std::vector<const Member*> Usable() const;
-
   [[nodiscard]] std::vector<const Member*> Unstuck() const;  // Of the usable ones.
 
   // The blob's holders that have been heard of, the live ones first, and among those the
@@ -143,7 +141,6 @@ class Roster {
   // The workers that are late for all jobs.
   [[nodiscard]] const std::set<WorkerId>& late() const { return late_; }
   [[nodiscard]] Duration slack() const { return norm_.slack; }
-  [[nodiscard]] bool IsLate(WorkerId id) const { return late_.contains(id); }
 
   // Has all workers keep their links' queues short for a few seconds, since more may follow.
   void MakeWayForSmallJob() { make_way_until_ = host_->Now() + 2s; }

@@ -31,7 +31,7 @@ Task<std::optional<Absence>> FindAbsence(Fleet fleet, std::vector<pb::Blob> blob
   const Survey survey = co_await Survey::Take(fleet, std::move(list));
   const Absentees absentees(fleet.roster);
   const auto is_mute = [&](WorkerId id) {
-    return fleet.roster.IsLive(id) && fleet.roster.Silence(id) > 0s;
+    return fleet.roster.IsLive(id) && fleet.roster.Find(id)->reach == Reach::kMute;
   };
   for (const pb::Blob& blob : blobs) {
     const std::vector<WorkerId> holders(blob.holders().begin(), blob.holders().end());

@@ -52,7 +52,7 @@ void CheckSizes(const pb::Block& block, WorkerMemory memory) {
 }
 
 bool IsLost(const Copies& found, const Roster& roster) {
-  const auto is_replaced = [&](WorkerId id) { return roster.Silence(id) == Duration::max(); };
+  const auto is_replaced = [&](WorkerId id) { return roster.IsReplaced(id); };
   return !found.readable() && found.away.empty() && std::ranges::all_of(found.gone, is_replaced);
 }
 

@@ -155,7 +155,7 @@ Task<> FetchKeys(CoordinatorContext& coordinator, const pb::Blob& keys, HolderCh
 // A cache is not worth a longer wait than the healer grants. Other copies are waited for until
 // their workers are known to have lost them.
 bool MayComeBack(const Roster& roster, const Copies& copies, bool cached) {
-  const auto is_replaced = [&](WorkerId id) { return roster.Silence(id) == Duration::max(); };
+  const auto is_replaced = [&](WorkerId id) { return roster.IsReplaced(id); };
   return !copies.away.empty() || (!cached && !std::ranges::all_of(copies.gone, is_replaced));
 }
 
