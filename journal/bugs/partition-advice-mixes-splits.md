@@ -6,7 +6,7 @@
 
 **Cause.** The advice named the input's folder and not the input. And its brackets made a glob of that folder, whose splits are not checked.
 
-**Fix.** The advice keeps all of the input. A folder with brackets around a single character is checked for splits as that folder.
+**Fix.** The advice keeps all of the input. Splits are now checked [however the files are named](../one-set.md).
 
 **Test.** `test_the_advice_for_a_partition_takes_in_no_other_split` in `tests/parquet/test_parquet_files.py`.
 

@@ -11,4 +11,5 @@
 
 **Test.** `tests/local/test_splits.py`.
 
-**Cost.** To mix splits, name them with a glob.
+**Cost.** To mix splits, add `--several-sets`. At first only folders were checked, so a shell's `corpus/*` still mixed them. Now they fall under
+[the one rule](../one-set.md).

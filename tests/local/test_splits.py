@@ -1,4 +1,4 @@
-"""A folder that would mix a training split with another is refused, in any format."""
+"""Inputs that would mix a training split with another are refused, in any format."""
 
 import re
 
@@ -42,9 +42,11 @@ def folder(tmp_path):
 def test_a_folder_of_several_splits_is_refused_with_both_ways_on(eshuf, folder, tmp_path, names):
     said = eshuf.fail("shuffle", folder(names), "-o", tmp_path / "out")
     assert "several splits" in said
-    for files, offered in enumerate(re.findall("'(.*?)'", said), 1):
-        assert eshuf.json("shuffle", offered, "-o", tmp_path / str(files))["files"] == files
-    assert files == 2
+    one_split = re.search("'(.*?)'", said)[1]
+    assert eshuf.json("shuffle", one_split, "-o", tmp_path / "one")["files"] == 1
+    files = [folder(names) / name for name in names]
+    assert "--several-sets" in eshuf.fail("shuffle", *files, "-o", tmp_path / "out")
+    assert eshuf.json("shuffle", *files, "-o", tmp_path / "out", "--several-sets")["files"] == 2
 
 
 @pytest.mark.parametrize("names", OF_ONE_SPLIT, ids=lambda names: names[1])
@@ -52,8 +54,8 @@ def test_a_folder_without_training_beside_another_split_is_read(eshuf, folder, t
     assert eshuf.json("shuffle", folder(names), "-o", tmp_path / "out")["files"] == len(names)
 
 
-def test_a_cluster_takes_splits_only_if_they_are_named(cluster, folder, name):
+def test_a_cluster_takes_splits_only_if_it_is_told_to(cluster, folder, name):
     both = folder(MIXED[0])
     assert "(train, test)" in cluster.fail("dataset", "add", name, both, "--format=lines")
-    added = cluster.json("dataset", "add", name, *sorted(both.iterdir()), "--format=lines")
+    added = cluster.json("dataset", "add", name, both, "--format=lines", "--several-sets")
     assert added["files"] == 2

@@ -283,8 +283,8 @@ def test_a_folder_of_several_splits_is_refused(
     assert f"({splits})" in said
     assert f"'{root}/{example}'" in said
     assert read(shuffle(f"{root}/{example}")) == read(files[:1])
-    assert len(read(shuffle(*files, output="named"))) == 2
-    assert len(read(shuffle(root / "**/*.parquet", output="glob"))) == 2
+    assert f"({splits})" in refusal(root / "**/*.parquet")
+    assert len(read(shuffle(*files, output="both", flags=["--several-sets"]))) == 2
 
 
 def test_only_whole_words_inside_the_folder_name_splits(shuffle, tmp_path):

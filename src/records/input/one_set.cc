@@ -33,6 +33,14 @@ std::string FullPath(std::string_view path) {
               sets);
 }
 
+void CheckSplits(Files files) {
+  std::vector<std::string> paths;
+  for (const pb::InputFile* file : files) {
+    if (!file->stream()) paths.push_back(FullPath(file->path()));
+  }
+  if (!paths.empty()) RefuseMixedSplits(paths);
+}
+
 // Epochs that are written beside their data are found by the next run's glob.
 void CheckOutputs(Files files) {
   std::map<std::string_view, bool> has_manifest;
@@ -71,9 +79,9 @@ void CheckSeries(Files files) {
 void CheckCopies(Files files) {
   std::map<std::string, std::string_view, std::less<>> paths;  // By their plain paths.
   const auto refuse = [](std::string_view original, std::string_view copy) {
-    Refuse(original == copy
-               ? fmt::format("two of them hold {}", copy)
-               : fmt::format("by their names, {} and {} hold the same records", original, copy));
+    Refuse(original == copy ? fmt::format("two of them hold {}", copy)
+                            : fmt::format("by their names, {} and {} seem to hold the same records",
+                                          original, copy));
   };
   for (const pb::InputFile* file : files) {
     const auto [taken, first] = paths.try_emplace(PlainPath(FullPath(file->path())), file->path());
@@ -126,7 +134,6 @@ void CheckCompanions(Files files) {
 void RequireSets(Sets allowed, std::span<const std::string> paths,
                  std::span<const pb::InputFile> files) {
   if (allowed == Sets::kSeveral) return;
-  RefuseMixedSplits(paths, files);
   std::map<std::string_view, size_t> times_given;
   std::vector<size_t> set_of_input;
   for (const std::string& path : paths) {
@@ -135,7 +142,8 @@ void RequireSets(Sets allowed, std::span<const std::string> paths,
   std::map<size_t, std::vector<const pb::InputFile*>> sets;
   for (const pb::InputFile& file : files) sets[set_of_input[file.source()]].push_back(&file);
   for (const auto& [number, set] : sets) {
-    for (const auto check : {CheckCopies, CheckLinks, CheckOutputs, CheckSeries, CheckCompanions}) {
+    for (const auto check :
+         {CheckSplits, CheckCopies, CheckLinks, CheckOutputs, CheckSeries, CheckCompanions}) {
       check(set);
     }
   }

@@ -6,9 +6,7 @@
 #include <map>
 #include <set>
 #include <string_view>
-#include <vector>
 
-#include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "runtime/base/error.h"
 
@@ -69,7 +67,7 @@ class SplitsOfFiles {
         if (other == words.end()) continue;
         throw Error(ErrorKind::kInvalid,
                     "{0} holds several splits ({1}, {2}), whose records would be mixed. Name the "
-                    "files of one split, as in '{3}'. To mix them all, name '{0}**'",
+                    "files of one split, as in '{3}'. To mix them all, add --several-sets",
                     folder, train->first, *other, train->second);
       }
     }
@@ -79,49 +77,29 @@ class SplitsOfFiles {
   std::map<std::set<std::string>, Splits> by_words_;
 };
 
-// `day=[1]` is a glob only in form, which makes a column of that Parquet partition.
-std::string WithoutBrackets(std::string path) {
-  for (size_t at = path.find('['); at != std::string::npos; at = path.find('[', at + 1)) {
-    if (at + 2 < path.size() && path[at + 2] == ']') path.replace(at, 3, 1, path[at + 1]);
-  }
-  return path;
-}
-
 }  // namespace
 
 bool IsSplitName(std::string_view name) {
   return std::ranges::count(kSplitWords, boost::to_lower_copy(std::string(name))) > 0;
 }
 
-void RefuseMixedSplits(std::span<const std::string> paths, std::span<const pb::InputFile> files) {
-  struct Views {
-    SplitsOfFiles folders_first;
-    SplitsOfFiles names;
-    SplitsOfFiles numbered;
-  };
-  std::map<std::string, Views, std::less<>> given;
+void RefuseMixedSplits(std::span<const std::string> paths) {
+  std::string_view top = FolderOf(paths.front());
   for (const std::string& path : paths) {
-    given[JoinPath(path, "")];
-    given[JoinPath(WithoutBrackets(path), "")];
+    while (!path.starts_with(top)) top = FolderOf(top);
   }
-  for (const pb::InputFile& file : files) {
-    const std::string_view path = file.path();
+  SplitsOfFiles folders_first;
+  SplitsOfFiles names;
+  SplitsOfFiles numbered;
+  for (const std::string& path : paths) {
     const size_t name = FolderOf(path).size();
-    for (size_t top = path.find('/') + 1; top > 0; top = path.find('/', top) + 1) {
-      const auto folder = given.find(path.substr(0, top));
-      if (folder == given.end()) continue;
-      const Splits by_folder = SplitsIn(path, top, name);
-      const Splits by_name = SplitsIn(path, name, path.size());
-      folder->second.folders_first.Add(by_folder.empty() ? by_name : by_folder);
-      folder->second.names.Add(by_name);
-      folder->second.numbered.Add(NumberedSplitOf(path));
-    }
+    const Splits by_folder = SplitsIn(path, top.size(), name);
+    const Splits by_name = SplitsIn(path, name, path.size());
+    folders_first.Add(by_folder.empty() ? by_name : by_folder);
+    names.Add(by_name);
+    numbered.Add(NumberedSplitOf(path));
   }
-  for (const auto& [folder, views] : given) {
-    for (const SplitsOfFiles* view : {&views.folders_first, &views.names, &views.numbered}) {
-      view->RefuseIfMixed(folder);
-    }
-  }
+  for (const SplitsOfFiles* view : {&folders_first, &names, &numbered}) view->RefuseIfMixed(top);
 }
 
 }  // namespace eshuf

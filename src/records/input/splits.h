@@ -5,14 +5,12 @@
 #include <string>
 #include <string_view>
 
-#include "records/format/format.pb.h"
-
 namespace eshuf {
 
 bool IsSplitName(std::string_view name);
 
-// A folder stands for all its files, which nobody wants if some are held out from training. Throws
-// kInvalid if one of `paths` is a folder whose `files` are of a training split and of another.
-void RefuseMixedSplits(std::span<const std::string> paths, std::span<const pb::InputFile> files);
+// Throws kInvalid if the files, which have full paths, are of a training split and of another. Only
+// what lies below their common folder counts.
+void RefuseMixedSplits(std::span<const std::string> paths);
 
 }  // namespace eshuf
