@@ -13,4 +13,7 @@ folders. `AWS_REQUEST_PAYER` sends that header.
 `Accept-Encoding: gzip` is sent only after an answer that was not the stored bytes. Sent always, it would invite a CDN to compress plain objects and
 ignore ranges. It is not signed, since Google's servers are reported to change it.
 
+A second tester (a model) found that a page with a token but without `IsTruncated` ended the listing, and so lost objects in silence. Only an
+explicit `false`, or a page with neither, ends it now.
+
 **Test.** The last tests of `tests/local/test_s3.py`, through a proxy before MinIO. None has run against the real services.

@@ -834,15 +834,22 @@ def test_throttling_outlasts_the_attempts_of_a_shuffle_and_of_a_load(
     with ThreadPoolExecutor() as pool:
         runs = [
             pool.submit(eshuf.json, "shuffle", bucket.url("one"), "-o", tmp_path / "out"),
-            pool.submit(eshuf.json, "shuffle", local, "-o", bucket.url("out")),
             pool.submit(s3_cluster.json, "dataset", "add", "data", bucket.url("two")),
         ]
-        assert [run.result()["records"] for run in runs] == [100] * 3
+        written = eshuf.attempt("shuffle", local, "-o", bucket.url("out"))
+        assert (written.returncode, written.stderr.count("the store is busy")) == (0, 1)
+        assert [run.result()["records"] for run in runs] == [100] * 2
     assert [count > 12 for count in refused.values()] == [True] * 3
 
 
 def unquote_etags(request, status, headers, body):
     return status, headers, re.sub(rb"&#34;|&quot;", b"", body)
+
+
+def weaken_etags(request, status, headers, body):
+    if request.command == "GET" and "etag" in headers:
+        headers["etag"] = f"W/{headers['etag'].upper()}"
+    return status, headers, body
 
 
 def prefix_names(request, status, headers, body):
@@ -856,15 +863,34 @@ def rename_roots(request, status, headers, body):
     return status, headers, re.sub(rb"(Initiate|Complete)MultipartUploadResult", b"Output", body)
 
 
-@pytest.mark.parametrize("amend", [unquote_etags, prefix_names, rename_roots])
+@pytest.mark.parametrize("amend", [unquote_etags, weaken_etags, prefix_names, rename_roots])
 def test_a_store_may_spell_its_answers_in_another_way(eshuf, proxy, bucket, tmp_path, amend):
     records, proxy.amend = fill(bucket), amend
     eshuf.run("shuffle", bucket.url("in"), "-o", bucket.url("out"), "--seed=1", "--shards=1")
     assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=1)
 
 
-def test_a_web_page_is_no_empty_listing(eshuf, proxy, bucket, tmp_path):
-    proxy.amend = lambda request, status, headers, body: (status, headers, b"<html>Hi</html>")
+@pytest.mark.parametrize("truncated", ["", "<IsTruncated>1</IsTruncated>"])
+def test_a_listing_goes_on_while_it_has_a_token(eshuf, proxy, bucket, tmp_path, truncated):
+    bucket.put("in/a.txt", b"a\n")
+    first = f"{truncated}<NextContinuationToken>next</NextContinuationToken>"
+    pages = []
+
+    def add_a_page(request, status, headers, body):
+        if "prefix=in" not in request.path:
+            return status, headers, body
+        pages.append(body)
+        if "continuation-token" in request.path:
+            return 200, {}, pages[0]
+        return 200, {}, f"<ListBucketResult>{first}</ListBucketResult>".encode()
+
+    proxy.amend = add_a_page
+    assert eshuf.json("shuffle", bucket.url("in/"), "-o", tmp_path / "out")["records"] == 1
+
+
+@pytest.mark.parametrize("page", [b"<html>Hi</html>", b"<ListAllMyBucketsResult/>"])
+def test_another_page_is_no_empty_listing(eshuf, proxy, bucket, tmp_path, page):
+    proxy.amend = lambda request, status, headers, body: (status, headers, page)
     assert "not answer as S3" in eshuf.fail("shuffle", bucket.url("in/"), "-o", tmp_path / "out")
 
 

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <exception>
 #include <fstream>
+#include <iostream>
 #include <iterator>
 #include <mutex>
 #include <set>
@@ -34,6 +35,7 @@ constexpr int kRedirectsMax = 3;
 
 // S3 takes minutes to spread a busy prefix over more servers.
 constexpr Duration kThrottlingMax = 15min;
+constexpr Duration kThrottlingWorthTelling = 10s;
 
 // The service works, and asks for fewer requests.
 class Throttled : public Error {
@@ -45,6 +47,7 @@ struct Shared {
   std::mutex mutex;
   std::vector<std::unique_ptr<S3Connection>> idle;
   std::atomic<bool> ever_answered = false;
+  std::atomic<bool> told_of_throttling = false;
   KeyCache keys{RunCredentialProcess};
 
   std::condition_variable writes_changed;
@@ -117,6 +120,18 @@ bool MayMeanExpiredKeys(const HttpResponse& response) {
 std::string RegionIn(const HttpResponse& response) {
   const std::string header(HeaderOf(response.headers, "x-amz-bucket-region"));
   return header.empty() ? TextAt(XmlAnswer::Parse(response.body).root, "Region") : header;
+}
+
+// Throws once that has lasted too long.
+void EndureThrottling(const S3Location& location, const Error& error, Duration lasted) {
+  if (lasted > kThrottlingMax) {
+    throw Error(error.kind(), "{}: {}, for {:.0f} s now", location.Url(), error.what(),
+                Seconds(lasted));
+  }
+  if (lasted < kThrottlingWorthTelling || TheShared().told_of_throttling.exchange(true)) return;
+  std::cerr << fmt::format("eshuf: the store is busy, so requests wait for up to {:.0f} s: {:?}\n",
+                           Seconds(kThrottlingMax),
+                           fmt::format("{}: {}", location.Url(), error.what()));
 }
 
 std::string ReadAuthorities(const std::string& path) {
@@ -272,10 +287,7 @@ Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()>
       const std::optional<uint32_t> set = ReadS3Settings().attempts_max;
       const bool waits =
           dynamic_cast<const Throttled*>(&error) != nullptr && !set && !TheShared().writes_ended;
-      if (waits && host_->Now() - begun > kThrottlingMax) {
-        throw Error(error.kind(), "{}: {}, for {:.0f} s now", location.Url(), error.what(),
-                    Seconds(kThrottlingMax));
-      }
+      if (waits) EndureThrottling(location, error, host_->Now() - begun);
       if (!waits) ++failures;
       if (error.kind() != ErrorKind::kUnavailable || failures >= set.value_or(kAttemptsDefault) ||
           (failures >= kAttemptsBeforeAnyAnswer && !TheShared().ever_answered)) {

@@ -79,7 +79,7 @@ Task<> ObjectReader::Request(uint64_t offset, uint64_t end) {
     download.reset();
     co_return co_await Request(offset, end);
   }
-  if (QuotedEtag(HeaderOf(head.headers, "etag")) != object_.etag) throw Changed(object_);
+  if (!AreSameEtag(HeaderOf(head.headers, "etag"), object_.etag)) throw Changed(object_);
   if (!as_asked) {
     throw Error(ErrorKind::kInvalid, "the answer is not bytes {} of {}", range, object_.size);
   }

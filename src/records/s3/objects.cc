@@ -18,6 +18,11 @@ Error NotS3(const S3Location& location) {
   return {ErrorKind::kInvalid, "{}: the endpoint does not answer as S3 does", location.Url()};
 }
 
+// Some stores list an ETag without its quotes.
+std::string QuotedEtag(std::string_view etag) {
+  return etag.empty() || etag.ends_with('"') ? std::string(etag) : fmt::format("\"{}\"", etag);
+}
+
 S3Object MakeObject(S3Location location, std::string size, std::string_view etag) {
   boost::trim(size);
   const std::optional<uint64_t> bytes = ParseWholeNumber<uint64_t>(size);
@@ -43,7 +48,9 @@ struct Page {
 Page ParsePage(const HttpResponse& response, const S3Location& prefix) {
   const XmlAnswer answer = XmlAnswer::Parse(response.body);
   const Xml& xml = answer.root;
-  if (!answer.root_name.starts_with("List") && xml.count("IsTruncated") == 0) throw NotS3(prefix);
+  const bool named =
+      answer.root_name.starts_with("ListBucket") || answer.root_name.starts_with("ListObjects");
+  if (!named && xml.count("IsTruncated") + xml.count("Contents") == 0) throw NotS3(prefix);
   const bool encoded = TextAt(xml, "EncodingType") == "url";
   const auto location_of = [&](std::string key) -> S3Location {
     if (encoded) std::ranges::replace(key, '+', ' ');
@@ -61,10 +68,10 @@ Page ParsePage(const HttpResponse& response, const S3Location& prefix) {
   std::erase_if(page.objects, [&](const S3Object& object) {
     return !object.location.key.starts_with(prefix.key);
   });
-  if (boost::iequals(boost::trim_copy(TextAt(xml, "IsTruncated")), "true")) {
-    page.next_token = TextAt(xml, "NextContinuationToken");
-    if (page.next_token.empty()) throw NotS3(prefix);
-  }
+  const std::string truncated = boost::trim_copy(TextAt(xml, "IsTruncated"));
+  if (boost::iequals(truncated, "false") || truncated == "0") return page;
+  page.next_token = TextAt(xml, "NextContinuationToken");
+  if (page.next_token.empty() && !truncated.empty()) throw NotS3(prefix);
   return page;
 }
 
@@ -91,8 +98,11 @@ Task<> Delete(S3Connection& connection, const S3Location& location) {
 
 }  // namespace
 
-std::string QuotedEtag(std::string_view etag) {
-  return etag.empty() || etag.ends_with('"') ? std::string(etag) : fmt::format("\"{}\"", etag);
+bool AreSameEtag(std::string_view one, std::string_view other) {
+  const auto strong = [](std::string_view etag) {
+    return QuotedEtag(etag.substr(etag.starts_with("W/") ? 2 : 0));
+  };
+  return boost::iequals(strong(one), strong(other));
 }
 
 std::optional<S3Object> FindObject(const S3Location& location) {

@@ -19,8 +19,8 @@ struct S3Object {
   std::string etag;  // With its quotes.
 };
 
-// Some stores list an ETag without its quotes.
-std::string QuotedEtag(std::string_view etag);
+// Listings and gateways differ in quotes, in the case of letters, and in the mark of a weak ETag.
+bool AreSameEtag(std::string_view one, std::string_view other);
 
 std::optional<S3Object> FindObject(const S3Location& location);
 
