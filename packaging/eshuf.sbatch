@@ -27,14 +27,10 @@ urls=$(printf "$scheme://%s:7400," "${named[@]}")
 echo "export ESHUF_URL=${urls%,}"
 echo "export ESHUF_TOKEN=\$(eshuf token --secret-file ${secret_file@Q})"
 
-# Slurm kills 30 s after SIGTERM, and a node that it has taken away does not come back.
-defaults=()
-[[ $* == *--drain-on-term* ]] || defaults+=(--drain-on-term 20)
-[[ $* == *--forget-after* ]] || defaults+=(--forget-after 5m)
-
 # Each allocation gets a new folder, also that of a requeued job: other hosts are another cluster.
+# Slurm kills 30 s after SIGTERM, and a node that it has taken away does not come back.
 exec srun --ntasks-per-node=1 --cpus-per-task="$SLURM_CPUS_ON_NODE" --no-kill \
   --kill-on-bad-exit=0 --wait=0 \
   eshuf node --coordinators "$(IFS=,; echo "${named[*]}")" \
   --dir "$local_dir/eshuf-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}" --secret-file "$secret_file" \
-  "${defaults[@]}" "$@"
+  --drain-on-term 20 --forget-after 5m "$@"

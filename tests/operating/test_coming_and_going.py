@@ -127,7 +127,7 @@ def test_a_drain_that_cannot_end_gives_way_to_its_deadline_and_to_sigint(start_r
     racks.nodes[1].send_signal(signal.SIGINT)
     assert racks.nodes[1].wait() == 0
 
-    racks.launch(1, "--drain-on-term=2")
+    racks.launch(1, "--drain-on-term=3000", "--drain-on-term=2")
     wait_until(lambda: not racks.workers()[racks.name(1)]["draining"], "its run has ended")
     wait_until(lambda: racks.workers()[racks.name(1)]["live"], "it is back")
     racks.nodes[1].terminate()
@@ -136,7 +136,7 @@ def test_a_drain_that_cannot_end_gives_way_to_its_deadline_and_to_sigint(start_r
 
 
 def test_a_silent_worker_is_forgotten_once_its_maintenance_has_ended(start_racks):
-    racks = start_racks(5, "--forget-after=1s")
+    racks = start_racks(5, "--forget-after=5h", "--forget-after=1s")
     assert "--for" in racks.fail("maintain", racks.name(1))
     assert b"is in maintenance until" in racks.run("maintain", "--rack=r3", "--for=1h")
     assert b"live, in maintenance" in racks.run("workers")

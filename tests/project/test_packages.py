@@ -121,4 +121,4 @@ def test_the_slurm_script_gives_a_requeued_job_a_new_folder_and_flags_their_defa
 
     assert node()["--dir"] != node(SLURM_RESTART_COUNT="1")["--dir"]
     assert (node()["--drain-on-term"], node()["--forget-after"]) == ("20", "5m")
-    assert "--forget-after" not in node("--forget-after=2h")
+    assert node("--forget-after", "2h")["--forget-after"] == "2h"  # The last one counts.

@@ -169,9 +169,11 @@ void AddNode(CLI::App& app) {
   node.add_option("--drain-on-term", flags->drain_seconds,
                   "On SIGTERM, drain its workers for at most so long before it stops")
       ->type_name("SECONDS")
+      ->take_last()  // So that a user's flags can follow those of the unit or the Slurm script.
       ->transform(WholeNumber(0, kDaySeconds));
   node.add_option("--forget-after", flags->forget_after_seconds,
                   "When a silent worker stops counting, if that is safe (default 1h)")
+      ->take_last()
       ->transform(SecondsWithUnit())
       ->check(CLI::Range(uint64_t{1}, 3650 * kDaySeconds).description(""));
   const auto absolute = [](const std::string& path) { return std::filesystem::absolute(path); };
