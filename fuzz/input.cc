@@ -1,9 +1,10 @@
 // A file of any format, plain or compressed: "FORMAT\n" and its bytes. However it is cut into units
 // and batches, it must give the same records. For `megatron`, the bytes are an index, "\n--\n" and
-// the data.
+// the data. `.tsv` is no format, but the file's extension.
 #include "records/input/input.h"
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "fuzz/harness.h"
@@ -38,10 +39,11 @@ Records Read(const Inputs& inputs, uint64_t unit_bytes, size_t batch_bytes) {
 }  // namespace
 
 void Fuzz(std::string_view input) {
-  const std::string_view format = CutAt(input, "\n");
+  std::string_view format = CutAt(input, "\n");
   Folder folder;
   if (IsMegatron(format)) folder.Write("a.idx", CutAt(input, "\n--\n"));
   std::string name = IsMegatron(format) ? "a.bin" : "a";
+  if (format == ".tsv") name += std::exchange(format, "");
   if (input.starts_with("\x1f\x8b")) name += ".gz";
   if (input.starts_with("\x28\xb5")) name += ".zst";
   const std::string path = folder.Write(name, input);

@@ -57,6 +57,7 @@ def files() -> Iterator[tuple[str, bytes]]:
     yield "lines", b"\xef\xbb\xbfone\r\n\ntwo\nthree"
     yield "jsonl", b'{"a": 1}\n \t\n[2]\n'
     yield "csv", b'a,b\r\n1,"x\n""y"\r\n\n2,z'
+    yield ".tsv", b'1\t"a\n2\tb"\n3\t"No," he said.\n'
     yield "fixed:4", bytes(range(16))
     yield "npy", b"\x93NUMPY\x01\x00\x76\x00" + header + bytes(range(12))
     tokens = struct.pack("<8H", 5, 9, 1, 2, 9, 9, 3, 9)
