@@ -19,4 +19,8 @@ the machines, since they are how an operator gets out of such a loss.
 **Tests.** `test_a_revocation_is_confirmed_only_once_half_of_the_machines_have_it` and `test_a_list_of_revocations_may_outgrow_a_workers_memory`
 in `tests/operating/test_revoking.py`, and `token_table_test.cc`.
 
+**A hole,** found by a developer (a model) who tried to break this. Half of today's machines and most of the backup's need not overlap. With three at the backup and six later,
+the new three alone recorded a withdrawal, and the old three alone served the restore. Having workers remember the count would not close that, since they may be silent while
+the others join. So the manual asks for `--machines` after any change, and a later worker's word still takes effect when it is back.
+
 **What is left.** The list never shrinks. etcd still walks it for each listing of changes, and a worker writes its file anew for each addition.

@@ -167,6 +167,24 @@ def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster,
     assert team.request("GET", "/v1/jobs").status == 401
 
 
+def test_a_restore_waits_for_most_of_a_cluster_that_has_grown(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
+    cluster.run("backup", tmp_path / "backup.json")
+    cluster.flags = ["--workers=2"]
+    cluster.up()
+    cluster.workers[0].pause()
+    cluster.run("team", "revoke", "a", team.token)
+    cluster.workers[0].kill()
+    lose_metadata_while_the_last_worker_is_off(cluster)
+    with cluster.start("restore", tmp_path / "backup.json", "--machines=2") as restore:
+        assert b"only 1 of 2 do" in restore.stderr.readline()
+        cluster.workers[-1].resume()
+        restore.communicate()
+    assert restore.returncode == 0
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
 def test_a_part_is_found_in_the_dataset_that_it_became(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     records = make_records(3000)

@@ -214,7 +214,7 @@ void AddBackupCommands(CLI::App& app) {
   restore.callback([=] { (json->count() != 0 ? PrintJson : ShowEntries)(Restore(*arguments)); });
   restore.add_option("FILE", arguments->file, "A file that `eshuf backup` wrote")->required();
   restore.add_option("--machines", arguments->machines,
-                     "How many machines the cluster has, if they are fewer than at the backup");
+                     "How many machines the cluster has, if that has changed since the backup");
 }
 
 }  // namespace eshuf

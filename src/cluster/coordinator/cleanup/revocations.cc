@@ -145,7 +145,7 @@ void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answere
       ErrorKind::kUnavailable,
       "most machines that have kept their disks must answer, since they know which tokens, "
       "shares, roots and jobs ended after the backup, and only {} of {} do; start them, and "
-      "restore it again. If the cluster has fewer machines now, give their number with "
+      "restore it again. If the cluster has more or fewer machines now, give their number with "
       "--machines",
       witnesses.size(), needed);
 }
