@@ -57,7 +57,6 @@ def files() -> Iterator[tuple[str, bytes]]:
     yield "lines", b"\xef\xbb\xbfone\r\n\ntwo\nthree"
     yield "jsonl", b'{"a": 1}\n \t\n[2]\n'
     yield "csv", b'a,b\r\n1,"x\n""y"\r\n\n2,z'
-    yield ".tsv", b'1\t"a\n2\tb"\n3\t"No," he said.\n'
     yield "fixed:4", bytes(range(16))
     yield "npy", b"\x93NUMPY\x01\x00\x76\x00" + header + bytes(range(12))
     tokens = struct.pack("<8H", 5, 9, 1, 2, 9, 9, 3, 9)
@@ -104,6 +103,7 @@ def main() -> None:
         seeds["input"] += [f"{name}\n".encode() + x for x in (data, gzip.compress(data), zstd)]
         seeds["frames"].append(zstd + b"\\\0\2\0")
         seeds["folder"] += [output(eshuf, name, data), output(eshuf, name, data, "--compress=zstd")]
+    seeds["input"].append(b'.tsv\n1\t"a\n2\tb"\n3\t"No," he said.\n')
     seeds["input"].append(b"megatron\n" + b"\n--\n".join(megatron()))
     seeds["folder"].append(output(eshuf, "megatron", megatron()[1]))
     for target, inputs in seeds.items():
