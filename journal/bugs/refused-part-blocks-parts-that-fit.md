@@ -5,9 +5,12 @@
 **How it shows.** Under a quota of 100 MB, a part of 300 MB is refused. A part of 20 MB is then refused too, until the first one's blocks are
 deleted, which waits for silent workers and for the dataset's other loads. The refusal advised removing old epochs.
 
-**Cause.** A load is charged with what the workers hold of the upload beyond its recorded parts. Blocks do not say which load sent them.
+**Cause.** A load was charged with all that the workers hold of the upload beyond its recorded parts. Blocks do not say which load sent them.
 
-**Why it is open.** Charging a load only with the growth since it began would let overlapping loads store without end, as undoing that fix would,
-and full disks hurt every team. The leftovers are really stored. The refusal now names them, and says when they go.
+**Fix.** A load is charged only with what the upload has gained since it began. That was first rejected, since overlapping loads of a
+client that lies could then store without end. But they could before: only renewals were metered, and such a client need not renew.
 
-**Test.** `test_a_part_that_fits_is_taken_beside_the_leftovers_of_another` in `tests/open/test_open_caveats.py`, which is expected to fail.
+**Test.** `test_what_a_refused_part_has_left_does_not_count_against_the_next`.
+
+**Left.** A load is still charged with what another part sends beside it, also if that one is then refused or killed.
+`test_a_part_that_fits_is_taken_beside_the_leftovers_of_another` in `tests/open/test_open_caveats.py` shows that, and is expected to fail.

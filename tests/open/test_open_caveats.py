@@ -20,7 +20,7 @@ def test_a_holdout_of_equal_records_stays_within_the_quota(cluster, name):
         assert team.json("team", "list")["teams"][0]["stored_bytes"] <= 160_000
 
 
-@open_bug("blocks do not say which load sent them, so a part is charged with others' leftovers")
+@open_bug("blocks do not say which load sent them, so a part is charged with what others send")
 def test_a_part_that_fits_is_taken_beside_the_leftovers_of_another(start_cluster):
     def has_ended(load):
         with contextlib.suppress(BrokenPipeError):

@@ -153,6 +153,10 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& met
   } else {
     grant.set_resumes(co_await HasLoads(coordinator.catalog.meta, LoadOf(upload, request)));
     co_await coordinator.catalog.loads.Begin(LoadOf(upload, request));
+    // The load's count begins before it can store anything.
+    if (call.caller.team.stored_bytes_max() != 0) {
+      co_await meter.BytesAtLeast(LoadOf(upload, request));
+    }
   }
   co_await roster.DrainsKnown();
   grant.set_upload(upload->id());
