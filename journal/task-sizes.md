@@ -26,7 +26,7 @@ job. At 12 TB on 800 workers a piece had 1,946 bytes. One costs about 3.8 µs of
 
 The second change gains few pieces at this size. It gives the cores back, since order tasks need not grow as far. At 120 TB both are at their limits, and
 pieces have about 3 kB by the arithmetic of `sizing.cc`, where they had 147 bytes. That size was not simulated: its load had not ended after eight minutes.
-No real worker has run tasks of these sizes.
+On real processes, with the sizes forced, runs of 429 MB and one order task of 1.2 GB gave the same bytes as 0.3.0. They were not timed.
 
 I expected the coordinator's time to fall with the tasks, which are 2.6 times fewer. It fell by a third. Its 25,600 lists of runs are the same, and a long
 task is still asked about every 0.4 s.
