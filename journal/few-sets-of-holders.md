@@ -61,6 +61,8 @@ blocks they did. There the bound is 1,800 sets at 200 machines and 1,980 at 220.
 | 18 drained | 200 | 1,748 | 0.89, 1.10 | 9.5% |
 | one joined | 201 | 1,771 | 0.89, 1.10 | 0.6% |
 | 19 joined | 220 | 1,803 | 0.93, 1.11 | 12.4% |
+| two lost | 218 | 1,787 | 0.92, 1.10 | 1.0% |
+| 18 drained | 200 | 1,659 | 0.87, 1.11 | 9.4% |
 
 `heal_times`, with two machines lost: the seconds of copying, and those from the loss until all is listed. The grace of 15 s is in the second.
 
@@ -89,8 +91,9 @@ avoids that, since a machine then has at most 57 partners. With the grace, 100 T
 ## Racks
 
 A rack ranks before everything but the machine, and is never required: with too few racks that bid, a copy goes to the rack with the
-fewest. So a dark rack stops no load, and nothing about what is owed or confirmed had to change. A rack without room does not count, or a
-small full one would keep `health` failing and the healer trying. The price of spreading is that with three racks each gets a third of all
+fewest. So a dark rack stops no load, and nothing about what is owed or confirmed had to change. At first a rack without room did not count at all, so
+`health` passed while a tester (a model) had 51 of 128 blocks in two racks. It now counts, and only the moves wait for its room. A job's commit
+still counts machines, not racks. The price of spreading is that with three racks each gets a third of all
 copies, whatever its size.
 
 A quarter of the simulator's seeds have racks, wait for the spread, and destroy one rack. Of 200 seeds, 11 notice if racks are ignored, and one

@@ -124,6 +124,24 @@ TEST(Racks, ThatAreNamedLaterGetTheCopiesOfWhatIsStored) {
   EXPECT_EQ(Play(1, {.machines = 12}, NameRacksLater).violation, "");
 }
 
+Task<> LoadBesideAFullRack(Cluster& cluster, ApiClient& api) {
+  co_await DealToRacks(cluster, 3);
+  InRack(cluster, "r2", [](Machine& one) { one.workers.front().disk.sizes.insert(100'000); });
+  co_await AddDataset(api, "data", 1'000'000, 100);
+  co_await cluster.client.Sleep(60s);
+  EXPECT_EQ(FewestRacks(cluster, kBlocks), 2);
+  const nlohmann::json health = co_await api.Get("/v1/health");
+  EXPECT_THAT(health.at("problems").dump(), testing::HasSubstr("spread over the racks"));
+  InRack(cluster, "r2", [](Machine& one) { one.workers.front().disk.sizes.clear(); });
+  co_await cluster.client.Sleep(40s);
+  EXPECT_EQ(FewestRacks(cluster, kBlocks), 3);
+  co_await ExpectNoProblem(api);
+}
+
+TEST(Racks, AFullOneStopsNoLoadButFailsTheHealthUntilItHasItsCopies) {
+  EXPECT_EQ(Play(1, {.machines = 9}, LoadBesideAFullRack).violation, "");
+}
+
 constexpr uint32_t kMachines = 40;
 
 Task<> LoseAndDrain(Cluster& cluster, ApiClient& api) {

@@ -280,8 +280,9 @@ class Look {
       Problem("copies that datasets lack: {}", healing["dataset_copies_missing"].dump());
     }
     if (healing["blobs_sharing_racks"] != 0) {
-      Problem("blobs whose copies have yet to be spread over the racks: {}",
-              healing["blobs_sharing_racks"].dump());
+      Problem(
+          "blobs whose copies have yet to be spread over the racks, which takes room in each: {}",
+          healing["blobs_sharing_racks"].dump());
     }
     if (const size_t troubled = report.at("troubled").size(); troubled != 0) {
       Problem("datasets or epochs that cannot be healed just now: {}", troubled);

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string_view>
 
 #include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/fleet/takers.h"
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {
@@ -20,15 +22,17 @@ inline uint32_t MachinesWithRoom(const Roster& roster, uint64_t bytes, DiskUse u
   return with_room.size();
 }
 
-// Those that take a further copy of a block just now.
-inline size_t RacksWithRoom(const Roster& roster) {
-  std::set<std::string_view> with_room;
+// The racks whose disks can be written, each with whether it has room for a further block.
+using RoomByRack = std::map<uint64_t, bool>;
+
+inline RoomByRack RoomInRacks(const Roster& roster) {
+  RoomByRack racks;
   for (const Member* worker : roster.Usable()) {
+    if (worker->disk_fails()) continue;
     const uint64_t bytes = WorkerMemory{worker->heartbeat.memory_bytes()}.BlockBytes();
-    if (!worker->disk_fails() && roster.disks().HasRoom(worker->id(), bytes, DiskUse::kStore))
-      with_room.insert(worker->rack());
+    racks[LocationOf(*worker).rack] |= roster.disks().HasRoom(worker->id(), bytes, DiskUse::kStore);
   }
-  return with_room.size();
+  return racks;
 }
 
 // Whether the machines that are heard would do for that many copies, but for their full disks.

@@ -68,7 +68,7 @@ class Finding {
   Shortfall left;
   uint64_t fingerprint = 0;               // See Stock.
   uint32_t copies_possible = UINT32_MAX;  // Of its document, with the machines that there were.
-  size_t racks = SIZE_MAX;                // See Sight.
+  size_t racks = SIZE_MAX;                // That its document could be in.
   Instant begun = Instant::min();
   std::optional<int64_t> revision;  // Of the record that it read.
   bool failing = false;

@@ -66,8 +66,7 @@ bool MustRegroup(const Healer& healer, const Finding& finding, const HealingPlan
 }
 
 bool MustRearrange(const Healer& healer, const Finding& finding, const HealingPlan& plan) {
-  return plan.has_surplus_copies || plan.left.blobs_sharing_racks > 0 ||
-         MustRegroup(healer, finding, plan);
+  return plan.has_surplus_copies || plan.can_spread || MustRegroup(healer, finding, plan);
 }
 
 Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
@@ -85,7 +84,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.only_strays_on.clear();
   finding.fingerprint = sight.survey.fingerprint();
   finding.copies_possible = sight.document_counts.possible;
-  finding.racks = std::min(sight.racks, sight.document_counts.wanted);
+  finding.racks = std::min(sight.racks.size(), sight.document_counts.wanted);
   finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
   finding.sources = plan.left.blobs_lost > 0 ? SourcesOf(sight) : std::vector<OwnerId>();
   if (plan.left.blobs_lost == 0) finding.rebuild = {};
@@ -171,7 +170,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
     healer.copies_moved += moved;
     if (moved > 0) coordinator.host.Log("evened_out", "{}: {}", IdText(holding.owner), moved);
   }
-  const bool cannot_spread = moved == 0 && plan.left.blobs_sharing_racks > 0;
+  const bool cannot_spread = moved == 0 && plan.can_spread;
   if (moved == 0 && !plan.has_leftovers && !cannot_spread) co_return;
   const uint64_t left = co_await DeleteLeftovers(coordinator, holding, sight.survey.holders());
   if (leans) throw Error(ErrorKind::kUnavailable, "its copies stay while a dataset lacks some");

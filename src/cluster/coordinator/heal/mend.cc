@@ -113,7 +113,7 @@ std::optional<Balance::Move> ProposeMove(const pb::Blob& blob, const Balance::St
   if (std::cmp_not_equal(good.size(), blob.holders_size()) || good.size() < sight.counts.possible)
     return std::nullopt;
   std::optional<Balance::Move> move;
-  if (sight.SharesRacks(good)) move = balance.Spread(stored);
+  if (sight.CanSpread(good)) move = balance.Spread(stored);
   if (!move && wanted.moves != Moves::kNone) move = balance.EvenOut(stored, wanted.moves);
   if (!move && wanted.regroups) move = balance.Regroup(stored);
   return move;
@@ -228,7 +228,7 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
     const pb::Blob& document = pointer.document;
     std::vector<WorkerId> good = sight.survey.Of(document).good;
     good.resize(CountListed(document, good));
-    if (!sight.SharesRacks(good)) continue;
+    if (!sight.CanSpread(good)) continue;
     mover.changes[document.name()];
     ++mover.moved;
   }

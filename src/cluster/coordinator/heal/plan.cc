@@ -32,6 +32,12 @@ void Count(const pb::Blob& blob, const Copies& copies, CopyCounts counts, Shortf
   left.bytes_missing += counts.Missing(copies) * blob.size();
 }
 
+void CountSharing(const Sight& sight, const Copies& copies, HealingPlan& plan) {
+  if (!sight.SharesRacks(copies.good)) return;
+  ++plan.left.blobs_sharing_racks;
+  plan.can_spread |= sight.CanSpread(copies.good);
+}
+
 void CountLost(const pb::Blob& blob, const Copies& copies, Shortfall& left) {
   left.needed.on_all_silent = true;
   left.needed.workers.insert(copies.away.begin(), copies.away.end());
@@ -71,7 +77,7 @@ HealingPlan PlanHealing(const Sight& sight) {
         std::clamp(copies.good.size(), sight.counts.possible, sight.counts.wanted);
     if (listed >= enough && std::cmp_equal(listed, blob.holders_size())) {
       if (listed != copies.good.size()) return;  // Until the surplus is gone.
-      plan.left.blobs_sharing_racks += sight.SharesRacks(copies.good) ? 1 : 0;
+      CountSharing(sight, copies, plan);
       if (sight.set_size() > 1) sets.insert(HashOfMachines(sight.survey.LocationsOf(copies.good)));
       return;
     }
@@ -91,8 +97,8 @@ HealingPlan PlanHealing(const Sight& sight) {
     if (!copies.other.empty() || sight.document_counts.Missing(copies) > 0) {
       plan.to_save[document.name()];
       plan.document_is_leaving |= copies.good.empty() && !copies.other.empty();
-    } else if (sight.SharesRacks(copies.good)) {
-      ++plan.left.blobs_sharing_racks;
+    } else {
+      CountSharing(sight, copies, plan);
     }
   }
 

@@ -51,6 +51,7 @@ struct HealingPlan {
   HolderChanges to_save;             // Documents are not copied, but saved anew.
   bool document_is_leaving = false;  // Only draining workers have one of those.
 
+  bool can_spread = false;         // Some blob over more racks.
   bool has_too_many_sets = false;  // See kSetsForEachMachineMax.
   bool has_surplus_copies = false;
   bool has_leftovers = false;                 // Those, or strays that are worth deleting.

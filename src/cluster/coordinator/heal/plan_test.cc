@@ -26,6 +26,7 @@ struct Case {
   std::string_view racks;  // Of the block's workers. By default each has its own.
   size_t machines = 9;
   size_t machines_silent = 0;
+  bool has_room = true;
   bool beside_jobs = false;
   std::vector<std::string> strays;  // On the block's first worker.
   Holding::Kind kind = Holding::kDataset;
@@ -71,7 +72,8 @@ pb::Blob Scatter(const std::string& name, Fates fates, std::string_view racks, u
 
 Sight SightOf(const Case& one) {
   std::vector<Survey::Answer> answers;
-  Sight sight{.holding = {one.kind, OwnerId()}, .machines = one.machines, .racks = one.machines};
+  Sight sight{.holding = {one.kind, OwnerId()}, .machines = one.machines};
+  for (uint64_t rack = 0; rack < one.machines; ++rack) sight.racks[rack] = one.has_room;
   sight.inventory.blobs = BlobList(Scatter("block", one.block, one.racks, 1, answers));
   sight.inventory.pointers = {
       {.document = Scatter("d-now", one.document, "", kDocumentWorkers, answers)}};
@@ -98,6 +100,7 @@ std::string Describe(const HealingPlan& plan) {
   add("away", plan.left.copies_away);
   add("lost", plan.left.blobs_lost);
   add("shares racks", plan.left.blobs_sharing_racks);
+  add("spread", plan.can_spread ? 1 : 0);
   add("rescue", plan.to_mend[0].size());
   add("last copy", plan.to_mend[1].size());
   add("mend", plan.to_mend[2].size());
@@ -136,7 +139,8 @@ TEST(PlanHealing, SaysWhatIsWrongAndWhatToDo) {
       {{.block = "gg", .document = "gg", .machines = 2}, ""},
       {{.block = "ggd", .document = "gg", .machines = 2}, "mend, needs 3"},
       {{.block = "ggd", .document = "gg", .machines = 2, .machines_silent = 1}, "mend"},
-      {{.racks = "aab"}, "shares racks"},
+      {{.racks = "aab"}, "shares racks, spread"},
+      {{.racks = "aab", .has_room = false}, "shares racks"},
       {{.document = "ggn"}, "missing, save, needs 102"},
       {{.document = "ddd"}, "3 missing, save, at once, needs 100 101 102"},
       {{.strays = {"unknown"}}, "leftovers"},

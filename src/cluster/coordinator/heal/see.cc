@@ -5,7 +5,6 @@
 
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
-#include "cluster/coordinator/fleet/room_for_copies.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -58,7 +57,15 @@ size_t CopyCounts::Missing(const Copies& copies) const {
 }
 
 bool Sight::SharesRacks(const std::vector<WorkerId>& holders) const {
-  return CountRacks(survey.LocationsOf(holders)) < std::min(holders.size(), racks);
+  return CountRacks(survey.LocationsOf(holders)) < std::min(holders.size(), racks.size());
+}
+
+bool Sight::CanSpread(const std::vector<WorkerId>& holders) const {
+  if (!SharesRacks(holders)) return false;
+  const std::vector<Location> locations = survey.LocationsOf(holders);
+  return std::ranges::any_of(racks, [&](const auto& rack) {
+    return rack.second && CountInRack(locations, rack.first) == 0;
+  });
 }
 
 Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope) {
@@ -76,7 +83,7 @@ Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope sc
                            .owed = roster.CopiesOwed(inventory.document_copies),
                            .possible = roster.CopiesWritable(inventory.document_copies)};
   sight.machines = roster.MachinesWritable();
-  sight.racks = RacksWithRoom(roster);
+  sight.racks = RoomInRacks(roster);
   co_return sight;
 }
 

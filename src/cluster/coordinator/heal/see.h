@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/core/holdings/holding.h"
+#include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/fleet/survey.h"
 #include "runtime/base/task.h"
 
@@ -54,15 +55,16 @@ struct Sight {
   CopyCounts counts;
   CopyCounts document_counts;
   size_t machines = 0;  // That take data.
-  size_t racks = 0;     // With room.
+  RoomByRack racks;
 
   // See CopyWanted.
   [[nodiscard]] size_t set_size() const {
     return holding.kind == Holding::kEpoch ? 0 : counts.wanted;
   }
 
-  // Whether more racks could have one of these copies.
+  // Whether more racks should have one of these copies, and whether one of those has room.
   [[nodiscard]] bool SharesRacks(const std::vector<WorkerId>& holders) const;
+  [[nodiscard]] bool CanSpread(const std::vector<WorkerId>& holders) const;
 };
 
 // Throws as FindInventory does.

@@ -213,11 +213,14 @@ class Rounds {
       }));
     }
     const uint32_t possible = roster_->CopiesWritable(coordinator_->options.DocumentCopies());
-    const size_t racks = std::min<size_t>(RacksWithRoom(*roster_), possible);
+    const RoomByRack room = RoomInRacks(*roster_);
+    const bool room_has_changed = std::exchange(room_in_racks_, room) != room;
+    const size_t racks = std::min<size_t>(room.size(), possible);
     for (auto& [holding, finding] : agenda_->all()) {
       const bool amiss = !finding.left.none() || finding.failing;
-      if (amiss ? !changed : possible <= finding.copies_possible && racks <= finding.racks)
-        continue;
+      const bool has_new_places = possible > finding.copies_possible || racks > finding.racks ||
+                                  (room_has_changed && finding.left.blobs_sharing_racks > 0);
+      if (amiss ? !changed : !has_new_places) continue;
       finding.look = finding.rebuild = {};
       agenda_->AskForLook(holding);
     }
@@ -341,6 +344,7 @@ class Rounds {
   uint64_t evened_in_ = 0;
   Instant evened_at_;
   FleetState state_{};
+  RoomByRack room_in_racks_;
   std::optional<Situation> checked_in_;
   TaskGroup rebuilds_{*host_};
 };
