@@ -185,6 +185,18 @@ def test_a_restore_waits_for_most_of_a_cluster_that_has_grown(start_cluster, tmp
     assert team.request("GET", "/v1/jobs").status == 401
 
 
+def test_a_restore_says_if_no_worker_can_know_what_has_ended(start_cluster, tmp_path):
+    cluster, path = start_cluster(workers=1, coordinators=1), tmp_path / "backup.json"
+    cluster.run("team", "add", "a")
+    cluster.run("backup", path)
+    for wiped in False, True:
+        if wiped:
+            cluster.workers[0].wipe()
+        lose_metadata(cluster)
+        result = cluster.attempt("restore", path)
+        assert (result.returncode, "remove them again" in result.stderr) == (0, wiped)
+
+
 def test_a_part_is_found_in_the_dataset_that_it_became(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     records = make_records(3000)

@@ -166,6 +166,12 @@ class Restorer {
       again = answer.value("again", false);
       ended_before_ = answer.value("ended_before", false);
       request_["first"] = false;
+      if (answer.value("unwitnessed", false)) {
+        fmt::print(stderr,
+                   "None of the backup's workers is left. Unless newer ones have kept their disks, "
+                   "all tokens, shares, roots, datasets and epochs that were withdrawn or removed "
+                   "since the backup are back: withdraw or remove them again.\n");
+      }
     }
     request_["entries"] = Json::array();
     room_bytes_ = kRestoreRequestBytes;

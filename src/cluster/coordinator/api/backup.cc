@@ -161,12 +161,18 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
   co_await LeaveOutRevoked(coordinator, machines, gathered, step);
   bool taken = co_await Restore(catalog.unfenced, std::move(step));
   for (const std::string& key : joined) co_await DropPieces(catalog.unfenced, key);
+  bool unwitnessed = false;
   if (taken && last) {
     const BackupEntries none;
     FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, machines);
     if (machines == 0) former.machines = co_await MachinesThatDatasetsShow(catalog.meta);
     if (!co_await RemoveRevivedJobs(coordinator, former))
       co_return JsonResponse({{"entries", count}, {"again", true}});
+    const auto is_back = [&](const pb::Register::Worker& worker) {
+      return coordinator.fleet.roster.IsLive(WorkerId(worker.id()));
+    };
+    unwitnessed = former.workers.workers_size() > 0 &&
+                  std::ranges::none_of(former.workers.workers(), is_back);
     co_await UpdateDrains(coordinator, former);
     // A worker may have come since the earlier steps, and told of entries that were not yet there.
     co_await catalog.teams.table().Refresh();
@@ -180,7 +186,8 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     taken = co_await Restore(catalog.unfenced, std::move(end));
     co_await coordinator.host.Sleep(kTrustFor);  // Until no coordinator remembers a refusal.
   }
-  co_return JsonResponse({{"entries", count}, {"ended_before", !taken}});
+  co_return JsonResponse(
+      {{"entries", count}, {"ended_before", !taken}, {"unwitnessed", unwitnessed}});
 }
 
 }  // namespace
