@@ -56,6 +56,24 @@ The test preloads a library that changes zstd's level. No second version of zstd
 With the very blob, loading a document only has one more place to look. Epochs without a source are left out: they are
 useless once all workers are lost, and can otherwise be shuffled again. That spares small jobs three more syncs on etcd's disks.
 
+## Counts
+
+On one busy machine, so nothing was timed. The deep bed has not been run with a cache.
+
+| case | result |
+|---|---|
+| 40 gzip objects cached on 10 workers; one is killed beside three jobs, and the healer follows | it held 4 objects. 8 requests read them again, as 80 had loaded all: 1.0 times the lost share |
+| 300 MB of files on 4 workers; the load is killed with 691 of 720 copies stored, and repeated | the other 29 were made, and no copy twice |
+| 500 simulated mass losses | the first 100 found that a job could stand aside for ever for a cache's silent holder, though the source had changed. With the digests' check taken out, 14 of 100 seeds fail |
+
+## What testers (models) found
+
+A source first counted as gone once three workers had refused it. That was a guess: with the mount missing on nine workers
+of ten the job failed, and every retry chose the same three. Now all are asked, unless they read other records.
+
+A reader learns why a rebuild failed only if it asks while that is remembered. That was 3 s, which is just how long an export's
+workers rest after a failure, so an export could miss it for two minutes and then fail without the file's name.
+
 ## Local files
 
 Workers do not read local files unless `--cache` or `--in-place` says that they all see them. Machines may have different

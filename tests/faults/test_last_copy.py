@@ -196,6 +196,7 @@ def test_a_source_that_will_not_do_is_named_until_it_is_mended(start_cluster, tm
     empty(cluster, cluster.workers)
 
     assert "only.txt" in team.fail("submit", "data", "--seed", 2, "--wait")
+    assert "only.txt" in cluster.fail("export", old, tmp_path / "out")
     assert "only.txt" in team.fail("cat", old)
     wait_until(lambda: team.json("dataset", "list")["datasets"][0]["state"] == "damaged", "it is")
     shutil.copy2(saved, file)

@@ -25,6 +25,30 @@ std::map<std::string_view, const pb::InputFile*> FilesByPath(const Inputs& input
   return files;
 }
 
+std::set<std::string_view> ReadByWorkers(std::span<const pb::InputUnit> planned,
+                                         std::span<const LoadedUnit> loaded) {
+  std::set<std::string_view> paths;
+  for (size_t unit = 0; unit < planned.size(); ++unit) {
+    if (!loaded[unit].by_worker) continue;
+    for (const pb::Extent& extent : planned[unit].extents()) paths.insert(extent.file().path());
+  }
+  return paths;
+}
+
+// See pb::Block::source_begin. A unit's first extent may have no record.
+void NoteBeginnings(std::span<const pb::InputUnit> planned, std::span<const LoadedUnit> loaded,
+                    pb::BlockList& whole) {
+  int first_block = 0;
+  for (size_t unit = 0; unit < planned.size(); ++unit) {
+    const pb::BlockList& list = loaded[unit].list;
+    const pb::Extent& first = planned[unit].extents(0);
+    if (!list.blocks().empty() && list.files(0).path() == first.file().path()) {
+      whole.mutable_blocks(first_block)->mutable_block()->set_source_begin(first.begin());
+    }
+    first_block += list.blocks_size();
+  }
+}
+
 }  // namespace
 
 void RequireCacheable(const Inputs& inputs) {
@@ -48,20 +72,8 @@ void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
                  std::span<const LoadedUnit> loaded, const pb::SignedRoots& roots,
                  pb::BlockList& whole) {
   if (IsParquet(inputs.format)) return;
-  std::set<std::string_view> read_by_workers;
-  int first_block = 0;
-  for (size_t unit = 0; unit < planned.size(); ++unit) {
-    for (const pb::Extent& extent : planned[unit].extents()) {
-      if (loaded[unit].by_worker) read_by_workers.insert(extent.file().path());
-    }
-    const pb::BlockList& list = loaded[unit].list;
-    const pb::Extent& first = planned[unit].extents(0);
-    if (!list.blocks().empty() && list.files(0).path() == first.file().path()) {
-      whole.mutable_blocks(first_block)->mutable_block()->set_source_begin(first.begin());
-    }
-    first_block += list.blocks_size();
-  }
-
+  NoteBeginnings(planned, loaded, whole);
+  const std::set<std::string_view> read_by_workers = ReadByWorkers(planned, loaded);
   const std::vector<std::string> folders(roots.roots().begin(), roots.roots().end());
   const auto listed = FilesByPath(inputs);
   for (pb::DatasetFile& file : *whole.mutable_files()) {

@@ -17,6 +17,9 @@ namespace {
 constexpr Duration kPause = 100ms;
 constexpr Duration kFailureRemembered = 5min;
 
+// Long enough for an export, whose workers each rest after a failure before they ask again.
+constexpr Duration kRefusalLasts = 3 * kRestAfterFailure;
+
 // A trainer takes longer to get through so many than a rebuild does.
 constexpr size_t kSegmentsAhead = 9;
 
@@ -100,7 +103,7 @@ Task<> Rebuilder::Serve(JobId job, Demand& demand) {
       std::erase_if(refusals_, [&](const auto& old) { return old.second.until < host_->Now(); });
       refusals_[job] = {.cells = demand.lost,
                         .cause = served.error().what(),
-                        .until = host_->Now() + kRestAfterFailure};
+                        .until = host_->Now() + kRefusalLasts};
     }
     if (!served.ok()) {
       demand = {};
@@ -253,6 +256,7 @@ Task<> Rebuilder::Remake(Epoch epoch, SegmentList lost) {
     co_await RemakeEpoch(*coordinator_, std::move(spec), epoch.job.document());
   }
   failed_at_.erase(JobId(epoch.job.id()));
+  refusals_.erase(JobId(epoch.job.id()));
 }
 
 Task<> Rebuilder::UntilUnclaimed(std::string prefix, Duration pause) {
