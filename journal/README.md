@@ -20,8 +20,10 @@ To understand the design, read the first entry of each group, in this order.
 |---|---|
 | [push-or-pull](push-or-pull.md) | Both were built. Senders keep sorted runs, and receivers pull. |
 | [runs](runs.md) | One form of run, written in parts, serves small workers and filtered rebuilds. |
+| [one-source-of-blocks](one-source-of-blocks.md) | One place says whether a block is readable, awaited or lost, so that any engine can use it. |
 | [filling-the-wire](filling-the-wire.md) | Why the first engine used only 61% of its links, and each change that raised it. |
 | [streaming](streaming.md) | Pulling while the runs are still being made overlaps the disk and the link. |
+| [task-sizes](task-sizes.md) | Pieces number runs times order tasks, so both must grow with the data. |
 | [waves](waves.md) | Two passes over the disk in place of four took 1.11 to 1.18 times the floor. |
 | [reading-woven](reading-woven.md) | What the segments that waves write cost their readers. |
 | [relay](relay.md) | Among 1,000 small workers, the requests cost more than their bytes. |
@@ -37,7 +39,9 @@ To understand the design, read the first entry of each group, in this order.
 | entry | what it found |
 |---|---|
 | [second-attempts](second-attempts.md) | Repeating late work elsewhere needs no verdict on who is to blame. It replaced [stragglers](stragglers.md) and [slow-machine](slow-machine.md). |
+| [worker-states](worker-states.md) | One pure function gives every verdict on a worker, and the rest only observe. |
 | [collapse](collapse.md) | Jobs that judged lateness alone made each other late. One budget for extra work ended that. |
+| [overload](overload.md) | Where cores were short, calls that timed out made more work. Waits now grow with the stalls. |
 | [seats](seats.md) | One scheduler, admission by bytes, and fewer workers with tasks. |
 | [many-teams](many-teams.md) | A job of middling size must not spread over every worker. |
 | [crowd-costs](crowd-costs.md) | What thirty teams cost beyond their bytes. |
@@ -56,6 +60,7 @@ To understand the design, read the first entry of each group, in this order.
 | [reclaiming](reclaiming.md) | Never deleting single blobs doubled the disk use after one rolling restart. |
 | [few-sets-of-holders](few-sets-of-holders.md) | Eight rings of machines make the loss of a block 50 times rarer, and nothing has to be stored. |
 | [draining](draining.md) | Three ways in which "can be stopped" was false. |
+| [coming-and-going](coming-and-going.md) | Notice, maintenance and forgetting, for machines that nobody watches. |
 | [disk-space](disk-space.md) | Free space is a hint, and a job that runs out gives way. |
 
 ## Metadata
@@ -67,6 +72,7 @@ To understand the design, read the first entry of each group, in this order.
 | [stale-reads](stale-reads.md) | etcd 3.4.23 can answer with old data after a pause, so reads go to a majority. |
 | [etcd-versions](etcd-versions.md) | A node checks the cluster's version before its member drops any data. |
 | [coordinator-heap](coordinator-heap.md) | Parsed documents were most of a coordinator's heap. |
+| [many-epochs](many-epochs.md) | With thousands of kept epochs, most of the time went into reading etcd again. |
 | [stored-versions](stored-versions.md) | An older program must refuse newer data, and not take it for damage. |
 | [upgrading](upgrading.md) | What a rolling upgrade from 0.1.0 does. |
 
@@ -78,6 +84,7 @@ To understand the design, read the first entry of each group, in this order.
 | [formats](formats.md) | Every format cuts records in place, with one copy and one scan. |
 | [text-checks](text-checks.md) | Which text is refused, and how the guessing grew too far. |
 | [parts-and-splits](parts-and-splits.md) | Two mistakes that put more into an input than was meant. |
+| [one-set](one-set.md) | Each guess at what a shell had expanded had a hole. One rule on the list of files replaced them. |
 | [tar](tar.md) | A record is the archive's own bytes, which libarchive does not give. |
 | [parquet](parquet.md) | Arrow cannot live in a small worker, so rows travel as plain records. |
 | [parquet-schemas](parquet-schemas.md) | A row's bytes depend on its values, and not on its file's schema. |
@@ -92,7 +99,9 @@ To understand the design, read the first entry of each group, in this order.
 | [silent-machines](silent-machines.md) | A reader should wait for a silent machine only once. |
 | [publishing](publishing.md) | Locks do not hold across mounts, so each writer has a draft of its own. |
 | [trainers](trainers.md) | A global batch is a stretch of positions, so a loader's state is one number. |
+| [reading-by-index](reading-by-index.md) | Reading ahead for samplers that index, and a state that fits any number of shards. |
 | [trainer-frameworks](trainer-frameworks.md) | How Lightning and Accelerate went wrong with ranks and resumes. |
+| [trainers-by-public-hooks](trainers-by-public-hooks.md) | A callback and a bookmark replaced the guesses at what a framework was doing. |
 
 ## Access
 
