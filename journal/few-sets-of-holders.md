@@ -84,7 +84,8 @@ avoids that, since a machine then has at most 57 partners. With the grace, 100 T
   that was far from its share takes, and the passes go on until none moves anything.
 - **Former sets pile up.** A join splits 16 sets, and blocks that stay on them count. Moving each at once would turn every restart into
   copying. The healer instead counts a dataset's sets at each look, and moves blocks only beyond nine for each machine. That also converts
-  the scattered datasets of earlier releases, by moving up to two of their three copies.
+  the scattered datasets of earlier releases, by moving up to two of their three copies. At first that went on beside jobs. Its copies
+  trickled, but its surveys took most of the coordinator's time in `full_job`, so a pass now waits until no large job has run for 30 s.
 - **A holder without a set.** If each of its blocks went to the least loaded worker, one former set would become dozens. A hash of the
   remaining holders now picks the machine.
 

@@ -4,10 +4,14 @@
 #include <algorithm>
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "cluster/client/load/session.h"
 #include "cluster/client/read/job.h"
 #include "cluster/coordinator/catalog/catalog.h"
+#include "cluster/placement/place.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
@@ -22,7 +26,7 @@ namespace {
 constexpr uint64_t kBlockRecords =
     WorkerMemory{kStandInMemoryBytes}.BlockBytes() / kStandInRecordBytes;
 constexpr size_t kPartsAtOnce = 32;
-constexpr int kCopies = 3;
+constexpr size_t kCopies = 3;
 
 struct Size {
   uint32_t workers = 800;
@@ -52,10 +56,14 @@ class FullJob {
                          .compute = {.offload = 10us, .cores = 8}}),
         coordinator_(&cluster_.coordinators.front()),
         api_(cluster_.client, cluster_.Api()) {
+    std::vector<Location> locations;
     for (uint32_t index = 0; index < size.workers; ++index) {
-      workers_.emplace_back(cluster_.client, commons_, fmt::format("client:{}", 10'000 + index),
-                            coordinator_->Address(kRpcPort));
+      const std::string address = fmt::format("client:{}", 10'000 + index);
+      workers_.emplace_back(cluster_.client, commons_, address, coordinator_->Address(kRpcPort));
+      locations.push_back(LocationNamed(address, ""));
     }
+    topology_ = Topology(std::move(locations));
+    copies_.resize(size.workers);
     StartMeter(world, coordinator_->process);
     cluster_.client.Start(Run());
   }
@@ -111,12 +119,19 @@ class FullJob {
     }
   }
 
-  // As the uploader places them: first copies in turn, and the others by chance.
   void Place(pb::LoadedBlock& loaded, const LoadProofs& proofs) {
     pb::Blob& blob = *loaded.mutable_block()->mutable_blob();
-    for (size_t next = next_home_++; blob.holders_size() < kCopies; next = world_->dice().Next()) {
-      StandIn& worker = workers_[next % workers_.size()];
-      if (std::ranges::count(blob.holders(), worker.id()) > 0) continue;
+    std::vector<Location> holders;
+    const auto bid = [this](size_t worker) { return Bid{.load = copies_[worker]}; };
+    while (holders.size() < kCopies) {
+      const CopyWanted wanted{
+          .holders = holders, .set_size = kCopies, .chance = world_->dice().Next()};
+      const std::optional<size_t> next =
+          holders.empty() ? next_home_++ % workers_.size() : PlaceCopy(topology_, wanted, bid);
+      CHECK(next.has_value());
+      holders.push_back(topology_.locations()[*next]);
+      ++copies_[*next];
+      StandIn& worker = workers_[*next];
       worker.Hold(blob);
       blob.add_holders(worker.id());
       loaded.add_receipts(proofs.Copy(blob, worker.id(), /*state=*/worker.id()));
@@ -217,6 +232,8 @@ class FullJob {
   ApiClient api_;
   StandInCommons commons_;
   std::deque<StandIn> workers_;
+  Topology topology_;
+  std::vector<int64_t> copies_;  // Of each worker.
   size_t next_home_ = 0;
   bool killed_ = false;
   std::string job_;

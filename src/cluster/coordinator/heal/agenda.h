@@ -84,8 +84,9 @@ class Finding {
   std::vector<WorkerId> only_strays_on;      // If it has no other leftovers.
   std::optional<uint64_t> tidy_fingerprint;  // At which there was nothing more to delete.
   uint32_t tidy_gave_way = 0;                // As listed when that tidying began.
-  std::optional<uint64_t> regrouped_in;      // The change of the workers after which no more could.
-  bool vacates = false;                      // In its next tidying. So is the next.
+  bool has_too_many_sets = false;
+  std::optional<uint64_t> regrouped_in;  // The change of the workers after which no more could.
+  bool vacates = false;                  // In its next tidying. So is the next.
   Moves moves = Moves::kNone;
 
  private:

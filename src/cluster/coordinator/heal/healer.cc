@@ -61,8 +61,10 @@ Task<> CountLostDocuments(CoordinatorContext& coordinator, Holding holding, Find
   if (Shortfall lost = LostDocuments(records.pointers, survey); !lost.none()) finding.left = lost;
 }
 
+// Each pass surveys the whole dataset again, which would take the coordinator's time from jobs.
 bool MustRegroup(const Healer& healer, const Finding& finding, const HealingPlan& plan) {
-  return plan.has_too_many_sets && plan.left.none() && finding.regrouped_in != healer.fleet_changes;
+  return plan.has_too_many_sets && healer.is_quiet && plan.left.none() &&
+         finding.regrouped_in != healer.fleet_changes;
 }
 
 bool MustRearrange(const Healer& healer, const Finding& finding, const HealingPlan& plan) {
@@ -81,6 +83,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   const bool has_source = holding.kind != Holding::kEpoch && sight.inventory.has_source;
   finding.source_will_do = has_source && !finding.failing;
   finding.left = plan.left;
+  finding.has_too_many_sets = plan.has_too_many_sets;
   finding.only_strays_on.clear();
   finding.fingerprint = sight.survey.fingerprint();
   finding.copies_possible = sight.document_counts.possible;

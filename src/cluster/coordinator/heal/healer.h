@@ -40,6 +40,7 @@ struct Healer {
   std::set<JobId> rebuilding;
   Retry gathering;
   bool jobs_running = false;
+  bool is_quiet = false;       // No large job has run for a while.
   uint64_t fleet_changes = 0;  // That the agenda has been told of.
   uint64_t copies_moved = 0;   // To even out the workers.
 };

@@ -36,6 +36,7 @@ constexpr uint64_t kLargeBytes = 256 * kMiB;
 constexpr std::array<size_t, kLanes> kLooksAtOnce = {64, 4, 8, 8};
 constexpr size_t kRebuildsAskedMax = 256;
 constexpr Duration kLopsidedPause = 30s;
+constexpr Duration kQuietAfter = 30s;
 constexpr size_t kTroubledShownMax = 1000;
 
 // A copy may have been lost, or there may be a new place for one, whenever this changes.
@@ -106,10 +107,20 @@ class Rounds {
       running.emplace(std::pair(id, job.gave_way()), job.team());
     }
     healer_.jobs_running = !running.empty();
-    healer_.copier.SetLargeJobsRunning(board_->HasLargeJobRunning());
+    NoteLargeJobs(board_->HasLargeJobRunning());
     for (const auto& [run, team] : std::exchange(running_, running)) {
       if (running.contains(run)) continue;
       if (const auto job = co_await coordinator_->catalog.jobs.Get(team, run.first)) NoteJob(*job);
+    }
+  }
+
+  void NoteLargeJobs(bool running) {
+    healer_.copier.SetLargeJobsRunning(running);
+    if (running) quiet_from_ = host_->Now() + kQuietAfter;
+    const bool was_quiet = std::exchange(healer_.is_quiet, host_->Now() >= quiet_from_);
+    if (was_quiet || !healer_.is_quiet) return;
+    for (const auto& [holding, finding] : agenda_->all()) {
+      if (finding.has_too_many_sets) agenda_->AskForLook(holding);
     }
   }
 
@@ -343,6 +354,7 @@ class Rounds {
   uint64_t listed_in_ = 0;  // The roster's generation before the last listing. So is the next.
   uint64_t evened_in_ = 0;
   Instant evened_at_;
+  Instant quiet_from_ = host_->Now() + kQuietAfter;
   FleetState state_{};
   RoomByRack room_in_racks_;
   std::optional<Situation> checked_in_;
