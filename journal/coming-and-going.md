@@ -23,6 +23,9 @@ A tester (a model) found two faults. A coordinator skipped workers that it did n
 that it could stop, with a block's only copy. And a drain never ended beside a machine in maintenance, whose copy counted for the healer but not
 for the drain. Now a silent worker is waited for, and maintenance excuses no copy of a blob that a drain waits for.
 
+Two of 7,000 seeds then held a notice up until its node had restarted, and the new run stayed drained for good. A notice now lapses after 10 s.
+Naming the run in it would have needed the node to know its workers' runs.
+
 ## Forgetting
 
 Draining a dead worker automatically was the obvious way, but it would stay drained when it came back. It is struck off the register

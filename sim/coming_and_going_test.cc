@@ -91,11 +91,18 @@ TEST(Notice, AThirdOfTheMachinesLeaveBesideJobsAndAreSoonForgotten) {
   PlaySeeds({.machines = 12}, ReclaimAThird);
 }
 
+Task<> KeepLeaving(Cluster& cluster, size_t machine) {
+  for (;; co_await cluster.client.Sleep(500ms)) co_await Leave(cluster, machine, 30s);
+}
+
 Task<> RebootOneOfThree(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "old", 100'000, 10);
   co_await Leave(cluster, 0, 30s);
+  TaskGroup notice(cluster.client);
+  notice.Spawn(KeepLeaving(cluster, 0));
   const Result<> while_leaving = co_await Try(AddDataset(api, "new", 100'000, 10));
   EXPECT_THAT(while_leaving.ok() ? "" : while_leaving.error().what(), HasSubstr("m0w0 (stopping)"));
+  notice.Cancel();
   WorkerOn(cluster, 0).Halt(false);
   co_await cluster.client.Sleep(5min);
   EXPECT_THAT(co_await Problems(cluster), HasSubstr("silent workers: m0w0"));
@@ -143,6 +150,15 @@ Task<> LeaveWhilePaused(Cluster& cluster, ApiClient& api) {
 TEST(Notice, WaitsForAWorkerThatIsSilentJustThen) {
   PlaySeeds({.machines = 3, .copies = 1}, LeaveWhilePaused);
 }
+
+// As a notice does that was held up until its node had restarted.
+Task<> GiveNoticeAndStay(Cluster& cluster, ApiClient& api) {
+  co_await Leave(cluster, 0, 30s);
+  co_await AddDataset(api, "data", 100'000, 10);
+  EXPECT_EQ(FewestCopies(cluster), 3);
+}
+
+TEST(Notice, LapsesUnlessItIsRepeated) { PlaySeeds({.machines = 3}, GiveNoticeAndStay); }
 
 Task<> StopEverything(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 10);

@@ -1,5 +1,6 @@
 """What an operator sees of a cluster, and restarting it under load."""
 
+import http.server
 import json
 import re
 import shutil
@@ -157,6 +158,29 @@ def test_workers_shows_lateness_and_names_nobody_before_any_job(start_cluster):
     text = cluster.run("workers")
     assert b"LATENESS" in text
     assert b"Slowest" not in text
+
+
+def test_workers_prints_the_one_that_the_cluster_names_as_slowest(cluster):
+    listing = cluster.json("workers") | {"slowest": "worker-1"}
+    listing["workers"][1]["lateness"] = 3.8
+    real = cluster.request("GET", "/v1/workers")
+
+    class Coordinator(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = json.dumps(listing).encode()
+            self.send_response(200)
+            for field, value in real.headers.items():
+                self.send_header(field, len(body) if field.lower() == "content-length" else value)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Coordinator) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        lines = cluster.run("workers", env=cluster.environment | {"ESHUF_URL": url}).splitlines()
+        server.shutdown()
+    assert lines[2].split()[-1] == b"3.8"
+    assert lines[-1].startswith(b"Slowest: worker-1,")
 
 
 def test_nodes_restart_one_by_one_while_jobs_run_and_are_read(make_nodes, tmp_path):  # noqa: F811

@@ -19,6 +19,10 @@ constexpr int64_t kDiskAgeTicks = DivideUp(3 * kHeartbeatInterval / kReviewInter
 constexpr int64_t kVoteTicks = kHeartbeatInterval / kReviewInterval;
 constexpr Duration kSettlingTime = 3 * kHeartbeatInterval;
 constexpr Duration kUsualGapMax = kHeartbeatInterval + kReviewInterval;
+
+// A notice may arrive after its node has restarted, so one that is not repeated lapses.
+constexpr int64_t kNoticeTicks = 10s / kReviewInterval;
+
 constexpr size_t kShownMax = 65'536;
 
 // A change to this may change where copies can be, and which count.
@@ -81,6 +85,7 @@ void Roster::Note(const pb::Heartbeat& heartbeat, Member& member) {
   member.heard = now;
   member.silent_ticks = 0;
   member.ousted = member.replaced = false;
+  member.gave_notice &= ticks_ - member.notice_tick <= kNoticeTicks;
   member.score.RaiseTo(heartbeat.score(), now);
   Review(member);
 }
@@ -381,8 +386,10 @@ Task<> Roster::DrainsKnown() {
 }
 
 void Roster::NoteNotice(WorkerId id) {
-  members_.at(id).gave_notice = true;
-  Review(members_.at(id));
+  Member& member = members_.at(id);
+  member.gave_notice = true;
+  member.notice_tick = ticks_;
+  Review(member);
 }
 
 void Roster::SetMaintenance(std::map<WorkerId, int64_t> until) {

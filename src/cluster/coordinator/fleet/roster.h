@@ -124,7 +124,7 @@ class Roster {
   void NoteDrainsRead(Instant began);
   Task<> DrainsKnown();  // See kDrainNewsAgeMax.
 
-  // The node of this live worker is about to stop it. See Duty::kLeaves.
+  // The node of this live worker is about to stop it, and keeps saying so. See Duty::kLeaves.
   void NoteNotice(WorkerId id);
 
   // Until when, in Unix seconds, each of these workers is in maintenance.
