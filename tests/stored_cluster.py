@@ -1,7 +1,12 @@
 """What the clusters in tests/stored/ hold. Run as a program, it has build/eshuf write new ones."""
 
+import contextlib
 import io
 import json
+import os
+import shutil
+import struct
+import subprocess
 import sys
 import tarfile
 import tempfile
@@ -25,10 +30,40 @@ SAMPLE_KEYS = ["a", "b", "c"]
 TEXT = [b"%d%s\n" % (number, b" the word %d" % (number % 7) * 200) for number in range(1000)]
 TEXT += [b"\n", b"a long record " * 6000 + b"\n"]
 
-# The rest is from 0.3.0 on.
+# From 0.3.0 on.
 DOCUMENTS = [b"document %d %s\n" % (number, b"z" * (number % 50)) for number in range(400)]
 HOLDOUT = ["--holdout=0.2", "--holdout-by=content"]
 MIXTURE = ["--seed=stored", "--repeat=0.5", "--consumed=0.25", *HOLDOUT]
+
+# From format 5 on. Datasets name their files here, so this is fixed too, and guarded as the ports.
+SOURCES = Path("/tmp/eshuf-stored-sources")
+EOS = 50256
+TOKENS = [struct.pack(f"<{n % 37 + 2}H", *range(n, n + n % 37 + 1), EOS) for n in range(200)]
+HEADED_ROWS = [b"1,one\n", CSV_HEADER, b"2,two\n"]
+CACHED_KEYS = ["x", "y", "z"]
+# For each dataset whose files are in SOURCES: its file and its flags. Each has one epoch.
+FROM_SOURCES = {
+    "tokens": ["tokens.bin", f"--format=tokens:uint16:{EOS}"],
+    "megatron": ["megatron.bin"],
+    "megatron-in-place": ["megatron.bin", "--in-place"],
+    "megatron-cache": ["megatron.bin", "--cache"],
+    "headers-kept": ["headed.csv", "--format=csv:keep-headers", "--in-place"],
+    "headers-skipped": ["headed.csv", "--format=csv:skip-headers", "--in-place"],
+    "headers-cache": ["headed.csv", "--format=csv:keep-headers", "--cache"],
+    "samples-cache": ["samples.tar", "--cache"],
+    "recoded-cache": ["text.txt", "--cache"],
+}
+
+
+@contextlib.contextmanager
+def guarded():
+    """Has the fixed ports and SOURCES to itself."""
+    with hold_port(GUARD_PORT):
+        shutil.rmtree(SOURCES, ignore_errors=True)
+        try:
+            yield
+        finally:
+            shutil.rmtree(SOURCES, ignore_errors=True)
 
 
 def tar_of(keys):
@@ -46,9 +81,8 @@ def start_on_fixed_ports(cluster):
         process.wipe()
     path = cluster.folder / "settings.json"
     bases = [f"127.0.0.1:{FIRST_PORT + 4 * index}" for index in range(3)]
-    path.write_text(
-        json.dumps(json.loads(path.read_text()) | {"etcd": bases, "coordinators": bases[:2]})
-    )
+    changes = {"etcd": bases, "coordinators": bases[:2], "rack": "r1"}
+    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
     cluster.up()
 
 
@@ -80,8 +114,72 @@ def fill(cluster, inputs):
     return names
 
 
+def fill_with_withheld(cluster, folder):
+    names = {}
+    for name in "withheld", "kept":
+        cluster.run("dataset", "add", name, "-", input=b"".join(LINES[:50]))
+        names[f"{name}_job"] = cluster.shuffle(name, "--seed=stored")
+        cluster.run("wait", names[f"{name}_job"], "--all-copies")
+    cluster.run("backup", folder / "earlier.json")
+    for name in "withheld", "kept":
+        cluster.run("dataset", "rm", name)
+    cluster.down()
+    for member in cluster.etcd:
+        member.wipe()
+    cluster.up()
+    cluster.run("restore", folder / "earlier.json")
+    cluster.run("dataset", "keep", "kept")
+    return names
+
+
+def recode(cluster, folder, job):
+    """Has the cache's blocks and its epoch's segments made again by what seems another zstd."""
+    library, code = folder / "other_zstd.so", FOLDER.parent / "faults/other_zstd.c"
+    subprocess.run(["clang-19", "-shared", "-fPIC", code, "-o", library], check=True)
+    ids = {x["name"]: x["id"] for x in cluster.json("dataset", "list")["datasets"]}
+    cluster.down()
+    for pattern in f"{ids['recoded-cache']}/block-[0-9]*", f"{job}/s-*":
+        for path in cluster.folder.glob(f"worker-*/blobs/{pattern}"):
+            path.unlink()
+    cluster.environment["LD_PRELOAD"] = library
+    cluster.up()
+    del cluster.environment["LD_PRELOAD"]
+    cluster.run("cat", job)
+    wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
+    cluster.down()
+    cluster.up()
+
+
+def fill_from_sources(cluster, folder):
+    from token_files import write_megatron  # It needs NumPy.
+
+    write_megatron(SOURCES / "megatron", TOKENS)
+    write_records(SOURCES / "tokens.bin", TOKENS)
+    write_records(SOURCES / "headed.csv", [CSV_HEADER, *HEADED_ROWS])
+    write_records(SOURCES / "samples.tar", [tar_of(CACHED_KEYS)])
+    write_records(SOURCES / "text.txt", TEXT)
+    for path in SOURCES.iterdir():
+        os.utime(path, (1_700_000_000, 1_700_000_000))  # An archive keeps whole seconds exactly.
+    shutil.copytree(SOURCES, folder / "sources")
+    names = {}
+    for name, (file, *flags) in FROM_SOURCES.items():
+        cluster.run("dataset", "add", name, SOURCES / file, *flags)
+        names[f"{name}_job"] = cluster.shuffle(name, "--seed=stored", "--shards=2")
+    names["weighted_job"] = cluster.shuffle(
+        "tokens", "--seed=stored", "--weights=1", "--size=1K-tokens"
+    )
+    for job in names.values():
+        cluster.run("wait", job, "--all-copies")
+    cluster.run("get", names["megatron_job"], "-o", folder / "megatron")
+    names["recoded"] = names.pop("recoded-cache_job")  # Its segments cannot be made again alike.
+    recode(cluster, folder, names["recoded"])
+    return names
+
+
 def fill_with_records(cluster, folder):
-    names = fill(cluster, folder / "inputs")
+    names = fill_from_sources(cluster, folder)
+    names |= fill_with_withheld(cluster, folder)
+    names |= fill(cluster, folder / "inputs")
     cluster.run("dataset", "add", "documents", write_records(folder / "inputs/d.txt", DOCUMENTS))
     names["mixture_job"] = cluster.shuffle("documents", *MIXTURE)
     cluster.run("wait", names["mixture_job"], "--all-copies")
@@ -92,6 +190,7 @@ def fill_with_records(cluster, folder):
         for share in shares:
             cluster.run("share", *share, team)
     names["removed"] = cluster.shuffle("lines", "--seed=removed")
+    names["maintenance"] = cluster.json("maintain", "worker-2", "--for=30d")["maintained_until"]
     cluster.run("backup", folder / "backup.json")
     cluster.run("rm", names["removed"])
     for worker in cluster.workers:
@@ -101,7 +200,7 @@ def fill_with_records(cluster, folder):
     cluster.run("team", "set", "ended", "--no-roots")
     for share in shares:
         cluster.run("unshare", *share, "ended")
-    return names, ["backup.json", "mixture"]
+    return names, ["backup.json", "mixture", "megatron", "sources"]
 
 
 def fill_with_parquet(cluster, folder):
@@ -175,6 +274,6 @@ def store(archive, fill_cluster):
 
 if __name__ == "__main__":
     [version] = sys.argv[1:]
-    with hold_port(GUARD_PORT):
+    with guarded():
         store(FOLDER / f"{version}.tar.xz", fill_with_records)
         store(FOLDER / f"parquet/{version}.tar.xz", fill_with_parquet)

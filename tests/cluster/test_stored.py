@@ -7,26 +7,33 @@ import hashlib
 import io
 import itertools
 import json
+import shutil
 import struct
 import subprocess
 import tarfile
+import time
 import zlib
 
 import mix_reference
 import pytest
 
 import reference
-from harness import Cluster, Eshuf, assert_output, hold_port, wait_until, write_records
+from harness import Cluster, Eshuf, assert_output, wait_until, write_records
 from stored_cluster import (
+    CACHED_KEYS,
     CSV_HEADER,
     CSV_ROWS,
     DOCUMENTS,
     FOLDER,
-    GUARD_PORT,
+    FROM_SOURCES,
+    HEADED_ROWS,
     LINES,
     MIXTURE,
     SAMPLE_KEYS,
+    SOURCES,
     TEXT,
+    TOKENS,
+    guarded,
     labelled,
     tar_of,
 )
@@ -43,7 +50,9 @@ def stored(request, tmp_path):
     subprocess.run(["tar", "--no-same-owner", "-xf", request.param, "-C", tmp_path], check=True)
     cluster = Cluster(tmp_path / "cluster")
     cluster.names = json.loads((tmp_path / "names.json").read_text())
-    with hold_port(GUARD_PORT):
+    with guarded():
+        if (tmp_path / "sources").exists():
+            shutil.copytree(tmp_path / "sources", SOURCES)
         yield cluster
         cluster.down()
 
@@ -67,6 +76,59 @@ def assert_whole_from_format_3(cluster, folder):
         assert json.loads(cluster.request("GET", f"/v1/{path}").body)["shared_with"] == ["kept"]
     roots = {team["name"]: team["roots"] for team in cluster.json("team", "list")["teams"]}
     assert (roots["kept"], roots["ended"]) == (["/data"], [])
+
+
+def assert_sources_give_their_records(cluster, names, seed):
+    """With the seed `stored`, these are the stored epochs. Any other makes new ones."""
+    headed = {"headers-skipped": [row for row in HEADED_ROWS if row != CSV_HEADER]}
+    for name in names:
+        job = cluster.shuffle(name, "--seed", seed, "--shards=2")
+        assert (job in cluster.names.values()) == (seed == "stored")
+        output = cluster.run("cat", job)
+        if name == "samples-cache":
+            with tarfile.open(fileobj=io.BytesIO(output)) as tar:
+                assert tar.getnames() == [f"{k}.txt" for k in reference.shuffle(CACHED_KEYS, seed)]
+        elif name.startswith("headers"):
+            rows = reference.shuffle(headed.get(name, HEADED_ROWS), seed)
+            assert output == b"".join([CSV_HEADER, *rows])
+        else:
+            records = TEXT if name == "recoded-cache" else TOKENS
+            assert output == b"".join(reference.shuffle(records, seed)), name
+
+
+def assert_whole_from_format_5(cluster, folder):
+    names, tokens = cluster.names, sum(map(len, TOKENS)) // 2
+    workers = cluster.json("workers")["workers"]
+    assert [worker["rack"] for worker in workers] == ["r1"] * 3
+    until = workers[2]["maintained_until"]
+    assert until == names["maintenance"] or (until is None and time.time() > names["maintenance"])
+
+    datasets = {each["name"]: each for each in cluster.json("dataset", "list")["datasets"]}
+    for name, (file, *flags) in FROM_SOURCES.items():
+        found = [datasets[name][field] for field in ("state", "cache", "in_place")]
+        assert found == ["ready", "--cache" in flags, "--in-place" in flags]
+        assert datasets[name].get("tokens") == (tokens if file.endswith(".bin") else None)
+    for seed in "stored", "new":
+        assert_sources_give_their_records(cluster, FROM_SOURCES, seed)
+
+    repeats = mix_reference.repeats_for([1], [tokens], 1000)
+    weighted = mix_reference.mix([TOKENS], "stored", repeats=repeats)
+    assert cluster.run("cat", names["weighted_job"]) == b"".join(weighted)
+    assert cluster.json("status", names["tokens_job"])["tokens"] == tokens
+    assert cluster.json("verify", folder / "megatron")["ok"]
+    cluster.run("get", names["megatron_job"], "-o", folder / "megatron again")
+    for path in (folder / "megatron").iterdir():
+        assert (folder / "megatron again" / path.name).read_bytes() == path.read_bytes()
+    for number, shard in enumerate(reference.shards(TOKENS, "stored", 0, 2)):
+        index = (folder / f"megatron/shard-{number:05}.idx").read_bytes()
+        lengths = struct.unpack_from(f"<{len(shard)}i", index, 34)
+        assert lengths == tuple(len(record) // 2 for record in shard)
+
+    assert (datasets["withheld"]["state"], datasets["kept"]["state"]) == ("withheld", "ready")
+    assert "is withheld" in cluster.fail("submit", "withheld", "--seed=new")
+    jobs = [(names["withheld_job"], "stored"), (cluster.shuffle("kept", "--seed=new"), "new")]
+    for job, seed in jobs:
+        assert cluster.run("cat", job) == b"".join(reference.shuffle(LINES[:50], seed))
 
 
 def assert_whole(cluster, folder):
@@ -93,7 +155,10 @@ def assert_whole(cluster, folder):
     later = ["text"] * ("text_job" in cluster.names)
     latest = ["documents"] * ("mixture_job" in cluster.names)
     names = sorted(dataset["name"] for dataset in datasets)
-    assert names == sorted(["lines", "samples", *later, *latest])
+    fifth = [*FROM_SOURCES, "withheld", "kept"] * ("withheld_job" in cluster.names)
+    assert names == sorted(["lines", "samples", *later, *latest, *fifth])
+    if fifth:
+        assert_whole_from_format_5(cluster, folder)
     if latest:
         assert_whole_from_format_3(cluster, folder)
     if later:
@@ -121,15 +186,15 @@ def assert_whole(cluster, folder):
 @every_version
 def test_a_stored_cluster_opens_whole(stored, tmp_path):
     """It also stays whole when the healer removes the lists that its loads have left behind."""
-    lists = blobs_in(stored.folder, "block-list-*")
+    lists = blobs_in(stored.folder, "block-list-*") | blobs_in(stored.folder, "unit-*")
     lasting = {path: file for path, file in blobs_in(stored.folder).items() if path not in lists}
     stored.up()
     assert_whole(stored, tmp_path)
     wait_until(lambda: not any(path.exists() for path in lists), "the lists are removed")
     assert {path: path.read_bytes() for path in lasting} == lasting
     identities = [path.read_bytes() for path in stored.folder.glob("worker-*/identity")]
-    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(4,)] * 3
-    assert len(list(stored.folder.glob("worker-*/version-4"))) == 3
+    assert [struct.unpack("<8xI4x", identity) for identity in identities] == [(5,)] * 3
+    assert len(list(stored.folder.glob("worker-*/version-5"))) == 3
 
 
 @every_version
@@ -138,6 +203,18 @@ def test_a_stored_backup_restores_whole(stored, tmp_path):
     stored.up()
     stored.run("restore", tmp_path / "backup.json")
     assert_whole(stored, tmp_path)
+
+
+@pytest.mark.parametrize("stored", [FOLDER / "format-5.tar.xz"], indirect=True)
+def test_stored_caches_outlive_every_workers_blobs(stored):
+    """The coordinators' documents and the sources are all that is left."""
+    assert list(stored.folder.glob(f"worker-*/blobs/{stored.names['recoded']}/s-*-*-*-*"))
+    for path in blobs_in(stored.folder):
+        path.unlink()
+    stored.up()
+    caches = [name for name, flags in FROM_SOURCES.items() if "--cache" in flags]
+    for seed in "stored", "new":
+        assert_sources_give_their_records(stored, caches, seed)
 
 
 def lose_metadata_while_workers_are_off(cluster, count):
@@ -252,7 +329,7 @@ def written(tmp_path, start_cluster):
 def test_a_worker_writes_the_documented_bytes(written):
     [worker] = written.json("workers")["workers"]
     identity = (written.folder / "worker-0/identity").read_bytes()
-    assert identity == identity_file(int(worker["id"], 16), version=4)
+    assert identity == identity_file(int(worker["id"], 16), version=5)
 
     [block] = blobs_in(written.folder, "block-0-*").values()
     assert contents_of(block) == b"".join(LINES) + struct.pack("<6000I", *map(len, LINES))
@@ -347,7 +424,7 @@ def test_a_worker_that_cannot_raise_its_folders_version_still_serves(written):
 
 def test_a_later_versions_worker_folder_is_refused_and_kept(written):
     written.down()
-    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=5))
+    (written.folder / "worker-0/identity").write_bytes(identity_file(7, version=6))
     for path, file in blobs_in(written.folder).items():
         path.write_bytes(file[:-1] + b"3")
     before = blobs_in(written.folder)
@@ -358,7 +435,7 @@ def test_a_later_versions_worker_folder_is_refused_and_kept(written):
 def test_a_later_versions_folder_is_refused_though_its_identity_is_damaged(written):
     written.down()
     (written.folder / "worker-0/identity").write_bytes(bytes(16))
-    (written.folder / "worker-0/version-5").touch()
+    (written.folder / "worker-0/version-6").touch()
     assert "needs a newer eshuf" in written.fail("cluster", "up", "--dir", written.folder)
     assert (written.folder / "worker-0/identity").read_bytes() == bytes(16)
 
