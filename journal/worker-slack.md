@@ -27,3 +27,23 @@ The smaller pool was a mistake. With 60 MB of a job for each worker it made four
 What downloads hold on the heap grows with how far they read ahead, so that gave the last megabyte instead.
 
 This was not run among 800 workers, where connections take more of the heap.
+
+## When the program grew
+
+The program's text went from 8.3 to 9.1 MB after 0.3.0, and `eshuf shuffle` with `--memory 32MB` passed its limit. The table has the
+peak RSS in MB. The shuffle had 2,000 files of 21 MB in all and 64 shards, in four runs. The workers were three, with a load, two
+jobs, ten downloads and a compressed export at once, in three runs. The machine was busy.
+
+| | shuffle, 32 MB | worker of 32 MB | worker of 64 MB |
+|---|---|---|---|
+| 0.3.0 | 30.8 to 32.0 | 27.1 to 27.3 | 52.1 to 52.6 |
+| the larger program | 31.7 to 32.5 | 26.9 to 28.3 | 52.8 to 53.3 |
+| code given back | 22.1 to 23.4 | 22.9 to 24.3 | 49.7 to 50.1 |
+
+A shuffle had never given back the code of its start. It now does so before each of its two passes. A worker did so only once, and then
+gathered the code of every kind of work that it had ever done. One of less than 128 MB now gives it back at a heartbeat, if it has used
+0.1 s of CPU since the last time. Doing so at every heartbeat would have hundreds of idle workers on one host fault their code in again
+and again. The cost in time was not measured.
+
+Raising `kProgramBytes` would have refused inputs that 0.3.0 took, and made every task smaller. Folding identical functions
+(`--icf=safe`) saves 0.5 MB of text, but only once, so it was left out.

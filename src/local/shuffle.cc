@@ -27,6 +27,7 @@
 #include "runtime/base/error.h"
 #include "runtime/io/machine_limits.h"
 #include "runtime/io/real_host.h"
+#include "runtime/io/unmap_code.h"
 #include "shuffle/memory_limits.h"
 
 namespace eshuf {
@@ -149,7 +150,9 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
     repeated.bytes = std::max(plain->bytes, mixer->ExpectedBytes());
     budget = MakeBudget(request, repeated);
   }
+  UnmapCode();  // Each step runs other code than the one before.
   const Partitioned input = plain ? PartitionWhileReading(pass, *plain) : LoadThenPartition(pass);
+  UnmapCode();
 
   ShardFolder folder{.path = draft.folder(),
                      .plan = PlanOutput(options, inputs.format, input.digest)};

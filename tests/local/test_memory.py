@@ -175,6 +175,15 @@ def test_the_least_memory_takes_thousands_of_files(eshuf, tmp_path, monkeypatch,
     assert_output(tmp_path / "out", records, 1)
 
 
+def test_the_least_memory_has_a_tenth_to_spare_when_it_is_all_used(eshuf, tmp_path, monkeypatch):
+    records = [b"%0104d\n" % n for n in range(200_000)]
+    made_up.write_split(tmp_path / "in", records, files=2000)
+    monkeypatch.chdir(tmp_path)
+    command = ["shuffle", "in", "-o", "out", "--seed=1", "--shards=64", "--memory=32MB"]
+    assert peak_rss_bytes(eshuf, tmp_path, *command) <= 0.9 * 32e6
+    assert_output(tmp_path / "out", records, 1, shard_count=64)
+
+
 def test_the_memory_that_a_refusal_names_is_enough_for_many_tars(eshuf, tmp_path):
     folder = tmp_path / ("a long name " * 20)
     for number in range(10_000):

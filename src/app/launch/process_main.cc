@@ -1,6 +1,5 @@
 #include "app/launch/process_main.h"
 
-#include <link.h>
 #include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -25,11 +24,11 @@
 #include "cluster/worker/worker.h"
 #include "records/files/storage.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/memory.h"
 #include "runtime/io/address.h"
 #include "runtime/io/machine_limits.h"
 #include "runtime/io/process_usage.h"
 #include "runtime/io/real_host.h"
+#include "runtime/io/unmap_code.h"
 
 namespace eshuf {
 namespace {
@@ -37,6 +36,11 @@ namespace {
 // A smaller worker cannot take its TLS sessions out of its tasks' memory. So it keeps only the code
 // that it has used since its last heartbeat.
 constexpr uint64_t kTlsMemoryAmple = 48'000'000;
+
+// In a smaller worker, the code of all that it has ever done would be much of the slack. So it
+// gives that back whenever it has worked for a while, which costs an idle one nothing.
+constexpr uint64_t kCodeMemoryAmple = 128'000'000;
+constexpr double kCpuSecondsBetweenUnmappings = 0.1;
 
 struct Process {
   Settings settings;
@@ -63,20 +67,6 @@ void LimitMemory([[maybe_unused]] uint64_t bytes) {
   limit.rlim_cur = bytes;  // The hard limit stays, so that a credential_process may take more.
   if (setrlimit(RLIMIT_DATA, &limit) != 0) throw SystemError(errno, "limiting memory to --memory");
 #endif
-}
-
-// Linking, parsing flags and setting up OpenSSL touch megabytes of code and tables that a worker
-// never needs again. Those that it does need come back from the page cache.
-void UnmapCode() {
-  const auto unmap = [](dl_phdr_info* library, size_t /*size*/, void* /*unused*/) {
-    for (const auto& segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
-      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
-      // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      ReturnPages({reinterpret_cast<char*>(library->dlpi_addr + segment.p_vaddr), segment.p_memsz});
-    }
-    return 0;
-  };
-  dl_iterate_phdr(unmap, nullptr);
 }
 
 void ReportUsage(pb::Heartbeat& heartbeat) {
@@ -134,15 +124,19 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   const std::string first_name =
       folder.FirstNamePrefix().value_or("") + ProcessId{Role::kWorker, process.index}.Name();
   bool published = false;
+  double unmapped_at_cpu_seconds = 0;
   const auto report = [&](pb::Heartbeat& heartbeat) {
     // By its first heartbeat, the worker has opened its folder and serves.
-    if (!std::exchange(published, true)) {
-      process.lock.Publish(heartbeat.peer().address());
-      UnmapCode();
-    } else if (!settings.tls_key_file.empty() && settings.memory_bytes < kTlsMemoryAmple) {
-      UnmapCode();
-    }
+    const bool first = !std::exchange(published, true);
+    if (first) process.lock.Publish(heartbeat.peer().address());
     ReportUsage(heartbeat);
+    const bool worked =
+        heartbeat.cpu_seconds() >= unmapped_at_cpu_seconds + kCpuSecondsBetweenUnmappings;
+    if (first || (worked && settings.memory_bytes < kCodeMemoryAmple) ||
+        (!settings.tls_key_file.empty() && settings.memory_bytes < kTlsMemoryAmple)) {
+      UnmapCode();
+      unmapped_at_cpu_seconds = heartbeat.cpu_seconds();
+    }
     heartbeat.set_version(ESHUF_VERSION);
     if (first_name != process.name) heartbeat.set_first_name(first_name);
     heartbeat.set_certificate_begins(certificate.begins);
