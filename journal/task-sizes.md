@@ -35,3 +35,14 @@ task is still asked about every 0.4 s.
 
 Two did, [so that links and disks do not take turns](streaming.md). One worker was therefore no faster on 32 cores than on 8. To let all pull would bring
 that lockstep back, so half of the tasks that the cores can use now do (bcc794f): two on four cores as before, and eight on sixteen. It has no effect on any count.
+
+6 GB that do not compress, in memory on a quiet machine; three runs in turn with its parent, every output checked:
+
+| seconds | before | after |
+|---|---|---|
+| one worker of 16 GB on 8 cores | 3.97, 4.00, 4.20 | 3.64, 3.26, 3.24 |
+| on 16 | 4.19, 4.51, 3.94 | 2.50, 2.53, 2.36 |
+| on 32 | 4.70, 4.90, 4.65 | 2.33, 2.50, 2.52 |
+| four workers of 4 GB on 32 | 1.56, 1.47, 1.52 | 1.54, 1.46, 1.46 |
+
+The processor time stayed at 20 to 27 s. It has not been timed on capped links with more than four cores.

@@ -72,10 +72,11 @@ void BlockSupply::EndRound() {
   std::map<uint32_t, Wait> earlier = std::exchange(waits_, {});
   foremost_.reset();
   longest_wait_ = 0s;
+  StartSearch(lacking_);
   if (lacking_.empty()) return;
 
   const Absentees absentees(fleet_.roster);
-  for (const uint32_t slot : lacking_) {
+  for (const uint32_t slot : std::exchange(lacking_, {})) {
     Wait& wait = waits_[slot] = earlier[slot];
     longest_wait_ = std::max(longest_wait_, wait.in_all += passed);
     const BlockState state = Judge(slot, wait, absentees);
@@ -88,11 +89,19 @@ void BlockSupply::EndRound() {
     }
   }
   if (foremost_) foremost_->what = Explain(foremost_->slot, foremost_->state, absentees);
+}
 
-  std::vector<uint32_t> slots = std::exchange(lacking_, {});
-  if (search_.running() > 0 || now < next_search_) return;
-  next_search_ = now + kSearchInterval;
-  search_.Spawn(Search(std::move(slots)));
+void BlockSupply::Recheck(SlotRange slots) {
+  for (uint32_t slot = slots.begin; slot < slots.end; ++slot) to_recheck_.insert(slot);
+}
+
+void BlockSupply::StartSearch(const std::vector<uint32_t>& lacking) {
+  if (search_.running() > 0 || fleet_.host.Now() < next_search_) return;
+  std::set<uint32_t> slots = std::exchange(to_recheck_, {});
+  slots.insert(lacking.begin(), lacking.end());
+  if (slots.empty()) return;
+  next_search_ = fleet_.host.Now() + kSearchInterval;
+  search_.Spawn(Search({slots.begin(), slots.end()}));
 }
 
 BlockState BlockSupply::Judge(uint32_t slot, const Wait& wait, const Absentees& absentees) const {

@@ -40,6 +40,9 @@ class BlockSupply {
   // Throws kNotFound if a stored block is lost, and as the job's Rereader does.
   void EndRound();
 
+  // Has the workers asked again who holds these blocks. They stay readable meanwhile.
+  void Recheck(SlotRange slots);
+
   // For every partition task that has ended.
   void NoteEnded(const Attempt& attempt);
 
@@ -74,6 +77,7 @@ class BlockSupply {
   [[nodiscard]] BlockState Judge(uint32_t slot, const Wait& wait, const Absentees& absentees) const;
   [[nodiscard]] std::string Explain(uint32_t slot, BlockState state,
                                     const Absentees& absentees) const;
+  void StartSearch(const std::vector<uint32_t>& lacking);
   Task<> Search(std::vector<uint32_t> slots);
 
   Fleet fleet_;
@@ -85,6 +89,7 @@ class BlockSupply {
   std::vector<WorkerId> holders_;  // The last that were returned.
   std::set<uint32_t> doubted_;     // Slots whose holders must be asked before another try.
   std::vector<uint32_t> lacking_;  // In this round.
+  std::set<uint32_t> to_recheck_;
   std::map<uint32_t, Wait> waits_;
   std::optional<Foremost> foremost_;
   Duration longest_wait_{};

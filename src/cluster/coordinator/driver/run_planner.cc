@@ -160,6 +160,8 @@ void RunPlanner::Review() {
 
 void RunPlanner::Drop(SlotRange range) {
   const WorkerId worker = table_.Drop(range);
+  // A run that fares no better on a second holder may follow a list that healing has outdated.
+  if (table_.Moves(range.begin) > 1) supply_->Recheck(range);
   attempts_->Cancel(PartitionOn(worker, range));
   to_dispatch_.insert(worker);
   gaps_to_fill_ = true;
