@@ -24,6 +24,8 @@ job. At 12 TB on 800 workers a piece had 1,946 bytes. One costs about 3.8 µs of
 | order tasks grow (e5bb09b) | 12,000 | 89,600 | 1.1 billion | 11,160 | 986,000; 18 | 12,032 |
 | runs grow too (3a61f9b) | 27,200 | 32,800 | 0.9 billion | 13,450 | 799,000; 16 | 11,232 |
 
+On the deep bed, the tenth-scale bed, the simulated large one and the wide test, `SizeJob` gives exactly the same sizes before and after.
+
 The second change gains few pieces at this size. It gives the cores back, since order tasks need not grow as far. At 120 TB both are at their limits, and
 pieces have about 3 kB by the arithmetic of `sizing.cc`, where they had 147 bytes. That size was not simulated: its load had not ended after eight minutes.
 On real processes, with the sizes forced, runs of 429 MB and one order task of 1.2 GB gave the same bytes as 0.3.0. They were not timed.
