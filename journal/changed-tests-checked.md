@@ -105,3 +105,23 @@ A developer (a model) who wrote none of them read these changes. No check was lo
   new case keeps the check of the shares.
 - The test of a host with a wrong list waits for a new decision of the member, where an old line in its log could end the wait.
 - Two expected failures of trainers became tests that require an error, which is what the package promises where it cannot be right.
+
+## From b95c9ad to 65749f0
+
+A tester (a model) who wrote none of them read the changes to the tests of the cluster, the simulator, the checker and the inputs.
+The trainers' tests were only skimmed, and the rewritten ones of Lightning and Accelerate were not compared.
+
+| test | what was lost |
+|---|---|
+| `test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount` | It no longer asserts that the bare folder has no manifest meanwhile. It now requires that no shard is written there. |
+| `test_workers_names_the_one_whose_tasks_are_slowest` | The simulator checks who is named, but no test sees `eshuf workers` print that line. |
+| `test_a_machine_that_was_drained_before_the_count_hides_no_absent_one` | It now needs an absent machine that holds data. The case without a dataset was given up, so that an upgrade invents no machine. |
+| `FurtherCopiesAreEvenAndScattered` | It counts partners over all of a worker's blocks, which is easier to meet. Few sets of holders are the purpose, and a new test bounds them. |
+| the simulator's last step | Most seeds with racks, which are a quarter of all, lose a rack in place of the check that surplus copies are deleted. |
+
+The others are as strict as before, or follow a documented change: a repeated load repairs, a withdrawal that the workers cannot
+record gets a 503, a restore withholds a removed dataset, and several sets of files need a flag. Some expected failures became tests
+of a rule and not of a fix: a first row of words, a holdout by position, and the keys of single tars.
+
+The tests of splits (415af3d) are stricter, but miss one case that 0.3.0 refused. A folder named `test` that holds `train/` and `test/` is
+mixed if a second input lies beside it, because the folder's own name then counts as a split.

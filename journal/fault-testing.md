@@ -299,3 +299,32 @@ Runs of the drill with 800 small workers and with 8 large ones found no violatio
 run had met: a smaller worker that joined made a job fail, and the CRCs of open segments grew on the heap with the size of the job.
 
 *Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+
+## Racks, caches and notice together
+
+The driver, the healer, the placing of copies, workers' states, restores and reading from the source had each been tried alone.
+A tester (a model) who wrote none of them recorded 8 or 12 teams' requests under faults, and checked the records against
+the guarantees and a reference of the order. Machines were network namespaces on eight cores of one overloaded host.
+
+| runs | cluster | faults | events |
+|---|---|---|---|
+| 4 | 7 or 10 machines | 68 of the older kinds, among them three restores | 28,845 |
+| 3 | 15 machines in 5 racks, with the sources deleted | 36: two racks destroyed, a dark rack, a rack in maintenance, notice | 29,461 |
+| 4 | 20 workers, with the sources kept, and 199 caches | 53: 8 workers destroyed at once, a tenth destroyed and forgotten, notice | 39,728 |
+
+No record had a violation. Seven runs were of `65749f0`, three of `cb0ad72` and one of `c020fd7`. After a notice, the nodes that logged
+`node_drained` were destroyed, and two more machines with them if all had.
+
+The simulator ran seeds 901 to 10,900 at `65749f0`. Five failed, where 0.3.0 had one in 100,000. None gave a wrong byte.
+
+| seed | what failed | at `c020fd7` |
+|---|---|---|
+| 2170, 6753 | After a reboot with notice, a copy did not come back, or a load did not end. | They pass. A late notice had left the new run drained (`3902fb2`). |
+| 3386 | A job beside a feud gave up its runs again and again. | It passes. The job had followed an outdated list of holders (`c731f5f`). |
+| 2611 | A read beside a slow machine did not end within 45 s. | It fails. It looks like [the slow sole holder](bugs/slow-sole-holder.md), which was not confirmed. |
+| 6818 | With `--copies 1`, a read said after 90 s that records were lost. Their only holder was being drained, and rebooting. | It fails. So [a job's giving up](bugs/job-gives-up-intact-input.md) also strikes reads. |
+
+At `c020fd7`, seeds 11,001 to 13,000 passed, and so did 200 more seeds of mass losses.
+
+Not checked: S3, changed sources, the resuming of a load, racks of uneven size, and the chances of a loss that `copies.md` gives.
+One run of `checker/` through its fault tests, and one of 1,000 seeds of mass losses, were cut off for time and gave no result.
