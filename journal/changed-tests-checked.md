@@ -114,7 +114,7 @@ The trainers' tests were only skimmed, and the rewritten ones of Lightning and A
 | test | what was lost |
 |---|---|
 | `test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount` | It no longer asserts that the bare folder has no manifest meanwhile. It now requires that no shard is written there. |
-| `test_workers_names_the_one_whose_tasks_are_slowest` | The simulator checks who is named, but no test sees `eshuf workers` print that line. |
+| `test_workers_names_the_one_whose_tasks_are_slowest` | The simulator checks who is named, but no test saw `eshuf workers` print that line. 3902fb2 added one. |
 | `test_a_machine_that_was_drained_before_the_count_hides_no_absent_one` | It now needs an absent machine that holds data. The case without a dataset was given up, so that an upgrade invents no machine. |
 | `FurtherCopiesAreEvenAndScattered` | It counts partners over all of a worker's blocks, which is easier to meet. Few sets of holders are the purpose, and a new test bounds them. |
 | the simulator's last step | Most seeds with racks, which are a quarter of all, lose a rack in place of the check that surplus copies are deleted. |
