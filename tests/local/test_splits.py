@@ -49,6 +49,12 @@ def test_a_folder_of_several_splits_is_refused_with_both_ways_on(eshuf, folder, 
     assert eshuf.json("shuffle", *files, "-o", tmp_path / "out", "--several-sets")["files"] == 2
 
 
+def test_another_input_does_not_hide_the_splits_of_a_folder(eshuf, folder, tmp_path):
+    top = folder(["test/train/a.txt", "test/test/b.txt", "other/c.txt"])
+    said = eshuf.fail("shuffle", top / "test", top / "other", "-o", tmp_path / "out")
+    assert "several splits (train, test)" in said
+
+
 @pytest.mark.parametrize("names", OF_ONE_SPLIT, ids=lambda names: names[1])
 def test_a_folder_without_training_beside_another_split_is_read(eshuf, folder, tmp_path, names):
     assert eshuf.json("shuffle", folder(names), "-o", tmp_path / "out")["files"] == len(names)

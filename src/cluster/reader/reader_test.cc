@@ -317,9 +317,26 @@ TEST_P(StoredEpoch, StridedPositionsAreThoseOfTheFormula) {
   }
 }
 
+// Each frame has its tokens, and then a bit for each that begins a record.
+std::string TokenFrames(std::string_view all, std::span<const uint32_t> record_of,
+                        std::span<const uint64_t> selected) {
+  constexpr size_t kFrameTokens = 32 * kKiB;
+  std::string frames;
+  for (size_t first = 0; first < selected.size(); first += kFrameTokens) {
+    const size_t count = std::min(kFrameTokens, selected.size() - first);
+    std::vector<uint8_t> bits(DivideUp(count, 8));
+    for (size_t i = 0; i < count; ++i) {
+      const uint64_t p = selected[first + i];
+      frames += all[p];
+      if (record_of[p - 1] != record_of[p]) bits[i / 8] |= 1 << (i % 8);
+    }
+    frames += BytesOf(std::span(bits));
+  }
+  return frames;
+}
+
 // Each byte is a token.
 TEST_P(StoredEpoch, StridedTokensAreThoseOfTheFormula) {
-  constexpr size_t kFrameTokens = 32 * kKiB;
   const std::string all = Joined(0, records_.size());
   std::vector<uint32_t> record_of;
   for (size_t i = 0; i < records_.size(); ++i)
@@ -346,17 +363,7 @@ TEST_P(StoredEpoch, StridedTokensAreThoseOfTheFormula) {
         selected.push_back(p);
       }
     }
-    std::string frames;
-    for (size_t first = 0; first < selected.size(); first += kFrameTokens) {
-      const size_t count = std::min(kFrameTokens, selected.size() - first);
-      std::vector<uint8_t> bits(DivideUp(count, 8));
-      for (size_t i = 0; i < count; ++i) {
-        const uint64_t p = selected[first + i];
-        frames += all[p];
-        if (record_of[p - 1] != record_of[p]) bits[i / 8] |= 1 << (i % 8);
-      }
-      frames += BytesOf(std::span(bits));
-    }
+    std::string frames = TokenFrames(all, record_of, selected);
     std::string numbers;
     for (const auto& [tokens, number] : parts) {
       AppendAs(numbers, tokens);

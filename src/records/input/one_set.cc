@@ -33,10 +33,17 @@ std::string FullPath(std::string_view path) {
               sets);
 }
 
+// Each input is also judged alone, or the name of a folder `test/` would hide the splits within it.
 void CheckSplits(Files files) {
   std::vector<std::string> paths;
+  std::map<uint32_t, std::vector<std::string>> by_input;
   for (const pb::InputFile* file : files) {
-    if (!file->stream()) paths.push_back(FullPath(file->path()));
+    if (file->stream()) continue;
+    paths.push_back(FullPath(file->path()));
+    by_input[file->source()].push_back(paths.back());
+  }
+  if (by_input.size() > 1) {
+    for (const auto& [input, its_paths] : by_input) RefuseMixedSplits(its_paths);
   }
   if (!paths.empty()) RefuseMixedSplits(paths);
 }
