@@ -125,3 +125,6 @@ of a rule and not of a fix: a first row of words, a holdout by position, and the
 
 The tests of splits (415af3d) are stricter, but miss one case that 0.3.0 refused. A folder named `test` that holds `train/` and `test/` is
 mixed if a second input lies beside it, because the folder's own name then counts as a split.
+
+The test of exports on a bare mount point asserts again that no manifest appears. A folder named `test` beside another input hid the splits within
+it, so each input is now also judged alone.

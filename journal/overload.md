@@ -74,6 +74,26 @@ The last row also has the previous section's changes. My first form of the secon
 same counts, and I took the one that names the cause. I had blamed the copies for all that was left, but the log showed `job_lacks_copies`, and a
 second driver that forgot the segments of whoever was silent just then.
 
+## All changes together
+
+1cf08e0 has the engine of 0.3.0. 142464f also has the split planner, the workers' conditions, the sets of holders and the new task sizes. They ran in
+turn on a quiet machine of 32 cores, and every output was checked. In the last run of 142464f the host held the machine's cores back four times as long.
+
+| seconds | 1cf08e0 | 142464f |
+|---|---|---|
+| crowd test, last commit | 9.07, 7.61, 7.65 | 7.45, 7.71, 8.60 |
+| against its ideal | 1.41, 1.19, 1.20 | 1.19, 1.19, 1.19 |
+| slowest small job | 0.94, 1.10, 0.90 | 0.98, 0.88, 1.34 |
+| spares | 5.5, 4.1, 4.0 | 4.2, 3.8, 4.2 |
+| wide test, first job | 9.32, 9.23, 8.59 | 9.25, 9.30, 9.74 |
+| next job | 5.07, 5.21, 5.20 | 5.25, 5.33, 6.36 |
+| CPU-seconds of coordinators and etcd in that job | 5.6, 5.5, 5.6 | 5.9, 6.5, 7.9 |
+| wide test on 12 cores, first job | from an earlier series: 93.3, 52.5, 45.2 | 24.2, 22.9, 26.6 |
+| its extra pulls | 604%, 407%, 246% | 6.0%, 0, 4.1% |
+
+So the next job of the wide test is 2 to 4% slower in the two quiet pairs, and its coordinators work more. That was not traced. On 12 cores there
+are a few extra pulls again, where the first form had at most 0.12%.
+
 ## What it costs
 
 After over a quarter of the machines come back from a pause of under 12 s, jobs take longer to give up a machine that then dies: three times
