@@ -8,11 +8,21 @@ import argparse
 import socket
 import threading
 import time
+import urllib.request
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 TURN = bytes(1 << 20)
 RAMP_SECONDS = 2.0
+
+
+def crc_of_url(url: str) -> str:
+    crc = 0
+    with urllib.request.urlopen(url, timeout=600) as response:
+        while chunk := response.read(1 << 20):
+            crc = zlib.crc32(chunk, crc)
+    return f"{crc:08x}"
 
 
 def connect(host: str, port: int) -> socket.socket:

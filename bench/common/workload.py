@@ -41,6 +41,7 @@ def option(name: str, value: object) -> list[str]:
 @dataclass(frozen=True)
 class Workload:
     args: argparse.Namespace
+    corpus: Path | None = None  # Its lines then give the records' content and sizes.
 
     def generate(self, folder: Path, part: str = "0/1") -> int:
         """Returns the bytes written."""
@@ -74,5 +75,5 @@ class Workload:
         args = self.args
         spec = [f"--records={args.records}", f"--data-seed={args.data_seed}"]
         spec += [f"--content={args.content}", f"--sizes={args.sizes}"]
-        command = [args.data_tool, verb, *spec, *arguments]
+        command = [args.data_tool, verb, *spec, *option("--corpus", self.corpus), *arguments]
         return dict(json.loads(subprocess.check_output(command, stdin=stdin)))

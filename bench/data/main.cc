@@ -26,6 +26,7 @@ void AddSpecOptions(CLI::App& command, DataSpec& spec) {
   command
       .add_option("--sizes", spec.sizes, "lognormal or heavy (300 bytes on average), or tiny (8)")
       ->transform(CLI::Transformer(sizes).description(""));
+  command.add_option("--corpus", spec.corpus, "A file whose lines give the content and the sizes");
   command.add_option("--record-bytes-max", spec.record_bytes_max)->capture_default_str();
 }
 

@@ -4,7 +4,9 @@
 #include <array>
 #include <cmath>
 #include <cstring>
+#include <fstream>
 #include <numbers>
+#include <stdexcept>
 #include <vector>
 
 namespace bench {
@@ -47,6 +49,12 @@ class Records::Random {
 };
 
 Records::Records(const DataSpec& spec) : spec_(spec) {
+  if (!spec.corpus.empty()) {
+    std::ifstream file(spec.corpus);
+    for (std::string line; std::getline(file, line);) corpus_lines_.push_back(' ' + line);
+    if (corpus_lines_.empty()) throw std::runtime_error("cannot read lines from " + spec.corpus);
+    return;
+  }
   Random random(spec.data_seed, UINT64_MAX);
   if (spec.content == Content::kText && spec.sizes != Sizes::kTiny) prose_ = MakeProse(random);
 }
@@ -93,7 +101,9 @@ void Records::Append(uint64_t number, std::string& out) const {
   Random random(spec_.data_seed, number);
   const size_t end = out.size() + DrawSize(random) - 1;
   for (size_t digit = kNumberDigits; digit-- > 0;) out += kDigits[(number >> (6 * digit)) % 64];
-  if (spec_.content == Content::kText) {
+  if (!corpus_lines_.empty()) {
+    out += corpus_lines_[(spec_.data_seed + number) % corpus_lines_.size()];
+  } else if (spec_.content == Content::kText) {
     while (out.size() < end) {
       out.append(prose_, random.Next() % kProseBytes, std::min(end - out.size(), kCutBytesMax));
     }

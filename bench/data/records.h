@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace bench {
 
@@ -27,6 +28,7 @@ struct DataSpec {
   Content content = Content::kText;
   Sizes sizes = Sizes::kLogNormal;
   uint64_t record_bytes_max = 8'000'000;
+  std::string corpus;  // If it names a file, the records are its lines, over and over.
 };
 
 // Any thread may call.
@@ -47,6 +49,7 @@ class Records {
 
   DataSpec spec_;
   std::string prose_;  // Text records are cut from this.
+  std::vector<std::string> corpus_lines_;
 };
 
 }  // namespace bench

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from bench.common.wire import crc_of_url
 from bench.epoch.cluster import Cluster
-from bench.reading.ways import crc_of_url
 
 READERS = os.cpu_count() or 1
 

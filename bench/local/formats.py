@@ -21,7 +21,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from bench.common import report, workload
 from bench.common.workload import fresh_seed
-from bench.local.one_machine import measure
+from bench.interfaces.meter import measure
 
 ROW_BYTES = 300
 DISTINCT_TEXTS = 20_000

@@ -1,4 +1,4 @@
-"""What one_machine.py asks of a peer: SOURCE OUTPUT SPILL SEED MEMORY_GB THREADS."""
+"""What bench.interfaces asks of a peer: SOURCE OUTPUT SPILL SEED MEMORY_GB THREADS."""
 
 import sys
 import time
@@ -10,6 +10,7 @@ class PeerJob:
     def __init__(self) -> None:
         source, self.output, self.spill, seed, memory_gb, threads = sys.argv[1:]
         self.files = sorted(map(str, Path(source).iterdir()))
+        self.parquet = self.files[0].endswith(".parquet")
         self.seed = int(seed)
         self.memory_bytes = int(memory_gb) * 10**9
         self.threads = int(threads)

@@ -1,4 +1,4 @@
-"""DuckDB's fastest form: it sorts by a seeded hash of the line, and writes a file a thread."""
+"""DuckDB's fastest form: it sorts by a seeded hash of line or id, and writes a file a thread."""
 
 import duckdb
 
@@ -15,7 +15,7 @@ database = duckdb.connect(
     }
 )
 database.execute("SET enable_progress_bar = false")
-query = f"""
+lines = f"""
     COPY (
         FROM read_csv({job.files}, auto_detect = false, columns = {{'line': 'VARCHAR'}},
                       header = false, delim = '\t', quote = '', escape = '')
@@ -23,4 +23,8 @@ query = f"""
     ) TO '{job.output}'
     (FORMAT csv, PER_THREAD_OUTPUT, HEADER false, DELIM '\t', QUOTE '', ESCAPE '')
 """
-job.time(lambda: database.execute(query))
+rows = f"""
+    COPY (FROM read_parquet({job.files}) ORDER BY hash(id, {job.seed})) TO '{job.output}'
+    (FORMAT parquet, PER_THREAD_OUTPUT, COMPRESSION snappy, ROW_GROUP_SIZE 2048)
+"""
+job.time(lambda: database.execute(rows if job.parquet else lines))

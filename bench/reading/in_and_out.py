@@ -21,9 +21,9 @@ from pathlib import Path
 from typing import Any
 
 from bench.common import report, wire, workload
+from bench.common.wire import crc_of_url
 from bench.common.workload import Workload
 from bench.epoch.cluster import Cluster
-from bench.reading.ways import crc_of_url
 
 RAW_STREAMS = 16
 RAW_SECONDS = 3.0
