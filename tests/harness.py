@@ -166,6 +166,11 @@ class Process:
     def peak_rss_bytes(self):
         return 1024 * int(self._status()["VmHWM"].split()[0])
 
+    def marks(self):
+        """The withdrawals and drains that a worker has recorded. They arrive a few at a time."""
+        path = self.dir / "revoked"
+        return path.stat().st_size // 64 if path.exists() else 0
+
     def _signal(self, number):
         assert self.alive(), f"{self.name} is not running"
         os.kill(self.pid, number)

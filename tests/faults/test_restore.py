@@ -82,10 +82,6 @@ def test_a_machine_that_is_off_during_a_restore_is_still_counted(start_cluster, 
 
 
 def test_a_restore_keeps_the_latest_drains(start_cluster, tmp_path):
-    def marks(worker):
-        path = worker.dir / "revoked"
-        return path.stat().st_size // 64 if path.exists() else 0
-
     cluster = start_cluster(workers=4)
     cluster.run("drain", "worker-1")
     cluster.run("backup", tmp_path / "backup.json")
@@ -93,7 +89,7 @@ def test_a_restore_keeps_the_latest_drains(start_cluster, tmp_path):
     for index, commands in changes.items():
         for command in commands.split():
             cluster.run(command, f"worker-{index}")
-    wait_until(lambda: all(marks(worker) == 8 for worker in cluster.workers), "the workers know")
+    wait_until(lambda: all(worker.marks() == 8 for worker in cluster.workers), "the workers know")
     lose_metadata_while_the_last_worker_is_off(cluster)
     cluster.run("restore", tmp_path / "backup.json")
     cluster.workers[-1].resume()
@@ -109,12 +105,11 @@ def test_a_restore_keeps_a_drain_that_was_given_after_the_loss(start_cluster, tm
     cluster.run("backup", tmp_path / "backup.json")
     for command in "drain", "undrain":
         cluster.run(command, "worker-0")
-    marks = cluster.workers[0].dir / "revoked"
-    wait_until(lambda: marks.exists() and marks.stat().st_size == 2 * 64, "the worker knows")
+    wait_until(lambda: cluster.workers[0].marks() == 2, "the worker knows")
     lose_metadata(cluster)
     cluster.run("drain", "worker-0")
     cluster.run("restore", tmp_path / "backup.json")
-    assert marks.stat().st_size == 3 * 64
+    assert cluster.workers[0].marks() == 3
     wait_until(lambda: cluster.json("workers")["workers"][0]["draining"], "it is shown as drained")
 
 
@@ -128,7 +123,7 @@ def test_a_worker_that_is_newer_than_the_backup_and_off_stays_drained(start_clus
     cluster.flags = ["--workers=2"]
     cluster.up()
     cluster.run("drain", "worker-1", "--wait")
-    wait_until((cluster.workers[0].dir / "revoked").exists, "the other worker knows")
+    wait_until(lambda: cluster.workers[0].marks() == 1, "the other worker knows")
     lose_metadata_while_the_last_worker_is_off(cluster)
     cluster.run("restore", tmp_path / "backup.json")
     cluster.workers[-1].resume()
@@ -143,7 +138,7 @@ def test_a_backup_of_0_2_0_brings_back_no_drain_that_has_ended(start_cluster, tm
     text = json.dumps(backup["entries"], separators=(",", ":"))
     path.write_text(json.dumps(backup | {"sha256": hashlib.sha256(text.encode()).hexdigest()}))
     cluster.run("undrain", "worker-0")
-    wait_until((cluster.workers[0].dir / "revoked").exists, "the worker knows")
+    wait_until(lambda: cluster.workers[0].marks() == 2, "the worker knows a drain and its end")
     lose_metadata(cluster)
     cluster.run("restore", path)
     wait_until(lambda: drained(cluster) == ["worker-1"], "only the other is shown as drained")
@@ -154,8 +149,7 @@ def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster,
     team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
     cluster.run("backup", tmp_path / "backup.json")
     cluster.run("team", "revoke", "a", team.token)
-    revoked = cluster.workers[2].dir / "revoked"
-    wait_until(revoked.exists, "the last worker knows")
+    wait_until(lambda: cluster.workers[2].marks() == 1, "the last worker knows")
     for worker in cluster.workers[:2]:
         worker.wipe()
     lose_metadata_while_the_last_worker_is_off(cluster)

@@ -21,7 +21,7 @@ def test_a_backup_from_before_the_upgrade_keeps_a_linked_root(start_cluster, tmp
     cluster.down()
     cluster.up()
     wait_until(lambda: roots() == [str(tmp_path / "disk/vision")], "the root is resolved")
-    wait_until((cluster.workers[0].dir / "revoked").exists, "the worker knows")
+    wait_until(lambda: cluster.workers[0].marks() == 1, "the worker knows")
     lose_metadata(cluster)
     cluster.run("restore", tmp_path / "before.json")
     with the_bug():
@@ -34,8 +34,7 @@ def test_a_restore_keeps_a_drain_that_was_given_while_no_worker_answered(start_c
     cluster.run("backup", tmp_path / "backup.json")
     for command in "drain", "undrain":
         cluster.run(command, "worker-0")
-    marks = cluster.workers[0].dir / "revoked"
-    wait_until(lambda: marks.exists() and marks.stat().st_size == 2 * 64, "the worker knows")
+    wait_until(lambda: cluster.workers[0].marks() == 2, "the worker knows")
     lose_metadata(cluster)
     cluster.workers[0].pause()
     try:
@@ -44,7 +43,7 @@ def test_a_restore_keeps_a_drain_that_was_given_while_no_worker_answered(start_c
         cluster.workers[0].resume()
     cluster.run("restore", tmp_path / "backup.json")
     with the_bug():
-        assert marks.stat().st_size == 3 * 64
+        assert cluster.workers[0].marks() == 3
     wait_until(lambda: drained(cluster), "it is shown as drained")
 
 

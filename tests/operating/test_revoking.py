@@ -232,10 +232,10 @@ def test_a_restore_brings_no_revoked_token_back(start_cluster, tmp_path):
     cluster.run("backup", tmp_path / "backup.json")
     cluster.run("team", "revoke", "revoked", revoked.token)
     cluster.run("team", "rm", "removed")
-    assert (cluster.workers[0].dir / "revoked").stat().st_size == 3 * 64
+    assert cluster.workers[0].marks() == 3
     cluster.flags = ["--workers=2"]
     cluster.up()
-    wait_until((cluster.workers[1].dir / "revoked").exists, "the new worker is told")
+    wait_until(lambda: cluster.workers[1].marks() == 3, "the new worker is told")
     cluster.down()
     for process in [cluster.workers[0], *cluster.etcd]:
         shutil.rmtree(process.dir)
@@ -258,7 +258,7 @@ def test_a_revocation_is_confirmed_only_once_half_of_the_machines_have_it(start_
         cluster.workers[1].resume()
         revoke.communicate()
     assert revoke.returncode == 0
-    assert (cluster.workers[1].dir / "revoked").stat().st_size == 64
+    assert cluster.workers[1].marks() == 1
 
 
 def share_and_back_up(cluster, backup):
