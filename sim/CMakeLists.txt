@@ -18,7 +18,7 @@ add_executable(scenario_test EXCLUDE_FROM_ALL access_test.cc ailing_workers_test
   reading_test.cc scenario_test.cc script.cc spill_test.cc)
 target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
 
-add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc)
+add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc stand_in_blobs.cc)
 target_link_libraries(full_job PRIVATE eshuf_fakes)
 
 add_executable(fault_times EXCLUDE_FROM_ALL beds.cc fault_times.cc)

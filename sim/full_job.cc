@@ -75,8 +75,8 @@ class FullJob {
     co_await host.Sleep(2s);
     fmt::print("The links allow a job {:.1f} s. Seconds leave out the coordinator's CPU time.\n\n",
                Seconds(size_.LinkTime()));
-    fmt::print("{:28}{:>9}{:>9}{:>13}{:>10}{:>11}{:>10}\n", "step", "seconds", "CPU s",
-               "longest turn", "messages", "bytes", "heap");
+    fmt::print("{:28}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}{:>11}{:>10}\n", "step", "seconds", "CPU s",
+               "on loop", "stall", "offload", "messages", "bytes", "heap");
     co_await Measure("idle", host.Sleep(10s));
     co_await Measure("load", ForEach(host, size_.parts, kPartsAtOnce,
                                      [this](size_t part) { return AddPart(part); }));
@@ -110,9 +110,10 @@ class FullJob {
     const Instant began = world_->now();
     co_await step;
     const Usage usage = ReadMeter();
-    fmt::print("{:28}{:9.1f}{:9.2f}{:13.3f}{:10}{:>11}{:>10}\n", name,
-               Seconds(world_->now() - began), Seconds(usage.cpu), Seconds(usage.longest_turn),
-               network.writes, FormatSize(network.bytes), FormatSize(usage.heap_bytes_max));
+    fmt::print("{:28}{:9.1f}{:9.2f}{:9.2f}{:9.3f}{:9.3f}{:10}{:>11}{:>10}\n", name,
+               Seconds(world_->now() - began), Seconds(usage.cpu), Seconds(usage.loop_cpu),
+               Seconds(usage.longest_stall), Seconds(usage.longest_offload), network.writes,
+               FormatSize(network.bytes), FormatSize(usage.heap_bytes_max));
     static_cast<void>(std::fflush(stdout));
     for (const auto& [what, count] : std::exchange(commons_.counts, {})) {
       facts_ += fmt::format("{}: {}: {}\n", name, what, count);
@@ -121,6 +122,7 @@ class FullJob {
 
   void Place(pb::LoadedBlock& loaded, const LoadProofs& proofs) {
     pb::Blob& blob = *loaded.mutable_block()->mutable_blob();
+    const StandInBlob copy(blob);
     std::vector<Location> holders;
     const auto bid = [this](size_t worker) { return Bid{.load = copies_[worker]}; };
     while (holders.size() < kCopies) {
@@ -132,7 +134,7 @@ class FullJob {
       holders.push_back(topology_.locations()[*next]);
       ++copies_[*next];
       StandIn& worker = workers_[*next];
-      worker.Hold(blob);
+      worker.blobs().Hold(OwnerId(blob.owner()), copy);
       blob.add_holders(worker.id());
       loaded.add_receipts(proofs.Copy(blob, worker.id(), /*state=*/worker.id()));
     }

@@ -12,7 +12,8 @@ namespace {
 // It is global because operator new has no context.
 struct {
   bool running = false;
-  Duration turn_began{};
+  Duration lap_began{};
+  Duration stall{};  // Of this turn so far.
   int64_t heap_bytes = 0;
   Usage usage;
 } meter;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
@@ -28,16 +29,31 @@ Duration CpuTime() {
   return (1s * time.tv_sec) + (1ns * time.tv_nsec);
 }
 
+// Counts the time since the last lap ended.
+void EndLap(bool was_offloaded) {
+  const Duration now = CpuTime();
+  const Duration lap = now - std::exchange(meter.lap_began, now);
+  Usage& usage = meter.usage;
+  usage.cpu += lap;
+  if (was_offloaded) {
+    usage.longest_offload = std::max(usage.longest_offload, lap);
+    return;
+  }
+  usage.loop_cpu += lap;
+  meter.stall += lap;
+  usage.longest_stall = std::max(usage.longest_stall, meter.stall);
+}
+
 }  // namespace
 
 void StartMeter(World& world, RunQueue& queue) {
   world.on_turn = [&queue](const RunQueue* next) {
-    const bool was_running = std::exchange(meter.running, next == &queue);
-    if (meter.running) meter.turn_began = CpuTime();
-    if (!was_running) return;
-    const Duration turn = CpuTime() - meter.turn_began;
-    meter.usage.cpu += turn;
-    meter.usage.longest_turn = std::max(meter.usage.longest_turn, turn);
+    if (std::exchange(meter.running, next == &queue)) EndLap(/*was_offloaded=*/false);
+    if (meter.running) meter.lap_began = CpuTime();
+    meter.stall = {};
+  };
+  world.on_offload = [&world] {
+    if (meter.running) EndLap(/*was_offloaded=*/world.offloaded == nullptr);
   };
 }
 

@@ -9,7 +9,9 @@ namespace eshuf::sim {
 
 struct Usage {
   Duration cpu{};
-  Duration longest_turn{};  // For so long the process would have answered nobody.
+  Duration loop_cpu{};         // Without what was offloaded to other threads.
+  Duration longest_stall{};    // For so long the event loop would have answered nobody.
+  Duration longest_offload{};  // To cancel that would have stalled the loop for as long.
   int64_t heap_bytes_max = 0;
 };
 

@@ -44,12 +44,14 @@ Task<> Process::RunOnThread(std::function<void()> work) {
   Offloaded used;
   std::exception_ptr failure;
   world_->offloaded = &used;
+  if (world_->on_offload) world_->on_offload();
   try {
     work();
   } catch (...) {
     failure = std::current_exception();
   }
   world_->offloaded = nullptr;
+  if (world_->on_offload) world_->on_offload();
 
   const auto cancelled = [this](const int* /*disk_hangs*/) {
     if (world_->running() != this) return;

@@ -4,7 +4,6 @@
 
 #include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/timing.h"
-#include "cluster/store/blob_store.h"
 #include "cluster/store/segment.h"
 #include "cluster/worker/coordinator_link.h"
 #include "sim/cluster.h"
@@ -34,7 +33,11 @@ pb::Segment SegmentOf(const pb::ExchangeJob& job, CellRange range) {
 }  // namespace
 
 StandIn::StandIn(Host& host, StandInCommons& commons, std::string address, std::string coordinator)
-    : host_(&host), commons_(&commons), id_(host.Random() | 1), tasks_(host) {
+    : host_(&host),
+      commons_(&commons),
+      id_(host.Random() | 1),
+      blobs_(host, commons.documents, commons.counts),
+      tasks_(host) {
   tasks_.Spawn(Serve(std::move(address), std::move(coordinator)));
 }
 
@@ -46,13 +49,7 @@ Task<> StandIn::Serve(std::string address, std::string coordinator) {
   server.Handle(*this, &StandIn::Cancel);
   server.Handle(*this, &StandIn::Keep);
   server.Handle(*this, &StandIn::Cut);
-  server.Handle(*this, &StandIn::List);
-  server.Handle(*this, &StandIn::Stock);
-  server.Handle(*this, &StandIn::Permit);
-  server.Handle(*this, &StandIn::Delete);
-  server.Handle(*this, &StandIn::Copy);
-  server.Handle(*this, &StandIn::Put);
-  server.Handle(*this, &StandIn::Read);
+  blobs_.ServeOn(server);
 
   pb::Heartbeat heartbeat;
   heartbeat.mutable_peer()->set_id(id_);
@@ -158,63 +155,6 @@ Task<pb::SegmentCuts> StandIn::Cut(const pb::CutSegment& request) {
     cuts.add_crcs(host_->Random());
   }
   co_return cuts;
-}
-
-Task<pb::HeldBlobs> StandIn::List(const pb::ListBlobs& request) {
-  pb::HeldBlobs reply;
-  for (const auto& [name, size_and_crc] : held_[OwnerId(request.owner())]) {
-    pb::Blob& blob = *reply.add_readable();
-    blob.set_name(name);
-    blob.set_size(size_and_crc.first);
-    blob.set_crc(size_and_crc.second);
-  }
-  reply.set_name_sum(NameSum(OwnerId(request.owner())));
-  co_return reply;
-}
-
-uint64_t StandIn::NameSum(OwnerId owner) {
-  uint64_t sum = 0;
-  for (const auto& [name, size_and_crc] : held_[owner]) sum += HashOfBlobName(name);
-  return sum;
-}
-
-Task<pb::StockPage> StandIn::Stock(const pb::TakeStock& /*request*/) {
-  pb::StockPage page;
-  for (const auto& [owner, blobs] : held_) {
-    page.add_owners(owner);
-    page.add_name_sums(NameSum(owner));
-  }
-  co_return page;
-}
-
-Task<pb::Empty> StandIn::Permit(const pb::PermitDeletion& /*request*/) {
-  ++commons_->counts["permits to delete"];
-  co_return {};
-}
-
-Task<pb::Empty> StandIn::Delete(const pb::DeleteBlobs& request) {
-  for (const std::string& name : request.names()) held_[OwnerId(request.owner())].erase(name);
-  co_return {};
-}
-
-Task<pb::Empty> StandIn::Copy(const pb::CopyBlob& request) {
-  ++commons_->counts["copies for healing"];
-  co_await host_->Sleep(1us * request.blob().size() / 1000);
-  Hold(request.blob());
-  co_return {};
-}
-
-Task<> StandIn::Put(const pb::PutBlob& request, Caller caller) {
-  std::string bytes(request.blob().size(), '\0');
-  co_await caller.channel.ReceiveData(bytes);
-  commons_->documents.try_emplace(request.blob().name(), std::move(bytes));
-  Hold(request.blob());
-  co_await caller.channel.Send(pb::Empty());
-}
-
-Task<> StandIn::Read(const pb::ReadBlob& request, Caller caller) {
-  const std::string_view bytes = commons_->documents.at(request.blob().name());
-  co_await caller.channel.SendData(bytes.substr(request.offset(), request.size()));
 }
 
 }  // namespace eshuf::sim

@@ -9,11 +9,11 @@
 #include <string>
 #include <utility>
 
-#include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/intervals.h"
 #include "runtime/net/rpc.h"
+#include "sim/stand_in_blobs.h"
 
 namespace eshuf::sim {
 
@@ -42,9 +42,8 @@ class StandIn {
   StandIn(Host& host, StandInCommons& commons, std::string address, std::string coordinator);
 
   [[nodiscard]] WorkerId id() const { return id_; }
-  void Hold(const pb::Blob& blob) {
-    held_[OwnerId(blob.owner())][blob.name()] = {blob.size(), blob.crc()};
-  }
+  [[nodiscard]] StandInBlobs& blobs() { return blobs_; }
+  void Hold(const pb::Blob& blob) { blobs_.Hold(blob); }
   void Kill() { tasks_.Cancel(); }
 
  private:
@@ -70,21 +69,13 @@ class StandIn {
   Task<pb::Empty> Cancel(const pb::CancelTask& request);
   Task<pb::Empty> Keep(const pb::KeepJob& request);
   Task<pb::SegmentCuts> Cut(const pb::CutSegment& request);
-  Task<pb::HeldBlobs> List(const pb::ListBlobs& request);
-  uint64_t NameSum(OwnerId owner);
-  Task<pb::StockPage> Stock(const pb::TakeStock& request);
-  Task<pb::Empty> Permit(const pb::PermitDeletion& request);
-  Task<pb::Empty> Delete(const pb::DeleteBlobs& request);
-  Task<pb::Empty> Copy(const pb::CopyBlob& request);
-  Task<> Put(const pb::PutBlob& request, Caller caller);
-  Task<> Read(const pb::ReadBlob& request, Caller caller);
 
   Host* host_;
   StandInCommons* commons_;
   WorkerId id_;
+  StandInBlobs blobs_;
   std::map<uint64_t, ListedRuns> listed_;  // By job.
   std::array<Instant, 2> busy_until_{};    // With the tasks of each kind, which take turns.
-  std::map<OwnerId, std::map<std::string, std::pair<uint64_t, uint32_t>>> held_;  // Size and CRC.
   std::map<TaskKey, Timing> running_;
   TaskGroup tasks_;
 };

@@ -69,6 +69,7 @@ class World {
   Offloaded* offloaded = nullptr;  // Set while offloaded work runs.
   std::function<void(std::string_view event)> on_logged;
   std::function<void(const RunQueue*)> on_turn;  // Before a queue runs, and with null after.
+  std::function<void()> on_offload;              // Whenever `offloaded` has changed.
 
  private:
   using AlarmHook =

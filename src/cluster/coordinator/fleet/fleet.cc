@@ -15,8 +15,6 @@
 namespace eshuf {
 namespace {
 
-constexpr std::string_view kDocumentPrefix = "d-";
-
 // Sends a document to several workers at once. One that fails or dawdles gets a rival.
 class Placement {
  public:
@@ -106,8 +104,6 @@ Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, 
   co_await placement.Reach(copies, at_least);
   co_return blob;
 }
-
-bool IsDocumentName(std::string_view blob_name) { return blob_name.starts_with(kDocumentPrefix); }
 
 Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob) {
   const auto known = [&](WorkerId id) { return fleet.roster.IsLive(id); };

@@ -9,6 +9,7 @@
 #include "cluster/coordinator/fleet/packed.h"
 #include "cluster/coordinator/fleet/roster.h"
 #include "cluster/coordinator/fleet/scheduler.h"
+#include "cluster/protocol/blob_names.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"
 #include "runtime/base/task.h"
@@ -31,8 +32,6 @@ struct Fleet {
 // now, also for want of room.
 Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, uint32_t copies,
                             uint32_t at_least = 1);
-
-bool IsDocumentName(std::string_view blob_name);
 
 // Throws as RemoteBlobStream does, and kCorrupt if the bytes are not the blob's.
 Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob);

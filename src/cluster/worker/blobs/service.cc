@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "cluster/protocol/blob_names.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/store/remote_blobs.h"
@@ -15,7 +16,7 @@ namespace {
 
 // Each may take a seek, and the caller hears a sign of life between the steps.
 constexpr size_t kListedInAStep = 64;
-constexpr int kListedInAPage = 256;
+constexpr size_t kListPageBytes = 16 * kKiB;
 
 using FrameSource = std::function<Task<std::string_view>(std::span<char>)>;
 using Progress = std::function<Task<>(uint64_t)>;
@@ -50,11 +51,16 @@ Task<> ShowLife(Host& host, Channel& caller, Instant& shown) {
   co_await caller.SendSignOfLife();
 }
 
-void Show(BlobStore& blobs, OwnerId owner, const std::string& name, pb::HeldBlobs& held) {
+void Show(BlobStore& blobs, const pb::ListBlobs& request, const std::string& name,
+          pb::HeldBlobs& held) {
   try {
-    pb::Blob blob = blobs.Describe(owner, name);
+    pb::Blob blob = blobs.Describe(OwnerId(request.owner()), name);
     blob.clear_owner();
-    *held.add_readable() = std::move(blob);
+    if (request.as_marks() && !IsDocumentName(name)) {
+      held.add_marks(MarkOf(blob));
+    } else if (request.only().empty() || std::ranges::binary_search(request.only(), MarkOf(blob))) {
+      *held.add_readable() = std::move(blob);
+    }
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kCorrupt) held.add_unreadable(name);
   }
@@ -123,15 +129,15 @@ class BlobService {
       }
       for (size_t left = kListedInAStep; left > 0 && !done; --left) {
         const std::optional<std::string> name = next();
-        if (name) Show(blobs, owner, *name, held);
+        if (name) Show(blobs, request, *name, held);
         done = !name;
       }
-      shows_any |= !held.readable().empty();
+      shows_any |= !held.readable().empty() || !held.marks().empty();
       if (done && shows_any) blobs.SyncNames(owner);
     };
     Instant shown = worker_->host.Now();
     while (!done) {
-      if (request.in_pages() && held.readable_size() + held.unreadable_size() >= kListedInAPage) {
+      if (request.in_pages() && held.ByteSizeLong() >= kListPageBytes) {
         held.set_more(true);
         co_await caller.channel.Send(held);
         held.Clear();

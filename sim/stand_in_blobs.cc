@@ -1,0 +1,104 @@
+#include "sim/stand_in_blobs.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "cluster/protocol/blob_names.h"
+#include "cluster/store/blob_store.h"
+#include "cluster/store/remote_blobs.h"
+
+namespace eshuf::sim {
+
+StandInBlob::StandInBlob(const pb::Blob& blob)
+    : name_hash(HashOfBlobName(blob.name())),
+      mark(MarkOf(blob)),
+      size(blob.size()),
+      crc(blob.crc()),
+      is_document(IsDocumentName(blob.name())),
+      name(std::make_shared<const std::string>(blob.name())) {}
+
+void StandInBlobs::ServeOn(RpcServer& server) {
+  server.Handle(*this, &StandInBlobs::List);
+  server.Handle(*this, &StandInBlobs::Stock);
+  server.Handle(*this, &StandInBlobs::Permit);
+  server.Handle(*this, &StandInBlobs::Delete);
+  server.Handle(*this, &StandInBlobs::Copy);
+  server.Handle(*this, &StandInBlobs::Put);
+  server.Handle(*this, &StandInBlobs::Read);
+}
+
+StandInBlobs::Folder& StandInBlobs::Settled(OwnerId owner) {
+  Folder& folder = folders_[owner];
+  std::vector<StandInBlob>& blobs = folder.blobs;
+  if (folder.settled == blobs.size()) return folder;
+  std::ranges::sort(blobs, {}, &StandInBlob::name_hash);
+  blobs.erase(std::ranges::unique(blobs, {}, &StandInBlob::name_hash).begin(), blobs.end());
+  folder.settled = blobs.size();
+  folder.name_sum = 0;
+  for (const StandInBlob& blob : blobs) folder.name_sum += blob.name_hash;
+  return folder;
+}
+
+Task<pb::HeldBlobs> StandInBlobs::List(const pb::ListBlobs& request) {
+  ++(*counts_)["lists of blobs"];
+  const Folder& folder = Settled(OwnerId(request.owner()));
+  pb::HeldBlobs reply;
+  reply.set_name_sum(folder.name_sum);
+  for (const StandInBlob& held : folder.blobs) {
+    if (request.as_marks() && !held.is_document) {
+      reply.add_marks(held.mark);
+    } else if (request.only().empty() || std::ranges::binary_search(request.only(), held.mark)) {
+      pb::Blob& blob = *reply.add_readable();
+      blob.set_name(*held.name);
+      blob.set_size(held.size);
+      blob.set_crc(held.crc);
+    }
+  }
+  co_return reply;
+}
+
+Task<pb::StockPage> StandInBlobs::Stock(const pb::TakeStock& /*request*/) {
+  pb::StockPage page;
+  for (const auto& [owner, folder] : folders_) {
+    page.add_owners(owner);
+    page.add_name_sums(Settled(owner).name_sum);
+  }
+  co_return page;
+}
+
+Task<pb::Empty> StandInBlobs::Permit(const pb::PermitDeletion& /*request*/) {
+  ++(*counts_)["permits to delete"];
+  co_return {};
+}
+
+Task<pb::Empty> StandInBlobs::Delete(const pb::DeleteBlobs& request) {
+  std::set<uint64_t> hashes;
+  for (const std::string& name : request.names()) hashes.insert(HashOfBlobName(name));
+  Folder& folder = folders_[OwnerId(request.owner())];
+  std::erase_if(folder.blobs, [&](const auto& blob) { return hashes.contains(blob.name_hash); });
+  folder.settled = folder.name_sum = 0;
+  co_return {};
+}
+
+Task<pb::Empty> StandInBlobs::Copy(const pb::CopyBlob& request) {
+  ++(*counts_)["copies for healing"];
+  co_await host_->Sleep(1us * request.blob().size() / 1000);
+  Hold(request.blob());
+  co_return {};
+}
+
+Task<> StandInBlobs::Put(const pb::PutBlob& request, Caller caller) {
+  std::string bytes(request.blob().size(), '\0');
+  co_await caller.channel.ReceiveData(bytes);
+  documents_->try_emplace(request.blob().name(), std::move(bytes));
+  Hold(request.blob());
+  co_await caller.channel.Send(pb::Empty());
+}
+
+Task<> StandInBlobs::Read(const pb::ReadBlob& request, Caller caller) {
+  const std::string_view bytes = documents_->at(request.blob().name());
+  co_await caller.channel.SendData(bytes.substr(request.offset(), request.size()));
+}
+
+}  // namespace eshuf::sim
