@@ -225,6 +225,28 @@ TEST(OpenBug, AJobOutlastsALongRebootOfHoldersThatAreBeingDrained) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end, "committed"), "add the dataset again");
 }
 
+// The rebuild begins before the holder counts as silent, and so waits for it.
+Task<> ReadWhileADrainingHolderReboots(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  const std::string job = co_await Submit(api, "1");
+  EXPECT_EQ(co_await EndOf(api, job), "committed");
+  co_await Read(api, job);
+  const size_t holder = *PlacesOf(cluster, job + "/s-").begin()->second.begin();
+  co_await SetDraining(cluster, cluster.machines[holder], true);
+  WorkerOn(cluster, holder).Halt(false);
+  for (const Instant back = api.host().Now() + 200s; api.host().Now() < back;) {
+    const Result<> read = co_await Try(Read(api, job));
+    if (!read.Is(ErrorKind::kUnavailable)) read.ThrowIfFailed();
+    EXPECT_FALSE(read.ok());
+  }
+  WorkerOn(cluster, holder).Resume(false);
+  co_await Read(api, job);
+}
+
+TEST(JobsEnd, AReadIsNotToldOfALossWhileADrainingHolderReboots) {
+  PlaySeeds(2, {.machines = 5, .coordinators = 1, .copies = 1}, ReadWhileADrainingHolderReboots);
+}
+
 void RestartWith(Cluster& cluster, size_t machine, uint64_t memory_bytes) {
   cluster.machines[machine].memory_bytes = memory_bytes;
   WorkerOn(cluster, machine).Halt(false);

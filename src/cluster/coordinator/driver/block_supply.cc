@@ -80,7 +80,10 @@ void BlockSupply::EndRound() {
     Wait& wait = waits_[slot] = earlier[slot];
     longest_wait_ = std::max(longest_wait_, wait.in_all += passed);
     const BlockState state = Judge(slot, wait, absentees);
-    if (IsLost(state)) throw Error(ErrorKind::kNotFound, "{}", Explain(slot, state, absentees));
+    if (IsLost(state)) {
+      throw Error(state == BlockState::kCopiesLost ? ErrorKind::kNotFound : ErrorKind::kUnavailable,
+                  "{}", Explain(slot, state, absentees));
+    }
     if (state == BlockState::kSought) wait.sought += passed;
     if (state >= BlockState::kAwaitsSource) wait.sought = 0s;
     if (!foremost_ ||
@@ -129,7 +132,8 @@ std::string BlockSupply::Explain(uint32_t slot, BlockState state,
     return files_.FailureOf(dataset);
   const std::string what =
       Describe(state, slots_->first_number(slot), absentees.Names(slots_->holders(slot)));
-  const std::string cause = rereads_.FailureOf(dataset);
+  std::string cause = rereads_.FailureOf(dataset);
+  if (cause.empty() && state == BlockState::kBeingReread) cause = slots_->FileOf(slot);
   return cause.empty() ? what : fmt::format("{} ({})", what, cause);
 }
 

@@ -37,7 +37,8 @@ class BlockSupply {
     return files_.WitnessAmong(slots_->dataset(slot), readers);
   }
 
-  // Throws kNotFound if a stored block is lost, and as the job's Rereader does.
+  // Throws kNotFound if a stored block is lost for good, kUnavailable if it is given up although a
+  // disk may still have it, and as the job's Rereader does.
   void EndRound();
 
   // Has the workers asked again who holds these blocks. They stay readable meanwhile.

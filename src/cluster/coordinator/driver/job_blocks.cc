@@ -91,6 +91,15 @@ std::vector<WorkerId> JobBlocks::holders(uint32_t slot) const {
   return {block.blob().holders().begin(), block.blob().holders().end()};
 }
 
+std::string JobBlocks::FileOf(uint32_t slot) const {
+  uint64_t end = first_numbers_[dataset(slot)];
+  for (const pb::DatasetFile& file : datasets_[dataset(slot)]->rest().files()) {
+    end += file.records();
+    if (first_number(slot) < end) return file.path();
+  }
+  return "";
+}
+
 pb::AwaitedInput JobBlocks::Awaited(uint32_t slot, const std::string& what) const {
   pb::AwaitedInput awaited;
   awaited.set_dataset(slots_[slot].dataset);

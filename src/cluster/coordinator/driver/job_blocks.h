@@ -46,6 +46,9 @@ class JobBlocks {
   [[nodiscard]] uint64_t first_number(uint32_t slot) const { return slots_[slot].first_number; }
   [[nodiscard]] std::vector<WorkerId> holders(uint32_t slot) const;
 
+  // The path of the file from which the block's first record came.
+  [[nodiscard]] std::string FileOf(uint32_t slot) const;
+
   [[nodiscard]] pb::AwaitedInput Awaited(uint32_t slot, const std::string& what) const;
 
   // Adds the blocks of `range` to a request for `reader`.

@@ -12,8 +12,8 @@
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/fleet/claim.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
-#include "cluster/coordinator/heal/claim.h"
 #include "cluster/coordinator/heal/drain.h"
 #include "cluster/coordinator/heal/healer.h"
 #include "cluster/coordinator/heal/report.h"

@@ -6,7 +6,7 @@
 
 #include "cluster/coordinator/core/holdings/holding.h"
 #include "cluster/coordinator/core/holdings/search.h"
-#include "cluster/coordinator/heal/claim.h"
+#include "cluster/coordinator/fleet/claim.h"
 #include "cluster/coordinator/heal/rebuild/remake.h"
 #include "cluster/protocol/timing.h"
 #include "runtime/base/bytes.h"

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/heal/claim.h"
+#include "cluster/coordinator/fleet/claim.h"
 
 #include <utility>
 
