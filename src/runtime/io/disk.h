@@ -26,11 +26,15 @@ class File {
   // Makes the bytes, though not the name, survive a power loss.
   virtual void Sync() = 0;
 
-  // A hint that the synced bytes will not be read soon, so that their memory can be reused now.
+  // A hint that the bytes will not be read soon. The memory of those that are on the disk can be
+  // reused now, and the others may go there.
   virtual void Evict() {}
 
   // A hint that reads will be small and far apart, so that none should read ahead.
   virtual void ExpectScatteredReads() {}
+
+  // A hint that these bytes will be read next, so that the disk can fetch several ranges at once.
+  virtual void Expect(uint64_t /*offset*/, uint64_t /*size*/) {}
 };
 
 struct DiskSpace {

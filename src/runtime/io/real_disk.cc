@@ -88,6 +88,11 @@ class RealFile final : public File {
     Checked(fdatasync(descriptor_.get()));
   }
   void Evict() override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+  void Expect(uint64_t offset, uint64_t size) override {
+    MayWait();
+    posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                  POSIX_FADV_WILLNEED);
+  }
   void ExpectScatteredReads() override {
     posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
   }
