@@ -131,4 +131,5 @@ To understand the design, read the first entry of each group, in this order.
 | [fault-testing](fault-testing.md) | Clients are recorded under faults, and the record is checked against the promises. |
 | [changed-tests-checked](changed-tests-checked.md) | Which changes made tests weaker, and their repair. |
 | [bed-runs](bed-runs.md) | The runs on real machines behind the performance page. |
+| [The deep bed](deep-bed.md) | Real machines with data of eight times their memory. |
 | [baseline](baseline.md), [against-the-first-release](against-the-first-release.md), [earlier-figures](earlier-figures.md) | Figures of earlier versions. |

@@ -36,4 +36,4 @@ def summarise(runs: dict[str, list[Figures]], data_bytes: int, as_json: bool) ->
         for figure in repeats[0]:
             values = [run[figure] for run in repeats]
             spread = f" ({min(values):.5g} to {max(values):.5g})" if len(values) > 1 else ""
-            print(f"  {figure:<20}{statistics.median(values):.5g}{spread}")
+            print(f"  {figure:<23}{statistics.median(values):.5g}{spread}")

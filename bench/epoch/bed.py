@@ -12,6 +12,8 @@ You cap them by other means. To load before that, run it with --runs 0, and then
 Every shard is read back and compared with its manifest, and all builds must give the same manifest
 for a seed. Bytes sent, read and written are the kernels' counts up to the commit, for each byte of
 records. The roofline is the longer of the times that links and disks need at their caps.
+
+For tuning, --ways without a value skips the spares and the reading, and compares only manifests.
 """
 
 import argparse
@@ -51,18 +53,18 @@ BEDS: dict[str, dict[str, object]] = {
 WIRE_BYTES_FOR_EACH = 1.03
 
 
-def make_input(args: argparse.Namespace, data: str, folder: Path, part: str) -> list[str]:
+def make_input(args: argparse.Namespace, size: float, folder: Path, part: str) -> list[str]:
     """Writes this machine's share, and returns the flags that load it."""
-    if data in GENERATED:
-        sizes, mean = GENERATED[data]
-        records = int(args.bytes / mean) * int(part.split("/")[1])
+    if args.data in GENERATED:
+        sizes, mean = GENERATED[args.data]
+        records = int(size / mean) * int(part.split("/")[1])
         shape = {"records": records, "content": "random", "sizes": sizes, "files": FILES_EACH}
         workload.Workload(argparse.Namespace(**vars(args) | shape)).generate(folder, part)
         return []
     # Records are compressed one by one, so repeating a sample gives no build an advantage.
-    path, _, format_name = data.partition(":")
+    path, _, format_name = args.data.partition(":")
     sample = Path(path).resolve()
-    for copy in range(round(args.bytes / sample.stat().st_size)):
+    for copy in range(round(size / sample.stat().st_size)):
         (folder / f"{copy:04}{sample.suffix}").symlink_to(sample)
     # Parts with the same records are refused, so each has another number of the first ones too.
     count = int(part.split("/")[0]) + 1
@@ -73,12 +75,24 @@ def make_input(args: argparse.Namespace, data: str, folder: Path, part: str) -> 
     return workload.option("--format", format_name or None)
 
 
-def new_team(cluster: Cluster) -> Cluster:
+def add_dataset(cluster: Cluster, name: str, arguments: list[str]) -> None:
+    if arguments:
+        cluster.call("dataset", "add", name, *arguments)
+
+
+def new_team(cluster: Cluster, dataset: str = "data") -> Cluster:
     """One with which the dataset is shared."""
     name = f"bench-{workload.fresh_seed()}"
     token = json.loads(cluster.call("team", "add", name, "--json"))["token"]
-    cluster.call("share", "dataset", "data", name)
+    cluster.call("share", "dataset", dataset, name)
     return Cluster(cluster.program, cluster.environment | {"ESHUF_TOKEN": token})
+
+
+def small_job(team: Cluster, after_seconds: float) -> tuple[str, float]:
+    """Returns it, with its seconds."""
+    time.sleep(after_seconds)
+    start = time.monotonic()
+    return team.shuffle("admin/small", workload.fresh_seed(), None), time.monotonic() - start
 
 
 @dataclass
@@ -119,17 +133,28 @@ class Bed:
             "cpu_a_gb": 1e9 * used["cpu"] / data_bytes,
         } | figures
 
-    def load(self, data: str) -> Iterator[tuple[str, report.Figures]]:
+    def own_part(self, size: float, folder: Path) -> list[str]:
+        """The arguments with which this machine adds to a dataset, if it does."""
+        if self.worker_index < 0:
+            return []
+        folder.mkdir()
         part = f"{self.worker_index}/{self.worker_count}"
+        return [str(folder), "--part", part, *make_input(self.args, size, folder, part)]
+
+    def load(self) -> Iterator[tuple[str, report.Figures]]:
+        args = self.args
         with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-            loads = self.worker_index >= 0
-            flags = make_input(self.args, data, Path(folder), part) if loads else []
-            add = ["dataset", "add", "data", folder, "--part", part, *flags]
-            for name in self.args.programs:
-                with bed_machine.running(self.args, self.machines, name) as cluster:
-                    _, used = self.timed(lambda: loads and bool(cluster.call(*add)))
+            if args.cache_of:
+                large = [args.cache_of, "--cache"] * self.machines.first
+            else:
+                large = self.own_part(args.bytes, Path(folder, "data"))
+            small = self.own_part(args.bytes / 100, Path(folder, "small")) if args.beside else []
+            for name in args.programs:
+                with bed_machine.running(args, self.machines, name) as cluster:
+                    _, used = self.timed(partial(add_dataset, cluster, "data", large))
                     listed = json.loads(cluster.call("dataset", "list", "--json"))
-                    self.data_bytes = listed["datasets"][0]["bytes"]
+                    self.data_bytes = self.machines.gather(listed["datasets"][0]["bytes"])[0]
+                    add_dataset(cluster, "small", small)
                     yield f"{name}, load", self.for_each_byte(used)
 
     def read_back(self, cluster: Cluster, job: str, seed: str) -> report.Figures:
@@ -165,6 +190,15 @@ class Bed:
             list(pool.map(shuffle, range(self.args.at_once)))
         return committed[-1]
 
+    def submit_beside(
+        self, teams: list[Cluster], cluster: Cluster, seed: str
+    ) -> tuple[str, list[tuple[str, float]]]:
+        """Each of the teams submits a small job meanwhile."""
+        starts = [self.args.beside_over * turn / len(teams) for turn in range(len(teams))]
+        with ThreadPoolExecutor(len(teams) + 1) as pool:
+            small = pool.map(small_job, teams, starts)
+            return self.submit(cluster, seed), list(small)
+
     def stored_bytes(self, name: str) -> int:
         return sum(self.machines.gather(bed_machine.blob_bytes(self.args.dir / name)))
 
@@ -176,15 +210,23 @@ class Bed:
         return {"roofline_seconds": max(link_seconds, share / (self.args.disk_mib * 2**20))}
 
     def epoch(self, name: str, cluster: Cluster, seed: str) -> report.Figures:
-        first = self.machines.first
-        dataset_bytes = self.stored_bytes(name) / self.args.copies
+        first, stored_before = self.machines.first, self.stored_bytes(name)
+        dataset_bytes = stored_before / (1 if self.args.cache_of else self.args.copies)
+        teams = [new_team(cluster, "small") for _ in range(first * self.args.beside)]
         if self.args.cache_bytes:
             bed_machine.drop_page_cache()
-        job, used = self.timed(lambda: first and self.submit(cluster, seed))
+        (job, small), used = self.timed(lambda: first and self.submit_beside(teams, cluster, seed))
         figures = self.for_each_byte(used, self.args.at_once)
+        if small:
+            figures["slowest_small_seconds"] = max(seconds for _, seconds in small)
+            dataset_bytes *= (100 + len(small)) / 101
+        for other, _ in small[self.machines.index :: len(self.machines.addresses)]:
+            if self.args.ways:
+                cluster.call("verify", other)
+            cluster.call("rm", other)
         if self.args.link_mbit:
             figures |= self.roofline(dataset_bytes)
-        if b"--all-copies" in cluster.call("wait", "--help"):
+        if self.args.ways and b"--all-copies" in cluster.call("wait", "--help"):
             _, later = self.timed(lambda: first and bool(cluster.call("wait", job, "--all-copies")))
             figures["all_copies_seconds"] = used["seconds"] + later["seconds"]
         figures["stored"] = self.stored_bytes(name) / self.data_bytes
@@ -193,7 +235,7 @@ class Bed:
             figures["peak_rss_mb"] = max(w["peak_rss_bytes"] for w in cluster.workers()) / 1e6
             cluster.call("rm", job)
         self.machines.gather()
-        while self.stored_bytes(name) > (figures["stored"] - 0.1) * self.data_bytes:
+        while self.stored_bytes(name) > stored_before + 0.05 * self.data_bytes:
             time.sleep(0.5)
         time.sleep(self.args.rest)
         return figures
@@ -230,7 +272,10 @@ def parse_arguments(parser: argparse.ArgumentParser, **defaults: object) -> argp
     parser.add_argument("--one-team", action="store_true", help="one team submits all those")
     parser.add_argument("--rest", type=float, default=3, help="seconds before each job")
     parser.add_argument("--loaded", type=int, help="keep an earlier run's dataset of so many bytes")
-    parser.add_argument("--ways", nargs="+", choices=WAYS, default=["cat"], help="to read back")
+    parser.add_argument("--ways", nargs="*", choices=WAYS, default=["cat"], help="to read back")
+    parser.add_argument("--cache-of", metavar="URL", help="cache those objects in place of --data")
+    parser.add_argument("--beside", type=int, default=0, help="jobs of a hundredth of the size")
+    parser.add_argument("--beside-over", type=float, default=45, help="seconds in which those come")
     parser.add_argument(
         "--python-paths", nargs="+", default=[], metavar="NAME=PATH", help="if not this tree's"
     )
@@ -257,7 +302,7 @@ def meet(args: argparse.Namespace) -> Machines:
 def prepare(args: argparse.Namespace) -> tuple[Bed, dict[str, list[report.Figures]]]:
     """A bed with its dataset loaded, and what the load cost."""
     bed = Bed(args, meet(args), args.loaded or 0)
-    return bed, {} if args.loaded else report.repeat(0, 1, lambda: bed.load(args.data))
+    return bed, {} if args.loaded else report.repeat(0, 1, bed.load)
 
 
 def main() -> None:
@@ -269,7 +314,7 @@ def main() -> None:
     bed, runs = prepare(args)
     with bed.small_cache():
         runs |= report.repeat(0, args.runs, bed.round)
-    if bed.machines.first:
+    if bed.machines.first and args.ways:
         report.summarise(runs, bed.data_bytes, args.json)
 
 

@@ -99,13 +99,15 @@ class Node(Cluster):
 
 
 @contextmanager
-def running(args: argparse.Namespace, machines: Machines, name: str) -> Iterator[Node]:
+def running(
+    args: argparse.Namespace, machines: Machines, name: str, folder: Path | None = None
+) -> Iterator[Node]:
     """The cluster of one program, on the data that it had when it last ran."""
-    program = args.programs[name]
+    program, folder = args.programs[name], folder or args.dir / name
     metadata = machines.addresses[:METADATA_HOSTS]
     workers = args.workers if machines.index >= METADATA_HOSTS else 0
     secret = ["--secret-file", str(args.dir / "secret")]
-    node = [program, "node", f"--coordinators={','.join(metadata)}", f"--dir={args.dir / name}"]
+    node = [program, "node", f"--coordinators={','.join(metadata)}", f"--dir={folder}"]
     node += [*secret, f"--workers={workers}", f"--memory={args.memory}"]
     node += [f"--copies={args.copies}", *args.node_flags.split()]
     # The releases with which we compare lack these flags.
@@ -121,7 +123,7 @@ def running(args: argparse.Namespace, machines: Machines, name: str) -> Iterator
     machines.gather()  # Workers that start much later than the others would be given up.
     with (args.dir / f"{name}.log").open("a") as log:
         process = subprocess.Popen([*node, f"--advertise={machines.address}"], stderr=log)
-    cluster = Node(program, dict(os.environ) | address, process, args.dir / name)
+    cluster = Node(program, dict(os.environ) | address, process, folder)
     try:
         if machines.first:
             await_workers(cluster, args.workers * (len(machines.addresses) - METADATA_HOSTS))
