@@ -211,7 +211,8 @@ class Bed:
 
     def epoch(self, name: str, cluster: Cluster, seed: str) -> report.Figures:
         first, stored_before = self.machines.first, self.stored_bytes(name)
-        dataset_bytes = stored_before / (1 if self.args.cache_of else self.args.copies)
+        one_copy = self.args.cache_of or self.args.copies == 1
+        dataset_bytes = stored_before / (1 if one_copy else self.args.copies + 1)
         teams = [new_team(cluster, "small") for _ in range(first * self.args.beside)]
         if self.args.cache_bytes:
             bed_machine.drop_page_cache()
@@ -261,7 +262,7 @@ def parse_arguments(parser: argparse.ArgumentParser, **defaults: object) -> argp
     parser.add_argument("--link-mbit", type=float, help="the cap of each link, for the roofline")
     parser.add_argument("--disk-mib", type=float, help="the cap of each disk, each way")
     parser.add_argument("--racks", type=int, help="among which the machines are dealt out")
-    parser.add_argument("--copies", type=int, default=3)
+    parser.add_argument("--copies", type=int, default=2, help="as for `eshuf node`")
     parser.add_argument("--bytes", type=float, help="of data on each machine")
     parser.add_argument("--workers", type=int, default=1, help="on each machine")
     parser.add_argument("--memory", help="of each worker")
