@@ -17,3 +17,7 @@ target_compile_definitions(eshuf_dependencies INTERFACE ESHUF_VERSION="${PROJECT
 target_link_libraries(eshuf_dependencies INTERFACE
   Boost::headers fmt::fmt nlohmann_json::nlohmann_json OpenSSL::SSL OpenSSL::Crypto
   PkgConfig::Codecs PkgConfig::UriParser protobuf::libprotobuf-lite Threads::Threads)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  find_library(IPSEC_MB libIPSec_MB.a REQUIRED)
+  target_link_libraries(eshuf_dependencies INTERFACE ${IPSEC_MB})
+endif()

@@ -1,50 +1,9 @@
 #include "runtime/net/record_cipher.h"
 
-#include <openssl/evp.h>
-
-#include <climits>
-#include <memory>
-
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
-namespace {
-
-using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
-
-Context NewContext() {
-  Context context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
-  CHECK(context &&
-        EVP_CipherInit_ex2(context.get(), EVP_aes_128_gcm(), nullptr, nullptr, 1, nullptr) == 1);
-  return context;
-}
-
-const unsigned char* In(std::string_view bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-
-// Returns the context, which still has to deal with the tag.
-EVP_CIPHER_CTX* Transform(std::string_view key, std::string_view nonce, std::span<char> text,
-                          bool sealing) {
-  thread_local const Context context = NewContext();
-  CHECK(key.size() == kAeadKeyBytes && nonce.size() == kAeadNonceBytes && text.size() <= INT_MAX);
-  CHECK(EVP_CipherInit_ex2(context.get(), nullptr, In(key), In(nonce), sealing ? 1 : 0, nullptr) ==
-        1);
-  auto* const bytes = reinterpret_cast<unsigned char*>(text.data());
-  int done = 0;
-  CHECK(text.empty() ||
-        EVP_CipherUpdate(context.get(), bytes, &done, bytes, static_cast<int>(text.size())) == 1);
-  return context.get();
-}
-
-bool Finish(EVP_CIPHER_CTX* context) {
-  unsigned char nothing = 0;
-  int done = 0;
-  return EVP_CipherFinal_ex(context, &nothing, &done) == 1;
-}
-
-}  // namespace
 
 // One block of HKDF-Expand is the HMAC of its info and the byte 1.
 std::string ExpandLabel(std::string_view secret, std::string_view label, std::string_view context,
@@ -57,22 +16,6 @@ std::string ExpandLabel(std::string_view secret, std::string_view label, std::st
   std::string key = HmacSha256(secret, info + '\1');
   key.resize(bytes);
   return key;
-}
-
-AeadTag AeadSeal(std::string_view key, std::string_view nonce, std::span<char> text) {
-  EVP_CIPHER_CTX* const context = Transform(key, nonce, text, true);
-  AeadTag tag;
-  CHECK(Finish(context));
-  CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()) == 1);
-  return tag;
-}
-
-bool AeadOpen(std::string_view key, std::string_view nonce, std::span<char> text,
-              const AeadTag& tag) {
-  EVP_CIPHER_CTX* const context = Transform(key, nonce, text, false);
-  AeadTag expected = tag;
-  CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, expected.size(), expected.data()) == 1);
-  return Finish(context);
 }
 
 RecordCipher::RecordCipher(std::string_view traffic_secret, uint64_t key_life_bytes)
@@ -107,12 +50,12 @@ std::array<char, kAeadNonceBytes> RecordCipher::NextNonce(size_t bytes) {
 
 AeadTag RecordCipher::Seal(std::span<char> record) {
   const std::array nonce = NextNonce(record.size());
-  return AeadSeal(View(key_), View(nonce), record);
+  return FastestAead().seal(View(key_), View(nonce), record);
 }
 
 bool RecordCipher::Open(std::span<char> record, const AeadTag& tag) {
   const std::array nonce = NextNonce(record.size());
-  return AeadOpen(View(key_), View(nonce), record, tag);
+  return FastestAead().open(View(key_), View(nonce), record, tag);
 }
 
 }  // namespace eshuf

@@ -10,25 +10,15 @@
 #include <string_view>
 
 #include "runtime/base/bytes.h"
+#include "runtime/net/aead.h"
 
 namespace eshuf {
-
-inline constexpr size_t kAeadKeyBytes = 16;
-inline constexpr size_t kAeadNonceBytes = 12;
-using AeadTag = std::array<char, 16>;
 
 // HKDF-Expand-Label with SHA-256, for at most 32 bytes.
 std::string ExpandLabel(std::string_view secret, std::string_view label, std::string_view context,
                         size_t bytes);
 
-// AES-128-GCM in place. One key and nonce must never seal two different texts.
-AeadTag AeadSeal(std::string_view key, std::string_view nonce, std::span<char> text);
-
-// False unless `text` and `tag` came from AeadSeal. Then `text` holds garbage.
-[[nodiscard]] bool AeadOpen(std::string_view key, std::string_view nonce, std::span<char> text,
-                            const AeadTag& tag);
-
-// Records must be opened in the order in which they were sealed. It is small, since OpenSSL's
+// Records must be opened in the order in which they were sealed. It is small, since the cipher's
 // kilobyte of state belongs to the thread. Any one thread may use it at a time.
 class RecordCipher {
  public:
