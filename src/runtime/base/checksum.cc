@@ -5,6 +5,10 @@
 #include <array>
 #include <cstddef>
 
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
 namespace eshuf {
 namespace {
 
@@ -61,11 +65,21 @@ const std::array<ByteTable, 8>& Shifts() {
   return shifts;
 }
 
+#ifdef __x86_64__
+// ISA-L 2.30 leaves the upper halves of the vector registers in use. Intel's processors then take
+// about 100 ns to switch to our SSE code and back, which is five times a record's CRC.
+[[gnu::target("avx")]] void ReleaseWideRegisters() { _mm256_zeroupper(); }
+#endif
+
 }  // namespace
 
 uint32_t Crc32(std::string_view bytes, uint32_t before) {
-  return crc32_gzip_refl(before, reinterpret_cast<const unsigned char*>(bytes.data()),
-                         bytes.size());
+  const uint32_t crc =
+      crc32_gzip_refl(before, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx")) ReleaseWideRegisters();
+#endif
+  return crc;
 }
 
 // A segment combines once for each record, for which zlib's crc32_combine is too slow.
