@@ -16,6 +16,13 @@ namespace {
 constexpr size_t kMessageRecordBytes = 16 * kKiB;
 constexpr uint32_t kClearBytesMax = 256;
 
+// Handing a frame to another thread and back costs a third as much as moving it. So a thread goes
+// on while it can, for up to about a millisecond.
+constexpr size_t kTurnBytes = 2 * kMiB;
+
+// On one core, frames are moved by the event loop, and a longer turn would gain nothing.
+size_t TurnBytes(Host& host) { return host.cores() > 1 ? kTurnBytes : 0; }
+
 Error Broken(std::string_view how) { return {ErrorKind::kUnavailable, "connection {}", how}; }
 
 }  // namespace
@@ -24,6 +31,8 @@ uint32_t TypeIdOf(const Message& message) { return Crc32(message.GetTypeName());
 
 Channel::Channel(Host& host, std::unique_ptr<Stream> stream, Duration patience)
     : host_(&host), stream_(std::move(stream)), patience_(patience) {}
+
+bool Channel::Header::is_sign_of_life() const { return type == kDataFrame && size == 0; }
 
 Channel::Ciphers& Channel::ciphers() {
   CHECK(ciphers_.has_value());
@@ -126,12 +135,18 @@ Task<> Channel::WriteMessage(uint32_t type, std::string payload, std::string_vie
 }
 
 Task<> Channel::WriteData(Outgoing& out, std::string_view data) {
-  for (size_t done = 0; done < data.size(); done += kFrameBytes) {
-    const std::string_view frame = data.substr(done, kFrameBytes);
-    co_await MoveBytes(*host_, frame.size(), [&] {
-      SealHeader(out, kDataFrame, frame.size());
-      SealCopy(out, frame);
-      StartWrite(out);
+  const size_t turn_bytes = TurnBytes(*host_);
+  while (!data.empty()) {
+    co_await MoveBytes(*host_, data.size(), [&] {
+      for (size_t sent = 0;; out.front.clear()) {
+        const std::string_view frame = data.substr(0, kFrameBytes);
+        data.remove_prefix(frame.size());
+        SealHeader(out, kDataFrame, frame.size());
+        SealCopy(out, frame);
+        StartWrite(out);
+        sent += frame.size();
+        if (out.left > 0 || data.empty() || sent >= turn_bytes) return;
+      }
     });
     if (out.left > 0) co_await FinishWrite(out);
     out.front.clear();
@@ -154,30 +169,47 @@ Task<> Channel::SendData(std::string_view data) {
   co_await WriteData(out, data);
 }
 
-Task<size_t> Channel::SendFrame(std::span<char> frame, const Message* message,
-                                std::function<void()> fill) {
+Task<> Channel::SendFrame(std::span<char> frame) {
+  co_await SendFrames(frame, frame.size(), nullptr, [](std::span<char> /*filled*/) {});
+}
+
+Task<Channel::Sent> Channel::SendFrames(std::span<char> buffer, uint64_t bytes,
+                                        const Message* message,
+                                        std::function<void(std::span<char>)> fill) {
   // Nothing is sealed until `fill` has succeeded, so that its failure can still be sent.
-  const std::string bytes = message != nullptr ? message->SerializeAsString() : "";
-  CHECK(bytes.size() <= kMessageRecordBytes);
+  const std::string text = message != nullptr ? message->SerializeAsString() : "";
+  CHECK(text.size() <= kMessageRecordBytes);
   Outgoing out;
-  size_t size = frame.size();
+  Sent sent;
+  const auto frame = [&] { return buffer.first(std::min(buffer.size(), bytes - sent.bytes)); };
+  const auto make = [&] { fill(frame()); };
   const auto send = [&](size_t packed_size) {
-    size = packed_size;
-    if (message != nullptr) SealHeader(out, TypeIdOf(*message), bytes.size());
-    if (!bytes.empty()) SealCopy(out, bytes);
-    SealData(out, size < frame.size() ? kPackedFrame : kDataFrame, frame.first(size));
+    out.front.clear();
+    if (message != nullptr && sent.bytes == 0) {
+      SealHeader(out, TypeIdOf(*message), text.size());
+      if (!text.empty()) SealCopy(out, text);
+    }
+    const uint32_t type = packed_size < frame().size() ? kPackedFrame : kDataFrame;
+    SealData(out, type, frame().first(packed_size));
     StartWrite(out);
+    sent = {.bytes = sent.bytes + frame().size(), .wire_bytes = sent.wire_bytes + packed_size};
   };
-  if (packer_ != nullptr && packer_->Pays(size)) {
-    co_await packer_->Pack(frame, fill, send);
+  const size_t plain_frames = packer_ != nullptr ? packer_->FramesToSkip(frame().size()) : SIZE_MAX;
+  if (plain_frames == 0) {
+    co_await packer_->Pack(frame(), make, send);
   } else {
-    co_await MoveBytes(*host_, size, [&] {
-      fill();
-      send(size);
+    const uint64_t enough = std::min<uint64_t>(bytes, TurnBytes(*host_));
+    size_t frames = 0;
+    co_await MoveBytes(*host_, frame().size(), [&] {
+      do {
+        make();
+        send(frame().size());
+      } while (++frames < plain_frames && out.left == 0 && sent.bytes < enough);
     });
+    if (plain_frames != SIZE_MAX) packer_->Skipped(frames);
   }
   if (out.left > 0) co_await FinishWrite(out);
-  co_return size;
+  co_return sent;
 }
 
 Task<> Channel::SendSignOfLife() { return WriteMessage(kDataFrame, ""); }
@@ -188,7 +220,8 @@ Task<> Channel::SendError(const Error& error) {
   return WriteMessage(kErrorFrame, std::move(bytes));
 }
 
-void Channel::ReadArrived(std::span<char>& into) {
+size_t Channel::ReadArrived(std::span<char> into) {
+  const size_t wanted = into.size();
   while (!into.empty()) {
     if (!ahead_.empty()) {
       const size_t count = ahead_.copy(into.data(), into.size());
@@ -206,28 +239,42 @@ void Channel::ReadArrived(std::span<char>& into) {
       into = into.subspan(*count);
     }
   }
+  return wanted - into.size();
 }
 
 Task<> Channel::Read(std::span<char> into) {
-  for (ReadArrived(into); !into.empty(); ReadArrived(into)) {
+  while (!(into = into.subspan(ReadArrived(into))).empty()) {
     co_await Patiently(*host_, patience_, stream_->Readable());
   }
 }
 
+bool Channel::TryReadRecord(Incoming& record) {
+  if (record.arrived < sizeof(AeadTag)) {
+    record.arrived += ReadArrived(std::span(record.tag).subspan(record.arrived));
+    if (record.arrived < sizeof(AeadTag)) return false;
+  }
+  record.arrived += ReadArrived(record.text.subspan(record.arrived - sizeof(AeadTag)));
+  if (record.arrived < sizeof(AeadTag) + record.text.size()) return false;
+  if (!ciphers().receiving.Open(record.text, record.tag)) throw Broken("damaged a frame");
+  return true;
+}
+
 Task<> Channel::ReadRecord(std::span<char> into) {
-  AeadTag tag{};
-  std::span<char> tag_left = tag;
-  std::span<char> left = into;
-  const auto read = [&] {
-    ReadArrived(tag_left);
-    if (tag_left.empty()) ReadArrived(left);
-    if (left.empty() && !ciphers().receiving.Open(into, tag)) throw Broken("damaged a frame");
-  };
+  Incoming record{.text = into};
+  bool whole = false;
   while (true) {
-    co_await MoveBytes(*host_, into.size(), read);
-    if (left.empty()) co_return;
+    co_await MoveBytes(*host_, into.size(), [&] { whole = TryReadRecord(record); });
+    if (whole) co_return;
     co_await Patiently(*host_, patience_, stream_->Readable());
   }
+}
+
+// A header that has arrived in part, or a close, is left to ReadHeader.
+void Channel::TryReadHeader() {
+  if (ahead_.empty()) ahead_ = {ahead_buffer_.data(), stream_->TryRead(ahead_buffer_).value_or(0)};
+  if (ahead_.size() < sizeof(AeadTag) + sizeof header_) return;
+  Incoming record{.text = WritableBytesOf(std::span(&header_, 1))};
+  header_read_ = TryReadRecord(record) && !header_.is_sign_of_life();
 }
 
 Task<> Channel::ReadWelcome() {
@@ -243,7 +290,7 @@ Task<> Channel::ReadHeader() {
   if (!server_proof_.empty()) co_await ReadWelcome();
   while (!header_read_) {
     co_await ReadRecord(WritableBytesOf(std::span(&header_, 1)));
-    header_read_ = header_.type != kDataFrame || header_.size > 0;
+    header_read_ = !header_.is_sign_of_life();
   }
   if (header_.type != kDataFrame && header_.type != kPackedFrame &&
       header_.size > message_bytes_max_) {
@@ -276,22 +323,55 @@ Task<> Channel::Receive(Message& message) {
   if (!message.ParseFromString(co_await ReadMessage())) throw Broken("carried a malformed message");
 }
 
+bool Channel::HasHeaderOf(uint32_t type, size_t room) const {
+  return header_read_ && header_.type == type && header_.size > 0 &&
+         header_.size <= std::min(room, kFrameBytes);
+}
+
 Task<std::string_view> Channel::ReceiveFrame(std::span<char> into) {
   co_await ReadHeader();
-  const bool packed = header_.type == kPackedFrame && packer_ != nullptr;
+  const bool packed = packer_ != nullptr && HasHeaderOf(kPackedFrame, into.size());
+  if (!packed && !HasHeaderOf(kDataFrame, into.size())) throw Broken("carried an unexpected frame");
   size_t size = header_.size;
-  if ((header_.type != kDataFrame && !packed) || size == 0 ||
-      size > std::min(into.size(), kFrameBytes)) {
-    throw Broken("carried an unexpected frame");
-  }
   header_read_ = false;
   co_await ReadRecord(into.first(size));
   if (packed) size = co_await packer_->Unpack(into, size);
   co_return View(into.first(size));
 }
 
+Task<size_t> Channel::ReadDataFrames(std::span<char> into) {
+  const size_t enough = std::min(into.size(), TurnBytes(*host_));
+  size_t received = 0;
+  std::optional<Incoming> frame;
+  const auto begin_next = [&] {
+    frame.reset();
+    if (!HasHeaderOf(kDataFrame, into.size() - received)) return;
+    frame = {.text = into.subspan(received, header_.size)};
+    header_read_ = false;
+  };
+  const auto read = [&] {
+    for (; frame && TryReadRecord(*frame); begin_next()) {
+      received += frame->text.size();
+      if (received < enough) TryReadHeader();
+    }
+  };
+  begin_next();
+  while (true) {
+    co_await MoveBytes(*host_, header_.size, read);
+    if (!frame) co_return received;
+    co_await Patiently(*host_, patience_, stream_->Readable());
+  }
+}
+
 Task<> Channel::ReceiveData(std::span<char> into) {
-  while (!into.empty()) into = into.subspan((co_await ReceiveFrame(into)).size());
+  while (!into.empty()) {
+    co_await ReadHeader();
+    if (HasHeaderOf(kDataFrame, into.size())) {
+      into = into.subspan(co_await ReadDataFrames(into));
+    } else {
+      into = into.subspan((co_await ReceiveFrame(into)).size());
+    }
+  }
 }
 
 Task<> Channel::Drain() {

@@ -54,12 +54,20 @@ class Channel {
   // Those are copied only piece by piece, so a thousand calls at once can share them.
   Task<> SendMerged(const Message& message, std::string_view serialized);
 
-  // Sends one data frame, after a short `message` if there is one, and returns its size on the
-  // wire. `fill` makes its bytes, maybe on another thread, which then also compresses them in place
-  // if the channel has a packer and that pays, and starts to send them. They are encrypted in
-  // place, so `frame` is left holding garbage.
-  Task<size_t> SendFrame(
-      std::span<char> frame, const Message* message = nullptr, std::function<void()> fill = [] {});
+  // Sends one data frame. It is compressed in place if the channel has a packer and that pays, and
+  // encrypted in place, so `frame` is left holding garbage.
+  Task<> SendFrame(std::span<char> frame);
+
+  struct Sent {
+    uint64_t bytes = 0;
+    uint64_t wire_bytes = 0;
+  };
+
+  // Sends the first of `bytes` of data, after a short `message` if there is one: a frame, and a few
+  // more if the stream takes them at once. `fill` makes each in the front of `buffer`, maybe on
+  // another thread, which also sends it. If `fill` throws, the error can still be sent.
+  Task<Sent> SendFrames(std::span<char> buffer, uint64_t bytes, const Message* message,
+                        std::function<void(std::span<char>)> fill);
 
   // Before Secure, it goes in the clear.
   Task<> SendError(const Error& error);
@@ -104,12 +112,21 @@ class Channel {
     uint32_t type;  // A message's type id, or that of data, packed data or an error.
     uint32_t size : 30;
     uint32_t priority : 2;
+
+    [[nodiscard]] bool is_sign_of_life() const;
   };
 
   struct Outgoing {
     std::string front;                       // Sealed records, and the tag of `data`.
     std::array<std::string_view, 2> pieces;  // What is left of `front`, and of data behind it.
     size_t left = 0;
+  };
+
+  // A record that may have arrived in part.
+  struct Incoming {
+    std::span<char> text;
+    AeadTag tag{};
+    size_t arrived = 0;  // Of the tag, and then of the text.
   };
 
   // Each of these adds to `out`. Data must come last, and is sealed where it lies.
@@ -133,8 +150,15 @@ class Channel {
   Task<> ReadRecord(std::span<char> into);
   Task<> Read(std::span<char> into);
 
-  // Reads what it can without waiting, and takes that off `into`.
-  void ReadArrived(std::span<char>& into);
+  // Receives the plain data frame whose header has been read, and a few more if they have arrived.
+  // Returns their size.
+  Task<size_t> ReadDataFrames(std::span<char> into);
+  [[nodiscard]] bool HasHeaderOf(uint32_t type, size_t room) const;
+
+  // These read what they can without waiting.
+  size_t ReadArrived(std::span<char> into);
+  bool TryReadRecord(Incoming& record);
+  void TryReadHeader();
 
   struct Ciphers {
     RecordCipher sending;

@@ -15,7 +15,7 @@ constexpr size_t kFrameBytesMin = 4 * kKiB;
 constexpr double kIdleShareToPack = 0.1;
 
 // After a frame that hardly shrank, this many are not tried.
-constexpr int kFramesSkipped = 32;
+constexpr size_t kFramesSkipped = 32;
 
 }  // namespace
 
@@ -43,11 +43,10 @@ Task<> FramePacker::InLane(std::function<void(Lane&)> work) {
   if (!one_lane_ || !TryWithoutWaiting(in_lane)) co_await host_->Offload(in_lane);
 }
 
-bool FramePacker::Pays(size_t size) {
-  if (size < kFrameBytesMin || size > kFrameBytes) return false;
-  if (frames_to_skip_ == 0) return host_->IdleShare() >= kIdleShareToPack;
-  --frames_to_skip_;
-  return false;
+size_t FramePacker::FramesToSkip(size_t size) {
+  if (size < kFrameBytesMin || size > kFrameBytes) return SIZE_MAX;
+  if (frames_to_skip_ > 0) return frames_to_skip_;
+  return host_->IdleShare() >= kIdleShareToPack ? 0 : SIZE_MAX;
 }
 
 Task<> FramePacker::Pack(std::span<char> frame, std::function<void()> fill,

@@ -2,6 +2,7 @@
 // to spare, which means that something other than they is what it waits for.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -23,8 +24,9 @@ class FramePacker {
   FramePacker& operator=(const FramePacker&) = delete;
   ~FramePacker();
 
-  // Whether to try the next frame, which has this size.
-  bool Pays(size_t size);
+  // How many frames of this size to send as they are, before asking again. Skipped counts them.
+  size_t FramesToSkip(size_t size);
+  void Skipped(size_t frames) { frames_to_skip_ -= std::min(frames, frames_to_skip_); }
 
   // Calls `fill`, packs the frame in place if it shrinks, and calls `send` with its size: all on
   // one thread, since each hand-over waits for a busy core.
@@ -43,7 +45,7 @@ class FramePacker {
   bool one_lane_;
   Semaphore turns_;
   std::vector<std::unique_ptr<Lane>> lanes_;
-  int frames_to_skip_ = 0;
+  size_t frames_to_skip_ = 0;
 };
 
 }  // namespace eshuf

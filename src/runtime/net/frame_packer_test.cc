@@ -31,8 +31,10 @@ class IdleHost final : public Host {
 
 Task<> RoundTrip(FramePacker& packer, std::string& frame, size_t& packed_size) {
   packed_size = frame.size();
-  if (packer.Pays(frame.size())) {
+  if (packer.FramesToSkip(frame.size()) == 0) {
     co_await packer.Pack(frame, [] {}, [&](size_t size) { packed_size = size; });
+  } else {
+    packer.Skipped(1);
   }
   if (packed_size < frame.size()) frame.resize(co_await packer.Unpack(frame, packed_size));
 }

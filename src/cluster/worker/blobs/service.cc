@@ -97,14 +97,21 @@ class BlobService {
     // A reader's next part may come from another holder, so what is read ahead here is often
     // wasted.
     if (request.size() < request.blob().size()) reader->ExpectScatteredReads();
-    for (uint64_t done = 0; done < request.size();) {
-      const uint64_t offset = request.offset() + done;
-      const MemoryPool::Grant frame = co_await pool.Take(std::min(
-          worker_->memory.SendFrameBytes() - (offset % kPageBytes), request.size() - done));
-      const auto fill = [&] { reader->Read(offset, frame.bytes()); };
-      const size_t wire_bytes = co_await caller.channel.SendFrame(frame.bytes(), nullptr, fill);
-      worker_->counters.bytes_sent += wire_bytes;
-      done += frame.bytes().size();
+    uint64_t offset = request.offset();
+    const auto fill = [&](std::span<char> frame) {
+      reader->Read(offset, frame);
+      offset += frame.size();
+    };
+    const uint64_t frame_bytes = worker_->memory.SendFrameBytes();
+    for (uint64_t left = request.size(); left > 0;) {
+      // The first frame ends with a page, so that the others check no page twice.
+      const uint64_t in_page = offset % kPageBytes;
+      const uint64_t bytes = in_page > 0 ? std::min(left, frame_bytes - in_page) : left;
+      const MemoryPool::Grant buffer = co_await pool.Take(std::min(frame_bytes, bytes));
+      const Channel::Sent sent =
+          co_await caller.channel.SendFrames(buffer.bytes(), bytes, nullptr, fill);
+      worker_->counters.bytes_sent += sent.wire_bytes;
+      left -= sent.bytes;
     }
     if (is_peer && request.size() == request.blob().size() && request.size() > kFrameBytes) {
       co_await worker_->host.Offload([&] { reader->Evict(); });  // It has been copied.

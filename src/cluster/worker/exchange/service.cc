@@ -268,11 +268,11 @@ class ExchangeService {
     do {
       const MemoryPool::Grant grant = co_await worker_->transfers.Take(
           std::min(worker_->memory.SendFrameBytes(), bytes - sent));
-      const auto fill = [&] { pieces.Read(grant.bytes()); };
-      const size_t wire_bytes =
-          co_await channel.SendFrame(grant.bytes(), sent == 0 ? &reply : nullptr, fill);
-      worker_->counters.bytes_sent += wire_bytes;
-      sent += grant.bytes().size();
+      const auto fill = [&](std::span<char> frame) { pieces.Read(frame); };
+      const Channel::Sent step = co_await channel.SendFrames(grant.bytes(), bytes - sent,
+                                                             sent == 0 ? &reply : nullptr, fill);
+      worker_->counters.bytes_sent += step.wire_bytes;
+      sent += step.bytes;
     } while (sent < bytes);
   }
 
