@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/coordinator/fleet/steps.h"
+
 namespace eshuf {
 namespace {
 
@@ -20,15 +22,17 @@ bool Lists(const pb::Blob& blob, WorkerId worker) {
 template <typename Document>
 void BlobList::AppendItems(std::shared_ptr<const Document> document) {
   size_ += document->size();
-  stretches_.push_back({document->size(), [document](size_t index, const VisitWithHome& visit) {
-                          const auto item = document->item(index);
-                          if (item.blob().holders().empty()) return;
-                          visit(item.blob(), WorkerId(HomeOf(item)));
-                        }});
+  const auto visit_items = [document](size_t begin, size_t end, const VisitWithHome& visit) {
+    for (size_t index = begin; index < end; ++index) {
+      const auto item = document->item(index);
+      if (!item.blob().holders().empty()) visit(item.blob(), WorkerId(HomeOf(item)));
+    }
+  };
+  stretches_.push_back({document->size(), visit_items});
 }
 
 BlobList::BlobList(pb::Blob blob) : size_(1) {
-  stretches_.push_back({1, [blob = std::move(blob)](size_t, const VisitWithHome& visit) {
+  stretches_.push_back({1, [blob = std::move(blob)](size_t, size_t, const VisitWithHome& visit) {
                           visit(blob, WorkerId());
                         }});
 }
@@ -45,19 +49,29 @@ void BlobList::Append(const BlobList& more) {
   size_ += more.size_;
 }
 
-void BlobList::ForEach(const Visit& visit) const {
-  const VisitWithHome without_home = [&](const pb::Blob& blob, WorkerId) { visit(blob); };
-  for (const Stretch& stretch : stretches_) {
-    for (size_t index = 0; index < stretch.size; ++index) stretch.visit(index, without_home);
+void BlobList::ForEachIn(size_t begin, size_t end, const VisitWithHome& visit) const {
+  for (size_t first = 0; const Stretch& stretch : stretches_) {
+    const size_t from = std::max(begin, first);
+    const size_t to = std::min(end, first + stretch.size);
+    if (from < to) stretch.visit(from - first, to - first, visit);
+    first += stretch.size;
   }
 }
 
+void BlobList::ForEach(const Visit& visit) const {
+  ForEachIn(0, size_, [&](const pb::Blob& blob, WorkerId) { visit(blob); });
+}
+
+Task<> BlobList::ForEachOffloaded(Host& host, Visit visit) const {
+  const VisitWithHome without_home = [&](const pb::Blob& blob, WorkerId) { visit(blob); };
+  co_await OffloadInSteps(host, size_,
+                          [&](size_t begin, size_t end) { ForEachIn(begin, end, without_home); });
+}
+
 Task<> BlobList::ForEachInSteps(Host& host, VisitWithHome visit) const {
-  for (size_t visited = 0; const Stretch& stretch : stretches_) {
-    for (size_t index = 0; index < stretch.size; ++index) {
-      stretch.visit(index, visit);
-      if (++visited % kBlobsInAStep == 0) co_await host.Sleep(1ms);
-    }
+  for (size_t begin = 0; begin < size_; begin += kBlobsInAStep) {
+    if (begin > 0) co_await host.Sleep(1ms);
+    ForEachIn(begin, begin + kBlobsInAStep, visit);
   }
 }
 

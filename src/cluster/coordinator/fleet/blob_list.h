@@ -30,6 +30,9 @@ class BlobList {
   void Append(const BlobList& more);
   void ForEach(const Visit& visit) const;
 
+  // For an event loop, which need not wait: `visit` may run on other threads.
+  [[nodiscard]] Task<> ForEachOffloaded(Host& host, Visit visit) const;
+
   // For an event loop, whose other tasks run between the steps. The home is 0 for a blob that is no
   // block.
   [[nodiscard]] Task<> ForEachInSteps(Host& host, VisitWithHome visit) const;
@@ -39,8 +42,10 @@ class BlobList {
  private:
   struct Stretch {
     size_t size;
-    std::function<void(size_t index, const VisitWithHome&)> visit;
+    std::function<void(size_t begin, size_t end, const VisitWithHome&)> visit;
   };
+
+  void ForEachIn(size_t begin, size_t end, const VisitWithHome& visit) const;
 
   template <typename Document>
   void AppendItems(std::shared_ptr<const Document> document);

@@ -1,8 +1,10 @@
 #include "cluster/coordinator/fleet/survey.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <string_view>
+#include <unordered_map>
 
 #include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/fleet/takers.h"
@@ -13,10 +15,9 @@
 namespace eshuf {
 namespace {
 
-using Held = std::pair<uint64_t, WorkerId>;
-
 constexpr Duration kPatienceOfAJob = 1s;
 constexpr size_t kAskedAtOnce = 32;
+constexpr size_t kMarksAtOnce = 2048;
 constexpr size_t kWorkForEachBlob = 512;  // In bytes that take as long to copy.
 
 // A disk that fails its test may have lost any copy, though no read has met that yet.
@@ -104,15 +105,16 @@ Copies Survey::Of(const pb::Blob& blob) const {
     const bool stays = WorkerOf(id).word != Worker::kAnsweredDraining;
     (stays && is_apart(id, copies.good) ? copies.good : copies.other).push_back(id);
   };
-  const auto found = std::ranges::equal_range(held_, MarkOf(blob), {}, &Held::first);
+  const auto found = held_.found_any() ? held_.HoldersOf(MarkOf(blob)) : CopyTable::Holders();
+  copies.good.reserve(blob.holders_size());
   for (const WorkerId id : HoldersOf(blob)) {
-    const Worker::Word word = WorkerOf(id).word;
-    if (word == Worker::kSilent || WorkerOf(id).folder_unreadable ||
-        WorkerOf(id).unreadable.contains(blob.name()))
+    const Worker& worker = WorkerOf(id);
+    if (worker.word == Worker::kSilent || worker.folder_unreadable ||
+        worker.unreadable.contains(blob.name()))
       copies.gone.push_back(id);
-    if (word == Worker::kTrusted || std::ranges::count(found, id, &Held::second) > 0) add_sound(id);
+    if (worker.word == Worker::kTrusted || std::ranges::count(found, id) > 0) add_sound(id);
   }
-  for (const auto& [mark, id] : found) {
+  for (const WorkerId id : found) {
     if (!Lists(blob, id)) add_sound(id);
   }
   const bool is_spared = scope_.beside_jobs && copies.good.size() > 1;
@@ -157,10 +159,9 @@ bool Survey::CouldMissADocument(const Roster& roster, uint32_t copies) const {
 }
 
 Survey::Survey(const BlobList& blobs, SurveyScope scope, std::vector<Answer> answers)
-    : scope_(std::move(scope)), grace_(kHealingGrace) {
-  Seek(blobs);
+    : scope_(std::move(scope)), grace_(kHealingGrace), held_(blobs.size()) {
+  blobs.ForEach([&](const pb::Blob& blob) { held_.Seek(std::array{MarkOf(blob)}); });
   for (Answer& answer : answers) Note(std::move(answer));
-  std::ranges::sort(held_);
 }
 
 Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
@@ -171,14 +172,7 @@ Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
   std::set<WorkerId> workers = co_await survey.Seek(fleet.host, blobs);
   workers.insert(survey.scope_.others.begin(), survey.scope_.others.end());
   co_await survey.AskAll(fleet, std::exchange(workers, {}), kSurveyStepPatience);
-
-  bool found_all = false;
-  co_await MoveBytes(fleet.host, blobs.size() * kWorkForEachBlob, [&] {
-    found_all = std::ranges::all_of(survey.sought_, [&](uint64_t mark) {
-      return std::ranges::binary_search(survey.held_, mark, {}, &Held::first);
-    });
-  });
-  if (found_all && !survey.scope_.everyone) co_return survey;
+  if (survey.held_.found_all() && !survey.scope_.everyone) co_return survey;
   for (const auto& [id, member] : fleet.roster.members()) {
     if (member.live && !survey.workers_.contains(id)) workers.insert(id);
   }
@@ -225,29 +219,25 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
 }
 
 // Returns the listed holders.
-std::set<WorkerId> Survey::Seek(const BlobList& blobs) {
-  std::set<WorkerId> workers;
-  blobs.ForEach([&](const pb::Blob& blob) {
-    scope_.owner = OwnerId(blob.owner());
-    sought_.push_back(MarkOf(blob));
-    workers.insert(blob.holders().begin(), blob.holders().end());
-  });
-  std::ranges::sort(sought_);
-  return workers;
-}
-
 Task<std::set<WorkerId>> Survey::Seek(Host& host, const BlobList& blobs) {
-  std::set<WorkerId> workers;
-  co_await MoveBytes(host, blobs.size() * kWorkForEachBlob, [&] { workers = Seek(blobs); });
-  co_return workers;
+  co_await MoveBytes(host, blobs.size() * kWorkForEachBlob,
+                     [&] { held_ = CopyTable(blobs.size()); });
+  boost::unordered_flat_set<uint64_t> holders;
+  std::vector<uint64_t> marks;
+  co_await blobs.ForEachOffloaded(host, [&](const pb::Blob& blob) {
+    scope_.owner = OwnerId(blob.owner());
+    holders.insert(blob.holders().begin(), blob.holders().end());
+    marks.push_back(MarkOf(blob));
+    if (marks.size() == kMarksAtOnce) held_.Seek(std::exchange(marks, {}));
+  });
+  held_.Seek(marks);
+  co_return std::set<WorkerId>(holders.begin(), holders.end());
 }
 
 Task<> Survey::AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience) {
   auto next = workers.begin();
   co_await ForEach(fleet.host, workers.size(), kAskedAtOnce,
                    [&](size_t) { return Ask(fleet, *next++, patience); });
-  co_await MoveBytes(fleet.host, held_.size() * kWorkForEachBlob,
-                     [&] { std::ranges::sort(held_); });
 }
 
 Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
@@ -259,6 +249,7 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
     pb::ListBlobs request;
     request.set_owner(scope_.owner);
     request.set_permit(scope_.permit);
+    request.set_as_marks(true);
     auto held = co_await Try(ListBlobsOn(fleet.rpc, member->peer(), request, patience));
     roster.NoteAnswer(id, held.ok());
     asked_in_vain_ |= !held.ok();
@@ -270,26 +261,45 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
   }
   answer.silence = roster.Silence(id);
   answer.is_maintained = grace_ > 0s && roster.IsInMaintenance(id);
-  Note(std::move(answer));
+  std::vector<uint64_t> strays = Note(std::move(answer));
+  if (scope_.permit != 0 && !strays.empty())
+    co_await NameStrays(fleet, id, std::move(strays), patience);
 }
 
-void Survey::Note(Answer answer) {
+Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks,
+                          Duration patience) {
+  std::ranges::sort(marks);
+  pb::ListBlobs request;
+  request.set_owner(scope_.owner);
+  request.set_permit(scope_.permit);
+  if (marks.size() <= kMarksAtOnce) request.mutable_only()->Add(marks.begin(), marks.end());
+  auto held =
+      co_await Try(ListBlobsOn(fleet.rpc, fleet.roster.Find(id)->peer(), request, patience));
+  all_answered_ &= held.ok();
+  if (!held.ok()) co_return;
+  for (const pb::Blob& blob : held.value().readable()) {
+    if (std::ranges::binary_search(marks, MarkOf(blob))) strays_[blob.name()].push_back(id);
+  }
+}
+
+// Returns the marks of the strays that it has not named.
+std::vector<uint64_t> Survey::Note(Answer answer) {
   Worker& worker = workers_[answer.worker] = {.location = answer.location};
   if (!answer.held) {
     all_answered_ = false;
     worker.silence = std::max<Duration>(answer.silence, 1us);
     worker.is_maintained = answer.is_maintained;
-    return;
+    return {};
   }
   const bool leaves = answer.is_draining && !scope_.draining_count;
   worker.word = leaves ? Worker::kAnsweredDraining : Worker::kAnswered;
   worker.silence = 0s;
   worker.name_sum = answer.held->name_sum();
-  Note(answer.worker, std::move(*answer.held));
+  return Note(answer.worker, std::move(*answer.held));
 }
 
-void Survey::Note(WorkerId worker, pb::HeldBlobs held) {
-  if (held.name_sum() != 0 || held.readable_size() + held.unreadable_size() > 0)
+std::vector<uint64_t> Survey::Note(WorkerId worker, pb::HeldBlobs held) {
+  if (held.name_sum() != 0 || held.readable_size() + held.marks_size() + held.unreadable_size() > 0)
     holders_.push_back(worker);
   if (held.folder_unreadable() || !held.unreadable().empty()) {
     all_answered_ = false;
@@ -304,17 +314,22 @@ void Survey::Note(WorkerId worker, pb::HeldBlobs held) {
     add_stray(name, false);
     workers_.at(worker).unreadable.insert(name);
   }
+  std::vector<uint64_t> named;
+  for (const pb::Blob& blob : held.readable()) named.push_back(MarkOf(blob));
+  named = held_.Note(worker, named);
+  std::ranges::sort(named);
   for (pb::Blob& blob : *held.mutable_readable()) {
     const uint64_t mark = MarkOf(blob);
-    if (std::ranges::binary_search(sought_, mark)) {
-      held_.emplace_back(mark, worker);
-      continue;
-    }
+    if (!std::ranges::binary_search(named, mark)) continue;
     add_stray(blob.name(), IsDocumentName(blob.name()));
     if (!IsDocumentName(blob.name())) continue;
     blob.set_owner(scope_.owner);
     documents_.try_emplace(mark, blob).first->second.add_holders(worker);
   }
+  std::vector<uint64_t> unnamed =
+      held_.Note(worker, {held.marks().data(), static_cast<size_t>(held.marks_size())});
+  has_stray_data_ |= !unnamed.empty();
+  return unnamed;
 }
 
 WorkerTest HasShown(const Roster& roster, const pb::Blob& document) {

@@ -2,17 +2,18 @@
 // name, size and CRC. The commit rule, drains, health, healing and deletion all count by this.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
-#include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "cluster/coordinator/fleet/blob_list.h"
+#include "cluster/coordinator/fleet/copy_table.h"
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/placement/topology.h"
 #include "cluster/protocol/blobs.pb.h"
@@ -71,8 +72,8 @@ class Survey {
   // As Take, from answers that are at hand.
   Survey(const BlobList& blobs, SurveyScope scope, std::vector<Answer> answers);
 
-  // Costs one request for each live holder. If that leaves a blob without a copy, all other workers
-  // are asked too: the list may be older than the last healing.
+  // Costs one request for each live holder, and 8 bytes for each copy. If that leaves a blob
+  // without a copy, all other workers are asked too: the list may be older than the last healing.
   static Task<Survey> Take(Fleet fleet, BlobList blobs, SurveyScope scope = {});
 
   // Cheap enough for every job and load. A live holder is not asked if it `has_shown` its copies
@@ -116,19 +117,18 @@ class Survey {
     bool folder_unreadable = false;
   };
 
-  std::set<WorkerId> Seek(const BlobList& blobs);
   Task<std::set<WorkerId>> Seek(Host& host, const BlobList& blobs);
   Task<> AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience);
   Task<> Ask(Fleet fleet, WorkerId id, Duration patience);
-  void Note(Answer answer);
-  void Note(WorkerId worker, pb::HeldBlobs held);
+  Task<> NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks, Duration patience);
+  std::vector<uint64_t> Note(Answer answer);
+  std::vector<uint64_t> Note(WorkerId worker, pb::HeldBlobs held);
   [[nodiscard]] const Worker& WorkerOf(WorkerId id) const;
 
   SurveyScope scope_;
   Duration grace_{};
-  std::unordered_map<WorkerId, Worker> workers_;
-  std::vector<uint64_t> sought_;                     // Their marks, sorted.
-  std::vector<std::pair<uint64_t, WorkerId>> held_;  // Those found, with the worker; sorted.
+  boost::unordered_flat_map<WorkerId, Worker, std::hash<WorkerId>> workers_;
+  CopyTable held_;
   std::map<std::string, std::vector<WorkerId>> strays_;
   std::map<uint64_t, pb::Blob> documents_;  // By mark.
   std::vector<WorkerId> holders_;

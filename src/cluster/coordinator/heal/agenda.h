@@ -31,6 +31,7 @@ struct Listed {
   Lane lane = Lane::kSmall;
   uint64_t bytes_without_spare = 0;
   uint32_t gave_way = 0;  // Each time, the segments that a job has made become leftovers.
+  bool is_being_loaded = false;
 };
 
 // When to try something again. The pause doubles each time.
@@ -48,6 +49,8 @@ struct Retry {
 class Finding {
  public:
   [[nodiscard]] bool is_busy() const { return busy_; }
+  [[nodiscard]] bool is_being_loaded() const { return listed.is_being_loaded && !dropped_; }
+  [[nodiscard]] bool is_dropped() const { return dropped_; }
   [[nodiscard]] bool is_idle() const {
     return !busy_ && !due_ && !tidying_due_ && (!tidy.at || tidy.pause > 0s);
   }
@@ -70,6 +73,8 @@ class Finding {
   uint32_t copies_possible = UINT32_MAX;  // Of its document, with the machines that there were.
   size_t racks = SIZE_MAX;                // That its document could be in.
   Instant begun = Instant::min();
+  uint64_t begun_in = 0;  // The change of the workers.
+  size_t blobs = 0;
   std::optional<int64_t> revision;  // Of the record that it read.
   bool failing = false;
   std::vector<std::pair<WorkerId, uint64_t>> stored_bytes;

@@ -29,6 +29,19 @@ constexpr Duration kPassPause = 500ms;
 // So that readers and jobs mostly have the new list before a copy on the old one goes.
 constexpr Duration kTidyDelay = 2s;
 
+// Over ten times what a look takes.
+constexpr Duration kRestForEachLoadedBlob = 20us;
+
+// An upload changes with each block that arrives, so one look at it would follow the other.
+Task<> RestDuringLoad(Healer& healer, const Finding& finding) {
+  Host& host = healer.coordinator.host;
+  const Instant until = finding.begun + (kRestForEachLoadedBlob * finding.blobs);
+  while (finding.is_being_loaded() && finding.left.none() &&
+         finding.begun_in == healer.fleet_changes && host.Now() + kPassPause < until) {
+    co_await host.Sleep(kPassPause);
+  }
+}
+
 void Postpone(Healer& healer, Retry& retry) {
   retry.Postpone(healer.coordinator.host.Now(),
                  kRetryPauseMax + (kRetryPauseForEachHolding * healer.agenda.all().size()));
@@ -83,6 +96,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   const bool has_source = holding.kind != Holding::kEpoch && sight.inventory.has_source;
   finding.source_will_do = has_source && !finding.failing;
   finding.left = plan.left;
+  finding.blobs = sight.inventory.blobs.size();
   finding.has_too_many_sets = plan.has_too_many_sets;
   finding.only_strays_on.clear();
   finding.fingerprint = sight.survey.fingerprint();
@@ -238,7 +252,10 @@ Task<> Healer::EvenOut() {
 // A lost blob sets no time to come back: only a change on the workers can bring it back.
 Task<> Healer::Look(Holding holding, Finding& finding) {
   Host& host = coordinator.host;
+  co_await RestDuringLoad(*this, finding);
+  if (finding.is_dropped()) co_return;
   finding.begun = host.Now();
+  finding.begun_in = fleet_changes;
   const uint64_t in_stock = stock.Of(holding.owner).fingerprint;
   const Result<> healed = co_await Try(Heal(*this, holding, finding));
   if (!healed.ok() && co_await IsRemoved(coordinator, holding)) co_return agenda.Drop(holding);

@@ -207,7 +207,7 @@ Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint3
                         std::string dataset) {
   const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown));
   size_t fewest = copies;
-  co_await blobs.ForEachInSteps(fleet.host, [&](const pb::Blob& blob, WorkerId /*home*/) {
+  co_await blobs.ForEachOffloaded(fleet.host, [&](const pb::Blob& blob) {
     fewest = std::min(fewest, survey.Of(blob).good.size());
   });
   if (fewest == copies) co_return;
