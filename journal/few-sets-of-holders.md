@@ -94,8 +94,17 @@ avoids that, since a machine then has at most 57 partners. With the grace, 100 T
 A rack ranks before everything but the machine, and is never required: with too few racks that bid, a copy goes to the rack with the
 fewest. So a dark rack stops no load, and nothing about what is owed or confirmed had to change. At first a rack without room did not count at all, so
 `health` passed while a tester (a model) had 51 of 128 blocks in two racks. It now counts, and only the moves wait for its room. A job's commit
-still counts machines, not racks. The price of spreading is that with three racks each gets a third of all
+counts copies in one rack as one, but only while a rack that has none has room. The price of spreading is that with three racks each gets a third of all
 copies, whatever its size.
 
 A quarter of the simulator's seeds have racks, wait for the spread, and destroy one rack. Of 200 seeds, 11 notice if racks are ignored, and one
 if the healer never restores the spread. Fixed scenarios in `racks_test.cc` cover that too.
+
+## A rack that is lost during a job
+
+On the deep bed, 0.3.0 spent 22 of 139 s giving the dataset its third copies, after the exchange and before the commit. Without them, the
+epoch would survive only one more loss at first, and the manual promises N from the instant of the commit. So the copies stay, but they now
+begin as soon as a machine is silent. The job then scans its input again for the lost tenth, which binds its disks and leaves its links
+nearly idle. If the machine is back first, the copying stops, so a restart wastes only what was sent during it.
+
+A round of copying that a further loss cuts short is now repeated. Before, the job went on to copy its whole epoch twice.

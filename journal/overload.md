@@ -101,5 +101,6 @@ that pause at first, and half as much after each 15 s.
 
 ## What is left
 
-The healer has no slack, so it copies blobs of workers that only stall, and jobs took 170 to 850 s with stalls of up to 4 s. With stalls of up to 8 s,
+Surveys at first had no slack, so a commit copied the blobs of workers that only stalled, and jobs took 170 to 850 s with stalls of up to 4 s. They now
+ask such workers and wait for them. Two seeds went from 198 and 233 s to 129 and 121, with no copy made. With stalls of up to 8 s,
 where most machines count as dead, no job committed in 1,500 s; that was not tried again after the last change.

@@ -27,10 +27,19 @@ loses whole units, so it pays nothing.
 
 ## Who reads
 
-Thirty jobs, the healer and readers' rebuilds can all miss the same blocks, on three coordinators. A claim in etcd would
-make all wait for one coordinator, and for its lease if it dies. Instead the worker is chosen by rendezvous hashing, and takes
-requests for one place in turn. That needs no agreement, and a disagreement costs only a second reading. It spreads stretches
-at random, not evenly: of 280 on 54 workers, the busiest gets about twice the mean (calculated).
+Thirty jobs, the healer and readers' rebuilds can all miss the same blocks, on three coordinators.
+
+| option | for | against |
+|---|---|---|
+| rendezvous hashing, and the worker takes requests for one place in turn (the first form) | no agreement is needed, and a disagreement costs only a second reading | it spreads at random: of 280 stretches on 54 workers, the busiest gets about twice the mean (calculated). That worker then also has most to scan |
+| the same with a bound on each worker's load | even, if all see the same losses | machines are missed one by one, so a job and the healer would make different plans, and read the difference twice. Not built |
+| **a claim in etcd, and each stretch to the worker with the fewest under way** | even, also among workers of unequal speed, and nothing is read twice | the others wait for up to 6 s if the claim's coordinator dies |
+
+With a fifth of 20 simulated workers lost, and six jobs and the healer asking, each block is now read once, and no worker reads more than
+one block above the mean, rounded up.
+
+A job asks only for the blocks that it wants next. That would read a compressed file from its start once for each of its blocks, so a pass
+takes in all blocks whose holders do not answer, also those that are lost while it runs.
 
 ## Another zstd
 

@@ -5,7 +5,7 @@ target_link_libraries(eshuf_fakes PUBLIC eshuf_client eshuf_coordinator eshuf_wo
 
 add_library(eshuf_simulation STATIC EXCLUDE_FROM_ALL
   faults.cc ledger.cc operations.cc reads.cc record_source.cc reference.cc scenario.cc simulation.cc
-  strikes.cc users.cc)
+  source_files.cc strikes.cc users.cc)
 target_link_libraries(eshuf_simulation PUBLIC eshuf_fakes)
 
 add_executable(simulate EXCLUDE_FROM_ALL main.cc mass_loss.cc sweep.cc)
@@ -15,7 +15,7 @@ add_executable(scenario_test EXCLUDE_FROM_ALL access_test.cc ailing_workers_test
   coming_and_going_test.cc damaged_test.cc expiry_test.cc
   full_disks_test.cc healing_test.cc jobs_end_test.cc late_rebuild_test.cc lateness_test.cc loading_test.cc
   losses_test.cc notice_test.cc overload_test.cc racks_test.cc
-  reading_test.cc scenario_test.cc script.cc spill_test.cc)
+  reading_test.cc scenario_test.cc script.cc sources_test.cc spill_test.cc)
 target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
 
 add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc stand_in_blobs.cc)

@@ -1,9 +1,5 @@
 #include "sim/mass_loss.h"
 
-#include <unistd.h>
-
-#include <filesystem>
-#include <fstream>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -15,72 +11,16 @@
 #include "sim/reads.h"
 #include "sim/reference.h"
 #include "sim/simulation.h"
+#include "sim/source_files.h"
 #include "sim/strikes.h"
 
 namespace eshuf::sim {
 namespace {
 
-namespace fs = std::filesystem;
 using nlohmann::json;
 
 // From the last loss to the last answer. No silent worker ever returns within it.
 constexpr Duration kRecoveryMax = 120s;
-
-// Each part has files of its own. Their times and paths are the same in every process.
-class Source {
- public:
-  Source(const Records& records, Dice& dice)
-      : folder_(fs::absolute(fs::temp_directory_path()) / fmt::format("eshuf-sim-{}", getpid())),
-        parts_(dice.Between(1, 6)) {
-    fs::create_directories(folder_);
-    fs::current_path(folder_);
-    const uint64_t count = parts_.size() * dice.Between(1, 4);
-    for (uint64_t index = 0; index < count; ++index) {
-      files_.push_back({.path = fmt::format("/proc/self/cwd/file-{:02}.txt", index),
-                        .bytes = records.Slice(ShareStart(records.size(), index, count),
-                                               ShareStart(records.size(), index + 1, count))});
-      parts_[index * parts_.size() / count].push_back(files_.back().path);
-    }
-    Mend();
-  }
-  Source(const Source&) = delete;
-  Source& operator=(const Source&) = delete;
-  ~Source() {
-    fs::current_path(folder_.parent_path());
-    fs::remove_all(folder_);
-  }
-
-  [[nodiscard]] const std::vector<std::vector<std::string>>& parts() const { return parts_; }
-
-  // Removes a file, or changes a byte of it where neither its size nor its time shows that.
-  void Spoil(Dice& dice) {
-    const File& file = files_[dice.Below(files_.size())];
-    if (dice.Percent(25)) return void(fs::remove(file.path));
-    std::string bytes(file.bytes);
-    char& byte = bytes[dice.Below(bytes.size())];
-    byte = byte == '~' ? '!' : '~';
-    Write(file.path, bytes);
-  }
-
-  void Mend() {
-    for (const File& file : files_) Write(file.path, file.bytes);
-  }
-
- private:
-  struct File {
-    std::string path;
-    std::string_view bytes;
-  };
-
-  static void Write(const std::string& path, std::string_view bytes) {
-    std::ofstream(path, std::ios::binary) << bytes;
-    fs::last_write_time(path, fs::file_time_type::clock::from_sys(std::chrono::sys_seconds()));
-  }
-
-  fs::path folder_;
-  std::vector<File> files_;
-  std::vector<std::vector<std::string>> parts_;
-};
 
 ClusterPlan DrawCluster(Dice& dice) {
   return {.machines = static_cast<uint32_t>(dice.Between(3, 10)),
@@ -98,7 +38,7 @@ class MassLoss {
       : world_(&world),
         dice_(&world.dice()),
         records_(DrawDataset(*dice_)),
-        source_(records_, *dice_),
+        source_{records_, dice_->Between(1, 6), dice_->Between(1, 4)},
         cluster_(world, DrawCluster(*dice_)),
         api_(cluster_.client, cluster_.Api()) {
     cluster_.client.Start(Run());
@@ -220,7 +160,7 @@ class MassLoss {
   World* world_;
   Dice* dice_;
   Records records_;
-  Source source_;
+  SourceFiles source_;
   Cluster cluster_;
   ApiClient api_;
   Instant deadline_;

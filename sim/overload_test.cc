@@ -86,9 +86,13 @@ TEST(Overload, StallsThatOutlastCallsMakeFewExtraPulls) {
   }
 }
 
-// Many workers are then silent at any moment, so the commit needs copies, and may start again.
-TEST(Overload, StallsThatOutlastTheCommitsCopiesMakeFewExtraPulls) {
-  for (const uint64_t seed : {2, 3}) EventsOf(seed, {.longest_stall = 4s});
+// Many workers are then silent at any moment.
+TEST(Overload, StallsThatCountAsSilenceMakeFewExtraPullsAndNoCopies) {
+  for (const uint64_t seed : {2, 3}) {
+    const Counts events = EventsOf(seed, {.longest_stall = 4s});
+    for (const char* event : {"topped_up", "repaired"})
+      EXPECT_FALSE(events.contains(event)) << event;
+  }
 }
 
 TEST(Overload, AWorkerThatNeverComesBackIsStillDoneWithout) {

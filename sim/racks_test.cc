@@ -27,13 +27,13 @@ void Start(Machine& machine) {
   machine.workers.front().Resume(true);
 }
 
-Task<> DealToRacks(Cluster& cluster, size_t racks) {
+Task<> DealToRacks(Cluster& cluster, size_t racks, Duration rest = 3s) {
   for (size_t index = 0; index < cluster.plan.machines; ++index) {
     Stop(cluster.machines[index]);
     cluster.machines[index].rack = fmt::format("r{}", index % racks);
     Start(cluster.machines[index]);
   }
-  co_await cluster.client.Sleep(3s);
+  co_await cluster.client.Sleep(rest);
 }
 
 void InRack(Cluster& cluster, std::string_view rack, void (*act)(Machine&)) {
@@ -122,6 +122,45 @@ Task<> NameRacksLater(Cluster& cluster, ApiClient& api) {
 
 TEST(Racks, ThatAreNamedLaterGetTheCopiesOfWhatIsStored) {
   EXPECT_EQ(Play(1, {.machines = 12}, NameRacksLater).violation, "");
+}
+
+Task<> CommitBeforeTheHealerSpreads(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 1'000'000, 300);
+  co_await DealToRacks(cluster, 6, 1s);
+  EXPECT_LT(FewestRacks(cluster, kBlocks), 3);
+  co_await TimeJob(api, "data", "1", false);
+  EXPECT_EQ(FewestRacks(cluster, kBlocks), 3);
+}
+
+TEST(Racks, ACommitCountsThem) {
+  EXPECT_EQ(Play(1, {.machines = 12}, CommitBeforeTheHealerSpreads).violation, "");
+}
+
+Task<> Shuffle(ApiClient& api) { co_await TimeJob(api, "data", "1", false); }
+
+// The cores bind, as the disks do while a job scans its input again, so the links have time.
+Task<> LoseARackDuringAJob(Cluster& cluster, ApiClient& api) {
+  co_await DealToRacks(cluster, 10);
+  co_await AddDataset(api, "data", 50'000'000, 400);
+  for (Machine& machine : cluster.machines) {
+    if (machine.hardware) machine.hardware->cores.slowness = 100;
+  }
+  TaskGroup job(api.host());
+  job.Spawn(Shuffle(api));
+  co_await api.host().Sleep(1s);
+  InRack(cluster, "r0", Destroy);
+  const Places left = PlacesOf(cluster, kBlocks);
+  while (PlacesOf(cluster, kBlocks) == left) co_await api.host().Sleep(100ms);
+  EXPECT_LT((co_await api.Get("/v1/jobs")).at("jobs").at(0).at("progress"), 0.9);
+  co_await job.Join();
+  EXPECT_EQ(FewestRacks(cluster, kBlocks), 3);
+}
+
+TEST(Racks, TheCopiesOfALostOneAreMadeBesideTheJob) {
+  ClusterPlan plan = BedNamed("small").cluster;
+  plan.machines = 20;
+  plan.workers_per_machine = plan.coordinators = 1;
+  EXPECT_EQ(Play(1, plan, LoseARackDuringAJob).violation, "");
 }
 
 Task<> LoadBesideAFullRack(Cluster& cluster, ApiClient& api) {

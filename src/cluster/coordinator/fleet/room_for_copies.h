@@ -1,9 +1,11 @@
 // Tells a cluster that is short of disk space from one that is short of machines.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <set>
+#include <span>
 #include <string_view>
 
 #include "cluster/coordinator/fleet/roster.h"
@@ -33,6 +35,16 @@ inline RoomByRack RoomInRacks(const Roster& roster) {
     racks[LocationOf(*worker).rack] |= roster.disks().HasRoom(worker->id(), bytes, DiskUse::kStore);
   }
   return racks;
+}
+
+// Of copies on different machines. Those in one rack count as one while a rack without any has
+// room.
+inline size_t CopiesApart(std::span<const Location> holders, const RoomByRack& racks) {
+  const size_t apart = CountRacks(holders);
+  const auto is_free = [&](const auto& rack) {
+    return rack.second && CountInRack(holders, rack.first) == 0;
+  };
+  return apart < holders.size() && std::ranges::any_of(racks, is_free) ? apart : holders.size();
 }
 
 // Whether the machines that are heard would do for that many copies, but for their full disks.

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/fleet/takers.h"
 #include "cluster/store/remote_blobs.h"
 #include "records/order/digest.h"
@@ -22,6 +23,9 @@ constexpr size_t kWorkForEachBlob = 512;  // In bytes that take as long to copy.
 
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
+
+// One that only stalls is waited for, which costs less than making its copies again.
+bool MayAnswer(const Member& member) { return member.live || member.stalls; }
 
 Task<pb::HeldBlobs> ListBlobsOn(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request,
                                 Duration patience) {
@@ -59,6 +63,7 @@ Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redun
     for (const WorkerId id : copies.good) machines.erase(machine_of[id]);
     return machines.size();
   };
+  const RoomByRack racks = RoomInRacks(roster);
   bool as_listed = true;
   co_await MoveBytes(fleet.host, blobs.size() * kWorkForEachBlob, [&] {
     blobs.ForEach([&](const pb::Blob& blob) {
@@ -66,7 +71,10 @@ Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redun
       const size_t good = CountListed(blob, copies.good);
       found.good = std::min(found.good, good);
       found.with_silent = std::min(found.with_silent, good + on_silent_machines(copies));
-      found.bytes[good] += blob.size();
+      const std::vector<Location> locations = survey.LocationsOf(copies.good);
+      const size_t apart = CopiesApart(std::span(locations).first(good), racks);
+      found.apart = std::min(found.apart, apart);
+      found.bytes[apart] += blob.size();
       as_listed &= std::cmp_greater_equal(CountListed(blob, copies.Readable()) + copies.gone.size(),
                                           blob.holders_size());
     });
@@ -174,7 +182,7 @@ Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
   co_await survey.AskAll(fleet, std::exchange(workers, {}), kSurveyStepPatience);
   if (survey.held_.found_all() && !survey.scope_.everyone) co_return survey;
   for (const auto& [id, member] : fleet.roster.members()) {
-    if (member.live && !survey.workers_.contains(id)) workers.insert(id);
+    if (MayAnswer(member) && !survey.workers_.contains(id)) workers.insert(id);
   }
   co_await survey.AskAll(fleet, std::move(workers), kSurveyStepPatience);
   co_return survey;
@@ -201,11 +209,11 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
     for (const auto& [id, member] : roster.members()) recall(id);
   }
   if (in_doubt.empty()) co_return survey;
-  if (std::ranges::any_of(in_doubt, std::bind_front(&Roster::IsLive, &roster))) {
+  if (std::ranges::any_of(in_doubt, [&](WorkerId id) { return MayAnswer(*roster.Find(id)); })) {
     const std::set<WorkerId> listed = co_await survey.Seek(fleet.host, blobs);
     std::erase_if(in_doubt, [&](WorkerId id) { return !listed.contains(id); });
   }
-  co_await survey.AskAll(fleet, in_doubt, kPatienceOfAJob + roster.slack());
+  co_await survey.AskAll(fleet, in_doubt, kPatienceOfAJob);
   // One that is merely busy must not cause more copies to be made.
   for (const WorkerId id : in_doubt) {
     const Member& member = *roster.Find(id);
@@ -245,12 +253,13 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
   const Member* const member = roster.Find(id);
   Answer answer{.worker = id,
                 .location = member == nullptr ? Location{id, id} : LocationOf(*member)};
-  if (member != nullptr && member->live) {
+  if (member != nullptr && MayAnswer(*member)) {
     pb::ListBlobs request;
     request.set_owner(scope_.owner);
     request.set_permit(scope_.permit);
     request.set_as_marks(true);
-    auto held = co_await Try(ListBlobsOn(fleet.rpc, member->peer(), request, patience));
+    auto held =
+        co_await Try(ListBlobsOn(fleet.rpc, member->peer(), request, patience + roster.slack()));
     roster.NoteAnswer(id, held.ok());
     asked_in_vain_ |= !held.ok();
     if (held.ok()) {
@@ -259,7 +268,7 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
       answer.is_draining = member->drains();
     }
   }
-  answer.silence = roster.Silence(id);
+  answer.silence = roster.Silence(id) - (grace_ > 0s ? roster.slack() : 0s);
   answer.is_maintained = grace_ > 0s && roster.IsInMaintenance(id);
   std::vector<uint64_t> strays = Note(std::move(answer));
   if (scope_.permit != 0 && !strays.empty())

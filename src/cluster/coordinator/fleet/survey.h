@@ -143,7 +143,8 @@ class Survey {
 struct Redundancy {
   size_t good = SIZE_MAX;
   size_t with_silent = SIZE_MAX;     // With the listed holders that are silent and not drained.
-  std::map<size_t, uint64_t> bytes;  // Of the blobs with each number of good copies.
+  size_t apart = SIZE_MAX;           // See CopiesApart.
+  std::map<size_t, uint64_t> bytes;  // Of the blobs with each number of copies apart.
 
   [[nodiscard]] uint64_t BytesMissing(size_t copies) const;
 };

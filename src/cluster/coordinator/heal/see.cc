@@ -61,11 +61,7 @@ bool Sight::SharesRacks(const std::vector<WorkerId>& holders) const {
 }
 
 bool Sight::CanSpread(const std::vector<WorkerId>& holders) const {
-  if (!SharesRacks(holders)) return false;
-  const std::vector<Location> locations = survey.LocationsOf(holders);
-  return std::ranges::any_of(racks, [&](const auto& rack) {
-    return rack.second && CountInRack(locations, rack.first) == 0;
-  });
+  return SharesRacks(holders) && CopiesApart(survey.LocationsOf(holders), racks) < holders.size();
 }
 
 Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope) {

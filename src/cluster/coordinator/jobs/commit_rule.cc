@@ -1,6 +1,7 @@
 #include "cluster/coordinator/jobs/commit_rule.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <utility>
 
@@ -15,6 +16,9 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kDatasetsAtOnce = 16;
+
+// Of rounds of copying that do not halve what is missing.
+constexpr int kSetbacksMax = 2;
 
 // Of all the datasets of a job.
 struct Standing {
@@ -36,7 +40,7 @@ Task<> WeighOne(CoordinatorContext& coordinator, const StoredDataset& dataset, S
   blobs.Append(BlobList(document));
   const Redundancy found = co_await RedundancyOf(fleet, document, std::move(blobs));
   all.in_place |= dataset->contents().in_place();
-  if (found.good >= all.owed || !all.lacking.emplace(dataset->id()).second) co_return;
+  if (found.apart >= all.owed || !all.lacking.emplace(dataset->id()).second) co_return;
   all.bytes_missing += found.BytesMissing(all.owed);
   const bool is_whole = fleet.roster.MachinesWritable() < all.owed &&
                         (co_await RedundancyOf(fleet, document, listed)).with_silent >= all.owed;
@@ -53,16 +57,35 @@ Task<Standing> Weigh(CoordinatorContext& coordinator, std::vector<StoredDataset>
 }
 
 // Gives the datasets their missing copies if that moves fewer bytes than copying the epoch would.
-Task<Standing> WeighAndTopUp(CoordinatorContext& coordinator, const pb::JobRecord& job) {
-  const Standing standing = co_await Weigh(coordinator, co_await DatasetsOf(coordinator, job));
-  if (standing.lacking.empty() || coordinator.fleet.roster.MachinesWritable() < standing.owed ||
-      standing.bytes_missing >= (standing.owed - 1) * BytesAsStored(job)) {
-    co_return standing;
+// It goes on for as long as that helps, since a further loss may have cut it short.
+Task<Standing> WeighAndTopUp(CoordinatorContext& coordinator, const pb::JobRecord& job,
+                             std::function<bool()> is_outdated) {
+  Standing standing = co_await Weigh(coordinator, co_await DatasetsOf(coordinator, job));
+  for (int setbacks = 0; setbacks < kSetbacksMax && !is_outdated();) {
+    if (standing.lacking.empty() || coordinator.fleet.roster.MachinesWritable() < standing.owed ||
+        standing.bytes_missing >= (standing.owed - 1) * BytesAsStored(job)) {
+      break;
+    }
+    auto next = standing.lacking.begin();
+    const auto top_up = [&](size_t) {
+      return TopUp(coordinator, *next++, standing.owed, is_outdated);
+    };
+    (void)co_await Try(ForEach(coordinator.host, standing.lacking.size(), kDatasetsAtOnce, top_up));
+    const uint64_t missing_before = standing.bytes_missing;
+    standing = co_await Weigh(coordinator, co_await DatasetsOf(coordinator, job));
+    if (standing.bytes_missing == missing_before) break;
+    if (standing.bytes_missing > missing_before / 2) ++setbacks;
   }
-  auto next = standing.lacking.begin();
-  (void)co_await Try(ForEach(coordinator.host, standing.lacking.size(), kDatasetsAtOnce,
-                             [&](size_t) { return TopUp(coordinator, *next++, standing.owed); }));
-  co_return co_await Weigh(coordinator, co_await DatasetsOf(coordinator, job));
+  co_return standing;
+}
+
+std::set<WorkerId> SilentWorkers(const Roster& roster) {
+  std::set<WorkerId> silent;
+  if (roster.MachinesUsable() >= roster.Machines()) return silent;
+  for (const auto& [name, member] : roster.ByName()) {
+    if (!member->live && !member->stalls) silent.insert(member->id());
+  }
+  return silent;
 }
 
 CopyGoal GoalFor(const CoordinatorContext& coordinator, const pb::JobRecord& job,
@@ -82,7 +105,8 @@ Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::Job
                                   const std::vector<StoredDataset>& known, size_t segments) {
   Result<Standing> standing = co_await Try(Weigh(coordinator, known));
   if (known.empty() || !standing.ok() || !standing.value().lacking.empty()) {
-    standing = co_await Try(WeighAndTopUp(coordinator, job));
+    const auto never = [] { return false; };
+    standing = co_await Try(WeighAndTopUp(coordinator, job, never));
   }
   CopyGoal goal = GoalFor(coordinator, job, standing.value());
   if (segments == 1 && job.bytes() <= kMiB) {
@@ -98,8 +122,13 @@ Task<uint32_t> CopiesNeededNow(CoordinatorContext& coordinator, const pb::JobRec
 
 Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& job) {
   const Roster& roster = coordinator.fleet.roster;
-  if (roster.MachinesUsable() >= roster.Machines()) co_return;
-  (void)co_await Try(WeighAndTopUp(coordinator, job));
+  std::set<WorkerId> silent;
+  const auto others_are_silent = [&] { return SilentWorkers(roster) != silent; };
+  for (;; co_await coordinator.host.Sleep(kHeartbeatInterval)) {
+    if (!others_are_silent()) continue;
+    silent = SilentWorkers(roster);
+    if (!silent.empty()) (void)co_await Try(WeighAndTopUp(coordinator, job, others_are_silent));
+  }
 }
 
 }  // namespace eshuf

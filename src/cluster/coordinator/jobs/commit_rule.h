@@ -17,10 +17,10 @@ namespace eshuf {
 
 // One, unless the datasets cannot stand in for the epoch. Files that were left in place may change,
 // so their epochs need all their copies. A stored dataset may be short of copies, and those on
-// silent machines do not count. It is then given them at once if that is cheaper; otherwise the
-// epoch gets as many as the dataset should have. If too few machines take data for that, each gets
-// a copy, and the dataset's copies on the silent ones must make up the rest. Failing that, the goal
-// is beyond reach, and the job has to wait.
+// silent machines do not count, nor those that share a rack needlessly. It is then given them at
+// once if that is cheaper; otherwise the epoch gets as many as the dataset should have. If too few
+// machines take data for that, each gets a copy, and the dataset's copies on the silent ones must
+// make up the rest. Failing that, the goal is beyond reach, and the job has to wait.
 //
 // An epoch of one small segment gets its spares at once if it can, since that costs less than
 // storing its document a second time.
@@ -34,8 +34,8 @@ Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::Job
 // What that would need if the job were to commit now, and its datasets were given no copies.
 Task<uint32_t> CopiesNeededNow(CoordinatorContext& coordinator, const pb::JobRecord& job);
 
-// Run beside a job's exchange. If a machine is silent already, the datasets get their copies
-// meanwhile, so that the commit does not wait for them. Throws nothing.
+// Run beside a job's exchange. While a machine is silent, the datasets get their copies, so that
+// the commit does not wait for them. It ends only by being cancelled.
 Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& job);
 
 }  // namespace eshuf

@@ -6,27 +6,52 @@
 
 #include "cluster/coordinator/core/holdings/holding.h"
 #include "cluster/coordinator/fleet/copier.h"
+#include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/fleet/survey.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-// Throws if it cannot be done, since the job must then make copies of its own all the same.
-Task<> Copy(Copier& copier, const pb::Blob& blob, Copies found, uint32_t copies,
-            HolderChanges& changes) {
-  while (found.good.size() < copies) {
-    const std::optional<WorkerId> worker =
-        co_await copier.Copy(blob, found.Readable(), found.good, Urgency::kCommit, copies);
-    if (!worker) throw Error(ErrorKind::kUnavailable, "{} cannot be copied", blob.name());
-    found.good.push_back(*worker);
+struct Topper {
+  [[nodiscard]] size_t Apart(const std::vector<WorkerId>& holders) const {
+    return CopiesApart(LocationsOf(roster, holders), racks);
   }
-  NoteChange(blob, found.good, changes);
-}
+
+  [[nodiscard]] bool Lacks(const pb::Blob& blob) const {
+    std::vector<WorkerId> good = survey.Of(blob).good;
+    good.resize(CountListed(blob, good));
+    return Apart(good) < copies;
+  }
+
+  // Throws if it cannot be done, since the job must then make copies of its own all the same.
+  Task<> Copy(const pb::Blob& blob) {
+    Copies found = survey.Of(blob);
+    for (size_t had = 0; (had = Apart(found.good)) < copies;) {
+      if (batch.called_off()) co_return;
+      const std::optional<WorkerId> worker = co_await copier.Copy(
+          blob, found.Readable(), found.good, Urgency::kCommit, copies, &batch);
+      if (worker) found.good.push_back(*worker);
+      if (Apart(found.good) <= had && !batch.called_off()) {
+        throw Error(ErrorKind::kUnavailable, "{} cannot be copied", blob.name());
+      }
+    }
+    NoteChange(blob, found.good, changes);
+  }
+
+  const Roster& roster;
+  const Survey& survey;
+  uint32_t copies;
+  RoomByRack racks;
+  Copier copier;
+  CopyBatch batch;
+  HolderChanges changes;
+};
 
 }  // namespace
 
-Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies) {
+Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies,
+             std::function<bool()> is_outdated) {
   const Semaphore::Permit turn =
       co_await coordinator.topping_up.try_emplace(dataset, 1).first->second.Acquire();
   const Holding holding{Holding::kDataset, dataset};
@@ -34,18 +59,22 @@ Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies) 
   const pb::Blob& document = inventory.pointers.front().document;
   const Survey survey = co_await Survey::Recall(coordinator.fleet, inventory.AllBlobs(),
                                                 HasShown(coordinator.fleet.roster, document));
+  Topper topper{.roster = coordinator.fleet.roster,
+                .survey = survey,
+                .copies = copies,
+                .racks = RoomInRacks(coordinator.fleet.roster),
+                .copier = Copier(coordinator.fleet),
+                .batch = {coordinator.host, std::move(is_outdated)}};
   std::vector<pb::Blob> lacking;
   co_await inventory.blobs.ForEachInSteps(coordinator.host, [&](const pb::Blob& blob, WorkerId) {
-    if (CountListed(blob, survey.Of(blob).good) < copies) lacking.push_back(blob);
+    if (topper.Lacks(blob)) lacking.push_back(blob);
   });
-  HolderChanges changes;
-  if (CountListed(document, survey.Of(document).good) < copies) changes[document.name()];
-  Copier copier(coordinator.fleet);
-  (void)co_await Try(ForEach(coordinator.host, lacking.size(), copier.Width(), [&](size_t index) {
-    return Copy(copier, lacking[index], survey.Of(lacking[index]), copies, changes);
-  }));
-  if (changes.empty()) co_return;
-  co_await PublishHolders(coordinator, holding, std::move(changes), inventory.pointers);
+  if (topper.Lacks(document)) topper.changes[document.name()];
+  const auto copy = [&](size_t index) { return topper.Copy(lacking[index]); };
+  (void)co_await Try(
+      topper.batch.Run(ForEach(coordinator.host, lacking.size(), topper.copier.Width(), copy)));
+  if (topper.changes.empty()) co_return;
+  co_await PublishHolders(coordinator, holding, std::move(topper.changes), inventory.pointers);
   coordinator.host.Log("topped_up", "{:016x}: {} blobs lacked copies", dataset, lacking.size());
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/protocol/ids.h"
@@ -10,7 +11,9 @@
 
 namespace eshuf {
 
-// Makes and lists what it can of that many copies of each blob. Throws as PublishHolders does.
-Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies);
+// Makes and lists what it can of that many copies of each blob, in different racks if there are
+// enough. It begins no more once its plan `is_outdated`. Throws as PublishHolders does.
+Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies,
+             std::function<bool()> is_outdated);
 
 }  // namespace eshuf

@@ -18,8 +18,7 @@ class UnitReread {
   UnitReread(WorkerContext& worker, const pb::RereadUnit& request)
       : worker_(&worker), request_(&request), unit_(request.unit()) {}
 
-  Task<> Run(Semaphore& place, Semaphore& unit_turns, Steps<pb::RereadStep>& steps) {
-    const Semaphore::Permit first = co_await place.Acquire();
+  Task<> Run(Semaphore& unit_turns, Steps<pb::RereadStep>& steps) {
     Semaphore::Permit turn;
     std::optional<MemoryPool::Grant> room;
     for (const pb::LostBlock& lost : request_->blocks()) {
@@ -96,14 +95,9 @@ Task<> SourceReads::Reread(const pb::RereadUnit& request, Caller caller) {
   if (request.unit().extents().empty() || !AreInOrder(request.blocks())) {
     throw Error(ErrorKind::kInvalid, "blocks are read again from some file, and in order");
   }
-  std::erase_if(places_, [](const auto& place) { return place.second.expired(); });
-  std::weak_ptr<Semaphore>& known = places_[fmt::format("{}:{}", request.unit().extents(0).begin(),
-                                                        request.unit().extents(0).file().path())];
-  std::shared_ptr<Semaphore> place = known.lock();
-  if (!place) known = place = std::make_shared<Semaphore>(1);
   UnitReread reread(*worker_, request);
   Steps<pb::RereadStep> steps(worker_->host);
-  co_await steps.SendWhile(reread.Run(*place, *unit_turns_, steps), caller.channel);
+  co_await steps.SendWhile(reread.Run(*unit_turns_, steps), caller.channel);
 }
 
 Task<pb::Empty> SourceReads::Check(const pb::CheckFiles& request) {

@@ -1,10 +1,6 @@
 // A worker makes a dataset's lost blocks again from its source.
 #pragma once
 
-#include <map>
-#include <memory>
-#include <string>
-
 #include "cluster/protocol/source.pb.h"
 #include "cluster/worker/context.h"
 #include "runtime/base/signal.h"
@@ -18,7 +14,6 @@ class SourceReads {
   SourceReads(WorkerContext& worker, Semaphore& unit_turns)
       : worker_(&worker), unit_turns_(&unit_turns) {}
 
-  // Requests that begin at the same place take turns, so the later ones find their blocks here.
   Task<> Reread(const pb::RereadUnit& request, Caller caller);
 
   Task<pb::Empty> Check(const pb::CheckFiles& request);
@@ -27,7 +22,6 @@ class SourceReads {
   WorkerContext* worker_;
   Semaphore* unit_turns_;
   Semaphore checking_{4};
-  std::map<std::string, std::weak_ptr<Semaphore>> places_;
 };
 
 }  // namespace eshuf

@@ -2,151 +2,63 @@
 
 #include <algorithm>
 #include <optional>
-#include <set>
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/core/holdings/search.h"
-#include "cluster/coordinator/core/source/stretches.h"
+#include "cluster/coordinator/core/source/pass.h"
+#include "cluster/coordinator/fleet/claim.h"
+#include "cluster/coordinator/fleet/takers.h"
 #include "cluster/store/remote_blobs.h"
-#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-// Of tries that take long: those that fail on the way, or find other records. A worker that cannot
-// open a file says so at once, and may only lack the mount or the credentials, so all are asked.
-constexpr size_t kLongTriesMax = 3;
-constexpr size_t kStretchesForEachWorker = 4;
-
-// A worker sends a step twice a second.
-constexpr Duration kStepPatience = 5s;
+// With the dataset's id. Whoever holds the key reads for all who lack its blocks.
+constexpr const char* kClaimKeys = "healing/source/";
 
 uint64_t Mix(uint64_t value, uint64_t seed) {
   return XXH3_64bits_withSeed(&value, sizeof value, seed);
 }
 
-// The one with room that ranks first for `seed`, so that a change of the others does not move it.
-// Those that come `last` have refused something else.
-const Member* Choose(Roster& roster, uint64_t seed, uint64_t bytes, const std::set<WorkerId>& tried,
-                     const std::set<WorkerId>& last) {
-  std::vector<const Member*> workers = roster.Unstuck();
-  std::erase_if(workers, [&](const Member* worker) {
-    return tried.contains(worker->id()) || worker->disk_fails() ||
-           !roster.disks().HasRoom(worker->id(), bytes, DiskUse::kWork);
-  });
-  if (workers.empty()) return nullptr;
-  const Member* const best = std::ranges::max(workers, {}, [&](const Member* one) {
-    return std::pair(!last.contains(one->id()), Mix(one->id(), seed));
-  });
-  roster.disks().Charge(best->id(), bytes);
-  return best;
-}
-
-uint64_t BytesOfBlocks(const pb::RereadUnit& request) {
-  uint64_t bytes = 0;
-  for (const pb::LostBlock& lost : request.blocks()) bytes += lost.block().blob().size();
-  return bytes;
-}
-
-// For the blocks of one document.
-class DocumentReread {
- public:
-  DocumentReread(CoordinatorContext& coordinator, const PackedDataset& document,
-                 pb::SignedRoots roots)
-      : fleet_(coordinator.fleet),
-        progressed_(&coordinator.reread_progressed),
-        document_(&document),
-        roots_(std::move(roots)) {}
-
-  // A refusal ends all at once. After another failure, those that are under way are finished.
-  Task<> Run(std::span<const SourceStretch> stretches) {
-    const size_t width = kStretchesForEachWorker * std::max(fleet_.roster.Usable().size(), 1UL);
-    co_await ForEach(fleet_.host, stretches.size(), width,
-                     [&](size_t index) { return Read(stretches[index]); });
-    if (setback_) throw Error(*setback_);
-  }
-
-  HolderChanges& changes() { return changes_; }
-
- private:
-  Task<> Read(const SourceStretch& stretch) {
-    if (setback_) co_return;
-    pb::RereadUnit request = RequestFor(*document_, stretch);
-    *request.mutable_roots() = roots_;
-    std::optional<Error> refusal;
-    std::optional<Error> setback;
-    std::set<WorkerId> tried;
-    const uint64_t seed = Mix(stretch.first_record, request.blocks(0).block().blob().owner());
-    for (size_t long_tries = 0; long_tries < kLongTriesMax;) {
-      const Member* const worker =
-          Choose(fleet_.roster, seed, BytesOfBlocks(request), tried, refusers_);
-      if (worker == nullptr) break;
-      tried.insert(worker->id());
-      const Result<> read = co_await Try(Ask(*worker, request));
-      if (request.blocks().empty()) co_return;
-      const bool refused = read.Is(ErrorKind::kInvalid) || read.Is(ErrorKind::kNotFound);
-      if (refused) refusers_.insert(worker->id());
-      long_tries += refused ? 0 : 1;
-      (refused || read.Is(ErrorKind::kConflict) ? refusal : setback) = read.error();
-    }
-    if (refusal && !setback) throw Error(ErrorKind::kInvalid, "{}", refusal->what());
-    setback_ = Error(ErrorKind::kUnavailable, "{}",
-                     setback ? setback->what() : "no worker has room for what is read again");
-  }
-
-  // Takes each block that is stored off the request, so that the next worker makes only the rest.
-  Task<> Ask(const Member& worker, pb::RereadUnit& request) {
-    RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kStepPatience);
-    co_await call->Send(request);
-    for (pb::RereadStep step; !step.last();) {
-      co_await call->Receive(step);
-      if (step.stored_size() > request.blocks_size() || worker.stuck()) {
-        throw Error(ErrorKind::kUnavailable, "worker {} stores nothing", worker.heartbeat.name());
-      }
-      for (int index = 0; const pb::Block& block : step.stored()) {
-        NoteRemade(request.blocks(index++).block().blob(), block, worker.id(), changes_);
-        *progressed_ = fleet_.host.Now();
-      }
-      request.mutable_blocks()->DeleteSubrange(0, step.stored_size());
-    }
-    call.Finish();
-    if (!request.blocks().empty()) throw Error(ErrorKind::kUnavailable, "a worker left blocks out");
-  }
-
-  Fleet fleet_;
-  Instant* progressed_;
-  const PackedDataset* document_;
-  pb::SignedRoots roots_;
-  HolderChanges changes_;
-  std::set<WorkerId> refusers_;
-  std::optional<Error> setback_;
-};
-
-// `blocks` ascend.
-Task<> Reread(CoordinatorContext& coordinator, Holding holding, const PackedDataset& document,
-              const std::vector<uint32_t>& blocks) {
-  Host& host = coordinator.host;
+Task<> ReadAndList(CoordinatorContext& coordinator, Holding holding, const PackedDataset& document,
+                   const std::vector<uint32_t>& blocks, SourcePass::Scope scope) {
   const StoredDataset dataset = co_await coordinator.catalog.datasets.Get(holding.owner);
-  DocumentReread rereader(coordinator, document,
-                          co_await PresentRoots(coordinator, dataset.record));
-  std::vector<SourceStretch> stretches;
-  Result<> read = co_await Try(host.Offload([&] { stretches = PlanStretches(document, blocks); }));
-  if (read.ok()) read = co_await Try(rereader.Run(stretches));
-  if (!rereader.changes().empty()) {
-    host.Log("source_reread", "{}: {} blocks", IdText(holding.owner), rereader.changes().size());
-    co_await PublishHolders(coordinator, holding, std::move(rereader.changes()));
+  SourcePass pass(coordinator, document, co_await PresentRoots(coordinator, dataset.record));
+  const Result<> read = co_await Try(pass.Run(blocks, scope));
+  if (!pass.changes().empty()) {
+    coordinator.host.Log("source_reread", "{}: {} blocks", IdText(holding.owner),
+                         pass.changes().size());
+    co_await PublishHolders(coordinator, holding, std::move(pass.changes()));
   }
   if (read.ok()) co_return;
   throw Error(read.error().kind(), "dataset {} must be read from its source again: {}",
               dataset->name(), read.error().what());
 }
 
+// False if it has only waited for another's pass, which may have left some of the blocks out.
+Task<bool> Reread(CoordinatorContext& coordinator, Holding holding, const PackedDataset& document,
+                  const std::vector<uint32_t>& blocks, SourcePass::Scope scope) {
+  MetaStore& meta = coordinator.catalog.meta;
+  const std::string key = kClaimKeys + IdText(holding.owner);
+  if (co_await WhileClaiming(coordinator.host, meta, key,
+                             ReadAndList(coordinator, holding, document, blocks, scope))) {
+    co_return true;
+  }
+  while (co_await meta.Get(key)) co_await coordinator.host.Sleep(kPauseBeforeRetry);
+  co_return false;
+}
+
 bool IsLost(const Copies& copies) { return !copies.readable() && copies.away.empty(); }
 
 Task<> FetchKeys(CoordinatorContext& coordinator, const pb::Blob& keys, HolderChanges& changes) {
   const Fleet& fleet = coordinator.fleet;
-  const Member* const worker = Choose(fleet.roster, MarkOf(keys), keys.size(), {}, {});
+  const auto bid = [&](const Member& one) {
+    const bool fits = fleet.roster.disks().HasRoom(one.id(), keys.size(), DiskUse::kWork);
+    return fits && !one.disk_fails() ? std::optional(Bid()) : std::nullopt;
+  };
+  const Member* const worker =
+      Takers(fleet.roster).Place({.chance = fleet.host.Random(), .compared = 1}, bid);
   if (worker == nullptr) throw Error(ErrorKind::kUnavailable, "no worker has room for keys");
   co_await CopyRemoteBlob(fleet.rpc, worker->peer(), keys, coordinator.documents.shelves().peers());
   changes[keys.name()].added.insert(worker->id());
@@ -168,6 +80,39 @@ Task<> RequireSameCoding(CoordinatorContext& coordinator, const StoredDataset& d
   if (current->rest().recoding() == document.rest().recoding()) co_return;
   throw Error(ErrorKind::kConflict, "blocks of dataset {} have been compressed anew",
               dataset->name());
+}
+
+// Takes the blocks that some worker shows off the list. Returns as Reread does.
+Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
+                         std::shared_ptr<const PackedDataset> document,
+                         std::vector<uint32_t>& blocks) {
+  Datasets& datasets = coordinator.catalog.datasets;
+  const StoredDataset stored = co_await datasets.Get(dataset);
+  co_await RequireSameCoding(coordinator, stored, *document);
+  if (!stored->contents().has_source()) throw NoSource();
+  // It has the holders that healing has added since.
+  document = co_await OrUnavailable(FindDocument(coordinator, stored));
+  BlobList blobs;
+  for (const uint32_t index : blocks) blobs.Append(BlobList(document->item(index).blob()));
+  const Survey survey = co_await Survey::Take(coordinator.fleet, std::move(blobs));
+  bool may_come_back = false;
+  std::erase_if(blocks, [&](uint32_t index) {
+    const Copies copies = survey.Of(document->item(index).blob());
+    may_come_back |= !copies.readable() &&
+                     MayComeBack(coordinator.fleet.roster, copies, stored->contents().cached());
+    return copies.readable();
+  });
+  if (blocks.empty()) co_return true;
+  const Holding holding{Holding::kDataset, dataset};
+  Result<bool> read = co_await Try(
+      Reread(coordinator, holding, *document, blocks, SourcePass::Scope::kAllOutOfReach));
+  if (read.Is(ErrorKind::kInvalid) && !may_come_back) {
+    throw Error(ErrorKind::kNotFound, "{}", read.error().what());
+  }
+  read.ThrowIfFailed();
+  const StoredDataset afterwards = co_await datasets.Get(dataset);
+  co_await RequireSameCoding(coordinator, afterwards, *document);
+  co_return read.value();
 }
 
 }  // namespace
@@ -203,7 +148,8 @@ Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
     }
     any |= !lost.empty() || !fetched.empty();
     if (!fetched.empty()) co_await PublishHolders(coordinator, holding, std::move(fetched));
-    if (!lost.empty()) co_await Reread(coordinator, holding, *document, lost);
+    if (lost.empty()) continue;
+    co_await Reread(coordinator, holding, *document, lost, SourcePass::Scope::kNeeded);
   }
   co_return any;
 }
@@ -211,32 +157,8 @@ Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
 Task<> RereadForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
                         std::shared_ptr<const PackedDataset> document,
                         std::vector<uint32_t> blocks) {
-  Datasets& datasets = coordinator.catalog.datasets;
-  const StoredDataset stored = co_await datasets.Get(dataset);
-  co_await RequireSameCoding(coordinator, stored, *document);
-  if (!stored->contents().has_source()) throw NoSource();
-  // It has the holders that healing has added since.
-  document = co_await OrUnavailable(FindDocument(coordinator, stored));
-  BlobList blobs;
-  for (const uint32_t index : blocks) blobs.Append(BlobList(document->item(index).blob()));
-  const Survey survey = co_await Survey::Take(coordinator.fleet, std::move(blobs));
-  bool may_come_back = false;
-  std::erase_if(blocks, [&](uint32_t index) {
-    const Copies copies = survey.Of(document->item(index).blob());
-    may_come_back |= !copies.readable() &&
-                     MayComeBack(coordinator.fleet.roster, copies, stored->contents().cached());
-    return copies.readable();
-  });
-  if (blocks.empty()) co_return;
-  std::ranges::sort(blocks);
-  const Holding holding{Holding::kDataset, dataset};
-  const Result<> read = co_await Try(Reread(coordinator, holding, *document, blocks));
-  if (read.Is(ErrorKind::kInvalid) && !may_come_back) {
-    throw Error(ErrorKind::kNotFound, "{}", read.error().what());
-  }
-  read.ThrowIfFailed();
-  const StoredDataset afterwards = co_await datasets.Get(dataset);
-  co_await RequireSameCoding(coordinator, afterwards, *document);
+  for (bool done = false; !done;)
+    done = co_await TryForShuffle(coordinator, dataset, document, blocks);
 }
 
 uint64_t RecodingOf(std::span<const std::shared_ptr<const PackedDataset>> datasets) {

@@ -1,7 +1,7 @@
 // The source is a dataset's last copy: workers read lost blocks from it again, and store them.
 //
-// Jobs, rebuilds and the healer may all ask at once, on any coordinators. They choose the same
-// worker for a stretch of the source, which reads it once.
+// Jobs, rebuilds and the healer may all ask at once, on any coordinators. One of them at a time
+// makes a pass over a dataset's source, so a lost block is read once.
 #pragma once
 
 #include <cstdint>

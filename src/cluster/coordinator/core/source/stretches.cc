@@ -1,6 +1,7 @@
 #include "cluster/coordinator/core/source/stretches.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -30,13 +31,11 @@ class FileWalk {
   uint64_t first_record_ = 0;
 };
 
-void RequireSources(const pb::Dataset& rest, const SourceStretch& stretch) {
-  for (int index = stretch.first_file; index <= stretch.last_file; ++index) {
-    if (rest.files(index).has_source()) continue;
-    throw Error(ErrorKind::kInvalid,
-                "{}: the workers cannot read it, so repeat `eshuf dataset add`",
-                rest.files(index).path());
+std::optional<int> FileWithoutSource(const pb::Dataset& rest, int first, int last) {
+  for (int index = first; index <= last; ++index) {
+    if (!rest.files(index).has_source()) return index;
   }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -45,9 +44,9 @@ bool HasSource(const pb::Dataset& dataset) {
   return std::ranges::any_of(dataset.files(), &pb::DatasetFile::has_source);
 }
 
-std::vector<SourceStretch> PlanStretches(const PackedDataset& dataset,
-                                         std::span<const uint32_t> blocks) {
-  std::vector<SourceStretch> stretches;
+SourcePlan PlanStretches(const PackedDataset& dataset, std::span<const uint32_t> blocks) {
+  SourcePlan plan;
+  std::vector<SourceStretch>& stretches = plan.stretches;
   FileWalk files(dataset.rest());
   SourceStretch start;      // The last place where reading can begin.
   uint64_t read_until = 0;  // By the last stretch.
@@ -65,16 +64,20 @@ std::vector<SourceStretch> PlanStretches(const PackedDataset& dataset,
     }
     if (!blocks.empty() && blocks.front() == index) {
       blocks = blocks.subspan(1);
-      if (start.first_record >= read_until) stretches.push_back(start);
-      stretches.back().wanted.push_back({.block = index, .first_record = first});
-      stretches.back().last_file = files.FileOf(end - 1);
-      read_until = end;
+      const int last_file = files.FileOf(end - 1);
+      if (const std::optional<int> bare = FileWithoutSource(dataset.rest(), file, last_file)) {
+        plan.without_source.emplace_back(index, *bare);
+      } else {
+        if (start.first_record >= read_until) stretches.push_back(start);
+        stretches.back().wanted.push_back({.block = index, .first_record = first});
+        stretches.back().last_file = last_file;
+        read_until = end;
+      }
     }
     first = end;
     ++index;
   }
-  for (const SourceStretch& stretch : stretches) RequireSources(dataset.rest(), stretch);
-  return stretches;
+  return plan;
 }
 
 pb::RereadUnit RequestFor(const PackedDataset& dataset, const SourceStretch& stretch) {

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "cluster/coordinator/fleet/packed.h"
@@ -30,10 +31,15 @@ struct SourceStretch {
   std::vector<Wanted> wanted;
 };
 
-// No record is in two stretches. `blocks` are places in the document, and ascend. Throws kInvalid,
-// naming the file, if one has records of a file that workers cannot read. It is pure.
-std::vector<SourceStretch> PlanStretches(const PackedDataset& dataset,
-                                         std::span<const uint32_t> blocks);
+struct SourcePlan {
+  std::vector<SourceStretch> stretches;  // No record is in two.
+
+  // The blocks that have records of a file that workers cannot read, each with that file.
+  std::vector<std::pair<uint32_t, int>> without_source;
+};
+
+// `blocks` are places in the document, and ascend. It is pure.
+SourcePlan PlanStretches(const PackedDataset& dataset, std::span<const uint32_t> blocks);
 
 // Without the roots.
 pb::RereadUnit RequestFor(const PackedDataset& dataset, const SourceStretch& stretch);

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "runtime/base/error.h"
-
 namespace eshuf {
 namespace {
 
@@ -28,7 +26,7 @@ PackedDataset Example() {
 std::string Requests(const std::vector<uint32_t>& blocks) {
   const PackedDataset dataset = Example();
   std::string text;
-  for (const SourceStretch& stretch : PlanStretches(dataset, blocks)) {
+  for (const SourceStretch& stretch : PlanStretches(dataset, blocks).stretches) {
     const pb::RereadUnit request = RequestFor(dataset, stretch);
     for (const pb::Extent& extent : request.unit().extents()) {
       text += fmt::format("{}[{},{}) ", extent.file().path(), extent.begin(), extent.end());
@@ -55,9 +53,10 @@ TEST(Stretches, ReadNoRecordTwice) {
   EXPECT_EQ(Requests({2, 5}), "a[500,900) @0;d[0,900) @7;");
 }
 
-TEST(Stretches, NameAFileThatHasNoSource) {
-  EXPECT_THAT(([] { Requests({0, 6}); }),
-              testing::ThrowsMessage<Error>(testing::StartsWith("e: ")));
+TEST(Stretches, LeaveOutOnlyTheBlocksOfAFileThatHasNoSource) {
+  EXPECT_EQ(Requests({0, 6}), "a[0,500) @0;");
+  EXPECT_THAT(PlanStretches(Example(), std::vector<uint32_t>{0, 6}).without_source,
+              testing::ElementsAre(testing::Pair(6, 4)));
 }
 
 }  // namespace

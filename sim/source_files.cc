@@ -1,0 +1,55 @@
+#include "sim/source_files.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "runtime/base/bytes.h"
+
+namespace eshuf::sim {
+namespace {
+
+namespace fs = std::filesystem;
+
+void Write(const std::string& path, std::string_view bytes) {
+  std::ofstream(path, std::ios::binary) << bytes;
+  fs::last_write_time(path, fs::file_time_type::clock::from_sys(std::chrono::sys_seconds()));
+}
+
+}  // namespace
+
+SourceFiles::SourceFiles(const Records& records, uint64_t parts, uint64_t files_in_a_part)
+    : folder_(fs::absolute(fs::temp_directory_path()) / fmt::format("eshuf-sim-{}", getpid())),
+      parts_(parts) {
+  fs::create_directories(folder_);
+  fs::current_path(folder_);
+  const uint64_t count = parts * files_in_a_part;
+  for (uint64_t index = 0; index < count; ++index) {
+    files_.push_back({.path = fmt::format("/proc/self/cwd/file-{:03}.txt", index),
+                      .bytes = records.Slice(ShareStart(records.size(), index, count),
+                                             ShareStart(records.size(), index + 1, count))});
+    parts_[index / files_in_a_part].push_back(files_.back().path);
+  }
+  Mend();
+}
+
+SourceFiles::~SourceFiles() {
+  fs::current_path(folder_.parent_path());
+  fs::remove_all(folder_);
+}
+
+void SourceFiles::Spoil(Dice& dice) {
+  const File& file = files_[dice.Below(files_.size())];
+  if (dice.Percent(25)) return void(fs::remove(file.path));
+  std::string bytes(file.bytes);
+  char& byte = bytes[dice.Below(bytes.size())];
+  byte = byte == '~' ? '!' : '~';
+  Write(file.path, bytes);
+}
+
+void SourceFiles::Mend() {
+  for (const File& file : files_) Write(file.path, file.bytes);
+}
+
+}  // namespace eshuf::sim

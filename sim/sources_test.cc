@@ -1,0 +1,84 @@
+// Who reads a cache's lost blocks again, and how often.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <ranges>
+#include <string>
+
+#include "cluster/client/load/upload.h"
+#include "runtime/base/bytes.h"
+#include "sim/beds.h"
+#include "sim/script.h"
+#include "sim/source_files.h"
+#include "sim/strikes.h"
+
+namespace eshuf::sim {
+namespace {
+
+const DatasetPlan kData{.records = 30'000, .record_bytes_max = 200};
+constexpr std::string_view kAllBlocks = "/block-";
+
+// Each part is one block.
+Task<> AddCache(ApiClient& api, const SourceFiles& source) {
+  const auto parts = static_cast<uint32_t>(source.parts().size());
+  for (uint32_t part = 0; part < parts; ++part) {
+    const Inputs inputs = ListInputs(source.parts()[part], "lines");
+    AddOptions options{.dataset = "data", .part = part, .parts = parts, .cache = true};
+    co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
+  }
+  co_await api.host().Sleep(10s);
+}
+
+Task<> Shuffle(ApiClient& api, size_t seed) { co_await TimeJob(api, "data", std::to_string(seed)); }
+
+Task<> LoseAFifth(Cluster& cluster, ApiClient& api) {
+  const Records records(kData);
+  const SourceFiles source(records, 300, 1);
+  co_await AddCache(api, source);
+  const Places before = PlacesOf(cluster, kAllBlocks);
+  for (Machine& machine : cluster.machines | std::views::take(4)) Destroy(machine);
+  co_await api.host().Sleep(14s);  // So that the healer asks too.
+  co_await ForEach(api.host(), 6, 6, [&](size_t seed) { return Shuffle(api, seed); });
+  std::map<size_t, size_t> read_by;
+  size_t read = 0;
+  for (const auto& [path, holders] : PlacesOf(cluster, kAllBlocks)) {
+    for (const size_t reader : holders) {
+      if (before.at(path).contains(reader)) continue;
+      ++read_by[reader];
+      ++read;
+    }
+  }
+  const auto was_lost = [](const auto& block) { return *block.second.begin() < 4; };
+  EXPECT_EQ(read, std::ranges::count_if(before, was_lost));
+  EXPECT_GT(read, 32);
+  for (const auto [reader, share] : read_by) EXPECT_LE(share, DivideUp(read, 16) + 1);
+}
+
+TEST(Sources, LostBlocksAreReadOnceAndInEvenShares) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    EXPECT_EQ(Play(seed, {.machines = 20, .coordinators = 3}, LoseAFifth).violation, "");
+  }
+}
+
+Task<> LoseAllAndOneFile(Cluster& cluster, ApiClient& api) {
+  const Records records(kData);
+  const SourceFiles source(records, 300, 1);
+  co_await AddCache(api, source);
+  std::filesystem::remove(source.parts().front().front());
+  for (Server* worker : cluster.Workers()) {
+    worker->Halt(false);
+    worker->disk.Replace({});
+    worker->Resume(false);
+  }
+  co_await api.host().Sleep(30s);
+  EXPECT_EQ(PlacesOf(cluster, kAllBlocks).size(), 299);
+}
+
+TEST(Sources, AFileThatIsGoneDoesNotKeepTheHealerFromTheOthers) {
+  EXPECT_EQ(Play(1, {.machines = 3}, LoseAllAndOneFile).violation, "");
+}
+
+}  // namespace
+}  // namespace eshuf::sim

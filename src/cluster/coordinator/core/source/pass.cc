@@ -1,0 +1,230 @@
+#include "cluster/coordinator/core/source/pass.h"
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+#include <utility>
+
+#include "cluster/coordinator/fleet/survey.h"
+#include "runtime/base/task_group.h"
+
+namespace eshuf {
+namespace {
+
+// Of tries that take long: those that fail on the way, or find other records. A worker that cannot
+// open a file says so at once, and may only lack the mount or the credentials, so all are asked.
+constexpr size_t kLongTriesMax = 3;
+
+// A source that refuses so many stretches is gone, and need not be asked for each of its files.
+constexpr size_t kRefusedMax = 64;
+
+// A worker sends a step twice a second.
+constexpr Duration kStepPatience = 5s;
+
+uint64_t BytesOfBlocks(const pb::RereadUnit& request) {
+  uint64_t bytes = 0;
+  for (const pb::LostBlock& lost : request.blocks()) bytes += lost.block().blob().size();
+  return bytes;
+}
+
+// One more than a worker has cores, so that none is idle while a file is being opened.
+size_t StretchesAtOnce(const Roster& roster) {
+  size_t stretches = 0;
+  for (const Member* worker : roster.Usable()) stretches += worker->heartbeat.cores() + 1;
+  return std::max(stretches, 1UL);
+}
+
+}  // namespace
+
+SourcePass::SourcePass(CoordinatorContext& coordinator, const PackedDataset& document,
+                       pb::SignedRoots roots)
+    : fleet_(coordinator.fleet),
+      progressed_(&coordinator.reread_progressed),
+      document_(&document),
+      roots_(std::move(roots)),
+      blocks_(document.size()) {}
+
+Task<> SourcePass::Run(const std::vector<uint32_t>& needed, Scope scope) {
+  Roster& roster = fleet_.roster;
+  for (const uint32_t block : needed) blocks_[block].needed = true;
+  std::optional<uint64_t> generation;
+  size_t width = 0;
+  TaskGroup reads(fleet_.host);
+  while (true) {
+    if (const auto before = std::exchange(generation, roster.generation()); before != generation) {
+      const bool more = scope == Scope::kAllOutOfReach && co_await MarkOutOfReach();
+      if (more || !before) co_await PlanMarked();
+      width = StretchesAtOnce(roster);
+    }
+    for (; !queue_.empty() && reads.running() < width && MayBeginMore(); queue_.pop_front()) {
+      if (!HoldersAreBack(queue_.front())) reads.Spawn(ReadAndTell(std::move(queue_.front())));
+    }
+    if (reads.running() == 0) break;
+    co_await WaitAtMost(fleet_.host, one_ended_, kHeartbeatInterval);
+  }
+  if (std::ranges::any_of(queue_, std::bind_front(&SourcePass::IsNeeded, this))) {
+    NoteFailure(setback_.value_or(Error(ErrorKind::kUnavailable, "other files were refused")));
+  }
+  if (failure_) throw Error(*failure_);
+}
+
+// False if no worker has stopped answering since the last call.
+Task<bool> SourcePass::MarkOutOfReach() {
+  std::unordered_set<WorkerId> now;
+  for (const auto& [id, member] : fleet_.roster.members()) {
+    if (member.reach == Reach::kAnswers || member.stalls) now.insert(id);
+  }
+  const auto answers = [&now](WorkerId worker) { return now.contains(worker); };
+  const auto before = std::exchange(answering_, now);
+  if (before && std::ranges::all_of(*before, answers)) co_return false;
+  co_await fleet_.host.Offload([&] {
+    for (auto marks = blocks_.begin(); const pb::Block& block : document_->items()) {
+      (marks++)->out_of_reach |=
+          !block.has_in_place() && std::ranges::none_of(HoldersOf(block.blob()), answers);
+    }
+  });
+  co_return true;
+}
+
+Task<> SourcePass::PlanMarked() {
+  std::vector<uint32_t> lost;
+  BlobList blobs;
+  co_await fleet_.host.Offload([&] {
+    for (uint32_t index = 0; index < blocks_.size(); ++index) {
+      const Marks marks = blocks_[index];
+      if (marks.planned || !(marks.needed || marks.out_of_reach)) continue;
+      lost.push_back(index);
+      blobs.Append(BlobList(document_->item(index).blob()));
+    }
+  });
+  if (lost.empty()) co_return;
+  const Survey survey = co_await Survey::Take(fleet_, std::move(blobs));
+  SourcePlan plan;
+  co_await fleet_.host.Offload([&] {
+    std::erase_if(
+        lost, [&](uint32_t index) { return survey.Of(document_->item(index).blob()).readable(); });
+    plan = PlanStretches(*document_, lost);
+  });
+  for (const uint32_t index : lost) blocks_[index].planned = true;
+  for (const auto [index, file] : plan.without_source) {
+    if (!blocks_[index].needed) continue;
+    NoteFailure({ErrorKind::kInvalid,
+                 "{}: the workers cannot read it, so repeat `eshuf dataset add`",
+                 document_->rest().files(file).path()});
+    break;
+  }
+  for (const bool needed : {true, false}) {
+    std::ranges::copy_if(plan.stretches, std::back_inserter(queue_),
+                         [&](const SourceStretch& one) { return IsNeeded(one) == needed; });
+  }
+}
+
+bool SourcePass::IsNeeded(const SourceStretch& stretch) const {
+  return std::ranges::any_of(
+      stretch.wanted, [&](SourceStretch::Wanted one) -> bool { return blocks_[one.block].needed; });
+}
+
+bool SourcePass::HoldersAreBack(const SourceStretch& stretch) const {
+  const auto answers = [&](WorkerId worker) {
+    return fleet_.roster.IsLive(worker) && fleet_.roster.Find(worker)->reach == Reach::kAnswers;
+  };
+  return std::ranges::all_of(stretch.wanted, [&](SourceStretch::Wanted one) {
+    const pb::Block block = document_->item(one.block);
+    return blocks_[one.block].out_of_reach && std::ranges::any_of(HoldersOf(block.blob()), answers);
+  });
+}
+
+bool SourcePass::MayBeginMore() const { return !setback_ && refused_ < kRefusedMax; }
+
+Task<> SourcePass::ReadAndTell(SourceStretch stretch) {
+  co_await Read(stretch);
+  one_ended_.NotifyAll();
+}
+
+Task<> SourcePass::Read(const SourceStretch& stretch) {
+  pb::RereadUnit request = RequestFor(*document_, stretch);
+  *request.mutable_roots() = roots_;
+  std::optional<Error> refusal;
+  std::optional<Error> setback;
+  std::set<WorkerId> tried;
+  Semaphore::Permit asks_all;
+  for (size_t long_tries = 0; long_tries < kLongTriesMax;) {
+    // One file that all workers refuse settles the outcome, so the others need not ask them all.
+    if (tried.size() == kLongTriesMax) {
+      if (!IsNeeded(stretch)) break;
+      asks_all = co_await asking_all_.Acquire();
+      if (failure_ && failure_->kind() == ErrorKind::kInvalid) break;
+    }
+    const Member* const worker = Choose(BytesOfBlocks(request), tried);
+    if (worker == nullptr) break;
+    tried.insert(worker->id());
+    Reader& reader = readers_[worker->id()];
+    ++reader.under_way;
+    const Result<> read = co_await Try(Ask(*worker, request));
+    --reader.under_way;
+    reader.last_failed = !request.blocks().empty();
+    if (!reader.last_failed) co_return;
+    const bool refused = read.Is(ErrorKind::kInvalid) || read.Is(ErrorKind::kNotFound);
+    long_tries += refused ? 0 : 1;
+    (refused || read.Is(ErrorKind::kConflict) ? refusal : setback) = read.error();
+  }
+  Error failure(ErrorKind::kUnavailable, "{}",
+                setback ? setback->what() : "no worker has room for what is read again");
+  if (refusal && !setback) {
+    ++refused_;
+    failure = Error(ErrorKind::kInvalid, "{}", refusal->what());
+  } else {
+    setback_ = failure;
+  }
+  for (const WorkerId worker : tried) readers_[worker].last_failed = false;  // It was the source.
+  if (IsNeeded(stretch)) NoteFailure(std::move(failure));
+}
+
+const Member* SourcePass::Choose(uint64_t bytes, const std::set<WorkerId>& tried) {
+  Disks& disks = fleet_.roster.disks();
+  std::vector<const Member*> workers = fleet_.roster.Unstuck();
+  std::erase_if(workers, [&](const Member* worker) {
+    return tried.contains(worker->id()) || worker->disk_fails() ||
+           !disks.HasRoom(worker->id(), bytes, DiskUse::kWork);
+  });
+  if (workers.empty()) return nullptr;
+  const auto first = static_cast<ptrdiff_t>(fleet_.host.Random() % workers.size());
+  std::ranges::rotate(workers, workers.begin() + first);
+  const Member* const best = std::ranges::min(workers, {}, [&](const Member* one) {
+    const Reader& reader = readers_[one->id()];
+    return std::tuple(reader.last_failed, one->reach, one->late, reader.under_way,
+                      reader.bytes_given);
+  });
+  readers_[best->id()].bytes_given += bytes;
+  disks.Charge(best->id(), bytes);
+  return best;
+}
+
+// Takes each block that is stored off the request, so that the next worker makes only the rest.
+Task<> SourcePass::Ask(const Member& worker, pb::RereadUnit& request) {
+  RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kStepPatience);
+  co_await call->Send(request);
+  for (pb::RereadStep step; !step.last();) {
+    co_await call->Receive(step);
+    if (step.stored_size() > request.blocks_size() || worker.stuck()) {
+      throw Error(ErrorKind::kUnavailable, "worker {} stores nothing", worker.heartbeat.name());
+    }
+    for (int index = 0; const pb::Block& block : step.stored()) {
+      NoteRemade(request.blocks(index++).block().blob(), block, worker.id(), changes_);
+      *progressed_ = fleet_.host.Now();
+    }
+    request.mutable_blocks()->DeleteSubrange(0, step.stored_size());
+  }
+  call.Finish();
+  if (!request.blocks().empty()) throw Error(ErrorKind::kUnavailable, "a worker left blocks out");
+}
+
+// A refusal says more than a setback does.
+void SourcePass::NoteFailure(Error failure) {
+  if (!failure_ ||
+      (failure_->kind() != ErrorKind::kInvalid && failure.kind() == ErrorKind::kInvalid)) {
+    failure_ = std::move(failure);
+  }
+}
+
+}  // namespace eshuf

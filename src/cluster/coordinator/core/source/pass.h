@@ -1,0 +1,81 @@
+// One pass over a dataset's source, in which all workers together make its lost blocks again.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/core/holdings/holding.h"
+#include "cluster/coordinator/core/source/stretches.h"
+#include "cluster/protocol/load_messages.pb.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Each stretch goes to a worker with the fewest under way, so all end at about the same time, and
+// equal workers get equal shares. A stretch that is refused does not stop the others.
+class SourcePass {
+ public:
+  enum class Scope : uint8_t {
+    kNeeded,
+    // Also the blocks whose holders do not answer, or stop answering during the pass. A job would
+    // ask for those next, and a compressed file would then be read from its start once more.
+    kAllOutOfReach,
+  };
+
+  SourcePass(CoordinatorContext& coordinator, const PackedDataset& document, pb::SignedRoots roots);
+
+  // Reads the blocks that no worker shows, the `needed` ones first. If one of those is left, throws
+  // kInvalid if its source will not do, and kUnavailable if another try may help.
+  Task<> Run(const std::vector<uint32_t>& needed, Scope scope);
+
+  // What has been stored, also after a failure.
+  HolderChanges& changes() { return changes_; }
+
+ private:
+  struct Marks {
+    bool needed : 1 = false;
+    bool out_of_reach : 1 = false;
+    bool planned : 1 = false;
+  };
+  struct Reader {
+    bool last_failed = false;  // One that fails at once would always have the fewest under way.
+    size_t under_way = 0;
+    uint64_t bytes_given = 0;
+  };
+
+  Task<bool> MarkOutOfReach();
+  Task<> PlanMarked();
+  [[nodiscard]] bool IsNeeded(const SourceStretch& stretch) const;
+  [[nodiscard]] bool HoldersAreBack(const SourceStretch& stretch) const;
+  [[nodiscard]] bool MayBeginMore() const;
+
+  Task<> ReadAndTell(SourceStretch stretch);
+  Task<> Read(const SourceStretch& stretch);
+  const Member* Choose(uint64_t bytes, const std::set<WorkerId>& tried);
+  Task<> Ask(const Member& worker, pb::RereadUnit& request);
+  void NoteFailure(Error failure);
+
+  Fleet fleet_;
+  Instant* progressed_;
+  const PackedDataset* document_;
+  pb::SignedRoots roots_;
+
+  std::vector<Marks> blocks_;
+  std::optional<std::unordered_set<WorkerId>> answering_;
+  std::deque<SourceStretch> queue_;
+  std::unordered_map<WorkerId, Reader> readers_;
+  Signal one_ended_;
+  Semaphore asking_all_{1};
+  size_t refused_ = 0;
+  std::optional<Error> setback_;
+  std::optional<Error> failure_;  // Of a needed block.
+  HolderChanges changes_;
+};
+
+}  // namespace eshuf
