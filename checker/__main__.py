@@ -14,10 +14,10 @@ from checker import history, load, promises
 from checker.administrator import Administrator
 from checker.client import Client
 from checker.counts import counts
-from checker.exports import Storage
 from checker.facts import History
 from checker.gate import BEGUN, END, GO_ON, HELD, HOLD
 from checker.patience import Patience
+from checker.storage import Storage
 
 
 def _admin(args: argparse.Namespace) -> Client:
@@ -46,6 +46,7 @@ def run(args: argparse.Namespace) -> None:
         patience_seconds=args.patience,
         storage=Storage(*args.export) if args.export else None,
         export_bytes=int(args.export_mb * 1e6),
+        sources=Storage(*args.cache) if args.cache else None,
     )
     signal.pthread_sigmask(signal.SIG_BLOCK, {END, HOLD, GO_ON})
     with load.running(admin, history.Recorder(args.history), shape):
@@ -123,6 +124,12 @@ def main() -> None:
         help="a folder or bucket, and where to read and write it",
     )
     command.add_argument("--export-mb", type=float, default=3, help="the size of an export")
+    command.add_argument(
+        "--cache",
+        nargs=2,
+        metavar=("ROOT", "URL"),
+        help="as --export; all datasets are caches of files there",
+    )
 
     command = recording(drain, "drain machines; success means that they can be stopped for good")
     command.add_argument("machines", nargs="+")

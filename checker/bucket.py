@@ -1,4 +1,4 @@
-"""A bucket for exports, in a MinIO on this machine. Anyone who reaches it may write to it."""
+"""A bucket in a MinIO on this machine. Anyone who reaches it may write to it."""
 
 import json
 import subprocess
@@ -6,9 +6,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from checker.daemon import Daemon, wait_until
-from checker.exports import Storage
+from checker.storage import Storage
 
-NAME, USER, PORT = "exports", "checker", 9000
+NAME, USER = "exports", "checker"
 OPEN_TO_ALL = {
     "Version": "2012-10-17",
     "Statement": [
@@ -26,16 +26,18 @@ OPEN_TO_ALL = {
 class Bucket:
     host: str
     password: str
+    port: int = 9000
+    listen: str = ""  # By default, on all of this machine's addresses.
 
     @property
     def storage(self) -> Storage:
-        return Storage(f"s3://{NAME}", f"http://{self.host}:{PORT}/{NAME}")
+        return Storage(f"s3://{NAME}", f"http://{self.host}:{self.port}/{NAME}")
 
     @property
     def environment(self) -> dict[str, str]:
         """For those who export to it."""
         return {
-            "AWS_ENDPOINT_URL_S3": f"http://{self.host}:{PORT}",
+            "AWS_ENDPOINT_URL_S3": f"http://{self.host}:{self.port}",
             "AWS_ACCESS_KEY_ID": USER,
             "AWS_SECRET_ACCESS_KEY": self.password,
             "no_proxy": self.host,
@@ -45,7 +47,10 @@ class Bucket:
         settings = {"MINIO_ROOT_USER": USER, "MINIO_ROOT_PASSWORD": self.password}
         settings |= {f"MINIO_{name}": "off" for name in ("BROWSER", "UPDATE", "CALLHOME_ENABLE")}
         settings |= {"HOME": str(folder), "AWS_EC2_METADATA_DISABLED": "true"}
-        daemon.start([minio, "server", "--quiet", f"--address=:{PORT}", folder / "data"], settings)
+        daemon.start(
+            [minio, "server", "--quiet", f"--address={self.listen}:{self.port}", folder / "data"],
+            settings,
+        )
         wait_until(lambda: self._put("", ""), "the bucket is made", 60)
         wait_until(lambda: self._put("?policy=", json.dumps(OPEN_TO_ALL)), "it is open", 10)
 

@@ -47,7 +47,8 @@ def counts(history: History) -> dict[str, int]:
 
     return {
         "teams": len({event.team for event in history.events} - {""}),
-        "requests": len(history.events) - len(history.of("fault", "calm", "disk", "log")),
+        "requests": len(history.events)
+        - len(history.of("fault", "calm", "disk", "log", "change-source", "mend-source")),
         "datasets": len(history.datasets),
         "jobs": len(history.jobs),
         **{f"jobs {x}": sum(bool(j.showing(x)) for j in history.jobs) for x in FINAL_STATES},
@@ -55,6 +56,7 @@ def counts(history: History) -> dict[str, int]:
         "holdouts by content": jobs(_holds_out_by_content),
         "jobs on compressed records": jobs(_is_compressed),
         "jobs that waited for space": jobs(_waited_for_space),
+        "sources changed": len(history.of("change-source")),
         "epochs retired": jobs(_was_retired),
         "epochs exported": jobs(lambda job: job.of("export")),
         "exports repaired": jobs(lambda job: any(e.sent.get("damaged") for e in job.of("export"))),

@@ -2,51 +2,14 @@
 
 import random
 import threading
-import urllib.error
-import urllib.parse
-import urllib.request
 from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 
-from checker.client import HTTP_PATIENCE_S, Answer
+from checker.client import Answer
 from checker.history import Event, now
 from checker.patience import Patience
 from checker.session import Session, content, shard_name
-
-
-@dataclass(frozen=True)
-class Storage:
-    """A folder or a bucket. Only the checker may change it, and it must not fail."""
-
-    root: str  # As the workers know it.
-    url: str  # Where the checker can read and write it without credentials, by `file:` or HTTP.
-
-    def read(self, name: str) -> bytes | None:
-        try:
-            with urllib.request.urlopen(f"{self.url}/{name}", timeout=10 * HTTP_PATIENCE_S) as file:
-                return bytes(file.read())
-        except urllib.error.URLError as error:
-            if isinstance(error.reason, FileNotFoundError) or getattr(error, "code", 0) == 404:
-                return None
-            raise
-
-    def damage(self, name: str, draw: random.Random) -> bool:
-        """Deletes the file, cuts it short or changes its last byte, if it is there."""
-        if (body := self.read(name)) is None:
-            return False
-        spoilt = draw.choice([None, body[: len(body) // 2], body[:-1] + b"?"]) if body else None
-        url = f"{self.url}/{name}"
-        path = Path(urllib.parse.unquote(urllib.parse.urlsplit(url).path))
-        if not url.startswith("file:"):
-            method = "DELETE" if spoilt is None else "PUT"
-            request = urllib.request.Request(url, spoilt, method=method)
-            urllib.request.urlopen(request, timeout=10 * HTTP_PATIENCE_S).close()
-        elif spoilt is None:
-            path.unlink()
-        else:
-            path.write_bytes(spoilt)
-        return True
+from checker.storage import Storage
 
 
 @dataclass(frozen=True)

@@ -14,6 +14,7 @@ from checker.history import ADDRESS_GRACE_S, FINAL_STATES, Event
 
 NEVER = float("inf")
 EXPIRY_ROUNDING_S = 1
+REFUSAL_MEMORY_S = 15  # For how long readers may still be told of a source that has been mended.
 _AMOUNT_FIELDS = (
     "repeat",
     "weights",
@@ -87,6 +88,12 @@ class Dataset:
 
     def surely_removed(self) -> float:
         return first_end(e for e in self.events if e.kind == "remove-dataset" and e.ok)
+
+    def explains(self, error: str, begin: float, end: float) -> bool:
+        """Whether the error names its file, and that file was spoilt at some time in between."""
+        mended = first_end(e for e in self.events if e.kind == "mend-source")
+        changes = (e for e in self.events if e.kind == "change-source" and e.begin < end)
+        return begin < mended and any(change.sent["file"] in error for change in changes)
 
 
 class Job:

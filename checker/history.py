@@ -26,6 +26,8 @@ class Event:
     kind             sent                              got
     add              dataset, part, parts, data
     remove-dataset   dataset
+    change-source    dataset, file (it is about to be spoilt)
+    mend-source      dataset, file (it is back, and has been added again)
     submit           the request                       state, error, waiting_for, all_copies,
     status, cancel                                     expires, bytes, bytes_moved
     remove, verify

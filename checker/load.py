@@ -12,11 +12,13 @@ from typing import Any
 from checker.administrator import Administrator
 from checker.client import Client
 from checker.endings import Endings
-from checker.exports import Exports, Storage
+from checker.exports import Exports
 from checker.history import FINAL_STATES, Event, Recorder
 from checker.patience import Patience
 from checker.retention import Retention
 from checker.session import Session
+from checker.sources import ChangingSource
+from checker.storage import Storage
 
 DATASETS_KEPT = 3
 EPOCHS_KEPT = 5
@@ -33,6 +35,7 @@ class Shape:
     seed: int = 0
     storage: Storage | None = None  # For exports.
     export_bytes: int = 3_000_000
+    sources: Storage | None = None  # If there is one, all datasets are caches of files there.
 
 
 @dataclass
@@ -88,6 +91,11 @@ class Team:
             draw, pause = self._draw_for("exports"), 10 * self.shape.pause_seconds
             exports = Exports(self.session, self.patience, draw, storage, pause)
             exports.run(self.stop, self.shape.export_bytes)
+
+    def change_sources(self) -> None:
+        if storage := self.shape.sources:
+            draw, pause = self._draw_for("sources"), 10 * self.shape.pause_seconds
+            ChangingSource(self.session, self.patience, draw, storage, pause).run(self.stop)
 
     def finish(self) -> None:
         """Shuffles each dataset once more, then reads, verifies and removes every epoch."""
@@ -223,11 +231,13 @@ class Team:
 
 def _add_team(admin: Client, recorder: Recorder, shape: Shape, label: object) -> Session:
     name = f"check-{label}-{random.getrandbits(32):08x}"
-    roots = [f"--root={shape.storage.root}"] if shape.storage else []
+    roots = [f"--root={storage.root}" for storage in {shape.storage, shape.sources} if storage]
     answer = admin.command("team", "add", name, *roots, "--json")
     if not answer.ok:
         raise RuntimeError(f"cannot add a team: {answer.error}")
-    return Session(name, replace(admin, token=answer.json()["token"]), recorder)
+    return Session(
+        name, replace(admin, token=answer.json()["token"]), recorder, sources=shape.sources
+    )
 
 
 @contextmanager
@@ -240,12 +250,13 @@ def running(admin: Client, recorder: Recorder, shape: Shape) -> Iterator[list[Te
     guest = add_team("guest")
     administrator = Administrator(admin, recorder, patience)
 
-    with ThreadPoolExecutor(1 + len(teams) * (4 + shape.readers)) as pool:
+    with ThreadPoolExecutor(1 + len(teams) * (5 + shape.readers)) as pool:
         patience.allow(shape.patience_seconds)
         list(pool.map(Team.prepare, teams))
         patience.allow(float("inf"))
         loops = [pool.submit(administrator.watch_memory, stop)]
         loops += [pool.submit(x) for team in teams for x in (team.write, team.retain, team.export)]
+        loops += [pool.submit(team.change_sources) for team in teams]
         loops += [pool.submit(team.end_things, guest) for team in teams]
         loops += [pool.submit(team.read, n) for team in teams for n in range(shape.readers)]
         try:

@@ -8,6 +8,7 @@ from itertools import chain, groupby, pairwise
 from checker import content
 from checker.facts import (
     NEVER,
+    REFUSAL_MEMORY_S,
     History,
     Job,
     Violation,
@@ -84,7 +85,9 @@ def _check_rights(history: History, job: Job) -> Iterator[Violation]:
 
 def _check_job_ends(history: History, job: Job) -> Iterator[Violation]:
     for event in job.showing("failed")[:1]:
-        yield Violation(10, "the job failed though its input was there", event)
+        error, inputs = event.got.get("error", ""), history.inputs(job.submit)
+        if not any(x.explains(error, job.submit.begin, job.surely_ended) for x in inputs):
+            yield Violation(10, "the job failed, and named no input that was gone", event)
     if job.surely_ended == NEVER and job.earliest_removal > history.calm.get(job.submit.team, 0):
         yield Violation(10, "the job did not end after the faults", job.submit)
 
@@ -208,6 +211,10 @@ def _check_commands(history: History) -> Iterator[Violation]:
         for read in job.of("read")
         if read.via in ("cat", "get")
         and job.surely_committed < read.begin <= read.end < job.earliest_removal
+        and not any(
+            x.explains(read.error, read.begin - REFUSAL_MEMORY_S, read.end)
+            for x in history.inputs(job.submit)
+        )
     ]
     for dataset in history.datasets.values():
         owed += [e for x in dataset.parts() for e in x if e.sent["data"] == x[0].sent["data"]]

@@ -3,6 +3,8 @@
 import hashlib
 import random
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -10,6 +12,7 @@ from typing import Any
 from checker import expected
 from checker.client import Answer, Client
 from checker.history import Event, Recorder, now
+from checker.storage import Storage
 
 
 @dataclass(frozen=True)
@@ -18,16 +21,31 @@ class Session:
     client: Client
     recorder: Recorder
     grant: str = ""  # As in Event.
+    sources: Storage | None = None  # If there is one, its datasets are caches of files there.
 
     def add(self, dataset: str, part: int, parts: int, data: expected.Data) -> Event:
+        flags = ["--format=lines", *([f"--part={part}/{parts}"] if parts > 1 else [])]
+        with self._input(data) as words:
+            begin = now()
+            answer = self.client.command("dataset", "add", _name(dataset), *words, *flags)
+        sent = {"dataset": dataset, "part": part, "parts": parts, "data": data}
+        return self.record("add", begin, answer, via="add", sent=sent)
+
+    def source_name(self, data: expected.Data) -> str:
+        return f"{self.team}-{hashlib.sha256(repr(data).encode()).hexdigest()[:16]}.txt"
+
+    @contextmanager
+    def _input(self, data: expected.Data) -> Iterator[list[str]]:
+        if self.sources:
+            name, body = self.source_name(data), b"".join(expected.records(data))
+            if self.sources.read(name) != body:  # A file that is written anew counts as changed.
+                self.sources.write(name, body)
+            yield [f"{self.sources.root}/{name}", "--cache"]
+            return
         with tempfile.NamedTemporaryFile(prefix="eshuf-checker-", suffix=".txt") as file:
             file.writelines(expected.records(data))
             file.flush()
-            flags = ["--format=lines", *([f"--part={part}/{parts}"] if parts > 1 else [])]
-            begin = now()
-            answer = self.client.command("dataset", "add", _name(dataset), file.name, *flags)
-        sent = {"dataset": dataset, "part": part, "parts": parts, "data": data}
-        return self.record("add", begin, answer, via="add", sent=sent)
+            yield [file.name]
 
     def remove_dataset(self, dataset: str) -> Event:
         begin, answer = now(), self.client.http("DELETE", f"/v1/datasets/{_name(dataset)}")

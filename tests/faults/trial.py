@@ -10,9 +10,9 @@ from checker import history, load, promises
 from checker.administrator import Administrator
 from checker.client import Client
 from checker.counts import counts
-from checker.exports import Storage
 from checker.facts import History
 from checker.patience import Patience
+from checker.storage import Storage
 from harness import BINARY, PATIENCE_S, wait_until
 
 SHAPE = load.Shape(largest_bytes=12_000_000, patience_seconds=PATIENCE_S / 3, seed=1)
