@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <numeric>
+#include <utility>
 
 #include "records/order/job_key.h"
 #include "runtime/base/checksum.h"
@@ -24,6 +26,12 @@ uint64_t MarksBytes(const ExchangePlan& plan) { return (plan.CellsWanted() + 1) 
 
 size_t CountChosen(const NumberedBlock& block) {
   return block.sizes.size() - std::ranges::count(block.chosen, 0);
+}
+
+void RequireBytes(const NumberedBlock& block, uint64_t sum_of_sizes) {
+  if (sum_of_sizes == block.bytes.size()) return;
+  throw Error(ErrorKind::kInvalid, "the sizes of the records from number {} on do not add up",
+              block.first_number);
 }
 
 // From here on cells are counted among the wanted ones.
@@ -72,19 +80,15 @@ void SortByCell(std::span<const NumberedBlock> blocks, std::span<const uint32_t>
       ++index;
       offset += size;
     }
-    if (offset != block.bytes.size()) {
-      throw Error(ErrorKind::kInvalid, "the sizes of the records from number {} on do not add up",
-                  block.first_number);
-    }
+    RequireBytes(block, offset);
   }
 }
 
 // Keeps the size and the CRC of all that has been written, including what is still in the buffer.
 class RunWriter {
  public:
-  RunWriter(std::span<char> buffer, const ByteSink& sink, bool with_crc)
-      : with_crc_(with_crc),
-        flushed_([this, &sink](std::string_view chunk) {
+  RunWriter(std::span<char> buffer, const ByteSink& sink)
+      : flushed_([this, &sink](std::string_view chunk) {
           Count(chunk);
           counted_ = 0;
           sink(chunk);
@@ -101,12 +105,11 @@ class RunWriter {
  private:
   void Count(std::string_view chunk) {
     if (chunk.size() == counted_) return;
-    if (with_crc_) mark_.crc = Crc32(chunk.substr(counted_), mark_.crc);
+    mark_.crc = Crc32(chunk.substr(counted_), mark_.crc);
     mark_.offset += chunk.size() - counted_;
     counted_ = chunk.size();
   }
 
-  bool with_crc_;
   RunMark mark_{};
   size_t counted_ = 0;
   ByteSink flushed_;
@@ -163,7 +166,7 @@ std::span<const RunMark> WriteRun(const ExchangePlan& plan, std::span<const Numb
     return blocks[place.block].bytes.data() + place.offset;
   };
   const RecordLabels labels(plan.numbers());
-  RunWriter run(Carve<char>(scratch, kChunkBytes), append, options.with_crcs);
+  RunWriter run(Carve<char>(scratch, kChunkBytes), append);
   marks[0] = run.Mark();
   size_t next = 0;
   for (uint32_t cell = 0; cell < cells; ++cell) {
@@ -186,6 +189,75 @@ std::span<const RunMark> WriteRun(const ExchangePlan& plan, std::span<const Numb
   run.out().Flush();
   file.Write(offset, BytesOf(marks));
   return marks;
+}
+
+RunScatter::RunScatter(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
+                       std::span<char> scratch, std::span<char> run)
+    : labels_(plan.numbers()), records_(&run[MarksBytes(plan)]), blocks_(blocks) {
+  size_t records = 0;
+  for (const NumberedBlock& block : blocks) records += CountChosen(block);
+  const auto cell_of = Carve<uint32_t>(scratch, records);
+  const auto targets = targets_ = Carve<Target>(scratch, records);
+  const auto marks = Carve<RunMark>(scratch, plan.CellsWanted() + 1);
+  ChooseCells(plan, blocks, cell_of);
+
+  // First each record's place in its cell, and then each cell's in the run.
+  std::ranges::fill(marks, RunMark{});
+  size_t next = 0;
+  for (const NumberedBlock& block : blocks) {
+    uint64_t bytes = 0;
+    for (size_t index = 0; const uint32_t size : block.sizes) {
+      bytes += size;
+      if (!block.Chosen(index++)) continue;
+      uint32_t& cell_bytes = marks[cell_of[next]].offset;
+      targets[next++] = {.offset = cell_bytes, .size = size};
+      cell_bytes += labels_.BytesFor(size) + size;
+    }
+    RequireBytes(block, bytes);
+  }
+  uint64_t end = 0;
+  for (RunMark& mark : marks) end += std::exchange(mark.offset, end);
+  CHECK(end <= UINT32_MAX && MarksBytes(plan) + end + RecordLabels::kBytesMax == run.size());
+  for (size_t i = 0; i < records; ++i) targets[i].offset += marks[cell_of[i]].offset;
+  std::memcpy(run.data(), marks.data(), marks.size_bytes());
+  Add({});  // The records may all be empty.
+}
+
+void RunScatter::Add(std::string_view bytes) {
+  for (; !blocks_.empty() && AddToFirstBlock(bytes); index_ = 0) blocks_ = blocks_.subspan(1);
+}
+
+bool RunScatter::AddToFirstBlock(std::string_view& bytes) {
+  // Copies, which the compiler need not load again after each write to the run.
+  const NumberedBlock block = blocks_.front();
+  const RecordLabels labels = labels_;
+  std::span<Target> targets = targets_;
+  std::string_view left = bytes;
+  size_t index = index_;
+  size_t within = within_;
+
+  const size_t distance = PrefetchDistance(block.sizes.size(), block.bytes.size());
+  for (; index < block.sizes.size(); ++index, within = 0) {
+    const size_t size = block.sizes[index];
+    const std::string_view part = left.substr(0, size - within);
+    const bool ends = within + part.size() == size;
+    left.remove_prefix(part.size());
+    if (block.Chosen(index)) {
+      const Target soon = targets[std::min(distance, targets.size() - 1)];
+      PrefetchRecord(records_ + soon.offset, labels.BytesFor(0) + soon.size);
+      char* const record = labels.Write(records_ + targets.front().offset,
+                                        {.number = block.first_number + index, .size = size});
+      if (!part.empty()) CopyRecord(record + within, part);
+      targets = targets.subspan(ends ? 1 : 0);
+    }
+    within += part.size();
+    if (!ends) break;
+  }
+  targets_ = targets;
+  bytes = left;
+  index_ = index;
+  within_ = within;
+  return index == block.sizes.size();
 }
 
 RunPiece FindPiece(const ExchangePlan& plan, File& file, uint64_t offset, CellRange range) {

@@ -13,6 +13,7 @@
 #include "runtime/io/disk.h"
 #include "shuffle/cells.h"
 #include "shuffle/plan.h"
+#include "shuffle/record_label.h"
 
 namespace eshuf {
 
@@ -35,9 +36,6 @@ struct RunMark {
 };
 
 struct PartitionOptions {
-  // Whether marks have CRCs. Without, damage shows only in the digests of what is made of the run.
-  bool with_crcs = true;
-
   // Each label is followed by its record's address, not its bytes, so the blocks must stay put.
   bool by_reference = false;
   std::span<uint32_t> cell_records;  // Unless it is empty, it gets each cell's count.
@@ -55,6 +53,37 @@ uint64_t RunBytes(const ExchangePlan& plan, std::span<const NumberedBlock> block
 std::span<const RunMark> WriteRun(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
                                   std::span<char> scratch, File& file, uint64_t offset,
                                   const PartitionOptions& options = {});
+
+// Makes the same run in memory. Each record's place follows from the numbers and sizes alone, so
+// the bytes can come through a small buffer, and then cross main memory only once. The marks have
+// no CRCs: damage shows in the digests of what is made of the run.
+class RunScatter {
+ public:
+  // `run` has RunBytes, and `scratch` is as WriteRun needs it. The arguments must outlive it, and
+  // only the size of the blocks' bytes matters.
+  RunScatter(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
+             std::span<char> scratch, std::span<char> run);
+
+  // Takes the next bytes of the blocks, cut anywhere.
+  void Add(std::string_view bytes);
+  [[nodiscard]] bool whole() const { return blocks_.empty(); }
+
+ private:
+  struct Target {
+    uint32_t offset;  // Of a chosen record's label.
+    uint32_t size;
+  };
+
+  // False if `bytes` end before the first block does.
+  bool AddToFirstBlock(std::string_view& bytes);
+
+  RecordLabels labels_;
+  char* records_;
+  std::span<const NumberedBlock> blocks_;  // Those that have not ended. So is the next.
+  std::span<Target> targets_;
+  size_t index_ = 0;   // Of the record that comes next, in its block.
+  size_t within_ = 0;  // Its bytes that have come.
+};
 
 // Some cells of a run, in its file.
 struct RunPiece {

@@ -22,7 +22,7 @@ struct RecordRow {
 // means that the true one follows in 32 bits.
 class RecordLabels {
  public:
-  // Reading or writing a label may touch this many bytes, however short it is.
+  // Reading a label may touch this many bytes, however short it is.
   static constexpr size_t kBytesMax = 12;
 
   explicit RecordLabels(uint64_t job_records)
@@ -37,7 +37,11 @@ class RecordLabels {
   // Returns where the record's bytes go.
   char* Write(char* label, RecordRow row) const {
     const uint64_t word = (row.number << 16) | std::min(row.size, kLongSize);
-    std::memcpy(label, &word, 8);
+    for (const size_t pair : {0, 2, 4, 6}) {
+      const size_t at = std::min(pair, short_bytes_ - 2);
+      const auto bytes = static_cast<uint16_t>(word >> (8 * at));
+      std::memcpy(label + at, &bytes, 2);
+    }
     if (row.size >= kLongSize) std::memcpy(label + short_bytes_, &row.size, 4);
     return label + BytesFor(row.size);
   }

@@ -82,8 +82,12 @@ Task<> AddStoredBlock(TaskContext& task, const pb::BlockSource& source, BlockWit
     if (witness_reads && !co_await WithOwnCopy(worker, source, testify)) {
       throw Error(ErrorKind::kNotFound, "this worker's copy of a block was lost as it was read");
     }
-    const std::span<const uint8_t> wanted = co_await maker.Add(records);
-    co_await stored.ReadRecords(done.bytes, records.sizes, wanted, bytes);
+    if (maker.TakesAll()) {
+      maker.AddUnread(records, stored, done.bytes, bytes);
+    } else {
+      const std::span<const uint8_t> wanted = co_await maker.Add(records);
+      co_await stored.ReadRecords(done.bytes, records.sizes, wanted, bytes);
+    }
     done = {.records = done.records + next.records, .bytes = done.bytes + next.bytes};
   }
 }
@@ -109,17 +113,16 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
   }
   const MemoryPool::Grant grant =
       co_await task.Begin(pb::TaskId::PARTITION, std::min(bytes, LargeTaskBytesMax(worker.memory)));
-  RunMaker maker(task, grant.bytes(), request.run_bytes_to_follow());
+  RunMaker maker(task, request, grant.bytes());
   std::deque<BlockWitness> witnesses;
-  for (int done = 0; const pb::BlockSource& source : request.blocks()) {
+  for (const pb::BlockSource& source : request.blocks()) {
     BlockWitness* const witness = source.mixed().witnessed()
                                       ? &witnesses.emplace_back(task.state.job.mix(), source)
                                       : nullptr;
     maker.Begin(source, witness);
     co_await (source.block().has_in_place() ? AddInPlaceBlock(worker.host, source, maker)
                                             : AddStoredBlock(task, source, witness, maker));
-    task.status.set_blocks_read(++done);
-    task.status.set_fraction(0.5 * done / slots.size());
+    maker.EndBlock();
   }
   auto run = std::make_shared<KeptRun>(co_await maker.Finish());
   pb::TaskStatus report;

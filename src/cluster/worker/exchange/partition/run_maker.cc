@@ -8,8 +8,8 @@
 
 namespace eshuf {
 
-RunMaker::RunMaker(TaskContext& task, std::span<char> memory, uint64_t bytes_to_follow)
-    : task_(&task), memory_(memory), free_(memory), bytes_to_follow_(bytes_to_follow) {}
+RunMaker::RunMaker(TaskContext& task, const pb::RunTask& request, std::span<char> memory)
+    : task_(&task), request_(&request), memory_(memory), free_(memory) {}
 
 uint64_t RunMaker::room() const {
   const uint64_t scratch = PartitionScratchBytes(records_, task_->state.plan.CellsWanted());
@@ -23,6 +23,15 @@ bool RunMaker::Fits(uint64_t records, uint64_t bytes) const {
 void RunMaker::Begin(const pb::BlockSource& source, BlockWitness* witness) {
   source_ = &source;
   witness_ = witness;
+}
+
+void RunMaker::EndBlock() {
+  task_->status.set_blocks_read(++blocks_ended_);
+  if (unread_.empty()) ShowProgress(blocks_ended_);
+}
+
+void RunMaker::ShowProgress(int blocks_read) {
+  task_->status.set_fraction(0.5 * blocks_read / request_->blocks_size());
 }
 
 SourceBlock RunMaker::InSource(const NumberedBlock& records) const {
@@ -51,6 +60,46 @@ Task<std::span<const uint8_t>> RunMaker::Add(NumberedBlock records) {
   co_return block.records.chosen;
 }
 
+bool RunMaker::TakesAll() const { return !task_->state.plan.mix && task_->state.plan.wanted.all(); }
+
+void RunMaker::AddUnread(NumberedBlock records, StoredBlock stored, uint64_t offset,
+                         std::span<char> room) {
+  unread_.emplace(records.sizes.data(),
+                  Unread{.stored = stored, .offset = offset, .room = room, .block = blocks_ended_});
+  records_ += records.sizes.size();
+  blocks_.push_back({.records = records});
+  witnesses_.push_back(nullptr);
+}
+
+Task<> RunMaker::WhileNaming(const Unread& unread, Task<> read) {
+  task_->status.set_blocks_read(unread.block);
+  co_await read;
+  task_->status.set_blocks_read(blocks_ended_);
+  ShowProgress(unread.block + 1);
+}
+
+Task<> RunMaker::Scatter(std::span<const NumberedBlock> part, std::span<char> scratch) {
+  Host& host = task_->worker.host;
+  std::optional<RunScatter> run;
+  co_await host.Offload([&] { run.emplace(task_->state.plan, part, scratch, run_.back().memory); });
+  const ByteSink add = [&](std::string_view bytes) { run->Add(bytes); };
+  while (!part.empty()) {
+    if (const auto found = unread_.find(part.front().sizes.data()); found != unread_.end()) {
+      Unread& unread = found->second;
+      co_await WhileNaming(unread, unread.stored.ReadInSteps(unread.offset, unread.room, add));
+      part = part.subspan(1);
+      continue;
+    }
+    co_await host.Offload([&] {
+      for (; !part.empty() && !unread_.contains(part.front().sizes.data());
+           part = part.subspan(1)) {
+        add(part.front().bytes);
+      }
+    });
+  }
+  CHECK(run && run->whole());
+}
+
 Task<> RunMaker::WritePart(RunParts& parts) {
   WorkerContext& worker = task_->worker;
   const ExchangePlan& plan = task_->state.plan;
@@ -62,13 +111,15 @@ Task<> RunMaker::WritePart(RunParts& parts) {
     part = parts.Next(scratch);
     bytes = RunBytes(plan, part);
   });
-  run_.push_back(
-      co_await task_->run_room.Take(worker.host, task_->state.run_files, bytes, bytes_to_follow_));
-  co_await worker.host.Offload([&] {
-    WriteRun(plan, part, scratch, *run_.back().file, run_.back().offset,
-             {.with_crcs = run_.back().on_disk});
-  });
-  if (run_.back().on_disk) worker.counters.bytes_spilled += bytes;
+  run_.push_back(co_await task_->run_room.Take(worker.host, task_->state.run_files, bytes,
+                                               request_->run_bytes_to_follow()));
+  if (!run_.back().on_disk) co_return co_await Scatter(part, scratch);
+  for (auto& [sizes, unread] : std::exchange(unread_, {})) {
+    co_await WhileNaming(unread, unread.stored.ReadRecords(unread.offset, {}, {}, unread.room));
+  }
+  co_await worker.host.Offload(
+      [&] { WriteRun(plan, part, scratch, *run_.back().file, run_.back().offset); });
+  worker.counters.bytes_spilled += bytes;
 }
 
 Task<> RunMaker::Flush() {
@@ -82,6 +133,7 @@ Task<> RunMaker::Flush() {
   for (RunParts parts(task_->state.plan, blocks_); !parts.done();) co_await WritePart(parts);
   blocks_.clear();
   witnesses_.clear();
+  unread_.clear();
   records_ = 0;
   free_ = memory_;
 }

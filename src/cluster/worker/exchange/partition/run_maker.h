@@ -3,10 +3,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
 #include "cluster/worker/exchange/partition/block_witness.h"
+#include "cluster/worker/exchange/partition/stored_block.h"
 #include "cluster/worker/exchange/task_context.h"
 #include "runtime/base/memory.h"
 #include "shuffle/filter.h"
@@ -15,8 +17,8 @@ namespace eshuf {
 
 class RunMaker {
  public:
-  // See RunRoom::Take for `bytes_to_follow`.
-  RunMaker(TaskContext& task, std::span<char> memory, uint64_t bytes_to_follow);
+  // `request` must outlive it.
+  RunMaker(TaskContext& task, const pb::RunTask& request, std::span<char> memory);
 
   // Whether there is room for so many more records, their sizes and their bytes.
   [[nodiscard]] bool Fits(uint64_t records, uint64_t bytes) const;
@@ -31,6 +33,7 @@ class RunMaker {
   // The records that follow are of this block. Unless it is null, `witness` is shown them all at
   // the next Flush. Both must last until then.
   void Begin(const pb::BlockSource& source, BlockWitness* witness);
+  void EndBlock();
 
   [[nodiscard]] SourceBlock InSource(const NumberedBlock& records) const;
 
@@ -38,20 +41,41 @@ class RunMaker {
   // no flags if it wants all. The bytes of those need only be there by the next Flush.
   Task<std::span<const uint8_t>> Add(NumberedBlock records);
 
+  // Whether the run takes each record once, and nothing else looks at their bytes.
+  [[nodiscard]] bool TakesAll() const;
+
+  // If so, instead of Add: for records that begin at `offset` in a stored block. Flush reads them,
+  // and needs the `room` for their bytes only if the run does not go straight to memory.
+  void AddUnread(NumberedBlock records, StoredBlock stored, uint64_t offset, std::span<char> room);
+
   Task<> Flush();
   Task<KeptRun> Finish();
 
  private:
+  struct Unread {
+    StoredBlock stored;
+    uint64_t offset;
+    std::span<char> room;
+    int block;  // Of the request.
+  };
+
   Task<> WritePart(RunParts& parts);
+  Task<> Scatter(std::span<const NumberedBlock> part, std::span<char> scratch);
+
+  // Awaits `read`. Meanwhile the task's status names the block, in case it cannot be had.
+  Task<> WhileNaming(const Unread& unread, Task<> read);
+  void ShowProgress(int blocks_read);
 
   TaskContext* task_;
+  const pb::RunTask* request_;
   std::span<char> memory_;
   std::span<char> free_;
-  uint64_t bytes_to_follow_;
+  int blocks_ended_ = 0;
   const pb::BlockSource* source_ = nullptr;
   BlockWitness* witness_ = nullptr;
   std::vector<SourceBlock> blocks_;
-  std::vector<BlockWitness*> witnesses_;  // Of each of those.
+  std::vector<BlockWitness*> witnesses_;      // Of each of those.
+  std::map<const uint32_t*, Unread> unread_;  // By the place of their sizes.
   uint64_t records_ = 0;
   KeptRun run_;
 };

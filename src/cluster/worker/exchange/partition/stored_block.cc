@@ -52,6 +52,23 @@ Task<> StoredBlock::ReadRecords(uint64_t offset, std::span<const uint32_t> sizes
   if (!here.ok()) co_await ReadRemote(offset, into);
 }
 
+Task<> StoredBlock::ReadInSteps(uint64_t offset, std::span<char> room, const ByteSink& sink) {
+  const uint64_t end = offset + room.size();
+  const Result<> here = co_await Try(worker_->host.Offload([&] {
+    BlobReader blob(worker_->blobs, source_->block().blob());
+    while (offset < end) {
+      const std::span<char> step = room.first(std::min(kChunkBytes, end - offset));
+      blob.Read(offset, step);
+      sink(View(step));
+      offset += step.size();
+    }
+  }));
+  if (here.ok()) co_return;
+  const std::span<char> rest = room.first(end - offset);
+  co_await ReadRemote(offset, rest);
+  co_await worker_->host.Offload([&] { sink(View(rest)); });
+}
+
 Task<> StoredBlock::ReadRemote(uint64_t offset, std::span<char> into) {
   std::vector<pb::Peer> holders;
   for (const bool failed : {false, true}) {

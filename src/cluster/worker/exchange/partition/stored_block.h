@@ -9,6 +9,7 @@
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/worker/context.h"
+#include "shuffle/chunk_writer.h"
 
 namespace eshuf {
 
@@ -27,6 +28,10 @@ class StoredBlock {
   // are `wanted`, the others may be left unread. Without flags, all are wanted.
   Task<> ReadRecords(uint64_t offset, std::span<const uint32_t> sizes,
                      std::span<const uint8_t> wanted, std::span<char> into);
+
+  // Gives `sink` as many bytes from `offset` on as `room` has, on another thread. From this
+  // worker's disk they come in steps that stay in the processor's cache.
+  Task<> ReadInSteps(uint64_t offset, std::span<char> room, const ByteSink& sink);
 
  private:
   Task<> ReadRemote(uint64_t offset, std::span<char> into);

@@ -20,6 +20,7 @@ struct RunPart {
   std::shared_ptr<File> file;
   uint64_t offset = 0;
   bool on_disk = false;
+  std::span<char> memory{};  // All of the file, if it is not on disk.
 };
 
 using KeptRun = std::vector<RunPart>;

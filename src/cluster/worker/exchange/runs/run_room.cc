@@ -51,7 +51,9 @@ Task<RunPart> RunRoom::Take(Host& host, RunFiles& files, uint64_t bytes, uint64_
   if (credit_ >= bytes) {
     credit_ -= bytes;
     if (std::optional<MemoryPool::Grant> grant = memory_.TryTake(bytes)) {
-      co_return RunPart{.file = std::make_shared<MemoryFile>(*this, std::move(*grant))};
+      const std::span<char> memory = grant->bytes();
+      co_return RunPart{.file = std::make_shared<MemoryFile>(*this, std::move(*grant)),
+                        .memory = memory};
     }
   }
   std::erase_if(files.open, [](const RunFiles::Shared& one) { return one.file.expired(); });
