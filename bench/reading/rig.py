@@ -1,0 +1,159 @@
+"""What the benchmarks of trainers share: a cluster with a checked epoch, and ranks that read it.
+
+With another release's package in PYTHONPATH and its program in --eshuf, they measure that release.
+"""
+
+import argparse
+import itertools
+import json
+import multiprocessing
+import os
+import signal
+import sys
+import tempfile
+import time
+import urllib.request
+import zlib
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NoReturn, TypeVar
+
+from bench.common import workload
+from bench.common.etcd import etcd_requests
+from bench.common.workload import Workload
+from bench.epoch.cluster import Cluster
+from bench.epoch.wide_cluster import cpu_seconds
+
+sys.path.append(str(workload.ROOT / "python"))
+
+import eshuf
+import eshuf.api
+import eshuf.cluster_epoch
+
+T = TypeVar("T")
+
+DATASET = "bench"
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    workload.add_arguments(parser)
+    parser.set_defaults(records=1 << 22, warmups=0)
+    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--memory", default="4GB", help="of each worker")
+
+
+@dataclass(frozen=True)
+class Rig:
+    cluster: Cluster  # With a team's token.
+    processes: dict[str, Any]  # As `cluster up` lists them.
+    request: dict[str, Any]  # For the epoch.
+    lines: Path  # The epoch, checked record by record.
+
+    def client(self) -> eshuf.Client:
+        settings = self.cluster.environment
+        return eshuf.Client(settings["ESHUF_URL"], settings["ESHUF_TOKEN"])
+
+    def job(self) -> eshuf.Job:
+        return self.client().submit(DATASET, **self.request)
+
+    def cpu_seconds(self) -> dict[str, float]:
+        roles = "workers", "coordinators", "etcd"
+        return {role: sum(cpu_seconds(x["pid"]) for x in self.processes[role]) for role in roles}
+
+    def etcd_requests(self) -> int:
+        return sum(etcd_requests(x["address"], Path(x["dir"])) for x in self.processes["etcd"])
+
+    @contextmanager
+    def metered(self) -> Iterator[dict[str, float]]:
+        """Fills in the CPU-seconds of each role at the end."""
+        before, spent = self.cpu_seconds(), dict[str, float]()
+        yield spent
+        spent |= {role: now - before[role] for role, now in self.cpu_seconds().items()}
+
+
+@contextmanager
+def rigged(args: argparse.Namespace) -> Iterator[Rig]:
+    launcher = Cluster(args.eshuf, dict(os.environ))
+    with tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as scratch:
+        place = ["--dir", Path(scratch, "cluster")]
+        shape = ["--workers", args.workers, "--memory", args.memory, "--coordinators", 3]
+        up = json.loads(launcher.call("cluster", "up", *place, *shape, "--json"))
+        try:
+            yield with_epoch(args, up, Path(scratch))
+        finally:
+            launcher.call("cluster", "down", *place)
+
+
+def with_epoch(args: argparse.Namespace, up: dict[str, Any], scratch: Path) -> Rig:
+    admin = {"Authorization": f"Bearer {up['token']}"}
+    adding = urllib.request.Request(f"{up['urls'][0]}/v1/teams", b'{"name": "trainers"}', admin)
+    with urllib.request.urlopen(adding) as answer:
+        address = {"ESHUF_URL": ",".join(up["urls"]), "ESHUF_TOKEN": json.load(answer)["token"]}
+    request = {"seed": (seed := workload.fresh_seed()), "keep_last": 2}
+    request |= {"shards": args.shards} if args.shards else {}
+    rig = Rig(Cluster(args.eshuf, os.environ | address), up, request, scratch / "out/all")
+    Workload(args).generate(scratch / "in")
+    rig.cluster.call("dataset", "add", DATASET, scratch / "in")
+    rig.job().wait(all_copies=True)
+    (scratch / "out").mkdir()
+    rig.lines.write_bytes(rig.cluster.call("cat", rig.job().name))
+    Workload(args).check_folder(scratch / "out", seed)
+    return rig
+
+
+def checksums(path: Path, batch: int) -> list[int]:
+    """Of each batch of so many lines."""
+    with path.open("rb") as file:
+        return [*map(zlib.crc32, iter(lambda: b"".join(itertools.islice(file, batch)), b""))]
+
+
+def watch_requests(note: Callable[[tuple[Any, ...], bytes], None]) -> None:
+    """Tells of the arguments and the answer of each request that this process's package makes."""
+    modules: list[Any] = [eshuf.api, eshuf.cluster_epoch]
+    request = modules[0].request
+
+    def watched(*arguments: object) -> object:
+        answer = request(*arguments)
+        note(arguments, answer.body)
+        return answer
+
+    for module in modules:
+        module.request = watched
+
+
+def in_processes(work: Callable[[int], T], count: int) -> list[T]:
+    """Runs work(0) to work(count - 1) at once, each in a fork. All begin and end together."""
+    results: multiprocessing.SimpleQueue[tuple[int, T | Exception]] = multiprocessing.SimpleQueue()
+    start = os.pipe()
+
+    def run(number: int) -> NoReturn:
+        try:
+            os.close(start[1])
+            os.read(start[0], 1)
+            try:
+                results.put((number, work(number)))
+            except Exception as error:
+                results.put((number, error))
+            signal.pause()
+        finally:
+            os._exit(0)
+
+    children = [os.fork() or run(number) for number in range(count)]
+    time.sleep(0.5)
+    os.close(start[1])
+    found: dict[int, T] = {}
+    try:
+        while len(found) < count:
+            number, result = results.get()
+            if isinstance(result, Exception):
+                raise result
+            found[number] = result
+    finally:
+        for child in children:
+            os.kill(child, signal.SIGKILL)
+        for child in children:
+            os.waitpid(child, 0)
+        os.close(start[0])
+    return [found[number] for number in range(count)]
