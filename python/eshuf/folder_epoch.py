@@ -4,26 +4,28 @@ import bisect
 import os
 import struct
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, chain, pairwise
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from eshuf.epoch import Epoch, Shard, holds_parquet, holds_tokens
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.prefetch import prefetched
 from eshuf.runs import Runs
-from eshuf.stores import DiskStore, S3Store, Store
+from eshuf.stores import DiskStore, S3Store, Store, read_across_gaps
 
 INDEX = "_index"
 INDEX_HEADER = struct.Struct("<8sIIQQ")
 MARK = struct.Struct("<QI")
 _FRAME_OFFSET = struct.Struct("<Q")
 _TRAILER_BYTES_MAX = 1024
-_SPAN_BYTES = 4 << 20
-_SPANS_AHEAD = 8
+_READ_BYTES = 4 << 20
+_READS_AHEAD = 8
+
+T = TypeVar("T")
 
 
 def open_folder(place: str | os.PathLike[str], patience_seconds: float = 600) -> Epoch:
@@ -74,14 +76,12 @@ class IndexedShard:
 
 
 class Span(NamedTuple):
-    """Blocks that are worth one read."""
+    """Consecutive blocks. Only the marks at its two ends are checked, and so may be used."""
 
     indexed: IndexedShard
-    blocks: list[int]
-
-    @property
-    def offsets(self) -> tuple[int, int]:
-        return self.indexed.offsets[self.blocks[0]], self.indexed.offsets[self.blocks[-1] + 1]
+    records: range  # In the shard.
+    begin: int  # Offsets in the decoded shard.
+    end: int
 
 
 class FolderEpoch(Epoch):
@@ -91,6 +91,7 @@ class FolderEpoch(Epoch):
         self._frame_bytes, self._block_records = read_index_header(store, place, len(self.shards))
         if self._block_records == 0:
             raise self._damaged(INDEX)
+        self._gap_bytes = max(store.gap_bytes, self._frame_bytes)
         self._first_positions = [0, *accumulate(shard.records for shard in self.shards)]
         parts = (sum(self._index_bytes(shard)) for shard in self.shards)
         self._index_offsets = list(accumulate(parts, initial=INDEX_HEADER.size))
@@ -100,13 +101,12 @@ class FolderEpoch(Epoch):
             first, step = indexed.first_position, self._block_records
             return range(first, first + len(indexed.offsets) * step, step)
 
-        spans = self._spans(runs, self._first_positions, edges)
-        reads = (partial(self._read_span, span, runs) for span in spans)
-        return chain.from_iterable(chain.from_iterable(prefetched(reads, _SPANS_AHEAD)))
+        return self._read_spans(runs, self._first_positions, edges, self._cut)
 
     def _read_header(self) -> bytes:
         indexed = self._load_index(0)
-        header = self._read_decoded(indexed, 0, indexed.offsets[0])
+        end = indexed.offsets[0]
+        header = b"".join(self._read_decoded(indexed, [(0, end)] if end else []))
         if zlib.crc32(header) != indexed.crcs[0]:
             raise self._damaged(f"the header of {indexed.shard.name}")
         return header
@@ -147,58 +147,72 @@ class FolderEpoch(Epoch):
             shard, number, self._first_positions[number], offsets, crcs, frame_offsets, sizes_crc
         )
 
-    def _spans(
-        self, runs: Runs, firsts: list[int], edges: Callable[[IndexedShard], Sequence[int]]
-    ) -> Iterator[Span]:
-        """Those that hold what is selected. In what the runs count, `firsts` say where the shards
-        begin, and `edges` where a shard's blocks do."""
-        position = runs.next_from(runs.begin)
-        while position < runs.end:
-            number = bisect.bisect_right(firsts, position) - 1
-            indexed, shard_end = self._load_index(number), firsts[number + 1]
-            yield from self._spans_in(indexed, runs.within(position, shard_end), edges(indexed))
-            position = runs.next_from(shard_end)
+    def _read_spans(
+        self,
+        runs: Runs,
+        firsts: list[int],
+        edges: Callable[[IndexedShard], Sequence[int]],
+        cut: Callable[[Runs, Span, bytes], Iterable[T]],
+    ) -> Iterator[T]:
+        """What `cut` makes of the checked spans that hold what is selected. In what the runs count,
+        `firsts` say where the shards begin, and `edges` where a shard's blocks do."""
+
+        def read(spans: list[Span]) -> Iterator[T]:
+            """Cutting competes for the interpreter, so the consumer does it, unless it drops most
+            bytes. Their memory is then used again at once."""
+            if 4 * runs.run < runs.stride:
+                return chain(*map(partial(cut, runs), spans, self._load(spans)))
+            return chain.from_iterable(map(partial(cut, runs), spans, [*self._load(spans)]))
+
+        def reads() -> Iterator[Callable[[], Iterator[T]]]:
+            position = runs.next_from(runs.begin)
+            while position < runs.end:
+                number = bisect.bisect_right(firsts, position) - 1
+                indexed, shard_end = self._load_index(number), firsts[number + 1]
+                spans = self._spans_in(indexed, runs.within(position, shard_end), edges(indexed))
+                yield from (partial(read, some) for some in _bundles(spans, self._gap_bytes))
+                position = runs.next_from(shard_end)
+
+        return chain.from_iterable(prefetched(reads(), _READS_AHEAD))
 
     def _spans_in(self, indexed: IndexedShard, runs: Runs, edges: Sequence[int]) -> Iterator[Span]:
-        offsets, gap_bytes = indexed.offsets, max(self._store.gap_bytes, self._frame_bytes)
-        blocks: list[int] = []
-        position = runs.begin
+        offsets, step, position = indexed.offsets, self._block_records, runs.begin
         while position < runs.end:
-            block = bisect.bisect_right(edges, position) - 1
-            if blocks and (
-                offsets[block] - offsets[blocks[-1] + 1] > gap_bytes
-                or offsets[block + 1] - offsets[blocks[0]] > _SPAN_BYTES
-            ):
-                yield Span(indexed, blocks)
-                blocks = []
-            blocks.append(block)
-            position = runs.next_from(edges[block + 1])
-        yield Span(indexed, blocks)
+            first = end = bisect.bisect_right(edges, position) - 1
+            limit = offsets[first] + _READ_BYTES
+            while position < runs.end and position < edges[end + 1] and offsets[end] < limit:
+                end += 1
+                position = runs.next_from(edges[end])
+            records = range(first * step, min(end * step, indexed.shard.records))
+            yield Span(indexed, records, offsets[first], offsets[end])
 
-    def _read_span(self, span: Span, runs: Runs) -> Iterator[list[bytes]]:
-        """Reads at once. Cutting would only compete for the interpreter, so it is done lazily."""
-        indexed, (begin, end) = span.indexed, span.offsets
-        offsets, crcs = indexed.offsets, indexed.crcs
-        whole = self._read_decoded(indexed, begin, end)
+    def _load(self, spans: list[Span]) -> Iterator[bytes]:
+        """The checked bytes of each. They are of one shard."""
+        indexed = spans[0].indexed
+        contents = self._read_decoded(indexed, [(span.begin, span.end) for span in spans])
+        crcs, step = indexed.crcs, self._block_records
+        for (_, records, begin, _), content in zip(spans, contents, strict=True):
+            if zlib.crc32(content, crcs[records[0] // step]) != crcs[records[-1] // step + 1]:
+                raise self._damaged(f"{indexed.shard.name} from byte {begin}")
+            yield content
 
-        def cut(block: int) -> list[bytes]:
-            content = whole[offsets[block] - begin : offsets[block + 1] - begin]
-            if zlib.crc32(content, crcs[block]) != crcs[block + 1]:
-                raise self._damaged(f"{indexed.shard.name} from byte {offsets[block]}")
-            before = block * self._block_records
-            count = min(self._block_records, indexed.shard.records - before)
-            records = self._format.split(content, count)
-            if len(records) != count:
-                raise self._damaged(INDEX)
-            return runs.pick(records, indexed.first_position + before)
+    def _cut(self, runs: Runs, span: Span, content: bytes) -> list[bytes]:
+        records = self._split(span, content)
+        if len(records) != len(span.records):
+            raise self._damaged(INDEX)
+        return runs.pick(records, span.indexed.first_position + span.records[0])
 
-        return map(cut, span.blocks)
+    def _split(self, span: Span, content: bytes) -> list[bytes]:
+        return self._format.split(content, len(span.records))
 
-    def _read_decoded(self, indexed: IndexedShard, begin: int, end: int) -> bytes:
-        if begin == end:
-            return b""
-        if not self._frame_bytes:
-            return self._store.read(indexed.shard.name, begin, end)
+    def _read_decoded(
+        self, indexed: IndexedShard, ranges: list[tuple[int, int]]
+    ) -> Iterator[bytes]:
+        if self._frame_bytes:
+            return read_across_gaps(partial(self._read_frames, indexed), ranges, self._gap_bytes)
+        return self._store.read_each(indexed.shard.name, ranges)
+
+    def _read_frames(self, indexed: IndexedShard, begin: int, end: int) -> bytes:
         import zstandard
 
         first, skipped = divmod(begin, self._frame_bytes)
@@ -211,3 +225,17 @@ class FolderEpoch(Epoch):
             return stream.read(end - begin)
         except zstandard.ZstdError as error:
             raise self._damaged(f"{name} from byte {bounds[0]}") from error
+
+
+def _bundles(spans: Iterator[Span], gap_bytes: int) -> Iterator[list[Span]]:
+    """Neighbours, since a small slice of a batch is not worth a thread."""
+    bundle: list[Span] = []
+    size = 0
+    for span in spans:
+        size += span.end - (max(bundle[-1].end, span.begin - gap_bytes) if bundle else span.begin)
+        bundle.append(span)
+        if size >= _READ_BYTES:
+            yield bundle
+            bundle, size = [], 0
+    if bundle:
+        yield bundle

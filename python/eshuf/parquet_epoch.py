@@ -12,10 +12,16 @@ from eshuf.runs import Runs
 from eshuf.samples import Batch
 
 
-def open_file(source: object, metadata: pq.FileMetaData | None = None) -> pq.ParquetFile:
+def open_file(
+    source: object, metadata: pq.FileMetaData | None = None, buffer_size: int = 0
+) -> pq.ParquetFile:
     # As nanoseconds, Spark's INT96 times outside the years 1677 to 2262 would wrap round.
     return pq.ParquetFile(
-        source, metadata=metadata, pre_buffer=False, coerce_int96_timestamp_unit="us"
+        source,
+        metadata=metadata,
+        buffer_size=buffer_size,
+        pre_buffer=False,
+        coerce_int96_timestamp_unit="us",
     )
 
 

@@ -14,12 +14,14 @@ import pyarrow.parquet as pq
 from eshuf.errors import CorruptError
 from eshuf.folder_epoch import INDEX, INDEX_HEADER, MARK, read_index_header
 from eshuf.parquet_epoch import ParquetEpoch, open_file
+from eshuf.parquet_pages import excerpt
 from eshuf.prefetch import prefetched
 from eshuf.runs import Runs
 from eshuf.stores import Store
 
 _PART_HEAD = struct.Struct("<II")
 _GROUPS_AHEAD = 4
+_PAGE_BYTES = 256 << 10  # About, and decoded.
 
 
 class ParquetFolderEpoch(ParquetEpoch):
@@ -77,20 +79,47 @@ class ParquetFolderEpoch(ParquetEpoch):
     def _read_group(
         self, shard: int, footer: pq.FileMetaData, group: int, slices: list[slice]
     ) -> pa.Table:
-        file = open_file(_FileWithOneBlock(*self._read_block(shard, group)), footer)
-        table = file.read_row_group(group, use_threads=False)
-        return pa.concat_tables(table[part] for part in slices)
+        offset, content = self._read_block(shard, group)
+        file = open_file(_FileWithOneBlock(offset, content), footer)
+        schema, chunks = file.schema_arrow, footer.row_group(group)
+        unwanted = 1 - sum(part.stop - part.start for part in slices) / chunks.num_rows
+        # The fields of plain columns that have whole pages between the slices, by their leaves.
+        sparse = {
+            leaf: schema.get_field_index(column.name)
+            for leaf, column in enumerate(footer.schema)
+            if chunks.column(leaf).total_uncompressed_size * unwanted > _PAGE_BYTES * len(slices)
+            and (column.path, column.max_repetition_level) == (column.name, 0)
+            and schema.names.count(column.name) == 1
+        }
+        others = [leaf for leaf in range(chunks.num_columns) if leaf not in sparse]
+        table = file.reader.read_row_group(group, others, use_threads=False)
+        columns = _picked(table, slices).columns
+        for leaf, field in sparse.items():
+            chunk = chunks.column(leaf)
+            begin = chunk.dictionary_page_offset or chunk.data_page_offset
+            pages = memoryview(content)[begin - offset :][: chunk.total_compressed_size]
+            some = excerpt(pages, slices)
+            # With a buffer, pyarrow reads no further than its first batch takes it.
+            reader = open_file(_FileWithOneBlock(begin, some.pages), footer, len(some.pages)).reader
+            rows = next(reader.iter_batches(some.rows, [group], [leaf], use_threads=False))
+            columns.insert(field, _picked(pa.Table.from_batches([rows]), some.slices)[0])
+        return pa.Table.from_arrays(columns, schema=schema)
+
+
+def _picked(table: pa.Table, slices: list[slice]) -> pa.Table:
+    return pa.concat_tables(table[part] for part in slices)
 
 
 class _FileWithOneBlock(io.BytesIO):
-    """Shows pyarrow the checked bytes of a row group at their offset in the shard."""
+    """Shows pyarrow some checked bytes at an offset, in a file that seems long enough."""
 
     def __init__(self, offset: int, content: bytes) -> None:
         super().__init__(content)
         self._offset = offset
 
     def seek(self, position: int, whence: int = io.SEEK_SET) -> int:
-        super().seek(max(0, position - self._offset) if whence == io.SEEK_SET else position, whence)
+        origins = {io.SEEK_SET: 0, io.SEEK_CUR: self.tell(), io.SEEK_END: 1 << 60}
+        super().seek(max(0, origins[whence] + position - self._offset))
         return self.tell()
 
     def tell(self) -> int:

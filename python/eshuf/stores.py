@@ -3,9 +3,10 @@
 import contextlib
 import functools
 import os
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, ClassVar, Protocol
+from typing import Any, BinaryIO, ClassVar, Protocol
 
 from eshuf.api import Patience
 from eshuf.errors import RefusedError
@@ -14,24 +15,47 @@ from eshuf.errors import RefusedError
 class Store(Protocol):
     # Bytes that are cheaper to read and drop than another request is.
     gap_bytes: ClassVar[int]
-    # Threads that hide its delay. More would only fight over the interpreter.
-    reads_ahead: ClassVar[int]
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
         """Those bytes of the file, or fewer if it ends before. Any thread may call."""
+
+    def read_each(self, name: str, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+        """As `read`, for each begin and end."""
+
+
+def read_across_gaps(
+    read: Callable[[int, int], bytes], ranges: Iterable[tuple[int, int]], gap_bytes: int
+) -> Iterator[bytes]:
+    """The bytes of each range. They ascend, and neighbours share a read."""
+    groups: list[list[tuple[int, int]]] = []
+    for begin, end in ranges:
+        if not groups or begin - groups[-1][-1][1] > gap_bytes:
+            groups.append([])
+        groups[-1].append((begin, end))
+    for group in groups:
+        whole = read(first := group[0][0], group[-1][1])
+        yield from (whole[begin - first : end - first] for begin, end in group)
 
 
 @dataclass(frozen=True)
 class DiskStore:
     folder: Path
     gap_bytes: ClassVar[int] = 0
-    reads_ahead: ClassVar[int] = 2
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
+        with self._open(name) as file:
+            file.seek(begin)
+            return file.read(-1 if end is None else end - begin)
+
+    def read_each(self, name: str, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+        with self._open(name) as file:
+            for begin, end in ranges:
+                content = os.pread(file.fileno(), end - begin, begin)
+                yield content if len(content) == end - begin else self.read(name, begin, end)
+
+    def _open(self, name: str) -> BinaryIO:
         try:
-            with (self.folder / name).open("rb") as file:
-                file.seek(begin)
-                return file.read(-1 if end is None else end - begin)
+            return (self.folder / name).open("rb")
         except (FileNotFoundError, NotADirectoryError) as error:
             raise RefusedError(f"{self.folder} has no {name}") from error
 
@@ -42,13 +66,15 @@ class S3Store:
     prefix: str  # Empty, or ends in a slash.
     patience_seconds: float
     gap_bytes: ClassVar[int] = 512 << 10
-    reads_ahead: ClassVar[int] = 8
 
     def read(self, name: str, begin: int = 0, end: int | None = None) -> bytes:
         with contextlib.suppress(RefusedError):
             return self._read(name, begin, end)
         _s3_client.cache_clear()  # A client keeps its first keys, which may have been renewed.
         return self._read(name, begin, end)
+
+    def read_each(self, name: str, ranges: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+        return read_across_gaps(functools.partial(self.read, name), ranges, self.gap_bytes)
 
     def _read(self, name: str, begin: int, end: int | None) -> bytes:
         from botocore import exceptions
