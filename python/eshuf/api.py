@@ -1,16 +1,13 @@
-"""HTTP requests, and calls to a cluster's coordinators that outlast their failures."""
+"""Calls to a cluster's coordinators that outlast their failures."""
 
-import contextlib
-import http.client
-import itertools
 import json
 import random
 import time
 import urllib.parse
 import uuid
-from collections.abc import Iterator, Mapping
-from typing import NamedTuple
+from collections.abc import Iterator
 
+from eshuf.connections import UnheardError, request
 from eshuf.errors import NotFoundError, QuotaError, RefusedError, UnavailableError
 
 _TIMEOUT_SECONDS_MIN = 1.0
@@ -19,38 +16,6 @@ _PAUSE_SECONDS_MAX = 1.0
 _REBUILDING_PAUSE_SECONDS = 0.25
 _SILENT_SECONDS = 10.0
 _REFUSALS = {404: NotFoundError, 429: QuotaError}
-
-
-class Answer(NamedTuple):
-    status: int
-    headers: http.client.HTTPMessage
-    body: bytes
-
-    def describe(self) -> str:
-        try:
-            return f"{json.loads(self.body)['error']} (HTTP {self.status})"
-        except (ValueError, KeyError, TypeError):
-            return f"HTTP {self.status}"
-
-
-def request(
-    url: str,
-    timeout_seconds: float,
-    headers: Mapping[str, str],
-    body: bytes | None = None,
-    method: str = "GET",
-) -> Answer:
-    """A request on a connection of its own. Raises UnavailableError."""
-    parts = urllib.parse.urlsplit(url)
-    kind = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
-    try:
-        with contextlib.closing(kind(parts.netloc, timeout=timeout_seconds)) as connection:
-            target = parts._replace(scheme="", netloc="").geturl()
-            connection.request(method, target, body, headers)
-            response = connection.getresponse()
-            return Answer(response.status, response.headers, response.read())
-    except (OSError, http.client.HTTPException) as error:
-        raise UnavailableError(f"{parts.netloc}: {error}") from error
 
 
 class Patience:
@@ -106,24 +71,25 @@ class Api:
         path: str,
         body: object = None,
         wait_seconds: int = 0,
-        first_bytes: int | None = None,
         patience: Patience | None = None,
         method: str = "GET",
     ) -> bytes:
         """The body of the answer, which the coordinator may hold back for `wait_seconds`."""
         content = None if body is None else json.dumps(body).encode()
-        headers = {} if first_bytes is None else {"Range": f"bytes=0-{first_bytes - 1}"}
+        headers: dict[str, str] = {}
         patience = patience or Patience(self.patience_seconds)
-        request_id, numbers = uuid.uuid4().hex, itertools.count(1)
+        request_id, number = uuid.uuid4().hex, 1
         for timeout_seconds in patience.attempts():
             for url in self._worth_asking():
                 if method != "GET":  # The coordinator then makes the earlier attempts void.
-                    headers["Eshuf-Attempt"] = f"{request_id}/{next(numbers)}"
+                    headers["Eshuf-Attempt"] = f"{request_id}/{number}"
                 timeout = patience.limit(timeout_seconds) + wait_seconds
                 try:
                     return self._ask(method, url, path, timeout, headers, content, patience)
                 except UnavailableError as error:
                     failure = error
+                    # Making an attempt void takes a write to etcd, and every rank may be calling.
+                    number += not isinstance(error, UnheardError)
         raise patience.give_up(failure)
 
     def _worth_asking(self) -> list[str]:
@@ -152,10 +118,12 @@ class Api:
         named = _addresses_in(answer.headers.get("Eshuf-Coordinators", ""), scheme)
         if "Eshuf-Rebuilding" in answer.headers:
             patience.note_rebuilding()
-        if answer.status == 307:
-            answer = request(answer.headers["Location"], timeout, headers)
-        if answer.status >= 500 or (answer.status == 429 and "RateLimit-Limit" in answer.headers):
+        if answer.status == 429 and "RateLimit-Limit" in answer.headers:
+            raise UnheardError(answer.describe())
+        if answer.status >= 500:
             raise UnavailableError(answer.describe())
+        if answer.status == 404 and answer.describe().startswith("no such path"):
+            raise RefusedError(f"{answer.describe()}: this package needs a newer cluster")
         if answer.status >= 300:
             raise _REFUSALS.get(answer.status, RefusedError)(answer.describe())
         self._urls = list(dict.fromkeys([url, *self._urls, *named]))

@@ -12,7 +12,7 @@ from functools import partial
 from typing import Any, Literal, TypedDict, Unpack
 
 from eshuf.api import Api, Patience
-from eshuf.cluster_epoch import ClusterEpoch, Reshuffle
+from eshuf.cluster_epoch import ClusterEpoch, Reshuffle, Summary
 from eshuf.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
 from eshuf.match import Fields, Match, find_match, pinned
@@ -83,18 +83,18 @@ class Job:
                 raise TimeoutError(f"job {self.name} is still {phase}")
 
     def _open(self, reshuffle: Reshuffle | None = None) -> Epoch:
-        manifest = self._api.call(f"{self._path}/manifest")
+        summary = Summary.parse(self._api.call(f"{self._path}/summary"))
         epoch: Epoch
-        if holds_parquet(manifest):
+        if holds_parquet(summary.unsharded):
             from eshuf.parquet_cluster import ParquetClusterEpoch
 
-            epoch = ParquetClusterEpoch(manifest, self._api, self._path, reshuffle)
-        elif holds_tokens(manifest):
+            epoch = ParquetClusterEpoch(summary, self._api, self._path, reshuffle)
+        elif holds_tokens(summary.unsharded):
             from eshuf.token_cluster import TokenClusterEpoch
 
-            epoch = TokenClusterEpoch(manifest, self._api, self._path, reshuffle)
+            epoch = TokenClusterEpoch(summary, self._api, self._path, reshuffle)
         else:
-            epoch = ClusterEpoch(manifest, self._api, self._path, reshuffle)
+            epoch = ClusterEpoch(summary, self._api, self._path, reshuffle)
         epoch._origin = self._origin
         return epoch
 

@@ -4,6 +4,7 @@ Coordinators judge which workers are silent, and look ahead for lost segments. T
 while a request is overdue, after one has failed, and often while segments have no spare.
 """
 
+import base64
 import contextlib
 import copy
 import io
@@ -17,27 +18,29 @@ import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import wait
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, NamedTuple, TypeAlias
 
-from eshuf.api import Api, Patience, request
-from eshuf.epoch import Epoch
+from eshuf.api import Api, Patience
+from eshuf.connections import request
+from eshuf.epoch import Epoch, Shard, shards_in
 from eshuf.errors import CorruptError, NotFoundError, UnavailableError
-from eshuf.formats import header_in
 from eshuf.prefetch import prefetched, start
 from eshuf.runs import Runs
+from eshuf.stretches import Stretch, bundles, next_window, stretches_in
 
 # A window is what is fetched together. When many ranks share an epoch, a window reaches over many
-# segments, and so over many workers. The first is small so that training starts soon.
-_WINDOW_BYTES_FIRST = 1 << 20
+# segments, and so over many workers. The first has one stretch, so that all ranks start soon.
+_WINDOW_STRETCHES_MAX = 256
 _WINDOW_BYTES_MAX = 16 << 20
 _WINDOWS_AHEAD = 2
-_REQUEST_BYTES = 4 << 20
-_REQUEST_STRETCHES_MAX = 32
+_LISTED_FIRST = 4
+_LISTED_MAX = 256
 _REQUESTS_AHEAD = 3
 _SILENCE_SECONDS = 2.0  # Of a server, while there is another to try.
 _SOLE_SILENCE_SECONDS = 10.0
 _OVERDUE_SECONDS = 1.0
+_DOUBT_SECONDS = 5.0  # After a holder has failed, others of its rack may prove silent too.
 _ASKING_SECONDS = 0.25
 _AVOID_SECONDS = 60.0
 _LISTING_SECONDS = 60.0
@@ -84,30 +87,50 @@ def _unpack_numbers(body: bytes, counts: list[int]) -> list[Iterator[int]]:
     return [iter(struct.unpack_from(f"<{count}Q", body, 8 * first)) for first, count in firsts]
 
 
-class _Stretch(NamedTuple):
-    """Selected records in one segment."""
+class Summary(NamedTuple):
+    """What a rank needs of a manifest, which may be megabytes long."""
 
-    runs: Runs
-    memory_bytes: int
-    holders: list[str]
-    path: str
-    listed_at: float
+    digest: str
+    unsharded: bytes  # The manifest of the same records in one shard.
+    header: bytes
+
+    @classmethod
+    def parse(cls, answer: bytes) -> "Summary":
+        fields = json.loads(answer)
+        return cls(
+            fields["digest"], fields["unsharded"].encode(), base64.b64decode(fields["header"])
+        )
 
 
-class ClusterEpoch(Epoch):
+class SummarisedEpoch(Epoch):
+    def __init__(self, summary: Summary, job_path: str) -> None:
+        super().__init__(summary.unsharded, job_path)
+        self.digest, self._first_header = summary.digest, summary.header
+
+    @cached_property
+    def shards(self) -> list[Shard]:
+        return shards_in(json.loads(self._ask_job("/manifest")))
+
+    def _read_header(self) -> bytes:
+        return self._first_header
+
+
+class ClusterEpoch(SummarisedEpoch):
     _view = View("position", "", 16, _unpack_records)
 
     def __init__(
-        self, manifest: bytes, api: Api, job_path: str, reshuffle: Reshuffle | None
+        self, summary: Summary, api: Api, job_path: str, reshuffle: Reshuffle | None
     ) -> None:
-        super().__init__(manifest, job_path)
+        super().__init__(summary, job_path)
         self._api, self._job_path = api, job_path
         self._reshuffle = reshuffle
         self._avoid_until: dict[str, float] = {}
         self._failed_at = self._asked_at = -math.inf
 
     def read(self, runs: Runs) -> Iterator[bytes]:
-        windows = prefetched(self._windows(runs), _WINDOWS_AHEAD)
+        reads = self._windows(runs)
+        first = (read() for read in itertools.islice(reads, 1))
+        windows = itertools.chain(first, prefetched(reads, _WINDOWS_AHEAD))
         return itertools.chain.from_iterable(itertools.chain.from_iterable(windows))
 
     def _read_as(self, view: View, runs: Runs) -> Iterator[Any]:
@@ -121,13 +144,11 @@ class ClusterEpoch(Epoch):
     def _ask_job(self, path: str) -> bytes:
         return self._call(path)
 
-    def _call(
-        self, what: str, first_bytes: int | None = None, patience: Patience | None = None
-    ) -> bytes:
+    def _call(self, what: str, patience: Patience | None = None) -> bytes:
         while True:
             path = self._job_path
             try:
-                return self._api.call(path + what, first_bytes=first_bytes, patience=patience)
+                return self._api.call(path + what, patience=patience)
             except NotFoundError:
                 if self._reshuffle is None or (new_path := self._reshuffle(self.digest)) == path:
                     raise
@@ -135,63 +156,44 @@ class ClusterEpoch(Epoch):
             if patience:
                 patience.note_rebuilding()
 
-    def _read_header(self) -> bytes:
-        shard, size = self.shards[0], 64 << 10
-        while shard.bytes > 0:
-            head = self._call(f"/shards/{shard.name}", first_bytes=size)
-            if (header := header_in(self.format, head)) is not None:
-                return header
-            if size >= shard.bytes:
-                raise CorruptError(f"{shard.name} has no header")
-            size *= 8
-        return b""
-
-    def _stretches(self, runs: Runs, patience: Patience, options: str = "") -> Iterator[_Stretch]:
+    def _stretches(self, runs: Runs, patience: Patience, options: str) -> Iterator[Stretch]:
         """Those of one listing, which begins with the first selected record."""
         query = f"{self._view.unit}={runs.next_from(runs.begin)}{options}"
         listed_at = time.monotonic()
         listing: dict[str, Any] = json.loads(self._call(f"/segments?{query}", patience=patience))
         if not listing["segments"]:
             raise CorruptError(f"{self._job_path} lists no records from {runs.begin} on")
-        for segment in listing["segments"]:
-            record_bytes = segment["bytes"] / (segment["end"] - segment["begin"])
-            record_bytes += self._view.overhead_bytes
-            records_max = max(1, int(_REQUEST_BYTES / record_bytes))
-            rest = runs.within(segment["begin"], segment["end"])
-            while len(rest) > 0:
-                part = rest.first(records_max)
-                memory_bytes = int(len(part) * record_bytes)
-                yield _Stretch(part, memory_bytes, segment["holders"], listing["path"], listed_at)
-                rest = rest.within(part.end, rest.end)
+        return stretches_in(listing, listed_at, runs, self._view.overhead_bytes)
 
     def _windows(self, runs: Runs) -> Iterator[Callable[[], list[Iterator[bytes]]]]:
         """A listing serves several, until its holders and its signature may be out of date."""
-        window_bytes = _WINDOW_BYTES_FIRST
+        count, limit = 1, _LISTED_FIRST
         while len(runs) > 0:
-            stretches = self._stretches(runs, self._patience())
-            while window := next(_bundles(stretches, window_bytes), None):
+            stretches = self._stretches(runs, self._patience(), f"&limit={limit}")
+            while window := next_window(stretches, _WINDOW_BYTES_MAX, count):
+                if count == 1:  # All ranks connect at once, so they take all holders.
+                    _dice.shuffle(window[0].holders)
                 yield partial(self._read_window, window)
                 runs = runs.within(window[-1].runs.end, runs.end)
-                window_bytes = min(2 * window_bytes, _WINDOW_BYTES_MAX)
+                count = min(4 * count, _WINDOW_STRETCHES_MAX)
                 if self._is_stale(window):
                     break
+            else:
+                limit = min(4 * limit, _LISTED_MAX)
 
     def _patience(self) -> Patience:
         return Patience(self._api.patience_seconds, _SILENCE_SECONDS)
 
-    def _is_stale(self, window: list[_Stretch]) -> bool:
-        spares = all(len(stretch.holders) > 1 for stretch in window)
-        seconds = _LISTING_SECONDS if spares else _SPARELESS_LISTING_SECONDS
+    def _is_stale(self, window: list[Stretch]) -> bool:
+        seconds = _LISTING_SECONDS if _have_spares(window) else _SPARELESS_LISTING_SECONDS
         return window[0].listed_at < max(self._failed_at, time.monotonic() - seconds)
 
-    def _read_window(self, window: list[_Stretch]) -> list[Iterator[bytes]]:
+    def _read_window(self, window: list[Stretch]) -> list[Iterator[bytes]]:
         held = defaultdict(list)
         for stretch in window:
             held[next(iter(self._best_first(stretch.holders)), None)].append(stretch)
         requests = [
-            (holder, bundle)
-            for holder, stretches in held.items()
-            for bundle in _bundles(iter(stretches), _REQUEST_BYTES, _REQUEST_STRETCHES_MAX)
+            (holder, bundle) for holder, stretches in held.items() for bundle in bundles(stretches)
         ]
         _dice.shuffle(requests)  # All ranks need this window now, and should not queue in step.
         reads = (partial(self._read_bundle, *each) for each in requests)
@@ -202,17 +204,21 @@ class ClusterEpoch(Epoch):
 
     def _best_first(self, holders: list[str]) -> list[str]:
         now = time.monotonic()
-        shuffled = _dice.sample(holders, len(holders))
-        return sorted(shuffled, key=lambda holder: max(now, self._avoid_until.get(holder, now)))
+        return sorted(holders, key=lambda holder: max(now, self._avoid_until.get(holder, now)))
 
-    def _read_bundle(self, holder: str | None, bundle: list[_Stretch]) -> list[Iterator[bytes]]:
+    def _read_bundle(self, holder: str | None, bundle: list[Stretch]) -> list[Iterator[bytes]]:
         if holder is not None:
-            sole = any(len(stretch.holders) == 1 for stretch in bundle)
             with contextlib.suppress(UnavailableError):
-                return self._fetch(
-                    holder, bundle, _SOLE_SILENCE_SECONDS if sole else _SILENCE_SECONDS
-                )
-        return [self._read_again(stretch.runs) for stretch in bundle]
+                timeout = _SILENCE_SECONDS if _have_spares(bundle) else _SOLE_SILENCE_SECONDS
+                return self._fetch(holder, bundle, timeout)
+        return [self._read_spare(stretch, holder) for stretch in bundle]
+
+    def _read_spare(self, stretch: Stretch, failed: str | None) -> Iterator[bytes]:
+        for holder in self._best_first([each for each in stretch.holders if each != failed])[:1]:
+            with contextlib.suppress(UnavailableError):
+                trusted = stretch._replace(listed_at=time.monotonic())
+                return self._fetch(holder, [trusted], _SILENCE_SECONDS)[0]
+        return self._read_again(stretch.runs)
 
     def _read_again(self, runs: Runs) -> Iterator[bytes]:
         """Lists afresh, since a rebuilt epoch may lie elsewhere and be cut into other segments."""
@@ -237,7 +243,7 @@ class ClusterEpoch(Epoch):
                     failure = error
         raise patience.give_up(f"no good copy of the records from {runs.begin}: {failure}")
 
-    def _fetch(self, holder: str, bundle: list[_Stretch], timeout: float) -> list[Iterator[bytes]]:
+    def _fetch(self, holder: str, bundle: list[Stretch], timeout: float) -> list[Iterator[bytes]]:
         """The records of each stretch. After a failure, other holders are preferred for a while."""
         begins = ",".join(str(stretch.runs.begin) for stretch in bundle)
         ends = ",".join(str(stretch.runs.end) for stretch in bundle)
@@ -247,7 +253,7 @@ class ClusterEpoch(Epoch):
         )
         try:
             send = partial(_download, holder, f"{path}?{query}{self._view.options}", timeout)
-            body = self._while_listed(holder, bundle[0], send)
+            body = self._while_listed(holder, min(bundle, key=lambda x: len(x.holders)), send)
             try:
                 return self._view.unpack(body, [len(stretch.runs) for stretch in bundle])
             except ValueError as error:
@@ -257,10 +263,12 @@ class ClusterEpoch(Epoch):
             self._avoid_until[holder] = self._failed_at + _AVOID_SECONDS
             raise
 
-    def _while_listed(self, holder: str, stretch: _Stretch, send: Callable[[], bytes]) -> bytes:
+    def _while_listed(self, holder: str, stretch: Stretch, send: Callable[[], bytes]) -> bytes:
         """Gives up a holder once coordinators have, but never one that is only slow."""
         if stretch.listed_at < self._failed_at:
             stretch = self._confirm(holder, stretch)
+        if _have_spares([stretch]) and time.monotonic() > self._failed_at + _DOUBT_SECONDS:
+            return send()  # It times out before coordinators could tell.
         answer, overdue_at = start(send), time.monotonic() + _OVERDUE_SECONDS
         while not wait([answer], _ASKING_SECONDS).done:
             # Overdue requests take turns to ask, until a failure puts all of them in doubt.
@@ -269,7 +277,7 @@ class ClusterEpoch(Epoch):
                 stretch = self._confirm(holder, stretch)
         return answer.result()
 
-    def _confirm(self, holder: str, stretch: _Stretch) -> _Stretch:
+    def _confirm(self, holder: str, stretch: Stretch) -> Stretch:
         """Raises UnavailableError if a fresh listing lacks the holder."""
         self._asked_at = time.monotonic()
         try:
@@ -290,15 +298,5 @@ def _download(holder: str, path: str, timeout_seconds: float) -> bytes:
     return answer.body
 
 
-def _bundles(
-    stretches: Iterator[_Stretch], bytes_enough: int, count_max: int | None = None
-) -> Iterator[list[_Stretch]]:
-    bundle, size = [], 0
-    for stretch in stretches:
-        bundle.append(stretch)
-        size += stretch.memory_bytes
-        if size >= bytes_enough or len(bundle) == count_max:
-            yield bundle
-            bundle, size = [], 0
-    if bundle:
-        yield bundle
+def _have_spares(stretches: list[Stretch]) -> bool:
+    return all(len(stretch.holders) > 1 for stretch in stretches)

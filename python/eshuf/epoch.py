@@ -48,6 +48,13 @@ class Shard:
     crc32: int
 
 
+def shards_in(manifest: Mapping[str, Any]) -> list[Shard]:
+    return [
+        Shard(shard["name"], shard["records"], shard["bytes"], int(shard["crc32"], 16))
+        for shard in manifest["shards"]
+    ]
+
+
 class Origin(NamedTuple):
     """Of an epoch that was asked for by pattern."""
 
@@ -75,21 +82,20 @@ class Epoch(ABC):
             self.seed: str = fields["seed"]
             self.number: int = fields["epoch"]
             self.format: str = fields["format"]
-            self.shards = [
-                Shard(shard["name"], shard["records"], shard["bytes"], int(shard["crc32"], 16))
-                for shard in fields["shards"]
-            ]
+            self._listed = shards_in(fields)
             self._records: int = fields["records"]
             mix = fields.get("mix", {})
             self._source_records = [each["records"] for each in mix.get("sources", [fields])]
             self._numbers_of_sources: list[int] = [
-                math.ceil(each["repeat"]) * each["records"] for each in mix.get("sources", ())
+                math.ceil(each.get("span", each["repeat"])) * each["records"]
+                for each in mix.get("sources", ())
             ]
             self._side = mix.get("holdout") or None, mix.get("only_holdout", False)
         except (ValueError, KeyError, TypeError) as error:
             raise CorruptError(f"{place}: its manifest is not eshuf's: {error!r}") from error
-        if sum(shard.records for shard in self.shards) != self._records:
+        if sum(shard.records for shard in self._listed) != self._records:
             raise CorruptError(f"{place}: the counts in its manifest do not add up")
+        self._bytes = sum(shard.bytes for shard in self._listed)
         uncompressed = manifest.replace(b'.zst", "records"', b'", "records"')
         self.digest = hashlib.sha256(uncompressed).hexdigest()
         self._request = json.dumps(fields | {"shards": None}, sort_keys=True)
@@ -99,13 +105,17 @@ class Epoch(ABC):
         return f"<eshuf epoch {self.number} with the digest {self.digest}>"
 
     @cached_property
+    def shards(self) -> list[Shard]:
+        return self._listed
+
+    @cached_property
     def order(self) -> str:
         """A hash that is equal for epochs of the same records in the same order, whatever their
         numbers of shards."""
         header, trailer = self.header, trailer_bytes(self.format)
-        counts = {0} | {shard.records for shard in self.shards}
+        counts = {0} | {shard.records for shard in self._listed}
         heads = {count: zlib.crc32(header_for(self.format, header, count)) for count in counts}
-        parts = [(heads[x.records], x.bytes - len(header) - trailer, x.crc32) for x in self.shards]
+        parts = [(heads[x.records], x.bytes - len(header) - trailer, x.crc32) for x in self._listed]
         contents = heads[0], sum(size for _, size, _ in parts), records_crc(parts, trailer)
         return hashlib.sha256(f"{self._request} {contents}".encode()).hexdigest()
 
@@ -148,8 +158,7 @@ class Epoch(ABC):
 
     @cached_property
     def _lookup(self) -> Lookup:
-        size = sum(shard.bytes for shard in self.shards)
-        return Lookup(self.read, len(self), size, mutable=self.format == "parquet")
+        return Lookup(self.read, len(self), self._bytes, mutable=self.format == "parquet")
 
     def records(self, begin: int = 0, end: int | None = None) -> Iterator[Record]:
         """The records at the positions from `begin` up to `end`, with their bytes as stored."""

@@ -220,15 +220,3 @@ def header_for(name: str, header: bytes, records: int) -> bytes:
 def trailer_bytes(name: str) -> int:
     """The zeros after a shard's records."""
     return 1024 if name.startswith("webdataset") else 0
-
-
-def header_in(name: str, head: bytes) -> bytes | None:
-    """The header of a shard that begins with `head`, or None if it is longer."""
-    if name == "npy":
-        begin = 10 if head[len(_NPY_MAGIC)] == 1 else 12
-        end = begin + int.from_bytes(head[8:begin], "little")
-        return head[:end] if end <= len(head) else None
-    dialect = _Dialect.parse(name)
-    separators, begin = dialect.separators(head)
-    row = dialect.row(separators + _CSV_SEPARATORS).match(head, begin)
-    return head[: row.end()] if row else None

@@ -13,7 +13,7 @@ from functools import cached_property, partial
 import pyarrow as pa
 
 from eshuf.api import Api
-from eshuf.cluster_epoch import ClusterEpoch, Reshuffle
+from eshuf.cluster_epoch import ClusterEpoch, Reshuffle, SummarisedEpoch, Summary
 from eshuf.errors import RefusedError
 from eshuf.parquet_epoch import ParquetEpoch, open_file
 from eshuf.prefetch import prefetched
@@ -24,12 +24,12 @@ _MESSAGES_AHEAD = 3
 _SIZE = struct.Struct("<Q")
 
 
-class ParquetClusterEpoch(ParquetEpoch):
+class ParquetClusterEpoch(ParquetEpoch, SummarisedEpoch):
     def __init__(
-        self, manifest: bytes, api: Api, job_path: str, reshuffle: Reshuffle | None
+        self, summary: Summary, api: Api, job_path: str, reshuffle: Reshuffle | None
     ) -> None:
-        super().__init__(manifest, job_path)
-        self._rows = ClusterEpoch(manifest, api, job_path, reshuffle)
+        super().__init__(summary, job_path)
+        self._rows = ClusterEpoch(summary, api, job_path, reshuffle)
         self._rows_header = api.call(f"{job_path}/header")
 
     def _ask_job(self, path: str) -> bytes:

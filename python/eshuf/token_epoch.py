@@ -25,7 +25,7 @@ class TokenEpoch(Epoch):
 
     @cached_property
     def tokens(self) -> int:
-        return sum(shard.bytes for shard in self.shards) // self.dtype.itemsize
+        return self._bytes // self.dtype.itemsize
 
     def decode(self, record: bytes) -> NDArray[Any]:
         return np.frombuffer(bytearray(record), self.dtype)

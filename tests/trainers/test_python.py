@@ -28,8 +28,10 @@ from eshuf import (
     RefusedError,
     UnavailableError,
     api,
+    connections,
     open_folder,
     stores,
+    stretches,
 )
 from eshuf import cluster_epoch as cluster_reader
 from harness import PATIENCE_S, ROOT, Team, new_name, wait_until, write_records
@@ -425,12 +427,14 @@ def test_refusals_name_their_cause(cluster, name, tmp_path):
 def test_reading_outlasts_a_worker_and_a_coordinator(start_cluster, tmp_path, monkeypatch, harm):
     monkeypatch.setattr(cluster_reader, "_WINDOWS_AHEAD", 0)
     monkeypatch.setattr(cluster_reader, "_AVOID_SECONDS", 7200)
+    monkeypatch.setattr(cluster_reader, "_LISTED_FIRST", 4096)
     cluster = start_cluster(coordinators=3)
     stored = commit(cluster, tmp_path, "data", make_records(60_000))
     epoch = client_of(cluster).job(stored.job).wait()
+    list(epoch)  # So no other holder has to wait for a dictionary that lies on the victim.
     records = iter(epoch)
     got = [next(records)]
-    # Holders are drawn at random, so the victim is made to look better than all others.
+    # The victim is made to look better than all others.
     workers = {worker["url"]: worker["name"] for worker in cluster.json("workers")["workers"]}
     listing = json.loads(cluster.request("GET", f"/v1/jobs/{stored.job}/segments").body)
     url = listing["segments"][-1]["holders"][0]
@@ -463,8 +467,8 @@ def test_a_frozen_holder_is_given_up_once_and_on_the_clusters_word(
     monkeypatch.setattr(cluster_reader, "request", noting)
     for name in ("_SILENCE_SECONDS", "_SOLE_SILENCE_SECONDS", "_SPARELESS_LISTING_SECONDS"):
         monkeypatch.setattr(cluster_reader, name, 3600)
-    for name in ("_REQUEST_BYTES", "_WINDOW_BYTES_FIRST", "_WINDOW_BYTES_MAX"):
-        monkeypatch.setattr(cluster_reader, name, sum(map(len, records)) // 200)
+    for module, name in (stretches, "_REQUEST_BYTES"), (cluster_reader, "_WINDOW_BYTES_MAX"):
+        monkeypatch.setattr(module, name, sum(map(len, records)) // 200)
     read = iter(epoch)
     got = [next(read)]
     [name] = (each["name"] for each in cluster.json("workers")["workers"] if each["url"] == frozen)
@@ -510,7 +514,7 @@ def test_the_token_goes_to_learned_coordinators_over_tls_too(monkeypatch):
         asked.append(url.partition("/v1")[0])
         if asked.count(asked[-1]) > 1:
             raise UnavailableError("gone")
-        return api.Answer(200, {"Eshuf-Coordinators": "a:1,b:2"}, b"{}")
+        return connections.Answer(200, {"Eshuf-Coordinators": "a:1,b:2"}, b"{}")
 
     monkeypatch.setattr(api, "request", answer_once_at_each_address)
     job = Client("https://a:1", "token").job("1")

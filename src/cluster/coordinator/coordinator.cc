@@ -91,7 +91,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
                         SplitAddress(http_listener.address()).port};
   Presence presence(coordinator, board, JoinAddress(api));
 
-  router.set_before_change([&catalog](ApiCall& call) { return AdmitChange(catalog, call); });
+  ChangeGate changes(host, catalog);
+  router.set_before_change(std::bind_front(&ChangeGate::Admit, &changes));
   router.Add("GET", "/healthz", Access::kOpen, coordinator, Health);
   router.Add("GET", "/readyz", Access::kOpen,
              [&](const ApiCall& call) { return Readiness(coordinator, presence, call); });

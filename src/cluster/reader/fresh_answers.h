@@ -2,6 +2,8 @@
 // call.
 #pragma once
 
+#include <algorithm>
+#include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -9,43 +11,79 @@
 #include <optional>
 #include <utility>
 
-#include "cluster/protocol/ids.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
+#include "runtime/io/host.h"
 
 namespace eshuf {
 
-// For each job, one question is under way at a time. Those who arrive meanwhile share the next.
-template <typename Answer>
+// For what every rank of a training run asks. Each of a rank's few requests may wait this long.
+inline constexpr Duration kPaceOfRanks = 50ms;
+
+// For each key, one question is under way at a time. Those who arrive meanwhile share the next.
+// While crowds share them, questions are also `pace` apart, however quickly they are answered.
+template <typename Key, typename Answer>
 class FreshAnswers {
  public:
-  explicit FreshAnswers(std::function<Task<Answer>(JobId job)> ask) : ask_(std::move(ask)) {}
+  explicit FreshAnswers(Host& host, Duration pace = 0s) : host_(&host), pace_(pace) {}
 
-  Task<Answer> Get(JobId job) {
-    std::erase_if(questions_, [](const auto& entry) { return entry.second.expired(); });
-    std::shared_ptr<Question> question = questions_[job].lock();
-    if (!question) questions_[job] = question = std::make_shared<Question>();
-
+  // Returns or throws as the `ask` of any caller with this key does.
+  Task<Answer> Get(Key key, std::function<Task<Answer>()> ask) {
+    const std::shared_ptr<Question> question = QuestionFor(std::move(key));
     const uint64_t too_old = question->asked;
-    const Semaphore::Permit turn = co_await question->turn.Acquire();
+    ++question->newcomers;
+    while (question->answered <= too_old && question->has_asker) co_await question->left.Wait();
     if (question->answered <= too_old) {
+      question->has_asker = true;
+      const std::unique_ptr<Question, Leave> asker(question.get());
+      const Duration early = question->next_due - host_->Now();
+      if (early > 0s) co_await host_->Sleep(early);
+      if (std::exchange(question->newcomers, 0) >= kCrowd) {
+        question->next_due = host_->Now() + pace_;
+      }
       ++question->asked;
-      question->answer.emplace(co_await Try(ask_(job)));
+      question->answer.emplace(co_await Try(ask()));
       question->answered = question->asked;
     }
-    co_return question->answer->value();
+    co_return static_cast<Answer>(question->answer->value());
   }
 
  private:
+  static constexpr size_t kCrowd = 4;
+
   struct Question {
-    Semaphore turn{1};
+    bool has_asker = false;
+    Signal left;  // The asker has.
+    size_t newcomers = 0;
+    Instant next_due;
     uint64_t asked = 0;
     uint64_t answered = 0;
     std::optional<Result<Answer>> answer;
   };
 
-  std::function<Task<Answer>(JobId)> ask_;
-  std::map<JobId, std::weak_ptr<Question>> questions_;
+  struct Leave {
+    void operator()(Question* question) const {
+      question->has_asker = false;
+      question->left.NotifyAll();
+    }
+  };
+
+  std::shared_ptr<Question> QuestionFor(Key key) {
+    if (questions_.size() >= sweep_at_) {
+      std::erase_if(questions_, [now = host_->Now()](const auto& entry) {
+        return entry.second.use_count() == 1 && entry.second->next_due <= now;
+      });
+      sweep_at_ = std::max<size_t>(2 * questions_.size(), 16);
+    }
+    std::shared_ptr<Question>& question = questions_[std::move(key)];
+    if (!question) question = std::make_shared<Question>();
+    return question;
+  }
+
+  Host* host_;
+  Duration pace_;
+  std::map<Key, std::shared_ptr<Question>> questions_;
+  size_t sweep_at_ = 0;
 };
 
 }  // namespace eshuf

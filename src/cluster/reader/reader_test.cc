@@ -128,16 +128,16 @@ class StoredEpoch : public testing::TestWithParam<Storage> {
     co_return;
   }
 
-  // As long as it is measured to be.
+  // As long as its first piece says.
   template <typename Strided>
   std::string BodyOf(const Strided& strided, size_t bytes_max) {
     std::string body;
     typename Strided::Cursor cursor;
-    for (const uint64_t bytes = strided.Measure(memory_).body_bytes; body.size() < bytes;) {
+    while (body.empty() || body.size() < cursor.body_bytes) {
       Decoding decoding(codebook_);
       for (const auto begin = cursor;; cursor = begin) {
-        const std::string_view piece =
-            strided.Next(cursor, memory_, bytes_max, strided.coded() ? &decoding : nullptr);
+        const std::string_view piece = strided.Next(
+            cursor, {cache_, memory_, bytes_max, strided.coded() ? &decoding : nullptr});
         if (!decoding.NeedsAnotherPass()) {
           body += piece;
           break;
@@ -145,7 +145,7 @@ class StoredEpoch : public testing::TestWithParam<Storage> {
         host_->Run(decoding.Borrow());
       }
     }
-    EXPECT_EQ(strided.Measure(memory_).body_bytes, body.size());
+    EXPECT_EQ(cursor.body_bytes, body.size());
     return body;
   }
 
@@ -172,6 +172,8 @@ class StoredEpoch : public testing::TestWithParam<Storage> {
   std::unique_ptr<Disk> disk_ = OpenRealDisk(folder_.Path());
   std::unique_ptr<Disk> no_disk_;  // It takes no file.
   BlobStore store_{*disk_};
+  std::string cache_memory_ = std::string(kMiB, '\0');
+  SegmentCache cache_{cache_memory_};
   std::array<TestText, 2> texts_{TestText(1), TestText(2)};
   std::array<Dictionary, 2> dictionaries_{texts_[1].Train(), texts_[0].Train()};
   pb::ExchangeJob job_;
@@ -307,9 +309,8 @@ TEST_P(StoredEpoch, StridedPositionsAreThoseOfTheFormula) {
     AppendAs(expected, Crc32(expected));
 
     const StridedRecords strided(store_, stretches, Selection::kContents);
-    memory_.resize(StridedRecords::kCacheBytes + kDecodingScratchBytesMin + 10'000 +
-                   (random_() % 50'000));
-    EXPECT_EQ(strided.Measure(memory_).count, count);
+    memory_.resize(kDecodingScratchBytesMin + 10'000 + (random_() % 50'000));
+    EXPECT_EQ(strided.count(), count);
     const size_t record_bytes_max = round % 2 == 0 ? SIZE_MAX : 1000 + (random_() % 10'000);
     ASSERT_TRUE(BodyOf(strided, record_bytes_max) == expected) << "round " << round;
     AppendAs(numbers, Crc32(numbers));
@@ -341,7 +342,7 @@ TEST_P(StoredEpoch, StridedTokensAreThoseOfTheFormula) {
   std::vector<uint32_t> record_of;
   for (size_t i = 0; i < records_.size(); ++i)
     record_of.insert(record_of.end(), records_[i].size(), i);
-  memory_.resize(StridedTokens::kMemoryBytesMin);
+  memory_.resize(PieceMeans::kMemoryBytesAmple);
   for (const uint64_t stride : {1, 3001, 50'000, 400'000}) {
     StridedPositions positions{
         .offset = random_() % stride, .width = 1 + (random_() % stride), .stride = stride};

@@ -9,6 +9,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "cluster/reader/reader.h"
+#include "cluster/reader/segment_cache.h"
 #include "cluster/store/blob_store.h"
 #include "cluster/store/codebook.h"
 
@@ -49,18 +51,28 @@ struct Stretch {
 
 enum class Selection : uint8_t { kContents, kNumbers };
 
-struct StridedTotals {
-  uint64_t count = 0;  // Of the selected positions.
-  uint64_t body_bytes = 4;
+// What a piece of a body is made with. Equal cursors, limits and sizes of memory give equal pieces.
+struct PieceMeans {
+  static constexpr size_t kMemoryBytesAmple = 400 * kKiB;
+
+  SegmentCache& cache;
+  std::span<char> memory;  // The piece will lie in it.
+  size_t record_bytes_max = SIZE_MAX;
+  Decoding* decoding = nullptr;  // If a codebook is needed. Making a piece is one pass of it.
 };
 
+// Writes the value to the front of `room`, and takes that off.
+template <typename T>
+void Put(T value, std::span<char>& room) {
+  std::memcpy(room.data(), &value, sizeof value);
+  room = room.subspan(sizeof value);
+}
+
+uint64_t CountSelected(std::span<const Stretch> stretches);
 bool NeedsCodebook(std::span<const Stretch> stretches, Selection selection);
 
 class StridedRecords {
  public:
-  // The front of every call's memory caches pages of the blob.
-  static constexpr size_t kCacheBytes = 256 * kKiB;
-
   struct Cursor {
     enum Part : uint8_t { kSizes, kRecords, kCrc, kDone };
     Part part = kSizes;
@@ -68,30 +80,33 @@ class StridedRecords {
     uint64_t position = 0;  // Or 0 for the beginning of the stretch.
     uint64_t within = 0;    // Bytes of the record at `position` that have been given.
     uint32_t crc = 0;
+    uint64_t body_bytes = 0;  // Of all pieces. The first one finds that out.
 
     [[nodiscard]] bool decodes() const { return part != kSizes; }
   };
 
   StridedRecords(BlobStore& store, std::vector<Stretch> stretches, Selection selection)
-      : store_(&store), stretches_(std::move(stretches)), selection_(selection) {}
+      : store_(&store),
+        stretches_(std::move(stretches)),
+        selection_(selection),
+        count_(CountSelected(stretches_)) {}
 
-  [[nodiscard]] StridedTotals Measure(std::span<char> memory) const;
+  [[nodiscard]] uint64_t count() const { return count_; }
 
   // Whether a codebook is needed.
   [[nodiscard]] bool coded() const;
 
-  // The next piece, in `memory`, with at most `record_bytes_max` bytes of records. Equal cursors,
-  // limits and sizes of memory give equal pieces.
-  // The decoding is null unless a codebook is needed. A call is one pass of it.
-  std::string_view Next(Cursor& cursor, std::span<char> memory, size_t record_bytes_max,
-                        Decoding* decoding) const;
+  std::string_view Next(Cursor& cursor, const PieceMeans& means) const;
 
  private:
   class Walk;
 
+  [[nodiscard]] uint64_t BodyBytes(SegmentCache& cache) const;
+
   BlobStore* store_;
   std::vector<Stretch> stretches_;
   Selection selection_;
+  uint64_t count_;
 };
 
 }  // namespace eshuf

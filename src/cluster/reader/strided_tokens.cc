@@ -1,7 +1,6 @@
 #include "cluster/reader/strided_tokens.h"
 
 #include <algorithm>
-#include <cstring>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -19,36 +18,18 @@ constexpr size_t kScratchBytes = 2 * kDecodingScratchBytesMin;
 constexpr size_t kCrcBytes = sizeof(uint32_t);
 constexpr size_t kPartBytes = sizeof(uint32_t) + sizeof(uint64_t);
 
-static_assert(kScratchBytes + (kFrameTokens * (sizeof(uint64_t) + 1)) <=
-              StridedTokens::kMemoryBytesMin);
-
-uint64_t CountOf(const StridedPositions& positions) {
-  const auto below = [&](uint64_t position) {
-    const uint64_t shifted = position + positions.stride - positions.offset;
-    return (shifted / positions.stride * positions.width) +
-           std::min(shifted % positions.stride, positions.width);
-  };
-  return below(positions.end) - below(positions.begin);
-}
-
-Task<> ReadHere(BlobReader& blob, uint64_t offset, std::span<char> into) {
-  co_return blob.Read(offset, into);
-}
+static_assert(kScratchBytes + (kFrameTokens * sizeof(uint64_t)) + (kFrameTokens / 8) + kCrcBytes <=
+              PieceMeans::kMemoryBytesAmple);
 
 Task<> DecodeHere(size_t /*bytes*/, std::function<void()> work) { co_return work(); }
-
-template <typename T>
-void Put(T value, std::span<char>& room) {
-  std::memcpy(room.data(), &value, sizeof value);
-  room = room.subspan(sizeof value);
-}
 
 }  // namespace
 
 // Steps through the selected tokens, of which there must be some left.
 class StridedTokens::Walk {
  public:
-  Walk(const StridedTokens& all, Cursor& cursor) : all_(&all), cursor_(&cursor) {}
+  Walk(const StridedTokens& all, Cursor& cursor, SegmentCache& cache)
+      : all_(&all), cursor_(&cursor), cache_(&cache) {}
 
   void FillFrame(uint64_t count, std::span<char> frame, SegmentSource source) {
     const uint64_t width = all_->token_bytes_;
@@ -100,7 +81,7 @@ class StridedTokens::Walk {
 
   uint64_t SkipRowsBefore(const pb::Segment& segment, uint64_t offset) {
     if (!blob_) {
-      read_ = std::bind_front(ReadHere, std::ref(blob_.emplace(*all_->store_, segment.blob())));
+      read_ = blob_.emplace(*all_->store_, *cache_, segment.blob()).reader();
       rows_ = {};
     }
     for (; !rows_.empty() && slice_.offset + rows_.front().size <= offset;
@@ -117,7 +98,8 @@ class StridedTokens::Walk {
 
   const StridedTokens* all_;
   Cursor* cursor_;
-  std::optional<BlobReader> blob_;  // Of the cursor's stretch.
+  SegmentCache* cache_;
+  std::optional<CachedSegment> blob_;  // Of the cursor's stretch.
   BlobRangeReader read_;
   uint64_t run_tokens_ = 0;  // The selected ones that follow each other from the cursor on.
   SegmentSlice slice_;       // Its offset is that of the first of `rows_`, which are its last ones.
@@ -129,33 +111,29 @@ StridedTokens::StridedTokens(BlobStore& store, std::vector<Stretch> stretches, S
     : store_(&store),
       stretches_(std::move(stretches)),
       selection_(selection),
-      token_bytes_(token_bytes) {
-  for (const Stretch& stretch : stretches_) tokens_ += CountOf(stretch.positions);
-}
+      token_bytes_(token_bytes),
+      tokens_(CountSelected(stretches_)) {}
 
 size_t StridedTokens::FrameBytes(uint64_t tokens) const {
   return (tokens * token_bytes_) + DivideUp(tokens, 8);
 }
 
-StridedTotals StridedTokens::Measure(std::span<char> /*memory*/) const {
-  for (const Stretch& each : stretches_) BlobReader(*store_, each.placed->segment.blob());
-  if (selection_ == Selection::kContents) {
-    return {.count = tokens_, .body_bytes = FrameBytes(tokens_) + kCrcBytes};
-  }
-  StridedTotals totals{.count = tokens_, .body_bytes = kCrcBytes};
+uint64_t StridedTokens::BodyBytes(SegmentCache& cache) const {
+  if (selection_ == Selection::kContents) return FrameBytes(tokens_) + kCrcBytes;
+  uint64_t bytes = kCrcBytes;
   Cursor cursor;
-  for (Walk walk(*this, cursor); cursor.tokens < tokens_; walk.TakePart()) {
-    totals.body_bytes += kPartBytes;
-  }
-  return totals;
+  for (Walk walk(*this, cursor, cache); cursor.tokens < tokens_; walk.TakePart())
+    bytes += kPartBytes;
+  return bytes;
 }
 
 bool StridedTokens::coded() const { return NeedsCodebook(stretches_, selection_); }
 
-size_t StridedTokens::PutFrames(Cursor& cursor, std::span<char> room, size_t bytes_max,
+size_t StridedTokens::PutFrames(Cursor& cursor, std::span<char> room, const PieceMeans& means,
                                 const SegmentSource& source) const {
   size_t used = 0;
-  for (Walk walk(*this, cursor); cursor.tokens < tokens_ && used < bytes_max;) {
+  for (Walk walk(*this, cursor, means.cache);
+       cursor.tokens < tokens_ && used < means.record_bytes_max;) {
     const uint64_t count = std::min(kFrameTokens, tokens_ - cursor.tokens);
     if (used + FrameBytes(count) > room.size()) break;
     walk.FillFrame(count, room.subspan(used, FrameBytes(count)), source);
@@ -164,9 +142,9 @@ size_t StridedTokens::PutFrames(Cursor& cursor, std::span<char> room, size_t byt
   return used;
 }
 
-size_t StridedTokens::PutNumbers(Cursor& cursor, std::span<char> room) const {
+size_t StridedTokens::PutNumbers(Cursor& cursor, std::span<char> room, SegmentCache& cache) const {
   const size_t room_bytes = room.size();
-  for (Walk walk(*this, cursor); cursor.tokens < tokens_ && room.size() >= kPartBytes;) {
+  for (Walk walk(*this, cursor, cache); cursor.tokens < tokens_ && room.size() >= kPartBytes;) {
     const auto [tokens, number] = walk.TakePart();
     Put(tokens, room);
     Put(number, room);
@@ -174,14 +152,15 @@ size_t StridedTokens::PutNumbers(Cursor& cursor, std::span<char> room) const {
   return room_bytes - room.size();
 }
 
-std::string_view StridedTokens::Next(Cursor& cursor, std::span<char> memory, size_t bytes_max,
-                                     Decoding* decoding) const {
-  const SegmentSource source{
-      .decoding = decoding, .compute = DecodeHere, .scratch = Carve<char>(memory, kScratchBytes)};
+std::string_view StridedTokens::Next(Cursor& cursor, const PieceMeans& means) const {
+  if (cursor.body_bytes == 0) cursor.body_bytes = BodyBytes(means.cache);
+  std::span<char> memory = means.memory;
+  const SegmentSource source{.decoding = means.decoding,
+                             .compute = DecodeHere,
+                             .scratch = Carve<char>(memory, kScratchBytes)};
   const std::span<char> room = memory.first(memory.size() - kCrcBytes);
-  const size_t used = selection_ == Selection::kContents
-                          ? PutFrames(cursor, room, bytes_max, source)
-                          : PutNumbers(cursor, room);
+  const size_t used = selection_ == Selection::kContents ? PutFrames(cursor, room, means, source)
+                                                         : PutNumbers(cursor, room, means.cache);
   cursor.crc = Crc32(View(memory.first(used)), cursor.crc);
   std::span<char> rest = memory.subspan(used);
   if (cursor.tokens == tokens_) Put(cursor.crc, rest);

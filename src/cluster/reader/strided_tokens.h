@@ -23,14 +23,12 @@ namespace eshuf {
 
 class StridedTokens {
  public:
-  // What Next needs at least.
-  static constexpr size_t kMemoryBytesMin = 496 * kKiB;
-
   struct Cursor {
     uint64_t tokens = 0;  // Before it.
     size_t stretch = 0;
     uint64_t token = 0;  // The stretch goes on with its first selected one from here on.
     uint32_t crc = 0;
+    uint64_t body_bytes = 0;
 
     [[nodiscard]] static bool decodes() { return true; }
   };
@@ -39,25 +37,25 @@ class StridedTokens {
   StridedTokens(BlobStore& store, std::vector<Stretch> stretches, Selection selection,
                 uint64_t token_bytes);
 
-  // These are as in StridedRecords. A piece has at least one frame, whatever `bytes_max` is.
-  [[nodiscard]] StridedTotals Measure(std::span<char> memory) const;
+  // These are as in StridedRecords. A piece has at least one frame, whatever the limit is.
+  [[nodiscard]] uint64_t count() const { return tokens_; }
   [[nodiscard]] bool coded() const;
-  std::string_view Next(Cursor& cursor, std::span<char> memory, size_t bytes_max,
-                        Decoding* decoding) const;
+  std::string_view Next(Cursor& cursor, const PieceMeans& means) const;
 
  private:
   class Walk;
 
   [[nodiscard]] size_t FrameBytes(uint64_t tokens) const;
-  size_t PutFrames(Cursor& cursor, std::span<char> room, size_t bytes_max,
+  [[nodiscard]] uint64_t BodyBytes(SegmentCache& cache) const;
+  size_t PutFrames(Cursor& cursor, std::span<char> room, const PieceMeans& means,
                    const SegmentSource& source) const;
-  size_t PutNumbers(Cursor& cursor, std::span<char> room) const;
+  size_t PutNumbers(Cursor& cursor, std::span<char> room, SegmentCache& cache) const;
 
   BlobStore* store_;
   std::vector<Stretch> stretches_;
   Selection selection_;
   uint64_t token_bytes_;
-  uint64_t tokens_ = 0;
+  uint64_t tokens_;
 };
 
 }  // namespace eshuf

@@ -66,18 +66,24 @@ class Reply final : public HttpReply {
   Stream& stream() override { return *stream_; }
   [[nodiscard]] bool begun() const { return begun_; }
 
- private:
-  Task<> Write(int status, HttpHeaders headers, uint64_t body_bytes,
-               std::array<std::string_view, 2> body) {
+  std::string TakeHead(int status, HttpHeaders headers, uint64_t body_bytes) override {
     if (begun_) throw Error(ErrorKind::kConflict, "the request has been answered already");
-    const bool bodiless = status == 204 || status == 304;
     headers["date"] =
         fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(host_->UnixSeconds()));
     headers["connection"] = terms_.keep_alive ? "keep-alive" : "close";
-    const std::string head =
-        FormatResponseHead(status, headers, bodiless ? std::nullopt : std::optional(body_bytes));
+    std::string head = FormatResponseHead(
+        status, headers, IsBodiless(status) ? std::nullopt : std::optional(body_bytes));
     begun_ = true;
-    if (bodiless || terms_.to_head) body = {};
+    return head;
+  }
+
+ private:
+  static bool IsBodiless(int status) { return status == 204 || status == 304; }
+
+  Task<> Write(int status, HttpHeaders headers, uint64_t body_bytes,
+               std::array<std::string_view, 2> body) {
+    const std::string head = TakeHead(status, std::move(headers), body_bytes);
+    if (IsBodiless(status) || terms_.to_head) body = {};
     std::array<std::string_view, 3> pieces{head, body[0], body[1]};
     co_await WriteAll(*host_, *stream_, pieces, terms_.patience);
   }
@@ -134,7 +140,7 @@ class Server {
 
     const Reply::Terms terms{.patience = limits_.patience,
                              .to_head = message->method == "HEAD",
-                             .keep_alive = message->keep_alive};
+                             .keep_alive = message->keep_alive && !lobby_.crowded()};
     Reply reply(*host_, stream, terms);
     co_return co_await Answer(std::move(*message), reply) && terms.keep_alive;
   }

@@ -25,6 +25,9 @@ class HttpReply {
   // throws, which closes the connection so that the client sees a body cut short.
   virtual Task<> SendHead(int status, HttpHeaders headers, uint64_t body_bytes) = 0;
   virtual Stream& stream() = 0;
+
+  // As SendHead, but the handler writes the result itself, so that it can go out with the body.
+  virtual std::string TakeHead(int status, HttpHeaders headers, uint64_t body_bytes) = 0;
 };
 
 // An Error thrown before anything was sent is answered with ErrorResponse, and any other

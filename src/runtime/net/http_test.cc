@@ -230,6 +230,16 @@ TEST_F(HttpServerTest, AtItsLimitClosesTheLongestIdleConnection) {
   EXPECT_THAT(host_->Run(Read(*newer, "/newer")), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(HttpServerTest, NearItsLimitKeepsNoMoreConnectionsAlive) {
+  Start({.connections_max = 8, .patience = 1h});
+  std::vector<std::unique_ptr<Stream>> streams;
+  for (int i = 0; i < 8; ++i) {
+    streams.push_back(Open("GET /path HTTP/1.1\r\n\r\n"));
+    EXPECT_THAT(host_->Run(Read(*streams.back(), "/path")),
+                HasSubstr(i < 7 ? ": keep-alive" : ": close"));
+  }
+}
+
 constexpr std::string_view kOk = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
 
 class HttpClientTest : public HttpTest {

@@ -26,12 +26,15 @@ class Lobby {
   };
   using Seat = std::unique_ptr<Lobby, Leave>;
 
-  Lobby(Host& host, size_t seats) : host_(&host), free_(seats) {}
+  Lobby(Host& host, size_t seats) : host_(&host), seats_(seats), free_(seats) {}
 
   Task<Seat> Enter();
 
   // The holder of a seat counts as idle while it awaits this, and must leave if this returns.
   Task<> UntilEvicted();
+
+  // Whoever has been served should then leave, since a newcomer may wait a second for an eviction.
+  [[nodiscard]] bool crowded() const { return free_ < seats_ / 8; }
 
  private:
   struct Idle : UnlinkingHook {
@@ -40,6 +43,7 @@ class Lobby {
   };
 
   Host* host_;
+  size_t seats_;
   size_t free_;
   UnlinkingList<Idle> idle_;  // Oldest first.
   Signal left_;

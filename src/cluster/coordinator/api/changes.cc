@@ -4,14 +4,23 @@
 #include <string>
 
 #include "cluster/coordinator/catalog/answers.h"
+#include "runtime/base/crypto.h"
 
 namespace eshuf {
 
-Task<> AdmitChange(Catalog& catalog, ApiCall& call) {
+std::string HashOfRequest(const ApiCall& call) {
+  const HttpRequest& request = call.request;
+  return Sha256(fmt::format("{} {} {} {}", call.caller.token_hash, request.method, request.path,
+                            request.body));
+}
+
+Task<> ChangeGate::Admit(ApiCall& call) {
+  Catalog& catalog = *catalog_;
   // A restore overwrites nothing, and changes nothing once it has ended.
   if (call.request.path == "/v1/restore") co_return;
   // Writes are refused anyway, but an answer must not rest on half of the catalog either.
-  co_await RequireNoRestore(catalog.meta);
+  const auto check = [&] { return RequireNoRestore(catalog.meta); };
+  co_await restore_checks_.Get(HashOfRequest(call), check);
   const std::string attempt(HeaderOf(call.request.headers, "eshuf-attempt"));
   if (attempt.empty() || call.caller.read_only) co_return;
   const MetaTransaction::Condition latest =

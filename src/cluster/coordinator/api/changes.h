@@ -3,16 +3,31 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <string>
 
 #include "cluster/coordinator/catalog/catalog.h"
 #include "cluster/coordinator/core/router.h"
+#include "cluster/reader/fresh_answers.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
 
-// Refuses it during a restore. Makes the earlier attempts of a repeated request void, and gives the
-// caller the fence that lets a later attempt do the same to this one.
-Task<> AdmitChange(Catalog& catalog, ApiCall& call);
+class ChangeGate {
+ public:
+  ChangeGate(Host& host, Catalog& catalog)
+      : catalog_(&catalog), restore_checks_(host, kPaceOfRanks) {}
+
+  // Refuses it during a restore. Makes the earlier attempts of a repeated request void, and gives
+  // the caller the fence that lets a later attempt do the same to this one.
+  Task<> Admit(ApiCall& call);
+
+ private:
+  Catalog* catalog_;
+  FreshAnswers<std::string, void> restore_checks_;
+};
+
+// Equal for requests that have the same token, method, path and body.
+std::string HashOfRequest(const ApiCall& call);
 
 // Adds the answer to the transaction that applies the request, which must be the last one that
 // carries the caller's fence.

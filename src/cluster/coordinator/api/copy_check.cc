@@ -13,8 +13,12 @@ constexpr size_t kRememberedMax = 4096;
 }  // namespace
 
 Task<bool> CopyCheck::HasAllCopies(const pb::JobRecord& job) {
+  return counts_.Get({JobId(job.id()), job.document().name()}, [this, &job] { return Count(job); });
+}
+
+Task<bool> CopyCheck::Count(const pb::JobRecord& job) {
   const Fleet& fleet = coordinator_->fleet;
-  const std::pair key(JobId(job.id()), job.document().name());
+  const Key key(JobId(job.id()), job.document().name());
   const uint64_t workers = HashOfWorkers(fleet.roster);
   if (std::exchange(workers_, workers) != workers || found_.size() >= kRememberedMax)
     found_.clear();

@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/reader/fresh_answers.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
@@ -21,11 +22,16 @@ class CopyCheck {
   Task<bool> HasAllCopies(const pb::JobRecord& job);
 
  private:
+  using Key = std::pair<JobId, std::string>;  // With the document's name.
+
+  Task<bool> Count(const pb::JobRecord& job);
+
   CoordinatorContext* coordinator_;
+  FreshAnswers<Key, bool> counts_{coordinator_->host};
   uint64_t workers_ = 0;  // Their hash, for the next.
 
-  // By job and document: the fewest copies of a segment, and when they were counted.
-  std::map<std::pair<JobId, std::string>, std::pair<size_t, Instant>> found_;
+  // The fewest copies of a segment, and when they were counted.
+  std::map<Key, std::pair<size_t, Instant>> found_;
 };
 
 }  // namespace eshuf

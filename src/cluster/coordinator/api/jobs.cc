@@ -3,6 +3,7 @@
 #include <cmath>
 #include <iterator>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <tuple>
 
 #include "cluster/coordinator/api/changes.h"
@@ -18,6 +19,7 @@
 #include "cluster/coordinator/jobs/job_run.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/reader/fresh_answers.h"
 
 namespace eshuf {
 namespace {
@@ -26,6 +28,7 @@ using Record = pb::JobRecord;
 
 constexpr uint64_t kWaitSecondsMax = 60;
 constexpr uint64_t kListedDefault = 1000;
+constexpr size_t kSubmissionsRememberedMax = 4096;
 constexpr Duration kQuotaTurnPatience = 30s;
 
 // How often a waiting request reads the record itself, in case the job's coordinator is stuck.
@@ -143,15 +146,34 @@ class JobApi {
   Task<HttpResponse> Submit(const ApiCall& call) {
     nlohmann::json body = call.Json();
     KeepDigitsOfSeed(call.request.body, body);
-    if (FlagField(body, "dry_run") == true) co_return co_await Preview(call.caller, body);
+    const std::string hash = HashOfRequest(call);
+    if (FlagField(body, "dry_run") == true) {
+      const auto preview = [&] { return Preview(call.caller, body); };
+      co_return co_await previews_.Get(hash, preview);
+    }
     const Instant deadline = DeadlineOf(call);
     if (const auto earlier = co_await EarlierAnswer(coordinator_->catalog.meta, call))
       co_return co_await Answer(call, co_await CreatedEarlier(call.caller, *earlier), deadline);
-    Result<std::optional<StoredJob>> quick = co_await Try(CreateUnread(call.caller, body));
+    bool is_own = false;
+    const auto submit = [&] {
+      is_own = true;
+      return JobFor(call.caller, body, hash);
+    };
+    Result<StoredJob> job = co_await Try(submissions_.Get(hash, submit));
+    // Another's attempt may have been void, which says nothing about this one.
+    if (!is_own && job.Is(ErrorKind::kConflict)) job = co_await Try(submit());
+    co_return co_await Answer(call, std::move(job.value()), deadline);
+  }
+
+  Task<StoredJob> JobFor(const Principal& caller, const nlohmann::json& body, std::string hash) {
     std::optional<StoredJob> job;
-    if (quick.ok() || quick.Is(ErrorKind::kUnavailable)) job = std::move(quick.value());
-    while (!job) job = co_await FindOrCreate(call.caller, body);
-    co_return co_await Answer(call, std::move(*job), deadline);
+    if (submitted_.size() == kSubmissionsRememberedMax) submitted_.clear();
+    if (submitted_.insert(std::move(hash)).second) {
+      Result<std::optional<StoredJob>> quick = co_await Try(CreateUnread(caller, body));
+      if (quick.ok() || quick.Is(ErrorKind::kUnavailable)) job = std::move(quick.value());
+    }
+    while (!job) job = co_await FindOrCreate(caller, body);
+    co_return std::move(*job);
   }
 
   Task<StoredJob> CreatedEarlier(const Principal& caller, const nlohmann::json& answer) {
@@ -239,7 +261,24 @@ class JobApi {
 
   Task<HttpResponse> Get(const ApiCall& call) {
     const Instant deadline = DeadlineOf(call);
-    co_return co_await Answer(call, co_await jobs_->Find(call.caller, call.arguments[0]), deadline);
+    co_return co_await Answer(call, co_await Find(call.caller, call.arguments[0]), deadline);
+  }
+
+  Task<StoredJob> Find(const Principal& caller, const std::string& id) {
+    return records_.Get({caller.token_hash, id},
+                        [this, &caller, id] { return jobs_->Find(caller, id); });
+  }
+
+  // Returns when the job may have changed, or after `limit`. One caller watches for all.
+  Task<> AwaitChange(const Record& job, Duration limit) {
+    const auto [watch, is_new] = watches_.try_emplace(JobId(job.id()));
+    if (!is_new) co_return co_await WaitAtMost(coordinator_->host, watch->second, limit);
+    const auto end = [this, id = watch->first](Signal* over) {
+      over->NotifyAll();
+      watches_.erase(id);
+    };
+    const std::unique_ptr<Signal, decltype(end)> ending(&watch->second, end);
+    co_await dispatcher_->Watch(job, limit);
   }
 
   [[nodiscard]] Instant DeadlineOf(const ApiCall& call) const {
@@ -252,21 +291,22 @@ class JobApi {
     Host& host = coordinator_->host;
     while (IsActive(job.record) && host.Now() + 1ms < deadline) {
       const Instant asked = host.Now();
-      co_await dispatcher_->Watch(job.record, std::min(deadline - asked, kRereadPeriod));
+      co_await AwaitChange(job.record, std::min(deadline - asked, kRereadPeriod));
       const int64_t watched = job.revision;
       if (const StoredJob* const ended = dispatcher_->JustEnded(JobId(job->id()))) {
         job = *ended;
         break;
       }
-      job = co_await jobs_->Find(caller, IdText(job->id()));
+      job = co_await Find(caller, IdText(job->id()));
       // Nobody has the job just now, and Watch returns at once.
       if (job.revision == watched && host.Now() - asked < 50ms) co_await host.Sleep(50ms);
     }
     pb::JobProgress progress;
     if (job->state() == Record::RUNNING) {
-      progress = co_await dispatcher_->Watch(job.record, 0s);
+      const auto ask = [&] { return dispatcher_->Watch(job.record, 0s); };
+      progress = co_await progress_.Get(std::pair(JobId(job->id()), job->driver()), ask);
       // It may have ended meanwhile.
-      if (progress.phase().empty()) job = co_await jobs_->Find(caller, IdText(job->id()));
+      if (progress.phase().empty()) job = co_await Find(caller, IdText(job->id()));
     }
     if (job->state() == Record::QUEUED && !board_->jobs().contains(JobId(job->id()))) {
       co_await board_->Refresh();
@@ -285,7 +325,7 @@ class JobApi {
     while (!co_await copies_.HasAllCopies(job.record)) {
       if (coordinator_->host.Now() + kCopyCheckPeriod > deadline) co_return false;
       co_await coordinator_->host.Sleep(kCopyCheckPeriod);
-      job = co_await jobs_->Find(caller, IdText(job->id()));
+      job = co_await Find(caller, IdText(job->id()));
     }
     co_return true;
   }
@@ -384,6 +424,15 @@ class JobApi {
   Dispatcher* dispatcher_;
   std::map<std::string, Semaphore> quota_turns_;  // By team.
   CopyCheck copies_;
+
+  // All ranks of a training run send the same requests, and share the work for them.
+  std::set<std::string> submitted_;  // Hashes of requests, as are the next two's keys.
+  FreshAnswers<std::string, StoredJob> submissions_{coordinator_->host, kPaceOfRanks};
+  FreshAnswers<std::string, HttpResponse> previews_{coordinator_->host, kPaceOfRanks};
+  FreshAnswers<std::pair<std::string, std::string>, StoredJob> records_{coordinator_->host,
+                                                                        kPaceOfRanks};
+  FreshAnswers<std::pair<JobId, uint64_t>, pb::JobProgress> progress_{coordinator_->host};
+  std::map<JobId, Signal> watches_;
 };
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "cluster/protocol/control.pb.h"
-#include "cluster/protocol/ids.h"
 #include "runtime/io/stream_io.h"
 
 namespace eshuf {
@@ -25,26 +24,28 @@ Task<std::string> BearerLeases::TeamOf(pb::Bearer bearer) {
   co_return (co_await TermOf(std::move(bearer), kLeaseForRequests)).team;
 }
 
+Task<> BearerLeases::ConfirmCommitted(JobId job) {
+  pb::Bearer anyone;
+  anyone.set_job(job);
+  co_await TermOf(std::move(anyone), kLeaseForRequests);
+}
+
 Task<BearerLeases::Term> BearerLeases::TermOf(pb::Bearer bearer, Duration age_max) {
-  const Instant now = host_->Now();
   const std::string key = bearer.SerializeAsString();
-  if (!leases_.contains(key)) {
-    std::erase_if(leases_, [&](const auto& entry) {
-      return entry.second.use_count() == 1 && entry.second->term.asked + kLeaseForRequests <= now;
-    });
-    const FreshAnswers<Term> renewals([this, bearer](uint64_t) { return Renew(bearer); });
-    leases_[key] = std::make_shared<Lease>(renewals, Term{.asked = now - kLeaseForRequests});
+  const auto known = terms_.find(key);
+  if (known != terms_.end() && host_->Now() < known->second.asked + age_max) {
+    co_return known->second;
   }
-  const std::shared_ptr<Lease> lease = leases_[key];
-  if (lease->term.asked + age_max <= now)
-    lease->term = co_await lease->renewals.Get(JobId(bearer.job()));
-  co_return lease->term;
+  const auto renew = [&] { return Renew(bearer); };
+  co_return co_await renewals_.Get(key, renew);
 }
 
 Task<BearerLeases::Term> BearerLeases::Renew(pb::Bearer bearer) {
   const Instant asked = host_->Now();
-  const auto holder = co_await epochs_->Ask<pb::BearerHolder>(std::move(bearer));
-  co_return Term{.asked = asked, .team = holder.team()};
+  const auto holder = co_await epochs_->Ask<pb::BearerHolder>(bearer);
+  std::erase_if(terms_,
+                [&](const auto& entry) { return entry.second.asked + kLeaseForRequests <= asked; });
+  co_return terms_[bearer.SerializeAsString()] = {.asked = asked, .team = holder.team()};
 }
 
 Task<> BearerLeases::AwaitDenial(pb::Bearer bearer) {

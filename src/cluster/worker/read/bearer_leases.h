@@ -3,9 +3,9 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <string>
 
+#include "cluster/protocol/ids.h"
 #include "cluster/reader/fresh_answers.h"
 #include "cluster/worker/read/service.h"
 #include "runtime/base/task.h"
@@ -22,6 +22,9 @@ class BearerLeases {
   // As Confirm, and returns the holder's team, which is empty for the administrator.
   Task<std::string> TeamOf(pb::Bearer bearer);
 
+  // Throws kNotFound or kConflict unless a coordinator has lately found the job committed.
+  Task<> ConfirmCommitted(JobId job);
+
   // For an answer that is under way: throws once the bearer no longer holds, its job is gone, or
   // no coordinator has confirmed it for too long.
   Task<> AwaitDenial(pb::Bearer bearer);
@@ -31,17 +34,14 @@ class BearerLeases {
     Instant asked;
     std::string team;
   };
-  struct Lease {
-    FreshAnswers<Term> renewals;
-    Term term;
-  };
 
   Task<Term> TermOf(pb::Bearer bearer, Duration age_max);
   Task<Term> Renew(pb::Bearer bearer);
 
   EpochAccess* epochs_;
   Host* host_;
-  std::map<std::string, std::shared_ptr<Lease>> leases_;  // By serialized bearer.
+  std::map<std::string, Term> terms_;  // By serialized bearer. So is the next.
+  FreshAnswers<std::string, Term> renewals_{*host_};
 };
 
 }  // namespace eshuf

@@ -1,6 +1,7 @@
 #include "cluster/worker/read/records.h"
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <string>
 #include <utility>
@@ -11,6 +12,7 @@
 #include "cluster/reader/strided.h"
 #include "cluster/reader/strided_tokens.h"
 #include "cluster/worker/read/body.h"
+#include "runtime/io/stream_io.h"
 
 namespace eshuf {
 namespace {
@@ -39,23 +41,27 @@ size_t NextRecordBytes(size_t bytes, int borrowings, Duration took) {
 template <typename Strided>
 class StridedBody : public Body {
  public:
-  StridedBody(EpochAccess& epochs, JobId job, Strided strided)
-      : epochs_(&epochs), worker_(&epochs.worker()), job_(job), records_(std::move(strided)) {}
+  StridedBody(EpochAccess& epochs, BorrowedCache& cache, JobId job, Strided strided)
+      : epochs_(&epochs),
+        worker_(&epochs.worker()),
+        cache_(&cache),
+        job_(job),
+        records_(std::move(strided)) {}
 
+  // Its front is a cache for when the shared one has no memory.
   [[nodiscard]] size_t buffer_bytes() const override {
-    constexpr size_t kLeast = StridedTokens::kMemoryBytesMin - StridedRecords::kCacheBytes;
-    return StridedRecords::kCacheBytes + std::clamp(worker_->readers.capacity() / 16, kLeast, kMiB);
+    return SegmentCache::kBytesMin +
+           std::clamp(worker_->readers.capacity() / 16, PieceMeans::kMemoryBytesAmple, kMiB);
   }
 
-  // It also fetches the codebook, while a failure can still be told.
-  Task<StridedTotals> Measure() {
+  // Once a piece has been made.
+  [[nodiscard]] uint64_t bytes() const { return next_piece_.cursor.body_bytes; }
+
+  // Fetches the codebook, so that no buffer is held meanwhile.
+  Task<> Prepare() {
     if (const auto codebook = co_await CodebookIfNeeded(); codebook && codebook->LacksAny()) {
       next_piece_.record_bytes_max = kRecordBytesMin;
     }
-    const MemoryPool::Grant grant = co_await worker_->readers.Take(StridedRecords::kCacheBytes);
-    StridedTotals totals;
-    co_await worker_->host.Offload([&] { totals = records_.Measure(grant.bytes()); });
-    co_return totals;
   }
 
   Task<std::string_view> Fill(uint64_t offset, uint64_t /*wanted_bytes*/,
@@ -69,9 +75,14 @@ class StridedBody : public Body {
     int borrowings = 0;
     for (;; ++borrowings) {
       cursor = piece_.cursor;
-      co_await worker_->host.Offload([&] {
-        bytes = records_.Next(cursor, buffer, bytes_max, records_.coded() ? &decoding : nullptr);
-      });
+      std::shared_ptr<SegmentCache> cache = cache_->Get();
+      if (!cache) cache = std::make_shared<SegmentCache>(buffer.first(SegmentCache::kBytesMin));
+      const PieceMeans means{.cache = *cache,
+                             .memory = buffer.subspan(SegmentCache::kBytesMin),
+                             .record_bytes_max = bytes_max,
+                             .decoding = records_.coded() ? &decoding : nullptr};
+      co_await worker_->host.Offload([&] { bytes = records_.Next(cursor, means); });
+      cache.reset();
       if (!decoding.NeedsAnotherPass()) break;
       co_await decoding.Borrow();
     }
@@ -97,11 +108,32 @@ class StridedBody : public Body {
 
   EpochAccess* epochs_;
   WorkerContext* worker_;
+  BorrowedCache* cache_;
   JobId job_;
   Strided records_;
   Piece piece_;
   Piece next_piece_;
 };
+
+// What is left to send after the first write.
+struct Unsent {
+  std::string head;
+  uint64_t body_offset = 0;
+};
+
+// Most answers are whole with this one write. Until it, a failure can still be told.
+template <typename Strided>
+Task<Unsent> BeginAnswer(WorkerContext& worker, StridedBody<Strided>& body, HttpHeaders headers,
+                         const HttpRequest& request, HttpReply& reply) {
+  co_await body.Prepare();
+  const MemoryPool::Grant grant = co_await worker.readers.Take(body.buffer_bytes());
+  std::string_view piece = co_await body.Fill(0, 0, grant.bytes());
+  if (request.method == "HEAD") piece = {};
+  const std::string head = reply.TakeHead(200, std::move(headers), body.bytes());
+  std::array<std::string_view, 2> rest{head, piece};
+  WriteSome(reply.stream(), rest);
+  co_return Unsent{.head = std::string(rest[0]), .body_offset = piece.size() - rest[1].size()};
+}
 
 std::vector<StridedPositions> ParsePositions(const HttpRequest& request) {
   const std::vector<uint64_t> begins = QueryNumbers(request, "begin");
@@ -132,15 +164,6 @@ std::pair<uint64_t, uint64_t> BoundsOf(const PlacedSegment& placed, uint64_t tok
 
 }  // namespace
 
-RecordService::RecordService(EpochAccess& epochs)
-    : epochs_(&epochs), committed_(std::bind_front(&RecordService::ConfirmCommitted, this)) {}
-
-Task<pb::Empty> RecordService::ConfirmCommitted(JobId job) {
-  pb::ConfirmCommitted request;
-  request.set_job(job);
-  return epochs_->Ask<pb::Empty>(request);
-}
-
 RecordService::Segment RecordService::Known(JobId job, uint64_t token_bytes,
                                             uint64_t position) const {
   for (auto [known, last] = known_.equal_range(job); known != last; ++known) {
@@ -168,7 +191,7 @@ Task<RecordService::Segment> RecordService::SegmentAt(JobId job, uint64_t token_
 // stored anew.
 Task<std::vector<Stretch>> RecordService::Locate(JobId job, uint64_t token_bytes,
                                                  const HttpRequest& request) {
-  co_await committed_.Get(job);
+  co_await leases_.ConfirmCommitted(job);
   std::vector<Stretch> stretches;
   for (const StridedPositions& positions : ParsePositions(request)) {
     stretches.push_back({co_await SegmentAt(job, token_bytes, positions.begin), positions});
@@ -183,18 +206,21 @@ Task<std::vector<Stretch>> RecordService::Locate(JobId job, uint64_t token_bytes
 template <typename Strided>
 Task<> RecordService::Answer(JobId job, Strided strided, std::string count_header,
                              const HttpRequest& request, HttpReply& reply) {
-  StridedBody<Strided> body(*epochs_, job, std::move(strided));
-  Result<StridedTotals> totals = co_await Try(body.Measure());
-  if (!totals.ok()) {
+  WorkerContext& worker = epochs_->worker();
+  HttpHeaders headers{{"content-type", "application/octet-stream"},
+                      {count_header, std::to_string(strided.count())}};
+  StridedBody<Strided> body(*epochs_, cache_, job, std::move(strided));
+  Result<Unsent> unsent =
+      co_await Try(BeginAnswer(worker, body, std::move(headers), request, reply));
+  if (!unsent.ok()) {
     known_.clear();
-    throw Error(ErrorKind::kUnavailable, "this worker has no good copy: {}", totals.error().what());
+    throw Error(ErrorKind::kUnavailable, "this worker has no good copy: {}", unsent.error().what());
   }
-  const HttpHeaders headers{{"content-type", "application/octet-stream"},
-                            {count_header, std::to_string(totals.value().count)}};
-  co_await reply.SendHead(200, headers, totals.value().body_bytes);
+  std::array<std::string_view, 1> head{unsent.value().head};
+  if (!head[0].empty()) co_await WriteAll(worker.host, reply.stream(), head, kReadPatienceDefault);
   if (request.method == "HEAD") co_return;
-  Patience patience(epochs_->worker().host, kReadPatienceDefault);
-  co_await SendBody(epochs_->worker(), reply.stream(), body, 0, totals.value().body_bytes,
+  Patience patience(worker.host, kReadPatienceDefault);
+  co_await SendBody(worker, reply.stream(), body, unsent.value().body_offset, body.bytes(),
                     patience);
 }
 

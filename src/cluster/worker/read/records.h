@@ -9,9 +9,10 @@
 #include <vector>
 
 #include "cluster/protocol/ids.h"
-#include "cluster/reader/fresh_answers.h"
 #include "cluster/reader/reader.h"
 #include "cluster/reader/strided.h"
+#include "cluster/worker/read/bearer_leases.h"
+#include "cluster/worker/read/borrowed_cache.h"
 #include "cluster/worker/read/service.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -19,10 +20,11 @@
 
 namespace eshuf {
 
-// Hundreds of ranks ask for the same segment, and the coordinators hear of few of them.
+// Thousands of ranks ask for the same segment, and the coordinators hear of few of them.
 class RecordService {
  public:
-  explicit RecordService(EpochAccess& epochs);
+  explicit RecordService(EpochAccess& epochs)
+      : epochs_(&epochs), leases_(epochs), cache_(epochs.worker()) {}
 
   // The job's ticket must have been checked. Positions count tokens unless `token_bytes` is 0.
   Task<> Send(JobId job, uint64_t token_bytes, const HttpRequest& request, HttpReply& reply);
@@ -35,13 +37,13 @@ class RecordService {
   [[nodiscard]] Segment Known(JobId job, uint64_t token_bytes,
                               uint64_t position) const;  // Or null.
 
-  Task<pb::Empty> ConfirmCommitted(JobId job);
   template <typename Strided>
   Task<> Answer(JobId job, Strided strided, std::string count_header, const HttpRequest& request,
                 HttpReply& reply);
 
   EpochAccess* epochs_;
-  FreshAnswers<pb::Empty> committed_;
+  BearerLeases leases_;
+  BorrowedCache cache_;
   Semaphore locating_{1};
   std::multimap<JobId, Segment> known_;
 };

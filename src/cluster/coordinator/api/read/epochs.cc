@@ -1,9 +1,12 @@
 #include "cluster/coordinator/api/read/epochs.h"
 
+#include <nlohmann/json.hpp>
 #include <utility>
 
+#include "runtime/base/base64.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
+#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
@@ -21,6 +24,26 @@ std::shared_ptr<const pb::Epoch> WithCountsOnly(const PackedEpoch& epoch) {
   return counted;
 }
 
+// That of the same records in a single shard.
+Manifest UnshardedManifest(const EpochLayout& layout) {
+  const auto epoch = std::make_shared<pb::Epoch>(layout.epoch());
+  epoch->clear_shards();
+  pb::Shard& all = *epoch->add_shards();
+  all.set_bytes(layout.record_bytes());
+  for (const pb::Shard& shard : layout.epoch().shards()) {
+    all.set_crc(CombineCrc32(all.crc(), shard.crc(), shard.bytes()));
+  }
+  return EpochLayout(epoch).MakeManifest();
+}
+
+std::string Summary(const EpochLayout& layout) {
+  const pb::Format& format = layout.epoch().format();
+  const nlohmann::json summary = {{"digest", Hex(Sha256(ManifestJson(layout.MakeManifest())))},
+                                  {"unsharded", ManifestJson(UnshardedManifest(layout))},
+                                  {"header", Base64(ShardHeader(format, layout.ShardPosition(1)))}};
+  return summary.dump();
+}
+
 }  // namespace
 
 uint64_t RequireTokenBytes(const CommittedEpoch& epoch) {
@@ -36,7 +59,18 @@ EpochOutline::EpochOutline(const PackedEpoch& epoch) : layout(WithCountsOnly(epo
 }
 
 Task<CommittedEpoch> CommittedEpochs::Find(const ApiCall& call) {
-  StoredJob job = co_await coordinator_->catalog.jobs.FindCommitted(call.caller, call.arguments[0]);
+  return FindIn(jobs_of_callers_, call);
+}
+
+Task<CommittedEpoch> CommittedEpochs::FindForRank(const ApiCall& call) {
+  return FindIn(jobs_of_ranks_, call);
+}
+
+Task<CommittedEpoch> CommittedEpochs::FindIn(JobsOfCallers& jobs, const ApiCall& call) {
+  const std::string& id = call.arguments[0];
+  const auto find = [&] { return coordinator_->catalog.jobs.FindCommitted(call.caller, id); };
+  const std::pair key(call.caller.token_hash, id);
+  StoredJob job = co_await jobs.Get(key, find);
   co_return co_await Open(std::move(job.record));
 }
 
@@ -45,7 +79,8 @@ Task<CommittedEpoch> CommittedEpochs::Get(JobId job) {
 }
 
 Task<pb::JobRecord> CommittedEpochs::Record(JobId job) {
-  co_return RequireCommitted(job, co_await jobs_.Get(job)).record;
+  const auto read = [&] { return coordinator_->catalog.jobs.Get(job); };
+  co_return RequireCommitted(job, co_await jobs_.Get(job, read)).record;
 }
 
 Task<CommittedEpoch> CommittedEpochs::Open(pb::JobRecord job) {
@@ -84,6 +119,15 @@ Task<std::shared_ptr<const ManifestText>> CommittedEpochs::ManifestOf(const Comm
   if (recent_manifests_.size() == kRecentManifests) recent_manifests_.pop_front();
   recent_manifests_.push_back(text);
   co_return text;
+}
+
+Task<std::string> CommittedEpochs::SummaryOf(const CommittedEpoch& epoch) {
+  KeptOutline& kept = outlines_.at(epoch.document);
+  const Semaphore::Permit turn = co_await kept.making.Acquire();
+  if (kept.summary.empty()) {
+    co_await coordinator_->host.Offload([&] { kept.summary = Summary(*epoch.layout); });
+  }
+  co_return kept.summary;
 }
 
 Task<std::vector<std::shared_ptr<const PackedDataset>>> CommittedEpochs::Datasets(

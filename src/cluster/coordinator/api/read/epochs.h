@@ -47,12 +47,13 @@ uint64_t RequireTokenBytes(const CommittedEpoch& epoch);
 class CommittedEpochs {
  public:
   CommittedEpochs(CoordinatorContext& coordinator, Rebuilder& rebuilder)
-      : coordinator_(&coordinator),
-        rebuilder_(&rebuilder),
-        jobs_([&coordinator](JobId job) { return coordinator.catalog.jobs.Get(job); }) {}
+      : coordinator_(&coordinator), rebuilder_(&rebuilder) {}
 
   // The job that the call's first argument names. Throws as Jobs::FindCommitted does.
   Task<CommittedEpoch> Find(const ApiCall& call);
+
+  // The same for a request that all ranks of a training run send. In a crowd it may wait a little.
+  Task<CommittedEpoch> FindForRank(const ApiCall& call);
 
   // For workers and signed addresses. Throws kNotFound or kConflict unless the job was committed
   // at some moment during this call.
@@ -64,6 +65,10 @@ class CommittedEpochs {
   // It can be megabytes long, so those who ask at about the same time share one.
   Task<std::shared_ptr<const ManifestText>> ManifestOf(const CommittedEpoch& epoch);
 
+  // What a rank needs to know of the manifest, in a size that does not grow with the shards. See
+  // docs/internals/readers.md.
+  Task<std::string> SummaryOf(const CommittedEpoch& epoch);
+
   // In the order of the job's records.
   Task<std::vector<std::shared_ptr<const PackedDataset>>> Datasets(const pb::JobRecord& job);
 
@@ -72,13 +77,20 @@ class CommittedEpochs {
     Semaphore making{1};
     std::shared_ptr<const EpochOutline> outline;
     std::weak_ptr<const ManifestText> manifest;
+    std::string summary;
   };
 
+  // By the hash of a token, and the job's id.
+  using JobsOfCallers = FreshAnswers<std::pair<std::string, std::string>, StoredJob>;
+
+  Task<CommittedEpoch> FindIn(JobsOfCallers& jobs, const ApiCall& call);
   Task<CommittedEpoch> Open(pb::JobRecord job);
 
   CoordinatorContext* coordinator_;
   Rebuilder* rebuilder_;
-  FreshAnswers<std::optional<StoredJob>> jobs_;
+  FreshAnswers<JobId, std::optional<StoredJob>> jobs_{coordinator_->host};
+  JobsOfCallers jobs_of_callers_{coordinator_->host};
+  JobsOfCallers jobs_of_ranks_{coordinator_->host, kPaceOfRanks};
   std::map<std::weak_ptr<const PackedEpoch>, KeptOutline, std::owner_less<>> outlines_;
   std::deque<std::shared_ptr<const ManifestText>> recent_manifests_;
 };

@@ -14,6 +14,7 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/numbers.h"
 #include "cluster/reader/patience.h"
+#include "cluster/reader/segment_cache.h"
 #include "cluster/reader/shard_range.h"
 #include "cluster/reader/ticket.h"
 #include "runtime/io/address.h"
@@ -131,8 +132,15 @@ Task<HttpResponse> GetManifest(ReadContext& reads, const ApiCall& call) {
   co_return ManifestResponse(call.request, co_await reads.epochs.ManifestOf(epoch));
 }
 
+Task<HttpResponse> GetSummary(ReadContext& reads, const ApiCall& call) {
+  const CommittedEpoch epoch = co_await reads.epochs.FindForRank(call);
+  HttpResponse response{.headers = {{"content-type", "application/json"}}};
+  response.body = co_await reads.epochs.SummaryOf(epoch);
+  co_return response;
+}
+
 Task<HttpResponse> GetHeader(ReadContext& reads, const ApiCall& call) {
-  const CommittedEpoch epoch = co_await reads.epochs.Find(call);
+  const CommittedEpoch epoch = co_await reads.epochs.FindForRank(call);
   co_return HttpResponse{.status = 200,
                          .headers = {{"content-type", "application/octet-stream"}},
                          .body = epoch.layout->epoch().format().header()};
@@ -175,8 +183,21 @@ Task<HttpResponse> GetTicket(ReadContext& reads, const ApiCall& call) {
   co_return JsonResponse({{"path", Sign(reads, call, epoch, seconds)}, {"seconds", seconds}});
 }
 
+// How much of a segment all ranks should ask a holder for at a time. Its cache has room for several
+// such stretches, since ranks are not quite in step, and other runs read too.
+uint64_t StretchBytes(const Roster& roster, const pb::Blob& blob) {
+  uint64_t bytes = kGiB;
+  for (const WorkerId id : HoldersOf(blob)) {
+    if (!roster.IsLive(id)) continue;
+    const pb::Heartbeat& holder = roster.Find(id)->heartbeat;
+    const WorkerMemory memory = MemoryOfWorker(holder.memory_bytes(), holder.url());
+    bytes = std::min(bytes, SegmentCacheBytesMax(memory) / 4);
+  }
+  return bytes;
+}
+
 Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
-  const CommittedEpoch epoch = co_await reads.epochs.Find(call);
+  const CommittedEpoch epoch = co_await reads.epochs.FindForRank(call);
   const SegmentIndex& index = epoch.layout->segments();
   // If it is not 0, the listing counts tokens in the place of records.
   const uint64_t token_bytes = call.request.query.contains("token") ? RequireTokenBytes(epoch) : 0;
@@ -200,10 +221,12 @@ Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
   for (int i = first; i < index.size() && segments.size() < limit; ++i) {
     const pb::Segment segment = epoch.document->item(i);
     if (segment.digest().records() == 0) continue;
-    segments.push_back({{"begin", start_of(i)},
-                        {"end", start_of(i + 1)},
-                        {"bytes", DecodedBytesOf(segment)},
-                        {"holders", LiveUrls(reads.coordinator.fleet.roster, segment.blob())}});
+    segments.push_back(
+        {{"begin", start_of(i)},
+         {"end", start_of(i + 1)},
+         {"bytes", DecodedBytesOf(segment)},
+         {"stretch_bytes", StretchBytes(reads.coordinator.fleet.roster, segment.blob())},
+         {"holders", LiveUrls(reads.coordinator.fleet.roster, segment.blob())}});
   }
   const std::string name = token_bytes > 0 ? TokensName(token_bytes) : "records";
   co_return JsonResponse({{"records", epoch.layout->records()},
@@ -231,6 +254,7 @@ void AddReaderRoute(ReadContext& reads, std::string_view what, Router::Handler h
 void AddFileRoutes(ReadContext& reads) {
   Router& router = reads.coordinator.router;
   AddReaderRoute(reads, "manifest", std::bind_front(GetManifest, std::ref(reads)));
+  AddReaderRoute(reads, "summary", std::bind_front(GetSummary, std::ref(reads)));
   AddReaderRoute(reads, "header", std::bind_front(GetHeader, std::ref(reads)));
   AddReaderRoute(reads, "shards/{}", std::bind_front(GetShard, std::ref(reads)));
   AddReaderRoute(reads, "segments", std::bind_front(ListSegments, std::ref(reads)));

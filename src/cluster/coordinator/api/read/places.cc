@@ -40,11 +40,6 @@ class Places {
  public:
   explicit Places(ReadContext& reads) : reads_(&reads), dictionaries_(reads.coordinator) {}
 
-  Task<pb::Empty> ConfirmCommitted(const pb::ConfirmCommitted& request) {
-    co_await reads_->epochs.Get(JobId(request.job()));
-    co_return pb::Empty();
-  }
-
   Task<pb::BearerHolder> Confirm(const pb::Bearer& bearer) {
     pb::BearerHolder holder;
     holder.set_team(co_await ConfirmBearer(*reads_, bearer));
@@ -179,7 +174,6 @@ class Places {
 Task<> ServePlaces(ReadContext& reads) {
   Places places(reads);
   CoordinatorContext& coordinator = reads.coordinator;
-  coordinator.server.Handle(places, &Places::ConfirmCommitted);
   coordinator.server.Handle(places, &Places::Confirm);
   coordinator.server.Handle(places, &Places::LocateShard);
   coordinator.server.Handle(places, &Places::LocateSegments);

@@ -1,0 +1,83 @@
+"""Cuts a reader's share of the listed segments into requests. See docs/internals/readers.md."""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from eshuf.runs import Runs
+
+_REQUEST_BYTES = 4 << 20
+_REQUEST_BYTES_MIN = (
+    16 << 10
+)  # With fewer, requests cost a worker more than missing its cache does.
+_REQUEST_STRETCHES_MAX = 32
+_CACHED_RUN_BYTES_MAX = 128 << 10
+
+
+class Stretch(NamedTuple):
+    """Selected records in one segment."""
+
+    runs: Runs
+    memory_bytes: int
+    cache_share: float  # Of what a holder keeps for one window of all ranks.
+    holders: list[str]  # All ranks have the same one first.
+    path: str
+    listed_at: float
+
+
+def stretches_in(
+    listing: dict[str, Any], listed_at: float, runs: Runs, overhead_bytes: int
+) -> Iterator[Stretch]:
+    """All ranks cut a segment at the same places. Each record takes `overhead_bytes` more."""
+    for segment in listing["segments"]:
+        begin, end, holders = segment["begin"], segment["end"], segment["holders"]
+        size, readers = max(1, segment["bytes"]) / (end - begin), runs.stride / runs.run
+        cached = float("inf")  # Positions, as is the next.
+        if readers > 1 and runs.run * size < _CACHED_RUN_BYTES_MAX:
+            cached = max(segment["stretch_bytes"], _REQUEST_BYTES_MIN * readers) / size
+        own_max = max(1, int(_REQUEST_BYTES / (size + overhead_bytes)))
+        length = max(1, int(min(cached, own_max * readers)))
+        position = runs.next_from(max(begin, runs.begin))
+        while position < min(end, runs.end):
+            number = (position - begin) // length
+            first = begin + number * length
+            part = runs.within(position, min(end, first + length))
+            if len(part) > own_max * 1.25:  # Its runs are about as long as a request, or longer.
+                part = part.first(own_max)
+            turn = (zlib.crc32(b"%d" % begin) + number) % max(1, len(holders))
+            yield Stretch(
+                part,
+                int(len(part) * (size + overhead_bytes)),
+                (min(length, end - first) + 1) / cached,
+                holders[turn:] + holders[:turn],
+                listing["path"],
+                listed_at,
+            )
+            position = runs.next_from(part.end)
+
+
+def next_window(stretches: Iterator[Stretch], bytes_enough: int, count_max: int) -> list[Stretch]:
+    """Takes those that are fetched together. It ends once it fills some holder's cache."""
+    window, size = [], 0
+    shares: defaultdict[tuple[str, ...], float] = defaultdict(float)
+    for stretch in stretches:
+        window.append(stretch)
+        size += stretch.memory_bytes
+        shares[holder := tuple(stretch.holders[:1])] += stretch.cache_share
+        if size >= bytes_enough or len(window) == count_max or shares[holder] >= 1:
+            break
+    return window
+
+
+def bundles(stretches: list[Stretch]) -> Iterator[list[Stretch]]:
+    """One holder's stretches, as they go into requests."""
+    bundle, size = [], 0
+    for stretch in stretches:
+        bundle.append(stretch)
+        size += stretch.memory_bytes
+        if size >= _REQUEST_BYTES * 0.75 or len(bundle) == _REQUEST_STRETCHES_MAX:
+            yield bundle
+            bundle, size = [], 0
+    if bundle:
+        yield bundle
