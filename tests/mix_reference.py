@@ -1,8 +1,10 @@
 """The mixture `eshuf-mix-1`, written plainly from its definition and sharing no code with eshuf."""
 
 import hashlib
+import itertools
 import math
 import zlib
+from dataclasses import dataclass, field
 from fractions import Fraction
 
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
@@ -74,3 +76,74 @@ def appearances(
 def mix(sources, seed, epoch=0, **mixture):
     """The output."""
     return [sources[source][i] for _, source, i in appearances(sources, seed, epoch, **mixture)]
+
+
+@dataclass
+class Queue:
+    """What a run knows of one source. Unlike eshuf, it lists each appearance that was given."""
+
+    start: int = 0
+    given: set = field(default_factory=set)  # Of (p, i).
+    stops: list = field(default_factory=list)  # Of (the end of its span, the share that it left).
+    excluded: set = field(default_factory=set)
+    rest: int = 0  # Its span in the last epoch, if that was stopped.
+
+    def span_for(self, repeat):
+        ends = sorted({self.start, math.inf, *(end for end, _ in self.stops if end > self.start)})
+        for begin, end in itertools.pairwise(ends):
+            share = math.prod(
+                (left for until, left in self.stops if until >= end), start=Fraction(1)
+            )
+            if share * (end - begin) >= repeat:
+                break
+            repeat -= share * (end - begin)
+        return begin + math.ceil(repeat / share) - self.start
+
+
+class Run:
+    """Epochs of which each comes `--after` the one before it."""
+
+    def __init__(self, seed, holdout=0, holdout_by="position"):
+        self.seed, self.holdout, self.holdout_by = seed, billionths(holdout), holdout_by
+        self.queues = {}
+
+    def epoch(self, sources, epoch, repeats=None, excluded=()):
+        """The output. `excluded` has (source, index), and no two sources are equal."""
+        is_first, first, chosen, self.spans = not self.queues, 0, [], []
+        for source, records in enumerate(sources):
+            repeat = billionths(repeats[source]) if repeats else B
+            queue = self.queues.setdefault(tuple(records), Queue(epoch * repeat if is_first else 0))
+            queue.excluded |= {i for of, i in excluded if of == source}
+            span = queue.rest if queue.rest and not repeats else queue.span_for(repeat)
+            start, end = queue.start, queue.start + span
+            offsets = draws(f"eshuf-mix-1:{self.seed}", range(len(records)))
+            for i, draw in enumerate(holdout_draws(records, self.holdout_by)):
+                points = [
+                    p for p in range(start // B, end // B + 1) if start <= p * B + offsets[i] < end
+                ]
+                chosen += [
+                    (first + k * len(records) + i, queue, (p, i), records[i])
+                    for k, p in enumerate(points)
+                    if draw >= self.holdout
+                    and i not in queue.excluded
+                    and (p, i) not in queue.given
+                ]
+            first += -(-span // B) * len(records)
+            self.spans.append((queue, span))
+        keys = reference.keys(self.seed, epoch, first)
+        self.order = sorted(chosen, key=lambda appearance: keys[appearance[0]])
+        return [record for *_, record in self.order]
+
+    def stop(self, position=None):
+        """The last epoch has given all its records, or else those before the position."""
+        for _, queue, appearance, _ in self.order[:position]:
+            queue.given.add(appearance)
+        for queue in self.queues.values():
+            queue.rest = 0
+        for queue, span in self.spans:
+            if position is None:
+                queue.start += span
+            else:
+                queue.rest = span
+            if position:
+                queue.stops.append((queue.start + span, 1 - Fraction(position, len(self.order))))

@@ -17,7 +17,8 @@ from eshuf.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
 from eshuf.match import Fields, Match, find_match, pinned
 from eshuf.prefetch import start
-from eshuf.series import Series
+from eshuf.series import Mixtures, PhasedSeries, Series
+from eshuf.submitting import Excluded, Recipe, as_json, post_job
 
 _POLL_SECONDS = 20
 _ANSWER_SECONDS = 5
@@ -37,6 +38,9 @@ class JobOptions(TypedDict, total=False):
     holdout_by: Literal["content", "position"]
     only_holdout: bool
     consumed: Sequence[float | str]
+    exclude: Excluded
+    after: "Job | str"  # Or "JOB:POSITION".
+    recipe: Recipe
 
 
 class Job:
@@ -105,6 +109,10 @@ class Job:
             return True
         return False
 
+    def recipe(self) -> dict[str, Any]:
+        """As `eshuf recipe`: what `Client.submit` needs to make this epoch again."""
+        return dict(json.loads(self._api.call(f"{self._path}/recipe")))
+
     def remove(self) -> None:
         """Removes the job and its epoch, as `eshuf rm` does."""
         self._api.call(self._path, method="DELETE")
@@ -133,18 +141,22 @@ class Client:
 
     def submit(
         self,
-        datasets: str | Sequence[str],
+        datasets: str | Sequence[str] = (),
         *,
-        seed: str | int,
-        epoch: int = 0,
+        seed: str | int | None = None,
+        epoch: int | None = None,
         **options: Unpack[JobOptions],
     ) -> Job:
         """Starts a shuffle. The same request gives the same job, so every rank may call.
 
+        It needs datasets and a seed, unless it has a `recipe`. The epoch is 0 by default.
         Under torch.distributed, a pattern matches the same datasets for all ranks. A read-only
         token gets the job if it exists, and is refused otherwise.
         """
-        fields = {"datasets": _names(datasets), "seed": str(seed), "epoch": epoch, **options}
+        if epoch is None and not options.get("recipe"):
+            epoch = 0
+        seed = None if seed is None else str(seed)
+        fields = as_json({"datasets": _names(datasets), "seed": seed, "epoch": epoch, **options})
         return self._submit(fields, None)
 
     def _submit(self, fields: Fields, given: Match | None) -> Job:
@@ -157,20 +169,21 @@ class Client:
         return self._submit(fields, match).wait()
 
     def dry_run(
-        self, datasets: str | Sequence[str], **options: Unpack[JobOptions]
+        self,
+        datasets: str | Sequence[str] = (),
+        *,
+        seed: str | int = "any",
+        epoch: int = 0,
+        **options: Unpack[JobOptions],
     ) -> dict[str, Any]:
         """What an epoch would hold of each source, as `eshuf submit --dry-run --json` says."""
+        order = {} if options.get("recipe") else {"seed": str(seed), "epoch": epoch}
         return self._post_job(
-            {"datasets": _names(datasets), "seed": "any", "dry_run": True, **options}
+            as_json({"datasets": _names(datasets), "dry_run": True, **order, **options})
         )
 
-    def _post_job(self, fields: dict[str, Any]) -> dict[str, Any]:
-        if isinstance(sums := fields.get("consumed"), Sequence) and not isinstance(sums, str):
-            # Repeats have nine decimals, but their sum as floats has more.
-            fields = fields | {
-                "consumed": [round(x, 9) if isinstance(x, float) else x for x in sums]
-            }
-        return dict(json.loads(self._api.call("/v1/jobs", fields, method="POST")))
+    def _post_job(self, fields: Fields) -> Fields:
+        return post_job(self._api, fields)
 
     def epochs(
         self,
@@ -179,6 +192,7 @@ class Client:
         *,
         seed: str | int,
         match: Match | None = None,
+        mixture: Mixtures | None = None,
         **options: Unpack[JobOptions],
     ) -> Iterator[Epoch]:
         """Yields the epochs with these numbers. While one is in use, the next is shuffled.
@@ -186,19 +200,30 @@ class Client:
         A pattern is matched once, and alike for all ranks of torch.distributed. A resumed run
         gives its saved `Epoch.match` instead. Raises RefusedError if a dataset is replaced by
         another of the same name.
+
+        `mixture` gives the `Mixture` of each epoch from 0 on, as a list or as a function of the
+        epoch's number. Each epoch then goes on in each source where those before it ended.
         """
         if options.get("keep_last", 2) < 2:
             raise ValueError("keep_last must be 2 or more, or the epoch in use would be removed")
-        fields = {"datasets": _names(datasets), "seed": str(seed), **options}
+        fields = as_json({"datasets": _names(datasets), "seed": str(seed), **options})
         upcoming = iter(numbers)
         if (number := next(upcoming, None)) is None:
             return
-        series = Series(self._api, self._post_job, fields, match)
+        if mixture is None:
+            series = Series(self._api, self._post_job, fields, match)
+        elif match is None:
+            series = PhasedSeries(self._api, self._post_job, fields, mixture)
+        else:
+            raise ValueError("give `match` or `mixture`, not both")
         last: Job | None = None
         while number is not None:
             job, epoch = self._open_in_series(series, number)
+            if mixture is not None:  # The cluster counts each mixture's epochs separately.
+                self._remove_all(series.spent(number))
             if (number := next(upcoming, None)) is not None:
-                with contextlib.suppress(EshufError):  # It is asked for again when it is needed.
+                # It is asked for again when it is needed.
+                with contextlib.suppress(EshufError, ValueError):
                     # If the last epoch was shuffled again, it counts as later than this one, which
                     # the next would then push out, and so on for ever.
                     if not ("keep_last" in options and last and last._is_removed()):
@@ -238,7 +263,10 @@ class Client:
         for _ in Patience(self._api.patience_seconds).attempts():
             with contextlib.suppress(QuotaError):
                 return series.submit(number)
-            while spent:
-                with contextlib.suppress(RefusedError):  # Another rank was first.
-                    self.job(spent.pop()).remove()
+            self._remove_all(spent)
         return series.submit(number)
+
+    def _remove_all(self, jobs: list[str]) -> None:
+        while jobs:
+            with contextlib.suppress(RefusedError):  # Another rank was first.
+                self.job(jobs.pop()).remove()

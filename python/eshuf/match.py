@@ -32,6 +32,8 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match | None
     found = {"datasets": preview["datasets"], "repeat": [s["repeat"] for s in preview["sources"]]}
     if fields.get("consumed"):
         found["consumed"] = [source["start"] for source in preview["sources"]]
+    if fields.get("after") and not fields.get("repeat") and not fields.get("weights"):
+        del found["repeat"]  # It takes the rest of that job.
     if place_in_process_group():
         store = store_of_ranks()
         found = json.loads(store.compare_set(f"eshuf/{_key(fields)}", "", json.dumps(found)))

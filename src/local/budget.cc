@@ -52,7 +52,8 @@ uint64_t ListBytes(const Budget::Request& request) {
   const uint64_t footers = std::min<uint64_t>(request.files, 2);
   const uint64_t lists = request.with_keys ? 2 : 1;
   return (lists * FileListBytes(request.files, request.path_bytes)) +
-         (request.shards * kBytesPerShard) + (footers * request.footer_bytes);
+         (request.shards * kBytesPerShard) + (footers * request.footer_bytes) +
+         request.exclusion_bytes;
 }
 
 ReadLimits LargeLimits(const Budget::Request& request) {
@@ -101,7 +102,7 @@ void RequireEnoughMemory(const Budget::Request& request) {
   if (request.memory_bytes >= least + more) return;
   throw Error(ErrorKind::kInvalid, "--memory must be at least {}, not {}{}",
               FormatSize(RoundUp(least + more, 1'000'000)), FormatSize(request.memory_bytes),
-              more == 0 ? "" : ", for so many files, shards or row groups");
+              more == 0 ? "" : ", for so many files, shards, row groups or exclusions");
 }
 
 // More than any run is allowed, since some files may yet be left out.

@@ -36,6 +36,7 @@ class Budget {
     uint64_t path_bytes = 0;    // Of all files together.
     uint64_t shards = 0;        // If they were asked for. By default there are few.
     uint64_t footer_bytes = 0;  // The most that a Parquet footer takes, once it is parsed.
+    uint64_t exclusion_bytes = 0;
     std::optional<PlainInput> plain;
     uint64_t compressor_bytes = 0;  // For each thread that writes.
     bool with_arrow = false;

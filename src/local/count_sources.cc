@@ -15,17 +15,21 @@ void CountSources(const FirstPass& pass, bool all) {
   const Layout layout = pass.budget.ForLoading();
   const ReadLimits limits = pass.budget.LoadingLimits();
   SharedInput input(counted, pass.budget, pass.scratch_folder, pass.progress);
+  std::vector<Digest> digests(units.size());
   ThreadTeam team(units.size());
   team.Run(layout.threads, [&](unsigned /*thread*/) {
     const Pages buffer(limits.BufferBytes());
     const SharedInput::Reader reader{.limits = limits,
                                      .buffer = buffer.bytes(),
                                      .take = [&](const Block&, uint64_t) { team.StopIfFailed(); },
-                                     .hashes = false};
+                                     .hashes = pass.mixer->NeedsHashes()};
     while (const std::optional<size_t> unit = team.NextJob()) {
-      pass.mixer->Count(SourceOf(units[*unit]), input.Read(units[*unit], reader));
+      digests[*unit] = input.Read(units[*unit], reader);
     }
   });
+  for (size_t unit = 0; unit < units.size(); ++unit) {
+    pass.mixer->Count(SourceOf(units[unit]), digests[unit]);
+  }
   pass.mixer->Settle();
 }
 

@@ -79,14 +79,16 @@ Loaded Load(const FirstPass& pass, Stash& stash) {
         if (mixes) stashed.crc = CrcOf(block.sizes, block.bytes);
       };
       parts[*unit].digest =
-          input.Read(units[*unit],
-                     {.limits = limits, .buffer = buffer.bytes(), .take = take, .hashes = !mixes});
-      if (mixes) pass.mixer->Count(SourceOf(units[*unit]), parts[*unit].digest);
+          input.Read(units[*unit], {.limits = limits,
+                                    .buffer = buffer.bytes(),
+                                    .take = take,
+                                    .hashes = !mixes || pass.mixer->NeedsHashes()});
     }
   });
 
   Loaded whole{.skipped = input.Finish()};
-  for (Loaded& part : parts) {
+  for (size_t unit = 0; Loaded & part : parts) {
+    if (mixes) pass.mixer->Count(SourceOf(units[unit++]), part.digest);
     for (StashedBlock block : std::exchange(part.blocks, {})) {
       block.first_number += whole.digest.records;
       whole.source_firsts.try_emplace(block.source, block.first_number);

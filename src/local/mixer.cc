@@ -5,7 +5,9 @@
 #include "records/format/tokens.h"
 #include "records/input/holdout.h"
 #include "records/input/key_ledger.h"
+#include "records/input/recipe_inputs.h"
 #include "records/order/appearances.h"
+#include "records/order/exclusions.h"
 
 namespace eshuf {
 
@@ -21,21 +23,33 @@ Mixer::Mixer(MixRequest request, std::span<const std::string> names, const Input
   CountSizeInBytes(request_, TokenBytesOf(inputs.format));
   CheckMixRequest(request_, sizes_);
   if (request_.holdout_by == "content") RequireContentOnly(inputs.format);
-  if (request_.weights.empty()) mix_ = ResolveMixture(request_, sizes_, epoch_);
+  if (request_.recipe) RequireFormat(inputs.format, *request_.recipe);
+  if (request_.weights.empty() && !NeedsHashes()) mix_ = ResolveMixture(request_, sizes_, epoch_);
 }
 
 bool Mixer::NeedsCount(size_t source) const {
-  return !request_.weights.empty() || mix_.sources(static_cast<int>(source)).repeat() > kBillion;
+  return !request_.weights.empty() || NeedsHashes() ||
+         mix_.sources(static_cast<int>(source)).repeat() > kBillion;
 }
 
 void Mixer::Count(size_t source, const Digest& records) {
-  const std::scoped_lock lock(mutex_);
   sources_[source].counted = true;
+  sources_[source].whole.Append(records);
   AddTo(sizes_[source].whole, records.records, records.bytes);
 }
 
 void Mixer::Settle() {
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    sizes_[index].fingerprint = sources_[index].whole.Fingerprint();
+  }
   mix_ = ResolveMixture(request_, sizes_, epoch_);
+  const NumberSets long_lists = AddExclusions(request_, sizes_, mix_);
+  excluded_ = ExcludedOf(mix_, long_lists);
+  if (std::ranges::all_of(sources_, &Source::counted)) CheckExclusions(excluded_, sizes_);
+  Number();
+}
+
+void Mixer::Number() {
   rules_ = MakeMixRules(mix_, seed_, epoch_, has_keys_);
   uint64_t added = 0;
   for (size_t index = 0; const pb::Mixture::Source& source : mix_.sources()) {
@@ -46,11 +60,10 @@ void Mixer::Settle() {
 
 std::vector<SourceAmount> Mixer::Expected() const {
   std::vector<SourceAmount> amounts;
-  for (const pb::Mixture::Source& source : mix_.sources()) {
-    const size_t index = amounts.size();
+  for (size_t index = 0; index < sources_.size(); ++index) {
     pb::Amount whole = sizes_[index].whole;
     if (!sources_[index].counted) whole.set_bytes(sources_[index].file_bytes);
-    amounts.push_back({sizes_[index].name, ExpectedAmount(mix_, source.repeat(), whole)});
+    amounts.push_back({sizes_[index].name, LikelyAmount(mix_, index, whole)});
   }
   return amounts;
 }
@@ -79,7 +92,7 @@ void Mixer::Restart() {
 
 void Mixer::Take(size_t source, uint64_t source_first_number, SourceBlock& block) {
   NumberedBlock& records = block.records;
-  block.place = PlaceOf(mix_.sources(static_cast<int>(source)));
+  block.place = PlaceOf(mix_.sources(static_cast<int>(source)), excluded_[source]);
   block.place.first_index = records.first_number - source_first_number;
   records.first_number += sources_[source].numbers_added;
 
@@ -103,8 +116,11 @@ Digest Mixer::Finish() {
     }
     source.counted = true;
     sizes_[index].whole = source.read;
+    mix_.mutable_sources(static_cast<int>(index))->set_records(source.read.records());
   }
-  Settle();
+  CheckMixture(mix_);
+  CheckExclusions(excluded_, sizes_);
+  Number();
   const std::vector<uint64_t> firsts = FirstNumbers(mix_);
   Digest digest;
   for (size_t index = 0; index < sources_.size(); ++index) {

@@ -28,7 +28,10 @@ class Mixer {
   // Whether the source must be counted before any record can be taken.
   [[nodiscard]] bool NeedsCount(size_t source) const;
 
-  // Any thread may call.
+  // Whether Count needs whole digests, and not only their sizes.
+  [[nodiscard]] bool NeedsHashes() const { return request_.NeedsFingerprints(); }
+
+  // Of the source's next records.
   void Count(size_t source, const Digest& records);
 
   // After the last Count. The calls below come after it.
@@ -59,10 +62,13 @@ class Mixer {
   struct Source {
     uint64_t file_bytes = 0;
     bool counted = false;
+    Digest whole;                // As it was counted.
     uint64_t numbers_added = 0;  // By the repeats of the sources before it.
     pb::Amount read;
     Digest taken;  // Numbered as if it were the first source.
   };
+
+  void Number();
 
   MixRequest request_;
   std::string seed_;
@@ -71,6 +77,7 @@ class Mixer {
   std::vector<MixSource> sizes_;
   std::vector<Source> sources_;
   pb::Mixture mix_;
+  std::vector<NumberSet> excluded_;
   pb::MixRules rules_;
   std::mutex mutex_;
 };

@@ -19,6 +19,7 @@
 #include "records/input/input.h"
 #include "records/input/key_ledger.h"
 #include "records/input/parquet_library.h"
+#include "records/input/recipe_inputs.h"
 #include "records/order/job_key.h"
 #include "records/order/shards.h"
 #include "records/output/output_draft.h"
@@ -67,6 +68,30 @@ uint64_t PathBytes(std::span<const pb::InputFile> files) {
   return bytes;
 }
 
+// A new list and an earlier epoch's are kept beside their union.
+uint64_t ExclusionBytes(const MixRequest& mix) {
+  const auto bytes_of = [](const NumberSets& sets) {
+    uint64_t bytes = 0;
+    for (const auto& [key, set] : sets) bytes += set.packed().size();
+    return bytes;
+  };
+  const uint64_t own = mix.exclude ? bytes_of(*mix.exclude) : 0;
+  return mix.after ? 2 * (own + bytes_of(mix.after->long_lists)) : own;
+}
+
+std::vector<std::string> SourceNames(const LocalShuffleOptions& options) {
+  return options.mix.recipe && options.inputs.empty() ? SourceNamesOf(*options.mix.recipe)
+                                                      : options.inputs;
+}
+
+Inputs List(const LocalShuffleOptions& options, bool as_sources, const ListingOptions& listing) {
+  if (options.mix.recipe)
+    return ListForRecipe(*options.mix.recipe, options.inputs, options.format, listing);
+  Inputs inputs = (as_sources ? ListSources : ListInputs)(options.inputs, options.format, listing);
+  RefuseNamesakesApart(options, inputs);
+  return inputs;
+}
+
 struct ListedInputs {
   Inputs inputs;
   Budget::Request request;  // All but `plain`.
@@ -91,12 +116,11 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
     request.footer_bytes = LargestFooter(files, request.memory_bytes / 64);
     return FootersAtOnce(request);
   };
-  Inputs inputs = (as_sources ? ListSources : ListInputs)(
-      options.inputs, options.format,
-      {SetsAllowed(options), options.columns, ListingBytesMax(request.memory_bytes), refuse,
-       footers_at_once});
-  RefuseNamesakesApart(options, inputs);
+  Inputs inputs = List(options, as_sources,
+                       {SetsAllowed(options), options.columns,
+                        ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
   options.on_listed();
+  request.exclusion_bytes = ExclusionBytes(options.mix);
   const size_t indexes = std::ranges::count_if(inputs.files, &pb::InputFile::has_index);
   count(inputs.files.size() + indexes, PathBytes(inputs.files));
   request.with_keys = HasKeys(inputs.format);
@@ -133,8 +157,8 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   const std::optional<Budget::PlainInput> plain = MeasurePlainInput(inputs);
   std::unique_ptr<Mixer> mixer;
   if (!options.mix.empty()) {
-    mixer =
-        std::make_unique<Mixer>(options.mix, options.inputs, inputs, options.seed, options.epoch);
+    mixer = std::make_unique<Mixer>(options.mix, SourceNames(options), inputs, options.seed,
+                                    options.epoch);
   }
   Budget budget = MakeBudget(request, plain);
   OutputDraft draft(options.output);
@@ -189,7 +213,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
 LocalShuffleResult PreviewLocally(const LocalShuffleOptions& options) {
   const std::string job_key = MakeJobKey(options.seed, options.epoch);
   const auto [inputs, request] = ListWithinMemory(options, /*as_sources=*/true);
-  Mixer mixer(options.mix, options.inputs, inputs, options.seed, options.epoch);
+  Mixer mixer(options.mix, SourceNames(options), inputs, options.seed, options.epoch);
   const Budget budget = MakeBudget(request, MeasurePlainInput(inputs));
   const std::string folder = options.scratch.empty() ? TemporaryFolder() : options.scratch;
   const std::unique_ptr<Disk> scratch = OpenRealDisk(folder);

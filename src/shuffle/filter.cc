@@ -67,6 +67,38 @@ void KeepMixed(const pb::MixRules& mix, const SourcePlace& place, uint64_t appea
   }
 }
 
+// An appearance is one point of the line. In a stopped epoch that covered the point, it had a
+// number that follows from its distance to that epoch's start, and was given if that number came
+// early.
+void KeepNotGiven(const pb::MixRules& mix, const SourcePlace& place, uint64_t appearance,
+                  const pb::Stop& stop, std::span<uint8_t> chosen) {
+  Draws draws(mix);
+  KeyCipher cipher(MakeJobKey(mix.seed(), stop.epoch()));
+  const RecordKey last = cipher.KeyOf(stop.last_number());
+  const uint64_t start = place.start.value_or(0);
+  const uint64_t lead = start - stop.start() + (appearance * kBillion);
+  std::array<uint64_t, Draws::kBatch> distances;
+  const auto stays = [&](size_t done, std::span<uint64_t> values) {
+    const uint64_t first_index = place.first_index + done;
+    const auto number = [&](size_t i) {
+      return stop.first_number() + (distances[i] / kBillion * place.source_records) + first_index +
+             i;
+    };
+    draws.ForRepeat(first_index, values);
+    for (size_t i = 0; i < values.size(); ++i) {
+      distances[i] = lead + ((values[i] + kBillion - (start % kBillion)) % kBillion);
+      values[i] = number(i);
+    }
+    cipher.ToKeyPrefixes(values);
+    for (size_t i = 0; i < values.size(); ++i) {
+      const bool late =
+          values[i] == last.high ? cipher.KeyOf(number(i)) > last : values[i] > last.high;
+      values[i] = distances[i] < stop.span() ? static_cast<uint64_t>(late) : 1;
+    }
+  };
+  Sift(chosen, stays, [](uint64_t value) { return value != 0; });
+}
+
 // Reads only the records that are still chosen.
 void KeepByContent(const pb::MixRules& mix, const SourceBlock& block, std::span<uint8_t> chosen) {
   if (!block.held_out.empty()) {
@@ -89,7 +121,8 @@ void KeepByContent(const pb::MixRules& mix, const SourceBlock& block, std::span<
 }
 
 bool MixLeavesOut(const ExchangePlan& plan, const SourcePlace& place, uint64_t appearance) {
-  return plan.mix && (HoldsOutByPosition(*plan.mix) || !IsCertain(place, appearance));
+  return plan.mix && (HoldsOutByPosition(*plan.mix) || !IsCertain(place, appearance) ||
+                      !place.excluded.empty() || !place.stops.empty());
 }
 
 uint64_t FirstNumberOf(const SourceBlock& block, uint64_t appearance) {
@@ -103,6 +136,10 @@ void Choose(const ExchangePlan& plan, const SourceBlock& block, uint64_t appeara
   SourcePlace place = block.place;
   place.first_index += skipped;
   if (MixLeavesOut(plan, place, appearance)) KeepMixed(*plan.mix, place, appearance, chosen);
+  place.excluded.ForEach(place.first_index, place.first_index + chosen.size(),
+                         [&](uint64_t index) { chosen[index - place.first_index] = 0; });
+  for (const pb::Stop* stop : place.stops)
+    KeepNotGiven(*plan.mix, place, appearance, *stop, chosen);
   if (!plan.wanted.all()) KeepWantedCells(plan, FirstNumberOf(block, appearance) + skipped, chosen);
 }
 
@@ -164,7 +201,8 @@ void ChooseAny(const ExchangePlan& plan, const SourceBlock& block, std::span<uin
     return;
   }
   Choose(plan, block, 0, 0, chosen);
-  if (plan.wanted.all()) return;  // No record has a later appearance without a first.
+  // Nothing else leaves a record a later appearance without its first.
+  if (plan.wanted.all() && block.place.stops.empty()) return;
   std::array<uint8_t, 16 * kKiB> batch;
   for (uint64_t later = 1; later < AppearancesMax(block.place.repeat); ++later) {
     for (size_t done = 0; done < chosen.size(); done += batch.size()) {

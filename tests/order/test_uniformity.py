@@ -41,7 +41,7 @@ def test_two_million_uniform_orders_pass(scheme):
     assert not rejecting(found)
 
 
-@pytest.mark.parametrize("scheme", ["mixed-seeds", "mixed-epochs"])
+@pytest.mark.parametrize("scheme", ["mixed-seeds", "mixed-epochs", "after-a-stop"])
 def test_the_orders_of_mixtures_pass(scheme):
     found = findings("run", scheme, "--runs", 400_000)
     assert len(found) == 58

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "records/order/after.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
 #include "runtime/base/bytes.h"
@@ -48,33 +49,44 @@ Order EpochSteps(size_t records, uint64_t run, Random& /*random*/) {
   return order;
 }
 
-// The lowest `records` numbers that the engine's filter chooses of a source, with a holdout.
-std::vector<uint64_t> ChosenNumbers(size_t records, uint64_t repeat, const std::string& seed,
-                                    uint64_t epoch) {
+// The numbers that the engine's filter chooses of a mixture's only source.
+std::vector<uint64_t> Filtered(const pb::Mixture& mix, const std::string& seed, uint64_t epoch,
+                               const NumberSet& excluded = {}) {
+  const ExchangePlan plan{
+      .mix = std::make_shared<pb::MixRules>(MakeMixRules(mix, seed, epoch, /*has_keys=*/false))};
+  const std::vector<uint32_t> sizes(mix.sources(0).records());
+  const SourceBlock block{.records = {.sizes = sizes}, .place = PlaceOf(mix.sources(0), excluded)};
+  static std::vector<char> memory(PartitionScratchBytes(100'000, 1));
+  std::span<char> free = memory;
+  RunParts parts(plan, {&block, 1});
+  std::vector<uint64_t> numbers;
+  for (const NumberedBlock& each : parts.Next(free)) {
+    for (size_t index = 0; index < sizes.size(); ++index) {
+      if (each.Chosen(index)) numbers.push_back(each.first_number + index);
+    }
+  }
+  return numbers;
+}
+
+// The lowest `records` numbers that `choose` gives for a source with a holdout.
+std::vector<uint64_t> LowestChosen(size_t records, uint64_t repeat, const auto& choose) {
   // A repeated source is small, so that twins are among them. Each has enough but for bad luck.
   pb::Mixture mix;
   mix.set_holdout(kBillion / 10);
   mix.add_sources()->set_repeat(repeat);
   for (size_t size = ShareStart(records, kBillion, repeat) + 1;; size += DivideUp(size, 2)) {
     mix.mutable_sources(0)->set_records(size);
-    const ExchangePlan plan{
-        .mix = std::make_shared<pb::MixRules>(MakeMixRules(mix, seed, epoch, /*has_keys=*/false))};
-    const std::vector<uint32_t> sizes(size);
-    const SourceBlock block{.records = {.sizes = sizes},
-                            .place = {.repeat = repeat, .source_records = size}};
-    static std::vector<char> memory(PartitionScratchBytes(100'000, 1));
-    std::span<char> free = memory;
-    RunParts parts(plan, {&block, 1});
-    std::vector<uint64_t> numbers;
-    for (const NumberedBlock& each : parts.Next(free)) {
-      for (size_t index = 0; index < size; ++index) {
-        if (each.Chosen(index)) numbers.push_back(each.first_number + index);
-      }
-    }
+    std::vector<uint64_t> numbers = choose(mix);
     if (numbers.size() < records) continue;
     numbers.resize(records);
     return numbers;
   }
+}
+
+std::vector<uint64_t> ChosenNumbers(size_t records, uint64_t repeat, const std::string& seed,
+                                    uint64_t epoch) {
+  return LowestChosen(records, repeat,
+                      [&](const pb::Mixture& mix) { return Filtered(mix, seed, epoch); });
 }
 
 // Each number's rank, in the order of their keys.
@@ -92,6 +104,24 @@ Order MixedSeeds(size_t records, uint64_t run, Random& /*random*/) {
 
 Order MixedEpochs(size_t records, uint64_t run, Random& /*random*/) {
   return RanksByKey(ChosenNumbers(records, 618'033'989, "42", run), MakeJobKey("42", run));
+}
+
+// The epoch after one that was stopped halfway, without two records.
+Order AfterAStop(size_t records, uint64_t run, Random& /*random*/) {
+  static const NumberSet excluded = NumberSet::Of({1, 4});
+  const std::string seed = std::to_string(run);
+  const auto choose = [&](pb::Mixture mix) {
+    const std::vector<uint64_t> before = Filtered(mix, seed, 0);
+    if (before.empty()) return std::vector<uint64_t>();
+    const size_t last = before.size() / 2;
+    GoOnAfter({.position = last + 1,
+               .recipe = {.mix = mix},
+               .records = before.size(),
+               .last_number = before[RanksByKey(before, MakeJobKey(seed, 0))[last]]},
+              /*takes_rest=*/false, mix);
+    return Filtered(mix, seed, 1, excluded);
+  };
+  return RanksByKey(LowestChosen(records, kBillion / 10 * 15, choose), MakeJobKey(seed, 1));
 }
 
 Buckets EmptyBuckets(size_t records) { return Buckets(records < kBlocks * kBlocks ? 2 : kBlocks); }
@@ -179,6 +209,7 @@ const std::map<std::string, Scheme>& Schemes() {
       {"epoch-steps", EpochSteps},
       {"mixed-seeds", MixedSeeds},
       {"mixed-epochs", MixedEpochs},
+      {"after-a-stop", AfterAStop},
       {"independent-destinations", IndependentDestinations},
       {"equal-packets", EqualPackets},
       {"capped-buckets", CappedBuckets},

@@ -4,13 +4,15 @@
 
 #include "records/format/format_names.h"
 #include "records/input/key_ledger.h"
+#include "records/order/exclusions.h"
 #include "runtime/base/error.h"
 #include "shuffle/twins.h"
 
 namespace eshuf {
 
-MixedEpoch::MixedEpoch(const Manifest& manifest)
+MixedEpoch::MixedEpoch(const Manifest& manifest, const NumberSets& long_lists)
     : mix_(manifest.mix),
+      excluded_(ExcludedOf(mix_, long_lists)),
       rules_(MakeMixRules(mix_, manifest.seed, manifest.epoch,
                           HasKeys(ParseFormatName(manifest.format)))),
       job_key_(MakeJobKey(manifest.seed, manifest.epoch)),
@@ -20,7 +22,7 @@ MixedEpoch::MixedEpoch(const Manifest& manifest)
 }
 
 AppearanceCounter MixedEpoch::CounterAt(int source, uint64_t index) const {
-  SourcePlace place = PlaceOf(mix_.sources(source));
+  SourcePlace place = PlaceOf(mix_.sources(source), excluded_[source]);
   place.first_index = index;
   return {rules_, place};
 }
@@ -28,22 +30,34 @@ AppearanceCounter MixedEpoch::CounterAt(int source, uint64_t index) const {
 std::vector<uint32_t> MixedEpoch::Chosen(uint64_t first, uint32_t count) const {
   std::vector<uint32_t> chosen;
   std::vector<uint64_t> counts;
+  std::array<bool, Draws::kBatch> given{};
   for (uint32_t done = 0; done < count; done += counts.size()) {
     const Appearance next = AppearanceOf(mix_, firsts_, first + done);
     counts.resize(std::min<uint64_t>(
         {Draws::kBatch, count - done, mix_.sources(next.source).records() - next.index}));
-    CounterAt(next.source, next.index).CountNext(counts);
+    AppearanceCounter counter = CounterAt(next.source, next.index);
+    counter.CountNext(counts);
+    counter.FindGiven(next.index, next.earlier, std::span(given).first(counts.size()));
     for (uint32_t i = 0; i < counts.size(); ++i) {
       if (admitted_ && !admitted_->IsSet(firsts_[next.source] + next.index + i)) continue;
-      if (next.earlier < counts[i]) chosen.push_back(done + i);
+      if (next.earlier < counts[i] && !given.at(i)) chosen.push_back(done + i);
     }
   }
   return chosen;
 }
 
-// Chosen looks only at first appearances, which have the bytes of the input.
+// A sample with a new key no longer has the bytes that decided. If a stop gave its first
+// appearance, nothing else can speak for it.
 void MixedEpoch::AddStored(uint64_t number, std::string_view record) {
-  if (number < numbers() && by_content_.Admits(record)) admitted_->Set(number);
+  if (number >= numbers()) return;
+  const Appearance appearance = AppearanceOf(mix_, firsts_, number);
+  bool admitted = false;
+  if (appearance.earlier == 0 || rules_.renamed().empty()) {
+    admitted = by_content_.Admits(record);
+  } else {
+    CounterAt(appearance.source, 0).FindGiven(appearance.index, 0, {&admitted, 1});
+  }
+  if (admitted) admitted_->Set(firsts_[appearance.source] + appearance.index);
 }
 
 void MixedEpoch::AddInput(std::string_view record) {
@@ -52,11 +66,15 @@ void MixedEpoch::AddInput(std::string_view record) {
     index_ = 0;
   }
   if (source_ == mix_.sources_size()) return;
-  if (index_ % counts_.size() == 0) CounterAt(source_, index_).CountNext(counts_);
+  if (index_ == 0) counter_ = std::make_unique<AppearanceCounter>(CounterAt(source_, 0));
+  if (index_ % counts_.size() == 0) counter_->CountNext(counts_);
   uint64_t count = counts_.at(index_ % counts_.size());
   if (count > 0 && !by_content_.Admits(record)) count = 0;
   if (count > 0 && admitted_) admitted_->Set(firsts_[source_] + index_);
   for (uint64_t earlier = 0; earlier < count; ++earlier) {
+    bool given = false;
+    counter_->FindGiven(index_, earlier, {&given, 1});
+    if (given) continue;
     const uint64_t number = firsts_[source_] + (earlier * mix_.sources(source_).records()) + index_;
     if (earlier == 0 || rules_.renamed().empty()) {
       digest_.Add(number, record);

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,8 +18,8 @@ namespace eshuf {
 
 class MixedEpoch {
  public:
-  // The manifest has a mixture.
-  explicit MixedEpoch(const Manifest& manifest);
+  // The manifest has a mixture. Throws as ExcludedOf does.
+  MixedEpoch(const Manifest& manifest, const NumberSets& long_lists);
   MixedEpoch(const MixedEpoch&) = delete;
   MixedEpoch& operator=(const MixedEpoch&) = delete;
 
@@ -43,6 +44,7 @@ class MixedEpoch {
   [[nodiscard]] std::string Renamed(uint64_t number, std::string_view record) const;
 
   pb::Mixture mix_;
+  std::vector<NumberSet> excluded_;
   pb::MixRules rules_;
   std::string job_key_;
   std::vector<uint64_t> firsts_;
@@ -52,6 +54,7 @@ class MixedEpoch {
   uint64_t input_records_ = 0;
   int source_ = 0;  // Of the next input record. So is the next.
   uint64_t index_ = 0;
+  std::unique_ptr<AppearanceCounter> counter_;    // Of that source.
   std::array<uint64_t, Draws::kBatch> counts_{};  // Of the batch that holds it.
   AuditDigest digest_;
 };

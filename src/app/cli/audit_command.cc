@@ -13,11 +13,14 @@
 #include "app/audit/whole_records.h"
 #include "app/cli/commands.h"
 #include "app/cli/connection.h"
+#include "app/cli/mix_files.h"
 #include "app/cli/option_checks.h"
 #include "app/cli/progress_bar.h"
+#include "cluster/client/exclusions.h"
 #include "cluster/protocol/digests.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
+#include "records/order/exclusions.h"
 #include "records/output/output_reader.h"
 #include "records/output/parquet_shards.h"
 #include "runtime/base/checksum.h"
@@ -32,6 +35,8 @@ struct AuditArguments {
   std::vector<std::string> inputs;
   std::string format;
   std::vector<std::string> columns;
+  std::vector<std::string> exclude;
+  NumberSets long_lists;
   std::string heat_map;
   bool json = false;
 };
@@ -52,8 +57,11 @@ void ReadWithProgress(std::string_view label, const Manifest& manifest, const Re
 }
 
 // Null without a mixture.
-std::unique_ptr<MixedEpoch> MixedEpochOf(const Manifest& manifest) {
-  return manifest.mix.sources().empty() ? nullptr : std::make_unique<MixedEpoch>(manifest);
+std::unique_ptr<MixedEpoch> MixedEpochOf(const AuditArguments& arguments,
+                                         const Manifest& manifest) {
+  return manifest.mix.sources().empty()
+             ? nullptr
+             : std::make_unique<MixedEpoch>(manifest, arguments.long_lists);
 }
 
 AuditDigest ReadInputs(const Inputs& inputs, const Manifest& manifest, MixedEpoch* mixed) {
@@ -133,8 +141,9 @@ void AuditEpoch(const AuditArguments& arguments, const Manifest& manifest, const
   if (!arguments.heat_map.empty()) WriteHeatMap(arguments.heat_map, audit, manifest.records);
 }
 
-bool Explains(const Inputs& inputs, const Manifest& manifest, const RecordSource& output) {
-  const auto mixed = MixedEpochOf(manifest);
+bool Explains(const AuditArguments& arguments, const Inputs& inputs, const Manifest& manifest,
+              const RecordSource& output) {
+  const auto mixed = MixedEpochOf(arguments, manifest);
   const AuditDigest input = ReadInputs(inputs, manifest, mixed.get());
   Audit audit(MakeJobKey(manifest.seed, manifest.epoch), manifest.records, mixed.get());
   ReadWithProgress("comparing keys", manifest, output, std::bind_front(&Audit::Add, &audit));
@@ -148,10 +157,10 @@ void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifes
                   {.sets = Sets::kSeveral, .columns = arguments.columns});
   if (IsParquet(format)) inputs.format = format;  // For the version of its rows.
   // The inputs may have been loaded together, or each as a dataset or a part.
-  if (inputs.namesakes_apart && !Explains(inputs, manifest, output)) {
+  if (inputs.namesakes_apart && !Explains(arguments, inputs, manifest, output)) {
     CountNamesakesWithinSources(inputs);
   }
-  const auto mixed = MixedEpochOf(manifest);
+  const auto mixed = MixedEpochOf(arguments, manifest);
   AuditEpoch(arguments, manifest, mixed.get(), ReadInputs(inputs, manifest, mixed.get()), output);
 }
 
@@ -178,7 +187,7 @@ void AuditStoredMixture(const AuditArguments& arguments, const Manifest& manifes
   for (const pb::Shard& shard : job.layout().epoch().shards()) {
     committed_crc = CombineCrc32(committed_crc, shard.crc(), shard.bytes());
   }
-  MixedEpoch mixed(manifest);
+  MixedEpoch mixed(manifest, arguments.long_lists);
   if (manifest.mix.holdout_by_content()) {
     cluster.Run(ForEachJobRecord(job, std::bind_front(&MixedEpoch::AddStored, &mixed)));
   }
@@ -196,11 +205,12 @@ void AuditStoredMixture(const AuditArguments& arguments, const Manifest& manifes
   });
 }
 
-void AuditJob(const AuditArguments& arguments) {
+void AuditJob(AuditArguments arguments) {
   Connection cluster;
   const JobReaderOptions options{.lanes = 8, .with_input_digest = arguments.inputs.empty()};
   const auto job = cluster.Run(JobReader::Open(cluster.api(), arguments.target, options));
   const Manifest manifest = job->layout().MakeManifest();
+  arguments.long_lists = cluster.Run(FetchLongLists(cluster.api(), arguments.target, manifest.mix));
   if (arguments.inputs.empty() && !manifest.mix.sources().empty()) {
     return AuditStoredMixture(arguments, manifest, cluster, *job);
   }
@@ -225,6 +235,11 @@ void AddAuditCommand(CLI::App& app) {
                       "What was shuffled, in the same order. A job needs none");
   command->add_option("--format", arguments->format, "Of the input. Default: the manifest's");
   AddColumnsOption(*command, arguments->columns);
+  command
+      ->add_option("--exclude", arguments->exclude,
+                   "For a folder: the excluded records, if they are too many for its manifest")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
   command->add_option("--heat-map", arguments->heat_map, "Draw input against output position")
       ->type_name("FILE.svg")
       ->check([](const std::string& path) {
@@ -232,6 +247,7 @@ void AddAuditCommand(CLI::App& app) {
       });
   command->add_flag("--json", arguments->json, "Print the report as JSON");
   command->callback([arguments] {
+    arguments->long_lists = ByHash(ReadExclusions(arguments->exclude));
     NamesJob(arguments->target) ? AuditJob(*arguments) : AuditFolder(*arguments);
   });
 }

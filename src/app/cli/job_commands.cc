@@ -6,6 +6,7 @@
 
 #include "app/cli/api_command.h"
 #include "app/cli/commands.h"
+#include "app/cli/mix_files.h"
 #include "app/cli/mix_options.h"
 #include "app/cli/option_checks.h"
 #include "app/cli/progress_bar.h"
@@ -37,6 +38,7 @@ struct Arguments {
   std::optional<uint64_t> keep_last;
   uint64_t limit = 100;
   MixRequest mix;
+  MixFiles mix_files;
   bool dry_run = false;
   bool no_spare = false;
   bool wait = false;
@@ -77,7 +79,8 @@ std::string DatasetsOf(const Json& job) {
 // Whether its sources say more than its totals do.
 bool IsMixed(const Json& job) {
   if (!job.contains("sources")) return false;
-  return job["sources"].size() > 1 || job["sources"][0]["repeat"] != 1 || job.contains("holdout");
+  return job["sources"].size() > 1 || job["sources"][0]["repeat"] != 1 ||
+         job["sources"][0].contains("excluded") || job.contains("holdout");
 }
 
 std::string RecordsOf(const Json& job) {
@@ -100,11 +103,22 @@ Task<Json> Wait(ApiClient& api, const Arguments& arguments) {
   }
 }
 
-Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
+// Unless a recipe has them.
+Json SeedAndEpoch(const Arguments& arguments) {
+  if (!arguments.mix_files.recipe.empty()) return Json::object();
   const std::string seed = arguments.seed.value_or(Hex(SecureRandomBytes(16)));
   MakeJobKey(seed, arguments.epoch);  // A seed that is not UTF-8 cannot be put in JSON.
-  if (!arguments.seed && !arguments.dry_run) fmt::print(stderr, "Drew the seed {}\n", seed);
-  Json request = {{"datasets", arguments.datasets}, {"seed", seed}, {"epoch", arguments.epoch}};
+  if (!arguments.seed && !arguments.dry_run && !arguments.mix_files.after)
+    fmt::print(stderr, "Drew the seed {}\n", seed);
+  return {{"seed", seed}, {"epoch", arguments.epoch}};
+}
+
+Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
+  if (arguments.datasets.empty() && arguments.mix_files.recipe.empty())
+    throw CLI::RequiredError("NAME");
+  Json request = co_await SendMixFiles(api, arguments.mix_files);
+  request.update(SeedAndEpoch(arguments));
+  request["datasets"] = arguments.datasets;
   if (arguments.shards) request["shards"] = *arguments.shards;
   request.update(MixFields(arguments.mix));
   if (arguments.dry_run) request["dry_run"] = true;
@@ -122,6 +136,10 @@ Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
 
 Task<Json> Status(ApiClient& api, const Arguments& arguments) {
   return api.Get(PathOf(arguments.job));
+}
+
+Task<Json> FetchRecipe(ApiClient& api, const Arguments& arguments) {
+  return api.Get(PathOf(arguments.job) + "/recipe");
 }
 
 Task<Json> Cancel(ApiClient& api, const Arguments& arguments) {
@@ -230,10 +248,8 @@ void AddSubmit(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
   CLI::App& submit =
       AddApiCommand(app, "submit", "Shuffle datasets on the cluster; prints the job's id",
                     arguments, Submit, ShowSubmitted, CheckNotAborted);
-  submit
-      .add_option("NAME", arguments->datasets,
-                  "Datasets or patterns such as 'web-*', shuffled as one in this order")
-      ->required();
+  submit.add_option("NAME", arguments->datasets,
+                    "Datasets or patterns such as 'web-*', shuffled as one in this order");
   submit.add_option("--seed", arguments->seed, "Any text; by default a random one");
   submit.add_option("--epoch", arguments->epoch, "Another epoch gives another order; by default 0")
       ->transform(WholeNumber(0, UINT64_MAX));
@@ -250,6 +266,7 @@ void AddSubmit(CLI::App& app, const std::shared_ptr<Arguments>& arguments) {
           "with this option")
       ->transform(WholeNumber(1, UINT32_MAX));
   AddMixOptions(submit, arguments->mix);
+  AddMixFileOptions(submit, arguments->mix_files);
   submit.add_flag("--dry-run", arguments->dry_run,
                   "Show what the epoch would hold, and submit nothing");
   // This halves an epoch's space, and frees the links after its commit. It is off because any
@@ -286,6 +303,8 @@ void AddJobCommands(CLI::App& app) {
                                  Wait, ShowStatus, CheckNotAborted);
   take_job(wait);
   wait.add_flag("--all-copies", arguments->all_copies, "Also wait for the epoch's spare copies");
+  take_job(AddApiCommand(app, "recipe", "Print what is needed to make a job's epoch again",
+                         arguments, FetchRecipe, PrintJson));
   take_job(AddApiCommand(app, "cancel", "Stop a job that has not committed", arguments, Cancel,
                          ShowStatus));
   AddApiCommand(app, "rm", "Remove jobs and their epochs", arguments, Remove, ShowRemoved,

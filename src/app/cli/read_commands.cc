@@ -41,6 +41,7 @@ struct ReadArguments {
   std::optional<std::string> part;
   uint32_t seconds = 24 * 3600;
   uint32_t patience_seconds = kReadPatienceDefault / 1s;
+  bool as_exclusions = false;
   bool json = false;
 };
 
@@ -228,11 +229,18 @@ void LocateRange(const ReadArguments& arguments) {
     page = nlohmann::json::parse(Fetch(cluster, JobPath(arguments.job, "positions"), query));
     std::ranges::move(page.at("records"), std::back_inserter(origins));
   }
+  if (arguments.as_exclusions) {
+    for (const nlohmann::json& origin : origins) {
+      fmt::print("{}:{}\n", TextAt(origin, "dataset"), TextAt(origin, "record_in_dataset"));
+    }
+    return;
+  }
   arguments.json ? PrintJson({{"records", origins}}) : PrintOrigins(origins);
 }
 
 void Locate(const ReadArguments& arguments) {
-  if (arguments.sequence_length || arguments.position.find(':') != std::string::npos) {
+  if (arguments.sequence_length || arguments.as_exclusions ||
+      arguments.position.find(':') != std::string::npos) {
     return LocateRange(arguments);
   }
   Connection cluster;
@@ -317,6 +325,10 @@ void AddReadCommands(CLI::App& app) {
       ->add_option("--sequence-length", arguments->sequence_length,
                    "POSITION counts sequences of so many tokens, and not records")
       ->transform(WholeNumber(1, UINT32_MAX));
+  locate
+      ->add_flag("--exclusions", arguments->as_exclusions,
+                 "Print lines of SOURCE:NUMBER, as --exclude takes them")
+      ->excludes("--json");
 
   add("urls", "Print signed addresses of a committed job's shards", PrintUrls)
       ->add_option("--seconds", arguments->seconds, "For how long they work")

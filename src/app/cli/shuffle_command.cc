@@ -9,6 +9,7 @@
 #include <string>
 
 #include "app/cli/commands.h"
+#include "app/cli/mix_files.h"
 #include "app/cli/mix_options.h"
 #include "app/cli/option_checks.h"
 #include "app/cli/progress_bar.h"
@@ -26,6 +27,7 @@ namespace {
 
 struct Arguments {
   LocalShuffleOptions options;
+  MixFiles mix_files;
   std::optional<std::string> seed;
   std::optional<std::string> memory;
   std::string compress;
@@ -46,9 +48,10 @@ LocalShuffleResult ShuffleWithProgress(const Arguments& arguments) {
     options.seed = *arguments.seed;
   } else {
     options.seed = Hex(SecureRandomBytes(16));
-    if (!arguments.dry_run)
+    if (!arguments.dry_run && arguments.mix_files.recipe.empty())
       options.on_listed = [&] { fmt::print(stderr, "Drew the seed {}\n", options.seed); };
   }
+  ReadMixFiles(arguments.mix_files, options);
   ProgressBar bar;
   options.progress = [&](std::string_view phase, uint64_t done_bytes, uint64_t total_bytes) {
     bar.ShowBytes(phase, done_bytes, total_bytes);
@@ -125,6 +128,8 @@ void PrintPreview(const LocalShuffleResult& result, bool as_json) {
 }
 
 void Run(const Arguments& arguments) {
+  if (arguments.options.inputs.empty() && arguments.mix_files.recipe.empty())
+    throw CLI::RequiredError("input");
   // Under `ulimit -f`, a write then fails as on a full disk, and the draft is removed.
   std::signal(SIGXFSZ, SIG_IGN);
   const auto start = std::chrono::steady_clock::now();
@@ -140,8 +145,7 @@ void AddShuffleCommand(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   LocalShuffleOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand("shuffle", "Shuffle files on this machine");
-  command.add_option("input", options.inputs, "Files, folders, globs, or - for standard input")
-      ->required();
+  command.add_option("input", options.inputs, "Files, folders, globs, or - for standard input");
   command.add_option("-o,--output", options.output, "A folder that is missing or empty")
       ->required();
   command.add_option("--seed", arguments->seed, "Any text; by default a random one");
@@ -150,6 +154,7 @@ void AddShuffleCommand(CLI::App& app) {
   command.add_option("--shards", options.shards, "By default enough for 256 MiB each at most")
       ->transform(WholeNumber(1, kShardsMax));
   AddMixOptions(command, options.mix);
+  AddMixFileOptions(command, arguments->mix_files);
   command.add_flag("--dry-run", arguments->dry_run,
                    "Count the inputs, show what the epoch would hold, and write nothing");
   command.add_option("--format", options.format,

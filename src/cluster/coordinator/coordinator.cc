@@ -111,6 +111,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   services.Spawn(board.Run());
   services.Spawn(presence.Run());
   services.Spawn(ServeJobs(coordinator, board, presence));
+  services.Spawn(ServeMixtures(coordinator, presence));
   services.Spawn(ServeEvents(coordinator));
   services.Spawn(ServeGarbage(coordinator));
   services.Spawn(KeepShelf(coordinator));

@@ -9,7 +9,7 @@
 #include "records/format/megatron_index.h"
 #include "records/format/record_format.h"
 #include "records/order/job_key.h"
-#include "records/order/mix_request.h"
+#include "records/order/mix_json.h"
 #include "records/order/mixture.h"
 
 namespace eshuf {
@@ -18,11 +18,6 @@ namespace {
 constexpr uint64_t kManifestVersion = 1;
 
 std::string Quoted(const std::string& text) { return nlohmann::json(text).dump(); }
-
-uint64_t CountAt(const nlohmann::json& object, const char* field) {
-  if (object.at(field).is_number_unsigned()) return object.at(field);
-  throw Error(ErrorKind::kInvalid, "not a manifest: `{}` is not a count", field);
-}
 
 ShardEntry ParseShard(const nlohmann::json& json) {
   ShardEntry shard{.name = json.at("name"),
@@ -37,48 +32,6 @@ ShardEntry ParseShard(const nlohmann::json& json) {
     throw Error(ErrorKind::kInvalid, "not a manifest: {} is no CRC", Quoted(crc));
   }
   return shard;
-}
-
-// What eshuf 0.2.0 could make keeps its manifest, so later fields appear only where they are used.
-std::string MixJson(const pb::Mixture& mix) {
-  if (!ChangesAnything(mix)) return "";
-  std::string json = fmt::format(
-      R"(  "mix": {{"name": "{}", "holdout": {}, {}"only_holdout": {}, "sources": [)", kMixName,
-      BillionthsText(mix.holdout()), mix.holdout_by_content() ? R"("holdout_by": "content", )" : "",
-      mix.only_holdout());
-  std::string_view separator;
-  for (const pb::Mixture::Source& source : mix.sources()) {
-    json += fmt::format("{}\n    {{\"records\": {}, \"repeat\": {}", std::exchange(separator, ","),
-                        source.records(), BillionthsText(source.repeat()));
-    if (source.has_start()) json += ", \"consumed\": " + BillionthsText(source.start());
-    json += '}';
-  }
-  return json + "\n  ]},\n";
-}
-
-pb::Mixture ParseMix(const nlohmann::json& json) {
-  if (json.at("name") != kMixName) {
-    throw Error(ErrorKind::kInvalid, "a manifest with the mixture {} needs a newer eshuf",
-                json.at("name").dump());
-  }
-  // A double keeps the 15 digits that these may have.
-  const auto billionths = [](const nlohmann::json& number, std::string_view what) {
-    return ParseBillionths(fmt::to_string(number.get<double>()), what);
-  };
-  pb::Mixture mix;
-  mix.set_holdout(billionths(json.at("holdout"), "a manifest's holdout"));
-  mix.set_only_holdout(json.at("only_holdout"));
-  mix.set_holdout_by_content(json.value("holdout_by", "") == "content");
-  for (const nlohmann::json& listed : json.at("sources")) {
-    pb::Mixture::Source& source = *mix.add_sources();
-    source.set_records(CountAt(listed, "records"));
-    source.set_repeat(billionths(listed.at("repeat"), "a manifest's repeat"));
-    if (json.at("sources").front().contains("consumed")) {
-      source.set_start(billionths(listed.at("consumed"), "a manifest's consumed"));
-    }
-  }
-  CheckMixture(mix);
-  return mix;
 }
 
 }  // namespace
@@ -122,7 +75,8 @@ std::string ManifestJson(const Manifest& manifest) {
       "{{\n  \"version\": {},\n  \"order\": \"{}\",\n  \"seed\": {},\n  \"epoch\": {},\n"
       "  \"format\": {},\n  \"records\": {},\n{}  \"shards\": [",
       kManifestVersion, kOrderName, Quoted(manifest.seed), manifest.epoch, Quoted(manifest.format),
-      manifest.records, MixJson(manifest.mix));
+      manifest.records,
+      ChangesAnything(manifest.mix) ? "  \"mix\": " + MixJson(manifest.mix) + ",\n" : "");
   constexpr size_t kLineBytesAmple = 128;
   json.reserve(json.size() + (manifest.shards.size() * kLineBytesAmple));
   std::string_view separator;

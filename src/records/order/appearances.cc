@@ -13,25 +13,31 @@ void HoldOut(const pb::MixRules& rules, std::span<const uint64_t> draws,
   }
 }
 
+uint64_t PointsBefore(uint64_t bound, uint64_t draw) {
+  return (bound + kBillion - 1 - draw) / kBillion;
+}
+
 }  // namespace
 
 AppearanceCounter::AppearanceCounter(const pb::MixRules& rules, const SourcePlace& place)
-    : rules_(&rules), next_(place), draws_(rules) {}
+    : rules_(&rules), next_(place), draws_(rules) {
+  for (const pb::Stop* stop : place.stops) {
+    KeyCipher& cipher = stop_ciphers_.emplace_back(MakeJobKey(rules.seed(), stop->epoch()));
+    last_keys_.push_back(cipher.KeyOf(stop->last_number()));
+  }
+}
 
 // The points p * B + u that lie before the epoch's end, less those before its start. Moving both by
 // a multiple of B changes nothing, and keeps the sums within 64 bits.
 void AppearanceCounter::CountNext(std::span<uint64_t> counts) {
   const __uint128_t by_epoch = static_cast<__uint128_t>(rules_->epoch()) * next_.repeat;
   const uint64_t start = (next_.start ? *next_.start : by_epoch) % kBillion;
-  const auto points_before = [](uint64_t bound, uint64_t draw) {
-    return (bound + kBillion - 1 - draw) / kBillion;
-  };
   if (next_.repeat % kBillion == 0) {
     std::ranges::fill(counts, next_.repeat / kBillion);
   } else {
     draws_.ForRepeat(next_.first_index, counts);
     for (uint64_t& each : counts) {
-      each = points_before(start + next_.repeat, each) - points_before(start, each);
+      each = PointsBefore(start + next_.repeat, each) - PointsBefore(start, each);
     }
   }
   if (HoldsOutByPosition(*rules_)) {
@@ -39,7 +45,52 @@ void AppearanceCounter::CountNext(std::span<uint64_t> counts) {
     draws_.ForPosition(next_.first_index, std::span(draws).first(counts.size()));
     HoldOut(*rules_, std::span(draws).first(counts.size()), counts);
   }
+  next_.excluded.ForEach(next_.first_index, next_.first_index + counts.size(),
+                         [&](uint64_t index) { counts[index - next_.first_index] = 0; });
   next_.first_index += counts.size();
+}
+
+void AppearanceCounter::FindGiven(uint64_t first_index, uint64_t rank, std::span<bool> given) {
+  std::ranges::fill(given, false);
+  if (next_.stops.empty()) return;
+  std::array<uint64_t, Draws::kBatch> draws;
+  std::array<uint64_t, Draws::kBatch> keys;
+  draws_.ForRepeat(first_index, std::span(draws).first(given.size()));
+  const auto point = [&](size_t i) {
+    return PointsBefore(next_.start.value_or(0), draws[i]) + rank;
+  };
+  for (size_t each = 0; each < next_.stops.size(); ++each) {
+    const pb::Stop& stop = *next_.stops[each];
+    const auto number = [&](size_t i) {
+      const uint64_t rank_then = point(i) - PointsBefore(stop.start(), draws[i]);
+      return stop.first_number() + (rank_then * next_.source_records) + first_index + i;
+    };
+    for (size_t i = 0; i < given.size(); ++i) keys[i] = number(i);
+    stop_ciphers_[each].ToKeyPrefixes(std::span(keys).first(given.size()));
+    const RecordKey last = last_keys_[each];
+    for (size_t i = 0; i < given.size(); ++i) {
+      bool early = keys[i] < last.high;
+      if (keys[i] == last.high) early = stop_ciphers_[each].KeyOf(number(i)) <= last;
+      if (point(i) < PointsBefore(stop.start() + stop.span(), draws[i])) given[i] |= early;
+    }
+  }
+}
+
+void AppearanceCounter::TakeAwayGiven(uint64_t first_index, std::span<uint64_t> counts,
+                                      std::span<uint64_t> ranks) {
+  for (size_t i = 0; i < counts.size(); ++i) ranks[i] = counts[i] * (counts[i] - 1) / 2;
+  if (next_.stops.empty()) return;
+  std::array<uint64_t, Draws::kBatch> in_span;
+  std::array<bool, Draws::kBatch> given;
+  std::ranges::copy(counts, in_span.begin());
+  for (uint64_t rank = 0, most = std::ranges::max(counts); rank < most; ++rank) {
+    FindGiven(first_index, rank, std::span(given).first(counts.size()));
+    for (size_t i = 0; i < counts.size(); ++i) {
+      const uint64_t gone = rank < in_span[i] ? static_cast<uint64_t>(given[i]) : 0;
+      counts[i] -= gone;
+      ranks[i] -= gone * rank;
+    }
+  }
 }
 
 void AppearanceCounter::HoldOutByContent(const char* bytes, std::span<const uint32_t> sizes,

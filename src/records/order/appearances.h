@@ -19,6 +19,7 @@ struct CountedRecord {
   uint64_t offset;  // Among the bytes of the records that were given with it.
   uint64_t size;
   uint64_t count;  // Of its appearances, which may be 0.
+  uint64_t ranks;  // The sum of their ranks, which count a record's appearances in the span from 0.
 };
 
 // Goes through a source's records in order. The rules must outlive it.
@@ -26,9 +27,12 @@ class AppearanceCounter {
  public:
   AppearanceCounter(const pb::MixRules& rules, const SourcePlace& place);
 
-  // For the next records, of which there are at most Draws::kBatch. A holdout by content is not
-  // yet taken away.
+  // For the next records, of which there are at most Draws::kBatch. Neither a holdout by content
+  // nor what stops have given is yet taken away.
   void CountNext(std::span<uint64_t> counts);
+
+  // For at most Draws::kBatch records, whether a stop has given their appearance of this rank.
+  void FindGiven(uint64_t first_index, uint64_t rank, std::span<bool> given);
 
   // False if a holdout by content leaves out this record.
   bool Admits(std::string_view record);
@@ -37,14 +41,16 @@ class AppearanceCounter {
   // Without their `bytes`, the caller must ask Admits.
   void VisitNext(std::span<const uint32_t> sizes, const char* bytes, const auto& visit) {
     std::array<uint64_t, Draws::kBatch> counts;
+    std::array<uint64_t, Draws::kBatch> ranks;
     held_out_.clear();
     for (uint64_t offset = 0; !sizes.empty();) {
       const size_t batch = std::min(sizes.size(), counts.size());
       const uint64_t first_index = next_.first_index;
       CountNext(std::span(counts).first(batch));
       if (bytes != nullptr) HoldOutByContent(bytes + offset, sizes.first(batch), counts);
+      TakeAwayGiven(first_index, std::span(counts).first(batch), ranks);
       for (size_t i = 0; i < batch; offset += sizes[i++]) {
-        visit(CountedRecord{first_index + i, offset, sizes[i], counts[i]});
+        visit(CountedRecord{first_index + i, offset, sizes[i], counts[i], ranks[i]});
       }
       sizes = sizes.subspan(batch);
     }
@@ -56,8 +62,7 @@ class AppearanceCounter {
   // Adds all appearances of a record with this XXH3, numbered as if its source began at 0.
   void AddTo(Digest& digest, const CountedRecord& record, uint64_t hash) const {
     const uint64_t count = record.count;
-    const uint64_t numbers =
-        (count * record.index) + (count * (count - 1) / 2 * next_.source_records);
+    const uint64_t numbers = (count * record.index) + (record.ranks * next_.source_records);
     digest.Merge({count, count * record.size, count * hash, numbers * hash});
   }
 
@@ -66,9 +71,13 @@ class AppearanceCounter {
   void HoldOutByContent(const char* bytes, std::span<const uint32_t> sizes,
                         std::span<uint64_t> counts);
 
+  void TakeAwayGiven(uint64_t first_index, std::span<uint64_t> counts, std::span<uint64_t> ranks);
+
   const pb::MixRules* rules_;
   SourcePlace next_;
   Draws draws_;
+  std::vector<KeyCipher> stop_ciphers_;
+  std::vector<RecordKey> last_keys_;  // Of each stop.
   std::vector<bool> held_out_;
 };
 

@@ -18,7 +18,7 @@ nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
   nlohmann::json report = {{"sources", nlohmann::json::array()}};
   for (size_t index = 0; const auto& [name, amount] : sources) {
     const __uint128_t start = StartOf(mix, index, epoch);
-    const uint64_t repeat = RepeatOf(mix, index++);
+    const uint64_t repeat = NetRepeatOf(mix, index);
     const uint64_t share = bytes == 0 ? 0 : ShareStart(kBillion, amount.bytes(), bytes);
     report["sources"].push_back({{"name", name},
                                  {"start", FromBillionths(start)},
@@ -27,6 +27,10 @@ nlohmann::json ReportSources(const pb::Mixture& mix, uint64_t epoch,
                                  {"bytes", amount.bytes()},
                                  {"share", FromBillionths(share)}});
     if (token_bytes > 0) report["sources"].back()["tokens"] = amount.bytes() / token_bytes;
+    if (const auto at = static_cast<int>(index++);
+        at < mix.sources_size() && mix.sources(at).has_excluded()) {
+      report["sources"].back()["excluded"] = mix.sources(at).excluded().records();
+    }
   }
   if (token_bytes > 0) report["tokens"] = bytes / token_bytes;
   if (HoldsOut(mix)) {

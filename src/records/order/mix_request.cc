@@ -1,12 +1,17 @@
 #include "records/order/mix_request.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cctype>
+#include <set>
 #include <string_view>
 
+#include "records/order/exclusions.h"
 #include "records/order/mixture.h"
 #include "runtime/base/error.h"
 
@@ -156,22 +161,81 @@ std::vector<uint64_t> RepeatsOf(const MixRequest& request, std::span<const MixSo
   return repeats;
 }
 
-// None unless the request gives them.
-std::vector<uint64_t> StartsOf(const MixRequest& request, std::span<const MixSource> sources) {
-  std::vector<uint64_t> starts;
-  if (request.consumed.empty()) return starts;
-  for (const size_t place : ValuePlaces(sources, request.consumed.size(), "consumed")) {
-    starts.push_back(ParseBillionths(request.consumed[place], "consumed"));
+void SetStarts(const MixRequest& request, std::span<const MixSource> sources, pb::Mixture& mix) {
+  if (request.after) {
+    const bool takes_rest =
+        request.after->position && request.repeats.empty() && request.weights.empty();
+    GoOnAfter(*request.after, takes_rest, mix);
   }
-  return starts;
+  if (request.consumed.empty()) return;
+  for (int index = 0;
+       const size_t place : ValuePlaces(sources, request.consumed.size(), "consumed")) {
+    mix.mutable_sources(index++)->set_start(ParseBillionths(request.consumed[place], "consumed"));
+  }
+}
+
+pb::Mixture AskedFor(const MixRequest& request, std::span<const MixSource> sources) {
+  pb::Mixture mix;
+  if (request.holdout) mix.set_holdout(ParseBillionths(*request.holdout, "the holdout"));
+  mix.set_only_holdout(request.only_holdout);
+  mix.set_holdout_by_content(mix.holdout() > 0 && request.holdout_by == "content");
+  for (size_t index = 0; const uint64_t repeat : RepeatsOf(request, sources)) {
+    pb::Mixture::Source& source = *mix.add_sources();
+    source.set_fingerprint(sources[index].fingerprint);
+    source.set_records(sources[index++].whole.records());
+    source.set_repeat(repeat);
+  }
+  SetStarts(request, sources, mix);
+  return mix;
+}
+
+pb::Mixture Prescribed(const Recipe& recipe, std::span<const MixSource> sources) {
+  for (int index = 0; const MixSource& found : sources) {
+    const pb::Mixture::Source& wanted = recipe.mix.sources(index++);
+    if (found.fingerprint == wanted.fingerprint() && found.whole.records() == wanted.records())
+      continue;
+    throw Error(ErrorKind::kInvalid,
+                "source {}{} differs from the recipe: it has {} records with the digest {:016x}, "
+                "and had {} with {:016x}",
+                wanted.name(), found.name == wanted.name() ? "" : " (now " + found.name + ')',
+                found.whole.records(), found.fingerprint, wanted.records(), wanted.fingerprint());
+  }
+  return recipe.mix;
 }
 
 // Starts that follow from the epoch anyway are left out, so that the job is the same as without.
-void SetStarts(std::span<const uint64_t> starts, uint64_t epoch, pb::Mixture& mix) {
-  bool differ = false;
-  for (size_t i = 0; i < starts.size(); ++i) differ = differ || starts[i] != StartOf(mix, i, epoch);
-  if (!differ) return;
-  for (int index = 0; const uint64_t start : starts) mix.mutable_sources(index++)->set_start(start);
+void LeaveOutWhatFollows(uint64_t epoch, pb::Mixture& mix) {
+  const bool follow = std::ranges::all_of(mix.sources(), [&](const pb::Mixture::Source& source) {
+    return source.stops().empty() &&
+           source.start() == static_cast<__uint128_t>(epoch) * source.repeat();
+  });
+  for (pb::Mixture::Source& source : *mix.mutable_sources()) {
+    if (follow) source.clear_start();
+    source.clear_fingerprint();
+    source.clear_name();
+  }
+}
+
+void CheckRecipe(const MixRequest& request, std::span<const MixSource> sources) {
+  if (request != MixRequest{.exclude = request.exclude, .recipe = request.recipe}) {
+    throw Error(ErrorKind::kInvalid, "a recipe has its own mixture, so give no other beside it");
+  }
+  if (std::ssize(sources) != request.recipe->mix.sources_size()) {
+    throw Error(ErrorKind::kInvalid, "the recipe has {} source(s), not {}: name each, or none",
+                request.recipe->mix.sources_size(), sources.size());
+  }
+}
+
+// A misspelt name must not leave its records in.
+void CheckExcludedNames(const MixRequest& request, std::span<const MixSource> sources) {
+  std::set<std::string_view> names;
+  for (const MixSource& source : sources) names.insert(source.name);
+  for (const auto& [name, set] : *request.exclude) {
+    if (names.contains(name)) continue;
+    throw Error(ErrorKind::kInvalid,
+                "records of '{:.200}' are to be excluded, but that is none of the sources: {:.500}",
+                name, fmt::to_string(fmt::join(names, ", ")));
+  }
 }
 
 }  // namespace
@@ -180,6 +244,9 @@ void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sourc
   const auto refuse_if = [](bool wrong, std::string_view cause) {
     if (wrong) throw Error(ErrorKind::kInvalid, "{}", cause);
   };
+  if (request.recipe) return CheckRecipe(request, sources);
+  if (request.exclude) CheckExcludedNames(request, sources);
+  refuse_if(request.after && !request.consumed.empty(), "give after or consumed, not both");
   const bool weighted = !request.weights.empty();
   refuse_if(weighted && !request.repeats.empty(), "give repeats or weights, not both");
   refuse_if(request.size_bytes && request.records, "give a size or a count of records, not both");
@@ -208,18 +275,42 @@ void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sourc
 pb::Mixture ResolveMixture(const MixRequest& request, std::span<const MixSource> sources,
                            uint64_t epoch) {
   CheckMixRequest(request, sources);
-  pb::Mixture mix;
-  if (request.holdout) mix.set_holdout(ParseBillionths(*request.holdout, "the holdout"));
-  mix.set_only_holdout(request.only_holdout);
-  mix.set_holdout_by_content(mix.holdout() > 0 && request.holdout_by == "content");
-  for (size_t index = 0; const uint64_t repeat : RepeatsOf(request, sources)) {
-    pb::Mixture::Source& source = *mix.add_sources();
-    source.set_records(sources[index++].whole.records());
-    source.set_repeat(repeat);
-  }
-  SetStarts(StartsOf(request, sources), epoch, mix);
+  pb::Mixture mix =
+      request.recipe ? Prescribed(*request.recipe, sources) : AskedFor(request, sources);
+  LeaveOutWhatFollows(epoch, mix);
   CheckMixture(mix);
   return mix;
+}
+
+NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> sources,
+                         pb::Mixture& mix) {
+  const NumberSets named = request.exclude ? *request.exclude : NumberSets();
+  if (request.recipe) {
+    const NumberSets given = ByHash(named);
+    const std::vector<NumberSet> excluded = ExcludedOf(request.recipe->mix, given);
+    for (const auto& [name, set] : named) {
+      if (std::ranges::count(excluded, set.packed(), &NumberSet::packed) > 0) continue;
+      throw Error(ErrorKind::kInvalid, "the recipe excludes other records of {:.200}", name);
+    }
+    return SetExcluded(excluded, mix);
+  }
+  std::vector<NumberSet> excluded =
+      ExcludedOf(mix, request.after ? request.after->long_lists : NumberSets());
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const auto more = named.find(sources[index].name);
+    if (more != named.end())
+      excluded[index] = NumberSet::Union(std::array{excluded[index], more->second});
+  }
+  return SetExcluded(excluded, mix);
+}
+
+void CheckExclusions(std::span<const NumberSet> excluded, std::span<const MixSource> sources) {
+  for (size_t index = 0; const MixSource& source : sources) {
+    const NumberSet& set = excluded[index++];
+    if (set.empty() || set.highest() < source.whole.records()) continue;
+    throw Error(ErrorKind::kInvalid, "{} has no record {} to exclude: its {} records count from 0",
+                source.name, set.highest(), source.whole.records());
+  }
 }
 
 void ParseEpochSize(std::string_view text, MixRequest& request) {

@@ -3,13 +3,17 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "records/order/after.h"
 #include "records/order/mixture.pb.h"
+#include "records/order/number_set.h"
+#include "records/order/recipe.h"
 
 namespace eshuf {
 
@@ -25,24 +29,37 @@ struct MixRequest {
   bool only_holdout = false;
   std::optional<std::string> repeat_max;  // For what weights give. By default 10.
   std::vector<std::string> consumed;
+  std::shared_ptr<const NumberSets> exclude;  // By the sources' names. These three may be null.
+  std::shared_ptr<const EarlierEpoch> after;
+  std::shared_ptr<const Recipe> recipe;  // Beside it, only its long lists may be given.
 
   friend bool operator==(const MixRequest&, const MixRequest&) = default;
   [[nodiscard]] bool empty() const { return *this == MixRequest(); }
+  [[nodiscard]] bool NeedsFingerprints() const { return after || recipe; }
 };
 
 struct MixSource {
   std::string name;
   pb::Amount whole;
   size_t named_by = 0;  // The place of the name or pattern that stands for it. These ascend.
+  uint64_t fingerprint = 0;
 };
 
 // Finds what is wrong whatever the sources hold.
 void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sources);
 
 // There is a value for each source, or for each name or pattern. Sources that share a value get the
-// same repeat. Their bytes matter only to weights.
+// same repeat. Their bytes matter only to weights. AddExclusions must follow.
 pb::Mixture ResolveMixture(const MixRequest& request, std::span<const MixSource> sources,
                            uint64_t epoch);
+
+// Adds those of the request, and returns the mixture's long lists. It needs only the sources'
+// names.
+NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> sources,
+                         pb::Mixture& mix);
+
+// Throws if one of a source's `excluded` is not among its records.
+void CheckExclusions(std::span<const NumberSet> excluded, std::span<const MixSource> sources);
 
 // Reads a count such as "10B tokens", or a size as ParseSize does. It refuses "10B" alone, by
 // which people mean billions.

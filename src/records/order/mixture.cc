@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "runtime/base/crypto.h"
 #include "runtime/base/error.h"
@@ -16,6 +17,9 @@ constexpr std::string_view kByContentName = "eshuf-holdout-2";
 // A record's label has 48 bits for its number.
 constexpr uint64_t kNumbersMax = (uint64_t{1} << 48) - 1;
 
+// So that a job's record fits into one write of the metadata.
+constexpr int kStopsMax = 5000;
+
 uint64_t NumbersOf(const pb::Mixture::Source& source) {
   return AppearancesMax(source.repeat()) * source.records();
 }
@@ -25,17 +29,39 @@ void Draw(KeyCipher& cipher, std::span<uint64_t> draws) {
   for (uint64_t& draw : draws) draw = (static_cast<__uint128_t>(draw) * kBillion) >> 64;
 }
 
+void CheckStops(const pb::Mixture::Source& source) {
+  const auto fits = [&](const pb::Stop& stop) {
+    return source.has_start() && stop.start() <= source.start() && stop.span() <= kRepeatMax &&
+           stop.position() > 0 && stop.position() <= stop.records();
+  };
+  if (source.start() > kRepeatMax) {
+    throw Error(ErrorKind::kInvalid, "a source may be consumed at most {} times",
+                kRepeatMax / kBillion);
+  }
+  if (source.given() > source.repeat() || !std::ranges::all_of(source.stops(), fits)) {
+    throw Error(ErrorKind::kInvalid, "no run of epochs can have had these stops");
+  }
+}
+
 }  // namespace
 
+bool IsTakenWhole(const pb::Mixture& mix, size_t source) {
+  if (mix.sources().empty()) return true;
+  const pb::Mixture::Source& taken = mix.sources(static_cast<int>(source));
+  return taken.repeat() % kBillion == 0 && !HoldsOut(mix) && !OmitsAny(taken);
+}
+
 bool DrawsAny(const pb::Mixture& mix) {
-  return !std::ranges::all_of(mix.sources(), [&](const pb::Mixture::Source& source) {
-    return TakesWhole(mix, source.repeat());
-  });
+  for (int source = 0; source < mix.sources_size(); ++source) {
+    if (!IsTakenWhole(mix, source)) return true;
+  }
+  return false;
 }
 
 bool ChangesAnything(const pb::Mixture& mix) {
   return std::ranges::any_of(mix.sources(), [&](const pb::Mixture::Source& source) {
-    return source.records() > 0 && (source.repeat() != kBillion || HoldsOut(mix));
+    return source.records() > 0 &&
+           (source.repeat() != kBillion || HoldsOut(mix) || OmitsAny(source));
   });
 }
 
@@ -48,6 +74,19 @@ void CheckMixture(const pb::Mixture& mix) {
                   kRepeatMax / kBillion);
     }
     numbers += static_cast<__uint128_t>(AppearancesMax(source.repeat())) * source.records();
+  }
+  int stops = 0;
+  for (const auto* sources : {&mix.sources(), &mix.resting()}) {
+    for (const pb::Mixture::Source& source : *sources) {
+      CheckStops(source);
+      stops += source.stops_size();
+    }
+  }
+  if (stops > kStopsMax) {
+    throw Error(ErrorKind::kInvalid,
+                "the sources have been stopped in mid-epoch {} times in all, and the limit is {}. "
+                "Finish an epoch first",
+                stops, kStopsMax);
   }
   if (numbers > kNumbersMax) {
     throw Error(ErrorKind::kInvalid, "these repeats could give more than {} records", kNumbersMax);
@@ -65,6 +104,7 @@ std::vector<uint64_t> FirstNumbers(const pb::Mixture& mix) {
 // Records with one index share their draws, in all sources. So the count is a sum of independent
 // terms, one for each index, of which none exceeds `step`. Bernstein's inequality gives e^-72.
 // A holdout by content may take any number of records to either side, since they may be equal.
+// Exclusions and stops only take records away.
 uint64_t MixedRecordsMax(const pb::Mixture& mix) {
   uint64_t certain = 0;
   double mean = 0;
@@ -91,8 +131,13 @@ uint64_t MixedRecordsPlausibleMax(const pb::Mixture& mix) {
   return std::min(MixedRecordsMax(mix), kManyTimes * std::max(input, MixedRecordsMax(by_position)));
 }
 
-pb::Amount ExpectedAmount(const pb::Mixture& mix, uint64_t repeat, const pb::Amount& whole) {
-  const long double times = MeanAppearances(mix, repeat);
+pb::Amount LikelyAmount(const pb::Mixture& mix, size_t source, const pb::Amount& whole) {
+  if (mix.sources().empty()) return whole;
+  const pb::Mixture::Source& taken = mix.sources(static_cast<int>(source));
+  long double times = MeanAppearances(mix, NetRepeatOf(mix, source));
+  if (const uint64_t records = taken.records(); taken.has_excluded() && records > 0) {
+    times = times * (records - std::min(records, taken.excluded().records())) / records;
+  }
   pb::Amount amount;
   amount.set_records(std::llround(times * whole.records()));
   amount.set_bytes(std::llround(times * whole.bytes()));
@@ -108,6 +153,7 @@ pb::MixRules MakeMixRules(const pb::Mixture& mix, std::string_view seed, uint64_
   rules.set_only_holdout(mix.only_holdout());
   rules.set_holdout_by_content(mix.holdout_by_content());
   for (const pb::Mixture::Source& source : mix.sources()) {
+    if (!source.stops().empty()) rules.set_seed(std::string(seed));
     const uint64_t first = rules.numbers();
     rules.set_numbers(first + NumbersOf(source));
     if (!has_keys || NumbersOf(source) == source.records()) continue;
@@ -126,10 +172,12 @@ Appearance AppearanceOf(const pb::Mixture& mix, std::span<const uint64_t> firsts
   return {.source = source, .index = within % records, .earlier = within / records};
 }
 
-SourcePlace PlaceOf(const pb::Mixture::Source& source) {
+SourcePlace PlaceOf(const pb::Mixture::Source& source, NumberSet excluded) {
   return {.repeat = source.repeat(),
           .source_records = source.records(),
-          .start = source.has_start() ? std::optional(source.start()) : std::nullopt};
+          .start = source.has_start() ? std::optional(source.start()) : std::nullopt,
+          .excluded = std::move(excluded),
+          .stops = StopsOf(source)};
 }
 
 Draws::Draws(const pb::MixRules& rules)

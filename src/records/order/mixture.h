@@ -11,6 +11,7 @@
 #include "records/codec/coded_record.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.pb.h"
+#include "records/order/number_set.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 
@@ -30,6 +31,12 @@ inline uint64_t RepeatOf(const pb::Mixture& mix, size_t source) {
   return mix.sources().empty() ? kBillion : mix.sources(static_cast<int>(source)).repeat();
 }
 
+// The same without what earlier epochs have given, and so as users count it.
+inline uint64_t NetRepeatOf(const pb::Mixture& mix, size_t source) {
+  return RepeatOf(mix, source) -
+         (mix.sources().empty() ? 0 : mix.sources(static_cast<int>(source)).given());
+}
+
 inline bool HasStarts(const pb::Mixture& mix) {
   return !mix.sources().empty() && mix.sources(0).has_start();
 }
@@ -44,10 +51,12 @@ inline __uint128_t StartOf(const pb::Mixture& mix, size_t source, uint64_t epoch
 bool HoldsOut(const auto& mix) { return mix.holdout() != 0 || mix.only_holdout(); }
 bool HoldsOutByPosition(const auto& mix) { return HoldsOut(mix) && !mix.holdout_by_content(); }
 
-// Whether every record of a source with this repeat appears equally often, so that none is drawn.
-bool TakesWhole(const auto& mix, uint64_t repeat) {
-  return repeat % kBillion == 0 && !HoldsOut(mix);
+inline bool OmitsAny(const pb::Mixture::Source& source) {
+  return source.has_excluded() || !source.stops().empty();
 }
+
+// Whether every record of the source appears equally often, so that none is chosen.
+bool IsTakenWhole(const pb::Mixture& mix, size_t source);
 
 // How often a record of a source with this repeat appears on average.
 double MeanAppearances(const auto& mix, uint64_t repeat) {
@@ -63,7 +72,7 @@ bool ChangesAnything(const pb::Mixture& mix);
 
 // Starts are kept even where they change nothing, so that an epoch's report gives them.
 inline bool IsWorthKeeping(const pb::Mixture& mix) {
-  return ChangesAnything(mix) || HasStarts(mix);
+  return ChangesAnything(mix) || HasStarts(mix) || !mix.resting().empty();
 }
 
 // Throws kInvalid if a value is out of range, or the sources take too many numbers.
@@ -96,7 +105,7 @@ inline pb::Amount AmountOf(uint64_t records, uint64_t bytes) {
 }
 
 // What an epoch has of a source on average, if `whole` is all of the source.
-pb::Amount ExpectedAmount(const pb::Mixture& mix, uint64_t repeat, const pb::Amount& whole);
+pb::Amount LikelyAmount(const pb::Mixture& mix, size_t source, const pb::Amount& whole);
 
 // `has_keys` is for formats in which a reader would merge two appearances of a record.
 pb::MixRules MakeMixRules(const pb::Mixture& mix, std::string_view seed, uint64_t epoch,
@@ -118,10 +127,17 @@ struct SourcePlace {
   uint64_t first_index = 0;
   std::optional<uint64_t> start{};  // Unless it follows from the epoch.
   bool coded = false;               // See records/codec/coded_record.h.
+  NumberSet excluded{};             // Of the source's indices. It may lack those of other records.
+  std::span<const pb::Stop* const> stops{};
 };
 
-// For the records from the source's first on.
-SourcePlace PlaceOf(const pb::Mixture::Source& source);
+// Of a pb::Mixture::Source or pb::MixedBlock, which must outlive the result.
+std::span<const pb::Stop* const> StopsOf(const auto& source) {
+  return {source.stops().data(), static_cast<size_t>(source.stops_size())};
+}
+
+// For the records from the source's first on. The source must outlive it.
+SourcePlace PlaceOf(const pb::Mixture::Source& source, NumberSet excluded);
 
 // All that a holdout by content knows of a record: its size times 2^32, plus its CRC.
 inline uint64_t ContentOf(std::string_view stored, bool coded) {

@@ -71,6 +71,11 @@ void RequireCacheable(const Inputs& inputs) {
 void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
                  std::span<const LoadedUnit> loaded, const pb::SignedRoots& roots,
                  pb::BlockList& whole) {
+  if (!whole.files().empty()) {
+    std::error_code is_gone;  // Then no path is relative.
+    whole.mutable_files(0)->set_working_folder(std::filesystem::current_path(is_gone).string());
+    whole.mutable_files(0)->set_header_rows(inputs.files.front().header_rows());
+  }
   if (IsParquet(inputs.format)) return;
   NoteBeginnings(planned, loaded, whole);
   const std::set<std::string_view> read_by_workers = ReadByWorkers(planned, loaded);

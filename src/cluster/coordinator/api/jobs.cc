@@ -10,6 +10,7 @@
 #include "cluster/coordinator/api/copy_check.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/job_slots.h"
+#include "cluster/coordinator/catalog/lists.h"
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/revocations.h"
@@ -18,6 +19,7 @@
 #include "cluster/coordinator/jobs/job_request.h"
 #include "cluster/coordinator/jobs/job_run.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
+#include "cluster/coordinator/jobs/recipes.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/reader/fresh_answers.h"
 
@@ -186,12 +188,15 @@ class JobApi {
   }
 
   Task<HttpResponse> Preview(const Principal& caller, const nlohmann::json& body) {
-    const JobRequest request =
-        co_await ReadJobRequest(coordinator_->host, coordinator_->catalog.datasets, caller, body);
+    const JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
     const nlohmann::json job = Describe(request.job);
     nlohmann::json preview = DescribeSources(request.job);
     for (const char* field : {"datasets", "dataset_ids", "shards", "records", "bytes"}) {
       preview[field] = job.at(field);
+    }
+    for (const StoredDataset& input : request.inputs) {
+      const uint64_t digest = co_await FingerprintOf(*coordinator_, input);
+      preview["dataset_digests"].push_back(IdText(digest));
     }
     co_return JsonResponse(preview);
   }
@@ -206,8 +211,7 @@ class JobApi {
   }
 
   Task<std::optional<StoredJob>> FindOrCreate(const Principal& caller, const nlohmann::json& body) {
-    JobRequest request =
-        co_await ReadJobRequest(coordinator_->host, coordinator_->catalog.datasets, caller, body);
+    JobRequest request = co_await ReadJobRequest(*coordinator_, caller, body);
     if (std::optional<StoredJob> same = co_await jobs_->FindSame(request.job)) co_return same;
     if (caller.read_only)
       co_return co_await FindSameOutput(request.job, FlagField(body, "spare") == true);
@@ -248,6 +252,7 @@ class JobApi {
     }
     MetaTransaction quota = co_await CheckQuotaForJob(coordinator_->catalog.meta, limits, more,
                                                       coordinator_->host.UnixSeconds());
+    co_await PutLists(coordinator_->catalog.meta, std::move(request.long_lists), job, quota);
     std::ranges::copy(caller.fence.conditions, std::back_inserter(quota.conditions));
     co_return co_await dispatcher_->Submit(std::move(request), caller.team, std::move(quota));
   }

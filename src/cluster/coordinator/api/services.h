@@ -13,6 +13,7 @@ namespace eshuf {
 Task<> ServeJobs(CoordinatorContext& coordinator, Board& board, Presence& presence);
 Task<> ServeMetrics(CoordinatorContext& coordinator, const Board& board,
                     const Dispatcher& dispatcher);
+Task<> ServeMixtures(CoordinatorContext& coordinator, const Presence& presence);
 Task<> ServeMembership(CoordinatorContext& coordinator);
 Task<> ServeEvents(CoordinatorContext& coordinator);
 Task<> ServeLoadApi(CoordinatorContext& coordinator);

@@ -58,6 +58,7 @@ std::vector<KeySpan> SpansByStage() {
   };
   add(keys::kAll);
   add(keys::kHeaders);
+  add(keys::kLists);
   add(keys::kDictionaries);
   for (const auto& [prefix, stage] : kStages) add(prefix);
   std::vector<KeySpan> spans;

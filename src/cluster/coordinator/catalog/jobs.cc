@@ -10,6 +10,7 @@
 #include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/record_table.h"
+#include "records/order/mix_json.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 
@@ -33,7 +34,8 @@ std::string MixText(const Record& job) {
   if (!job.has_mix()) return "";
   std::string text = fmt::format("/mix,{},{}", job.mix().holdout(), job.mix().only_holdout());
   for (const pb::Mixture::Source& source : job.mix().sources()) {
-    text += fmt::format(",{}", source.repeat());
+    text += fmt::format(",{}", source.repeat() - source.given());
+    text += source.has_excluded() ? '-' + Hex(source.excluded().sha256()) : "";
   }
   return job.mix().holdout_by_content() ? text + "/content" : text;
 }
@@ -42,6 +44,10 @@ std::string StartsText(const Record& job) {
   std::string text;
   for (const pb::Mixture::Source& source : job.mix().sources()) {
     if (source.has_start()) text += fmt::format("/from,{}", source.start());
+    if (!source.stops().empty()) text += SourceJson(source);
+  }
+  for (const pb::Mixture::Source& source : job.mix().resting()) {
+    text += fmt::format("/rests,{}{}", source.fingerprint(), SourceJson(source));
   }
   return text;
 }
@@ -147,6 +153,7 @@ Record InBrief(Record job) {
   job.clear_datasets();
   job.clear_seed();
   job.clear_mix();
+  job.clear_list_pieces();
   job.clear_shared_with();
   job.clear_grants();
   return job;

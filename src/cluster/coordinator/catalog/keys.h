@@ -29,11 +29,13 @@ inline constexpr std::string_view kDictionaries = "catalog/dictionary/";  // ID,
 inline constexpr std::string_view kUses = "catalog/use/";                 // DATASET/JOB
 inline constexpr std::string_view kRemoved = "catalog/removed/";  // DATASET, until it is released
 
-inline constexpr std::string_view kJobs = "catalog/job/";           // TEAM/ID: a JobRecord
-inline constexpr std::string_view kJobTeams = "catalog/job-team/";  // ID: its team
-inline constexpr std::string_view kRequests = "catalog/request/";   // HASH: a job's id
-inline constexpr std::string_view kSeries = "catalog/series/";      // HASH/ID: its series_rank
-inline constexpr std::string_view kExpiries = "catalog/expiry/";    // ID: its Unix time
+inline constexpr std::string_view kJobs = "catalog/job/";             // TEAM/ID: a JobRecord
+inline constexpr std::string_view kJobTeams = "catalog/job-team/";    // ID: its team
+inline constexpr std::string_view kRequests = "catalog/request/";     // HASH: a job's id
+inline constexpr std::string_view kSeries = "catalog/series/";        // HASH/ID: its series_rank
+inline constexpr std::string_view kExpiries = "catalog/expiry/";      // ID: its Unix time
+inline constexpr std::string_view kLists = "catalog/list/";           // TEAM/PIECE: see lists.h
+inline constexpr std::string_view kListMarks = "catalog/list-mark/";  // TEAM/PIECE: its size
 
 // All that scheduling needs is under one prefix, which does not grow with the jobs that have ended.
 inline constexpr std::string_view kBoard = "catalog/board/";

@@ -19,9 +19,13 @@ namespace eshuf {
 
 // A record has the lowest version whose readers do the right thing with it. Those of version 1
 // would run a mixture as a plain job, held-out records and all. Those of version 2 would take
-// other records than a mixture that holds out by content, or has starts.
+// other records than a mixture that holds out by content, or has starts. Those of version 3 know
+// neither exclusions nor stops.
 inline uint32_t VersionFor(const pb::JobRecord& job) {
   const pb::Mixture& mix = job.mix();
+  for (const pb::Mixture::Source& source : mix.sources()) {
+    if (source.has_excluded() || !source.stops().empty()) return 5;
+  }
   if (mix.holdout_by_content() || (mix.sources_size() > 0 && mix.sources(0).has_start())) return 3;
   return job.has_mix() ? 2 : 1;
 }

@@ -1,6 +1,7 @@
 // What a coordinator's services share.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "cluster/coordinator/catalog/catalog.h"
@@ -30,6 +31,9 @@ struct CoordinatorContext {
   Semaphore joining{1};  // Of an upload's parts, which takes as much memory as its whole index.
   std::map<OwnerId, Semaphore> topping_up{};  // One job at a time mends a dataset. See top_up.h.
   Instant reread_progressed{};                // When a lost block last came back from its source.
+
+  // Reads the number of the record at a position of a committed epoch. ServeReadApi sets it.
+  std::function<Task<uint64_t>(JobId, uint64_t position)> number_at{};
 };
 
 }  // namespace eshuf

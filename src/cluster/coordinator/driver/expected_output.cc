@@ -7,11 +7,16 @@
 
 namespace eshuf {
 
-void ExpectedOutput::AddSource(const pb::Mixture& mix, uint64_t repeat, const Digest& stored,
+void ExpectedOutput::AddSource(const pb::Mixture& mix, const Digest& stored,
                                uint64_t decoded_bytes) {
+  const size_t index = sources_.size();
+  const uint64_t repeat = RepeatOf(mix, index);
   Source& source = sources_.emplace_back();
   source.numbers = AppearancesMax(repeat) * stored.records;
-  if (!TakesWhole(mix, repeat)) return;
+  if (!IsTakenWhole(mix, index)) {
+    source.exclusions_unreported = mix.sources(static_cast<int>(index)).excluded().records();
+    return;
+  }
   source.digest = RepeatedDigest(stored, repeat);
   source.decoded_bytes = AppearancesMax(repeat) * decoded_bytes;
 }
@@ -19,6 +24,7 @@ void ExpectedOutput::AddSource(const pb::Mixture& mix, uint64_t repeat, const Di
 void ExpectedOutput::AddBlock(size_t source, const pb::Appearances& appearances) {
   sources_[source].digest.Merge(FromMessage(appearances.digest()));
   sources_[source].decoded_bytes += appearances.decoded_bytes();
+  sources_[source].exclusions_unreported -= appearances.excluded();
 }
 
 std::vector<pb::Amount> ExpectedOutput::Amounts() const {
@@ -33,6 +39,11 @@ void ExpectedOutput::Check(std::span<const pb::Segment> segments, uint32_t cells
   Digest input;
   uint64_t input_bytes = 0;
   for (uint64_t first_number = 0; const Source& source : sources_) {
+    if (source.exclusions_unreported != 0) {
+      throw Error(
+          ErrorKind::kCorrupt,
+          "the workers did not leave out just the excluded records, so nothing was committed");
+    }
     input.Merge(source.digest, first_number);
     input_bytes += source.decoded_bytes;
     first_number += source.numbers;

@@ -18,8 +18,7 @@ namespace eshuf {
 class ExpectedOutput {
  public:
   // Adds the next source. Both sizes are of all of it, and its digest is numbered from 0.
-  void AddSource(const pb::Mixture& mix, uint64_t repeat, const Digest& stored,
-                 uint64_t decoded_bytes);
+  void AddSource(const pb::Mixture& mix, const Digest& stored, uint64_t decoded_bytes);
 
   // Once for each block of each source that is not taken whole.
   void AddBlock(size_t source, const pb::Appearances& appearances);
@@ -36,6 +35,7 @@ class ExpectedOutput {
     uint64_t numbers = 0;
     Digest digest;  // Numbered as if it were the first source.
     uint64_t decoded_bytes = 0;
+    uint64_t exclusions_unreported = 0;
   };
 
   std::vector<Source> sources_;

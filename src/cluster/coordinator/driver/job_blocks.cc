@@ -7,12 +7,16 @@
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/task_memory.h"
+#include "records/order/exclusions.h"
 #include "records/order/mixture.h"
 
 namespace eshuf {
 
-JobBlocks::JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix)
-    : datasets_(std::move(datasets)), mix_(std::move(mix)) {
+JobBlocks::JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix,
+                     const NumberSets& long_lists)
+    : datasets_(std::move(datasets)),
+      mix_(std::move(mix)),
+      excluded_(ExcludedOf(mix_, long_lists)) {
   size_t blocks = 0;
   for (const auto& dataset : datasets_) blocks += dataset->size();
   slots_.reserve(blocks);
@@ -28,28 +32,39 @@ void JobBlocks::AddDataset(uint32_t dataset) {
   uint64_t decoded_bytes = 0;
   uint32_t index = 0;
   for (const pb::Block& block : datasets_[dataset]->items()) {
-    const double bytes = MeanAppearances(mix_, repeat) * static_cast<double>(block.blob().size());
-    slots_.push_back({.home = WorkerId(block.home()),
-                      .first_number = first_numbers_.back() + digest.records,
-                      .bytes = std::max<uint64_t>(static_cast<uint64_t>(bytes), 1),
-                      .partition_bytes = PartitionBytesFor(block) +
-                                         PartitionBytesForRepeat(block.digest().records(), repeat),
-                      .index = index++,
-                      .dataset = dataset,
-                      .in_place = block.has_in_place()});
+    const double bytes = MeanAppearances(mix_, NetRepeatOf(mix_, dataset)) *
+                         static_cast<double>(block.blob().size());
+    slots_.push_back(
+        {.home = WorkerId(block.home()),
+         .first_number = first_numbers_.back() + digest.records,
+         .bytes = std::max<uint64_t>(static_cast<uint64_t>(bytes), 1),
+         .partition_bytes =
+             PartitionBytesFor(block) + PartitionBytesForRepeat(block.digest().records(), repeat),
+         .omission_bytes = OmissionBytes(dataset, digest.records, block.digest().records()),
+         .index = index++,
+         .dataset = dataset,
+         .in_place = block.has_in_place()});
     digest.Append(FromMessage(block.digest()));
     decoded_bytes += DecodedDigestOf(block).bytes();
   }
   first_numbers_.push_back(first_numbers_.back() + (AppearancesMax(repeat) * digest.records));
-  expected_.AddSource(mix_, repeat, digest, decoded_bytes);
-  const pb::Amount likely = ExpectedAmount(mix_, repeat, AmountOf(digest.records, digest.bytes));
+  expected_.AddSource(mix_, digest, decoded_bytes);
+  const pb::Amount likely = LikelyAmount(mix_, dataset, AmountOf(digest.records, digest.bytes));
   AddTo(input_, digest.records, digest.bytes);
   AddTo(likely_output_, likely.records(), likely.bytes());
 }
 
+uint32_t JobBlocks::OmissionBytes(uint32_t dataset, uint64_t first_index, uint64_t records) const {
+  if (mix_.sources().empty()) return 0;
+  const size_t packed = excluded_[dataset].PackedAround(first_index, first_index + records).size();
+  return static_cast<uint32_t>(
+      2 * (packed + (sizeof(pb::Stop) * mix_.sources(static_cast<int>(dataset)).stops_size())));
+}
+
 uint64_t JobBlocks::listing_bytes(uint32_t slot) const {
   constexpr uint64_t kParsedBlockBytes = 1536;
-  return kParsedBlockBytes + (in_place(slot) ? format_bytes_[slots_[slot].dataset] : 0);
+  return kParsedBlockBytes + slots_[slot].omission_bytes +
+         (in_place(slot) ? format_bytes_[slots_[slot].dataset] : 0);
 }
 
 bool JobBlocks::all_stored() const {
@@ -58,7 +73,7 @@ bool JobBlocks::all_stored() const {
 
 void JobBlocks::AskForWitnesses() {
   for (Slot& slot : slots_) {
-    slot.witnessed = TakesWhole(mix_, RepeatOf(mix_, slot.dataset)) ? 0 : 1;
+    slot.witnessed = IsTakenWhole(mix_, slot.dataset) ? 0 : 1;
     reports_missing_ += slot.witnessed;
   }
 }
@@ -121,6 +136,9 @@ void JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader,
       mixed.set_source_records(mix_.sources(static_cast<int>(dataset)).records());
       mixed.set_first_index(first_number(slot) - first_numbers_[dataset]);
       if (HasStarts(mix_)) mixed.set_start(mix_.sources(static_cast<int>(dataset)).start());
+      mixed.set_excluded(excluded_[dataset].PackedAround(
+          mixed.first_index(), mixed.first_index() + source.block().digest().records()));
+      *mixed.mutable_stops() = mix_.sources(static_cast<int>(dataset)).stops();
       mixed.set_witnessed(slots_[slot].witnessed != 0);
     }
     if (in_place(slot)) *source.mutable_format() = datasets_[slots_[slot].dataset]->rest().format();

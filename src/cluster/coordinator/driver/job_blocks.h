@@ -17,13 +17,15 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/intervals.h"
 #include "records/order/mixture.pb.h"
+#include "records/order/number_set.h"
 
 namespace eshuf {
 
 class JobBlocks {
  public:
   // A `mix` without sources takes each dataset once.
-  JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix);
+  JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix,
+            const NumberSets& long_lists = {});
 
   [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(slots_.size()); }
 
@@ -77,7 +79,8 @@ class JobBlocks {
     uint64_t first_number;
     uint64_t bytes;            // That the epoch is likely to have of it.
     uint64_t partition_bytes;  // The memory that it takes in a partition task.
-    uint32_t index;            // In its dataset.
+    uint32_t omission_bytes;  // That the list of its exclusions and stops takes of a worker's heap.
+    uint32_t index;           // In its dataset.
     uint32_t dataset : 29;
     uint32_t in_place : 1;
     uint32_t witnessed : 1 = 0;  // Its tasks report its appearances.
@@ -85,12 +88,15 @@ class JobBlocks {
   };
 
   void AddDataset(uint32_t dataset);
+  [[nodiscard]] uint32_t OmissionBytes(uint32_t dataset, uint64_t first_index,
+                                       uint64_t records) const;
   [[nodiscard]] pb::Block BlockOf(uint32_t slot) const;  // With its holders as last known.
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
   std::vector<uint64_t> format_bytes_;  // By dataset.
   std::vector<Slot> slots_;
   pb::Mixture mix_;
+  std::vector<NumberSet> excluded_;         // By dataset.
   std::vector<uint64_t> first_numbers_{0};  // Of each dataset.
   pb::Amount input_;
   pb::Amount likely_output_;

@@ -13,7 +13,8 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
   size_t document_bytes = 0;
   for (const auto& dataset : spec.datasets) document_bytes += dataset->bytes().size();
   std::optional<JobBlocks> slots;
-  co_await MoveBytes(fleet.host, document_bytes, [&] { slots.emplace(spec.datasets, spec.mix); });
+  co_await MoveBytes(fleet.host, document_bytes,
+                     [&] { slots.emplace(spec.datasets, spec.mix, spec.long_lists); });
   CHECK(slots.has_value());
   while (fleet.roster.Usable().empty()) {
     progress.waiting_for = "a live worker";

@@ -16,6 +16,7 @@
 #include "cluster/protocol/awaited_input.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"
+#include "records/order/number_set.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
@@ -38,6 +39,7 @@ struct ShuffleSpec {
   std::string seed;
   uint64_t epoch = 0;
   pb::Mixture mix;                  // Without sources, each dataset is taken once.
+  NumberSets long_lists;            // Of the records that it excludes.
   std::optional<uint64_t> records;  // Of a mixture, once they have been counted.
   std::optional<uint64_t> shards;   // By default it follows from what the epoch turns out to hold.
   bool fits_shard_names = false;    // As in the job's record. Whoever stores the epoch heeds it.

@@ -9,14 +9,18 @@
 #include <set>
 
 #include "cluster/coordinator/catalog/jobs.h"
+#include "cluster/coordinator/catalog/lists.h"
 #include "cluster/coordinator/catalog/withheld.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
+#include "cluster/coordinator/jobs/recipes.h"
 #include "cluster/protocol/ids.h"
 #include "records/format/tokens.h"
 #include "records/input/holdout.h"
 #include "records/input/input.h"
+#include "records/input/recipe_inputs.h"
+#include "records/order/exclusions.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
@@ -30,6 +34,7 @@ constexpr uint64_t kKeepLastMax = 1000;
 constexpr size_t kReadsAtOnce = 8;
 constexpr size_t kNamesReadSinglyMax = 100;  // More could outlast the client's patience.
 constexpr size_t kPatternBytesMax = 500;
+constexpr size_t kPartsMax = 2000;
 
 std::string SeedOf(const nlohmann::json& body) {
   const nlohmann::json seed = body.value("seed", nlohmann::json());
@@ -82,11 +87,20 @@ void CheckCount(size_t datasets) {
   throw Error(ErrorKind::kInvalid, "datasets must name 1 to {} datasets", kJobDatasetsMax);
 }
 
-Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
-  CheckFields(body, {"datasets", "seed", "epoch", "shards", "expire_after_seconds", "keep_last",
-                     "spare", "repeat", "weights", "size", "records", "max_repeat", "holdout",
-                     "holdout_by", "only_holdout", "consumed", "dry_run"});
-  Draft draft{.job = ReadOptions(body), .mix = ReadMixFields(body)};
+// A recipe stands for some of the fields.
+nlohmann::json WithFieldsOf(const Recipe& recipe, nlohmann::json body) {
+  for (const char* field : {"seed", "epoch", "shards"}) {
+    if (body[field].is_null()) continue;
+    throw Error(ErrorKind::kInvalid, "a recipe has its own {}, so give none beside it", field);
+  }
+  body.update({{"seed", recipe.seed}, {"epoch", recipe.epoch}});
+  if (recipe.shards) body["shards"] = *recipe.shards;
+  if (body["datasets"].empty()) body["datasets"] = SourceNamesOf(recipe);
+  return body;
+}
+
+Draft ReadFields(const Principal& caller, const nlohmann::json& body, const MixRequest& mix) {
+  Draft draft{.job = ReadOptions(body), .mix = mix};
   draft.job.set_team(caller.team.name());
   const auto names = TextsField(body, "datasets").value_or(std::vector<std::string>());
   CheckCount(names.size());
@@ -99,6 +113,17 @@ Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
   }
   draft.inputs.resize(names.size());
   return draft;
+}
+
+Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
+  CheckFields(body,
+              {"datasets",   "seed",    "epoch",         "shards",       "expire_after_seconds",
+               "keep_last",  //
+               "spare",      "repeat",  "weights",       "size",         "records",
+               "max_repeat", "holdout", "holdout_by",    "only_holdout", "consumed",
+               "dry_run",    "exclude", "exclude_parts", "after",        "recipe"});
+  const MixRequest mix = ReadMixFields(body);
+  return ReadFields(caller, mix.recipe ? WithFieldsOf(*mix.recipe, body) : body, mix);
 }
 
 // A pattern stands for the whole datasets that it matches, in the order of their names, less those
@@ -169,31 +194,33 @@ JobRequest Completed(Draft draft) {
         AmountOf(dataset->contents().records(), dataset->contents().bytes());
   }
   pb::JobRecord& job = draft.job;
-  const pb::Mixture mix = ResolveMixture(draft.mix, draft.sources, job.epoch());
+  pb::Mixture mix = ResolveMixture(draft.mix, draft.sources, job.epoch());
+  if (draft.mix.recipe) RequireFormat(format, *draft.mix.recipe);
+  NumberSets long_lists = AddExclusions(draft.mix, draft.sources, mix);
+  CheckExclusions(ExcludedOf(mix, long_lists), draft.sources);
   if (IsWorthKeeping(mix)) *job.mutable_mix() = mix;
   for (size_t index = 0; index < draft.inputs.size(); ++index) {
-    const uint64_t repeat = RepeatOf(mix, index);
     const pb::Amount stored = AmountOf(0, BytesAsStored(draft.inputs[index]->contents()));
     pb::JobRecord::Input& input = *job.add_datasets();
     input.set_id(draft.inputs[index]->id());
     input.set_name(draft.sources[index].name);
-    *input.mutable_amount() = ExpectedAmount(mix, repeat, draft.sources[index].whole);
+    *input.mutable_amount() = LikelyAmount(mix, index, draft.sources[index].whole);
     job.set_records(job.records() + input.amount().records());
     job.set_bytes(job.bytes() + input.amount().bytes());
     job.set_input_bytes(job.input_bytes() + stored.bytes());
-    job.set_coded_bytes(job.coded_bytes() + ExpectedAmount(mix, repeat, stored).bytes());
+    job.set_coded_bytes(job.coded_bytes() + LikelyAmount(mix, index, stored).bytes());
   }
   if (job.shards() == 0) {
     job.set_shards(DefaultShardCount(job.records(), job.bytes()));
     job.set_default_shards(job.has_mix());
   }
-  return {.job = std::move(job), .inputs = std::move(draft.inputs)};
+  return {.job = std::move(job),
+          .inputs = std::move(draft.inputs),
+          .long_lists = std::move(long_lists)};
 }
 
-}  // namespace
-
-Task<JobRequest> ReadJobRequest(Host& host, Datasets& datasets, const Principal& caller,
-                                const nlohmann::json& body) {
+Task<Draft> ReadAndFind(Host& host, Datasets& datasets, const Principal& caller,
+                        const nlohmann::json& body) {
   Draft draft = ReadBody(caller, body);
   if (draft.sources.size() > kNamesReadSinglyMax || std::ranges::any_of(draft.sources, IsPattern)) {
     const std::vector<StoredDataset> visible = co_await datasets.List(caller);
@@ -202,11 +229,53 @@ Task<JobRequest> ReadJobRequest(Host& host, Datasets& datasets, const Principal&
   co_await ForEach(host, draft.inputs.size(), kReadsAtOnce, [&](size_t index) {
     return FindWhole(datasets, caller, draft.sources[index].name, draft.inputs[index]);
   });
-  co_return Completed(std::move(draft));
+  co_return draft;
+}
+
+Task<> AddParts(CoordinatorContext& coordinator, std::vector<std::string> parts, Draft& draft) {
+  if (parts.size() > kPartsMax)
+    throw Error(ErrorKind::kInvalid, "a list may have {} parts", kPartsMax);
+  ExclusionReader reader;
+  if (draft.mix.exclude) reader.Add(*draft.mix.exclude);
+  for (const std::string& name : parts) {
+    reader.Add(UnpackSets(co_await GetPiece(coordinator.catalog.meta, draft.job.team(), name)));
+  }
+  co_await coordinator.host.Offload(
+      [&] { draft.mix.exclude = std::make_shared<NumberSets>(reader.Finish()); });
+}
+
+}  // namespace
+
+Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal& caller,
+                                const nlohmann::json& body) {
+  Draft draft = co_await ReadAndFind(coordinator.host, coordinator.catalog.datasets, caller, body);
+  if (auto parts = TextsField(body, "exclude_parts"))
+    co_await AddParts(coordinator, std::move(*parts), draft);
+  if (const nlohmann::json after = body.value("after", nlohmann::json()); !after.is_null()) {
+    if (!after.is_string()) throw Error(ErrorKind::kInvalid, "after must be JOB or JOB:POSITION");
+    draft.mix.after = std::make_shared<EarlierEpoch>(
+        co_await FindEarlier(coordinator, caller, after.get<std::string>(), draft.job));
+  }
+  if (!draft.mix.NeedsFingerprints() && !draft.mix.exclude) co_return Completed(std::move(draft));
+  for (size_t index = 0; draft.mix.NeedsFingerprints() && index < draft.inputs.size(); ++index) {
+    draft.sources[index].fingerprint = co_await FingerprintOf(coordinator, draft.inputs[index]);
+  }
+  JobRequest request;
+  co_await coordinator.host.Offload([&] { request = Completed(std::move(draft)); });
+  co_return request;
+}
+
+Task<std::vector<StoredDataset>> FindJobInputs(Host& host, Datasets& datasets,
+                                               const Principal& caller,
+                                               const nlohmann::json& body) {
+  co_return (co_await ReadAndFind(host, datasets, caller, body)).inputs;
 }
 
 std::optional<JobRequest> RecallJobRequest(const Datasets& datasets, const Principal& caller,
                                            const nlohmann::json& body) {
+  for (const char* field : {"exclude", "exclude_parts", "after", "recipe"}) {
+    if (body.contains(field)) return std::nullopt;
+  }
   Draft draft = ReadBody(caller, body);
   for (size_t index = 0; const MixSource& source : draft.sources) {
     std::optional<StoredDataset> dataset = datasets.Recall(caller, source.name);

@@ -7,6 +7,8 @@
 
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/coordinator/catalog/records.h"
+#include "cluster/coordinator/core/context.h"
+#include "records/order/number_set.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
 
@@ -15,15 +17,20 @@ namespace eshuf {
 struct JobRequest {
   pb::JobRecord job;  // All that the request and its datasets decide.
   std::vector<StoredDataset> inputs;
+  NumberSets long_lists;  // For PutLists.
 };
 
 // Throws kInvalid, kNotFound for a dataset that the caller cannot see, and kConflict for one that
 // is not whole yet.
-Task<JobRequest> ReadJobRequest(Host& host, Datasets& datasets, const Principal& caller,
+Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal& caller,
                                 const nlohmann::json& body);
 
+// Its first step: the datasets that the body's names and patterns stand for.
+Task<std::vector<StoredDataset>> FindJobInputs(Host& host, Datasets& datasets,
+                                               const Principal& caller, const nlohmann::json& body);
+
 // The same from Datasets::Recall alone, so it may be wrong, and so may what it throws. No value if
-// a dataset is not recalled.
+// a dataset is not recalled, or the request needs more than its datasets.
 std::optional<JobRequest> RecallJobRequest(const Datasets& datasets, const Principal& caller,
                                            const nlohmann::json& body);
 

@@ -47,14 +47,13 @@ TEST(JobRequest, ManyNamesAreNotReadOneByOne) {
   nlohmann::json body = {{"datasets", names}, {"seed", 1}};
 
   store.gets = 0;
-  const JobRequest request = host->Run(ReadJobRequest(*host, catalog.datasets, caller, body));
+  const auto inputs = host->Run(FindJobInputs(*host, catalog.datasets, caller, body));
   EXPECT_EQ(store.gets, 0);
-  ASSERT_EQ(request.inputs.size(), ids.size());
-  for (size_t index = 0; index < ids.size(); ++index)
-    EXPECT_EQ(request.inputs[index]->id(), ids[index]);
+  ASSERT_EQ(inputs.size(), ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) EXPECT_EQ(inputs[index]->id(), ids[index]);
 
   body["datasets"].push_back("night");
-  EXPECT_TRUE(host->Run(Try(ReadJobRequest(*host, catalog.datasets, caller, body)))
+  EXPECT_TRUE(host->Run(Try(FindJobInputs(*host, catalog.datasets, caller, body)))
                   .Is(ErrorKind::kNotFound));
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "cluster/coordinator/catalog/lists.h"
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/core/source/reread.h"
 #include "cluster/coordinator/core/source/stretches.h"
@@ -323,6 +324,7 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                    .resumed = job.attempts() > 1,
                    .crowded = start.crowded};
   if (job.state() == Record::COMMITTED && IsWorthCounting(spec.mix)) spec.records = job.records();
+  spec.long_lists = co_await GetLists(coordinator.host, coordinator.catalog.meta, job);
   if (start.inputs.empty()) start.inputs = co_await DatasetsOf(coordinator, job);
   spec.datasets.resize(job.datasets_size());
   co_await ForEach(coordinator.host, spec.datasets.size(), kInputsAtOnce, [&](size_t index) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/coordinator/core/fields.h"
+#include "records/order/exclusions.h"
 #include "records/order/mix_report.h"
 #include "records/order/mixture.h"
 #include "runtime/base/error.h"
@@ -56,7 +57,37 @@ MixRequest ReadMixFields(const Json& body) {
       .repeat_max = DecimalField(body, "max_repeat"),
       .consumed = DecimalsField(body, "consumed")};
   if (size.is_string()) ParseEpochSize(size.get<std::string>(), request);
+  if (NumberSets excluded = ReadExcluded(body); !excluded.empty()) {
+    request.exclude = std::make_shared<NumberSets>(std::move(excluded));
+  }
+  if (const auto recipe = body.find("recipe"); recipe != body.end() && !recipe->is_null()) {
+    request.recipe = std::make_shared<Recipe>(ParseRecipe(*recipe));
+  }
   return request;
+}
+
+NumberSets ReadExcluded(const Json& body) {
+  const auto list = body.find("exclude");
+  if (list == body.end() || list->is_null()) return {};
+  const auto require = [](bool holds) {
+    if (holds) return;
+    throw Error(ErrorKind::kInvalid,
+                R"(exclude must be like ["web:3", "web:17"] or {{"web": [3, 17]}})");
+  };
+  require(list->is_structured());
+  ExclusionReader reader;
+  for (const auto& [source, value] : list->items()) {
+    require(list->is_array() ? value.is_string() : value.is_array());
+    if (value.is_string()) {
+      reader.AddLine(value.get_ref<const std::string&>());
+      continue;
+    }
+    for (const Json& number : value) {
+      require(number.is_number_unsigned());
+      reader.Add(source, number);
+    }
+  }
+  return reader.Finish();
 }
 
 Json DescribeSources(const pb::JobRecord& job) {

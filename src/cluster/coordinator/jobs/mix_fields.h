@@ -11,6 +11,9 @@ namespace eshuf {
 // Throws kInvalid, naming the field.
 MixRequest ReadMixFields(const nlohmann::json& body);
 
+// Its field `exclude` alone.
+NumberSets ReadExcluded(const nlohmann::json& body);
+
 // As ReportSources, with `estimated`. Empty for a job that eshuf 0.1.0 made.
 nlohmann::json DescribeSources(const pb::JobRecord& job);
 

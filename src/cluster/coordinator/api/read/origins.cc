@@ -54,6 +54,7 @@ class Origins {
     }
     origin.update({{"record", record},
                    {"dataset", job_->datasets(found->dataset).name()},
+                   {"record_in_dataset", record - dataset_firsts_[found->dataset]},
                    {"file", found->file->path()},
                    {"record_in_file", record - (found->end - found->file->records())}});
     if (const uint64_t token_bytes = job_->token_bytes(); token_bytes > 0) {
@@ -163,9 +164,17 @@ Task<HttpResponse> GetOrigins(ReadContext& reads, const SegmentLocator& locator,
   co_return AnswerWith(fmt::format(R"({{{}"records":[{}]}})", more, origins));
 }
 
+Task<uint64_t> NumberAt(ReadContext& reads, const SegmentLocator& locator, JobId job,
+                        uint64_t position) {
+  EpochReader reader(reads.coordinator.fleet.rpc, locator, {.job = job});
+  PlacedSegment placed = co_await reader.AtPosition(position);
+  co_return (co_await reader.ReadRows(placed, position, 1)).rows.front().number;
+}
+
 }  // namespace
 
 void AddOriginRoutes(ReadContext& reads, const SegmentLocator& locator) {
+  reads.coordinator.number_at = std::bind_front(NumberAt, std::ref(reads), locator);
   AddReaderRoute(reads, "positions", std::bind_front(GetOrigins, std::ref(reads), locator));
   AddReaderRoute(reads, "positions/{}", std::bind_front(GetOrigin, std::ref(reads), locator));
 }

@@ -26,6 +26,7 @@ void BlockWitness::SeeAll(SourceBlock& records) {
         Add(counter, record, bytes, hash);
       });
   seen_ = seen;
+  CountExcluded(records);
   records.held_out = counter.TakeHeldOut();
 }
 
@@ -41,6 +42,13 @@ void BlockWitness::ReadAppearing(const SourceBlock& records, BlobReader& blob, u
     Add(counter, record, View(bytes), XXH3_64bits(bytes.data(), bytes.size()));
   });
   records_passed_ += records.records.sizes.size();
+  CountExcluded(records);
+}
+
+void BlockWitness::CountExcluded(const SourceBlock& records) {
+  const uint64_t first = records.place.first_index;
+  records.place.excluded.ForEach(first, first + records.records.sizes.size(),
+                                 [&](uint64_t /*index*/) { ++excluded_; });
 }
 
 // Whether a record appears is a toss of a coin, so nothing here branches on it.
@@ -62,6 +70,7 @@ pb::Appearances BlockWitness::Finish() const {
   pb::Appearances appearances;
   *appearances.mutable_digest() = ToMessage(appearances_);
   appearances.set_decoded_bytes(decoded_bytes_);
+  appearances.set_excluded(excluded_);
   return appearances;
 }
 

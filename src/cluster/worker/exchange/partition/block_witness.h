@@ -37,6 +37,7 @@ class BlockWitness {
   [[nodiscard]] pb::Appearances Finish() const;
 
  private:
+  void CountExcluded(const SourceBlock& records);
   void Add(const AppearanceCounter& counter, const CountedRecord& record, std::string_view bytes,
            uint64_t hash);
 
@@ -46,6 +47,7 @@ class BlockWitness {
   uint64_t records_passed_ = 0;  // By ReadAppearing.
   Digest appearances_;
   uint64_t decoded_bytes_ = 0;
+  uint64_t excluded_ = 0;
 };
 
 }  // namespace eshuf

@@ -22,6 +22,7 @@ bool RunMaker::Fits(uint64_t records, uint64_t bytes) const {
 
 void RunMaker::Begin(const pb::BlockSource& source, BlockWitness* witness) {
   source_ = &source;
+  excluded_ = NumberSet::Unpack(source.mixed().excluded());
   witness_ = witness;
 }
 
@@ -43,7 +44,9 @@ SourceBlock RunMaker::InSource(const NumberedBlock& records) const {
                 .source_records = mixed.source_records(),
                 .first_index = mixed.first_index() + records.first_number - source_->first_number(),
                 .start = mixed.has_start() ? std::optional(mixed.start()) : std::nullopt,
-                .coded = source_->block().dictionary() != 0}};
+                .coded = source_->block().dictionary() != 0,
+                .excluded = excluded_,
+                .stops = StopsOf(mixed)}};
 }
 
 Task<std::span<const uint8_t>> RunMaker::Add(NumberedBlock records) {

@@ -72,6 +72,7 @@ class RunMaker {
   std::span<char> free_;
   int blocks_ended_ = 0;
   const pb::BlockSource* source_ = nullptr;
+  NumberSet excluded_;  // Of that block.
   BlockWitness* witness_ = nullptr;
   std::vector<SourceBlock> blocks_;
   std::vector<BlockWitness*> witnesses_;      // Of each of those.

@@ -1,0 +1,84 @@
+"""From the keywords of `Client.submit` to POST /v1/jobs."""
+
+import json
+import operator
+import os
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Any, TypeAlias
+
+from eshuf.api import Api
+from eshuf.match import Fields
+
+# A file of lines SOURCE:NUMBER, such lines, or the numbers of each source.
+Excluded: TypeAlias = str | os.PathLike[str] | Iterable[str] | Mapping[str, Iterable[int]]
+
+# A file from `eshuf recipe`, or what `Job.recipe` gives.
+Recipe: TypeAlias = str | os.PathLike[str] | Mapping[str, Any]
+
+_EXCLUDED_MAX = 16_000_000
+_PART_NUMBERS = 40_000  # A request has at most 1 MiB. Each byte of a name counts as a number.
+
+
+def as_json(options: Mapping[str, Any]) -> Fields:
+    """Reads any files and iterators, once."""
+    fields = dict(options)
+    if fields.get("exclude") is not None:
+        fields["exclude"] = _by_source(fields["exclude"])
+        if sum(map(len, fields["exclude"].values())) > _EXCLUDED_MAX:
+            raise ValueError(f"at most {_EXCLUDED_MAX} records may be excluded")
+    if "after" in fields:
+        fields["after"] = getattr(fields["after"], "name", fields["after"])
+    if fields.get("recipe") is not None:
+        fields["recipe"] = _without_files(fields["recipe"])
+    return fields
+
+
+def _by_source(excluded: Excluded) -> dict[str, list[int]]:
+    if isinstance(excluded, str | os.PathLike):
+        with Path(excluded).open(encoding="utf-8-sig") as lines:
+            return _by_source(lines)
+    if isinstance(excluded, Mapping):
+        return {name: sorted(map(operator.index, each)) for name, each in excluded.items()}
+    numbers = defaultdict(list)
+    for line in filter(str.strip, excluded):
+        source, colon, number = line.rpartition(":")
+        if not colon or not number.strip().isdecimal():
+            raise ValueError(f"{line.strip()[:200]!r} is not SOURCE:NUMBER, such as web:17")
+        numbers[source.strip()].append(int(number))
+    return _by_source(numbers)
+
+
+def _without_files(recipe: Recipe) -> Fields:
+    """They may be too many for a request."""
+    if isinstance(recipe, str | os.PathLike):
+        return _without_files(dict(json.loads(Path(recipe).read_bytes())))
+    return {**recipe, "sources": [{**each, "files": []} for each in recipe.get("sources", ())]}
+
+
+def post_job(api: Api, fields: Fields) -> Fields:
+    """`fields` are from `as_json`."""
+    if isinstance(sums := fields.get("consumed"), list | tuple):
+        # Repeats have nine decimals, but their sum as floats has more.
+        fields = fields | {"consumed": [round(x, 9) if isinstance(x, float) else x for x in sums]}
+    if fields.get("exclude"):
+        *ahead, last = _parts(fields["exclude"])
+        sent = [api.call("/v1/exclusions", {"exclude": part}, method="POST") for part in ahead]
+        fields = fields | {"exclude": last, "exclude_parts": [json.loads(x)["part"] for x in sent]}
+    return dict(json.loads(api.call("/v1/jobs", fields, method="POST")))
+
+
+def _parts(excluded: Mapping[str, list[int]]) -> Iterator[dict[str, list[int]]]:
+    part: dict[str, list[int]] = {}
+    room = _PART_NUMBERS
+    for name, numbers in excluded.items():
+        done = 0
+        while done < len(numbers):
+            if room <= 0:
+                yield part
+                part, room = {}, _PART_NUMBERS
+            part[name] = numbers[done : done + room]
+            done += room
+            room -= len(part[name]) + len(name)
+    yield part

@@ -1,0 +1,64 @@
+// Recipes, and long lists of excluded records.
+#include <nlohmann/json.hpp>
+
+#include "cluster/coordinator/api/services.h"
+#include "cluster/coordinator/catalog/lists.h"
+#include "cluster/coordinator/cleanup/chores.h"
+#include "cluster/coordinator/core/fields.h"
+#include "cluster/coordinator/jobs/mix_fields.h"
+#include "cluster/coordinator/jobs/recipes.h"
+
+namespace eshuf {
+namespace {
+
+// A part lasts at least this long without a job.
+constexpr Duration kSweepPeriod = 5min;
+
+Task<HttpResponse> GetRecipe(CoordinatorContext& coordinator, const ApiCall& call) {
+  const StoredJob job = co_await coordinator.catalog.jobs.Find(call.caller, call.arguments[0]);
+  const Recipe recipe = co_await RecipeOf(coordinator, job.record);
+  HttpResponse response;
+  co_await coordinator.host.Offload([&] { response = JsonResponse(RecipeJson(recipe)); });
+  co_return response;
+}
+
+Task<HttpResponse> GetLongLists(CoordinatorContext& coordinator, const ApiCall& call) {
+  const StoredJob job = co_await coordinator.catalog.jobs.Find(call.caller, call.arguments[0]);
+  const NumberSets lists =
+      co_await GetLists(coordinator.host, coordinator.catalog.meta, job.record);
+  HttpResponse response{.headers = {{"content-type", "application/x-protobuf"}},
+                        .body = PackSets(lists)};
+  co_return response;
+}
+
+Task<HttpResponse> PostPart(CoordinatorContext& coordinator, const ApiCall& call) {
+  std::string packed;
+  co_await coordinator.host.Offload([&] {
+    const nlohmann::json body = call.Json();
+    CheckFields(body, {"exclude"});
+    packed = PackSets(ReadExcluded(body));
+  });
+  const std::string name =
+      co_await PutPiece(coordinator.catalog.meta, call.caller.team.name(), packed);
+  co_return JsonResponse({{"part", name}});
+}
+
+Task<> Sweep(Catalog& catalog, const Presence& presence, int64_t& revision) {
+  if (presence.IsJanitor()) {
+    revision = co_await SweepPieces(catalog.meta, catalog.all_jobs, revision);
+  }
+}
+
+}  // namespace
+
+Task<> ServeMixtures(CoordinatorContext& coordinator, const Presence& presence) {
+  Router& router = coordinator.router;
+  router.Add("GET", "/v1/jobs/{}/recipe", Access::kRead, coordinator, GetRecipe);
+  router.Add("GET", "/v1/jobs/{}/exclusions", Access::kRead, coordinator, GetLongLists);
+  router.Add("POST", "/v1/exclusions", Access::kWrite, coordinator, PostPart);
+  int64_t revision = 0;
+  const auto sweep = [&] { return Sweep(coordinator.catalog, presence, revision); };
+  co_await Repeat(coordinator.host, "chore_failed", kSweepPeriod, sweep);
+}
+
+}  // namespace eshuf

@@ -1,0 +1,92 @@
+#include "cluster/coordinator/jobs/recipes.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <vector>
+
+#include "cluster/coordinator/catalog/lists.h"
+#include "cluster/coordinator/core/holdings/search.h"
+#include "cluster/protocol/coding.h"
+#include "cluster/protocol/digests.h"
+#include "records/input/input.h"
+#include "records/input/recipe_inputs.h"
+#include "records/order/mixture.h"
+#include "records/s3/location.h"
+
+namespace eshuf {
+namespace {
+
+// All but the format and the files, which would need the datasets' documents.
+Task<Recipe> OutlineOf(CoordinatorContext& coordinator, const pb::JobRecord& job,
+                       std::vector<StoredDataset>& datasets) {
+  if (IsAborted(job)) {
+    throw Error(ErrorKind::kConflict, "job {} has no epoch: its state is {}", IdText(job.id()),
+                StateName(job));
+  }
+  datasets = co_await DatasetsOf(coordinator, job);
+  Recipe recipe{.seed = job.seed(), .epoch = job.epoch(), .mix = job.mix()};
+  if (!IsActive(job) || !job.default_shards()) recipe.shards = job.shards();
+  for (int index = 0; const StoredDataset& dataset : datasets) {
+    if (!job.has_mix()) recipe.mix.add_sources()->set_repeat(kBillion);
+    pb::Mixture::Source& source = *recipe.mix.mutable_sources(index);
+    source.set_records(dataset->contents().records());
+    source.set_name(job.datasets(index++).name());
+    source.set_fingerprint(co_await FingerprintOf(coordinator, dataset));
+  }
+  co_return recipe;
+}
+
+}  // namespace
+
+Task<uint64_t> FingerprintOf(CoordinatorContext& coordinator, const StoredDataset& dataset) {
+  if (dataset->contents().fingerprint() != 0) co_return dataset->contents().fingerprint();
+  const auto document = co_await OrUnavailable(FindDocument(coordinator, dataset));
+  Digest digest;
+  co_await coordinator.host.Offload([&] {
+    for (const pb::Block& block : document->items())
+      digest.Append(FromMessage(DecodedDigestOf(block)));
+  });
+  co_return digest.Fingerprint();
+}
+
+Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job) {
+  std::vector<StoredDataset> datasets;
+  Recipe recipe = co_await OutlineOf(coordinator, job, datasets);
+  pb::Format format;
+  pb::InputFile::HeaderRows header_rows = pb::InputFile::UNSTATED;
+  for (const StoredDataset& dataset : datasets) {
+    const auto document = co_await OrUnavailable(FindDocument(coordinator, dataset));
+    const pb::Format& own = document->rest().format();
+    format = recipe.files.empty() ? own : JoinFormats(format, own);
+    if (own.drop_remainder()) format.set_drop_remainder(true);
+    std::vector<std::string>& paths = recipe.files.emplace_back();
+    for (std::filesystem::path folder; const pb::DatasetFile& file : document->rest().files()) {
+      if (!file.working_folder().empty()) folder = file.working_folder();
+      const std::string& path = file.source().path().empty() ? file.path() : file.source().path();
+      paths.push_back(path == "-" || IsS3Url(path) ? path : (folder / path).string());
+      header_rows = std::max(header_rows, file.header_rows());
+    }
+  }
+  NoteFormat(format, header_rows, recipe);
+  co_return recipe;
+}
+
+Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal& caller,
+                               std::string after, const pb::JobRecord& next) {
+  Jobs& jobs = coordinator.catalog.jobs;
+  EarlierEpoch earlier = ParseAfter(after);
+  Task<StoredJob> find =
+      earlier.position ? jobs.FindCommitted(caller, earlier.job) : jobs.Find(caller, earlier.job);
+  const StoredJob job = co_await std::move(find);
+  std::vector<StoredDataset> datasets;
+  earlier.recipe = co_await OutlineOf(coordinator, job.record, datasets);
+  earlier.records = job->records();
+  CheckCanFollow(earlier, next.seed(), next.epoch());
+  earlier.long_lists = co_await GetLists(coordinator.host, coordinator.catalog.meta, job.record);
+  if (const uint64_t position = earlier.position.value_or(0); position > 0) {
+    earlier.last_number = co_await coordinator.number_at(JobId(job->id()), position - 1);
+  }
+  co_return earlier;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,24 @@
+// A job as a recipe, and as the epoch that another comes after.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "cluster/coordinator/core/context.h"
+#include "records/order/after.h"
+#include "records/order/recipe.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+Task<uint64_t> FingerprintOf(CoordinatorContext& coordinator, const StoredDataset& dataset);
+
+// Throws kConflict if the job failed or was cancelled.
+Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job);
+
+// `after` is JOB or JOB:POSITION, and `next` the job that is to follow. Throws as CheckCanFollow
+// and Jobs::FindCommitted do. Without a position, the job need not have been committed yet.
+Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal& caller,
+                               std::string after, const pb::JobRecord& next);
+
+}  // namespace eshuf

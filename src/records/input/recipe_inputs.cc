@@ -1,0 +1,88 @@
+#include "records/input/recipe_inputs.h"
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "records/files/in_parallel.h"
+#include "records/files/storage.h"
+#include "records/format/format_names.h"
+#include "records/format/parquet_header.h"
+#include "records/format/text/dialect.h"
+#include "records/input/key_ledger.h"
+#include "runtime/base/bytes.h"
+#include "runtime/base/crypto.h"
+#include "runtime/base/error.h"
+
+namespace eshuf {
+namespace {
+
+Inputs ListOwnFiles(const Recipe& recipe, std::string_view format_name,
+                    const ListingOptions& options) {
+  std::vector<std::string> paths;
+  std::vector<int> sources;  // Of each path.
+  for (int source = 0; const std::vector<std::string>& files : recipe.files) {
+    paths.insert(paths.end(), files.begin(), files.end());
+    sources.resize(paths.size(), source++);
+  }
+  InParallel(paths.size(), paths.empty() ? 1 : RequestsAtOnce(paths.front()), [&](size_t index) {
+    const std::string& path = paths[index];
+    if (path != "-" && StorageFor(path).Stat(path)) return;
+    throw Error(ErrorKind::kNotFound,
+                "source {} differs from the recipe: there is no file {}. If the sources have "
+                "moved, name an input for each",
+                recipe.mix.sources(sources[index]).name(), path);
+  });
+  Inputs inputs = ListSources(paths, format_name, options);
+  for (pb::InputFile& file : inputs.files) file.set_source(sources[file.source()]);
+  return inputs;
+}
+
+}  // namespace
+
+// The header of Parquet holds files that Arrow has written, and so depends on Arrow's version.
+void NoteFormat(const pb::Format& format, pb::InputFile::HeaderRows header_rows, Recipe& recipe) {
+  recipe.read_as = recipe.format = format.name();
+  if (format.drop_remainder()) recipe.read_as += kDropRemainder;
+  if (format.new_keys()) recipe.read_as += ":rekey";
+  if (header_rows != pb::InputFile::UNSTATED) {
+    recipe.read_as = Dialect::Parse(format.name()).With(header_rows).Name();
+  }
+  std::string header = format.header();
+  if (IsParquet(format)) {
+    const pb::ParquetSchema schema = ParseParquetHeader(std::exchange(header, ""));
+    for (const pb::ParquetField& column : schema.row().children()) {
+      recipe.columns.push_back(column.name());
+      header += fmt::format("{} {}\n", column.name(), column.type());
+    }
+  }
+  if (!header.empty()) recipe.header = Hex(Sha256(header));
+}
+
+void RequireFormat(const pb::Format& format, const Recipe& recipe) {
+  Recipe found;
+  NoteFormat(format, pb::InputFile::UNSTATED, found);
+  const std::string& first = recipe.mix.sources(0).name();
+  if (found.format != recipe.format) {
+    throw Error(ErrorKind::kInvalid, "source {} differs from the recipe: its format is {}, not {}",
+                first, found.format, recipe.format);
+  }
+  if (found.header != recipe.header) {
+    throw Error(ErrorKind::kInvalid, "source {} differs from the recipe: it has another header",
+                first);
+  }
+}
+
+// The digests tell whether these are the right files, so nothing need be guessed from their names.
+Inputs ListForRecipe(const Recipe& recipe, std::span<const std::string> paths,
+                     std::string_view format_name, ListingOptions options) {
+  options.sets = Sets::kSeveral;
+  if (options.columns.empty()) options.columns = recipe.columns;
+  if (format_name.empty()) format_name = recipe.read_as;
+  Inputs inputs = paths.empty() ? ListOwnFiles(recipe, format_name, options)
+                                : ListSources(paths, format_name, options);
+  if (HasKeys(inputs.format)) CountNamesakesWithinSources(inputs);
+  return inputs;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,103 @@
+#include "records/order/recipe.h"
+
+#include <nlohmann/json.hpp>
+
+#include "records/order/job_key.h"
+#include "records/order/mix_json.h"
+#include "records/order/mixture.h"
+#include "records/order/shards.h"
+#include "runtime/base/error.h"
+
+namespace eshuf {
+namespace {
+
+using Json = nlohmann::json;
+using Texts = std::vector<std::string>;
+
+constexpr uint64_t kRecipeVersion = 1;
+
+Json IdentityOf(const pb::Mixture::Source& source) {
+  return {{"name", source.name()},
+          {"records", source.records()},
+          {"digest", fmt::format("{:016x}", source.fingerprint())}};
+}
+
+void ParseIdentity(const Json& json, pb::Mixture::Source& source) {
+  const auto fingerprint = ParseWholeNumber(json.at("digest").get<std::string>(), 16);
+  if (!fingerprint) throw Error(ErrorKind::kInvalid, "`digest` must be 16 hex digits");
+  source.set_name(json.at("name").get<std::string>());
+  source.set_fingerprint(*fingerprint);
+}
+
+Recipe ParseFields(const Json& json) {
+  if (json.at("eshuf_recipe") != kRecipeVersion) {
+    throw Error(ErrorKind::kInvalid, "its version needs a newer eshuf");
+  }
+  Recipe recipe{.seed = json.at("seed"),
+                .epoch = CountAt(json, "epoch"),
+                .mix = ParseMix(json.at("mix")),
+                .format = json.at("format"),
+                .header = json.value("header", ""),
+                .read_as = json.value("read_as", json.at("format")),
+                .columns = json.value("columns", Texts())};
+  MakeJobKey(recipe.seed, recipe.epoch);  // Checks the seed.
+  if (json.contains("shards")) recipe.shards = CountAt(json, "shards");
+  if (recipe.shards == 0 || recipe.shards > kShardsMax) {
+    throw Error(ErrorKind::kInvalid, "`shards` must be from 1 to {}", kShardsMax);
+  }
+  const Json& sources = json.at("sources");
+  if (sources.empty() || std::ssize(sources) != recipe.mix.sources_size()) {
+    throw Error(ErrorKind::kInvalid, "`sources` and `mix` must list the same sources");
+  }
+  for (int index = 0; const Json& source : sources) {
+    ParseIdentity(source, *recipe.mix.mutable_sources(index++));
+    recipe.files.push_back(source.value("files", Texts()));
+  }
+  for (const Json& source : json.value("resting", Json::array())) {
+    ParseIdentity(source, *recipe.mix.add_resting() = ParseSource(source));
+  }
+  CheckMixture(recipe.mix);
+  return recipe;
+}
+
+}  // namespace
+
+Json RecipeJson(const Recipe& recipe) {
+  Json json = {{"eshuf_recipe", kRecipeVersion},
+               {"seed", recipe.seed},
+               {"epoch", recipe.epoch},
+               {"format", recipe.format},
+               {"mix", Json::parse(MixJson(recipe.mix))}};
+  if (recipe.shards) json["shards"] = *recipe.shards;
+  if (!recipe.header.empty()) json["header"] = recipe.header;
+  if (recipe.read_as != recipe.format) json["read_as"] = recipe.read_as;
+  if (!recipe.columns.empty()) json["columns"] = recipe.columns;
+  for (size_t index = 0; const pb::Mixture::Source& source : recipe.mix.sources()) {
+    json["sources"].push_back(IdentityOf(source));
+    if (index < recipe.files.size()) json["sources"].back()["files"] = recipe.files[index++];
+  }
+  for (const pb::Mixture::Source& source : recipe.mix.resting()) {
+    json["resting"].push_back(Json::parse(SourceJson(source)));
+    json["resting"].back().update(IdentityOf(source));
+  }
+  return json;
+}
+
+Recipe ParseRecipe(const Json& json) {
+  if (!json.contains("eshuf_recipe")) {
+    throw Error(ErrorKind::kInvalid, "not a recipe. `eshuf recipe JOB` prints one");
+  }
+  try {
+    return ParseFields(json);
+  } catch (const std::exception& error) {
+    throw Error(ErrorKind::kInvalid, "the recipe cannot be read: {}", error.what());
+  }
+}
+
+Texts SourceNamesOf(const Recipe& recipe) {
+  Texts names;
+  for (const pb::Mixture::Source& source : recipe.mix.sources()) names.push_back(source.name());
+  return names;
+}
+
+}  // namespace eshuf
