@@ -1,7 +1,7 @@
 """Trains a tiny language model on the packed sequences of a job. See docs/pretraining.md.
 
 It resumes from its checkpoint on any number of ranks. Given another job, it keeps the weights and
-begins that job.
+goes on with that job, after the rest of the document in which it stopped.
 """
 
 import argparse
@@ -53,28 +53,44 @@ def add_to_checksum(checksum: int, batch: TokenBatch) -> int:
     return zlib.crc32(b"%d" % int(total), checksum)
 
 
+def validate(model: Model, job: eshuf.Job) -> None:
+    held_out = job.wait().sequences(LENGTH).with_sources()
+    [(batch, sources)] = eshuf.Batches(held_out, len(held_out), tail="drop", rank=0, ranks=1).read()
+    with torch.no_grad():
+        losses = losses_of(model, batch)
+    print(f"validation loss {losses.mean():.3f}")
+    for number, name in enumerate(held_out.names):
+        print(f"  of {name}: {losses[sources == number].mean():.3f}")
+
+
 def pretrain(args: argparse.Namespace) -> None:
     torch.manual_seed(0)
     client, model = eshuf.Client(), Model()
     optimizer = torch.optim.Adam(model.parameters(), lr=0.02)
-    sequences = client.job(args.job).wait().sequences(LENGTH)
-    loader = EpochLoader(EpochDataset(sequences, GLOBAL_BATCH_SIZE, tail="drop"))
-    step = checksum = 0
+    saved: dict[str, Any] = {"job": None, "step": 0, "checksum": 0, "next_carry": []}
     if args.checkpoint.exists():
         saved = torch.load(args.checkpoint)
         model.load_state_dict(saved["model"])
         optimizer.load_state_dict(saved["optimizer"])
-        step, checksum = saved["step"], saved["checksum"]
-        if saved["job"] == args.job:
-            loader.load_state_dict(saved["data"])
+    step, checksum, resumes = saved["step"], saved["checksum"], saved["job"] == args.job
+    carry, first_step = (
+        (saved["carry"], saved["first_step"]) if resumes else (saved["next_carry"], step)
+    )
+    sequences = client.job(args.job).wait().sequences(LENGTH, carry)
+    loader = EpochLoader(EpochDataset(sequences, GLOBAL_BATCH_SIZE, tail="drop"))
+    if resumes:
+        loader.load_state_dict(saved["data"])
     replicated, first = DistributedDataParallel(model), dist.get_rank() == 0
     if first:
         print(f"{dist.get_world_size()} ranks start after step {step}", flush=True)
 
-    def checkpoint() -> None:
+    def checkpoint() -> int:
+        stop = sequences.stop_at((step - first_step) * GLOBAL_BATCH_SIZE)
         place = {"job": args.job, "data": loader.state_dict(), "step": step, "checksum": checksum}
+        place |= {"first_step": first_step, "carry": carry, "next_carry": stop.carry}
         weights = {"model": model.state_dict(), "optimizer": optimizer.state_dict()}
         save(place | weights, args.checkpoint)
+        return stop.position
 
     for batch in loader:
         optimizer.zero_grad()
@@ -83,20 +99,15 @@ def pretrain(args: argparse.Namespace) -> None:
         step, checksum = step + 1, add_to_checksum(checksum, batch)
         if step == args.kill_at_step:
             os.kill(os.getpid(), signal.SIGKILL)
+        if step == args.stop_at_step:
+            break
         if first and step % CHECKPOINT_STEPS == 0:
             checkpoint()
 
     if first:
-        checkpoint()
-        held_out = client.job(args.validation).wait().sequences(LENGTH).with_sources()
-        [(batch, sources)] = eshuf.Batches(
-            held_out, len(held_out), tail="drop", rank=0, ranks=1
-        ).read()
-        with torch.no_grad():
-            losses = losses_of(model, batch)
-        print(f"step {step}: tokens {checksum:08x}, validation loss {losses.mean():.3f}")
-        for number, name in enumerate(held_out.names):
-            print(f"  of {name}: {losses[sources == number].mean():.3f}")
+        print(f"stopped at {args.job}:{checkpoint()}")
+        print(f"step {step}: tokens {checksum:08x}", end=", ")
+        validate(model, client.job(args.validation))
 
 
 def main() -> None:
@@ -105,6 +116,7 @@ def main() -> None:
     parser.add_argument("job")
     parser.add_argument("validation", help="the job of the validation set")
     parser.add_argument("--kill-at-step", type=int, help="send this process SIGKILL there")
+    parser.add_argument("--stop-at-step", type=int, help="save a checkpoint there, and end")
     args = parser.parse_args()
     dist.init_process_group("gloo")
     pretrain(args)

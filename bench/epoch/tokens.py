@@ -1,4 +1,4 @@
-"""Times documents of tokens against fixed rows of the same files, and the reading of sequences.
+"""Times documents of tokens against fixed rows, --exclude and --after, and reading sequences.
 
 The documents are passages of `tokens.bin` from `bench.common.real_text`, with lengths as uneven as
 those of web pages. Every epoch must have the manifest that `eshuf shuffle` gives, and every batch
@@ -75,20 +75,63 @@ def timed(cluster: Cluster, *words: object) -> tuple[float, bytes]:
     return time.monotonic() - began, output
 
 
-def measure(cluster: Cluster, scratch: Path, name: str) -> Iterator[tuple[str, report.Figures]]:
-    inputs = [*sorted(scratch.glob("*.bin")), "--format", FORMATS[name]]
-    seed, folder = workload.fresh_seed(), scratch / "out"
-    load, _ = timed(cluster, "dataset", "add", name, *inputs)
-    shuffle, status = timed(cluster, "submit", name, "--seed", seed, "--wait", "--json")
+def shuffle_both_ways(
+    cluster: Cluster, submitted: list[str], alone: list[str], folder: Path
+) -> tuple[str, report.Figures]:
+    epoch_s, status = timed(cluster, "submit", *submitted, "--wait", "--json")
     job = json.loads(status)["job"]
     cluster.call("wait", job, "--all-copies")
-    alone, _ = timed(cluster, "shuffle", *inputs, "-o", folder, "--seed", seed)
+    one_machine_s, _ = timed(cluster, "shuffle", *alone, "-o", folder)
     if cluster.call("manifest", job) != (folder / "manifest.json").read_bytes():
         raise RuntimeError("the cluster and one machine give different epochs")
-    locate, _ = timed(cluster, "locate", job, "1000:2024")
-    yield name, {"load_s": load, "epoch_s": shuffle, "one_machine_s": alone, "locate_s": locate}
+    return job, {"epoch_s": epoch_s, "one_machine_s": one_machine_s}
 
-    if name != "rows":
+
+def measure_changes(
+    cluster: Cluster, inputs: list[str], folder: Path, job: str, seed: str
+) -> Iterator[tuple[str, report.Figures]]:
+    """All these epochs have about as many tokens as the job."""
+    records, dice = json.loads(cluster.call("manifest", job))["records"], np.random.default_rng()
+    gone = dice.choice(records, records // 100, replace=False)
+
+    def excluding(source: str, path: Path) -> list[str]:
+        path.write_text("".join(f"{source}:{number}\n" for number in gone))
+        return ["--exclude", str(path)]
+
+    after = ["--after", f"{job}:{records // 2}", "--repeat", "1"]
+    changes = [
+        ("unchanged", [], []),
+        (
+            "without a hundredth",
+            excluding("tokens", folder.with_name("by-name")),
+            excluding(inputs[0], folder.with_name("by-path")),
+        ),
+        ("after half an epoch", after, after),
+    ]
+    for index in dice.permutation(len(changes)):
+        name, submitted, alone = changes[index]
+        order = ["--seed", seed, "--epoch", "1"]
+        changed, figures = shuffle_both_ways(
+            cluster, ["tokens", *order, *submitted], [*inputs, *order, *alone], folder
+        )
+        shutil.rmtree(folder)
+        cluster.call("rm", changed)
+        yield f"tokens, {name}", figures
+
+
+def measure(
+    cluster: Cluster, scratch: Path, name: str, *, reads: bool
+) -> Iterator[tuple[str, report.Figures]]:
+    inputs = [f"{scratch}/*.bin", "--format", FORMATS[name]]
+    seed, folder = workload.fresh_seed(), scratch / "out"
+    load, _ = timed(cluster, "dataset", "add", name, *inputs)
+    job, figures = shuffle_both_ways(
+        cluster, [name, "--seed", seed], [*inputs, "--seed", seed], folder
+    )
+    locate, _ = timed(cluster, "locate", job, "1000:2024")
+    yield name, {"load_s": load, "locate_s": locate} | figures
+
+    if name != "rows" and reads:
         client = eshuf.Client(cluster.environment["ESHUF_URL"], cluster.environment["ESHUF_TOKEN"])
         epochs = {"cluster": client.job(job).wait(), "folder": eshuf.open_folder(folder)}
         expected = sums_of_slices(folder)
@@ -100,6 +143,8 @@ def measure(cluster: Cluster, scratch: Path, name: str) -> Iterator[tuple[str, r
                     raise RuntimeError("the batches have other tokens than the shards")
                 yield f"{name}, {place}, 1 of {ranks}", figures
     shutil.rmtree(folder)
+    if name == "tokens":
+        yield from measure_changes(cluster, inputs, folder, job, seed)
     cluster.call("rm", job)
     cluster.call("dataset", "rm", name)
 
@@ -115,6 +160,7 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, help="where the input and the cluster's data go")
     parser.add_argument("--warmups", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--no-reading", action="store_true")
     parser.add_argument("--json", action="store_true")
     args = parser.parse_args()
     with (
@@ -128,7 +174,11 @@ def main() -> None:
         runs = report.repeat(
             args.warmups,
             args.rounds,
-            lambda: (run for name in FORMATS for run in measure(cluster, scratch, name)),
+            lambda: (
+                run
+                for name in FORMATS
+                for run in measure(cluster, scratch, name, reads=not args.no_reading)
+            ),
         )
     report.summarise(runs, data_bytes, args.json)
 

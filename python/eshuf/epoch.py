@@ -170,11 +170,11 @@ class Epoch(ABC):
         if not 0 <= begin <= end <= len(self):
             raise ValueError(f"{begin} to {end} are not positions in {len(self)} records")
 
-    def sequences(self, length: int) -> "Sequences":
+    def sequences(self, length: int, carry: Sequence[int] = ()) -> "Sequences":
         """Documents of tokens, packed end to end into sequences of `length` tokens."""
         from eshuf.sequences import Sequences
 
-        return Sequences(self, length)
+        return Sequences(self, length, carry)
 
     def locate(self, begin: int, end: int) -> list[dict[str, Any]]:
         """Where each record from `begin` up to `end` came from, as `eshuf locate --json` says."""

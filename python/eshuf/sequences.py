@@ -1,6 +1,8 @@
 """An epoch's stream of tokens, cut into sequences of one length wherever documents end."""
 
+import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -15,6 +17,7 @@ from eshuf.sources import Sources, WithSources
 from eshuf.token_epoch import TokenEpoch
 
 _Columns: TypeAlias = Sequence[NDArray[Any]]  # Arrays with an entry for each token.
+_Read: TypeAlias = Callable[[Runs], Iterator[_Columns]]
 
 _BYTES_A_TOKEN = 17  # In a `TokenBatch`.
 
@@ -40,13 +43,21 @@ class TokenBatch(NamedTuple):
         return (np.arange(int(bounds[-1]), dtype=np.int64) - firsts).reshape(self.starts.shape)
 
 
+class Stop(NamedTuple):
+    """Where a run that stops between two sequences goes on."""
+
+    position: int  # For `after`: so many documents have been begun.
+    carry: list[int]  # For `sequences`: the rest of the last of those.
+
+
 class Sequences(Derived):
     """Sequence s has the epoch's tokens from `s * length` on. `Batches` takes it for an epoch.
 
     Each token is an input once, but for the last `tail_tokens`, which are from 1 to `length`.
+    Any `carry` comes before the epoch's own tokens.
     """
 
-    def __init__(self, epoch: Epoch, length: int) -> None:
+    def __init__(self, epoch: Epoch, length: int, carry: Sequence[int] = ()) -> None:
         if not isinstance(epoch, TokenEpoch):
             raise ValueError(
                 f"an epoch of the format {epoch.format} has no documents of tokens. Load the data "
@@ -56,14 +67,18 @@ class Sequences(Derived):
             raise ValueError(f"a sequence cannot have {length} tokens")
         super().__init__(epoch)
         self.epoch, self.length = epoch, length
+        self._carry = np.array(carry, epoch.dtype)
+        self._after = (
+            f" after the tokens {zlib.crc32(self._carry.tobytes()):08x}" if len(carry) else ""
+        )
         self._lookups: dict[str, Lookup] = {}  # By digest, since a state may replace the epoch.
 
     def __repr__(self) -> str:
-        return f"{self.epoch!r}.sequences({self.length})"
+        return f"{self.epoch!r}.sequences({self.length}){self._after}"
 
     @property
     def tokens(self) -> int:
-        return self.epoch.tokens
+        return len(self._carry) + self.epoch.tokens
 
     @property
     def tail_tokens(self) -> int:
@@ -71,11 +86,11 @@ class Sequences(Derived):
 
     @property
     def digest(self) -> str:
-        return f"{self.epoch.digest} in sequences of {self.length}"
+        return f"{self.epoch.digest} in sequences of {self.length}{self._after}"
 
     @property
     def order(self) -> str:
-        return f"{self.epoch.order} in sequences of {self.length}"
+        return f"{self.epoch.order} in sequences of {self.length}{self._after}"
 
     def claims(self) -> list[Claim]:
         return [
@@ -111,10 +126,22 @@ class Sequences(Derived):
     def locate(self, begin: int, end: int) -> list[dict[str, Any]]:
         """As `Epoch.locate`, for the documents that have inputs in these sequences."""
         self._check(begin, end)
-        return self.epoch._locate(f"begin={begin}&end={end}&sequence_length={self.length}")
+        begin, end = (max(0, each * self.length - len(self._carry)) for each in (begin, end))
+        return self.epoch._locate(f"begin={begin}&end={end}&sequence_length=1")
+
+    def stop_at(self, count: int) -> Stop:
+        """For a run that has used the first `count` sequences."""
+        self._check(0, count)
+        begun = self.locate(max(0, count - 1), count)
+        if not begun:
+            return Stop(0, self._carry[count * self.length :].tolist())
+        last = begun[-1]
+        rest = Runs(count * self.length - len(self._carry), last["first_token"] + last["tokens"])
+        pieces = self.epoch.read_tokens(rest) if len(rest) else ()
+        return Stop(last["position"] + 1, [id_ for ids, _ in pieces for id_ in ids.tolist()])
 
     def with_sources(self) -> WithSources:
-        """As `Epoch.with_sources`, with the dataset of each input."""
+        """As `Epoch.with_sources`, with the dataset of each input, or -1 for the carry."""
         return WithSources(self)
 
     @property
@@ -128,7 +155,8 @@ class Sequences(Derived):
     def read_batches(self, runs: Runs, size: int) -> Iterator[TokenBatch]:
         """As `Epoch.read_batches`. If the runs have gaps, each must be a batch."""
         length = self.length
-        for number, (ids, starts) in self._read(self.epoch.read_tokens, runs, size):
+        read = _after([self._carry, np.zeros(len(self._carry), np.bool_)], self.epoch.read_tokens)
+        for number, (ids, starts) in self._read(read, runs, size):
             yield TokenBatch(
                 ids[:-1].astype(np.int64).reshape(size, length),
                 ids[1:].astype(np.int64).reshape(size, length),
@@ -143,16 +171,18 @@ class Sequences(Derived):
 
     def read_sources(self, runs: Runs, size: int) -> Iterator[NDArray[np.int64]]:
         ends = np.array(self.sources.ends, np.uint64)
-        pieces = self._read(lambda each: zip(self.epoch.read_token_numbers(each)), runs, size)
-        for _, (numbers,) in pieces:
-            yield ends.searchsorted(numbers[:-1], "right").reshape(size, self.length)
+
+        def read(tokens: Runs) -> Iterator[_Columns]:
+            for numbers in self.epoch.read_token_numbers(tokens):
+                yield [ends.searchsorted(numbers, "right")]
+
+        for _, (places,) in self._read(_after([np.full(len(self._carry), -1)], read), runs, size):
+            yield places[:-1].reshape(size, self.length)
 
     def join_sources(self, parts: Sequence[NDArray[np.int64]]) -> NDArray[np.int64]:
         return np.concatenate([np.zeros((0, self.length), np.int64), *parts])
 
-    def _read(
-        self, read: Callable[[Runs], Iterator[_Columns]], runs: Runs, size: int
-    ) -> Iterator[tuple[int, _Columns]]:
+    def _read(self, read: _Read, runs: Runs, size: int) -> Iterator[tuple[int, _Columns]]:
         """Each batch's first sequence, and what `read` gives for its inputs and its last label."""
         if len(runs) == 0:
             return iter(())
@@ -165,6 +195,22 @@ class Sequences(Derived):
         )
         # Without gaps, a batch's last label is also the next one's first input.
         return zip(firsts, _recut(read(selected), count + 1, overlap=int(gapless)), strict=True)
+
+
+def _after(carry: _Columns, read: _Read) -> _Read:
+    """Reads a stream that has the carry before that of `read`."""
+    count = len(carry[0])
+
+    def read_both(runs: Runs) -> Iterator[_Columns]:
+        for part in runs.slices(0, count):
+            yield [column[part] for column in carry]
+        if len(own := runs.within(count, runs.end)):
+            offset = (own.offset - count) % own.stride
+            yield from read(
+                replace(own, begin=own.begin - count, end=own.end - count, offset=offset)
+            )
+
+    return read_both if count else read
 
 
 def _recut(pieces: Iterator[_Columns], count: int, overlap: int) -> Iterator[_Columns]:

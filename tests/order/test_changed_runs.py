@@ -129,6 +129,38 @@ def test_a_run_that_changes_in_every_way(lab, seed):
         flags = ["--after", job if position is None else f"{job}:{position}"]
 
 
+def test_one_machine_goes_on_after_its_own_folders(eshuf, tmp_path):
+    sources = {name: made_up.typical(20_000, seed) for seed, name in enumerate("abc")}
+    for name, records in sources.items():
+        write_records(tmp_path / name, records)
+    write_records(tmp_path / "long", lines(f"b:{i}" for i in range(15_000)))
+    write_records(tmp_path / "more", lines(["c:5"]))
+    run = mix_reference.Run(SEED)
+    for epoch, (names, repeats, excluded, flags, position) in enumerate(
+        [
+            ("ab", None, [], "", 7000),
+            ("abc", None, [(1, i) for i in range(15_000)], "--after=0:7000 --exclude=long", 123),
+            (
+                "abc",
+                [2, 0.3, 0.1],
+                [(2, 5)],
+                "--after=1:123 --repeat=2,.3,.1 --exclude=long --exclude=more",
+                None,
+            ),
+            ("abc", None, [], "--after=2 --exclude=long --exclude=more", None),
+        ]
+    ):
+        options = [f"--seed={SEED}", f"--epoch={epoch}", *flags.split()]
+        eshuf.run("shuffle", *names, "-o", epoch, *options, cwd=tmp_path)
+        expected = run.epoch([sources[name] for name in names], epoch, repeats, excluded)
+        same = (tmp_path / f"{epoch}/shard-00000.txt").read_bytes() == b"".join(expected)
+        assert same, epoch
+        run.stop(position)
+    for names in "bac", "ab":
+        error = eshuf.fail("shuffle", *names, "-o", "out", *options, cwd=tmp_path)
+        assert "2 was not made of these inputs" in error
+
+
 def test_the_rest_of_an_epoch_and_all_of_a_new_source(lab):
     web, code, new = (made_up.typical(4000, seed) for seed in range(3))
     lab.add(web=web, code=code, new=new, renamed=[gzip.compress(b"".join(web))])

@@ -55,7 +55,7 @@ def test_a_year_later(cluster, name, tmp_path):
     again = eshuf.Client(cluster.url, cluster.token).submit(recipe=tmp_path / "recipe.json")
     assert again.name == cluster.shuffle(*recipe)
     assert again.recipe() == json.loads((tmp_path / "recipe.json").read_bytes())
-    assert [source["name"] for source in again.recipe()["resting"]] == [old]
+    assert [source["records"] for source in again.recipe()["mix"]["resting"]] == [50]
     answer = cluster.request("POST", "/v1/jobs", {"recipe": again.recipe()})
     assert json.loads(answer.body)["job"] == again.name
 

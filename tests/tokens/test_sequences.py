@@ -4,7 +4,7 @@ import json
 import pickle
 import shutil
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -230,3 +230,31 @@ def test_what_is_no_range_or_has_no_tokens_is_refused(cluster, corpus, name, tmp
     assert "no documents of tokens" in cluster.fail("locate", job, 0, "--sequence-length=4")
     with pytest.raises(ValueError, match="no documents of tokens"):
         on_cluster(cluster, job).sequences(4)
+
+
+@pytest.mark.parametrize("carried", [1, 100, 1234])
+def test_a_carry_comes_before_the_epoch_on_every_rank(corpus, epoch, carried):
+    carry = list(range(carried))
+    joined = replace(corpus, ids=np.append(carry, corpus.ids), firsts=corpus.firsts + carried)
+    sequences = epoch.sequences(100, carry)
+    assert sequences.order != epoch.sequences(100).order
+    end = len(sequences)
+    joined.assert_batch(sequences.batch(end - 2, end), range(end - 2, end), 100)
+    for rank in range(3):
+        batches = eshuf.Batches(sequences, 6, tail="drop", rank=rank, ranks=3).read()
+        for first, batch in zip(range(2 * rank, 60, 6), batches, strict=False):
+            joined.assert_batch(batch, range(first, first + 2), 100)
+
+
+def test_a_stop_leaves_just_the_tokens_that_were_no_inputs(cluster, corpus):
+    carry = list(range(250))
+    ids = np.append(carry, corpus.ids)
+    for length in 100, len(carry) + int(corpus.firsts[3]):
+        sequences = on_cluster(cluster, corpus.job).sequences(length, carry)
+        for count in 0, 1, 2, 3, 77, len(sequences):
+            position, rest = sequences.stop_at(count)
+            left = np.append(rest, corpus.ids[corpus.firsts[position] :])
+            assert np.array_equal(left, ids[count * length :])
+    assert sequences.stop_at(1) == (3, [])
+    batches = eshuf.Batches(sequences.with_sources(), 1, tail="drop", rank=0, ranks=1)
+    assert next(batches.read()).sources.tolist() == [[-1] * 250 + [0] * (length - 250)]

@@ -6,10 +6,12 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "app/audit/earlier_folder.h"
 #include "app/audit/whole_records.h"
 #include "app/cli/connection.h"
 #include "cluster/client/exclusions.h"
 #include "records/order/exclusions.h"
+#include "records/output/output_reader.h"
 
 namespace eshuf {
 namespace {
@@ -26,8 +28,7 @@ Recipe ReadRecipe(const std::string& path) {
   }
 }
 
-EarlierEpoch FetchEarlier(const std::string& after, const LocalShuffleOptions& next) {
-  EarlierEpoch earlier = ParseAfter(after);
+void LookUpJob(const LocalShuffleOptions& next, EarlierEpoch& earlier) {
   Connection cluster;
   const auto get = [&](const std::string& what) {
     return cluster.Run(cluster.api().Get(JobPath(earlier.job, what)));
@@ -40,7 +41,22 @@ EarlierEpoch FetchEarlier(const std::string& after, const LocalShuffleOptions& n
     const Json last = get(fmt::format("positions/{}", position - 1));
     earlier.last_number = last.value("number", last.at("record"));
   }
-  return earlier;
+}
+
+// The folder's own long lists may be those of the first few files.
+void LookUpFolder(const LocalShuffleOptions& next, std::span<const std::string> lists,
+                  EarlierEpoch& earlier) {
+  const Manifest manifest = ReadManifest(earlier.job);
+  earlier.recipe = {.seed = manifest.seed, .epoch = manifest.epoch, .mix = manifest.mix};
+  earlier.records = manifest.records;
+  CheckCanFollow(earlier, next.seed, next.epoch);
+  for (; HasLongLists(manifest.mix) && !lists.empty(); lists = lists.first(lists.size() - 1)) {
+    earlier.long_lists.merge(ByHash(ReadExclusions(lists)));
+  }
+  TraceFolder(
+      manifest,
+      ListSources(next.inputs, next.format, {.sets = Sets::kSeveral, .columns = next.columns}),
+      earlier);
 }
 
 }  // namespace
@@ -81,16 +97,20 @@ NumberSets ReadExclusions(std::span<const std::string> paths) {
 
 void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
   MixRequest& mix = options.mix;
-  if (files.after) mix.after = std::make_shared<EarlierEpoch>(FetchEarlier(*files.after, options));
-  if (!files.exclude.empty()) {
-    // The list may be a pipe, so it is read only once the command will not be begun again.
-    const auto excluded = std::make_shared<NumberSets>();
-    mix.exclude = excluded;
-    options.on_listed = [excluded, paths = files.exclude, next = options.on_listed] {
-      *excluded = ReadExclusions(paths);
-      next();
-    };
-  }
+  const auto excluded = files.exclude.empty() ? nullptr : std::make_shared<NumberSets>();
+  const auto earlier =
+      files.after ? std::make_shared<EarlierEpoch>(ParseAfter(*files.after)) : nullptr;
+  mix.exclude = excluded;
+  mix.after = earlier;
+  // A list may be a pipe, so it is read only once the command will not be begun again.
+  options.on_listed = [&files, &options, excluded, earlier, next = options.on_listed] {
+    if (excluded) *excluded = ReadExclusions(files.exclude);
+    if (earlier) {
+      NamesJob(earlier->job) ? LookUpJob(options, *earlier)
+                             : LookUpFolder(options, files.exclude, *earlier);
+    }
+    next();
+  };
   if (files.recipe.empty()) return;
   mix.recipe = std::make_shared<Recipe>(ReadRecipe(files.recipe));
   options.seed = mix.recipe->seed;

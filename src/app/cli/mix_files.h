@@ -27,7 +27,8 @@ void AddMixFileOptions(CLI::App& command, MixFiles& files);
 // By the sources' names. Throws kInvalid, naming the file and the line.
 NumberSets ReadExclusions(std::span<const std::string> paths);
 
-// For `shuffle`. A recipe also sets the seed, the epoch and the shards.
+// For `shuffle`. A recipe also sets the seed, the epoch and the shards. Both arguments must stay
+// where they are until the shuffle has ended.
 void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options);
 
 // For `submit`: as the fields of POST /v1/jobs. It sends a long list ahead, in parts.

@@ -159,6 +159,7 @@ void GoOnAfter(const EarlierEpoch& earlier, bool takes_rest, pb::Mixture& mix) {
     source.set_given(source.repeat() - (keeps_span ? leftovers.Within(source.repeat()) : repeat));
   }
   for (Source& source : left) {
+    source.clear_name();
     source.clear_repeat();
     source.clear_given();
     *mix.add_resting() = std::move(source);

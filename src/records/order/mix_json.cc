@@ -72,24 +72,46 @@ pb::Exclusion ParseExclusion(const Json& json, uint64_t records) {
   return list;
 }
 
+pb::Mixture::Source ParseSource(const Json& json) {
+  pb::Mixture::Source source;
+  source.set_records(CountAt(json, "records"));
+  source.set_repeat(BillionthsAt(json, "repeat"));
+  if (json.contains("digest")) source.set_fingerprint(DigestIn(json));
+  if (json.contains("consumed")) source.set_start(BillionthsAt(json, "consumed"));
+  if (json.contains("excluded")) {
+    *source.mutable_excluded() = ParseExclusion(json.at("excluded"), source.records());
+  }
+  for (const Json& stop : json.value("stops", Json::array())) *source.add_stops() = ParseStop(stop);
+  if (source.stops().empty()) return source;
+  source.set_given(BillionthsAt(json, "span") - source.repeat());
+  source.set_repeat(BillionthsAt(json, "span"));
+  return source;
+}
+
+std::string SourcesJson(const google::protobuf::RepeatedPtrField<pb::Mixture::Source>& sources) {
+  std::string json = "[";
+  for (std::string_view separator; const pb::Mixture::Source& source : sources) {
+    json += fmt::format("{}\n    {}", std::exchange(separator, ","), SourceJson(source));
+  }
+  return json + "\n  ]";
+}
+
 }  // namespace
 
 // What eshuf 0.2.0 could make keeps its manifest, so later fields appear only where they are used.
 std::string MixJson(const pb::Mixture& mix) {
   std::string json = fmt::format(
-      R"({{"name": "{}", "holdout": {}, {}"only_holdout": {}, "sources": [)", kMixName,
+      R"({{"name": "{}", "holdout": {}, {}"only_holdout": {}, "sources": {})", kMixName,
       BillionthsText(mix.holdout()), mix.holdout_by_content() ? R"("holdout_by": "content", )" : "",
-      mix.only_holdout());
-  std::string_view separator;
-  for (const pb::Mixture::Source& source : mix.sources()) {
-    json += fmt::format("{}\n    {}", std::exchange(separator, ","), SourceJson(source));
-  }
-  return json + "\n  ]}";
+      mix.only_holdout(), SourcesJson(mix.sources()));
+  if (!mix.resting().empty()) json += ", \"resting\": " + SourcesJson(mix.resting());
+  return json + '}';
 }
 
 std::string SourceJson(const pb::Mixture::Source& source) {
   std::string json = fmt::format(R"({{"records": {}, "repeat": {})", source.records(),
                                  BillionthsText(source.repeat() - source.given()));
+  if (source.repeat() == 0) json += fmt::format(R"(, "digest": "{:016x}")", source.fingerprint());
   if (source.has_start()) json += ", \"consumed\": " + BillionthsText(source.start());
   if (source.has_excluded()) json += ", \"excluded\": " + ExclusionJson(source.excluded());
   if (source.stops().empty()) return json + '}';
@@ -115,23 +137,16 @@ pb::Mixture ParseMix(const Json& json) {
       throw Error(ErrorKind::kInvalid, "either all sources have `consumed`, or none");
     }
   }
+  for (const Json& listed : json.value("resting", Json::array()))
+    *mix.add_resting() = ParseSource(listed);
   CheckMixture(mix);
   return mix;
 }
 
-pb::Mixture::Source ParseSource(const Json& json) {
-  pb::Mixture::Source source;
-  source.set_records(CountAt(json, "records"));
-  source.set_repeat(BillionthsAt(json, "repeat"));
-  if (json.contains("consumed")) source.set_start(BillionthsAt(json, "consumed"));
-  if (json.contains("excluded")) {
-    *source.mutable_excluded() = ParseExclusion(json.at("excluded"), source.records());
-  }
-  for (const Json& stop : json.value("stops", Json::array())) *source.add_stops() = ParseStop(stop);
-  if (source.stops().empty()) return source;
-  source.set_given(BillionthsAt(json, "span") - source.repeat());
-  source.set_repeat(BillionthsAt(json, "span"));
-  return source;
+uint64_t DigestIn(const Json& source) {
+  const auto fingerprint = ParseWholeNumber(source.at("digest").get<std::string>(), 16);
+  if (!fingerprint) throw Error(ErrorKind::kInvalid, "`digest` must be 16 hex digits");
+  return *fingerprint;
 }
 
 uint64_t CountAt(const Json& object, const char* field) {

@@ -10,13 +10,13 @@
 namespace eshuf {
 
 // These are laid out by hand, so that a manifest's bytes do not depend on a library's version.
-// They leave out names, fingerprints and resting sources.
+// SourceJson leaves out the name, and the fingerprint unless the source rests.
 std::string MixJson(const pb::Mixture& mix);
 std::string SourceJson(const pb::Mixture::Source& source);
 
 // These throw kInvalid, or the exceptions of the JSON library.
 pb::Mixture ParseMix(const nlohmann::json& json);
-pb::Mixture::Source ParseSource(const nlohmann::json& json);
+uint64_t DigestIn(const nlohmann::json& source);
 uint64_t CountAt(const nlohmann::json& object, const char* field);
 
 }  // namespace eshuf

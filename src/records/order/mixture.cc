@@ -59,6 +59,7 @@ bool DrawsAny(const pb::Mixture& mix) {
 }
 
 bool ChangesAnything(const pb::Mixture& mix) {
+  if (!mix.resting().empty()) return true;
   return std::ranges::any_of(mix.sources(), [&](const pb::Mixture::Source& source) {
     return source.records() > 0 &&
            (source.repeat() != kBillion || HoldsOut(mix) || OmitsAny(source));

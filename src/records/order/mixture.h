@@ -67,12 +67,12 @@ double MeanAppearances(const auto& mix, uint64_t repeat) {
 // Whether the epoch's size depends on the draws.
 bool DrawsAny(const pb::Mixture& mix);
 
-// False if the epoch is that of the sources with no mixture.
+// False if the epoch is that of the sources with no mixture, and none rests.
 bool ChangesAnything(const pb::Mixture& mix);
 
 // Starts are kept even where they change nothing, so that an epoch's report gives them.
 inline bool IsWorthKeeping(const pb::Mixture& mix) {
-  return ChangesAnything(mix) || HasStarts(mix) || !mix.resting().empty();
+  return ChangesAnything(mix) || HasStarts(mix);
 }
 
 // Throws kInvalid if a value is out of range, or the sources take too many numbers.

@@ -16,19 +16,6 @@ using Texts = std::vector<std::string>;
 
 constexpr uint64_t kRecipeVersion = 1;
 
-Json IdentityOf(const pb::Mixture::Source& source) {
-  return {{"name", source.name()},
-          {"records", source.records()},
-          {"digest", fmt::format("{:016x}", source.fingerprint())}};
-}
-
-void ParseIdentity(const Json& json, pb::Mixture::Source& source) {
-  const auto fingerprint = ParseWholeNumber(json.at("digest").get<std::string>(), 16);
-  if (!fingerprint) throw Error(ErrorKind::kInvalid, "`digest` must be 16 hex digits");
-  source.set_name(json.at("name").get<std::string>());
-  source.set_fingerprint(*fingerprint);
-}
-
 Recipe ParseFields(const Json& json) {
   if (json.at("eshuf_recipe") != kRecipeVersion) {
     throw Error(ErrorKind::kInvalid, "its version needs a newer eshuf");
@@ -50,13 +37,11 @@ Recipe ParseFields(const Json& json) {
     throw Error(ErrorKind::kInvalid, "`sources` and `mix` must list the same sources");
   }
   for (int index = 0; const Json& source : sources) {
-    ParseIdentity(source, *recipe.mix.mutable_sources(index++));
+    pb::Mixture::Source& mixed = *recipe.mix.mutable_sources(index++);
+    mixed.set_name(source.at("name").get<std::string>());
+    mixed.set_fingerprint(DigestIn(source));
     recipe.files.push_back(source.value("files", Texts()));
   }
-  for (const Json& source : json.value("resting", Json::array())) {
-    ParseIdentity(source, *recipe.mix.add_resting() = ParseSource(source));
-  }
-  CheckMixture(recipe.mix);
   return recipe;
 }
 
@@ -73,12 +58,10 @@ Json RecipeJson(const Recipe& recipe) {
   if (recipe.read_as != recipe.format) json["read_as"] = recipe.read_as;
   if (!recipe.columns.empty()) json["columns"] = recipe.columns;
   for (size_t index = 0; const pb::Mixture::Source& source : recipe.mix.sources()) {
-    json["sources"].push_back(IdentityOf(source));
+    json["sources"].push_back({{"name", source.name()},
+                               {"records", source.records()},
+                               {"digest", fmt::format("{:016x}", source.fingerprint())}});
     if (index < recipe.files.size()) json["sources"].back()["files"] = recipe.files[index++];
-  }
-  for (const pb::Mixture::Source& source : recipe.mix.resting()) {
-    json["resting"].push_back(Json::parse(SourceJson(source)));
-    json["resting"].back().update(IdentityOf(source));
   }
   return json;
 }

@@ -1,0 +1,85 @@
+#include "app/audit/earlier_folder.h"
+
+#include <algorithm>
+#include <functional>
+#include <list>
+#include <optional>
+
+#include "app/audit/expected_order.h"
+#include "app/audit/whole_records.h"
+
+namespace eshuf {
+namespace {
+
+struct Source {
+  Inputs inputs;
+  Digest digest{};
+};
+
+std::list<Source> ReadSources(const Inputs& inputs) {
+  std::list<Source> sources;
+  for (const pb::InputFile& file : inputs.files) {
+    if (file.stream()) {
+      throw Error(ErrorKind::kInvalid, "{} can be read only once, so it cannot follow a folder",
+                  file.path());
+    }
+    if (sources.empty() || sources.back().inputs.files.back().source() != file.source()) {
+      sources.push_back({.inputs = {.format = inputs.format}});
+    }
+    sources.back().inputs.files.push_back(file);
+  }
+  for (Source& source : sources) {
+    ForEachInputRecord(source.inputs, [&](std::string_view record) {
+      source.digest.Add(source.digest.records, record);
+    });
+  }
+  return sources;
+}
+
+// Without a mixture, a manifest has only the sum of its sources' counts.
+void ListFirstSources(const std::list<Source>& sources, Manifest& manifest) {
+  for (uint64_t records = 0; const Source& source : sources) {
+    if (records >= manifest.records) break;
+    pb::Mixture::Source& listed = *manifest.mix.add_sources();
+    listed.set_records(source.digest.records);
+    listed.set_repeat(kBillion);
+    records += listed.records();
+  }
+}
+
+}  // namespace
+
+void TraceFolder(const Manifest& manifest, const Inputs& inputs, EarlierEpoch& earlier) {
+  const auto require = [&](bool holds) {
+    if (holds) return;
+    throw Error(ErrorKind::kInvalid,
+                "{} was not made of these inputs. To go on after a folder, name all its inputs "
+                "first and in their order, and then any new ones",
+                earlier.job);
+  };
+  std::list<Source> sources = ReadSources(inputs);
+  Manifest listed = manifest;
+  if (listed.mix.sources().empty()) ListFirstSources(sources, listed);
+  MixedEpoch mixed(listed, earlier.long_lists);
+  for (pb::Mixture::Source& source : *listed.mix.mutable_sources()) {
+    const auto same = std::ranges::find(sources, source.records(),
+                                        [](const Source& each) { return each.digest.records; });
+    require(same != sources.end());
+    source.set_fingerprint(same->digest.Fingerprint());
+    ForEachInputRecord(same->inputs, std::bind_front(&MixedEpoch::AddInput, &mixed));
+    sources.erase(same);
+  }
+  ExpectedOrder order(MakeJobKey(manifest.seed, manifest.epoch), mixed.numbers(), &mixed);
+  AuditDigest output;
+  ForEachFolderRecord(earlier.job, [&](std::string_view record) {
+    require(output.sums.records < order.records());
+    const uint64_t number = order.Next().number;
+    output.Add(number, record);
+    if (output.sums.records == earlier.position) earlier.last_number = number;
+  });
+  const AuditDigest input = mixed.Finish();
+  require(output.sums == input.sums && output.placed == input.placed);
+  earlier.recipe.mix = listed.mix;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,18 @@
+// A folder of output as the epoch that another comes after.
+#pragma once
+
+#include <cstddef>
+
+#include "records/format/manifest.h"
+#include "records/input/input.h"
+#include "records/order/after.h"
+
+namespace eshuf {
+
+// A manifest has no fingerprints. So this picks the folder's sources among `inputs`, which are from
+// ListSources, by their counts of records, and proves the choice as an audit would. It fills in the
+// mixture and the last number of `earlier`, whose job is the folder. Throws kInvalid if no choice
+// fits.
+void TraceFolder(const Manifest& manifest, const Inputs& inputs, EarlierEpoch& earlier);
+
+}  // namespace eshuf
