@@ -9,7 +9,10 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kDistrust = 60s;
-constexpr size_t kNearReadsMax = 2;  // At one worker.
+
+// At one worker on the reader's machine. Each read keeps a core busy at either end.
+constexpr size_t kNearReadsMin = 2;
+constexpr size_t kCoresPerNearRead = 4;
 
 // A slow holder takes about one part in this many of a reader's time.
 constexpr int kRestPerReadTime = 16;
@@ -87,7 +90,7 @@ const HolderChooser::Turn::Way& HolderChooser::BestWay(const Turn& turn) const {
 }
 
 bool HolderChooser::Fits(const Turn::Way& way) const {
-  if (way.near) return *way.reads < kNearReadsMax;
+  if (way.near) return *way.reads < std::max(kNearReadsMin, host_->cores() / kCoresPerNearRead);
   return in_window_ < window_.size() && *way.reads < window_.size() / kWindowMin;
 }
 

@@ -43,6 +43,10 @@ Task<> FindRows(const PlacedSegment& placed, uint64_t first, uint64_t count, Blo
   slice = co_await FindRecords(segment, first, count, std::move(read));
 }
 
+Task<> Compute(Host& host, size_t bytes, std::function<void()> work) {
+  co_await MoveBytes(host, bytes, std::move(work));
+}
+
 bool SameLiveHolders(const PlacedSegment& a, const PlacedSegment& b) {
   const auto same = [](const pb::Peer& x, const pb::Peer& y) {
     return x.id() == y.id() && x.address() == y.address();
@@ -234,7 +238,7 @@ Task<std::string_view> EpochReader::ReadSome(uint64_t byte, uint64_t size, std::
 }
 
 size_t EpochReader::RoomIn(std::span<char> buffer, const pb::Segment& segment) {
-  const size_t scratch = buffer.size() * 3 / 8;
+  const size_t scratch = buffer.size() * (8 - kDecodedEighths) / 8;
   // Too small a scratch would be replaced by one from the heap anyway.
   return buffer.size() - (IsCoded(segment) && scratch >= kDecodingScratchBytesMin ? scratch : 0);
 }
@@ -324,6 +328,15 @@ Task<SegmentSlice> EpochReader::ReadRows(PlacedSegment& placed, uint64_t positio
       placed, [&] { return FindRows(placed, first, end - first, TableOf(placed, tables), slice); });
   slice.rows.resize(count);
   co_return slice;
+}
+
+Task<SegmentBytes> EpochReader::ReadSizes(PlacedSegment& placed, uint64_t position,
+                                          std::span<uint32_t> sizes, std::span<char> scratch,
+                                          TableCache& tables) {
+  const pb::Segment segment = placed.segment;
+  const Computer compute = std::bind_front(Compute, std::ref(host()));
+  co_return co_await FindSizes(segment, position - placed.first_position, sizes, scratch,
+                               TableOf(placed, tables), compute);
 }
 
 // The holder whose turn it is comes first. Only the last hope is waited for long, and only once a

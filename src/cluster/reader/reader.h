@@ -84,6 +84,7 @@ class EpochReader {
   Task<std::string_view> ReadSome(uint64_t byte, uint64_t size, std::span<char> buffer);
 
   // How many of a segment's record bytes a buffer has room for. Decoding takes the rest of it.
+  static constexpr size_t kDecodedEighths = 5;
   static size_t RoomIn(std::span<char> buffer, const pb::Segment& segment);
 
   // Fills the first `size` bytes of `buffer` with the segment's record bytes from `offset` on.
@@ -101,6 +102,10 @@ class EpochReader {
   // The same for a stream. It fetches rows up to the next mark, which later steps find in `tables`.
   Task<SegmentSlice> ReadRows(PlacedSegment& placed, uint64_t position, uint64_t count,
                               TableCache& tables);
+
+  // Only their sizes, in a segment that is not coded.
+  Task<SegmentBytes> ReadSizes(PlacedSegment& placed, uint64_t position, std::span<uint32_t> sizes,
+                               std::span<char> scratch, TableCache& tables);
 
   // Repeats `attempt` on the segment's current holders until it throws no kUnavailable. An attempt
   // is also cancelled and begun anew when the segment turns out to have other live holders.

@@ -124,6 +124,7 @@ class StoredEpoch : public testing::TestWithParam<Storage> {
 
   Task<> Keep(const Portion& portion) {
     bytes_ += portion.bytes;
+    sizes_.insert(sizes_.end(), portion.sizes.begin(), portion.sizes.end());
     rows_.insert(rows_.end(), portion.rows.begin(), portion.rows.end());
     co_return;
   }
@@ -192,6 +193,7 @@ class StoredEpoch : public testing::TestWithParam<Storage> {
   PortionSink sink_ = std::bind_front(&StoredEpoch::Keep, this);
   std::string memory_;
   std::string bytes_;
+  std::vector<uint32_t> sizes_;
   std::vector<RecordRow> rows_;
 };
 
@@ -214,6 +216,21 @@ TEST_P(StoredEpoch, AStreamThatHasEnoughEndsWithoutAGap) {
   EXPECT_GT(bytes_.size(), 0);
   EXPECT_LE(bytes_.size(), memory_.size());
   EXPECT_TRUE(all.starts_with(bytes_));
+}
+
+TEST_P(StoredEpoch, RecordsComeWithTheirSizesIfNoRowsAreWanted) {
+  for (int round = 0; round < 20; ++round) {
+    const uint64_t begin = round == 0 ? 0 : random_() % 1000;
+    const uint64_t end = records_.size() - (round == 0 ? 0 : random_() % 1000);
+    bytes_.clear();
+    sizes_.clear();
+    Lanes lanes = RandomLanes();
+    if (round == 1) lanes = {lanes.memory.first(700)};  // Less than the rows between two marks.
+    host_->Run(StreamRecords(reader_, begin, end, lanes, sink_, Rows::kUnwanted));
+    ASSERT_TRUE(bytes_ == Joined(begin, end)) << begin << " to " << end;
+    ASSERT_EQ(sizes_.size(), end - begin);
+    for (size_t i = begin; i < end; ++i) ASSERT_EQ(sizes_[i - begin], records_[i].size());
+  }
 }
 
 TEST_P(StoredEpoch, AnyStretchOfRecordsComesWithSizesAndNumbers) {

@@ -11,12 +11,15 @@
 #include "records/order/shards.h"
 #include "records/output/shard_writer.h"
 #include "runtime/base/checksum.h"
+#include "runtime/base/memory.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/offload_gate.h"
 
 namespace eshuf {
 namespace {
+
+constexpr size_t kAlignment = alignof(uint32_t);
 
 // Lanes take steps in order, fetch them side by side, and deliver them in order.
 class Pipeline {
@@ -27,7 +30,8 @@ class Pipeline {
       : reader_(&reader), taken_(begin), delivered_(begin), end_(end), sink_(std::move(sink)) {}
 
   Task<> Run(Lanes lanes, Step step) {
-    const size_t lane_bytes = lanes.memory.size() / lanes.count;
+    take_crcs_ = lanes.take_crcs;
+    const size_t lane_bytes = lanes.memory.size() / lanes.count / kAlignment * kAlignment;
     const auto run_lane = [&](size_t lane) {
       return RunLane(lanes.memory.subspan(lane * lane_bytes, lane_bytes), step, lanes.enough);
     };
@@ -50,43 +54,88 @@ class Pipeline {
     co_await reader_->ReadBytes(placed, offset, size, buffer, tables_);
     buffer = buffer.first(size);
     Portion portion{.bytes = View(buffer)};
-    co_await MoveBytes(reader_->host(), buffer.size(), [&] { portion.crc = Crc32(portion.bytes); });
+    if (take_crcs_) {
+      co_await MoveBytes(reader_->host(), size, [&] { portion.crc = Crc32(portion.bytes); });
+    }
     co_await TurnOf(begin);
     co_await sink_(portion);
     PassTurn(buffer.size());
   }
 
+  template <Rows kRows>
   Task<> StepOfRecords(std::span<char> buffer) {
     const uint64_t begin = taken_;
     PlacedSegment placed = co_await reader_->AtPosition(begin);
     if (taken_ != begin) co_return;  // Another lane took this step meanwhile.
-    taken_ = std::min({end_, placed.end_position(), begin + RecordsPerStep(placed, buffer)});
-    SegmentSlice slice = co_await reader_->ReadRows(placed, begin, taken_ - begin, tables_);
-
-    uint64_t offset = 0;
-    const uint64_t end = slice.bytes();
-    do {
-      const size_t size =
-          std::min<uint64_t>(EpochReader::RoomIn(buffer, placed.segment), end - offset);
-      const auto read = [&, again = false]() mutable {
-        return ReadRecords(placed, begin, slice, std::exchange(again, true), offset, size, buffer);
-      };
-      co_await reader_->OutlastRecoding(placed, read);
-      co_await TurnOf(begin);
-      Portion portion{.bytes = View(buffer.first(size))};
-      if (offset == 0) portion.rows = slice.rows;
-      co_await sink_(portion);
-      offset += size;
-    } while (offset < end);
-    PassTurn(slice.rows.size());
+    const bool by_rows = kRows == Rows::kWanted || IsCoded(placed.segment);
+    co_await (by_rows ? StepByRows(placed, buffer) : StepBySizes(placed, buffer));
   }
 
  private:
-  // `slice` has the rows from `position` on, which may be `stale`.
-  Task<> ReadRecords(PlacedSegment& placed, uint64_t position, SegmentSlice& slice, bool stale,
-                     uint64_t skip, size_t size, std::span<char> buffer) {
-    if (stale) slice = co_await reader_->ReadRows(placed, position, slice.rows.size());
-    co_await reader_->ReadRecords(placed, slice.rows, skip, size, buffer);
+  // Fills the front of a step's buffer with `size` of its bytes, after the first `skip`.
+  using StepReader = std::function<Task<>(uint64_t skip, size_t size)>;
+
+  Task<> StepByRows(PlacedSegment& placed, std::span<char> buffer) {
+    const uint64_t begin = taken_;
+    const std::span<char> room = buffer.first(EpochReader::RoomIn(buffer, placed.segment));
+    const uint64_t count =
+        Take(placed, room.size(), std::max(MeanBytes(placed.segment), sizeof(SegmentRow) + 8));
+    SegmentSlice slice = co_await reader_->ReadRows(placed, begin, count, tables_);
+    std::vector<uint32_t> sizes(count);
+    std::ranges::transform(slice.rows, sizes.begin(), &SegmentRow::size);
+    const StepReader read = [&](uint64_t skip, size_t size) {
+      return reader_->OutlastRecoding(placed, [&, skip, size, again = false]() mutable {
+        return ReadRecords(placed, begin, slice.rows, std::exchange(again, true), skip, size,
+                           buffer);
+      });
+    };
+    const Portion records{.sizes = sizes, .rows = slice.rows};
+    co_await Deliver(begin, records, slice.bytes(), room, read);
+  }
+
+  Task<> StepBySizes(PlacedSegment& placed, std::span<char> buffer) {
+    const uint64_t begin = taken_;
+    const uint64_t count =
+        Take(placed, buffer.size(), MeanBytes(placed.segment) + sizeof(uint32_t));
+    const std::span<uint32_t> sizes = Carve<uint32_t>(buffer, count);
+    const SegmentBytes found = co_await reader_->ReadSizes(placed, begin, sizes, buffer, tables_);
+    const StepReader read = [&](uint64_t skip, size_t size) {
+      return reader_->ReadBytes(placed, found.offset + skip, size, buffer, tables_);
+    };
+    const Portion records{.sizes = sizes};
+    co_await Deliver(begin, records, found.bytes, buffer, read);
+  }
+
+  // Takes so many of the segment's records that they nearly fill the room, and counts them.
+  uint64_t Take(const PlacedSegment& placed, size_t room_bytes, uint64_t bytes_each) {
+    const uint64_t begin = taken_;
+    taken_ = std::min({end_, placed.end_position(), begin + 1 + (room_bytes * 7 / 8 / bytes_each)});
+    return taken_ - begin;
+  }
+
+  // Records that have more bytes than the room pass through it in pieces.
+  Task<> Deliver(uint64_t begin, Portion portion, uint64_t bytes, std::span<char> room,
+                 const StepReader& read) {
+    const uint64_t records = portion.sizes.size();
+    uint64_t done = 0;
+    do {
+      portion.bytes = View(room).substr(0, bytes - done);
+      co_await read(done, portion.bytes.size());
+      co_await TurnOf(begin);
+      co_await sink_(portion);
+      done += std::exchange(portion, {}).bytes.size();
+    } while (done < bytes);
+    PassTurn(records);
+  }
+
+  // `rows` are those from `position` on, and may be `stale`.
+  Task<> ReadRecords(PlacedSegment& placed, uint64_t position, std::span<SegmentRow> rows,
+                     bool stale, uint64_t skip, size_t size, std::span<char> buffer) {
+    if (stale) {
+      const SegmentSlice fresh = co_await reader_->ReadRows(placed, position, rows.size());
+      std::ranges::copy(fresh.rows, rows.begin());
+    }
+    co_await reader_->ReadRecords(placed, rows, skip, size, buffer);
   }
 
   Task<> Scout(bool by_bytes) {
@@ -98,12 +147,8 @@ class Pipeline {
     }
   }
 
-  // So many that records of the mean size nearly fill the buffer, and their rows take no more.
-  static uint64_t RecordsPerStep(const PlacedSegment& placed, std::span<char> buffer) {
-    const pb::Segment& segment = placed.segment;
-    const uint64_t mean_bytes = DivideUp(DecodedBytesOf(segment), segment.digest().records());
-    return 1 + (EpochReader::RoomIn(buffer, segment) * 7 / 8 /
-                std::max(mean_bytes, sizeof(SegmentRow) + 8));
+  static uint64_t MeanBytes(const pb::Segment& segment) {
+    return DivideUp(DecodedBytesOf(segment), segment.digest().records());
   }
 
   // A failure waits for its turn too, so that it does not cancel a sink at work, and then for the
@@ -133,19 +178,13 @@ class Pipeline {
   uint64_t delivered_;
   uint64_t end_;
   PortionSink sink_;
+  bool take_crcs_ = false;
   OffloadGate gate_{reader_->host()};
   Signal turn_;
   TableCache tables_;
 };
 
 }  // namespace
-
-std::vector<uint32_t> Portion::Sizes() const {
-  std::vector<uint32_t> sizes;
-  sizes.reserve(rows.size());
-  for (const RecordRow& row : rows) sizes.push_back(static_cast<uint32_t>(row.size));
-  return sizes;
-}
 
 Task<> StreamBytes(EpochReader& reader, uint64_t begin, uint64_t end, Lanes lanes,
                    PortionSink sink) {
@@ -154,9 +193,10 @@ Task<> StreamBytes(EpochReader& reader, uint64_t begin, uint64_t end, Lanes lane
 }
 
 Task<> StreamRecords(EpochReader& reader, uint64_t begin, uint64_t end, Lanes lanes,
-                     PortionSink sink) {
+                     PortionSink sink, Rows rows) {
   Pipeline pipeline(reader, begin, end, std::move(sink));
-  co_await pipeline.Run(lanes, &Pipeline::StepOfRecords);
+  co_await pipeline.Run(lanes, rows == Rows::kWanted ? &Pipeline::StepOfRecords<Rows::kWanted>
+                                                     : &Pipeline::StepOfRecords<Rows::kUnwanted>);
 }
 
 Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned threads, Lanes lanes,
@@ -170,11 +210,11 @@ Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned th
 
   const PortionSink sink = [&](const Portion& portion) {
     progress(portion.bytes.size());
-    return host.Offload([&] { writer->Append(portion.bytes, portion.Sizes()); });
+    return host.Offload([&] { writer->Append(portion.bytes, portion.sizes); });
   };
-  Result<> copied = co_await Try(
-      StreamRecords(reader, ShardStart(plan.records(), target.shard(), plan.shards()),
-                    ShardStart(plan.records(), target.shard() + 1, plan.shards()), lanes, sink));
+  Result<> copied = co_await Try(StreamRecords(
+      reader, ShardStart(plan.records(), target.shard(), plan.shards()),
+      ShardStart(plan.records(), target.shard() + 1, plan.shards()), lanes, sink, Rows::kUnwanted));
 
   co_await host.Offload([&] {
     const std::unique_ptr<ShardWriter> ending = std::move(writer);  // Giving up blocks too.

@@ -7,7 +7,6 @@
 #include <functional>
 #include <span>
 #include <string_view>
-#include <vector>
 
 #include "cluster/protocol/export_requests.pb.h"
 #include "cluster/reader/reader.h"
@@ -17,14 +16,13 @@
 
 namespace eshuf {
 
-// The next bytes and the next rows. A record's row comes with or before its first byte, and a
-// record may come in pieces. The views last until the sink returns.
+// The next bytes and the next records. A record's size and row come with or before its first byte,
+// and a record may come in pieces. The views last until the sink returns.
 struct Portion {
   std::string_view bytes;
+  std::span<const uint32_t> sizes;
   std::span<const SegmentRow> rows;
-  uint32_t crc = 0;  // Of the bytes, from StreamBytes alone.
-
-  [[nodiscard]] std::vector<uint32_t> Sizes() const;  // Of the rows' records.
+  uint32_t crc = 0;  // Of the bytes, if the lanes of StreamBytes take it.
 };
 
 using PortionSink = std::function<Task<>(const Portion&)>;
@@ -37,15 +35,20 @@ struct Lanes {
 
   // If this is set and says yes, nothing more is asked for, and the stream ends with what was.
   std::function<bool()> enough = nullptr;
+
+  bool take_crcs = false;
 };
 
-// Delivers record bytes [begin, end), without rows.
+// Delivers record bytes [begin, end), without sizes and rows.
 Task<> StreamBytes(EpochReader& reader, uint64_t begin, uint64_t end, Lanes lanes,
                    PortionSink sink);
 
+// Whether portions must have rows besides sizes. A row costs more than a short record does.
+enum class Rows : bool { kUnwanted, kWanted };
+
 // Delivers the records at positions [begin, end).
 Task<> StreamRecords(EpochReader& reader, uint64_t begin, uint64_t end, Lanes lanes,
-                     PortionSink sink);
+                     PortionSink sink, Rows rows = Rows::kWanted);
 
 // Makes a shard's file appear. It may block.
 using ShardCommitter = std::function<void(const pb::WrittenShard&, FileWriter&)>;

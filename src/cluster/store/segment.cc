@@ -81,6 +81,34 @@ class Table {
     co_return slice;
   }
 
+  // It reads on to the next mark, so that calls for a few records each ask for the same bytes.
+  Task<SegmentBytes> ReadSizes(uint64_t first, std::span<uint32_t> sizes, std::span<char> scratch,
+                               const Computer& compute) const {
+    const uint64_t end = first + sizes.size();
+    const uint64_t next_mark = std::min(RoundUp(end, kRecordsPerMark), records_);
+    const uint64_t rows_max = (scratch.size() - sizeof(uint64_t)) / row_width_;
+    SegmentBytes found{.offset = (co_await ReadMarks(first / kRecordsPerMark, 1)).front().offset};
+    for (uint64_t begin = first - (first % kRecordsPerMark); begin < end; begin += rows_max) {
+      const auto rows = scratch.first(std::min(rows_max, next_mark - begin) * row_width_);
+      co_await (*read_)(RowOffset(begin), rows);
+      const std::function<void()> parse = [&] {
+        const uint64_t stop = std::min(begin + rows_max, end);
+        const char* row = rows.data();
+        uint64_t record = begin;
+        for (; record < std::min(first, stop); ++record, row += row_width_) {
+          found.offset += ParseRow(row, 0).size;
+        }
+        uint64_t bytes = 0;
+        for (; record < stop; ++record, row += row_width_) {
+          bytes += sizes[record - first] = ParseRow(row, 0).size;
+        }
+        found.bytes += bytes;
+      };
+      co_await compute(rows.size(), parse);
+    }
+    co_return found;
+  }
+
   // The last mark at or before `offset`. Records are in random order, so the first look is most
   // often enough.
   Task<std::pair<uint64_t, SegmentMark>> MarkBefore(uint64_t offset, uint64_t bytes) const {
@@ -191,6 +219,13 @@ Task<SegmentSlice> FindRecords(const pb::Segment& segment, uint64_t first, uint6
   const SegmentMark mark = (co_await table.ReadMarks(index, 1)).front();
   const auto is_earlier = [&](uint64_t record, uint64_t /*end*/) { return record < first; };
   co_return co_await table.ReadRows(index, mark, (first % kRecordsPerMark) + count, is_earlier);
+}
+
+Task<SegmentBytes> FindSizes(const pb::Segment& segment, uint64_t first, std::span<uint32_t> sizes,
+                             std::span<char> scratch, BlobRangeReader read, Computer compute) {
+  CHECK(!sizes.empty() && first + sizes.size() <= segment.digest().records());
+  const Table table = co_await Table::Open(segment, read);
+  co_return co_await table.ReadSizes(first, sizes, scratch, compute);
 }
 
 Task<SegmentSlice> FindBytes(const pb::Segment& segment, uint64_t offset, uint64_t size,

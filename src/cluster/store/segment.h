@@ -52,6 +52,19 @@ struct SegmentSlice {
 Task<SegmentSlice> FindRecords(const pb::Segment& segment, uint64_t first, uint64_t count,
                                BlobRangeReader read);
 
+// Runs work that takes about as long as copying so many bytes, maybe on another thread.
+using Computer = std::function<Task<>(size_t bytes, std::function<void()> work)>;
+
+struct SegmentBytes {
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+};
+
+// As FindRecords, but it gives only the records' sizes, and where they lie together. The
+// stored rows pass through `scratch`, which has room for one at least.
+Task<SegmentBytes> FindSizes(const pb::Segment& segment, uint64_t first, std::span<uint32_t> sizes,
+                             std::span<char> scratch, BlobRangeReader read, Computer compute);
+
 // Finds the record that holds the byte at `offset`, and about as many after it as hold `size`
 // bytes, but not many more than `rows_max`.
 Task<SegmentSlice> FindBytes(const pb::Segment& segment, uint64_t offset, uint64_t size,

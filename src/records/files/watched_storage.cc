@@ -20,7 +20,10 @@ namespace {
 // For calls that may have much to do: writing out, listing and removing.
 constexpr std::chrono::seconds kLongCallPatience{120};
 
-constexpr size_t kStepBytes = 256 * kKiB;
+// Each step takes a new thread. Only a large worker writes much at once, and so gets a large
+// buffer.
+constexpr size_t kReadStepBytes = 256 * kKiB;
+constexpr size_t kWriteStepBytes = kMiB;
 
 // An open file. A call that is left behind keeps it, and its buffer: the caller's is long gone.
 template <typename File>
@@ -65,7 +68,7 @@ class WatchedReader final : public FileReader {
   size_t Read(uint64_t offset, std::span<char> bytes) override {
     size_t done = 0;
     while (done < bytes.size()) {
-      const size_t wanted = std::min(kStepBytes, bytes.size() - done);
+      const size_t wanted = std::min(kReadStepBytes, bytes.size() - done);
       file_.buffer().resize(wanted);
       file_.Use(kFileCallPatience, [at = offset + done](auto& shared) {
         shared.buffer.resize(shared.file->Read(at, shared.buffer));
@@ -90,8 +93,8 @@ class WatchedWriter final : public FileWriter {
       : file_(path, [path] { return LocalStorage().Create(path); }) {}
 
   void Append(std::string_view bytes) override {
-    for (size_t done = 0; done < bytes.size(); done += kStepBytes) {
-      file_.buffer() = bytes.substr(done, kStepBytes);
+    for (size_t done = 0; done < bytes.size(); done += kWriteStepBytes) {
+      file_.buffer() = bytes.substr(done, kWriteStepBytes);
       file_.Use(kLongCallPatience, [](auto& shared) { shared.file->Append(shared.buffer); });
     }
   }

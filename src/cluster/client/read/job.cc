@@ -13,8 +13,20 @@
 namespace eshuf {
 namespace {
 
-// One file takes one thread's writes, so several are written at once.
-constexpr uint64_t kShardsAtOnceMax = 16;
+// One file takes one thread's writes, so each core gets a file. Even few cores write several at
+// once, since these lie on other workers.
+constexpr size_t kLanesPerFile = 4;
+
+constexpr size_t kLanesWanted = 32;
+
+// A lane of compressed records holds their stored bytes beside the decoded ones, and so fetches
+// under a third of its size. Such lanes are joined in pairs, if enough remain.
+JobReaderOptions WithLanesFor(const pb::Epoch& epoch, JobReaderOptions options) {
+  if (epoch.coding().ends().empty() || options.lanes < 2 * kLanesWanted) return options;
+  options.lane_bytes *= 2;
+  options.lanes /= 2;
+  return options;
+}
 
 Task<> FetchPlan(ApiClient& api, std::string_view job, HttpQuery query, Patience& patience,
                  pb::ReadPlan& plan) {
@@ -60,7 +72,7 @@ JobReader::JobReader(ApiClient& api, std::string job, JobReaderOptions options, 
                      const std::set<std::string>& own_hosts)
     : api_(&api),
       job_(std::move(job)),
-      options_(std::move(options)),
+      options_(WithLanesFor(plan.epoch(), std::move(options))),
       input_digest_(plan.input()),
       layout_(std::make_shared<pb::Epoch>(plan.epoch())),
       rpc_(api.host(), plan.pass()),
@@ -112,7 +124,7 @@ Task<> JobReader::ReadShards(uint64_t begin, uint64_t end, ByteSink sink) {
 
   uint32_t crc = 0;
   const Pages memory(options_.lanes * options_.lane_bytes);
-  const Lanes lanes{.memory = memory.bytes(), .count = options_.lanes};
+  const Lanes lanes{.memory = memory.bytes(), .count = options_.lanes, .take_crcs = true};
   const PortionSink check_and_pass_on = [&](const Portion& portion) {
     crc = CombineCrc32(crc, portion.crc, portion.bytes.size());
     return sink(portion.bytes);
@@ -134,10 +146,10 @@ void JobReader::CheckCrc(uint64_t begin, uint64_t end, uint32_t crc) const {
   }
 }
 
-Task<> JobReader::ReadRecords(uint64_t begin, uint64_t end, PortionSink sink) {
+Task<> JobReader::ReadRecords(uint64_t begin, uint64_t end, PortionSink sink, Rows rows) {
   const Pages memory(options_.lanes * options_.lane_bytes);
   const Lanes lanes{.memory = memory.bytes(), .count = options_.lanes};
-  co_await StreamRecords(reader_, begin, end, lanes, std::move(sink));
+  co_await StreamRecords(reader_, begin, end, lanes, std::move(sink), rows);
 }
 
 Task<> JobReader::Download(OutputDraft& draft, bool zstd, ByteCounter progress) {
@@ -155,8 +167,10 @@ Task<> JobReader::Download(OutputDraft& draft, bool zstd, ByteCounter progress) 
 Task<> JobReader::WriteShards(std::vector<uint64_t> shards, std::string folder, bool zstd,
                               ByteCounter progress, ShardCommitter commit) {
   if (shards.empty()) co_return;
-  MemoryPool pool(options_.lanes * options_.lane_bytes);
-  const size_t at_once = std::min({shards.size(), kShardsAtOnceMax, options_.lanes});
+  const size_t cores = std::min<size_t>(api_->host().cores(), shards.size());
+  const size_t lanes = std::max(options_.lanes, cores * kLanesPerFile);
+  MemoryPool pool(lanes * options_.lane_bytes);
+  const size_t at_once = std::min(shards.size(), lanes / kLanesPerFile);
   co_await ForEach(api_->host(), shards.size(), at_once, [&](size_t i) {
     return WriteShard(layout_.MakeTarget(shards[i], folder, zstd), at_once, pool, progress, commit);
   });
@@ -164,7 +178,7 @@ Task<> JobReader::WriteShards(std::vector<uint64_t> shards, std::string folder, 
 
 Task<> JobReader::WriteShard(pb::ShardTarget target, size_t at_once, MemoryPool& pool,
                              const ByteCounter& progress, const ShardCommitter& commit) {
-  const size_t lanes = options_.lanes / at_once;
+  const size_t lanes = pool.capacity() / options_.lane_bytes / at_once;
   const unsigned threads = DivideUp(api_->host().cores(), at_once);
   const MemoryPool::Grant memory = co_await pool.Take(lanes * options_.lane_bytes);
   co_await CopyShard(reader_, target, threads, {memory.bytes(), lanes}, progress, commit);

@@ -59,8 +59,8 @@ class JobReader {
   // Throws kCorrupt at the end if the bytes were not the manifest's.
   Task<> ReadShards(uint64_t begin, uint64_t end, ByteSink sink);
 
-  // The records at positions [begin, end), with their sizes and their numbers in the input.
-  Task<> ReadRecords(uint64_t begin, uint64_t end, PortionSink sink);
+  // The records at positions [begin, end), whose rows have their numbers in the input.
+  Task<> ReadRecords(uint64_t begin, uint64_t end, PortionSink sink, Rows rows = Rows::kWanted);
 
   // Writes the folder that `eshuf shuffle` would, and commits the draft.
   Task<> Download(OutputDraft& draft, bool zstd, ByteCounter progress);

@@ -24,7 +24,7 @@ class ParquetStream {
   Task<> Add(const Portion& portion) {
     co_await host_->Offload([&] {
       rows_crc_ = Crc32(portion.bytes, rows_crc_);
-      writer_->Append(portion.bytes, portion.Sizes());
+      writer_->Append(portion.bytes, portion.sizes);
     });
     co_await Drain();
   }
@@ -87,7 +87,7 @@ Task<bool> ExportPart(JobReader& job, const ParquetExport& request, SharedOutput
 Task<> ReadParquetShards(JobReader& job, uint64_t begin, uint64_t end, JobReader::ByteSink sink) {
   ParquetStream stream(job, std::move(sink));
   co_await job.ReadRecords(job.layout().ShardPosition(begin), job.layout().ShardPosition(end),
-                           std::bind_front(&ParquetStream::Add, &stream));
+                           std::bind_front(&ParquetStream::Add, &stream), Rows::kUnwanted);
   job.CheckCrc(begin, end, stream.rows_crc());
   co_await stream.Finish();
 }

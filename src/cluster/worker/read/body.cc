@@ -1,6 +1,7 @@
 #include "cluster/worker/read/body.h"
 
 #include <algorithm>
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -81,7 +82,7 @@ class Sender {
     const uint64_t start = offset_;
     const Instant deadline = worker_->host.Now() + kHoldMax;
     while (true) {
-      WriteSome(bytes);
+      co_await WriteSome(bytes);
       const Duration left = deadline - worker_->host.Now();
       if (bytes.empty() || pool.contended() || left <= 0s) break;
       co_await Race(worker_->host, stream_->Writable(), worker_->host.Sleep(left));
@@ -91,16 +92,19 @@ class Sender {
     co_return !bytes.empty();
   }
 
-  void WriteSome(std::string_view& bytes) {
-    const size_t written = stream_->TryWrite(std::span(&bytes, 1));
-    bytes.remove_prefix(written);
-    offset_ += written;
+  // The thread that writes also counts, since this may be cancelled before it resumes.
+  Task<> WriteSome(std::string_view& bytes) {
+    co_await MoveBytes(worker_->host, bytes.size(), [&] {
+      const size_t written = stream_->TryWrite(std::span(&bytes, 1));
+      bytes.remove_prefix(written);
+      offset_ += written;
+    });
   }
 
   Task<> WriteWhole(const Portion& portion) {
     filling_ = false;
     for (std::string_view bytes = portion.bytes;; co_await stream_->Writable()) {
-      WriteSome(bytes);
+      co_await WriteSome(bytes);
       if (bytes.empty()) break;
     }
     filling_ = true;
@@ -121,7 +125,7 @@ class Sender {
   WorkerContext* worker_;
   Stream* stream_;
   Body* body_;
-  uint64_t offset_;
+  std::atomic<uint64_t> offset_;
   uint64_t end_;
   uint64_t wanted_bytes_ = kFrameBytes;
   std::optional<uint64_t> break_at_;  // Where reading ahead was last cut short.

@@ -1,14 +1,12 @@
 #include "cluster/worker/read/service.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "cluster/reader/ticket.h"
 #include "cluster/worker/read/bearer_leases.h"
 #include "cluster/worker/read/records.h"
 #include "cluster/worker/services.h"
-#include "runtime/base/checksum.h"
 #include "runtime/base/shares.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/offload_gate.h"
@@ -20,42 +18,6 @@ namespace {
 uint64_t ReadsMax(const WorkerContext& worker) {
   return std::min(worker.memory.DownloadsMax(), OpenRequestsMax(worker.host.network()));
 }
-
-// The CRCs of consecutive pieces, whose bytes come in portions of any size.
-class PieceSummer {
- public:
-  explicit PieceSummer(const google::protobuf::RepeatedField<uint64_t>& sizes)
-      : sizes_(sizes.data(), sizes.size()), left_(std::reduce(sizes.begin(), sizes.end())) {
-    if (sizes_.size_bytes() > kFrameBytes) {
-      throw Error(ErrorKind::kInvalid, "the CRCs of {} pieces do not fit in one answer",
-                  sizes_.size());
-    }
-  }
-
-  [[nodiscard]] uint64_t left() const { return left_; }
-  [[nodiscard]] const pb::CheckedBlob& checked() const { return checked_; }
-
-  void Add(std::string_view bytes) {
-    left_ -= bytes.size();
-    while (!bytes.empty()) {
-      const uint64_t size = sizes_[checked_.crcs_size()];
-      const std::string_view part = bytes.substr(0, size - summed_);
-      bytes.remove_prefix(part.size());
-      crc_ = Crc32(part, crc_);
-      summed_ += part.size();
-      if (summed_ < size) break;
-      checked_.add_crcs(std::exchange(crc_, 0));
-      summed_ = 0;
-    }
-  }
-
- private:
-  std::span<const uint64_t> sizes_;
-  uint64_t left_;
-  pb::CheckedBlob checked_;
-  uint64_t summed_ = 0;  // Of the present piece. So is the CRC.
-  uint32_t crc_ = 0;
-};
 
 class ReadService {
  public:
@@ -86,34 +48,6 @@ class ReadService {
     }
     co_await RaceGently(worker_->host, Send(JobId(bearer.job()), name, request, reply),
                         bearers_.AwaitDenial(bearer));
-  }
-
-  Task<> Check(const pb::CheckBlob& request, Caller caller) {
-    caller.Require(pb::Claims::READ, request.blob().owner());
-    PieceSummer summer(request.sizes());
-    for (uint64_t offset = request.offset(); summer.left() > 0;) {
-      const MemoryPool::Grant grant = co_await worker_->transfers.Take(kFrameBytes);
-      const std::span<char> bytes = grant.bytes().first(std::min(kFrameBytes, summer.left()));
-      co_await worker_->host.Offload([&] {
-        BlobReader(worker_->blobs, request.blob()).Verify(offset, bytes);
-        summer.Add(View(bytes));
-      });
-      offset += bytes.size();
-    }
-    co_await caller.channel.Send(summer.checked());
-  }
-
-  Task<> CheckDecoded(const pb::CheckRecords& request, Caller caller) {
-    caller.Require(pb::Claims::READ, request.job());
-    EpochReader reader = epochs_->Reader(JobId(request.job()));
-    PieceSummer summer(request.sizes());
-    for (uint64_t byte = request.byte(); summer.left() > 0;) {
-      const MemoryPool::Grant grant = co_await worker_->readers.Take(kFrameBytes);
-      const std::string_view bytes = co_await reader.ReadSome(byte, summer.left(), grant.bytes());
-      summer.Add(bytes);
-      byte += bytes.size();
-    }
-    co_await caller.channel.Send(summer.checked());
   }
 
  private:
@@ -150,8 +84,6 @@ Task<> ServeReads(WorkerContext& worker, Listener& http_listener) {
   EpochAccess epochs(worker);
   const uint64_t reads_max = ReadsMax(worker);
   ReadService service(epochs, reads_max);
-  worker.server.Handle(service, &ReadService::Check);
-  worker.server.Handle(service, &ReadService::CheckDecoded);
   const HttpServerLimits limits{.body_bytes_max = 0,
                                 .connections_max = reads_max + kSeatsToSpare,
                                 .newcomers_count_twice = worker.memory.serves_tls};
@@ -160,6 +92,7 @@ Task<> ServeReads(WorkerContext& worker, Listener& http_listener) {
   parts.Spawn(AtPriority(worker.host, Priority::kInteractive,
                          ServeHttp(worker.host, http_listener, answer, limits)));
   parts.Spawn(WriteExports(epochs));
+  parts.Spawn(ServeChecks(epochs));
   parts.Spawn(epochs.codebooks().ForgetIdleOnes());
   co_await parts.Join();
 }

@@ -50,7 +50,8 @@ class EpochAccess {
 Task<> SendShard(EpochAccess& epochs, JobId job, std::string name, const HttpRequest& request,
                  HttpReply& reply);
 
-// Registers its handler before it first waits, and runs until cancelled.
+// These register their handlers before they first wait, and run until cancelled.
 Task<> WriteExports(EpochAccess& epochs);
+Task<> ServeChecks(EpochAccess& epochs);
 
 }  // namespace eshuf

@@ -1,6 +1,7 @@
 // A shard as one file over HTTP.
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <memory>
 #include <set>
 #include <string>
@@ -15,7 +16,9 @@
 namespace eshuf {
 namespace {
 
-constexpr size_t kLaneBytes = 512 * kKiB;
+// Each step costs the event loop a few hand-overs, so lanes grow once there are enough of them.
+constexpr size_t kLaneBytesMin = 512 * kKiB;
+constexpr size_t kLanesWanted = 32;
 
 // Reading further ahead reaches more holders at once, and so more links.
 constexpr uint64_t kAheadShareMin = 2 * kMiB;
@@ -75,7 +78,8 @@ class ShardBody : public Body {
   Task<> ReadAhead(uint64_t begin, uint64_t end, std::span<char> memory,
                    PortionSink sink) override {
     const uint64_t first = place_.first_byte() + begin - place_.header().size();
-    const size_t lane_bytes = std::min(kLaneBytes, memory.size());
+    const size_t lane_bytes = std::min(
+        memory.size(), std::max(kLaneBytesMin, std::bit_floor(memory.size() / kLanesWanted)));
     const size_t count = memory.size() / lane_bytes;
     const Lanes lanes{.memory = memory.first(count * lane_bytes),
                       .count = count,
