@@ -185,6 +185,7 @@ class RowReader final : public UnitReader {
       : schema_(ParseParquetHeader(header)),
         unit_(std::move(unit)),
         limits_(limits),
+        buffer_(buffer),
         sizes_(Carve<uint32_t>(buffer, std::max<size_t>(limits.batch_bytes / 16, 1))),
         bytes_(buffer) {
     limits_.record_bytes_max =
@@ -217,6 +218,7 @@ class RowReader final : public UnitReader {
     if (records == 0) return std::nullopt;
     batch.bytes = View(bytes_.first(bytes));
     batch.sizes = sizes_.first(records);
+    batch.spent = buffer_.first(bytes_.data() + bytes - buffer_.data());
     return batch;
   }
 
@@ -229,6 +231,7 @@ class RowReader final : public UnitReader {
   pb::ParquetSchema schema_;
   pb::InputUnit unit_;
   ReadLimits limits_;
+  std::span<char> buffer_;
   std::span<uint32_t> sizes_;
   std::span<char> bytes_;
   int next_extent_ = 0;

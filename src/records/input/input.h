@@ -98,6 +98,9 @@ struct RecordBatch {
   std::string_view bytes;  // The records, one after another.
   std::span<const uint32_t> sizes;
   std::vector<Origin> origins;  // In order.
+
+  // The reader's buffer up to the end of `bytes`. It may be overwritten until the next call.
+  std::span<char> spent;
 };
 
 class UnitReader {

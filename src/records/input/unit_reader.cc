@@ -37,6 +37,7 @@ class BatchReader final : public UnitReader {
       : format_(std::move(format)),
         unit_(std::move(unit)),
         limits_(WithinFormat(limits)),
+        buffer_(buffer),
         window_(CarveWindow(buffer, limits_)),
         bounds_(bounds),
         compression_(compression) {
@@ -55,6 +56,7 @@ class BatchReader final : public UnitReader {
     if (window_.sizes().empty()) return std::nullopt;
     batch.bytes = window_.records();
     batch.sizes = window_.sizes();
+    batch.spent = buffer_.first(batch.bytes.data() + batch.bytes.size() - buffer_.data());
     return batch;
   }
 
@@ -95,6 +97,7 @@ class BatchReader final : public UnitReader {
   pb::Format format_;
   pb::InputUnit unit_;
   ReadLimits limits_;
+  std::span<char> buffer_;
   Window window_;
   ExtentReader::Bounds bounds_;
   Compression compression_;

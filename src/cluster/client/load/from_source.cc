@@ -1,5 +1,6 @@
 // The client reads units on all its cores, and sends their blocks while it reads on.
 #include <algorithm>
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <set>
@@ -23,6 +24,7 @@ constexpr uint64_t kBufferBytes = 512 * kMiB;
 // A block waits at several links in turn, and with less some of them run dry.
 constexpr Duration kQueueing = 400ms;
 constexpr size_t kBlocksMin = 8;
+constexpr size_t kBlocksMax = 128;
 
 // Other parts fill the same queues. A client that gave way to them would leave its own link idle,
 // and end alone.
@@ -32,24 +34,35 @@ constexpr Duration kSharedQueueing = 1200ms;
 constexpr uint64_t kLongWindowBytes = 2 * kGiB;
 constexpr size_t kLongWindowsAtOnce = 2;
 
-// For a plain blob at the end of the first CodedBlobBytesMax bytes of `room`.
-pb::Block CodeInPlace(const pb::Block& plain, const Dictionary& dictionary, std::span<char> room) {
-  const std::string_view blob =
-      View(room.first(CodedBlobBytesMax(plain)).last(plain.blob().size()));
-  std::vector<uint32_t> sizes(plain.digest().records());
-  std::ranges::copy(blob.substr(plain.digest().bytes()), WritableBytesOf(std::span(sizes)).begin());
-  auto end = room.begin();
-  return CodeBlock(plain, blob, sizes, dictionary,
-                   [&](std::string_view bytes) { end = std::ranges::copy(bytes, end).out; });
-}
-
 // A block that is to be sent.
 struct Outgoing {
   pb::LoadedBlock* loaded;
   pb::Block plain;
   size_t unit;
   int index;
+  const Dictionary* dictionary = nullptr;
+  std::span<char> room{};  // Its plain blob lies at the end, and the one that is sent at the front.
+  Semaphore::Permit core{};  // While it is being compressed, and until it has the next.
+  TransferWindow::Place place{};
 };
+
+// The room may overlap the batch.
+void PutAtEnd(const RecordBatch& batch, std::span<char> room) {
+  const std::string sizes(BytesOf(batch.sizes));
+  const std::span<char> blob = room.last(batch.bytes.size() + sizes.size());
+  std::memmove(blob.data(), batch.bytes.data(), batch.bytes.size());
+  sizes.copy(&blob[batch.bytes.size()], sizes.size());
+}
+
+pb::Block CodeInPlace(const Outgoing& out) {
+  const pb::Block& plain = out.plain;
+  const std::string_view blob = View(out.room.last(plain.blob().size()));
+  std::vector<uint32_t> sizes(plain.digest().records());
+  std::ranges::copy(blob.substr(plain.digest().bytes()), WritableBytesOf(std::span(sizes)).begin());
+  auto end = out.room.begin();
+  return CodeBlock(plain, blob, sizes, *out.dictionary,
+                   [&](std::string_view bytes) { end = std::ranges::copy(bytes, end).out; });
+}
 
 // One pass over some of the units.
 class Pass {
@@ -61,16 +74,16 @@ class Pass {
         repeatable_(source.repeatable()),
         units_(std::move(units)),
         limits_(BlockLimits(part.session.memory(), kLongWindowBytes)),
-        blocks_max_(std::min<size_t>(kBufferBytes / limits_.batch_bytes, 128)),
-        pool_(std::max(blocks_max_ * limits_.batch_bytes,
+        readers_(std::min<size_t>(units_.size(), host_->cores())),
+        pool_blocks_(std::min<size_t>(kBufferBytes / limits_.batch_bytes, kBlocksMax)),
+        pool_(std::max(pool_blocks_ * limits_.batch_bytes,
                        BlockBlobBytesMax(part.session.memory()) + kMiB)),
-        window_(WindowSize(kBlocksMin, blocks_max_,
+        window_(WindowSize(kBlocksMin, std::min(pool_blocks_ + readers_, kBlocksMax),
                            part.session.request().parts() > 1 ? kSharedQueueing : kQueueing)),
         tasks_(*host_) {}
 
   Task<> Run() {
-    const size_t readers = std::min<size_t>(units_.size(), host_->cores());
-    for (size_t reader = 0; reader < readers; ++reader) tasks_.Spawn(ReadUnits());
+    for (size_t left = readers_; left > 0; --left) tasks_.Spawn(ReadUnits());
     co_await tasks_.Join();
   }
 
@@ -78,6 +91,7 @@ class Pass {
   Task<> ReadUnits() {
     const Pages buffer(limits_.BufferBytes());
     while (next_ < units_.size()) co_await ReadInTurn(units_[next_++], buffer.bytes());
+    --readers_;
   }
 
   Task<> ReadInTurn(size_t number, std::span<char> buffer) {
@@ -126,57 +140,44 @@ class Pass {
     }
   }
 
-  // The batch is copied, so that its reader can go on while other cores compress.
+  // The batch is copied into the pool, so that its reader can go on. But the pool has fewer blocks
+  // than a large machine has cores. So when it is full, a reader sends from its own buffer, if
+  // enough others are there to fill the pool meanwhile.
   Task<> StartSending(Outgoing out, const RecordBatch& batch) {
     if (!repeatable_) co_await part_->dictionary.ChooseFromBatch(*source_, batch);
-    const Dictionary* const dictionary = part_->dictionary.get();
-    if (dictionary == nullptr) {
+    out.dictionary = part_->dictionary.get();
+    size_t size = out.plain.blob().size();
+    if (out.dictionary == nullptr) {
       co_await host_->Offload([&] { out.plain.mutable_blob()->set_crc(PlainBlobCrc(batch)); });
-      TransferWindow::Place place = co_await window_.Enter();
-      MemoryPool::Grant room = co_await CopyToEnd(batch, out.plain.blob().size());
-      Name(out, out.plain);
-      tasks_.Spawn(Send(std::move(out), std::move(place), std::move(room)));
-      co_return;
+      out.place = co_await window_.Enter();
+    } else {
+      size = CodedBlobBytesMax(out.plain);
+      out.core = co_await coding_.Acquire();
     }
-    Semaphore::Permit core = co_await coding_.Acquire();
-    MemoryPool::Grant room = co_await CopyToEnd(batch, CodedBlobBytesMax(out.plain));
-    tasks_.Spawn(CodeAndSend(std::move(out), *dictionary, std::move(core), std::move(room)));
+    const bool may_stay = 2 * readers_ > pool_blocks_ && size <= batch.spent.size();
+    std::optional<MemoryPool::Grant> grant = may_stay ? pool_.TryTake(size) : std::nullopt;
+    if (!may_stay) grant.emplace(co_await pool_.Take(size));
+    out.room = grant ? grant->bytes() : batch.spent.last(size);
+    co_await host_->Offload([&] { PutAtEnd(batch, out.room); });
+    if (!grant) co_return co_await Send(std::move(out), std::nullopt);
+    tasks_.Spawn(Send(std::move(out), std::move(grant)));
   }
 
-  // Puts the batch's plain blob at the end of `size` bytes, which begin the grant.
-  Task<MemoryPool::Grant> CopyToEnd(const RecordBatch& batch, size_t size) {
-    MemoryPool::Grant room = co_await pool_.Take(size);
-    co_await host_->Offload([&] {
-      const std::span<char> blob =
-          room.bytes().first(size).last(batch.bytes.size() + batch.sizes.size_bytes());
-      std::ranges::copy(BytesOf(batch.sizes), std::ranges::copy(batch.bytes, blob.begin()).out);
-    });
-    co_return room;
-  }
-
-  Task<> CodeAndSend(Outgoing out, const Dictionary& dictionary, Semaphore::Permit core,
-                     MemoryPool::Grant room) {
-    pb::Block coded;
-    co_await host_->Offload([&] { coded = CodeInPlace(out.plain, dictionary, room.bytes()); });
-    Name(out, std::move(coded));
-    TransferWindow::Place place = co_await window_.Enter();
-    core = {};
-    co_await Send(std::move(out), std::move(place), std::move(room));
-  }
-
-  // `stored` describes the blob that is sent.
-  void Name(const Outgoing& out, pb::Block stored) {
+  Task<> Send(Outgoing out, std::optional<MemoryPool::Grant> /*grant*/) {
+    pb::Block stored = out.plain;
+    if (out.dictionary != nullptr) {
+      co_await host_->Offload([&] { stored = CodeInPlace(out); });
+      out.place = co_await window_.Enter();
+      out.core = {};
+    }
     NameBlock(stored, OwnerId(part_->session.request().upload()), part_->Label(out.unit),
               out.index);
+    const std::string_view blob = View(out.room.first(stored.blob().size()));
     *out.loaded->mutable_block() = std::move(stored);
-  }
-
-  Task<> Send(Outgoing out, TransferWindow::Place /*place*/, MemoryPool::Grant room) {
     const Instant began = host_->Now();
-    pb::LoadedBlock& loaded = *out.loaded;
-    co_await part_->sender.Store(loaded, View(room.bytes().first(loaded.block().blob().size())));
+    co_await part_->sender.Store(*out.loaded, blob);
     part_->session.CountSent(out.plain.digest().bytes());
-    if (2 * room.bytes().size() >= limits_.batch_bytes) window_.Note(host_->Now() - began);
+    if (2 * out.room.size() >= limits_.batch_bytes) window_.Note(host_->Now() - began);
   }
 
   PartLoad* part_;
@@ -186,10 +187,11 @@ class Pass {
   std::vector<size_t> units_;
   size_t next_ = 0;
   ReadLimits limits_;
-  size_t blocks_max_;
+  size_t readers_;  // That are still at work.
+  size_t pool_blocks_;
   MemoryPool pool_;
   TransferWindow window_;
-  Semaphore coding_{host_->cores()};  // Each is held until its block can be sent.
+  Semaphore coding_{host_->cores()};
   Semaphore long_windows_{kLongWindowsAtOnce};
   std::set<std::pair<size_t, int>> started_;  // Blocks, since a unit may be begun twice.
   TaskGroup tasks_;
