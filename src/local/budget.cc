@@ -170,6 +170,7 @@ Layout Budget::ForExchange(uint64_t records, uint64_t record_bytes, uint64_t usu
   Layout layout =
       Share(work_bytes, std::min<uint64_t>(threads_, DivideUp(footprint, 4 * kMiB)),
             std::max(kThreadBytesMin, StepFor(record_bytes, kSpilledPieceBytesMin)), writer_bytes);
+  layout.writer_bytes = writer_bytes;
   layout.resident_step_bytes = StepFor(record_bytes, kResidentPieceBytes);
   layout.spilled_step_bytes = layout.thread_bytes;
 

@@ -12,6 +12,7 @@ namespace eshuf {
 struct Layout {
   unsigned threads = 1;
   uint64_t thread_bytes = 0;
+  uint64_t writer_bytes = 0;  // Besides, for each thread's compressor, if the output has any.
   uint32_t cells = 1;
 
   // The best size of a run or a range. Between memory and memory they are small, to stay in the

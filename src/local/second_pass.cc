@@ -29,6 +29,7 @@ class SecondPass {
   SecondPass(Runs& runs, ShardFolder& folder, const ProgressSink& progress)
       : runs_(&runs),
         plan_(&folder.plan),
+        threads_(runs.layout().threads),
         progress_(progress, "writing", folder.plan.record_bytes()) {
     for (const Runs::Totals& cell : runs.cells()) {
       cell_starts_.push_back(cell_starts_.back() + cell.records);
@@ -36,9 +37,17 @@ class SecondPass {
     // With more lanes than threads a turn is nearly always free, but each lane has a compressor.
     const unsigned threads = runs.layout().threads;
     const uint64_t lanes = std::min<uint64_t>(plan_->shards(), (plan_->zstd() ? 1 : 2) * threads);
+    unsigned compressors = std::max<uint64_t>(threads / lanes, 1);
+    // Compressing takes longer than all the rest. So with fewer lanes than threads, half of the
+    // threads leave their memory to further compressors, and no core goes without one.
+    if (const Layout& layout = runs.layout(); lanes < threads && layout.writer_bytes > 0 &&
+                                              layout.thread_bytes >= 2 * layout.writer_bytes) {
+      compressors = DivideUp(threads, lanes);
+      threads_ = DivideUp(threads, 2);
+    }
     for (size_t lane = 0; lane < lanes; ++lane) {
       const uint64_t first_shard = ShareStart(plan_->shards(), lane, lanes);
-      lanes_.emplace_back(folder, first_shard, std::max<uint64_t>(threads / lanes, 1));
+      lanes_.emplace_back(folder, first_shard, compressors);
       PlanLane(first_shard, ShareStart(plan_->shards(), lane + 1, lanes), lanes < threads);
     }
     std::ranges::sort(steps_, {},
@@ -48,7 +57,7 @@ class SecondPass {
   Digest Run() {
     Digest total;
     ThreadTeam team(steps_.size());
-    team.Run(runs_->layout().threads, [&](unsigned /*thread*/) {
+    team.Run(threads_, [&](unsigned /*thread*/) {
       const Pages memory(runs_->layout().thread_bytes);
       while (const std::optional<size_t> job = team.NextJob()) {
         const LaneStep& step = steps_[*job];
@@ -150,6 +159,7 @@ class SecondPass {
 
   Runs* runs_;
   const pb::OutputPlan* plan_;
+  unsigned threads_;
   PhaseProgress progress_;
   std::vector<uint64_t> cell_starts_{0};  // Positions in the output.
   std::deque<Lane> lanes_;
