@@ -129,6 +129,7 @@ Task<> Users::Upload(size_t index, uint32_t part, std::string name) {
   const DatasetPlan& plan = datasets_[index].plan;
   const std::unique_ptr<BatchSource> source = MakeSource(records_[index], plan, part);
   AddOptions options{.dataset = std::move(name), .part = part, .parts = plan.parts};
+  if (plan.seed % 3 == 0) options.pool_bytes = 0;  // Readers then send from their own buffers.
   const Duration troubled = faults_->troubled();
   Result<AddResult> added = co_await Try(AddFromSource(api_, std::move(options), *source));
   // A load is given up if it has not renewed its grant for so long, and it renews only now and

@@ -18,9 +18,6 @@
 namespace eshuf {
 namespace {
 
-// For blocks being sent. Each core also has one that is being read.
-constexpr uint64_t kBufferBytes = 512 * kMiB;
-
 // A block waits at several links in turn, and with less some of them run dry.
 constexpr Duration kQueueing = 400ms;
 constexpr size_t kBlocksMin = 8;
@@ -75,7 +72,7 @@ class Pass {
         units_(std::move(units)),
         limits_(BlockLimits(part.session.memory(), kLongWindowBytes)),
         readers_(std::min<size_t>(units_.size(), host_->cores())),
-        pool_blocks_(std::min<size_t>(kBufferBytes / limits_.batch_bytes, kBlocksMax)),
+        pool_blocks_(std::min<size_t>(part.pool_bytes / limits_.batch_bytes, kBlocksMax)),
         pool_(std::max(pool_blocks_ * limits_.batch_bytes,
                        BlockBlobBytesMax(part.session.memory()) + kMiB)),
         window_(WindowSize(kBlocksMin, std::min(pool_blocks_ + readers_, kBlocksMax),
@@ -155,7 +152,8 @@ class Pass {
       out.core = co_await coding_.Acquire();
     }
     const bool may_stay = 2 * readers_ > pool_blocks_ && size <= batch.spent.size();
-    std::optional<MemoryPool::Grant> grant = may_stay ? pool_.TryTake(size) : std::nullopt;
+    std::optional<MemoryPool::Grant> grant =
+        may_stay ? pool_.TryTake(size, part_->pool_bytes) : std::nullopt;
     if (!may_stay) grant.emplace(co_await pool_.Take(size));
     out.room = grant ? grant->bytes() : batch.spent.last(size);
     co_await host_->Offload([&] { PutAtEnd(batch, out.room); });

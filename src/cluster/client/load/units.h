@@ -33,8 +33,11 @@ struct LoadedUnit {
 // The work so far on one part.
 struct PartLoad {
   PartLoad(ApiClient& api, const pb::UploadRequest& request, pb::Format its_format,
-           std::function<void(uint64_t)> progress)
-      : session(api, request), format(std::move(its_format)), on_progress(std::move(progress)) {
+           const AddOptions& options)
+      : session(api, request),
+        format(std::move(its_format)),
+        pool_bytes(options.pool_bytes),
+        on_progress(options.on_progress) {
     if (!HasKeys(format)) return;
     keys.emplace(session, sender);
     dictionary.ChooseNone();  // Workers read the tar headers of stored samples.
@@ -69,6 +72,7 @@ struct PartLoad {
   std::optional<KeyChecker> keys;  // If the format has any.
   std::vector<LoadedUnit> units;
   pb::ReadCounts counts;
+  uint64_t pool_bytes;
   std::function<void(uint64_t)> on_progress;
 };
 

@@ -231,7 +231,7 @@ class Upload {
 }  // namespace
 
 Task<AddResult> AddFromSource(ApiClient& api, AddOptions options, BatchSource& source) {
-  PartLoad part(api, RequestFor(options), source.format(), std::move(options.on_progress));
+  PartLoad part(api, RequestFor(options), source.format(), options);
   const std::unique_ptr<UnitLoader> loader = MakeSourceLoader(part, source);
   Upload upload(part, *loader);
   co_return co_await upload.Run(options);
@@ -239,7 +239,7 @@ Task<AddResult> AddFromSource(ApiClient& api, AddOptions options, BatchSource& s
 
 Task<AddResult> AddFiles(ApiClient& api, AddOptions options, const Inputs& inputs, bool in_place) {
   if (options.cache) RequireCacheable(inputs);
-  PartLoad part(api, RequestFor(options), inputs.format, std::move(options.on_progress));
+  PartLoad part(api, RequestFor(options), inputs.format, options);
   if (in_place) part.dictionary.ChooseNone();
   const std::unique_ptr<UnitLoader> loader = MakeFileLoader(part, inputs, in_place);
   Upload upload(part, *loader, in_place ? HashOfPlaces(inputs) : 0,

@@ -42,6 +42,8 @@ struct AddOptions {
   uint32_t part = 0;
   uint32_t parts = 1;
   bool cache = false;  // Only for AddFiles. See pb::DatasetContents::cached.
+  // For blocks being compressed and sent. Each core that reads has one more.
+  uint64_t pool_bytes = 512 * kMiB;
   std::function<void(uint64_t file_bytes_read)> on_progress;
 
   // Whether a host's name or address is this machine's. It may block, and may be left empty.
