@@ -162,32 +162,49 @@ Task<bool> ExportRun::ProveWhole(const std::vector<uint64_t>& shards) {
 Task<> ExportRun::ForEachShard(Work work, const std::vector<uint64_t>& shards) {
   if (shards.empty()) co_return;
   state_->takes_long = true;
-  size_t slots = 0;
-  for (const Member* const worker : fleet_.roster.Usable()) slots += SlotsOf(*worker);
   last_progress_ = fleet_.host.Now();
   const uint64_t first = fleet_.host.Random() >> 1;  // So that two attempts do not keep in step.
+  ShardQueues queues;
+  std::map<WorkerId, int64_t> held;
+  for (size_t i = 0; i < shards.size(); ++i) {
+    const uint64_t shard = shards[(first + i) % shards.size()];
+    const WorkerId holder = HolderOf(shard);
+    queues.Add(holder, shard);
+    ++held[holder];
+  }
+  // Slots that have a shard of their own begin first, so that no other takes it.
+  std::vector<std::tuple<int64_t, uint64_t, WorkerId>> slots;
+  for (const Member* const worker : fleet_.roster.Usable()) {
+    for (size_t slot = 0; slot < SlotsOf(*worker); ++slot) {
+      slots.emplace_back(held[worker->id()]--, fleet_.host.Random(), worker->id());
+    }
+  }
+  if (slots.empty()) slots.emplace_back();
+  std::ranges::sort(slots, std::greater());
   OffloadGate gate(fleet_.host);
-  const auto step = [&](size_t i) {
-    return DelegateWithin(gate, work, shards[(first + i) % shards.size()]);
+  const auto fill = [&](size_t slot) {
+    return FillSlot(gate, work, queues, std::get<WorkerId>(slots[slot]));
   };
-  co_await gate.Enclose(ForEach(fleet_.host, shards.size(), std::max<size_t>(slots, 1), step));
+  co_await gate.Enclose(ForEach(fleet_.host, slots.size(), slots.size(), fill));
 }
 
 // A failure cancels the other shards' tasks, which may be asking the storage.
-Task<> ExportRun::DelegateWithin(OffloadGate& gate, Work work, uint64_t shard) {
-  const Result<> done = co_await Try(Delegate(work, shard));
-  if (!done.ok()) co_await gate.Close();
-  done.ThrowIfFailed();
+Task<> ExportRun::FillSlot(OffloadGate& gate, Work work, ShardQueues& queues, WorkerId worker) {
+  while (const std::optional<uint64_t> shard = queues.TakeFor(worker)) {
+    const Result<> done = co_await Try(Delegate(work, *shard, worker));
+    if (!done.ok()) co_await gate.Close();
+    done.ThrowIfFailed();
+  }
 }
 
 // A worker may fail for causes of its own, such as its clock, its keys or its TMPDIR, so the shard
 // goes to another. One that finds something missing is asked again: NFS remembers a missing name
 // for up to a minute.
-Task<> ExportRun::Delegate(Work work, uint64_t shard) {
+Task<> ExportRun::Delegate(Work work, uint64_t shard, WorkerId preferred) {
   std::string cause = "no worker is live";
   Progress progress;
   while (true) {
-    const Member* const worker = ChooseWorker(shard);
+    const Member* const worker = ChooseWorker(preferred);
     if (worker != nullptr) {
       Load& load = loads_[worker->id()];
       cause = worker->heartbeat.name();
@@ -286,17 +303,22 @@ bool ExportRun::IsFree(const Member& worker) {
          load.shunned_until <= fleet_.host.Now() && !worker.stuck();
 }
 
-// One that holds the middle of the shard if it can, so that fewer bytes travel.
-const Member* ExportRun::ChooseWorker(uint64_t shard) {
+// A live one of the middle of the shard, if there is any.
+WorkerId ExportRun::HolderOf(uint64_t shard) const {
   const EpochLayout& layout = *epoch_.layout;
   const uint64_t middle = (layout.ShardByte(shard) + layout.ShardByte(shard + 1)) / 2;
   if (const std::optional<int> segment = layout.segments().AtByte(middle)) {
     const pb::Segment there = epoch_.document->item(*segment);
     for (const WorkerId holder : HoldersOf(there.blob())) {
-      const Member* const member = fleet_.roster.Find(holder);
-      if (member != nullptr && IsFree(*member)) return member;
+      if (fleet_.roster.IsLive(holder)) return holder;
     }
   }
+  return {};
+}
+
+const Member* ExportRun::ChooseWorker(WorkerId preferred) {
+  const Member* const own = fleet_.roster.Find(preferred);
+  if (own != nullptr && IsFree(*own)) return own;
   const std::vector<const Member*> usable = fleet_.roster.Usable();
   const uint64_t start = fleet_.host.Random();
   for (size_t i = 0; i < usable.size(); ++i) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/api/export/shard_queues.h"
 #include "cluster/coordinator/api/read/services.h"
 #include "cluster/protocol/ids.h"
 #include "records/output/shared_output.h"
@@ -58,12 +59,13 @@ class ExportRun {
   void RequireMarker() const;
   Task<bool> ProveWhole(const std::vector<uint64_t>& shards);
   Task<> ForEachShard(Work work, const std::vector<uint64_t>& shards);
-  Task<> DelegateWithin(OffloadGate& gate, Work work, uint64_t shard);
-  Task<> Delegate(Work work, uint64_t shard);
+  Task<> FillSlot(OffloadGate& gate, Work work, ShardQueues& queues, WorkerId worker);
+  Task<> Delegate(Work work, uint64_t shard, WorkerId preferred);
   Task<> Ask(const Member& worker, Work work, uint64_t shard, Progress& progress);
   Task<bool> IsFaultOfShard(Work work, uint64_t shard, Error fault);
   void RequireWillingWorker();
-  [[nodiscard]] const Member* ChooseWorker(uint64_t shard);
+  [[nodiscard]] WorkerId HolderOf(uint64_t shard) const;
+  [[nodiscard]] const Member* ChooseWorker(WorkerId preferred);
   [[nodiscard]] bool IsFree(const Member& worker);
 
   ReadContext* reads_;
