@@ -10,7 +10,7 @@
 namespace eshuf {
 namespace {
 
-constexpr size_t kWidthMax = 1024;
+constexpr size_t kWidthMax = 8192;
 constexpr size_t kHostsForEachTrickle = 32;
 constexpr size_t kDestinationsCompared = 16;
 constexpr Duration kWatchPause = 250ms;
@@ -21,8 +21,17 @@ constexpr size_t kTriesMax = 4;
 // A rebuild writes a lost segment's records twice: as runs, and as the segment.
 constexpr uint64_t kRebuildWrites = 2;
 
-size_t SendsAtOnce(const Member& worker) {
-  return std::max(2U, kCopiesForEachLink / std::max(worker.heartbeat.link_users(), 1U));
+// On real links among many machines, 4 streams carried 60% of what 16 did. Spares are not worth
+// the longer queues.
+constexpr uint64_t kUrgentCopiesForEachLink = 16;
+constexpr uint64_t kMemoryForEachCopy = 16'000'000;
+
+size_t SendsAtOnce(const Member& worker, Urgency urgency) {
+  const uint64_t most =
+      urgency <= Urgency::kDataset ? kUrgentCopiesForEachLink : kCopiesForEachLink;
+  const uint64_t for_link = std::clamp<uint64_t>(
+      worker.heartbeat.memory_bytes() / kMemoryForEachCopy, kCopiesForEachLink, most);
+  return std::max<size_t>(2, for_link / std::max(worker.heartbeat.link_users(), 1U));
 }
 
 }  // namespace
@@ -64,7 +73,7 @@ class Copier::Passage {
 };
 
 size_t Copier::Width() const {
-  return std::min(2 * kCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
+  return std::min(2 * kUrgentCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
 }
 
 void Copier::SetLargeJobsRunning(bool running) {
@@ -114,7 +123,7 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
   std::erase_if(sources, [&](WorkerId source) { return !roster.IsLive(source); });
   if (sources.empty()) co_return false;
   std::ranges::sort(sources, {}, [this](WorkerId source) { return sending_[source].load; });
-  sending_[sources.front()].limit = SendsAtOnce(*roster.Find(sources.front()));
+  sending_[sources.front()].limit = SendsAtOnce(*roster.Find(sources.front()), urgency);
   Passage out(sending_[sources.front()]);
   co_await out.Enter(urgency);
   Passage trickle(beside_jobs_);
@@ -133,7 +142,9 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
   const Member* const destination = peers.empty() ? nullptr : choose();
   if (destination == nullptr) co_return false;
   // Twice as many, so that a source is seldom idle for want of a destination.
-  receiving_[destination->id()].limit = 2 * SendsAtOnce(*destination);
+  const size_t at_once = SendsAtOnce(*destination, urgency);
+  receiving_[destination->id()].limit = 2 * at_once;
+  limit *= static_cast<int64_t>(DivideUp(at_once, kCopiesForEachLink));  // They share the link.
   Passage in(receiving_[destination->id()]);
   co_await in.Enter(urgency);
   if (!destination->live || !HasRoom(*destination, blob, urgency)) co_return false;
