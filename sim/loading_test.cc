@@ -11,6 +11,7 @@
 #include "cluster/client/load/sender.h"
 #include "cluster/client/load/upload.h"
 #include "sim/beds.h"
+#include "sim/operations.h"
 #include "sim/record_source.h"
 #include "sim/script.h"
 
@@ -33,6 +34,49 @@ Task<> LoadThroughAnOutage(Cluster& cluster, ApiClient& api) {
 
 TEST(Loading, ALoadWhoseInputEndsOutlastsAnOutageOfTheCoordinators) {
   EXPECT_EQ(Play(1, {}, LoadThroughAnOutage).violation, "");
+}
+
+uint64_t BlocksStored(const Cluster& cluster) { return PlacesOf(cluster, kBlocks).size(); }
+
+// The pause is for the load to tell a coordinator how far it has come.
+Task<> UntilMostIsStored(Cluster& cluster) {
+  while (BlocksStored(cluster) < 360) co_await cluster.client.Sleep(1ms);
+  for (Server* worker : cluster.Workers()) ++worker->disk.fillers;
+  co_await cluster.client.Sleep(45s);
+}
+
+Task<> KillALargeLoad(Cluster& cluster, ApiClient& api) {
+  co_await Race(api.host(), AddDataset(api, "data", 120'000'000, 400), UntilMostIsStored(cluster));
+  for (Server* worker : cluster.Workers()) --worker->disk.fillers;
+  co_await api.host().Sleep(600s);
+  EXPECT_GE(BlocksStored(cluster), 360);
+}
+
+Task<> ResumeAfterMinutes(Cluster& cluster, ApiClient& api) {
+  co_await KillALargeLoad(cluster, api);
+  const Device& writes = cluster.machines.front().workers.front().disk.hardware->disk_writes;
+  const uint64_t before = writes.bytes_served;
+  co_await AddDataset(api, "data", 120'000'000, 400);
+  EXPECT_LT(writes.bytes_served - before, before / 6);
+  co_await TimeJob(api, "data", "1");
+}
+
+Task<> DrainAndGiveUp(Cluster& cluster, ApiClient& api) {
+  co_await KillALargeLoad(cluster, api);
+  co_await SetDraining(cluster, cluster.machines.front(), true);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines.front(), 30s));
+  co_await SetDraining(cluster, cluster.machines.front(), false);
+  co_await api.host().Sleep(6h);
+  EXPECT_EQ(BlocksStored(cluster), 0);
+  EXPECT_EQ((co_await api.Get("/v1/datasets")).at("datasets").size(), 0);
+}
+
+TEST(Loading, ALargeLoadThatIsKilledKeepsItsBlocksForHoursAndHoldsUpNoDrain) {
+  ClusterPlan plan = BedNamed("small").cluster;
+  plan.machines = 2;
+  plan.workers_per_machine = plan.coordinators = plan.copies = 1;
+  EXPECT_EQ(Play(1, plan, ResumeAfterMinutes).violation, "");
+  EXPECT_EQ(Play(1, plan, DrainAndGiveUp).violation, "");
 }
 
 Task<> FailReadsFor(Duration outage, Cluster& cluster) {

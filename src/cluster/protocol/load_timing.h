@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 
 #include "runtime/io/host.h"
 
@@ -10,6 +11,11 @@ namespace eshuf {
 // An upload without a recorded part is abandoned when it has not been kept alive for this long, and
 // its blocks may then be deleted. One with a recorded part stays until it is removed.
 inline constexpr Duration kUploadIdleMax = 120s;
+
+// A load that has sent this much, and is then killed or meets a fault that may pass, keeps its
+// blocks for so long, so that it can be resumed.
+inline constexpr uint64_t kPausedLoadBytesMin = 100'000'000;
+inline constexpr Duration kPausedLoadLife = 6h;
 
 // A coordinator writes down at most this often that an upload, or one of its loads, is alive.
 inline constexpr Duration kUploadWritePeriod = 2s;

@@ -154,8 +154,9 @@ Task<std::string> UploadSession::Download(const pb::Blob& blob) {
   co_return bytes;
 }
 
-Task<> UploadSession::Abandon() {
+Task<> UploadSession::Abandon(bool may_resume) {
   if (request_.upload() == 0) co_return;
+  request_.set_may_resume(may_resume);
   pb::Empty reply;
   const Result<> outcome = co_await Try(Within(host(), kGrantPatience, "abandoning the upload",
                                                Post("/v1/uploads/abandon", request_, reply, 2s)));

@@ -58,8 +58,8 @@ class UploadSession {
   Task<std::string> Download(const pb::Blob& blob);
 
   // Frees the space after a failure, and the name unless there are other parts, if a coordinator
-  // answers at once.
-  Task<> Abandon();
+  // answers at once. A large load that `may_resume` keeps both.
+  Task<> Abandon(bool may_resume);
 
   [[nodiscard]] Host& host() const { return api_->host(); }
   [[nodiscard]] const pb::UploadRequest& request() const { return request_; }

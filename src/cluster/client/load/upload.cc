@@ -78,7 +78,7 @@ class Upload {
     if (options.is_own_host) co_await session_->FindOwnMachine(options.is_own_host);
     Result<> outcome =
         co_await Try(Race(session_->host(), LoadAndSeal(), session_->KeepRenewing()));
-    if (!outcome.ok()) co_await session_->Abandon();
+    if (!outcome.ok()) co_await session_->Abandon(outcome.Is(ErrorKind::kUnavailable));
     outcome.ThrowIfFailed();
     result_.counts = part_->counts;
     result_.units_read_by_workers = std::ranges::count(part_->units, true, &LoadedUnit::by_worker);

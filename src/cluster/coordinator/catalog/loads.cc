@@ -20,6 +20,14 @@ uint64_t PopId(std::string_view& key) {
   return id;
 }
 
+MetaTransaction Ending(Load load, uint64_t bytes_to_keep) {
+  MetaTransaction ending{.deletes = {KeyOf(load)}};
+  if (load.paused() || bytes_to_keep < kPausedLoadBytesMin) return ending;
+  load.incarnation = Load::kPaused;
+  ending.puts.push_back({KeyOf(load), IdText(bytes_to_keep)});
+  return ending;
+}
+
 }  // namespace
 
 Task<> Loads::Begin(Load load) {
@@ -27,16 +35,16 @@ Task<> Loads::Begin(Load load) {
   co_await meta_->Commit(std::move(begin));
 }
 
-Task<bool> Loads::Renew(Load load, std::optional<uint64_t> bytes_sent) {
+Task<bool> Loads::Renew(Load load, uint64_t bytes_sent, bool at_once) {
   const std::optional<MetaEntry> entry = co_await meta_->Get(KeyOf(load));
   if (!entry) co_return false;
   if (host_->Now() - forgotten_ > kLoadWritePeriod) {
     written_lately_.clear();
     forgotten_ = host_->Now();
   }
-  if (written_lately_.contains(entry->key) && !bytes_sent) co_return true;
+  if (written_lately_.contains(entry->key) && !at_once) co_return true;
   MetaTransaction renew{.conditions = {{entry->key, entry->revision}},
-                        .puts = {{entry->key, IdText(bytes_sent.value_or(0))}}};
+                        .puts = {{entry->key, IdText(bytes_sent)}}};
   if (co_await meta_->Commit(std::move(renew))) written_lately_.insert(entry->key);
   co_return true;
 }
@@ -47,13 +55,13 @@ Task<LoadFence> Loads::Fence(Load load) {
   co_return LoadFence{entry->key, entry->revision};
 }
 
-Task<> Loads::End(Load load) {
-  MetaTransaction end{.deletes = {KeyOf(load)}};
-  co_await meta_->Commit(std::move(end));
+Task<> Loads::End(Load load, uint64_t bytes_to_keep) {
+  co_await meta_->Commit(Ending(load, bytes_to_keep));
 }
 
 Task<> Loads::Expire(ListedLoad idle) {
-  MetaTransaction expire{.conditions = {idle.fence}, .deletes = {idle.fence.key}};
+  MetaTransaction expire = Ending(idle.load, idle.bytes_sent);
+  expire.conditions = {idle.fence};
   co_await meta_->Commit(std::move(expire));
 }
 

@@ -4,10 +4,12 @@
 // No document lists a load's blocks until it ends, so only its entry here keeps them from being
 // reclaimed, and their workers from counting as drained. A load that has lost its entry can no
 // longer record anything.
+//
+// A large load that stops leaves a paused entry in its place. That keeps its blocks and counts
+// against the quota, but holds up no drain.
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -23,6 +25,9 @@ struct Load {
   OwnerId upload;
   uint32_t part = 0;
   uint64_t incarnation = 0;
+
+  static constexpr uint64_t kPaused = UINT64_MAX;  // As an incarnation.
+  [[nodiscard]] bool paused() const { return incarnation == kPaused; }
 };
 
 // A write on this condition is applied only if the load has been under way all along.
@@ -40,16 +45,17 @@ class Loads {
 
   Task<> Begin(Load load);
 
-  // Shows that the load is alive. False if it has ended. With `bytes_sent` it is written at once,
-  // and otherwise at most every ten seconds.
-  Task<bool> Renew(Load load, std::optional<uint64_t> bytes_sent);
+  // Shows that the load is alive. False if it has ended. Unless it is wanted `at_once`, that is
+  // written at most every ten seconds.
+  Task<bool> Renew(Load load, uint64_t bytes_sent, bool at_once);
 
   // Throws kNotFound if the load has ended.
   Task<LoadFence> Fence(Load load);
 
-  Task<> End(Load load);
+  // It is paused if it has enough `bytes_to_keep`.
+  Task<> End(Load load, uint64_t bytes_to_keep = 0);
 
-  // Ends a load unless it has been renewed since it was listed.
+  // Ends or pauses a load unless it has been renewed since it was listed.
   Task<> Expire(ListedLoad idle);
 
  private:

@@ -23,18 +23,18 @@ constexpr Duration kHistoryKept = 30s;
 constexpr Duration kRemovalsToldEvery = 5s;
 constexpr size_t kRemovalsAtOnce = 16;
 
-// Tells which keys have not been written for kUploadIdleMax. That is measured here, so no clock of
+// Tells which keys have not been written for long. That is measured here, so no clock of
 // another machine has a part in it.
 class IdleWatch {
  public:
   // Keys that are not shown between two calls are forgotten.
   void BeginLook() { before_ = std::exchange(seen_, {}); }
 
-  bool IsIdle(const std::string& key, int64_t revision, Instant now) {
+  bool IsIdle(const std::string& key, int64_t revision, Instant now, Duration patience) {
     const auto before = before_.find(key);
     const bool same = before != before_.end() && before->second.revision == revision;
     seen_[key] = same ? before->second : Sighting{revision, now};
-    return now - seen_[key].since > kUploadIdleMax;
+    return now - seen_[key].since > patience;
   }
 
  private:
@@ -137,21 +137,41 @@ class Janitor {
     uploads_.BeginLook();
     std::vector<OwnerId> idle;
     for (const MetaEntry& entry : uploads.entries) {
-      if (uploads_.IsIdle(entry.key, entry.revision, host_->Now())) {
+      if (uploads_.IsIdle(entry.key, entry.revision, host_->Now(), kUploadIdleMax)) {
         idle.push_back(OwnerId(StoredId(entry.key)));
       }
+    }
+    if (idle.empty()) co_return;
+    for (const ListedLoad& listed : co_await ListLoads(catalog_->meta)) {
+      if (listed.bytes_sent >= kPausedLoadBytesMin) std::erase(idle, listed.load.upload);
     }
     for (const OwnerId id : idle) co_await AbandonUpload(*coordinator_, id);
   }
 
   Task<> ExpireIdleLoads() {
-    std::vector<ListedLoad> loads = co_await ListLoads(catalog_->meta);
+    const std::vector<ListedLoad> all = co_await ListLoads(catalog_->meta);
     loads_.BeginLook();
-    std::erase_if(loads, [&](const ListedLoad& load) {
-      return !loads_.IsIdle(load.fence.key, load.fence.revision, host_->Now());
-    });
+    std::vector<ListedLoad> loads;
+    std::vector<ListedLoad> paused;
+    for (const ListedLoad& listed : all) {
+      const Duration patience = listed.load.paused() ? kPausedLoadLife : kUploadIdleMax;
+      if (loads_.IsIdle(listed.fence.key, listed.fence.revision, host_->Now(), patience)) {
+        loads.push_back(listed);
+      } else if (listed.load.paused()) {
+        paused.push_back(listed);
+      }
+    }
+    for (const ListedLoad& listed : paused) {
+      if (!co_await IsStillWanted(listed.load)) loads.push_back(listed);
+    }
     co_await ForEach(*host_, loads.size(), kRemovalsAtOnce,
                      [&](size_t i) { return catalog_->loads.Expire(loads[i]); });
+  }
+
+  Task<bool> IsStillWanted(Load load) {
+    Datasets& datasets = catalog_->datasets;
+    if ((co_await Try(datasets.Get(load.upload))).Is(ErrorKind::kNotFound)) co_return false;
+    co_return !co_await datasets.Part(load.upload, load.part);
   }
 
   // A restore cannot look up the marks of a worker that is off, and that its backup does not list.

@@ -65,7 +65,7 @@ Task<Writers> DrainWatch::ListWriters() {
   MetaStore& meta = coordinator_->catalog.meta;
   std::multimap<OwnerId, std::string> loads;
   for (const ListedLoad& listed : co_await ListLoads(meta)) {
-    loads.emplace(listed.load.upload, listed.fence.key);
+    if (!listed.load.paused()) loads.emplace(listed.load.upload, listed.fence.key);
   }
   Writers writers;
   for (const auto& set : co_await ListRecords<pb::DatasetRecord>(meta, keys::Of(keys::kDatasets))) {

@@ -99,7 +99,7 @@ Task<> RequireRoom(Catalog& catalog, const pb::TeamRecord& team, const StoredDat
   throw Error(
       ErrorKind::kExhausted,
       "team {} would pass its quota of {}, since its other loads have sent {}. One that was "
-      "killed counts for two minutes, or until `eshuf dataset rm`",
+      "killed counts for up to six hours, or until `eshuf dataset rm`",
       team.name(), FormatSize(team.stored_bytes_max()), FormatSize(earlier_bytes));
 }
 
@@ -110,9 +110,9 @@ Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& tea
                  const StoredDataset& upload, pb::UploadRequest request) {
   co_await catalog.datasets.KeepAlive(OwnerId(upload->id()));
   const uint64_t reported_bytes = request.bytes_sent();
-  std::optional<uint64_t> counted_bytes;
-  if (team.stored_bytes_max() != 0) {
-    counted_bytes = request.bytes_sent();
+  uint64_t counted_bytes = reported_bytes;
+  const bool has_quota = team.stored_bytes_max() != 0;
+  if (has_quota) {
     uint64_t held = co_await meter.BytesAtLeast(LoadOf(upload, request));
     if (held > request.bytes_sent()) {
       held -= std::min(held, (co_await TallyParts(catalog.meta, upload.record)).stored_bytes());
@@ -120,7 +120,7 @@ Task<> RenewLoad(Catalog& catalog, UploadMeter& meter, const pb::TeamRecord& tea
     }
     if (upload->parts() == 1) counted_bytes = request.bytes_sent();
   }
-  if (co_await catalog.loads.Renew(LoadOf(upload, request), counted_bytes)) {
+  if (co_await catalog.loads.Renew(LoadOf(upload, request), counted_bytes, has_quota)) {
     co_await RequireRoom(catalog, team, upload, request, reported_bytes);
   } else if (!co_await catalog.datasets.Part(OwnerId(upload->id()), request.part())) {
     throw LoadEnded();
@@ -183,7 +183,8 @@ Task<HttpResponse> ProposeDictionary(CoordinatorContext& coordinator, const ApiC
 Task<HttpResponse> GiveUp(CoordinatorContext& coordinator, const ApiCall& call) {
   const auto request = ParseBody<pb::UploadRequest>(call);
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request);
-  co_await coordinator.catalog.loads.End(LoadOf(upload, request));
+  co_await coordinator.catalog.loads.End(LoadOf(upload, request),
+                                         request.may_resume() ? request.bytes_sent() : 0);
   // Other machines may still be sending their parts, or this same one.
   const auto is_of_upload = [&](const ListedLoad& other) {
     return other.load.upload == upload->id();
