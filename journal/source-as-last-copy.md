@@ -88,3 +88,30 @@ workers rest after a failure, so an export could miss it for two minutes and the
 Workers do not read local files unless `--cache` or `--in-place` says that they all see them. Machines may have different
 files of equal size and time at one path, and a load would then take the wrong one unnoticed. But a file under a root is
 remembered all the same, since what is read *again* is proved by its digests.
+
+## Resuming after hours
+
+A killed load kept its blocks for two minutes, which suits a script but no person. Keeping every failed load's name and space for hours would
+break what the manual promises of small ones, and gain them nothing. So only a load that has sent 100 MB is *paused*, for six hours. Its entry
+among the loads stays under a reserved id. Quotas, deletion and resuming already went by those entries, and only drains had to learn to ignore it.
+
+## Many files at once
+
+Reading the code for the target's load of 160,000 files showed two limits that no test on one machine could:
+
+| limit | at 800 workers of 16 GB and 8 cores, calculated | now |
+|---|---|---|
+| a client had 256 units under way | 4% of the cores | as many as the workers take, up to a quarter of its open files |
+| each unit reserved room for the largest record, 2 GB | at most 2 units on a worker, and none beside a large job, which may be waiting for that very block | 75 MB, and 16 units |
+
+A unit that is refused is read once more with all the memory that it may have. It would have been quicker to tell a large record from bad input,
+but every format words that in its own way, and a second reading costs little.
+
+## Parquet
+
+| who runs Arrow | against |
+|---|---|
+| the worker, started as `eshuf-arrow` | Every large worker would run on Arrow's own zstd and OpenSSL, with Parquet or without. Arrow's memory for a footer has no bound, so one team's file could end the worker |
+| **a process for each unit** | A start for each unit, and a copy of each row through a socket |
+
+Everything after the rows is the same code as for other formats.

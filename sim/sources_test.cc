@@ -53,12 +53,14 @@ Task<> LoseAFifth(Cluster& cluster, ApiClient& api) {
   const auto was_lost = [](const auto& block) { return *block.second.begin() < 4; };
   EXPECT_EQ(read, std::ranges::count_if(before, was_lost));
   EXPECT_GT(read, 32);
-  for (const auto [reader, share] : read_by) EXPECT_LE(share, DivideUp(read, 16) + 1);
+  for (const auto [reader, share] : read_by) EXPECT_LE(share, DivideUp(read, 16));
 }
 
+// With so many cores all stretches are dealt at once. Later ones would go to whoever is quickest.
 TEST(Sources, LostBlocksAreReadOnceAndInEvenShares) {
+  const ClusterPlan plan{.machines = 20, .coordinators = 3, .compute = {.cores = 8}};
   for (uint64_t seed = 1; seed <= 3; ++seed) {
-    EXPECT_EQ(Play(seed, {.machines = 20, .coordinators = 3}, LoseAFifth).violation, "");
+    EXPECT_EQ(Play(seed, plan, LoseAFifth).violation, "");
   }
 }
 

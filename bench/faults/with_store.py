@@ -8,7 +8,8 @@
   notice      a third of the machines get notice while jobs run on data without a source
 
 Bytes are given for each byte of the records. Those sent are all that cross the loopback device, and
-those written are what the workers pass to files. Every epoch is read back and checked.
+those written are the pages that the workers dirty, which needs a --dir on a disk. Every epoch is
+read back and checked.
 """
 
 import argparse
@@ -55,9 +56,9 @@ def bytes_sent() -> int:
     return next(int(words[1]) for words in lines if words[0] == "lo")
 
 
-def bytes_written(pids: Iterable[int]) -> int:
-    """By `write`, which eshuf uses for its files, and MinIO also for its sockets."""
-    return sum(int(Path(f"/proc/{pid}/io").read_text().split()[3]) for pid in pids)
+def io_count(pids: Iterable[int], name: str) -> int:
+    counts = (Path(f"/proc/{pid}/io").read_text().split() for pid in pids)
+    return sum(int(words[words.index(f"{name}:") + 1]) for words in counts)
 
 
 def cpu_seconds(pids: Iterable[int]) -> float:
@@ -138,7 +139,7 @@ class Trial:
         Epochs(self.args, self.cluster, Path(), "").stream(self.submit(seed, "--wait"), seed)
 
     def share_served(self) -> float:
-        return bytes_written([self.corpus.store_pid]) / sum(self.corpus.sizes.values())
+        return io_count([self.corpus.store_pid], "wchar") / sum(self.corpus.sizes.values())
 
     def copy_plainly(self, key: str) -> None:
         headers = ["-H", "Transfer-Encoding:", "-H", f"Content-Length: {self.corpus.sizes[key]}"]
@@ -161,14 +162,14 @@ class Trial:
             ),
         }
         figures = {"copy_seconds": copy_seconds}
-        written = bytes_written(self.pids)
+        written = io_count(self.pids, "write_bytes")
         for name, step in steps.items():
             sent, cpu = bytes_sent(), cpu_seconds(self.pids)
             figures[f"{name}_seconds"] = timed(step)
             figures[f"{name}_sent"] = (bytes_sent() - sent) / self.corpus.bytes
             figures[f"{name}_cpu_seconds"] = cpu_seconds(self.pids) - cpu
         figures["sent"] = sum(figures[f"{name}_sent"] for name in steps)
-        figures["written"] = (bytes_written(self.pids) - written) / self.corpus.bytes
+        figures["written"] = (io_count(self.pids, "write_bytes") - written) / self.corpus.bytes
         figures["times_the_copy"] = sum(figures[f"{name}_seconds"] for name in steps) / copy_seconds
         manifest = json.loads(self.cluster.call("manifest", self.submit(self.seed)))
         keys = [f"{self.seed}/{shard['name']}" for shard in manifest["shards"]]

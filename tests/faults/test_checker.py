@@ -101,6 +101,21 @@ def remove_dataset(time):
     return event(time, "remove-dataset", job="", sent={"dataset": "d"})
 
 
+def failed_beside_a_change(error, changed=5, mended=9):
+    sent = {"dataset": "d", "file": "d.txt"}
+    return {
+        "change": event(changed, "change-source", job="", sent=sent),
+        "mend": event(mended, "mend-source", job="", sent=sent),
+        "k": submit(6, job="k", sent=REQUEST | {"seed": "s"}),
+        "k fails": told(7, "failed", {"error": error}, job="k"),
+    }
+
+
+def read_beside_a_change(error):
+    gives_up = read(9, [], status=0, via="cat", error=error)
+    return failed_beside_a_change("d.txt: changed") | {"gives up": gives_up}
+
+
 def reuse_the_name(job):
     """Another dataset takes the name, and the same request is made."""
     sent = {"dataset": "d#2", "part": 0, "parts": 1, "data": ("c", 5_000)}
@@ -170,6 +185,10 @@ DOCTORED = {
     "sequel starts elsewhere": (1, sequel(rest_of_the_pass())),
     "plain job called a mixture": (1, {"manifest": manifest(9, mix={})}),
     "exported manifest empty": (1, {"manifest": event(9, "manifest", got={"text": ""})}),
+    "changed source not named": (10, failed_beside_a_change("records are lost")),
+    "source blamed before its change": (10, failed_beside_a_change("d.txt: changed", changed=8)),
+    "source blamed after its mending": (10, failed_beside_a_change("d.txt: changed", 3, 4)),
+    "changed source not named to a reader": (11, read_beside_a_change("records are lost")),
     "manifest changes": (2, {"new": manifest(13, indent=1)}),
     "ETag changes": (2, {"new": read(13, SHARDS[1], {"shard": 1}, "other")}),
     "read before the commit": (3, {"refused": read(5)}),
@@ -292,6 +311,10 @@ def test_right_mixtures_and_retirements_pass():
     assert broken_promises(side_job(6, "k", gone=12, **EXPIRING)) == set()
     successor = side_job(7, "l", **SERIES, epoch=1)
     assert broken_promises(side_job(6, "k", gone=9, **SERIES) | successor) == set()
+
+
+def test_work_may_fail_if_it_names_a_changed_source():
+    assert broken_promises(read_beside_a_change("d.txt: changed")) == set()
 
 
 def test_right_sequels_pass():

@@ -219,6 +219,17 @@ def test_a_repeated_load_moves_a_cache_to_its_files(start_cluster, source):
     shuffle_and_check(cluster, 1)
 
 
+def test_a_record_larger_than_a_block_is_cached_and_read_again(start_cluster, tmp_path):
+    """It needs more memory than a unit gets at first, and comes after some blocks."""
+    cluster = start_cluster()
+    records = [*RECORDS[:20_000], b"long " * 1_000_000 + b"\n", *RECORDS[20_000:30_000]]
+    (file := tmp_path / "a.txt.gz").write_bytes(gzip.compress(b"".join(records), 1))
+    cluster.run("dataset", "add", "data", file, "--cache")
+    shuffle_and_check(cluster, 1, records=records)
+    empty(cluster, cluster.workers)
+    shuffle_and_check(cluster, 2, records=records)
+
+
 def test_a_cache_is_refused_with_the_cause(cluster, name, tmp_path):
     file = write_records(tmp_path / "a.txt", RECORDS[:10])
     team = Team(cluster, name, cluster.json("team", "add", name)["token"])

@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cluster/worker/load/rows_helper.h"
+
 namespace eshuf {
 
 void DefineProgram(CLI::App& app) {
@@ -15,6 +17,7 @@ void DefineProgram(CLI::App& app) {
   AddJobCommands(app);
   AddReadCommands(app);
   AddDecodeRowsCommand(app);
+  app.add_subcommand(kRowsHelperCommand)->group("")->callback(RunRowsHelper);
   AddAuditCommand(app);
   AddClusterCommands(app);
   AddAdminCommands(app);

@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -56,17 +55,14 @@ void DieWith(pid_t parent) {
   if (getppid() != parent) throw Error(ErrorKind::kUnavailable, "its node has stopped");
 }
 
-// A sanitizer brings its own allocator, and reserves terabytes.
-void LimitMemory([[maybe_unused]] uint64_t bytes) {
+// A sanitizer brings its own allocator.
+void LimitMemory(uint64_t bytes) {
 #ifndef ESHUF_SANITIZED
   // Left alone, glibc keeps an arena for each thread, and stops returning large freed blocks.
   mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, 128 * kKiB);
-  rlimit limit{};
-  getrlimit(RLIMIT_DATA, &limit);
-  limit.rlim_cur = bytes;  // The hard limit stays, so that a credential_process may take more.
-  if (setrlimit(RLIMIT_DATA, &limit) != 0) throw SystemError(errno, "limiting memory to --memory");
 #endif
+  LimitOwnMemory(bytes);
 }
 
 void ReportUsage(pb::Heartbeat& heartbeat) {

@@ -15,6 +15,17 @@
 
 namespace eshuf {
 
+uint64_t FrugalWindowBytes(WorkerMemory memory) {
+  return std::clamp(memory.total_bytes / 128, 4 * kMiB, 8 * kMiB);
+}
+
+uint64_t UnitsAtOnce(WorkerMemory memory) {
+  constexpr uint64_t kTlsBytes = 3 * kMiB / 2;
+  constexpr uint64_t kCodingBytes = 3 * kMiB / 2;
+  const uint64_t bytes_each = FrugalWindowBytes(memory) + kTlsBytes + kCodingBytes;
+  return std::clamp<uint64_t>(memory.HeapBytes() / bytes_each, 1, 16);
+}
+
 ReadLimits BlockLimits(WorkerMemory memory, uint64_t decoder_bytes_max) {
   return {.batch_bytes = memory.BlockBytes(),
           .record_bytes_max = memory.RecordBytesMax(),

@@ -27,6 +27,13 @@ inline constexpr std::string_view kUnitNotePrefix = "unit-";
 // What zstd allows a window by default.
 inline constexpr uint64_t kUsualWindowBytes = 128 * kMiB;
 
+// Smaller workers leave Parquet to the client.
+inline constexpr uint64_t kParquetWorkerBytesMin = 1'000'000'000;
+
+// The decoder's window with which a worker first tries a unit, and how many units it reads at once.
+uint64_t FrugalWindowBytes(WorkerMemory memory);
+uint64_t UnitsAtOnce(WorkerMemory memory);
+
 // The limits that give blocks which a worker with this memory can shuffle.
 ReadLimits BlockLimits(WorkerMemory memory, uint64_t decoder_bytes_max);
 uint64_t BlockBlobBytesMax(WorkerMemory memory);

@@ -9,6 +9,7 @@
 #include "records/arrow/limited_pool.h"
 #include "records/arrow/parquet_file.h"
 #include "records/arrow/schema.h"
+#include "records/format/file_names.h"
 #include "records/input/extent_reader.h"
 #include "records/input/parquet_library.h"
 #include "records/input/parquet_tables.h"
@@ -141,7 +142,7 @@ class ExtentRows {
     if (rows == 0 && (counts->num_columns() == 0 || counts->ColumnChunk(0)->num_values() == 0)) {
       return true;
     }
-    if (parts_.empty()) parts_ = PartsOfRows(*schema_, extent_->file().path(), metadata);
+    if (parts_.empty()) parts_ = PartsOfRows(*schema_, GivenPath(extent_->file()), metadata);
     if (parts_.empty()) throw parquet::ParquetException("its rows have no columns");
     const uint64_t ahead_bytes = std::min(limits_->decoder_bytes_max / 4, kAheadBytesMax);
     reader_ = file_.OpenFor(group_, ahead_bytes, pool_);
@@ -158,7 +159,7 @@ class ExtentRows {
         column_ < parts_.size() ? fmt::format(", column `{}`", parts_[column_].name) : "";
     return {ErrorKind::kInvalid,
             "{}, row group {}{}: {}",
-            extent_->file().path(),
+            GivenPath(extent_->file()),
             group_,
             column,
             cause};

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "runtime/base/bytes.h"
+#include "runtime/base/error.h"
 
 namespace eshuf {
 namespace {
@@ -78,6 +79,15 @@ uint64_t MemoryAllowed(const std::string& root) {
 uint64_t MemoryOwned(const std::string& root) {
   const uint64_t installed = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   return std::min(installed, CgroupLimit(root, "memory"));
+}
+
+void LimitOwnMemory([[maybe_unused]] uint64_t bytes) {
+#ifndef ESHUF_SANITIZED
+  rlimit limit{};
+  getrlimit(RLIMIT_DATA, &limit);
+  limit.rlim_cur = bytes;
+  if (setrlimit(RLIMIT_DATA, &limit) != 0) throw SystemError(errno, "limiting memory to --memory");
+#endif
 }
 
 unsigned CoresAllowed(const std::string& root) {

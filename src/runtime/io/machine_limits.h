@@ -13,6 +13,10 @@ uint64_t MemoryAllowed(const std::string& root = "");
 // The machine's memory, in use or not, or less under the limit of a cgroup.
 uint64_t MemoryOwned(const std::string& root = "");
 
+// Makes allocations beyond so many bytes fail, except under a sanitizer, which reserves terabytes.
+// The hard limit stays, so that a program that this one starts may take more.
+void LimitOwnMemory(uint64_t bytes);
+
 // The cores that it may run on, or fewer under the quota of a cgroup.
 unsigned CoresAllowed(const std::string& root = "");
 

@@ -1,6 +1,9 @@
 // Files as input. Where workers read the units, from a shared folder or from object storage, the
 // client only hands units out, collects their blocks and has further copies made.
+#include <unistd.h>
+
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "cluster/client/load/sources.h"
@@ -15,9 +18,8 @@ namespace eshuf {
 namespace {
 
 constexpr uint64_t kUnitBytesMin = 12 * kMiB;
-constexpr size_t kUnitsPerWorker = 4;
-constexpr size_t kUnitsAtOnceMax = 256;
-constexpr size_t kCopiesAtOnce = 256;
+constexpr size_t kUnitsPerWorkerMin = 4;
+constexpr size_t kCopiesAtOnceMin = 256;
 
 // A worker sends a step at least twice a second.
 constexpr Duration kStepPatience = 3s;
@@ -95,8 +97,11 @@ class FileLoader : public UnitLoader {
 
   Task<> Load(std::vector<size_t> units) override {
     const size_t workers = std::max(session_->grant().workers().size(), 1);
-    co_await ForEach(session_->host(), units.size(),
-                     std::min(workers * kUnitsPerWorker, kUnitsAtOnceMax),
+    const size_t each = std::max(UnitsAtOnce(session_->memory()), kUnitsPerWorkerMin);
+    const size_t calls_max = sysconf(_SC_OPEN_MAX) / 4;  // Each has a connection.
+    copies_ =
+        std::make_unique<Semaphore>(std::max(std::min(4 * workers, calls_max), kCopiesAtOnceMin));
+    co_await ForEach(session_->host(), units.size(), std::min(workers * each, calls_max),
                      [&](size_t index) { return OfferToWorkers(units[index]); });
     std::erase_if(units, [&](size_t unit) { return part_->units[unit].by_worker; });
     co_await here_->Load(std::move(units));
@@ -116,7 +121,6 @@ class FileLoader : public UnitLoader {
   }
 
   Task<> OfferToWorkers(size_t number) {
-    if (IsParquet(part_->format)) co_return;
     const auto in_s3 = [](const pb::Extent& extent) { return IsS3Url(extent.file().path()); };
     const bool only_workers = in_place_ || cache_;
     if (!only_workers && !std::ranges::all_of(source_.unit(number).extents(), in_s3)) co_return;
@@ -131,7 +135,10 @@ class FileLoader : public UnitLoader {
     if (cache_ && read.Is(ErrorKind::kNotFound)) {
       throw Error(ErrorKind::kInvalid, "--cache is refused, since {}", read.error().what());
     }
-    if (!in_place_ && read.Is(ErrorKind::kNotFound)) {
+    // Workers take rows of Parquet only up to a quarter of the largest record.
+    const bool may_be_too_large =
+        !cache_ && IsParquet(part_->format) && read.Is(ErrorKind::kInvalid);
+    if (!in_place_ && (read.Is(ErrorKind::kNotFound) || may_be_too_large)) {
       unit.list.Clear();
       co_return;
     }
@@ -205,7 +212,7 @@ class FileLoader : public UnitLoader {
   }
 
   Task<> Copy(pb::LoadedBlock& loaded) {
-    const Semaphore::Permit permit = co_await copies_.Acquire();
+    const Semaphore::Permit permit = co_await copies_->Acquire();
     co_await part_->sender.Replicate(loaded);  // A lost block is read again before the seal.
     session_->CountSent(DecodedDigestOf(loaded.block()).bytes());
   }
@@ -217,7 +224,7 @@ class FileLoader : public UnitLoader {
   bool cache_;
   FileSource source_;
   std::unique_ptr<UnitLoader> here_;
-  Semaphore copies_{kCopiesAtOnce};
+  std::unique_ptr<Semaphore> copies_;
 };
 
 }  // namespace

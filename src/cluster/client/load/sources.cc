@@ -52,9 +52,6 @@ void NoteBeginnings(std::span<const pb::InputUnit> planned, std::span<const Load
 }  // namespace
 
 void RequireCacheable(const Inputs& inputs) {
-  if (IsParquet(inputs.format)) {
-    throw Error(ErrorKind::kInvalid, "--cache is refused, since workers do not read Parquet");
-  }
   for (const auto& [path, file] : FilesByPath(inputs)) {
     if (file == nullptr) {
       throw Error(ErrorKind::kInvalid,
@@ -76,7 +73,6 @@ void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
     whole.mutable_files(0)->set_working_folder(std::filesystem::current_path(is_gone).string());
     whole.mutable_files(0)->set_header_rows(inputs.files.front().header_rows());
   }
-  if (IsParquet(inputs.format)) return;
   NoteBeginnings(planned, loaded, whole);
   const std::set<std::string_view> read_by_workers = ReadByWorkers(planned, loaded);
   const std::vector<std::string> folders(roots.roots().begin(), roots.roots().end());
@@ -86,7 +82,7 @@ void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
     if (source == nullptr || source->stream()) continue;
     std::string path = file.path();
     if (!read_by_workers.contains(path)) {
-      if (IsS3Url(path)) continue;
+      if (IsS3Url(path) || IsParquet(inputs.format)) continue;
       path = std::filesystem::absolute(path);
       if (!IsUnderAny(std::filesystem::path(path).lexically_normal(), folders)) continue;
     }

@@ -19,13 +19,6 @@ uint64_t DecoderBytesMax(WorkerMemory memory) {
   return std::max(memory.total_bytes / 128, 4 * kMiB);
 }
 
-uint64_t UnitsAtOnce(WorkerMemory memory) {
-  constexpr uint64_t kTlsBytes = 3 * kMiB / 2;
-  constexpr uint64_t kCodingBytes = 3 * kMiB / 2;
-  const uint64_t bytes_each = DecoderBytesMax(memory) + kTlsBytes + kCodingBytes;
-  return std::max<uint64_t>(memory.total_bytes / 10 / bytes_each, 1);
-}
-
 void Reading(const std::function<void()>& read) {
   try {
     read();

@@ -12,9 +12,6 @@ namespace eshuf {
 // At least the window of `zstd -9`. The client reads an object that needs more than this.
 uint64_t DecoderBytesMax(WorkerMemory memory);
 
-// How many units may be read at once. Decoders, TLS and compressing take memory that is in no pool.
-uint64_t UnitsAtOnce(WorkerMemory memory);
-
 // Runs `read`, and gives what it throws the kind that a LoadUnit is answered with.
 void Reading(const std::function<void()>& read);
 

@@ -7,6 +7,7 @@
 #include "cluster/protocol/block_remaker.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/worker/load/input_access.h"
+#include "cluster/worker/load/reading_room.h"
 #include "cluster/worker/load/steps.h"
 #include "records/files/storage.h"
 
@@ -15,36 +16,35 @@ namespace {
 
 class UnitReread {
  public:
-  UnitReread(WorkerContext& worker, const pb::RereadUnit& request)
-      : worker_(&worker), request_(&request), unit_(request.unit()) {}
+  UnitReread(WorkerContext& worker, const pb::RereadUnit& request, Steps<pb::RereadStep>& steps)
+      : worker_(&worker), request_(&request), steps_(&steps) {}
 
-  Task<> Run(Semaphore& unit_turns, Steps<pb::RereadStep>& steps) {
-    Semaphore::Permit turn;
-    std::optional<MemoryPool::Grant> room;
-    for (const pb::LostBlock& lost : request_->blocks()) {
-      pb::RereadStep step;
-      pb::Block& block = *step.add_stored() = lost.block();
-      const auto confirm = [&] { worker_->blobs.Confirm(block.blob()); };
-      if (!(co_await Try(worker_->host.Offload(confirm))).ok()) {
-        if (!room) {
-          turn = co_await unit_turns.Acquire();
-          room.emplace(co_await worker_->work.Take(limits_.BufferBytes()));
-        }
-        for (bool stored = false; !stored;) {
-          if (steps.stopped()) co_return;
-          co_await worker_->host.Offload([&] { stored = Advance(lost, room->bytes(), block); });
-        }
-      }
-      steps.Add(step);
-    }
+  Task<> Run(Semaphore& unit_turns) {
+    const Semaphore::Permit turn = co_await unit_turns.Acquire();
+    co_await WithRoomToRead(*worker_, request_->format(), worker_->memory,
+                            std::bind_front(&UnitReread::MakeTheRest, this));
   }
 
  private:
+  Task<> MakeTheRest(UnitOpener open) {
+    remaker_.reset();
+    for (; made_ < request_->blocks_size(); ++made_) {
+      const pb::LostBlock& lost = request_->blocks(made_);
+      pb::RereadStep step;
+      pb::Block& block = *step.add_stored() = lost.block();
+      for (bool stored = false; !stored;) {
+        if (steps_->stopped()) co_return;
+        co_await worker_->host.Offload([&] { stored = Advance(lost, open, block); });
+      }
+      steps_->Add(step);
+    }
+  }
+
   // One step, which blocks. True once the block is stored.
-  bool Advance(const pb::LostBlock& lost, std::span<char> buffer, pb::Block& stored) {
+  bool Advance(const pb::LostBlock& lost, const UnitOpener& open, pb::Block& stored) {
     bool is_next = false;
     Reading([&] {
-      if (!remaker_) Open(buffer);
+      if (!remaker_) Open(open);
       is_next = remaker_->Approach(lost);
     });
     if (!is_next) return false;
@@ -64,19 +64,19 @@ class UnitReread {
     }
   }
 
-  void Open(std::span<char> buffer) {
+  void Open(const UnitOpener& open) {
+    unit_ = request_->unit();
     AdmitFiles(request_->roots(), unit_);
     dictionaries_ = PrepareDictionaries(request_->dictionaries());
-    reader_ = UnitReader::Open(request_->format(), unit_, limits_, buffer);
-    remaker_.emplace(*reader_, request_->unit().extents(0).file().path(), dictionaries_);
+    remaker_.emplace(open(unit_), request_->unit().extents(0).file().path(), dictionaries_);
   }
 
   WorkerContext* worker_;
   const pb::RereadUnit* request_;
+  Steps<pb::RereadStep>* steps_;
+  int made_ = 0;
   pb::InputUnit unit_;
-  ReadLimits limits_ = BlockLimits(worker_->memory, DecoderBytesMax(worker_->memory));
   DictionariesById dictionaries_;
-  std::unique_ptr<UnitReader> reader_;
   std::optional<BlockRemaker> remaker_;
 };
 
@@ -95,9 +95,9 @@ Task<> SourceReads::Reread(const pb::RereadUnit& request, Caller caller) {
   if (request.unit().extents().empty() || !AreInOrder(request.blocks())) {
     throw Error(ErrorKind::kInvalid, "blocks are read again from some file, and in order");
   }
-  UnitReread reread(*worker_, request);
   Steps<pb::RereadStep> steps(worker_->host);
-  co_await steps.SendWhile(reread.Run(*unit_turns_, steps), caller.channel);
+  UnitReread reread(*worker_, request, steps);
+  co_await steps.SendWhile(reread.Run(*unit_turns_), caller.channel);
 }
 
 Task<pb::Empty> SourceReads::Check(const pb::CheckFiles& request) {

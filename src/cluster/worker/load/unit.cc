@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -11,6 +10,7 @@
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
 #include "cluster/worker/load/input_access.h"
+#include "cluster/worker/load/reading_room.h"
 #include "cluster/worker/load/room.h"
 #include "cluster/worker/load/steps.h"
 #include "cluster/worker/load/unit_note.h"
@@ -33,8 +33,7 @@ void CheckReadable(const pb::InputFile& file, bool in_place) {
 // Blocks, so it runs through Host::Offload.
 class UnitCutter {
  public:
-  UnitCutter(WorkerContext& worker, const pb::LoadUnit& request, std::string dictionary,
-             const ReadLimits& limits, std::span<char> buffer)
+  UnitCutter(WorkerContext& worker, const pb::LoadUnit& request, std::string dictionary)
       : worker_(&worker),
         request_(&request),
         proofs_(worker.secret, OwnerId(request.upload())),
@@ -47,25 +46,29 @@ class UnitCutter {
       for (const pb::Extent& extent : unit_.extents()) {
         CheckReadable(extent.file(), request.keep() == pb::LoadUnit::IN_PLACE);
       }
-      reader_ = UnitReader::Open(request.format(), unit_, limits, buffer);
     });
   }
 
-  pb::UnitStep Next() {
+  // The next call begins with a new reader, and passes over the batches that have been kept.
+  void Rewind() { batches_read_ = 0; }
+
+  pb::UnitStep Next(const UnitOpener& open) {
     std::optional<pb::UnitStep> step;
-    if (note_ && blocks_ == 0) step = note_->Recall();
-    if (!step) step = Cut();
+    if (note_ && batches_kept_ == 0) step = note_->Recall();
+    if (!step) step = Cut(open);
     for (pb::LoadedBlock& loaded : *step->mutable_found()->mutable_blocks()) Sign(loaded);
     return *std::move(step);
   }
 
  private:
-  pb::UnitStep Cut() {
+  pb::UnitStep Cut(const UnitOpener& open) {
     pb::UnitStep step;
     std::optional<RecordBatch> batch;
-    Reading([&] { batch = reader_->Next(); });
+    Reading([&] { batch = open(unit_).Next(); });
+    if (batch && batches_read_++ < batches_kept_) return step;
     if (batch) {
       *step.mutable_found()->add_blocks()->mutable_block() = Keep(*batch);
+      ++batches_kept_;
       for (RecordBatch::Origin& origin : batch->origins) {
         pb::InputFile& file = *origin.extent.mutable_file();
         if (!file.given_path().empty()) file.set_path(file.given_path());
@@ -75,7 +78,7 @@ class UnitCutter {
     } else {
       step.set_last(true);
     }
-    *step.mutable_counts() = CountsOf(*reader_);
+    *step.mutable_counts() = CountsOf(open(unit_));
     if (note_) note_->Add(step);
     return step;
   }
@@ -92,7 +95,7 @@ class UnitCutter {
       writer.Append(batch.bytes);
       writer.Append(BytesOf(batch.sizes));
     }
-    NameBlock(block, OwnerId(request_->upload()), request_->label(), blocks_++);
+    NameBlock(block, OwnerId(request_->upload()), request_->label(), batches_kept_);
     writer.Rename(block.blob().name());
     writer.Commit();
   }
@@ -124,11 +127,18 @@ class UnitCutter {
   const pb::LoadUnit* request_;
   LoadProofs proofs_;
   pb::InputUnit unit_;
-  std::unique_ptr<UnitReader> reader_;
   std::optional<Dictionary> dictionary_;
   std::optional<UnitNote> note_;
-  uint64_t blocks_ = 0;
+  uint64_t batches_read_ = 0;
+  uint64_t batches_kept_ = 0;
 };
+
+Task<> CutSteps(Host& host, UnitCutter& cutter, Steps<pb::UnitStep>& steps, UnitOpener open) {
+  cutter.Rewind();
+  for (pb::UnitStep step; !step.last() && !steps.stopped(); steps.Add(step)) {
+    co_await host.Offload([&] { step = cutter.Next(open); });
+  }
+}
 
 Task<> Cut(WorkerContext& worker, const pb::LoadUnit& request, std::string dictionary,
            Semaphore& unit_turns, Steps<pb::UnitStep>& steps) {
@@ -136,15 +146,13 @@ Task<> Cut(WorkerContext& worker, const pb::LoadUnit& request, std::string dicti
   if (request.keep() != pb::LoadUnit::IN_PLACE) turn = co_await unit_turns.Acquire();
   const WorkerMemory memory{
       std::min(std::max(request.memory_bytes(), kWorkerMemoryMin), worker.memory.total_bytes)};
-  const ReadLimits limits = BlockLimits(memory, DecoderBytesMax(worker.memory));
-  const MemoryPool::Grant room = co_await worker.work.Take(limits.BufferBytes());
+  if (steps.stopped()) co_return;
   std::optional<UnitCutter> cutter;
-  for (pb::UnitStep step; !step.last() && !steps.stopped(); steps.Add(step)) {
-    co_await worker.host.Offload([&] {
-      if (!cutter) cutter.emplace(worker, request, std::move(dictionary), limits, room.bytes());
-      step = cutter->Next();
-    });
-  }
+  co_await worker.host.Offload([&] { cutter.emplace(worker, request, std::move(dictionary)); });
+  const auto cut = [&](UnitOpener open) {
+    return CutSteps(worker.host, *cutter, steps, std::move(open));
+  };
+  co_await WithRoomToRead(worker, request.format(), memory, cut);
 }
 
 }  // namespace

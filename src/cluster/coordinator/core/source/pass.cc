@@ -144,39 +144,47 @@ Task<> SourcePass::ReadAndTell(SourceStretch stretch) {
 Task<> SourcePass::Read(const SourceStretch& stretch) {
   pb::RereadUnit request = RequestFor(*document_, stretch);
   *request.mutable_roots() = roots_;
-  std::optional<Error> refusal;
-  std::optional<Error> setback;
-  std::set<WorkerId> tried;
+  Tries tries;
   Semaphore::Permit asks_all;
-  for (size_t long_tries = 0; long_tries < kLongTriesMax;) {
+  while (tries.long_ones < kLongTriesMax) {
     // One file that all workers refuse settles the outcome, so the others need not ask them all.
-    if (tried.size() == kLongTriesMax) {
+    if (tries.workers.size() == kLongTriesMax) {
       if (!IsNeeded(stretch)) break;
       asks_all = co_await asking_all_.Acquire();
       if (failure_ && failure_->kind() == ErrorKind::kInvalid) break;
     }
-    const Member* const worker = Choose(BytesOfBlocks(request), tried);
+    const Member* const worker = Choose(BytesOfBlocks(request), tries.workers);
     if (worker == nullptr) break;
-    tried.insert(worker->id());
     Reader& reader = readers_[worker->id()];
     ++reader.under_way;
     const Result<> read = co_await Try(Ask(*worker, request));
     --reader.under_way;
     reader.last_failed = !request.blocks().empty();
     if (!reader.last_failed) co_return;
-    const bool refused = read.Is(ErrorKind::kInvalid) || read.Is(ErrorKind::kNotFound);
-    long_tries += refused ? 0 : 1;
-    (refused || read.Is(ErrorKind::kConflict) ? refusal : setback) = read.error();
+    tries.Note(worker->id(), read.error());
   }
-  Error failure(ErrorKind::kUnavailable, "{}",
-                setback ? setback->what() : "no worker has room for what is read again");
-  if (refusal && !setback) {
+  GiveUp(stretch, tries);
+}
+
+void SourcePass::Tries::Note(WorkerId worker, const Error& error) {
+  workers.insert(worker);
+  const bool refused = error.kind() == ErrorKind::kInvalid || error.kind() == ErrorKind::kNotFound;
+  long_ones += refused ? 0 : 1;
+  (refused || error.kind() == ErrorKind::kConflict ? refusal : setback) = error;
+}
+
+void SourcePass::GiveUp(const SourceStretch& stretch, const Tries& tries) {
+  Error failure(
+      ErrorKind::kUnavailable, "{}",
+      tries.setback ? tries.setback->what() : "no worker has room for what is read again");
+  if (tries.refusal && !tries.setback) {
     ++refused_;
-    failure = Error(ErrorKind::kInvalid, "{}", refusal->what());
+    failure = Error(ErrorKind::kInvalid, "{}", tries.refusal->what());
   } else {
     setback_ = failure;
   }
-  for (const WorkerId worker : tried) readers_[worker].last_failed = false;  // It was the source.
+  for (const WorkerId worker : tries.workers)
+    readers_[worker].last_failed = false;  // It was the source.
   if (IsNeeded(stretch)) NoteFailure(std::move(failure));
 }
 

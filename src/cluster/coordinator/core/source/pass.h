@@ -48,6 +48,15 @@ class SourcePass {
     size_t under_way = 0;
     uint64_t bytes_given = 0;
   };
+  // The failed ones of a stretch.
+  struct Tries {
+    void Note(WorkerId worker, const Error& error);
+
+    std::set<WorkerId> workers;
+    size_t long_ones = 0;
+    std::optional<Error> refusal;
+    std::optional<Error> setback;
+  };
 
   Task<bool> MarkOutOfReach();
   Task<> PlanMarked();
@@ -59,6 +68,7 @@ class SourcePass {
   Task<> Read(const SourceStretch& stretch);
   const Member* Choose(uint64_t bytes, const std::set<WorkerId>& tried);
   Task<> Ask(const Member& worker, pb::RereadUnit& request);
+  void GiveUp(const SourceStretch& stretch, const Tries& tries);
   void NoteFailure(Error failure);
 
   Fleet fleet_;

@@ -1,0 +1,25 @@
+// The memory with which a worker reads a unit of input.
+//
+// A record may take an eighth of a worker's memory, but few come near that. Room for one in every
+// unit would leave most cores idle, and would not be had beside a job. So a unit is first read with
+// little memory, and once more with all that it may have if that fails.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cluster/worker/context.h"
+#include "records/input/input.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// It opens the unit, or returns the reader that it has opened before. It blocks.
+using UnitOpener = std::function<UnitReader&(const pb::InputUnit&)>;
+
+// Calls `read`, and again if the input was refused and more memory may help. The batches are the
+// same both times, and are blocks for workers of the `smallest` memory.
+Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMemory smallest,
+                      std::function<Task<>(UnitOpener)> read);
+
+}  // namespace eshuf
