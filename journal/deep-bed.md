@@ -9,3 +9,56 @@ One machine cannot give each worker a disk, a page cache and a link of its own, 
 
 1. On 20 machines: what do the capped links carry when all send to all? And how near does the engine of two passes come, now that its tasks
    grow with the memory, without a fault and when a tenth of the machines vanish under a cache? One pass has to beat that.
+2. On 20 machines: do [waves](waves.md) keep real links as busy as simulated ones, and where do they lose the rest?
+3. On 60 machines: pieces are a third of the size there, so the queues and the window behave differently. Which settings reach 60 s?
+
+Each figure below is one run unless it gives several. Tuning runs were checked by the commit alone. Processors differ between machines by up to a
+factor of two, and traffic goes through tunnels.
+
+## What the links carry
+
+Bare TCP among 20 machines, in turns of 1 MiB, under a cap of 39 MB/s:
+
+| streams that a machine sends at once | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|
+| MB/s received, in the mean | 21 | 24 | 32 | 37 |
+
+With few streams, several meet at one receiver while others idle. So a worker needs at least 16 pulls in flight, from different sources.
+
+## Two passes against the first port of waves, on 20 machines
+
+| seconds; the links allow 51.4 | two passes, with large tasks | waves, untuned |
+|---|---|---|
+| no fault | 100.1 | 64.4 |
+| bytes read; written | 2.04; 2.04 | 1.04; 1.08 |
+| beside 29 small jobs, where the links allow 65.7 | | 84.2, and no small job over 5.4 |
+| a rack falls silent, after 60 and after 48 s | 147.6 | 118.8 |
+| a cache loses a tenth of the machines after 60 s | 129.8 | |
+
+Larger tasks gain nothing on this bed, since the disks bind. From the log of the lost rack I guessed that the few other holders of its blocks held
+up the first lap. The counters said otherwise: the first lap ended after 65 s, the second read the disks at their cap for 22 s, and then the commit
+waited 31 s for the dataset's lost copies.
+
+## What stalls the waves
+
+All links dipped together every few seconds, while no disk and no core was at its limit. These runs have 0.8 GB on each machine.
+
+| seconds | 20 machines; the links allow 20.4 | 60 machines; 21.1 |
+|---|---|---|
+| as ported: 16 and 22 pulls, and 30% of the ample memory for runs | 27.1 | 33.9 |
+| 38 pulls | 30.1, and a tenth was sent twice | |
+| CUBIC in place of BBR | 27.2 | |
+| parts of half the task's room | 27.2 | |
+| **half the memory for runs** | 24.9 | 31.8 |
+| that, and 40 pulls | | 29.2 |
+| that, parts of half the room, and 38 or 40 pulls; 59 | 25.2 | 29.6; 30.7 |
+| half the memory, 32 pulls, and a stalled pull is begun again | | 28.2 |
+| that, and CUBIC | | 27.2 |
+| that with BBR, and **a least retransmission timeout of 40 ms** in place of 200 | | 25.5 |
+
+The last three rows had three copies and evenly spread blocks, and the others one copy, so the step to 28.2 mixes two changes.
+
+A log of each pull that took over 0.4 s gave the cause. A pull whose last packets are lost waits 200 ms, and then twice that. A wave lasts 0.13 s
+and only eight were open, so one such pull among the 27,000 of a second stopped every machine. With the short timeout there were 205 slow pulls in
+place of 604, and the links stayed at 36.6 MB/s. The slowest of all, at 1.2 s and more, were mostly pulls that had been begun again and then lost their SYN.
+I had suspected the storing of parts, but in the last run none took 0.35 s.
