@@ -7,9 +7,12 @@
 #include <array>
 #include <memory>
 #include <numeric>
+#include <set>
+#include <tuple>
 
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
+#include "sim/dice.h"
 
 namespace eshuf::sim {
 namespace {
@@ -58,22 +61,58 @@ uint64_t DrawFrom(const Key& block) {
   return (value * kBillion) >> 64;
 }
 
-// Gives the source's numbers to its records' appearances. The other numbers get no bytes.
-void AddSource(const Records& source, const JobPlan& job, uint64_t repeat, uint64_t start,
-               std::vector<std::string_view>& by_number) {
-  const std::vector<Key> offsets = StreamOf("eshuf-mix-1:" + job.seed, source.size());
-  const std::vector<Key> holdouts = HoldoutBlocks(source, job);
-  const size_t first = by_number.size();
-  by_number.resize(first + (DivideUp(repeat, kBillion) * source.size()));
-  for (size_t record = 0; record < source.size(); ++record) {
-    if ((DrawFrom(holdouts[record]) < job.holdout * kThousandth) != job.only_holdout) continue;
-    size_t number = first + record;
-    for (uint64_t at = DrawFrom(offsets[record]); at < start + repeat; at += kBillion) {
-      if (at < start) continue;
-      by_number[number] = source.Slice(record, record + 1);
-      number += source.size();
-    }
+struct Appearance {
+  uint64_t number;
+  std::tuple<size_t, size_t, uint64_t> identity;  // Its source, its record and its point.
+  std::string_view bytes;
+};
+
+// Of one source's line.
+struct Span {
+  uint64_t start;
+  uint64_t length;
+};
+
+std::vector<Span> SpansOf(const JobPlan& job) {
+  std::vector<Span> spans;
+  for (size_t source = 0; source < job.datasets.size(); ++source) {
+    const uint64_t repeat = job.repeats.empty() ? kBillion : job.repeats[source] * kThousandth;
+    spans.push_back(
+        {job.consumed.empty() ? job.epoch * repeat : job.consumed[source] * kThousandth, repeat});
   }
+  return spans;
+}
+
+std::vector<Appearance> InOrder(std::span<const Records> datasets, const JobPlan& job,
+                                uint64_t epoch, const std::vector<Span>& spans) {
+  std::vector<Appearance> all;
+  uint64_t first = 0;
+  for (size_t index = 0; index < spans.size(); ++index) {
+    const Records& source = datasets[job.datasets[index]];
+    const auto [start, length] = spans[index];
+    const std::vector<Key> offsets = StreamOf("eshuf-mix-1:" + job.seed, source.size());
+    const std::vector<Key> holdouts = HoldoutBlocks(source, job);
+    for (size_t record = 0; record < source.size(); ++record) {
+      if ((DrawFrom(holdouts[record]) < job.holdout * kThousandth) != job.only_holdout) continue;
+      if (IsExcluded(job, record)) continue;
+      size_t number = first + record;
+      for (uint64_t at = DrawFrom(offsets[record]); at < start + length; at += kBillion) {
+        if (at < start) continue;
+        all.push_back({number, {index, record, at}, source.Slice(record, record + 1)});
+        number += source.size();
+      }
+    }
+    first += DivideUp(length, kBillion) * source.size();
+  }
+  const std::vector<Key> keys =
+      StreamOf(fmt::format("eshuf-order-1:{}:{}", epoch, job.seed), first);
+  std::ranges::sort(all, {}, [&](const Appearance& each) { return keys[each.number]; });
+  return all;
+}
+
+void Append(const Appearance& appearance, ExpectedEpoch& epoch) {
+  epoch.numbers.push_back(appearance.number);
+  epoch.offsets.push_back((epoch.bytes += appearance.bytes).size());
 }
 
 }  // namespace
@@ -92,22 +131,34 @@ Records::Records(const DatasetPlan& plan) {
   }
 }
 
+bool IsExcluded(const JobPlan& job, uint64_t record) {
+  return Dice(record + job.shards).Below(1000) < job.excluded;
+}
+
 ExpectedEpoch::ExpectedEpoch(std::span<const Records> datasets, const JobPlan& job)
     : shards(job.shards) {
-  std::vector<std::string_view> input;
-  for (size_t source = 0; source < job.datasets.size(); ++source) {
-    const uint64_t repeat = job.repeats.empty() ? kBillion : job.repeats[source] * kThousandth;
-    const uint64_t start =
-        job.consumed.empty() ? job.epoch * repeat : job.consumed[source] * kThousandth;
-    AddSource(datasets[job.datasets[source]], job, repeat, start, input);
+  for (const Appearance& each : InOrder(datasets, job, job.epoch, SpansOf(job)))
+    Append(each, *this);
+}
+
+ExpectedEpoch::ExpectedEpoch(std::span<const Records> datasets, const JobPlan& job,
+                             uint64_t position)
+    : shards(job.shards) {
+  std::vector<Span> spans = SpansOf(job);
+  const std::vector<Appearance> before = InOrder(datasets, job, job.epoch, spans);
+  std::set<decltype(Appearance::identity)> given;
+  for (const Appearance& each : std::span(before).first(position)) given.insert(each.identity);
+  const uint64_t whole = std::max<uint64_t>(before.size(), 1);
+  for (size_t source = 0; source < job.sequel_repeats.size(); ++source) {
+    uint64_t& length = spans[source].length;
+    const uint64_t wanted = job.sequel_repeats[source] * kThousandth * whole;
+    const uint64_t left = length * (whole - position);
+    length = wanted <= left ? DivideUp(wanted, whole - position)
+                            : length + DivideUp(wanted - left, whole);
   }
-  const std::vector<Key> keys =
-      StreamOf(fmt::format("eshuf-order-1:{}:{}", job.epoch, job.seed), input.size());
-  numbers.resize(input.size());
-  std::iota(numbers.begin(), numbers.end(), 0);
-  std::erase_if(numbers, [&](uint64_t number) { return input[number].empty(); });
-  std::ranges::sort(numbers, [&](uint64_t a, uint64_t b) { return keys[a] < keys[b]; });
-  for (const uint64_t number : numbers) offsets.push_back((bytes += input[number]).size());
+  for (const Appearance& each : InOrder(datasets, job, job.epoch + 1, spans)) {
+    if (!given.contains(each.identity)) Append(each, *this);
+  }
 }
 
 }  // namespace eshuf::sim

@@ -25,8 +25,13 @@ struct Records {
   std::vector<size_t> offsets{0};
 };
 
+bool IsExcluded(const JobPlan& job, uint64_t record);
+
 struct ExpectedEpoch {
   ExpectedEpoch(std::span<const Records> datasets, const JobPlan& job);
+
+  // The sequel of a job that has given so many records.
+  ExpectedEpoch(std::span<const Records> datasets, const JobPlan& job, uint64_t position);
 
   // The bytes at positions [begin, end), and those of shards [begin, end).
   [[nodiscard]] std::string_view Slice(size_t begin, size_t end) const {

@@ -53,7 +53,13 @@ struct JobPlan {
   bool only_holdout = false;
   bool holdout_by_content = false;
   std::vector<uint64_t> consumed;  // As `repeats`.
-  Duration submit_after{};         // Counted from when its datasets are confirmed.
+  uint64_t excluded = 0;           // Thousandths of each dataset's records. See IsExcluded.
+
+  // Once it has been read, a sequel goes on after so many thousandths of it.
+  std::optional<uint64_t> stopped_at;
+  std::vector<uint64_t> sequel_repeats;
+
+  Duration submit_after{};  // Counted from when its datasets are confirmed.
   Fate fate = Fate::kKept;
   Duration fate_after{};  // Counted from the submission.
 };

@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/protocol/load_timing.h"
+#include "sim/changes.h"
 #include "sim/operations.h"
 #include "sim/users.h"
 
@@ -135,6 +136,8 @@ class Simulation {
     Dice& dice = world_->dice();
     std::vector<Server*> late = cluster_.Workers();
     std::erase_if(late, [&](const Server*) { return dice.Percent(65); });
+    if (late.size() == cluster_.Workers().size())
+      late.pop_back();  // A restore rightly waits for one.
     for (Server* worker : late) worker->Halt(false);
     co_await Restore(api, backup, dice.Below(backup.at("entries").size() + 1) * 9 / 10);
     co_await cluster_.client.Sleep(dice.Magnitude(1s, 30s));
@@ -190,7 +193,7 @@ class Simulation {
 }  // namespace
 
 Outcome Simulate(uint64_t seed, bool verbose) {
-  return Simulate(DrawScenario(seed), seed, verbose);
+  return Simulate(WithChangedRuns(DrawScenario(seed), seed), seed, verbose);
 }
 
 Outcome Simulate(const Scenario& scenario, uint64_t seed, bool verbose) {

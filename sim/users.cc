@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "cluster/client/exclusions.h"
 #include "cluster/coordinator/catalog/datasets.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_timing.h"
@@ -171,6 +172,29 @@ Task<> Users::LiveJob(Job& job) {
     co_await Insist("reading " + job.id, [&] { return Read(job, false); });
   }
   co_await others.Join();
+  if (job.state == "committed" && job.plan.stopped_at) co_await LiveSequel(job);
+}
+
+// It names neither the holdout nor the exclusions, and outlives the job from which it has them.
+Task<> Users::LiveSequel(Job& job) {
+  const JobPlan& plan = job.plan;
+  const uint64_t position = job.expected.numbers.size() * plan.stopped_at.value_or(0) / 1000;
+  const JobPlan next{.datasets = plan.datasets,
+                     .seed = plan.seed,
+                     .epoch = plan.epoch + 1,
+                     .shards = plan.shards,
+                     .spare = plan.spare,
+                     .repeats = plan.sequel_repeats};
+  Job& sequel = jobs_.emplace_back(next, ExpectedEpoch(records_, plan, position),
+                                   fmt::format("{}:{}", job.id, position));
+  faults_->Notice(Moment::kSubmitted);
+  co_await RunJob(sequel);
+  job.removal_sent = true;
+  co_await Insist("removing " + job.id, [&] { return Remove("/v1/jobs/" + job.id); });
+  if (sequel.state != "committed") co_return;
+  world_->Count("sequels");
+  faults_->Notice(Moment::kReadBegun);
+  co_await Insist("reading " + sequel.id, [&] { return Read(sequel, false); });
 }
 
 // A fault can make the disks small, and a coordinator may hear late that they have grown again.
@@ -189,7 +213,17 @@ Task<> Users::Submit(Job& job) {
   std::vector<std::string> names;
   names.reserve(job.plan.datasets.size());
   for (const size_t dataset : job.plan.datasets) names.push_back(datasets_[dataset].name);
-  const nlohmann::json request = RequestFor(job.plan, names);
+  nlohmann::json request = RequestFor(job.plan, names);
+  if (!job.after.empty()) request["after"] = job.after;
+  NumberSets excluded;
+  for (const size_t dataset : job.plan.datasets) {
+    std::vector<uint64_t> numbers;
+    for (uint64_t record = 0; record < records_[dataset].size(); ++record) {
+      if (IsExcluded(job.plan, record)) numbers.push_back(record);
+    }
+    excluded[datasets_[dataset].name] = NumberSet::Of(numbers);
+  }
+  request.update(co_await SendExclusions(api_, excluded));
   const nlohmann::json first = co_await PostJob(request);
   const nlohmann::json again = co_await PostJob(request);
   if (first.at("job") != again.at("job") && !MayFail(job)) {

@@ -44,6 +44,7 @@ class Users {
   struct Job {
     JobPlan plan;
     ExpectedEpoch expected;
+    std::string after;  // Of a sequel.
     std::string id;
     std::string state;           // The latest that was reported.
     Duration troubled_before{};  // Of Faults::troubled, when it was first submitted.
@@ -61,6 +62,7 @@ class Users {
   Task<> Remove(std::string path);
 
   Task<> LiveJob(Job& job);
+  Task<> LiveSequel(Job& job);
   Task<> RunJob(Job& job);
   Task<nlohmann::json> PostJob(nlohmann::json request);
   Task<> Submit(Job& job);
