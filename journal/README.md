@@ -89,6 +89,7 @@ To understand the design, read the first entry of each group, in this order.
 | [parquet](parquet.md) | Arrow cannot live in a small worker, so rows travel as plain records. |
 | [parquet-schemas](parquet-schemas.md) | A row's bytes depend on its values, and not on its file's schema. |
 | [token-documents](token-documents.md) | An epoch of token documents is already one stream to cut into sequences. |
+| [changing-a-run](changing-a-run.md) | One key says all that a stopped epoch has given. |
 | [object-stores](object-stores.md) | Keys that expire, and stores that differ from MinIO. |
 
 ## Getting data out

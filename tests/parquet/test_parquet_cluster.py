@@ -281,3 +281,26 @@ def test_a_dataset_keeps_only_the_columns_that_are_named(cluster, name, tmp_path
         pa.table({"id": [1, 2], "text": ["a", "b"]})
     )
     cluster.run("audit", job, "--input", first, second, "--columns=id,text")
+
+
+def test_a_changed_run_and_its_recipe(cluster, name, tmp_path):
+    table = of_every_type(500)
+    write(tmp_path / name / "part=1/a.parquet", table)
+    columns = f"--columns={table.column_names[-1]},part,n"
+
+    def run(*words, **options):
+        return cluster.run(*words, cwd=tmp_path, **options)
+
+    run("dataset", "add", name, name, columns)
+    first = cluster.shuffle(name, "--seed=1")
+    run("shuffle", name, "-o", "first", "--seed=1", columns)
+    flags, piped = ["--seed=1", "--epoch=1", "--exclude=-"], f"{name}:7".encode()
+    job = run("submit", name, *flags, f"--after={first}:1", "--wait", input=piped).decode().strip()
+    run("get", job, "-o", "got")
+    run("shuffle", name, "-o", "alone", columns, *flags, "--after=first:1", input=piped)
+    (tmp_path / "recipe").write_bytes(run("recipe", job))
+    run("shuffle", "--recipe=recipe", "-o", "again")
+    assert len(read(shards_in(tmp_path / "got"))) == 498
+    assert (
+        files_of(tmp_path / "got") == files_of(tmp_path / "alone") == files_of(tmp_path / "again")
+    )

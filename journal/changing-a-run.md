@@ -1,0 +1,52 @@
+# Exclusions, epochs after others, and recipes
+
+## The problem
+
+`--consumed` counts whole epochs. The first half of an epoch is a random half of its records, so a run that stopped there and gave
+`--consumed 0.5` saw a quarter of a source twice and skipped another quarter. Loading a source again without one record did the same, since every later
+record got another number. The options below were compared on paper, and only the chosen ones were built.
+
+## What a stopped epoch has given
+
+| way | why not |
+|---|---|
+| A set of the given records, made by reading JOB | A bit for each record is 40 GB at 100 TB, and would have to outlive JOB. |
+| Keep JOB's order, and read on from the position | Nothing can be added or weighted anew. |
+| **The key of the last given record** | Chosen. An appearance was given exactly if its key in JOB is no greater. That takes seven numbers, and two AES blocks for each record. |
+
+The new epoch is then an ordinary mixture over a longer span of the source, with holes. Numbering the holes too wastes some numbers, but
+left the engine's numbering, dictionaries and renaming of samples untouched.
+
+The span's length uses P/n and not the key's share of the key space. The two differ by about 1/sqrt(n), and only the first makes "the rest" of an epoch that
+was read to its end exactly nothing.
+
+The bound on an epoch's records ignores stops. A tighter one would trust that a stop's position and key agree, and a recipe is a file that
+anyone can edit.
+
+An epoch after another keeps that one's holdout and exclusions. Held-out records were never given, but by their keys they look as if half of them had been. Dropping the holdout would
+so have trained on a random half of the validation set. And a takedown must not end because a flag was forgotten.
+
+## Where a long list lives
+
+It must outlive JOB, all workers and a restore, since segments are rebuilt from it.
+
+| way | why not |
+|---|---|
+| In the manifest or the job's record | Every rank fetches those, and ten million numbers take 3 to 30 MB. Lists of up to 10,000 do go there, so a usual takedown needs nothing else. |
+| A blob on workers and shelves | Healing, leftovers, drains and restores would each have to learn of one more kind of blob, and a backup would not hold it. |
+| **Pieces in etcd** | Chosen. Backups and restores needed one line. It costs a limit for each team, and a sweep. |
+
+A worker is sent only the part for each block that it reads, so its memory does not depend on the list's length. Gaps between numbers would take a byte for each record of a block
+that is nearly all excluded, which is 6 MB for the largest block of tiny records. Gaps between groups of eight, with a byte of bits, take a quarter of that.
+
+The filter and the witness both use that part, so a fault in cutting it would hide from both. The witness therefore counts the exclusions in its block, and the commit needs their sum to be the list's.
+
+## A step ends within a document
+
+A position counts documents, so the first design repeated or skipped the rest of one document at every change. Putting that rest into the new epoch would make a record that no dataset has.
+So the trainer carries it, as a list of tokens in its checkpoint, and `sequences` puts it first.
+
+## Wrong guesses
+
+- A recipe first named files as they had been typed. The tests loaded `in/` from another folder than they shuffled in, and nine failed. A dataset now keeps the folder in which each part was loaded.
+- `shuffle` first read `--exclude` before its inputs. For Parquet the command begins again in another program, which would have found a pipe empty and excluded nothing. That was seen in the code, before any run.
