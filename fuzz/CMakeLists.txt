@@ -1,6 +1,6 @@
 # libFuzzer targets; see fuzz/run and fuzz/explore.
 add_custom_target(fuzzers)
-foreach(name api folder frames http input worker)
+foreach(name api folder frames http input weave worker)
   add_executable(fuzz_${name} EXCLUDE_FROM_ALL ${name}.cc)
   target_compile_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)

@@ -45,6 +45,24 @@ Bed LargeWorkers() {
           .blocks = 16 * 72};
 }
 
+// A machine has a 40th of the data and of the speeds of a real one with 2 GB, and its memory for
+// runs holds a 17th of that. The links allow 52 s.
+Bed DeepWorkers() {
+  Bed bed = LargeWorkers();
+  bed.cluster.worker_memory_bytes = 77'500'000;
+  bed.cluster.links.window_bytes = 32 * kKiB;
+  bed.cluster.compute.cores = 2;
+  bed.cluster.hardware = HardwareSpeeds{.link_bytes_per_second = 905'000,
+                                        .disk_bytes_per_second = 2'000'000,
+                                        .core_bytes_per_second = 12'000'000,
+                                        .core_bytes_per_message = 400,
+                                        .slice_bytes = 4 * kKiB,
+                                        .cached = false};
+  bed.job_bytes = 800'000'000;
+  bed.blocks = 16 * 160;
+  return bed;
+}
+
 // As many workers to a machine as on a real one, and so few bytes that messages and connections
 // take the share of the cores that they do among 800 workers.
 Bed CrowdedWorkers() {
@@ -99,6 +117,7 @@ Bed ManyMachines() {
 
 Bed BedNamed(std::string_view name) {
   if (name == "wide") return ManyMachines();
+  if (name == "deep") return DeepWorkers();
   if (name == "crowd") return CrowdedWorkers();
   if (name == "shared") return SharedHosts();
   return name == "small" ? SmallWorkers() : LargeWorkers();

@@ -19,7 +19,7 @@ struct Bed {
 // "small": many small workers, whose cores and messages bind. "large": a few large workers with a
 // cold page cache, whose links and disks bind. "crowd": hundreds of small workers, for
 // which connections are dear too. "shared": hosts with more workers than cores. "wide": 800
-// machines. See docs/internals/simulator.md.
+// machines. "deep": like "large", with far more data than memory. See docs/internals/simulator.md.
 Bed BedNamed(std::string_view name);
 
 // Of records that do not compress.

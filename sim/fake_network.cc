@@ -100,7 +100,7 @@ class FakeStream final : public Stream {
     if (Refused()) throw Reset();
     size_t size = 0;
     for (const std::string_view piece : pieces) size += piece.size();
-    size = std::min(size, board_->speeds.window_bytes - out_->unread);
+    size = std::min(size, Room());
     if (size == 0) return 0;
     Pipe::Bytes bytes;
     bytes.reserve(size);
@@ -135,10 +135,19 @@ class FakeStream final : public Stream {
   }
 
   Task<> Writable() override {
-    while (out_->unread == board_->speeds.window_bytes && !Refused()) co_await out_->changed.Wait();
+    while (Room() == 0 && !Refused()) co_await out_->changed.Wait();
   }
 
  private:
+  // What has been sent keeps its speed. So a slow link takes only a few seconds' worth, or it would
+  // stay slow for long after its fault has ended.
+  [[nodiscard]] size_t Room() const {
+    const int slowness = std::max(out_->from->slowness, out_->to->slowness);
+    const size_t window =
+        std::min(board_->speeds.window_bytes, 1 + (5 * board_->speeds.bytes_per_second / slowness));
+    return window - std::min(window, out_->unread);
+  }
+
   // Returns when that many bytes, sent now, will arrive.
   Instant Depart(size_t size) {
     const int slowness = std::max(out_->from->slowness, out_->to->slowness);

@@ -39,6 +39,12 @@ void Kill(const Target& target) {
   for (Server& worker : target.machine.workers) worker.Halt(false);
 }
 
+void KillTenth(const Target& target) {
+  for (uint32_t index = 0; index < target.cluster.plan.machines; index += 10) {
+    Kill({target.cluster, target.cluster.machines[index], target.driver});
+  }
+}
+
 void CutOff(const Target& target) {
   for (Server& worker : target.machine.workers) worker.process.network().SetPower(false);
 }
@@ -63,6 +69,7 @@ struct Kind {
 constexpr auto kKinds = std::to_array<Kind>({
     {"none", [](const Target& /*target*/) {}},
     {"killed", Kill},
+    {"tenth_killed", KillTenth},
     {"paused", Pause},
     {"woken", Wake},
     {"cut_off", CutOff},
@@ -226,9 +233,9 @@ int Main(int argc, char** argv) {
   Options options;
   CLI::App app("Measures, in virtual time, what one failing or slow machine costs a job.");
   app.add_option("--bed", options.bed,
-                 "Small workers, more of them than cores, or a few large ones")
+                 "Small workers, more of them than cores, a few large ones, or with more data")
       ->capture_default_str()
-      ->check(CLI::IsMember({"small", "shared", "large"}));
+      ->check(CLI::IsMember({"small", "shared", "large", "deep"}));
   app.add_option("--faults", options.faults, "Only these rows of the table");
   app.add_option("--trials", options.trials, "For each fault")
       ->capture_default_str()

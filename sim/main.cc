@@ -59,6 +59,7 @@ bool ReachedAll(const Counts& totals) {
                                   "path_space_freed",
                                   "path_surplus_copy_deleted",
                                   "range_spilled",
+                                  "range_woven",
                                   "rebuild_done",
                                   "repaired",
                                   "runs_given_up",

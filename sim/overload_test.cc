@@ -21,15 +21,8 @@ ClusterPlan Plan() {
 
 // Useful and extra, since a task that a worker has dropped counts as useful once more.
 Task<double> PullsSoFar(ApiClient& api) {
-  co_await api.host().Sleep(5s);
-  const HttpRequest request{.method = "GET", .path = "/metrics"};
-  const std::string metrics = (co_await api.Send(request)).body;
-  double pulls = 0;
-  for (const std::string_view kind : {"useful", "extra"}) {
-    const std::string series = fmt::format("eshuf_pulls_total{{kind=\"{}\"}} ", kind);
-    pulls += std::stod(metrics.substr(metrics.find(series) + series.size(), 32));
-  }
-  co_return pulls;
+  const Tally pulls = co_await TallyOf(api, "pulls");
+  co_return pulls.useful + pulls.extra;
 }
 
 struct Trial {

@@ -12,7 +12,7 @@
 namespace eshuf::sim {
 namespace {
 
-constexpr uint32_t kLargeWorkerBytes = 545'000'000;
+constexpr uint32_t kLargeWorkerBytes = 80'000'000;
 
 // All sizes follow from memory, so with little of it small data takes many tasks.
 // The largest workers keep their first 4 MB of runs in memory.
@@ -153,18 +153,19 @@ void DrainTheOnlySpareMachine(Dice& dice, Scenario& scenario) {
                              .aim = dice.Next()});
 }
 
-// Large workers, each with several blocks of the first dataset.
-void MakeItStream(Dice& dice, Scenario& scenario) {
+// Workers that keep their runs in memory, or in files, each with several blocks of the first
+// dataset.
+void MakeItGoInWaves(Dice& dice, Scenario& scenario) {
   ClusterPlan& cluster = scenario.cluster;
   cluster.machines = std::min(cluster.machines, 6U);
   cluster.workers_per_machine = 1;
-  cluster.worker_memory_bytes = kLargeWorkerBytes;
+  cluster.worker_memory_bytes = dice.OneOf({kLargeWorkerBytes, 20'000'000U});
   cluster.memory_bytes = {};
   DatasetPlan& dataset = scenario.datasets.front();
-  const uint64_t bytes = cluster.machines * dice.Between(300 * kKiB, 600 * kKiB);
+  const uint64_t bytes = cluster.machines * dice.Between(1250 * kKiB, 1800 * kKiB);
   dataset.record_bytes_max = dice.Magnitude(kKiB, 16 * kKiB);
   dataset.records = 2 * bytes / dataset.record_bytes_max;
-  dataset.blocks = cluster.machines * dice.Between(3, 12);
+  dataset.blocks = cluster.machines * dice.Between(8, 16);
 }
 
 }  // namespace
@@ -188,7 +189,7 @@ Scenario DrawScenario(uint64_t seed) {
     if (dice.Percent(25)) DrawMixture(dice, job);
   }
   if (dice.Percent(10)) scenario.faults.push_back(DrawOperationDuringALoad(dice, pace));
-  if (dice.Percent(12)) MakeItStream(dice, scenario);
+  if (dice.Percent(12)) MakeItGoInWaves(dice, scenario);
   if (dice.Percent(4)) PauseBetweenParts(dice, scenario);
   if (dice.Percent(2)) DrainTheOnlySpareMachine(dice, scenario);
   if (dice.Percent(25)) scenario.racks = dice.Between(2, 4);

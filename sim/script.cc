@@ -21,6 +21,17 @@ Outcome Play(uint64_t seed, const ClusterPlan& plan, const Script& script) {
   return world.outcome();
 }
 
+Task<Tally> TallyOf(ApiClient& api, std::string_view what) {
+  co_await api.host().Sleep(5s);
+  const HttpRequest request{.method = "GET", .path = "/metrics"};
+  const std::string metrics = (co_await api.Send(request)).body;
+  const auto value = [&](std::string_view kind) {
+    const std::string series = fmt::format("eshuf_{}_total{{kind=\"{}\"}} ", what, kind);
+    return std::stod(metrics.substr(metrics.find(series) + series.size(), 32));
+  };
+  co_return Tally{.useful = value("useful"), .extra = value("extra")};
+}
+
 Places PlacesOf(const Cluster& cluster, std::string_view text) {
   Places places;
   for (size_t index = 0; index < cluster.machines.size(); ++index) {

@@ -4,6 +4,7 @@
 
 #include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 #include "cluster/store/segment.h"
 #include "cluster/worker/coordinator_link.h"
 #include "sim/cluster.h"
@@ -12,6 +13,7 @@ namespace eshuf::sim {
 namespace {
 
 constexpr uint64_t kDiskBytes = 40'000'000'000'000;
+constexpr uint64_t kDiskBytesPerMicrosecond = 2700;
 
 pb::Segment SegmentOf(const pb::ExchangeJob& job, CellRange range) {
   const uint32_t crc = ~range.begin * 0x9e3779b1U;  // The same if it is made again.
@@ -71,14 +73,14 @@ Task<> StandIn::Serve(std::string address, std::string coordinator) {
 StandIn::Timing StandIn::Begin(const pb::RunTask& request) {
   const pb::TaskId::Kind kind = request.id().kind();
   ++commons_->counts[pb::TaskId::Kind_Name(kind) + " tasks"];
-  Timing timing{.began = host_->Now()};
-  if (kind == pb::TaskId::ORDER) {
-    timing.segment = SegmentOf(request.job(), CellsOf(request.id()));
-  }
-  uint64_t bytes = timing.segment.blob().size();
+  const bool orders = kind == pb::TaskId::ORDER;
+  const uint32_t waves = orders ? std::max(request.job().waves().count(), 1U) : 1;
+  uint64_t bytes = orders ? SegmentOf(request.job(), CellsOf(request.id())).blob().size() : 0;
   for (const pb::BlockSource& source : request.blocks()) bytes += source.block().blob().size();
-  timing.takes = 1us * bytes / kStandInBytesPerMicrosecond * (90 + host_->Random() % 21) / 100;
-  return timing;
+  const uint64_t speed = orders ? kStandInBytesPerMicrosecond : kDiskBytesPerMicrosecond;
+  return {.began = host_->Now(),
+          .takes = 1us * bytes / waves / speed * (95 + host_->Random() % 11) / 100,
+          .has_wave = std::vector(waves, Instant::max())};
 }
 
 void StandIn::NoteSources(uint64_t job, const std::string& packed) {
@@ -91,48 +93,78 @@ void StandIn::NoteSources(uint64_t job, const std::string& packed) {
     listed = {.version = list.version()};
     for (const pb::RunSources::Source& source : list.sources()) {
       listed.runs += source.runs_size();
-      for (const pb::SlotRange& run : source.runs()) listed.slots += SlotsOf(run).size();
     }
   }
   listed_[job] = listed;
 }
 
 // An order task takes a piece of every run, and a real worker pays for each.
-void StandIn::CountPieces(const pb::Segment& segment, uint64_t runs) {
+void StandIn::AddSegments(const pb::RunTask& request, pb::TaskStatus& status) {
+  uint64_t bytes = 0;
+  for (const CellRange range : SegmentsOf(request.job(), CellsOf(request.id()))) {
+    const pb::Segment& segment = *status.add_segments() = SegmentOf(request.job(), range);
+    Hold(segment.blob());
+    bytes += segment.digest().bytes();
+  }
+  const uint64_t runs = listed_[request.job().id()].runs;
   commons_->counts["pieces"] += runs;
   uint64_t& least =
       commons_->counts.try_emplace("bytes in the least piece", UINT64_MAX).first->second;
-  least = std::min(least, segment.digest().bytes() / runs);
+  least = std::min(least, bytes / runs);
+}
+
+void StandIn::TakeUpWaves(const pb::RunTask& request, Timing& task) {
+  Instant& busy_until = busy_until_.at(request.id().kind());
+  const auto take_up = [&](uint32_t wave) {
+    if (task.has_wave[wave] != Instant::max()) return;
+    task.has_wave[wave] = busy_until = std::max(busy_until, host_->Now()) + task.takes;
+  };
+  if (request.id().kind() == pb::TaskId::PARTITION || !request.job().has_waves()) {
+    take_up(0);
+  } else {
+    std::ranges::for_each(request.open_waves().ready(), take_up);
+  }
+}
+
+pb::TaskStatus StandIn::StatusOf(const pb::RunTask& request, Timing& task) {
+  const Instant now = host_->Now();
+  pb::TaskStatus status;
+  task.waves_told = 0;
+  for (const Instant from : task.has_wave) {
+    task.waves_told += from <= now ? 1 : 0;
+    if (task.has_wave.size() > 1) status.add_lacks_wave(from > now);
+  }
+  status.set_seconds(Seconds(now - task.began));
+  status.set_seconds_idle(
+      std::max(Seconds(now - task.began - (task.takes * task.waves_told)), 0.0));
+  status.set_fraction(task.has_wave.size() > 1
+                          ? 0.9 * task.waves_told / static_cast<double>(task.has_wave.size())
+                          : status.seconds() / Seconds(task.has_wave.front() - task.began));
+  status.set_sources_version(listed_[request.job().id()].version);
+  status.set_done(task.waves_told == task.has_wave.size());
+  return status;
 }
 
 Task<pb::TaskStatus> StandIn::Run(const pb::RunTask& request) {
   const uint64_t job = request.job().id();
+  ++commons_->counts["calls about " + pb::TaskId::Kind_Name(request.id().kind()) + " tasks"];
   if (!request.sources().empty()) NoteSources(job, request.sources());
-  pb::TaskStatus status;
   const TaskKey key{job, request.id().kind(), TaskRangeOf(request.id())};
   if (!running_.contains(key) && !request.only_ask()) running_.emplace(key, Begin(request));
+  if (const auto task = running_.find(key); task != running_.end()) {
+    TakeUpWaves(request, task->second);
+    std::vector<Instant> news = task->second.has_wave;
+    const auto next = news.begin() + task->second.waves_told;
+    std::ranges::nth_element(news, next);
+    const Duration wait = std::clamp<Duration>(*next - host_->Now(), 0s, kStatusWait);
+    if (!request.answer_at_once()) co_await host_->Sleep(wait);
+  }
+  pb::TaskStatus status;
   status.set_unknown(!running_.contains(key));
   if (status.unknown()) co_return status;
-
-  const bool may_end =
-      key.kind == pb::TaskId::PARTITION || listed_[job].slots == request.job().slots();
-  if (Timing& waiting = running_.at(key); may_end && !waiting.ends) {
-    Instant& busy_until = busy_until_.at(key.kind);
-    waiting.ends = busy_until = std::max(busy_until, host_->Now()) + waiting.takes;
-  }
-  const Timing timing = running_.at(key);
-  co_await host_->Sleep(timing.ends ? std::min(kStatusWait, *timing.ends - host_->Now())
-                                    : kStatusWait);
-  status.set_seconds(Seconds(host_->Now() - timing.began));
-  status.set_fraction(timing.ends ? status.seconds() / Seconds(*timing.ends - timing.began)
-                                  : 0.9 * listed_[job].slots / request.job().slots());
-  status.set_sources_version(listed_[job].version);
-  status.set_done(timing.ends && host_->Now() >= *timing.ends);
-  if (status.done() && running_.erase(key) > 0 && key.kind != pb::TaskId::PARTITION) {
-    *status.mutable_segment() = timing.segment;
-    Hold(timing.segment.blob());
-    CountPieces(timing.segment, listed_[job].runs);
-  }
+  status = StatusOf(request, running_.at(key));
+  if (status.done() && key.kind == pb::TaskId::ORDER) AddSegments(request, status);
+  if (status.done()) running_.erase(key);
   co_return status;
 }
 

@@ -24,7 +24,6 @@ inline constexpr uint64_t kStandInBytesPerMicrosecond = 1200;  // What 10 Gbit/s
 // What a job's list of runs comes to.
 struct ListedRuns {
   uint64_t version = 0;
-  uint64_t slots = 0;
   uint64_t runs = 0;
 };
 
@@ -49,9 +48,9 @@ class StandIn {
  private:
   struct Timing {
     Instant began;
-    Duration takes;
-    std::optional<Instant> ends;  // An order task has none while runs are missing.
-    pb::Segment segment;
+    Duration takes;                 // For each wave.
+    std::vector<Instant> has_wave;  // From when on. A partition task is one wave.
+    uint32_t waves_told = 0;        // That it had at its last answer.
   };
   struct TaskKey {
     uint64_t job;
@@ -63,7 +62,9 @@ class StandIn {
   Task<> Serve(std::string address, std::string coordinator);
   Timing Begin(const pb::RunTask& request);
   void NoteSources(uint64_t job, const std::string& packed);
-  void CountPieces(const pb::Segment& segment, uint64_t runs);
+  void TakeUpWaves(const pb::RunTask& request, Timing& task);
+  pb::TaskStatus StatusOf(const pb::RunTask& request, Timing& task);
+  void AddSegments(const pb::RunTask& request, pb::TaskStatus& status);
 
   Task<pb::TaskStatus> Run(const pb::RunTask& request);
   Task<pb::Empty> Cancel(const pb::CancelTask& request);

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -28,7 +27,6 @@ Ordered Order(const ExchangePlan& plan, CellRange range, const Pieces& pieces,
 class StringFile : public File {
  public:
   void Read(uint64_t offset, std::span<char> into) override {
-    ++reads;
     ASSERT_EQ(bytes_.copy(into.data(), into.size(), offset), into.size());
   }
   void Write(uint64_t offset, std::string_view bytes) override {
@@ -37,8 +35,6 @@ class StringFile : public File {
   }
   uint64_t Size() override { return bytes_.size(); }
   void Sync() override {}
-
-  int reads = 0;
 
  private:
   std::string bytes_;
@@ -136,36 +132,27 @@ RC_GTEST_PROP(Exchange, AnyCutsAndAnySpillGiveTheOrderOfTheKeys, ()) {
   RC_ASSERT(digest == input);
 }
 
-TEST(Exchange, ReadsASpilledRangeInStepsOfFewCalls) {
+TEST(Exchange, LeavesOverTheRecordsThatItsScratchMemoryCannotSort) {
   std::vector<std::string> records;
   Digest input;
-  for (size_t i = 0; i < 1000; ++i) input.Add(i, records.emplace_back(1 + (7 * i), 'a' + (i % 26)));
+  for (size_t i = 0; i < 1000; ++i) input.Add(i, records.emplace_back(i % 70, 'a' + (i % 26)));
   const ExchangePlan plan{.job_key = MakeJobKey("42", 0), .records = records.size(), .cells = 1};
   const CellRange range{.begin = 0, .end = 1};
-  const BuiltRun held = RunOf(plan, 0, std::span(records).first(300));
-  StringFile file;
-  file.Write(0, RunOf(plan, 300, std::span(records).subspan(300)).Piece(range));
-  const Pieces pieces{.in_memory = {held.Piece(range)},
-                      .spilled = {{.offset = 0, .size = file.Size()}},
-                      .spill_file = &file};
-  const Pages scratch(OrderScratchBytes(records.size()));
-  SortedRange sorted(plan, range, pieces, scratch.bytes());
-  EXPECT_LE(std::exchange(file.reads, 0), 16);
-
-  std::string output;
-  std::optional<Ordered> whole;
-  while (!whole) {
-    whole = sorted.GatherNext([&](std::string_view chunk, std::span<const RecordRow> rows) {
-      output += chunk;
-      size_t begun_bytes = 0;
-      for (const RecordRow& row : rows) begun_bytes += records[row.number].size();
-      EXPECT_GE(begun_bytes, output.size());
-    });
-    EXPECT_LE(std::exchange(file.reads, 0), 128);
+  const std::vector runs{RunOf(plan, 0, std::span(records).first(450)),
+                         RunOf(plan, 450, std::span(records).subspan(450))};
+  const Pages scratch(OrderScratchBytes(300));
+  Digest output;
+  std::vector<uint64_t> sizes;
+  for (Pieces pieces{.in_memory = {runs[0].Piece(range), runs[1].Piece(range)}};
+       !pieces.in_memory.empty();) {
+    std::vector<std::string_view> left_over;
+    SortedRange sorted(plan, range, pieces, scratch.bytes(), &left_over);
+    sizes.push_back(sorted.size());
+    output.Merge(sorted.Gather(0, sorted.size(), [](auto /*chunk*/, auto /*rows*/) {}).digest);
+    pieces.in_memory = left_over;
   }
-  EXPECT_TRUE(output == ReferenceShuffle(plan, 0, records));
-  EXPECT_EQ(whole->digest, input);
-  EXPECT_EQ(whole->rows.size(), records.size());
+  EXPECT_EQ(sizes, (std::vector<uint64_t>{300, 300, 300, 100}));
+  EXPECT_EQ(output, input);
 }
 
 TEST(Exchange, RefusesRepeatedAndStrayRecords) {

@@ -24,13 +24,25 @@ void Spread(std::span<const Keyed> from, KeyBounds bounds, std::span<Keyed> to,
   std::ranges::fill(ends, 0);
   for (const Keyed& item : from) ++ends[bin_of(item)];
   std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 0U);
-  for (const Keyed& item : from) to[ends[bin_of(item)]++] = item;
+  for (const Keyed& item : from) {
+    Keyed* const place = &to[ends[bin_of(item)]++];
+    *place = item;
+    __builtin_prefetch(place + 4, 1);  // The bin's next cache line.
+  }
 }
 
+// Most items that are out of place are so by one, which is put right without a branch.
 void InsertionSort(std::span<Keyed> items) {
+  Keyed last = items[0];
   for (size_t next = 1; next < items.size(); ++next) {
-    const Keyed item = items[next];
-    size_t place = next;
+    Keyed item = items[next];
+    const uint64_t swap = -static_cast<uint64_t>(last.key > item.key);
+    const Keyed change{.key = (item.key ^ last.key) & swap,
+                       .value = (item.value ^ last.value) & swap};
+    last = {.key = item.key ^ change.key, .value = item.value ^ change.value};
+    item = {.key = items[next - 1].key ^ change.key, .value = items[next - 1].value ^ change.value};
+    items[next] = last;
+    size_t place = next - 1;
     for (; place > 0 && items[place - 1].key > item.key; --place) items[place] = items[place - 1];
     items[place] = item;
   }

@@ -15,7 +15,7 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kKeysAtOnce = 256;
-constexpr size_t kSpilledAtOnce = 64;
+constexpr size_t kPiecesAtOnce = 16;
 constexpr size_t kRecordWindowBytes = 2048;
 
 // Where a labelled record is, in one word: an address or an offset in the spill file, with a hint
@@ -76,33 +76,15 @@ class SpillWindow {
   uint64_t end_ = 0;
 };
 
-// The high halves of the keys in a slice. The outer slices also take any that do not belong.
-class SliceKeys {
- public:
-  SliceKeys(CellRange range, uint32_t cells, Slice slice) {
-    const auto start_of = [&](uint64_t index) {
-      const __uint128_t shares = (__uint128_t{range.begin} * slice.count) + (index * range.size());
-      return static_cast<uint64_t>((shares << 64) / (__uint128_t{cells} * slice.count));
-    };
-    if (slice.index > 0) first_ = start_of(slice.index);
-    if (slice.index + 1 < slice.count) last_ = start_of(slice.index + 1) - 1;
-  }
-
-  [[nodiscard]] bool Has(uint64_t key) const { return first_ <= key && key <= last_; }
-
- private:
-  uint64_t first_ = 0;
-  uint64_t last_ = UINT64_MAX;
-};
-
 }  // namespace
 
 class SortedRange::Orderer {
  public:
-  Orderer(const ExchangePlan& plan, const Pieces& pieces, std::span<char> scratch, SliceKeys slice)
+  Orderer(const ExchangePlan& plan, const Pieces& pieces, std::span<char> scratch,
+          std::vector<std::string_view>* left_over)
       : plan_(&plan),
         pieces_(&pieces),
-        slice_(slice),
+        left_over_(left_over),
         numbers_(plan.numbers()),
         labels_(numbers_),
         cipher_(plan.job_key),
@@ -113,7 +95,7 @@ class SortedRange::Orderer {
   void Sort(CellRange range) {
     FindRecords();
     ComputeKeys();
-    distance_ = PrefetchDistance(found_, bytes_);
+    distance_ = PrefetchDistance(count_, bytes_);
     const std::span<Keyed> items = room_.first(count_);
     SortByKey(items, bounds_, room_.subspan(count_, count_));
     if (!SettleTies(items) || !Within(items, range)) {
@@ -124,48 +106,25 @@ class SortedRange::Orderer {
 
   [[nodiscard]] uint64_t size() const { return count_; }
 
-  Ordered Gather(uint64_t first, uint64_t count, const RecordSink& sink) {
+  [[nodiscard]] uint64_t CountBefore(uint32_t cell) const {
+    const auto is_before = [&](const Keyed& item) { return CellOf(item.key, plan_->cells) < cell; };
+    return std::ranges::partition_point(room_.first(count_), is_before) - room_.begin();
+  }
+
+  Ordered Gather(uint64_t first, uint64_t count, const RecordSink& sink, std::span<char> chunk) {
     CHECK(first + count <= count_);
-    return GatherInto(RowsFor(count), first, sink);
-  }
-
-  std::optional<Ordered> GatherNext(const RecordSink& sink) {
-    const size_t first = gathered_.rows.size();
-    const std::span<RecordRow> rows = RowsFor(EndOfStep(first));
-    const RecordSink with_earlier_rows = [&](std::string_view chunk,
-                                             std::span<const RecordRow> begun) {
-      sink(chunk, rows.first(first + begun.size()));
-    };
-    gathered_.digest.Merge(GatherInto(rows.subspan(first), first, with_earlier_rows).digest);
-    gathered_.rows = rows;
-    return rows.size() == count_ ? std::optional(gathered_) : std::nullopt;
-  }
-
- private:
-  [[nodiscard]] size_t EndOfStep(size_t first) const {
-    if (pieces_->spilled.empty()) return count_;
-    size_t end = first;
-    for (size_t spilled = 0; end < count_ && spilled < kSpilledAtOnce; ++end) {
-      spilled += Place(room_[end].value).in_file() ? 1 : 0;
-    }
-    return end;
-  }
-
-  std::span<RecordRow> RowsFor(size_t count) {
-    std::span<char> spare = WritableBytesOf(room_.subspan(count_));
-    return Carve<RecordRow>(spare, count);
-  }
-
-  // Sends a record for each of `rows`.
-  Ordered GatherInto(std::span<RecordRow> rows, uint64_t first, const RecordSink& sink) {
-    if (!plan_->mix || plan_->mix->renamed().empty()) return GatherAsTheyAre(rows, first, sink);
+    if (chunk.empty()) chunk = chunk_;
+    std::span<char> spare = WritableBytesOf(room_.subspan(count_ + first));
+    const std::span<RecordRow> rows = Carve<RecordRow>(spare, count);
+    if (!plan_->mix || plan_->mix->renamed().empty())
+      return GatherAsTheyAre(rows, first, chunk, sink);
     TwinRenamer twins(*plan_->mix, plan_->job_key);
     std::span<const RecordRow> begun;
     const ByteSink with_rows = [&](std::string_view chunk) { sink(chunk, begun); };
     std::string buffer(kChunkBytes, '\0');
     ChunkWriter out(buffer, with_rows);
     const Ordered ordered = GatherAsTheyAre(
-        rows, first, [&](std::string_view chunk, std::span<const RecordRow> so_far) {
+        rows, first, chunk, [&](std::string_view chunk, std::span<const RecordRow> so_far) {
           begun = so_far;
           twins.Add(chunk, so_far, out);
         });
@@ -173,12 +132,14 @@ class SortedRange::Orderer {
     return ordered;
   }
 
-  Ordered GatherAsTheyAre(std::span<RecordRow> rows, uint64_t first, const RecordSink& sink) {
+ private:
+  Ordered GatherAsTheyAre(std::span<RecordRow> rows, uint64_t first, std::span<char> buffer,
+                          const RecordSink& sink) {
     const std::span<const Keyed> items = room_.subspan(first, rows.size());
     size_t begun = 0;
     const ByteSink with_rows = [&](std::string_view chunk) { sink(chunk, rows.first(begun)); };
     Digest digest;
-    ChunkWriter out(chunk_, with_rows);
+    ChunkWriter out(buffer, with_rows);
     for (size_t i = 0; i < items.size(); ++i) {
       Prefetch(items.subspan(i));
       const Place place(items[i].value);
@@ -221,11 +182,13 @@ class SortedRange::Orderer {
     PrefetchRecord(RecordAt(soon, row), row.size);
   }
 
+  [[nodiscard]] bool full() const { return 2 * (count_ + 1) > room_.size(); }
+
   // Notes a record's number and place, and returns its labelled size.
   [[gnu::always_inline]] uint64_t Add(RecordRow row, Place place, uint64_t bytes_left) {
     const uint64_t size =
         labels_.BytesFor(row.size) + (place.is_reference() ? sizeof(const char*) : row.size);
-    if (size > bytes_left || row.number >= numbers_ || 2 * (count_ + 1) > room_.size()) {
+    if (size > bytes_left || row.number >= numbers_ || full()) {
       throw Error(ErrorKind::kCorrupt, "a piece of a run does not hold the records it should");
     }
     bytes_ += row.size;
@@ -234,10 +197,34 @@ class SortedRange::Orderer {
     return size;
   }
 
+  // Walks many pieces side by side, so that only their labels need to be fetched. Returns what is
+  // left once they are too few to hide the wait for memory.
+  std::vector<std::string_view> FindSideBySide(std::vector<std::string_view> pieces) {
+    std::erase(pieces, std::string_view());
+    for (size_t turn = 0; pieces.size() >= kPiecesAtOnce && !full();
+         turn = (turn + 1) % kPiecesAtOnce) {
+      std::string_view& piece = pieces[turn];
+      const RecordRow row = labels_.Read(piece.data());
+      piece.remove_prefix(Add(row, Place::InMemory(piece.data(), row.size), piece.size()));
+      if (piece.empty()) {
+        piece = pieces.back();
+        pieces.pop_back();
+      } else {
+        __builtin_prefetch(piece.data());
+        __builtin_prefetch(piece.data() + sizeof(uint64_t) - 1);
+      }
+    }
+    return pieces;
+  }
+
   void FindRecords() {
-    for (std::string_view piece : pieces_->in_memory) {
+    for (std::string_view piece : FindSideBySide(pieces_->in_memory)) {
       const char* fetched = piece.data();
       while (!piece.empty()) {
+        if (full() && left_over_ != nullptr) {
+          left_over_->push_back(piece);
+          break;
+        }
         // Each label leads to the next, so without this every record would wait for memory.
         fetched = std::max(fetched, piece.data());
         const char* const soon = piece.data() + std::min<size_t>(piece.size(), 2048);
@@ -262,23 +249,19 @@ class SortedRange::Orderer {
     }
   }
 
-  // Turns the newest items' numbers into keys, while they are still in the cache, and drops those
-  // of other slices.
+  // Turns the newest items' numbers into keys, while they are still in the cache.
   void ComputeKeys() {
     const std::span<Keyed> items = room_.subspan(keyed_, count_ - keyed_);
     std::array<uint64_t, kKeysAtOnce> keys;
     std::ranges::transform(items, keys.begin(), &Keyed::key);
     cipher_.ToKeyPrefixes(std::span(keys).first(items.size()));
     KeyBounds bounds = bounds_;
-    size_t kept = 0;
     for (size_t i = 0; i < items.size(); ++i) {
-      if (!slice_.Has(keys[i])) continue;
       bounds.Add(keys[i]);
-      items[kept++] = {.key = keys[i], .value = items[i].value};
+      items[i].key = keys[i];
     }
     bounds_ = bounds;
-    found_ += items.size();
-    count_ = keyed_ += kept;
+    keyed_ = count_;
   }
 
   RecordKey WholeKey(const Keyed& item) { return cipher_.KeyOf(RowAt(Place(item.value)).number); }
@@ -328,7 +311,7 @@ class SortedRange::Orderer {
 
   const ExchangePlan* plan_;
   const Pieces* pieces_;
-  SliceKeys slice_;
+  std::vector<std::string_view>* left_over_;
   uint64_t numbers_;
   RecordLabels labels_;
   KeyCipher cipher_;
@@ -339,16 +322,13 @@ class SortedRange::Orderer {
   size_t count_ = 0;
   size_t keyed_ = 0;  // The items after these still hold their numbers.
   KeyBounds bounds_;
-  uint64_t found_ = 0;  // Records of all slices. So is the next.
   uint64_t bytes_ = 0;
   size_t distance_ = 0;
-  Ordered gathered_;  // By GatherNext.
 };
 
 SortedRange::SortedRange(const ExchangePlan& plan, CellRange range, const Pieces& pieces,
-                         std::span<char> scratch, Slice slice)
-    : orderer_(
-          std::make_unique<Orderer>(plan, pieces, scratch, SliceKeys(range, plan.cells, slice))) {
+                         std::span<char> scratch, std::vector<std::string_view>* left_over)
+    : orderer_(std::make_unique<Orderer>(plan, pieces, scratch, left_over)) {
   orderer_->Sort(range);
 }
 
@@ -356,20 +336,17 @@ SortedRange::~SortedRange() = default;
 
 uint64_t SortedRange::size() const { return orderer_->size(); }
 
-Ordered SortedRange::Gather(uint64_t first, uint64_t count, const RecordSink& sink) {
-  return orderer_->Gather(first, count, sink);
+uint64_t SortedRange::CountBefore(uint32_t cell) const { return orderer_->CountBefore(cell); }
+
+Ordered SortedRange::Gather(uint64_t first, uint64_t count, const RecordSink& sink,
+                            std::span<char> chunk) {
+  return orderer_->Gather(first, count, sink, chunk);
 }
 
-std::optional<Ordered> SortedRange::GatherNext(const RecordSink& sink) {
-  return orderer_->GatherNext(sink);
-}
-
-uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells, uint32_t slices) {
+uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells) {
   // Bernstein's inequality gives e^-72.
-  const uint64_t mean = (ShareStart(plan.records, range_cells, plan.cells) / slices) + 1;
-  const uint64_t not_yet_dropped = slices > 1 ? kKeysAtOnce : 0;
-  return std::min(plan.records,
-                  mean + (12 * static_cast<uint64_t>(std::sqrt(mean) + 1)) + 48 + not_yet_dropped);
+  const uint64_t mean = ShareStart(plan.records, range_cells, plan.cells) + 1;
+  return std::min(plan.records, mean + (12 * static_cast<uint64_t>(std::sqrt(mean) + 1)) + 48);
 }
 
 size_t OrderScratchBytes(uint64_t records_max) {

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -39,16 +38,8 @@ struct Ordered {
   std::span<const RecordRow> rows;  // In key order. They live in the scratch memory.
 };
 
-// A range whose keys do not fit in memory is sorted in several passes over its pieces. Each pass
-// takes one slice, which is the next equal share of the range's keys.
-struct Slice {
-  uint32_t index = 0;
-  uint32_t count = 1;
-};
-
-// A bound on the records in a range, or in one of its slices, that chance passes less than once in
-// 10^30 times.
-uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells, uint32_t slices = 1);
+// A bound on the records in a range that chance passes less than once in 10^30 times.
+uint64_t RecordsInRangeMax(const ExchangePlan& plan, uint32_t range_cells);
 
 // The scratch memory that Order needs.
 size_t OrderScratchBytes(uint64_t records_max);
@@ -60,19 +51,21 @@ using RecordSink = std::function<void(std::string_view, std::span<const RecordRo
 class SortedRange {
  public:
   // Throws kCorrupt unless the keys strictly ascend within `range`, which rules out any record that
-  // is there twice or does not belong.
+  // is there twice or does not belong. With `left_over`, it takes only as many records as `scratch`
+  // can sort, and adds the rest of the pieces in memory to that list.
   SortedRange(const ExchangePlan& plan, CellRange range, const Pieces& pieces,
-              std::span<char> scratch, Slice slice = {});
+              std::span<char> scratch, std::vector<std::string_view>* left_over = nullptr);
   ~SortedRange();
 
   [[nodiscard]] uint64_t size() const;
 
-  // Sends records [first, first + count) to `sink`. The rows last until the next call.
-  Ordered Gather(uint64_t first, uint64_t count, const RecordSink& sink);
+  // How many of the records lie in cells before this one.
+  [[nodiscard]] uint64_t CountBefore(uint32_t cell) const;
 
-  // Instead of Gather: each call sends the next records, of which only a few are spilled ones, so
-  // that a slow disk cannot make it long. The last call returns the whole range's digest and rows.
-  std::optional<Ordered> GatherNext(const RecordSink& sink);
+  // Sends records [first, first + count) to `sink`. Several threads may gather other records in
+  // memory at once, if each has a `chunk` of kChunkBytes.
+  Ordered Gather(uint64_t first, uint64_t count, const RecordSink& sink,
+                 std::span<char> chunk = {});
 
  private:
   class Orderer;

@@ -8,13 +8,11 @@ from types import SimpleNamespace
 
 import pytest
 from epochs import fetch
+from every_reader import SEED, SHARDS, add, assert_every_reader_gets
 
-import eshuf
 import made_up
 import reference
-from harness import assert_output, new_name, write_records
-
-SEED, SHARDS = "7", 7
+from harness import new_name, write_records
 
 
 def stored_bytes(cluster, owner):
@@ -26,32 +24,6 @@ def stored_bytes(cluster, owner):
 def share_stored(cluster, name):
     [dataset] = [x for x in cluster.json("dataset", "list")["datasets"] if x["name"] == name]
     return stored_bytes(cluster, dataset["id"]) / dataset["bytes"]
-
-
-def add(cluster, name, records, folder, *flags):
-    path = write_records(folder / f"{name}-{len(records)}.txt", records)
-    return cluster.json("dataset", "add", name, path, *flags)
-
-
-def read_in_python(cluster, job):
-    epoch = eshuf.Client(cluster.url, cluster.token).job(job).wait()
-    return [
-        record
-        for batch in eshuf.Batches(epoch, 1000, rank=0, ranks=1, tail="short").read()
-        for record in batch
-    ]
-
-
-def assert_every_reader_gets(cluster, job, records, folder):
-    cluster.run("get", job, "-o", folder)
-    assert_output(folder, records, SEED, shard_count=SHARDS)
-    order = reference.shuffle(records, SEED)
-    assert cluster.run("cat", job) == b"".join(order)
-    assert read_in_python(cluster, job) == order
-    shard = fetch(cluster, f"/v1/jobs/{job}/shards/shard-00003.txt").body
-    assert shard == (folder / "shard-00003.txt").read_bytes()
-    assert cluster.json("verify", job)["copies_bad"] == 0
-    assert cluster.json("audit", job)["ok"]
 
 
 def shuffle(cluster, *names):

@@ -73,13 +73,13 @@ def test_workers_killed_restarted_and_paused(start_cluster, tmp_path, memory):
     wait_until(lambda: not blobs(*(x.dir for x in cluster.workers)), "all space is back")
 
 
-def test_jobs_that_stream_lose_a_worker_their_driver_and_a_disk(start_cluster, tmp_path):
+def test_jobs_in_waves_lose_a_worker_their_driver_and_a_disk(start_cluster, tmp_path):
     cluster = start_cluster(workers=4, coordinators=3, memory="640MB")
     shape = replace(SHAPE, teams=[0], largest_bytes=150_000_000, pause_seconds=1)
 
     def strike(name):
-        before = logged(cluster.folder, "job_streams")
-        wait_until(lambda: logged(cluster.folder, "job_streams") > before, "a job streams")
+        before = logged(cluster.folder, "job_in_waves")
+        wait_until(lambda: logged(cluster.folder, "job_in_waves") > before, "a job is in waves")
         trial.recorder.note_fault(name, history.now())
 
     with under_load(admin_of(cluster), tmp_path, shape) as trial:

@@ -53,13 +53,13 @@ struct WorkerMemory {
   }
   // A small worker needs all that it has for its tasks, and so has neither of the next two pools.
   [[nodiscard]] constexpr uint64_t AmpleBytes() const {
-    return total_bytes - std::min(total_bytes, 512 * kMiB);
+    return total_bytes - std::min(total_bytes, 64 * kMiB);
   }
   // Runs that are kept off the disk.
-  [[nodiscard]] constexpr uint64_t RunBytes() const { return AmpleBytes() / 5 * 3; }
+  [[nodiscard]] constexpr uint64_t RunBytes() const { return AmpleBytes() / 10 * 3; }
   // For partition tasks alone, so that order tasks may hold all other memory while they wait for
   // runs.
-  [[nodiscard]] constexpr uint64_t ScanBytes() const { return AmpleBytes() / 12; }
+  [[nodiscard]] constexpr uint64_t ScanBytes() const { return AmpleBytes() / 8; }
   // A stalled one keeps about 8 kB of the heap, and its TLS session.
   [[nodiscard]] constexpr uint64_t DownloadsMax() const {
     return std::min<uint64_t>(total_bytes / (150 * kKiB), 11'000);

@@ -11,6 +11,14 @@
 #include "shuffle/partition.h"
 
 namespace eshuf {
+namespace {
+
+uint64_t KeyBytesMax(const pb::ExchangeJob& job, uint32_t range_cells) {
+  const ExchangePlan plan{.records = job.records(), .cells = job.cells()};
+  return OrderScratchBytes(RecordsInRangeMax(plan, range_cells)) - OrderScratchBytes(0);
+}
+
+}  // namespace
 
 ExchangePlan PlanOf(const pb::ExchangeJob& job) {
   std::vector<CellRange> wanted;
@@ -50,25 +58,33 @@ uint64_t PartitionBytesFixed(const pb::ExchangeJob& job) {
 
 uint64_t OrderBytesFixed() { return OrderScratchBytes(0) + kFrameBytes; }
 
-uint64_t OrderBytesMin(const pb::ExchangeJob& job, uint32_t range_cells) {
-  return OrderScratchBytes(RecordsInRangeMax(PlanOf(job), range_cells)) + kFrameBytes;
-}
+uint64_t OrderBytesMin() { return OrderBytesFixed() + (64 * kKiB); }
 
-uint32_t OrderPasses(const ExchangePlan& plan, uint32_t range_cells, uint64_t bytes) {
-  constexpr uint32_t kPassesMax = 1 << 20;
-  uint32_t passes = 1;
-  while (passes < kPassesMax &&
-         OrderScratchBytes(RecordsInRangeMax(plan, range_cells, passes)) + kFrameBytes > bytes) {
-    ++passes;
-  }
-  return passes;
+uint64_t PieceBytesExpected(const pb::ExchangeJob& job, uint32_t range_cells) {
+  const RecordLabels labels(std::max(job.records(), job.mix().numbers()));
+  return ShareStart(job.bytes() + (job.records() * labels.BytesFor(0)), range_cells, job.cells());
 }
 
 uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells) {
-  const RecordLabels labels(std::max(job.records(), job.mix().numbers()));
-  const uint64_t labelled = job.bytes() + (job.records() * labels.BytesFor(0));
-  const uint64_t mean = ShareStart(labelled, range_cells, job.cells());
-  return OrderBytesMin(job, range_cells) + mean + (mean / 16) + (64 * kKiB);
+  const uint64_t mean = PieceBytesExpected(job, range_cells);
+  return OrderBytesMin() + KeyBytesMax(job, range_cells) + mean + (mean / 16);
+}
+
+uint64_t OrderTaskBytes(const pb::ExchangeJob& job, uint32_t range_cells, WorkerMemory memory) {
+  const uint64_t bytes = std::min(OrderBytesWanted(job, range_cells), LargeTaskBytesMax(memory));
+  if (!job.has_waves()) return bytes;
+  const uint64_t share = ShareStart(job.waves().order_bytes(), range_cells, job.cells());
+  return std::max(std::min({bytes, std::max(share, OrderBytesFixed() + kFrameBytes),
+                            job.waves().order_bytes_each_max()}),
+                  OrderBytesMin());
+}
+
+uint64_t SortBytesOf(const pb::ExchangeJob& job, uint32_t range_cells, uint64_t bytes) {
+  constexpr uint64_t kRecordsMin = 256;
+  const uint64_t keys = KeyBytesMax(job, range_cells);
+  const uint64_t share =
+      ShareStart(bytes - OrderBytesMin(), keys, keys + PieceBytesExpected(job, range_cells) + 1);
+  return OrderScratchBytes(kRecordsMin) + std::min(keys, share);
 }
 
 }  // namespace eshuf

@@ -24,13 +24,17 @@ uint64_t PartitionBytesFor(uint64_t records, uint64_t bytes);
 uint64_t PartitionBytesForRepeat(uint64_t records, uint64_t repeat);  // Wanted beyond that.
 uint64_t PartitionBytesFixed(const pb::ExchangeJob& job);
 
-// What an order task takes to spill seldom, and the least with which it sorts in one pass.
-uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells);
-uint64_t OrderBytesMin(const pb::ExchangeJob& job, uint32_t range_cells);
-uint64_t OrderBytesFixed();
+// What all pieces of an order task add up to, on average.
+uint64_t PieceBytesExpected(const pb::ExchangeJob& job, uint32_t range_cells);
 
-// How many passes it needs with so much memory. That is more than one only if the range was cut for
-// larger workers.
-uint32_t OrderPasses(const ExchangePlan& plan, uint32_t range_cells, uint64_t bytes);
+// What an order task takes to sort nearly any range as one part, what it takes of that without any
+// records, and the least with which it can order any range in several parts.
+uint64_t OrderBytesWanted(const pb::ExchangeJob& job, uint32_t range_cells);
+uint64_t OrderBytesFixed();
+uint64_t OrderBytesMin();
+
+// What it asks of such a worker, and how much of the `bytes` that it gets are for sorting.
+uint64_t OrderTaskBytes(const pb::ExchangeJob& job, uint32_t range_cells, WorkerMemory memory);
+uint64_t SortBytesOf(const pb::ExchangeJob& job, uint32_t range_cells, uint64_t bytes);
 
 }  // namespace eshuf

@@ -1,6 +1,6 @@
 // A blob is the file blobs/OWNER/NAME: its bytes, then for each page the CRC-32 of all bytes
 // up to the page's end, then the trailer. One pass thus gives the checksum of every page, of every
-// prefix and of the whole.
+// prefix and of the whole. A woven blob has a weave in place of those CRCs: see weave.h.
 #include "cluster/store/blob_store.h"
 
 #include <algorithm>
@@ -20,7 +20,8 @@ namespace {
 
 constexpr const char* kBlobs = "blobs";
 constexpr const char* kDrafts = "drafts";
-constexpr uint32_t kMagic = 0x32425345;  // "ESB2", where 2 is the version.
+constexpr uint32_t kMagic = 0x32425345;         // "ESB2", where 2 is the version.
+constexpr uint32_t kMagicOfWoven = 0x31575345;  // "ESW1", three bits or more from the others.
 constexpr uint32_t kMagicOfVersion1 = 0x31425345;
 constexpr uint64_t kPageBytesOfVersion1 = 64 * kKiB;
 constexpr size_t kNameBytesMax = 128;
@@ -64,6 +65,7 @@ std::optional<Trailer> ReadTrailer(File& file) {
   if (file_size < sizeof(Trailer)) return std::nullopt;
   Trailer trailer{};
   file.Read(file_size - sizeof trailer, WritableBytesOf(std::span(&trailer, 1)));
+  if (trailer.magic == kMagicOfWoven) return trailer;  // The weave's footer vouches for it.
   const uint64_t expected =
       trailer.size + (4 * DivideUp(trailer.size, trailer.page_bytes())) + sizeof trailer;
   const bool known = trailer.magic == kMagic || trailer.magic == kMagicOfVersion1;
@@ -115,6 +117,12 @@ void BlobWriter::Append(std::string_view bytes) {
   }
 }
 
+void BlobWriter::SetWoven(uint64_t end, uint64_t size, uint32_t crc) {
+  weave_end_ = end;
+  blob_.set_size(size);
+  blob_.set_crc(crc);
+}
+
 void BlobWriter::Rename(std::string name) {
   path_ = PathOf(OwnerId(blob_.owner()), name);
   blob_.set_name(std::move(name));
@@ -122,8 +130,9 @@ void BlobWriter::Rename(std::string name) {
 
 void BlobWriter::Commit() {
   std::string tail(BytesOf(std::span(page_crcs_)));
-  AppendAs(tail, Trailer{.size = blob_.size(), .crc = blob_.crc(), .magic = kMagic});
-  file_->Write(blob_.size(), tail);
+  const uint32_t magic = weave_end_ ? kMagicOfWoven : kMagic;
+  AppendAs(tail, Trailer{.size = blob_.size(), .crc = blob_.crc(), .magic = magic});
+  file_->Write(weave_end_.value_or(blob_.size()), tail);
   file_->Sync();
   Disk& disk = *store_->disk_;
   store_->RequireSoundFolder(OwnerId(blob_.owner()));
@@ -146,6 +155,8 @@ void BlobWriter::Evict() { EvictIfLarge(*file_, blob_.size()); }
 void BlobReader::UseFile(const auto& use) {
   try {
     use();
+  } catch (const DamagedWeave&) {
+    Damaged();
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kNotFound) throw;
     store_->SetAside(path_, commits_, error);
@@ -162,6 +173,9 @@ BlobReader::BlobReader(BlobStore& store, std::string path)
   UseFile([&] {
     file_ = store.disk_->Open(path_);
     trailer = ReadTrailer(*file_);
+    if (trailer && trailer->magic == kMagicOfWoven) {
+      weave_.emplace(*file_, file_->Size() - sizeof(Trailer), trailer->size, trailer->crc);
+    }
   });
   if (!trailer) Damaged();
   size_ = trailer->size;
@@ -199,6 +213,11 @@ uint32_t BlobReader::ReadChecked(uint64_t offset, std::span<char> into) {
   if (offset > size_ || into.size() > size_ - offset) {
     throw Error(ErrorKind::kInvalid, "{} ends at byte {}", path_, size_);
   }
+  if (weave_) {
+    uint32_t crc = 0;
+    UseFile([&, &weave = *weave_] { crc = weave.Read(offset, into); });
+    return crc;
+  }
   const uint64_t first_page = offset / page_bytes_;
   const uint64_t end = offset + into.size();
   const uint64_t end_page = DivideUp(end, page_bytes_);
@@ -217,6 +236,7 @@ uint32_t BlobReader::ReadChecked(uint64_t offset, std::span<char> into) {
 void BlobReader::Read(uint64_t offset, std::span<char> into) { ReadChecked(offset, into); }
 
 void BlobReader::ReadCheckingEveryPage(uint64_t offset, std::span<char> into) {
+  if (weave_) return Read(offset, into);  // A stretch has a CRC of its CRCs.
   std::vector<uint32_t> crcs(DivideUp(into.size(), page_bytes_));
   ReadFile(size_ + (4 * (offset / page_bytes_)), WritableBytesOf(std::span(crcs)));
   ReadFile(offset, into);
@@ -239,6 +259,17 @@ uint32_t BlobReader::PrefixCrc(uint64_t size) {
   if (size == 0) return 0;
   char last = 0;
   return ReadChecked(size - 1, {&last, 1});
+}
+
+void BlobReader::Expect(uint64_t offset, uint64_t size) {
+  if (offset >= size_ || size == 0) return;
+  size = std::min(size, size_ - offset);
+  UseFile([&] { weave_ ? weave_->Announce(offset, offset + size) : file_->Expect(offset, size); });
+}
+
+void BlobReader::ExpectReadsUpTo(uint64_t end) {
+  if (weave_) weave_->ExpectReadsUpTo(end);
+  if (weave_ || end < size_) ExpectScatteredReads();
 }
 
 void BlobReader::Evict() { EvictIfLarge(*file_, size_); }
@@ -366,6 +397,7 @@ pb::Blob BlobStore::Describe(OwnerId owner, const std::string& name) {
 
 uint64_t BlobStore::Scrub(OwnerId owner, const std::string& name) {
   BlobReader reader(*this, PathOf(owner, name));
+  reader.ExpectReadsUpTo(reader.size_);
   std::array<char, kPageBytesOfVersion1> buffer;
   for (uint64_t done = 0; done < reader.size_; done += buffer.size()) {
     const auto part =

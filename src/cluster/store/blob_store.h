@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -15,6 +16,7 @@
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/stored.pb.h"
 #include "cluster/store/deletion_permits.h"
+#include "cluster/store/weave.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 #include "runtime/io/disk.h"
@@ -40,6 +42,11 @@ class BlobWriter {
 
   void Append(std::string_view bytes);
 
+  // Instead of Append: the caller fills the file with strands and their weave, and then says where
+  // that ends and what it reads as.
+  File& file() { return *file_; }
+  void SetWoven(uint64_t end, uint64_t size, uint32_t crc);
+
   // What has been appended so far, without holders.
   [[nodiscard]] const pb::Blob& blob() const { return blob_; }
 
@@ -59,6 +66,7 @@ class BlobWriter {
   std::string draft_path_;
   std::unique_ptr<File> file_;
   std::vector<uint32_t> page_crcs_;
+  std::optional<uint64_t> weave_end_;
 };
 
 // A damaged blob throws kCorrupt, and gets copied anew. One with wrong bytes is dropped from the
@@ -81,6 +89,12 @@ class BlobReader {
   [[nodiscard]] uint64_t page_bytes() const { return page_bytes_; }
 
   void ExpectScatteredReads() { file_->ExpectScatteredReads(); }
+
+  // As File::Expect.
+  void Expect(uint64_t offset, uint64_t size);
+
+  // A hint that reads will follow each other up to this offset, and no further.
+  void ExpectReadsUpTo(uint64_t end);
 
   // For a blob that will not be read again soon.
   void Evict();
@@ -110,6 +124,7 @@ class BlobReader {
   uint32_t crc_ = 0;
   uint64_t page_bytes_ = kPageBytes;
   std::unique_ptr<File> file_;
+  std::optional<WeaveReader> weave_;
 };
 
 class BlobStore {

@@ -265,7 +265,12 @@ std::vector<SegmentCut> CutSegment(BlobStore& store, const pb::Segment& segment,
       cut = {.offset = mark.offset, .crc = mark.crc};
       at = index * kRecordsPerMark;
     }
-    for (const SegmentRow& row : RunNow(FindRecords(segment, at, record - at, read)).rows) {
+    const std::vector<SegmentRow> rows = RunNow(FindRecords(segment, at, record - at, read)).rows;
+    if (!rows.empty()) {
+      const uint64_t spread = rows.back().stored_offset - rows.front().stored_offset;
+      if (spread <= rows.size() * kPageBytes) blob.Expect(rows.front().stored_offset, spread);
+    }
+    for (const SegmentRow& row : rows) {
       cut = {.offset = cut.offset + row.size,
              .crc = CombineCrc32(cut.crc, CrcOf(blob, row), row.size)};
     }

@@ -56,14 +56,72 @@ size_t MemoryPool::FootprintWithin(size_t bytes) const {
               FormatSize(bytes), FormatSize(capacity()));
 }
 
-Task<MemoryPool::Grant> MemoryPool::Take(size_t bytes, uint64_t rank, size_t below) {
+Task<MemoryPool::Grant> MemoryPool::Take(size_t bytes, uint64_t rank, size_t below,
+                                         size_t bytes_min) {
+  const size_t least = std::min(FootprintWithin(bytes), Footprint(std::min(bytes, bytes_min)));
+  const Priority priority = (co_await OwnTraits()).priority;
+  const auto served = [](MemoryPool* pool) {
+    --pool->shut_out_;
+    pool->lasting_changed_.NotifyAll();
+  };
+  for (std::unique_ptr<MemoryPool, decltype(served)> counted;; co_await lasting_changed_.Wait()) {
+    for (TurnLine::Place place(bottom_.line, rank, priority); LastingEnd() + least <= capacity();
+         co_await place.Wait()) {
+      if (!place.first()) continue;
+      const size_t floor = LastingEnd();
+      const size_t left = std::max(std::min(below, capacity()), floor + least) - floor;
+      const size_t taken = floor == 0 ? bytes : std::min(bytes, left / kGrantStep * kGrantStep);
+      bottom_.first_bytes = floor + Footprint(taken);
+      const size_t end =
+          std::max(bottom_.first_bytes, std::min(below, capacity() - top_.Awaited()));
+      if (std::optional<Grant> grant = TryTake(taken, end)) co_return std::move(*grant);
+    }
+    if (counted) continue;
+    counted.reset(this);
+    ++shut_out_;
+  }
+}
+
+size_t MemoryPool::LastingEnd() const {
+  return lasting_.empty() ? 0 : lasting_.rbegin()->second.end;
+}
+
+// Those that were shut out go before the next round of lasting grants.
+std::optional<size_t> MemoryPool::LastingPlace(size_t footprint, size_t below) const {
+  if (lasting_.empty()) return shut_out_ == 0 ? std::optional<size_t>(0) : std::nullopt;
+  size_t begin = 0;
+  for (const auto& [next, place] : lasting_) {
+    if (begin + footprint <= next) break;
+    begin = place.end;
+  }
+  return begin + footprint <= below ? std::optional(begin) : std::nullopt;
+}
+
+void MemoryPool::EndLasting(size_t begin) {
+  lasting_.erase(begin);
+  lasting_changed_.NotifyAll();
+}
+
+Task<MemoryPool::Grant> MemoryPool::TakeLasting(size_t bytes, size_t below) {
   const size_t footprint = FootprintWithin(bytes);
-  for (TurnLine::Place place(bottom_.line, rank, (co_await OwnTraits()).priority);;
+  std::optional<size_t> found;
+  while (!(found = LastingPlace(footprint, below))) co_await lasting_changed_.Wait();
+  const size_t begin = *found;
+  const auto leave = [this, begin](const Lasting* place) {
+    if (!place->granted) EndLasting(begin);
+  };
+  const std::unique_ptr<Lasting, decltype(leave)> own(&lasting_[begin], leave);
+  own->end = begin + footprint;
+  char* const start = pages_.bytes().data() + begin;
+  for (TurnLine::Place place(bottom_.line, 0, (co_await OwnTraits()).priority);;
        co_await place.Wait()) {
     if (!place.first()) continue;
-    bottom_.first_bytes = footprint;
-    const size_t end = std::max(footprint, std::min(below, capacity() - top_.Awaited()));
-    if (std::optional<Grant> grant = TryTake(bytes, end)) co_return std::move(*grant);
+    bottom_.first_bytes = own->end;
+    const auto gap = std::ranges::find_if(free_, [&](const auto& free) {
+      return free.first <= start && start + footprint <= free.first + free.second;
+    });
+    own->granted = gap != free_.end();
+    if (own->granted) co_return Cut(gap, start, bytes);
   }
 }
 
@@ -107,6 +165,8 @@ MemoryPool::Grant MemoryPool::Cut(Gaps::iterator gap, char* start, size_t bytes)
 }
 
 void MemoryPool::GiveBack(std::span<char> bytes) {
+  const auto lasting = lasting_.find(bytes.data() - pages_.bytes().data());
+  if (lasting != lasting_.end() && lasting->second.granted) EndLasting(lasting->first);
   const auto gap = free_.emplace(bytes.data(), Footprint(bytes.size())).first;
   const auto join_next = [this](Gaps::iterator first) {
     const auto next = std::next(first);

@@ -69,7 +69,14 @@ class MemoryPool {
   // Waits for room within the first `below` bytes of the pool, or as few more as will do. Lower
   // ranks are served first, and equal ones by priority and arrival.
   // Throws kInvalid if `bytes` passes the capacity. Never wait while holding a grant of this pool.
-  Task<Grant> Take(size_t bytes, uint64_t rank = 0, size_t below = SIZE_MAX);
+  // If lasting grants leave too little, it takes less, down to `bytes_min`. If they do not even
+  // leave that, it is shut out until one ends, and holds up nobody meanwhile.
+  Task<Grant> Take(size_t bytes, uint64_t rank = 0, size_t below = SIZE_MAX,
+                   size_t bytes_min = SIZE_MAX);
+
+  // For memory that is held far longer than anybody should wait in line. It waits outside the line
+  // until it fits beside the other lasting grants within the first `below` bytes.
+  Task<Grant> TakeLasting(size_t bytes, size_t below);
 
   // As Take, but from the other end, and in a line of its own. Each line keeps clear of the room
   // that the first of the other waits for, so neither starves unless the two do not fit together.
@@ -80,6 +87,7 @@ class MemoryPool {
 
   [[nodiscard]] size_t capacity() const { return pages_.bytes().size(); }
   [[nodiscard]] bool contended() const { return !bottom_.line.empty() || !top_.line.empty(); }
+  [[nodiscard]] bool shuts_out_any() const { return shut_out_ > 0; }
 
  private:
   using Gaps = std::map<char*, size_t>;
@@ -92,6 +100,9 @@ class MemoryPool {
   };
 
   [[nodiscard]] size_t FootprintWithin(size_t bytes) const;
+  [[nodiscard]] size_t LastingEnd() const;
+  [[nodiscard]] std::optional<size_t> LastingPlace(size_t footprint, size_t below) const;
+  void EndLasting(size_t begin);
   std::optional<Grant> TryTakeFromTop(size_t bytes, size_t above);
   Grant Cut(Gaps::iterator gap, char* start, size_t bytes);
   void GiveBack(std::span<char> bytes);
@@ -100,6 +111,15 @@ class MemoryPool {
   Gaps free_;
   End bottom_;
   End top_;
+
+  // Places in the pool, by their beginnings.
+  struct Lasting {
+    size_t end = 0;
+    bool granted = false;
+  };
+  std::map<size_t, Lasting> lasting_;
+  size_t shut_out_ = 0;  // Until they have been served.
+  Signal lasting_changed_;
 };
 
 }  // namespace eshuf

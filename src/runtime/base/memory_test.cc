@@ -65,6 +65,43 @@ TEST_F(MemoryPoolTest, ServesByRankAndThenByArrival) {
   EXPECT_FALSE(pool_.contended());
 }
 
+TEST_F(MemoryPoolTest, ALastingGrantWaitsForItsPlaceWhichNobodyElseGetsMeanwhile) {
+  constexpr size_t kQuarter = kCapacityBytes / 4;
+  Ask('a', kQuarter);
+  const char* const bottom = held_['a'].data();
+  Ask('b', pool_.TakeLasting(2 * kQuarter, kCapacityBytes));
+  Ask('c', kQuarter);
+  EXPECT_EQ(served_, "a");
+  Drop('a');
+  EXPECT_EQ(served_, "abc");
+  EXPECT_EQ(held_['b'].data(), bottom);
+}
+
+TEST_F(MemoryPoolTest, ThoseThatDoNotFitBesideALastingGrantTakeLessOrHoldUpNobody) {
+  constexpr size_t kQuarter = kCapacityBytes / 4;
+  Ask('a', pool_.TakeLasting(2 * kQuarter, 3 * kQuarter));
+  Ask('b', pool_.TakeLasting(2 * kQuarter, 3 * kQuarter));
+  Ask('c', 3 * kQuarter);
+  Ask('d', pool_.Take(3 * kQuarter, 0, 3 * kQuarter, 1));
+  EXPECT_EQ(served_, "ad");
+  EXPECT_EQ(held_['d'].size(), kQuarter);
+  EXPECT_TRUE(pool_.shuts_out_any());
+  Drop('d');
+  Drop('a');
+  EXPECT_EQ(served_, "adc");
+  EXPECT_FALSE(pool_.shuts_out_any());
+  Drop('c');
+  EXPECT_EQ(served_, "adcb");
+}
+
+TEST_F(MemoryPoolTest, ALastingRequestThatIsCancelledGivesUpItsPlace) {
+  Ask('a', 1);
+  Ask('b', pool_.TakeLasting(kCapacityBytes, kCapacityBytes));
+  Ask('c', 1);
+  Drop('b');
+  EXPECT_EQ(served_, "ac");
+}
+
 TEST_F(MemoryPoolTest, SmallRequestsWaitBehindALargeOneUntilItIsCancelled) {
   Ask('a', 1);
   Ask('b', kCapacityBytes);

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/driver/attempts.h"
 
+#include <algorithm>
 #include <set>
 
 #include "cluster/coordinator/driver/pacing.h"
@@ -26,6 +27,7 @@ void NoteStatus(Attempt& attempt, pb::TaskStatus status, Instant now) {
     attempt.started = now - std::chrono::duration_cast<Duration>(1s * status.seconds());
   }
   attempt.status = std::move(status);
+  attempt.heard = now;
   if (const uint32_t kind = attempt.status.failure_kind(); kind != 0) {
     attempt.failure = Error(static_cast<ErrorKind>(kind), "{}", attempt.status.failure());
   }
@@ -34,7 +36,13 @@ void NoteStatus(Attempt& attempt, pb::TaskStatus status, Instant now) {
 }  // namespace
 
 Attempts::Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news)
-    : fleet_(fleet), crew_(&crew), job_id_(job.id()), traits_(fleet.host.traits()), news_(&news) {
+    : fleet_(fleet),
+      crew_(&crew),
+      job_id_(job.id()),
+      traits_(fleet.host.traits()),
+      news_(&news),
+      in_waves_(job.has_waves()) {
+  open_waves_.set_serial(uint64_t{job.attempt()} << 32);
   pb::RunTask shared;
   *shared.mutable_job() = job;
   job_ = shared.SerializeAsString();
@@ -59,9 +67,38 @@ void Attempts::Start(AttemptId id, const pb::RunTask& details, Scheduler::Seat s
   WorkerState& worker = (*crew_)[id.worker];
   if (worker.tasks.at(id.kind)++ == 0) worker.owes_since.at(id.kind) = entry.attempt.begun;
   ++counts_.at(id.kind);
+  if (id.kind == pb::TaskId::ORDER) ++wave_news_;
   const bool has_details = details.ByteSizeLong() > 0;
   std::string request = has_details ? job_ + details.SerializeAsString() : "";
   entry.calls->Spawn(WithTraits(fleet_.host, traits_, Follow(entry.attempt, std::move(request))));
+}
+
+void Attempts::SetOpenWaves(std::span<const uint32_t> open, std::span<const uint32_t> ready) {
+  if (std::ranges::equal(open, open_waves_.open()) &&
+      std::ranges::equal(ready, open_waves_.ready()) &&
+      open_waves_.sources_version() == sources_version_) {
+    return;
+  }
+  open_waves_.set_serial(open_waves_.serial() + 1);
+  open_waves_.mutable_open()->Assign(open.begin(), open.end());
+  open_waves_.mutable_ready()->Assign(ready.begin(), ready.end());
+  open_waves_.set_sources_version(sources_version_);
+  waves_changed_.NotifyAll();
+}
+
+// A worker that holds a question hears nothing new, so then it is the driver that waits.
+bool Attempts::AwaitsWaves(const Attempt& attempt) const {
+  return attempt.waves_lacked > 0 && std::ranges::none_of(open_waves_.ready(), [&](uint32_t wave) {
+           return attempt.status.lacks_wave().at(static_cast<int>(wave));
+         });
+}
+
+void Attempts::NoteWaves(Attempt& attempt) {
+  const auto lacked = static_cast<uint32_t>(std::ranges::count(attempt.status.lacks_wave(), true));
+  if (std::exchange(attempt.waves_lacked, lacked) == lacked) return;
+  if (lacked == 0) (*crew_)[attempt.worker].owes_since[pb::TaskId::ORDER] = fleet_.host.Now();
+  ++wave_news_;
+  news_->NotifyAll();
 }
 
 // Keeps one connection throughout, also while it pauses.
@@ -76,6 +113,8 @@ Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Cal
   while (true) {
     request.set_only_ask(calls.known);
     request.set_slack_ms(fleet_.roster.slack() / 1ms);
+    if (in_waves_) *request.mutable_open_waves() = open_waves_;
+    request.set_answer_at_once(AwaitsWaves(attempt));
     // They can stand in for an order task's details, which are just the job.
     std::shared_ptr<const std::string> sources;
     if (orders && std::exchange(worker.sources_version, sources_version_) != sources_version_) {
@@ -93,7 +132,11 @@ Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Cal
     if (orders) worker.sources_version = status.sources_version();
     NoteStatus(attempt, std::move(status), now);
     if (attempt.status.done() || attempt.failure) break;
-    const Duration pause = PauseAfter(attempt.kind, attempt.status, size());
+    NoteWaves(attempt);
+    while (AwaitsWaves(attempt) && fleet_.host.Now() < now + kStatusWait) {
+      co_await WaitAtMost(fleet_.host, waves_changed_, now + kStatusWait - fleet_.host.Now());
+    }
+    const Duration pause = in_waves_ ? 0s : PauseAfter(attempt.kind, attempt.status, size());
     if (pause > 0s) co_await fleet_.host.Sleep(pause);
   }
   call.Finish();
@@ -125,6 +168,7 @@ Attempt Attempts::Remove(AttemptId id) {
   std::erase(ended_, id);
   --(*crew_)[id.worker].tasks.at(id.kind);
   --counts_.at(id.kind);
+  if (id.kind == pb::TaskId::ORDER) ++wave_news_;
   return std::move(entry.mapped().attempt);
 }
 
@@ -182,6 +226,7 @@ Task<> Attempts::SendSources(WorkerId worker, std::shared_ptr<const std::string>
   request.set_slack_ms(fleet_.roster.slack() / 1ms);
   Result<RpcClient::Call> call =
       co_await Try(fleet_.rpc.Open(fleet_.roster.Find(worker)->peer(), kTaskCallPatience));
+  if (in_waves_) *request.mutable_open_waves() = open_waves_;
   pb::TaskStatus no_task;
   if (call.ok() && (co_await Try(call.value()->SendMerged(request, *sources))).ok() &&
       (co_await Try(call.value()->Receive(no_task))).ok()) {

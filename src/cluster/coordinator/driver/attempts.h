@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -43,7 +44,9 @@ inline AttemptId OrderOn(WorkerId worker, CellRange cells) {
 }
 
 struct Attempt : AttemptId {
-  pb::TaskStatus status;  // The latest.
+  pb::TaskStatus status;      // The latest.
+  Instant heard;              // When that came.
+  uint32_t waves_lacked = 0;  // By an order task that is pulling them.
   Instant begun;
   std::optional<Instant> started;  // Its turn on the worker came then.
   Instant moved;  // When it was last seen to get further, or to wait for no source.
@@ -54,7 +57,7 @@ struct Attempt : AttemptId {
 
 class Attempts {
  public:
-  // `news` is notified whenever an attempt ends.
+  // `news` is notified whenever an attempt ends, or has got a wave.
   Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news);
 
   // `details` has what the kind needs beside the job and the id.
@@ -71,12 +74,20 @@ class Attempts {
   [[nodiscard]] std::vector<AttemptId> Within(TaskKind kind, TaskRange range) const;
 
   [[nodiscard]] bool Has(AttemptId id) const { return entries_.contains(id); }
+  [[nodiscard]] const Attempt& Get(AttemptId id) const { return entries_.at(id).attempt; }
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] size_t Count(TaskKind kind) const { return counts_.at(kind); }
 
   // Order tasks get these at once, or else with their next call.
   void Publish(pb::RunSources sources);
   [[nodiscard]] uint64_t sources_version() const { return sources_version_; }
+
+  // Every call tells the worker. An order task that has all ready waves is called once there are
+  // more.
+  void SetOpenWaves(std::span<const uint32_t> open, std::span<const uint32_t> ready);
+
+  // Rises whenever the waves that order tasks lack may have changed.
+  [[nodiscard]] uint64_t wave_news() const { return wave_news_; }
 
  private:
   struct Entry {
@@ -93,6 +104,8 @@ class Attempts {
   };
 
   [[nodiscard]] Duration PatienceFor(size_t request_bytes) const;
+  [[nodiscard]] bool AwaitsWaves(const Attempt& attempt) const;
+  void NoteWaves(Attempt& attempt);
   Task<> Follow(Attempt& attempt, std::string details);
   Task<> AskUntilEnded(Attempt& attempt, const std::string& details, CallState& calls);
   Task<> SendSources(WorkerId worker, std::shared_ptr<const std::string> sources);
@@ -109,6 +122,10 @@ class Attempts {
   std::shared_ptr<const std::string> sources_;
 
   uint64_t sources_version_ = 0;
+  pb::OpenWaves open_waves_;
+  Signal waves_changed_;
+  uint64_t wave_news_ = 0;
+  bool in_waves_;
   ByKind<size_t> counts_{};
   ByKind<RangeSet<TaskRange>> given_out_;
   std::deque<AttemptId> ended_;

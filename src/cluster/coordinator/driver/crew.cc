@@ -103,6 +103,8 @@ bool Crew::IsOutgrown(WorkerId worker) {
   return !Eligible().empty() && !all_small_ && IsTooSmall(*fleet_.roster.Find(worker));
 }
 
+bool Crew::AreAllTooSmall() { return !Eligible().empty() && all_small_; }
+
 bool Crew::TurnToLargerThan(WorkerId worker) {
   const Roster& roster = fleet_.roster;
   const uint64_t too_little = roster.Find(worker)->heartbeat.memory_bytes();
@@ -139,7 +141,7 @@ Duration Crew::LongestWaitForNew(const Verdicts& verdicts) const {
     const WorkerState* const state = Find(worker);
     if (state == nullptr || with <= LateWith(worker)) continue;
     for (size_t kind = 0; kind < state->tasks.size(); ++kind) {
-      if (state->tasks.at(kind) == 0) continue;
+      if (state->tasks.at(kind) == 0 || (in_waves_ && kind == pb::TaskId::ORDER)) continue;
       longest = std::max(longest, fleet_.host.Now() - state->owes_since.at(kind));
     }
   }
@@ -171,10 +173,12 @@ void Crew::Review(const Verdicts& verdicts) {
   for (const auto [worker, with] : found) {
     Lateness& late = late_.try_emplace(worker, Late::kNothing, now, now + rest, now).first->second;
     late.judged = now;
+    // If it keeps up after all, it loses nothing by not being waited for.
+    if (with == Late::kWaves) late.until = std::max(late.until, now + kRestAfterFailure);
     Late& known = late.with;
     if (with != known) ++generation_;
     if (with <= std::exchange(known, with) || fleet_.roster.Find(worker)->suspect) continue;
-    constexpr std::array kWhat{"", "its tasks", "its runs", "a sign of life"};
+    constexpr std::array kWhat{"", "its tasks", "its runs", "the waves", "a sign of life"};
     fleet_.host.Log("worker_late", "job {:016x}: {} is late with {}", job_,
                     fleet_.roster.Find(worker)->name(), kWhat.at(static_cast<size_t>(with)));
   }

@@ -40,6 +40,7 @@ class Crew {
       : fleet_(fleet),
         job_(job),
         began_crowded_(sizing.crowded),
+        in_waves_(sizing.waves_open > 0),
         memory_bytes_(sizing.memory.total_bytes),
         room_(fleet) {}
 
@@ -80,6 +81,8 @@ class Crew {
 
   // Whether larger workers are to read the blocks that it holds.
   [[nodiscard]] bool IsOutgrown(WorkerId worker);
+
+  [[nodiscard]] bool AreAllTooSmall();  // Of those that may be given tasks.
 
   // Whether it is, or would be if its host had more cores.
   [[nodiscard]] bool IsEligible(WorkerId worker);
@@ -123,6 +126,7 @@ class Crew {
   Fleet fleet_;
   JobId job_;
   bool began_crowded_;
+  bool in_waves_;          // Order tasks then last as long as the job.
   uint64_t memory_bytes_;  // At first, of the smallest worker when the job was planned.
   JobRoom room_;
   std::unordered_map<WorkerId, WorkerState> states_;

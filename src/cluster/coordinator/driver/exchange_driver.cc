@@ -39,31 +39,50 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, Plan& plan, SegmentGoal goal,
       attempts_(fleet, crew_, job_, news_),
       supply_(fleet, crew_, plan.slots, plan.reread),
       runs_(fleet, crew_, attempts_, plan.slots, supply_, job_, plan.sizing),
-      segments_(fleet, crew_, attempts_, plan.sizing, job_.team(), std::move(goal), surveys,
+      segments_(fleet, crew_, attempts_, plan.sizing, job_, std::move(goal), surveys,
                 SegmentBytesForEachCell(plan.slots, job_)),
       // Waits for users' files say little of the workers, and one team's mount must not mark them
       // for all. Nor must a rebuild, whose tasks are too short to compare.
       lateness_(fleet, crew_, FirstGuess(plan.sizing),
-                plan.slots.all_stored() && job_.wanted().empty()),
+                plan.slots.all_stored() && job_.wanted().empty(), job_.waves().count(),
+                plan.sizing.waves_open),
       began_(fleet.host.Now()),
       keep_alive_(fleet.host) {
   for (const auto& [worker, found] : surveys) runs_.Adopt(*worker, found);
+  if (job_.has_waves()) waves_.emplace(fleet, job_, attempts_, runs_, segments_);
   keep_alive_.Spawn(KeepAlive());
 }
 
 Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
   for (TakeNews(); !segments_.complete() || !runs_.witnessed(); TakeNews()) {
-    runs_.Dispatch();
-    segments_.Dispatch(runs_.may_pull(), runs_.complete());
+    const Duration wait = Dispatch();
     Report(progress);
     GiveWayUnlessInputIsNear(progress);
-    co_await WaitAtMost(fleet_.host, news_, ReviewInterval(attempts_.size()));
+    co_await WaitAtMost(fleet_.host, news_, wait);
   }
   if (const double again = segments_.attempts_per_cell() - 1; again > 0) {
     fleet_.host.Log("second_attempts", "job {:016x}: at {:.1f}% of its cells", job_.id(),
                     100 * again);
   }
   co_return segments_.segments();
+}
+
+// Returns how soon it is due again without any news.
+Duration ExchangeDriver::Dispatch() {
+  Duration wait = ReviewInterval(attempts_.size());
+  if (!waves_) {
+    runs_.Dispatch();
+    segments_.Dispatch(runs_.complete());
+    return wait;
+  }
+  if (crew_.AreAllTooSmall()) {
+    Release();
+    throw Error(ErrorKind::kExhausted, "it was planned for workers with more memory than are left");
+  }
+  segments_.Dispatch(waves_->has_turn() && !runs_.lacks_room());
+  wait = std::min(wait, waves_->Turn());
+  runs_.Dispatch();
+  return wait;
 }
 
 Task<> ExchangeDriver::UntilIncomplete() {
@@ -117,9 +136,12 @@ void ExchangeDriver::Review() {
   runs_.Review();
   segments_.Review();
   // Order tasks must not keep other jobs out while a block is out of reach, or its run has no room.
-  if (supply_.longest_wait() > kRestAfterFailure || runs_.lacks_room()) segments_.RecallAll();
+  if ((!waves_ && supply_.longest_wait() > kRestAfterFailure) || runs_.lacks_room())
+    segments_.RecallAll();
+  if (waves_) waves_->Review();
   if (attempts_.size() > 0) last_busy_ = reviewed_;
-  const double fraction = (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());
+  const double fraction =
+      waves_ ? segments_.fraction() : (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());
   if (fraction > best_fraction_) moved_ = reviewed_;
   best_fraction_ = std::max(best_fraction_, fraction);
   ReviewRoom();
@@ -151,6 +173,9 @@ void ExchangeDriver::Report(ShuffleProgress& progress) const {
   progress.Enter(runs_.ever_listed() ? "exchanging" : "partitioning", fleet_.host.Now());
   progress.fraction = best_fraction_;
   progress.waiting_for = supply_.waiting_for();
+  if (progress.waiting_for.empty() && waves_ && !waves_->has_turn() && runs_.complete()) {
+    progress.waiting_for = "the large jobs before it";
+  }
   if (crew_.room().lacking()) progress.waiting_for = "disk space on the workers";
   if (progress.waiting_for.empty() && reviewed_ - last_busy_ > kIdleMax) {
     progress.waiting_for = last_failure_.empty() ? "enough workers to answer" : last_failure_;

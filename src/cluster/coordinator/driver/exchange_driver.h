@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@
 #include "cluster/coordinator/driver/run_planner.h"
 #include "cluster/coordinator/driver/segment_planner.h"
 #include "cluster/coordinator/driver/shuffle.h"
+#include "cluster/coordinator/driver/wave_turner.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -38,6 +40,7 @@ class ExchangeDriver {
   void Release();
 
  private:
+  Duration Dispatch();
   void TakeNews();
   void NoteFailure(const Attempt& attempt, const Error& failure);
   void Review();
@@ -56,6 +59,7 @@ class ExchangeDriver {
   RunPlanner runs_;
   SegmentPlanner segments_;
   Lateness lateness_;
+  std::optional<WaveTurner> waves_;  // Unless the job is one wave.
 
   Instant reviewed_;
   Instant began_;

@@ -23,6 +23,7 @@ JobBlocks::JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets,
   for (uint32_t dataset = 0; dataset < datasets_.size(); ++dataset) AddDataset(dataset);
   std::ranges::sort(slots_, {},
                     [](const Slot& slot) { return std::pair(slot.home, slot.first_number); });
+  Measure();
 }
 
 void JobBlocks::AddDataset(uint32_t dataset) {
@@ -67,8 +68,17 @@ uint64_t JobBlocks::listing_bytes(uint32_t slot) const {
          (in_place(slot) ? format_bytes_[slots_[slot].dataset] : 0);
 }
 
-bool JobBlocks::all_stored() const {
-  return std::ranges::none_of(slots_, [](const Slot& slot) { return slot.in_place != 0; });
+void JobBlocks::Measure() {
+  uint64_t partition_bytes = 0;
+  for (uint32_t index = 0; index < size(); ++index) {
+    const Slot& slot = slots_[index];
+    partition_bytes += slot.partition_bytes;
+    sizes_.partition_bytes_max = std::max(sizes_.partition_bytes_max, slot.partition_bytes);
+    sizes_.all_stored &= slot.in_place == 0;
+    if (index == 0 || slot.home != home(index - 1)) ++sizes_.homes;
+  }
+  sizes_.partition_bytes_mean = DivideUp(partition_bytes, std::max(size(), 1U));
+  sizes_.records = likely_output_.records();
 }
 
 void JobBlocks::AskForWitnesses() {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/coordinator/driver/expected_output.h"
+#include "cluster/coordinator/driver/wave_sizing.h"
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/coordinator/fleet/packed.h"
 #include "cluster/protocol/awaited_input.pb.h"
@@ -33,7 +34,8 @@ class JobBlocks {
   [[nodiscard]] const pb::Amount& input() const { return input_; }
   [[nodiscard]] const pb::Amount& likely_output() const { return likely_output_; }
 
-  [[nodiscard]] bool all_stored() const;  // None is left in place.
+  [[nodiscard]] const BlockSizes& sizes() const { return sizes_; }
+  [[nodiscard]] bool all_stored() const { return sizes_.all_stored; }  // None is left in place.
   [[nodiscard]] bool in_place(uint32_t slot) const { return slots_[slot].in_place; }
   [[nodiscard]] uint64_t bytes(uint32_t slot) const { return slots_[slot].bytes; }
   // What it takes of a worker's heap to be told of the block, but for the list of its files.
@@ -88,6 +90,7 @@ class JobBlocks {
   };
 
   void AddDataset(uint32_t dataset);
+  void Measure();
   [[nodiscard]] uint32_t OmissionBytes(uint32_t dataset, uint64_t first_index,
                                        uint64_t records) const;
   [[nodiscard]] pb::Block BlockOf(uint32_t slot) const;  // With its holders as last known.
@@ -98,6 +101,7 @@ class JobBlocks {
   pb::Mixture mix_;
   std::vector<NumberSet> excluded_;         // By dataset.
   std::vector<uint64_t> first_numbers_{0};  // Of each dataset.
+  BlockSizes sizes_;
   pb::Amount input_;
   pb::Amount likely_output_;
   ExpectedOutput expected_;

@@ -20,6 +20,11 @@ constexpr double kPullersForEachVote = 8;
 
 constexpr Duration kPatienceMax = 5s;
 
+// In waves all workers wait for a late one, and a verdict that proves wrong undoes no work.
+constexpr Duration kWavePatienceMax = 1s;
+constexpr Duration kPaceMemoryMin = 1s;
+constexpr Duration kLeadMax = 1s;
+
 // Beside other jobs, a task's time varies with whatever else its machine has been given.
 constexpr int kCrowdSpread = 2;
 constexpr int kCrowdedWaitForEachEffort = 16;
@@ -47,11 +52,14 @@ void Raise(Crew::Verdicts& late, WorkerId worker, Late with) {
 
 }  // namespace
 
-Lateness::Lateness(Fleet fleet, Crew& crew, Duration first_guess, bool keeps_score)
+Lateness::Lateness(Fleet fleet, Crew& crew, Duration first_guess, bool keeps_score, uint32_t waves,
+                   uint32_t waves_open)
     : fleet_(fleet),
       crew_(&crew),
       first_guess_(first_guess),
       keeps_score_(keeps_score),
+      waves_(waves),
+      waves_open_(waves_open),
       began_(fleet.host.Now()),
       judged_(began_) {}
 
@@ -66,6 +74,12 @@ void Lateness::NoteDelivered(const Attempt& attempt) {
   std::deque<Duration>& waits = waits_.at(attempt.kind);
   waits.push_back(Effort(since, attempt.started.value_or(since)));
   if (waits.size() > kWaitsRemembered) waits.pop_front();
+  if (attempt.kind != pb::TaskId::PARTITION || wave_time_ == 0s) return;
+  // A worker that is a little late with each run sets the pace of all, and one that is late once
+  // only uses up waves that were ready.
+  Duration& arrears = arrears_[attempt.worker];
+  arrears = std::max(arrears + waits.back() - (wave_time_ * 5 / 4),
+                     -std::min(wave_time_ * waves_open_ / 2, kLeadMax));
 }
 
 // For how long a worker has been at a result that it has owed `since` then. Waiting for its turn
@@ -80,7 +94,9 @@ Duration Lateness::Effort(Instant since, Instant started) const {
 Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool runs_missing,
                                bool waits_for_seats) {
   const Instant now = fleet_.host.Now();
-  if (runs_missing) {
+  if (waves_ > 0) {
+    MeasurePaces(under_way);
+  } else if (runs_missing) {
     could_begin_[pb::TaskId::ORDER] = now;
   } else {
     waits_[pb::TaskId::PARTITION] = {};  // Runs that are made again share the disks with pulls.
@@ -93,6 +109,7 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool r
   SpreadOverMachines(late);
   KeepWithinBudget(late);
   Charge(late);
+  for (const auto [worker, with] : late) arrears_.erase(worker);
   judged_ = now;
   return late;
 }
@@ -122,7 +139,8 @@ Crew::Verdicts Lateness::Verdicts() {
 // cause the next.
 Duration Lateness::Patience() const {
   const Duration share = (fleet_.host.Now() - began_) / std::max(fleet_.roster.Machines(), 1U);
-  return std::min<Duration>(share * (1 + machines_late_.size()), kPatienceMax) +
+  return std::min<Duration>(share * (1 + machines_late_.size()),
+                            waves_ > 0 ? kWavePatienceMax : kPatienceMax) +
          fleet_.roster.slack();
 }
 
@@ -143,8 +161,14 @@ Duration Lateness::Usual(const std::deque<Duration>& waits, std::vector<Duration
 void Lateness::MeasureTasks(std::span<const Attempt* const> under_way, TaskKind kind) {
   const Instant now = fleet_.host.Now();
   std::map<WorkerId, Instant> first_started;
+  // A task in waves owes no result while it pulls, nor does one that waits for its memory.
+  std::set<WorkerId> pulling;
   for (const Attempt* attempt : under_way) {
-    if (attempt->kind != kind) continue;
+    if (attempt->kind == kind && attempt->waves_lacked > 0) pulling.insert(attempt->worker);
+  }
+  for (const Attempt* attempt : under_way) {
+    if (attempt->kind != kind || attempt->waves_lacked > 0) continue;
+    if (!attempt->started && pulling.contains(attempt->worker)) continue;
     Instant& first = first_started.try_emplace(attempt->worker, now).first->second;
     first = std::min(first, attempt->started.value_or(now));
   }
@@ -156,7 +180,9 @@ void Lateness::MeasureTasks(std::span<const Attempt* const> under_way, TaskKind 
   }
   const Duration usual = Usual(waits_.at(kind), efforts);
   for (size_t index = 0; const auto [worker, started] : first_started) {
-    const Wait wait{.length = efforts[index++], .usual = usual};
+    Wait wait{.length = efforts[index++], .usual = usual};
+    if (kind == pb::TaskId::PARTITION && arrears_.contains(worker))
+      wait.length += arrears_.at(worker);
     if (wait.Excess() <= 0s) continue;
     std::optional<Wait>& worst = Observation(worker).for_result;
     if (!worst || worst->Excess() < wait.Excess()) worst = wait;
@@ -190,6 +216,21 @@ void Lateness::MeasurePulls(std::span<const Attempt* const> under_way) {
   }
 }
 
+// A task may stand still for as long as the open waves last, and hold nobody up. No lap is quicker
+// than making its runs.
+void Lateness::MeasurePaces(std::span<const Attempt* const> under_way) {
+  const Duration open_for = std::min(paces_.UsualLap() / waves_ * waves_open_, kPatienceMax);
+  paces_.Follow(under_way, fleet_.host.Now(), kPaceMemoryMin + open_for + (2 * Patience()));
+  const std::deque<Duration>& for_runs = waits_[pb::TaskId::PARTITION];
+  const Duration scan = for_runs.empty() ? 0s : MedianByTime(for_runs) * waves_;
+  const Duration lap = std::max(paces_.UsualLap(), scan) * (crew_->crowded() ? kCrowdSpread : 1);
+  wave_time_ = lap / waves_;
+  for (const auto& [worker, pace] : paces_.SlowerThan(lap)) {
+    std::optional<WavePace>& worst = Observation(worker).pace;
+    if (!worst || worst->rest.Excess() < pace.rest.Excess()) worst = pace;
+  }
+}
+
 // Once a third of a machine's workers in the job are late, the rest would follow one by one, and
 // each would hold up the job anew.
 void Lateness::SpreadOverMachines(Crew::Verdicts& late) const {
@@ -216,7 +257,7 @@ void Lateness::SpreadOverMachines(Crew::Verdicts& late) const {
 // The gravest verdicts are paid for first. One on a worker that has had no part in the job undoes
 // nothing, and is free. So is a suspect, which an earlier verdict has paid for.
 void Lateness::KeepWithinBudget(Crew::Verdicts& late) {
-  for (const Late with : {Late::kSigns, Late::kPulls, Late::kTasks}) {
+  for (const Late with : {Late::kSigns, Late::kWaves, Late::kPulls, Late::kTasks}) {
     for (auto& [worker, verdict] : late) {
       if (verdict != with || verdict <= crew_->LateWith(worker) || !crew_->TookPart(worker) ||
           fleet_.roster.Find(worker)->suspect ||
@@ -236,7 +277,7 @@ void Lateness::Charge(const Crew::Verdicts& late) {
   const double weight =
       std::min(1.0, kPullersForEachVote * pullers_ / (crew_->Eligible().size() + 1) / 2);
   for (const auto [worker, with] : late) {
-    if (with == Late::kPulls && crew_->LateWith(worker) < with) {
+    if ((with == Late::kPulls || with == Late::kWaves) && crew_->LateWith(worker) < with) {
       charges_[worker] += weight * kScoreForLateRuns;
     }
   }

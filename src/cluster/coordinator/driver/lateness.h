@@ -13,6 +13,7 @@
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/wave_paces.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -21,12 +22,13 @@ class Lateness {
  public:
   // `first_guess` stands for the usual wait for a result until enough have come. Without
   // `keeps_score`, this job's waits say nothing of the workers, and other jobs are not told.
-  Lateness(Fleet fleet, Crew& crew, Duration first_guess, bool keeps_score);
+  Lateness(Fleet fleet, Crew& crew, Duration first_guess, bool keeps_score, uint32_t waves,
+           uint32_t waves_open);
 
   void NoteDelivered(const Attempt& attempt);
 
-  // Order tasks cannot be late while `runs_missing`. In a crowd, where a second attempt finds no
-  // idle worker, they are also left alone while a first `waits_for_seats`.
+  // Order tasks of one wave owe no result while `runs_missing`. In a crowd, where a second attempt
+  // finds no idle worker, they are also left alone while a first `waits_for_seats`.
   Crew::Verdicts Judge(std::span<const Attempt* const> under_way, bool runs_missing,
                        bool waits_for_seats);
 
@@ -38,6 +40,7 @@ class Lateness {
   ObservedByJob& Observation(WorkerId worker);
   void MeasureTasks(std::span<const Attempt* const> under_way, TaskKind kind);
   void MeasurePulls(std::span<const Attempt* const> under_way);
+  void MeasurePaces(std::span<const Attempt* const> under_way);
   Crew::Verdicts Verdicts();
   void SpreadOverMachines(Crew::Verdicts& late) const;
   void KeepWithinBudget(Crew::Verdicts& late);
@@ -47,6 +50,11 @@ class Lateness {
   Crew* crew_;
   Duration first_guess_;
   bool keeps_score_;
+  uint32_t waves_;
+  uint32_t waves_open_;
+  WavePaces paces_;
+  Duration wave_time_{};                  // As it would be if nobody held the waves up.
+  std::map<WorkerId, Duration> arrears_;  // With their runs, in waves. Less than none is a lead.
   Instant began_;
   Instant judged_;
   double pullers_ = 0;                          // At work in this review.

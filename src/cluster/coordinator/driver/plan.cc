@@ -1,8 +1,11 @@
 #include "cluster/coordinator/driver/plan.h"
 
+#include <algorithm>
 #include <optional>
+#include <string>
 #include <utility>
 
+#include "cluster/coordinator/driver/wave_sizing.h"
 #include "records/input/key_ledger.h"
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
@@ -53,6 +56,30 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
     *job.mutable_mix() = MakeMixRules(spec.mix, spec.seed, spec.epoch, has_keys);
   }
   co_return plan;
+}
+
+void PlanWaves(Fleet fleet, std::span<WorkerSurvey> surveys, Plan& plan) {
+  const auto begun = std::ranges::find_if(surveys, [](const WorkerSurvey& survey) {
+    return !survey.found.running().empty() || !survey.found.runs().empty();
+  });
+  const bool is_wanted = begun != surveys.end()
+                             ? begun->found.waves().count() > 0
+                             : IsWorthWaves(plan.job, plan.slots.sizes(), plan.sizing,
+                                            fleet.scheduler.wave_line().BytesLeft());
+  if (const auto sized =
+          is_wanted ? SizeWaves(plan.job, plan.slots.sizes(), plan.sizing) : std::nullopt) {
+    const bool goes_on = begun != surveys.end() && begun->found.waves().order_bytes_each_max() ==
+                                                       sized->waves.order_bytes_each_max();
+    *plan.job.mutable_waves() = goes_on ? begun->found.waves() : sized->waves;
+    plan.sizing = sized->sizing;
+    plan.sizing.order_tasks = plan.job.waves().tasks();
+  }
+  const std::string waves = plan.job.waves().SerializeAsString();
+  for (WorkerSurvey& survey : surveys) {
+    if (survey.found.waves().SerializeAsString() == waves) continue;
+    survey.found.clear_runs();
+    survey.found.clear_running();
+  }
 }
 
 }  // namespace eshuf

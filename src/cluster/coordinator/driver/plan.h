@@ -1,6 +1,8 @@
 // What a driver works out before its first task, for a shuffle and for a rebuild alike.
 #pragma once
 
+#include <span>
+
 #include "cluster/coordinator/driver/job_blocks.h"
 #include "cluster/coordinator/driver/job_coding.h"
 #include "cluster/coordinator/driver/shuffle.h"
@@ -9,6 +11,11 @@
 #include "runtime/base/task.h"
 
 namespace eshuf {
+
+struct WorkerSurvey {
+  const Member* worker;
+  pb::JobSurvey found;
+};
 
 struct Plan {
   JobBlocks slots;
@@ -20,5 +27,9 @@ struct Plan {
 
 // Waits for a live worker. The plan refers to `spec`'s datasets.
 Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress);
+
+// Has the job go in several waves, if that is worth it. It goes on as an earlier driver has begun
+// it, if the workers still have some of that work. The surveys lose what is of no use then.
+void PlanWaves(Fleet fleet, std::span<WorkerSurvey> surveys, Plan& plan);
 
 }  // namespace eshuf

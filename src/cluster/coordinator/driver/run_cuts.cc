@@ -9,7 +9,6 @@ namespace eshuf {
 RunCost RunCostMax(const Sizing& sizing, RunMemory memory) {
   const WorkerMemory worker = sizing.memory;
   uint64_t room = UINT64_MAX;
-  if (memory == RunMemory::kScanPool) room = worker.ScanBytes() / 2;
   if (memory == RunMemory::kBesideLarge) room = worker.WorkBytes() - LargeTaskBytesMax(worker);
   // The lists of the tasks that wait their turn lie on the heap too.
   return {.pool_bytes = std::min(sizing.partition_bytes_max, room),

@@ -18,8 +18,7 @@ struct RunCost {
 
 // With what memory a run is made.
 enum class RunMemory : uint8_t {
-  kAll,          // No order task has any yet.
-  kScanPool,     // The job streams.
+  kAll,          // No order task has any yet, or those in waves leave enough.
   kBesideLarge,  // What the order tasks of this job or of others leave.
 };
 

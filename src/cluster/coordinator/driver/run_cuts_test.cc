@@ -38,7 +38,6 @@ TEST(RunCuts, ARunThatOrderTasksWaitForFitsBesideThem) {
     const WorkerMemory memory{total_bytes};
     const Sizing sizing{.memory = memory, .partition_bytes_max = LargeTaskBytesMax(memory)};
     EXPECT_EQ(RunCostMax(sizing, RunMemory::kAll).pool_bytes, sizing.partition_bytes_max);
-    EXPECT_LE(RunCostMax(sizing, RunMemory::kScanPool).pool_bytes, memory.ScanBytes());
     EXPECT_TRUE(IsSmallTask(memory, RunCostMax(sizing, RunMemory::kBesideLarge).pool_bytes));
   }
 }

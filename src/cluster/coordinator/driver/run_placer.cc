@@ -28,6 +28,7 @@ RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSuppl
       supply_(&supply),
       cells_(job.cells()),
       cells_wanted_(PlanOf(job).CellsWanted()),
+      in_waves_(job.has_waves()),
       next_reader_(static_cast<uint32_t>(fleet.host.Random())),
       given_(slots.size()) {
   for (uint32_t slot = 0; slot < slots.size(); ++slot) {
@@ -37,7 +38,7 @@ RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSuppl
   }
   std::set<std::string_view> hosts;
   for (const Member* worker : crew.Eligible()) hosts.insert(worker->host());
-  thin_ = sizing.crowded && hosts.size() < crew.Eligible().size() &&
+  thin_ = sizing.crowded && !in_waves_ && hosts.size() < crew.Eligible().size() &&
           share_bytes_ <= hosts.size() * sizing.partition_bytes_max;
   share_bytes_ = thin_ ? sizing.partition_bytes_max
                        : share_bytes_ / std::max<size_t>(crew.Eligible().size(), 1);
@@ -52,9 +53,11 @@ std::vector<RunPlacer::Stretch> RunPlacer::Place(std::span<const SlotRange> gaps
 }
 
 void RunPlacer::PlaceGap(SlotRange gap, std::vector<Stretch>& stretches) {
-  // Blocks left in place can be read by anyone, so they are dealt out in equal shares.
+  // Blocks left in place can be read by anyone, so they are dealt out in equal shares. Waves
+  // wait for the busiest worker, so there the blocks that change hands are dealt out one by one.
+  const uint64_t to_share = in_waves_ && given_[gap.begin] ? 0 : BytesInPlace(*slots_, gap);
   const uint64_t share =
-      std::max(DivideUp(BytesInPlace(*slots_, gap), std::max(crew_->Eligible().size(), 1UL)), kMiB);
+      std::max(DivideUp(to_share, std::max(crew_->Eligible().size(), 1UL)), kMiB);
   uint64_t dealt = 0;
   WorkerId previous = kNobody;
   for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
@@ -168,8 +171,14 @@ uint64_t RunPlacer::RunBytes(SlotRange range) const {
   return ShareStart(bytes + (bytes / 64), cells_wanted_, cells_);
 }
 
+void RunPlacer::TakeBack(SlotRange range, WorkerId worker) {
+  for (uint32_t slot = range.begin; slot < range.end; ++slot) {
+    if (given_[slot]) loads_[worker] -= slots_->bytes(slot);
+  }
+}
+
 void RunPlacer::Give(uint32_t slot, WorkerId worker) {
-  crew_->room().Take(worker, RunBytes(slot));
+  if (!in_waves_) crew_->room().Take(worker, RunBytes(slot));
   const uint64_t bytes = slots_->bytes(slot);
   loads_[worker] += bytes;
   if (!slots_->in_place(slot) && !given_[slot]) loads_[slots_->home(slot)] -= bytes;

@@ -24,9 +24,12 @@ class RunPlacer {
   RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSupply& supply,
             const pb::ExchangeJob& job, const Sizing& sizing);
 
-  // One round of the supply, and throws as that does. It takes disk space for the runs, and leaves
-  // out the blocks that are awaited or find no room.
+  // One round of the supply, and throws as that does. It takes disk space for the runs of one wave,
+  // and leaves out the blocks that are awaited or find no room.
   std::vector<Stretch> Place(std::span<const SlotRange> gaps);
+
+  // For a run that its worker will not make, in this lap or a later one.
+  void TakeBack(SlotRange range, WorkerId worker);
 
   // Whether a run had no room on any worker in the last round.
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
@@ -60,6 +63,7 @@ class RunPlacer {
   BlockSupply* supply_;
   uint32_t cells_;
   uint32_t cells_wanted_;
+  bool in_waves_;
   bool thin_ = false;
   bool lacks_room_ = false;
   uint64_t share_bytes_ = 0;  // Of stored blocks, for one worker that gets tasks.

@@ -1,9 +1,12 @@
-// Sees to it that every slot is in exactly one run, on a worker that can serve it. BlockSupply says
-// who can read a block, RunPlacer chooses among those, CutRuns cuts, and RunTable keeps the books.
+// Sees to it that every slot is in exactly one run, on a worker that can serve it, and that the
+// runs of the open waves are made. BlockSupply says who can read a block, RunPlacer chooses among
+// those, CutRuns cuts, and RunTable keeps the books.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
+#include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/block_supply.h"
@@ -12,6 +15,7 @@
 #include "cluster/coordinator/driver/run_placer.h"
 #include "cluster/coordinator/driver/run_table.h"
 #include "cluster/coordinator/driver/sizing.h"
+#include "cluster/coordinator/driver/wave_window.h"
 #include "cluster/protocol/ids.h"
 
 namespace eshuf {
@@ -29,16 +33,14 @@ class RunPlanner {
 
   void Ended(const Attempt& attempt);
 
+  // Closes and opens waves, given a flag for each that order tasks need. True if any has closed.
+  bool Turn(std::vector<uint8_t> needed);
+
   // Gives up runs whose workers are gone, late or restarted, or that a puller found missing.
   void Review();
 
   [[nodiscard]] bool witnessed() const { return slots_->witnessed(); }
-  [[nodiscard]] bool complete() const { return table_.complete(); }
-  // Whether order tasks may run. They can then hold no memory that a partition task needs.
-  [[nodiscard]] bool may_pull() const {
-    return complete() ||
-           (streams_ && table_.ever_listed() && !supply_->awaits_any() && !lacks_room());
-  }
+  [[nodiscard]] bool complete() const { return table_.complete(); }  // The open waves are.
   [[nodiscard]] double fraction() const {
     return (table_.slots_done() + 1.0) / (slots_->size() + 1.0);
   }
@@ -49,8 +51,10 @@ class RunPlanner {
   void FillGaps();
   void Add(SlotRange range, const Member& worker, bool done);
   void StartTasks(WorkerId worker);
+  void Announce();
   void Publish();
-  [[nodiscard]] bool IsLost(const PlannedRun& run) const;
+  void FindLost(WorkerId worker, const std::set<SlotRange>& runs, std::set<SlotRange>& lost);
+  [[nodiscard]] bool IsNear(SlotRange range) const;
   [[nodiscard]] bool ShouldMove(SlotRange range, const PlannedRun& run) const;
   void Drop(SlotRange range);
 
@@ -62,9 +66,12 @@ class RunPlanner {
   JobId job_;
   Sizing sizing_;
   uint64_t fixed_bytes_;  // Of a partition task's memory.
-  bool streams_;
+  pb::Waves waves_;
   RunPlacer placer_;
   RunTable table_;
+  WaveWindow window_;
+  std::vector<bool> was_ready_;                // By wave. Its blocks have then been reported on.
+  std::map<WorkerId, uint64_t> incarnations_;  // A restart loses a worker's runs.
 
   std::set<WorkerId> to_dispatch_;  // Workers whose queue or whose tasks have changed.
   bool gaps_to_fill_ = true;

@@ -54,38 +54,61 @@ TEST(RunTable, ADroppedRunLeavesAGapAndItsBorders) {
   }
 }
 
-// Finishes one slot after the other.
-int ListsOf(uint32_t slots, bool streams) {
-  RunTable table(slots);
-  int lists = 0;
-  for (uint32_t slot = 0; slot < slots; ++slot) {
-    table.Add({slot, slot + 1}, {.worker = kOne});
-    table.Finish({slot, slot + 1});
-    if (!table.IsListDue(streams)) continue;
-    EXPECT_EQ(table.MakeList().at(kOne).size(), slot + 1);
-    ++lists;
-  }
-  EXPECT_FALSE(table.IsListDue(streams));
-  return lists;
-}
-
-TEST(RunTable, ListsAreFewHoweverManyRunsThereAre) {
-  EXPECT_EQ(ListsOf(1000, false), 1);
-  EXPECT_EQ(ListsOf(1000, true), 32);
-  EXPECT_EQ(ListsOf(5, true), 5);
-}
-
-TEST(RunTable, AListIsDueOnceADroppedRunHasBeenMadeAgain) {
+TEST(RunTable, TheListHoldsUntilARunComesOrGoes) {
   RunTable table(2);
   table.Add({0, 2}, {.worker = kOne, .done = true});
-  table.MakeList();
+  table.NoteListed();
   table.Drop({0, 2});
+  EXPECT_FALSE(table.list_holds());
+  table.NoteListed();
   table.Add({0, 2}, {.worker = kOther});
   EXPECT_FALSE(table.list_holds());
-  EXPECT_FALSE(table.IsListDue(false));
+  EXPECT_FALSE(table.IsReady(0));
   table.Finish({0, 2});
-  EXPECT_TRUE(table.IsListDue(false));
-  EXPECT_EQ(table.MakeList().at(kOther), (Ranges{{0, 2}}));
+  EXPECT_TRUE(table.IsReady(0));
+  EXPECT_TRUE(table.shares().at(kOne).runs.empty());
+  EXPECT_EQ(table.shares().at(kOther).runs, (std::set<SlotRange>{{0, 2}}));
+}
+
+// Wave 0 has slots 0, 1, 4 and 5, and wave 1 has 2, 3 and 6.
+RunTable TwoWaves() {
+  pb::Waves waves;
+  waves.set_count(2);
+  waves.set_stripe_slots(2);
+  RunTable table(7, waves);
+  for (const SlotRange range : Ranges{{0, 2}, {2, 4}}) table.Add(range, {.worker = kOne});
+  for (const SlotRange range : Ranges{{4, 6}, {6, 7}}) table.Add(range, {.worker = kOther});
+  return table;
+}
+
+TEST(RunTable, OnlyTheRunsOfOpenWavesAreMade) {
+  RunTable table = TwoWaves();
+  EXPECT_EQ(table.TakeNext(kOne), std::nullopt);
+  EXPECT_EQ(table.Open(1).size(), 2);
+  EXPECT_EQ(table.TakeNext(kOne), (SlotRange{2, 4}));
+  EXPECT_EQ(table.TakeNext(kOne), std::nullopt);
+  table.Finish({2, 4});
+  EXPECT_FALSE(table.IsReady(1));
+  table.Finish({6, 7});
+  EXPECT_TRUE(table.IsReady(1));
+  EXPECT_FALSE(table.IsReady(0));
+  EXPECT_TRUE(table.complete());
+}
+
+TEST(RunTable, AClosedWavesRunsKeepTheirPlacesAndHaveNotMoved) {
+  RunTable table = TwoWaves();
+  table.NoteListed();
+  table.Open(0);
+  EXPECT_EQ(table.TakeNext(kOne), (SlotRange{0, 2}));
+  table.Finish({0, 2});
+  table.Close(0);
+  EXPECT_EQ(table.TakeNext(kOther), std::nullopt);
+  EXPECT_EQ(table.slots_done(), 0);
+  EXPECT_EQ(table.Moves(0), 0);
+  EXPECT_TRUE(table.list_holds());
+  table.Open(0);
+  EXPECT_EQ(table.TakeNext(kOne), (SlotRange{0, 2}));
+  EXPECT_EQ(table.TakeNext(kOther), (SlotRange{4, 6}));
 }
 
 }  // namespace

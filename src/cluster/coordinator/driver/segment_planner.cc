@@ -4,11 +4,16 @@
 #include <utility>
 
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
 
 constexpr TaskKind kOrder = pb::TaskId::ORDER;
+
+// The waves wait no longer for a task to get its memory. It then loses only the time that they
+// would.
+constexpr Duration kStartPatience = 1s;
 
 // The first entry that has a cell from `cell` on.
 auto FirstFrom(auto& by_range, uint32_t cell) {
@@ -19,16 +24,17 @@ auto FirstFrom(auto& by_range, uint32_t cell) {
 }  // namespace
 
 SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const Sizing& sizing,
-                               std::string team, SegmentGoal goal,
+                               const pb::ExchangeJob& job, SegmentGoal goal,
                                const std::vector<WorkerSurvey>& surveys, double cell_bytes)
     : fleet_(fleet),
       crew_(&crew),
       attempts_(&attempts),
+      job_(&job),
       sizing_(sizing),
       goal_(std::move(goal)),
       cell_bytes_(cell_bytes),
       fewest_workers_(crew.Eligible().size()) {
-  bid_.team = std::move(team);
+  bid_.team = job.team();
   bid_.priority = fleet.host.priority();
   bid_.tasks_at_once = sizing.order_tasks_at_once;
   if (!goal_.ranges.empty()) {
@@ -70,12 +76,19 @@ bool SegmentPlanner::IsMade(CellRange range) const {
 }
 
 std::vector<CellRange> SegmentPlanner::PartsOf(CellRange range) const {
-  if (!cuts_) return {range};
-  std::vector<CellRange> cells;
-  for (uint32_t cell = range.begin; cell < range.end; ++cell) {
-    cells.push_back({.begin = cell, .end = cell + 1});
+  const uint32_t cells = job_->cells();
+  if (job_->has_waves()) return CutEvenly(range, cells, job_->waves().second_tasks());
+  return CutEvenly(range, cells, cuts_ ? cells : 1);
+}
+
+// In waves a second attempt makes several segments, which were all on one worker.
+void SegmentPlanner::Doubt(CellRange segment) {
+  if (const uint64_t tasks = job_->waves().second_tasks(); tasks > 0) {
+    const auto tasks_before = [&](uint64_t cell) { return DivideUp(cell * tasks, job_->cells()); };
+    segment.begin = ShareStart(job_->cells(), tasks_before(segment.begin + 1) - 1, tasks);
+    segment.end = ShareStart(job_->cells(), tasks_before(segment.end), tasks);
   }
-  return cells;
+  in_doubt_.insert(segment);
 }
 
 // It takes the place of the segments that it overlaps.
@@ -96,14 +109,16 @@ void SegmentPlanner::Accept(pb::Segment segment, WorkerId holder) {
 void SegmentPlanner::Drop(CellRange range) {
   if (made_.erase(range) == 0) return;
   cells_made_ -= range.size();
-  in_doubt_.insert(range);
+  Doubt(range);
 }
 
 void SegmentPlanner::Ended(Attempt& attempt) {
   if (attempt.failure) {
     in_doubt_.insert(attempt.cells());
   } else {
-    Accept(std::move(*attempt.status.mutable_segment()), attempt.worker);
+    for (pb::Segment& segment : *attempt.status.mutable_segments()) {
+      Accept(std::move(segment), attempt.worker);
+    }
   }
   if (waiting_.empty() || attempt.failure) PlanSecondAttempts();
 }
@@ -112,22 +127,70 @@ void SegmentPlanner::Review() {
   any_may_be_free_ = true;
   // Each part pulls from every source, which only idle workers can afford.
   const bool are_busy = crew_->crowded() || fleet_.roster.slack() > kLateMargin;
-  if (in_doubt_.empty()) cuts_ = goal_.may_split && !are_busy;
+  if (in_doubt_.empty()) cuts_ = goal_.may_split && !job_->has_waves() && !are_busy;
   if (crew_->troubled()) {
     SplitWaitingShare();
     for (const Attempt* attempt : attempts_->UnderWay()) {
-      if (attempt->kind == kOrder && !IsOnTime(attempt->worker)) in_doubt_.insert(attempt->cells());
+      if (attempt->kind == kOrder && !IsOnTime(*attempt)) in_doubt_.insert(attempt->cells());
     }
     for (const auto& [range, made] : made_) {
-      if (!Holds(made.holder)) in_doubt_.insert(range);
+      if (!Holds(made.holder)) Doubt(range);
     }
   }
   PlanSecondAttempts();
 }
 
-bool SegmentPlanner::IsOnTime(WorkerId worker) const {
-  return crew_->Reachable(worker) &&
-         (crew_->LateWith(worker) == Late::kNothing || crew_->IsEligible(worker));
+bool SegmentPlanner::IsOnTime(const Attempt& attempt) const {
+  const Late too_late = attempt.waves_lacked > 0 ? Late::kWaves : Late::kTasks;
+  return crew_->Reachable(attempt.worker) &&
+         (crew_->LateWith(attempt.worker) < too_late || crew_->IsEligible(attempt.worker));
+}
+
+bool SegmentPlanner::IsInDoubt(CellRange range) const {
+  return std::ranges::any_of(in_doubt_, [range](CellRange doubted) {
+    return doubted.begin <= range.begin && range.end <= doubted.end;
+  });
+}
+
+// Those behind an attempt at all their cells that is on time again. They take what waves come by.
+std::set<AttemptId> SegmentPlanner::Overtaken() const {
+  std::set<AttemptId> overtaken;
+  for (const CellRange range : in_doubt_) {
+    const std::vector<AttemptId> rivals = attempts_->Within(kOrder, AsTaskRange(range));
+    for (const AttemptId& whole : rivals) {
+      if (whole.cells() != range || !IsOnTime(attempts_->Get(whole))) continue;
+      for (const AttemptId& other : rivals) {
+        if (other.cells().end <= range.end &&
+            attempts_->Get(other).status.fraction() < attempts_->Get(whole).status.fraction()) {
+          overtaken.insert(other);
+        }
+      }
+    }
+  }
+  return overtaken;
+}
+
+// Once those lack none, it is the turn of all others.
+std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
+  const Instant lately = fleet_.host.Now() - kStartPatience - fleet_.roster.slack();
+  const std::set<AttemptId> overtaken = Overtaken();
+  std::vector<uint8_t> by_best(job_->waves().count());
+  std::vector<uint8_t> by_others(by_best.size());
+  for (const Attempt* attempt : attempts_->UnderWay()) {
+    if (attempt->kind != kOrder || attempt->status.done() || !crew_->Reachable(attempt->worker))
+      continue;
+    if (overtaken.contains(*attempt)) continue;
+    const auto& lacks = attempt->status.lacks_wave();
+    const bool has_begun = std::cmp_equal(lacks.size(), by_best.size());
+    const bool is_best = (has_begun || attempt->begun > lately) && IsOnTime(*attempt);
+    std::vector<uint8_t>& needed = is_best ? by_best : by_others;
+    if (has_begun) {
+      std::ranges::transform(needed, lacks, needed.begin(), std::bit_or());
+    } else {
+      std::ranges::fill(needed, 1);
+    }
+  }
+  return std::ranges::count(by_best, 1) > 0 ? by_best : by_others;
 }
 
 void SegmentPlanner::PlanSecondAttempts() {
@@ -137,7 +200,7 @@ void SegmentPlanner::PlanSecondAttempts() {
     std::erase_if(rivals, [&](const AttemptId& rival) {
       const bool beaten = IsMade(rival.cells());
       if (beaten) attempts_->Cancel(rival);
-      return beaten || !IsOnTime(rival.worker);
+      return beaten || !IsOnTime(attempts_->Get(rival));
     });
     for (const CellRange part : PartsOf(range)) {
       const auto covers = [&](const AttemptId& rival) {
@@ -167,7 +230,7 @@ void SegmentPlanner::SplitWaitingShare() {
 void SegmentPlanner::RecallAll() {
   for (const AttemptId attempt : attempts_->Within(kOrder, {.begin = 0, .end = UINT32_MAX})) {
     attempts_->Cancel(attempt);
-    if (attempt.cells().size() > 1 && !in_doubt_.contains(attempt.cells())) {
+    if (attempt.cells().size() > 1 && !IsInDoubt(attempt.cells())) {
       waiting_.push_front(attempt.cells());
     } else {
       in_doubt_.insert(attempt.cells());
@@ -175,13 +238,29 @@ void SegmentPlanner::RecallAll() {
   }
 }
 
-void SegmentPlanner::Dispatch(bool may_pull, bool runs_complete) {
+void SegmentPlanner::Dispatch(bool may_pull) {
   const bool look_at_all = may_pull && std::exchange(any_may_be_free_, false);
-  if (look_at_all && runs_complete) GiveSecondAttempts();
+  if (look_at_all && job_->has_waves()) GiveAllWaiting();
+  if (look_at_all) GiveAtOnce(second_attempts_);
+  if (job_->has_waves()) return;
   bid_.tasks_waiting = may_pull ? waiting_.size() : 0;
   bid_.workers = crew_->Eligible().size();
   const bool needs_seats = look_at_all && !waiting_.empty();
   fleet_.scheduler.Fill(needs_seats ? crew_->Eligible() : std::span<const Member* const>());
+}
+
+// The shares of workers that are missing or full are cut up among the others.
+void SegmentPlanner::GiveAllWaiting() {
+  if (waiting_.empty()) return;
+  for (const Member* worker : crew_->Eligible()) {
+    const uint32_t& has = (*crew_)[worker->id()].tasks[kOrder];
+    while (has < sizing_.order_tasks_at_once && Give(waiting_, *worker)) {
+    }
+  }
+  for (const CellRange range : std::exchange(waiting_, {})) {
+    for (const CellRange part : PartsOf(range)) waiting_.push_back(part);
+  }
+  GiveAtOnce(waiting_);
 }
 
 bool SegmentPlanner::TakeOffer(const Member& worker) {
@@ -192,8 +271,8 @@ bool SegmentPlanner::TakeOffer(const Member& worker) {
 
 // They wait for no seat, or they would end last. Workers with the fewest of the job's tasks go
 // first.
-void SegmentPlanner::GiveSecondAttempts() {
-  if (second_attempts_.empty()) return;
+void SegmentPlanner::GiveAtOnce(std::deque<CellRange>& ranges) {
+  if (ranges.empty()) return;
   std::vector<const Member*> workers = crew_->Eligible();
   const auto has_late_neighbour = [this](const Member* one) {
     return crew_->HasLateNeighbour(*one);
@@ -203,11 +282,11 @@ void SegmentPlanner::GiveSecondAttempts() {
   for (const Member* worker : workers) {
     by_load.emplace(fleet_.scheduler.LoadOf(worker->id(), bid_.priority), worker);
   }
-  const uint32_t tasks_max = sizing_.order_tasks_at_once + 1;
+  const uint32_t tasks_max = job_->has_waves() ? UINT32_MAX : sizing_.order_tasks_at_once + 1;
   for (uint32_t tasks = 0, most = 0; tasks <= std::min(most, tasks_max); ++tasks) {
     for (const auto& [load, worker] : by_load) {
       const uint32_t& has = (*crew_)[worker->id()].tasks[kOrder];
-      if (has == tasks) Give(second_attempts_, *worker);
+      if (has == tasks) Give(ranges, *worker);
       most = std::max(most, has);
     }
   }
@@ -226,7 +305,9 @@ bool SegmentPlanner::Give(std::deque<CellRange>& ranges, const Member& worker) {
 }
 
 void SegmentPlanner::Start(AttemptId attempt) {
-  attempts_->Start(attempt, {}, fleet_.scheduler.Take(bid_, attempt.worker));
+  // Tasks in waves leave some memory to other jobs, and so all the seats.
+  attempts_->Start(attempt, {},
+                   job_->has_waves() ? nullptr : fleet_.scheduler.Take(bid_, attempt.worker));
 }
 
 double SegmentPlanner::fraction() const {

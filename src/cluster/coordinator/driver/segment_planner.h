@@ -1,9 +1,9 @@
 // Sees to it that every wanted cell is in exactly one segment, on a worker that answers.
 //
-// Each range is given out once, when the scheduler offers a seat. If its worker is late, or fails,
-// the range is in doubt, and gets a second attempt on a worker that has little to do. A job that is
-// alone shares that among idle workers, one cell each. Whichever result comes first is kept, and
-// the other attempts are cancelled.
+// Each range is given out once, when the scheduler offers a seat, or in waves all at once. If its
+// worker is late, or fails, the range is in doubt, and gets a second attempt on a worker that has
+// little to do. A job that is alone or in waves shares that among several workers. Whichever result
+// comes first is kept, and the other attempts are cancelled.
 #pragma once
 
 #include <algorithm>
@@ -17,6 +17,7 @@
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/sizing.h"
 #include "cluster/protocol/ids.h"
 
@@ -30,24 +31,21 @@ struct SegmentGoal {
   std::function<void(const pb::Segment&)> on_made;
 };
 
-struct WorkerSurvey {
-  const Member* worker;
-  pb::JobSurvey found;
-};
-
 class SegmentPlanner {
  public:
   // Keeps the segments, and the tasks under way, that the surveys show.
   SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, const Sizing& sizing,
-                 std::string team, SegmentGoal goal, const std::vector<WorkerSurvey>& surveys,
-                 double cell_bytes);
+                 const pb::ExchangeJob& job, SegmentGoal goal,
+                 const std::vector<WorkerSurvey>& surveys, double cell_bytes);
 
-  // Second attempts wait for all runs, since no first attempt can end before them.
-  void Dispatch(bool may_pull, bool runs_complete);
+  void Dispatch(bool may_pull);
   void Ended(Attempt& attempt);
 
   // Finds the ranges that are in doubt.
   void Review();
+
+  // A flag for each wave that is lacked by a task that is worth waiting for.
+  [[nodiscard]] std::vector<uint8_t> WavesNeeded() const;
 
   // Takes back all tasks that are under way, to be given out again.
   void RecallAll();
@@ -73,20 +71,25 @@ class SegmentPlanner {
   };
 
   [[nodiscard]] bool Holds(WorkerId worker) const;
-  [[nodiscard]] bool IsOnTime(WorkerId worker) const;
+  [[nodiscard]] bool IsOnTime(const Attempt& attempt) const;
+  [[nodiscard]] bool IsInDoubt(CellRange range) const;
+  [[nodiscard]] std::set<AttemptId> Overtaken() const;
   [[nodiscard]] bool IsMade(CellRange range) const;
   [[nodiscard]] std::vector<CellRange> PartsOf(CellRange range) const;
+  void Doubt(CellRange segment);
   void Accept(pb::Segment segment, WorkerId holder);
   void PlanSecondAttempts();
   void SplitWaitingShare();
   void Start(AttemptId attempt);
   bool Give(std::deque<CellRange>& ranges, const Member& worker);
   bool TakeOffer(const Member& worker);
-  void GiveSecondAttempts();
+  void GiveAtOnce(std::deque<CellRange>& ranges);
+  void GiveAllWaiting();
 
   Fleet fleet_;
   Crew* crew_;
   Attempts* attempts_;
+  const pb::ExchangeJob* job_;
   Sizing sizing_;
   SegmentGoal goal_;
   double cell_bytes_;  // What a cell takes on disk, about.

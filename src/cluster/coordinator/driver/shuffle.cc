@@ -8,6 +8,7 @@
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/replicator.h"
 #include "cluster/coordinator/driver/shard_cuts.h"
+#include "cluster/protocol/waves.h"
 #include "records/input/input.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
@@ -37,17 +38,6 @@ Task<std::vector<WorkerSurvey>> SurveyWorkers(Fleet fleet, const ShuffleSpec& sp
   co_return surveys;
 }
 
-std::vector<CellRange> EvenRanges(uint32_t cells, uint64_t tasks) {
-  const uint64_t count = std::min<uint64_t>(tasks, cells);
-  std::vector<CellRange> ranges;
-  ranges.reserve(count);
-  for (uint64_t task = 0; task < count; ++task) {
-    ranges.push_back({.begin = static_cast<uint32_t>(ShareStart(cells, task, count)),
-                      .end = static_cast<uint32_t>(ShareStart(cells, task + 1, count))});
-  }
-  return ranges;
-}
-
 pb::Epoch EpochOf(const ShuffleSpec& spec) {
   pb::Epoch epoch;
   epoch.set_version(kDocumentVersion);
@@ -70,7 +60,9 @@ class Shuffler {
         spec_(&spec),
         plan_(&plan),
         progress_(&progress),
-        driver_(fleet, plan, {.ranges = EvenRanges(spec.cells, plan.sizing.order_tasks)}, surveys),
+        driver_(fleet, plan,
+                {.ranges = CutEvenly({.end = spec.cells}, spec.cells, plan.sizing.order_tasks)},
+                surveys),
         replicator_(fleet, progress) {}
 
   // Makes whatever segments are missing.
@@ -177,6 +169,7 @@ Task<> Shuffle(Fleet fleet, ShuffleSpec spec, ShuffleProgress& progress, EpochCo
   if (spec.resumed) surveys = co_await SurveyWorkers(fleet, spec);
   Plan plan = co_await MakePlan(fleet, spec, progress);
   plan.slots.AskForWitnesses();
+  PlanWaves(fleet, surveys, plan);
   if (fleet.host.priority() == Priority::kInteractive && spec.crowded)
     fleet.roster.MakeWayForSmallJob();
   pb::Epoch epoch =

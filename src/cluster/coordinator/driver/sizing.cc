@@ -37,9 +37,6 @@ constexpr uint64_t kPartitionBytesAmple = 256 * kMiB;
 // With fewer partition tasks at once, the disk stands idle while they sort.
 constexpr uint64_t kScansAtOnceMin = 3;
 
-// Each takes a connection and about 4 kB of its coordinator's memory.
-constexpr uint64_t kStreamingTasksMax = 20'000;
-
 // With fewer tasks at once, a host's link, cores and disk take turns in standing idle.
 constexpr uint32_t kSeatedMin = 4;
 
@@ -171,23 +168,19 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
     job.link_users = std::max<uint64_t>(job.link_users, worker->heartbeat.link_users());
   }
   if (job.holders == 0) throw Error(ErrorKind::kUnavailable, "no worker is live");
-  job.workers = KeepSeated(roster.Usable()).size();
+  const std::vector<const Member*> seated = KeepSeated(roster.Usable());
+  job.workers = seated.size();
+  const uint64_t on_time = std::ranges::count(seated, Late::kNothing, &Member::late);
 
-  Sizing sizing{.memory = job.memory, .share_bytes = job.share(), .crowded = crowded};
+  Sizing sizing{.memory = job.memory,
+                .cores = job.cores,
+                .workers_on_time = 2 * on_time > job.workers ? on_time : job.workers,
+                .share_bytes = job.share(),
+                .crowded = crowded};
   SizePartitions(job, sizing);
   job.runs = job.order_bytes / sizing.partition_bytes_max;
   sizing.order_tasks = OrderTasks(job);
-  // While other jobs keep the links busy, waiting order tasks would only keep memory from them.
-  sizing.streams =
-      !crowded && job.memory.ScanBytes() > 0 && job.share() > job.memory.ScanBytes() / 8;
-  // A job that streams begins as many as fit, since each pulls only a little at a time. A third of
-  // them is enough to keep the links ahead of the disks, and the rest go to whoever is quickest.
-  const uint64_t task_bytes =
-      DivideUp(job.order_bytes, std::max<uint64_t>(sizing.order_tasks, 1)) / 32 * 33;
-  const uint64_t fit = sizing.streams ? job.room() / (task_bytes + OrderBytesFixed()) : 0;
-  const uint64_t begun = std::min(fit, std::min(kStreamingTasksMax / job.workers,
-                                                DivideUp(sizing.order_tasks, 3 * job.workers)));
-  sizing.order_tasks_at_once = static_cast<uint32_t>(std::max(OrderTasksAtOnce(job), begun));
+  sizing.order_tasks_at_once = static_cast<uint32_t>(OrderTasksAtOnce(job));
   // The other half sort and write meanwhile.
   sizing.pulling_tasks = static_cast<uint32_t>(OrderTasksAtOnce(job) / 2);
   return sizing;

@@ -11,7 +11,9 @@
 namespace eshuf {
 
 struct Sizing {
-  WorkerMemory memory;  // Of the smallest worker.
+  WorkerMemory memory;  // Of the smallest worker. So is the next.
+  uint64_t cores;
+  uint64_t workers_on_time;  // Of those that get tasks.
 
   uint64_t partition_bytes_max;
   uint32_t partition_tasks_at_once;  // On one worker. So is the next.
@@ -20,7 +22,7 @@ struct Sizing {
   uint64_t order_tasks;
   uint64_t share_bytes;  // Of the job, for one worker.
   bool crowded;  // Other jobs keep the workers busy, so it is to be cheap rather than quick.
-  bool streams;  // Order tasks may begin before the runs are made, and pull each as it appears.
+  uint32_t waves_open = 0;  // At once, or 0 for a job of one wave.
 };
 
 // A small job's tasks fit beside those of large jobs, whatever else runs. Each is so small, and

@@ -30,7 +30,7 @@ TEST_P(Sizes, KeepTheTasksOfAWorkerWithinItsMemory) {
       ASSERT_GT(sizing.order_tasks, 0);
       EXPECT_GE(ChooseCells(cluster.roster, records, job.bytes()), sizing.order_tasks);
       job.set_cells(sizing.order_tasks);
-      EXPECT_LE(sizing.order_tasks_at_once * OrderBytesMin(job, 1), room);
+      EXPECT_LE(sizing.order_tasks_at_once * OrderBytesMin(), room);
       EXPECT_LE(sizing.order_tasks_at_once * OrderBytesWanted(job, 1), room);
       EXPECT_LE(sizing.partition_tasks_at_once * sizing.partition_bytes_max, room);
     }
@@ -79,7 +79,7 @@ TEST(Sizing, TasksGrowOnlyAsFarAsTheirPiecesNeed) {
   TestFleet cluster;
   for (uint64_t id = 1; id <= 800; ++id) cluster.AddWorker(WorkerId(id), kMemory.total_bytes, 8);
   // The first is held back by its links, which need twelve tasks each, and the last by memory.
-  for (const Case one : {Case{kTerabyte / 2, 9000, 8, 9}, Case{12 * kTerabyte, 14'000, 3, 7},
+  for (const Case one : {Case{kTerabyte / 2, 9000, 8, 9}, Case{12 * kTerabyte, 14'000, 4, 7},
                          Case{120 * kTerabyte, 3000, 3, 3}}) {
     SCOPED_TRACE(one.bytes);
     const Sizing sizing = SizeJob(cluster.roster, one.bytes / 300, one.bytes, false);
@@ -105,21 +105,6 @@ TEST(Sizing, AWorkerAloneOnItsLinkGetsMoreAndSmallerTasks) {
   EXPECT_EQ(tasks_each(1, false), 12);
   EXPECT_EQ(tasks_each(8, false), 3);
   EXPECT_EQ(tasks_each(1, true), 3);
-}
-
-TEST(Sizing, OnlyALongJobOnLargeIdleWorkersStreams) {
-  const auto size = [](uint64_t memory_bytes, uint64_t share_bytes, bool crowded) {
-    TestFleet cluster;
-    for (uint64_t id = 1; id <= 16; ++id) cluster.AddWorker(WorkerId(id), memory_bytes, 4);
-    return SizeJob(cluster.roster, 16 * share_bytes / 300, 16 * share_bytes, crowded);
-  };
-  const Sizing streaming = size(2'560'000'000, 2'400'000'000, false);
-  EXPECT_TRUE(streaming.streams);
-  EXPECT_LE(streaming.partition_tasks_at_once * streaming.partition_bytes_max,
-            streaming.memory.ScanBytes());
-  EXPECT_FALSE(size(2'560'000'000, 2'400'000'000, true).streams);
-  EXPECT_FALSE(size(2'560'000'000, 10'000'000, false).streams);
-  EXPECT_FALSE(size(64'000'000, 2'400'000'000, false).streams);
 }
 
 TEST(Sizing, HalfOfTheTasksThatAWorkersCoresCanUsePullAtOnce) {

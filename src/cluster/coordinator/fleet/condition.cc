@@ -106,6 +106,14 @@ void CompareDisks(Workers live, Norm& norm) {
       live, [&norm](const Observed* one) { return one->disk_stalls && DiskFails(*one, norm); });
 }
 
+// Going on without a task means reading the waves that have passed once more.
+bool HoldsUpWaves(const ObservedByJob& job) {
+  if (!job.pace) return false;
+  if (job.was_late >= Late::kWaves) return job.pace->lately.Excess() > 0s;
+  return job.pace->rest.Excess() > 0s && job.pace->lately.Excess() > job.patience &&
+         job.pace->since_idle > LateAfter(kStatusWait) + job.patience;
+}
+
 }  // namespace
 
 Norm NormOf(std::span<const Observed> workers) {
@@ -145,6 +153,7 @@ Condition ConditionOf(const Condition& for_all, const ObservedByJob& job) {
   worker.late = worker.suspect ? std::max(Late::kTasks, job.was_late) : Late::kNothing;
   if (job.result_is_late()) worker.late = std::max(worker.late, Late::kTasks);
   if (job.for_pulls >= job.patience) worker.late = std::max(worker.late, Late::kPulls);
+  if (HoldsUpWaves(job)) worker.late = std::max(worker.late, Late::kWaves);
   return worker;
 }
 

@@ -28,7 +28,8 @@ enum class Late : uint8_t {
   kNothing,
   kTasks,  // It gets no more, and those that it has get a second attempt.
   kPulls,  // Its runs are made again elsewhere.
-  kSigns,  // Of life. So are its segments.
+  kWaves,  // They go on without it. Until then its tasks in waves get no second attempt.
+  kSigns,  // Of life. Its segments are made again too.
 };
 
 enum class DiskState : uint8_t {
@@ -108,11 +109,19 @@ struct Wait {
   [[nodiscard]] Duration Excess() const { return length - LateAfter(usual); }
 };
 
+// How an order task keeps up with the waves.
+struct WavePace {
+  Wait lately;            // The time in which it was busy, for what it got.
+  Wait rest;              // Until it has all waves, beside doing without it.
+  Duration since_idle{};  // A task that waits for others holds nobody up.
+};
+
 // What one job has observed of a worker.
 struct ObservedByJob {
   std::optional<Duration> since_answer;  // To a question about a task.
   std::optional<Wait> for_result;        // The worst among those that it owes.
   std::optional<Duration> for_pulls;     // For how long enough pullers have found it late.
+  std::optional<WavePace> pace;          // Of its slowest task in waves.
   Duration patience{};                   // What doing without its machine would cost the job.
   Late was_late = Late::kNothing;
 

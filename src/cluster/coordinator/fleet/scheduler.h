@@ -19,6 +19,7 @@
 
 #include "cluster/coordinator/fleet/extra_work.h"
 #include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/fleet/wave_line.h"
 #include "runtime/base/priority.h"
 #include "runtime/base/task.h"
 
@@ -66,6 +67,7 @@ class Scheduler {
   [[nodiscard]] bool crowded() const { return !bids_.empty() && &bids_.front() != &bids_.back(); }
 
   ExtraWork& extra() { return extra_; }
+  WaveLine& wave_line() { return wave_line_; }
 
  private:
   std::vector<Bid*> Waiting(Priority priority);
@@ -73,6 +75,7 @@ class Scheduler {
 
   const Roster* roster_;
   ExtraWork extra_;
+  WaveLine wave_line_;
   UnlinkingList<Bid> bids_;  // Oldest first.
   std::unordered_map<WorkerId, std::array<uint32_t, kPriorities.size()>> loads_;
   std::set<WorkerId> freed_;

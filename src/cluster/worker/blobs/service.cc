@@ -96,7 +96,7 @@ class BlobService {
         [&] { reader = std::make_unique<BlobReader>(worker_->blobs, request.blob()); });
     // A reader's next part may come from another holder, so what is read ahead here is often
     // wasted.
-    if (request.size() < request.blob().size()) reader->ExpectScatteredReads();
+    reader->ExpectReadsUpTo(request.offset() + request.size());
     uint64_t offset = request.offset();
     const auto fill = [&](std::span<char> frame) {
       reader->Read(offset, frame);

@@ -16,10 +16,12 @@ class FairMemory {
   FairMemory(MemoryPool& work, WorkerMemory memory)
       : work_(&work), scan_(memory.ScanBytes()), memory_(memory) {}
 
-  Task<MemoryPool::Grant> Take(std::string team, uint64_t bytes);
+  // See MemoryPool::Take for `bytes_min`.
+  Task<MemoryPool::Grant> Take(std::string team, uint64_t bytes, uint64_t bytes_min = UINT64_MAX);
 
   // For a partition task: from the pool that only those use, if it is large enough.
-  Task<MemoryPool::Grant> TakeToScan(std::string team, uint64_t bytes, bool awaited);
+  Task<MemoryPool::Grant> TakeToScan(std::string team, uint64_t bytes, bool awaited,
+                                     uint64_t bytes_min = UINT64_MAX);
 
   // Whether a partition task whose run is `awaited` by order tasks waits for the work pool. Those
   // that stand still must then let go of it, or two jobs could wait for each other for ever.

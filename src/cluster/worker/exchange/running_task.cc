@@ -17,16 +17,17 @@ RunningTask::RunningTask(TaskContext context, const pb::RunTask& request)
 
 RunningTask::~RunningTask() {
   context_.End();
-  ended_->NotifyAll();
+  context_.changed->NotifyAll();
 }
 
 Task<> RunningTask::Stop() {
-  ended_->NotifyAll();
+  context_.changed->NotifyAll();
   return gate_.Close();
 }
 
 pb::TaskStatus RunningTask::Status() {
   if (!over()) UpdateSeconds();
+  context_.has_news = false;
   return context_.status;
 }
 
@@ -47,7 +48,7 @@ Task<> RunningTask::Run(pb::RunTask request) {
   context_.status.set_done(outcome.ok());
   context_.End();
   if (!outcome.ok()) failure_ = outcome.error();
-  ended_->NotifyAll();
+  context_.changed->NotifyAll();
 }
 
 }  // namespace eshuf

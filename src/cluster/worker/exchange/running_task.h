@@ -24,8 +24,11 @@ class RunningTask {
   }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
-  // Notified when the task is over or destroyed, which the signal outlives.
-  [[nodiscard]] std::shared_ptr<Signal> ended() const { return ended_; }
+  // Since the last Status.
+  [[nodiscard]] bool has_news() const { return over() || context_.has_news; }
+
+  // Notified when the task has news or is destroyed, which the signal outlives.
+  [[nodiscard]] std::shared_ptr<Signal> changed() const { return context_.changed; }
 
   pb::TaskStatus Status();
 
@@ -41,7 +44,6 @@ class RunningTask {
 
   TaskContext context_;
   std::optional<Error> failure_;
-  std::shared_ptr<Signal> ended_ = std::make_shared<Signal>();
   OffloadGate gate_;
   TaskGroup work_;
 };

@@ -10,6 +10,7 @@
 #include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 #include "cluster/worker/exchange/partition/in_place_block.h"
 #include "cluster/worker/exchange/running_task.h"
 #include "cluster/worker/exchange/stored_segments.h"
@@ -30,6 +31,12 @@ constexpr Duration kStuckIdleMax = 2s;
 using TaskKey = std::pair<pb::TaskId::Kind, TaskRange>;
 
 TaskKey KeyOf(const pb::TaskId& id) { return {id.kind(), TaskRangeOf(id)}; }
+
+bool AreSound(const pb::ExchangeJob& job) {
+  const pb::Waves& waves = job.waves();
+  return waves.count() > 0 && waves.count() <= job.slots() && waves.stripe_slots() > 0 &&
+         waves.segments() > 0;
+}
 
 using Tasks = std::map<TaskKey, RunningTask>;
 
@@ -63,10 +70,10 @@ class ExchangeService {
       co_return refusal;
     }
     const RunningTask* task = FindOrStart(request);
-    const Instant last = worker_->host.Now() + kStatusWait;
-    while (task != nullptr && !task->over() && worker_->host.Now() < last) {
-      const std::shared_ptr<Signal> ended = task->ended();
-      co_await WaitAtMost(worker_->host, *ended, kReviewInterval);
+    const Instant last = worker_->host.Now() + (request.answer_at_once() ? 0s : kStatusWait);
+    while (task != nullptr && !task->has_news() && worker_->host.Now() < last) {
+      const std::shared_ptr<Signal> changed = task->changed();
+      co_await WaitAtMost(worker_->host, *changed, kReviewInterval);
       task = FindTask(JobId(request.job().id()), KeyOf(request.id()));
       if (task != nullptr && task->stuck()) break;
     }
@@ -97,6 +104,7 @@ class ExchangeService {
     const bool same =
         jobs_.contains(asked) && jobs_.at(asked)->state.job.cells() == request.cells();
     if (const Job* job = same ? Find(asked) : nullptr) {
+      *survey.mutable_waves() = job->state.job.waves();
       for (const auto& [slots, run] : job->state.runs) SetRange(*survey.add_runs(), slots);
       for (const auto& [key, task] : job->tasks) {
         if (task.over()) continue;
@@ -169,11 +177,28 @@ class ExchangeService {
   void Release(JobId id) {
     Job& job = *jobs_.at(id);
     GiveUp(job, [](const auto& /*task*/) { return true; });
-    for (auto& [slots, run] : std::exchange(job.state.runs, {})) {
-      if (worker_->counters.disk_space.in_memory) run_room_.TakeBack(std::move(run));
-    }
+    DropRuns(job.state, [](SlotRange /*slots*/) { return true; });
     jobs_.erase(id);
+  }
+
+  void DropRuns(JobState& state, const auto& unwanted) {
+    for (auto next = state.runs.begin(); next != state.runs.end();) {
+      const auto run = next++;
+      if (!unwanted(run->first)) continue;
+      if (worker_->counters.disk_space.in_memory) run_room_.TakeBack(std::move(run->second));
+      state.appearances.erase(run->first);
+      state.runs.erase(run);
+    }
     worker_->counters.recycled_bytes = spares_.bytes();
+  }
+
+  void FollowWaves(JobState& state, const pb::OpenWaves& waves) {
+    if (waves.serial() <= state.open_waves.serial()) return;
+    state.open_waves = waves;
+    DropRuns(state, [&](SlotRange slots) {
+      return std::ranges::count(waves.open(), WaveOf(state.job.waves(), slots.begin)) == 0;
+    });
+    state.news.NotifyAll();
   }
 
   // A job that gave way comes back with more cells.
@@ -196,19 +221,33 @@ class ExchangeService {
     return std::pair(asked.cells(), asked.attempt()) < std::pair(known.cells(), known.attempt());
   }
 
-  RunningTask* FindOrStart(const pb::RunTask& request) {
-    ReleaseIfAbandoned(JobId(request.job().id()), request.job().cells());
-    if (!jobs_.contains(JobId(request.job().id()))) {
-      ExchangePlan plan = PlanOf(request.job());
-      JobState& state = (jobs_[JobId(request.job().id())] = std::make_shared<Job>())->state;
-      state.job = request.job();
+  // What was made for other waves is of no use to a new driver.
+  Job& FindOrAdd(const pb::ExchangeJob& asked) {
+    if (asked.has_waves() && !AreSound(asked)) {
+      throw Error(ErrorKind::kInvalid, "a job's waves do not fit its slots and cells");
+    }
+    const JobId id(asked.id());
+    ReleaseIfAbandoned(id, asked.cells());
+    if (jobs_.contains(id) &&
+        jobs_.at(id)->state.job.waves().SerializeAsString() != asked.waves().SerializeAsString()) {
+      Release(id);
+    }
+    if (!jobs_.contains(id)) {
+      ExchangePlan plan = PlanOf(asked);
+      JobState& state = (jobs_[id] = std::make_shared<Job>())->state;
+      state.job = asked;
       state.plan = std::move(plan);
     }
-    Job& job = *jobs_.at(JobId(request.job().id()));
+    return *jobs_.at(id);
+  }
+
+  RunningTask* FindOrStart(const pb::RunTask& request) {
+    Job& job = FindOrAdd(request.job());
     job.state.job.set_attempt(request.job().attempt());
+    FollowWaves(job.state, request.open_waves());
     job.state.slack = 1ms * request.slack_ms();
     if (!request.sources().empty()) {
-      job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job.slots());
+      job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job);
       job.state.news.NotifyAll();
     }
     // A paused worker reads old questions on waking, before its next sweep. They revive nothing.

@@ -2,14 +2,29 @@
 
 #include <utility>
 
-namespace eshuf {
+#include "cluster/protocol/task_memory.h"
 
-Task<MemoryPool::Grant> TaskContext::Begin(pb::TaskId::Kind kind, uint64_t bytes) {
-  MemoryPool::Grant grant =
-      co_await (kind == pb::TaskId::PARTITION ? memory.TakeToScan(state.job.team(), bytes, awaited)
-                                              : memory.Take(state.job.team(), bytes));
+namespace eshuf {
+namespace {
+
+Task<MemoryPool::Grant> TakeMemory(TaskContext& task, pb::TaskId::Kind kind, uint64_t bytes,
+                                   uint64_t bytes_min) {
+  const pb::ExchangeJob& job = task.state.job;
+  if (kind == pb::TaskId::PARTITION) {
+    return task.memory.TakeToScan(job.team(), bytes, task.awaited, bytes_min);
+  }
+  if (!job.has_waves()) return task.memory.Take(job.team(), bytes, bytes_min);
+  return task.worker.work.TakeLasting(
+      bytes, std::min(job.waves().order_bytes_each_max(), LargeTaskBytesMax(task.worker.memory)));
+}
+
+}  // namespace
+
+Task<MemoryPool::Grant> TaskContext::Begin(pb::TaskId::Kind kind, uint64_t bytes,
+                                           uint64_t bytes_min) {
+  MemoryPool::Grant grant = co_await TakeMemory(*this, kind, bytes, bytes_min);
   started = worker.host.Now();
-  granted_bytes = bytes;
+  granted_bytes = grant.bytes().size();
   co_return grant;
 }
 

@@ -24,7 +24,7 @@ namespace eshuf {
 // A job's order tasks on one worker pull and write a few at a time, in turn. All at once they would
 // all end each step together, and the link and the disk would take turns in standing idle.
 struct OrderTurns {
-  std::optional<Semaphore> pulling;  // Tasks that pull during the scan need none.
+  std::optional<Semaphore> pulling;  // Tasks in waves need none.
   std::optional<Semaphore> writing;  // Until the segment is synced. It depends on the cores.
 };
 
@@ -37,10 +37,11 @@ struct JobState {
   // For any driver who asks again: each run's appearances, as a serialized TaskStatus.
   std::map<SlotRange, std::string> appearances;
   SourceList sources;
+  pb::OpenWaves open_waves;
   std::set<WorkerId> failed_holders;  // Of blocks.
   OrderTurns order_turns;
   Duration slack{};  // As the driver last gave it.
-  Signal news;       // The sources changed, or a pull ended.
+  Signal news;       // The sources or waves changed, a pull ended, or a part was stored.
 };
 
 struct TaskContext {
@@ -52,11 +53,19 @@ struct TaskContext {
   pb::TaskStatus status;
   std::optional<Instant> started;
   uint64_t granted_bytes = 0;
-  bool extra = false;    // A second attempt.
-  bool awaited = false;  // By order tasks.
+  bool extra = false;     // A second attempt.
+  bool awaited = false;   // By order tasks.
+  bool has_news = false;  // That a driver should not wait for.
+  std::shared_ptr<Signal> changed = std::make_shared<Signal>();
 
-  // Waits for the task's turn and memory, and starts its clock.
-  Task<MemoryPool::Grant> Begin(pb::TaskId::Kind kind, uint64_t bytes);
+  // Waits for the task's turn and memory, and starts its clock. Beside a job in waves it may get
+  // less, down to `bytes_min`.
+  Task<MemoryPool::Grant> Begin(pb::TaskId::Kind kind, uint64_t bytes, uint64_t bytes_min);
+
+  void TellDriver() {
+    has_news = true;
+    changed->NotifyAll();
+  }
 
   // Counts the task, finished or not, towards the worker's speed. Later calls do nothing.
   void End();

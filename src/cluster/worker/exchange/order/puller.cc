@@ -5,6 +5,7 @@
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
@@ -15,12 +16,17 @@ constexpr size_t kLargeWorkerPullsMin =
 constexpr size_t kPullsMax = 24;
 constexpr size_t kWidePullsMax = 48;
 constexpr size_t kSmallPullsMax = 96;
+constexpr size_t kWavePullsMin = 16;  // Of all tasks on a large worker.
 constexpr uint64_t kNarrowBytesMax = 2 * kMiB;
 
 // The window widens only to what arrives in this time, so that a slow link's queue stays short.
 constexpr Duration kWideWindowTime = 150ms;
 
 constexpr Duration kPullPatience = 15s;
+
+// A task in waves that has stood still for so long may be waiting for work that needs its memory,
+// such as reading a lost block from its source again.
+constexpr Duration kStandstillMax = 5s;
 
 // How many pulls from other workers must have ended, at most, to tell what is usual.
 constexpr size_t kPullsToCompare = 8;
@@ -37,19 +43,40 @@ uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
 
 }  // namespace
 
-Puller::Puller(TaskContext& task, CellRange range, PulledPart& part)
+Puller::Puller(TaskContext& task, CellRange range, Intake& intake)
     : task_(&task),
       host_(&task.worker.host),
+      job_(&task.state.job),
       range_(range),
-      part_(&part),
-      have_(task.state.job.slots()),
+      intake_(&intake),
+      have_(job_->slots()),
+      slots_lacked_(job_->waves().count()),
       rotation_(host_->Random() | 1),
       begun_(host_->Now()),
-      moved_(begun_) {}
+      moved_(begun_) {
+  if (!job_->has_waves()) return;
+  const uint64_t stripe = job_->waves().stripe_slots();
+  for (uint64_t slot = 0; slot < have_.size(); slot += stripe) {
+    slots_lacked_[WaveOf(job_->waves(), slot)] += std::min(stripe, have_.size() - slot);
+  }
+  for (const uint32_t lacked : slots_lacked_) task.status.add_lacks_wave(lacked > 0);
+  task.TellDriver();
+}
+
+uint64_t Puller::BytesExpected(uint64_t slots) const {
+  return ShareStart(intake_->bytes_expected(), slots, have_.size()) + 1;
+}
 
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
-  const uint64_t piece_bytes = (part_->capacity() / sources_total_) + 1;
+  if (job_->has_waves()) {
+    const uint64_t pieces =
+        worker.memory.PullWindowBytes() / BytesExpected(job_->waves().stripe_slots());
+    const size_t least = worker.memory.AmpleBytes() > 0 ? kWavePullsMin : kPullsMin;
+    const uint64_t sharers = worker.counters.pullers * (worker.coordinators.MustMakeWay() ? 2 : 1);
+    return std::max(std::clamp(pieces, least, kSmallPullsMax) / sharers, kPullsMin);
+  }
+  const uint64_t piece_bytes = (BytesExpected(have_.size()) / sources_total_) + 1;
   const uint64_t pieces = std::min(worker.memory.PullWindowBytes(), kNarrowBytesMax) / piece_bytes;
   const size_t least = worker.memory.AmpleBytes() > 0 ? kLargeWorkerPullsMin : kPullsMin;
   // A small task's time is its number of round trips, and it is soon over.
@@ -70,27 +97,44 @@ Task<bool> Puller::Run() {
   const auto leave = [](uint64_t* pullers) { --*pullers; };
   const std::unique_ptr<uint64_t, decltype(leave)> counted(&++task_->worker.counters.pullers);
   bool goes_on = true;
-  while (!part_->failed() && slots_received_ < have_.size()) {
-    goes_on = (state.sources.version() == sources_version_ || FollowSources()) &&
-              !(task_->memory.IsNeededForRun() && host_->Now() - moved_ > kLateMargin);
+  while (!intake_->failed() && slots_received_ < have_.size()) {
+    goes_on = (state.sources.version() == sources_version_ || FollowSources()) && !MustLetGo();
     if (!goes_on) break;
+    FollowWaves();
     StartPulls();
-    if (host_->Now() - reported_ >= kReviewInterval) Report();
+    const Instant now = host_->Now();
+    if (now - reported_ >= kReviewInterval) Report();
+    const bool idle = job_->has_waves() && IsIdle();
     co_await WaitAtMost(*host_, state.news, kReviewInterval);
+    pb::TaskStatus& status = task_->status;
+    if (idle) status.set_seconds_idle(status.seconds_idle() + Seconds(host_->Now() - now));
   }
   sources_.clear();
-  co_await part_->Close();
   if (goes_on) Report();
   co_return goes_on;
+}
+
+bool Puller::MustLetGo() const {
+  const Duration still = host_->Now() - moved_;
+  if (!job_->has_waves()) return still > kLateMargin && task_->memory.IsNeededForRun();
+  return still > kStandstillMax + task_->state.slack && task_->worker.work.shuts_out_any();
+}
+
+bool Puller::IsIdle() const {
+  const auto holds_up = [this, now = host_->Now()](const Source& source) {
+    return !source.busy() || source.failed || IsLate(source, now);
+  };
+  return unasked_.empty() && begun_waves_.size() == ready_waves_.size() &&
+         sources_.size() <= sources_total_ / 4 && std::ranges::none_of(sources_, holds_up);
 }
 
 size_t Puller::SlotsReceived(SlotRange run) const {
   return std::count(have_.begin() + run.begin, have_.begin() + run.end, true);
 }
 
-std::vector<SlotRange> Puller::RunsWanted(size_t listed) const {
+std::vector<SlotRange> Puller::RunsWanted(uint32_t lot) const {
   std::vector<SlotRange> wanted;
-  for (const SlotRange run : task_->state.sources.runs(listed)) {
+  for (const SlotRange run : task_->state.sources.runs(lot)) {
     if (!have_[run.begin]) wanted.push_back(run);
   }
   return wanted;
@@ -99,42 +143,98 @@ std::vector<SlotRange> Puller::RunsWanted(size_t listed) const {
 // False if a run is partly in hand, which only a new driver's cuts can bring about.
 bool Puller::FollowSources() {
   const SourceList& list = task_->state.sources;
-  std::list<Source> kept;
-  unasked_.clear();
-  for (uint32_t listed = 0; listed < list.size(); ++listed) {
-    for (const SlotRange run : list.runs(listed)) {
-      if (slots_received_ > 0 && SlotsReceived(run) % run.size() != 0) return false;
-    }
-    const auto known = std::ranges::find(sources_, list.id(listed),
-                                         [](const Source& source) { return source.peer.id(); });
-    if (known != sources_.end() && known->busy() && !known->failed &&
-        std::ranges::includes(RunsWanted(listed), known->asking)) {
-      known->runs = RunsWanted(listed);
-      kept.splice(kept.end(), sources_, known);
-    } else {
-      unasked_.push_back(listed);
+  for (uint32_t lot = 0; slots_received_ > 0 && lot < list.lots().end; ++lot) {
+    for (const SlotRange run : list.runs(lot)) {
+      if (SlotsReceived(run) % run.size() != 0) return false;
     }
   }
-  // Each puller has its own order, so that no source is asked by all at once.
-  std::ranges::sort(unasked_, {}, [&](uint32_t listed) { return list.id(listed) * rotation_; });
   Duration longest{};
-  for (const Source& dropped : sources_) {
-    if (dropped.busy() && !dropped.failed)
-      longest = std::max(longest, host_->Now() - dropped.asked);
-  }
+  sources_.remove_if([&](Source& source) {
+    if (!source.busy() || source.failed) return true;
+    const LotRange lots = list.LotsOf(source.wave);
+    for (uint32_t lot = lots.begin; lot < lots.end; ++lot) {
+      if (list.id(lot) != source.peer.id()) continue;
+      source.runs = RunsWanted(lot);
+      if (std::ranges::includes(source.runs, source.asking)) return false;
+    }
+    longest = std::max(longest, host_->Now() - source.asked);
+    return true;
+  });
   wasted_ += longest;
-  sources_ = std::move(kept);
+  unasked_.clear();
+  begun_waves_.clear();
   sources_version_ = list.version();
-  sources_total_ = std::max<size_t>(list.size(), 1);
+  sources_total_ = std::max<size_t>(list.sources(), 1);
+  Report();
   return true;
 }
 
-std::list<Puller::Source>::iterator Puller::TakeUpNext() {
-  const auto source = sources_.emplace(sources_.end(), *host_);
-  source->peer = task_->state.sources.peer(unasked_.back());
-  source->runs = RunsWanted(unasked_.back());
-  unasked_.pop_back();
-  return source;
+// A task that is left behind sees waves close before it has them. They come round again.
+void Puller::FollowWaves() {
+  const pb::OpenWaves& open = task_->state.open_waves;
+  ready_waves_.clear();
+  if (!job_->has_waves()) {
+    ready_waves_.push_back(0);
+  } else if (open.sources_version() == sources_version_) {
+    ready_waves_.assign(open.ready().begin(), open.ready().end());
+  }
+  const auto is_gone = [this](uint32_t wave) {
+    return std::ranges::count(ready_waves_, wave) == 0;
+  };
+  if (sources_.remove_if([&](const Source& one) { return !one.busy() && is_gone(one.wave); }) > 0) {
+    Report();
+  }
+  if (std::erase_if(begun_waves_, is_gone) == 0) return;
+  std::erase_if(unasked_, [&](uint32_t lot) {
+    return is_gone(WaveOf(job_->waves(), task_->state.sources.runs(lot).front().begin));
+  });
+}
+
+bool Puller::BeginNextWave() {
+  const auto is_new = [this](uint32_t wave) { return std::ranges::count(begun_waves_, wave) == 0; };
+  const auto wave = std::ranges::find_if(ready_waves_, is_new);
+  if (wave == ready_waves_.end()) return false;
+  begun_waves_.push_back(*wave);
+  const SourceList& list = task_->state.sources;
+  const LotRange lots = list.LotsOf(*wave);
+  for (uint32_t lot = lots.begin; lot < lots.end; ++lot) unasked_.push_back(lot);
+  // Each puller has its own order, so that no source is asked by all at once.
+  std::ranges::sort(unasked_.end() - lots.size(), unasked_.end(), {},
+                    [&](uint32_t lot) { return list.id(lot) * rotation_; });
+  return true;
+}
+
+// Each source gets no more than its share of the pulls, or they would gather at the slowest and
+// leave other links idle. Returns the end if there is nothing to ask for.
+std::list<Puller::Source>::iterator Puller::TakeUpNext(size_t width) {
+  const SourceList& list = task_->state.sources;
+  for (size_t index = 0; index < unasked_.size() || BeginNextWave();) {
+    if (index == unasked_.size()) continue;
+    const uint32_t lot = unasked_[index];
+    const uint32_t wave = WaveOf(job_->waves(), list.runs(lot).front().begin);
+    size_t pulls = 0;
+    for (const Source& source : sources_) {
+      if (source.peer.id() == list.id(lot)) pulls += source.wave == wave ? width : 1;
+    }
+    if (pulls >= DivideUp(width, sources_total_)) {
+      ++index;
+      continue;
+    }
+    unasked_.erase(unasked_.begin() + static_cast<ptrdiff_t>(index));
+    const auto source = sources_.emplace(sources_.end(), *host_);
+    source->peer = list.peer(lot);
+    source->wave = wave;
+    source->runs = RunsWanted(lot);
+    return source;
+  }
+  return sources_.end();
+}
+
+bool Puller::HasRoomFor(const Source& next) {
+  const size_t others = std::ranges::count_if(sources_, [](const Source& source) {
+    return source.busy() && !source.answering && !source.failed;
+  });
+  return intake_->Admits(BytesExpected(SlotsIn(next.runs)), others);
 }
 
 // Pulls vary widely, so three times their mean counts as usual, and more for one that asks for
@@ -164,9 +264,10 @@ void Puller::StartPulls() {
   const size_t width = Width();
   size_t on_time = 0;
   size_t busy = 0;
+  bool has_room = true;
   for (auto entry = sources_.begin(); on_time < width && busy < width + kPullsMax;) {
-    if (entry == sources_.end() && unasked_.empty()) return;
-    if (entry == sources_.end()) entry = TakeUpNext();
+    if (entry == sources_.end() && has_room) entry = TakeUpNext(width);
+    if (entry == sources_.end()) return;
     Source& source = *entry;
     if (source.runs.empty() && !source.busy()) {
       entry = sources_.erase(entry);
@@ -174,7 +275,8 @@ void Puller::StartPulls() {
     }
     if (!source.busy() && now >= source.retry_at) {
       source.asked = now;
-      Ask(source);
+      has_room = has_room && HasRoomFor(source);
+      if (has_room) Ask(source);
     } else if (source.busy() && !source.answering && IsLate(source, now) &&
                now - source.asked > kReconnectAfter &&
                asked_again_ <= 1 + (pulls_done_ / kPullsForEachRepeat) &&
@@ -204,17 +306,25 @@ void Puller::Report() {
   }
 }
 
+void Puller::Count(SlotRange run) {
+  CHECK(SlotsReceived(run) == 0);
+  std::fill_n(have_.begin() + run.begin, run.size(), true);
+  slots_received_ += run.size();
+  const uint32_t wave = WaveOf(job_->waves(), run.begin);
+  if (!job_->has_waves()) return;
+  slots_lacked_[wave] -= run.size();
+  if (slots_lacked_[wave] > 0) return;
+  task_->status.set_lacks_wave(static_cast<int>(wave), false);
+  task_->TellDriver();
+}
+
 Task<> Puller::PullFrom(Source& source) {
   const Result<> received = co_await Try(Receive(source));
   source.failed = !received.ok();
   source.lacks_runs = received.Is(ErrorKind::kNotFound) || received.Is(ErrorKind::kCorrupt);
   if (received.ok()) {
     moved_ = host_->Now();
-    for (const SlotRange run : source.asking) {
-      CHECK(SlotsReceived(run) == 0);
-      std::fill_n(have_.begin() + run.begin, run.size(), true);
-      slots_received_ += run.size();
-    }
+    for (const SlotRange run : source.asking) Count(run);
     std::erase_if(source.runs,
                   [&](SlotRange run) { return std::ranges::binary_search(source.asking, run); });
     if (source.peer.id() != task_->worker.id) {
@@ -231,7 +341,28 @@ Task<> Puller::PullFrom(Source& source) {
   task_->state.news.NotifyAll();
 }
 
+// False unless the runs are in this worker's memory, and there is room. A pull may be cancelled at
+// any time, so it must not wait for a disk.
+Task<bool> Puller::CopyOwn(Source& source) {
+  PieceReader pieces(task_->state.plan, range_);
+  for (const SlotRange slots : source.asking) {
+    const auto run = task_->state.runs.find(slots);
+    if (run == task_->state.runs.end() || std::ranges::any_of(*run->second, &RunPart::on_disk)) {
+      co_return false;
+    }
+    pieces.Add(run->second);
+  }
+  const auto copy = [&](std::span<char> room) {
+    source.answering = true;
+    return host_->Offload([&pieces, room] { pieces.Read(room); });
+  };
+  co_return co_await intake_->Take(pieces.Locate(), copy);
+}
+
 Task<> Puller::Receive(Source& source) {
+  if (source.peer.id() == task_->worker.id) {
+    if (co_await CopyOwn(source)) co_return;
+  }
   pb::Pull request;
   request.set_job(task_->state.job.id());
   SetRange(request, range_);
@@ -242,7 +373,7 @@ Task<> Puller::Receive(Source& source) {
   pb::PullReply reply;
   co_await call->Receive(reply);
   source.answering = true;
-  co_await part_->Receive(call.channel(), reply.bytes());
+  co_await intake_->Receive(call.channel(), reply.bytes());
   call.Finish();
 }
 

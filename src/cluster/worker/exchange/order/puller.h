@@ -1,14 +1,16 @@
 // Pulls one range of cells from every run of a job, each slot exactly once.
 //
 // The receiver asks, so it alone decides how much is on its way to it. When runs are made again
-// elsewhere, in whatever parts, it asks only for the slots that it still lacks.
+// elsewhere, in whatever parts, it asks only for the slots that it still lacks. In a job in waves
+// it asks only for the waves that are ready, the oldest first.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <list>
 #include <vector>
 
-#include "cluster/worker/exchange/order/pulled_part.h"
+#include "cluster/worker/exchange/order/intake.h"
 #include "cluster/worker/exchange/task_context.h"
 #include "runtime/base/task_group.h"
 
@@ -16,13 +18,12 @@ namespace eshuf {
 
 class Puller {
  public:
-  Puller(TaskContext& task, CellRange range, PulledPart& part);
+  Puller(TaskContext& task, CellRange range, Intake& intake);
 
-  // Returns once the part has every slot. Until then it tries again and again, and names the
-  // sources at fault in the task's status, for the driver to replace. Throws only if its own disk
-  // fails.
+  // Returns once the intake has every slot, or has failed. Until then it tries again and again, and
+  // names the sources at fault in the task's status, for the driver to replace.
   //
-  // False if the task must start afresh: it stands still while a run needs its memory, or a new
+  // False if the task must start afresh: it stands still while others need its memory, or a new
   // driver has made a run of which it has a part.
   Task<bool> Run();
 
@@ -31,6 +32,7 @@ class Puller {
     explicit Source(Host& host) : pull(host) {}
 
     pb::Peer peer;
+    uint32_t wave = 0;
     std::vector<SlotRange> runs;    // Those still wanted.
     std::vector<SlotRange> asking;  // Those of the latest pull.
     Instant asked;
@@ -45,25 +47,37 @@ class Puller {
   };
 
   [[nodiscard]] size_t SlotsReceived(SlotRange run) const;
-  [[nodiscard]] std::vector<SlotRange> RunsWanted(size_t listed) const;
+  [[nodiscard]] std::vector<SlotRange> RunsWanted(uint32_t lot) const;
   bool FollowSources();
-  std::list<Source>::iterator TakeUpNext();
+  void FollowWaves();
+  bool BeginNextWave();
+  std::list<Source>::iterator TakeUpNext(size_t width);
+  [[nodiscard]] bool MustLetGo() const;
+  [[nodiscard]] bool IsIdle() const;
+  [[nodiscard]] uint64_t BytesExpected(uint64_t slots) const;
+  bool HasRoomFor(const Source& next);
+  void Count(SlotRange run);
   [[nodiscard]] size_t Width() const;
   void StartPulls();
   void Report();
   void Ask(Source& source);
   [[nodiscard]] bool IsLate(const Source& source, Instant now) const;
   Task<> PullFrom(Source& source);
+  Task<bool> CopyOwn(Source& source);
   Task<> Receive(Source& source);
 
   TaskContext* task_;
   Host* host_;
+  const pb::ExchangeJob* job_;
   CellRange range_;
-  PulledPart* part_;
+  Intake* intake_;
 
   std::vector<bool> have_;  // By slot.
   uint32_t slots_received_ = 0;
+  std::vector<uint32_t> slots_lacked_;  // By wave, if the job has waves.
   uint64_t sources_version_ = 0;
+  std::vector<uint32_t> ready_waves_;
+  std::vector<uint32_t> begun_waves_;  // Those of them whose lots have been lined up.
   uint64_t rotation_;
   Instant begun_;
   Instant moved_;
@@ -77,7 +91,7 @@ class Puller {
   Instant reported_;
 
   // Those that have runs still wanted. Only the few that are being asked take more than an index.
-  std::vector<uint32_t> unasked_;  // In the job's list; the next is at the back.
+  std::deque<uint32_t> unasked_;  // Lots of the job's list.
   std::list<Source> sources_;
 };
 

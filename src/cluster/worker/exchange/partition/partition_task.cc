@@ -105,14 +105,17 @@ Task<> MakeRun(TaskContext& task, const pb::RunTask& request) {
   }
 
   uint64_t bytes = fixed;
+  uint64_t bytes_min = fixed;
   for (const pb::BlockSource& source : request.blocks()) {
     const pb::Digest& block = source.block().digest();
-    bytes += PartitionBytesFor(block.records(), block.bytes());
+    uint64_t more = PartitionBytesFor(block.records(), block.bytes());
     if (source.has_mixed())
-      bytes += PartitionBytesForRepeat(block.records(), source.mixed().repeat());
+      more += PartitionBytesForRepeat(block.records(), source.mixed().repeat());
+    bytes += more;
+    bytes_min = std::max(bytes_min, fixed + more);
   }
-  const MemoryPool::Grant grant =
-      co_await task.Begin(pb::TaskId::PARTITION, std::min(bytes, LargeTaskBytesMax(worker.memory)));
+  const MemoryPool::Grant grant = co_await task.Begin(
+      pb::TaskId::PARTITION, std::min(bytes, LargeTaskBytesMax(worker.memory)), bytes_min);
   RunMaker maker(task, request, grant.bytes());
   std::deque<BlockWitness> witnesses;
   for (const pb::BlockSource& source : request.blocks()) {

@@ -1,0 +1,170 @@
+// Jobs in waves: what they read and write, and what a fault costs them, in virtual time.
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <ranges>
+#include <string>
+#include <utility>
+
+#include "sim/beds.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+constexpr uint32_t kMachines = 6;
+
+// Each worker has five times what its memory for runs holds.
+constexpr uint64_t kJobBytes = kMachines * 12'000'000;
+
+constexpr uint64_t kSpareMemoryBytes = 18'500'000;
+
+ClusterPlan Plan() {
+  ClusterPlan plan = BedNamed("large").cluster;
+  plan.machines = kMachines;
+  plan.worker_memory_bytes = 75'000'000;
+  plan.memory_bytes.assign(kMachines, plan.worker_memory_bytes);
+  plan.memory_bytes.push_back(kSpareMemoryBytes);
+  plan.hardware = HardwareSpeeds{.link_bytes_per_second = 700'000,
+                                 .disk_bytes_per_second = 1'000'000,
+                                 .core_bytes_per_second = 20'000'000,
+                                 .core_bytes_per_message = 1000,
+                                 .slice_bytes = 8 * kKiB,
+                                 .cached = false};
+  return plan;
+}
+
+constexpr double kReadThenWriteSeconds = 2.0 * kJobBytes / kMachines / 1'000'000;
+
+struct Cost {
+  double seconds = 0;
+  double read = 0;  // For each byte of the jobs. So is the next.
+  double written = 0;
+  double repeated = 0;  // Tasks, for each that was useful. Most make a run.
+  Counts events;
+};
+
+using Strike = std::function<void(Cluster&)>;
+
+Task<> StrikeAfter(Cluster& cluster, Duration delay, Strike strike) {
+  co_await cluster.client.Sleep(delay);
+  strike(cluster);
+}
+
+Task<> RunJob(ApiClient& api, size_t job) { co_await TimeJob(api, "data", std::to_string(job)); }
+
+Task<> Measure(size_t jobs, const Strike& strike, Cost& cost, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kJobBytes, 80 * kMachines);
+  for (Machine& machine : cluster.machines) {
+    machine.hardware->disk_reads.bytes_served = machine.hardware->disk_writes.bytes_served = 0;
+  }
+  TaskGroup fault(cluster.client);
+  fault.Spawn(StrikeAfter(cluster, 6s, strike));
+  const Instant began = cluster.client.Now();
+  co_await ForEach(cluster.client, jobs, jobs, std::bind_front(RunJob, std::ref(api)));
+  cost.seconds = Seconds(cluster.client.Now() - began);
+  const auto bytes = static_cast<double>(jobs * kJobBytes);
+  for (const Machine& machine : cluster.machines) {
+    cost.read += static_cast<double>(machine.hardware->disk_reads.bytes_served) / bytes;
+    cost.written += static_cast<double>(machine.hardware->disk_writes.bytes_served) / bytes;
+  }
+  const Tally tasks = co_await TallyOf(api, "tasks");
+  cost.repeated = tasks.extra / tasks.useful;
+}
+
+Cost CostOf(const Strike& strike, size_t jobs = 1) {
+  Cost cost;
+  Outcome outcome =
+      Play(1, Plan(), std::bind_front(Measure, jobs, std::cref(strike), std::ref(cost)));
+  EXPECT_EQ(outcome.violation, "");
+  cost.events = std::move(outcome.counts);
+  EXPECT_TRUE(cost.events.contains("job_in_waves"));
+  return cost;
+}
+
+Server& Victim(Cluster& cluster) { return cluster.machines.front().workers.front(); }
+
+TEST(Waves, AJobLargerThanMemoryReadsAndWritesEachByteOnceWhileItSends) {
+  const Cost cost = CostOf([](Cluster& /*cluster*/) {});
+  EXPECT_LT(cost.read, 1.1);
+  EXPECT_LT(cost.written, 1.1);
+  EXPECT_LT(cost.seconds, 0.9 * kReadThenWriteSeconds);
+  EXPECT_FALSE(cost.events.contains("second_attempts"));
+}
+
+TEST(Waves, JobsThatComeTogetherTakeTurnsAndStillReadEachByteOnce) {
+  const Cost cost = CostOf([](Cluster& /*cluster*/) {}, 4);
+  EXPECT_EQ(cost.events.at("job_in_waves"), 4);
+  EXPECT_FALSE(cost.events.contains("second_attempts"));
+}
+
+TEST(Waves, ALostWorkerCostsOnlyTheWavesThatHadPassed) {
+  const Cost cost = CostOf([](Cluster& cluster) { Victim(cluster).Halt(false); });
+  EXPECT_TRUE(cost.events.contains("second_attempts"));
+  EXPECT_LT(cost.repeated, 0.6);
+}
+
+void JoinSpare(Cluster& cluster) {
+  cluster.machines.back().present = true;
+  cluster.machines.back().workers.front().Resume(false);
+}
+
+TEST(Waves, ASmallerWorkerThatJoinsDoesNotFailTheJob) {
+  const Strike strike = [](Cluster& cluster) {
+    JoinSpare(cluster);
+    cluster.board.carriers.Spawn(
+        StrikeAfter(cluster, 1s, [](Cluster& again) { Victim(again).Halt(false); }));
+  };
+  EXPECT_TRUE(CostOf(strike).events.contains("second_attempts"));
+}
+
+TEST(Waves, NorDoesItWhileAllOtherWorkersRestart) {
+  const Strike strike = [](Cluster& cluster) {
+    const auto planned = cluster.machines | std::views::take(kMachines);
+    for (Machine& machine : planned) machine.workers.front().Halt(false);
+    JoinSpare(cluster);
+    cluster.board.carriers.Spawn(StrikeAfter(cluster, 10s, [planned](Cluster& /*again*/) {
+      for (Machine& machine : planned) machine.workers.front().Resume(false);
+    }));
+  };
+  EXPECT_TRUE(CostOf(strike).events.contains("job_gives_way"));
+}
+
+TEST(Waves, AWorkerThatCannotWriteDoesNotHoldUpTheOthers) {
+  const Cost cost = CostOf(
+      [](Cluster& cluster) { cluster.machines.front().hardware->disk_writes.slowness = 100; });
+  EXPECT_TRUE(cost.events.contains("second_attempts"));
+  EXPECT_LT(cost.seconds, 2 * kReadThenWriteSeconds);
+}
+
+TEST(Waves, AWorkerThatReadsSteadilyButSlowlyDoesNotSetThePace) {
+  const Cost cost =
+      CostOf([](Cluster& cluster) { cluster.machines.front().hardware->disk_reads.slowness = 4; });
+  EXPECT_FALSE(cost.events.contains("second_attempts"));
+  EXPECT_LT(cost.seconds, 1.2 * kReadThenWriteSeconds);
+}
+
+TEST(Waves, AShortPauseCostsNoSecondLap) {
+  const Strike pause = [](Cluster& cluster) {
+    ++Victim(cluster).process.pauses;
+    cluster.board.carriers.Spawn(
+        StrikeAfter(cluster, 1500ms, [](Cluster& again) { --Victim(again).process.pauses; }));
+  };
+  const Cost cost = CostOf(pause);
+  EXPECT_TRUE(cost.events.contains("worker_late"));
+  EXPECT_LT(cost.repeated, 0.2);
+}
+
+TEST(Waves, ANewDriverGoesOnWithTheWaveThatTheOldOneHadReached) {
+  const Cost cost = CostOf([](Cluster& cluster) {
+    for (Server& coordinator : cluster.coordinators) {
+      coordinator.Halt(false);
+      coordinator.Resume(false);
+    }
+  });
+  EXPECT_EQ(cost.events.at("job_in_waves"), 2);
+  EXPECT_LT(cost.read, 1.3);
+}
+
+}  // namespace
+}  // namespace eshuf::sim

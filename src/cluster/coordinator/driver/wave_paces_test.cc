@@ -1,0 +1,65 @@
+#include "cluster/coordinator/driver/wave_paces.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <string_view>
+#include <vector>
+
+namespace eshuf {
+namespace {
+
+constexpr int kWaves = 100;
+constexpr double kUsualWaveSeconds = 0.2;
+
+// The first of three tasks takes so many times as long for each wave from `first` on, and the
+// others wait for it. Returns the wave at which it is late with them, or kWaves.
+int WaveOfVerdict(double slowness, int first, double slowness_of_all = 1) {
+  WavePaces paces;
+  Instant now;
+  std::array<Attempt, 3> tasks{};
+  std::vector<const Attempt*> under_way;
+  for (Attempt& task : tasks) {
+    task.worker = WorkerId(under_way.size() + 1);
+    task.status.mutable_lacks_wave()->Resize(kWaves, true);
+    under_way.push_back(&task);
+  }
+  for (int wave = 0; wave < kWaves; ++wave) {
+    const double usual = kUsualWaveSeconds * (wave >= first ? slowness_of_all : 1);
+    const double seconds = usual * (wave >= first ? slowness : 1);
+    now += std::chrono::duration_cast<Duration>(1s * seconds);
+    for (Attempt& task : tasks) {
+      task.heard = now;
+      task.waves_lacked = kWaves - wave;
+      task.status.set_fraction(1.0 * wave / kWaves);
+      task.status.set_seconds(task.status.seconds() + seconds);
+      if (&task != tasks.data())
+        task.status.set_seconds_idle(task.status.seconds_idle() + seconds - usual);
+    }
+    paces.Follow(under_way, now, 2s);
+    for (const auto& [worker, pace] : paces.SlowerThan(paces.UsualLap())) {
+      EXPECT_EQ(worker, tasks.front().worker);
+      if (ConditionOf({.live = true}, {.pace = pace}).late == Late::kWaves) return wave;
+    }
+  }
+  return kWaves;
+}
+
+TEST(WavePaces, TheWavesGoOnWithoutATaskOnlyIfThatIsQuicker) {
+  struct Case {
+    std::string_view what;
+    int verdict;
+    int by_wave;
+  };
+  for (const Case& late : {Case{"much slower", WaveOfVerdict(10, 20), 21},
+                           Case{"twice as slow from the start", WaveOfVerdict(2, 0), 10},
+                           Case{"all but stopped near the end", WaveOfVerdict(100, 95), 96}}) {
+    EXPECT_LE(late.verdict, late.by_wave) << late.what;
+  }
+  EXPECT_EQ(WaveOfVerdict(1.4, 0), kWaves) << "a little slower";
+  EXPECT_EQ(WaveOfVerdict(2, 70), kWaves) << "twice as slow once most waves have passed";
+  EXPECT_EQ(WaveOfVerdict(1, 20, 10), kWaves) << "all are slower";
+}
+
+}  // namespace
+}  // namespace eshuf

@@ -1,0 +1,129 @@
+#include "cluster/coordinator/driver/wave_sizing.h"
+
+#include <algorithm>
+
+#include "cluster/protocol/task_memory.h"
+
+namespace eshuf {
+namespace {
+
+// In waves each piece is a pull of its own.
+constexpr uint64_t kPullBytesMin = 16 * kKiB;
+constexpr uint64_t kPullBytesWanted = 128 * kKiB;
+
+// The links wait for the first wave, so it should be a small part of the job.
+constexpr uint64_t kWavesWanted = 16;
+constexpr uint64_t kWavesMin = 3;
+
+// Beside those that are being made: one is pulled, one is ready, and the rest cover the time that
+// news takes, and workers that are behind for a moment.
+constexpr uint64_t kMadeWavesWanted = 4;
+constexpr uint64_t kOpenWavesMax = 32;
+
+// The disks have nothing to write until the first parts are full, and a reader merges all parts.
+constexpr uint64_t kPartsWanted = 6;
+constexpr uint64_t kOrderBytesAmple = 16 * kMiB;  // For the pulls in flight too.
+
+// One task sorts and writes on several cores, but finds its keys on one. In a large cluster the
+// links bind long before that, and each task costs the coordinator a call for each wave.
+constexpr uint64_t kCoresForEachTask = 2;
+constexpr uint64_t kTasksAmple = 1024;
+
+// A lost task is shared among so many workers. Each of them then pulls twice as often.
+constexpr uint64_t kHeirsMax = 16;
+
+// All of a worker's segments are open at once, with two descriptors each.
+constexpr uint64_t kSegmentsEachMax = 128;
+
+// For a shorter record, its note and its place in the weave cost as much as a second pass.
+constexpr uint64_t kMeanRecordBytesMin = 64;
+
+// A small worker's runs go to scratch files anyway. So much of them never leaves the page cache.
+constexpr uint64_t kCachedBytes = 8 * kMiB;
+
+// A job does not wait for the turn of jobs that are so many times as large.
+constexpr uint64_t kBytesAheadForEachOwn = 4;
+
+bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& plan) {
+  Sizing& sizing = plan.sizing;
+  const uint64_t room = LargeTaskBytesMax(sizing.memory);
+  const uint64_t fixed = PartitionBytesFixed(job);
+  const uint64_t largest = fixed + blocks.partition_bytes_max;
+  const bool own_pool = largest <= sizing.memory.ScanBytes();
+  const uint64_t scan_bytes = own_pool ? sizing.memory.ScanBytes() : (room / 4) - kKiB;
+  if (largest > scan_bytes) return false;
+  plan.waves.set_order_bytes_each_max(own_pool ? room / 8 * 7 : room / 4 * 3);
+  sizing.partition_bytes_max = std::clamp(sizing.partition_bytes_max, fixed, scan_bytes);
+
+  const uint64_t workers = sizing.workers_on_time;
+  const uint64_t readers = blocks.all_stored ? std::min(workers, blocks.homes) : workers;
+  const uint64_t slot_bytes = DivideUp(job.bytes(), job.slots());
+  const uint64_t slots_each = DivideUp(job.slots(), readers);
+  const uint64_t slots_kept = sizing.memory.RunBytes() / 8 * 7 / slot_bytes;
+  const uint64_t open_wanted = sizing.partition_tasks_at_once + kMadeWavesWanted;
+  uint64_t stripe =
+      std::min((sizing.partition_bytes_max - fixed) / blocks.partition_bytes_mean,
+               std::max(slots_each / kWavesWanted,
+                        std::min(workers * kPullBytesWanted / slot_bytes, slots_each / kWavesMin)));
+  // Otherwise runs go to scratch files, which are gone before the kernel would write them out.
+  if (slots_kept >= open_wanted) stripe = std::min(stripe, slots_kept / open_wanted);
+  stripe = std::max<uint64_t>(stripe, 1);
+  sizing.waves_open =
+      std::clamp(slots_kept / stripe, std::min(open_wanted, kOpenWavesMax), kOpenWavesMax);
+  // Blocks differ a little, and a stripe that was cut in two would make a very small run.
+  sizing.partition_bytes_max = std::min(sizing.partition_bytes_max / 4 * 5, scan_bytes);
+  plan.waves.set_count(DivideUp(slots_each, stripe));
+  plan.waves.set_stripe_slots(stripe);
+
+  const uint64_t pull_bytes = stripe * slot_bytes / workers;
+  sizing.order_tasks_at_once =
+      std::max<uint64_t>(std::min({sizing.cores / kCoresForEachTask, pull_bytes / kPullBytesWanted,
+                                   kTasksAmple / workers}),
+                         1);
+  return pull_bytes >= kPullBytesMin && plan.waves.count() >= kWavesMin;
+}
+
+bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {
+  Sizing& sizing = plan.sizing;
+  const uint64_t workers = sizing.workers_on_time;
+  const uint64_t tasks_each = sizing.order_tasks_at_once;
+  const uint64_t tasks = workers * tasks_each;
+  const uint64_t second_tasks =
+      tasks * DivideUp(std::clamp<uint64_t>(workers - 1, 1, kHeirsMax), tasks_each);
+  plan.waves.set_tasks(tasks);
+  plan.waves.set_second_tasks(second_tasks);
+  plan.waves.set_segments(
+      RoundUp(std::min(sizing.order_tasks, workers * kSegmentsEachMax), second_tasks));
+  // The rest is for second attempts.
+  const uint64_t room = plan.waves.order_bytes_each_max() / 6 * 5;
+  const uint64_t for_all = tasks_each * OrderBytesWanted(job, DivideUp(job.cells(), tasks));
+  plan.waves.set_order_bytes(workers *
+                             std::min(room, std::max(for_all / kPartsWanted, kOrderBytesAmple)));
+  return job.cells() >= tasks;
+}
+
+}  // namespace
+
+// Beside other jobs, one that fits in memory moves each byte once anyway, and the others fill the
+// links while it reads. Nor does it take the turn if a user's mount could hold it up there.
+bool IsWorthWaves(const pb::ExchangeJob& job, const BlockSizes& blocks, const Sizing& sizing,
+                  uint64_t bytes_ahead) {
+  const WorkerMemory memory = sizing.memory;
+  const uint64_t share = job.bytes() / sizing.workers_on_time;
+  const bool fits =
+      share <= std::max(memory.RunBytes() / 2, std::min(LargeTaskBytesMax(memory), kCachedBytes));
+  const bool scans_long =
+      memory.ScanBytes() > 0 && share > std::max(memory.ScanBytes() / 8, memory.WorkBytes() / 32);
+  return (sizing.crowded ? !fits && blocks.all_stored : !fits || scans_long) &&
+         job.bytes() >= kMeanRecordBytesMin * blocks.records &&
+         bytes_ahead <= kBytesAheadForEachOwn * job.bytes();
+}
+
+std::optional<WavePlan> SizeWaves(const pb::ExchangeJob& job, const BlockSizes& blocks,
+                                  Sizing sizing) {
+  WavePlan plan{.sizing = sizing};
+  if (!SizeRuns(job, blocks, plan) || !SizeTasks(job, plan)) return std::nullopt;
+  return plan;
+}
+
+}  // namespace eshuf

@@ -1,0 +1,43 @@
+// Takes a job's turn in the line of jobs in waves, and then keeps its waves coming.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "cluster/coordinator/driver/attempts.h"
+#include "cluster/coordinator/driver/run_planner.h"
+#include "cluster/coordinator/driver/segment_planner.h"
+#include "cluster/coordinator/fleet/wave_line.h"
+
+namespace eshuf {
+
+class WaveTurner {
+ public:
+  // A job whose order tasks are under way has its turn already.
+  WaveTurner(Fleet fleet, const pb::ExchangeJob& job, Attempts& attempts, RunPlanner& runs,
+             SegmentPlanner& segments);
+
+  // Follows the news of what the order tasks lack. Returns how soon it is to be called again.
+  Duration Turn();
+
+  // Call regularly.
+  void Review();
+
+  [[nodiscard]] bool has_turn() const { return since_.has_value(); }
+
+ private:
+  void MakeWay();
+
+  Fleet fleet_;
+  const pb::ExchangeJob* job_;
+  Attempts* attempts_;
+  RunPlanner* runs_;
+  SegmentPlanner* segments_;
+  WaveLine::Place place_;
+  std::optional<Instant> since_;  // It has had its turn.
+  Instant turned_;
+  Instant moved_;  // When a wave last closed.
+  std::optional<uint64_t> news_followed_;
+};
+
+}  // namespace eshuf

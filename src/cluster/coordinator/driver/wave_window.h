@@ -1,0 +1,41 @@
+// Which of a job's waves are open, that is, have their runs made.
+//
+// The waves come round in a circle. One is opened only if it is needed, and closes once it is not.
+// A task that joins late or falls behind gets what it missed in the next lap, so a first attempt
+// and a recovery are the same thing.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace eshuf {
+
+class WaveWindow {
+ public:
+  struct Change {
+    std::vector<uint32_t> closed;
+    std::vector<uint32_t> opened;
+  };
+
+  explicit WaveWindow(uint32_t count) : count_(count) {}
+
+  // Opens a wave of which an earlier driver has left a run. False if it is open already.
+  bool Adopt(uint32_t wave);
+
+  // `needed` has a flag for each wave.
+  Change Turn(std::span<const uint8_t> needed, size_t open_max);
+
+  [[nodiscard]] const std::vector<uint32_t>& open() const { return open_; }  // The oldest first.
+  [[nodiscard]] bool IsOpen(uint32_t wave) const;
+
+  // Whether it is open, or among the next so many.
+  [[nodiscard]] bool IsNear(uint32_t wave, uint32_t waves) const;
+
+ private:
+  uint32_t count_;
+  std::vector<uint32_t> open_;
+  uint32_t next_ = 0;
+};
+
+}  // namespace eshuf

@@ -1,0 +1,37 @@
+// How a job's slots are dealt out to waves, and its cells to segments.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "cluster/protocol/exchange.pb.h"
+#include "cluster/protocol/intervals.h"
+#include "runtime/base/bytes.h"
+
+namespace eshuf {
+
+// Stripes of slots go to the waves in a circle. A worker's blocks are consecutive slots, so each
+// wave has about one stripe of every worker. A run lies within one stripe.
+inline uint32_t WaveOf(const pb::Waves& waves, uint32_t slot) {
+  return waves.count() == 0 ? 0 : slot / waves.stripe_slots() % waves.count();
+}
+
+// Cuts `range` wherever one of `shares` equal shares of all `cells` ends.
+inline std::vector<CellRange> CutEvenly(CellRange range, uint32_t cells, uint64_t shares) {
+  std::vector<CellRange> parts;
+  for (uint64_t share = ShareStart(shares, range.begin, cells) + 1; range.size() > 0; ++share) {
+    const auto end =
+        static_cast<uint32_t>(std::min<uint64_t>(ShareStart(cells, share, shares), range.end));
+    if (end > range.begin) parts.push_back({.begin = range.begin, .end = end});
+    range.begin = std::max(range.begin, end);
+  }
+  return parts;
+}
+
+// Those that an order task makes.
+inline std::vector<CellRange> SegmentsOf(const pb::ExchangeJob& job, CellRange range) {
+  return CutEvenly(range, job.cells(), job.has_waves() ? job.waves().segments() : 1);
+}
+
+}  // namespace eshuf

@@ -1,0 +1,144 @@
+#include "cluster/worker/exchange/order/intake.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/protocol/task_memory.h"
+
+namespace eshuf {
+namespace {
+
+// Each core takes a chunk of the task's memory.
+constexpr uint64_t kBytesForEachCore = 64 * kChunkBytes;
+
+}  // namespace
+
+Intake::Intake(TaskContext& task, SegmentDrafts& drafts, std::span<char> memory)
+    : task_(&task),
+      drafts_(&drafts),
+      bytes_expected_(PieceBytesExpected(task.state.job, drafts.range().size())),
+      memory_(memory),
+      cores_(std::min<uint64_t>(
+          {task.worker.host.cores(), drafts.size(), 1 + (memory.size() / kBytesForEachCore)})),
+      chunks_(Carve<char>(memory, (cores_ - 1) * kChunkBytes)),
+      scratch_(
+          Carve<char>(memory, SortBytesOf(task.state.job, drafts.range().size(), memory.size()))),
+      room_(memory.first(memory.size() - kFrameBytes)),
+      spill_(task.worker, memory.last(kFrameBytes)),
+      in_parts_(task.state.job.has_waves() || bytes_expected_ > room_.size()),
+      part_bytes_max_(room_.size() / 4 * 3),
+      gaps_{room_},
+      stores_(task.worker.host) {}
+
+// The last parts shrink, since the link has nothing to do while the very last is written.
+uint64_t Intake::PartBytes() const {
+  const auto [less, more] = std::minmax(bytes_expected_, bytes_stored_);
+  return std::clamp((more - less) / 3, std::min(room_.size() / 8, bytes_expected_ / 16),
+                    part_bytes_max_);
+}
+
+void Intake::FindGaps() {
+  std::vector<std::string_view> used = arrived_;
+  used.insert(used.end(), in_store_.begin(), in_store_.end());
+  used.insert(used.end(), arriving_.begin(), arriving_.end());
+  std::ranges::sort(used, {}, &std::string_view::data);
+  used.push_back(View(room_.last(0)));
+  gaps_.clear();
+  for (size_t begin = 0; const std::string_view piece : used) {
+    const size_t end = piece.data() - room_.data();
+    if (begin < end) gaps_.push_back(room_.subspan(begin, end - begin));
+    begin = end + piece.size();
+  }
+  gaps_outdated_ = false;
+}
+
+std::optional<std::span<char>> Intake::CutRoom(uint64_t bytes) {
+  const auto fits = [&](std::span<char> gap) { return gap.size() >= bytes; };
+  if (gaps_outdated_ && std::ranges::none_of(gaps_, fits)) FindGaps();
+  const auto gap = std::ranges::find_if(gaps_, fits);
+  if (gap == gaps_.end()) return std::nullopt;
+  return std::exchange(*gap, gap->subspan(bytes)).first(bytes);
+}
+
+bool Intake::Admits(uint64_t bytes, size_t others) {
+  bytes = std::max(bytes, std::min(large_piece_bytes_, room_.size() / 4));
+  bytes += (bytes / 8) + 1;
+  if (!in_parts_ || bytes > room_.size()) return true;
+  if (gaps_outdated_) FindGaps();
+  size_t places = 0;
+  for (const std::span<char> gap : gaps_) places += gap.size() / bytes;
+  if (places > others) return true;
+  held_up_ |= storing() && others == 0;
+  if (bytes_arrived_ >= room_.size() / 2 || (others == 0 && arriving_.empty())) BeginToStore();
+  return false;
+}
+
+Task<bool> Intake::Take(uint64_t bytes, std::function<Task<>(std::span<char>)> fill) {
+  if (bytes == 0) co_return true;
+  large_piece_bytes_ = std::max(bytes, large_piece_bytes_ - (large_piece_bytes_ / 64));
+  const std::optional<std::span<char>> room = CutRoom(bytes);
+  if (!room) co_return false;
+  {
+    bool whole = false;
+    const auto leave = [&, entry = arriving_.insert(arriving_.end(), View(*room))](Intake*) {
+      arriving_.erase(entry);
+      gaps_outdated_ |= !whole;
+    };
+    const std::unique_ptr<Intake, decltype(leave)> arrives(this, leave);
+    co_await fill(*room);
+    whole = true;
+  }
+  arrived_.push_back(View(*room));
+  bytes_arrived_ += bytes;
+  if (in_parts_ && bytes_arrived_ >= PartBytes()) BeginToStore();
+  co_return true;
+}
+
+Task<> Intake::Receive(Channel& channel, uint64_t bytes) {
+  const auto receive = [&](std::span<char> room) { return channel.ReceiveData(room); };
+  if (co_await Take(bytes, receive)) co_return;
+  in_parts_ = true;
+  if (bytes_arrived_ >= room_.size() / 2) BeginToStore();
+  co_await spill_.Receive(channel, bytes);
+}
+
+void Intake::BeginToStore() {
+  if (storing() || failed() || arrived_.empty()) return;
+  in_store_ = std::exchange(arrived_, {});
+  bytes_stored_ += std::exchange(bytes_arrived_, 0);
+  stores_.Spawn(Store());
+}
+
+Task<> Intake::Store() {
+  Pieces part{.in_memory = in_store_};
+  const Result<> stored = co_await Try(drafts_->Store(std::move(part), false, scratch_, chunks_));
+  if (!stored.ok()) failure_ = stored.error();
+  in_store_.clear();
+  // Pulls should have room for as long as a part takes to store.
+  if (std::exchange(held_up_, false)) {
+    part_bytes_max_ = std::max(part_bytes_max_ - (room_.size() / 16), room_.size() / 2);
+  }
+  FindGaps();
+  if (bytes_arrived_ >= PartBytes()) BeginToStore();
+  task_->state.news.NotifyAll();
+}
+
+Task<> Intake::Close() {
+  co_await stores_.Join();
+  co_await spill_.Close();
+  if (failure_) throw Error(*failure_);
+}
+
+Task<> Intake::Finish() {
+  Pieces part{.in_memory = std::move(arrived_)};
+  const RecordLabels labels(task_->state.plan.numbers());
+  while (!spill_.empty()) {
+    co_await drafts_->Store(part, false, scratch_, chunks_);
+    co_await task_->worker.host.Offload([&] { part = spill_.ReadPart(labels, room_); });
+  }
+  co_await drafts_->Store(std::move(part), true, scratch_, chunks_);
+  co_await spill_.Check();
+  co_await drafts_->Finish(memory_, cores_);
+}
+
+}  // namespace eshuf

@@ -1,0 +1,85 @@
+// Holds the pieces of runs that an order task receives, and hands them to its drafts.
+//
+// In a job of one wave they make one part, if all are expected to fit. Otherwise a part is stored
+// whenever enough has come, while more pieces arrive in the rest of the memory, so that the link
+// and the disk work at once. A piece that finds no room is spilled to disk until the end. Any
+// memory will thus do, and no sender waits for it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "cluster/worker/exchange/order/segment_drafts.h"
+#include "cluster/worker/exchange/order/spill.h"
+#include "cluster/worker/exchange/task_context.h"
+#include "runtime/base/task_group.h"
+
+namespace eshuf {
+
+class Intake {
+ public:
+  // `memory` has at least OrderBytesMin. The job's `news` tells when a part has been stored.
+  Intake(TaskContext& task, SegmentDrafts& drafts, std::span<char> memory);
+
+  [[nodiscard]] uint64_t bytes_expected() const { return bytes_expected_; }
+  [[nodiscard]] bool failed() const { return failure_ || spill_.failed(); }
+
+  // Whether to ask for another piece of about `bytes`, when so many others have been asked for and
+  // have not begun to arrive. If not, it makes room.
+  bool Admits(uint64_t bytes, size_t others);
+
+  // Takes one piece, which `fill` puts into its place. False if there is no room. It may be
+  // cancelled.
+  Task<bool> Take(uint64_t bytes, std::function<Task<>(std::span<char>)> fill);
+
+  // Takes the channel's next bytes as one piece, or spills them. It may be cancelled.
+  Task<> Receive(Channel& channel, uint64_t bytes);
+
+  // Once no piece is arriving: waits for the disk, and throws if anything has failed.
+  Task<> Close();
+
+  // After Close, if all pieces have come. The drafts can then be committed.
+  Task<> Finish();
+
+ private:
+  [[nodiscard]] bool storing() const { return !in_store_.empty(); }
+  [[nodiscard]] uint64_t PartBytes() const;
+  void FindGaps();
+  std::optional<std::span<char>> CutRoom(uint64_t bytes);
+  void BeginToStore();
+  Task<> Store();
+
+  TaskContext* task_;
+  SegmentDrafts* drafts_;
+  uint64_t bytes_expected_;
+  std::span<char> memory_;
+  size_t cores_;
+  std::span<char> chunks_;
+  std::span<char> scratch_;
+  std::span<char> room_;  // For pieces. The spill's frame follows it.
+  Spill spill_;
+  bool in_parts_;
+  uint64_t part_bytes_max_;
+  bool held_up_ = false;  // Pulls have had to wait for the part that is being stored.
+
+  // What lies in that room.
+  std::vector<std::span<char>> gaps_;
+  std::list<std::string_view> arriving_;
+  std::vector<std::string_view> arrived_;
+  std::vector<std::string_view> in_store_;
+  bool gaps_outdated_ = false;  // A piece has failed to arrive.
+
+  uint64_t large_piece_bytes_ = 0;  // Among the last few dozen. Slots differ in size.
+  uint64_t bytes_arrived_ = 0;
+  uint64_t bytes_stored_ = 0;
+  std::optional<Error> failure_;
+  TaskGroup stores_;
+};
+
+}  // namespace eshuf

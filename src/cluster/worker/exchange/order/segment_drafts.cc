@@ -1,0 +1,126 @@
+#include "cluster/worker/exchange/order/segment_drafts.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/store/remote_blobs.h"
+#include "cluster/store/segment.h"
+#include "cluster/store/segment_writer.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kSyncsAtOnce = kSpareThreads / 2;
+
+}  // namespace
+
+std::string NameAsRecorded(const pb::ExchangeJob& job, const pb::Segment& made) {
+  const pb::Blob& blob = made.blob();
+  const auto wanted =
+      std::ranges::lower_bound(job.wanted(), made.begin(), {}, &pb::CellRange::begin);
+  const auto index = static_cast<int>(wanted - job.wanted().begin());
+  if (wanted == job.wanted().end() || job.wanted_marks(index) == MarkOf(blob)) return blob.name();
+  if (index < job.wanted_record_marks_size() &&
+      job.wanted_record_marks(index) == MarkOfRecords(made)) {
+    return fmt::format("{}-{:016x}{:08x}", blob.name(), made.digest().sum(), blob.crc());
+  }
+  throw Error(ErrorKind::kInvalid, "{} came out differently when it was made again", blob.name());
+}
+
+SegmentDrafts::SegmentDrafts(WorkerContext& worker, const JobState& state,
+                             std::span<const CellRange> ranges)
+    : worker_(&worker),
+      state_(&state),
+      range_{.begin = ranges.front().begin, .end = ranges.back().end} {
+  for (const CellRange range : ranges) drafts_.push_back({.range = range});
+}
+
+Task<> SegmentDrafts::RunLane(const std::function<void(Draft&, size_t)>& work, size_t& next,
+                              size_t lane) {
+  while (!failure_ && next < drafts_.size()) {
+    Draft& draft = drafts_[next++];
+    const Result<> done = co_await Try(worker_->host.Offload([&] { work(draft, lane); }));
+    if (!done.ok()) failure_ = done.error();
+  }
+}
+
+Task<> SegmentDrafts::InLanes(size_t lanes, std::function<void(Draft&, size_t)> work) {
+  size_t next = 0;
+  TaskGroup group(worker_->host);
+  for (size_t lane = 0; lane < lanes; ++lane) group.Spawn(RunLane(work, next, lane));
+  co_await group.Join();
+  if (failure_) throw Error(*failure_);
+}
+
+void SegmentDrafts::Write(Draft& draft, SortedRange& sorted, std::span<char> chunk) const {
+  const pb::ExchangeJob& job = state_->job;
+  const auto gather_into = [&](auto& writer) {
+    const uint64_t first = sorted.CountBefore(draft.range.begin);
+    const auto add = [&](std::string_view bytes, auto rows) { writer.Add(bytes, rows); };
+    return sorted.Gather(first, sorted.CountBefore(draft.range.end) - first, add, chunk);
+  };
+  if (!draft.blob) {
+    draft.blob = std::make_unique<BlobWriter>(worker_->blobs, OwnerId(job.owner()),
+                                              SegmentName(job.cells(), draft.range));
+  }
+  if (!woven_) {
+    SegmentWriter writer(*draft.blob, job, draft.range);
+    draft.segment = writer.Finish(gather_into(writer));
+    return;
+  }
+  if (!draft.weaver) {
+    draft.notes = worker_->disk.CreateScratch();
+    draft.weaver =
+        std::make_unique<SegmentWeaver>(*draft.blob, *draft.notes, job, state_->plan, draft.range);
+  }
+  draft.weaver->EndPart(gather_into(*draft.weaver));
+}
+
+Task<> SegmentDrafts::Store(Pieces part, bool last, std::span<char> scratch,
+                            std::span<char> chunks) {
+  do {
+    std::vector<std::string_view> left_over;
+    std::unique_ptr<SortedRange> sorted;
+    co_await worker_->host.Offload([&] {
+      sorted = std::make_unique<SortedRange>(state_->plan, range_, part, scratch, &left_over);
+    });
+    if ((!last || !left_over.empty()) && !std::exchange(woven_, true)) {
+      worker_->host.Log("range_woven", "job {:016x}: cells {} to {}", state_->job.id(),
+                        range_.begin, range_.end);
+    }
+    const auto write = [&](Draft& draft, size_t lane) {
+      Write(draft, *sorted,
+            lane == 0 ? std::span<char>() : chunks.first(lane * kChunkBytes).last(kChunkBytes));
+    };
+    co_await InLanes(1 + (chunks.size() / kChunkBytes), write);
+    part = {.in_memory = std::move(left_over)};
+  } while (!part.in_memory.empty());
+}
+
+Task<> SegmentDrafts::Finish(std::span<char> memory, size_t cores) {
+  const size_t share = memory.size() / cores / 64 * 64;
+  const auto finish = [&](Draft& draft, size_t lane) {
+    draft.segment =
+        std::exchange(draft.weaver, nullptr)->Finish(memory.subspan(lane * share, share));
+    draft.notes.reset();
+    draft.blob->Evict();  // That starts the disk on it.
+  };
+  if (woven_) co_await InLanes(cores, finish);
+}
+
+Task<std::vector<pb::Segment>> SegmentDrafts::Commit() {
+  std::vector<pb::Segment> segments;
+  for (Draft& draft : drafts_) {
+    draft.segment.mutable_blob()->set_name(NameAsRecorded(state_->job, draft.segment));
+    segments.push_back(draft.segment);
+  }
+  const auto commit = [](Draft& draft, size_t /*lane*/) {
+    draft.blob->Rename(draft.segment.blob().name());
+    draft.blob->Commit();
+    draft.blob->Evict();
+  };
+  co_await InLanes(std::min(kSyncsAtOnce, size()), commit);
+  co_return segments;
+}
+
+}  // namespace eshuf

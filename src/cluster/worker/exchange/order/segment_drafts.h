@@ -1,0 +1,65 @@
+// The segments that an order task is writing. They are plain if all records come as one part, and
+// otherwise woven. Destroying it before Commit leaves nothing on disk.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/store/segment_weaver.h"
+#include "cluster/worker/exchange/task_context.h"
+#include "shuffle/ordering.h"
+
+namespace eshuf {
+
+// A segment that is made again must have the bytes that it had. If its dataset has been recoded it
+// may also have just the same records, and is then given a name that follows from its bytes.
+// Throws kInvalid otherwise.
+std::string NameAsRecorded(const pb::ExchangeJob& job, const pb::Segment& made);
+
+// One call at a time.
+class SegmentDrafts {
+ public:
+  // The ranges adjoin.
+  SegmentDrafts(WorkerContext& worker, const JobState& state, std::span<const CellRange> ranges);
+
+  [[nodiscard]] CellRange range() const { return range_; }
+  [[nodiscard]] size_t size() const { return drafts_.size(); }
+
+  // Sorts a part and writes it, in several steps if `scratch` is too small for its records. Uses a
+  // further core for each kChunkBytes of `chunks`.
+  Task<> Store(Pieces part, bool last, std::span<char> scratch, std::span<char> chunks);
+
+  // After the last part. It leaves no more work that needs memory.
+  Task<> Finish(std::span<char> memory, size_t cores);
+
+  // When this returns, the segments survive a power loss.
+  Task<std::vector<pb::Segment>> Commit();
+
+ private:
+  struct Draft {
+    CellRange range;
+    std::unique_ptr<BlobWriter> blob;
+    std::unique_ptr<File> notes;
+    std::unique_ptr<SegmentWeaver> weaver;
+    pb::Segment segment;
+  };
+
+  // Runs `work(draft, lane)` for each draft, on so many threads. Throws only once all have stopped.
+  Task<> InLanes(size_t lanes, std::function<void(Draft&, size_t)> work);
+  Task<> RunLane(const std::function<void(Draft&, size_t)>& work, size_t& next, size_t lane);
+  void Write(Draft& draft, SortedRange& sorted, std::span<char> chunk) const;
+
+  WorkerContext* worker_;
+  const JobState* state_;
+  CellRange range_;
+  std::vector<Draft> drafts_;
+  bool woven_ = false;
+  std::optional<Error> failure_;
+};
+
+}  // namespace eshuf

@@ -1,0 +1,61 @@
+"""A job that is larger than its workers' memory goes in waves, and no reader can tell."""
+
+import pytest
+from every_reader import SEED, SHARDS, add, assert_every_reader_gets
+from format_files import tar
+
+import made_up
+from harness import flip_a_bit, logged, write_records
+
+ORDER = ["--seed", SEED, "--shards", SHARDS]
+
+
+def files_of(folder):
+    return {path.name: path.read_bytes() for path in folder.iterdir()}
+
+
+def woven(cluster, job):
+    """The job's files of segments that were written in several parts."""
+    paths = cluster.folder.glob(f"worker-*/blobs/{job}/s-*")
+    return sorted(path for path in paths if path.read_bytes().endswith(b"ESW1"))
+
+
+def shuffle_in_waves(cluster, *arguments):
+    """Without spares, so that every reader reads the woven files."""
+    job = cluster.shuffle(*arguments, *ORDER, "--no-spare")
+    assert logged(cluster.folder, "job_in_waves")
+    assert woven(cluster, job)
+    return job
+
+
+@pytest.mark.sanitized
+def test_every_reader_gets_the_order_and_damaged_segments_are_rebuilt_alike(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(workers=3, memory="32MB")
+    plain = made_up.with_sizes([2000] * 15_000 + [1, 300_000] * 3)
+    text = made_up.prose(10_000, words=300)
+    add(cluster, "plain", plain, tmp_path)
+    add(cluster, "text", text, tmp_path)
+    job = shuffle_in_waves(cluster, "plain", "text")
+    assert_every_reader_gets(cluster, job, plain + text, tmp_path / "out")
+
+    lost, in_strands, in_weave, *_ = woven(cluster, job)
+    lost.unlink()
+    flip_a_bit(in_strands, 1000)
+    flip_a_bit(in_weave, int.from_bytes(in_weave.read_bytes()[-16:-8], "little") + 9)
+    cluster.run("get", job, "-o", tmp_path / "again")
+    assert files_of(tmp_path / "again") == files_of(tmp_path / "out")
+
+
+@pytest.mark.parametrize("flags", [(), ("--in-place",)], ids=["stored", "in-place"])
+def test_a_mixture_of_repeated_samples_is_that_of_one_machine(start_cluster, tmp_path, flags):
+    cluster = start_cluster(workers=2, memory="64MB")
+    images = made_up.with_sizes([20_000] * 2000)
+    path = write_records(tmp_path / "a.tar", [tar((f"{n}.jpg", x) for n, x in enumerate(images))])
+    cluster.run("dataset", "add", "images", path, *flags)
+    mixture = ["--repeat", 1.5, "--holdout", 0.1, "--holdout-by", "content"]
+    job = shuffle_in_waves(cluster, "images", *mixture)
+    cluster.run("get", job, "-o", tmp_path / "got")
+    cluster.run("shuffle", path, "-o", tmp_path / "local", *ORDER, *mixture)
+    assert files_of(tmp_path / "got") == files_of(tmp_path / "local")
