@@ -33,8 +33,23 @@ constexpr auto kOverflows = [] {
   return tables;
 }();
 
+// The remainder of a carry-less product.
+uint32_t Reduce(uint64_t product) {
+  product <<= 1;
+  auto result = static_cast<uint32_t>(product >> 32);
+  for (size_t byte = 0; byte < 4; ++byte) result ^= kOverflows[byte][(product >> (8 * byte)) & 255];
+  return result;
+}
+
+#ifdef __x86_64__
+[[gnu::target("pclmul")]] uint32_t MultiplyInHardware(int64_t a, int64_t b) {
+  return Reduce(
+      _mm_cvtsi128_si64(_mm_clmulepi64_si128(_mm_cvtsi64_si128(a), _mm_cvtsi64_si128(b), 0)));
+}
+#endif
+
 // Integer products of every fourth bit leave room for the carries, which are then masked away.
-constexpr uint32_t Multiply(uint64_t a, uint64_t b) {
+uint32_t MultiplyAnywhere(uint64_t a, uint64_t b) {
   constexpr uint64_t kFourths = 0x1111111111111111;
   uint64_t product = 0;
   for (unsigned lane = 0; lane < 4; ++lane) {
@@ -44,20 +59,29 @@ constexpr uint32_t Multiply(uint64_t a, uint64_t b) {
     }
     product |= sum & (kFourths << lane);
   }
-  product <<= 1;
-  auto result = static_cast<uint32_t>(product >> 32);
-  for (size_t byte = 0; byte < 4; ++byte) result ^= kOverflows[byte][(product >> (8 * byte)) & 255];
-  return result;
+  return Reduce(product);
 }
 
-// For each byte of a size n, its factor in x^(8n).
-const std::array<ByteTable, 8>& Shifts() {
+uint32_t Multiply(uint32_t a, uint32_t b) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("pclmul")) return MultiplyInHardware(a, b);
+#endif
+  return MultiplyAnywhere(a, b);
+}
+
+// Most records' sizes have one such digit.
+constexpr unsigned kDigitBits = 11;
+constexpr uint64_t kDigitMask = (1U << kDigitBits) - 1;
+using ShiftTables = std::array<std::array<uint32_t, kDigitMask + 1>, (64 / kDigitBits) + 1>;
+
+// For each digit of a size n, its factor in x^(8n).
+const ShiftTables& Shifts() {
   static const auto shifts = [] {
-    std::array<ByteTable, 8> tables{};
+    ShiftTables tables{};
     uint32_t step = TimesPowerOfX(kOne, 8);
-    for (ByteTable& table : tables) {
+    for (auto& table : tables) {
       uint32_t power = kOne;
-      for (uint32_t& entry : table) power = Multiply(entry = power, step);
+      for (uint32_t& entry : table) power = MultiplyAnywhere(entry = power, step);
       step = power;
     }
     return tables;
@@ -84,10 +108,10 @@ uint32_t Crc32(std::string_view bytes, uint32_t before) {
 
 // A segment combines once for each record, for which zlib's crc32_combine is too slow.
 uint32_t CombineCrc32(uint32_t crc_a, uint32_t crc_b, uint64_t size_b) {
-  const std::array<ByteTable, 8>& shifts = Shifts();
-  uint32_t shift = shifts[0][size_b & 255];
-  for (size_t byte = 1; (size_b >>= 8) != 0; ++byte)
-    shift = Multiply(shift, shifts[byte][size_b & 255]);
+  const ShiftTables& shifts = Shifts();
+  uint32_t shift = shifts[0][size_b & kDigitMask];
+  for (size_t digit = 1; (size_b >>= kDigitBits) != 0; ++digit)
+    shift = Multiply(shift, shifts[digit][size_b & kDigitMask]);
   return Multiply(crc_a, shift) ^ crc_b;
 }
 
