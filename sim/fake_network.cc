@@ -96,6 +96,15 @@ class FakeStream final : public Stream {
     return std::nullopt;
   }
 
+  size_t BytesArrived() override {
+    size_t bytes = 0;
+    for (const Pipe::Packet& packet : in_->packets) {
+      if (packet.arrives > world_->now()) break;
+      bytes += packet.bytes.size();
+    }
+    return bytes - in_->front_read;
+  }
+
   size_t TryWrite(std::span<const std::string_view> pieces) override {
     if (Refused()) throw Reset();
     size_t size = 0;

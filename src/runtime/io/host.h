@@ -132,9 +132,13 @@ class [[nodiscard]] MoveBytes {
  public:
   template <typename Work>
   MoveBytes(Host& host, size_t bytes, Work work) {
-    if ((bytes >= kOffloadBytesMin && host.cores() > 1) || !TryWithoutWaiting(work)) {
+    if (Offloads(host, bytes) || !TryWithoutWaiting(work)) {
       offloaded_.emplace(host.Offload(std::move(work)));
     }
+  }
+
+  static bool Offloads(Host& host, size_t bytes) {
+    return bytes >= kOffloadBytesMin && host.cores() > 1;
   }
 
   [[nodiscard]] bool await_ready() const { return !offloaded_; }

@@ -26,6 +26,9 @@ class Stream {
   // A reader that never runs dry is given 0 now and then, so that other tasks get a turn.
   virtual std::optional<size_t> TryRead(std::span<char> into) = 0;
 
+  // At least so many bytes have arrived, and have not been read.
+  virtual size_t BytesArrived() { return 0; }
+
   // Writes as much of the pieces, in order, as fits just now, which may be nothing.
   virtual size_t TryWrite(std::span<const std::string_view> pieces) = 0;
 

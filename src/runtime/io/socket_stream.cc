@@ -1,6 +1,7 @@
 #include "runtime/io/socket_stream.h"
 
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -36,6 +37,12 @@ std::optional<size_t> SocketStream::TryRead(std::span<char> into) {
   if (count > 0 && !turn_over) return count;
   reads_in_turn_ = 0;
   return count > 0 ? 0 : NothingOrThrow();
+}
+
+size_t SocketStream::BytesArrived() {
+  int bytes = 0;
+  ioctl(descriptor(), FIONREAD, &bytes);
+  return bytes;
 }
 
 size_t SocketStream::TryWrite(std::span<const std::string_view> pieces) {

@@ -16,6 +16,7 @@ class SocketStream final : public Stream {
   SocketStream(Poller& poller, Descriptor socket, std::string peer);
 
   std::optional<size_t> TryRead(std::span<char> into) override;
+  size_t BytesArrived() override;
   size_t TryWrite(std::span<const std::string_view> pieces) override;
   bool HasRoom() override;
   Task<> Readable() override { return watch_.Wait(watch_.reading); }

@@ -254,16 +254,24 @@ bool Channel::TryReadRecord(Incoming& record) {
     if (record.arrived < sizeof(AeadTag)) return false;
   }
   record.arrived += ReadArrived(record.text.subspan(record.arrived - sizeof(AeadTag)));
-  if (record.arrived < sizeof(AeadTag) + record.text.size()) return false;
+  if (record.missing() > 0) return false;
   if (!ciphers().receiving.Open(record.text, record.tag)) throw Broken("damaged a frame");
   return true;
+}
+
+// On a real link a frame comes in many packets, none of which is worth waking a thread for.
+size_t Channel::WorkFor(const Incoming& record) {
+  const size_t size = record.text.size();
+  if (!MoveBytes::Offloads(*host_, size)) return size;
+  const size_t arrived = ahead_.size() + stream_->BytesArrived();
+  return arrived < record.missing() ? arrived : size;
 }
 
 Task<> Channel::ReadRecord(std::span<char> into) {
   Incoming record{.text = into};
   bool whole = false;
   while (true) {
-    co_await MoveBytes(*host_, into.size(), [&] { whole = TryReadRecord(record); });
+    co_await MoveBytes(*host_, WorkFor(record), [&] { whole = TryReadRecord(record); });
     if (whole) co_return;
     co_await Patiently(*host_, patience_, stream_->Readable());
   }
@@ -330,48 +338,40 @@ bool Channel::HasHeaderOf(uint32_t type, size_t room) const {
 
 Task<std::string_view> Channel::ReceiveFrame(std::span<char> into) {
   co_await ReadHeader();
-  const bool packed = packer_ != nullptr && HasHeaderOf(kPackedFrame, into.size());
-  if (!packed && !HasHeaderOf(kDataFrame, into.size())) throw Broken("carried an unexpected frame");
-  size_t size = header_.size;
-  header_read_ = false;
-  co_await ReadRecord(into.first(size));
-  if (packed) size = co_await packer_->Unpack(into, size);
-  co_return View(into.first(size));
-}
+  if (packer_ != nullptr && HasHeaderOf(kPackedFrame, into.size())) {
+    header_read_ = false;
+    co_await ReadRecord(into.first(header_.size));
+    co_return View(into.first(co_await packer_->Unpack(into, header_.size)));
+  }
+  if (!HasHeaderOf(kDataFrame, into.size())) throw Broken("carried an unexpected frame");
 
-Task<size_t> Channel::ReadDataFrames(std::span<char> into) {
   const size_t enough = std::min(into.size(), TurnBytes(*host_));
   size_t received = 0;
-  std::optional<Incoming> frame;
-  const auto begin_next = [&] {
-    frame.reset();
-    if (!HasHeaderOf(kDataFrame, into.size() - received)) return;
-    frame = {.text = into.subspan(received, header_.size)};
+  const auto begin_frame = [&] {
     header_read_ = false;
+    return std::optional(Incoming{.text = into.subspan(received, header_.size)});
   };
+  const auto next_is_here = [&] {
+    TryReadHeader();
+    return HasHeaderOf(kDataFrame, into.size() - received) &&
+           ahead_.size() + stream_->BytesArrived() >= sizeof(AeadTag) + header_.size;
+  };
+  std::optional<Incoming> frame = begin_frame();
   const auto read = [&] {
-    for (; frame && TryReadRecord(*frame); begin_next()) {
+    while (frame && TryReadRecord(*frame)) {
       received += frame->text.size();
-      if (received < enough) TryReadHeader();
+      frame = received < enough && next_is_here() ? begin_frame() : std::nullopt;
     }
   };
-  begin_next();
-  while (true) {
-    co_await MoveBytes(*host_, header_.size, read);
-    if (!frame) co_return received;
-    co_await Patiently(*host_, patience_, stream_->Readable());
+  while (frame) {
+    co_await MoveBytes(*host_, WorkFor(*frame), read);
+    if (frame) co_await Patiently(*host_, patience_, stream_->Readable());
   }
+  co_return View(into.first(received));
 }
 
 Task<> Channel::ReceiveData(std::span<char> into) {
-  while (!into.empty()) {
-    co_await ReadHeader();
-    if (HasHeaderOf(kDataFrame, into.size())) {
-      into = into.subspan(co_await ReadDataFrames(into));
-    } else {
-      into = into.subspan((co_await ReceiveFrame(into)).size());
-    }
-  }
+  while (!into.empty()) into = into.subspan((co_await ReceiveFrame(into)).size());
 }
 
 Task<> Channel::Drain() {

@@ -79,7 +79,8 @@ class Channel {
   Task<uint32_t> PeekType();
   Task<> Receive(Message& message);
 
-  // Receives one data frame into the front of `into`, which must have room for it.
+  // Receives one data frame into the front of `into`, which must have room for it, and a few more
+  // if they fit and have arrived whole.
   Task<std::string_view> ReceiveFrame(std::span<char> into);
 
   // Receives data frames that fill `into` exactly.
@@ -127,6 +128,8 @@ class Channel {
     std::span<char> text;
     AeadTag tag{};
     size_t arrived = 0;  // Of the tag, and then of the text.
+
+    [[nodiscard]] size_t missing() const { return tag.size() + text.size() - arrived; }
   };
 
   // Each of these adds to `out`. Data must come last, and is sealed where it lies.
@@ -150,10 +153,10 @@ class Channel {
   Task<> ReadRecord(std::span<char> into);
   Task<> Read(std::span<char> into);
 
-  // Receives the plain data frame whose header has been read, and a few more if they have arrived.
-  // Returns their size.
-  Task<size_t> ReadDataFrames(std::span<char> into);
   [[nodiscard]] bool HasHeaderOf(uint32_t type, size_t room) const;
+
+  // About how many bytes TryReadRecord would now copy or decrypt.
+  size_t WorkFor(const Incoming& record);
 
   // These read what they can without waiting.
   size_t ReadArrived(std::span<char> into);

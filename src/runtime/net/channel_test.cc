@@ -94,6 +94,13 @@ TEST_P(Frames, EndWithTheErrorOfOneThatCouldNotBeFilled) {
   EXPECT_TRUE(host_->Run(Try(ReceiveAll())).Is(ErrorKind::kCorrupt));
 }
 
+// A receiver shows signs of life between calls, so on a slow link each must be short.
+TEST_P(Frames, AreHandedOverWithoutWaitingForTheNext) {
+  sending_.Spawn(sender_.SendData(std::string_view(data_).substr(0, kFrameBytes)));
+  std::string room(data_.size(), '\0');
+  EXPECT_EQ(host_->Run(receiver_.ReceiveFrame(room)).size(), kFrameBytes);
+}
+
 INSTANTIATE_TEST_SUITE_P(Cores, Frames, testing::Values(1, 4));
 
 }  // namespace
