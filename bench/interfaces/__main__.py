@@ -13,7 +13,7 @@ from pathlib import Path
 
 from bench.common.workload import BUILD, ROOT
 from bench.interfaces import limits
-from bench.interfaces.inputs import KINDS, Lines, Parquet, remove
+from bench.interfaces.inputs import KINDS, Gzip, Lines, Parquet, remove
 from bench.interfaces.meter import Table
 from bench.interfaces.ways import WAYS, Turn
 
@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--only", nargs="+", choices=["limits", *WAYS], default=["limits", *WAYS])
     add("--against", nargs="+", default=[], choices=list(limits.PEER_SETTINGS["ample"]))
     add("--memory", nargs="+", default=["ample"], help="of a shuffle: ample, or sizes like 2GB")
+    add("--s3", help="s3://BUCKET/PREFIX, under which exports are written and left")
     add("--runs", type=int, default=3)
     add("--files", type=int, default=64)
     add("--workers", type=int, default=4)
@@ -52,7 +53,9 @@ def run_round(args: argparse.Namespace, source: Lines, table: Table) -> None:
         Turn(args, name and f", {name}", Path(path).resolve(), source, table).run()
     for memory, peer in itertools.product(args.memory, args.against):
         # The peers read neither random bytes nor, in any useful time, lines of 8 bytes.
-        if source.kind in ("text", "parquet") and peer in limits.PEER_SETTINGS.get(memory, {}):
+        if source.kind in ("text", "gzip", "parquet") and peer in limits.PEER_SETTINGS.get(
+            memory, {}
+        ):
             figures = limits.shuffle_by_peer(args, peer, memory, source, output)
             table.add(f"shuffle {memory}, {peer}", figures)
 
@@ -61,7 +64,9 @@ def main() -> None:
     args = parse_arguments()
     for size, kind in itertools.product(args.bytes, args.kinds):
         with tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as folder:
-            source = (Parquet if kind == "parquet" else Lines)(args, kind, size, Path(folder, "in"))
+            source = {"parquet": Parquet, "gzip": Gzip}.get(kind, Lines)(
+                args, kind, size, Path(folder, "in")
+            )
             table = Table(kind, source.bytes)
             for _ in range(args.runs):
                 run_round(args, source, table)

@@ -1,9 +1,13 @@
 """The kinds of input on which the interfaces are timed, and the check of every record."""
 
 import argparse
+import os
 import shutil
+import subprocess
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -20,9 +24,15 @@ FILE_BYTES_MIN = 1_000_000
 KINDS = {
     "random": ("random", "lognormal", None),
     "text": ("text", "lognormal", "prose.txt"),
+    "gzip": ("text", "lognormal", "prose.txt"),
     "tiny": ("random", "tiny", None),
     "parquet": ("text", "lognormal", "long.txt"),
 }
+
+
+def in_processes(work: Callable[[Path], None], paths: Iterable[Path]) -> None:
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        list(pool.map(work, list(paths)))
 
 
 def remove(folder: Path) -> None:
@@ -47,24 +57,27 @@ class Lines:
         self.data = Workload(argparse.Namespace(**vars(args) | shape), corpus)
         self.kind, self.folder = kind, folder
         self.bytes = self.data.generate(folder)
+        in_processes(self._convert, folder.iterdir())
+
+    def _convert(self, path: Path) -> None:
+        """Turns a file of lines into one of this kind."""
 
     def check(self, folder: Path, seed: str | None) -> None:
         """Raises unless each record is there once, in the seed's order if there is one."""
         self.data.check_folder(folder, seed)
 
 
+class Gzip(Lines):
+    def _convert(self, path: Path) -> None:
+        subprocess.run(["gzip", "-1", path], check=True)
+
+
 class Parquet(Lines):
     """Each line is the text of a row, and the other columns follow from it."""
 
-    def __init__(self, args: argparse.Namespace, kind: str, size: float, folder: Path) -> None:
-        super().__init__(args, kind, size, folder)
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(self._convert, list(folder.iterdir())))
-
     def check(self, folder: Path, seed: str | None) -> None:
         lines = Path(tempfile.mkdtemp(dir=folder.parent))
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda path: self._convert_back(path, lines), folder.glob("*.parquet")))
+        in_processes(partial(self._convert_back, folder=lines), folder.glob("*.parquet"))
         super().check(lines, seed)
         remove(lines)
 

@@ -17,7 +17,7 @@ from bench.interfaces.inputs import Lines, remove
 from bench.interfaces.limits import CORES, DOWNLOADS, download
 from bench.interfaces.meter import Table, measure
 
-ON_A_CLUSTER = ["add", "job", "export", "get", "cat", "verify", "download", "python"]
+ON_A_CLUSTER = ["add", "job", "export", "s3", "get", "cat", "verify", "audit", "download", "python"]
 WAYS = ["shuffle", *ON_A_CLUSTER, "downloads"]
 
 # The slow ways read only this share of an epoch, and their seconds are scaled up.
@@ -70,7 +70,10 @@ class Turn:
             "get": lambda: self._write("get", "get", job, "-o"),
             "cat": lambda: self._cat(job),
             "verify": lambda: self._time("verify", "verify", job),
+            "audit": lambda: self._time("audit", "audit", job),
         }
+        if self.args.s3:
+            ways["s3"] = lambda: self._export_to_s3(job)
         if self.source.kind != "parquet":
             ways["download"] = lambda: self._download("download", job, 1, ONE_STREAM_SHARE)
             ways["python"] = lambda: self._python(job)
@@ -113,8 +116,15 @@ class Turn:
 
     def _write(self, name: str, *words: object) -> None:
         self._time(name, *words, self.output)
+        if name == "export" and "verify" in self.args.only:
+            self._time("verify a folder", "verify", self.output)
         self.source.check(self.output, self.seed)
         remove(self.output)
+
+    def _export_to_s3(self, job: str) -> None:
+        folder = f"{self.args.s3}/{job}"
+        self._time("export to S3", "export", job, folder)
+        self._time("verify in S3", "verify", folder)
 
     def _check_stream(self, words: Sequence[object]) -> dict[str, Any]:
         """What is timed into /dev/null is read once more, so that the check does not slow it."""
