@@ -27,7 +27,13 @@ constexpr Duration kAcceptPause = 100ms;
 
 // The kernel repeats a lost handshake only after a second, and a job waits for its last worker.
 constexpr Duration kRedialPause = 200ms;
+constexpr int kRedialsMax = 3;
 constexpr Duration kAddressHeadStart = 250ms;
+
+// A pull whose last packet is lost stands still until the kernel repeats it, by default for 200 ms
+// or more. On full links that cost a job a tenth of its time; see journal/cost-of-a-byte.md.
+constexpr int kResendAfterMicroseconds = 40'000;
+constexpr int kResendAfterOption = 45;  // TCP_RTO_MIN_US, which Linux has had since 6.15.
 
 // An idle connection to a machine that vanished breaks after three minutes.
 constexpr int kKeepAliveIdleSeconds = 120;
@@ -51,6 +57,7 @@ Descriptor OpenSocket(const Endpoint& endpoint) {
   SetOption(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   SetOption(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveGapSeconds);
   SetOption(result, IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
+  setsockopt(result.get(), IPPROTO_TCP, kResendAfterOption, &kResendAfterMicroseconds, sizeof(int));
   return result;
 }
 
@@ -198,9 +205,13 @@ class TcpNetwork final : public Network {
     co_return stream;
   }
 
+  // Each takes the place of the last, so a call never has more than two sockets.
   Task<> DialAgain(const Endpoint& endpoint, const std::string& address,
                    std::unique_ptr<Stream>& stream) {
     co_await host_->Sleep(kRedialPause);
+    for (int redial = 1; redial < kRedialsMax && !stream; ++redial) {
+      co_await Race(*host_, Dial(endpoint, address, stream), host_->Sleep(kRedialPause));
+    }
     if (!stream) co_await Dial(endpoint, address, stream);
   }
 

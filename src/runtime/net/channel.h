@@ -41,8 +41,8 @@ class Channel {
   Task<> SendClear(std::string frame);
   Task<> ReceiveClear(Message& message);
 
-  // `greeting` is this end's last clear frame, to go ahead of its first sealed one. A caller gives
-  // `server_proof`, and opens no record until a Welcome has brought the same.
+  // `greeting` is the rest of this end's clear frames, to go ahead of its first sealed one. A
+  // caller gives `server_proof`, and opens no record until a Welcome has brought the same.
   void Secure(RecordCipher sending, RecordCipher receiving, std::string greeting,
               std::string server_proof = "");
 

@@ -71,6 +71,19 @@ void RequireSameVersion(uint32_t protocol, std::string_view other, ErrorKind kin
               other, std::max(protocol, 1U), older ? "an older" : "a newer", kProtocolVersion);
 }
 
+// The server speaks first. If the last packet of TCP's own handshake was lost, it would learn of
+// the connection only after a second, but any byte tells it. So the caller then sends the start of
+// its Hello's frame, which is always the same. Returns how many bytes it sent.
+Task<size_t> NudgeIfSilent(Host& host, Channel& channel) {
+  constexpr Duration kSilenceMax = 100ms;
+  if (channel.Quiet()) (void)co_await Try(Within(host, kSilenceMax, "peer", channel.Arrival()));
+  if (!channel.Quiet()) co_return 0;
+  std::string type;
+  AppendAs(type, TypeIdOf(pb::Hello()));
+  co_await channel.SendClear(type);
+  co_return type.size();
+}
+
 }  // namespace
 
 void RequireSameVersion(const HttpHeaders& headers, std::string_view other) {
@@ -80,6 +93,7 @@ void RequireSameVersion(const HttpHeaders& headers, std::string_view other) {
 
 Task<> Introduce(Host& host, Channel& channel, const pb::Peer& server, const pb::Pass& pass,
                  bool remote) {
+  const size_t sent_early = co_await NudgeIfSilent(host, channel);
   pb::Challenge challenge;
   co_await channel.ReceiveClear(challenge);
   RequireSameVersion(challenge.protocol(), server.address(), ErrorKind::kUnavailable);
@@ -94,8 +108,8 @@ Task<> Introduce(Host& host, Channel& channel, const pb::Peer& server, const pb:
   hello.set_remote(remote);
   hello.set_proof(CallerProof(pass, challenge, hello));
   Ciphers ciphers = CiphersFor(pass, challenge, hello);
-  channel.Secure(std::move(ciphers.from_caller), std::move(ciphers.from_server), FrameOf(hello),
-                 ServerProof(pass, challenge, hello));
+  channel.Secure(std::move(ciphers.from_caller), std::move(ciphers.from_server),
+                 FrameOf(hello).substr(sent_early), ServerProof(pass, challenge, hello));
 }
 
 Task<Visitor> Admit(Host& host, Channel& channel, uint64_t server_id, const PassKeys& passes) {

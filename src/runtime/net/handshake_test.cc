@@ -60,6 +60,7 @@ class Wire : public testing::Test {
 
   Task<> Relay(Listener& relay) {
     const auto caller = co_await relay.Accept();
+    while (waits_for_a_byte_ && caller->BytesArrived() == 0) co_await caller->Readable();
     const auto server = co_await host_->network().Connect(listener_->address());
     (void)co_await Try(
         Race(*host_, Forward(*caller, *server, up_), Forward(*server, *caller, down_)));
@@ -120,6 +121,7 @@ class Wire : public testing::Test {
   std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
   pb::Pass pass_;
   int served_ = 0;
+  bool waits_for_a_byte_ = false;  // The relay does, as a kernel that missed the caller's ACK.
   Direction up_;
   Direction down_;
   RpcServer server_{*host_, kSecret, 0, [] { return 0; }};
@@ -165,6 +167,12 @@ TEST_F(Wire, AChangeToAnyByteBreaksTheCall) {
     }
     direction->flip.reset();
   }
+}
+
+TEST_F(Wire, AServerThatHasNotHeardOfTheConnectionIsTold) {
+  waits_for_a_byte_ = true;
+  EXPECT_TRUE(CallThroughRelay().ok());
+  EXPECT_EQ(served_, 1);
 }
 
 TEST_F(Wire, ARecordedCallCannotBePlayedToEitherEnd) {
