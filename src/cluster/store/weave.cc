@@ -27,6 +27,7 @@ constexpr size_t kStretchStrandsMax = 256;
 
 constexpr size_t kBufferBytes = 64 * kKiB;
 constexpr uint64_t kMarksAtOnce = 128;
+constexpr uint64_t kStrandAheadBytes = 64 * kKiB;
 constexpr uint64_t kAnnouncedBytesMax = 8 * kMiB;
 
 struct StretchHead {
@@ -319,7 +320,11 @@ WeaveReader::Batch WeaveReader::Plan(uint64_t offset, uint64_t end) {
 
 void WeaveReader::Announce(uint64_t offset, uint64_t end) {
   if (announced_begin_ <= offset && end <= announced_end_) return;
-  end = std::max(end, std::min({expected_end_, offset + kAnnouncedBytesMax, size_}));
+  // The kernel does not read ahead in so many places at once.
+  const uint64_t ahead =
+      end - offset >= kBufferBytes ? stretch_.cursors.size() * kStrandAheadBytes : 0;
+  end = std::max(
+      end, std::min({expected_end_.value_or(offset + ahead), offset + kAnnouncedBytesMax, size_}));
   ReadMarksAround(offset);
   const auto first = std::ranges::upper_bound(marks_, offset, {}, &WeaveMark::offset) - 1;
   const auto last = std::ranges::lower_bound(first, marks_.end() - 1, end, {}, &WeaveMark::offset);

@@ -10,6 +10,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <exception>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -105,7 +106,7 @@ class WeaveReader {
   uint64_t size_;
   uint64_t index_position_ = 0;
   uint64_t stretches_ = 0;
-  uint64_t expected_end_ = 0;
+  std::optional<uint64_t> expected_end_;
   uint64_t announced_begin_ = 0;
   uint64_t announced_end_ = 0;
 
