@@ -45,10 +45,12 @@ void SegmentWeaver::EndPart(const Ordered& part) {
   if (part.rows.empty()) return;
   Add({}, part.rows);  // The last records may be empty.
   follower_ = RecordFollower(job_->coding());
-  notes_.EndStrand(shape_.digest.bytes);
+  const uint64_t begin = shape_.digest.bytes;
+  notes_.EndStrand(begin);
   shape_.digest.Merge(part.digest);
   CHECK(shape_.digest.bytes == written_);
-  blob_->file().Evict();  // That also starts the disk on this part.
+  // That also starts the disk, which is not worth while for a few pages.
+  if (written_ / kChunkBytes > begin / kChunkBytes) blob_->file().Evict();
 }
 
 pb::Segment SegmentWeaver::Finish(std::span<char> memory) {
