@@ -28,6 +28,7 @@ class Intake {
   Intake(TaskContext& task, SegmentDrafts& drafts, std::span<char> memory);
 
   [[nodiscard]] uint64_t bytes_expected() const { return bytes_expected_; }
+  [[nodiscard]] uint64_t PullBytesMax() const { return in_parts_ ? room_.size() / 8 : UINT64_MAX; }
   [[nodiscard]] bool failed() const { return failure_ || spill_.failed(); }
 
   // Whether to ask for another piece of about `bytes`, when so many others have been asked for and

@@ -230,11 +230,23 @@ std::list<Puller::Source>::iterator Puller::TakeUpNext(size_t width) {
   return sources_.end();
 }
 
+std::vector<SlotRange> Puller::NextPull(const Source& source) const {
+  std::vector<SlotRange> runs;
+  for (uint64_t slots = 0; const SlotRange run : source.runs) {
+    slots += run.size();
+    const bool full =
+        runs.size() >= runs_at_once_ || BytesExpected(slots) > intake_->PullBytesMax();
+    if (full && !runs.empty()) break;
+    runs.push_back(run);
+  }
+  return runs;
+}
+
 bool Puller::HasRoomFor(const Source& next) {
   const size_t others = std::ranges::count_if(sources_, [](const Source& source) {
     return source.busy() && !source.answering && !source.failed;
   });
-  return intake_->Admits(BytesExpected(SlotsIn(next.runs)), others);
+  return intake_->Admits(BytesExpected(SlotsIn(NextPull(next))), others);
 }
 
 // Pulls vary widely, so three times their mean counts as usual, and more for one that asks for
@@ -253,8 +265,7 @@ bool Puller::IsLate(const Source& source, Instant now) const {
 void Puller::Ask(Source& source) {
   source.pull.Cancel();
   task_->worker.counters.pulls.Add(task_->extra || !source.asking.empty());
-  source.asking = source.runs;
-  source.asking.resize(std::min(source.asking.size(), runs_at_once_));
+  source.asking = NextPull(source);
   source.answering = false;
   source.pull.Spawn(PullFrom(source));
 }

@@ -55,6 +55,7 @@ class Puller {
   [[nodiscard]] bool MustLetGo() const;
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] uint64_t BytesExpected(uint64_t slots) const;
+  [[nodiscard]] std::vector<SlotRange> NextPull(const Source& source) const;
   bool HasRoomFor(const Source& next);
   void Count(SlotRange run);
   [[nodiscard]] size_t Width() const;
