@@ -1,4 +1,4 @@
-*Woven segments and this tuning of reads were taken out before the release of 0.3.0.*
+*This is of the first woven segments, which were taken out before the release of 0.3.0. See [weaving](weaving.md) for the later ones.*
 
 # Reading a woven segment
 
