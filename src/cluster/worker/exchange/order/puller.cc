@@ -35,6 +35,9 @@ constexpr size_t kPullsToCompare = 8;
 constexpr Duration kReconnectAfter = 1s;
 constexpr size_t kPullsForEachRepeat = 50;
 
+// In waves, a pull that stalls soon stops all workers, so it is begun again much earlier.
+constexpr int kUsualPullsInAStall = 5;
+
 uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
   uint64_t slots = 0;
   for (const SlotRange run : runs) slots += run.size();
@@ -262,6 +265,17 @@ bool Puller::IsLate(const Source& source, Instant now) const {
   return now - source.asked > LateAfter(3 * mean);
 }
 
+bool Puller::HasStalled(const Source& source, Instant now) const {
+  const Duration waited = now - source.asked;
+  if (!source.busy()) return false;
+  if (!job_->has_waves() || pulls_done_ < kPullsToCompare) {
+    return !source.answering && IsLate(source, now) && waited > kReconnectAfter;
+  }
+  const Duration usual = pull_time_ / pulls_done_;
+  return source.peer.id() != task_->worker.id &&
+         waited > std::max(kUsualPullsInAStall * usual, kLateMargin) + task_->state.slack;
+}
+
 void Puller::Ask(Source& source) {
   source.pull.Cancel();
   task_->worker.counters.pulls.Add(task_->extra || !source.asking.empty());
@@ -288,9 +302,7 @@ void Puller::StartPulls() {
       source.asked = now;
       has_room = has_room && HasRoomFor(source);
       if (has_room) Ask(source);
-    } else if (source.busy() && !source.answering && IsLate(source, now) &&
-               now - source.asked > kReconnectAfter &&
-               asked_again_ <= 1 + (pulls_done_ / kPullsForEachRepeat) &&
+    } else if (HasStalled(source, now) && asked_again_ <= 1 + (pulls_done_ / kPullsForEachRepeat) &&
                !std::exchange(source.asked_again, true)) {
       ++asked_again_;
       Ask(source);

@@ -63,6 +63,7 @@ class Puller {
   void Report();
   void Ask(Source& source);
   [[nodiscard]] bool IsLate(const Source& source, Instant now) const;
+  [[nodiscard]] bool HasStalled(const Source& source, Instant now) const;
   Task<> PullFrom(Source& source);
   Task<bool> CopyOwn(Source& source);
   Task<> Receive(Source& source);
