@@ -35,6 +35,10 @@ constexpr uint64_t kHeirsMax = 16;
 // All of a worker's segments are open at once, with two descriptors each.
 constexpr uint64_t kSegmentsEachMax = 128;
 
+// Of the order tasks' memory, for each segment. With less, writing a part costs more than its
+// bytes.
+constexpr uint64_t kStrandRoomBytes = 2 * kMiB;
+
 // For a shorter record, its note and its place in the weave cost as much as a second pass.
 constexpr uint64_t kMeanRecordBytesMin = 64;
 
@@ -92,10 +96,14 @@ bool SizeTasks(const pb::ExchangeJob& job, WavePlan& plan) {
       tasks * DivideUp(std::clamp<uint64_t>(workers - 1, 1, kHeirsMax), tasks_each);
   plan.waves.set_tasks(tasks);
   plan.waves.set_second_tasks(second_tasks);
-  plan.waves.set_segments(
-      RoundUp(std::min(sizing.order_tasks, workers * kSegmentsEachMax), second_tasks));
   // The rest is for second attempts.
   const uint64_t room = plan.waves.order_bytes_each_max() / 6 * 5;
+  // A segment stays smaller than a worker's memory, since a thousandth of it lies on the heap while
+  // it is finished or copied.
+  const uint64_t segments_each = std::min(room / kStrandRoomBytes, kSegmentsEachMax);
+  const uint64_t segments = std::max(std::min(sizing.order_tasks, workers * segments_each),
+                                     DivideUp(job.bytes(), sizing.memory.total_bytes / 4 * 3));
+  plan.waves.set_segments(RoundUp(segments, second_tasks));
   const uint64_t for_all = tasks_each * OrderBytesWanted(job, DivideUp(job.cells(), tasks));
   plan.waves.set_order_bytes(workers *
                              std::min(room, std::max(for_all / kPartsWanted, kOrderBytesAmple)));

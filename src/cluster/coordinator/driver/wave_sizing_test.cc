@@ -60,6 +60,7 @@ void Check(const Bed& bed) {
             std::max(memory.ScanBytes(), LargeTaskBytesMax(memory) - waves.order_bytes_each_max()));
   EXPECT_EQ(waves.second_tasks() % waves.tasks(), 0);
   EXPECT_EQ(waves.segments() % waves.second_tasks(), 0);
+  EXPECT_LT(job.bytes() / waves.segments(), memory.total_bytes);
 }
 
 TEST(WaveSizing, JobsGoInWavesWhereverTheirPullsStayWorthWhile) {
@@ -68,6 +69,7 @@ TEST(WaveSizing, JobsGoInWavesWhereverTheirPullsStayWorthWhile) {
            Bed{"120 TB on 4,000", 4000, 16 * kGB, 8, 30 * kGB, 64'000},
            Bed{"eight times the memory", 60, 256 * kMB, 2, 2 * kGB, 64'000},
            Bed{"the smallest workers", 8, 32 * kMB, 1, 20 * kMB, 64'000},
+           Bed{"a thousand times their memory", 8, 32 * kMB, 1, 32 * kGB, 64'000},
            Bed{"after its like", 800, 16 * kGB, 8, 15 * kGB, 500'000, 300, true, 12'000 * kGB},
            Bed{"after a far larger one", 60, 256 * kMB, 2, 200 * kMB, 0, 300, true, 120 * kGB},
            Bed{"it fits, and others fill the links", 60, 256 * kMB, 2, 20 * kMB, 0, 300, true},
