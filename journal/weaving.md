@@ -44,6 +44,21 @@ bytes. If pulls had to wait for the store, later parts are smaller, down to a ha
 
 Those are 6 GB on 16 quiet cores, in the second and third job after a start.
 
+## Pulls that stall
+
+On real machines all links slowed down together every few seconds. A piece of 88 kB is a few packets, so a lost one is mostly its last, and TCP then waits 200 ms,
+and twice that the next time. No wave closes until every pull of it has ended, and eight open waves lasted one second.
+
+| 60 machines of the deep bed with 0.8 GB each, where the links allow 21.1 s; one run each | seconds |
+|---|---|
+| as ported | 33.9 |
+| half of the ample memory for runs, in place of three tenths | 31.8 |
+| and 40 pulls in flight in place of 22; 59 | 29.2; 30.7 |
+| 32 pulls, and one that has taken five times the mean begins again | 28.2 |
+| and the kernel's least timeout at 40 ms | 25.5 |
+
+Smaller parts changed nothing: storing never held up a pull. The runs' memory comes out of the parts', so a segment there has about 70 strands in place of 45.
+
 ## What a record costs
 
 One thread, records of 300 bytes, parts of 210 MB, no file; the best of six, on a busy machine.

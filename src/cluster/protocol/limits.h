@@ -31,6 +31,10 @@ struct WorkerMemory {
   [[nodiscard]] constexpr uint64_t PullWindowBytes() const {
     return std::min(total_bytes / 128, 16 * kMiB);
   }
+  // In waves pieces are smaller, and each spends more of its time as a request.
+  [[nodiscard]] constexpr uint64_t WavePullWindowBytes() const {
+    return std::max(PullWindowBytes(), std::min<uint64_t>(PullWindowBytes() * 3 / 2, 3'000'000));
+  }
   // What it may ask for if pulls come fast, and few workers share its machine's link. Packets that
   // are lost hold up some pulls, and the rest then fill the link.
   [[nodiscard]] constexpr uint64_t PullWindowBytesMax(uint64_t link_users) const {
@@ -55,8 +59,12 @@ struct WorkerMemory {
   [[nodiscard]] constexpr uint64_t AmpleBytes() const {
     return total_bytes - std::min(total_bytes, 64 * kMiB);
   }
-  // Runs that are kept off the disk.
-  [[nodiscard]] constexpr uint64_t RunBytes() const { return AmpleBytes() / 10 * 3; }
+  // Runs that are kept off the disk. They must keep the link busy while some pull stalls for a
+  // second, so a worker of a few hundred MB gives them a larger share, if TLS leaves it that.
+  [[nodiscard]] constexpr uint64_t RunBytes() const {
+    const uint64_t more = std::min<uint64_t>(AmpleBytes() / 5, 40'000'000);
+    return (AmpleBytes() / 10 * 3) + more - std::min(more, TlsBytes());
+  }
   // For partition tasks alone, so that order tasks may hold all other memory while they wait for
   // runs.
   [[nodiscard]] constexpr uint64_t ScanBytes() const { return AmpleBytes() / 8; }
@@ -64,14 +72,17 @@ struct WorkerMemory {
   [[nodiscard]] constexpr uint64_t DownloadsMax() const {
     return std::min<uint64_t>(total_bytes / (150 * kKiB), 11'000);
   }
+  [[nodiscard]] constexpr uint64_t TlsBytes() const {
+    constexpr uint64_t kSessionBytes = 18'000;
+    return serves_tls ? DownloadsMax() * kSessionBytes : 0;
+  }
   // Records being loaded, partitioned, ordered or exported. The smallest workers need it all for
   // the largest record, so their TLS sessions have to make do with CrowdBytes.
   [[nodiscard]] constexpr uint64_t WorkBytes() const {
-    constexpr uint64_t kTlsSessionBytes = 18'000;
     const uint64_t rest = total_bytes - (3 * FramePoolBytes()) - kProgramBytes - HeapBytes() -
                           CrowdBytes() - RunBytes() - ScanBytes();
     const uint64_t spare = rest - std::min(rest, 2 * RecordBytesMax());
-    return rest - std::min(spare, serves_tls ? DownloadsMax() * kTlsSessionBytes : 0);
+    return rest - std::min(spare, TlsBytes());
   }
 
   // What loads and further copies leave free on a worker's disk, so that lost segments can still

@@ -74,7 +74,7 @@ size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
   if (job_->has_waves()) {
     const uint64_t pieces =
-        worker.memory.PullWindowBytes() / BytesExpected(job_->waves().stripe_slots());
+        worker.memory.WavePullWindowBytes() / BytesExpected(job_->waves().stripe_slots());
     const size_t least = worker.memory.AmpleBytes() > 0 ? kWavePullsMin : kPullsMin;
     const uint64_t sharers = worker.counters.pullers * (worker.coordinators.MustMakeWay() ? 2 : 1);
     return std::max(std::clamp(pieces, least, kSmallPullsMax) / sharers, kPullsMin);
