@@ -16,16 +16,23 @@ namespace {
 
 struct Options {
   std::string bed = "large";
+  std::optional<uint32_t> machines;
   uint32_t lost = 2;
   bool progress = false;
 };
+
+Bed BedOf(const Options& options) {
+  Bed bed = BedNamed(options.bed);
+  bed.cluster.machines = options.machines.value_or(bed.cluster.machines);
+  return bed;
+}
 
 class HealTimes {
  public:
   HealTimes(World& world, Options options)
       : world_(&world),
         options_(std::move(options)),
-        bed_(BedNamed(options_.bed)),
+        bed_(BedOf(options_)),
         cluster_(world, bed_.cluster),
         api_(cluster_.client, cluster_.Api()) {
     cluster_.client.Start(Run());
@@ -107,6 +114,9 @@ int Main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--bed", options.bed, "Many small workers, a few large ones, or 800 machines")
       ->check(CLI::IsMember({"small", "large", "wide"}));
+  app.add_option("--machines", options.machines,
+                 "Another number of them, with the same data in all")
+      ->check(CLI::Range(5, 4000));
   app.add_option("--lost", options.lost, "How many machines")->check(CLI::Range(1, 2));
   app.add_flag("--progress", options.progress, "Print each report of the healer");
   CLI11_PARSE(app, argc, argv);
