@@ -18,6 +18,7 @@ struct Options {
   std::string bed = "large";
   std::optional<uint32_t> machines;
   uint32_t lost = 2;
+  bool spares = false;
   bool progress = false;
 };
 
@@ -45,6 +46,7 @@ class HealTimes {
     co_await host.Sleep(2s);
     co_await AddDataset(api_, "data", bed_.job_bytes, bed_.blocks);
     co_await host.Sleep(30s);
+    if (options_.spares) co_return co_await TimeSpares();
     uint64_t lost_bytes = 0;
     for (uint32_t index = 0; index < options_.lost; ++index) {
       for (Server& worker : cluster_.machines[index].workers) {
@@ -67,6 +69,16 @@ class HealTimes {
     while (!co_await IsHealed()) co_await host.Sleep(10ms);
     Print(Seconds(began - lost), Seconds(copied - began), lost_bytes);
     fmt::print("All was listed {:.1f} s after the loss.\n", Seconds(host.Now() - lost));
+    world_->Stop();
+  }
+
+  Task<> TimeSpares() {
+    const double job_seconds = co_await TimeJob(api_, "data", "1");
+    const Instant committed = world_->now();
+    const uint64_t before = BytesWritten();
+    while (BytesWritten() < before + bed_.job_bytes) co_await cluster_.client.Sleep(10ms);
+    fmt::print("The job took {:.2f} s, and its spares {:.2f} s more.\n", job_seconds,
+               Seconds(world_->now() - committed));
     world_->Stop();
   }
 
@@ -112,12 +124,13 @@ int Main(int argc, char** argv) {
   Options options;
   CLI::App app("Measures, in virtual time, how fast the copies of lost machines come back.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--bed", options.bed, "Many small workers, a few large ones, or 800 machines")
-      ->check(CLI::IsMember({"small", "large", "wide"}));
+  app.add_option("--bed", options.bed, "See sim/beds.h")
+      ->check(CLI::IsMember({"small", "large", "wide", "deep"}));
   app.add_option("--machines", options.machines,
                  "Another number of them, with the same data in all")
       ->check(CLI::Range(5, 4000));
   app.add_option("--lost", options.lost, "How many machines")->check(CLI::Range(1, 2));
+  app.add_flag("--spares", options.spares, "Time the spares of a job instead");
   app.add_flag("--progress", options.progress, "Print each report of the healer");
   CLI11_PARSE(app, argc, argv);
 

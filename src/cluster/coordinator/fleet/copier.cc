@@ -1,6 +1,8 @@
 #include "cluster/coordinator/fleet/copier.h"
 
 #include <algorithm>
+#include <numbers>
+#include <numeric>
 #include <string_view>
 #include <utility>
 
@@ -72,8 +74,13 @@ class Copier::Passage {
   bool entered_ = false;
 };
 
-size_t Copier::Width() const {
-  return std::min(2 * kUrgentCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
+Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step) const {
+  const size_t width =
+      std::min(2 * kUrgentCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
+  auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
+  while (std::gcd(stride, count) != 1) ++stride;
+  const auto spread = [&](size_t turn) { return step(turn * stride % count); };
+  co_await batch.Run(ForEach(fleet_.host, count, width, spread));
 }
 
 void Copier::SetLargeJobsRunning(bool running) {

@@ -74,8 +74,9 @@ class Copier {
   Task<bool> CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources, const Member& destination,
                     Urgency urgency, CopyBatch& batch);
 
-  // How many copies a caller should ask for at once to keep all links busy.
-  [[nodiscard]] size_t Width() const;
+  // Runs the steps that ask for a batch's copies, enough at once to keep all links busy. They are
+  // taken from all over their list, since neighbours in a document often have the same holder.
+  Task<> Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step) const;
 
   void SetLargeJobsRunning(bool running);
 

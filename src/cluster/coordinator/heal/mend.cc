@@ -179,7 +179,7 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
     const auto mend = [&](size_t index) {
       return mender.MendBlob(*blobs[index], level, level + 1 == plan.to_mend.size());
     };
-    co_await mender.batch.Run(ForEach(coordinator.host, blobs.size(), copier.Width(), mend));
+    co_await copier.Run(mender.batch, blobs.size(), mend);
     if (mender.batch.called_off()) mended.put_off = UrgencyOf(0, urgency);
   }
   if (can_save) mender.changes.insert(plan.to_save.begin(), plan.to_save.end());
@@ -222,8 +222,7 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
     const auto& [blob, move] = proposed[index - surplus.size()];
     return mover.Move(blob, move);
   };
-  co_await mover.batch.Run(
-      ForEach(coordinator.host, surplus.size() + proposed.size(), copier.Width(), rearrange));
+  co_await copier.Run(mover.batch, surplus.size() + proposed.size(), rearrange);
   for (const Pointer& pointer : sight.inventory.pointers) {
     const pb::Blob& document = pointer.document;
     std::vector<WorkerId> good = sight.survey.Of(document).good;

@@ -71,8 +71,7 @@ Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies,
   });
   if (topper.Lacks(document)) topper.changes[document.name()];
   const auto copy = [&](size_t index) { return topper.Copy(lacking[index]); };
-  (void)co_await Try(
-      topper.batch.Run(ForEach(coordinator.host, lacking.size(), topper.copier.Width(), copy)));
+  (void)co_await Try(topper.copier.Run(topper.batch, lacking.size(), copy));
   if (topper.changes.empty()) co_return;
   co_await PublishHolders(coordinator, holding, std::move(topper.changes), inventory.pointers);
   coordinator.host.Log("topped_up", "{:016x}: {} blobs lacked copies", dataset, lacking.size());
