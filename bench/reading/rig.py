@@ -6,14 +6,16 @@ With another release's package in PYTHONPATH and its program in --eshuf, they me
 import argparse
 import itertools
 import json
+import mmap
 import multiprocessing
 import os
 import signal
+import subprocess
 import sys
 import tempfile
 import time
 import urllib.request
-import zlib
+from array import array
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -44,12 +46,24 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--memory", default="4GB", help="of each worker")
 
 
+class Lines:
+    """Those of a file, in memory that forks share."""
+
+    def __init__(self, path: Path) -> None:
+        with path.open("rb") as file:
+            self.text = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+            self._offsets = array("Q", itertools.accumulate(map(len, file), initial=0))
+
+    def are(self, text: bytes, first: int, count: int) -> bool:
+        return text == self.text[self._offsets[first] : self._offsets[first + count]]
+
+
 @dataclass(frozen=True)
 class Rig:
     cluster: Cluster  # With a team's token.
     processes: dict[str, Any]  # As `cluster up` lists them.
     request: dict[str, Any]  # For the epoch.
-    lines: Path  # The epoch, checked record by record.
+    lines: Lines  # The epoch, checked record by record.
 
     def client(self) -> eshuf.Client:
         settings = self.cluster.environment
@@ -91,22 +105,20 @@ def with_epoch(args: argparse.Namespace, up: dict[str, Any], scratch: Path) -> R
     adding = urllib.request.Request(f"{up['urls'][0]}/v1/teams", b'{"name": "trainers"}', admin)
     with urllib.request.urlopen(adding) as answer:
         address = {"ESHUF_URL": ",".join(up["urls"]), "ESHUF_TOKEN": json.load(answer)["token"]}
-    request = {"seed": (seed := workload.fresh_seed()), "keep_last": 2}
+    request: dict[str, Any] = {"seed": (seed := workload.fresh_seed()), "keep_last": 2}
     request |= {"shards": args.shards} if args.shards else {}
-    rig = Rig(Cluster(args.eshuf, os.environ | address), up, request, scratch / "out/all")
+    cluster = Cluster(args.eshuf, os.environ | address)
     Workload(args).generate(scratch / "in")
-    rig.cluster.call("dataset", "add", DATASET, scratch / "in")
-    rig.job().wait(all_copies=True)
+    cluster.call("dataset", "add", DATASET, scratch / "in")
+    job = eshuf.Client(address["ESHUF_URL"], address["ESHUF_TOKEN"]).submit(DATASET, **request)
+    job.wait(all_copies=True)
     (scratch / "out").mkdir()
-    rig.lines.write_bytes(rig.cluster.call("cat", rig.job().name))
+    with (scratch / "out/all").open("wb") as file:
+        subprocess.run(
+            [args.eshuf, "cat", job.name], env=cluster.environment, stdout=file, check=True
+        )
     Workload(args).check_folder(scratch / "out", seed)
-    return rig
-
-
-def checksums(path: Path, batch: int) -> list[int]:
-    """Of each batch of so many lines."""
-    with path.open("rb") as file:
-        return [*map(zlib.crc32, iter(lambda: b"".join(itertools.islice(file, batch)), b""))]
+    return Rig(cluster, up, request, Lines(scratch / "out/all"))
 
 
 def watch_requests(note: Callable[[tuple[Any, ...], bytes], None]) -> None:

@@ -16,7 +16,6 @@ import struct
 import time
 import urllib.parse
 import uuid
-import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -38,10 +37,11 @@ class Run:
     ranks: int
     batch: int
     step: int  # At which it starts.
-    expected: list[int]
 
     def check(self, rank: int, records: bytes) -> float:
-        if zlib.crc32(records) != self.expected[self.step * self.ranks + rank]:
+        if not self.rig.lines.are(
+            records, (self.step * self.ranks + rank) * self.batch, self.batch
+        ):
             raise RuntimeError(f"the first batch of rank {rank} is wrong")
         return time.monotonic()
 
@@ -160,10 +160,9 @@ def measure(run: Run, replays: bool) -> report.Figures:
 
 
 def measure_round(args: argparse.Namespace, rig: Rig) -> Iterator[tuple[str, report.Figures]]:
-    expected = rigs.checksums(rig.lines, args.batch)
     for ranks, name in itertools.product(args.ranks, args.kinds):
-        step = len(expected) // ranks // 2 if name == "resume" else 0
-        yield f"{ranks} {name}", measure(Run(rig, ranks, args.batch, step, expected), args.replay)
+        step = args.records // args.batch // ranks // 2 if name == "resume" else 0
+        yield f"{ranks} {name}", measure(Run(rig, ranks, args.batch, step), args.replay)
 
 
 def main() -> None:
@@ -179,7 +178,7 @@ def main() -> None:
     args = parser.parse_args()
     with rigs.rigged(args) as rig:
         runs = report.repeat(args.warmups, args.runs, lambda: measure_round(args, rig))
-        report.summarise(runs, rig.lines.stat().st_size, args.json)
+        report.summarise(runs, len(rig.lines.text), args.json)
 
 
 if __name__ == "__main__":

@@ -1,13 +1,12 @@
 """Times ranks that read an epoch with the Python package, and what that costs the cluster.
 
-Each rank is a process, and checks every batch's CRC inside the timed loop. As in training, no rank
-gets far ahead: they wait for each other after every 8 MB of global batches.
+Each rank is a process, and compares every batch with the checked epoch inside the timed loop.
+As in training, no rank gets far ahead: they wait for each other after every 8 MB of global batches.
 """
 
 import argparse
 import mmap
 import time
-import zlib
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -30,9 +29,9 @@ class Reading(NamedTuple):
 def measure(rig: Rig, ranks: int, batch: int, readers: int) -> report.Figures:
     """Only the first `readers` of the ranks read."""
     rig.job().remove()  # So that no worker has any of the epoch in its cache.
-    epoch, expected = rig.job().wait(all_copies=True), rigs.checksums(rig.lines, batch)
+    epoch = rig.job().wait(all_copies=True)
     steps = len(epoch) // (ranks * batch)
-    size = rig.lines.stat().st_size * steps * ranks * batch / len(epoch)
+    size = len(rig.lines.text) * steps * ranks * batch / len(epoch)
     lead = max(1, round(steps * LEAD_BYTES / size))
     done = memoryview(mmap.mmap(-1, 4 * readers)).cast("I")
 
@@ -42,7 +41,7 @@ def measure(rig: Rig, ranks: int, batch: int, readers: int) -> report.Figures:
         began = time.monotonic()
         batches = eshuf.Batches(epoch, batch * ranks, tail="drop", rank=rank, ranks=ranks)
         for step, records in zip(range(steps), batches.read(), strict=True):
-            if zlib.crc32(b"".join(records)) != expected[step * ranks + rank]:
+            if not rig.lines.are(b"".join(records), (step * ranks + rank) * batch, batch):
                 raise RuntimeError(f"batch {step} of rank {rank} is wrong")
             done[rank] = step
             while step % lead == 0 and min(done) < step - lead:
@@ -81,7 +80,7 @@ def main() -> None:
     args = parser.parse_args()
     with rigs.rigged(args) as rig:
         runs = report.repeat(args.warmups, args.runs, lambda: measure_round(rig, args.shapes))
-        report.summarise(runs, rig.lines.stat().st_size, args.json)
+        report.summarise(runs, len(rig.lines.text), args.json)
 
 
 if __name__ == "__main__":

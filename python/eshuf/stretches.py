@@ -12,6 +12,7 @@ _REQUEST_BYTES_MIN = (
     16 << 10
 )  # With fewer, requests cost a worker more than missing its cache does.
 _REQUEST_STRETCHES_MAX = 32
+_CACHED_ROW_BYTES = 32
 _CACHED_RUN_BYTES_MAX = 128 << 10
 
 
@@ -30,12 +31,14 @@ def stretches_in(
     listing: dict[str, Any], listed_at: float, runs: Runs, overhead_bytes: int
 ) -> Iterator[Stretch]:
     """All ranks cut a segment at the same places. Each record takes `overhead_bytes` more."""
+    row_bytes = _CACHED_ROW_BYTES if listing["path"].endswith("/records") else 0
     for segment in listing["segments"]:
         begin, end, holders = segment["begin"], segment["end"], segment["holders"]
         size, readers = max(1, segment["bytes"]) / (end - begin), runs.stride / runs.run
         cached = float("inf")  # Positions, as is the next.
         if readers > 1 and runs.run * size < _CACHED_RUN_BYTES_MAX:
-            cached = max(segment["stretch_bytes"], _REQUEST_BYTES_MIN * readers) / size
+            cached = segment["stretch_bytes"] / (size + row_bytes)
+            cached = max(cached, _REQUEST_BYTES_MIN * readers / size)
         own_max = max(1, int(_REQUEST_BYTES / (size + overhead_bytes)))
         length = max(1, int(min(cached, own_max * readers)))
         position = runs.next_from(max(begin, runs.begin))

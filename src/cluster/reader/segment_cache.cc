@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <mutex>
+
+#include "runtime/base/memory.h"
+#include "runtime/base/run_now.h"
 
 namespace eshuf {
 namespace {
@@ -14,20 +18,23 @@ constexpr size_t kCandidatesPerExtent = 16;
 // A read of this size gains nothing by being larger.
 constexpr size_t kLargeReadBytes = 128 * kKiB;
 
+constexpr size_t kRowsCachedMax = 255;
+constexpr size_t kRowsParsedAtOnce = 2048;
+static_assert(kExtentBytesMin % sizeof(SegmentRow) == 0);
+
 }  // namespace
 
 size_t SegmentCache::Hash::operator()(const Key& key) const {
   constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  return ((key.blob.name_hash + key.blob.crc + key.offset) * kGoldenRatio) >> 32;
+  return ((key.blob.name_hash + key.blob.crc + key.blob.size + key.offset) * kGoldenRatio) >> 32;
 }
 
 SegmentCache::SegmentCache(std::span<char> memory)
     : extent_bytes_(std::clamp(std::bit_floor(memory.size() / kExtentsWanted), kExtentBytesMin,
-                               kExtentBytesMax)) {
-  for (; memory.size() >= extent_bytes_; memory = memory.subspan(extent_bytes_)) {
-    extents_.push_back({.memory = memory.first(extent_bytes_)});
-  }
-  candidates_.resize(extents_.size() * kCandidatesPerExtent);
+                               kExtentBytesMax)),
+      extents_(memory.size() / extent_bytes_),
+      candidates_(extents_.size() * kCandidatesPerExtent) {
+  for (Extent& extent : extents_) extent.memory = Carve<char>(memory, extent_bytes_);
 }
 
 void SegmentCache::Read(const BlobKey& blob, const Source& source, uint64_t offset,
@@ -47,51 +54,82 @@ void SegmentCache::Read(const BlobKey& blob, const Source& source, uint64_t offs
 
 void SegmentCache::ReadWithin(const Key& key, const Source& source, uint64_t offset,
                               std::span<char> into) {
-  std::unique_lock lock(mutex_);
-  ++clock_;
-  if (const auto found = loaded_.find(key); found != loaded_.end()) {
-    extents_.splice(extents_.begin(), extents_, found->second);
-  } else if (IsWorthLoading(key, into.size())) {
-    const auto extent = std::prev(extents_.end());
-    if (std::exchange(extent->used_at, 0) != 0) loaded_.erase(extent->key);
-    extent->key = key;
-    loading_.splice(loading_.end(), extents_, extent);
-    lock.unlock();
-    try {
-      source(key.offset, extent->memory.first(std::min(extent_bytes_, key.blob.size - key.offset)));
-    } catch (...) {
-      lock.lock();
-      extents_.splice(extents_.end(), loading_, extent);
-      throw;
-    }
-    lock.lock();
-    extents_.splice(extents_.begin(), loading_, extent);
-    loaded_.emplace(key, extent);
-  } else {
-    lock.unlock();
-    return source(offset, into);
+  if (CopyIfLoaded(key, offset, into)) return;
+  Extent* const extent = ClaimIfWorthLoading(key, into.size());
+  if (extent == nullptr) return source(offset, into);
+  try {
+    source(key.offset, extent->memory.first(std::min(extent_bytes_, key.blob.size - key.offset)));
+  } catch (...) {
+    const std::scoped_lock lock(mutex_);
+    by_key_.erase(key);
+    extent->used_at = 0;
+    throw;
   }
-  extents_.front().used_at = clock_;
-  std::ranges::copy(extents_.front().memory.subspan(offset - key.offset, into.size()),
-                    into.begin());
+  std::ranges::copy(extent->memory.subspan(offset - key.offset, into.size()), into.begin());
+  const std::scoped_lock lock(mutex_);
+  extent->used_at = clock_;
 }
 
-bool SegmentCache::IsWorthLoading(const Key& key, size_t read_bytes) {
-  if (extents_.empty() || std::ranges::count(loading_, key, &Extent::key) > 0) return false;
+bool SegmentCache::CopyIfLoaded(const Key& key, uint64_t offset, std::span<char> into) {
+  const std::shared_lock lock(mutex_);
+  const auto found = by_key_.find(key);
+  if (found == by_key_.end()) return false;
+  Extent& extent = *found->second;
+  if (extent.used_at == kLoading) return false;
+  if (extent.used_at != clock_) extent.used_at = clock_;
+  std::ranges::copy(extent.memory.subspan(offset - key.offset, into.size()), into.begin());
+  return true;
+}
+
+SegmentCache::Extent* SegmentCache::ClaimIfWorthLoading(const Key& key, size_t read_bytes) {
+  const std::scoped_lock lock(mutex_);
+  ++clock_;
+  if (by_key_.contains(key)) return nullptr;
   Candidate& candidate = candidates_[Hash()(key) % candidates_.size()];
-  if (candidate.key != key || candidate.wanted_since <= extents_.back().used_at) {
-    candidate = {.key = key, .wanted_since = clock_};
-    return false;
+  const Candidate anew{.key = key, .wanted_since = clock_};
+  if (candidate.key != key) {
+    candidate = anew;
+    return nullptr;
   }
   candidate.cost_bytes += kPageBytes + read_bytes;
-  return candidate.cost_bytes >= std::max(extent_bytes_ / 8, 3 * kPageBytes);
+  if (candidate.cost_bytes < std::max(extent_bytes_ / 8, 3 * kPageBytes)) return nullptr;
+  Extent& oldest =
+      *std::ranges::min_element(extents_, {}, [](const Extent& one) { return one.used_at.load(); });
+  if (oldest.used_at >= std::exchange(candidate, anew).wanted_since) return nullptr;
+  if (oldest.used_at.exchange(kLoading) != 0) by_key_.erase(oldest.key);
+  oldest.key = key;
+  return by_key_[key] = &oldest;
 }
 
-CachedSegment::CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Blob& blob)
+CachedSegment::CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Segment& segment)
     : store_(&store),
       cache_(&cache),
-      blob_(&blob),
-      key_{blob.owner(), HashOfBlobName(blob.name()), blob.size(), blob.crc()} {}
+      segment_(&segment),
+      key_{.owner = segment.blob().owner(),
+           .name_hash = HashOfBlobName(segment.blob().name()),
+           .size = segment.blob().size(),
+           .crc = segment.blob().crc()} {}
+
+void CachedSegment::FindRows(uint64_t first, uint64_t count, std::vector<SegmentRow>& rows) {
+  if (count > kRowsCachedMax) {
+    rows = RunNow(FindRecords(*segment_, first, count, reader())).rows;
+    return;
+  }
+  SegmentCache::BlobKey key = key_;
+  key.size = segment_->digest().records() * sizeof(SegmentRow);
+  key.is_rows = true;
+  const auto source = [this](uint64_t from, std::span<char> bytes) { ReadParsedRows(from, bytes); };
+  rows.resize(count);
+  cache_->Read(key, source, first * sizeof(SegmentRow), WritableBytesOf(std::span(rows)));
+}
+
+void CachedSegment::ReadParsedRows(uint64_t offset, std::span<char> into) {
+  for (uint64_t first = offset / sizeof(SegmentRow); !into.empty(); first += kRowsParsedAtOnce) {
+    const uint64_t count = std::min(into.size() / sizeof(SegmentRow), kRowsParsedAtOnce);
+    const SegmentSlice slice = RunNow(FindRecords(*segment_, first, count, reader()));
+    into = into.subspan(BytesOf(std::span(slice.rows)).copy(into.data(), into.size()));
+  }
+}
 
 BlobRangeReader CachedSegment::reader() {
   return [this](uint64_t offset, std::span<char> into) { return Read(offset, into); };
@@ -103,7 +141,7 @@ Task<> CachedSegment::Read(uint64_t offset, std::span<char> into) {
 }
 
 void CachedSegment::ReadCopy(uint64_t offset, std::span<char> into) {
-  if (!copy_) copy_.emplace(*store_, *blob_);
+  if (!copy_) copy_.emplace(*store_, segment_->blob());
   copy_->Read(offset, into);
 }
 

@@ -3,12 +3,12 @@
 // Calls block, and any thread may make them.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <list>
-#include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -37,6 +37,7 @@ class SegmentCache {
     uint64_t name_hash = 0;
     uint64_t size = 0;
     uint32_t crc = 0;
+    bool is_rows = false;  // Not the blob itself, but its SegmentRows end to end.
 
     bool operator==(const BlobKey& other) const = default;
   };
@@ -60,24 +61,24 @@ class SegmentCache {
   struct Extent {
     std::span<char> memory;
     Key key;
-    uint64_t used_at = 0;  // By `clock_`. It is 0 while the memory holds nothing.
+    std::atomic<uint64_t> used_at = 0;  // By `clock_`. It is 0 while the memory holds nothing.
   };
   struct Candidate {
     Key key;
     uint64_t wanted_since = 0;
     uint64_t cost_bytes = 0;
   };
-  using Extents = std::list<Extent>;
+  static constexpr uint64_t kLoading = UINT64_MAX;  // As `used_at`.
 
   void ReadWithin(const Key& key, const Source& source, uint64_t offset, std::span<char> into);
-  bool IsWorthLoading(const Key& key, size_t read_bytes);
+  bool CopyIfLoaded(const Key& key, uint64_t offset, std::span<char> into);
+  Extent* ClaimIfWorthLoading(const Key& key, size_t read_bytes);  // Or null.
 
   size_t extent_bytes_;
-  std::mutex mutex_;  // For all that follows. Never held while a source is called.
-  uint64_t clock_ = 0;
-  Extents extents_;  // The last used first.
-  Extents loading_;
-  std::unordered_map<Key, Extents::iterator, Hash> loaded_;
+  std::shared_mutex mutex_;  // For all that follows. Never held while a source is called.
+  uint64_t clock_ = 0;       // Counts the misses.
+  std::vector<Extent> extents_;
+  std::unordered_map<Key, Extent*, Hash> by_key_;
   std::vector<Candidate> candidates_;  // By hash. A newer one takes the place of an older.
 };
 
@@ -85,20 +86,24 @@ class SegmentCache {
 // bytes. The arguments must outlive it.
 class CachedSegment {
  public:
-  CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Blob& blob);
+  CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Segment& segment);
   CachedSegment(const CachedSegment&) = delete;
   CachedSegment& operator=(const CachedSegment&) = delete;
 
   // Its tasks never wait, and throw as BlobReader does.
   BlobRangeReader reader();
 
+  // As FindRecords. Finding a few rows takes parsing a hundred, so they are cached too.
+  void FindRows(uint64_t first, uint64_t count, std::vector<SegmentRow>& rows);
+
  private:
   Task<> Read(uint64_t offset, std::span<char> into);
   void ReadCopy(uint64_t offset, std::span<char> into);
+  void ReadParsedRows(uint64_t offset, std::span<char> into);
 
   BlobStore* store_;
   SegmentCache* cache_;
-  const pb::Blob* blob_;
+  const pb::Segment* segment_;
   SegmentCache::BlobKey key_;
   std::optional<BlobReader> copy_;
 };

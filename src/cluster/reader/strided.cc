@@ -18,7 +18,7 @@ namespace {
 
 // Rows are fetched this many at a time, and across gaps between runs only if those are short.
 constexpr uint64_t kWindowRows = 2048;
-constexpr uint64_t kGapRowsMax = 256;
+constexpr uint64_t kGapRowsMax = 32;
 
 constexpr size_t kSizeBytes = sizeof(uint32_t);
 constexpr size_t kCrcBytes = sizeof(uint32_t);
@@ -95,8 +95,8 @@ class StridedRecords::Walk {
  private:
   void Enter(uint64_t position) {
     for (; !done(); ++stretch_, position = 0) {
-      segment_ = std::make_unique<CachedSegment>(
-          *records_->store_, *cache_, records_->stretches_[stretch_].placed->segment.blob());
+      segment_ = std::make_unique<CachedSegment>(*records_->store_, *cache_,
+                                                 records_->stretches_[stretch_].placed->segment);
       if (MoveTo(std::max(position, records_->stretches_[stretch_].positions.begin))) return;
     }
   }
@@ -111,9 +111,7 @@ class StridedRecords::Walk {
                              ? positions.end
                              : positions.GroupEnd(position_);
     const uint64_t count = std::min(end - position_, kWindowRows);
-    window_ = RunNow(FindRecords(placed->segment, position_ - placed->first_position, count,
-                                 segment_->reader()))
-                  .rows;
+    segment_->FindRows(position_ - placed->first_position, count, window_);
     size_t kept = 0;
     for (uint64_t next = position_; next < position_ + count; next = positions.NextFrom(next + 1)) {
       const SegmentRow& row = window_[kept++] = window_[next - position_];

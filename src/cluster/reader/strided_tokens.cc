@@ -81,7 +81,7 @@ class StridedTokens::Walk {
 
   uint64_t SkipRowsBefore(const pb::Segment& segment, uint64_t offset) {
     if (!blob_) {
-      read_ = blob_.emplace(*all_->store_, *cache_, segment.blob()).reader();
+      read_ = blob_.emplace(*all_->store_, *cache_, segment).reader();
       rows_ = {};
     }
     for (; !rows_.empty() && slice_.offset + rows_.front().size <= offset;
