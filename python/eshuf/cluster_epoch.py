@@ -15,7 +15,6 @@ import random
 import struct
 import time
 import zlib
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import wait
 from functools import cached_property, partial
@@ -27,7 +26,7 @@ from eshuf.epoch import Epoch, Shard, shards_in
 from eshuf.errors import CorruptError, NotFoundError, UnavailableError
 from eshuf.prefetch import prefetched, start
 from eshuf.runs import Runs
-from eshuf.stretches import Stretch, bundles, next_window, stretches_in
+from eshuf.stretches import Stretch, next_window, requests_for, stretches_in
 
 # A window is what is fetched together. When many ranks share an epoch, a window reaches over many
 # segments, and so over many workers. The first has one stretch, so that all ranks start soon.
@@ -189,12 +188,7 @@ class ClusterEpoch(SummarisedEpoch):
         return window[0].listed_at < max(self._failed_at, time.monotonic() - seconds)
 
     def _read_window(self, window: list[Stretch]) -> list[Iterator[bytes]]:
-        held = defaultdict(list)
-        for stretch in window:
-            held[next(iter(self._best_first(stretch.holders)), None)].append(stretch)
-        requests = [
-            (holder, bundle) for holder, stretches in held.items() for bundle in bundles(stretches)
-        ]
+        requests = requests_for(window, self._best_first)
         _dice.shuffle(requests)  # All ranks need this window now, and should not queue in step.
         reads = (partial(self._read_bundle, *each) for each in requests)
         found: dict[int, Iterator[bytes]] = {}

@@ -79,20 +79,22 @@ class _Sampler:
         self._read, self._count, self._held_max = read, count, held_max
         self.lock = threading.Lock()
         self._asked: deque[range] = deque(maxlen=_REMEMBERED_RUNS - 1)
-        self._begin = self._end = -1  # Of the latest run.
+        self._begin = self.end = -1  # Of the latest run.
         self._ahead: _Ahead | None = None
+        # A position, and the items from there on. It is only ever replaced, and so needs no lock.
+        self.ready: tuple[int, list[Any]] = 0, []
 
     def take(self, position: int) -> Any:  # noqa: ANN401
         """None if nothing says that reading ahead would pay."""
-        if position != self._end:
-            if self._end > 0:
-                self._asked.append(range(self._begin, self._end))
+        if position != self.end:
+            if self.end > 0:
+                self._asked.append(range(self._begin, self.end))
             self._begin = position
-        self._end = position + 1
+        self.end = position + 1
         ahead = self._ahead
         if ahead and 0 <= (place := ahead.place(position)) < len(ahead.held):
             return ahead.held[place]
-        runs = expected_after([*self._asked, range(self._begin, self._end)], self._count)
+        runs = expected_after([*self._asked, range(self._begin, self.end)], self._count)
         if not (ahead and ahead.is_near(position)) or (runs and _is_sparser(runs, ahead.runs)):
             if runs is None:
                 return None
@@ -100,7 +102,9 @@ class _Sampler:
         self._ahead = None  # Unless the read succeeds.
         ahead.advance(position)
         self._ahead = ahead
-        return ahead.held[ahead.place(position)]
+        place = ahead.place(position)
+        self.ready = position, ahead.held[place:] if ahead.runs.stride == 1 else []
+        return ahead.held[place]
 
 
 def _is_sparser(runs: Runs, other: Runs) -> bool:
@@ -123,11 +127,17 @@ class Lookup:
         item_bytes = bytes_of_all // max(1, count) + _ITEM_OVERHEAD_BYTES
         self._held_max = max(_REFILLS, _HELD_BYTES // item_bytes)
         self._of_process: dict[int, _Sampler] = {}
+        self._latest: _Sampler | None = None
 
     def __getstate__(self) -> dict[str, Any]:
-        return self.__dict__ | {"_of_process": {}}
+        return self.__dict__ | {"_of_process": {}, "_latest": None}
 
     def one(self, index: int | slice) -> Any:  # noqa: ANN401
+        if (sampler := self._latest) and type(index) is int and index == sampler.end:
+            first, items = sampler.ready
+            if 0 <= index - first < len(items):
+                sampler.end = index + 1
+                return pickle.loads(items[index - first]) if self._mutable else items[index - first]
         try:
             position = self._all[index]
         except IndexError:
@@ -161,7 +171,8 @@ class Lookup:
 
     def _sampler(self) -> _Sampler:
         sampler = _Sampler(self._read, len(self._all), self._held_max)
-        return self._of_process.setdefault(os.getpid(), sampler)
+        self._latest = self._of_process.setdefault(os.getpid(), sampler)
+        return self._latest
 
     def _read_runs(self, positions: list[int]) -> list[Any]:
         runs: list[Runs] = []

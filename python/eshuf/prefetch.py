@@ -1,12 +1,21 @@
 """Runs reads ahead of their consumer."""
 
+import contextlib
+import os
+import queue
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
-from typing import TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 T = TypeVar("T")
+_Inbox: TypeAlias = queue.SimpleQueue[tuple[Callable[[], Any], Future[Any]]]
+
+_IDLE_SECONDS = 0.5
+
+_idle: list[_Inbox] = []  # Of the threads that wait for another read.
+os.register_at_fork(after_in_child=_idle.clear)
 
 
 def prefetched(reads: Iterable[Callable[[], T]], ahead: int) -> Iterator[T]:
@@ -23,8 +32,25 @@ def prefetched(reads: Iterable[Callable[[], T]], ahead: int) -> Iterator[T]:
 def start(read: Callable[[], T]) -> Future[T]:
     """An executor's threads would hold up the program's exit for as long as a read retries."""
     outcome: Future[T] = Future()
-    threading.Thread(target=_run, args=(read, outcome), daemon=True).start()
+    try:
+        inbox = _idle.pop()
+    except IndexError:
+        inbox = queue.SimpleQueue()
+        threading.Thread(target=_serve, args=(inbox,), daemon=True).start()
+    inbox.put((read, outcome))
     return outcome
+
+
+def _serve(inbox: _Inbox) -> None:
+    _run(*inbox.get())
+    while True:
+        _idle.append(inbox)
+        with contextlib.suppress(queue.Empty):
+            _run(*inbox.get(timeout=_IDLE_SECONDS))
+            continue
+        with contextlib.suppress(ValueError):  # Then `start` has just taken it.
+            return _idle.remove(inbox)
+        _run(*inbox.get())
 
 
 def _run(read: Callable[[], T], outcome: Future[T]) -> None:

@@ -2,7 +2,7 @@
 
 import zlib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from eshuf.runs import Runs
@@ -73,8 +73,17 @@ def next_window(stretches: Iterator[Stretch], bytes_enough: int, count_max: int)
     return window
 
 
-def bundles(stretches: list[Stretch]) -> Iterator[list[Stretch]]:
-    """One holder's stretches, as they go into requests."""
+def requests_for(
+    window: list[Stretch], best_first: Callable[[list[str]], list[str]]
+) -> list[tuple[str | None, list[Stretch]]]:
+    """Each one's holder, if there is any, and its stretches."""
+    held = defaultdict(list)
+    for stretch in window:
+        held[next(iter(best_first(stretch.holders)), None)].append(stretch)
+    return [(holder, bundle) for holder, own in held.items() for bundle in _bundles(own)]
+
+
+def _bundles(stretches: list[Stretch]) -> Iterator[list[Stretch]]:
     bundle, size = [], 0
     for stretch in stretches:
         bundle.append(stretch)
