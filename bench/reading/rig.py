@@ -54,8 +54,11 @@ class Lines:
             self.text = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
             self._offsets = array("Q", itertools.accumulate(map(len, file), initial=0))
 
+    def part(self, first: int, count: int) -> bytes:
+        return self.text[self._offsets[first] : self._offsets[first + count]]
+
     def are(self, text: bytes, first: int, count: int) -> bool:
-        return text == self.text[self._offsets[first] : self._offsets[first + count]]
+        return text == self.part(first, count)
 
 
 @dataclass(frozen=True)
@@ -71,6 +74,10 @@ class Rig:
 
     def job(self) -> eshuf.Job:
         return self.client().submit(DATASET, **self.request)
+
+    def listing(self) -> dict[str, Any]:
+        job = self.job()
+        return dict(json.loads(job._api.call(f"{job._path}/segments?limit=4096")))
 
     def cpu_seconds(self) -> dict[str, float]:
         roles = "workers", "coordinators", "etcd"
