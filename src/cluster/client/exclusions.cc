@@ -10,29 +10,35 @@
 namespace eshuf {
 namespace {
 
-// A request has at most 1 MiB, and a number 16 bytes. Each byte of a name counts as a number.
-constexpr size_t kPartNumbers = 40'000;
+constexpr size_t kPartBytes = 900'000;  // A request has at most 1 MiB.
+constexpr size_t kWithJobBytesMax = 300'000;
+
+Task<> SendAhead(ApiClient& api, nlohmann::json& part, nlohmann::json& fields) {
+  const nlohmann::json answer = co_await api.Post("/v1/exclusions", part);
+  fields["exclude_parts"].push_back(answer.at("part"));
+  part.clear();
+}
 
 }  // namespace
 
 Task<nlohmann::json> SendExclusions(ApiClient& api, NumberSets by_name) {
   nlohmann::json fields = nlohmann::json::object();
   nlohmann::json part = nlohmann::json::object();
-  size_t room = kPartNumbers;
+  size_t room = kPartBytes;
   for (const auto& [name, set] : by_name) {
+    const size_t width = std::to_string(set.highest()).size() + 1;
     for (uint64_t next = 0; !set.empty() && next <= set.highest();) {
-      if (room == 0) {
-        const nlohmann::json answer = co_await api.Post("/v1/exclusions", part);
-        fields["exclude_parts"].push_back(answer.at("part"));
-        part.clear();
-        room = kPartNumbers;
+      if (room < width) {
+        co_await SendAhead(api, part, fields);
+        room = kPartBytes;
       }
-      const std::vector<uint64_t> numbers = set.From(next, room);
+      const std::vector<uint64_t> numbers = set.From(next, room / width);
       part["exclude"][name] = numbers;
-      room -= std::min(room, numbers.size() + name.size());
+      room -= std::min(room, (numbers.size() * width) + (6 * (name.size() + 1)));
       next = numbers.back() + 1;
     }
   }
+  if (kPartBytes - room > kWithJobBytesMax) co_await SendAhead(api, part, fields);
   fields.update(part);
   co_return fields;
 }
