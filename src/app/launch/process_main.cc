@@ -60,7 +60,10 @@ void LimitMemory(uint64_t bytes) {
 #ifndef ESHUF_SANITIZED
   // Left alone, glibc keeps an arena for each thread, and stops returning large freed blocks.
   mallopt(M_ARENA_MAX, 1);
-  mallopt(M_MMAP_THRESHOLD, 128 * kKiB);
+  // Returning one interrupts every core, so a large process keeps larger ones.
+  const int kept_bytes = static_cast<int>(std::clamp(bytes / 4096, 128 * kKiB, kMiB));
+  mallopt(M_MMAP_THRESHOLD, kept_bytes);
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::clamp(bytes / 512, 128 * kKiB, 32 * kMiB)));
 #endif
   LimitOwnMemory(bytes);
 }

@@ -163,15 +163,18 @@ class RowWriter final : public ParquetWriter {
     while (!bytes.empty()) {
       CHECK(!planned_.empty() && arrived_bytes_ < planned_.front());
       const std::string_view part = bytes.substr(0, planned_.front() - arrived_bytes_);
-      draft_.bytes += part;
       arrived_bytes_ += part.size();
       bytes.remove_prefix(part.size());
-      if (arrived_bytes_ >= slice_bytes_ && arrived_bytes_ == planned_.front()) EndSlice();
+      const bool ends_slice = arrived_bytes_ >= slice_bytes_ && arrived_bytes_ == planned_.front();
+      const bool stays = threads_ == 1 && ends_slice && draft_.bytes.empty();
+      if (threads_ > 1) draft_.bytes.reserve(kGroupBytes + (kGroupBytes / 8));
+      if (!stays) draft_.bytes += part;
+      if (ends_slice) EndSlice(stays ? part : draft_.bytes);
     }
   }
 
   std::vector<FileMark> Finish() override {
-    if (!planned_.empty()) EndSlice();
+    if (!planned_.empty()) EndSlice(draft_.bytes);
     if (draft_.group) EndGroup();
     CHECK(planned_.empty());
     while (!encoding_.empty()) WriteOldest();
@@ -188,8 +191,7 @@ class RowWriter final : public ParquetWriter {
     std::string bytes;
     std::vector<uint64_t> slices;
 
-    void Encode() {
-      std::string_view rest = bytes;
+    void Encode(std::string_view rest) {
       for (const uint64_t size : slices) {
         group->Add(rest.substr(0, size));
         rest.remove_prefix(size);
@@ -200,19 +202,20 @@ class RowWriter final : public ParquetWriter {
     }
   };
 
-  void EndSlice() {
+  // With one thread, it is encoded at once from `rows`.
+  void EndSlice(std::string_view rows) {
     RowInput::Expect(!model_.plans().empty());
     if (!draft_.group) draft_.group = std::make_unique<RowGroup>(model_.schema(), model_.plans());
     planned_.pop_front();
     group_bytes_ += arrived_bytes_;
     draft_.slices.push_back(std::exchange(arrived_bytes_, 0));
-    if (threads_ == 1) draft_.Encode();
+    if (threads_ == 1) draft_.Encode(rows);
     if (group_bytes_ >= kGroupBytes) EndGroup();
   }
 
   void EndGroup() {
     const auto finish = [](Draft draft) {
-      draft.Encode();
+      draft.Encode(draft.bytes);
       draft.group->Close();
       return draft;
     };

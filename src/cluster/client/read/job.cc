@@ -179,7 +179,7 @@ Task<> JobReader::WriteShards(std::vector<uint64_t> shards, std::string folder, 
 Task<> JobReader::WriteShard(pb::ShardTarget target, size_t at_once, MemoryPool& pool,
                              const ByteCounter& progress, const ShardCommitter& commit) {
   const size_t lanes = pool.capacity() / options_.lane_bytes / at_once;
-  const unsigned threads = DivideUp(api_->host().cores(), at_once);
+  const unsigned threads = std::max<size_t>(api_->host().cores() / at_once, 1);
   const MemoryPool::Grant memory = co_await pool.Take(lanes * options_.lane_bytes);
   co_await CopyShard(reader_, target, threads, {memory.bytes(), lanes}, progress, commit);
 }
