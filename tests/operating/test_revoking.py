@@ -544,8 +544,11 @@ def test_a_list_of_revocations_may_outgrow_a_workers_memory(start_cluster, tmp_p
     cluster = start_cluster(workers=1, memory="32MB", coordinators=1)
     team = add_team(cluster, "team")
     for turn in range(8):
-        roots = [f"/{turn}/{number}" for number in range(4000)]
-        assert cluster.request("PATCH", "/v1/teams/team", {"roots": roots}).status == 200
+        change = {"roots": [f"/{turn}/{number}" for number in range(4000)]}
+        wait_until(  # A slow disk makes the answer 503, and clients then repeat the request.
+            lambda change=change: cluster.request("PATCH", "/v1/teams/team", change).status == 200,
+            "the withdrawal is confirmed",
+        )
     cluster.run("team", "set", "team", "--no-roots")
     cluster.run("backup", tmp_path / "backup.json")
     cluster.run("team", "revoke", "team", team.token)
