@@ -6,7 +6,8 @@ import signal
 
 import pytest
 
-pytest.register_assert_rewrite("harness")
+pytest.register_assert_rewrite("answers", "harness", "networks", "small_jobs")
+pytest_plugins = ["hanging_mount", "nodes", "released"]
 
 from harness import Cluster, Eshuf, hold_port, new_name  # noqa: E402
 

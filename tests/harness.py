@@ -267,3 +267,7 @@ class Team(Eshuf):
 
     def datasets(self):
         return [dataset["name"] for dataset in self.json("dataset", "list")["datasets"]]
+
+
+def add_team(cluster, name):
+    return Team(cluster, name, cluster.json("team", "add", name)["token"])

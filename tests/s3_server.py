@@ -21,6 +21,7 @@ import pytest
 from harness import PATIENCE_S, reserved_port, wait_until
 
 ACCESS_KEY, SECRET_KEY = "test-access", "test/secret+key"
+KEYS = {"AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
 
 
 def is_setting(variable):
@@ -224,3 +225,12 @@ class _Relay(http.server.BaseHTTPRequestHandler):
             self.wfile.write(answer[: len(answer) // 2] if fault == "cut the answer" else answer)
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay  # noqa: N815
+
+
+def hold(proxy, until):
+    """For `meddle`: keeps this request back, and lets others pass."""
+    proxy.lock.release()
+    try:
+        wait_until(until, "the request may go on")
+    finally:
+        proxy.lock.acquire()

@@ -9,7 +9,7 @@ import shutil
 import time
 
 import pytest
-from test_launch import (
+from nodes import (
     Nodes,
     assert_epoch,
     commit_epoch,
@@ -18,7 +18,6 @@ from test_launch import (
     etcd_id,
     etcd_put,
     etcd_request,
-    make_nodes,  # noqa: F401
     voters,
 )
 
@@ -249,7 +248,7 @@ def test_a_member_keeps_its_disk_while_the_other_two_differ(start_cluster):
     assert [value_at(member) for member in cluster.etcd] == [value] * 3
 
 
-def test_three_of_five_rejoin_two_that_have_kept_the_quorum(make_nodes):  # noqa: F811
+def test_three_of_five_rejoin_two_that_have_kept_the_quorum(make_nodes):
     nodes = make_nodes(named=5)
     for index in range(5):
         nodes.launch(index)

@@ -1,11 +1,8 @@
 """`eshuf cluster`, `eshuf node` and the etcd members that they start."""
 
-import base64
 import contextlib
 import http.client
-import json
 import os
-import random
 import resource
 import shutil
 import ssl
@@ -17,74 +14,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from nodes import (
+    assert_epoch,
+    commit_epoch,
+    etcd_has,
+    etcd_id,
+    etcd_put,
+    etcd_request,
+    make_certificate,
+    voters,
+)
 
-from harness import Cluster, Eshuf, Process, assert_output, wait_until, write_records
-
-RECORDS = [b"%d\n" % number for number in range(5000)]
+from harness import Cluster, Eshuf, Process, wait_until
 
 
 def processes(cluster):
     return cluster.workers + cluster.coordinators + cluster.etcd
-
-
-def make_certificate(folder, ip):
-    certificate, key = folder / "cert.pem", folder / "key.pem"
-    request = ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=test"]
-    names = f"subjectAltName=IP:{ip}"
-    subprocess.run([*request, "-addext", names, "-out", certificate, "-keyout", key], check=True)
-    return certificate, key
-
-
-def commit_epoch(client, folder):
-    client.run("dataset", "add", "numbers", write_records(folder / "in.txt", RECORDS))
-    return client.json("submit", "numbers", "--seed=42", "--wait")["job"]
-
-
-def assert_epoch(client, job, folder):
-    client.run("get", job, "-o", folder / "out")
-    assert_output(folder / "out", RECORDS, 42)
-
-
-def etcd_request(address, identity, path, body=None, timeout=None):
-    """Asks etcd, showing the certificate in the folder `identity`, if any."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    if identity:
-        context.load_cert_chain(identity / "certificate.pem", identity / "key.pem")
-    with contextlib.closing(
-        http.client.HTTPSConnection(address, context=context, timeout=timeout)
-    ) as connection:
-        connection.request("GET" if body is None else "POST", path, json.dumps(body or {}))
-        return json.loads(connection.getresponse().read())
-
-
-def etcd_call(member, method, **fields):
-    """Tries until the member gives an answer that is no error."""
-
-    def attempt():
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            reply = etcd_request(member.address, member.dir, f"/v3/{method}", fields, timeout=2)
-            return "error" not in reply and reply
-
-    return wait_until(attempt, f"{member.name} answers")
-
-
-def etcd_put(member, key):
-    etcd_call(member, "kv/put", key=base64.b64encode(key).decode())
-
-
-def etcd_has(member, key):
-    return "kvs" in etcd_call(member, "kv/range", key=base64.b64encode(key).decode())
-
-
-def etcd_id(member):
-    return etcd_call(member, "maintenance/status")["header"]["member_id"]
-
-
-def voters(member):
-    etcd_has(member, b"brings the member up to date")
-    listed = etcd_call(member, "cluster/member/list")["members"]
-    return {entry["ID"] for entry in listed if not entry.get("isLearner")}
 
 
 def copy_disk(process, copy):
@@ -340,72 +285,6 @@ class TestEtcdMembers:
         small.up()
         assert len(voters(small.etcd[0])) == 3
         assert etcd_has(small.etcd[0], b"fact")
-
-
-class Nodes(Eshuf):
-    """Nodes on loopback addresses of their own; the first `named` run coordinators."""
-
-    memory = "64MB"
-
-    def __init__(self, folder, named):
-        super().__init__()
-        self.folder = folder
-        self.network = f"127.{random.randrange(128, 255)}.{random.randrange(256)}"
-        self.hosts = [self.host(index) for index in range(named)]
-        self.secret = folder / "secret"
-        self.secret.write_text(os.urandom(16).hex())
-        self.running = {}
-        self.environment |= {
-            "ESHUF_URL": ",".join(f"http://{host}:7400" for host in self.hosts),
-            "ESHUF_TOKEN": self.run("token", "--secret-file", self.secret).decode().strip(),
-        }
-
-    def host(self, index):
-        return f"{self.network}.{index + 1}"
-
-    def command(self, index):
-        return [
-            *("node", "--coordinators", ",".join(self.hosts), f"--memory={self.memory}"),
-            *("--dir", self.folder / f"n{index}", "--secret-file", self.secret),
-        ]
-
-    def launch(self, index, *flags, under=()):
-        flags = flags or ("--listen", self.host(index))
-        with (self.folder / f"n{index}.log").open("ab") as log:
-            command = *self.command(index), *flags
-            self.running[index] = self.start(*command, under=under, stdout=log, stderr=log)
-
-    def processes(self, index, role):
-        status = self.json("cluster", "status", "--dir", self.folder / f"n{index}")
-        return [Process(entry) for entry in status[role]]
-
-    shuffle = Cluster.shuffle
-
-    def await_workers(self, count):
-        def all_live(url):
-            result = self.attempt("workers", "--json", env=self.environment | {"ESHUF_URL": url})
-            workers = json.loads(result.stdout)["workers"] if result.returncode == 0 else []
-            return sum(worker["live"] for worker in workers) == count
-
-        urls = self.environment["ESHUF_URL"].split(",")
-        wait_until(lambda: all(map(all_live, urls)), f"{count} workers are live")
-
-    def stop(self):
-        for node in self.running.values():
-            node.terminate()
-        assert [node.wait() for node in self.running.values()] == [0] * len(self.running)
-
-
-@pytest.fixture
-def make_nodes(tmp_path):
-    with contextlib.ExitStack() as stack:
-
-        def make(named):
-            nodes = Nodes(tmp_path, named)
-            stack.callback(nodes.stop)
-            return nodes
-
-        yield make
 
 
 class TestNode:

@@ -1,13 +1,13 @@
 """Every way of reading a committed epoch gives the reference's bytes, or refuses."""
 
 import json
-import struct
 import time
 import urllib.parse
 import zlib
 from pathlib import Path
 
 import pytest
+from answers import unpack_records
 from epochs import SHARDS, commit, fetch, finish_download, make_records, start_download
 
 import reference
@@ -16,16 +16,6 @@ from harness import assert_output, flip_a_bit, new_name, wait_until, write_recor
 
 def files_of(folder):
     return {path.name: path.read_bytes() for path in folder.iterdir()}
-
-
-def unpack_records(body, count):
-    assert zlib.crc32(body[:-4]).to_bytes(4, "little") == body[-4:]
-    records, offset = [], 4 * count
-    for size in struct.unpack_from(f"<{count}I", body):
-        records.append(body[offset : offset + size])
-        offset += size
-    assert offset == len(body) - 4
-    return records
 
 
 @pytest.fixture(scope="module")

@@ -7,7 +7,7 @@ import resource
 import socket
 import subprocess
 
-from test_launch import etcd_has, etcd_put, etcd_request, make_nodes  # noqa: F401
+from nodes import etcd_has, etcd_put, etcd_request
 
 from harness import wait_until
 
@@ -44,7 +44,7 @@ def test_a_member_that_never_serves_is_replaced(start_cluster):
     assert all(etcd_has(member, b"fact") for member in cluster.etcd)
 
 
-def test_a_node_starts_at_once_after_it_was_killed(make_nodes, tmp_path):  # noqa: F811
+def test_a_node_starts_at_once_after_it_was_killed(make_nodes, tmp_path):
     def launch():
         """Whether the node gets as far as starting its processes."""
         starts = log.read_text().count("node_started")
@@ -76,7 +76,7 @@ def test_a_node_starts_at_once_after_it_was_killed(make_nodes, tmp_path):  # noq
     nodes.await_workers(1)
 
 
-def test_a_node_that_starts_again_waits_for_its_port(make_nodes):  # noqa: F811
+def test_a_node_that_starts_again_waits_for_its_port(make_nodes):
     nodes = make_nodes(named=1)
     nodes.launch(0)
     nodes.await_workers(1)

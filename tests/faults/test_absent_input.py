@@ -1,18 +1,17 @@
 """Jobs whose input is out of reach wait for it, and leave their turns and their room to others."""
 
 import pytest
-from test_disks import cluster  # noqa: F401
-from test_hanging_files import flag  # noqa: F401
+from small_disks import cluster_on_small_disks  # noqa: F401
 
 import reference
 from harness import logged, wait_until, write_records
 
 
-def waiting_for(cluster, job):  # noqa: F811
+def waiting_for(cluster, job):
     return cluster.json("status", job).get("waiting_for", "")
 
 
-def test_jobs_that_wait_for_a_mount_leave_room_for_others(flag, cluster, tmp_path):  # noqa: F811
+def test_jobs_that_wait_for_a_mount_leave_room_for_others(flag, cluster, tmp_path):
     cluster.add_workers(4, megabytes=40)
     records = cluster.load("stored", 5)
     path = write_records(tmp_path / "mount" / "a.bin", records)
@@ -40,7 +39,7 @@ def test_jobs_that_wait_for_a_mount_leave_room_for_others(flag, cluster, tmp_pat
 
 
 def test_a_job_stands_aside_until_a_holder_of_its_input_is_back(start_cluster):
-    cluster = start_cluster(workers=7)  # noqa: F811
+    cluster = start_cluster(workers=7)
     records = [b"a\n", b"b\n"]
     cluster.run("dataset", "add", "data", "-", input=b"".join(records))
     holders = [worker for worker in cluster.workers if any(worker.dir.glob("blobs/*/block-0*"))]
@@ -69,7 +68,7 @@ def test_a_job_stands_aside_until_a_holder_of_its_input_is_back(start_cluster):
 def test_a_job_fails_on_a_file_with_an_unreadable_sector(
     start_cluster, tmp_path, files, records, mode
 ):
-    cluster = start_cluster()  # noqa: F811
+    cluster = start_cluster()
     paths = [write_records(tmp_path / f"{n}.txt", [b"%d\n" % n] * records) for n in range(files)]
     cluster.run("dataset", "add", "placed", *paths, "--in-place")
     paths[-1].chmod(mode)
@@ -78,8 +77,8 @@ def test_a_job_fails_on_a_file_with_an_unreadable_sector(
     )
 
 
-def test_a_job_fails_on_many_files_with_unreadable_sectors(flag, start_cluster, tmp_path):  # noqa: F811
-    cluster = start_cluster(workers=6)  # noqa: F811
+def test_a_job_fails_on_many_files_with_unreadable_sectors(flag, start_cluster, tmp_path):
+    cluster = start_cluster(workers=6)
     paths = [write_records(tmp_path / f"{n}.txt", [b"%099d\n" % n] * 15_000) for n in range(12)]
     cluster.run("dataset", "add", "placed", *paths, "--in-place")
     for path in paths:
@@ -87,9 +86,9 @@ def test_a_job_fails_on_many_files_with_unreadable_sectors(flag, start_cluster, 
     assert "Input/output error" in cluster.fail("submit", "placed", "--seed=1", "--wait")
 
 
-def test_a_job_fails_on_a_bad_sector_behind_many_sound_blocks(flag, start_cluster, tmp_path):  # noqa: F811
+def test_a_job_fails_on_a_bad_sector_behind_many_sound_blocks(flag, start_cluster, tmp_path):
     """The sound blocks can be read again and again, which says nothing of the bad one."""
-    cluster = start_cluster(workers=1)  # noqa: F811
+    cluster = start_cluster(workers=1)
     sound = write_records(tmp_path / "a.txt", [b"%099d\n" % 0] * 300_000)
     bad = write_records(tmp_path / "b.txt", [b"%099d\n" % 1] * 1000)
     cluster.run("dataset", "add", "placed", sound, bad, "--in-place")
@@ -97,8 +96,8 @@ def test_a_job_fails_on_a_bad_sector_behind_many_sound_blocks(flag, start_cluste
     assert f"{bad}: Input/output error" in cluster.fail("submit", "placed", "--seed=1", "--wait")
 
 
-def test_a_job_keeps_no_segments_however_often_it_stands_aside(flag, start_cluster, tmp_path):  # noqa: F811
-    cluster = start_cluster(workers=1)  # noqa: F811
+def test_a_job_keeps_no_segments_however_often_it_stands_aside(flag, start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
     path = write_records(tmp_path / "a.txt", [b"a\n"] * 3000)
     cluster.run("dataset", "add", "placed", path, "--in-place")
     other = cluster.shuffle("placed", "--seed=0")
@@ -118,7 +117,7 @@ def test_a_job_keeps_no_segments_however_often_it_stands_aside(flag, start_clust
     assert cluster.json("status", job)["state"] == "running"
 
 
-def test_workers_that_lack_the_mount_fail_no_job_and_no_rebuild(cluster, tmp_path):  # noqa: F811
+def test_workers_that_lack_the_mount_fail_no_job_and_no_rebuild(cluster, tmp_path):
     """The last three of four workers start again where the files' folder is empty."""
     cluster.add_workers(4, megabytes=100)
     records = cluster.load("stored", 8)

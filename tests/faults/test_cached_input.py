@@ -3,7 +3,7 @@
 import stat
 
 import pytest
-from test_hanging_files import RECORDS, assert_shuffled, flag  # noqa: F401
+from hanging_mount import RECORDS, assert_shuffled
 
 from harness import logged, wait_until, write_records
 

@@ -1,11 +1,11 @@
 """`drain --wait` returns only when nothing confirmed, or still being written, needs the worker."""
 
-import json
 import subprocess
 
 import pytest
-from epochs import commit, fetch, make_records
-from test_launch import etcd_has, etcd_put
+from answers import healing
+from epochs import commit, make_records
+from nodes import etcd_has, etcd_put
 
 import reference
 from harness import wait_until
@@ -14,10 +14,6 @@ from harness import wait_until
 @pytest.fixture(scope="module")
 def records():
     return make_records(60_000)
-
-
-def healing(cluster):
-    return json.loads(fetch(cluster, "/v1/healing").body)
 
 
 def wait_for_reason(cluster, worker, words):

@@ -4,7 +4,6 @@ import os
 import shutil
 
 import pytest
-from test_launch import make_nodes  # noqa: F401
 
 from harness import flip_a_bit, wait_until
 
@@ -29,7 +28,7 @@ def add_job(nodes, shards):
 
 @pytest.mark.parametrize("real_has", ["nothing", "the same shards", "no witness"])
 def test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount(
-    make_nodes,  # noqa: F811
+    make_nodes,
     tmp_path,
     without_mount,
     real_has,
@@ -70,7 +69,7 @@ def test_an_export_is_not_finished_on_the_disk_of_a_host_that_lacks_the_mount(
     assert not list(bare.glob(".*unfinished"))
 
 
-def test_a_worker_that_lacks_the_mount_vouches_for_no_shard(make_nodes, tmp_path, without_mount):  # noqa: F811
+def test_a_worker_that_lacks_the_mount_vouches_for_no_shard(make_nodes, tmp_path, without_mount):
     nodes, real = make_nodes(named=1), tmp_path / "shared/out"
     nodes.launch(0)
     nodes.launch(1)

@@ -4,13 +4,13 @@ import os
 import signal
 
 import pytest
-from test_hanging_files import RECORDS, assert_shuffled, flag  # noqa: F401
+from hanging_mount import RECORDS, assert_shuffled
 
 from harness import logged, wait_until
 
 
 @pytest.fixture
-def cluster(flag, start_cluster):  # noqa: F811
+def cluster(flag, start_cluster):
     """Three machines with a dataset. The first one's disk hangs while the flag exists."""
     cluster = start_cluster()
     cluster.workers[0].kill()
@@ -21,7 +21,7 @@ def cluster(flag, start_cluster):  # noqa: F811
     flag.unlink(missing_ok=True)
 
 
-def submit_on_a_hanging_disk(cluster, flag):  # noqa: F811
+def submit_on_a_hanging_disk(cluster, flag):
     flag.touch()
     os.utime(flag, (0, 0))
     job = cluster.json("submit", "data", "--seed=1")["job"]
@@ -29,7 +29,7 @@ def submit_on_a_hanging_disk(cluster, flag):  # noqa: F811
     return job
 
 
-def test_a_job_commits_while_one_of_three_disks_hangs(cluster, flag, tmp_path):  # noqa: F811
+def test_a_job_commits_while_one_of_three_disks_hangs(cluster, flag, tmp_path):
     job = submit_on_a_hanging_disk(cluster, flag)
     cluster.run("wait", job)
     assert_shuffled(cluster, job, tmp_path / "out")
@@ -39,14 +39,14 @@ def test_a_job_commits_while_one_of_three_disks_hangs(cluster, flag, tmp_path): 
     wait_until(lambda: cluster.attempt("health").returncode == 0, "the disk counts again")
 
 
-def test_a_worker_whose_disk_hangs_ends_at_sigterm(cluster, flag):  # noqa: F811
+def test_a_worker_whose_disk_hangs_ends_at_sigterm(cluster, flag):
     submit_on_a_hanging_disk(cluster, flag)
     worker = cluster.workers[0]
     os.kill(worker.pid, signal.SIGTERM)
     wait_until(lambda: not worker.alive(), "the worker has ended")
 
 
-def test_health_fails_while_all_disks_hang(flag, start_cluster):  # noqa: F811
+def test_health_fails_while_all_disks_hang(flag, start_cluster):
     cluster = start_cluster()
     for worker in cluster.workers:
         worker.kill()

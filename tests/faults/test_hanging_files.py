@@ -1,14 +1,10 @@
 """One team's files that never answer hold up no worker and no other team."""
 
 import os
-import subprocess
-from pathlib import Path
 
-import pytest
+from hanging_mount import RECORDS, assert_shuffled
 
 from harness import Team, assert_output, logged, wait_until, write_records
-
-RECORDS = [f"{number}\n".encode() for number in range(20_000)]
 
 
 def add_datasets(cluster, tmp_path):
@@ -21,11 +17,6 @@ def add_datasets(cluster, tmp_path):
     return path
 
 
-def assert_shuffled(cluster, job, folder):
-    cluster.run("get", job, "--output", folder)
-    assert_output(folder, RECORDS, seed=1)
-
-
 def test_a_pipe_in_the_place_of_a_file_fails_the_job_by_name(start_cluster, tmp_path):
     cluster = start_cluster()
     path = add_datasets(cluster, tmp_path)
@@ -35,19 +26,6 @@ def test_a_pipe_in_the_place_of_a_file_fails_the_job_by_name(start_cluster, tmp_
     assert str(path) in error
     assert "no longer a plain file" in error
     assert_shuffled(cluster, cluster.shuffle("stored", "--seed", 1), tmp_path / "out")
-
-
-@pytest.fixture
-def flag(tmp_path, monkeypatch):
-    """While this file exists, reads under the folder `mount` hang in the clusters started next."""
-    library, flag = tmp_path / "hanging_mount.so", tmp_path / "hangs"
-    source = Path(__file__).with_name("hanging_mount.c")
-    subprocess.run(["clang-19", "-shared", "-fPIC", source, "-o", library], check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(library))
-    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
-    monkeypatch.setenv("HANGING_FOLDER", str(tmp_path / "mount"))
-    monkeypatch.setenv("HANGING_FLAG", str(flag))
-    return flag
 
 
 def test_a_job_waits_for_a_mount_that_hangs_and_others_go_on(start_cluster, tmp_path, flag):

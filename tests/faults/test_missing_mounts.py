@@ -4,8 +4,7 @@ import subprocess
 import time
 
 import pytest
-from test_disks import cluster  # noqa: F401
-from test_launch import make_nodes  # noqa: F401
+from small_disks import cluster_on_small_disks  # noqa: F401
 
 import made_up
 import reference
@@ -17,7 +16,7 @@ def hiding(folder):
     return ["unshare", "--mount", "sh", "-c", f'mount -t tmpfs none {folder} && exec "$@"', "sh"]
 
 
-def restart_without(cluster, workers, folder):  # noqa: F811
+def restart_without(cluster, workers, folder):
     for worker in workers:
         worker.kill()
     enter = cluster.enter
@@ -26,7 +25,7 @@ def restart_without(cluster, workers, folder):  # noqa: F811
     cluster.enter = enter
 
 
-def test_a_worker_whose_mount_is_back_is_asked_before_the_job_fails(cluster, tmp_path):  # noqa: F811
+def test_a_worker_whose_mount_is_back_is_asked_before_the_job_fails(cluster, tmp_path):
     cluster.add_workers(2, megabytes=100)
     records = made_up.typical(1000)
     path = write_records(tmp_path / "mount" / "a.txt", records)
@@ -44,7 +43,7 @@ def test_a_worker_whose_mount_is_back_is_asked_before_the_job_fails(cluster, tmp
     assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 1))
 
 
-def test_workers_that_lack_different_files_read_them_for_each_other(cluster, tmp_path):  # noqa: F811
+def test_workers_that_lack_different_files_read_them_for_each_other(cluster, tmp_path):
     cluster.add_workers(2, megabytes=100)
     parts = [[b"%d %d\n" % (part, number) for number in range(1000)] for part in range(2)]
     paths = [write_records(tmp_path / f"mount-{n}" / "a.txt", parts[n]) for n in range(2)]
@@ -56,7 +55,7 @@ def test_workers_that_lack_different_files_read_them_for_each_other(cluster, tmp
     assert cluster.run("cat", job) == b"".join(reference.shuffle(parts[0] + parts[1], 1))
 
 
-def test_a_missing_mount_leaves_the_job_to_more_than_the_largest_worker(make_nodes, tmp_path):  # noqa: F811
+def test_a_missing_mount_leaves_the_job_to_more_than_the_largest_worker(make_nodes, tmp_path):
     records = [b"%0999d\n" % number for number in range(60_000)]
     path = write_records(tmp_path / "mount" / "a.txt", records)
     if subprocess.call([*hiding(path.parent), "true"]) != 0:
@@ -77,7 +76,7 @@ def test_a_missing_mount_leaves_the_job_to_more_than_the_largest_worker(make_nod
     assert same
 
 
-def test_a_job_waits_for_the_only_machine_that_has_the_mount_until_it_is_drained(cluster, tmp_path):  # noqa: F811
+def test_a_job_waits_for_the_only_machine_that_has_the_mount_until_it_is_drained(cluster, tmp_path):
     def names_both(job):
         awaited = cluster.json("status", job).get("waiting_for", "")
         return str(path) in awaited and reader.name in awaited

@@ -8,8 +8,9 @@ import shutil
 import threading
 import time
 
+from answers import healing
 from epochs import commit, make_records
-from test_drain import healing
+from restoring import drained, lose_metadata, lose_metadata_while_the_last_worker_is_off
 
 import reference
 from harness import Eshuf, Team, logged, wait_until, write_records
@@ -45,28 +46,10 @@ def test_data_is_found_on_other_workers_than_the_backup_knows(start_cluster, tmp
     assert "rebuild_begun" not in logs
 
 
-def lose_metadata(cluster):
-    cluster.down()
-    for member in cluster.etcd:
-        shutil.rmtree(member.dir)
-    cluster.up()
-
-
 def step(cluster, backup, entries, **fields):
     return cluster.request(
         "POST", "/v1/restore", {"sha256": backup["sha256"], "entries": entries} | fields
     )
-
-
-def lose_metadata_while_the_last_worker_is_off(cluster):
-    cluster.workers[-1].pause()
-    for coordinator in cluster.coordinators:
-        coordinator.kill()
-    for member in cluster.etcd:
-        member.kill()
-    for member in cluster.etcd:
-        member.wipe()
-    cluster.up()
 
 
 def test_a_machine_that_is_off_during_a_restore_is_still_counted(start_cluster, tmp_path):
@@ -111,10 +94,6 @@ def test_a_restore_keeps_a_drain_that_was_given_after_the_loss(start_cluster, tm
     cluster.run("restore", tmp_path / "backup.json")
     assert cluster.workers[0].marks() == 3
     wait_until(lambda: cluster.json("workers")["workers"][0]["draining"], "it is shown as drained")
-
-
-def drained(cluster):
-    return [worker["name"] for worker in cluster.json("workers")["workers"] if worker["draining"]]
 
 
 def test_a_worker_that_is_newer_than_the_backup_and_off_stays_drained(start_cluster, tmp_path):

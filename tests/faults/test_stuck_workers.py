@@ -3,14 +3,14 @@
 import os
 
 import pytest
-from test_hanging_files import RECORDS, assert_shuffled, flag  # noqa: F401
+from hanging_mount import RECORDS, assert_shuffled
 
 from harness import assert_output, logged, wait_until, write_records
 from stored_cluster import tar_of
 
 
 @pytest.fixture
-def start_ailing(flag, start_cluster):  # noqa: F811
+def start_ailing(flag, start_cluster):
     """Starts a cluster whose first `count` workers have that fault of hanging_mount.c."""
 
     def start(fault, count=1, workers=5):
@@ -57,7 +57,7 @@ def shuffle_tars(cluster):
         cluster.run("wait", job)
 
 
-def test_a_last_part_reads_the_keys_on_a_disk_that_takes_no_writes(flag, start_cluster):  # noqa: F811
+def test_a_last_part_reads_the_keys_on_a_disk_that_takes_no_writes(flag, start_cluster):
     def add_part(index):
         archive = tar_of(f"{index}-{number}" for number in range(9))
         add = "dataset", "add", "tars", "-", "--format=webdataset"
@@ -79,7 +79,7 @@ def test_a_last_part_reads_the_keys_on_a_disk_that_takes_no_writes(flag, start_c
         flag.unlink()
 
 
-def test_an_export_leaves_a_worker_whose_disk_hangs(cluster, flag, tmp_path):  # noqa: F811
+def test_an_export_leaves_a_worker_whose_disk_hangs(cluster, flag, tmp_path):
     job = shuffle_with_spares(cluster)
     flag.touch()
     cluster.run("export", job, tmp_path / "out")
@@ -88,7 +88,7 @@ def test_an_export_leaves_a_worker_whose_disk_hangs(cluster, flag, tmp_path):  #
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
-def test_an_export_waits_for_its_only_writer(flag, start_cluster, tmp_path):  # noqa: F811
+def test_an_export_waits_for_its_only_writer(flag, start_cluster, tmp_path):
     cluster, target = start_cluster(workers=2), tmp_path / "shared"
     target.mkdir()
     cluster.workers[0].kill()
@@ -113,7 +113,7 @@ def test_an_export_waits_for_its_only_writer(flag, start_cluster, tmp_path):  # 
     assert_output(target / "out", RECORDS, seed=1, shard_count=100)
 
 
-def test_a_load_in_place_leaves_a_worker_whose_disk_hangs(cluster, flag, tmp_path):  # noqa: F811
+def test_a_load_in_place_leaves_a_worker_whose_disk_hangs(cluster, flag, tmp_path):
     """The parts begin at different workers, so that each worker gets one to read."""
     flag.touch()
     size = len(RECORDS) // 10
@@ -133,7 +133,7 @@ def test_a_load_in_place_leaves_a_worker_whose_disk_hangs(cluster, flag, tmp_pat
     assert_shuffled(cluster, cluster.shuffle("d", "--seed=1"), tmp_path / "out")
 
 
-def test_no_download_is_sent_to_a_worker_whose_disk_hangs(start_ailing, flag):  # noqa: F811
+def test_no_download_is_sent_to_a_worker_whose_disk_hangs(start_ailing, flag):
     """With two machines, healing cannot move its copies."""
     cluster = start_ailing("HANGING_THREADS", workers=2)
     job = shuffle_with_spares(cluster)
@@ -150,7 +150,7 @@ def test_no_download_is_sent_to_a_worker_whose_disk_hangs(start_ailing, flag):  
     assert cluster.request("GET", cluster.request("GET", path).headers["Location"]).status == 200
 
 
-def test_an_export_goes_on_while_no_disk_takes_writes(start_cluster, flag, tmp_path, monkeypatch):  # noqa: F811
+def test_an_export_goes_on_while_no_disk_takes_writes(start_cluster, flag, tmp_path, monkeypatch):
     monkeypatch.setenv("HANGING_ONLY_WRITES", "1")
     cluster = start_cluster()
     for worker in cluster.workers:
@@ -167,13 +167,13 @@ def test_an_export_goes_on_while_no_disk_takes_writes(start_cluster, flag, tmp_p
     assert_output(tmp_path / "out", RECORDS, seed=1, shard_count=100)
 
 
-def test_keys_are_compared_beside_a_disk_that_hangs(cluster, flag):  # noqa: F811
+def test_keys_are_compared_beside_a_disk_that_hangs(cluster, flag):
     add_tars(cluster)
     flag.touch()
     shuffle_tars(cluster)
 
 
-def test_keys_are_compared_beside_read_only_disks(start_ailing, flag):  # noqa: F811
+def test_keys_are_compared_beside_read_only_disks(start_ailing, flag):
     cluster = start_ailing("HANGING_READ_ONLY", count=3, workers=7)
     add_tars(cluster)
     flag.touch()

@@ -1,12 +1,10 @@
 """In-place files beside workers that differ."""
 
-from test_launch import make_nodes  # noqa: F401
-
 import reference
 from harness import wait_until, write_records
 
 
-def test_a_job_on_a_missing_file_fails_beside_a_larger_worker(make_nodes, tmp_path):  # noqa: F811
+def test_a_job_on_a_missing_file_fails_beside_a_larger_worker(make_nodes, tmp_path):
     def failed():
         status = nodes.json("status", job)
         assert status["attempts"] < 5, "it starts again and again"
@@ -24,7 +22,7 @@ def test_a_job_on_a_missing_file_fails_beside_a_larger_worker(make_nodes, tmp_pa
     assert "a.txt" in wait_until(failed, "the job has failed")["error"]
 
 
-def test_larger_workers_read_the_in_place_records_that_a_small_one_cannot(make_nodes, tmp_path):  # noqa: F811
+def test_larger_workers_read_the_in_place_records_that_a_small_one_cannot(make_nodes, tmp_path):
     records = [letter * 14_000_000 + b"\n" for letter in (b"a", b"b", b"c", b"d")]
     nodes = make_nodes(named=1)
     nodes.memory = "128MB"

@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from test_shared_folders import call_answers
+from failing_calls import call_answers
 
 from harness import wait_until, write_records
 

@@ -15,14 +15,12 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Minio, Proxy, is_setting
+from s3_server import ACCESS_KEY, KEYS, SECRET_KEY, Bucket, Minio, Proxy, hold, is_setting
 from token_files import documents, index_of
 
 import reference
 from eshuf import open_folder
 from harness import Eshuf, assert_output, logged, wait_until, write_records
-
-KEYS = {"AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
 
 
 @pytest.fixture(scope="session")
@@ -589,15 +587,6 @@ def test_tls_is_checked_and_fits_in_a_small_worker(
     cluster.run("export", job, bucket.url("out"), "--compress=zstd")
     assert cluster.json("dataset", "add", "again", bucket.url("out"))["read_by"] == "workers"
     assert cluster.workers[0].peak_rss_bytes() <= 64_000_000
-
-
-def hold(proxy, until):
-    """For `meddle`: keeps this request back, and lets others pass."""
-    proxy.lock.release()
-    try:
-        wait_until(until, "the request may go on")
-    finally:
-        proxy.lock.acquire()
 
 
 def is_put(request, name):

@@ -1,8 +1,8 @@
 """Open bugs of jobs on in-place files."""
 
 import pytest
+from hanging_mount import RECORDS
 from open_bugs import open_bug, state_of, the_bug, within
-from test_hanging_files import RECORDS, flag  # noqa: F401
 
 from harness import Team, wait_until, write_records
 
@@ -37,7 +37,7 @@ def test_a_job_waits_for_a_mount_whose_outage_a_cache_hides(start_cluster, tmp_p
 def test_three_folders_that_hang_stop_nothing_beside_them(
     start_cluster,
     tmp_path,
-    flag,  # noqa: F811
+    flag,
 ):
     def names_its_file(job, path):
         return str(path) in team.json("status", job).get("waiting_for", "")

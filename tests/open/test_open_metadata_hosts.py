@@ -1,8 +1,7 @@
 """Open bugs of metadata hosts that restart."""
 
+from networks import FULL_METADATA_DISK, THREE_HOSTS, needs_root, run_isolated
 from open_bugs import open_bug, the_bug
-from test_metadata_disks import FULL_METADATA_DISK
-from test_networks import THREE_HOSTS, needs_root, run_isolated
 
 pytestmark = needs_root
 

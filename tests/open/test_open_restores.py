@@ -1,8 +1,8 @@
 """Open bugs of backups, restores and upgrades."""
 
 from open_bugs import open_bug, the_bug
-from test_restore import drained, lose_metadata, lose_metadata_while_the_last_worker_is_off
-from test_upgrade import add_team_of_0_2_0
+from released import add_team_of_0_2_0
+from restoring import drained, lose_metadata, lose_metadata_while_the_last_worker_is_off
 
 from harness import Team, wait_until
 

@@ -3,15 +3,15 @@
 import os
 from types import SimpleNamespace
 
+from firewalled import cluster_on_its_own_network  # noqa: F401
+from hanging_mount import RECORDS
 from open_bugs import open_bug, the_bug, within
-from test_firewalls import cluster  # noqa: F401
-from test_hanging_files import RECORDS, flag  # noqa: F401
 
 from harness import wait_until, write_records
 
 
 @open_bug("heartbeats and the calls to a doubted worker fit into small packets")
-def test_health_names_a_worker_that_gets_no_large_packets(cluster):  # noqa: F811
+def test_health_names_a_worker_that_gets_no_large_packets(cluster):
     def commit_is_refused():
         return "could store" in cluster.json("status", job).get("waiting_for", "")
 
@@ -24,7 +24,7 @@ def test_health_names_a_worker_that_gets_no_large_packets(cluster):  # noqa: F81
 
 
 @open_bug("no coordinator calls the port on which a worker serves downloads")
-def test_health_names_a_worker_whose_download_port_is_blocked(cluster):  # noqa: F811
+def test_health_names_a_worker_whose_download_port_is_blocked(cluster):
     host, port = cluster.workers[2].address.split(":")
     cluster.drop_connections_to(SimpleNamespace(address=f"{host}:{int(port) + 1}"))
     with the_bug():
@@ -32,7 +32,7 @@ def test_health_names_a_worker_whose_download_port_is_blocked(cluster):  # noqa:
 
 
 @open_bug("a write that hangs keeps its worker's turn for exports for two minutes")
-def test_an_export_whose_writes_hang_delays_no_other(start_cluster, tmp_path, flag, monkeypatch):  # noqa: F811
+def test_an_export_whose_writes_hang_delays_no_other(start_cluster, tmp_path, flag, monkeypatch):
     def a_write_hangs():
         return flag.stat().st_mtime > 0
 

@@ -3,7 +3,6 @@
 import subprocess
 
 import pytest
-from test_launch import make_nodes  # noqa: F401
 
 from harness import wait_until
 
@@ -15,7 +14,7 @@ def certify(path, *names):
 
 
 @pytest.mark.parametrize("entry", ["DNS", "IP"])
-def test_an_address_needs_an_entry_for_addresses(make_nodes, tmp_path, entry):  # noqa: F811
+def test_an_address_needs_an_entry_for_addresses(make_nodes, tmp_path, entry):
     nodes = make_nodes(named=1)
     for index, kind in enumerate(["IP", entry]):
         host = nodes.host(index)

@@ -4,7 +4,7 @@ import datetime
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
-from test_launch import make_certificate, make_nodes  # noqa: F401
+from nodes import make_certificate
 
 from harness import wait_until
 
@@ -24,7 +24,7 @@ def valid_from_tomorrow(certificate, key):
     certificate.write_bytes(new.public_bytes(serialization.Encoding.PEM))
 
 
-def test_health_names_a_certificate_that_is_not_yet_valid(make_nodes, tmp_path):  # noqa: F811
+def test_health_names_a_certificate_that_is_not_yet_valid(make_nodes, tmp_path):
     nodes = make_nodes(named=1)
     certificate, key = make_certificate(tmp_path, nodes.host(0))
     nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)

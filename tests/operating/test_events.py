@@ -1,8 +1,6 @@
 """The audit trail."""
 
-from test_revoking import add_team
-
-from harness import Team, wait_until
+from harness import Team, add_team, wait_until
 
 
 def events(client, *flags):

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from test_launch import etcd_request
+from nodes import etcd_request
 
 from harness import ROOT, Team, wait_until
 

@@ -1,19 +1,6 @@
 """A metadata host that restarts on a disk that other programs have filled."""
 
-from test_networks import THREE_HOSTS, needs_root, run_isolated
-
-FULL_METADATA_DISK = """
-    mkdir -pm 700 n2 n2/etcd-0; mount -t tmpfs -o size=200m disk n2/etcd-0
-    start 4; start 3; b=$!; start 2; a=$!
-    healthy
-    eshuf team add kept >/dev/null
-    DECIDED='etcd_rejoining\\|etcd_resuming'
-    restart_full() {
-        cat /dev/zero > n2/etcd-0/filler || true
-        kill -9 $a; wait $a || true
-        rm log2; start 2
-    }
-"""
+from networks import FULL_METADATA_DISK, THREE_HOSTS, needs_root, run_isolated
 
 
 @needs_root

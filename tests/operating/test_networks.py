@@ -3,15 +3,13 @@
 import email.utils
 import http.server
 import json
-import os
-import shlex
-import subprocess
 import threading
 import time
 
 import pytest
+from networks import THREE_HOSTS, needs_root, run_isolated
 
-from harness import BINARY, PATIENCE_S, Eshuf, write_records
+from harness import PATIENCE_S, Eshuf, write_records
 
 
 def test_a_path_in_the_url_is_kept(cluster):
@@ -51,28 +49,6 @@ def test_conditions_and_dates_follow_rfc_9110(cluster, tmp_path, name, file):
         assert (same.status, same.body, same.headers["ETag"]) == (304, b"", etag)
         other = cluster.request("GET", target, headers=token | {"If-Match": '"other"'})
         assert (other.status, other.body) == (412, b"")
-
-
-def run_isolated(tmp_path, hosts, script):
-    """Runs bash in a network of its own, where `hosts` is /etc/hosts. Returns its output."""
-    (tmp_path / "hosts").write_text(hosts)
-    (tmp_path / "secret").write_text(os.urandom(16).hex())
-    set_up = f"""
-        set -eu
-        ip link set lo up
-        mount --bind hosts /etc/hosts
-        program={shlex.quote(str(BINARY))}
-        eshuf() {{ "$program" "$@"; }}
-        node() {{ eshuf node --dir n --secret-file secret --memory 64MB "$@" 2>log & }}
-        export ESHUF_TOKEN=$(eshuf token --secret-file secret)
-    """
-    command = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
-    return subprocess.check_output(
-        [*command, "bash", "-c", set_up + script], cwd=tmp_path, timeout=PATIENCE_S
-    )
-
-
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
 
 
 @needs_root
@@ -197,22 +173,6 @@ def test_a_replaced_host_that_boots_again_waits_for_its_name(tmp_path):
         until eshuf team list 2>/dev/null | grep -q kept; do sleep 0.1; done
     """
     run_isolated(tmp_path, "127.0.0.3 meta\n", script)
-
-
-# `start N FLAGS` runs a node at 127.0.0.N, with the file hostsN as its /etc/hosts if there is one.
-THREE_HOSTS = """
-    start() {
-        unshare --mount bash -c '[[ ! -e $0 ]] || mount --bind $0 /etc/hosts; exec "$@"' hosts$1 \\
-            "$program" node --dir n$1 --secret-file secret --memory 64MB --coordinators a,b,c \\
-            --listen 127.0.0.$1 "${@:2}" 2>log$1 &
-    }
-    await() { until grep -qs $1 $2; do sleep 0.1; done; }
-    name() { printf '127.0.0.%s a\\n127.0.0.%s b\\n127.0.0.%s c\\n' "$@" 1<> hosts; }
-    export ESHUF_URL=http://b:7400
-    healthy() { until eshuf health &>/dev/null; do sleep 0.1; done; }
-    running() { eshuf cluster status --dir n$1 --json | grep -c '"running"' || true; }
-    name 2 3 4
-"""
 
 
 @needs_root

@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from browser import open_browser
-from test_jobs import LARGE, RECORDS, add, assert_reads
-from test_launch import make_nodes, voters  # noqa: F401
+from nodes import voters
+from small_jobs import LARGE, RECORDS, add, assert_reads
 
 from harness import ROOT, wait_until
 
@@ -183,7 +183,7 @@ def test_workers_prints_the_one_that_the_cluster_names_as_slowest(cluster):
     assert lines[-1].startswith(b"Slowest: worker-1,")
 
 
-def test_nodes_restart_one_by_one_while_jobs_run_and_are_read(make_nodes, tmp_path):  # noqa: F811
+def test_nodes_restart_one_by_one_while_jobs_run_and_are_read(make_nodes, tmp_path):
     nodes = make_nodes(named=3)
     for index in range(4):
         nodes.launch(index)

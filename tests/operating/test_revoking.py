@@ -13,14 +13,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import PATIENCE_S, Team, wait_until, write_records
+from harness import PATIENCE_S, Team, add_team, wait_until, write_records
 
 # More than `cat` reads ahead, or than sockets hold.
 LARGE = (b"x" * 9_999 + b"\n") * 12_000
-
-
-def add_team(cluster, name):
-    return Team(cluster, name, cluster.json("team", "add", name)["token"])
 
 
 def withdraw_unrecorded(cluster, method, path, body=None):

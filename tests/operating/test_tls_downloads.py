@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPSConnection
 from pathlib import Path
 
-from test_launch import make_certificate, make_nodes  # noqa: F401
+from nodes import make_certificate
 
 import made_up
 from harness import wait_until
@@ -32,7 +32,7 @@ def connections_to(worker, url):
     return {row[2] for row in rows if (row[1], row[3]) == (local, "01")}  # Established.
 
 
-def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_path):  # noqa: F811
+def test_stalled_tls_downloads_keep_a_worker_within_its_memory(make_nodes, tmp_path):
     def address_for(team):
         token = nodes.environment["ESHUF_TOKEN"]
         if team != "admin":

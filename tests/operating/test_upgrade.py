@@ -7,19 +7,19 @@ from base64 import b64decode, b64encode
 from pathlib import Path
 
 import pytest
-from test_launch import etcd_call, make_nodes  # noqa: F401
-from test_stored import assert_whole, stored  # noqa: F401
+from nodes import etcd_call
+from released import add_team_of_0_2_0, assert_whole
 
 import made_up
 import reference
-from harness import BINARY, ROOT, Eshuf, Team, wait_until, write_records
+from harness import BINARY, ROOT, Eshuf, wait_until, write_records
 from stored_cluster import FIRST_PORT, FOLDER
 
 RELEASE_COMMIT = "b2596e1"
 
 
 @pytest.mark.parametrize("stored", [FOLDER / "0.1.0.tar.xz"], indirect=True)
-def test_stored_folders_start_as_nodes_one_by_one(stored, make_nodes, tmp_path):  # noqa: F811
+def test_stored_folders_start_as_nodes_one_by_one(stored, make_nodes, tmp_path):
     nodes = make_nodes(named=0)
     nodes.secret, nodes.names = stored.folder / "secret", stored.names
     nodes.hosts = [f"127.0.0.1:{FIRST_PORT + 4 * index}" for index in range(3)]
@@ -116,7 +116,7 @@ sys.stdout.buffer.writelines(eshuf.Client().submit("data", seed={seed}).wait().r
 
 
 @pytest.mark.large
-def test_running_nodes_are_replaced_one_by_one(release, make_nodes, tmp_path):  # noqa: F811
+def test_running_nodes_are_replaced_one_by_one(release, make_nodes, tmp_path):
     sources, program = release
     nodes, records = make_nodes(named=3), made_up.typical(50_000)
     old, new = Eshuf(**nodes.environment), Eshuf(**nodes.environment)
@@ -153,22 +153,6 @@ def test_running_nodes_are_replaced_one_by_one(release, make_nodes, tmp_path):  
 
 def promotions(folder):
     return sum(log.read_text().count("etcd_promoted") for log in folder.glob("n*.log"))
-
-
-def add_team_of_0_2_0(cluster, name, root):
-    """Its TeamRecord is as 0.2.0 stored it, with the root as it was typed."""
-
-    def text(field, value):
-        size = len(value)
-        return bytes([field << 3 | 2, size & 127 | 128, size >> 7]) + value
-
-    team = Team(cluster, name, cluster.json("team", "add", name)["token"])
-    key = f"catalog/team/{name}".encode()
-    record = b"\x08\x01" + text(2, name.encode()) + text(3, bytes(root))
-    etcd_call(
-        cluster.etcd[0], "kv/put", key=b64encode(key).decode(), value=b64encode(record).decode()
-    )
-    return team
 
 
 def test_a_root_of_0_2_0_with_a_link_in_it_still_admits_its_files(start_cluster, tmp_path):

@@ -8,7 +8,7 @@ import signal
 
 import mix_reference
 import pytest
-from s3_server import Bucket, Minio
+from s3_server import KEYS, Bucket, Minio
 from tables import (
     SEED,
     files_of,
@@ -21,7 +21,6 @@ from tables import (
     shuffled,
     write,
 )
-from test_s3 import KEYS
 
 from eshuf import Batches, Client, CorruptError, RefusedError, open_folder, parquet_cluster
 from harness import BINARY, flip_a_bit

@@ -4,9 +4,8 @@ import hashlib
 import threading
 
 import pytest
-from s3_server import Bucket, Minio, Proxy
+from s3_server import KEYS, Bucket, Minio, Proxy, hold
 from tables import SEED, files_of, needs_arrow, pa, write
-from test_s3 import KEYS, hold
 
 from harness import flip_a_bit, wait_until
 

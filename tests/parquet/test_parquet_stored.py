@@ -2,7 +2,6 @@
 
 import pytest
 from tables import SEED, needs_arrow, pa, read, shards_in, shuffled
-from test_stored import stored  # noqa: F401
 
 from eshuf import Client, open_folder
 from harness import BINARY
@@ -14,7 +13,7 @@ pytestmark = needs_arrow
 @pytest.mark.parametrize(
     "stored", sorted(FOLDER.glob("parquet/*.tar.xz")), ids=lambda path: path.name, indirect=True
 )
-def test_stored_rows_open_whole(stored, tmp_path, monkeypatch):  # noqa: F811
+def test_stored_rows_open_whole(stored, tmp_path, monkeypatch):
     monkeypatch.setenv("ESHUF_PROGRAM", str(BINARY))
     inputs, output, job = tmp_path / "inputs", tmp_path / "output", stored.names["job"]
     expected = read(shards_in(output))
@@ -33,7 +32,7 @@ def test_stored_rows_open_whole(stored, tmp_path, monkeypatch):  # noqa: F811
 
 
 @pytest.mark.parametrize("stored", [FOLDER / "parquet/0.2.0.tar.xz"], indirect=True)
-def test_rows_of_version_1_join_no_new_rows_and_have_no_holdout(stored, tmp_path):  # noqa: F811
+def test_rows_of_version_1_join_no_new_rows_and_have_no_holdout(stored, tmp_path):
     stored.up()
     stored.run("dataset", "add", "new", tmp_path / "output")
     assert "again" in stored.fail("submit", "first", "new")
@@ -41,7 +40,7 @@ def test_rows_of_version_1_join_no_new_rows_and_have_no_holdout(stored, tmp_path
 
 
 @pytest.mark.parametrize("stored", [FOLDER / "parquet/0.3.0.tar.xz"], indirect=True)
-def test_rows_of_version_2_join_new_rows_and_keep_their_holdout(stored, tmp_path):  # noqa: F811
+def test_rows_of_version_2_join_new_rows_and_keep_their_holdout(stored, tmp_path):
     stored.up()
     stored.run("dataset", "add", "new", tmp_path / "inputs/part=1")
     job = stored.shuffle("first", "new", "--seed", SEED, "--shards=2", *HOLDOUT)
@@ -53,7 +52,7 @@ def test_rows_of_version_2_join_new_rows_and_keep_their_holdout(stored, tmp_path
 @pytest.mark.parametrize(
     ("folder", "parts"), [("finished", ["0/1"]), ("unfinished", ["1/2", "0/2"])]
 )
-def test_an_export_of_0_2_0_from_pandas_is_taken_up(stored, tmp_path, folder, parts):  # noqa: F811
+def test_an_export_of_0_2_0_from_pandas_is_taken_up(stored, tmp_path, folder, parts):
     stored.up()
     stored.run("export", stored.names["job"], tmp_path / "new")
     assert (tmp_path / folder / "shard-00000.parquet").exists()

@@ -1,4 +1,4 @@
-"""What no compiler checks in the C++ sources."""
+"""What no compiler checks in the sources."""
 
 import re
 from collections import defaultdict
@@ -16,3 +16,9 @@ def test_no_two_headers_define_classes_of_one_name():
             headers[name].append(header.name)
     assert headers["Error"] == ["error.h"]
     assert {name: places for name, places in headers.items() if len(places) > 1} == {}
+
+
+def test_no_test_file_imports_another():
+    """What they share belongs in a module beside the harness."""
+    files = (ROOT / "tests").rglob("test_*.py")
+    assert [f.name for f in files if re.search(r"(?m)^(from|import) test_", f.read_text())] == []
