@@ -62,3 +62,8 @@ A log of each pull that took over 0.4 s gave the cause. A pull whose last packet
 and only eight were open, so one such pull among the 27,000 of a second stopped every machine. With the short timeout there were 205 slow pulls in
 place of 604, and the links stayed at 36.6 MB/s. The slowest of all, at 1.2 s and more, were mostly pulls that had been begun again and then lost their SYN.
 I had suspected the storing of parts, but in the last run none took 0.35 s.
+
+## Further questions
+
+4. On 60 machines at full size, in turn with 0.3.0: does the tuned engine reach 60 s, and what do woven segments cost until all copies exist and
+   until the last byte is read? What do a crowd, a lost rack and a lost tenth of a cache cost?
