@@ -1,16 +1,20 @@
 #include "sim/source_files.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "runtime/base/bytes.h"
+#include "runtime/io/descriptor.h"
 
 namespace eshuf::sim {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr int kFolderDescriptor = 200;
 
 void Write(const std::string& path, std::string_view bytes) {
   std::ofstream(path, std::ios::binary) << bytes;
@@ -23,19 +27,21 @@ SourceFiles::SourceFiles(const Records& records, uint64_t parts, uint64_t files_
     : folder_(fs::absolute(fs::temp_directory_path()) / fmt::format("eshuf-sim-{}", getpid())),
       parts_(parts) {
   fs::create_directories(folder_);
-  fs::current_path(folder_);
+  CHECK(dup2(Descriptor(open(folder_.c_str(), O_PATH), "a folder").get(), kFolderDescriptor) >= 0);
+  fs::current_path("/");  // A dataset notes its client's folder.
   const uint64_t count = parts * files_in_a_part;
   for (uint64_t index = 0; index < count; ++index) {
-    files_.push_back({.path = fmt::format("/proc/self/cwd/file-{:03}.txt", index),
-                      .bytes = records.Slice(ShareStart(records.size(), index, count),
-                                             ShareStart(records.size(), index + 1, count))});
+    files_.push_back(
+        {.path = fmt::format("/proc/self/fd/{}/file-{:03}.txt", kFolderDescriptor, index),
+         .bytes = records.Slice(ShareStart(records.size(), index, count),
+                                ShareStart(records.size(), index + 1, count))});
     parts_[index / files_in_a_part].push_back(files_.back().path);
   }
   Mend();
 }
 
 SourceFiles::~SourceFiles() {
-  fs::current_path(folder_.parent_path());
+  close(kFolderDescriptor);
   fs::remove_all(folder_);
 }
 
