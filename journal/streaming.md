@@ -1,3 +1,5 @@
+*[Waves](waves-again.md) have replaced streaming.*
+
 # Sending while reading
 
 ## The problem

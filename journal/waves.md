@@ -1,6 +1,6 @@
-*Waves were taken out before the release of 0.3.0. Jobs [stream](streaming.md), as in 0.2.0.*
-
 # One pass, in waves
+
+This entry tells how waves were first built. They were taken out before 0.3.0, and [built again](waves-again.md) after it.
 
 ## The problem
 

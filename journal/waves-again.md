@@ -1,0 +1,56 @@
+# Waves, the second time
+
+## The problem
+
+With data of eight times the workers' memory, 0.3.0 took 102 s where the links allow 52. Each byte was read twice and written twice. At 120 TB its
+pieces shrank to 147 bytes. [Waves](waves.md) had solved both, but had their own detector of stragglers, which lost to slow cores. They also kept a
+coordinator busy for 12 s of a job of 14.5 s, much of it with sending every order task a new list of runs.
+
+## How a task learns what to pull
+
+| option | why, or why not |
+|---|---|
+| a list of the finished runs for each wave, as before | Its bytes grow with the waves times the square of the workers: gigabytes on 4,000. |
+| workers derive their runs, a source holds a pull until its run exists, and counts who has had it | The coordinator would hardly take part. But a puller could no longer tell a slow source from a run that is not due, and each source would have to learn who is still waited for. It was not built. |
+| one list of all planned runs, and with each call the numbers of the ready waves (chosen) | A wave costs one short call for each task. Placing, searching and moving runs are the code that one wave uses. |
+
+A worker that holds a question hears nothing new. So when a task has all ready waves, it is the driver that waits, and it calls when there is another.
+That replaced the tick of 20 ms. A slot's wave follows from its number, so what a task reports still holds under a new list or a new driver.
+
+A task now stores a part while it goes on pulling, so a worker needs only one. That makes pieces four to eight times as large as before. Two lanes
+became one line: a job gives up its turn when its tasks have all waves, so the next one's start overlaps its last writes.
+
+## One detector
+
+All workers go at the pace of the slowest, so elapsed time tells nothing. Tasks report when they are idle, and `WavePaces` compares the time in which
+they are busy. Waiting for the last few sources counts as idle, which is what the first detector lacked. The verdict is one more row of `condition.cc`, and
+has the same budget and score as the others. Lesser lateness moves only runs, since a second attempt can cost a lap.
+
+## In the simulator
+
+`fault_times --bed deep --trials 4` has 16 machines at a 40th of the real data and speeds, so the links also allow 52 s. Its disks have no page cache, which
+is harder on two passes than real machines are (102 s). One machine is struck before the job, and after one, two and three quarters of it.
+
+| virtual seconds | two passes (032125e) | waves, first form | waves (3840011) |
+|---|---|---|---|
+| no fault | 132 to 134 | 58.2 to 58.6 | 58.1 to 58.4 |
+| link ten times slower | 139, 138, 139, 146 | 65, 72, 77, 84 | 66, 70, 76, 88 |
+| disk ten times slower | 138, 167, 151, 138 | 132, 104, 225, 141 | 77, 77, 79, 107 |
+| cores ten times slower | 138, 163, 141, 141 | 129, 121, 129, 90 | 86, 79, 79, 77 |
+| the driver's coordinator killed | 133, 133, 133, 135 | | 59, 58, 58, 59 |
+| killed | 203, 215, 195, 199 | 122, 133, 133, 145 | 204, 489, 559, 506 |
+| paused | 201, 225, 195, 201 | 122, 134, 134, 143 | |
+| two machines killed | 267, 243, 247, 249 | 203, 200, 199, 195 | |
+
+The last three rows include the copies that the commit needs. In the one trial of the last column that was traced, the exchange ended after 106 s,
+and the rest was copies. By then they began beside the job, and this bed's links are slower than the 1 MiB/s that a copy was expected to reach.
+
+## What went wrong
+
+- **Patience of up to 5 s** suits a job whose other workers go on meanwhile. In waves all wait, and a slow disk was left behind only after 13 s. It is now at most 1 s.
+- **The verdict lapsed** as the forecast for the rest shrank, and the waves waited for the slow worker again. Now it stays until the worker keeps up.
+- **A reader that is steadily four times slower** was never late with any one run, and took a job of 29 s to 48. It now carries its arrears from run to run.
+- **A disk that hardly wrote** took 1,226 s once the task's whole share fitted in memory. Second attempts reset the clock of all order tasks, so the slow
+  one was on time again, and its rivals were no longer served. Each worker's clock now starts when its task has all waves.
+- **As much memory as there is** was wrong for a job that fits: it first used the links and then the disks. A task now gets a sixth of its share.
+- **Moving all runs of a late worker** would load its few partners for the rest of the job. An eighth of a lap moves at a time.
