@@ -99,6 +99,7 @@ def measure_changes(
         return ["--exclude", str(path)]
 
     after = ["--after", f"{job}:{records // 2}", "--repeat", "1"]
+    rest = ["--after", f"{job}:{records // 100}"]
     changes = [
         ("unchanged", [], []),
         (
@@ -106,7 +107,8 @@ def measure_changes(
             excluding("tokens", folder.with_name("by-name")),
             excluding(inputs[0], folder.with_name("by-path")),
         ),
-        ("after half an epoch", after, after),
+        ("the rest after a hundredth", rest, rest),
+        ("a whole one after half an epoch", after, after),
     ]
     for index in dice.permutation(len(changes)):
         name, submitted, alone = changes[index]

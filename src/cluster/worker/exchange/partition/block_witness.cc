@@ -30,6 +30,16 @@ void BlockWitness::SeeAll(SourceBlock& records) {
   records.held_out = counter.TakeHeldOut();
 }
 
+void BlockWitness::SeeNext(SourceBlock& rest, std::string_view bytes) {
+  std::span<const uint32_t>& sizes = rest.records.sizes;
+  size_t count = 0;
+  for (uint64_t sum = 0; sum < bytes.size();) sum += sizes[count++];
+  SourceBlock next{.records = {.bytes = bytes, .sizes = sizes.first(count)}, .place = rest.place};
+  SeeAll(next);
+  sizes = sizes.subspan(count);
+  rest.place.first_index += count;
+}
+
 void BlockWitness::ReadAppearing(const SourceBlock& records, BlobReader& blob, uint64_t offset,
                                  std::span<char> room) {
   blob.ExpectScatteredReads();

@@ -28,6 +28,9 @@ class BlockWitness {
   // The records' bytes are all there. It notes in them which are held out by content.
   void SeeAll(SourceBlock& records);
 
+  // The same for the first of the `rest`, which have these bytes. It takes them off.
+  void SeeNext(SourceBlock& rest, std::string_view bytes);
+
   // The records begin at `offset` in the blob. `room` is as large as they are. Blocks, and throws
   // as the reader does.
   void ReadAppearing(const SourceBlock& records, BlobReader& blob, uint64_t offset,

@@ -82,7 +82,7 @@ Task<> AddStoredBlock(TaskContext& task, const pb::BlockSource& source, BlockWit
     if (witness_reads && !co_await WithOwnCopy(worker, source, testify)) {
       throw Error(ErrorKind::kNotFound, "this worker's copy of a block was lost as it was read");
     }
-    if (maker.TakesAll()) {
+    if (maker.ReadsOnce()) {
       maker.AddUnread(records, stored, done.bytes, bytes);
     } else {
       const std::span<const uint8_t> wanted = co_await maker.Add(records);

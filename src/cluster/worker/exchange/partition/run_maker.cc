@@ -63,14 +63,26 @@ Task<std::span<const uint8_t>> RunMaker::Add(NumberedBlock records) {
   co_return block.records.chosen;
 }
 
-bool RunMaker::TakesAll() const { return !task_->state.plan.mix && task_->state.plan.wanted.all(); }
+bool RunMaker::ReadsOnce() const {
+  const ExchangePlan& plan = task_->state.plan;
+  if (!plan.wanted.all()) return false;
+  if (!plan.mix) return true;
+  return source_->mixed().repeat() <= kBillion && !plan.mix->holdout_by_content() &&
+         (witness_ != nullptr ||
+          !LeavesOutAny(plan, InSource({.first_number = source_->first_number()})));
+}
 
 void RunMaker::AddUnread(NumberedBlock records, StoredBlock stored, uint64_t offset,
                          std::span<char> room) {
   unread_.emplace(records.sizes.data(),
-                  Unread{.stored = stored, .offset = offset, .room = room, .block = blocks_ended_});
+                  Unread{.stored = stored,
+                         .offset = offset,
+                         .room = room,
+                         .block = blocks_ended_,
+                         .witness = witness_,
+                         .unseen = witness_ != nullptr ? InSource(records) : SourceBlock()});
   records_ += records.sizes.size();
-  blocks_.push_back({.records = records});
+  blocks_.push_back(InSource(records));
   witnesses_.push_back(nullptr);
 }
 
@@ -85,18 +97,24 @@ Task<> RunMaker::Scatter(std::span<const NumberedBlock> part, std::span<char> sc
   Host& host = task_->worker.host;
   std::optional<RunScatter> run;
   co_await host.Offload([&] { run.emplace(task_->state.plan, part, scratch, run_.back().memory); });
-  const ByteSink add = [&](std::string_view bytes) { run->Add(bytes); };
   while (!part.empty()) {
     if (const auto found = unread_.find(part.front().sizes.data()); found != unread_.end()) {
       Unread& unread = found->second;
-      co_await WhileNaming(unread, unread.stored.ReadInSteps(unread.offset, unread.room, add));
+      const ByteSink see_and_add = [&](std::string_view bytes) {
+        if (unread.witness != nullptr) unread.witness->SeeNext(unread.unseen, bytes);
+        run->Add(bytes);
+      };
+      co_await WhileNaming(
+          unread, unread.stored.ReadInSteps(unread.offset, unread.unseen.records.sizes, unread.room,
+                                            see_and_add));
+      unread_.erase(found);
       part = part.subspan(1);
       continue;
     }
     co_await host.Offload([&] {
       for (; !part.empty() && !unread_.contains(part.front().sizes.data());
            part = part.subspan(1)) {
-        add(part.front().bytes);
+        run->Add(part.front().bytes);
       }
     });
   }
@@ -119,6 +137,8 @@ Task<> RunMaker::WritePart(RunParts& parts) {
   if (!run_.back().on_disk) co_return co_await Scatter(part, scratch);
   for (auto& [sizes, unread] : std::exchange(unread_, {})) {
     co_await WhileNaming(unread, unread.stored.ReadRecords(unread.offset, {}, {}, unread.room));
+    if (unread.witness != nullptr)
+      co_await worker.host.Offload([&] { unread.witness->SeeAll(unread.unseen); });
   }
   co_await worker.host.Offload(
       [&] { WriteRun(plan, part, scratch, *run_.back().file, run_.back().offset); });

@@ -41,8 +41,8 @@ class RunMaker {
   // no flags if it wants all. The bytes of those need only be there by the next Flush.
   Task<std::span<const uint8_t>> Add(NumberedBlock records);
 
-  // Whether the run takes each record once, and nothing else looks at their bytes.
-  [[nodiscard]] bool TakesAll() const;
+  // Whether all of the block's bytes are needed, just once, and only after its records are chosen.
+  [[nodiscard]] bool ReadsOnce() const;
 
   // If so, instead of Add: for records that begin at `offset` in a stored block. Flush reads them,
   // and needs the `room` for their bytes only if the run does not go straight to memory.
@@ -57,6 +57,8 @@ class RunMaker {
     uint64_t offset;
     std::span<char> room;
     int block;  // Of the request.
+    BlockWitness* witness;
+    SourceBlock unseen;  // By the witness. Empty without one.
   };
 
   Task<> WritePart(RunParts& parts);

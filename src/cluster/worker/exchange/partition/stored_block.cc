@@ -36,6 +36,13 @@ void ReadWanted(BlobReader& blob, uint64_t offset, std::span<const uint32_t> siz
   read();
 }
 
+uint64_t TakeStep(std::span<const uint32_t>& sizes) {
+  if (sizes.empty()) return kChunkBytes;
+  uint64_t bytes = 0;
+  for (; !sizes.empty() && bytes < kChunkBytes; sizes = sizes.subspan(1)) bytes += sizes.front();
+  return bytes;
+}
+
 }  // namespace
 
 Task<> StoredBlock::ReadSizes(uint64_t first, std::span<uint32_t> sizes) {
@@ -52,12 +59,13 @@ Task<> StoredBlock::ReadRecords(uint64_t offset, std::span<const uint32_t> sizes
   if (!here.ok()) co_await ReadRemote(offset, into);
 }
 
-Task<> StoredBlock::ReadInSteps(uint64_t offset, std::span<char> room, const ByteSink& sink) {
+Task<> StoredBlock::ReadInSteps(uint64_t offset, std::span<const uint32_t> sizes,
+                                std::span<char> room, const ByteSink& sink) {
   const uint64_t end = offset + room.size();
   const Result<> here = co_await Try(worker_->host.Offload([&] {
     BlobReader blob(worker_->blobs, source_->block().blob());
     while (offset < end) {
-      const std::span<char> step = room.first(std::min(kChunkBytes, end - offset));
+      const std::span<char> step = room.first(std::min(TakeStep(sizes), end - offset));
       blob.Read(offset, step);
       sink(View(step));
       offset += step.size();
