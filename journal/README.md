@@ -25,11 +25,8 @@ To understand the design, read the first entry of each group, in this order.
 | [streaming](streaming.md) | Pulling while the runs are still being made overlaps the disk and the link. |
 | [task-sizes](task-sizes.md) | Pieces number runs times order tasks, so both must grow with the data. |
 | [waves](waves.md) | Two passes over the disk in place of four took 1.11 to 1.18 times the floor. |
-<<<<<<< ours
 | [weaving](weaving.md) | Checking a woven blob by its own CRCs, and merging its notes, frees waves from any limit of memory. |
-=======
 | [waves-again](waves-again.md) | Waves with one list of runs, one task for each worker, and one detector of stragglers. |
->>>>>>> theirs
 | [reading-woven](reading-woven.md) | What the segments that waves write cost their readers. |
 | [relay](relay.md) | Among 1,000 small workers, the requests cost more than their bytes. |
 | [compression](compression.md) | Only compressing each record once, at the load, spares the disks as well as the links. |
