@@ -74,7 +74,8 @@ blocks they did. There the bound is 1,800 sets at 200 machines and 1,980 at 220.
 
 So the time without a third copy is far within twice, but the copying alone is not, at 800. That bed has only 90 blocks on a machine, and
 flatters the sets. With real sizes the copying takes at least 1.1 s in place of 0.05, and 9 s for 100 TB. No design with 7,600 triples
-avoids that, since a machine then has at most 57 partners. With the grace, 100 TB heal in 1.6 times the time, calculated.
+avoids that, since a machine then has at most 57 partners. With 480 blocks on a machine (`--bed wide --machines 150 --lost 1`), the copying
+filled 25 links of about 29 partners. At that rate 100 TB get their third copies 27 s after a loss in place of 15.4, which is 1.8 times as long.
 
 ## What went wrong on the way
 
@@ -108,3 +109,9 @@ begin as soon as a machine is silent. The job then scans its input again for the
 nearly idle. If the machine is back first, the copying stops, so a restart wastes only what was sent during it.
 
 A round of copying that a further loss cuts short is now repeated. Before, the job went on to copy its whole epoch twice.
+
+| what went wrong then | cause | now |
+|---|---|---|
+| On real machines these copies used 22 of a link's 39 MB/s | four streams for each link; bare TCP got 24 with 4, and 37 with 16 | 16 for blocks. Spares keep 4 |
+| A simulated job that lost one of 16 machines took 489 s, and sent 7.3 bytes for each | a copy was given up after 0.5 s and 1 s for each MiB, which beside the job was nearly every copy | it must also take 8 times as long as those that have ended: 82 s, and 1.19 |
+| After a job in waves, spares drained one holder at a time | copies were taken in the document's order, 8 for each worker | they are taken from all over it, 32 for each worker. On the simulated deep bed the spares take 58 s, where the links need 55. The new order alone gains only 1 s there, since 32 cover most of its segments |

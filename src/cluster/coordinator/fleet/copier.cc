@@ -28,6 +28,10 @@ constexpr uint64_t kRebuildWrites = 2;
 constexpr uint64_t kUrgentCopiesForEachLink = 16;
 constexpr uint64_t kMemoryForEachCopy = 16'000'000;
 
+// A copy dawdles once it has taken that long, and also so many times as long as the others did.
+Duration AmpleTimeFor(const pb::Blob& blob) { return 500ms + (1s * blob.size() / kMiB); }
+constexpr double kDawdlingFactor = 8;
+
 size_t SendsAtOnce(const Member& worker, Urgency urgency) {
   const uint64_t most =
       urgency <= Urgency::kDataset ? kUrgentCopiesForEachLink : kCopiesForEachLink;
@@ -123,9 +127,23 @@ const Member* Copier::ChooseDestination(const pb::Blob& blob, std::span<const Wo
                        bid);
 }
 
+// While others are under way and none has ended, the links may be slow for all.
+Task<> Copier::ThrowIfItDawdles(const pb::Blob& blob, WorkerId destination, int patience) {
+  if (patience == 0) co_await Forever();
+  const auto is_another = [&](const auto& in) {
+    return in.first != destination && in.second.running > 0;
+  };
+  for (int times = 1;; ++times) {
+    co_await fleet_.host.Sleep(patience * AmpleTimeFor(blob));
+    if (time_allowed_ == 0s ? std::ranges::none_of(receiving_, is_another)
+                            : times * time_allowed_ > kDawdlingFactor * time_taken_) {
+      throw Error(ErrorKind::kUnavailable, "a copy takes too long");
+    }
+  }
+}
+
 Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
-                            std::function<const Member*()> choose, CopyBatch* batch,
-                            Duration limit) {
+                            std::function<const Member*()> choose, CopyBatch* batch, int patience) {
   Roster& roster = fleet_.roster;
   std::erase_if(sources, [&](WorkerId source) { return !roster.IsLive(source); });
   if (sources.empty()) co_return false;
@@ -149,9 +167,7 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
   const Member* const destination = peers.empty() ? nullptr : choose();
   if (destination == nullptr) co_return false;
   // Twice as many, so that a source is seldom idle for want of a destination.
-  const size_t at_once = SendsAtOnce(*destination, urgency);
-  receiving_[destination->id()].limit = 2 * at_once;
-  limit *= static_cast<int64_t>(DivideUp(at_once, kCopiesForEachLink));  // They share the link.
+  receiving_[destination->id()].limit = 2 * SendsAtOnce(*destination, urgency);
   Passage in(receiving_[destination->id()]);
   co_await in.Enter(urgency);
   if (!destination->live || !HasRoom(*destination, blob, urgency)) co_return false;
@@ -159,13 +175,18 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
 
   roster.disks().Charge(destination->id(), blob.size());
   if (batch != nullptr) ++batch->under_way_;
-  const Result<> copied = co_await Try(Within(
-      fleet_.host, limit, "a copy", CopyRemoteBlob(fleet_.rpc, destination->peer(), blob, peers)));
+  const Instant began = fleet_.host.Now();
+  const Result<> copied =
+      co_await Try(Race(fleet_.host, CopyRemoteBlob(fleet_.rpc, destination->peer(), blob, peers),
+                        ThrowIfItDawdles(blob, destination->id(), patience)));
   if (batch != nullptr) --batch->under_way_;
   if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination->id());
   if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination->id());
-  if (copied.ok()) bytes_copied_ += blob.size();
-  co_return copied.ok();
+  if (!copied.ok()) co_return false;
+  bytes_copied_ += blob.size();
+  time_taken_ += fleet_.host.Now() - began;
+  time_allowed_ += AmpleTimeFor(blob);
+  co_return true;
 }
 
 Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<WorkerId> sources,
@@ -180,10 +201,8 @@ Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<Wor
     // The last that could take it is given all the time that it needs.
     const bool has_rivals =
         tried.size() + 1 < kTriesMax && tried.size() + apart.size() + 1 < machines;
-    const Duration limit = urgency == Urgency::kCommit && has_rivals
-                               ? (500ms + (1s * blob.size() / kMiB)) * (1 << tried.size())
-                               : kUnhurried;
-    if (co_await Transfer(blob, sources, urgency, choose, batch, limit))
+    const int patience = urgency == Urgency::kCommit && has_rivals ? 1 << tried.size() : 0;
+    if (co_await Transfer(blob, sources, urgency, choose, batch, patience))
       co_return destination->id();
     if (destination == nullptr) break;
     tried.insert(destination->id());

@@ -87,8 +87,6 @@ class Copier {
   [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
 
  private:
-  static constexpr Duration kUnhurried = 24h;
-
   // Lets a number of transfers run at once, the most urgent first.
   struct Gate {
     size_t limit = SIZE_MAX;
@@ -103,10 +101,11 @@ class Copier {
                                   const std::set<WorkerId>& tried, Urgency urgency,
                                   size_t set_size);
 
-  // `choose` is called when a source is free. It names the destination, or null for none.
+  // `choose` is called when a source is free. It names the destination, or null for none. A copy
+  // that dawdles is given up after `patience` times the usual wait, or never if that is 0.
   Task<bool> Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
-                      std::function<const Member*()> choose, CopyBatch* batch,
-                      Duration limit = kUnhurried);
+                      std::function<const Member*()> choose, CopyBatch* batch, int patience = 0);
+  Task<> ThrowIfItDawdles(const pb::Blob& blob, WorkerId destination, int patience);
 
   Fleet fleet_;
   Takers takers_{fleet_.roster};
@@ -115,6 +114,8 @@ class Copier {
   std::map<WorkerId, Gate> receiving_;
   uint64_t bytes_lost_ = 0;
   uint64_t bytes_copied_ = 0;
+  Duration time_taken_{};  // By the copies that have been made. So is the next.
+  Duration time_allowed_{};
 };
 
 }  // namespace eshuf
