@@ -41,19 +41,21 @@ Task<> ScrubOne(WorkerContext& worker, OwnerId owner, std::string name) {
   co_await host.Sleep(10ms + (1ms * (bytes * 1000 / kBytesPerSecond)));
 }
 
-// Two walks of the folder take a part each, since its names may not fit in memory.
+// Two walks of the folder take a part each, since its names may not fit in memory. The second
+// ends at the name with which the first began, and not at its place, which new blobs move.
 Task<> ScrubOwner(WorkerContext& worker, OwnerId owner) {
   Host& host = worker.host;
   size_t count = 0;
   co_await host.Offload([&] { count = Skip(worker.blobs.WalkNames(owner), SIZE_MAX); });
-  const size_t first = AnyOf(host, count);
-  for (const auto& [begin, end] : {std::pair(first, SIZE_MAX), std::pair(size_t{0}, first)}) {
+  std::optional<std::string> first;
+  for (const size_t skipped : {AnyOf(host, count), size_t{0}}) {
     const Disk::NameSource next = worker.blobs.WalkNames(owner);
-    co_await host.Offload([&] { Skip(next, begin); });
-    for (size_t index = begin; index < end; ++index) {
+    co_await host.Offload([&] { Skip(next, skipped); });
+    while (true) {
       std::optional<std::string> name;
       co_await host.Offload([&] { name = next(); });
-      if (!name) break;
+      if (!name || name == first) break;
+      if (!first) first = name;
       co_await ScrubOne(worker, owner, *std::move(name));
     }
   }
