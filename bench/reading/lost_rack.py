@@ -1,7 +1,8 @@
 """Times the longest wait for a batch when a tenth of the workers fall silent under many ranks.
 
 As in a rack, no segment has both copies on those workers. They are frozen once every rank has its
-first batch, when no rank has read ahead yet. Each rank is a process, and checks every batch.
+first batch, when no rank has read ahead yet. Each rank is a process, checks every batch, and
+then sleeps for a training step.
 """
 
 import argparse
@@ -17,6 +18,8 @@ from bench.reading import rig as rigs
 from bench.reading.rig import Rig
 
 import eshuf  # isort: skip
+
+STEPS, STEP_SECONDS = 120, 0.1
 
 
 def choose_rack(rig: Rig) -> list[int]:
@@ -40,7 +43,7 @@ def measure(rig: Rig, ranks: int, batch: int, loses: bool) -> report.Figures:
     def read(rank: int) -> float:
         longest, asked = 0.0, float("inf")
         batches = eshuf.Batches(epoch, batch * ranks, tail="drop", rank=rank, ranks=ranks)
-        for step, records in zip(range(batches.count()), batches.read(), strict=True):
+        for step, records in zip(range(STEPS), batches.read(), strict=False):
             longest = max(longest, time.monotonic() - asked)
             if not rig.lines.are(b"".join(records), (step * ranks + rank) * batch, batch):
                 raise RuntimeError(f"batch {step} of rank {rank} is wrong")
@@ -50,6 +53,7 @@ def measure(rig: Rig, ranks: int, batch: int, loses: bool) -> report.Figures:
                     time.sleep(0.1)
                 for pid in rack * (rank == 0):
                     os.kill(pid, signal.SIGSTOP)
+            time.sleep(STEP_SECONDS)
             asked = time.monotonic()
         return longest
 

@@ -174,7 +174,7 @@ class ClusterEpoch(SummarisedEpoch):
                     _dice.shuffle(window[0].holders)
                 yield partial(self._read_window, window)
                 runs = runs.within(window[-1].runs.end, runs.end)
-                count = min(4 * count, _WINDOW_STRETCHES_MAX)
+                count = min(2 * count, _WINDOW_STRETCHES_MAX)
                 if self._is_stale(window):
                     break
             else:

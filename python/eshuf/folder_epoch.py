@@ -3,6 +3,7 @@
 import bisect
 import os
 import struct
+import threading
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -24,6 +25,9 @@ _FRAME_OFFSET = struct.Struct("<Q")
 _TRAILER_BYTES_MAX = 1024
 _READ_BYTES = 4 << 20
 _READS_AHEAD = 8
+# Threads that all make small reads spend half their time on handing the interpreter over. So they
+# take turns, unless the disk is so slow that a turn takes this long to come.
+_TURN_SECONDS = 0.1
 
 T = TypeVar("T")
 
@@ -156,13 +160,19 @@ class FolderEpoch(Epoch):
     ) -> Iterator[T]:
         """What `cut` makes of the checked spans that hold what is selected. In what the runs count,
         `firsts` say where the shards begin, and `edges` where a shard's blocks do."""
+        turn = threading.Lock()
 
         def read(spans: list[Span]) -> Iterator[T]:
             """Cutting competes for the interpreter, so the consumer does it, unless it drops most
             bytes. Their memory is then used again at once."""
-            if 4 * runs.run < runs.stride:
+            if 4 * runs.run >= runs.stride:
+                return chain.from_iterable(map(partial(cut, runs), spans, [*self._load(spans)]))
+            has_turn = self._gap_bytes == 0 and turn.acquire(timeout=_TURN_SECONDS)
+            try:
                 return chain(*map(partial(cut, runs), spans, self._load(spans)))
-            return chain.from_iterable(map(partial(cut, runs), spans, [*self._load(spans)]))
+            finally:
+                if has_turn:
+                    turn.release()
 
         def reads() -> Iterator[Callable[[], Iterator[T]]]:
             position = runs.next_from(runs.begin)
