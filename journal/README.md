@@ -103,6 +103,7 @@ To understand the design, read the first entry of each group, in this order.
 | [publishing](publishing.md) | Locks do not hold across mounts, so each writer has a draft of its own. |
 | [trainers](trainers.md) | A global batch is a stretch of positions, so a loader's state is one number. |
 | [reading-by-index](reading-by-index.md) | Reading ahead for samplers that index, and a state that fits any number of shards. |
+| [many-ranks](many-ranks.md) | Thousands of ranks share their reads of etcd, and of segments. |
 | [trainer-frameworks](trainer-frameworks.md) | How Lightning and Accelerate went wrong with ranks and resumes. |
 | [trainers-by-public-hooks](trainers-by-public-hooks.md) | A callback and a bookmark replaced the guesses at what a framework was doing. |
 

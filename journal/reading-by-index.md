@@ -29,7 +29,8 @@ wall times. Each is the range of three runs.
 | Parquet rows of 1 kB, as dicts | 101,000-108,000 | 74,000-86,000 | 82,000-84,000 | 190-230 |
 | lines of 100 bytes | 1,058,000-1,098,000 | 485,000-498,000 | 608,000-627,000 | 390 |
 
-The aim was half of the loader's rate. Single calls on short lines miss it, at 46%: they cost a microsecond of Python each.
+The aim was half of the loader's rate. Single calls on short lines missed it, at 46%: they cost a microsecond of Python each. The next position now
+needs no lock and no `getpid`, and gets 1.1 to 1.7 million where the loader gets 1.2 to 1.5.
 
 ## Other shards
 

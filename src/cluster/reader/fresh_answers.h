@@ -21,7 +21,7 @@ namespace eshuf {
 inline constexpr Duration kPaceOfRanks = 50ms;
 
 // For each key, one question is under way at a time. Those who arrive meanwhile share the next.
-// While crowds share them, questions are also `pace` apart, however quickly they are answered.
+// While they are shared, questions are also `pace` apart, however quickly they are answered.
 template <typename Key, typename Answer>
 class FreshAnswers {
  public:
@@ -38,7 +38,7 @@ class FreshAnswers {
       const std::unique_ptr<Question, Leave> asker(question.get());
       const Duration early = question->next_due - host_->Now();
       if (early > 0s) co_await host_->Sleep(early);
-      if (std::exchange(question->newcomers, 0) >= kCrowd) {
+      if (std::exchange(question->newcomers, 0) > 1) {
         question->next_due = host_->Now() + pace_;
       }
       ++question->asked;
@@ -49,8 +49,6 @@ class FreshAnswers {
   }
 
  private:
-  static constexpr size_t kCrowd = 4;
-
   struct Question {
     bool has_asker = false;
     Signal left;  // The asker has.

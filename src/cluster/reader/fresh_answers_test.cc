@@ -51,12 +51,12 @@ TEST_F(SlowSource, LatecomersShareTheNextAnswerAndNeverTheOneUnderWay) {
   EXPECT_EQ(questions_, 2);
 }
 
-TEST_F(SlowSource, OnlyACrowdMakesTheNextQuestionWait) {
-  Serve(4);
+TEST_F(SlowSource, OnlyASharedQuestionMakesTheNextOneWait) {
+  Serve(2);
   Serve(1000);
-  EXPECT_EQ(got_.size(), 1004);
+  EXPECT_EQ(got_.size(), 1002);
   Serve(1);
-  EXPECT_EQ(got_.size(), 1004);
+  EXPECT_EQ(got_.size(), 1002);
   EXPECT_EQ(questions_, 4);
 }
 
