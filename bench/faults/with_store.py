@@ -8,8 +8,8 @@
   notice      a third of the machines get notice while jobs run on data without a source
 
 Bytes are given for each byte of the records. Those sent are all that cross the loopback device, and
-those written are the pages that the workers dirty, which needs a --dir on a disk. Every epoch is
-read back and checked.
+those written are the pages that the workers dirty and do not delete before they reach the disk.
+That needs a --dir on a disk. Every epoch is read back and checked.
 """
 
 import argparse
@@ -162,14 +162,15 @@ class Trial:
             ),
         }
         figures = {"copy_seconds": copy_seconds}
-        written = io_count(self.pids, "write_bytes")
         for name, step in steps.items():
             sent, cpu = bytes_sent(), cpu_seconds(self.pids)
             figures[f"{name}_seconds"] = timed(step)
             figures[f"{name}_sent"] = (bytes_sent() - sent) / self.corpus.bytes
             figures[f"{name}_cpu_seconds"] = cpu_seconds(self.pids) - cpu
         figures["sent"] = sum(figures[f"{name}_sent"] for name in steps)
-        figures["written"] = (io_count(self.pids, "write_bytes") - written) / self.corpus.bytes
+        figures["dirtied"] = io_count(self.pids, "write_bytes") / self.corpus.bytes
+        dropped = io_count(self.pids, "cancelled_write_bytes") / self.corpus.bytes
+        figures["written"] = figures["dirtied"] - dropped
         figures["times_the_copy"] = sum(figures[f"{name}_seconds"] for name in steps) / copy_seconds
         manifest = json.loads(self.cluster.call("manifest", self.submit(self.seed)))
         keys = [f"{self.seed}/{shard['name']}" for shard in manifest["shards"]]
