@@ -86,3 +86,6 @@ A read plans its takes, joins those that adjoin in the file, and makes one call 
 if that fails does it announce all its ranges to the disk, so warm reads pay nothing for that. The kernel does not read ahead in
 dozens of places, so a large read without a known end announces 64 KiB of each strand. With 55 strands that took
 cold reads by HTTP from 2.8 to 2.5 CPU-seconds a GB on the workers, and by Python from 2.9 to 2.4, in one run each. 0.3.0 took 2.7 and 1.8.
+
+I overlooked the cuts of shards, which read four bytes of each coded record since the last mark. Each such read passes the takes before it in
+its stretch. With a million records of text and 65,536 shards, a job took 34 CPU-seconds a GB where 0.3.0 took 14. Cuts now read through windows of 32 KiB, and it takes 4.3.

@@ -261,12 +261,6 @@ uint32_t BlobReader::PrefixCrc(uint64_t size) {
   return ReadChecked(size - 1, {&last, 1});
 }
 
-void BlobReader::Expect(uint64_t offset, uint64_t size) {
-  if (offset >= size_ || size == 0) return;
-  size = std::min(size, size_ - offset);
-  UseFile([&] { weave_ ? weave_->Announce(offset, offset + size) : file_->Expect(offset, size); });
-}
-
 void BlobReader::ExpectReadsUpTo(uint64_t end) {
   if (weave_) weave_->ExpectReadsUpTo(end);
   if (weave_ || end < size_) ExpectScatteredReads();

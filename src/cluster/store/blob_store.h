@@ -90,9 +90,6 @@ class BlobReader {
 
   void ExpectScatteredReads() { file_->ExpectScatteredReads(); }
 
-  // As File::Expect.
-  void Expect(uint64_t offset, uint64_t size);
-
   // A hint that reads will follow each other up to this offset, and no further.
   void ExpectReadsUpTo(uint64_t end);
 

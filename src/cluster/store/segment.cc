@@ -8,6 +8,7 @@
 
 #include "cluster/protocol/coding.h"
 #include "cluster/store/segment_layout.h"
+#include "records/codec/coded_record.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/run_now.h"
 
@@ -164,19 +165,59 @@ class Table {
   size_t row_width_;
 };
 
-Task<> ReadLocal(BlobReader& blob, uint64_t offset, std::span<char> into) {
-  co_return blob.Read(offset, into);
-}
+// Serves short reads that advance through a segment's records, its rows and its marks, from a
+// window on each. In a woven blob a short read costs nearly as much as a window.
+class Windows {
+ public:
+  static constexpr size_t kBytes = 32 * kKiB;
 
-uint32_t CrcOf(BlobReader& blob, const SegmentRow& row) {
-  if (!row.coded) {
-    return CombineCrc32(blob.PrefixCrc(row.stored_offset),
-                        blob.PrefixCrc(row.stored_offset + row.size), row.size);
+  Windows(BlobReader& blob, uint64_t blob_bytes) : blob_(&blob), blob_bytes_(blob_bytes) {}
+
+  // The result lasts until the next call.
+  std::string_view At(uint64_t offset, size_t size) {
+    const auto has = [&](const Window& one) {
+      return one.begin <= offset && offset + size <= one.begin + one.bytes.size();
+    };
+    const auto window = std::find_if(windows_.begin(), windows_.end() - 1, has);
+    if (!has(*window)) {
+      window->begin = offset;
+      window->bytes.resize(std::max(size, std::min(kBytes, blob_bytes_ - offset)));
+      blob_->Read(offset, window->bytes);
+    }
+    std::rotate(windows_.begin(), window, window + 1);
+    return View(windows_.front().bytes).substr(offset - windows_.front().begin, size);
   }
-  uint32_t crc = 0;  // A coded record begins with it.
-  blob.Read(row.stored_offset, WritableBytesOf(std::span(&crc, 1)));
-  return crc;
-}
+
+  Task<> Read(uint64_t offset, std::span<char> into) {
+    std::ranges::copy(At(offset, into.size()), into.begin());
+    co_return;
+  }
+
+  // Of a decoded record.
+  uint32_t CrcOf(const SegmentRow& row) {
+    if (row.stored_size <= kPageBytes) {
+      const std::string_view stored = At(row.stored_offset, row.stored_size);
+      return row.coded ? ReadCodedHead(stored).crc : Crc32(stored);
+    }
+    if (!row.coded) {
+      return CombineCrc32(blob_->PrefixCrc(row.stored_offset),
+                          blob_->PrefixCrc(row.stored_offset + row.size), row.size);
+    }
+    uint32_t crc = 0;  // A coded record begins with it.
+    blob_->Read(row.stored_offset, WritableBytesOf(std::span(&crc, 1)));
+    return crc;
+  }
+
+ private:
+  struct Window {
+    uint64_t begin = 0;
+    std::string bytes;
+  };
+
+  BlobReader* blob_;
+  uint64_t blob_bytes_;
+  std::vector<Window> windows_{3};  // The last used first.
+};
 
 }  // namespace
 
@@ -249,7 +290,8 @@ Task<SegmentSlice> FindBytes(const pb::Segment& segment, uint64_t offset, uint64
 std::vector<SegmentCut> CutSegment(BlobStore& store, const pb::Segment& segment,
                                    std::span<const uint64_t> records) {
   BlobReader blob(store, segment.blob());
-  const BlobRangeReader read = std::bind_front(ReadLocal, std::ref(blob));
+  Windows windows(blob, segment.blob().size());
+  const BlobRangeReader read = std::bind_front(&Windows::Read, &windows);
   std::vector<SegmentCut> cuts;
   SegmentCut cut;
   uint64_t at = 0;  // The record that begins at `cut`.
@@ -265,14 +307,9 @@ std::vector<SegmentCut> CutSegment(BlobStore& store, const pb::Segment& segment,
       cut = {.offset = mark.offset, .crc = mark.crc};
       at = index * kRecordsPerMark;
     }
-    const std::vector<SegmentRow> rows = RunNow(FindRecords(segment, at, record - at, read)).rows;
-    if (!rows.empty()) {
-      const uint64_t spread = rows.back().stored_offset - rows.front().stored_offset;
-      if (spread <= rows.size() * kPageBytes) blob.Expect(rows.front().stored_offset, spread);
-    }
-    for (const SegmentRow& row : rows) {
+    for (const SegmentRow& row : RunNow(FindRecords(segment, at, record - at, read)).rows) {
       cut = {.offset = cut.offset + row.size,
-             .crc = CombineCrc32(cut.crc, CrcOf(blob, row), row.size)};
+             .crc = CombineCrc32(cut.crc, windows.CrcOf(row), row.size)};
     }
     at = record;
     cuts.push_back(cut);

@@ -91,9 +91,6 @@ class WeaveReader {
   // A hint that reads will follow each other up to this offset.
   void ExpectReadsUpTo(uint64_t end) { expected_end_ = end; }
 
-  // Asks the disk at once for these bytes of the blob, and on as far as reads are expected to go.
-  void Announce(uint64_t offset, uint64_t end);
-
  private:
   struct Batch;
 
@@ -101,6 +98,9 @@ class WeaveReader {
   void ReadMarksAround(uint64_t offset);
   void ReadStretchAt(uint64_t offset);
   Batch Plan(uint64_t offset, uint64_t end);
+
+  // Asks the disk at once for these bytes of the blob, and on as far as reads are expected to go.
+  void Announce(uint64_t offset, uint64_t end);
 
   File* file_;
   uint64_t size_;
