@@ -23,6 +23,8 @@ constexpr WorkerId kWaiting(0);
 // Worker n is alone on machine n.
 class HolderChooserTest : public testing::Test {
  protected:
+  explicit HolderChooserTest(unsigned cores = 4) : host_(RealHost::Make({.cores = cores})) {}
+
   struct Read {
     std::vector<Holder> holders;
     std::unique_ptr<HolderChooser::Turn> turn;
@@ -52,7 +54,7 @@ class HolderChooserTest : public testing::Test {
     host_->Run(host_->Sleep(1ms));
   }
 
-  std::unique_ptr<RealHost> host_ = RealHost::Make();
+  std::unique_ptr<RealHost> host_;
   HolderChooser chooser_{*host_, WorkerId(), {fmt::format("m{}", kOwnMachine)}};
   std::deque<Read> reads_;
   TaskGroup tasks_{*host_};
@@ -64,6 +66,17 @@ TEST_F(HolderChooserTest, AReadWaitsForItsOwnMachineRatherThanCrossTheWire) {
   EXPECT_THAT(chosen, ElementsAre(kOwnMachine, kOwnMachine, kWaiting));
   End(reads_[0], true);
   EXPECT_EQ(reads_[2].worker, kOwnMachine);
+}
+
+class HolderChooserOnManyCores : public HolderChooserTest {
+ protected:
+  HolderChooserOnManyCores() : HolderChooserTest(12) {}
+};
+
+TEST_F(HolderChooserOnManyCores, ItsOwnMachineTakesMoreReads) {
+  std::vector<WorkerId> chosen(4);
+  for (WorkerId& worker : chosen) worker = Ask({WorkerId(2), kOwnMachine}).worker;
+  EXPECT_THAT(chosen, ElementsAre(kOwnMachine, kOwnMachine, kOwnMachine, kWaiting));
 }
 
 TEST_F(HolderChooserTest, AFreeLinkTakesTheOldestReadThatItCanServe) {
