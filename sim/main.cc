@@ -58,6 +58,7 @@ bool ReachedAll(const Counts& totals) {
                                   "path_many_segments_read",
                                   "path_space_freed",
                                   "path_surplus_copy_deleted",
+                                  "job_in_waves",
                                   "range_spilled",
                                   "range_woven",
                                   "rebuild_done",

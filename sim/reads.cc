@@ -16,7 +16,7 @@ constexpr Duration kOutageMax = 40s;
 // Each step makes several calls. Where they are slow, a read of many more steps would not end in
 // time even on a healthy cluster.
 uint64_t StepsMax(const ClusterPlan& cluster) {
-  return std::max<uint64_t>(256, 10s / (cluster.compute.offload + cluster.links.delay));
+  return std::max<uint64_t>(256, 10s / (cluster.compute.offload + (3 * cluster.links.delay)));
 }
 
 Task<std::unique_ptr<JobReader>> OpenReader(Reading& reading) {

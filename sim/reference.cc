@@ -125,6 +125,9 @@ Records::Records(const DatasetPlan& plan) {
     bytes += fmt::format("{:x}.{}", plan.seed % 256, left);
     bytes.append(giant ? dice.Between(70 * kKiB, 280 * kKiB) : dice.Below(plan.record_bytes_max),
                  static_cast<char>('A' + dice.Below(26)));
+    for (size_t at = offsets.back(); !plan.compresses && at < bytes.size(); ++at) {
+      bytes[at] = static_cast<char>(dice.Between('\n' + 1, UINT8_MAX));
+    }
     bytes += '\n';
     sizes.push_back(bytes.size() - offsets.back());
     offsets.push_back(bytes.size());

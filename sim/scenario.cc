@@ -157,15 +157,17 @@ void DrainTheOnlySpareMachine(Dice& dice, Scenario& scenario) {
 // dataset.
 void MakeItGoInWaves(Dice& dice, Scenario& scenario) {
   ClusterPlan& cluster = scenario.cluster;
-  cluster.machines = std::min(cluster.machines, 6U);
+  cluster.machines = std::min(cluster.machines, 5U);
   cluster.workers_per_machine = 1;
-  cluster.worker_memory_bytes = dice.OneOf({kLargeWorkerBytes, 20'000'000U});
+  cluster.worker_memory_bytes =
+      dice.OneOf({kLargeWorkerBytes, 68'500'000U, 68'500'000U, 19'500'000U});
   cluster.memory_bytes = {};
   DatasetPlan& dataset = scenario.datasets.front();
-  const uint64_t bytes = cluster.machines * dice.Between(1250 * kKiB, 1800 * kKiB);
+  const uint64_t bytes = cluster.machines * dice.Between(1500 * kKiB, 2000 * kKiB);
   dataset.record_bytes_max = dice.Magnitude(kKiB, 16 * kKiB);
   dataset.records = 2 * bytes / dataset.record_bytes_max;
-  dataset.blocks = cluster.machines * dice.Between(8, 16);
+  dataset.compresses = dice.Percent(20);
+  dataset.blocks = cluster.machines * dice.Between(16, 20);
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ struct DatasetPlan {
   uint64_t giants = 0;  // Records that are far larger than the rest, so that ranges spill.
   uint64_t blocks = 1;
   uint32_t parts = 1;
+  bool compresses = true;
   bool repeatable = true;
   bool removed_early = false;  // As soon as its jobs have been submitted.
   Duration interrupt_after{};  // If set, the first upload is killed then, and begun again.
