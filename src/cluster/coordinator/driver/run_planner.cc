@@ -84,6 +84,7 @@ bool RunPlanner::Turn(std::vector<uint8_t> needed) {
   for (const uint32_t wave : change.opened) {
     for (const auto& [range, worker] : table_.Open(wave)) to_dispatch_.insert(worker);
   }
+  if (!change.opened.empty() && crew_->troubled()) Review();  // Before their tasks begin.
   return !change.closed.empty();
 }
 

@@ -172,7 +172,9 @@ std::set<AttemptId> SegmentPlanner::Overtaken() const {
 
 // Once those lack none, it is the turn of all others.
 std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
-  const Instant lately = fleet_.host.Now() - kStartPatience - fleet_.roster.slack();
+  const auto is_new = [now = fleet_.host.Now() - fleet_.roster.slack()](const Attempt& attempt) {
+    return now - attempt.begun < (attempt.extra ? kLateMargin : kStartPatience);
+  };
   const std::set<AttemptId> overtaken = Overtaken();
   std::vector<uint8_t> by_best(job_->waves().count());
   std::vector<uint8_t> by_others(by_best.size());
@@ -182,7 +184,7 @@ std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
     if (overtaken.contains(*attempt)) continue;
     const auto& lacks = attempt->status.lacks_wave();
     const bool has_begun = std::cmp_equal(lacks.size(), by_best.size());
-    const bool is_best = (has_begun || attempt->begun > lately) && IsOnTime(*attempt);
+    const bool is_best = (has_begun || is_new(*attempt)) && IsOnTime(*attempt);
     std::vector<uint8_t>& needed = is_best ? by_best : by_others;
     if (has_begun) {
       std::ranges::transform(needed, lacks, needed.begin(), std::bit_or());
