@@ -144,10 +144,13 @@ Duration Lateness::Patience() const {
          fleet_.roster.slack();
 }
 
+// In waves, the workers that stand in for another have more to do than the rest until the end.
+int Lateness::Spread() const { return crew_->crowded() || has_stand_ins_ ? kCrowdSpread : 1; }
+
 // `so_far` has the present wait for each busy worker. If that is long for a third of the job's
 // workers, then the whole cluster has slowed down.
 Duration Lateness::Usual(const std::deque<Duration>& waits, std::vector<Duration> so_far) const {
-  const int spread = crew_->crowded() ? kCrowdSpread : 1;
+  const int spread = Spread();
   const Duration earlier =
       waits.size() < so_far.size() ? first_guess_ : spread * MedianByTime(waits);
   const size_t third = (std::min(crew_->Eligible().size(), waits.size() + so_far.size()) / 3) + 1;
@@ -219,11 +222,14 @@ void Lateness::MeasurePulls(std::span<const Attempt* const> under_way) {
 // A task may stand still for as long as the open waves last, and hold nobody up. No lap is quicker
 // than making its runs.
 void Lateness::MeasurePaces(std::span<const Attempt* const> under_way) {
+  has_stand_ins_ = std::ranges::any_of(under_way, [](const Attempt* attempt) {
+    return attempt->extra && attempt->kind == pb::TaskId::ORDER;
+  });
   const Duration open_for = std::min(paces_.UsualLap() / waves_ * waves_open_, kPatienceMax);
   paces_.Follow(under_way, fleet_.host.Now(), kPaceMemoryMin + open_for + (2 * Patience()));
   const std::deque<Duration>& for_runs = waits_[pb::TaskId::PARTITION];
   const Duration scan = for_runs.empty() ? 0s : MedianByTime(for_runs) * waves_;
-  const Duration lap = std::max(paces_.UsualLap(), scan) * (crew_->crowded() ? kCrowdSpread : 1);
+  const Duration lap = std::max(paces_.UsualLap(), scan) * Spread();
   wave_time_ = lap / waves_;
   for (const auto& [worker, pace] : paces_.SlowerThan(lap)) {
     std::optional<WavePace>& worst = Observation(worker).pace;

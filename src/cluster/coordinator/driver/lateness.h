@@ -34,6 +34,7 @@ class Lateness {
 
  private:
   [[nodiscard]] Duration Patience() const;
+  [[nodiscard]] int Spread() const;
   [[nodiscard]] Duration Effort(Instant since, Instant started) const;
   [[nodiscard]] Duration Usual(const std::deque<Duration>& waits,
                                std::vector<Duration> so_far) const;
@@ -52,6 +53,7 @@ class Lateness {
   bool keeps_score_;
   uint32_t waves_;
   uint32_t waves_open_;
+  bool has_stand_ins_ = false;
   WavePaces paces_;
   Duration wave_time_{};                  // As it would be if nobody held the waves up.
   std::map<WorkerId, Duration> arrears_;  // With their runs, in waves. Less than none is a lead.
