@@ -5,7 +5,6 @@
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
-#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
@@ -52,22 +51,18 @@ Puller::Puller(TaskContext& task, CellRange range, Intake& intake)
       job_(&task.state.job),
       range_(range),
       intake_(&intake),
-      have_(job_->slots()),
-      slots_lacked_(job_->waves().count()),
-      rotation_(host_->Random() | 1),
+      queue_(*job_, task.state.sources, host_->Random()),
       begun_(host_->Now()),
       moved_(begun_) {
   if (!job_->has_waves()) return;
-  const uint64_t stripe = job_->waves().stripe_slots();
-  for (uint64_t slot = 0; slot < have_.size(); slot += stripe) {
-    slots_lacked_[WaveOf(job_->waves(), slot)] += std::min(stripe, have_.size() - slot);
+  for (uint32_t wave = 0; wave < job_->waves().count(); ++wave) {
+    task.status.add_lacks_wave(queue_.Lacks(wave));
   }
-  for (const uint32_t lacked : slots_lacked_) task.status.add_lacks_wave(lacked > 0);
   task.TellDriver();
 }
 
 uint64_t Puller::BytesExpected(uint64_t slots) const {
-  return ShareStart(intake_->bytes_expected(), slots, have_.size()) + 1;
+  return ShareStart(intake_->bytes_expected(), slots, job_->slots()) + 1;
 }
 
 size_t Puller::Width() const {
@@ -79,7 +74,7 @@ size_t Puller::Width() const {
     const uint64_t sharers = worker.counters.pullers * (worker.coordinators.MustMakeWay() ? 2 : 1);
     return std::max(std::clamp(pieces, least, kSmallPullsMax) / sharers, kPullsMin);
   }
-  const uint64_t piece_bytes = (BytesExpected(have_.size()) / sources_total_) + 1;
+  const uint64_t piece_bytes = (BytesExpected(job_->slots()) / sources_total_) + 1;
   const uint64_t pieces = std::min(worker.memory.PullWindowBytes(), kNarrowBytesMax) / piece_bytes;
   const size_t least = worker.memory.AmpleBytes() > 0 ? kLargeWorkerPullsMin : kPullsMin;
   // A small task's time is its number of round trips, and it is soon over.
@@ -100,7 +95,7 @@ Task<bool> Puller::Run() {
   const auto leave = [](uint64_t* pullers) { --*pullers; };
   const std::unique_ptr<uint64_t, decltype(leave)> counted(&++task_->worker.counters.pullers);
   bool goes_on = true;
-  while (!intake_->failed() && slots_received_ < have_.size()) {
+  while (!intake_->failed() && queue_.slots_received() < job_->slots()) {
     goes_on = (state.sources.version() == sources_version_ || FollowSources()) && !MustLetGo();
     if (!goes_on) break;
     FollowWaves();
@@ -127,110 +122,62 @@ bool Puller::IsIdle() const {
   const auto holds_up = [this, now = host_->Now()](const Source& source) {
     return !source.busy() || source.failed || IsLate(source, now);
   };
-  return unasked_.empty() && begun_waves_.size() == ready_waves_.size() &&
-         sources_.size() <= sources_total_ / 4 && std::ranges::none_of(sources_, holds_up);
+  return queue_.empty() && sources_.size() <= sources_total_ / 4 &&
+         std::ranges::none_of(sources_, holds_up);
 }
 
-size_t Puller::SlotsReceived(SlotRange run) const {
-  return std::count(have_.begin() + run.begin, have_.begin() + run.end, true);
-}
-
-std::vector<SlotRange> Puller::RunsWanted(uint32_t lot) const {
-  std::vector<SlotRange> wanted;
-  for (const SlotRange run : task_->state.sources.runs(lot)) {
-    if (!have_[run.begin]) wanted.push_back(run);
-  }
-  return wanted;
-}
-
-// False if a run is partly in hand, which only a new driver's cuts can bring about.
 bool Puller::FollowSources() {
   const SourceList& list = task_->state.sources;
-  for (uint32_t lot = 0; slots_received_ > 0 && lot < list.lots().end; ++lot) {
-    for (const SlotRange run : list.runs(lot)) {
-      if (SlotsReceived(run) % run.size() != 0) return false;
-    }
-  }
+  if (!queue_.FollowList()) return false;
   Duration longest{};
   sources_.remove_if([&](Source& source) {
     if (!source.busy() || source.failed) return true;
     const LotRange lots = list.LotsOf(source.wave);
     for (uint32_t lot = lots.begin; lot < lots.end; ++lot) {
       if (list.id(lot) != source.peer.id()) continue;
-      source.runs = RunsWanted(lot);
+      source.runs = queue_.RunsWanted(lot);
       if (std::ranges::includes(source.runs, source.asking)) return false;
     }
     longest = std::max(longest, host_->Now() - source.asked);
     return true;
   });
   wasted_ += longest;
-  unasked_.clear();
-  begun_waves_.clear();
   sources_version_ = list.version();
   sources_total_ = std::max<size_t>(list.sources(), 1);
   Report();
   return true;
 }
 
-// A task that is left behind sees waves close before it has them. They come round again.
 void Puller::FollowWaves() {
+  static constexpr uint32_t kOnlyWave = 0;
   const pb::OpenWaves& open = task_->state.open_waves;
-  ready_waves_.clear();
-  if (!job_->has_waves()) {
-    ready_waves_.push_back(0);
-  } else if (open.sources_version() == sources_version_) {
-    ready_waves_.assign(open.ready().begin(), open.ready().end());
-  }
-  const auto is_gone = [this](uint32_t wave) {
-    return std::ranges::count(ready_waves_, wave) == 0;
+  const size_t ready = open.sources_version() == sources_version_ ? open.ready_size() : 0;
+  queue_.SetReady(job_->has_waves() ? std::span(open.ready().data(), ready)
+                                    : std::span(&kOnlyWave, 1));
+  const auto is_gone = [this](const Source& one) {
+    return !one.busy() && !queue_.IsReady(one.wave);
   };
-  if (sources_.remove_if([&](const Source& one) { return !one.busy() && is_gone(one.wave); }) > 0) {
-    Report();
-  }
-  if (std::erase_if(begun_waves_, is_gone) == 0) return;
-  std::erase_if(unasked_, [&](uint32_t lot) {
-    return is_gone(WaveOf(job_->waves(), task_->state.sources.runs(lot).front().begin));
-  });
-}
-
-bool Puller::BeginNextWave() {
-  const auto is_new = [this](uint32_t wave) { return std::ranges::count(begun_waves_, wave) == 0; };
-  const auto wave = std::ranges::find_if(ready_waves_, is_new);
-  if (wave == ready_waves_.end()) return false;
-  begun_waves_.push_back(*wave);
-  const SourceList& list = task_->state.sources;
-  const LotRange lots = list.LotsOf(*wave);
-  for (uint32_t lot = lots.begin; lot < lots.end; ++lot) unasked_.push_back(lot);
-  // Each puller has its own order, so that no source is asked by all at once.
-  std::ranges::sort(unasked_.end() - lots.size(), unasked_.end(), {},
-                    [&](uint32_t lot) { return list.id(lot) * rotation_; });
-  return true;
+  if (sources_.remove_if(is_gone) > 0) Report();
 }
 
 // Each source gets no more than its share of the pulls, or they would gather at the slowest and
 // leave other links idle. Returns the end if there is nothing to ask for.
 std::list<Puller::Source>::iterator Puller::TakeUpNext(size_t width) {
   const SourceList& list = task_->state.sources;
-  for (size_t index = 0; index < unasked_.size() || BeginNextWave();) {
-    if (index == unasked_.size()) continue;
-    const uint32_t lot = unasked_[index];
-    const uint32_t wave = WaveOf(job_->waves(), list.runs(lot).front().begin);
+  const std::optional<uint32_t> lot = queue_.TakeLot([&](uint32_t next) {
     size_t pulls = 0;
     for (const Source& source : sources_) {
-      if (source.peer.id() == list.id(lot)) pulls += source.wave == wave ? width : 1;
+      if (source.peer.id() == list.id(next))
+        pulls += source.wave == queue_.WaveOfLot(next) ? width : 1;
     }
-    if (pulls >= DivideUp(width, sources_total_)) {
-      ++index;
-      continue;
-    }
-    unasked_.erase(unasked_.begin() + static_cast<ptrdiff_t>(index));
-    const auto source = sources_.emplace(sources_.end(), *host_);
-    source->peer = list.peer(lot);
-    source->wave = wave;
-    source->runs = RunsWanted(lot);
-    return source;
-  }
-  return sources_.end();
+    return pulls < DivideUp(width, sources_total_);
+  });
+  if (!lot) return sources_.end();
+  const auto source = sources_.emplace(sources_.end(), *host_);
+  source->peer = list.peer(*lot);
+  source->wave = queue_.WaveOfLot(*lot);
+  source->runs = queue_.RunsWanted(*lot);
+  return source;
 }
 
 std::vector<SlotRange> Puller::NextPull(const Source& source) const {
@@ -317,7 +264,7 @@ void Puller::StartPulls() {
 void Puller::Report() {
   reported_ = host_->Now();
   pb::TaskStatus& status = task_->status;
-  status.set_fraction(0.9 * slots_received_ / std::max(task_->state.job.slots(), 1U));
+  status.set_fraction(0.9 * queue_.slots_received() / std::max(task_->state.job.slots(), 1U));
   status.clear_stuck_on();
   status.clear_runs_missing();
   for (const Source& source : sources_) {
@@ -329,25 +276,17 @@ void Puller::Report() {
   }
 }
 
-void Puller::Count(SlotRange run) {
-  CHECK(SlotsReceived(run) == 0);
-  std::fill_n(have_.begin() + run.begin, run.size(), true);
-  slots_received_ += run.size();
-  const uint32_t wave = WaveOf(job_->waves(), run.begin);
-  if (!job_->has_waves()) return;
-  slots_lacked_[wave] -= run.size();
-  if (slots_lacked_[wave] > 0) return;
-  task_->status.set_lacks_wave(static_cast<int>(wave), false);
-  task_->TellDriver();
-}
-
 Task<> Puller::PullFrom(Source& source) {
   const Result<> received = co_await Try(Receive(source));
   source.failed = !received.ok();
   source.lacks_runs = received.Is(ErrorKind::kNotFound) || received.Is(ErrorKind::kCorrupt);
   if (received.ok()) {
     moved_ = host_->Now();
-    for (const SlotRange run : source.asking) Count(run);
+    for (const SlotRange run : source.asking) queue_.NoteReceived(run);
+    if (job_->has_waves() && !queue_.Lacks(source.wave)) {
+      task_->status.set_lacks_wave(static_cast<int>(source.wave), false);
+      task_->TellDriver();
+    }
     std::erase_if(source.runs,
                   [&](SlotRange run) { return std::ranges::binary_search(source.asking, run); });
     if (source.peer.id() != task_->worker.id) {

@@ -1,16 +1,15 @@
 // Pulls one range of cells from every run of a job, each slot exactly once.
 //
 // The receiver asks, so it alone decides how much is on its way to it. When runs are made again
-// elsewhere, in whatever parts, it asks only for the slots that it still lacks. In a job in waves
-// it asks only for the waves that are ready, the oldest first.
+// elsewhere, in whatever parts, it asks only for the slots that it still lacks.
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <list>
 #include <vector>
 
 #include "cluster/worker/exchange/order/intake.h"
+#include "cluster/worker/exchange/order/pull_queue.h"
 #include "cluster/worker/exchange/task_context.h"
 #include "runtime/base/task_group.h"
 
@@ -46,18 +45,14 @@ class Puller {
     [[nodiscard]] bool busy() const { return pull.running() > 0; }
   };
 
-  [[nodiscard]] size_t SlotsReceived(SlotRange run) const;
-  [[nodiscard]] std::vector<SlotRange> RunsWanted(uint32_t lot) const;
   bool FollowSources();
   void FollowWaves();
-  bool BeginNextWave();
   std::list<Source>::iterator TakeUpNext(size_t width);
   [[nodiscard]] bool MustLetGo() const;
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] uint64_t BytesExpected(uint64_t slots) const;
   [[nodiscard]] std::vector<SlotRange> NextPull(const Source& source) const;
   bool HasRoomFor(const Source& next);
-  void Count(SlotRange run);
   [[nodiscard]] size_t Width() const;
   void StartPulls();
   void Report();
@@ -74,13 +69,8 @@ class Puller {
   CellRange range_;
   Intake* intake_;
 
-  std::vector<bool> have_;  // By slot.
-  uint32_t slots_received_ = 0;
-  std::vector<uint32_t> slots_lacked_;  // By wave, if the job has waves.
+  PullQueue queue_;
   uint64_t sources_version_ = 0;
-  std::vector<uint32_t> ready_waves_;
-  std::vector<uint32_t> begun_waves_;  // Those of them whose lots have been lined up.
-  uint64_t rotation_;
   Instant begun_;
   Instant moved_;
   size_t sources_total_ = 1;
@@ -92,9 +82,7 @@ class Puller {
   size_t asked_again_ = 0;
   Instant reported_;
 
-  // Those that have runs still wanted. Only the few that are being asked take more than an index.
-  std::deque<uint32_t> unasked_;  // Lots of the job's list.
-  std::list<Source> sources_;
+  std::list<Source> sources_;  // The lots that have been taken from the queue.
 };
 
 }  // namespace eshuf
