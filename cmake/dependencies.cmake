@@ -8,6 +8,7 @@ find_package(Protobuf REQUIRED)
 find_package(Threads REQUIRED)
 find_library(RAPIDCHECK rapidcheck REQUIRED)
 pkg_check_modules(Codecs REQUIRED IMPORTED_TARGET libisal liblz4 libzstd zlib)
+pkg_check_modules(Gcrypt REQUIRED IMPORTED_TARGET libgcrypt)
 pkg_check_modules(UriParser REQUIRED IMPORTED_TARGET liburiparser)
 
 add_library(eshuf_dependencies INTERFACE)
@@ -16,8 +17,4 @@ target_include_directories(eshuf_dependencies SYSTEM INTERFACE ${PROJECT_BINARY_
 target_compile_definitions(eshuf_dependencies INTERFACE ESHUF_VERSION="${PROJECT_VERSION}")
 target_link_libraries(eshuf_dependencies INTERFACE
   Boost::headers fmt::fmt nlohmann_json::nlohmann_json OpenSSL::SSL OpenSSL::Crypto
-  PkgConfig::Codecs PkgConfig::UriParser protobuf::libprotobuf-lite Threads::Threads)
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
-  find_library(IPSEC_MB libIPSec_MB.a REQUIRED)
-  target_link_libraries(eshuf_dependencies INTERFACE ${IPSEC_MB})
-endif()
+  PkgConfig::Codecs PkgConfig::Gcrypt PkgConfig::UriParser protobuf::libprotobuf-lite Threads::Threads)

@@ -48,7 +48,9 @@ def test_the_tarball_runs_a_job_with_the_libraries_that_it_brings(tmp_path, star
     output_of("tar", "-xf", pack("TGZ", tmp_path), "-C", prefix, "--strip-components=1")
     libraries = re.findall(r"(\S+)\.so\S* => (.*) \(", output_of("ldd", prefix / "lib/eshuf/eshuf"))
     from_system = {name for name, path in libraries if not path.startswith(str(prefix))}
-    base = "libc libcrypto libgcc_s liblz4 libm libssl libstdc++ libz libzstd"
+    base = (
+        "libc libcrypto libgcc_s libgcrypt libgpg-error liblz4 libm libssl libstdc++ libz libzstd"
+    )
     assert from_system <= set(base.split())
     assert_runs_a_job(prefix, start_cluster, tmp_path)
     manual = prefix / "share/doc/eshuf"

@@ -1,4 +1,4 @@
-// AES-128-GCM in place, by the fastest library for this processor. All give the same bytes.
+// AES-128-OCB (RFC 7253) in place, with no associated data. Any thread may call.
 #pragma once
 
 #include <array>
@@ -12,19 +12,11 @@ inline constexpr size_t kAeadKeyBytes = 16;
 inline constexpr size_t kAeadNonceBytes = 12;
 using AeadTag = std::array<char, 16>;
 
-// Any thread may call these.
-struct Aead {
-  // One key and nonce must never seal two different texts.
-  AeadTag (*seal)(std::string_view key, std::string_view nonce, std::span<char> text);
+// One key and nonce must never seal two different texts.
+AeadTag AeadSeal(std::string_view key, std::string_view nonce, std::span<char> text);
 
-  // False unless `text` and `tag` came from `seal`. Then `text` must not be used.
-  bool (*open)(std::string_view key, std::string_view nonce, std::span<char> text,
-               const AeadTag& tag);
-};
-
-const Aead& FastestAead();
-
-// OpenSSL's, which runs on every processor.
-const Aead& PortableAead();
+// False unless `text` and `tag` came from AeadSeal. Then `text` must not be used.
+[[nodiscard]] bool AeadOpen(std::string_view key, std::string_view nonce, std::span<char> text,
+                            const AeadTag& tag);
 
 }  // namespace eshuf

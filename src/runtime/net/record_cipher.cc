@@ -50,12 +50,12 @@ std::array<char, kAeadNonceBytes> RecordCipher::NextNonce(size_t bytes) {
 
 AeadTag RecordCipher::Seal(std::span<char> record) {
   const std::array nonce = NextNonce(record.size());
-  return FastestAead().seal(View(key_), View(nonce), record);
+  return AeadSeal(View(key_), View(nonce), record);
 }
 
 bool RecordCipher::Open(std::span<char> record, const AeadTag& tag) {
   const std::array nonce = NextNonce(record.size());
-  return FastestAead().open(View(key_), View(nonce), record, tag);
+  return AeadOpen(View(key_), View(nonce), record, tag);
 }
 
 }  // namespace eshuf

@@ -1,5 +1,5 @@
-// Encrypts and authenticates one direction of a connection, with the keys and nonces of TLS 1.3's
-// TLS_AES_128_GCM_SHA256 (RFC 8446, sections 5.3 and 7.1 to 7.3). See docs/internals/protocol.md.
+// Encrypts and authenticates one direction of a connection, with the keys and nonces of TLS 1.3
+// (RFC 8446, sections 5.3 and 7.1 to 7.3). See docs/internals/protocol.md.
 #pragma once
 
 #include <array>

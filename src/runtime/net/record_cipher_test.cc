@@ -30,7 +30,7 @@ TEST(RecordCipher, UsesTheKeyAndTheNoncesOfTls) {
        {"cf782b88dd83549aadf1e984", "cf782b88dd83549aadf1e985", "cf782b88dd83549aadf1e986"}) {
     std::string record = "a record";
     const AeadTag tag = cipher.Seal(record);
-    ASSERT_TRUE(PortableAead().open(Bytes(kServerKey), Bytes(nonce), record, tag));
+    ASSERT_TRUE(AeadOpen(Bytes(kServerKey), Bytes(nonce), record, tag));
     EXPECT_EQ(record, "a record");
   }
 }
