@@ -21,16 +21,18 @@ constexpr size_t kListPageBytes = 16 * kKiB;
 using FrameSource = std::function<Task<std::string_view>(std::span<char>)>;
 using Progress = std::function<Task<>(uint64_t)>;
 
-// Memory is held for a frame at a time, so that any number of blobs can be arriving.
+// Memory is held for a frame at a time, so that any number of blobs can be arriving. A large worker
+// also takes the next few if they are there, which saves switches of thread.
 Task<> StoreFrames(WorkerContext& worker, const pb::Blob& blob, FrameSource next, Progress moved) {
   std::optional<BlobWriter> writer;
   const auto open = [&]() -> BlobWriter& {
     return writer ? *writer : writer.emplace(worker.blobs, OwnerId(blob.owner()), blob.name());
   };
+  const uint64_t frames = std::clamp<uint64_t>(worker.intake.capacity() / kFrameBytes / 32, 1, 4);
   for (uint64_t done = 0; done < blob.size();) {
     co_await moved(done);
     const MemoryPool::Grant frame =
-        co_await worker.intake.Take(std::min(kFrameBytes, blob.size() - done));
+        co_await worker.intake.Take(std::min(frames * kFrameBytes, blob.size() - done));
     const std::string_view bytes = co_await next(frame.bytes());
     co_await worker.host.Offload([&] { open().Append(bytes); });
     done += bytes.size();
