@@ -50,3 +50,4 @@ So the trainer carries it, as a list of tokens in its checkpoint, and `sequences
 
 - A recipe first named files as they had been typed. The tests loaded `in/` from another folder than they shuffled in, and nine failed. A dataset now keeps the folder in which each part was loaded.
 - `shuffle` first read `--exclude` before its inputs. For Parquet the command begins again in another program, which would have found a pipe empty and excluded nothing. That was seen in the code, before any run.
+- The same request with `--after` failed once JOB was removed, so a rank that restarted could not find its job. A tester (a model) found that. The job now keeps a hash of its request.

@@ -1,5 +1,7 @@
 """From the keywords of `Client.submit` to POST /v1/jobs."""
 
+import codecs
+import io
 import json
 import operator
 import os
@@ -37,8 +39,11 @@ def as_json(options: Mapping[str, Any]) -> Fields:
 
 def _by_source(excluded: Excluded) -> dict[str, list[int]]:
     if isinstance(excluded, str | os.PathLike):
-        with Path(excluded).open(encoding="utf-8-sig") as lines:
-            return _by_source(lines)
+        content = Path(excluded).read_bytes()
+        is_wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        return _by_source(
+            io.TextIOWrapper(io.BytesIO(content), "utf-16" if is_wide else "utf-8-sig")
+        )
     if isinstance(excluded, Mapping):
         return {name: sorted(map(operator.index, each)) for name, each in excluded.items()}
     numbers = defaultdict(list)

@@ -219,7 +219,9 @@ def test_what_locate_prints_is_left_out_and_the_others_keep_their_order(lab):
     by_name = collections.defaultdict(set)
     for origin in lab.client.job(job).wait().locate(100, 140):
         by_name[origin["dataset"]].add(origin["record_in_dataset"])
-    for exclude in path, str(path), iter(listed.decode().split()), by_name:
+    wide = write_records(lab.folder / "wide", [as_saved.decode("utf-8-sig").encode("utf-16")])
+    assert lab.make("ab", "--exclude", wide)[0] == without
+    for exclude in path, str(wide), iter(listed.decode().split()), by_name:
         assert lab.client.submit(["a", "b"], seed=SEED, exclude=exclude).name == without
     body = {"datasets": ["a", "b"], "seed": SEED, "exclude": listed.decode().split()}
     assert json.loads(lab.team.request("POST", "/v1/jobs", body).body)["job"] == without
@@ -245,7 +247,10 @@ def test_a_long_list_is_named_by_its_hash_and_passed_on(lab):
     more = lab.listing([("a", last := int(output[-1]))])
     rest = run.epoch([records], 1, excluded=[(0, last)])
     flags = ["--epoch=1", f"--after={job}:1000", "--exclude", more]
-    lab.expect(rest, "a", *flags, audit=["--exclude", path, "--exclude", more])
+    sequel = lab.expect(rest, "a", *flags, audit=["--exclude", path, "--exclude", more])
+    lab.run("rm", job)
+    assert lab.team.json("submit", "a", "--seed", SEED, *flags)["job"] == sequel
+    assert "no job" in lab.team.fail("submit", "a", "--seed", SEED, *flags[:2])
 
 
 @pytest.mark.parametrize(

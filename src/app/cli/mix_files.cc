@@ -18,6 +18,13 @@ namespace {
 
 using Json = nlohmann::json;
 
+// Of UTF-16, as PowerShell writes it. Other characters then name no source, and so are refused.
+std::string AsciiOf(std::string_view wide) {
+  std::string text(wide);
+  std::erase(text, '\0');
+  return text;
+}
+
 Recipe ReadRecipe(const std::string& path) {
   std::ifstream file(path);
   if (!file || (file.peek(), file.bad())) throw SystemError(errno, path);
@@ -82,15 +89,18 @@ NumberSets ReadExclusions(std::span<const std::string> paths) {
   ExclusionReader reader;
   for (const std::string& path : paths) {
     uint64_t lines = 0;
-    ForEachInputRecord(ListInputs({&path, 1}, "lines", {.sets = Sets::kSeveral}),
-                       [&](std::string_view line) {
-                         try {
-                           ++lines;
-                           reader.AddLine(line);
-                         } catch (const Error& error) {
-                           throw Error(error.kind(), "{}, line {}: {}", path, lines, error.what());
-                         }
-                       });
+    bool is_utf16 = false;
+    ForEachInputRecord(
+        ListInputs({&path, 1}, "lines", {.sets = Sets::kSeveral}), [&](std::string_view line) {
+          try {
+            if (++lines == 1)
+              is_utf16 = line.starts_with("\xff\xfe") || line.starts_with("\xfe\xff");
+            is_utf16 ? reader.AddLine(AsciiOf(line.substr(lines == 1 ? 2 : 0)))
+                     : reader.AddLine(line);
+          } catch (const Error& error) {
+            throw Error(error.kind(), "{}, line {}: {}", path, lines, error.what());
+          }
+        });
   }
   return reader.Finish();
 }

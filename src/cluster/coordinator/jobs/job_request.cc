@@ -24,6 +24,7 @@
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
+#include "runtime/base/crypto.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -244,6 +245,29 @@ Task<> AddParts(CoordinatorContext& coordinator, std::vector<std::string> parts,
       [&] { draft.mix.exclude = std::make_shared<NumberSets>(reader.Finish()); });
 }
 
+// Once the earlier job has been removed, the same request must still find the job that it made.
+Task<> AddAfter(CoordinatorContext& coordinator, const Principal& caller, nlohmann::json body,
+                Draft& draft) {
+  if (!body["after"].is_string())
+    throw Error(ErrorKind::kInvalid, "after must be JOB or JOB:POSITION");
+  body.erase("dry_run");
+  draft.job.set_after_request(Sha256(body.dump()));
+  const std::string after = body["after"];
+  Result<EarlierEpoch> earlier = co_await Try(FindEarlier(coordinator, caller, after, draft.job));
+  if (earlier.Is(ErrorKind::kNotFound)) {
+    const std::vector<StoredJob> jobs = co_await coordinator.catalog.jobs.List(draft.job.team());
+    for (const StoredJob& job : jobs) {
+      if (job->after_request() != draft.job.after_request() || IsAborted(job.record)) continue;
+      draft.mix = {};
+      draft.mix.recipe = std::make_shared<Recipe>(co_await RecipeOf(coordinator, job.record));
+      draft.mix.exclude = std::make_shared<NumberSets>(
+          co_await GetLists(coordinator.host, coordinator.catalog.meta, job.record));
+      co_return;
+    }
+  }
+  draft.mix.after = std::make_shared<EarlierEpoch>(std::move(earlier.value()));
+}
+
 }  // namespace
 
 Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal& caller,
@@ -251,11 +275,8 @@ Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal
   Draft draft = co_await ReadAndFind(coordinator.host, coordinator.catalog.datasets, caller, body);
   if (auto parts = TextsField(body, "exclude_parts"))
     co_await AddParts(coordinator, std::move(*parts), draft);
-  if (const nlohmann::json after = body.value("after", nlohmann::json()); !after.is_null()) {
-    if (!after.is_string()) throw Error(ErrorKind::kInvalid, "after must be JOB or JOB:POSITION");
-    draft.mix.after = std::make_shared<EarlierEpoch>(
-        co_await FindEarlier(coordinator, caller, after.get<std::string>(), draft.job));
-  }
+  if (!body.value("after", nlohmann::json()).is_null())
+    co_await AddAfter(coordinator, caller, body, draft);
   if (!draft.mix.NeedsFingerprints() && !draft.mix.exclude) co_return Completed(std::move(draft));
   for (size_t index = 0; draft.mix.NeedsFingerprints() && index < draft.inputs.size(); ++index) {
     draft.sources[index].fingerprint = co_await FingerprintOf(coordinator, draft.inputs[index]);
