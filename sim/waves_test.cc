@@ -130,6 +130,17 @@ TEST(Waves, NorDoesItWhileAllOtherWorkersRestart) {
   EXPECT_TRUE(CostOf(strike).events.contains("job_gives_way"));
 }
 
+TEST(Waves, TheOnlyWorkerThatIsLeftForAMomentDoesNotGetAllTheWork) {
+  const Cost cost = CostOf([](Cluster& cluster) {
+    const auto others = cluster.machines | std::views::take(kMachines - 1);
+    for (Machine& machine : others) machine.workers.front().Halt(false);
+    cluster.board.carriers.Spawn(StrikeAfter(cluster, 500ms, [others](Cluster& /*again*/) {
+      for (Machine& machine : others) machine.workers.front().Resume(false);
+    }));
+  });
+  EXPECT_LT(cost.seconds, 2.5 * kReadThenWriteSeconds);
+}
+
 TEST(Waves, AWorkerThatCannotWriteDoesNotHoldUpTheOthers) {
   const Cost cost = CostOf(
       [](Cluster& cluster) { cluster.machines.front().hardware->disk_writes.slowness = 100; });

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
 
@@ -280,17 +281,42 @@ void SegmentPlanner::GiveAtOnce(std::deque<CellRange>& ranges) {
     return crew_->HasLateNeighbour(*one);
   };
   if (!std::ranges::all_of(workers, has_late_neighbour)) std::erase_if(workers, has_late_neighbour);
+  if (job_->has_waves()) {
+    GiveWhereMemoryIs(ranges, workers);
+    return;
+  }
   std::multimap<uint32_t, const Member*> by_load;
   for (const Member* worker : workers) {
     by_load.emplace(fleet_.scheduler.LoadOf(worker->id(), bid_.priority), worker);
   }
-  const uint32_t tasks_max = job_->has_waves() ? UINT32_MAX : sizing_.order_tasks_at_once + 1;
+  const uint32_t tasks_max = sizing_.order_tasks_at_once + 1;
   for (uint32_t tasks = 0, most = 0; tasks <= std::min(most, tasks_max); ++tasks) {
     for (const auto& [load, worker] : by_load) {
       const uint32_t& has = (*crew_)[worker->id()].tasks[kOrder];
       if (has == tasks) Give(ranges, *worker);
       most = std::max(most, has);
     }
+  }
+}
+
+// A task that waited on its worker would need a lap of its own, whoever else became free meanwhile.
+void SegmentPlanner::GiveWhereMemoryIs(std::deque<CellRange>& ranges,
+                                       std::span<const Member* const> workers) {
+  const auto bytes_for = [this](CellRange range) {
+    return OrderTaskBytes(*job_, range.size(), sizing_.memory);
+  };
+  std::map<WorkerId, uint64_t> taken;
+  for (const Attempt* attempt : attempts_->UnderWay()) {
+    if (attempt->kind == kOrder) taken[attempt->worker] += bytes_for(attempt->cells());
+  }
+  std::multimap<uint64_t, const Member*> by_taken;
+  for (const Member* worker : workers) by_taken.emplace(taken[worker->id()], worker);
+  while (!ranges.empty() && !by_taken.empty()) {
+    auto least = by_taken.extract(by_taken.begin());
+    const bool is_idle = least.key() == 0;
+    least.key() += bytes_for(ranges.front());
+    const bool fits = is_idle || least.key() <= job_->waves().order_bytes_each_max();
+    if (fits && Give(ranges, *least.mapped())) by_taken.insert(std::move(least));
   }
 }
 

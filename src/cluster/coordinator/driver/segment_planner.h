@@ -12,6 +12,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,7 @@ class SegmentPlanner {
 
   [[nodiscard]] bool complete() const { return cells_made_ == cells_wanted_ && in_doubt_.empty(); }
   [[nodiscard]] bool waiting() const { return !waiting_.empty(); }  // For a seat.
+  [[nodiscard]] bool all_given() const { return waiting_.empty() && second_attempts_.empty(); }
   [[nodiscard]] double fraction() const;
 
   // How many attempts there have been for each cell.
@@ -84,6 +86,7 @@ class SegmentPlanner {
   bool Give(std::deque<CellRange>& ranges, const Member& worker);
   bool TakeOffer(const Member& worker);
   void GiveAtOnce(std::deque<CellRange>& ranges);
+  void GiveWhereMemoryIs(std::deque<CellRange>& ranges, std::span<const Member* const> workers);
   void GiveAllWaiting();
 
   Fleet fleet_;

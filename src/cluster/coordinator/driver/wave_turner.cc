@@ -37,7 +37,7 @@ Duration WaveTurner::Turn() {
   news_followed_ = attempts_->wave_news();
   std::vector<uint8_t> needed = segments_->WavesNeeded();
   // The next job begins while this one stores its last parts. What it may have to repeat is little.
-  if (std::ranges::count(needed, 1) == 0 && !segments_->waiting()) place_.unlink();
+  if (std::ranges::count(needed, 1) == 0 && segments_->all_given()) place_.unlink();
   if (runs_->Turn(std::move(needed))) moved_ = now;
   return Duration::max();
 }
