@@ -43,7 +43,13 @@ is harder on two passes than real machines are (102 s). One machine is struck be
 | two machines killed | 267, 243, 247, 249 | 203, 200, 199, 195 | |
 
 The last three rows include the copies that the commit needs. In the one trial of the last column that was traced, the exchange ended after 106 s,
-and the rest was copies. By then they began beside the job, and this bed's links are slower than the 1 MiB/s that a copy was expected to reach.
+and the rest was copies. By then they began beside the job, and this bed's links are slower than the 1 MiB/s that a copy was expected to reach. Since
+a copy's limit follows from those that have ended, that trial takes 82 s.
+
+## On real machines
+
+On the deep bed's 60 machines, 4c7d332 committed after 58.8 s and 0.3.0 after 101.8 s. It read 1.05 bytes and wrote 1.08 for each stored byte. With a rack
+silent after 48 s it took 107.5 s. The copies for the commit competed with the end of the first lap, and the second lap took 25 s at the disks' limit.
 
 ## What went wrong
 
@@ -54,3 +60,14 @@ and the rest was copies. By then they began beside the job, and this bed's links
   one was on time again, and its rivals were no longer served. Each worker's clock now starts when its task has all waves.
 - **As much memory as there is** was wrong for a job that fits: it first used the links and then the disks. A task now gets a sixth of its share.
 - **Moving all runs of a late worker** would load its few partners for the rest of the job. An eighth of a lap moves at a time.
+- **Workers that stand in for a lost one** read its blocks and send its copies. They seemed late, and moving their runs made the next ones late, until 64% of
+  the cells had second attempts. While there are second attempts, work may now take twice as long, as in a crowd.
+- **When four of five workers restarted,** the fifth got all second attempts and took a lap for each. A tester (a model) found that seed. A second attempt now
+  goes only where its memory is free, and a restart loses only the runs of open waves.
+- **A cancelled job's tasks** used to end by themselves. In waves they held their memory for 10 s, which another tester saw as a stall of the next job. Workers are now told.
+
+## What is left
+
+- One block that is too large for the scan pool makes the whole job one wave.
+- A worker that was taken for dead gets no runs back, and a lost worker's runs go only to the holders of its blocks. Their links then bind.
+- A job far smaller than the one in waves takes two passes beside it.

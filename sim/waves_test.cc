@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <nlohmann/json.hpp>
 #include <ranges>
 #include <string>
 #include <utility>
@@ -164,6 +165,21 @@ TEST(Waves, AShortPauseCostsNoSecondLap) {
   const Cost cost = CostOf(pause);
   EXPECT_TRUE(cost.events.contains("worker_late"));
   EXPECT_LT(cost.repeated, 0.2);
+}
+
+Task<> CancelOneAndTimeTheNext(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kJobBytes, 80 * kMachines);
+  const double usual = co_await TimeJob(api, "data", "first", /*spare=*/false);
+  const nlohmann::json request{{"datasets", nlohmann::json::array({"data", "data"})},
+                               {"seed", "cancelled"}};
+  const std::string job = (co_await api.Post("/v1/jobs", request)).at("job");
+  co_await cluster.client.Sleep(100ms);
+  co_await api.Post(fmt::format("/v1/jobs/{}/cancel", job), nlohmann::json::object());
+  EXPECT_LT(co_await TimeJob(api, "data", "next", /*spare=*/false), usual + 2);
+}
+
+TEST(Waves, TheNextJobDoesNotWaitForTheMemoryOfACancelledOne) {
+  EXPECT_EQ(Play(1, Plan(), CancelOneAndTimeTheNext).violation, "");
 }
 
 TEST(Waves, ANewDriverGoesOnWithTheWaveThatTheOldOneHadReached) {

@@ -171,19 +171,24 @@ bool RunPlanner::IsNear(SlotRange range) const {
 
 void RunPlanner::FindLost(WorkerId worker, const std::set<SlotRange>& runs,
                           std::set<SlotRange>& lost) {
-  const uint64_t incarnation = fleet_.roster.Find(worker)->heartbeat.incarnation();
-  if (std::exchange(incarnations_[worker], incarnation) != incarnation || !crew_->Answers(worker)) {
+  if (!crew_->Answers(worker)) {
     lost.insert(runs.begin(), runs.end());
+    incarnations_.erase(worker);
     return;
+  }
+  const auto is_open = [this](SlotRange range) {
+    return window_.IsOpen(WaveOf(waves_, range.begin));
+  };
+  const uint64_t incarnation = fleet_.roster.Find(worker)->heartbeat.incarnation();
+  if (std::exchange(incarnations_[worker], incarnation) != incarnation) {
+    std::ranges::copy_if(runs, std::inserter(lost, lost.end()), is_open);
   }
   const bool has_failed = !crew_->Reachable(worker);
   if (!has_failed && crew_->LateWith(worker) == Late::kNothing) return;
   const auto must_go = [&](SlotRange range) {
     return IsNear(range) && (has_failed || ShouldMove(range, table_.runs().at(range)));
   };
-  const auto holds_up = [&](SlotRange range) {
-    return window_.IsOpen(WaveOf(waves_, range.begin)) && must_go(range);
-  };
+  const auto holds_up = [&](SlotRange range) { return is_open(range) && must_go(range); };
   if (std::ranges::any_of(runs, holds_up)) {
     std::ranges::copy_if(runs, std::inserter(lost, lost.end()), must_go);
   }

@@ -67,7 +67,10 @@ class Shuffler {
 
   // Makes whatever segments are missing.
   Task<> Exchange() {
-    segments_ = co_await driver_.Run(*progress_);
+    Result<std::vector<pb::Segment>> made = co_await Try(driver_.Run(*progress_));
+    // After a conflict the tasks are another driver's.
+    if (!made.ok() && !made.Is(ErrorKind::kConflict)) driver_.Release();
+    segments_ = std::move(made.value());
     progress_->Enter("committing", fleet_.host.Now());
   }
 

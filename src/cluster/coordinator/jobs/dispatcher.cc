@@ -32,10 +32,10 @@ bool StandsAside(const Record& job) {
   return job.state() == Record::QUEUED && job.has_awaited() && !job.awaited().is_back();
 }
 
-void DropRuns(Fleet fleet, const Record& job) {
+void DropRuns(Fleet fleet, JobId job, uint32_t cells_below) {
   pb::DropRuns request;
-  request.set_job(job.id());
-  request.set_cells_below(job.cells());
+  request.set_job(job);
+  request.set_cells_below(cells_below);
   for (const auto& [worker, member] : fleet.roster.members()) {
     if (member.live) fleet.rpc.Tell(member.peer(), request, kTaskCallPatience);
   }
@@ -215,9 +215,13 @@ Task<> Dispatcher::Run() {
     reasons_.clear();
     std::erase_if(driven_, [this](const auto& entry) {
       const DrivenJob& driven = entry.second;
+      if (driven.task.running() == 0) return true;
       // The board may show a job's end before the driver hears the answer to its own write.
-      return driven.task.running() == 0 ||
-             (driven.claimed && !driven.progress.ending && !IsMine(entry.first));
+      if (!driven.claimed || driven.progress.ending || IsMine(entry.first)) return false;
+      // Nobody takes over a job that was cancelled, and its tasks hold memory that the next needs.
+      if (!board_->jobs().contains(entry.first))
+        DropRuns(coordinator_->fleet, entry.first, UINT32_MAX);
+      return true;
     });
     if (presence_->IsFit(presence_->self())) {
       Dispatch();
@@ -310,7 +314,7 @@ void Dispatcher::ClearAfterThoseThatGaveWay() {
     const std::tuple occasion(id, job.gave_way(), job.attempts(), fleet.roster.generation());
     cleared_.insert(occasion);
     if (cleared.contains(occasion)) continue;
-    DropRuns(fleet, job);
+    DropRuns(fleet, id, job.cells());
   }
 }
 
