@@ -2,21 +2,23 @@
 
 import http.server
 import json
+import multiprocessing
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from epochs import commit, fetch
+from nodes import make_certificate
 from plain_epochs import client_of
 
 import made_up
 import reference
 from bench.common.etcd import etcd_requests
-from eshuf import Batches, RefusedError, api
+from eshuf import Batches, Client, RefusedError, UnavailableError, api
 from eshuf.runs import Runs
 from eshuf.stretches import next_window, stretches_in
-from harness import wait_until, write_records
+from harness import PATIENCE_S, wait_until, write_records
 
 
 def test_ranks_that_start_at_once_share_their_jobs_and_need_no_manifest(
@@ -65,6 +67,25 @@ def test_a_worker_stops_serving_a_removed_epoch_from_its_cache(cluster, name, tm
     assert {fetch(cluster, url).body[4:-4] for _ in range(50)} == {epoch.order[0]}
     cluster.run("rm", epoch.job)
     wait_until(lambda: fetch(cluster, url).status == 404, "the address is refused")
+
+
+@pytest.mark.filterwarnings("ignore:This process")
+def test_a_rank_and_its_fork_read_over_tls(make_nodes, tmp_path, monkeypatch):
+    nodes, records = make_nodes(named=1), made_up.typical(3000)
+    certificate, key = make_certificate(tmp_path, nodes.host(0))
+    nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)
+    url, token = f"https://{nodes.host(0)}:7400", nodes.environment["ESHUF_TOKEN"]
+    nodes.environment |= {"ESHUF_URL": url, "SSL_CERT_FILE": str(certificate)}
+    nodes.await_workers(1)
+    nodes.run("dataset", "add", "data", write_records(tmp_path / "a.txt", records))
+    with pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+        api.request(url, PATIENCE_S, {})
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+    epoch = Client(url, token).submit("data", seed=7).wait()
+    before = list(epoch)
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        forked = pool.apply(list, [epoch])
+    assert before == forked == list(epoch) == reference.shuffle(records, 7)
 
 
 def listing_of(segments, records):
