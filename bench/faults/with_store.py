@@ -104,9 +104,11 @@ def store_corpus(args: argparse.Namespace, folder: Path, stack: ExitStack) -> Co
         names = b"\0".join(bytes(path) for path in (folder / "in").iterdir())
         each = f"-n{1 + min(args.files // (4 * CORES), 500)}"
         subprocess.run(["xargs", "-0", each, f"-P{CORES}", "gzip", "-1"], input=names, check=True)
-    paths = sorted((folder / "in").iterdir())
+    paths = sorted((folder / "in").iterdir(), key=lambda x: (len(x.name), x.name))
     sources = [f"source-{number:03}" for number in range(args.sources)]
-    files = {f"{sources[n * len(sources) // len(paths)]}/{x.name}": x for n, x in enumerate(paths)}
+    files = {
+        f"{sources[n * len(sources) // len(paths)]}/{n:07}-{x.name}": x for n, x in enumerate(paths)
+    }
     transfer([f"url={bucket.storage.url}/{key}\nupload-file={x}" for key, x in files.items()])
     sizes = {key: path.stat().st_size for key, path in files.items()}
     shutil.rmtree(folder / "in")
