@@ -102,7 +102,7 @@ Reading the code for the target's load of 160,000 files showed two limits that n
 | limit | at 800 workers of 16 GB and 8 cores, calculated | now |
 |---|---|---|
 | a client had 256 units under way | 4% of the cores | as many as the workers take, up to a quarter of its open files |
-| each unit reserved room for the largest record, 2 GB | at most 2 units on a worker, and none beside a large job, which may be waiting for that very block | 75 MB, and 16 units |
+| each unit reserved room for the largest record, 2 GB | at most 2 units on a worker, and none beside a large job, which may be waiting for that very block | 75 MB, and 12 units |
 
 A unit that is refused is read once more with all the memory that it may have. It would have been quicker to tell a large record from bad input,
 but every format words that in its own way, and a second reading costs little.

@@ -121,7 +121,9 @@ class LoadService {
 }  // namespace
 
 Task<> ServeLoads(WorkerContext& worker) {
-  Semaphore unit_turns(UnitsAtOnce(worker.memory));
+  // A store that throttles holds a thread for each unit, and some must stay free.
+  Semaphore unit_turns(
+      std::min<uint64_t>(UnitsAtOnce(worker.memory), worker.host.cores() + (kSpareThreads / 2)));
   LoadService service(worker, unit_turns);
   worker.server.Handle(service, &LoadService::Store);
   worker.server.Handle(service, &LoadService::Copy);
