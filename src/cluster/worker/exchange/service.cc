@@ -185,7 +185,8 @@ class ExchangeService {
     for (auto next = state.runs.begin(); next != state.runs.end();) {
       const auto run = next++;
       if (!unwanted(run->first)) continue;
-      if (worker_->counters.disk_space.in_memory) run_room_.TakeBack(std::move(run->second));
+      if (worker_->counters.disk_space.in_memory)
+        run_room_.TakeBack(state.run_files, std::move(run->second));
       state.appearances.erase(run->first);
       state.runs.erase(run);
     }

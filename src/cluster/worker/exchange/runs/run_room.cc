@@ -73,10 +73,13 @@ Task<RunPart> RunRoom::Take(Host& host, RunFiles& files, uint64_t bytes, uint64_
   co_return part;
 }
 
-void RunRoom::TakeBack(std::shared_ptr<KeptRun> run) {
+void RunRoom::TakeBack(RunFiles& files, std::shared_ptr<KeptRun> run) {
   if (run.use_count() > 1) return;  // It is being read.
   for (RunPart& part : *run) {
-    if (part.on_disk) spares_->Give(std::move(part.file));
+    if (!part.on_disk || part.file.use_count() > 1) continue;
+    std::erase_if(files.open,
+                  [&](const RunFiles::Shared& one) { return one.file.lock() == part.file; });
+    spares_->Give(std::move(part.file));
   }
 }
 

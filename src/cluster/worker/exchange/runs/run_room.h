@@ -34,8 +34,8 @@ class RunRoom {
   // scan.
   Task<RunPart> Take(Host& host, RunFiles& files, uint64_t bytes, uint64_t bytes_to_follow);
 
-  // For the runs of a job that has ended.
-  void TakeBack(std::shared_ptr<KeptRun> run);
+  // For a run that is no longer needed. Files that only it had become spares, and leave `files`.
+  void TakeBack(RunFiles& files, std::shared_ptr<KeptRun> run);
 
  private:
   class MemoryFile;
