@@ -10,18 +10,22 @@
 namespace eshuf {
 namespace {
 
-ReadLimits Ample(const pb::Format& format, WorkerMemory smallest, WorkerMemory own) {
-  ReadLimits limits = BlockLimits(smallest, DecoderBytesMax(own));
+ReadLimits Ample(const pb::Format& format, WorkerMemory smallest, const WorkerContext& worker) {
+  ReadLimits limits = BlockLimits(smallest, DecoderBytesMax(worker.memory));
   if (!IsParquet(format)) return limits;
   limits.record_bytes_max /= 4;  // Both processes hold it.
-  limits.decoder_bytes_max = std::min(own.total_bytes / 6, kGiB);
+  limits.decoder_bytes_max = std::min(worker.memory.total_bytes / 8, kGiB);
+  while (limits.decoder_bytes_max > kMiB &&
+         limits.BufferBytes() + RowsHelperBytes(limits) > worker.work.capacity()) {
+    limits.decoder_bytes_max -= kMiB;
+  }
   return limits;
 }
 
 ReadLimits Frugal(const pb::Format& format, ReadLimits limits, WorkerMemory own) {
   limits.record_bytes_max = std::min(limits.record_bytes_max, limits.batch_bytes);
   limits.decoder_bytes_max =
-      IsParquet(format) ? limits.decoder_bytes_max / 8 : FrugalWindowBytes(own);
+      IsParquet(format) ? limits.decoder_bytes_max / 6 : FrugalWindowBytes(own);
   return limits;
 }
 
@@ -56,7 +60,7 @@ Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMem
     throw Error(ErrorKind::kNotFound, "workers read Parquet only with a --memory of {} or more",
                 FormatSize(kParquetWorkerBytesMin));
   }
-  const ReadLimits ample = Ample(format, smallest, worker.memory);
+  const ReadLimits ample = Ample(format, smallest, worker);
   const Result<> done =
       co_await Try(ReadWithin(worker, format, Frugal(format, ample, worker.memory), read));
   if (!done.Is(ErrorKind::kInvalid) && !done.Is(ErrorKind::kNotFound))
