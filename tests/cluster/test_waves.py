@@ -59,3 +59,21 @@ def test_a_mixture_of_repeated_samples_is_that_of_one_machine(start_cluster, tmp
     cluster.run("get", job, "-o", tmp_path / "got")
     cluster.run("shuffle", path, "-o", tmp_path / "local", *ORDER, *mixture)
     assert files_of(tmp_path / "got") == files_of(tmp_path / "local")
+
+
+def test_a_job_leaves_its_memory_to_the_reading_of_blocks_that_it_lacks(start_cluster, tmp_path):
+    """A file with so long a record cannot be read beside the order tasks."""
+    cluster = start_cluster(workers=3, memory="100MB")
+    sizes = [2000] * 1500 + [2_700_000]
+    paths = [
+        write_records(tmp_path / f"{n:02}.txt", made_up.with_sizes(sizes, n)) for n in range(36)
+    ]
+    cluster.run("dataset", "add", "cache", *paths, "--cache")
+    cluster.workers[0].pause()
+    job = cluster.shuffle("cache", *ORDER)
+    # Two tasks on each of two workers would otherwise give way twice for each of its six files.
+    assert logged(cluster.folder, "range_begun_afresh") <= 24
+    cluster.workers[0].resume()
+    cluster.run("get", job, "-o", tmp_path / "got")
+    cluster.run("shuffle", *paths, "-o", tmp_path / "local", *ORDER)
+    assert files_of(tmp_path / "got") == files_of(tmp_path / "local")

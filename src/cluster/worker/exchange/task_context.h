@@ -26,6 +26,10 @@ namespace eshuf {
 struct OrderTurns {
   std::optional<Semaphore> pulling;  // Tasks in waves need none.
   std::optional<Semaphore> writing;  // Until the segment is synced. It depends on the cores.
+
+  // Once a task in waves has given up its memory, none takes any until then.
+  Instant away_until;
+  Duration away_for{};
 };
 
 struct JobState {

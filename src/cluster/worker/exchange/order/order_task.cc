@@ -16,6 +16,16 @@ namespace {
 
 using Segments = std::vector<pb::Segment>;
 
+constexpr Duration kAwayMin = 2s;
+constexpr Duration kAwayMax = 30s;
+
+// The work that was shut out is seldom the last of its kind, so the pause doubles each time.
+void StayAway(OrderTurns& turns, Instant now) {
+  if (now < turns.away_until) return;
+  turns.away_for = std::clamp(2 * turns.away_for, kAwayMin, kAwayMax);
+  turns.away_until = now + turns.away_for;
+}
+
 Task<Semaphore::Permit> TurnOf(std::optional<Semaphore>& turns, uint32_t at_once) {
   if (!turns) turns.emplace(std::max(2U, at_once));
   return turns->Acquire();
@@ -27,14 +37,19 @@ Task<bool> PullAndWrite(TaskContext& task, SegmentDrafts& drafts, Semaphore::Per
   OrderTurns& turns = task.state.order_turns;
   Semaphore::Permit pull_turn;
   if (!job.has_waves()) pull_turn = co_await TurnOf(turns.pulling, job.pulling_tasks());
+  Host& host = task.worker.host;
+  if (host.Now() < turns.away_until) co_await host.Sleep(turns.away_until - host.Now());
   const uint64_t bytes = OrderTaskBytes(job, drafts.range().size(), task.worker.memory);
   const MemoryPool::Grant grant = co_await task.Begin(pb::TaskId::ORDER, bytes, OrderBytesMin());
   Intake intake(task, drafts, grant.bytes());
   const bool complete = co_await Puller(task, drafts.range(), intake).Run();
   co_await intake.Close();
-  if (!complete) co_return false;
+  if (!complete) {
+    if (job.has_waves() && task.worker.work.shuts_out_any()) StayAway(turns, host.Now());
+    co_return false;
+  }
   pull_turn.reset();
-  write_turn = co_await TurnOf(turns.writing, task.worker.host.cores() * 3 / 4);
+  write_turn = co_await TurnOf(turns.writing, host.cores() * 3 / 4);
   co_await intake.Finish();
   co_return true;
 }
@@ -75,6 +90,8 @@ Task<> RunOrderTask(TaskContext& task, CellRange range) {
   Segments made = co_await FindMade(task, ranges);
   if (made.empty()) made = co_await MakeSegments(task, ranges);
   while (made.empty()) {
+    task.worker.host.Log("range_begun_afresh", "job {:016x}: cells {} to {}", task.state.job.id(),
+                         range.begin, range.end);
     task.End();
     task.status.Clear();
     task.started.reset();
