@@ -96,3 +96,8 @@ is now closed. But the cause was plainer: from `785d9c6` to `63cd38e` the refusa
 revoked", and the test waited for "wrong or revoked".
 
 *Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+
+## Open, from sweeps in which every seed goes in waves
+
+Those seeds have five times the blocks. In one, a load beside a machine that reaches only some of the others lost a second for block after block, and
+passed the 45 s. In another, a load needed a disk that failed its reads for 130 s, and gave up 7 s after that had ended. Neither was traced.

@@ -115,3 +115,23 @@ but every format words that in its own way, and a second reading costs little.
 | **a process for each unit** | A start for each unit, and a copy of each row through a socket |
 
 Everything after the rows is the same code as for other formats.
+
+## Measured with MinIO
+
+These are of `python3 -m bench.faults.with_store` at `e23e73a`, on one machine of 32 cores that also runs the store, with files in memory.
+
+| case | result | target |
+|---|---|---|
+| `one-job`, 6 GB on 8 workers of 1 GB, three runs: bytes sent | 2.93 to 2.96 | 3.1 |
+| its time against a plain copy | 5.9, 4.1 and 4.0. In the last, the copy took 1.7 s, the load 1.1, the job 2.2 and the export 3.4 | 3 |
+| `one-job`, 450 MB on 10 workers of 64 MB on a busy machine's disk: sent; written | 3.12; 2.06, and as much again in scratch files that were deleted in time | 3.1; 2.3 |
+| `resume`, 1,000 files: read from the store before the kill; after it | 102%, with what was in flight; 2.4% | 15% after 90% |
+| `tenth`, one of 10 machines: read again for each lost byte; the busiest reader against the mean | 1.00; 1.29 | 1.3 |
+| `emptied`, 12 machines | the old epoch and a new one were right, and the source was read once | the same |
+| `notice`, 4 of 12 machines with 3.6 GB in three copies | drained in 9 s beside six jobs, and nothing was lost | the same |
+
+The export first sent 1.93 bytes for each. Its shards went to whoever was free, and were larger than the segments. With the consecutive segments of
+waves, smaller shards, and each worker taking those that it holds, it sends 1.02. Those three were not measured apart. It is still the slowest step:
+a shard's next part is not made while the last is sent.
+
+The load of 160,000 files has not been timed on a quiet machine.
