@@ -64,6 +64,8 @@ silent after 48 s it took 107.5 s. The copies for the commit competed with the e
   the cells had second attempts. While there are second attempts, work may now take twice as long, as in a crowd.
 - **When four of five workers restarted,** the fifth got all second attempts and took a lap for each. A tester (a model) found that seed. A second attempt now
   goes only where its memory is free, and a restart loses only the runs of open waves.
+- **A worker that two of four others could not reach** stopped a job for good. Most tasks stood still, so none was slow, and only runs moved, back and forth. A task
+  that is stuck for 2.5 s is now judged like one of a single wave.
 - **A cancelled job's tasks** used to end by themselves. In waves they held their memory for 10 s, which another tester saw as a stall of the next job. Workers are now told.
 
 ## What is left

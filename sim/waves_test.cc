@@ -142,6 +142,18 @@ TEST(Waves, TheOnlyWorkerThatIsLeftForAMomentDoesNotGetAllTheWork) {
   EXPECT_LT(cost.seconds, 2.5 * kReadThenWriteSeconds);
 }
 
+// Most tasks then stand still, so none is slower than usual.
+TEST(Waves, AWorkerThatMostOthersCannotReachLosesItsCells) {
+  const Cost cost = CostOf([](Cluster& cluster) {
+    for (Machine& machine : cluster.machines | std::views::drop(1) | std::views::take(3)) {
+      Victim(cluster).process.network().Cut(machine.workers.front().process.network());
+      machine.workers.front().process.network().Cut(Victim(cluster).process.network());
+    }
+  });
+  EXPECT_TRUE(cost.events.contains("second_attempts"));
+  EXPECT_LT(cost.seconds, 4 * kReadThenWriteSeconds);
+}
+
 TEST(Waves, AWorkerThatCannotWriteDoesNotHoldUpTheOthers) {
   const Cost cost = CostOf(
       [](Cluster& cluster) { cluster.machines.front().hardware->disk_writes.slowness = 100; });

@@ -22,6 +22,7 @@ pb::TaskId TaskIdOf(const AttemptId& attempt) {
 void NoteStatus(Attempt& attempt, pb::TaskStatus status, Instant now) {
   if (status.stuck_on().empty() || status.fraction() > attempt.status.fraction())
     attempt.moved = now;
+  if (status.fraction() > attempt.status.fraction()) attempt.gained = now;
   if (status.seconds() == 0) attempt.started.reset();
   if (status.seconds() > 0 && !attempt.started) {
     attempt.started = now - std::chrono::duration_cast<Duration>(1s * status.seconds());
@@ -61,7 +62,7 @@ void Attempts::Start(AttemptId id, const pb::RunTask& details, Scheduler::Seat s
   entry.seat = std::move(seat);
   static_cast<AttemptId&>(entry.attempt) = id;
   entry.calls = std::make_unique<TaskGroup>(fleet_.host);
-  entry.attempt.begun = entry.attempt.moved = fleet_.host.Now();
+  entry.attempt.begun = entry.attempt.moved = entry.attempt.gained = fleet_.host.Now();
   entry.attempt.extra = !given_out_.at(id.kind).Add(id.range);
   in_order_.reset();
   WorkerState& worker = (*crew_)[id.worker];
@@ -95,8 +96,13 @@ bool Attempts::AwaitsWaves(const Attempt& attempt) const {
 
 void Attempts::NoteWaves(Attempt& attempt) {
   const auto lacked = static_cast<uint32_t>(std::ranges::count(attempt.status.lacks_wave(), true));
+  const bool is_stuck = !attempt.status.stuck_on().empty() &&
+                        attempt.heard - attempt.gained > kDeadAfter + fleet_.roster.slack();
+  if (std::exchange(attempt.follows_waves, lacked > 0 && !is_stuck) && !attempt.follows_waves) {
+    (*crew_)[attempt.worker].owes_since[pb::TaskId::ORDER] =
+        is_stuck ? attempt.gained : attempt.heard;
+  }
   if (std::exchange(attempt.waves_lacked, lacked) == lacked) return;
-  if (lacked == 0) (*crew_)[attempt.worker].owes_since[pb::TaskId::ORDER] = fleet_.host.Now();
   ++wave_news_;
   news_->NotifyAll();
 }

@@ -17,9 +17,10 @@ constexpr Duration kInputPatienceMin = 5s;
 constexpr Duration kInputPatienceMax = 90s;
 static_assert(kInputPatienceMin > kRestAfterFailure);
 
-// A block keeps each record's size, and a segment its number too.
+// A block keeps each record's size, and a segment its number too. A woven one also takes a
+// note of each until it is finished.
 double SegmentBytesForEachCell(const JobBlocks& slots, const pb::ExchangeJob& job) {
-  uint64_t bytes = 4 * job.records();
+  uint64_t bytes = (job.has_waves() ? 24 : 4) * job.records();
   for (uint32_t slot = 0; slot < slots.size(); ++slot) bytes += slots.bytes(slot);
   return static_cast<double>(bytes) / job.cells();
 }

@@ -170,7 +170,7 @@ void Lateness::MeasureTasks(std::span<const Attempt* const> under_way, TaskKind 
     if (attempt->kind == kind && attempt->waves_lacked > 0) pulling.insert(attempt->worker);
   }
   for (const Attempt* attempt : under_way) {
-    if (attempt->kind != kind || attempt->waves_lacked > 0) continue;
+    if (attempt->kind != kind || attempt->follows_waves) continue;
     if (!attempt->started && pulling.contains(attempt->worker)) continue;
     Instant& first = first_started.try_emplace(attempt->worker, now).first->second;
     first = std::min(first, attempt->started.value_or(now));

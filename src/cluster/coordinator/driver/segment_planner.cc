@@ -142,7 +142,7 @@ void SegmentPlanner::Review() {
 }
 
 bool SegmentPlanner::IsOnTime(const Attempt& attempt) const {
-  const Late too_late = attempt.waves_lacked > 0 ? Late::kWaves : Late::kTasks;
+  const Late too_late = attempt.follows_waves ? Late::kWaves : Late::kTasks;
   return crew_->Reachable(attempt.worker) &&
          (crew_->LateWith(attempt.worker) < too_late || crew_->IsEligible(attempt.worker));
 }
