@@ -162,6 +162,7 @@ void MakeItGoInWaves(Dice& dice, Scenario& scenario) {
   cluster.worker_memory_bytes =
       dice.OneOf({kLargeWorkerBytes, 68'500'000U, 68'500'000U, 19'500'000U});
   cluster.memory_bytes = {};
+  cluster.compute.offload /= 5;  // It has five times the blocks, which are loaded one by one.
   DatasetPlan& dataset = scenario.datasets.front();
   const uint64_t bytes = cluster.machines * dice.Between(1500 * kKiB, 2000 * kKiB);
   dataset.record_bytes_max = dice.Magnitude(kKiB, 16 * kKiB);
