@@ -67,3 +67,5 @@ I had suspected the storing of parts, but in the last run none took 0.35 s.
 
 4. On 60 machines at full size, in turn with 0.3.0: does the tuned engine reach 60 s, and what do woven segments cost until all copies exist and
    until the last byte is read? What do a crowd, a lost rack and a lost tenth of a cache cost?
+5. On the same machines: the first waves lost to 0.2.0 when one machine had slow cores, which no simulation had shown. Is a slow link, disk or
+   processor now left behind?
