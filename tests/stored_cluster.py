@@ -1,6 +1,7 @@
 """What the clusters in tests/stored/ hold. Run as a program, it has build/eshuf write new ones."""
 
 import contextlib
+import hashlib
 import io
 import json
 import os
@@ -53,6 +54,15 @@ FROM_SOURCES = {
     "samples-cache": ["samples.tar", "--cache"],
     "recoded-cache": ["text.txt", "--cache"],
 }
+
+# For the clusters in runs/. Few records, repeated until they outgrow the workers, pack well.
+NOISE = [
+    hashlib.shake_128(b"%d" % n).digest(10_000).replace(b"\n", b" ") + b"\n" for n in range(10)
+]
+NOISE_REPEAT = 800
+NUMBERS = [b"%d\n" % number for number in range(24_000)]
+EXCLUDED = range(0, len(NUMBERS), 2)  # Too many for a manifest.
+STOP = 100
 
 
 @contextlib.contextmanager
@@ -220,6 +230,28 @@ def fill_with_parquet(cluster, folder):
     return names, ["inputs", "output"]
 
 
+def fill_with_runs(cluster, folder):
+    for name, records in ("noise", NOISE), ("numbers", NUMBERS), ("documents", DOCUMENTS):
+        write_records(folder / name, records)
+        cluster.run("dataset", "add", name, name, "--format=lines", cwd=folder)
+    long = write_records(folder / "long", [b"numbers:%d\n" % number for number in EXCLUDED])
+    short = write_records(folder / "short", [b"documents:3\n"])
+    seed = "--seed=stored"
+    names = {
+        "woven": cluster.shuffle("noise", seed, "--repeat", NOISE_REPEAT, "--no-spare"),
+        "first": cluster.shuffle("numbers", "documents", seed, "--exclude", long),
+        "short": cluster.shuffle("documents", seed, "--exclude", short),
+    }
+    names["next"] = cluster.shuffle(
+        "numbers", seed, "--epoch=1", f"--after={names['first']}:{STOP}"
+    )
+    for job in names.values():
+        cluster.run("wait", job, "--all-copies")
+    (folder / "recipe.json").write_bytes(cluster.run("recipe", names["short"]))
+    cluster.run("backup", folder / "backup.json")
+    return names, ["backup.json", "recipe.json"]
+
+
 def labelled(labels, long):
     """`abba` and `baab` have the same digest. The long records are compressed."""
     ending = b" a long record" * 3000 * long + b"\n"
@@ -277,3 +309,4 @@ if __name__ == "__main__":
     with guarded():
         store(FOLDER / f"{version}.tar.xz", fill_with_records)
         store(FOLDER / f"parquet/{version}.tar.xz", fill_with_parquet)
+        store(FOLDER / f"runs/{version}.tar.xz", fill_with_runs)
