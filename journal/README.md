@@ -136,5 +136,5 @@ To understand the design, read the first entry of each group, in this order.
 | [fault-testing](fault-testing.md) | Clients are recorded under faults, and the record is checked against the promises. |
 | [changed-tests-checked](changed-tests-checked.md) | Which changes made tests weaker, and their repair. |
 | [bed-runs](bed-runs.md) | The runs on real machines behind the performance page. |
-| [The deep bed](deep-bed.md) | Real machines with data of eight times their memory. |
+| [The deep bed](deep-bed.md) | On 60 real machines one pass takes 59 s and two take 102. Lost packets stalled the waves until more of them were open. |
 | [baseline](baseline.md), [against-the-first-release](against-the-first-release.md), [earlier-figures](earlier-figures.md) | Figures of earlier versions. |

@@ -69,3 +69,38 @@ I had suspected the storing of parts, but in the last run none took 0.35 s.
    until the last byte is read? What do a crowd, a lost rack and a lost tenth of a cache cost?
 5. On the same machines: the first waves lost to 0.2.0 when one machine had slow cores, which no simulation had shown. Is a slow link, disk or
    processor now left behind?
+
+## Results on 60 machines
+
+These are single runs of commit 4c7d332 and of 0.3.0 on the same machines, with 120 GB. The links allow 52 s. The first job of each was read back
+whole, and both gave the same manifest. The other runs were checked by their commits.
+
+| seconds | 0.3.0 | waves | target |
+|---|---|---|---|
+| load, before the caps | 40.5 | 35.9 | |
+| commit | 101.8 | 58.8 | 60 |
+| bytes read; written | 2.02; 2.06 | 1.05; 1.08 | 1.1; 1.15 |
+| all copies exist | 184.3 | 122.8 | |
+| every machine reads its share with `cat` | 98.5 | 76.7 | |
+| beside 29 jobs of 1.2 GB, which come over 45 s; the links allow 67 | | 77.7, and no small job over 6.3 | 77; 15 |
+| from the start, one machine has slow cores; a link, or a disk, of a tenth | | 72.0; 73.0; 97.8 | as 0.3.0 |
+| a rack falls silent after 48 s | | 107.5 | 104 |
+| a cache loses a random tenth after 48 s | | 107.7 | 104 |
+
+0.3.0's reading is no fair comparison: the healer was moving copies to one machine, and all others were done after about 65 s. So woven segments
+may read a sixth slower. A reader's shards lie on few holders, and the links carried 28 MB/s where they carried 33 for 0.3.0.
+
+Where the misses come from, by the machines' counters:
+
+- **The crowd.** The links carry 34 MB/s while small jobs run, and 37 afterwards. The small jobs' runs go to disk, since the waves have the
+  memory, so 1.67 bytes are written for 1.29.
+- **The rack.** The dataset's lost copies were made from 52 to 76 s and held up the first lap. They overflowed the queues, so a quarter of what
+  was sent was lost. Six nearly idle seconds followed, and then the second lap took 25 s at the disks' cap. Those copies and that lap read the
+  same blocks, and the links are idle in the lap, so one reading could serve both.
+- **The tenth.** The job stood still for 15 s while all 2,304 lost blocks were read again, and then ran at 20 MB/s for as long, since each wave's
+  new blocks lay on few workers. The second lap took 25 s. The store sent at most 1.26 times the lost share, counting the load's overhead against it.
+- **A slow machine** slows the whole lap to 30 MB/s. My guess is the few holders that read its blocks beside their own. With the slow disk, the
+  commit came 25 s after the last segment, and copies were made meanwhile. That was not traced.
+
+A load under the caps took 67 s for 0.8 GB a machine, where the links allow 42, and sent 2.76 bytes for each in place of 2.05. Loads and copies
+still overflow the queues that pulls now respect.

@@ -94,6 +94,9 @@ turn on a quiet machine of 32 cores, and every output was checked. In the last r
 So the next job of the wide test is 2 to 4% slower in the two quiet pairs, and its coordinators work more. That was not traced. On 12 cores there
 are a few extra pulls again, where the first form had at most 0.12%.
 
+At 032125e, in turn with 1cf08e0, the crowd took 7.9, 7.8 and 7.8 s against 8.1 and 7.7; the third old run gave no result in 110 s. The wide test's
+first job took 9.7, 9.0 and 8.7 s against 11.4, 8.7 and 9.3, and the next 5.5, 5.1 and 5.1 against 5.3, 4.8 and 5.1.
+
 ## What it costs
 
 After over a quarter of the machines come back from a pause of under 12 s, jobs take longer to give up a machine that then dies: three times
