@@ -78,7 +78,8 @@ Gathering waits for memory for a third of its time, and XXH3 takes a quarter. Th
 ## Small workers
 
 Two workers of 40 MB, at six times their memory, had 70 segments each, so a part gave each segment 60 kB. Starting the disk after each took 14% of the
-job's processor time. It is now started every 256 KiB, and a small worker has fewer segments.
+job's processor time. It is now started every 256 KiB, and a small worker has fewer segments. With those and the [cheaper sending side](cost-of-a-byte.md),
+that job went from 6.3 and 6.8 CPU-seconds a GB to 4.6 and 4.3. 0.3.0 takes 4.0 and 4.4.
 
 ## Reading
 
