@@ -1,6 +1,6 @@
 # Winning back what compression cost where cores bind
 
-*The changes to the Python reader were taken out before the release of 0.3.0.*
+*The changes to the Python reader were taken out before the release of 0.3.0. [A later entry](interfaces.md) goes on with loads and downloads.*
 
 All runs were on one machine of 32 cores that other work kept at a load of 5 to 30, with four workers of 3 GB and the
 cluster's files in `/dev/shm`. So CPU-seconds and counts of runnable threads decide, and seconds are only a hint. The
