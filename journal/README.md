@@ -99,6 +99,7 @@ To understand the design, read the first entry of each group, in this order.
 
 | entry | what it found |
 |---|---|
+| [interfaces](interfaces.md) | Every way in and out beside its limit, and what held each back. |
 | [reading](reading.md) | Stalled readers, small slices, and a reader on every machine. |
 | [silent-machines](silent-machines.md) | A reader should wait for a silent machine only once. |
 | [publishing](publishing.md) | Locks do not hold across mounts, so each writer has a draft of its own. |
