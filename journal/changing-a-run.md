@@ -46,6 +46,27 @@ The filter and the witness both use that part, so a fault in cutting it would hi
 A position counts documents, so the first design repeated or skipped the rest of one document at every change. Putting that rest into the new epoch would make a record that no dataset has.
 So the trainer carries it, as a list of tokens in its checkpoint, and `sequences` puts it first.
 
+## What it costs
+
+`python3 -m bench.epoch.tokens tokens.bin --rounds 4 --no-reading --dir /dev/shm` at 4a2e97a shuffled 4 GB of real text's tokens on 32 cores. Other tenants
+kept the host busy, and runs of one kind differed threefold. So these are the best and the median of four, in seconds, and neither settles a difference of a tenth.
+
+| | load | job | one machine |
+|---|---|---|---|
+| fixed rows | 3.47; 9.40 | 0.45; 0.92 | 0.57; 1.10 |
+| token documents | 3.30; 6.98 | 0.48; 0.95 | 0.60; 1.14 |
+| Megatron's files | 3.21; 3.56 | 0.46; 0.55 | 0.60; 0.95 |
+| token documents, another epoch | | 0.47; 0.77 | 0.51; 0.97 |
+| the same without a hundredth | | 0.57; 0.69 | 0.48; 0.76 |
+| a whole epoch after half of one | | 0.55; 0.91 | 0.70; 0.88 |
+
+By the best runs, documents cost at most 1.08 times what rows do, against a target of 1.2. Exclusions added 21% to the job and `--after` 16%, against a target of 10%.
+On one machine `--after` added 37%, since it reads the input once more for its fingerprints.
+
+A plain job streamed each block through the processor's cache into its run, while any mixture first read whole blocks into memory for the witness. Since 8284b5d the witness sees the stream too,
+if no record appears twice and none is held out by content. That has not been timed on a quiet machine. On a busy one, with 400 MB, the workers' median CPU time
+with exclusions was 9 to 17% above a plain job's before, and 3 to 13% after, which is within the noise. A whole epoch after half of one still takes the old way, and took 24 to 39% more.
+
 ## Wrong guesses
 
 - A recipe first named files as they had been typed. The tests loaded `in/` from another folder than they shuffled in, and nine failed. A dataset now keeps the folder in which each part was loaded.
