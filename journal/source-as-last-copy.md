@@ -134,4 +134,5 @@ The export first sent 1.93 bytes for each. Its shards went to whoever was free, 
 waves, smaller shards, and each worker taking those that it holds, it sends 1.02. Those three were not measured apart. It is still the slowest step:
 a shard's next part is not made while the last is sent.
 
-The load of 160,000 files has not been timed on a quiet machine.
+The load of 160,000 files has not been timed on a quiet machine. On four cores of a busy one, 104,000 tiny files of 200 sources kept 87% of the cores
+busy, and took twice as long as a plain download. The store used 74 CPU-seconds, the workers 33, the metadata hosts 35 and the clients 9.
