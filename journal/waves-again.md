@@ -73,3 +73,6 @@ silent after 48 s it took 107.5 s. The copies for the commit competed with the e
 - One block that is too large for the scan pool makes the whole job one wave.
 - A worker that was taken for dead gets no runs back, and a lost worker's runs go only to the holders of its blocks. Their links then bind.
 - A job far smaller than the one in waves takes two passes beside it.
+- Each run is still a call of the coordinator. 12 TB on 800 stand-ins now take about 70,000 calls and 350,000 messages. That cost 6.8 CPU-seconds on a
+  busy machine, where 0.3.0 took 20. For 30 such jobs in 40 CPU-seconds, workers would probably have to derive their runs.
+- The wide test and the crowd test have not been timed with waves. The simulated crowd takes 13.4 s, and took 14.4.
