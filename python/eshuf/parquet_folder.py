@@ -20,7 +20,7 @@ from eshuf.runs import Runs
 from eshuf.stores import Store
 
 _PART_HEAD = struct.Struct("<II")
-_GROUPS_AHEAD = 8
+_GROUPS_AHEAD = 4
 _PAGE_BYTES = 256 << 10  # About, and decoded.
 
 
