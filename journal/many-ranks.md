@@ -34,6 +34,10 @@ depended on the shards. The summary is therefore just the manifest of one shard,
 | 6880703, 4,096 replayed ranks resume; start with a shuffle | 1.6 to 1.7; 2.7 to 3.0 | 1,200 to 1,500 |
 | 16,384 replayed ranks resume; start | 5.6 to 6.3; 5.0 to 5.9 | 3,600 to 5,000 |
 | 4,096 processes resume | 2.4 to 3.9 | 3,700 to 9,000 |
+| with waves, 4,096 processes start with a shuffle; two runs | 2.1 and 4.4 | 2,300 and 7,000 |
+
+The requests now follow the seconds that a start takes, at about a thousand a second. The last row first took 8.6 s, since the job cut its
+shards with a small read of a woven segment for each record (e23e73a).
 
 ## Small slices
 
@@ -45,10 +49,11 @@ serves tokens too.
 |---|---|---|
 | 0.3.0 | 7.8 to 8.2; 5.3 | 169 to 181; 73 to 78 |
 | 6880703: a lease for the job, the cache, one walk over the rows in the place of three, kept connections | 5.6 to 5.9; 4.5 to 4.6 | 22 to 25; 17 to 21 |
-| parsed rows are cached too, under a shared lock; on another such machine | 7.4; 6.0 | 14.0; 10.3 |
+| parsed rows are cached too, under a shared lock; with waves, and on two other such machines | 6.8 to 7.6; 5.3 to 6.3 | 12.1 to 14.4; 9.0 to 10.7 |
 
 The changes of one row were not measured apart. The second row's workers took only 12 on four cores. We put the difference down to threads that slept on the
 lock of the worker's one heap, and on the cache's. On four cores, the last change alone took one fixed series of requests from 9.3 to 6.9.
+Large slices got dearer in the last row. We did not find out whether woven segments, the cache or the machines did that.
 
 A cache that always loads would cost a lone rank of 1,024 a thousand times its share, and so would ranks that have drifted apart. So an extent is loaded only
 after misses have cost an eighth of a load, and only in the place of one that nobody has used meanwhile.
@@ -60,6 +65,12 @@ counts requests of 44 kB for 4,096 loaders and of 11 kB for 16,384, and 86% need
 The next step would be to give each group of ranks one worker, which fetches the group's runs from the holders. Requests would have megabytes, on one
 connection, whatever the segments' size. It costs a second hop, and was not built.
 
+## A lost rack
+
+A request that meets 2 s of silence goes straight to the spare, without a new listing. For the next 5 s, waiting requests also ask whether coordinators have given their holder up.
+In `bench.reading.lost_rack`, 1,000 ranks take ten steps a second, and 4 of 40 workers freeze. The longest wait was 1.9 s, and 0.8 s without the fault. A first version had no
+pause for a step, and windows that grew fourfold. Its ranks read as fast as they could, and waited up to 7.3 s, or 4.6 s without the fault.
+
 ## Python
 
 From a folder, one rank of 64 with 16 records a step started a thread and opened a file for each slice.
@@ -70,13 +81,15 @@ From a folder, one rank of 64 with 16 records a step started a thread and opened
 | a thread for each 4 MB of slices, nine at a time | 99 to 125 |
 | three at a time; threads that are used again (plain lines) | 132; 123 |
 | one at a time (plain lines) | 232 |
+| nine that take turns | 154 to 165 |
 
 So the threads take turns, unless the disk is slow. A first version checked a whole span with one CRC, and then cut it at marks that nothing had checked. The test
 that flips bits of the index caught that.
 
 pyarrow cannot skip pages, so the package shows it a column with only the wanted ones. For rows of 3 kB that took the rate from 7,300 to 8,700 a second
 to 13,400 to 14,500, and the rows for a CPU-second from 2,000 to 4,600. A third of the rest is the row group's CRC. The pages' own CRCs would be cheaper, but do not
-cover their headers. Rows of 300 bytes gain nothing, since nearly every page has some of each rank's. Neither do zstd shards.
+cover their headers. Rows of 300 bytes gain nothing, since nearly every page has some of each rank's. Neither do zstd shards. Eight row groups ahead were no faster than four.
 
-From a cluster, one process is not limited by its interpreter, which is busy for a third of the time. Reused threads, a larger heap, a shorter
-switch interval and requests of 1 MB all stayed within the noise or lost.
+From a cluster, one process gets 0.46 to 0.51 GB/s of text, where the aim is 0.8. 0.3.0 got 0.31 to 0.33, but with a dearer check of each batch, with which 6880703 got 0.34 to 0.37. Its main thread is busy for only a third of the
+time, and from a folder it gets 1.5 GB/s without that check. Reused threads, a larger heap, a shorter switch interval and smaller requests all stayed within the noise or lost. Twice the
+memory for reading ahead gave 0.73 GB/s against 0.47 to 0.55, unchecked. So it probably waits for the workers, which decode each request on one thread. We did not prove that.
