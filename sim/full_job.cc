@@ -12,6 +12,7 @@
 #include "cluster/client/read/job.h"
 #include "cluster/coordinator/catalog/catalog.h"
 #include "cluster/placement/place.h"
+#include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
@@ -140,6 +141,13 @@ class FullJob {
     }
   }
 
+  // Blocks have random digests, which take as much room as real ones. But those must cancel, since
+  // the stand-ins' segments have none, and yet the parts must differ.
+  [[nodiscard]] uint64_t MarkOfPart(size_t part) const {
+    if ((part ^ 1) >= size_.parts) return 0;
+    return part % 2 == 0 ? part + 1 : -part;
+  }
+
   Task<> AddPart(size_t part) {
     pb::UploadRequest request;
     request.set_dataset("full");
@@ -151,19 +159,24 @@ class FullJob {
     const LoadProofs proofs(kSecret, upload);
 
     pb::BlockList list;
+    Digest all;
     for (uint64_t first = 0; first < size_.PartRecords(); first += kBlockRecords) {
       const uint64_t records = std::min(kBlockRecords, size_.PartRecords() - first);
       pb::LoadedBlock& loaded = *list.add_blocks();
       pb::Block& block = *loaded.mutable_block();
-      block.mutable_digest()->set_records(records);
-      block.mutable_digest()->set_bytes(records * kStandInRecordBytes);
-      // Parts must differ. Each pair's marks cancel, since the stand-ins' segments have none.
-      if (first == 0 && (part ^ 1) < size_.parts) {
-        block.mutable_digest()->set_weighted(part % 2 == 0 ? part + 1 : -part);
+      Dice& dice = world_->dice();
+      Digest digest{records, records * kStandInRecordBytes, dice.Next(), dice.Next()};
+      if (first + records == size_.PartRecords()) {
+        digest.sum = -all.sum;
+        digest.weighted = MarkOfPart(part) - all.weighted - (digest.sum * first);
       }
+      all.Append(digest);
+      *block.mutable_digest() = ToMessage(digest);
+      block.mutable_digest()->set_sequence(dice.Next() >> 4);
       block.mutable_blob()->set_size(records * (kStandInRecordBytes + sizeof(uint32_t)));
       block.mutable_blob()->set_crc(world_->dice().Next());
-      NameBlock(block, upload, fmt::format("{}-{}", part, list.blocks_size() / 8), first % 8);
+      NameBlock(block, upload, fmt::format("{}-{}", part, list.blocks_size() / 8),
+                list.blocks_size() % 8);
       Place(loaded, proofs);
     }
     CountRecords(list, fmt::format("/data/part-{:05}.txt", part), size_.PartRecords());

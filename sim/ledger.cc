@@ -14,7 +14,7 @@ using Job = pb::JobRecord;
 
 constexpr std::string_view kBlobs = "blobs/";
 
-const auto& ItemsOf(const pb::Dataset& dataset) { return dataset.blocks(); }
+auto ItemsOf(const pb::Dataset& dataset) { return BlocksOf(dataset); }
 const auto& ItemsOf(const pb::Epoch& epoch) { return epoch.segments(); }
 
 template <typename Record>

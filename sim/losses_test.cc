@@ -12,6 +12,7 @@
 #include "cluster/client/load/upload.h"
 #include "cluster/client/read/job.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/protocol/block_sheet.h"
 #include "sim/beds.h"
 #include "sim/operations.h"
 #include "sim/record_source.h"
@@ -525,8 +526,8 @@ Task<> ListHoldersBesideADrainAndAReboot(Cluster& cluster, ApiClient& api) {
   const std::string& bytes = WorkerOn(cluster, *machines.begin()).disk.Durable(path)->bytes;
   pb::Dataset listed;
   EXPECT_TRUE(listed.ParseFromString(bytes.substr(0, document.size())));
-  EXPECT_THAT(listed.blocks(), testing::Not(testing::IsEmpty()));
-  for (const pb::Block& block : listed.blocks()) EXPECT_GE(block.blob().holders_size(), 3);
+  EXPECT_THAT(BlocksOf(listed), testing::Not(testing::IsEmpty()));
+  for (const pb::Block& block : BlocksOf(listed)) EXPECT_GE(block.blob().holders_size(), 3);
 }
 
 TEST(Losses, ADrainingWorkersCopyStaysListedUntilItIsReplaced) {

@@ -7,6 +7,7 @@ import hashlib
 import io
 import itertools
 import json
+import random
 import struct
 import subprocess
 import zlib
@@ -193,7 +194,7 @@ def test_a_worker_writes_the_documented_bytes(written):
     assert len(documents) == 2
     for path, file in documents.items():
         assert path.name == "d-" + hashlib.sha256(contents_of(file)).hexdigest()[:32]
-        assert file.startswith(b"\x08\x03")
+        assert file.startswith(b"\x08\x03" if path.parent.name == written.job else b"\x08\x04")
 
     keys, found = reference.keys("1", 0, len(LINES)), []
     segments = blobs_in(written.folder, "s-*")
@@ -229,6 +230,39 @@ def field_of(message, number):
         tag, value = read_varint(stream), read_varint(stream)
         fields[tag >> 3] = stream.read(value) if tag & 7 == 2 else value
     return fields[number]
+
+
+def table_of(stored):
+    """The rows of a table in a dataset's document, and its tail."""
+    stream, columns = io.BytesIO(stored[:-8]), []
+    rows, count = struct.unpack("<II", stored[-8:])
+    for _ in range(count):
+        width, least = struct.unpack("<BQ", stream.read(9))
+        columns.append([least + int.from_bytes(stream.read(width), "little") for _ in range(rows)])
+    return list(zip(*columns, strict=True)), stream.read()
+
+
+def test_a_datasets_tables_have_the_documented_bytes(written, tmp_path):
+    records = [random.Random(n).randbytes(200).replace(b"\n", b" ") + b"\n" for n in range(30_000)]
+    path = write_records(tmp_path / "long.txt", records)
+    written.run("dataset", "add", "long", path, "--format=lines")
+    [long] = [x["id"] for x in written.json("dataset", "list")["datasets"] if x["name"] == "long"]
+    [path] = written.folder.glob(f"worker-0/blobs/{long}/d-*")
+    document = contents_of(path.read_bytes())
+    blocks, messages = table_of(field_of(document, 230))
+    assert len(blocks) > 1
+    assert not messages
+    found = b""
+    for shape, count, size, total, *_, owner, padding, crc, part, unit, index, _ in blocks:
+        blob = path.with_name(f"block-{part}-{unit}-{index}-{total:016x}{crc:08x}")
+        block = contents_of(blob.read_bytes())
+        assert (shape, owner, padding) == (1, int(long, 16), 0)
+        assert (size + 4 * count, crc) == (len(block), zlib.crc32(block))
+        found += block[:size]
+    assert found == b"".join(records)
+    [worker] = written.json("workers")["workers"]
+    ids = struct.pack("<Q", int(worker["id"], 16))
+    assert table_of(field_of(document, 231)) == ([(1, 1)] * len(blocks), ids)
 
 
 def test_a_segment_of_coded_records_has_the_documented_bytes(written, tmp_path):

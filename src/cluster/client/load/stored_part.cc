@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/client/load/sender.h"
+#include "cluster/protocol/block_sheet.h"
 #include "cluster/protocol/coding.h"
 #include "records/codec/coded_record.h"
 #include "records/order/sequence_hash.h"
@@ -31,7 +32,8 @@ class StoredPart {
     }
     const uint64_t end = arrived.first_record() + arrived.summary().digest().records();
     uint64_t number = 0;
-    for (const pb::Block& block : dataset.blocks()) {
+    const std::vector<pb::Block> blocks = BlocksOf(dataset);
+    for (const pb::Block& block : blocks) {
       if (number >= arrived.first_record() && number < end) blocks_.push_back(&block);
       number += block.digest().records();
     }

@@ -6,7 +6,7 @@
 namespace eshuf {
 namespace {
 
-constexpr uint64_t kCacheBytes = 96 * kMiB;
+constexpr uint64_t kCacheBytes = 512 * kMiB;
 
 // So that a great many tiny documents are bounded too.
 constexpr uint64_t kEntryBytes = 4 * kKiB;
@@ -22,15 +22,12 @@ Task<std::shared_ptr<const Document>> Documents::Load(pb::Blob blob) {
   // In order of arrival, or jobs that keep asking for a lost document would keep the healer out.
   const Semaphore::Permit turn = co_await WithTraits(fleet_.host, {}, turns->Acquire());
 
-  if (oversized_.key == key)
-    co_return std::static_pointer_cast<const Document>(oversized_.document);
-  if (const auto found = index_.find(key); found != index_.end()) {
-    recent_.splice(recent_.begin(), recent_, found->second);
-    co_return std::static_pointer_cast<const Document>(found->second->document);
-  }
+  if (const auto known = Find(key)) co_return std::static_pointer_cast<const Document>(known);
   co_await fleet_.roster.Settled();
   std::string bytes = co_await shelves_->Load(blob);
-  const auto document = co_await ParseDocument<Document>(fleet_.host, blob, std::move(bytes));
+  std::shared_ptr<const Document> document;
+  co_await MoveBytes(fleet_.host, bytes.size(),
+                     [&] { document = std::make_shared<const Document>(std::move(bytes)); });
   Remember(blob, document);
   co_return document;
 }
@@ -43,22 +40,44 @@ Task<std::shared_ptr<const PackedEpoch>> Documents::Epoch(pb::Blob blob) {
   return Load<PackedEpoch>(std::move(blob));
 }
 
+std::shared_ptr<const void> Documents::Find(Key key) {
+  if (oversized_.key == key) return oversized_.document;
+  if (const auto found = index_.find(key); found != index_.end()) {
+    recent_.splice(recent_.begin(), recent_, found->second);
+    return found->second->document;
+  }
+  const auto found = evicted_.find(key);
+  return found == evicted_.end() ? nullptr : found->second.lock();
+}
+
 void Documents::Keep(const pb::Blob& blob, uint64_t bytes, std::shared_ptr<const void> document) {
   const Key key(blob.owner(), MarkOf(blob));
   if (index_.contains(key)) return;
   Entry entry{key, bytes + kEntryBytes, std::move(document)};
   if (entry.bytes > kCacheBytes) {
+    Evict(oversized_.key);
     oversized_ = std::move(entry);
     return;
   }
   bytes_ += entry.bytes;
   recent_.push_front(std::move(entry));
   index_[key] = recent_.begin();
-  while (bytes_ > kCacheBytes) {
-    bytes_ -= recent_.back().bytes;
-    index_.erase(recent_.back().key);
-    recent_.pop_back();
+  while (bytes_ > kCacheBytes) Evict(recent_.back().key);
+}
+
+void Documents::Release(const pb::Blob& blob) { Evict(Key(blob.owner(), MarkOf(blob))); }
+
+void Documents::Evict(Key key) {
+  Entry entry;
+  if (oversized_.key == key) entry = std::exchange(oversized_, {});
+  if (const auto found = index_.extract(key)) {
+    entry = std::move(*found.mapped());
+    recent_.erase(found.mapped());
+    bytes_ -= entry.bytes;
   }
+  if (entry.document.use_count() <= 1) return;
+  std::erase_if(evicted_, [](const auto& one) { return one.second.expired(); });
+  evicted_[key] = entry.document;
 }
 
 }  // namespace eshuf

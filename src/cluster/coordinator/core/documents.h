@@ -23,16 +23,18 @@ class Documents {
   [[nodiscard]] Shelves& shelves() const { return *shelves_; }
 
   // Callers that want the same document share one fetch. If no holder gives it, it comes from
-  // the shelves. Throws as LoadBytes and ParseDocument do.
+  // the shelves. Throws as LoadBytes and PackedDataset do.
   Task<std::shared_ptr<const PackedDataset>> Dataset(pb::Blob blob);
   Task<std::shared_ptr<const PackedEpoch>> Epoch(pb::Blob blob);
 
   // For a document that has just been saved as `blob`.
-  template <typename Document, typename Item, int kField>
-  void Remember(const pb::Blob& blob,
-                std::shared_ptr<const Packed<Document, Item, kField>> document) {
+  template <typename Document>
+  void Remember(const pb::Blob& blob, std::shared_ptr<const Document> document) {
     Keep(blob, document->memory_bytes(), document);
   }
+
+  // For one that another has replaced. It can still be had for as long as somebody holds it.
+  void Release(const pb::Blob& blob);
 
  private:
   using Key = std::pair<OwnerId, uint64_t>;  // With its mark.
@@ -45,12 +47,15 @@ class Documents {
   template <typename Document>
   Task<std::shared_ptr<const Document>> Load(pb::Blob blob);
   void Keep(const pb::Blob& blob, uint64_t bytes, std::shared_ptr<const void> document);
+  void Evict(Key key);
+  [[nodiscard]] std::shared_ptr<const void> Find(Key key);
 
   Fleet fleet_;
   Shelves* shelves_;
   std::list<Entry> recent_;  // The last used first.
   std::map<Key, std::list<Entry>::iterator> index_;
   std::map<Key, std::weak_ptr<Semaphore>> fetching_;
+  std::map<Key, std::weak_ptr<const void>> evicted_;
   uint64_t bytes_ = 0;
   Entry oversized_;  // The last one that could never fit.
 };

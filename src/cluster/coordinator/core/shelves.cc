@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "cluster/store/remote_blobs.h"
-#include "runtime/base/checksum.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -85,11 +84,10 @@ Task<std::string> Shelves::Find(pb::Blob blob, Duration for_others) {
 }
 
 Task<std::optional<std::string>> Shelves::Take(pb::Blob blob, Duration for_others) {
-  std::string bytes(blob.size(), '\0');
   for (Duration patience = kShelfPatience; const pb::Peer& peer : peers_) {
-    RemoteBlobStream stream(fleet_.rpc, blob, {peer}, 0, blob.size(),
-                            std::exchange(patience, for_others));
-    if ((co_await Try(stream.ReadAll(bytes))).ok() && Crc32(bytes) == blob.crc()) co_return bytes;
+    const std::vector<pb::Peer> shelf{peer};
+    auto bytes = co_await Try(LoadBytes(fleet_, blob, shelf, std::exchange(patience, for_others)));
+    if (bytes.ok()) co_return std::move(bytes.value());
   }
   co_return std::nullopt;
 }

@@ -14,7 +14,7 @@ namespace eshuf {
 
 Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress) {
   size_t document_bytes = 0;
-  for (const auto& dataset : spec.datasets) document_bytes += dataset->bytes().size();
+  for (const auto& dataset : spec.datasets) document_bytes += dataset->stored_bytes();
   std::optional<JobBlocks> slots;
   co_await MoveBytes(fleet.host, document_bytes,
                      [&] { slots.emplace(spec.datasets, spec.mix, spec.long_lists); });

@@ -8,27 +8,12 @@
 namespace eshuf {
 namespace {
 
-uint64_t HomeOf(const pb::Block& block) { return block.home(); }
-uint64_t HomeOf(const pb::Segment& /*segment*/) { return 0; }
-
 constexpr size_t kBlobsInAStep = 2048;
 
 }  // namespace
 
 bool Lists(const pb::Blob& blob, WorkerId worker) {
   return std::ranges::count(blob.holders(), worker) > 0;
-}
-
-template <typename Document>
-void BlobList::AppendItems(std::shared_ptr<const Document> document) {
-  size_ += document->size();
-  const auto visit_items = [document](size_t begin, size_t end, const VisitWithHome& visit) {
-    for (size_t index = begin; index < end; ++index) {
-      const auto item = document->item(index);
-      if (!item.blob().holders().empty()) visit(item.blob(), WorkerId(HomeOf(item)));
-    }
-  };
-  stretches_.push_back({document->size(), visit_items});
 }
 
 BlobList::BlobList(pb::Blob blob) : size_(1) {
@@ -39,10 +24,27 @@ BlobList::BlobList(pb::Blob blob) : size_(1) {
 
 BlobList::BlobList(std::shared_ptr<const PackedDataset> dataset) {
   for (const pb::Blob& keys : dataset->rest().keys()) Append(BlobList(keys));
-  AppendItems(std::move(dataset));
+  const auto visit_blocks = [dataset](size_t begin, size_t end, const VisitWithHome& visit) {
+    pb::Blob blob;
+    for (size_t index = begin; index < end; ++index) {
+      dataset->Read(index, blob);
+      if (!blob.holders().empty()) visit(blob, dataset->home(index));
+    }
+  };
+  stretches_.push_back({dataset->size(), visit_blocks});
+  size_ += dataset->size();
 }
 
-BlobList::BlobList(std::shared_ptr<const PackedEpoch> epoch) { AppendItems(std::move(epoch)); }
+BlobList::BlobList(std::shared_ptr<const PackedEpoch> epoch) : size_(epoch->size()) {
+  const auto visit_segments = [epoch = std::move(epoch)](size_t begin, size_t end,
+                                                         const VisitWithHome& visit) {
+    for (size_t index = begin; index < end; ++index) {
+      const pb::Segment segment = epoch->item(index);
+      if (!segment.blob().holders().empty()) visit(segment.blob(), WorkerId());
+    }
+  };
+  stretches_.push_back({size_, visit_segments});
+}
 
 void BlobList::Append(const BlobList& more) {
   stretches_.insert(stretches_.end(), more.stretches_.begin(), more.stretches_.end());

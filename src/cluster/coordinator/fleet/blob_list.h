@@ -47,9 +47,6 @@ class BlobList {
 
   void ForEachIn(size_t begin, size_t end, const VisitWithHome& visit) const;
 
-  template <typename Document>
-  void AppendItems(std::shared_ptr<const Document> document);
-
   std::vector<Stretch> stretches_;
   size_t size_ = 0;
 };

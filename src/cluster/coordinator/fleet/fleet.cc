@@ -9,7 +9,7 @@
 #include "cluster/coordinator/fleet/takers.h"
 #include "cluster/store/remote_blobs.h"
 #include "runtime/base/checksum.h"
-#include "runtime/base/crypto.h"
+#include "runtime/base/running_hash.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -18,8 +18,8 @@ namespace {
 // Sends a document to several workers at once. One that fails or dawdles gets a rival.
 class Placement {
  public:
-  Placement(Fleet fleet, pb::Blob& blob, std::string_view bytes)
-      : fleet_(fleet), blob_(&blob), bytes_(bytes), sends_(fleet.host) {}
+  Placement(Fleet fleet, pb::Blob& blob, std::span<const std::string_view> pieces)
+      : fleet_(fleet), blob_(&blob), pieces_(pieces), sends_(fleet.host) {}
 
   Task<> Reach(uint32_t copies, uint32_t at_least) {
     if (fleet_.roster.CopiesWritable(copies) < copies) co_await fleet_.roster.Settled();
@@ -62,7 +62,7 @@ class Placement {
   }
 
   Task<> SendTo(pb::Peer worker) {
-    const Result<> sent = co_await Try(PutRemoteBlob(fleet_.rpc, worker, *blob_, {&bytes_, 1}));
+    const Result<> sent = co_await Try(PutRemoteBlob(fleet_.rpc, worker, *blob_, pieces_));
     sending_.erase(WorkerId(worker.id()));
     if (sent.ok()) {
       blob_->add_holders(worker.id());
@@ -82,7 +82,7 @@ class Placement {
 
   Fleet fleet_;
   pb::Blob* blob_;
-  std::string_view bytes_;
+  std::span<const std::string_view> pieces_;
   Takers takers_{fleet_.roster};
   std::set<WorkerId> tried_;
   std::set<WorkerId> sending_;
@@ -95,12 +95,29 @@ class Placement {
 
 Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, uint32_t copies,
                             uint32_t at_least) {
+  return SaveDocument(fleet, owner, std::vector{bytes}, copies, at_least);
+}
+
+Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::vector<std::string_view> pieces,
+                            uint32_t copies, uint32_t at_least) {
   pb::Blob blob;
   blob.set_owner(owner);
-  blob.set_name(std::string(kDocumentPrefix) + Hex(Sha256(bytes).substr(0, 16)));
-  blob.set_size(bytes.size());
-  blob.set_crc(Crc32(bytes));
-  Placement placement(fleet, blob, bytes);
+  RunningHash hash = RunningHash::Sha256();
+  for (const std::string_view piece : pieces) {
+    co_await MoveBytes(fleet.host, piece.size(), [&] {
+      hash.Add(piece);
+      blob.set_size(blob.size() + piece.size());
+      blob.set_crc(Crc32(piece, blob.crc()));
+    });
+  }
+  blob.set_name(std::string(kDocumentPrefix) + Hex(hash.Take().substr(0, 16)));
+  // Each piece costs a worker a call to its disk.
+  std::string joined;
+  if (blob.size() <= kFrameBytes) {
+    for (const std::string_view piece : pieces) joined += piece;
+    pieces = {joined};
+  }
+  Placement placement(fleet, blob, pieces);
   co_await placement.Reach(copies, at_least);
   co_return blob;
 }
@@ -108,16 +125,24 @@ Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, 
 Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob) {
   const auto known = [&](WorkerId id) { return fleet.roster.IsLive(id); };
   if (std::ranges::none_of(HoldersOf(blob), known)) co_await fleet.roster.Settled();
-  std::string bytes(blob.size(), '\0');
-  RemoteBlobStream stream(fleet.rpc, blob, fleet.roster.Holders(blob), 0, blob.size(), 2s);
-  Result<> read = co_await Try(stream.ReadAll(bytes));
+  Result<std::string> read = co_await Try(LoadBytes(fleet, blob, fleet.roster.Holders(blob), 2s));
   const auto unheard = [&](WorkerId id) { return fleet.roster.Find(id) == nullptr; };
   if (read.Is(ErrorKind::kNotFound) && std::ranges::any_of(HoldersOf(blob), unheard)) {
     throw Error(ErrorKind::kUnavailable, "{}; another holder has not been heard of",
                 read.error().what());
   }
-  read.ThrowIfFailed();
-  if (Crc32(bytes) != blob.crc()) {
+  co_return std::move(read.value());
+}
+
+Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob, std::vector<pb::Peer> peers,
+                            Duration patience) {
+  std::string bytes;
+  co_await MoveBytes(fleet.host, blob.size(), [&] { bytes.resize(blob.size()); });
+  RemoteBlobStream stream(fleet.rpc, blob, std::move(peers), 0, blob.size(), patience);
+  co_await stream.ReadAll(bytes);
+  uint32_t crc = 0;
+  co_await MoveBytes(fleet.host, bytes.size(), [&] { crc = Crc32(bytes); });
+  if (crc != blob.crc()) {
     throw Error(ErrorKind::kCorrupt, "{} does not hold what it should", blob.name());
   }
   co_return bytes;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cluster/coordinator/fleet/packed.h"
 #include "cluster/coordinator/fleet/roster.h"
@@ -33,24 +34,15 @@ struct Fleet {
 Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, uint32_t copies,
                             uint32_t at_least = 1);
 
+// The same for bytes that are these pieces, end to end.
+Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::vector<std::string_view> pieces,
+                            uint32_t copies, uint32_t at_least = 1);
+
 // Throws as RemoteBlobStream does, and kCorrupt if the bytes are not the blob's.
 Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob);
 
-// Of a pb::Dataset, and so of its blocks, and of a pb::Epoch. Version 1 has no coded records.
-inline constexpr uint32_t kDocumentVersion = 3;
-
-// Of a PackedDataset or a PackedEpoch. Throws kInvalid for a later version.
-template <typename Document>
-Task<std::shared_ptr<const Document>> ParseDocument(Host& host, const pb::Blob& blob,
-                                                    std::string bytes) {
-  std::shared_ptr<const Document> document;
-  co_await MoveBytes(host, bytes.size(),
-                     [&] { document = std::make_shared<const Document>(std::move(bytes)); });
-  if (document->rest().version() == 0 || document->rest().version() > kDocumentVersion) {
-    throw Error(ErrorKind::kInvalid, "the document {} has version {}, and needs a newer eshuf",
-                blob.name(), document->rest().version());
-  }
-  co_return document;
-}
+// The same from these peers.
+Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob, std::vector<pb::Peer> peers,
+                            Duration patience);
 
 }  // namespace eshuf

@@ -1,5 +1,5 @@
-// Datasets and epochs as a coordinator holds them: the bytes that are stored, and where each block
-// or segment begins. Parsed whole, they would take three to four times as much memory.
+// Datasets and epochs as a coordinator holds them: in the bytes that are stored. Parsed whole, they
+// would take many times as much memory. They never change, so any thread may read them.
 #pragma once
 
 #include <cstddef>
@@ -11,33 +11,108 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/protocol/block_sheet.h"
 #include "cluster/protocol/stored.pb.h"
 #include "records/order/digest.h"
 
 namespace eshuf {
 
-// A `Document` whose repeated field number `kField` holds `Item`s, each parsed when it is asked
-// for. It never changes, so any thread may read it.
-template <typename Document, typename Item, int kField>
-class Packed {
+// Of a pb::Epoch. Version 1 has no coded records.
+inline constexpr uint32_t kDocumentVersion = 3;
+
+class PackedDataset {
  public:
-  using Sink = std::function<void(const Item&)>;
+  using Sink = std::function<void(const pb::Block&)>;
 
-  // Throws kCorrupt for bytes that are no such message. So does `item`, for the bytes of its own.
-  explicit Packed(std::string bytes);
-  explicit Packed(const Document& document) : Packed(document.SerializeAsString()) {}
+  // Earlier ones have a message for each block. They are read, but never written.
+  static constexpr uint32_t kVersion = 4;
 
-  // `rest` with these dictionaries, and with the items that `produce` gives to its sink. It is
-  // called twice, to measure and to write, and must give the same items both times.
-  Packed(const Document& rest, std::span<const std::string_view> dictionaries,
-         const std::function<void(const Sink&)>& produce);
+  // Throws kInvalid for a later version, and kCorrupt for bytes that are no pb::Dataset. So does
+  // reading a block, for the bytes of its own.
+  explicit PackedDataset(std::string bytes);
+  explicit PackedDataset(pb::Dataset dataset);  // With its blocks as messages.
+
+  PackedDataset(pb::Dataset rest, std::span<const std::string_view> dictionaries,
+                std::vector<BlockSheet> sheets);
+
+  // With the blocks that `produce` gives to its sink.
+  PackedDataset(pb::Dataset rest, std::span<const std::string_view> dictionaries,
+                const std::function<void(const Sink&)>& produce);
+
+  // The same dataset, with sheets that BlockSheet::WithPlaces has made of its own.
+  [[nodiscard]] PackedDataset Moved(pb::Dataset rest, std::vector<BlockSheet> sheets) const;
+
+  [[nodiscard]] std::vector<std::string_view> pieces() const;  // What is stored, end to end.
+  [[nodiscard]] uint64_t stored_bytes() const;
+  [[nodiscard]] uint64_t memory_bytes() const;                     // About.
+  [[nodiscard]] const pb::Dataset& rest() const { return rest_; }  // No blocks or dictionaries.
+  [[nodiscard]] std::vector<std::string_view> dictionaries() const;
+  [[nodiscard]] const std::vector<BlockSheet>& sheets() const { return sheets_; }
+
+  // Of all its records, numbered from 0: as they are stored, and as they were in the input.
+  [[nodiscard]] const Digest& stored_digest() const { return stored_digest_; }
+  [[nodiscard]] const Digest& decoded_digest() const { return decoded_digest_; }
+  [[nodiscard]] bool any_in_place() const { return any_in_place_; }
+
+  [[nodiscard]] size_t size() const { return size_; }
+  [[nodiscard]] pb::Block item(size_t index) const;
+  [[nodiscard]] auto items() const {
+    return std::views::iota(size_t{0}, size()) |
+           std::views::transform([this](size_t index) { return item(index); });
+  }
+
+  // These take a tenth of the time of `item`, and Read a third, if its message is used again.
+  [[nodiscard]] BlockFigures facts(size_t index) const {
+    return SheetOf(index).facts(index % kSheetBlocks);
+  }
+  [[nodiscard]] BlockPlace place(size_t index) const {
+    return SheetOf(index).place(index % kSheetBlocks);
+  }
+  [[nodiscard]] WorkerId home(size_t index) const {
+    return SheetOf(index).home(index % kSheetBlocks);
+  }
+  void Read(size_t index, auto& block_or_blob) const {
+    SheetOf(index).Read(index % kSheetBlocks, block_or_blob);
+  }
+
+ private:
+  [[nodiscard]] const BlockSheet& SheetOf(size_t index) const;
+  void AddUp();
+  void WriteHeads();
+
+  pb::Dataset rest_;
+  std::vector<SharedBytes> dictionaries_;
+  std::vector<BlockSheet> sheets_;
+  std::vector<std::string> heads_;  // The serialized rest, and what stands before each other field.
+  size_t size_ = 0;
+  Digest stored_digest_;
+  Digest decoded_digest_;
+  bool any_in_place_ = false;
+};
+
+inline Digest DigestOf(const PackedDataset& dataset) { return dataset.decoded_digest(); }
+
+// Each segment is parsed when it is asked for.
+class PackedEpoch {
+ public:
+  using Sink = std::function<void(const pb::Segment&)>;
+
+  // Throws as PackedDataset does.
+  explicit PackedEpoch(std::string bytes);
+  explicit PackedEpoch(const pb::Epoch& epoch);
+
+  // `rest` with these dictionaries, and with the segments that `produce` gives to its sink. It is
+  // called twice, to measure and to write, and must give the same ones both times.
+  PackedEpoch(const pb::Epoch& rest, std::span<const std::string_view> dictionaries,
+              const std::function<void(const Sink&)>& produce);
 
   [[nodiscard]] const std::string& bytes() const { return bytes_; }
-  [[nodiscard]] const Document& rest() const { return rest_; }  // All but items and dictionaries.
-  [[nodiscard]] std::vector<std::string_view> dictionaries() const;      // Within `bytes`.
+  [[nodiscard]] std::vector<std::string_view> pieces() const { return {bytes_}; }
+  [[nodiscard]] const pb::Epoch& rest() const { return rest_; }      // No segments or dictionaries.
+  [[nodiscard]] std::vector<std::string_view> dictionaries() const;  // Within `bytes`.
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }  // About.
   [[nodiscard]] size_t size() const { return starts_.size(); }
-  [[nodiscard]] Item item(size_t index) const;
+  [[nodiscard]] pb::Segment item(size_t index) const;
   [[nodiscard]] auto items() const {
     return std::views::iota(size_t{0}, size()) |
            std::views::transform([this](size_t index) { return item(index); });
@@ -47,17 +122,11 @@ class Packed {
   void Index();
 
   std::string bytes_;
-  std::vector<uint32_t> starts_;
-  std::vector<uint32_t> dictionary_starts_;
-  Document rest_;
+  std::vector<size_t> starts_;
+  std::vector<size_t> dictionary_starts_;
+  pb::Epoch rest_;
   uint64_t memory_bytes_ = 0;
 };
-
-using PackedDataset = Packed<pb::Dataset, pb::Block, pb::Dataset::kBlocksFieldNumber>;
-using PackedEpoch = Packed<pb::Epoch, pb::Segment, pb::Epoch::kSegmentsFieldNumber>;
-
-// Of all its records as they were in the input, numbered from 0.
-Digest DigestOf(const PackedDataset& dataset);
 
 // What stands before the value of a field that holds a message.
 std::string FieldHead(int number, size_t value_bytes);

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/fleet/packed.h"
 
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include "runtime/base/error.h"
 
@@ -26,26 +27,50 @@ pb::Dataset SomeDataset() {
 
 TEST(Packed, GivesWhatParsingTheWholeWould) {
   pb::Dataset dataset = SomeDataset();
-  const PackedDataset packed(dataset);
+  const PackedDataset packed(dataset.SerializeAsString());
   ASSERT_EQ(packed.size(), dataset.blocks().size());
   int index = 0;
   for (const pb::Block& block : packed.items()) {
     EXPECT_EQ(block.SerializeAsString(), dataset.blocks(index++).SerializeAsString());
   }
   dataset.clear_blocks();
+  dataset.set_version(PackedDataset::kVersion);
   EXPECT_EQ(packed.rest().SerializeAsString(), dataset.SerializeAsString());
 }
 
-TEST(Packed, WritesWhatSerializingTheWholeWouldAndKeepsFieldsOfLaterVersions) {
-  std::string bytes = SomeDataset().SerializeAsString();
+TEST(Packed, WritesAnEarlierDatasetInSheetsAndKeepsFieldsOfLaterVersions) {
+  pb::Dataset earlier = SomeDataset();
+  earlier.add_dictionaries("words");
+  for (uint64_t records = 0; records < kSheetBlocks; ++records) {
+    earlier.add_blocks()->mutable_digest()->set_records(records);
+  }
+  std::string bytes = earlier.SerializeAsString();
   AppendField(bytes, 99, "unknown");
-  const PackedDataset packed(bytes);
-  const PackedDataset again(packed.rest(), packed.dictionaries(),
-                            [&](const PackedDataset::Sink& add) {
-                              for (const pb::Block& block : packed.items()) add(block);
-                            });
-  EXPECT_EQ(again.bytes(), bytes);
-  EXPECT_EQ(again.size(), packed.size());
+  const std::string stored = fmt::to_string(fmt::join(PackedDataset(bytes).pieces(), ""));
+
+  const PackedDataset packed(stored);
+  EXPECT_EQ(packed.stored_bytes(), stored.size());
+  EXPECT_EQ(packed.decoded_digest().records, (199 * 100) + ((kSheetBlocks - 1) * kSheetBlocks / 2));
+  const auto serialized = [](const pb::Block& block) { return block.SerializeAsString(); };
+  EXPECT_TRUE(std::ranges::equal(packed.items(), earlier.blocks(), {}, serialized, serialized));
+
+  pb::Dataset parsed;
+  ASSERT_TRUE(parsed.ParseFromString(stored));
+  EXPECT_EQ(parsed.version(), PackedDataset::kVersion);
+  EXPECT_EQ(parsed.block_tables_size(), 2);
+  for (const pb::Block& block : BlocksOf(parsed)) *parsed.add_blocks() = block;
+  parsed.set_version(earlier.version());
+  parsed.clear_block_tables();
+  parsed.clear_place_tables();
+  EXPECT_TRUE(parsed.SerializeAsString() == bytes);
+}
+
+TEST(Packed, RefusesALaterVersionWithoutReadingItsSheets) {
+  pb::Dataset later;
+  later.set_version(PackedDataset::kVersion + 1);
+  later.add_block_tables("?");
+  EXPECT_THAT([&] { PackedDataset{later.SerializeAsString()}; },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("needs a newer eshuf")));
 }
 
 TEST(Packed, HoldsDictionariesOnlyOnceAndWritesThemInTheirPlace) {
@@ -67,7 +92,7 @@ TEST(Packed, HoldsDictionariesOnlyOnceAndWritesThemInTheirPlace) {
 
 TEST(Packed, RefusesWhatParsingTheWholeWould) {
   const std::string bytes = SomeDataset().SerializeAsString();
-  for (size_t size = 0; size < 500; ++size) {
+  for (size_t size = 1; size < 500; ++size) {
     const std::string cut = bytes.substr(0, size);
     if (pb::Dataset().ParseFromString(cut)) {
       EXPECT_NO_THROW(PackedDataset{cut}) << size;
@@ -75,9 +100,11 @@ TEST(Packed, RefusesWhatParsingTheWholeWould) {
       EXPECT_THROW(PackedDataset{cut}, Error) << size;
     }
   }
-  std::string bad_block;
+  EXPECT_THROW(PackedDataset{std::string()}, Error);
+  EXPECT_THROW(PackedEpoch{std::string()}, Error);
+  std::string bad_block = bytes;
   AppendField(bad_block, pb::Dataset::kBlocksFieldNumber, "\xff");
-  EXPECT_THROW(DigestOf(PackedDataset(bad_block)), Error);
+  EXPECT_THROW(PackedDataset{bad_block}, Error);
 }
 
 }  // namespace

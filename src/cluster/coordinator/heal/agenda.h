@@ -31,7 +31,6 @@ struct Listed {
   Lane lane = Lane::kSmall;
   uint64_t bytes_without_spare = 0;
   uint32_t gave_way = 0;  // Each time, the segments that a job has made become leftovers.
-  bool is_being_loaded = false;
 };
 
 // When to try something again. The pause doubles each time.
@@ -49,7 +48,6 @@ struct Retry {
 class Finding {
  public:
   [[nodiscard]] bool is_busy() const { return busy_; }
-  [[nodiscard]] bool is_being_loaded() const { return listed.is_being_loaded && !dropped_; }
   [[nodiscard]] bool is_dropped() const { return dropped_; }
   [[nodiscard]] bool is_idle() const {
     return !busy_ && !due_ && !tidying_due_ && (!tidy.at || tidy.pause > 0s);

@@ -36,8 +36,8 @@ constexpr Duration kRestForEachLoadedBlob = 20us;
 Task<> RestDuringLoad(Healer& healer, const Finding& finding) {
   Host& host = healer.coordinator.host;
   const Instant until = finding.begun + (kRestForEachLoadedBlob * finding.blobs);
-  while (finding.is_being_loaded() && finding.left.none() &&
-         finding.begun_in == healer.fleet_changes && host.Now() + kPassPause < until) {
+  while (!finding.is_dropped() && finding.left.none() && finding.begun_in == healer.fleet_changes &&
+         host.Now() + kPassPause < until) {
     co_await host.Sleep(kPassPause);
   }
 }
@@ -252,7 +252,7 @@ Task<> Healer::EvenOut() {
 // A lost blob sets no time to come back: only a change on the workers can bring it back.
 Task<> Healer::Look(Holding holding, Finding& finding) {
   Host& host = coordinator.host;
-  co_await RestDuringLoad(*this, finding);
+  if (holding.kind == Holding::kUpload) co_await RestDuringLoad(*this, finding);
   if (finding.is_dropped()) co_return;
   finding.begun = host.Now();
   finding.begun_in = fleet_changes;

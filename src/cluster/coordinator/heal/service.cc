@@ -171,9 +171,7 @@ class Rounds {
         const bool is_loading = loading.contains(OwnerId(set->id()));
         if (last_part == 0 && is_loading) continue;
         note({Holding::kUpload, OwnerId(set->id())},
-             {.version = is_loading ? -last_part : last_part,
-              .lane = Lane::kLargeDataset,
-              .is_being_loaded = is_loading});
+             {is_loading ? -last_part : last_part, Lane::kLargeDataset});
       }
     }
     for (const auto& [key, job] : *co_await coordinator_->catalog.all_jobs.Read()) {

@@ -1,17 +1,20 @@
 #include "cluster/coordinator/api/load/checks.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 #include <unordered_map>
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/protocol/load_proofs.h"
 #include "cluster/protocol/worker_state.h"
 #include "records/codec/coded_record.h"
+#include "records/input/input.h"
 #include "runtime/base/crypto.h"
 
 namespace eshuf {
@@ -69,32 +72,44 @@ std::set<uint64_t> TakeDictionaries(pb::BlockList& list, pb::Dataset& dataset) {
   return ids;
 }
 
-// It starts from the first copies, which are nearly even, and each move makes the shares more so.
-std::vector<WorkerId> ChooseHomes(const PackedDataset& dataset) {
-  std::vector<WorkerId> homes;
-  homes.reserve(dataset.size());
-  std::unordered_map<WorkerId, uint64_t> bytes_at_home;
-  for (const pb::Block& block : dataset.items()) {
-    homes.emplace_back(block.has_in_place() ? block.home() : block.blob().holders(0));
-    if (!block.has_in_place()) bytes_at_home[homes.back()] += block.blob().size();
+// Each round makes the shares more even. It starts from the first copies, which nearly are.
+class HomeChoice {
+ public:
+  explicit HomeChoice(const PackedDataset& dataset) : dataset_(&dataset), ranks_(dataset.size()) {}
+
+  void Count(size_t index) {
+    const BlockPlace place = dataset_->place(index);
+    if (!place.holders.empty()) at_home_[place.holders[0]] += dataset_->facts(index).blob_bytes;
   }
-  bool moved = true;
-  for (int round = 0; round < kHomeRounds && std::exchange(moved, false); ++round) {
-    auto next = homes.begin();
-    for (const pb::Block& block : dataset.items()) {
-      WorkerId& home = *next++;
-      if (block.has_in_place()) continue;
-      bytes_at_home[home] -= block.blob().size();
-      for (const WorkerId holder : HoldersOf(block.blob())) {
-        if (bytes_at_home[holder] >= bytes_at_home[home]) continue;
-        home = holder;
-        moved = true;
-      }
-      bytes_at_home[home] += block.blob().size();
+
+  // Returns whether the block has another home.
+  bool Improve(size_t index) {
+    const BlockPlace place = dataset_->place(index);
+    if (place.holders.empty()) return false;
+    const uint64_t bytes = dataset_->facts(index).blob_bytes;
+    uint8_t best = ranks_[index];
+    uint64_t least = at_home_[place.holders[best]] -= bytes;
+    for (size_t rank = 0; rank < std::min<size_t>(place.holders.size(), UINT8_MAX); ++rank) {
+      const uint64_t has = at_home_[place.holders[rank]];
+      if (has >= least) continue;
+      least = has;
+      best = rank;
     }
+    at_home_[place.holders[best]] += bytes;
+    return std::exchange(ranks_[index], best) != best;
   }
-  return homes;
-}
+
+  [[nodiscard]] BlockPlace PlaceOf(size_t index) const {
+    BlockPlace place = dataset_->place(index);
+    if (!place.holders.empty()) place.home = place.holders[ranks_[index]];
+    return place;
+  }
+
+ private:
+  const PackedDataset* dataset_;
+  std::vector<uint8_t> ranks_;  // Of each block's home among its holders.
+  boost::unordered_flat_map<uint64_t, uint64_t> at_home_;  // Bytes, by worker.
+};
 
 }  // namespace
 
@@ -106,7 +121,6 @@ pb::Dataset CheckedDataset(pb::BlockList list, const pb::Format& format, std::st
                            OwnerId upload, WorkerMemory memory) {
   const LoadProofs proofs(secret, upload);
   pb::Dataset dataset;
-  dataset.set_version(kDocumentVersion);
   *dataset.mutable_format() = format;
   const std::set<uint64_t> dictionaries = TakeDictionaries(list, dataset);
   uint64_t records_left = 0;
@@ -136,20 +150,34 @@ pb::Dataset CheckedDataset(pb::BlockList list, const pb::Format& format, std::st
   return dataset;
 }
 
-void RequireDistinct(std::span<const pb::PartRecord> parts,
-                     std::span<const std::shared_ptr<const PackedDataset>> pieces) {
-  std::unordered_map<uint64_t, size_t> first_part;
-  const auto note = [&](uint64_t identity, size_t part, std::string_view what) {
-    if (identity == 0 || first_part.emplace(identity, part).first->second == part) return;
+void PartJoiner::Add(const pb::PartRecord& part, const PackedDataset& piece) {
+  const auto note = [&](uint64_t identity, std::string_view what) {
+    const uint32_t first = first_part_.emplace(identity, part.index()).first->second;
+    if (identity == 0 || first == part.index()) return;
     throw Error(ErrorKind::kInvalid, "parts {} and {} both have {}. {}, after `eshuf dataset rm`",
-                first_part.at(identity), part, what, kOwnFiles);
+                first, part.index(), what, kOwnFiles);
   };
-  for (size_t part = 0; part < parts.size(); ++part) {
-    for (const pb::DatasetFile& file : pieces[part]->rest().files())
-      note(file.identity(), part, file.path());
-    if (parts[part].contents().records() == 0) continue;
-    note(parts[part].contents().fingerprint(), part, "the same records");
+  const pb::Dataset& rest = piece.rest();
+  for (const pb::DatasetFile& file : rest.files()) note(file.identity(), file.path());
+  if (part.contents().records() > 0) note(part.contents().fingerprint(), "the same records");
+
+  if (!rest_.has_format()) *rest_.mutable_format() = rest.format();
+  *rest_.mutable_format() = JoinFormats(rest_.format(), rest.format());
+  rest_.mutable_files()->MergeFrom(rest.files());
+  rest_.mutable_keys()->MergeFrom(rest.keys());
+  for (const std::string_view dictionary : piece.dictionaries()) {
+    if (std::ranges::count(dictionaries_, dictionary) == 0) dictionaries_.emplace_back(dictionary);
   }
+  pb::Block block;
+  for (size_t index = 0; index < piece.size(); ++index) {
+    piece.Read(index, block);
+    blocks_.Add(block);
+  }
+}
+
+PackedDataset PartJoiner::Finish() {
+  const std::vector<std::string_view> dictionaries(dictionaries_.begin(), dictionaries_.end());
+  return {std::move(rest_), dictionaries, blocks_.Finish()};
 }
 
 ReceiptStates StatesIn(const pb::BlockList& list) {
@@ -221,15 +249,30 @@ Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint3
               dataset, fewest, copies);
 }
 
-PackedDataset WithHomes(const PackedDataset& dataset) {
-  const std::vector<WorkerId> homes = ChooseHomes(dataset);
-  return {dataset.rest(), dataset.dictionaries(), [&](const PackedDataset::Sink& add) {
-            auto home = homes.begin();
-            for (pb::Block block : dataset.items()) {
-              block.set_home(*home++);
-              add(block);
-            }
-          }};
+Task<std::shared_ptr<const PackedDataset>> WithHomes(Host& host, const PackedDataset& dataset) {
+  HomeChoice choice(dataset);
+  co_await OffloadInSteps(host, dataset.size(), [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) choice.Count(index);
+  });
+  bool moved = true;
+  for (int round = 0; round < kHomeRounds && std::exchange(moved, false); ++round) {
+    co_await OffloadInSteps(host, dataset.size(), [&](size_t begin, size_t end) {
+      for (size_t index = begin; index < end; ++index) moved |= choice.Improve(index);
+    });
+  }
+  std::vector<BlockSheet> sheets = dataset.sheets();
+  for (size_t index = 0; BlockSheet & sheet : sheets) {
+    co_await MoveBytes(host, dataset.stored_bytes(), [&] {
+      std::vector<BlockPlace> places(sheet.size());
+      for (BlockPlace& place : places) place = choice.PlaceOf(index++);
+      sheet = sheet.WithPlaces(places);
+    });
+  }
+  std::shared_ptr<const PackedDataset> homed;
+  co_await MoveBytes(host, dataset.stored_bytes(), [&] {
+    homed = std::make_shared<PackedDataset>(dataset.Moved(dataset.rest(), std::move(sheets)));
+  });
+  co_return homed;
 }
 
 }  // namespace eshuf

@@ -33,9 +33,19 @@ pb::Dataset CheckedDataset(pb::BlockList list, const pb::Format& format, std::st
 inline constexpr std::string_view kOwnFiles =
     "--part does not divide the input, so give each part its own files";
 
-// Throws kInvalid if two parts have the same records, or share a file. `pieces` are their lists.
-void RequireDistinct(std::span<const pb::PartRecord> parts,
-                     std::span<const std::shared_ptr<const PackedDataset>> pieces);
+// The parts of an upload, which it is given in order, as one dataset.
+class PartJoiner {
+ public:
+  // Throws kInvalid if two parts have the same records, or share a file.
+  void Add(const pb::PartRecord& part, const PackedDataset& piece);
+  PackedDataset Finish();
+
+ private:
+  pb::Dataset rest_;
+  std::vector<std::string> dictionaries_;
+  SheetWriter blocks_;
+  std::unordered_map<uint64_t, uint32_t> first_part_;  // By the identity of a file or of records.
+};
 
 // The state in which each worker gave its receipts, or none if it was in several.
 using ReceiptStates = std::unordered_map<WorkerId, std::optional<uint64_t>>;
@@ -56,6 +66,6 @@ Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint3
                         std::string dataset);
 
 // Makes each stored block's home the holder with the fewest bytes at home.
-PackedDataset WithHomes(const PackedDataset& dataset);
+Task<std::shared_ptr<const PackedDataset>> WithHomes(Host& host, const PackedDataset& dataset);
 
 }  // namespace eshuf

@@ -8,6 +8,7 @@
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_proofs.h"
+#include "runtime/io/real_host.h"
 
 namespace eshuf {
 namespace {
@@ -106,7 +107,8 @@ TEST(WithHomes, EvensOutSharesThatTheFirstCopiesLeftUneven) {
     for (const uint64_t holder : {index % 3, index % kWorkers, index / 45})
       blob.add_holders(holder);
   }
-  const PackedDataset homed = WithHomes(PackedDataset(dataset));
+  const auto host = RealHost::Make();
+  const PackedDataset homed = *host->Run(WithHomes(*host, PackedDataset(dataset)));
   std::map<uint64_t, uint64_t> bytes;
   for (const pb::Block& block : homed.items()) {
     EXPECT_GT(std::ranges::count(block.blob().holders(), block.home()), 0);

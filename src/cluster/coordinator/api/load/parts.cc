@@ -38,27 +38,21 @@ Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, OwnerId upload,
                                bool cached) {
   pb::DatasetContents contents;
   contents.set_cached(cached);
-  co_await coordinator.host.Offload([&] {
-    dataset = std::make_shared<const PackedDataset>(WithHomes(*dataset));
-    const Digest digest = DigestOf(*dataset);
-    contents.set_records(digest.records);
-    contents.set_bytes(digest.bytes);
-    contents.set_fingerprint(digest.Fingerprint());
-    if (!dataset->dictionaries().empty()) {
-      for (const pb::Block& block : dataset->items()) {
-        contents.set_coded_bytes(contents.coded_bytes() + block.digest().bytes());
-      }
-    }
-    contents.set_in_place(std::ranges::any_of(dataset->items(), &pb::Block::has_in_place));
-    contents.set_has_source(HasSource(dataset->rest()));
-  });
+  dataset = co_await WithHomes(coordinator.host, *dataset);
+  const Digest& digest = dataset->decoded_digest();
+  contents.set_records(digest.records);
+  contents.set_bytes(digest.bytes);
+  contents.set_fingerprint(digest.Fingerprint());
+  if (!dataset->dictionaries().empty()) contents.set_coded_bytes(dataset->stored_digest().bytes);
+  contents.set_in_place(dataset->any_in_place());
+  contents.set_has_source(HasSource(dataset->rest()));
   const uint32_t copies = coordinator.options.DocumentCopies();
   const uint32_t owed = CopiesOfBlocks(coordinator, cached);
   if (const std::string wait = coordinator.fleet.roster.WaitFor(owed); !wait.empty()) {
     throw Error(ErrorKind::kUnavailable, "the load needs {}", wait);
   }
   *contents.mutable_document() =
-      co_await SaveDocument(coordinator.fleet, upload, dataset->bytes(), copies, owed);
+      co_await SaveDocument(coordinator.fleet, upload, dataset->pieces(), copies, owed);
   Shelves& shelves = coordinator.documents.shelves();
   co_await shelves.Keep(contents.document(), cached);
   // Keys cannot be read from the source again.
@@ -85,7 +79,10 @@ Task<std::shared_ptr<const PackedDataset>> FetchPart(CoordinatorContext& coordin
   if (blob.size() > 0) {
     CheckReceipts(request.list(), secret, upload);
     Result<std::string> bytes = co_await Try(LoadBytes(coordinator.fleet, blob));
-    if (!bytes.ok() || !list.ParseFromString(bytes.value())) co_return nullptr;
+    bool parsed = false;
+    co_await MoveBytes(coordinator.host, blob.size(),
+                       [&] { parsed = bytes.ok() && list.ParseFromString(bytes.value()); });
+    if (!parsed) co_return nullptr;
   }
   const Roster& roster = coordinator.fleet.roster;
   const WorkerMemory memory = MemoryRange(roster).second;
@@ -157,35 +154,26 @@ Task<> Record(CoordinatorContext& coordinator, const pb::TeamRecord& team,
 Task<> FetchPiece(Documents& documents, const pb::PartRecord& part,
                   std::shared_ptr<const PackedDataset>& piece) {
   piece = co_await OrUnavailable(documents.Dataset(part.contents().document()));
+  documents.Release(part.contents().document());
 }
 
 // The parts as one.
 Task<std::shared_ptr<const PackedDataset>> FetchWhole(CoordinatorContext& coordinator,
                                                       const std::vector<pb::PartRecord>& parts) {
-  const Fleet& fleet = coordinator.fleet;
-  std::vector<std::shared_ptr<const PackedDataset>> pieces(parts.size());
-  co_await ForEach(fleet.host, parts.size(), kPartsFetchedAtOnce, [&](size_t index) {
-    return FetchPiece(coordinator.documents, parts[index], pieces[index]);
-  });
-  RequireDistinct(parts, pieces);
-  pb::Dataset rest;
-  rest.set_version(kDocumentVersion);
-  *rest.mutable_format() = pieces.front()->rest().format();
-  std::vector<std::string_view> dictionaries;
-  for (const auto& piece : pieces) {
-    *rest.mutable_format() = JoinFormats(rest.format(), piece->rest().format());
-    rest.mutable_files()->MergeFrom(piece->rest().files());
-    rest.mutable_keys()->MergeFrom(piece->rest().keys());
-    for (const std::string_view dictionary : piece->dictionaries()) {
-      if (std::ranges::count(dictionaries, dictionary) == 0) dictionaries.push_back(dictionary);
+  Host& host = coordinator.host;
+  PartJoiner joiner;
+  for (size_t first = 0; first < parts.size(); first += kPartsFetchedAtOnce) {
+    const size_t count = std::min(kPartsFetchedAtOnce, parts.size() - first);
+    std::vector<std::shared_ptr<const PackedDataset>> pieces(count);
+    co_await ForEach(host, count, count, [&](size_t index) {
+      return FetchPiece(coordinator.documents, parts[first + index], pieces[index]);
+    });
+    for (size_t index = first; const auto& piece : pieces) {
+      co_await MoveBytes(host, piece->stored_bytes(), [&] { joiner.Add(parts[index++], *piece); });
     }
   }
-  const auto all_blocks = [&](const PackedDataset::Sink& add) {
-    for (const auto& piece : pieces) std::ranges::for_each(piece->items(), add);
-  };
   std::shared_ptr<const PackedDataset> whole;
-  co_await fleet.host.Offload(
-      [&] { whole = std::make_shared<PackedDataset>(rest, dictionaries, all_blocks); });
+  co_await host.Offload([&] { whole = std::make_shared<PackedDataset>(joiner.Finish()); });
   co_return whole;
 }
 
@@ -202,7 +190,9 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
   refusal.set_copies_missing(true);
   auto dataset = co_await FetchPart(coordinator, OwnerId(upload->id()), request, refusal);
   if (!dataset) co_return ProtobufResponse(refusal);
-  pb::PartSummary summary = SummaryOf(*dataset);
+  pb::PartSummary summary;
+  co_await MoveBytes(coordinator.host, dataset->stored_bytes(),
+                     [&] { summary = SummaryOf(*dataset); });
   summary.set_cached(request.upload().cache());
   co_await RequireJoinable(datasets, upload, index, summary);
   summary.set_in_place(request.in_place());

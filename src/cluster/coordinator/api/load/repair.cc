@@ -87,7 +87,7 @@ Task<HttpResponse> RepairPart(CoordinatorContext& coordinator, const ApiCall& ca
           std::make_shared<const PackedDataset>(MendedDocument(*document, place, standing, list));
       reply = LossesOf(*document, place, standing);
     });
-    if (mended->bytes() == document->bytes()) co_return ProtobufResponse(reply);
+    if (mended->pieces() == document->pieces()) co_return ProtobufResponse(reply);
     co_await PublishDocument(coordinator, HoldingOf(upload), DocumentOf(upload, *part),
                              std::move(mended));
   }

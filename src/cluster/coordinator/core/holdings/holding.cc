@@ -25,7 +25,7 @@ void Apply(const HolderChanges& changes, pb::Blob& blob) {
   const auto found = changes.find(blob.name());
   if (found == changes.end()) return;
   const HolderChange& change = found->second;
-  std::set<WorkerId> holders = change.added;
+  auto holders = change.added;
   for (const WorkerId holder : HoldersOf(blob)) {
     if (!change.removed.contains(holder)) holders.insert(holder);
   }
@@ -45,16 +45,63 @@ bool ApplyToItem(const HolderChanges& changes, Item& item) {
   return true;
 }
 
-void ApplyToRest(const HolderChanges& /*changes*/, const PackedEpoch& /*epoch*/,
-                 pb::Epoch& /*rest*/) {}
-
-void ApplyToRest(const HolderChanges& changes, const PackedDataset& dataset, pb::Dataset& rest) {
-  for (pb::Blob& keys : *rest.mutable_keys()) Apply(changes, keys);
-  const auto recodes = [](const auto& change) { return !change.second.recoded.empty(); };
-  if (std::ranges::none_of(changes, recodes)) return;
-  for (pb::Block block : dataset.items()) {
-    if (ApplyToItem(changes, block)) NoteRecoding(rest, block.blob());
+BlockSheet Moved(const BlockSheet& sheet, const HolderChanges& changes) {
+  std::vector<BlockPlace> places(sheet.size());
+  pb::Blob blob;
+  for (size_t row = 0; row < sheet.size(); ++row) {
+    sheet.Read(row, blob);
+    Apply(changes, blob);
+    places[row].home = sheet.home(row);
+    for (const WorkerId holder : HoldersOf(blob)) places[row].holders.push_back(holder);
   }
+  return sheet.WithPlaces(places);
+}
+
+BlockSheet Recoded(const BlockSheet& sheet, const HolderChanges& changes, pb::Dataset& rest) {
+  SheetWriter writer;
+  pb::Block block;
+  for (size_t row = 0; row < sheet.size(); ++row) {
+    sheet.Read(row, block);
+    if (ApplyToItem(changes, block)) NoteRecoding(rest, block.blob());
+    writer.Add(block);
+  }
+  return writer.Finish().front();
+}
+
+Task<std::shared_ptr<const PackedDataset>> Changed(Host& host, const PackedDataset& dataset,
+                                                   const HolderChanges& changes) {
+  const bool recodes = std::ranges::any_of(
+      changes, [](const auto& change) { return !change.second.recoded.empty(); });
+  pb::Dataset rest;
+  co_await MoveBytes(host, dataset.stored_bytes(), [&] { rest = dataset.rest(); });
+  for (pb::Blob& keys : *rest.mutable_keys()) Apply(changes, keys);
+  std::vector<BlockSheet> sheets = dataset.sheets();
+  for (BlockSheet& sheet : sheets) {
+    co_await host.Offload(
+        [&] { sheet = recodes ? Recoded(sheet, changes, rest) : Moved(sheet, changes); });
+  }
+  std::shared_ptr<const PackedDataset> changed;
+  co_await MoveBytes(host, dataset.stored_bytes(), [&] {
+    changed = std::make_shared<PackedDataset>(
+        recodes ? PackedDataset(std::move(rest), dataset.dictionaries(), std::move(sheets))
+                : dataset.Moved(std::move(rest), std::move(sheets)));
+  });
+  co_return changed;
+}
+
+Task<std::shared_ptr<const PackedEpoch>> Changed(Host& host, const PackedEpoch& epoch,
+                                                 const HolderChanges& changes) {
+  const auto segments = [&](const PackedEpoch::Sink& add) {
+    for (pb::Segment segment : epoch.items()) {
+      ApplyToItem(changes, segment);
+      add(segment);
+    }
+  };
+  std::shared_ptr<const PackedEpoch> changed;
+  co_await host.Offload([&] {
+    changed = std::make_shared<PackedEpoch>(epoch.rest(), epoch.dictionaries(), segments);
+  });
+  co_return changed;
 }
 
 // Returns `blob` itself if there is no need to save it.
@@ -63,21 +110,13 @@ Task<pb::Blob> SaveChanged(CoordinatorContext& coordinator, const pb::Blob& blob
                            Task<std::shared_ptr<const Document>> load, const HolderChanges& changes,
                            uint32_t copies) {
   const auto document = co_await OrUnavailable(std::move(load));
-  const auto changed_items = [&](const typename Document::Sink& add) {
-    for (auto item : document->items()) {
-      ApplyToItem(changes, item);
-      add(item);
-    }
-  };
-  std::shared_ptr<const Document> changed;
-  co_await coordinator.host.Offload([&] {
-    auto rest = document->rest();
-    ApplyToRest(changes, *document, rest);
-    changed = std::make_shared<Document>(rest, document->dictionaries(), changed_items);
-  });
-  if (changed->bytes() == document->bytes() && !changes.contains(blob.name())) co_return blob;
+  auto changed = co_await Changed(coordinator.host, *document, changes);
+  bool is_same = false;
+  co_await MoveBytes(coordinator.host, blob.size(),
+                     [&] { is_same = changed->pieces() == document->pieces(); });
+  if (is_same && !changes.contains(blob.name())) co_return blob;
   const pb::Blob saved =
-      co_await SaveDocument(coordinator.fleet, OwnerId(blob.owner()), changed->bytes(), copies);
+      co_await SaveDocument(coordinator.fleet, OwnerId(blob.owner()), changed->pieces(), copies);
   coordinator.documents.Remember(saved, std::move(changed));
   co_return saved;
 }
@@ -96,7 +135,10 @@ Task<bool> ShelveAndSwap(CoordinatorContext& coordinator, Holding holding, const
   if (holding.kind != Holding::kEpoch || records.has_source) {
     co_await coordinator.documents.shelves().Keep(saved, /*vital=*/records.cached);
   }
-  co_return co_await pointer.swap(std::move(saved), {});
+  const bool swapped = co_await pointer.swap(saved, {});
+  if (swapped && saved.name() != pointer.document.name())
+    coordinator.documents.Release(pointer.document);
+  co_return swapped;
 }
 
 // False if the record has changed since it was read.
@@ -229,7 +271,7 @@ Task<> PublishDocument(CoordinatorContext& coordinator, Holding holding, pb::Blo
   for (const Pointer& pointer : records.pointers) {
     if (pointer.document.name() != old.name()) continue;
     const pb::Blob saved = co_await SaveDocument(coordinator.fleet, holding.owner,
-                                                 document->bytes(), records.document_copies);
+                                                 document->pieces(), records.document_copies);
     coordinator.documents.Remember(saved, document);
     co_await ShelveAndSwap(coordinator, holding, records, pointer, saved);
   }

@@ -1,14 +1,14 @@
 // What a dataset, the parts of an upload or a job keep on the workers, and changes to who holds it.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <compare>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
-#include <set>
 #include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "cluster/coordinator/core/context.h"
@@ -52,13 +52,15 @@ struct Inventory {
 };
 
 struct HolderChange {
-  std::set<WorkerId> added;
-  std::set<WorkerId> removed;
+  using Workers = boost::container::small_flat_set<WorkerId, 2>;
+
+  Workers added;
+  Workers removed;
   std::string recoded;  // If not empty, the serialized block or segment that takes its place.
 };
 
 // By blob name. An entry for a document has that saved anew, even if nothing in it changes.
-using HolderChanges = std::map<std::string, HolderChange>;
+using HolderChanges = std::unordered_map<std::string, HolderChange>;
 
 // Adds what makes `holders` the blob's holders, if they are not.
 void NoteChange(const pb::Blob& blob, std::span<const WorkerId> holders, HolderChanges& changes);

@@ -6,8 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "cluster/protocol/coding.h"
-#include "cluster/protocol/digests.h"
 #include "cluster/protocol/load_blocks.h"
 
 namespace eshuf {
@@ -33,13 +31,12 @@ bool AddFiles(const pb::Dataset& whole, uint64_t first, const pb::DatasetContent
 std::optional<PackedDataset> PartOf(const PackedDataset& whole, const pb::PartRecord& part,
                                     const Digest& digest) {
   std::vector<Digest> before(1);  // Of all blocks before each.
-  for (const pb::Block& block : whole.items()) {
+  for (size_t index = 0; index < whole.size(); ++index) {
     Digest next = before.back();
-    next.Append(FromMessage(DecodedDigestOf(block)));
+    next.Append(whole.facts(index).decoded);
     before.push_back(next);
   }
   pb::Dataset rest;
-  rest.set_version(whole.rest().version());
   *rest.mutable_format() = part.contents().format();
   const std::string keys_prefix = fmt::format("{}keys-{}-", kBlockNamePrefix, part.index());
   for (const pb::Blob& keys : whole.rest().keys()) {

@@ -73,10 +73,8 @@ Task<Document> Open(CoordinatorContext& coordinator, Holding holding, pb::Blob b
   Document found{.blob = blob, .blobs = co_await BlobsIn(coordinator, holding, blob)};
   if (holding.kind == Holding::kEpoch) co_return found;
   const auto dataset = co_await coordinator.documents.Dataset(blob);
-  co_await coordinator.host.Offload([&] {
-    found.identity =
-        IdentityOf(DigestOf(*dataset), dataset->rest().format(), dataset->rest().files().size());
-  });
+  found.identity = IdentityOf(dataset->decoded_digest(), dataset->rest().format(),
+                              dataset->rest().files().size());
   co_return found;
 }
 
@@ -87,7 +85,7 @@ Task<Document> CutOut(CoordinatorContext& coordinator, Holding upload, const Doc
   std::optional<PackedDataset> part;
   co_await coordinator.host.Offload([&] { part = PartOf(*whole, lost.part, lost.digest); });
   if (!part) throw Error(ErrorKind::kNotFound, "{} lacks the part", joined.name());
-  const pb::Blob saved = co_await SaveDocument(coordinator.fleet, upload.owner, part->bytes(),
+  const pb::Blob saved = co_await SaveDocument(coordinator.fleet, upload.owner, part->pieces(),
                                                coordinator.options.DocumentCopies());
   co_return co_await Open(coordinator, upload, saved);
 }
