@@ -30,6 +30,7 @@ class Placement {
       if (std::cmp_greater_equal(blob_->holders_size(), wanted)) co_return;
       if (fleet_.host.Now() >= rival_at) {
         for (const WorkerId worker : sending_) fleet_.roster.Doubt(worker);
+        if (rivals < 2 * wanted) tried_ = sending_;  // Those that failed may be back.
         rivals = std::min<size_t>(rivals + 1, 2 * wanted);
         rival_at = fleet_.host.Now() + rival_delay;
       }
