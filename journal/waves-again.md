@@ -46,6 +46,9 @@ The last three rows include the copies that the commit needs. In the one trial o
 and the rest was copies. By then they began beside the job, and this bed's links are slower than the 1 MiB/s that a copy was expected to reach. Since
 a copy's limit follows from those that have ended, that trial takes 82 s.
 
+About one seed in twelve has a job in waves. Those seeds have five times the blocks and so get cores five times as quick, since a healthy load
+otherwise outlasted the time for a recovery. So the very slowest cores never meet waves there.
+
 ## On real machines
 
 On the deep bed's 60 machines, 4c7d332 committed after 58.8 s and 0.3.0 after 101.8 s. It read 1.05 bytes and wrote 1.08 for each stored byte. With a rack

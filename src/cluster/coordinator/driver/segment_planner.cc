@@ -128,7 +128,8 @@ void SegmentPlanner::Review() {
   any_may_be_free_ = true;
   // Each part pulls from every source, which only idle workers can afford.
   const bool are_busy = crew_->crowded() || fleet_.roster.slack() > kLateMargin;
-  if (in_doubt_.empty()) cuts_ = goal_.may_split && !job_->has_waves() && !are_busy;
+  if (in_doubt_.empty() || cells_begun_ == 0)
+    cuts_ = goal_.may_split && !job_->has_waves() && !are_busy;
   if (crew_->troubled()) {
     SplitWaitingShare();
     for (const Attempt* attempt : attempts_->UnderWay()) {
