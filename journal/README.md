@@ -75,6 +75,7 @@ To understand the design, read the first entry of each group, in this order.
 | [stale-reads](stale-reads.md) | etcd 3.4.23 can answer with old data after a pause, so reads go to a majority. |
 | [etcd-versions](etcd-versions.md) | A node checks the cluster's version before its member drops any data. |
 | [coordinator-heap](coordinator-heap.md) | Parsed documents were most of a coordinator's heap. |
+| [documents-at-scale](documents-at-scale.md) | Workers list hashes, and a dataset's blocks are stored as columns. |
 | [many-epochs](many-epochs.md) | With thousands of kept epochs, most of the time went into reading etcd again. |
 | [stored-versions](stored-versions.md) | An older program must refuse newer data, and not take it for damage. |
 | [upgrading](upgrading.md) | What a rolling upgrade from 0.1.0 does. |
