@@ -306,7 +306,7 @@ def store(archive, fill_cluster):
 
 if __name__ == "__main__":
     [version] = sys.argv[1:]
-    with guarded():
+    with guarded(), contextlib.chdir("/"):  # Datasets note the folder in which they were added.
         store(FOLDER / f"{version}.tar.xz", fill_with_records)
         store(FOLDER / f"parquet/{version}.tar.xz", fill_with_parquet)
         store(FOLDER / f"runs/{version}.tar.xz", fill_with_runs)
