@@ -101,3 +101,6 @@ revoked", and the test waited for "wrong or revoked".
 
 Those seeds have five times the blocks. In one, a load beside a machine that reaches only some of the others lost a second for block after block, and
 passed the 45 s. In another, a load needed a disk that failed its reads for 130 s, and gave up 7 s after that had ended. Neither was traced.
+
+In a sweep of 4,200 ordinary seeds on the engine in waves, three ran too long: 21687, 22221 and 30502. Changes were made for the first and the last,
+but seeds shift with the code, so that they are mended was not shown.
