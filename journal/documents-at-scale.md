@@ -41,6 +41,14 @@ so differences of under a half mean little.
 | the greatest heap | 1.0 GB | 841 MB | 250 MB |
 | the document | 39.3 MB | 39.3 MB | 16.5 MB |
 
+| 120 TB on 800 workers | hashes | and columns |
+|---|---|---|
+| the load: CPU-seconds; heap; longest stall of the loop | 106; 2.9 GB; 0.37 s | 61; 1.2 GB; 0.02 s |
+| the first check, which took 125 CPU-seconds in 0.3.0 | 18.8; 2.2 GB; 0.01 s | 19.1; 0.9 GB; 0.03 s |
+
+So the check misses its aim of 10 CPU-seconds, and at this size the columns did not shorten it. It is three surveys: a look, the deletion of
+the load's lists, and a look after that. One offloaded call took 5.3 s, probably `PlanHealing`, which allocates several vectors for each block.
+
 ## What failed, and what is left
 
 - A small document was at first sent in five pieces. Each costs a worker a call to its disk, and a load beside a slow disk failed. Pieces that fit one frame are now joined.
