@@ -57,3 +57,4 @@ the load's lists, and a look after that. One offloaded call took 5.3 s, probably
 - A load costs an HMAC for each copy, and each part's grant one for each worker, on the event loop.
 - `PlanHealing` and `PlanDeletions` are each one offloaded call, and to cancel one holds up the loop until it ends.
 - The rule for a commit's copies still visits every block of the job's datasets.
+- In the job of 120 TB the coordinator's loop once stood still for 6.0 s, on a busy machine, where its lease lasts 4 s. That was not profiled.

@@ -78,4 +78,11 @@ silent after 48 s it took 107.5 s. The copies for the commit competed with the e
 - A job far smaller than the one in waves takes two passes beside it.
 - Each run is still a call of the coordinator. 12 TB on 800 stand-ins now take about 70,000 calls and 350,000 messages. That cost 6.8 CPU-seconds on a
   busy machine, where 0.3.0 took 20. For 30 such jobs in 40 CPU-seconds, workers would probably have to derive their runs.
-- The wide test and the crowd test have not been timed with waves. The simulated crowd takes 13.4 s, and took 14.4.
+- 120 TB on 4,000 stand-ins cost 55 CPU-seconds on a busy machine, with eb14715, which 546f0ba took back. That commit halves the memory for each block and
+  places blocks in steps, but gained no processor time.
+
+## What it costs elsewhere
+
+Each build had one cluster, so the runs did not alternate. The wide test's later jobs took 4.5 to 4.8 s, against 6.4 to 7.0 for 0.3.0's engine on a noisy
+host. The crowd test took 7.5 to 7.7 s against 7.4 to 7.8, and a job of 1,000 records 32.8 ms against 29.7, with overlapping ranges. The simulated crowd
+takes 13.4 s, and took 14.4.
