@@ -86,3 +86,13 @@ silent after 48 s it took 107.5 s. The copies for the commit competed with the e
 Each build had one cluster, so the runs did not alternate. The wide test's later jobs took 4.5 to 4.8 s, against 6.4 to 7.0 for 0.3.0's engine on a noisy
 host. The crowd test took 7.5 to 7.7 s against 7.4 to 7.8, and a job of 1,000 records 32.8 ms against 29.7, with overlapping ranges. The simulated crowd
 takes 13.4 s, and took 14.4.
+
+## The wide test, in turn with the engine of 0.3.0
+
+Three fresh clusters each, on 32 quiet cores.
+
+| | 1cf08e0 | 85e7993 |
+|---|---|---|
+| first job, seconds | 23.1, 9.6, 8.9 | 9.0, 9.2, 8.5 |
+| next job | 5.6, 5.3, 5.1 | 4.8, 4.9, 4.4 |
+| largest worker, MB | 45 to 51 | 44 |
