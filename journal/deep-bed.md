@@ -104,3 +104,10 @@ Where the misses come from, by the machines' counters:
 
 A load under the caps took 67 s for 0.8 GB a machine, where the links allow 42, and sent 2.76 bytes for each in place of 2.05. Loads and copies
 still overflow the queues that pulls now respect.
+
+## Questions for the tuned engine
+
+6. On 20 machines: text is compressed, so a link carries more records a second than the cores have yet been asked for. Does it come as near its
+   own limit? Are HTTP and Python as quick on woven segments from capped disks as on 0.3.0's? And with one machine killed, paused or slow, is a
+   job no slower than in 0.3.0?
+7. On 60 machines: do the changes for lost racks, lost tenths and crowds gain on real links what they gain in the simulator, at each of three moments?
