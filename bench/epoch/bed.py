@@ -65,7 +65,7 @@ def make_input(args: argparse.Namespace, size: float, folder: Path, part: str) -
     path, _, format_name = args.data.partition(":")
     sample = Path(path).resolve()
     for copy in range(round(size / sample.stat().st_size)):
-        (folder / f"{copy:04}{sample.suffix}").symlink_to(sample)
+        shutil.copyfile(sample, folder / f"{copy:04}{sample.suffix}")
     # Parts with the same records are refused, so each has another number of the first ones too.
     count = int(part.split("/")[0]) + 1
     with sample.open("rb") as file:
