@@ -18,7 +18,8 @@ add_executable(scenario_test EXCLUDE_FROM_ALL access_test.cc ailing_workers_test
   reading_test.cc scenario_test.cc script.cc sources_test.cc spill_test.cc waves_test.cc)
 target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
 
-add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc stand_in_blobs.cc)
+add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc stand_in_blobs.cc
+  stand_in_load.cc)
 target_link_libraries(full_job PRIVATE eshuf_fakes)
 
 add_executable(fault_times EXCLUDE_FROM_ALL beds.cc fault_times.cc)
@@ -54,5 +55,5 @@ else()
   add_dependencies(unit_tests full_job)
   add_test(NAME crowd COMMAND crowd)
   add_test(NAME mass_loss COMMAND simulate --first 1000000000 --seeds 100 --repeats 5)
-  add_test(NAME full_job COMMAND full_job --workers 10)
+  add_test(NAME full_job COMMAND full_job --workers 10 --upkeep)
 endif()

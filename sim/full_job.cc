@@ -8,26 +8,16 @@
 #include <string>
 #include <vector>
 
-#include "cluster/client/load/session.h"
 #include "cluster/client/read/job.h"
 #include "cluster/coordinator/catalog/catalog.h"
-#include "cluster/placement/place.h"
-#include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
-#include "cluster/protocol/load_blocks.h"
-#include "cluster/protocol/load_proofs.h"
-#include "runtime/base/checksum.h"
 #include "sim/cluster.h"
 #include "sim/meter.h"
 #include "sim/stand_in.h"
+#include "sim/stand_in_load.h"
 
 namespace eshuf::sim {
 namespace {
-
-constexpr uint64_t kBlockRecords =
-    WorkerMemory{kStandInMemoryBytes}.BlockBytes() / kStandInRecordBytes;
-constexpr size_t kPartsAtOnce = 32;
-constexpr size_t kCopies = 3;
 
 struct Size {
   uint32_t workers = 800;
@@ -35,9 +25,12 @@ struct Size {
   uint32_t parts = 0;  // Of the load.
   uint32_t crowd = 0;  // Jobs at once.
   bool faults = true;
+  bool is_loaded = false;
+  bool with_upkeep = false;
+  bool with_jobs = true;
 
-  [[nodiscard]] uint64_t PartRecords() const {
-    return gb_each * 1'000'000'000 / kStandInRecordBytes * workers / parts;
+  [[nodiscard]] uint64_t Records() const {
+    return gb_each * 1'000'000'000 / kStandInRecordBytes * workers;
   }
 
   // For one job, in which a worker sends all but its own share of its records.
@@ -57,14 +50,10 @@ class FullJob {
                          .compute = {.offload = 10us, .cores = 8}}),
         coordinator_(&cluster_.coordinators.front()),
         api_(cluster_.client, cluster_.Api()) {
-    std::vector<Location> locations;
     for (uint32_t index = 0; index < size.workers; ++index) {
-      const std::string address = fmt::format("client:{}", 10'000 + index);
-      workers_.emplace_back(cluster_.client, commons_, address, coordinator_->Address(kRpcPort));
-      locations.push_back(LocationNamed(address, ""));
+      workers_.emplace_back(cluster_.client, commons_, StandInAddress(index),
+                            coordinator_->Address(kRpcPort));
     }
-    topology_ = Topology(std::move(locations));
-    copies_.resize(size.workers);
     StartMeter(world, coordinator_->process);
     cluster_.client.Start(Run());
   }
@@ -79,9 +68,18 @@ class FullJob {
     fmt::print("{:28}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}{:>11}{:>10}\n", "step", "seconds", "CPU s",
                "on loop", "stall", "offload", "messages", "bytes", "heap");
     co_await Measure("idle", host.Sleep(10s));
-    co_await Measure("load", ForEach(host, size_.parts, kPartsAtOnce,
-                                     [this](size_t part) { return AddPart(part); }));
-    co_await Measure("idle, checking the dataset", host.Sleep(10s));
+    StandInLoad load(cluster_, api_, commons_, workers_, size_.Records(), size_.parts);
+    co_await Measure("load", size_.is_loaded ? load.Skip() : load.Run());
+    co_await Measure("checking the dataset", UntilWhole(10s));
+    if (size_.with_jobs) co_await RunJobs();
+    if (size_.with_upkeep) co_await RunUpkeep();
+    fmt::print("\n{}connections at once: {}\n", facts_,
+               coordinator_->process.network().streams_open_max);
+    world_->Stop();
+  }
+
+  Task<> RunJobs() {
+    Host& host = cluster_.client;
     const Instant began = world_->now();
     co_await Measure("job", Shuffle("first"));
     const Duration job_time = world_->now() - began;
@@ -90,7 +88,7 @@ class FullJob {
       co_await Measure("job with a worker killed",
                        Race(host, Shuffle("second"), KillOne(job_time * 7 / 10)));
       if (!killed_) world_->Fail("the job ended before the worker was killed");
-      co_await Measure("healing", Heal());
+      co_await Measure("healing", UntilWhole(20s));
     }
     if (size_.crowd > 0) {
       co_await Measure("idle, making spares", host.Sleep(30s));
@@ -99,9 +97,18 @@ class FullJob {
                          return Shuffle(fmt::format("crowd-{}", index));
                        }));
     }
-    fmt::print("\n{}connections at once: {}\n", facts_,
-               coordinator_->process.network().streams_open_max);
-    world_->Stop();
+  }
+
+  Task<> RunUpkeep() {
+    if (epochs_ > 0) co_await Measure("making spares", UntilWhole(10s));
+    coordinator_->Halt(/*power_lost=*/false);
+    coordinator_->Resume(/*power_lost=*/false);
+    co_await Measure("a restart", UntilWhole(20s));
+    workers_.front().Kill();
+    co_await Measure("healing one worker", UntilWhole(20s));
+    for (size_t index = 1; index <= workers_.size() / 10; ++index) workers_[index].Kill();
+    co_await Measure("healing a tenth", UntilWhole(20s));
+    co_await Measure("removing the dataset", Remove());
   }
 
   Task<> Measure(std::string_view name, Task<> step) {
@@ -121,83 +128,6 @@ class FullJob {
     }
   }
 
-  void Place(pb::LoadedBlock& loaded, const LoadProofs& proofs) {
-    pb::Blob& blob = *loaded.mutable_block()->mutable_blob();
-    const StandInBlob copy(blob);
-    std::vector<Location> holders;
-    const auto bid = [this](size_t worker) { return Bid{.load = copies_[worker]}; };
-    while (holders.size() < kCopies) {
-      const CopyWanted wanted{
-          .holders = holders, .set_size = kCopies, .chance = world_->dice().Next()};
-      const std::optional<size_t> next =
-          holders.empty() ? next_home_++ % workers_.size() : PlaceCopy(topology_, wanted, bid);
-      CHECK(next.has_value());
-      holders.push_back(topology_.locations()[*next]);
-      ++copies_[*next];
-      StandIn& worker = workers_[*next];
-      worker.blobs().Hold(OwnerId(blob.owner()), copy);
-      blob.add_holders(worker.id());
-      loaded.add_receipts(proofs.Copy(blob, worker.id(), /*state=*/worker.id()));
-    }
-  }
-
-  // Blocks have random digests, which take as much room as real ones. But those must cancel, since
-  // the stand-ins' segments have none, and yet the parts must differ.
-  [[nodiscard]] uint64_t MarkOfPart(size_t part) const {
-    if ((part ^ 1) >= size_.parts) return 0;
-    return part % 2 == 0 ? part + 1 : -part;
-  }
-
-  Task<> AddPart(size_t part) {
-    pb::UploadRequest request;
-    request.set_dataset("full");
-    request.set_part(part);
-    request.set_parts(size_.parts);
-    UploadSession session(api_, request);
-    co_await session.Renew();
-    const OwnerId upload(session.request().upload());
-    const LoadProofs proofs(kSecret, upload);
-
-    pb::BlockList list;
-    Digest all;
-    for (uint64_t first = 0; first < size_.PartRecords(); first += kBlockRecords) {
-      const uint64_t records = std::min(kBlockRecords, size_.PartRecords() - first);
-      pb::LoadedBlock& loaded = *list.add_blocks();
-      pb::Block& block = *loaded.mutable_block();
-      Dice& dice = world_->dice();
-      Digest digest{records, records * kStandInRecordBytes, dice.Next(), dice.Next()};
-      if (first + records == size_.PartRecords()) {
-        digest.sum = -all.sum;
-        digest.weighted = MarkOfPart(part) - all.weighted - (digest.sum * first);
-      }
-      all.Append(digest);
-      *block.mutable_digest() = ToMessage(digest);
-      block.mutable_digest()->set_sequence(dice.Next() >> 4);
-      block.mutable_blob()->set_size(records * (kStandInRecordBytes + sizeof(uint32_t)));
-      block.mutable_blob()->set_crc(world_->dice().Next());
-      NameBlock(block, upload, fmt::format("{}-{}", part, list.blocks_size() / 8),
-                list.blocks_size() % 8);
-      Place(loaded, proofs);
-    }
-    CountRecords(list, fmt::format("/data/part-{:05}.txt", part), size_.PartRecords());
-
-    const std::string bytes = list.SerializeAsString();
-    pb::LoadedBlock stored;
-    stored.mutable_block()->mutable_blob()->set_size(bytes.size());
-    stored.mutable_block()->mutable_blob()->set_crc(Crc32(bytes));
-    NameBlock(*stored.mutable_block(), upload, "list", part);
-    Place(stored, proofs);
-    commons_.documents[stored.block().blob().name()] = bytes;
-    commons_.counts["blocks"] += list.blocks_size();
-    pb::PartSummary summary;
-    summary.mutable_format()->set_name("lines");
-    summary.mutable_format()->set_extension("txt");
-    *summary.mutable_digest() = DigestOf(list);
-    const pb::SealReply reply = co_await session.Seal(summary, stored);
-    CHECK(!reply.copies_missing());
-    if (reply.parts_missing() == 0) co_await session.Join(true);
-  }
-
   Task<> Shuffle(std::string seed) {
     const nlohmann::json request{{"datasets", {"full"}}, {"seed", std::move(seed)}};
     nlohmann::json job = co_await api_.Post("/v1/jobs", request);
@@ -207,6 +137,7 @@ class FullJob {
       job = co_await api_.SendForJson(wait);
     }
     if (job.at("state") != "committed") world_->Fail("{}", job.dump());
+    ++epochs_;
   }
 
   Task<> Describe() {
@@ -231,13 +162,24 @@ class FullJob {
     co_await Forever();
   }
 
-  Task<> Heal() {
-    nlohmann::json report;
-    do {
-      co_await cluster_.client.Sleep(20s);
-      report = co_await api_.Get("/v1/healing");
-    } while (report.at("checked") != 3 || report.at("copies_missing") != 0 ||
-             report.at("copies_away") != 0);
+  // And until the healer has had the time to delete what is left over.
+  Task<> UntilWhole(Duration at_least) {
+    constexpr int kQuietSeconds = 5;
+    co_await cluster_.client.Sleep(at_least - (1s * kQuietSeconds));
+    for (int quiet = 0; quiet < kQuietSeconds; ++quiet) {
+      co_await cluster_.client.Sleep(1s);
+      const nlohmann::json report = co_await api_.Get("/v1/healing");
+      if (report.at("checked") != 1 + epochs_ || report.at("to_check") != 0 ||
+          report.at("copies_missing") != 0 || report.at("copies_away") != 0) {
+        quiet = 0;
+      }
+      if (report.at("blobs_lost") != 0) commons_.counts["blobs lost"] = report.at("blobs_lost");
+    }
+  }
+
+  Task<> Remove() {
+    co_await api_.Delete("/v1/datasets/full");
+    co_await cluster_.client.Sleep(20s);
   }
 
   World* world_;
@@ -247,9 +189,7 @@ class FullJob {
   ApiClient api_;
   StandInCommons commons_;
   std::deque<StandIn> workers_;
-  Topology topology_;
-  std::vector<int64_t> copies_;  // Of each worker.
-  size_t next_home_ = 0;
+  uint32_t epochs_ = 0;
   bool killed_ = false;
   std::string job_;
   std::string facts_;
@@ -268,6 +208,9 @@ int Main(int argc, char** argv) {
   app.add_option("--parts", size.parts, "Of the load; by default one for each worker");
   app.add_option("--crowd", size.crowd, "At the end, run so many jobs at once");
   app.add_flag("!--no-faults", size.faults, "Kill no worker");
+  app.add_flag("--loaded", size.is_loaded, "Put the dataset there without the coordinator");
+  app.add_flag("!--no-jobs", size.with_jobs, "Run no job");
+  app.add_flag("--upkeep", size.with_upkeep, "At the end, restart, heal and remove");
   app.add_flag("--verbose", verbose, "Print the coordinator's log");
   CLI11_PARSE(app, argc, argv);
 

@@ -11,6 +11,7 @@ namespace {
 
 // It is global because operator new has no context.
 struct {
+  const World* world = nullptr;
   bool running = false;
   Duration lap_began{};
   Duration stall{};  // Of this turn so far.
@@ -27,6 +28,13 @@ Duration CpuTime() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return (1s * time.tv_sec) + (1ns * time.tv_nsec);
+}
+
+// What is allocated once work has called its disk is taken for the bytes of simulated files.
+bool IsCharged() {
+  if (!meter.running) return false;
+  const Offloaded* const work = meter.world->offloaded;
+  return work == nullptr || work->disk_bytes == 0;
 }
 
 // Counts the time since the last lap ended.
@@ -47,6 +55,7 @@ void EndLap(bool was_offloaded) {
 }  // namespace
 
 void StartMeter(World& world, RunQueue& queue) {
+  meter.world = &world;
   world.on_turn = [&queue](const RunQueue* next) {
     if (std::exchange(meter.running, next == &queue)) EndLap(/*was_offloaded=*/false);
     if (meter.running) meter.lap_began = CpuTime();
@@ -66,7 +75,7 @@ void* operator new(size_t size) {
   using namespace eshuf::sim;  // NOLINT(google-build-using-namespace)
   auto* const charge = static_cast<Charge*>(std::malloc(sizeof(Charge) + size));
   CHECK(charge != nullptr);
-  charge->bytes = meter.running ? static_cast<int64_t>(sizeof(Charge) + size) : 0;
+  charge->bytes = IsCharged() ? static_cast<int64_t>(sizeof(Charge) + size) : 0;
   meter.heap_bytes += charge->bytes;
   meter.usage.heap_bytes_max = std::max(meter.usage.heap_bytes_max, meter.heap_bytes);
   return charge + 1;

@@ -12,7 +12,7 @@ struct Usage {
   Duration loop_cpu{};         // Without what was offloaded to other threads.
   Duration longest_stall{};    // For so long the event loop would have answered nobody.
   Duration longest_offload{};  // To cancel that would have stalled the loop for as long.
-  int64_t heap_bytes_max = 0;
+  int64_t heap_bytes_max = 0;  // Its own, without its files.
 };
 
 // Measures the tasks of `queue` from now on. Call it once.

@@ -10,13 +10,22 @@
 
 namespace eshuf::sim {
 
-StandInBlob::StandInBlob(const pb::Blob& blob)
+StandInBlob::StandInBlob(const pb::Blob& blob, std::pmr::memory_resource& descriptions)
     : name_hash(HashOfBlobName(blob.name())),
       mark(MarkOf(blob)),
-      size(blob.size()),
-      crc(blob.crc()),
-      is_document(IsDocumentName(blob.name())),
-      name(std::make_shared<const std::string>(blob.name())) {}
+      description(descriptions.allocate(blob.ByteSizeLong(), 1)),
+      description_bytes(blob.GetCachedSize()),
+      is_document(IsDocumentName(blob.name())) {
+  CHECK(blob.SerializeToArray(description, description_bytes));
+}
+
+pb::Blob StandInBlob::Described() const {
+  pb::Blob blob;
+  CHECK(blob.ParseFromArray(description, description_bytes));
+  blob.clear_owner();
+  blob.clear_holders();
+  return blob;
+}
 
 void StandInBlobs::ServeOn(RpcServer& server) {
   server.Handle(*this, &StandInBlobs::List);
@@ -32,7 +41,13 @@ StandInBlobs::Folder& StandInBlobs::Settled(OwnerId owner) {
   Folder& folder = folders_[owner];
   std::vector<StandInBlob>& blobs = folder.blobs;
   if (folder.settled == blobs.size()) return folder;
-  std::ranges::sort(blobs, {}, &StandInBlob::name_hash);
+  const auto added = blobs.begin() + static_cast<ptrdiff_t>(folder.settled);
+  std::ranges::sort(added, blobs.end(), {}, &StandInBlob::name_hash);
+  std::vector<StandInBlob> merged;
+  merged.reserve(blobs.size());
+  std::ranges::merge(blobs.begin(), added, added, blobs.end(), std::back_inserter(merged), {},
+                     &StandInBlob::name_hash, &StandInBlob::name_hash);
+  blobs = std::move(merged);
   blobs.erase(std::ranges::unique(blobs, {}, &StandInBlob::name_hash).begin(), blobs.end());
   folder.settled = blobs.size();
   folder.name_sum = 0;
@@ -49,10 +64,7 @@ Task<pb::HeldBlobs> StandInBlobs::List(const pb::ListBlobs& request) {
     if (request.as_marks() && !held.is_document) {
       reply.add_marks(held.mark);
     } else if (request.only().empty() || std::ranges::binary_search(request.only(), held.mark)) {
-      pb::Blob& blob = *reply.add_readable();
-      blob.set_name(*held.name);
-      blob.set_size(held.size);
-      blob.set_crc(held.crc);
+      *reply.add_readable() = held.Described();
     }
   }
   co_return reply;
@@ -75,9 +87,12 @@ Task<pb::Empty> StandInBlobs::Permit(const pb::PermitDeletion& /*request*/) {
 Task<pb::Empty> StandInBlobs::Delete(const pb::DeleteBlobs& request) {
   std::set<uint64_t> hashes;
   for (const std::string& name : request.names()) hashes.insert(HashOfBlobName(name));
-  Folder& folder = folders_[OwnerId(request.owner())];
-  std::erase_if(folder.blobs, [&](const auto& blob) { return hashes.contains(blob.name_hash); });
-  folder.settled = folder.name_sum = 0;
+  Folder& folder = Settled(OwnerId(request.owner()));
+  folder.settled -= std::erase_if(folder.blobs, [&](const StandInBlob& blob) {
+    const bool goes = hashes.contains(blob.name_hash);
+    if (goes) folder.name_sum -= blob.name_hash;
+    return goes;
+  });
   co_return {};
 }
 

@@ -4,7 +4,7 @@
 
 #include <cstdint>
 #include <map>
-#include <memory>
+#include <memory_resource>
 #include <string>
 #include <vector>
 
@@ -14,16 +14,17 @@
 
 namespace eshuf::sim {
 
-// A petabyte has 90 million copies, so those of one blob share its name.
+// A petabyte has 90 million copies, so those of one blob share its description.
 struct StandInBlob {
-  explicit StandInBlob(const pb::Blob& blob);
+  StandInBlob(const pb::Blob& blob, std::pmr::memory_resource& descriptions);
+
+  [[nodiscard]] pb::Blob Described() const;  // As in HeldBlobs.
 
   uint64_t name_hash;
   uint64_t mark;
-  uint64_t size;
-  uint32_t crc;
+  void* description;
+  int description_bytes;
   bool is_document;
-  std::shared_ptr<const std::string> name;
 };
 
 class StandInBlobs {
@@ -35,8 +36,8 @@ class StandInBlobs {
       : host_(&host), documents_(&documents), counts_(&counts) {}
 
   void ServeOn(RpcServer& server);
-  void Hold(const pb::Blob& blob) { Hold(OwnerId(blob.owner()), StandInBlob(blob)); }
-  void Hold(OwnerId owner, StandInBlob blob) { folders_[owner].blobs.push_back(std::move(blob)); }
+  void Hold(const pb::Blob& blob) { Hold(OwnerId(blob.owner()), StandInBlob(blob, descriptions_)); }
+  void Hold(OwnerId owner, StandInBlob blob) { folders_[owner].blobs.push_back(blob); }
 
  private:
   struct Folder {
@@ -58,6 +59,7 @@ class StandInBlobs {
   Host* host_;
   std::map<std::string, std::string>* documents_;
   std::map<std::string, uint64_t>* counts_;
+  std::pmr::monotonic_buffer_resource descriptions_;
   std::map<OwnerId, Folder> folders_;
 };
 
