@@ -70,40 +70,53 @@ Task<> Shelves::Keep(pb::Blob blob, bool vital) {
               keeping.request.blob().name(), keeping.failure);
 }
 
-Task<std::string> Shelves::Load(pb::Blob blob) { return Find(std::move(blob), kHastyPatience); }
-
-Task<std::string> Shelves::Find(pb::Blob blob, Duration for_others) {
-  const auto is_live = [this](WorkerId holder) { return fleet_.roster.IsLive(holder); };
-  const bool holders_first = std::ranges::all_of(HoldersOf(blob), is_live);
-  std::optional<std::string> shelved;
-  if (!holders_first) shelved = co_await Take(blob, for_others);
-  if (shelved) co_return *std::move(shelved);
-  Result<std::string> held = co_await Try(LoadBytes(fleet_, blob));
-  if (!held.ok() && holders_first) shelved = co_await Take(blob, for_others);
-  co_return shelved ? *std::move(shelved) : std::move(held.value());
+Task<std::string> Shelves::Load(pb::Blob blob) {
+  std::string bytes;
+  co_await Find(blob, ReadInto(bytes, fleet_, blob), kHastyPatience);
+  co_return bytes;
 }
 
-Task<std::optional<std::string>> Shelves::Take(pb::Blob blob, Duration for_others) {
+Task<> Shelves::Find(const pb::Blob& blob, BlobRead read, Duration for_others) {
+  const auto is_live = [this](WorkerId holder) { return fleet_.roster.IsLive(holder); };
+  const bool holders_first = std::ranges::all_of(HoldersOf(blob), is_live);
+  if (!holders_first && co_await Take(read, for_others)) co_return;
+  const Result<> held = co_await Try(ReadFromHolders(fleet_, blob, read));
+  if (!held.ok() && holders_first && co_await Take(read, for_others)) co_return;
+  held.ThrowIfFailed();
+}
+
+Task<bool> Shelves::Take(const BlobRead& read, Duration for_others) {
   for (Duration patience = kShelfPatience; const pb::Peer& peer : peers_) {
     const std::vector<pb::Peer> shelf{peer};
-    auto bytes = co_await Try(LoadBytes(fleet_, blob, shelf, std::exchange(patience, for_others)));
-    if (bytes.ok()) co_return std::move(bytes.value());
+    if ((co_await Try(read(shelf, std::exchange(patience, for_others)))).ok()) co_return true;
   }
-  co_return std::nullopt;
+  co_return false;
 }
 
 Task<> Shelves::Fetch(pb::Blob blob) {
   const Semaphore::Permit turn = co_await fetching_.Acquire();
   const auto confirm = [&](BlobStore& store) { store.Confirm(blob); };
   if ((co_await Try(UseStore(confirm))).ok()) co_return;
-  const std::string bytes = co_await Find(blob, kShelfPatience);
-  const auto write = [&](BlobStore& store) {
-    RequireRoom(disk_->Space(), bytes.size());
-    BlobWriter writer(store, OwnerId(blob.owner()), blob.name());
-    writer.Append(bytes);
-    writer.Commit();
-  };
-  co_await UseStore(write);
+  co_await Find(blob, std::bind_front(&Shelves::Shelve, this, std::cref(blob)), kShelfPatience);
+}
+
+Task<> Shelves::Shelve(const pb::Blob& blob, std::vector<pb::Peer> sources, Duration patience) {
+  RemoteBlobStream stream(fleet_.rpc, blob, std::move(sources), 0, blob.size(), patience);
+  std::string frame(std::min(kFrameBytes, blob.size()), '\0');
+  std::optional<BlobWriter> writer;
+  for (bool is_whole = false; !is_whole;) {
+    const std::string_view next = co_await stream.Next(frame);
+    const auto append = [&](BlobStore& store) {
+      if (!writer) writer.emplace(store, OwnerId(blob.owner()), blob.name());
+      RequireRoom(disk_->Space(), blob.size() - writer->blob().size());
+      writer->Append(next);
+      is_whole = writer->blob().size() == blob.size();
+      if (!is_whole) return;
+      RequireCrc(blob, writer->blob().crc());
+      writer->Commit();
+    };
+    co_await UseStore(append);
+  }
 }
 
 Task<> Shelves::UseStore(std::function<void(BlobStore&)> use) {

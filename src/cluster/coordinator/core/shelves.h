@@ -42,8 +42,9 @@ class Shelves {
   Task<> UseStore(std::function<void(BlobStore&)> use);
 
  private:
-  Task<std::string> Find(pb::Blob blob, Duration for_others);
-  Task<std::optional<std::string>> Take(pb::Blob blob, Duration for_others);
+  Task<> Find(const pb::Blob& blob, BlobRead read, Duration for_others);
+  Task<bool> Take(const BlobRead& read, Duration for_others);
+  Task<> Shelve(const pb::Blob& blob, std::vector<pb::Peer> sources, Duration patience);
   Task<pb::Empty> Copy(const pb::CopyBlob& request);
   Task<> Read(const pb::ReadBlob& request, Caller caller);
 
@@ -52,7 +53,7 @@ class Shelves {
   std::vector<pb::Peer> peers_;
   std::optional<BlobStore> store_;
   Semaphore disk_turn_{1};  // So a disk that hangs takes one thread.
-  Semaphore fetching_{4};   // Each holds a document in memory.
+  Semaphore fetching_{4};
   size_t requests_ = 0;
 };
 

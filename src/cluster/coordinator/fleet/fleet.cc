@@ -92,6 +92,23 @@ class Placement {
   TaskGroup sends_;
 };
 
+Task<> ReadWhole(std::string& bytes, Fleet fleet, const pb::Blob& blob, std::vector<pb::Peer> peers,
+                 Duration patience) {
+  RemoteBlobStream stream(fleet.rpc, blob, std::move(peers), 0, blob.size(), patience);
+  bytes.clear();
+  bytes.reserve(blob.size());
+  std::string frame(std::min(kFrameBytes, blob.size()), '\0');
+  uint32_t crc = 0;
+  while (bytes.size() < blob.size()) {
+    const std::string_view next = co_await stream.Next(frame);
+    co_await MoveBytes(fleet.host, next.size(), [&] {
+      bytes += next;
+      crc = Crc32(next, crc);
+    });
+  }
+  RequireCrc(blob, crc);
+}
+
 }  // namespace
 
 Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, uint32_t copies,
@@ -123,30 +140,31 @@ Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::vector<std::string_
   co_return blob;
 }
 
-Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob) {
+Task<> ReadFromHolders(Fleet fleet, const pb::Blob& blob, BlobRead read) {
   const auto known = [&](WorkerId id) { return fleet.roster.IsLive(id); };
   if (std::ranges::none_of(HoldersOf(blob), known)) co_await fleet.roster.Settled();
-  Result<std::string> read = co_await Try(LoadBytes(fleet, blob, fleet.roster.Holders(blob), 2s));
+  const Result<> outcome = co_await Try(read(fleet.roster.Holders(blob), 2s));
   const auto unheard = [&](WorkerId id) { return fleet.roster.Find(id) == nullptr; };
-  if (read.Is(ErrorKind::kNotFound) && std::ranges::any_of(HoldersOf(blob), unheard)) {
+  if (outcome.Is(ErrorKind::kNotFound) && std::ranges::any_of(HoldersOf(blob), unheard)) {
     throw Error(ErrorKind::kUnavailable, "{}; another holder has not been heard of",
-                read.error().what());
+                outcome.error().what());
   }
-  co_return std::move(read.value());
+  outcome.ThrowIfFailed();
 }
 
-Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob, std::vector<pb::Peer> peers,
-                            Duration patience) {
+Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob) {
   std::string bytes;
-  co_await MoveBytes(fleet.host, blob.size(), [&] { bytes.resize(blob.size()); });
-  RemoteBlobStream stream(fleet.rpc, blob, std::move(peers), 0, blob.size(), patience);
-  co_await stream.ReadAll(bytes);
-  uint32_t crc = 0;
-  co_await MoveBytes(fleet.host, bytes.size(), [&] { crc = Crc32(bytes); });
-  if (crc != blob.crc()) {
-    throw Error(ErrorKind::kCorrupt, "{} does not hold what it should", blob.name());
-  }
+  co_await ReadFromHolders(fleet, blob, ReadInto(bytes, fleet, blob));
   co_return bytes;
+}
+
+BlobRead ReadInto(std::string& bytes, Fleet fleet, const pb::Blob& blob) {
+  return std::bind_front(ReadWhole, std::ref(bytes), fleet, std::cref(blob));
+}
+
+void RequireCrc(const pb::Blob& blob, uint32_t found) {
+  if (found == blob.crc()) return;
+  throw Error(ErrorKind::kCorrupt, "{} does not hold what it should", blob.name());
 }
 
 }  // namespace eshuf

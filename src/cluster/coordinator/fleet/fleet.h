@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -38,11 +39,13 @@ Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::string_view bytes, 
 Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::vector<std::string_view> pieces,
                             uint32_t copies, uint32_t at_least = 1);
 
-// Throws as RemoteBlobStream does, and kCorrupt if the bytes are not the blob's.
-Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob);
+// Reads a blob from the first of these peers that gives it, and throws as RemoteBlobStream does.
+using BlobRead = std::function<Task<>(std::vector<pb::Peer>, Duration patience)>;
+Task<> ReadFromHolders(Fleet fleet, const pb::Blob& blob, BlobRead read);
 
-// The same from these peers.
-Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob, std::vector<pb::Peer> peers,
-                            Duration patience);
+// These also throw kCorrupt if the bytes are not the blob's.
+Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob);
+BlobRead ReadInto(std::string& bytes, Fleet fleet, const pb::Blob& blob);
+void RequireCrc(const pb::Blob& blob, uint32_t found);
 
 }  // namespace eshuf
