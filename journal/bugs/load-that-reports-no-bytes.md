@@ -17,7 +17,7 @@ are judged as before. A coded block must not claim fewer bytes than could have b
 exact, but are a new stored format.
 
 **Tests.** `test_a_load_that_reports_no_bytes_is_still_held_to_the_quota` in `tests/operating/test_teams.py`, and
-`CheckedDataset.TakesOnlyWhatWorkersHaveSignedFor`.
+`CheckList.TakesOnlyWhatWorkersHaveSignedFor`.
 
 **Cost.** Such a renewal may wait 0.2 s. Workers open each file of the upload, for at most a fifth of the time.
 

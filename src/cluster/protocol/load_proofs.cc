@@ -1,6 +1,6 @@
 #include "cluster/protocol/load_proofs.h"
 
-#include <fmt/core.h>
+#include <fmt/compile.h>
 
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -26,8 +26,10 @@ std::string LoadProofs::Roots(const pb::SignedRoots& roots) const {
 }
 
 std::string LoadProofs::Copy(const pb::Blob& blob, WorkerId holder, uint64_t state) const {
-  std::string receipt = Sign("copy", fmt::format("{}:{}:{}:{}:{}:{}", holder, state, blob.owner(),
-                                                 blob.size(), blob.crc(), blob.name()));
+  fmt::memory_buffer fact;
+  fmt::format_to(fmt::appender(fact), FMT_COMPILE("{}:{}:{}:{}:{}:{}"), uint64_t{holder}, state,
+                 blob.owner(), blob.size(), blob.crc(), blob.name());
+  std::string receipt = Sign("copy", {fact.data(), fact.size()});
   AppendAs(receipt, state);
   return receipt;
 }
@@ -42,7 +44,11 @@ std::string LoadProofs::InPlace(const pb::Block& block) const {
 }
 
 std::string LoadProofs::Sign(std::string_view kind, std::string_view fact) const {
-  return HmacSha256(key_, fmt::format("{}:{}", kind, fact)).substr(0, kSignatureBytes);
+  fmt::memory_buffer text;
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("{}:{}"), kind, fact);
+  std::string signature = HmacSha256(key_, {text.data(), text.size()});
+  signature.resize(kSignatureBytes);
+  return signature;
 }
 
 }  // namespace eshuf

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "runtime/base/error.h"
 
@@ -44,8 +45,13 @@ std::string HmacSha256(std::string_view key, std::string_view message) {
   // Making a context takes twice as long as a short message does, and a handshake has seven.
   thread_local const HmacContext context = NewHmacContext();
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  // Given a null key, OpenSSL would use the last one again.
-  CHECK(EVP_MAC_init(context.get(), In(key.empty() ? "" : key), key.size(), nullptr) == 1);
+  // Taking a key is half of the rest. Given a null one, OpenSSL uses the last again.
+  thread_local std::optional<std::string> last_key;
+  if (last_key && SecretsEqual(key, *last_key)) {
+    CHECK(EVP_MAC_init(context.get(), nullptr, 0, nullptr) == 1);
+  } else {
+    CHECK(EVP_MAC_init(context.get(), In(last_key.emplace(key)), key.size(), nullptr) == 1);
+  }
   CHECK(EVP_MAC_update(context.get(), In(message), message.size()) == 1);
   CHECK(EVP_MAC_final(context.get(), Out(digest), nullptr, digest.size()) == 1);
   return digest;

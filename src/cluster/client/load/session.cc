@@ -45,6 +45,12 @@ Task<> UploadSession::Renew() {
   request_.set_upload(grant.upload());
   if (grant.pass().key() != grant_.pass().key()) rpc_.set_pass(grant.pass());
   bulk_.set_pass(grant.pass());
+  if (grant.workers().empty() && grant.only_readable().empty()) {
+    grant.set_workers_mark(grant_.workers_mark());
+    grant.mutable_workers()->Swap(grant_.mutable_workers());
+    grant.mutable_only_readable()->Swap(grant_.mutable_only_readable());
+  }
+  request_.set_workers_known(grant.workers_mark());
   placer_.Offer(grant);
   grant_ = std::move(grant);
 }

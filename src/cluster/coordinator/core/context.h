@@ -28,7 +28,8 @@ struct CoordinatorContext {
   Router& router;
   Metrics& counters;
   CoordinatorOptions options;
-  Semaphore joining{1};  // Of an upload's parts, which takes as much memory as its whole index.
+  Semaphore joining{1};   // Of an upload's parts, which takes as much memory as its whole index.
+  Semaphore sealing{16};  // Of parts with long lists, which are held while they are checked.
   std::map<OwnerId, Semaphore> topping_up{};  // One job at a time mends a dataset. See top_up.h.
   Instant reread_progressed{};                // When a lost block last came back from its source.
 

@@ -8,10 +8,24 @@
 #include <set>
 #include <utility>
 
+#include "records/order/digest.h"
+
 namespace eshuf {
 namespace {
 
 constexpr size_t kNamesShownMax = 5;
+
+uint64_t MarkOf(const auto& workers) {
+  uint64_t mark = 0;
+  for (const Member* const worker : workers) {
+    mark += worker->id() + static_cast<uint64_t>(worker->disk);
+    for (const std::string* text :
+         {&worker->peer().address(), &worker->machine(), &worker->heartbeat.rack()}) {
+      mark = XXH3_64bits_withSeed(text->data(), text->size(), mark);
+    }
+  }
+  return mark;
+}
 
 }  // namespace
 
@@ -42,7 +56,8 @@ Headcount Headcount::Of(std::span<const Member* const> counted,
           .heard = static_cast<uint32_t>(heard.size()),
           .usable = static_cast<uint32_t>(usable_on.size()),
           .writable = static_cast<uint32_t>(writable.size()),
-          .workers = {workers.begin(), workers.end()}};
+          .workers = {workers.begin(), workers.end()},
+          .mark = MarkOf(workers)};
 }
 
 uint32_t Headcount::CopiesOwed(uint32_t wanted) const { return std::clamp(owing, 1U, wanted); }

@@ -26,6 +26,9 @@ struct Headcount {
   // The live workers that take new data, so that neighbours are on different machines.
   std::vector<const Member*> workers;
 
+  // Of their ids, addresses and sites and the states of their disks, in that order.
+  uint64_t mark = 0;
+
   // `counted` has the workers of the register. The machines of `refused` processes count as silent.
   static Headcount Of(std::span<const Member* const> counted,
                       std::span<const std::string_view> refused);

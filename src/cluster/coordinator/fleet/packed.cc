@@ -269,6 +269,14 @@ std::vector<std::string_view> PackedEpoch::dictionaries() const {
   return all;
 }
 
+std::string_view FirstFields(std::string_view message, size_t bytes_min) {
+  CodedInputStream reader = ReaderOf(message);
+  while (std::cmp_less(reader.CurrentPosition(), bytes_min)) {
+    if (!WireFormatLite::SkipField(&reader, reader.ReadTag())) return message;
+  }
+  return message.substr(0, reader.CurrentPosition());
+}
+
 std::string FieldHead(int number, size_t value_bytes) {
   std::array<uint8_t, 16> head{};
   uint8_t* const size = CodedOutputStream::WriteTagToArray(MessageTag(number), head.data());

@@ -128,6 +128,10 @@ class PackedEpoch {
   uint64_t memory_bytes_ = 0;
 };
 
+// The first whole fields of a serialized message that have at least so many bytes. All of it, if it
+// is shorter or malformed.
+std::string_view FirstFields(std::string_view message, size_t bytes_min);
+
 // What stands before the value of a field that holds a message.
 std::string FieldHead(int number, size_t value_bytes);
 

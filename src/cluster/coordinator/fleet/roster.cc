@@ -164,6 +164,7 @@ void Roster::Review(Member& member) {
     ++late_changes_;
   late_.erase(member.id());
   if (member.late != Late::kNothing) late_.insert(member.id());
+  if (was.disk != member.disk) headcount_.reset();
   if (StandingOf(was) != StandingOf(member)) Changed();
 }
 

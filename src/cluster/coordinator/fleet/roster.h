@@ -80,6 +80,7 @@ class Roster {
   // The live workers that take new data, so that neighbours are on different machines.
   [[nodiscard]] std::vector<const Member*> Usable() const;
   [[nodiscard]] std::vector<const Member*> Unstuck() const;  // Of the usable ones.
+  [[nodiscard]] uint64_t MarkOfUsable() const { return headcount().mark; }
 
   // The blob's holders that have been heard of, the live ones first, and among those the
   // ones that are on time.

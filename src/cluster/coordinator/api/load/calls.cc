@@ -10,8 +10,11 @@
 namespace eshuf {
 
 HttpResponse ProtobufResponse(const Message& reply) {
-  return {.headers = {{"content-type", "application/x-protobuf"}},
-          .body = reply.SerializeAsString()};
+  return ProtobufResponse(reply.SerializeAsString());
+}
+
+HttpResponse ProtobufResponse(std::string serialized) {
+  return {.headers = {{"content-type", "application/x-protobuf"}}, .body = std::move(serialized)};
 }
 
 Task<StoredDataset> FindUpload(CoordinatorContext& coordinator, const Principal& caller,

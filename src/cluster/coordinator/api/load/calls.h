@@ -20,6 +20,7 @@ Request ParseBody(const ApiCall& call) {
 }
 
 HttpResponse ProtobufResponse(const Message& reply);
+HttpResponse ProtobufResponse(std::string serialized);
 
 Task<StoredDataset> FindUpload(CoordinatorContext& coordinator, const Principal& caller,
                                const pb::UploadRequest& request);

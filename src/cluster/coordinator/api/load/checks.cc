@@ -2,74 +2,22 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <set>
-#include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "cluster/coordinator/fleet/steps.h"
 #include "cluster/coordinator/fleet/survey.h"
-#include "cluster/protocol/coding.h"
-#include "cluster/protocol/load_blocks.h"
-#include "cluster/protocol/load_proofs.h"
 #include "cluster/protocol/worker_state.h"
-#include "records/codec/coded_record.h"
 #include "records/input/input.h"
-#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
 
 constexpr int kHomeRounds = 8;
 
-void Require(bool holds, std::string_view problem) {
-  if (!holds) throw Error(ErrorKind::kInvalid, "the upload's list of blocks {}", problem);
-}
-
-void CheckCopies(const pb::LoadedBlock& loaded, const LoadProofs& proofs, OwnerId upload) {
-  const pb::Blob& blob = loaded.block().blob();
-  Require(blob.owner() == upload, "names another owner's blob");
-  Require(!blob.holders().empty() && blob.holders().size() == loaded.receipts().size(),
-          "lacks a receipt");
-  for (int index = 0; index < blob.holders().size(); ++index) {
-    const std::string& receipt = loaded.receipts(index);
-    const WorkerId holder(blob.holders(index));
-    Require(SecretsEqual(receipt, proofs.Copy(blob, holder, LoadProofs::StateIn(receipt))),
-            "names a copy that no worker has confirmed");
-  }
-}
-
-void CheckSizes(const pb::Block& block, WorkerMemory memory) {
-  const uint64_t size = block.blob().size();
-  const pb::Digest& digest = block.digest();
-  Require(size <= BlockBlobBytesMax(memory), "has a block that is too large for the workers");
-  Require(digest.records() > 0 && digest.records() <= DivideUp(memory.BlockBytes(), 16) &&
-              digest.bytes() <= size &&
-              digest.bytes() + (digest.records() * sizeof(uint32_t)) == size,
-          "has a block whose size does not fit its records");
-  const pb::Digest& decoded = DecodedDigestOf(block);
-  Require(
-      decoded.records() == digest.records() && decoded.bytes() <= BlockBlobBytesMax(memory) &&
-          digest.bytes() <= decoded.bytes() + CodingBytesMax(decoded.records(), decoded.bytes()),
-      "has a block that cannot decode to what it says");
-}
-
 bool IsLost(const Copies& found, const Roster& roster) {
   const auto is_replaced = [&](WorkerId id) { return roster.IsReplaced(id); };
   return !found.readable() && found.away.empty() && std::ranges::all_of(found.gone, is_replaced);
-}
-
-// Returns the ids that blocks may name.
-std::set<uint64_t> TakeDictionaries(pb::BlockList& list, pb::Dataset& dataset) {
-  Require(list.dictionaries_size() <= 1, "has more than one dictionary");
-  std::set<uint64_t> ids{0};
-  for (std::string& dictionary : *list.mutable_dictionaries()) {
-    Require(dictionary.size() <= kDictionaryBytesMax, "has a dictionary that is too large");
-    const Dictionary well_formed(dictionary);
-    ids.insert(DictionaryId(dictionary));
-    dataset.add_dictionaries(std::move(dictionary));
-  }
-  return ids;
 }
 
 // Each round makes the shares more even. It starts from the first copies, which nearly are.
@@ -113,43 +61,6 @@ class HomeChoice {
 
 }  // namespace
 
-void CheckReceipts(const pb::LoadedBlock& loaded, std::string_view secret, OwnerId upload) {
-  CheckCopies(loaded, LoadProofs(secret, upload), upload);
-}
-
-pb::Dataset CheckedDataset(pb::BlockList list, const pb::Format& format, std::string_view secret,
-                           OwnerId upload, WorkerMemory memory) {
-  const LoadProofs proofs(secret, upload);
-  pb::Dataset dataset;
-  *dataset.mutable_format() = format;
-  const std::set<uint64_t> dictionaries = TakeDictionaries(list, dataset);
-  uint64_t records_left = 0;
-  for (pb::LoadedBlock& loaded : *list.mutable_blocks()) {
-    if (loaded.block().has_in_place()) {
-      Require(loaded.receipts().size() == 1 &&
-                  SecretsEqual(loaded.receipts(0), proofs.InPlace(loaded.block())),
-              "names a file that no worker has read");
-    } else {
-      CheckCopies(loaded, proofs, upload);
-    }
-    Require(dictionaries.contains(loaded.block().dictionary()), "lacks a block's dictionary");
-    CheckSizes(loaded.block(), memory);
-    records_left += loaded.block().digest().records();
-    *dataset.add_blocks() = std::move(*loaded.mutable_block());
-  }
-  for (const pb::LoadedBlock& keys : list.keys()) {
-    CheckCopies(keys, proofs, upload);
-    *dataset.add_keys() = keys.block().blob();
-  }
-  for (const pb::DatasetFile& file : list.files()) {
-    Require(file.records() <= records_left, "has fewer records than its files");
-    records_left -= file.records();
-  }
-  Require(records_left == 0, "has more records than its files");
-  *dataset.mutable_files() = std::move(*list.mutable_files());
-  return dataset;
-}
-
 void PartJoiner::Add(const pb::PartRecord& part, const PackedDataset& piece) {
   const auto note = [&](uint64_t identity, std::string_view what) {
     const uint32_t first = first_part_.emplace(identity, part.index()).first->second;
@@ -178,21 +89,6 @@ void PartJoiner::Add(const pb::PartRecord& part, const PackedDataset& piece) {
 PackedDataset PartJoiner::Finish() {
   const std::vector<std::string_view> dictionaries(dictionaries_.begin(), dictionaries_.end());
   return {std::move(rest_), dictionaries, blocks_.Finish()};
-}
-
-ReceiptStates StatesIn(const pb::BlockList& list) {
-  ReceiptStates states;
-  const auto note = [&](const pb::LoadedBlock& loaded) {
-    const pb::Blob& blob = loaded.block().blob();
-    for (int index = 0; index < std::min(blob.holders_size(), loaded.receipts_size()); ++index) {
-      const uint64_t state = LoadProofs::StateIn(loaded.receipts(index));
-      auto& noted = states.try_emplace(WorkerId(blob.holders(index)), state).first->second;
-      if (noted != state) noted.reset();
-    }
-  };
-  std::ranges::for_each(list.blocks(), note);
-  std::ranges::for_each(list.keys(), note);
-  return states;
 }
 
 Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_t copies,

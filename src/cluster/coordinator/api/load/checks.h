@@ -1,4 +1,4 @@
-// What a coordinator makes of the blocks that a client says it has stored.
+// What a coordinator makes of the blocks that workers have signed for.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +9,7 @@
 #include <string_view>
 #include <unordered_map>
 
+#include "cluster/coordinator/api/load/receipts.h"
 #include "cluster/coordinator/catalog/catalog.pb.h"
 #include "cluster/coordinator/fleet/blob_list.h"
 #include "cluster/coordinator/fleet/fleet.h"
@@ -18,17 +19,6 @@
 #include "cluster/protocol/load_messages.pb.h"
 
 namespace eshuf {
-
-// Of a serialized BlockList.
-inline constexpr uint64_t kListBytesMax = 256 * kMiB;
-
-// Throws kInvalid unless every holder has signed for this blob as a block of this upload.
-void CheckReceipts(const pb::LoadedBlock& loaded, std::string_view secret, OwnerId upload);
-
-// The list as a dataset without homes. Throws kInvalid unless workers have signed for all of it,
-// its sizes agree with each other, and its blocks fit a worker with this memory.
-pb::Dataset CheckedDataset(pb::BlockList list, const pb::Format& format, std::string_view secret,
-                           OwnerId upload, WorkerMemory memory);
 
 inline constexpr std::string_view kOwnFiles =
     "--part does not divide the input, so give each part its own files";
@@ -46,10 +36,6 @@ class PartJoiner {
   SheetWriter blocks_;
   std::unordered_map<uint64_t, uint32_t> first_part_;  // By the identity of a file or of records.
 };
-
-// The state in which each worker gave its receipts, or none if it was in several.
-using ReceiptStates = std::unordered_map<WorkerId, std::optional<uint64_t>>;
-ReceiptStates StatesIn(const pb::BlockList& list);
 
 // Tells of the blocks and keys that are on fewer than `copies` machines, if any. A worker whose
 // state has changed since a receipt is asked what it still has.

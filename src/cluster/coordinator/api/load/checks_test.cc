@@ -48,12 +48,22 @@ pb::BlockList HonestList() {
   return list;
 }
 
-pb::Dataset Check(const pb::BlockList& list) {
-  return CheckedDataset(list, pb::Format(), kSecret, kUpload, kMemory);
+CheckedList Check(const pb::BlockList& list) {
+  const auto host = RealHost::Make();
+  const std::string bytes = list.SerializeAsString();
+  return host->Run(CheckList(*host, bytes, pb::Format(), kSecret, kUpload, kMemory));
 }
 
-TEST(CheckedDataset, TakesOnlyWhatWorkersHaveSignedFor) {
-  EXPECT_EQ(Check(HonestList()).blocks_size(), 2);
+TEST(CheckList, ChecksALongListToItsEnd) {
+  pb::BlockList list;
+  while (list.blocks_size() < 20'000) list.MergeFrom(HonestList());
+  EXPECT_EQ(Check(list).dataset->size(), 20'000);
+  list.mutable_blocks(19'998)->mutable_block()->mutable_blob()->set_holders(0, 2);
+  EXPECT_THROW(Check(list), Error);
+}
+
+TEST(CheckList, TakesOnlyWhatWorkersHaveSignedFor) {
+  EXPECT_EQ(Check(HonestList()).dataset->size(), 2);
 
   pb::BlockList list;
   const auto block = [&](int index) { return list.mutable_blocks(index)->mutable_block(); };

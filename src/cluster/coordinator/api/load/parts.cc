@@ -22,6 +22,7 @@ namespace {
 
 constexpr size_t kPartsFetchedAtOnce = 32;
 constexpr size_t kPartsComparedMax = 64;
+constexpr uint64_t kShortListBytesMax = 64 * kKiB;
 
 pb::PartSummary SummaryOf(const PackedDataset& dataset) {
   pb::PartSummary summary;
@@ -75,24 +76,17 @@ Task<std::shared_ptr<const PackedDataset>> FetchPart(CoordinatorContext& coordin
   if (blob.size() > kListBytesMax) {
     throw Error(ErrorKind::kInvalid, "too many blocks or files for one part: split it with --part");
   }
-  pb::BlockList list;
+  Semaphore::Permit turn;
+  Result<std::string> list{std::string()};
   if (blob.size() > 0) {
     CheckReceipts(request.list(), secret, upload);
-    Result<std::string> bytes = co_await Try(LoadBytes(coordinator.fleet, blob));
-    bool parsed = false;
-    co_await MoveBytes(coordinator.host, blob.size(),
-                       [&] { parsed = bytes.ok() && list.ParseFromString(bytes.value()); });
-    if (!parsed) co_return nullptr;
+    if (blob.size() > kShortListBytesMax) turn = co_await coordinator.sealing.Acquire();
+    list = co_await Try(LoadBytes(coordinator.fleet, blob));
+    if (!list.ok()) co_return nullptr;
   }
-  const Roster& roster = coordinator.fleet.roster;
-  const WorkerMemory memory = MemoryRange(roster).second;
-  ReceiptStates states;
-  std::shared_ptr<const PackedDataset> dataset;
-  co_await coordinator.host.Offload([&] {
-    states = StatesIn(list);
-    dataset = std::make_shared<const PackedDataset>(
-        CheckedDataset(std::move(list), request.format(), secret, upload, memory));
-  });
+  const WorkerMemory memory = MemoryRange(coordinator.fleet.roster).second;
+  auto [dataset, states] =
+      co_await CheckList(coordinator.host, list.value(), request.format(), secret, upload, memory);
   const bool cached = request.upload().cache();
   if (cached && !std::ranges::all_of(dataset->rest().files(), &pb::DatasetFile::has_source)) {
     throw Error(ErrorKind::kInvalid, "a cache needs a source for each of its files");

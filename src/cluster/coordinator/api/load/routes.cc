@@ -8,6 +8,7 @@
 #include "cluster/coordinator/api/load/calls.h"
 #include "cluster/coordinator/api/load/checks.h"
 #include "cluster/coordinator/api/load/meter.h"
+#include "cluster/coordinator/api/load/offers.h"
 #include "cluster/coordinator/api/load/parts.h"
 #include "cluster/coordinator/api/load/repair.h"
 #include "cluster/coordinator/catalog/keys.h"
@@ -54,21 +55,6 @@ void Authorize(CoordinatorContext& coordinator, const Principal& caller, uint32_
       (caller.team.stored_bytes_max() == 0 ? valid : std::min(valid, brief)).count());
 
   const LoadProofs proofs(coordinator.options.secret, OwnerId(grant.upload()));
-  const Roster& roster = coordinator.fleet.roster;
-  // A disk that stalls may only be slow, so a load that needs it still tries it.
-  const bool others_suffice = roster.MachinesWritable() >= grant.copies();
-  for (const Member* member : roster.Usable()) {
-    if (others_suffice && member->disk_fails()) {
-      *grant.add_only_readable() = member->peer();
-      continue;
-    }
-    pb::UploadGrant::Worker& worker = *grant.add_workers();
-    worker.set_machine(member->machine());
-    worker.set_rack(member->heartbeat.rack());
-    worker.set_stuck(member->stuck());
-    *worker.mutable_address()->mutable_peer() = member->peer();
-    worker.mutable_address()->set_signature(proofs.Address(member->peer()));
-  }
   pb::SignedRoots& roots = *grant.mutable_roots();
   *roots.mutable_roots() = caller.team.roots();
   roots.set_team(caller.team.name());
@@ -134,7 +120,7 @@ Task<bool> HasLoads(MetaStore& meta, Load load) {
 }
 
 Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& meter,
-                               const ApiCall& call) {
+                               WorkerOffers& offers, const ApiCall& call) {
   const auto request = ParseBody<pb::UploadRequest>(call);
   Roster& roster = coordinator.fleet.roster;
   co_await roster.Settled();
@@ -165,7 +151,7 @@ Task<HttpResponse> GrantUpload(CoordinatorContext& coordinator, UploadMeter& met
       coordinator, upload->has_contents() ? upload->contents().cached() : request.cache()));
   grant.set_waits_for(roster.WaitFor(grant.copies()));
   Authorize(coordinator, call.caller, upload->parts(), grant);
-  co_return ProtobufResponse(grant);
+  co_return ProtobufResponse(offers.Complete(std::move(grant), request.workers_known()));
 }
 
 Task<HttpResponse> ProposeDictionary(CoordinatorContext& coordinator, const ApiCall& call) {
@@ -200,8 +186,9 @@ Task<HttpResponse> GiveUp(CoordinatorContext& coordinator, const ApiCall& call) 
 
 Task<> ServeLoadApi(CoordinatorContext& coordinator) {
   UploadMeter meter(coordinator);
+  WorkerOffers offers(coordinator);
   coordinator.router.Add("POST", "/v1/uploads", Access::kWrite, [&](const ApiCall& call) {
-    return GrantUpload(coordinator, meter, call);
+    return GrantUpload(coordinator, meter, offers, call);
   });
   coordinator.router.Add("POST", "/v1/uploads/dictionary", Access::kWrite, coordinator,
                          ProposeDictionary);

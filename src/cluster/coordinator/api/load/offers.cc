@@ -1,0 +1,48 @@
+#include "cluster/coordinator/api/load/offers.h"
+
+#include <algorithm>
+
+#include "cluster/protocol/load_proofs.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kOffersKept = 32;
+
+}  // namespace
+
+std::string WorkerOffers::Complete(pb::UploadGrant grant, uint64_t known) {
+  const Roster& roster = coordinator_->fleet.roster;
+  // A disk that stalls may only be slow, so a load that needs it still tries it.
+  const bool with_failing_disks = roster.MachinesWritable() < grant.copies();
+  const uint64_t mark =
+      (roster.MarkOfUsable() + (4 * grant.upload()) + (with_failing_disks ? 2 : 0)) | 1;
+  grant.set_workers_mark(mark);
+  std::string bytes = grant.SerializeAsString();
+  if (mark != known) bytes += FieldsOf(mark, OwnerId(grant.upload()), with_failing_disks);
+  return bytes;
+}
+
+const std::string& WorkerOffers::FieldsOf(uint64_t mark, OwnerId upload, bool with_failing_disks) {
+  const auto kept = std::ranges::find(latest_, mark, &Offer::mark);
+  if (kept != latest_.end()) return kept->fields;
+  const LoadProofs proofs(coordinator_->options.secret, upload);
+  pb::UploadGrant grant;
+  for (const Member* member : coordinator_->fleet.roster.Usable()) {
+    if (member->disk_fails() && !with_failing_disks) {
+      *grant.add_only_readable() = member->peer();
+      continue;
+    }
+    pb::UploadGrant::Worker& worker = *grant.add_workers();
+    worker.set_machine(member->machine());
+    worker.set_rack(member->heartbeat.rack());
+    worker.set_stuck(member->stuck());
+    *worker.mutable_address()->mutable_peer() = member->peer();
+    worker.mutable_address()->set_signature(proofs.Address(member->peer()));
+  }
+  if (latest_.size() == kOffersKept) latest_.pop_front();
+  latest_.push_back({mark, grant.SerializeAsString()});
+  return latest_.back().fields;
+}
+
+}  // namespace eshuf
