@@ -22,8 +22,9 @@ add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc stand_
   stand_in_load.cc)
 target_link_libraries(full_job PRIVATE eshuf_fakes)
 
-add_executable(fault_times EXCLUDE_FROM_ALL beds.cc fault_times.cc)
+add_executable(fault_times EXCLUDE_FROM_ALL beds.cc fault_times.cc store_link.cc)
 target_link_libraries(fault_times PRIVATE eshuf_simulation)
+target_link_options(fault_times PRIVATE LINKER:--wrap=pread)
 
 add_executable(crowd EXCLUDE_FROM_ALL beds.cc crowd.cc)
 target_link_libraries(crowd PRIVATE eshuf_simulation)

@@ -46,20 +46,21 @@ Bed LargeWorkers() {
 }
 
 // A machine has a 40th of the data and of the speeds of a real one with 2 GB, and its memory for
-// runs holds a 17th of that. The links allow 52 s.
+// runs holds a tenth of that. The links allow 52 s.
 Bed DeepWorkers() {
   Bed bed = LargeWorkers();
+  bed.cluster.machines = 20;
   bed.cluster.worker_memory_bytes = 77'500'000;
   bed.cluster.links.window_bytes = 32 * kKiB;
   bed.cluster.compute.cores = 2;
-  bed.cluster.hardware = HardwareSpeeds{.link_bytes_per_second = 905'000,
+  bed.cluster.hardware = HardwareSpeeds{.link_bytes_per_second = 913'000,
                                         .disk_bytes_per_second = 2'000'000,
                                         .core_bytes_per_second = 12'000'000,
                                         .core_bytes_per_message = 400,
                                         .slice_bytes = 4 * kKiB,
                                         .cached = false};
-  bed.job_bytes = 800'000'000;
-  bed.blocks = 16 * 160;
+  bed.job_bytes = 1'000'000'000;
+  bed.blocks = 20 * 140;
   return bed;
 }
 
@@ -123,15 +124,20 @@ Bed BedNamed(std::string_view name) {
   return name == "small" ? SmallWorkers() : LargeWorkers();
 }
 
-Task<> AddDataset(ApiClient& api, std::string name, uint64_t bytes, uint64_t blocks,
-                  uint64_t record_bytes) {
-  const DatasetPlan plan{
-      .records = bytes / record_bytes, .record_bytes_max = 2 * record_bytes, .blocks = blocks};
-  Records records(plan);
+Records IncompressibleRecords(uint64_t bytes, uint64_t record_bytes) {
+  Records records({.records = bytes / record_bytes, .record_bytes_max = 2 * record_bytes});
   Dice dice(bytes);
   for (char& byte : records.bytes) {
     if (byte != '\n') byte = static_cast<char>(dice.Between('\n' + 1, UINT8_MAX));
   }
+  return records;
+}
+
+Task<> AddDataset(ApiClient& api, std::string name, uint64_t bytes, uint64_t blocks,
+                  uint64_t record_bytes) {
+  const Records records = IncompressibleRecords(bytes, record_bytes);
+  const DatasetPlan plan{
+      .records = records.size(), .record_bytes_max = 2 * record_bytes, .blocks = blocks};
   const std::unique_ptr<BatchSource> source = MakeSource(records, plan, 0);
   AddOptions options{.dataset = std::move(name)};
   co_await AddFromSource(api, std::move(options), *source);

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "cluster/client/api_client.h"
+#include "sim/reference.h"
 #include "sim/scenario.h"
 
 namespace eshuf::sim {
@@ -22,7 +23,9 @@ struct Bed {
 // machines. "deep": like "large", with far more data than memory. See docs/internals/simulator.md.
 Bed BedNamed(std::string_view name);
 
-// Of records that do not compress.
+Records IncompressibleRecords(uint64_t bytes, uint64_t record_bytes = 1000);
+
+// Of such records.
 Task<> AddDataset(ApiClient& api, std::string name, uint64_t bytes, uint64_t blocks,
                   uint64_t record_bytes = 1000);
 

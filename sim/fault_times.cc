@@ -8,18 +8,32 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <numeric>
 #include <span>
+#include <tuple>
 #include <vector>
 
+#include "cluster/client/load/upload.h"
 #include "runtime/base/bytes.h"
 #include "sim/beds.h"
 #include "sim/cluster.h"
+#include "sim/source_files.h"
+#include "sim/store_link.h"
+#include "sim/strikes.h"
 
 namespace eshuf::sim {
 namespace {
 
 constexpr int kSlowness = 10;
 constexpr Duration kPauseBeforeWaking = 22s;
+constexpr uint32_t kRacks = 10;
+constexpr uint64_t kSmallJobsInALarge = 100;
+constexpr uint64_t kBlocksInAFile = 12;
+
+// Files are cut into blocks for the smallest worker, and a bed has far less data than a real one.
+constexpr uint64_t kMemoryBytesForSmallBlocks = 22'500'000;
 
 struct Target {
   Cluster& cluster;
@@ -39,9 +53,9 @@ void Kill(const Target& target) {
   for (Server& worker : target.machine.workers) worker.Halt(false);
 }
 
-void KillTenth(const Target& target) {
-  for (uint32_t index = 0; index < target.cluster.plan.machines; index += 10) {
-    Kill({target.cluster, target.cluster.machines[index], target.driver});
+void DestroyRack(const Target& target) {
+  for (Machine& machine : target.cluster.machines) {
+    if (machine.present && machine.rack == target.machine.rack) Destroy(machine);
   }
 }
 
@@ -69,7 +83,7 @@ struct Kind {
 constexpr auto kKinds = std::to_array<Kind>({
     {"none", [](const Target& /*target*/) {}},
     {"killed", Kill},
-    {"tenth_killed", KillTenth},
+    {"rack", DestroyRack},
     {"paused", Pause},
     {"woken", Wake},
     {"cut_off", CutOff},
@@ -83,7 +97,10 @@ struct Options {
   std::string bed = "small";
   std::vector<std::string> faults;
   bool next = false;
+  bool cache = false;
+  double store = 0.5;
   size_t jobs = 1;
+  size_t beside = 0;
   size_t trials = 10;
   size_t processes = 4;
   std::optional<size_t> replay;
@@ -93,6 +110,7 @@ struct Figures {
   double seconds = 0;  // Or 0 if the trial failed.
   double sent = 0;     // Bytes for each byte of the job.
   double next_seconds = 0;
+  double small_seconds = 0;  // Of the slowest job beside it.
 };
 
 double Median(std::span<const Figures> trials, double Figures::* figure) {
@@ -113,6 +131,10 @@ class FaultTimes {
     world.on_logged = [this](std::string_view event) {
       if (event == "job_started") driver_ = world_->running();
     };
+    for (size_t index = 0; Machine & machine : cluster_.machines) {
+      machine.rack = fmt::format("r{}", index++ % kRacks);
+    }
+    if (options_.cache) cluster_.machines.front().memory_bytes = kMemoryBytesForSmallBlocks;
     cluster_.client.Start(Run());
   }
   ~FaultTimes() { cluster_.client.Kill(); }
@@ -120,15 +142,22 @@ class FaultTimes {
  private:
   Task<> Run() {
     co_await cluster_.client.Sleep(2s);
-    co_await AddDataset(api_, "data", bed_.job_bytes, bed_.blocks);
+    co_await (options_.cache ? AddCache() : AddDataset(api_, "data", bed_.job_bytes, bed_.blocks));
+    if (options_.beside > 0) {
+      co_await AddDataset(api_, "small", bed_.job_bytes / kSmallJobsInALarge,
+                          4 * bed_.cluster.machines);
+    }
     first_seconds_ = co_await TimeJobs("first");
+    co_await RemoveEpochs();
     co_await Settle();
-    fmt::print("{:13}{:>8}{:>8}{:>8}{:>8}{:>10}{:>12}  seconds of each trial\n", "fault", "median",
-               "worst", "times", "more", "most sent", "worst next");
+    fmt::print("{:13}{:>8}{:>8}{:>8}{:>8}{:>10}{:>12}{:>13}  seconds of each trial\n", "fault",
+               "median", "worst", "times", "more", "most sent", "worst next", "worst small");
     for (const Kind& kind : kKinds) {
       const bool wanted = std::ranges::count(options_.faults, kind.name) > 0;
       if (options_.replay && wanted) {
         world_->verbose = true;
+        TaskGroup watch(cluster_.client);
+        watch.Spawn(LogUse());
         const Figures trial = co_await Trial(kind, *options_.replay);
         fmt::print("{:.2f} s, and {:.3f} bytes sent for each\n", trial.seconds, trial.sent);
       } else if (!options_.replay && (wanted || options_.faults.empty() || kind.name == "none")) {
@@ -136,6 +165,52 @@ class FaultTimes {
       }
     }
     world_->Stop();
+  }
+
+  Task<> AddCache() {
+    const Records records = IncompressibleRecords(bed_.job_bytes);
+    const SourceFiles& files = source_.emplace(records, 1, bed_.blocks / kBlocksInAFile);
+    const Inputs inputs = ListInputs(files.parts().front(), "lines");
+    AddOptions options{.dataset = "data", .cache = true};
+    co_await AddFiles(api_, std::move(options), inputs, /*in_place=*/false);
+    Machine& first = cluster_.machines.front();
+    first.memory_bytes.reset();
+    for (Server& worker : first.workers) {
+      worker.Halt(false);
+      worker.Resume(false);
+    }
+    co_await cluster_.client.Sleep(5s);
+    CHECK(bed_.cluster.hardware.has_value());
+    const uint64_t links = bed_.cluster.machines * bed_.cluster.hardware->link_bytes_per_second;
+    ChargeForSourceReads(cluster_, static_cast<uint64_t>(options_.store * links));
+  }
+
+  Task<> LogUse() {
+    constexpr Duration kStep = 2s;
+    CHECK(bed_.cluster.hardware.has_value());
+    const HardwareSpeeds speeds = *bed_.cluster.hardware;
+    const auto devices = std::to_array<std::tuple<std::string_view, Device Hardware::*, uint64_t>>(
+        {{"out", &Hardware::link_out, speeds.link_bytes_per_second},
+         {"in", &Hardware::link_in, speeds.link_bytes_per_second},
+         {"read", &Hardware::disk_reads, speeds.disk_bytes_per_second},
+         {"write", &Hardware::disk_writes, speeds.disk_bytes_per_second}});
+    for (std::map<const Device*, uint64_t> before;; co_await cluster_.client.Sleep(kStep)) {
+      std::string line = "mean and most %:";
+      for (const auto& [name, member, speed] : devices) {
+        std::vector<uint64_t> used;
+        for (Machine& machine : cluster_.machines) {
+          if (!machine.present || !machine.hardware) continue;
+          const Device& device = *machine.hardware.*member;
+          uint64_t& last = before.try_emplace(&device, device.bytes_served).first->second;
+          const uint64_t bytes = device.bytes_served - std::exchange(last, device.bytes_served);
+          used.push_back(100 * bytes * device.slowness / speed / (kStep / 1s));
+        }
+        line +=
+            fmt::format("  {} {:3} {:3}", name, std::reduce(used.begin(), used.end()) / used.size(),
+                        std::ranges::max(used));
+      }
+      fmt::print("{:.3f} {}\n", Seconds(world_->now().time_since_epoch()), line);
+    }
   }
 
   Task<> Measure(const Kind& kind) {
@@ -171,7 +246,10 @@ class FaultTimes {
 
     Figures figures;
     const uint64_t sent_before = cluster_.BytesSent();
+    TaskGroup small_jobs(host);
+    for (size_t job = 0; job < options_.beside; ++job) small_jobs.Spawn(TimeSmallJob(job, figures));
     figures.seconds = co_await TimeJobs(fmt::format("a{}", index));
+    co_await small_jobs.Join();
     figures.sent =
         static_cast<double>(cluster_.BytesSent() - sent_before) / (options_.jobs * bed_.job_bytes);
     if (options_.next) figures.next_seconds = co_await TimeJobs(fmt::format("b{}", index));
@@ -186,6 +264,14 @@ class FaultTimes {
     co_return Seconds(world_->now() - began);
   }
 
+  // They come at even steps through the first three quarters of a large job's time.
+  Task<> TimeSmallJob(size_t job, Figures& figures) {
+    const double after = 0.75 * first_seconds_ * job / options_.beside;
+    co_await cluster_.client.Sleep(std::chrono::duration_cast<Duration>(1s * after));
+    const double seconds = co_await TimeJob(api_, "small", fmt::format("small-{}", job));
+    figures.small_seconds = std::max(figures.small_seconds, seconds);
+  }
+
   Task<> RunJob(std::string seed) { co_await TimeJob(api_, "data", std::move(seed)); }
 
   Task<> StrikeAfter(double seconds, Kind kind, Machine& machine) {
@@ -196,6 +282,13 @@ class FaultTimes {
     kind.strike({cluster_, machine, driver_});
   }
 
+  Task<> RemoveEpochs() {
+    const nlohmann::json listed = co_await api_.Get("/v1/jobs");
+    for (const nlohmann::json& job : listed.at("jobs")) {
+      co_await api_.Delete("/v1/jobs/" + job.at("job").get<std::string>());
+    }
+  }
+
   // Until all copies are made.
   Task<> Settle() {
     for (uint64_t before = 0; cluster_.BytesSent() - before > kMiB;) {
@@ -203,6 +296,7 @@ class FaultTimes {
       co_await cluster_.client.Sleep(5s);
     }
     driver_ = nullptr;
+    malloc_trim(0);
   }
 
   void Print(const Kind& kind, std::span<const Figures> trials) {
@@ -212,9 +306,9 @@ class FaultTimes {
       return std::ranges::max(trials, {}, figure).*figure;
     };
     const double worst = most(&Figures::seconds);
-    fmt::print("{:13}{:8.2f}{:8.2f}{:8.2f}{:8.2f}{:10.3f}{:12.2f} ", kind.name, median, worst,
-               worst / usual_seconds_, worst - usual_seconds_, most(&Figures::sent),
-               most(&Figures::next_seconds));
+    fmt::print("{:13}{:8.2f}{:8.2f}{:8.2f}{:8.2f}{:10.3f}{:12.2f}{:13.2f} ", kind.name, median,
+               worst, worst / usual_seconds_, worst - usual_seconds_, most(&Figures::sent),
+               most(&Figures::next_seconds), most(&Figures::small_seconds));
     for (const Figures& trial : trials) fmt::print(" {:.1f}", trial.seconds);
     fmt::print("\n");
   }
@@ -222,6 +316,7 @@ class FaultTimes {
   World* world_;
   Options options_;
   Bed bed_;
+  std::optional<SourceFiles> source_;
   Cluster cluster_;
   ApiClient api_;
   const RunQueue* driver_ = nullptr;
@@ -240,10 +335,16 @@ int Main(int argc, char** argv) {
   app.add_option("--trials", options.trials, "For each fault")
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
-  app.add_option("--processes", options.processes, "Each takes about 4 GB")
+  app.add_option("--processes", options.processes, "Each takes about 2 GB")
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
   app.add_option("--jobs", options.jobs, "Submitted together in each trial")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
+  app.add_option("--beside", options.beside,
+                 "Jobs of a hundredth of the size, which come meanwhile");
+  app.add_flag("--cache", options.cache, "Load the data as a cache of files in $TMPDIR");
+  app.add_option("--store", options.store, "The speed of a cache's source, as a share of all links")
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
   app.add_flag("--next", options.next, "Also time the job that follows, while the fault lasts");
