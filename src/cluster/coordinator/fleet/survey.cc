@@ -27,12 +27,11 @@ bool IsSound(const Member& member) { return member.live && !member.disk_fails();
 // One that only stalls is waited for, which costs less than making its copies again.
 bool MayAnswer(const Member& member) { return member.live || member.stalls; }
 
-Task<pb::HeldBlobs> ListBlobsOn(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request,
-                                Duration patience) {
+Task<> ReceivePages(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request, Duration patience,
+                    pb::HeldBlobs& held) {
   request.set_in_pages(true);
   RpcClient::Call call = co_await rpc.Open(std::move(worker), patience);
   co_await call->Send(request);
-  pb::HeldBlobs held;
   for (bool more = true; more;) {
     pb::HeldBlobs page;
     co_await call->Receive(page);
@@ -40,6 +39,20 @@ Task<pb::HeldBlobs> ListBlobsOn(RpcClient& rpc, pb::Peer worker, pb::ListBlobs r
     held.MergeFrom(page);
   }
   call.Finish();
+}
+
+Task<> ThrowOnceMissed(Host& host, const Member& member) {
+  while (MayAnswer(member)) co_await host.Sleep(kPauseBeforeRetry);
+  throw Error(ErrorKind::kUnavailable, "{} has fallen silent", member.name());
+}
+
+// Machines that fail together are not missed at the same moment, and the first causes a survey.
+Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs request,
+                                Duration patience) {
+  pb::HeldBlobs held;
+  co_await Race(fleet.host,
+                ReceivePages(fleet.rpc, member.peer(), std::move(request), patience, held),
+                ThrowOnceMissed(fleet.host, member));
   co_return held;
 }
 
@@ -258,8 +271,7 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
     request.set_owner(scope_.owner);
     request.set_permit(scope_.permit);
     request.set_as_marks(true);
-    auto held =
-        co_await Try(ListBlobsOn(fleet.rpc, member->peer(), request, patience + roster.slack()));
+    auto held = co_await Try(ListBlobsOn(fleet, *member, request, patience + roster.slack()));
     roster.NoteAnswer(id, held.ok());
     asked_in_vain_ |= !held.ok();
     if (held.ok()) {
@@ -282,8 +294,7 @@ Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks,
   request.set_owner(scope_.owner);
   request.set_permit(scope_.permit);
   if (marks.size() <= kMarksAtOnce) request.mutable_only()->Add(marks.begin(), marks.end());
-  auto held =
-      co_await Try(ListBlobsOn(fleet.rpc, fleet.roster.Find(id)->peer(), request, patience));
+  auto held = co_await Try(ListBlobsOn(fleet, *fleet.roster.Find(id), request, patience));
   all_answered_ &= held.ok();
   if (!held.ok()) co_return;
   for (const pb::Blob& blob : held.value().readable()) {
