@@ -5,6 +5,7 @@
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
+#include "runtime/base/counted.h"
 
 namespace eshuf {
 namespace {
@@ -65,14 +66,20 @@ uint64_t Puller::BytesExpected(uint64_t slots) const {
   return ShareStart(intake_->bytes_expected(), slots, job_->slots()) + 1;
 }
 
+uint64_t Puller::PieceBytes() const { return BytesExpected(job_->waves().stripe_slots()); }
+
 size_t Puller::Width() const {
   const WorkerContext& worker = task_->worker;
   if (job_->has_waves()) {
-    const uint64_t pieces =
-        worker.memory.WavePullWindowBytes() / BytesExpected(job_->waves().stripe_slots());
-    const size_t least = worker.memory.AmpleBytes() > 0 ? kWavePullsMin : kPullsMin;
-    const uint64_t sharers = worker.counters.pullers * (worker.coordinators.MustMakeWay() ? 2 : 1);
-    return std::max(std::clamp(pieces, least, kSmallPullsMax) / sharers, kPullsMin);
+    // A second attempt has small pieces, but needs as many as the task beside it.
+    const uint64_t pieces = worker.memory.WavePullWindowBytes() / worker.counters.piece_bytes;
+    const bool is_large = worker.memory.AmpleBytes() > 0;
+    const uint64_t pullers = worker.counters.pullers;
+    const size_t most = kSmallPullsMax / (is_large ? DivideUp(pullers, 3) : pullers);
+    const size_t own = worker.memory.WavePullWindowBytes() / PieceBytes() / (2 * pullers);
+    const size_t width =
+        std::clamp(std::max(pieces, own), is_large ? kWavePullsMin / pullers : 0, most);
+    return std::max(width / (worker.coordinators.MustMakeWay() ? 2 : 1), kPullsMin);
   }
   const uint64_t piece_bytes = (BytesExpected(job_->slots()) / sources_total_) + 1;
   const uint64_t pieces = std::min(worker.memory.PullWindowBytes(), kNarrowBytesMax) / piece_bytes;
@@ -92,8 +99,8 @@ size_t Puller::Width() const {
 
 Task<bool> Puller::Run() {
   JobState& state = task_->state;
-  const auto leave = [](uint64_t* pullers) { --*pullers; };
-  const std::unique_ptr<uint64_t, decltype(leave)> counted(&++task_->worker.counters.pullers);
+  const Counted puller(task_->worker.counters.pullers);
+  const Counted piece(task_->worker.counters.piece_bytes, job_->has_waves() ? PieceBytes() : 0);
   bool goes_on = true;
   while (!intake_->failed() && queue_.slots_received() < job_->slots()) {
     goes_on = (state.sources.version() == sources_version_ || FollowSources()) && !MustLetGo();

@@ -53,6 +53,7 @@ class Puller {
   [[nodiscard]] uint64_t BytesExpected(uint64_t slots) const;
   [[nodiscard]] std::vector<SlotRange> NextPull(const Source& source) const;
   bool HasRoomFor(const Source& next);
+  [[nodiscard]] uint64_t PieceBytes() const;  // In waves.
   [[nodiscard]] size_t Width() const;
   void StartPulls();
   void Report();
