@@ -3,8 +3,10 @@
 namespace eshuf {
 
 BlockState JudgeBlock(const BlockFacts& block) {
-  if (block.source == SourceState::kBeingRead) return BlockState::kBeingReread;
-  if (block.source == SourceState::kAway) return BlockState::kAwaitsSource;
+  if (block.source == SourceState::kBeingRead && block.since_any_came < kSourcePatience) {
+    return BlockState::kBeingReread;
+  }
+  if (block.source != SourceState::kNone) return BlockState::kAwaitsSource;
   if (block.holder_is_absent) return BlockState::kAwaitsHolder;
   if (block.sought < kLostBlockPatience) return BlockState::kSought;
   if (!block.holder_has_its_disk) return BlockState::kCopiesLost;

@@ -12,6 +12,9 @@ namespace eshuf {
 inline constexpr Duration kLostBlockPatience = 10s;
 inline constexpr Duration kSilentHolderPatience = 90s;
 
+// A source that gives no block for so long may hang, and the job need not keep its turn for it.
+inline constexpr Duration kSourcePatience = 30s;
+
 // Of the files or objects from which a dataset was loaded.
 enum class SourceState : uint8_t {
   kNone,  // Or it has changed.
@@ -25,6 +28,7 @@ struct BlockFacts {
   bool holder_is_live = false;
   bool holder_has_its_disk = false;  // As far as is known.
   Duration sought{};                 // For how long it has been kSought.
+  Duration since_any_came{};         // Of the blocks that the job awaits.
 };
 
 enum class BlockState : uint8_t {

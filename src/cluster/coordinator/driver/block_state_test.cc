@@ -30,6 +30,8 @@ TEST(BlockState, NoBlockIsLostWhileAHolderOrItsSourceMayBringItBack) {
       {{.source = SourceState::kAway, .holder_is_absent = true}, kAwaitsSource},
       {{.source = SourceState::kBeingRead}, kBeingReread},
       {{.source = SourceState::kBeingRead, .holder_is_absent = true}, kBeingReread},
+      {{.source = SourceState::kBeingRead, .since_any_came = 29s}, kBeingReread},
+      {{.source = SourceState::kBeingRead, .since_any_came = 30s}, kAwaitsSource},
   };
   for (auto [facts, state] : cases) {
     EXPECT_FALSE(IsLost(state));

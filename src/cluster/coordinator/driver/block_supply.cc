@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
@@ -41,10 +42,12 @@ std::string Describe(BlockState state, uint64_t first_number, const std::string&
 
 }  // namespace
 
-BlockSupply::BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, Rereader reread)
+BlockSupply::BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, pb::Waves waves,
+                         Rereader reread)
     : fleet_(fleet),
       crew_(&crew),
       slots_(&slots),
+      waves_(std::move(waves)),
       files_(fleet, crew),
       rereads_(fleet.host, std::move(reread)),
       search_(fleet.host) {}
@@ -72,6 +75,7 @@ void BlockSupply::EndRound() {
   std::map<uint32_t, Wait> earlier = std::exchange(waits_, {});
   foremost_.reset();
   longest_wait_ = 0s;
+  since_any_came_ = lacking_.size() == earlier.size() ? since_any_came_ + passed : 0s;
   StartSearch(lacking_);
   if (lacking_.empty()) return;
 
@@ -92,6 +96,14 @@ void BlockSupply::EndRound() {
     }
   }
   if (foremost_) foremost_->what = Explain(foremost_->slot, foremost_->state, absentees);
+}
+
+std::vector<uint32_t> BlockSupply::StoredSlotsAwaited() const {
+  std::vector<uint32_t> awaited;
+  for (const auto& [slot, wait] : waits_) {
+    if (!slots_->in_place(slot) && wait.in_all > kRestAfterFailure) awaited.push_back(slot);
+  }
+  return awaited;
 }
 
 void BlockSupply::Recheck(SlotRange slots) {
@@ -122,7 +134,8 @@ BlockState BlockSupply::Judge(uint32_t slot, const Wait& wait, const Absentees& 
        .holder_is_absent = absentees.HasAny(holders),
        .holder_is_live = std::ranges::any_of(holders, std::bind_front(&Roster::IsLive, &roster)),
        .holder_has_its_disk = std::ranges::any_of(holders, has_its_disk),
-       .sought = wait.sought});
+       .sought = wait.sought,
+       .since_any_came = since_any_came_});
 }
 
 std::string BlockSupply::Explain(uint32_t slot, BlockState state,
@@ -133,8 +146,19 @@ std::string BlockSupply::Explain(uint32_t slot, BlockState state,
   const std::string what =
       Describe(state, slots_->first_number(slot), absentees.Names(slots_->holders(slot)));
   std::string cause = rereads_.FailureOf(dataset);
-  if (cause.empty() && state == BlockState::kBeingReread) cause = slots_->FileOf(slot);
+  const bool is_read = state == BlockState::kBeingReread || state == BlockState::kAwaitsSource;
+  if (cause.empty() && is_read) cause = slots_->FileOf(slot);
   return cause.empty() ? what : fmt::format("{} ({})", what, cause);
+}
+
+std::vector<uint32_t> BlockSupply::WavesOfBlocks(uint32_t dataset) const {
+  std::vector<uint32_t> waves;
+  for (uint32_t slot = 0; waves_.count() > 0 && slot < slots_->size(); ++slot) {
+    if (slots_->dataset(slot) != dataset) continue;
+    waves.resize(std::max<size_t>(waves.size(), slots_->index(slot) + 1));
+    waves[slots_->index(slot)] = WaveOf(waves_, slot);
+  }
+  return waves;
 }
 
 Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
@@ -148,8 +172,8 @@ Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
   for (const uint32_t slot : missing)
     by_dataset[slots_->dataset(slot)].push_back(slots_->index(slot));
   for (auto& [dataset, blocks] : by_dataset) {
-    std::ranges::sort(blocks);
-    rereads_.Ask(dataset, std::move(blocks));
+    if (rereads_.MayAsk(dataset))
+      rereads_.Ask(dataset, {.places = std::move(blocks), .waves = WavesOfBlocks(dataset)});
   }
 }
 

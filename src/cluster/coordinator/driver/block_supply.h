@@ -26,7 +26,7 @@ namespace eshuf {
 
 class BlockSupply {
  public:
-  BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, Rereader reread);
+  BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, pb::Waves waves, Rereader reread);
 
   // The holders within reach, or the workers that may see the block's files. Empty if the block is
   // awaited. It lasts until the next call. Throws kInvalid if the files are lost.
@@ -53,6 +53,7 @@ class BlockSupply {
 
   // These are as of the last round.
   [[nodiscard]] bool awaits_any() const { return !waits_.empty(); }
+  [[nodiscard]] std::vector<uint32_t> StoredSlotsAwaited() const;  // For more than a moment.
   [[nodiscard]] Duration longest_wait() const { return longest_wait_; }
   [[nodiscard]] std::string waiting_for() const;  // For people, or empty.
 
@@ -78,12 +79,14 @@ class BlockSupply {
   [[nodiscard]] BlockState Judge(uint32_t slot, const Wait& wait, const Absentees& absentees) const;
   [[nodiscard]] std::string Explain(uint32_t slot, BlockState state,
                                     const Absentees& absentees) const;
+  [[nodiscard]] std::vector<uint32_t> WavesOfBlocks(uint32_t dataset) const;
   void StartSearch(const std::vector<uint32_t>& lacking);
   Task<> Search(std::vector<uint32_t> slots);
 
   Fleet fleet_;
   Crew* crew_;
   JobBlocks* slots_;
+  pb::Waves waves_;
   FileReaders files_;
   Rereads rereads_;
 
@@ -94,6 +97,7 @@ class BlockSupply {
   std::map<uint32_t, Wait> waits_;
   std::optional<Foremost> foremost_;
   Duration longest_wait_{};
+  Duration since_any_came_{};  // Of the awaited blocks.
   Instant round_ended_;
   Instant next_search_;
   TaskGroup search_;

@@ -8,16 +8,18 @@ constexpr Duration kPauseAfterRefusal = 10s;
 
 }  // namespace
 
-void Rereads::Ask(uint32_t dataset, std::vector<uint32_t> blocks) {
-  if (!reread_) return;
+bool Rereads::MayAsk(uint32_t dataset) const {
+  return reread_ && (!sources_.contains(dataset) || host_->Now() >= sources_.at(dataset).next_call);
+}
+
+void Rereads::Ask(uint32_t dataset, BlocksWanted blocks) {
   Source& source = sources_[dataset];
-  if (host_->Now() < source.next_call) return;
   source.state = SourceState::kBeingRead;
   source.next_call = Instant::max();
   calls_.Spawn(Call(dataset, std::move(blocks)));
 }
 
-Task<> Rereads::Call(uint32_t dataset, std::vector<uint32_t> blocks) {
+Task<> Rereads::Call(uint32_t dataset, BlocksWanted blocks) {
   const Result<> read = co_await Try(reread_(dataset, std::move(blocks)));
   Source& source = sources_[dataset] = {.next_call = host_->Now() + kPause};
   if (read.ok()) co_return;

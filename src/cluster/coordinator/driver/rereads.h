@@ -6,7 +6,6 @@
 #include <optional>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "cluster/coordinator/driver/block_state.h"
 #include "cluster/coordinator/driver/shuffle.h"
@@ -14,13 +13,14 @@
 
 namespace eshuf {
 
-// A dataset is given by its place in the job, and a block by its place in the dataset.
+// A dataset is given by its place in the job.
 class Rereads {
  public:
   Rereads(Host& host, Rereader reread) : host_(&host), reread_(std::move(reread)), calls_(host) {}
 
-  // Does nothing while a call for that dataset is under way, or has just ended.
-  void Ask(uint32_t dataset, std::vector<uint32_t> blocks);
+  // Not while a call for that dataset is under way, or has just ended.
+  [[nodiscard]] bool MayAsk(uint32_t dataset) const;
+  void Ask(uint32_t dataset, BlocksWanted blocks);
 
   // A source counts as being read until a call has failed.
   [[nodiscard]] SourceState StateOf(uint32_t dataset) const;
@@ -38,7 +38,7 @@ class Rereads {
     Instant next_call;
   };
 
-  Task<> Call(uint32_t dataset, std::vector<uint32_t> blocks);
+  Task<> Call(uint32_t dataset, BlocksWanted blocks);
 
   Host* host_;
   Rereader reread_;

@@ -72,7 +72,7 @@ bool RunPlanner::Turn(std::vector<uint8_t> needed) {
   for (uint32_t wave = 0; !witnessed() && wave < needed.size(); ++wave) {
     if (!was_ready_[wave]) needed[wave] = 1;
   }
-  const WaveWindow::Change change = window_.Turn(needed, sizing_.waves_open);
+  const WaveWindow::Change change = window_.Turn(needed, sizing_.waves_open, awaited_);
   for (const uint32_t wave : change.closed) {
     const bool is_being_made = !table_.IsReady(wave);
     for (const auto& [range, worker] : table_.Close(wave)) {
@@ -120,6 +120,11 @@ void RunPlanner::FillGaps() {
     for (const SlotRange run : CutRuns(stretch, most, fixed_bytes_, to_cut)) {
       Add(run, *fleet_.roster.Find(worker), false);
     }
+  }
+  awaited_.clear();
+  for (const uint32_t slot : supply_->StoredSlotsAwaited()) {
+    awaited_.resize(was_ready_.size());
+    awaited_[WaveOf(waves_, slot)] = 1;
   }
 }
 

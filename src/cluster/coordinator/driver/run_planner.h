@@ -40,7 +40,8 @@ class RunPlanner {
   void Review();
 
   [[nodiscard]] bool witnessed() const { return slots_->witnessed(); }
-  [[nodiscard]] bool complete() const { return table_.complete(); }  // The open waves are.
+  // The open waves are, and no other awaits a block.
+  [[nodiscard]] bool complete() const { return table_.complete() && awaited_.empty(); }
   [[nodiscard]] double fraction() const {
     return (table_.slots_done() + 1.0) / (slots_->size() + 1.0);
   }
@@ -70,7 +71,8 @@ class RunPlanner {
   RunPlacer placer_;
   RunTable table_;
   WaveWindow window_;
-  std::vector<bool> was_ready_;                // By wave. Its blocks have then been reported on.
+  std::vector<uint8_t> awaited_;  // By wave, or empty. It has a block that nobody holds.
+  std::vector<bool> was_ready_;   // By wave. Its blocks have then been reported on.
   std::map<WorkerId, uint64_t> incarnations_;  // A restart loses a worker's runs.
 
   std::set<WorkerId> to_dispatch_;  // Workers whose queue or whose tasks have changed.

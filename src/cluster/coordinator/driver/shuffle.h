@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/fleet/blocks_wanted.h"
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/coordinator/fleet/packed.h"
 #include "cluster/protocol/awaited_input.pb.h"
@@ -28,9 +29,9 @@ struct CopyGoal {
 };
 
 // Has workers store some blocks again from their dataset's source. It is given the dataset's place
-// in the job, and the blocks' places in the dataset. Throws kUnavailable if the source is away, and
+// in the job. Throws kUnavailable if the source is away, and
 // kInvalid if it has changed, or without a text if there is none. Anything else ends the shuffle.
-using Rereader = std::function<Task<>(uint32_t dataset, std::vector<uint32_t> blocks)>;
+using Rereader = std::function<Task<>(uint32_t dataset, BlocksWanted blocks)>;
 
 struct ShuffleSpec {
   JobId job;  // The owner of the segments.

@@ -1,34 +1,59 @@
 #include "cluster/coordinator/driver/wave_window.h"
 
 #include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "runtime/base/stride.h"
 
 namespace eshuf {
+
+WaveWindow::WaveWindow(uint32_t count) : count_(count), circle_(count) {
+  std::iota(circle_.begin(), circle_.end(), 0);
+  places_ = circle_;
+}
 
 bool WaveWindow::IsOpen(uint32_t wave) const { return std::ranges::count(open_, wave) > 0; }
 
 bool WaveWindow::IsNear(uint32_t wave, uint32_t waves) const {
-  return (wave + count_ - next_) % count_ < waves || IsOpen(wave);
+  return (places_[wave] + count_ - next_) % count_ < waves || IsOpen(wave);
 }
 
 bool WaveWindow::Adopt(uint32_t wave) {
   if (IsOpen(wave)) return false;
   open_.insert(std::ranges::upper_bound(open_, wave), wave);
-  next_ = (open_.back() + 1) % count_;
+  next_ = (places_[open_.back()] + 1) % count_;
   return true;
 }
 
-WaveWindow::Change WaveWindow::Turn(std::span<const uint8_t> needed, size_t open_max) {
+void WaveWindow::Remix() {
+  const uint64_t stride = SpreadingStride(count_);
+  const std::vector<uint32_t> before = circle_;
+  for (uint32_t place = 0; place < count_; ++place) {
+    circle_[place] = before[(next_ + (place * stride)) % count_];
+    places_[circle_[place]] = place;
+  }
+  next_ = 0;
+}
+
+WaveWindow::Change WaveWindow::Turn(std::span<const uint8_t> needed, size_t open_max,
+                                    std::span<const uint8_t> awaited) {
+  const size_t needed_before = std::exchange(needed_, std::ranges::count(needed, 1));
+  if (needed_ > needed_before) Remix();
+  const auto is_due = [&](uint32_t wave) {
+    return needed[wave] != 0 && (awaited.empty() || awaited[wave] == 0);
+  };
   Change change;
   std::erase_if(open_, [&](uint32_t wave) {
-    if (needed[wave] == 0) change.closed.push_back(wave);
-    return needed[wave] == 0;
+    if (!is_due(wave)) change.closed.push_back(wave);
+    return !is_due(wave);
   });
   for (uint32_t step = 0, first = next_; step < count_ && open_.size() < open_max; ++step) {
-    const uint32_t wave = (first + step) % count_;
-    if (needed[wave] == 0 || IsOpen(wave)) continue;
+    const uint32_t wave = circle_[(first + step) % count_];
+    if (!is_due(wave) || IsOpen(wave)) continue;
     open_.push_back(wave);
     change.opened.push_back(wave);
-    next_ = (wave + 1) % count_;
+    next_ = (first + step + 1) % count_;
   }
   return change;
 }

@@ -3,6 +3,10 @@
 // The waves come round in a circle. One is opened only if it is needed, and closes once it is not.
 // A task that joins late or falls behind gets what it missed in the next lap, so a first attempt
 // and a recovery are the same thing.
+//
+// A wave that comes again for a few tasks keeps the disks busy and hardly the links, and one that
+// all tasks need does the reverse. So whenever passed waves are needed again, the circle is walked
+// with a new stride, which mixes the two kinds evenly.
 #pragma once
 
 #include <cstdint>
@@ -18,13 +22,15 @@ class WaveWindow {
     std::vector<uint32_t> opened;
   };
 
-  explicit WaveWindow(uint32_t count) : count_(count) {}
+  explicit WaveWindow(uint32_t count);
 
   // Opens a wave of which an earlier driver has left a run. False if it is open already.
   bool Adopt(uint32_t wave);
 
-  // `needed` has a flag for each wave.
-  Change Turn(std::span<const uint8_t> needed, size_t open_max);
+  // `needed` has a flag for each wave. So has `awaited`, if some lack a block. Those make room for
+  // the others meanwhile.
+  Change Turn(std::span<const uint8_t> needed, size_t open_max,
+              std::span<const uint8_t> awaited = {});
 
   [[nodiscard]] const std::vector<uint32_t>& open() const { return open_; }  // The oldest first.
   [[nodiscard]] bool IsOpen(uint32_t wave) const;
@@ -33,9 +39,14 @@ class WaveWindow {
   [[nodiscard]] bool IsNear(uint32_t wave, uint32_t waves) const;
 
  private:
+  void Remix();
+
   uint32_t count_;
+  std::vector<uint32_t> circle_;
+  std::vector<uint32_t> places_;  // In the circle, by wave.
+  uint32_t next_ = 0;             // A place.
   std::vector<uint32_t> open_;
-  uint32_t next_ = 0;
+  size_t needed_ = count_;  // At the last turn.
 };
 
 }  // namespace eshuf

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <vector>
 
 namespace eshuf {
@@ -26,9 +27,44 @@ TEST(WaveWindow, AWaveThatIsNeededAgainWaitsForTheNextLap) {
   WaveWindow window(4);
   window.Turn(Flags{0, 0, 1, 1}, 1);
   EXPECT_THAT(window.Turn(Flags{1, 1, 0, 1}, 1).opened, ElementsAre(3));
-  EXPECT_THAT(window.Turn(Flags{1, 1, 0, 0}, 1).opened, ElementsAre(0));
+  EXPECT_THAT(window.Turn(Flags{1, 1, 0, 0}, 2).opened, testing::UnorderedElementsAre(0, 1));
   window.Turn(Flags{0, 0, 0, 0}, 1);
   EXPECT_THAT(window.open(), IsEmpty());
+}
+
+// Opens so many waves one by one, and none of them is needed afterwards.
+std::vector<uint32_t> Walk(WaveWindow& window, uint32_t count, uint32_t steps) {
+  std::vector<uint32_t> walked;
+  for (Flags needed(count, 1); walked.size() < steps; needed[walked.back()] = 0) {
+    window.Turn(needed, 1);
+    walked.push_back(window.open().at(0));
+  }
+  return walked;
+}
+
+TEST(WaveWindow, AfterEachLossThePassedWavesAreMixedEvenlyWithTheRest) {
+  for (const uint32_t count : {40, 89, 100, 384}) {
+    WaveWindow window(count);
+    std::vector<uint32_t> passed = Walk(window, count, count / 2);
+    for (int loss = 0; loss < 3; ++loss) {
+      const std::vector<uint32_t> next = Walk(window, count, count / 2);
+      for (auto ten = next.begin(); ten + 10 <= next.end(); ++ten) {
+        const auto again = std::count_if(
+            ten, ten + 10, [&](uint32_t wave) { return std::ranges::count(passed, wave) > 0; });
+        EXPECT_NEAR(again, 5, 2) << count;
+      }
+      passed = next;
+    }
+  }
+}
+
+TEST(WaveWindow, WavesThatAwaitABlockMakeRoomAndComeLater) {
+  WaveWindow window(4);
+  window.Turn(Flags{1, 1, 1, 1}, 2);
+  const WaveWindow::Change change = window.Turn(Flags{1, 1, 1, 1}, 2, Flags{1, 0, 1, 0});
+  EXPECT_THAT(change.closed, ElementsAre(0));
+  EXPECT_THAT(change.opened, ElementsAre(3));
+  EXPECT_THAT(window.Turn(Flags{1, 0, 1, 0}, 2).opened, ElementsAre(0, 2));
 }
 
 TEST(WaveWindow, ANewDriverGoesOnAfterTheWavesThatItFinds) {

@@ -1,12 +1,11 @@
 #include "cluster/coordinator/fleet/copier.h"
 
 #include <algorithm>
-#include <numbers>
-#include <numeric>
 #include <string_view>
 #include <utility>
 
 #include "cluster/store/remote_blobs.h"
+#include "runtime/base/stride.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -81,8 +80,7 @@ class Copier::Passage {
 Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step) const {
   const size_t width =
       std::min(2 * kUrgentCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
-  auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
-  while (std::gcd(stride, count) != 1) ++stride;
+  const size_t stride = SpreadingStride(count);
   const auto spread = [&](size_t turn) { return step(turn * stride % count); };
   co_await batch.Run(ForEach(fleet_.host, count, width, spread));
 }

@@ -332,7 +332,7 @@ Task<ShuffleSpec> SpecOf(CoordinatorContext& coordinator, Record job, JobStart s
                      spec.datasets[index]);
   });
   spec.reread = [&coordinator, inputs = job.datasets(), documents = spec.datasets](
-                    uint32_t place, std::vector<uint32_t> blocks) {
+                    uint32_t place, BlocksWanted blocks) {
     const OwnerId dataset(inputs[static_cast<int>(place)].id());
     return RereadForShuffle(coordinator, dataset, documents[place], std::move(blocks));
   };

@@ -55,14 +55,15 @@ Task<> ReadWithin(WorkerContext& worker, const pb::Format& format, ReadLimits li
 }  // namespace
 
 Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMemory smallest,
-                      std::function<Task<>(UnitOpener)> read) {
+                      std::function<Task<>(UnitOpener)> read, size_t batch_bytes_max) {
   if (IsParquet(format) && worker.memory.total_bytes < kParquetWorkerBytesMin) {
     throw Error(ErrorKind::kNotFound, "workers read Parquet only with a --memory of {} or more",
                 FormatSize(kParquetWorkerBytesMin));
   }
-  const ReadLimits ample = Ample(format, smallest, worker);
-  const Result<> done =
-      co_await Try(ReadWithin(worker, format, Frugal(format, ample, worker.memory), read));
+  ReadLimits ample = Ample(format, smallest, worker);
+  ReadLimits frugal = Frugal(format, ample, worker.memory);
+  frugal.batch_bytes = ample.batch_bytes = std::min(ample.batch_bytes, batch_bytes_max);
+  const Result<> done = co_await Try(ReadWithin(worker, format, frugal, read));
   if (!done.Is(ErrorKind::kInvalid) && !done.Is(ErrorKind::kNotFound))
     co_return done.ThrowIfFailed();
   co_await ReadWithin(worker, format, ample, read);

@@ -18,8 +18,9 @@ namespace eshuf {
 using UnitOpener = std::function<UnitReader&(const pb::InputUnit&)>;
 
 // Calls `read`, and again if the input was refused and more memory may help. The batches are the
-// same both times, and are blocks for workers of the `smallest` memory.
+// same both times, and are blocks for workers of the `smallest` memory unless those pass
+// `batch_bytes_max`.
 Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMemory smallest,
-                      std::function<Task<>(UnitOpener)> read);
+                      std::function<Task<>(UnitOpener)> read, size_t batch_bytes_max = SIZE_MAX);
 
 }  // namespace eshuf

@@ -14,6 +14,10 @@
 namespace eshuf {
 namespace {
 
+// Blocks are cut by their records' numbers, so batches can be small. More units then fit beside a
+// job in waves.
+constexpr size_t kBatchBytes = 256 * kKiB;
+
 class UnitReread {
  public:
   UnitReread(WorkerContext& worker, const pb::RereadUnit& request, Steps<pb::RereadStep>& steps)
@@ -22,7 +26,7 @@ class UnitReread {
   Task<> Run(Semaphore& unit_turns) {
     const Semaphore::Permit turn = co_await unit_turns.Acquire();
     co_await WithRoomToRead(*worker_, request_->format(), worker_->memory,
-                            std::bind_front(&UnitReread::MakeTheRest, this));
+                            std::bind_front(&UnitReread::MakeTheRest, this), kBatchBytes);
   }
 
  private:

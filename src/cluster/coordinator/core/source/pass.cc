@@ -44,16 +44,16 @@ SourcePass::SourcePass(CoordinatorContext& coordinator, const PackedDataset& doc
       roots_(std::move(roots)),
       blocks_(document.size()) {}
 
-Task<> SourcePass::Run(const std::vector<uint32_t>& needed, Scope scope) {
+Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
   Roster& roster = fleet_.roster;
-  for (const uint32_t block : needed) blocks_[block].needed = true;
+  for (const uint32_t block : needed.places) blocks_[block].needed = true;
   std::optional<uint64_t> generation;
   size_t width = 0;
   TaskGroup reads(fleet_.host);
   while (true) {
     if (const auto before = std::exchange(generation, roster.generation()); before != generation) {
       const bool more = scope == Scope::kAllOutOfReach && co_await MarkOutOfReach();
-      if (more || !before) co_await PlanMarked();
+      if (more || !before) co_await PlanMarked(needed.waves);
       width = StretchesAtOnce(roster);
     }
     for (; !queue_.empty() && reads.running() < width && MayBeginMore(); queue_.pop_front()) {
@@ -86,7 +86,7 @@ Task<bool> SourcePass::MarkOutOfReach() {
   co_return true;
 }
 
-Task<> SourcePass::PlanMarked() {
+Task<> SourcePass::PlanMarked(std::span<const uint32_t> waves) {
   std::vector<uint32_t> lost;
   BlobList blobs;
   co_await fleet_.host.Offload([&] {
@@ -113,10 +113,17 @@ Task<> SourcePass::PlanMarked() {
                  document_->rest().files(file).path()});
     break;
   }
-  for (const bool needed : {true, false}) {
-    std::ranges::copy_if(plan.stretches, std::back_inserter(queue_),
-                         [&](const SourceStretch& one) { return IsNeeded(one) == needed; });
+  std::ranges::move(plan.stretches, std::back_inserter(queue_));
+  std::multimap<std::pair<uint32_t, bool>, SourceStretch> by_turn;
+  for (SourceStretch& stretch : std::exchange(queue_, {})) {
+    uint32_t first = UINT32_MAX;
+    for (const SourceStretch::Wanted one : stretch.wanted) {
+      if (!waves.empty()) first = std::min(first, waves[one.block]);
+    }
+    const std::pair turn(first, !IsNeeded(stretch));
+    by_turn.emplace(turn, std::move(stretch));
   }
+  for (auto& [turn, stretch] : by_turn) queue_.push_back(std::move(stretch));
 }
 
 bool SourcePass::IsNeeded(const SourceStretch& stretch) const {

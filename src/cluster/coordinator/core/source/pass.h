@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 #include <set>
+#include <span>
 #include <unordered_map>
 #include <unordered_set>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/core/holdings/holding.h"
 #include "cluster/coordinator/core/source/stretches.h"
+#include "cluster/coordinator/fleet/blocks_wanted.h"
 #include "cluster/protocol/load_messages.pb.h"
 #include "runtime/base/task.h"
 
@@ -30,9 +32,9 @@ class SourcePass {
 
   SourcePass(CoordinatorContext& coordinator, const PackedDataset& document, pb::SignedRoots roots);
 
-  // Reads the blocks that no worker shows, the `needed` ones first. If one of those is left, throws
-  // kInvalid if its source will not do, and kUnavailable if another try may help.
-  Task<> Run(const std::vector<uint32_t>& needed, Scope scope);
+  // Reads the blocks that no worker shows, by waves and the `needed` ones first. If one of those is
+  // left, throws kInvalid if its source will not do, and kUnavailable if another try may help.
+  Task<> Run(const BlocksWanted& needed, Scope scope);
 
   // What has been stored, also after a failure.
   HolderChanges& changes() { return changes_; }
@@ -59,7 +61,7 @@ class SourcePass {
   };
 
   Task<bool> MarkOutOfReach();
-  Task<> PlanMarked();
+  Task<> PlanMarked(std::span<const uint32_t> waves);
   [[nodiscard]] bool IsNeeded(const SourceStretch& stretch) const;
   [[nodiscard]] bool HoldersAreBack(const SourceStretch& stretch) const;
   [[nodiscard]] bool MayBeginMore() const;

@@ -22,7 +22,7 @@ uint64_t Mix(uint64_t value, uint64_t seed) {
 }
 
 Task<> ReadAndList(CoordinatorContext& coordinator, Holding holding, const PackedDataset& document,
-                   const std::vector<uint32_t>& blocks, SourcePass::Scope scope) {
+                   const BlocksWanted& blocks, SourcePass::Scope scope) {
   const StoredDataset dataset = co_await coordinator.catalog.datasets.Get(holding.owner);
   SourcePass pass(coordinator, document, co_await PresentRoots(coordinator, dataset.record));
   const Result<> read = co_await Try(pass.Run(blocks, scope));
@@ -38,7 +38,7 @@ Task<> ReadAndList(CoordinatorContext& coordinator, Holding holding, const Packe
 
 // False if it has only waited for another's pass, which may have left some of the blocks out.
 Task<bool> Reread(CoordinatorContext& coordinator, Holding holding, const PackedDataset& document,
-                  const std::vector<uint32_t>& blocks, SourcePass::Scope scope) {
+                  const BlocksWanted& blocks, SourcePass::Scope scope) {
   MetaStore& meta = coordinator.catalog.meta;
   const std::string key = kClaimKeys + IdText(holding.owner);
   if (co_await WhileClaiming(coordinator.host, meta, key,
@@ -84,8 +84,7 @@ Task<> RequireSameCoding(CoordinatorContext& coordinator, const StoredDataset& d
 
 // Takes the blocks that some worker shows off the list. Returns as Reread does.
 Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
-                         std::shared_ptr<const PackedDataset> document,
-                         std::vector<uint32_t>& blocks) {
+                         std::shared_ptr<const PackedDataset> document, BlocksWanted& blocks) {
   Datasets& datasets = coordinator.catalog.datasets;
   const StoredDataset stored = co_await datasets.Get(dataset);
   co_await RequireSameCoding(coordinator, stored, *document);
@@ -93,16 +92,16 @@ Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
   // It has the holders that healing has added since.
   document = co_await OrUnavailable(FindDocument(coordinator, stored));
   BlobList blobs;
-  for (const uint32_t index : blocks) blobs.Append(BlobList(document->item(index).blob()));
+  for (const uint32_t index : blocks.places) blobs.Append(BlobList(document->item(index).blob()));
   const Survey survey = co_await Survey::Take(coordinator.fleet, std::move(blobs));
   bool may_come_back = false;
-  std::erase_if(blocks, [&](uint32_t index) {
+  std::erase_if(blocks.places, [&](uint32_t index) {
     const Copies copies = survey.Of(document->item(index).blob());
     may_come_back |= !copies.readable() &&
                      MayComeBack(coordinator.fleet.roster, copies, stored->contents().cached());
     return copies.readable();
   });
-  if (blocks.empty()) co_return true;
+  if (blocks.places.empty()) co_return true;
   const Holding holding{Holding::kDataset, dataset};
   Result<bool> read = co_await Try(
       Reread(coordinator, holding, *document, blocks, SourcePass::Scope::kAllOutOfReach));
@@ -149,14 +148,14 @@ Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
     any |= !lost.empty() || !fetched.empty();
     if (!fetched.empty()) co_await PublishHolders(coordinator, holding, std::move(fetched));
     if (lost.empty()) continue;
-    co_await Reread(coordinator, holding, *document, lost, SourcePass::Scope::kNeeded);
+    const BlocksWanted wanted{.places = std::move(lost)};
+    co_await Reread(coordinator, holding, *document, wanted, SourcePass::Scope::kNeeded);
   }
   co_return any;
 }
 
 Task<> RereadForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
-                        std::shared_ptr<const PackedDataset> document,
-                        std::vector<uint32_t> blocks) {
+                        std::shared_ptr<const PackedDataset> document, BlocksWanted blocks) {
   for (bool done = false; !done;)
     done = co_await TryForShuffle(coordinator, dataset, document, blocks);
 }

@@ -11,6 +11,7 @@
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/core/holdings/holding.h"
+#include "cluster/coordinator/fleet/blocks_wanted.h"
 #include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/load_messages.pb.h"
 #include "runtime/base/task.h"
@@ -28,13 +29,12 @@ Task<pb::SignedRoots> PresentRoots(CoordinatorContext& coordinator,
 Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
                             const Inventory& inventory, const Survey& survey);
 
-// The same for those of `blocks`, which are places in `document`, that no worker can give just now.
+// The same for those of `blocks` that no worker can give just now.
 // A dataset without a source gives kInvalid without a text. The error is kNotFound in place of
 // kInvalid if no silent holder is worth waiting for. It is kConflict if the dataset has been
 // recoded since `document`, so that what was planned with that cannot be finished.
 Task<> RereadForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
-                        std::shared_ptr<const PackedDataset> document,
-                        std::vector<uint32_t> blocks);
+                        std::shared_ptr<const PackedDataset> document, BlocksWanted blocks);
 
 // Of a job's datasets together. 0 if none was ever recoded. See pb::Dataset::recoding.
 uint64_t RecodingOf(std::span<const std::shared_ptr<const PackedDataset>> datasets);

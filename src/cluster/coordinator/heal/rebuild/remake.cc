@@ -57,8 +57,9 @@ Task<bool> BringWithinReach(CoordinatorContext& coordinator, const pb::JobRecord
     const auto lacking = co_await OutOfReach(coordinator.fleet, dataset);
     if (lacking.empty()) continue;
     as_it_was = false;
+    const BlocksWanted wanted{.places = lacking};
     const Result<> read =
-        co_await Try(RereadForShuffle(coordinator, OwnerId(input.id()), dataset, lacking));
+        co_await Try(RereadForShuffle(coordinator, OwnerId(input.id()), dataset, wanted));
     if (read.Is(ErrorKind::kNotFound) || read.Is(ErrorKind::kUnavailable)) read.ThrowIfFailed();
     if (searched) {
       const std::string_view cause = read.ok() ? "" : read.error().what();
