@@ -1,5 +1,4 @@
 // What a frozen process and small steps cost readers, in virtual time.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <memory>
@@ -134,10 +133,44 @@ TEST(Reading, ASlowHolderIsSeldomAskedWhileAnotherHasACopy) {
   for (uint64_t seed = 1; seed <= 4; ++seed) EXPECT_LT(SlowdownByASlowHolder(seed, true), 2);
 }
 
-// Expected to fail, see journal/bugs/slow-sole-holder.md.
-TEST(OpenBug, TheSegmentsOfASlowSoleHolderAreRebuilt) {
-  const double slowdown = SlowdownByASlowHolder(1, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 5), "slowdown");
+TEST(Reading, TheSegmentsOfASlowSoleHolderAreRebuilt) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) EXPECT_LT(SlowdownByASlowHolder(seed, false), 5);
+}
+
+Task<> SlowEachInTurnAndThenAll(Cluster& cluster, Host& host) {
+  const auto set_slowness = [&](size_t machine, int slowness) {
+    cluster.machines[machine % 3].workers.front().process.network().slowness = slowness;
+  };
+  for (size_t turn = 0; turn < 6; ++turn) {
+    set_slowness(turn, 20);
+    co_await host.Sleep(4s);
+    set_slowness(turn, 1);
+  }
+  for (size_t machine = 0; machine < 3; ++machine) set_slowness(machine, 20);
+  co_await host.Sleep(40s);
+}
+
+Task<> ReadForEver(ApiClient& api, std::string job) {
+  for (double seconds = 0;;) co_await TimeRead(api, job, seconds);
+}
+
+Task<> ReadFromBusyHolders(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 8'000'000, 8);
+  co_await TimeJob(api, "data", "1", false);
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  const Tally before = co_await TallyOf(api, "tasks");
+  co_await Race(api.host(), ReadForEver(api, job), SlowEachInTurnAndThenAll(cluster, api.host()));
+  const Tally after = co_await TallyOf(api, "tasks");
+  EXPECT_EQ(after.useful + after.extra, before.useful + before.extra);
+}
+
+TEST(Reading, NothingIsRebuiltForHoldersThatAreSlowInTurnOrAllAlike) {
+  ClusterPlan plan;
+  plan.machines = 3;
+  plan.links.delay = 5ms;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_EQ(Play(seed, plan, ReadFromBusyHolders).violation, "");
+  }
 }
 
 // Its records differ only in their first bytes, so it gets a dictionary of its own.

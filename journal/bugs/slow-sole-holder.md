@@ -1,16 +1,20 @@
-# A slow sole holder never leads to a rebuild (open)
+# A slow sole holder never led to a rebuild
 
 **Found by** the simulator, see [rare-seeds.md](../rare-seeds.md).
 
-**How it shows.** An epoch without spares is read at the pace of a slow machine. The records are right, and the read ends.
+**How it showed.** An epoch without spares was read at the pace of a slow machine. The records were right, and the read ended. Seed 2611 at
+`032125e` was this bug: its last 65 requests all went to the slow machine, at 0.7 s each.
 
-**Cause.** A segment is rebuilt when it seems lost, and one whose holder answers does not.
+**Cause.** A segment was rebuilt only when it seemed lost, and one whose holder answers does not.
 
-Seed 2611 at `032125e` is this bug: its last 65 requests all went to the slow machine, at 0.7 s each. The job had left its only copy there
-because the other disks were full.
+**Why it stayed open.** One look cannot tell a slow holder from a busy one. All ranks of a trainer read the same segment at about the same time, so
+a probe finds each holder slow in its turn. A reader that compares a holder with those before it would blame whichever it reads when a large job starts.
 
-**Why it is open.** No one observer can tell a slow holder from a busy one. All ranks of a trainer read the same segment at about the same time, so
-a coordinator's probe would find each holder slow in its turn, and rebuild the whole epoch. A reader that compares a holder with those before it
-would blame whichever it reads when a large job starts. A cure needs both to agree, in every kind of reader, and has not been tried.
+**Fix.** Readers needed no change, since those that wait for a sole holder already call a coordinator every 2 s. Once that has gone on for 4 s, the
+coordinator has the holders ahead of the reader check 64 KiB, and some others at the same moment. A holder counts as slow if it takes eight times as long as
+the others, plus 50 ms, in eight rounds that are a second apart. A load on all is then no sign, and a holder that is overrun for that long gains by a second copy too.
+It becomes a suspect, and its segments are rebuilt elsewhere, within the budget for extra work.
 
-**Test.** `OpenBug.TheSegmentsOfASlowSoleHolderAreRebuilt` in `sim/reading_test.cc` is strictly expected to fail.
+**What is left.** A reader still loses about 15 s. A narrow link without a queue does not slow a probe, since no records cross it.
+
+**Tests.** `Reading.TheSegmentsOfASlowSoleHolderAreRebuilt` and `Reading.NothingIsRebuiltForHoldersThatAreSlowInTurnOrAllAlike` in `sim/reading_test.cc`.

@@ -8,6 +8,7 @@
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/fleet/claim.h"
 #include "cluster/coordinator/heal/rebuild/remake.h"
+#include "cluster/coordinator/heal/rebuild/slow_holders.h"
 #include "cluster/protocol/timing.h"
 #include "runtime/base/bytes.h"
 
@@ -23,6 +24,9 @@ constexpr Duration kRefusalLasts = 3 * kRestAfterFailure;
 // A trainer takes longer to get through so many than a rebuild does.
 constexpr size_t kSegmentsAhead = 9;
 
+// A reader that waits for a sole holder is heard from every 2 s at least.
+constexpr Duration kWatchInterval = 4s;
+
 // At each coordinator. A round takes as much of its memory as a job does.
 constexpr size_t kWantedRoundsMax = 16;
 
@@ -34,6 +38,7 @@ constexpr uint64_t kRoundsInAnEpoch = 400;
 constexpr const char* kReadersKeys = "healing/rebuild/readers/";
 constexpr const char* kWantedKeys = "healing/rebuild/readers/wanted/";
 constexpr const char* kAheadKeys = "healing/rebuild/readers/ahead/";
+constexpr const char* kSlowKeys = "healing/rebuild/slow/";
 constexpr const char* kScanKeys = "healing/rebuild/scan/";
 
 Task<> TakeTurn(Semaphore& turns, Semaphore::Permit& turn) { turn = co_await turns.Acquire(); }
@@ -65,9 +70,14 @@ void Rebuilder::Urge(JobId job, const pb::Segment& segment) {
 // Looking ahead must not turn a short round into a whole scan, for which the reader would then
 // wait.
 void Rebuilder::NoteReader(JobId job, const PackedEpoch& epoch, size_t index) {
+  const ReaderPlace place{.segment = index, .noted = host_->Now()};
   SegmentList lost;
   for (const size_t end = std::min(index + kSegmentsAhead, epoch.size()); index < end; ++index) {
     pb::Segment segment = epoch.item(index);
+    if (SoleHolder(coordinator_->fleet.roster, segment) != nullptr) {
+      const auto [entry, is_new] = at_sole_holders_.insert_or_assign(job, place);
+      if (is_new) Start(Priority::kInteractive, WatchSoleHolders(job, entry->second));
+    }
     if (!SeemsLost(coordinator_->fleet.roster, segment)) continue;
     lost.push_back(std::move(segment));
     if (lost.size() > 1 && CostsAScan(epoch, lost)) return;
@@ -193,6 +203,30 @@ Task<> Rebuilder::RebuildAhead(JobId job, uint32_t cell) {
     next = co_await ConfirmLosses(*coordinator_, std::move(next));
     co_await (next.empty() ? host_->Sleep(kPause) : Remake(epoch, std::move(next)));
   }
+}
+
+Task<> Rebuilder::WatchSoleHolders(JobId job, const ReaderPlace& place) {
+  while (true) {
+    co_await host_->Sleep(kWatchInterval);
+    if (host_->Now() - place.noted > kWatchInterval * 2 / 3) break;
+    (void)co_await Try(RebuildSlowlyHeld(job, place.segment));
+  }
+  at_sole_holders_.erase(job);
+}
+
+// Readers get their records without it, so a failure is no news for them, and it makes way for
+// those who do not.
+Task<> Rebuilder::RebuildSlowlyHeld(JobId job, size_t segment) {
+  const Epoch epoch = co_await Open(job);
+  if (!epoch.document) co_return;
+  const size_t end = std::min(segment + kSegmentsAhead, epoch.document->size());
+  const SegmentList held =
+      co_await FindSlowlyHeld(coordinator_->fleet, *epoch.document, segment, end);
+  if (held.empty()) co_return;
+  bool yielded = false;
+  Task<> remake = Race(*host_, Remake(epoch, held), UntilAReaderWaits(yielded));
+  co_await WhileClaiming(*host_, *meta_, kSlowKeys + IdText(job),
+                         AtPriority(*host_, Priority::kBatch, std::move(remake)));
 }
 
 Task<> Rebuilder::Restore(JobId job) {

@@ -41,7 +41,8 @@ class Rebuilder {
   void UrgeDocument(JobId job);
 
   // For a reader of any kind that has come to segment `index`: those of the next few that seem lost
-  // are made before it needs them. As cheap.
+  // are made before it needs them. As cheap. If its read lasts, so are those whose only holder is
+  // slow.
   void NoteReader(JobId job, const PackedEpoch& epoch, size_t index);
 
   // Whether readers should go on waiting. After a rebuild has failed, the next ones do not count,
@@ -62,6 +63,10 @@ class Rebuilder {
     std::string cause;
     Instant until;
   };
+  struct ReaderPlace {
+    size_t segment = 0;
+    Instant noted;
+  };
   struct Epoch {
     pb::JobRecord job;
     std::shared_ptr<const PackedEpoch> document;  // Null if it cannot be had.
@@ -74,6 +79,8 @@ class Rebuilder {
   Task<SegmentList> ConfirmWanted(const PackedEpoch& epoch, Demand& demand);
   Task<> LookAhead(JobId job, uint32_t cell);
   Task<> RebuildAhead(JobId job, uint32_t cell);
+  Task<> WatchSoleHolders(JobId job, const ReaderPlace& place);
+  Task<> RebuildSlowlyHeld(JobId job, size_t segment);
   Task<> RebuildAll(JobId job, bool& yielded);
   Task<> UntilAReaderWaits(bool& waits);
 
@@ -87,6 +94,7 @@ class Rebuilder {
   MetaStore* meta_;
   std::map<JobId, Demand> demands_;
   std::set<JobId> looking_ahead_;
+  std::map<JobId, ReaderPlace> at_sole_holders_;
   std::map<JobId, Instant> failed_at_;
   std::map<JobId, Refusal> refusals_;
   Semaphore wanted_rounds_;
