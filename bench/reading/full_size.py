@@ -1,15 +1,19 @@
 """What small slices of an epoch of 12 TB cost the cluster, from counted requests.
 
-It counts the requests and connections that the package plans for one loader, on a made-up list of
-segments. Then it reads a real epoch once, with requests of that mean size and that share of new
-connections, and checks every record. Neither TLS nor cold disks are included.
+It counts the requests and connections that the package would plan for one loader without relays, on
+a made-up list of segments. Then it reads a real epoch once, with requests of that mean size and
+that share of new connections. It reads it again through relays, with every request of every loader,
+but band after band, since each worker here stands for many. Loaders that ask less than once a
+minute need a new connection each time. Every record is checked. Cold disks are not included.
 """
 
 import argparse
 import itertools
 import random
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any, TypeAlias
 
 from bench.common import report
 from bench.reading import rig as rigs
@@ -18,8 +22,11 @@ from bench.reading.rig import Rig
 from eshuf import cluster_epoch, connections, stretches  # isort: skip
 from eshuf.runs import Runs  # isort: skip
 
+Listing: TypeAlias = dict[str, Any]
+
 RECORDS, RECORD_BYTES, WORKERS = 40_000_000_000, 300, 800
 STRETCH_BYTES = 380_000_000  # Of a worker of 16 GB.
+BANDS = 256
 SENDERS = 8
 
 
@@ -28,8 +35,9 @@ def count(loaders: int, batch: int, segment_bytes: float) -> tuple[float, float]
     length = int(segment_bytes / RECORD_BYTES)
     sizes = {"bytes": length * RECORD_BYTES, "stretch_bytes": STRETCH_BYTES}
     segments = [
-        sizes | {"begin": x, "end": x + length, "holders": random.sample(range(WORKERS), 2)}
+        sizes | {"begin": x, "end": x + length, "holders": [x * WORKERS // RECORDS, spare]}
         for x in range(0, RECORDS, length)
+        for spare in [random.randrange(WORKERS)]  # But each worker makes consecutive segments.
     ]
     runs = Runs(0, RECORDS, 0, batch, loaders * batch)
     planned = stretches.stretches_in({"path": "/records", "segments": segments}, 0, runs, 16)
@@ -44,45 +52,73 @@ def count(loaders: int, batch: int, segment_bytes: float) -> tuple[float, float]
     return len(runs) * RECORD_BYTES / requests, new / requests
 
 
-def replay(rig: Rig, batch: int, request_bytes: float, new_share: float) -> float:
-    """The cluster's CPU-seconds for a GB."""
+def ask(rig: Rig, address: str, runs: Runs, band: Runs | None, closes: bool) -> None:
+    url = f"{address}?{stretches.query_for([runs], band)}"
+    answer = connections.request(url, 60, {"Connection": "close"} if closes else {})
+    parts = [rig.lines.part(x.start, x.stop - x.start) for x in runs.slices(0, runs.end)]
+    if answer.body[4 * len(runs) : -4] != b"".join(parts):
+        raise RuntimeError(f"the records of {runs} are wrong: {answer.describe()}")
+
+
+def ask_holders(
+    batch: int, request_bytes: float, new_share: float, rig: Rig, listing: Listing, sender: int
+) -> None:
+    for segment in listing["segments"]:
+        begin, end, address = (
+            segment["begin"],
+            segment["end"],
+            segment["holders"][0] + listing["path"],
+        )
+        stride = batch * max(1, round(segment["bytes"] / request_bytes))
+        for first in range(begin + sender * batch, min(end, begin + stride), SENDERS * batch):
+            runs = Runs(begin, end, first, batch, stride)
+            ask(rig, address, runs, None, random.random() < new_share)
+
+
+def ask_relays(
+    batch: int, loaders: int, closes: bool, rig: Rig, listing: Listing, sender: int
+) -> None:
+    workers = sorted({url for segment in listing["segments"] for url in segment["holders"]})
+    listing["relay"] |= {"url": workers[sender % len(workers)], "bands": BANDS}
+    for band in range(sender, BANDS, SENDERS):
+        own = range(band * loaders // BANDS, (band + 1) * loaders // BANDS)
+        shares = [Runs(0, listing["records"], x * batch, batch, loaders * batch) for x in own]
+        windows = itertools.zip_longest(*(stretches.relayed_in(listing, 0, x) for x in shares))
+        for each in filter(None, itertools.chain(*windows)):
+            ask(rig, each.holders[0] + each.path, each.runs, each.band, closes)
+
+
+def cost_of(rig: Rig, send: Callable[[Rig, Listing, int], None]) -> report.Figures:
     rig.job().remove()
     rig.job().wait(all_copies=True)
     listing = rig.listing()
-
-    def send(sender: int) -> None:
-        for segment in listing["segments"]:
-            begin, end = segment["begin"], segment["end"]
-            stride = batch * max(1, round(segment["bytes"] / request_bytes))
-            for first in range(begin + sender * batch, min(end, begin + stride), SENDERS * batch):
-                url = f"{segment['holders'][0]}{listing['path']}?begin={begin}&end={end}"
-                url += f"&offset={first}&run={batch}&stride={stride}"
-                closing = {"Connection": "close"} if random.random() < new_share else {}
-                body = connections.request(url, 60, closing).body
-                parts = [rig.lines.part(x, min(batch, end - x)) for x in range(first, end, stride)]
-                sizes_bytes = 4 * len(Runs(begin, end, first, batch, stride))
-                if body[sizes_bytes:-4] != b"".join(parts):
-                    raise RuntimeError(f"the records from {first} are wrong")
-
     with rig.metered() as spent:
-        rigs.in_processes(send, SENDERS)
-    return sum(spent.values()) * 1e9 / len(rig.lines.text)
+        rigs.in_processes(partial(send, rig, listing), SENDERS)
+    gigabytes = len(rig.lines.text) / 1e9
+    return {
+        "cluster_cpu_a_gb": sum(spent.values()) / gigabytes,
+        "workers_cpu_a_gb": spent["workers"] / gigabytes,
+    }
 
 
 def measure_round(args: argparse.Namespace, rig: Rig) -> Iterator[tuple[str, report.Figures]]:
     for loaders, segment_bytes in itertools.product(args.loaders, args.segment_bytes):
         size, new_share = count(loaders, args.batch, segment_bytes)
-        cost = replay(rig, args.batch, size, new_share)
-        figures = {"kb_a_request": size / 1e3, "new_connections": new_share, "cpu_a_gb": cost}
-        yield f"{loaders} loaders, {segment_bytes / 1e6:.0f} MB", figures
+        figures = {"kb_a_request": size / 1e3, "new_connections": new_share}
+        figures |= cost_of(rig, partial(ask_holders, args.batch, size, new_share))
+        yield f"{loaders} unrelayed, {segment_bytes / 1e6:.0f} MB", figures
+    for loaders, closes in itertools.product(args.loaders, [False, True]):
+        figures = cost_of(rig, partial(ask_relays, args.batch, loaders, closes))
+        yield f"{loaders} relayed{', new connections' * closes}", figures
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     rigs.add_arguments(parser)
+    parser.set_defaults(memory="16GB")
     parser.add_argument("--loaders", type=int, nargs="+", default=[4096, 16384])
     parser.add_argument("--batch", type=int, default=8, help="records, for each rank")
-    parser.add_argument("--segment-bytes", type=float, nargs="+", default=[175e6, 2e9])
+    parser.add_argument("--segment-bytes", type=float, nargs="*", default=[175e6, 2e9])
     args = parser.parse_args()
     with rigs.rigged(args) as rig:
         runs = report.repeat(args.warmups, args.runs, lambda: measure_round(args, rig))

@@ -27,6 +27,7 @@ from bench.common.etcd import etcd_requests
 from bench.common.workload import Workload
 from bench.epoch.cluster import Cluster
 from bench.epoch.wide_cluster import cpu_seconds
+from bench.reading import tls
 
 sys.path.append(str(workload.ROOT / "python"))
 
@@ -44,6 +45,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(records=1 << 22, warmups=0)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--memory", default="4GB", help="of each worker")
+    parser.add_argument("--tls", type=int, metavar="PORT", help="one node with an RSA certificate")
 
 
 class Lines:
@@ -77,7 +79,7 @@ class Rig:
 
     def listing(self) -> dict[str, Any]:
         job = self.job()
-        return dict(json.loads(job._api.call(f"{job._path}/segments?limit=4096")))
+        return dict(json.loads(job._api.call(f"{job._path}/segments?limit=4096&relay=0")))
 
     def cpu_seconds(self) -> dict[str, float]:
         roles = "workers", "coordinators", "etcd"
@@ -96,15 +98,32 @@ class Rig:
 
 @contextmanager
 def rigged(args: argparse.Namespace) -> Iterator[Rig]:
-    launcher = Cluster(args.eshuf, dict(os.environ))
-    with tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as scratch:
-        place = ["--dir", Path(scratch, "cluster")]
-        shape = ["--workers", args.workers, "--memory", args.memory, "--coordinators", 3]
-        up = json.loads(launcher.call("cluster", "up", *place, *shape, "--json"))
-        try:
-            yield with_epoch(args, up, Path(scratch))
-        finally:
-            launcher.call("cluster", "down", *place)
+    with (
+        tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as scratch,
+        (node_with_tls if args.tls else local_cluster)(args, Path(scratch)) as up,
+    ):
+        yield with_epoch(args, up, Path(scratch))
+
+
+@contextmanager
+def local_cluster(args: argparse.Namespace, scratch: Path) -> Iterator[dict[str, Any]]:
+    launcher, place = Cluster(args.eshuf, dict(os.environ)), ["--dir", scratch / "cluster"]
+    shape = ["--workers", args.workers, "--memory", args.memory, "--coordinators", 3]
+    up = json.loads(launcher.call("cluster", "up", *place, *shape, "--json"))
+    try:
+        yield up
+    finally:
+        launcher.call("cluster", "down", *place)
+
+
+@contextmanager
+def node_with_tls(args: argparse.Namespace, scratch: Path) -> Iterator[dict[str, Any]]:
+    tls.make_credentials(scratch)
+    shape = f"--workers={args.workers}", f"--memory={args.memory}"
+    with tls.node(args.eshuf, args.tls, scratch, "https", *shape) as node:
+        up = json.loads(node.call("cluster", "status", "--dir", scratch / "node", "--json"))
+        settings = node.environment
+        yield up | {"urls": [settings["ESHUF_URL"]], "token": settings["ESHUF_TOKEN"]}
 
 
 def with_epoch(args: argparse.Namespace, up: dict[str, Any], scratch: Path) -> Rig:

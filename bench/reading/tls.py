@@ -22,18 +22,27 @@ HOST = "127.0.0.1"
 REQUESTS = 500
 
 
+def make_credentials(folder: Path) -> None:
+    """This process and its children then trust the certificate."""
+    (folder / "secret").write_text(os.urandom(16).hex())
+    request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /O=bench -out cert -keyout key"
+    names = ["-addext", f"subjectAltName=IP:{HOST}"]
+    subprocess.run([*request.split(), *names], cwd=folder, check=True, capture_output=True)
+    os.environ["SSL_CERT_FILE"] = str(folder / "cert")
+
+
 @contextmanager
-def node(args: argparse.Namespace, folder: Path, scheme: str) -> Iterator[Cluster]:
+def node(eshuf: Path, port: int, folder: Path, scheme: str, *shape: str) -> Iterator[Cluster]:
     secret = ["--secret-file", str(folder / "secret")]
-    token = subprocess.check_output([args.eshuf, "token", *secret], text=True).strip()
-    address = {"ESHUF_URL": f"{scheme}://{HOST}:{args.port}", "ESHUF_TOKEN": token}
-    flags = [f"--coordinators={HOST}", f"--port={args.port}", f"--dir={folder}/node"]
+    token = subprocess.check_output([eshuf, "token", *secret], text=True).strip()
+    address = {"ESHUF_URL": f"{scheme}://{HOST}:{port}", "ESHUF_TOKEN": token}
+    flags = [f"--coordinators={HOST}", f"--port={port}", f"--dir={folder}/node"]
     flags += [f"--tls-cert={folder}/cert", f"--tls-key={folder}/key"] * (scheme == "https")
-    command = [str(args.eshuf), "node", "--memory=64MB", *flags, *secret]
+    command = [str(eshuf), "node", *shape, *flags, *secret]
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
         try:
             time.sleep(5)  # Until it listens, and has heard its worker.
-            yield Cluster(args.eshuf, os.environ | address)
+            yield Cluster(eshuf, os.environ | address)
         finally:
             process.terminate()
 
@@ -86,15 +95,10 @@ def main() -> None:
     args = parser.parse_args()
     runs = {}
     with tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as name:
-        folder = Path(name)
-        (folder / "secret").write_text(os.urandom(16).hex())
-        request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /O=bench -out cert -keyout key"
-        names = ["-addext", f"subjectAltName=IP:{HOST}"]
-        subprocess.run([*request.split(), *names], cwd=folder, check=True, capture_output=True)
-        os.environ["SSL_CERT_FILE"] = str(folder / "cert")
+        make_credentials(folder := Path(name))
         data_bytes = Workload(args).generate(folder / "in")
         for scheme in ("http", "https"):
-            with node(args, folder, scheme) as cluster:
+            with node(args.eshuf, args.port, folder, scheme, "--memory=64MB") as cluster:
                 if scheme == "http":
                     cluster.call("dataset", "add", "data", folder / "in")
                 job = json.loads(cluster.call("submit", "data", "--seed=1", "--wait", "--json"))

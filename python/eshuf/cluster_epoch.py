@@ -26,7 +26,16 @@ from eshuf.epoch import Epoch, Shard, shards_in
 from eshuf.errors import CorruptError, NotFoundError, UnavailableError
 from eshuf.prefetch import prefetched, start
 from eshuf.runs import Runs
-from eshuf.stretches import Stretch, next_window, requests_for, stretches_in
+from eshuf.stretches import (
+    Stretch,
+    is_worth_a_relay,
+    next_window,
+    query_for,
+    relay_option,
+    relayed_in,
+    requests_for,
+    stretches_in,
+)
 
 # A window is what is fetched together. When many ranks share an epoch, a window reaches over many
 # segments, and so over many workers. The first has one stretch, so that all ranks start soon.
@@ -38,10 +47,13 @@ _LISTED_MAX = 256
 _REQUESTS_AHEAD = 3
 _SILENCE_SECONDS = 2.0  # Of a server, while there is another to try.
 _SOLE_SILENCE_SECONDS = 10.0
+_RELAY_SILENCE_SECONDS = 30.0  # It may stand in line at holders, and meet silent ones.
 _OVERDUE_SECONDS = 1.0
+_RELAY_OVERDUE_SECONDS = 2.5
 _DOUBT_SECONDS = 5.0  # After a holder has failed, others of its rack may prove silent too.
 _ASKING_SECONDS = 0.25
 _AVOID_SECONDS = 60.0
+_UNRELAYED_SECONDS = 10.0  # After a relay has failed or refused.
 _LISTING_SECONDS = 60.0
 _SPARELESS_LISTING_SECONDS = 2.0
 
@@ -124,10 +136,10 @@ class ClusterEpoch(SummarisedEpoch):
         self._api, self._job_path = api, job_path
         self._reshuffle = reshuffle
         self._avoid_until: dict[str, float] = {}
-        self._failed_at = self._asked_at = -math.inf
+        self._failed_at = self._asked_at = self._unrelayed_until = -math.inf
 
     def read(self, runs: Runs) -> Iterator[bytes]:
-        reads = self._windows(runs)
+        reads = self._windows(runs, may_relay=self._view == ClusterEpoch._view)
         first = (read() for read in itertools.islice(reads, 1))
         windows = itertools.chain(first, prefetched(reads, _WINDOWS_AHEAD))
         return itertools.chain.from_iterable(itertools.chain.from_iterable(windows))
@@ -155,20 +167,32 @@ class ClusterEpoch(SummarisedEpoch):
             if patience:
                 patience.note_rebuilding()
 
-    def _stretches(self, runs: Runs, patience: Patience, options: str) -> Iterator[Stretch]:
-        """Those of one listing, which begins with the first selected record."""
+    def _listing(self, runs: Runs, patience: Patience, options: str) -> dict[str, Any]:
+        """It begins with the first selected record."""
         query = f"{self._view.unit}={runs.next_from(runs.begin)}{options}"
-        listed_at = time.monotonic()
         listing: dict[str, Any] = json.loads(self._call(f"/segments?{query}", patience=patience))
         if not listing["segments"]:
             raise CorruptError(f"{self._job_path} lists no records from {runs.begin} on")
+        return listing
+
+    def _stretches(
+        self, runs: Runs, patience: Patience, options: str, starts: bool = False
+    ) -> Iterator[Stretch]:
+        """Those of one listing."""
+        listed_at, listing = time.monotonic(), self._listing(runs, patience, options)
+        if is_worth_a_relay(listing, runs):
+            return relayed_in(listing, listed_at, runs, starts)
         return stretches_in(listing, listed_at, runs, self._view.overhead_bytes)
 
-    def _windows(self, runs: Runs) -> Iterator[Callable[[], list[Iterator[bytes]]]]:
+    def _windows(
+        self, runs: Runs, may_relay: bool
+    ) -> Iterator[Callable[[], list[Iterator[bytes]]]]:
         """A listing serves several, until its holders and its signature may be out of date."""
         count, limit = 1, _LISTED_FIRST
         while len(runs) > 0:
-            stretches = self._stretches(runs, self._patience(), f"&limit={limit}")
+            relays = may_relay and time.monotonic() > self._unrelayed_until
+            options = f"&limit={limit}{relay_option(runs) * relays}"
+            stretches = self._stretches(runs, self._patience(), options, starts=count == 1)
             while window := next_window(stretches, _WINDOW_BYTES_MAX, count):
                 if count == 1:  # All ranks connect at once, so they take all holders.
                     _dice.shuffle(window[0].holders)
@@ -184,7 +208,8 @@ class ClusterEpoch(SummarisedEpoch):
         return Patience(self._api.patience_seconds, _SILENCE_SECONDS)
 
     def _is_stale(self, window: list[Stretch]) -> bool:
-        seconds = _LISTING_SECONDS if _have_spares(window) else _SPARELESS_LISTING_SECONDS
+        lasts = window[0].band is not None or _have_spares(window)  # A relay finds holders itself.
+        seconds = _LISTING_SECONDS if lasts else _SPARELESS_LISTING_SECONDS
         return window[0].listed_at < max(self._failed_at, time.monotonic() - seconds)
 
     def _read_window(self, window: list[Stretch]) -> list[Iterator[bytes]]:
@@ -201,11 +226,20 @@ class ClusterEpoch(SummarisedEpoch):
         return sorted(holders, key=lambda holder: max(now, self._avoid_until.get(holder, now)))
 
     def _read_bundle(self, holder: str | None, bundle: list[Stretch]) -> list[Iterator[bytes]]:
+        if bundle[0].band is not None:
+            return [self._read_relayed(*bundle)]
         if holder is not None:
             with contextlib.suppress(UnavailableError):
                 timeout = _SILENCE_SECONDS if _have_spares(bundle) else _SOLE_SILENCE_SECONDS
                 return self._fetch(holder, bundle, timeout)
         return [self._read_spare(stretch, holder) for stretch in bundle]
+
+    def _read_relayed(self, stretch: Stretch) -> Iterator[bytes]:
+        with contextlib.suppress(UnavailableError):
+            return self._fetch(stretch.holders[0], [stretch], _RELAY_SILENCE_SECONDS)[0]
+        self._unrelayed_until = time.monotonic() + _UNRELAYED_SECONDS
+        windows = [read() for read in self._windows(stretch.runs, may_relay=False)]
+        return itertools.chain(*itertools.chain(*windows))
 
     def _read_spare(self, stretch: Stretch, failed: str | None) -> Iterator[bytes]:
         for holder in self._best_first([each for each in stretch.holders if each != failed])[:1]:
@@ -239,12 +273,7 @@ class ClusterEpoch(SummarisedEpoch):
 
     def _fetch(self, holder: str, bundle: list[Stretch], timeout: float) -> list[Iterator[bytes]]:
         """The records of each stretch. After a failure, other holders are preferred for a while."""
-        begins = ",".join(str(stretch.runs.begin) for stretch in bundle)
-        ends = ",".join(str(stretch.runs.end) for stretch in bundle)
-        runs, path = bundle[0].runs, bundle[0].path
-        query = (
-            f"begin={begins}&end={ends}&offset={runs.offset}&run={runs.run}&stride={runs.stride}"
-        )
+        path, query = bundle[0].path, query_for([x.runs for x in bundle], bundle[0].band)
         try:
             send = partial(_download, holder, f"{path}?{query}{self._view.options}", timeout)
             body = self._while_listed(holder, min(bundle, key=lambda x: len(x.holders)), send)
@@ -263,7 +292,8 @@ class ClusterEpoch(SummarisedEpoch):
             stretch = self._confirm(holder, stretch)
         if _have_spares([stretch]) and time.monotonic() > self._failed_at + _DOUBT_SECONDS:
             return send()  # It times out before coordinators could tell.
-        answer, overdue_at = start(send), time.monotonic() + _OVERDUE_SECONDS
+        seconds = _OVERDUE_SECONDS if stretch.band is None else _RELAY_OVERDUE_SECONDS
+        answer, overdue_at = start(send), time.monotonic() + seconds
         while not wait([answer], _ASKING_SECONDS).done:
             # Overdue requests take turns to ask, until a failure puts all of them in doubt.
             its_turn = time.monotonic() > max(overdue_at, self._asked_at + _ASKING_SECONDS)
@@ -273,14 +303,16 @@ class ClusterEpoch(SummarisedEpoch):
 
     def _confirm(self, holder: str, stretch: Stretch) -> Stretch:
         """Raises UnavailableError if a fresh listing lacks the holder."""
-        self._asked_at = time.monotonic()
+        listed_at = self._asked_at = time.monotonic()
+        option = "" if stretch.band is None else relay_option(stretch.runs)
         try:
-            fresh = next(self._stretches(stretch.runs, Patience(0), "&limit=1"))
+            listing = self._listing(stretch.runs, Patience(0), f"&limit=1{option}")
         except UnavailableError:
             return stretch
-        if holder not in fresh.holders:
+        relay = listing.get("relay")
+        if holder not in ([relay["url"]] if relay else listing["segments"][0]["holders"]):
             raise UnavailableError(f"{holder}: it is silent, or has lost its copy")
-        return stretch._replace(listed_at=fresh.listed_at)
+        return stretch._replace(listed_at=listed_at)
 
 
 def _download(holder: str, path: str, timeout_seconds: float) -> bytes:

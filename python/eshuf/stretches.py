@@ -8,12 +8,13 @@ from typing import Any, NamedTuple
 from eshuf.runs import Runs
 
 _REQUEST_BYTES = 4 << 20
-_REQUEST_BYTES_MIN = (
-    16 << 10
-)  # With fewer, requests cost a worker more than missing its cache does.
+_REQUEST_BYTES_MIN = 16 << 10  # Smaller ones cost a worker more than missing its cache does.
 _REQUEST_STRETCHES_MAX = 32
 _CACHED_ROW_BYTES = 32
 _CACHED_RUN_BYTES_MAX = 128 << 10
+_UNRELAYED_BYTES_ENOUGH = 128 << 10  # Such a request costs less than a second hop does.
+_BANDS_MAX = 256
+_BAND_READERS_MIN = 8
 
 
 class Stretch(NamedTuple):
@@ -25,6 +26,7 @@ class Stretch(NamedTuple):
     holders: list[str]  # All ranks have the same one first.
     path: str
     listed_at: float
+    band: Runs | None = None  # If set, it spans segments, and its one holder is a relay.
 
 
 def stretches_in(
@@ -60,6 +62,52 @@ def stretches_in(
             position = runs.next_from(part.end)
 
 
+def relay_option(runs: Runs) -> str:
+    """What asks a listing for this reader's relay."""
+    is_wanted = runs.stride >= _BAND_READERS_MIN * runs.run
+    return f"&relay={runs.offset % runs.stride * _BANDS_MAX // runs.stride}" * is_wanted
+
+
+def relayed_in(
+    listing: dict[str, Any], listed_at: float, runs: Runs, starts: bool = False
+) -> Iterator[Stretch]:
+    """All of the share, as the listing's relay gives it. Neighbours ask for the same bands. If they
+    all start here, the first is short."""
+    relay, stride = listing["relay"], runs.stride
+    number = runs.offset % stride * relay["bands"] // stride
+    offset, next_offset = (-(-each * stride // relay["bands"]) for each in (number, number + 1))
+    # The last slice that begins in a band ends after it, and may be one record longer than this.
+    run = min(stride, next_offset - offset + runs.run)
+    length, position = _relayed_length(relay, stride), runs.next_from(runs.begin)
+    begin = runs.begin - runs.begin % stride
+    while length and position < runs.end:
+        first = position - position % length
+        end = min(first + length, listing["records"])
+        if starts:
+            end, starts = min(end, begin + (2 + length // stride // 8) * stride), False
+        band, begin = Runs(max(first, begin), end, offset, run, stride), end
+        yield Stretch(
+            runs.within(position, end), 0, 1, [relay["url"]], listing["path"], listed_at, band
+        )
+        position = runs.next_from(end)
+
+
+def is_worth_a_relay(listing: dict[str, Any], runs: Runs) -> bool:
+    """Whether requests to the holders would be small, and those to the relay much larger."""
+    relay = listing.get("relay")
+    if not relay or runs.stride < _BAND_READERS_MIN * relay["bands"] * runs.run:
+        return False
+    segment = max(listing["segments"], key=lambda each: int(each["bytes"]))
+    size = min(segment["bytes"], segment["stretch_bytes"])
+    length = (segment["end"] - segment["begin"]) * size / max(1, segment["bytes"])
+    relayed = min(_relayed_length(relay, runs.stride), runs.end - runs.begin)
+    return bool(size * runs.run < _UNRELAYED_BYTES_ENOUGH * runs.stride and relayed > 2 * length)
+
+
+def _relayed_length(relay: dict[str, Any], stride: int) -> int:
+    return int(relay["records"] * relay["bands"] // stride * stride)
+
+
 def next_window(stretches: Iterator[Stretch], bytes_enough: int, count_max: int) -> list[Stretch]:
     """Takes those that are fetched together. It ends once it fills some holder's cache."""
     window, size = [], 0
@@ -81,6 +129,16 @@ def requests_for(
     for stretch in window:
         held[next(iter(best_first(stretch.holders)), None)].append(stretch)
     return [(holder, bundle) for holder, own in held.items() for bundle in _bundles(own)]
+
+
+def query_for(parts: list[Runs], band: Runs | None) -> str:
+    """They are of one share."""
+    begins, ends = ",".join(str(x.begin) for x in parts), ",".join(str(x.end) for x in parts)
+    runs = parts[0]
+    query = f"begin={begins}&end={ends}&offset={runs.offset}&run={runs.run}&stride={runs.stride}"
+    if band is None:
+        return query
+    return f"{query}&band={band.begin},{band.end},{band.offset},{band.run}"
 
 
 def _bundles(stretches: list[Stretch]) -> Iterator[list[Stretch]]:

@@ -33,6 +33,14 @@ uint64_t StridedPositions::NextFrom(uint64_t position) const {
   return std::min(end, phase < width ? position : position + (stride - phase));
 }
 
+uint64_t StridedPositions::CountBelow(uint64_t position) const {
+  const auto below = [this](uint64_t limit) {
+    const uint64_t shifted = limit + stride - offset;
+    return (shifted / stride * width) + std::min(shifted % stride, width);
+  };
+  return below(position) - below(begin);
+}
+
 uint64_t StridedPositions::GroupEnd(uint64_t position) const {
   return std::min(end, position + (width - Phase(position)));
 }
@@ -135,15 +143,7 @@ class StridedRecords::Walk {
 
 uint64_t CountSelected(std::span<const Stretch> stretches) {
   uint64_t count = 0;
-  for (const Stretch& stretch : stretches) {
-    const StridedPositions& positions = stretch.positions;
-    const auto below = [&](uint64_t position) {
-      const uint64_t shifted = position + positions.stride - positions.offset;
-      return (shifted / positions.stride * positions.width) +
-             std::min(shifted % positions.stride, positions.width);
-    };
-    count += below(positions.end) - below(positions.begin);
-  }
+  for (const Stretch& stretch : stretches) count += stretch.positions.count();
   return count;
 }
 

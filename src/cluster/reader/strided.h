@@ -34,6 +34,10 @@ struct StridedPositions {
   // The first of them from `position` on, or `end`.
   [[nodiscard]] uint64_t NextFrom(uint64_t position) const;
 
+  // How many of them lie before `position`, which is from `begin` to `end`.
+  [[nodiscard]] uint64_t CountBelow(uint64_t position) const;
+  [[nodiscard]] uint64_t count() const { return CountBelow(end); }
+
   // Where the group of neighbours around a selected position ends.
   [[nodiscard]] uint64_t GroupEnd(uint64_t position) const;
 

@@ -11,6 +11,7 @@
 #include "cluster/reader/numbers.h"
 #include "cluster/reader/strided.h"
 #include "cluster/reader/strided_tokens.h"
+#include "cluster/reader/timing.h"
 #include "cluster/worker/read/body.h"
 #include "runtime/io/stream_io.h"
 
@@ -115,6 +116,30 @@ class StridedBody : public Body {
   Piece next_piece_;
 };
 
+// It is made whole for each piece, since it is short.
+class RelayedBody : public Body {
+ public:
+  RelayedBody(std::shared_ptr<const Band> band, const StridedPositions& positions)
+      : band_(std::move(band)), positions_(positions) {}
+
+  [[nodiscard]] size_t buffer_bytes() const override { return kMiB; }
+
+  // Once a piece has been made.
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+
+  Task<std::string_view> Fill(uint64_t offset, uint64_t /*wanted_bytes*/,
+                              std::span<char> buffer) override {
+    const std::string_view whole = band_->Cut(positions_, buffer);
+    bytes_ = whole.size();
+    co_return whole.substr(offset);
+  }
+
+ private:
+  std::shared_ptr<const Band> band_;
+  StridedPositions positions_;
+  uint64_t bytes_ = 0;
+};
+
 // What is left to send after the first write.
 struct Unsent {
   std::string head;
@@ -122,10 +147,10 @@ struct Unsent {
 };
 
 // Most answers are whole with this one write. Until it, a failure can still be told.
-template <typename Strided>
-Task<Unsent> BeginAnswer(WorkerContext& worker, StridedBody<Strided>& body, HttpHeaders headers,
+template <typename SizedBody>
+Task<Unsent> BeginAnswer(WorkerContext& worker, SizedBody& body, HttpHeaders headers,
                          const HttpRequest& request, HttpReply& reply) {
-  co_await body.Prepare();
+  if constexpr (requires { body.Prepare(); }) co_await body.Prepare();
   const MemoryPool::Grant grant = co_await worker.readers.Take(body.buffer_bytes());
   std::string_view piece = co_await body.Fill(0, 0, grant.bytes());
   if (request.method == "HEAD") piece = {};
@@ -133,6 +158,55 @@ Task<Unsent> BeginAnswer(WorkerContext& worker, StridedBody<Strided>& body, Http
   std::array<std::string_view, 2> rest{head, piece};
   WriteSome(reply.stream(), rest);
   co_return Unsent{.head = std::string(rest[0]), .body_offset = piece.size() - rest[1].size()};
+}
+
+template <typename SizedBody>
+Task<> FinishAnswer(WorkerContext& worker, SizedBody& body, Unsent unsent,
+                    const HttpRequest& request, HttpReply& reply) {
+  std::array<std::string_view, 1> head{unsent.head};
+  if (!head[0].empty()) co_await WriteAll(worker.host, reply.stream(), head, kReadPatienceDefault);
+  if (request.method == "HEAD") co_return;
+  Patience patience(worker.host, kReadPatienceDefault);
+  co_await SendBody(worker, reply.stream(), body, unsent.body_offset, body.bytes(), patience);
+}
+
+Task<> TakeInto(MemoryPool& pool, size_t bytes, std::optional<MemoryPool::Grant>& grant,
+                Signal& taken) {
+  grant.emplace(co_await pool.Take(bytes));
+  taken.NotifyAll();
+}
+
+// All relays come at once, and must not take a holder for dead because they stand in its line.
+Task<MemoryPool::Grant> TakeShowingLife(WorkerContext& worker, size_t bytes, Channel& channel) {
+  std::optional<MemoryPool::Grant> grant;
+  Signal taken;
+  TaskGroup taking(worker.host);
+  taking.Spawn(TakeInto(worker.readers, bytes, grant, taken));
+  for (const Instant last = worker.host.Now() + kDefaultPatience; worker.host.Now() < last;) {
+    if (!grant) co_await WaitAtMost(worker.host, taken, kHolderSilenceMax / 4);
+    if (grant) co_return std::move(*grant);
+    co_await channel.SendSignOfLife();
+  }
+  throw Error(ErrorKind::kUnavailable, "this worker has too many readers");
+}
+
+Task<> SendInFrames(WorkerContext& worker, StridedBody<StridedRecords>& body, Channel& channel) {
+  co_await body.Prepare();
+  channel.set_patience(kFrameHoldPatience);
+  uint64_t sent = 0;
+  do {
+    const MemoryPool::Grant grant = co_await TakeShowingLife(worker, body.buffer_bytes(), channel);
+    const std::string_view piece = co_await body.Fill(sent, 0, grant.bytes());
+    pb::SelectionHead head;
+    head.set_body_bytes(body.bytes());
+    if (sent == 0) co_await channel.Send(head);
+    sent += piece.size();
+    std::span<char> rest = grant.bytes().subspan(piece.data() - grant.bytes().data(), piece.size());
+    for (size_t size = 0; !rest.empty(); rest = rest.subspan(size)) {
+      size = std::min(rest.size(), kFrameBytes);
+      co_await channel.SendFrame(rest.first(size));
+    }
+  } while (sent < body.bytes());
 }
 
 std::vector<StridedPositions> ParsePositions(const HttpRequest& request) {
@@ -155,6 +229,14 @@ std::vector<StridedPositions> ParsePositions(const HttpRequest& request) {
   return all;
 }
 
+StridedPositions ParseBand(const HttpRequest& request, uint64_t stride) {
+  const std::vector<uint64_t> band = QueryNumbers(request, "band");
+  if (band.size() != 4 || band[1] > kStrideMax || band[2] >= stride || band[3] > stride) {
+    throw Error(ErrorKind::kInvalid, "a band is BEGIN,END,OFFSET,RUN, within the same stride");
+  }
+  return {band[0], band[1], band[2], band[3], stride};
+}
+
 // The segment's first position and the one after its last: of tokens, unless `token_bytes` is 0.
 std::pair<uint64_t, uint64_t> BoundsOf(const PlacedSegment& placed, uint64_t token_bytes) {
   if (token_bytes == 0) return {placed.first_position, placed.end_position()};
@@ -163,6 +245,11 @@ std::pair<uint64_t, uint64_t> BoundsOf(const PlacedSegment& placed, uint64_t tok
 }
 
 }  // namespace
+
+RecordService::RecordService(EpochAccess& epochs)
+    : epochs_(&epochs), leases_(epochs), cache_(epochs.worker()), relay_(epochs) {
+  epochs.worker().server.Handle(*this, &RecordService::SendToRelay);
+}
 
 RecordService::Segment RecordService::Known(JobId job, uint64_t token_bytes,
                                             uint64_t position) const {
@@ -190,10 +277,10 @@ Task<RecordService::Segment> RecordService::SegmentAt(JobId job, uint64_t token_
 // A refusal, here or for want of a copy, forgets what was known, since the epoch may have been
 // stored anew.
 Task<std::vector<Stretch>> RecordService::Locate(JobId job, uint64_t token_bytes,
-                                                 const HttpRequest& request) {
+                                                 std::vector<StridedPositions> wanted) {
   co_await leases_.ConfirmCommitted(job);
   std::vector<Stretch> stretches;
-  for (const StridedPositions& positions : ParsePositions(request)) {
+  for (const StridedPositions& positions : wanted) {
     stretches.push_back({co_await SegmentAt(job, token_bytes, positions.begin), positions});
     const uint64_t end = BoundsOf(*stretches.back().placed, token_bytes).second;
     if (positions.end <= end) continue;
@@ -216,12 +303,33 @@ Task<> RecordService::Answer(JobId job, Strided strided, std::string count_heade
     known_.clear();
     throw Error(ErrorKind::kUnavailable, "this worker has no good copy: {}", unsent.error().what());
   }
-  std::array<std::string_view, 1> head{unsent.value().head};
-  if (!head[0].empty()) co_await WriteAll(worker.host, reply.stream(), head, kReadPatienceDefault);
-  if (request.method == "HEAD") co_return;
-  Patience patience(worker.host, kReadPatienceDefault);
-  co_await SendBody(worker, reply.stream(), body, unsent.value().body_offset, body.bytes(),
-                    patience);
+  co_await FinishAnswer(worker, body, std::move(unsent.value()), request, reply);
+}
+
+Task<> RecordService::SendAsRelay(JobId job, const HttpRequest& request, HttpReply& reply) {
+  const std::vector<StridedPositions> all = ParsePositions(request);
+  if (all.size() != 1) throw Error(ErrorKind::kInvalid, "a band goes with one begin and one end");
+  const StridedPositions& wanted = all.front();
+  co_await leases_.ConfirmCommitted(job);
+  RelayedBody body(co_await relay_.Get(job, ParseBand(request, wanted.stride), wanted), wanted);
+  WorkerContext& worker = epochs_->worker();
+  HttpHeaders headers{{"content-type", "application/octet-stream"},
+                      {"eshuf-records", std::to_string(wanted.count())}};
+  Unsent unsent = co_await BeginAnswer(worker, body, std::move(headers), request, reply);
+  co_await FinishAnswer(worker, body, std::move(unsent), request, reply);
+}
+
+Task<> RecordService::SendToRelay(const pb::ReadSelection& request, Caller caller) {
+  caller.Require(pb::Claims::CLUSTER, 0);
+  const JobId job(request.job());
+  const std::vector<StridedPositions> wanted{
+      {request.begin(), request.end(), request.offset(), request.run(), request.stride()}};
+  WorkerContext& worker = epochs_->worker();
+  StridedRecords records(worker.blobs, co_await Locate(job, 0, wanted), Selection::kContents);
+  StridedBody body(*epochs_, cache_, job, std::move(records));
+  const Result<> sent = co_await Try(SendInFrames(worker, body, caller.channel));
+  if (!sent.ok()) known_.clear();
+  sent.ThrowIfFailed();
 }
 
 Task<> RecordService::Send(JobId job, uint64_t token_bytes, const HttpRequest& request,
@@ -229,7 +337,13 @@ Task<> RecordService::Send(JobId job, uint64_t token_bytes, const HttpRequest& r
   BlobStore& blobs = epochs_->worker().blobs;
   const Selection selection =
       request.query.contains("numbers") ? Selection::kNumbers : Selection::kContents;
-  std::vector<Stretch> stretches = co_await Locate(job, token_bytes, request);
+  if (request.query.contains("band")) {
+    if (token_bytes != 0 || selection != Selection::kContents) {
+      throw Error(ErrorKind::kInvalid, "only the contents of records are relayed");
+    }
+    co_return co_await SendAsRelay(job, request, reply);
+  }
+  std::vector<Stretch> stretches = co_await Locate(job, token_bytes, ParsePositions(request));
   Task<> answering =
       token_bytes == 0
           ? Answer(job, StridedRecords(blobs, std::move(stretches), selection), "eshuf-records",

@@ -1,5 +1,5 @@
-// Records or tokens by position over HTTP, from this worker's own copies of segments. See
-// docs/internals/readers.md.
+// Records or tokens by position over HTTP, from this worker's own copies of segments, or as a
+// relay. See docs/internals/readers.md.
 #pragma once
 
 #include <cstdint>
@@ -13,6 +13,7 @@
 #include "cluster/reader/strided.h"
 #include "cluster/worker/read/bearer_leases.h"
 #include "cluster/worker/read/borrowed_cache.h"
+#include "cluster/worker/read/relay.h"
 #include "cluster/worker/read/service.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -23,8 +24,7 @@ namespace eshuf {
 // Thousands of ranks ask for the same segment, and the coordinators hear of few of them.
 class RecordService {
  public:
-  explicit RecordService(EpochAccess& epochs)
-      : epochs_(&epochs), leases_(epochs), cache_(epochs.worker()) {}
+  explicit RecordService(EpochAccess& epochs);
 
   // The job's ticket must have been checked. Positions count tokens unless `token_bytes` is 0.
   Task<> Send(JobId job, uint64_t token_bytes, const HttpRequest& request, HttpReply& reply);
@@ -32,7 +32,11 @@ class RecordService {
  private:
   using Segment = std::shared_ptr<const PlacedSegment>;
 
-  Task<std::vector<Stretch>> Locate(JobId job, uint64_t token_bytes, const HttpRequest& request);
+  Task<> SendAsRelay(JobId job, const HttpRequest& request, HttpReply& reply);
+  Task<> SendToRelay(const pb::ReadSelection& request, Caller caller);
+
+  Task<std::vector<Stretch>> Locate(JobId job, uint64_t token_bytes,
+                                    std::vector<StridedPositions> wanted);
   Task<Segment> SegmentAt(JobId job, uint64_t token_bytes, uint64_t position);
   [[nodiscard]] Segment Known(JobId job, uint64_t token_bytes,
                               uint64_t position) const;  // Or null.
@@ -44,6 +48,7 @@ class RecordService {
   EpochAccess* epochs_;
   BearerLeases leases_;
   BorrowedCache cache_;
+  Relay relay_;
   Semaphore locating_{1};
   std::multimap<JobId, Segment> known_;
 };

@@ -1,5 +1,6 @@
 // An epoch as any HTTP client sees it. The bytes of records never pass through a coordinator.
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -12,6 +13,7 @@
 #include "cluster/coordinator/heal/rebuild/lost_segments.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/reader/band.h"
 #include "cluster/reader/numbers.h"
 #include "cluster/reader/patience.h"
 #include "cluster/reader/segment_cache.h"
@@ -27,6 +29,8 @@ constexpr uint64_t kTicketSecondsDefault = 24 * kHourSeconds;
 constexpr uint64_t kTicketSecondsMax = 30 * kTicketSecondsDefault;
 constexpr uint64_t kSegmentsListedDefault = 256;
 constexpr uint64_t kSegmentsListedMax = 4096;
+constexpr uint64_t kBandsMax = 256;
+constexpr uint64_t kBandBytesEnough = 16 * kMiB;
 
 std::string Sign(ReadContext& reads, const ApiCall& call, const CommittedEpoch& epoch,
                  uint64_t seconds) {
@@ -196,6 +200,29 @@ uint64_t StretchBytes(const Roster& roster, const pb::Blob& blob) {
   return bytes;
 }
 
+// The relay for the ranks whose slices begin in this one of the kBandsMax parts of a stride, or
+// null. Workers that are away keep their places, so that the others keep their ranks.
+nlohmann::json RelayFor(const Roster& roster, const CommittedEpoch& epoch, uint64_t part) {
+  std::vector<const Member*> workers;
+  for (const auto& [name, worker] : roster.ByName()) workers.push_back(worker);
+  const uint64_t bands = std::bit_floor(std::min<uint64_t>(workers.size(), kBandsMax));
+  const uint64_t band = part % kBandsMax * bands / kBandsMax;
+  for (uint64_t tried = 0; tried < workers.size(); ++tried) {
+    // Steps of a large prime visit all, and scatter the bands of a lost rack.
+    const uint64_t place =
+        (epoch.job.id() >> 1) + (band * workers.size() / bands) + (tried * 104'729);
+    const Member& relay = *workers[place % workers.size()];
+    const uint64_t bytes = BandBytes({.total_bytes = relay.heartbeat.memory_bytes()});
+    if (!relay.live || relay.stuck() || bytes == 0) continue;
+    const uint64_t record_bytes =
+        DivideUp(epoch.layout->record_bytes(), epoch.layout->records()) + sizeof(uint32_t);
+    // The rest is for bands whose records are longer than most.
+    const uint64_t records = std::min(bytes * 3 / 4, kBandBytesEnough) / record_bytes;
+    return {{"url", relay.heartbeat.url()}, {"bands", bands}, {"records", records}};
+  }
+  return nullptr;
+}
+
 Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
   const CommittedEpoch epoch = co_await reads.epochs.FindForRank(call);
   const SegmentIndex& index = epoch.layout->segments();
@@ -229,9 +256,14 @@ Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
          {"holders", LiveUrls(reads.coordinator.fleet.roster, segment.blob())}});
   }
   const std::string name = token_bytes > 0 ? TokensName(token_bytes) : "records";
-  co_return JsonResponse({{"records", epoch.layout->records()},
-                          {"path", Sign(reads, call, epoch, kHourSeconds) + "/" + name},
-                          {"segments", std::move(segments)}});
+  nlohmann::json listing = {{"records", epoch.layout->records()},
+                            {"path", Sign(reads, call, epoch, kHourSeconds) + "/" + name},
+                            {"segments", std::move(segments)}};
+  if (call.request.query.contains("relay") && token_bytes == 0 && first < index.size()) {
+    listing["relay"] =
+        RelayFor(reads.coordinator.fleet.roster, epoch, QueryNumber(call.request, "relay", 0));
+  }
+  co_return JsonResponse(listing);
 }
 
 Task<HttpResponse> AnswerReader(ReadContext& reads, const Router::Handler& handler,

@@ -21,6 +21,7 @@ namespace {
 // A worker keeps a page for each of its readers, so it is only as long as saves much asking.
 constexpr int kPageSegmentsMax = 8;
 constexpr uint64_t kPageBytesEnough = 16 * kMiB;
+constexpr int kRelayPageSegments = 256;
 
 // A client has the whole plan. After a failure it asks often, and only for what comes next.
 constexpr int kClientPageSegments = 1024;
@@ -52,8 +53,13 @@ class Places {
   }
 
   Task<pb::SegmentPage> LocateSegments(const pb::LocateSegments& request) {
-    co_return PageAt(co_await reads_->epochs.Get(JobId(request.job())), request, kPageSegmentsMax,
-                     kPageBytesEnough);
+    const CommittedEpoch epoch = co_await reads_->epochs.Get(JobId(request.job()));
+    const SegmentIndex& index = epoch.layout->segments();
+    const std::optional<int> first = index.At(request);
+    const std::optional<int> last = index.AtPosition(request.end_position() - 1);
+    if (!first || !last) co_return PageAt(epoch, request, kPageSegmentsMax, kPageBytesEnough);
+    co_return PageAt(epoch, request, std::clamp(*last - *first + 1, 1, kRelayPageSegments),
+                     UINT64_MAX);
   }
 
   Task<pb::CodebookIndex> GetCodebook(const pb::GetCodebook& request) {

@@ -1,0 +1,40 @@
+// Fetches bands from their holders, and keeps them for the ranks that share them. Each of those
+// then needs one connection and few requests, however many holders there are.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "cluster/protocol/ids.h"
+#include "cluster/reader/band.h"
+#include "cluster/worker/read/service.h"
+#include "runtime/base/task.h"
+#include "runtime/base/task_group.h"
+
+namespace eshuf {
+
+class Relay {
+ public:
+  explicit Relay(EpochAccess& epochs) : epochs_(&epochs), forgetting_(epochs.worker().host) {}
+
+  // The band that covers `wanted`, which is fetched as `positions` unless a neighbour has had that
+  // done. Throws kUnavailable if the reader had better ask the holders, and never waits for a
+  // rebuild.
+  Task<std::shared_ptr<const Band>> Get(JobId job, StridedPositions positions,
+                                        StridedPositions wanted);
+
+ private:
+  struct Kept;
+
+  std::shared_ptr<Kept> FindOrAdd(JobId job, const StridedPositions& positions);
+  Task<> Fetch(Kept& kept);
+  Task<> ForgetIdleOnes();
+
+  EpochAccess* epochs_;
+  std::list<std::shared_ptr<Kept>> kept_;  // The one that was used longest ago comes first.
+  TaskGroup forgetting_;
+};
+
+}  // namespace eshuf
