@@ -45,7 +45,7 @@ that was then too small to use. It is now filled whole.
 In 107669 and 115853, a machine became slow for good, and read an epoch without spares so slowly that a read
 passed the 45 s. That is how the logs read; I did not trace each step. Nothing rebuilds a segment whose only
 holder still answers. Rebuilding whatever readers complain of for ten seconds would cover most such seeds, but
-it would also start rebuilds on a cluster that is merely overloaded, so I did not build it. See [the open bug](bugs/slow-sole-holder.md).
+it would also start rebuilds on a cluster that is merely overloaded, so I did not build it. It was [fixed later](bugs/slow-sole-holder.md).
 
 Seeds 1 to 50,000 had one failure at `0a6ffea` (15484 above), and seeds 50,001 to 100,000 had none at `b3238f5`.
 
