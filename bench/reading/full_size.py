@@ -35,9 +35,8 @@ def count(loaders: int, batch: int, segment_bytes: float) -> tuple[float, float]
     length = int(segment_bytes / RECORD_BYTES)
     sizes = {"bytes": length * RECORD_BYTES, "stretch_bytes": STRETCH_BYTES}
     segments = [
-        sizes | {"begin": x, "end": x + length, "holders": [x * WORKERS // RECORDS, spare]}
+        sizes | {"begin": x, "end": x + length, "holders": random.sample(range(WORKERS), 2)}
         for x in range(0, RECORDS, length)
-        for spare in [random.randrange(WORKERS)]  # But each worker makes consecutive segments.
     ]
     runs = Runs(0, RECORDS, 0, batch, loaders * batch)
     planned = stretches.stretches_in({"path": "/records", "segments": segments}, 0, runs, 16)

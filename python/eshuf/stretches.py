@@ -11,7 +11,8 @@ _REQUEST_BYTES = 4 << 20
 _REQUEST_BYTES_MIN = 16 << 10  # Smaller ones cost a worker more than missing its cache does.
 _REQUEST_STRETCHES_MAX = 32
 _CACHED_ROW_BYTES = 32
-_CACHED_RUN_BYTES_MAX = 128 << 10
+# Keeping within the caches has all ranks queue at a few holders. Longer runs gain too little by it.
+_CACHED_RUN_BYTES_MAX = 32 << 10
 _UNRELAYED_BYTES_ENOUGH = 128 << 10  # Such a request costs less than a second hop does.
 _BANDS_MAX = 256
 _BAND_READERS_MIN = 8
