@@ -71,8 +71,8 @@ Task<> FetchPart(RpcClient& rpc, JobId job, Source source, Band& band, size_t pa
   request.set_run(source.positions.width);
   request.set_stride(source.positions.stride);
   Error last(ErrorKind::kUnavailable, "no live worker holds them");
-  std::ranges::partition(
-      source.holders, [&](const pb::Peer& one) { return !failures.holders.contains(one.id()); });
+  std::ranges::partition(source.holders,
+                         [&](const pb::Peer& one) { return !failures.holders.contains(one.id()); });
   for (const pb::Peer& holder : source.holders) {
     if (failures.of_a_part) co_return;
     const Result<> fetched = co_await Try(FetchFrom(rpc, holder, request, band, part));
