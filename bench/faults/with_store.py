@@ -143,6 +143,22 @@ class Trial:
     def share_served(self) -> float:
         return io_count([self.corpus.store_pid], "wchar") / sum(self.corpus.sizes.values())
 
+    def cpu_so_far(self) -> dict[str, float]:
+        own = os.times()
+        return {
+            "workers": cpu_seconds(self.pids),
+            "store": cpu_seconds([self.corpus.store_pid]),
+            "hosts": cpu_seconds(pid for host in self.nodes.hosts for pid in host.pids()),
+            "clients": own.children_user + own.children_system,
+        }
+
+    def measure(self, name: str, work: Callable[[], object]) -> report.Figures:
+        """Its time, and who spent how many CPU-seconds on it."""
+        before = self.cpu_so_far()
+        return {f"{name}_seconds": timed(work)} | {
+            f"{name}_cpu_{who}": now - before[who] for who, now in self.cpu_so_far().items()
+        }
+
     def copy_plainly(self, key: str) -> None:
         headers = ["-H", "Transfer-Encoding:", "-H", f"Content-Length: {self.corpus.sizes[key]}"]
         with subprocess.Popen([*CURL, f"{self.url}/{key}"], stdout=subprocess.PIPE) as download:
@@ -154,7 +170,9 @@ class Trial:
 
     def one_job(self) -> report.Figures:
         with ThreadPoolExecutor(CORES) as pool:
-            copy_seconds = timed(lambda: list(pool.map(self.copy_plainly, self.corpus.sizes)))
+            figures = self.measure(
+                "copy", lambda: list(pool.map(self.copy_plainly, self.corpus.sizes))
+            )
         self.delete(f"copy/{key}" for key in self.corpus.sizes)
         steps: dict[str, Callable[[], object]] = {
             "load": self.load,
@@ -163,17 +181,16 @@ class Trial:
                 "export", self.submit(self.seed), f"{self.root}/{self.seed}"
             ),
         }
-        figures = {"copy_seconds": copy_seconds}
         for name, step in steps.items():
-            sent, cpu = bytes_sent(), cpu_seconds(self.pids)
-            figures[f"{name}_seconds"] = timed(step)
+            sent = bytes_sent()
+            figures |= self.measure(name, step)
             figures[f"{name}_sent"] = (bytes_sent() - sent) / self.corpus.bytes
-            figures[f"{name}_cpu_seconds"] = cpu_seconds(self.pids) - cpu
         figures["sent"] = sum(figures[f"{name}_sent"] for name in steps)
         figures["dirtied"] = io_count(self.pids, "write_bytes") / self.corpus.bytes
         dropped = io_count(self.pids, "cancelled_write_bytes") / self.corpus.bytes
         figures["written"] = figures["dirtied"] - dropped
-        figures["times_the_copy"] = sum(figures[f"{name}_seconds"] for name in steps) / copy_seconds
+        seconds = sum(figures[f"{name}_seconds"] for name in steps)
+        figures["times_the_copy"] = seconds / figures["copy_seconds"]
         manifest = json.loads(self.cluster.call("manifest", self.submit(self.seed)))
         keys = [f"{self.seed}/{shard['name']}" for shard in manifest["shards"]]
         with subprocess.Popen(
@@ -202,24 +219,10 @@ class Trial:
 
     def many_files(self) -> report.Figures:
         downloads = [f"url={self.url}/{key}\noutput={os.devnull}" for key in self.corpus.sizes]
-        figures = {"download_seconds": timed(lambda: transfer(downloads))}
-        users = {
-            "workers": self.pids,
-            "store": [self.corpus.store_pid],
-            "hosts": [pid for host in self.nodes.hosts for pid in host.pids()],
-        }
-
-        def cpu_so_far() -> dict[str, float]:
-            own = os.times()
-            clients = own.children_user + own.children_system
-            return {name: cpu_seconds(pids) for name, pids in users.items()} | {"clients": clients}
-
-        before = cpu_so_far()
-        figures["load_seconds"] = timed(self.load)
-        used = {f"{name}_cpu_seconds": now - before[name] for name, now in cpu_so_far().items()}
-        figures["share_of_cores"] = sum(used.values()) / CORES / figures["load_seconds"]
+        figures = self.measure("download", lambda: transfer(downloads))
+        figures |= self.measure("load", self.load)
         self.check(self.seed)
-        return figures | used
+        return figures
 
     def tenth(self) -> report.Figures:
         self.load()
