@@ -177,7 +177,8 @@ Outcome SimulateMassLoss(uint64_t seed, bool verbose) {
 }
 
 Outcome SimulateSeed(uint64_t seed, bool verbose) {
-  return seed >= kFirstMassLossSeed ? SimulateMassLoss(seed, verbose) : Simulate(seed, verbose);
+  return ThemeOf(seed) == Theme::kMassLoss ? SimulateMassLoss(seed, verbose)
+                                           : Simulate(seed, verbose);
 }
 
 }  // namespace eshuf::sim

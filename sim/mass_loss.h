@@ -7,9 +7,6 @@
 
 namespace eshuf::sim {
 
-// Seeds from this one on are such runs.
-inline constexpr uint64_t kFirstMassLossSeed = 1'000'000'000;
-
 // Jobs and reads must end with the right records, or with the name of a file that has changed. The
 // source is a real folder, which the run makes and removes.
 Outcome SimulateMassLoss(uint64_t seed, bool verbose);

@@ -186,13 +186,14 @@ Scenario DrawScenario(uint64_t seed) {
   if (dice.Percent(15)) {
     scenario.amnesia = dice.OneOf({Amnesia::kEmptied, Amnesia::kRolledBack, Amnesia::kRestored});
   }
+  if (ThemeOf(seed) == Theme::kRestore) scenario.amnesia = Amnesia::kRestored;
   scenario.loses_two_once_healed = dice.Percent(15);
   if (dice.Percent(15)) scenario.cluster.memory_bytes = {DrawMemory(dice), DrawMemory(dice)};
   for (JobPlan& job : scenario.jobs) {
     if (dice.Percent(25)) DrawMixture(dice, job);
   }
   if (dice.Percent(10)) scenario.faults.push_back(DrawOperationDuringALoad(dice, pace));
-  if (dice.Percent(12)) MakeItGoInWaves(dice, scenario);
+  if (dice.Percent(12) || ThemeOf(seed) == Theme::kWaves) MakeItGoInWaves(dice, scenario);
   if (dice.Percent(4)) PauseBetweenParts(dice, scenario);
   if (dice.Percent(2)) DrainTheOnlySpareMachine(dice, scenario);
   if (dice.Percent(25)) scenario.racks = dice.Between(2, 4);

@@ -10,6 +10,10 @@
 
 namespace eshuf::sim {
 
+// What all seeds of a billion have in common.
+enum class Theme : uint8_t { kNone, kMassLoss, kWaves, kRestore };
+constexpr Theme ThemeOf(uint64_t seed) { return static_cast<Theme>(seed / 1'000'000'000 % 4); }
+
 struct ClusterPlan {
   uint32_t machines = 5;  // Of workers. One more is kept spare, to join.
   uint32_t workers_per_machine = 1;
