@@ -268,19 +268,47 @@ def test_the_draft_of_a_machine_that_is_gone_is_taken_over(eshuf, proxy, bucket,
 
 
 def test_output_suits_object_lock_and_the_rule_of_equal_parts(eshuf, proxy, minio, tmp_path):
-    bucket, records, parts = Bucket(minio, f"test-{uuid.uuid4()}", locked=True), lines(30_000), []
+    bucket, records, parts = Bucket(minio, f"test-{uuid.uuid4()}", locked=True), lines(30_000), {}
 
     def meddle(request):  # Amazon's rule. MinIO checks the sum, but does without it.
         if "partNumber" in request.path:
-            parts.append(int(request.headers["content-length"]))
+            parts[request.path] = int(request.headers["content-length"])
         lacks = request.command == "PUT" and "content-md5" not in request.headers
         return "want a checksum" if lacks else None
 
     proxy.meddle = meddle
     path = write_records(tmp_path / "a.txt", records)
     eshuf.run("shuffle", path, "-o", bucket.url("out"), "--seed=1", "--shards=1")
-    assert parts[0] == parts[1] == parts[2] >= parts[3]
+    sizes = [size for _, size in sorted(parts.items())]
+    assert sizes[0] == sizes[1] == sizes[2] >= sizes[3]
     assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=1)
+
+
+def test_parts_are_sent_side_by_side_and_may_end_in_any_order(eshuf, proxy, bucket, tmp_path):
+    records, ended = lines(30_000), []
+
+    def meddle(request):
+        if "partNumber=1&" in request.path:
+            hold(proxy, lambda: len(ended) == 3)
+
+    def amend(request, status, headers, answer):
+        ended.extend(re.findall(r"partNumber=(\d+)", request.path))
+        return status, headers, answer
+
+    proxy.meddle, proxy.amend = meddle, amend
+    path = write_records(tmp_path / "a.txt", records)
+    eshuf.run("shuffle", path, "-o", bucket.url("out"), "--seed=1", "--shards=1")
+    assert ended[3] == "1"
+    assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=1)
+
+
+def test_a_small_object_is_asked_for_whole(eshuf, proxy, bucket, tmp_path):
+    records, ranges = lines(500), set()
+    bucket.put("in/a.txt", b"".join(records))
+    proxy.meddle = lambda request: ranges.add(request.headers["range"])
+    eshuf.run("shuffle", bucket.url("in"), "-o", tmp_path / "out", "--seed=1", "--shards=1")
+    assert ranges == {None, f"bytes=0-{sum(map(len, records)) - 1}"}
+    assert_output(tmp_path / "out", records, 1, shard_count=1)
 
 
 def test_output_never_overwrites_and_a_failed_run_leaves_nothing(eshuf, proxy, bucket, tmp_path):
@@ -757,9 +785,9 @@ def test_an_export_gives_up_although_some_worker_is_always_trying(
 
 @pytest.mark.large
 def test_an_export_outlives_a_failure_late_in_a_long_shard(s3_cluster, proxy, bucket, tmp_path):
-    records, faults = lines(70_000), iter(["miss"])
+    records, faults = lines(250_000), iter(["miss"])
     job = add_job(s3_cluster, tmp_path, records, shards=1)
-    slow = iter(range(7))
+    slow = iter(range(7 * 4))  # Four parts are sent at once.
 
     def meddle(request):
         if not is_put(request, "partNumber"):

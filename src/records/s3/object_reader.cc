@@ -10,6 +10,9 @@ namespace {
 
 constexpr uint64_t kStartBytes = 64 * kKiB;
 
+// So many bytes take about as long as a request for them, so they are asked for with the start.
+constexpr uint64_t kSmallObjectBytes = kMiB;
+
 Error Changed(const S3Object& object) {
   return {ErrorKind::kInvalid, "the object has changed since it was listed with the ETag {}",
           object.etag};
@@ -44,7 +47,9 @@ void ObjectReader::Fetch(uint64_t offset, std::span<char> into) {
 Task<> ObjectReader::ReadSome(uint64_t offset, std::span<char> into, size_t& count) {
   if (!download_ || offset != position_ || position_ == download_end_) {
     const bool reading_on = offset == position_ && offset > 0;
-    const uint64_t ahead = offset == 0 ? 0 : likely_end_.value_or(reading_on ? object_.size : 0);
+    const bool is_small = object_.size <= kSmallObjectBytes;
+    const uint64_t likely_end = likely_end_.value_or(reading_on || is_small ? object_.size : 0);
+    const uint64_t ahead = offset > 0 || is_small ? likely_end : 0;
     co_await Request(offset, std::min(std::max(offset + into.size(), ahead), object_.size));
   }
   std::optional<HttpDownload> download = std::exchange(download_, std::nullopt);

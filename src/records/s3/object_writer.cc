@@ -1,6 +1,7 @@
 #include "records/s3/object_writer.h"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "records/s3/xml.h"
@@ -11,31 +12,33 @@ namespace eshuf {
 namespace {
 
 constexpr std::string_view kMarkHeader = "x-amz-meta-eshuf-upload";
-constexpr uint64_t kPieceBytes = 128 * kKiB;
+constexpr uint64_t kPieceBytes = 64 * kKiB;
 
 }  // namespace
 
-ObjectWriter::ObjectWriter(S3Location location)
-    : location_(std::move(location)), spool_(CreateTemporaryFile()) {}
+ObjectWriter::ObjectWriter(S3Location location) : location_(std::move(location)) {}
 
 void ObjectWriter::Append(std::string_view bytes) {
   while (!bytes.empty()) {
-    if (spooled_bytes_ == part_bytes_) SendPart();
-    const std::string_view piece = bytes.substr(0, part_bytes_ - spooled_bytes_);
-    spool_->Write(spooled_bytes_, piece);
+    if (spool_.bytes == part_bytes_) {
+      StartPart();
+      spool_ = NextSpool();
+    }
+    const std::string_view piece = bytes.substr(0, part_bytes_ - spool_.bytes);
+    spool_.file->Write(spool_.bytes, piece);
     sha256_.Add(piece);
-    md5_.Add(piece);
-    spooled_bytes_ += piece.size();
+    spool_.bytes += piece.size();
     bytes.remove_prefix(piece.size());
   }
 }
 
 void ObjectWriter::Commit() {
   if (!upload_) {
-    SendSpool({});
+    Put(spool_, sha256_.Take(), {}, /*with_md5=*/true);
     return;
   }
-  SendPart();
+  StartPart();
+  while (!under_way_.empty()) AwaitOldestPart();
   Complete();
   upload_->NoteCompleted();
 }
@@ -55,7 +58,7 @@ HttpResponse ObjectWriter::Deliver(S3Request request) {
   const S3Connection::Lease s3 = S3Connection::Borrow();
   const bool makes_object =
       request.method == "PUT" ? request.query.empty() : request.query.contains("uploadId");
-  if (unless_taken_ && makes_object) {
+  if (makes_object && unless_taken_) {
     S3Request conditional = request;
     conditional.headers["if-none-match"] = "*";
     try {
@@ -78,44 +81,85 @@ HttpResponse ObjectWriter::Send(std::string method, HttpQuery query, HttpHeaders
 }
 
 // S3 checks the bytes against the signed hash. Object Lock does not count that, and wants the MD5.
-HttpResponse ObjectWriter::SendSpool(HttpQuery query) {
-  const uint64_t size = std::exchange(spooled_bytes_, 0);
+HttpResponse ObjectWriter::Put(const Spool& spool, const std::string& sha256, HttpQuery query,
+                               bool with_md5) {
   std::string buffer;
   const auto piece = [&](uint64_t offset) -> std::string_view {
-    buffer.resize(std::min(kPieceBytes, size - offset));
-    spool_->Read(offset, buffer);
+    buffer.resize(std::min(kPieceBytes, spool.bytes - offset));
+    spool.file->Read(offset, buffer);
     return buffer;
   };
+  HttpHeaders headers;
+  if (with_md5) {
+    RunningHash md5 = RunningHash::Md5();
+    for (uint64_t offset = 0; offset < spool.bytes; offset += kPieceBytes) md5.Add(piece(offset));
+    headers["content-md5"] = Base64(md5.Take());
+  }
   return Deliver({.method = "PUT",
                   .location = location_,
                   .query = std::move(query),
-                  .headers = {{"content-md5", Base64(md5_.Take())}},
-                  .upload = {.size = size, .piece = piece},
-                  .upload_sha256 = sha256_.Take()});
+                  .headers = std::move(headers),
+                  .upload = {.size = spool.bytes, .piece = piece},
+                  .upload_sha256 = sha256});
 }
 
-void ObjectWriter::SendPart() {
-  if (part_etags_.size() == kS3PartsMax) {
+void ObjectWriter::BeginUpload() {
+  mark_ = Hex(SecureRandomBytes(16));
+  const HttpResponse begun =
+      Send("POST", {{"uploads", ""}}, {{std::string(kMarkHeader), mark_}}, "");
+  std::string id = TextAt(XmlAnswer::Parse(begun.body).root, "UploadId");
+  if (id.empty()) {
+    throw Error(ErrorKind::kInvalid, "{}: the endpoint began no upload", location_.Url());
+  }
+  upload_.emplace(location_, std::move(id));
+  parts_need_md5_ = !ReadS3Settings().signs();
+  senders_ = std::make_unique<Senders>();
+}
+
+void ObjectWriter::StartPart() {
+  const size_t number = part_etags_.size() + under_way_.size() + 1;
+  if (number > kS3PartsMax) {
     throw Error(ErrorKind::kInvalid, "{}: too large for S3; use more shards", location_.Url());
   }
-  if (!upload_) {
-    mark_ = Hex(SecureRandomBytes(16));
-    const HttpResponse begun =
-        Send("POST", {{"uploads", ""}}, {{std::string(kMarkHeader), mark_}}, "");
-    std::string id = TextAt(XmlAnswer::Parse(begun.body).root, "UploadId");
-    if (id.empty()) {
-      throw Error(ErrorKind::kInvalid, "{}: the endpoint began no upload", location_.Url());
+  if (!upload_) BeginUpload();
+  const HttpQuery query{{"partNumber", std::to_string(number)}, {"uploadId", upload_->id()}};
+  PartUnderWay& part = under_way_.emplace_back(std::move(spool_));
+  const auto put = std::make_shared<std::packaged_task<std::string()>>(
+      std::bind_front(&ObjectWriter::PutPart, this, std::cref(part.spool), sha256_.Take(), query));
+  part.etag = put->get_future();
+  senders_->threads.Start([put] { (*put)(); });
+}
+
+// An MD5 costs as much as all else that is done to a part, so only a refusal asks for it.
+std::string ObjectWriter::PutPart(const Spool& spool, const std::string& sha256,
+                                  const HttpQuery& query) {
+  while (true) {
+    const bool with_md5 = parts_need_md5_;
+    try {
+      return std::string(HeaderOf(Put(spool, sha256, query, with_md5).headers, "etag"));
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::kNotFound) {
+        throw Error(ErrorKind::kUnavailable, "{}: another attempt ended this upload",
+                    location_.Url());
+      }
+      if (with_md5 || error.kind() != ErrorKind::kInvalid) throw;
+      parts_need_md5_ = true;
     }
-    upload_.emplace(location_, std::move(id));
   }
-  try {
-    const HttpResponse sent = SendSpool(
-        {{"partNumber", std::to_string(part_etags_.size() + 1)}, {"uploadId", upload_->id()}});
-    part_etags_.emplace_back(HeaderOf(sent.headers, "etag"));
-  } catch (const Error& error) {
-    if (error.kind() != ErrorKind::kNotFound) throw;
-    throw Error(ErrorKind::kUnavailable, "{}: another attempt ended this upload", location_.Url());
-  }
+}
+
+// Returns its spool, emptied.
+ObjectWriter::Spool ObjectWriter::AwaitOldestPart() {
+  under_way_.front().etag.wait();
+  PartUnderWay part = std::move(under_way_.front());
+  under_way_.pop_front();
+  part_etags_.push_back(part.etag.get());
+  return {.file = std::move(part.spool.file)};
+}
+
+ObjectWriter::Spool ObjectWriter::NextSpool() {
+  const bool is_free = under_way_.front().etag.wait_for(0s) == std::future_status::ready;
+  return is_free || under_way_.size() == kPartsAtOnce ? AwaitOldestPart() : Spool{};
 }
 
 void ObjectWriter::Complete() {

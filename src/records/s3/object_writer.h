@@ -2,7 +2,10 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
+#include <deque>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,6 +17,7 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/running_hash.h"
 #include "runtime/io/disk.h"
+#include "runtime/io/thread_pool.h"
 
 namespace eshuf {
 
@@ -25,7 +29,8 @@ constexpr uint64_t S3PartBytes(uint64_t expected_bytes) {
 }
 
 // The object appears at Commit, whole. A part must be kept until S3 has confirmed it, and is more
-// than a small worker can spare, so it waits in a nameless file under TMPDIR.
+// than a small worker can spare, so it waits in a nameless file under TMPDIR. A few parts are sent
+// while the next is appended, so a part's failure is thrown by a later call.
 class ObjectWriter {
  public:
   explicit ObjectWriter(S3Location location);
@@ -41,22 +46,45 @@ class ObjectWriter {
   bool CommitUnlessTaken();
 
  private:
+  // A store gives one connection far less than a link carries.
+  static constexpr size_t kPartsAtOnce = 4;
+
+  struct Spool {
+    std::unique_ptr<File> file = CreateTemporaryFile();
+    uint64_t bytes = 0;
+  };
+
+  struct PartUnderWay {
+    Spool spool;
+    std::future<std::string> etag;
+  };
+
+  struct Senders {
+    Poller poller;
+    ThreadPool threads{poller, kPartsAtOnce, ThreadPool::OnCancel::kWait};
+  };
+
   HttpResponse Send(std::string method, HttpQuery query, HttpHeaders headers, std::string body);
-  HttpResponse SendSpool(HttpQuery query);
+  HttpResponse Put(const Spool& spool, const std::string& sha256, HttpQuery query, bool with_md5);
   HttpResponse Deliver(S3Request request);
-  void SendPart();
+  void BeginUpload();
+  void StartPart();
+  std::string PutPart(const Spool& spool, const std::string& sha256, const HttpQuery& query);
+  Spool AwaitOldestPart();
+  Spool NextSpool();
   void Complete();
 
   S3Location location_;
-  std::unique_ptr<File> spool_;
-  uint64_t spooled_bytes_ = 0;
+  Spool spool_;
   uint64_t part_bytes_ = S3PartBytes(0);
   bool unless_taken_ = false;
+  std::atomic<bool> parts_need_md5_ = false;
   RunningHash sha256_ = RunningHash::Sha256();
-  RunningHash md5_ = RunningHash::Md5();
   std::string mark_;  // Random, and kept with a multipart object, so that it can be told as ours.
   std::optional<OpenUpload> upload_;
   std::vector<std::string> part_etags_;
+  std::deque<PartUnderWay> under_way_;
+  std::unique_ptr<Senders> senders_;  // Last, so that they end before an upload is aborted.
 };
 
 }  // namespace eshuf

@@ -40,6 +40,17 @@ std::vector<Certificate> ReadCertificates(const std::string& pem, std::string_vi
   return certificates;
 }
 
+// They take over a megabyte, and are slow to read, so all of a process's clients share them.
+X509_STORE* SystemAuthorities() {
+  static X509_STORE* const shared = [] {
+    X509_STORE* const store = X509_STORE_new();
+    Require(store != nullptr && X509_STORE_set_default_paths(store) == 1,
+            "the system's certificates");
+    return store;
+  }();
+  return shared;
+}
+
 void Trust(const Context& context, const std::string& ca_pem) {
   constexpr std::string_view kWhat = "the CA certificate";
   for (const Certificate& authority : ReadCertificates(ca_pem, kWhat)) {
@@ -96,7 +107,7 @@ class TlsNetwork final : public Network {
       : plain_(&plain), context_(NewContext(TLS_client_method())), name_(options.server_name) {
     SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER, nullptr);
     if (options.ca_pem.empty()) {
-      Require(SSL_CTX_set_default_verify_paths(context_.get()) == 1, "the system's certificates");
+      SSL_CTX_set1_cert_store(context_.get(), SystemAuthorities());
     } else {
       Trust(context_, options.ca_pem);
     }
