@@ -9,6 +9,7 @@
 #include "check.h"
 #include "generate.h"
 #include "parallel.h"
+#include "recode.h"
 #include "records.h"
 
 namespace bench {
@@ -52,11 +53,17 @@ int Run(int argc, char** argv) {
   check.add_option("--epoch", output.epoch);
   check.add_flag("--partial", output.partial, "These are only some of the shards");
 
+  std::string folder;
+  CLI::App& recode = *app.add_subcommand("recode", "Time what the libraries do in a load");
+  recode.add_option("folder", folder, "Of gzip files")->required();
+
   CLI11_PARSE(app, argc, argv);
   if (generate.parsed()) {
     std::tie(layout.part, layout.parts) = part;
     const uint64_t bytes = Generate(spec, layout);
     if (layout.folder != "-") fmt::print("{{\"bytes\": {}}}\n", bytes);
+  } else if (recode.parsed()) {
+    fmt::print("{{\"seconds\": {}}}\n", SecondsToRecode(folder));
   } else {
     const Stretch found = Check(spec, output);
     fmt::print(

@@ -92,6 +92,7 @@ class Corpus:
     sources: list[str]
     sizes: dict[str, int]  # Of the objects, by key.
     bytes: int  # Of the records.
+    recode_seconds: float  # That all cores need to decode the files, and to compress their records.
 
 
 def store_corpus(args: argparse.Namespace, folder: Path, stack: ExitStack) -> Corpus:
@@ -100,10 +101,13 @@ def store_corpus(args: argparse.Namespace, folder: Path, stack: ExitStack) -> Co
     stack.callback(minio.kill)
     bucket.serve(minio, args.minio, folder / "minio")
     data_bytes = Workload(args).generate(folder / "in")
+    recode_seconds = 0.0
     if args.gzip:
         names = b"\0".join(bytes(path) for path in (folder / "in").iterdir())
         each = f"-n{1 + min(args.files // (4 * CORES), 500)}"
         subprocess.run(["xargs", "-0", each, f"-P{CORES}", "gzip", "-1"], input=names, check=True)
+        recode = [args.data_tool, "recode", folder / "in"]
+        recode_seconds = json.loads(subprocess.check_output(recode))["seconds"]
     paths = sorted((folder / "in").iterdir(), key=lambda x: (len(x.name), x.name))
     sources = [f"source-{number:03}" for number in range(args.sources)]
     files = {
@@ -112,7 +116,7 @@ def store_corpus(args: argparse.Namespace, folder: Path, stack: ExitStack) -> Co
     transfer([f"url={bucket.storage.url}/{key}\nupload-file={x}" for key, x in files.items()])
     sizes = {key: path.stat().st_size for key, path in files.items()}
     shutil.rmtree(folder / "in")
-    return Corpus(bucket, minio.pid() or 0, sources, sizes, data_bytes)
+    return Corpus(bucket, minio.pid() or 0, sources, sizes, data_bytes, recode_seconds)
 
 
 class Trial:
@@ -218,9 +222,15 @@ class Trial:
         return figures
 
     def many_files(self) -> report.Figures:
-        downloads = [f"url={self.url}/{key}\noutput={os.devnull}" for key in self.corpus.sizes]
-        figures = self.measure("download", lambda: transfer(downloads))
+        """The store shares the cores, so the limit is the sum of its time and the libraries'."""
+        listings = [f"?list-type=2&prefix={source}/" for source in self.corpus.sources]
+        requests = [
+            f"url={self.url}/{x}\noutput={os.devnull}" for x in (*listings, *self.corpus.sizes)
+        ]
+        figures = self.measure("download", lambda: transfer(requests))
         figures |= self.measure("load", self.load)
+        figures["limit_seconds"] = figures["download_seconds"] + self.corpus.recode_seconds
+        figures["share_of_limit"] = figures["limit_seconds"] / figures["load_seconds"]
         self.check(self.seed)
         return figures
 

@@ -68,6 +68,7 @@ bool IsOnePage(std::string_view sample) {
 // Every script has spaces or LFs, which in UTF-16 have a zero beside them, always on one side.
 bool IsUtf16WithoutMark(std::string_view sample) {
   constexpr size_t kBytesPerBlankMax = 2048;
+  if (sample.find('\0') == std::string::npos) return false;
   if (sample.size() > 4 && 3 * std::ranges::count(sample, '\0') > std::ssize(sample)) return true;
   return std::ranges::any_of(std::array{0, 1}, [&](size_t zero) {
     std::array<size_t, 2> blanks{};
