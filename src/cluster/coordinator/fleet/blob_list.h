@@ -4,8 +4,11 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
+#include <variant>
 #include <vector>
 
+#include "cluster/coordinator/fleet/holder_sets.h"
 #include "cluster/coordinator/fleet/packed.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
@@ -17,38 +20,51 @@ bool Lists(const pb::Blob& blob, WorkerId worker);
 
 class BlobList {
  public:
-  using Visit = std::function<void(const pb::Blob&)>;
+  using VisitNumbered = std::function<void(const pb::Blob&, size_t number)>;
   using VisitWithHome = std::function<void(const pb::Blob&, WorkerId)>;
+
+  enum class Kind : uint8_t { kSingle, kOfDocument };
 
   BlobList() = default;
   explicit BlobList(pb::Blob blob);
 
-  // Blocks left in place and empty segments are not among them.
+  // Blocks left in place and empty segments are not among them. A dataset's keys are numbered
+  // first.
   explicit BlobList(std::shared_ptr<const PackedDataset> dataset);
   explicit BlobList(std::shared_ptr<const PackedEpoch> epoch);
 
   void Append(const BlobList& more);
-  void ForEach(const Visit& visit) const;
-
-  // For an event loop, which need not wait: `visit` may run on other threads.
-  [[nodiscard]] Task<> ForEachOffloaded(Host& host, Visit visit) const;
 
   // For an event loop, whose other tasks run between the steps. The home is 0 for a blob that is no
   // block.
   [[nodiscard]] Task<> ForEachInSteps(Host& host, VisitWithHome visit) const;
 
+  // For an event loop, which need not wait: `visit` may run on other threads.
+  [[nodiscard]] Task<> ForEachOffloaded(Host& host, std::optional<Kind> kind,
+                                        VisitNumbered visit) const;
+
+  // Of the documents' blobs.
+  [[nodiscard]] Task<std::shared_ptr<const HolderSets>> Sets(Host& host) const;
+
+  [[nodiscard]] pb::Blob At(size_t number) const;
   [[nodiscard]] size_t size() const { return size_; }  // At most.
+  [[nodiscard]] size_t singles() const { return singles_; }
 
  private:
+  using VisitAll = std::function<void(const pb::Blob&, size_t number, WorkerId home)>;
+
   struct Stretch {
-    size_t size;
-    std::function<void(size_t begin, size_t end, const VisitWithHome&)> visit;
+    size_t end;  // The number after that of its last blob.
+    std::variant<pb::Blob, std::shared_ptr<const PackedDataset>, std::shared_ptr<const PackedEpoch>>
+        blobs;
   };
 
-  void ForEachIn(size_t begin, size_t end, const VisitWithHome& visit) const;
+  void ForEachIn(size_t begin, size_t end, std::optional<Kind> kind, const VisitAll& visit) const;
+  [[nodiscard]] const PackedDataset* OnlyDataset() const;
 
   std::vector<Stretch> stretches_;
   size_t size_ = 0;
+  size_t singles_ = 0;
 };
 
 }  // namespace eshuf

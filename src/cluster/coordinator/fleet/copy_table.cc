@@ -44,8 +44,8 @@ void CopyTable::Seek(std::span<const uint64_t> marks) {
 }
 
 std::vector<uint64_t> CopyTable::Note(WorkerId worker, std::span<const uint64_t> marks) {
-  const size_t number = workers_.size();
-  workers_.push_back(worker);
+  const size_t number = numbers_.try_emplace(worker, workers_.size()).first->second;
+  if (number == workers_.size()) workers_.push_back(worker);
   std::vector<uint64_t> others;
   for (size_t index = 0; index < marks.size(); ++index) {
     Entry& entry = EntryOf(marks, index);
@@ -53,7 +53,7 @@ std::vector<uint64_t> CopyTable::Note(WorkerId worker, std::span<const uint64_t>
       others.push_back(marks[index]);
       continue;
     }
-    if (entry.holders.front() == 0 && !entry.has_more) ++found_;
+    if (std::ranges::count(entry.holders, number) > 0) continue;
     auto* const unused = std::ranges::find(entry.holders, 0);
     if (unused != entry.holders.end() && std::in_range<uint16_t>(number)) {
       *unused = static_cast<uint16_t>(number);

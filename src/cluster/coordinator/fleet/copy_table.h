@@ -20,15 +20,14 @@ class CopyTable {
 
   explicit CopyTable(size_t blobs_max = 0);
 
-  // Blobs go by their marks. All are sought before any is noted.
+  // Blobs go by their marks.
   void Seek(std::span<const uint64_t> marks);
 
   // Returns the marks that are not sought.
   std::vector<uint64_t> Note(WorkerId worker, std::span<const uint64_t> marks);
 
   [[nodiscard]] Holders HoldersOf(uint64_t mark) const;  // Sorted.
-  [[nodiscard]] bool found_any() const { return found_ > 0; }
-  [[nodiscard]] bool found_all() const { return found_ == sought_; }
+  [[nodiscard]] bool Seeks(uint64_t mark) const { return entries_[PlaceOf(mark)].is_used; }
 
  private:
   struct Entry {
@@ -44,9 +43,9 @@ class CopyTable {
 
   std::vector<Entry> entries_;
   std::vector<WorkerId> workers_{WorkerId()};
+  std::unordered_map<WorkerId, size_t> numbers_;
   std::unordered_multimap<uint64_t, WorkerId> more_;  // Those that do not fit in their entry.
   size_t sought_ = 0;
-  size_t found_ = 0;
 };
 
 }  // namespace eshuf

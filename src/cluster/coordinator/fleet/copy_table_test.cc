@@ -39,18 +39,17 @@ TEST(CopyTable, GivesWhatAMapOfSetsWould) {
   }
 }
 
-TEST(CopyTable, HasFoundAllOnlyOnceEachBlobHasAHolderAmongAnyNumberOfWorkers) {
+TEST(CopyTable, KnowsTheHoldersAmongAnyNumberOfWorkers) {
   const std::vector<uint64_t> marks{5, 6};
   CopyTable table(marks.size());
   table.Seek(marks);
-  EXPECT_FALSE(table.found_any());
+  EXPECT_TRUE(table.Seeks(5) && !table.Seeks(7));
   for (uint64_t worker = 1; worker < 70'000; ++worker) {
     table.Note(WorkerId(worker), std::span(marks).first(worker < 9 ? 1 : 0));
   }
-  EXPECT_TRUE(table.found_any());
-  EXPECT_FALSE(table.found_all());
+  EXPECT_EQ(table.HoldersOf(5).size(), 8);
+  EXPECT_THAT(table.HoldersOf(6), IsEmpty());
   table.Note(WorkerId(70'000), std::span(marks).last(1));
-  EXPECT_TRUE(table.found_all());
   EXPECT_THAT(table.HoldersOf(6), ElementsAre(WorkerId(70'000)));
 }
 

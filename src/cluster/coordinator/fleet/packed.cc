@@ -8,6 +8,7 @@
 #include <climits>
 #include <utility>
 
+#include "cluster/coordinator/fleet/holder_sets.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -163,6 +164,7 @@ void PackedDataset::AddUp() {
 }
 
 void PackedDataset::WriteHeads() {
+  kept_sets_ = std::make_shared<KeptSets>();
   rest_.set_version(kVersion);
   heads_ = {rest_.SerializeAsString()};
   ForEachLargeField(*this, [&](int number, std::string_view value) {

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <ranges>
 #include <span>
 #include <string>
@@ -19,6 +20,8 @@ namespace eshuf {
 
 // Of a pb::Epoch. Version 1 has no coded records.
 inline constexpr uint32_t kDocumentVersion = 3;
+
+struct KeptSets;
 
 class PackedDataset {
  public:
@@ -75,6 +78,8 @@ class PackedDataset {
     SheetOf(index).Read(index % kSheetBlocks, block_or_blob);
   }
 
+  [[nodiscard]] KeptSets& kept_sets() const { return *kept_sets_; }
+
  private:
   [[nodiscard]] const BlockSheet& SheetOf(size_t index) const;
   void AddUp();
@@ -88,6 +93,7 @@ class PackedDataset {
   Digest stored_digest_;
   Digest decoded_digest_;
   bool any_in_place_ = false;
+  std::shared_ptr<KeptSets> kept_sets_;
 };
 
 inline Digest DigestOf(const PackedDataset& dataset) { return dataset.decoded_digest(); }

@@ -10,11 +10,14 @@
 
 namespace eshuf {
 
+// The event loop itself sees to so many at a time.
+inline constexpr size_t kBlobsInAStep = 2048;
+
 // Gives `work` the numbers below `count` as ranges, in order. Unless they are few it runs on other
 // threads, in short steps, since to cancel a step holds up the event loop until that has ended.
 inline Task<> OffloadInSteps(Host& host, size_t count,
                              std::function<void(size_t begin, size_t end)> work) {
-  constexpr size_t kItemsInAStep = 65'536;
+  constexpr size_t kItemsInAStep = 32'768;
   constexpr size_t kWorkForEachItem = 512;  // In bytes that take as long to copy.
   for (size_t begin = 0; begin < count; begin += kItemsInAStep) {
     const size_t end = std::min(begin + kItemsInAStep, count);

@@ -19,7 +19,6 @@ namespace {
 constexpr Duration kPatienceOfAJob = 1s;
 constexpr size_t kAskedAtOnce = 32;
 constexpr size_t kMarksAtOnce = 2048;
-constexpr size_t kWorkForEachBlob = 512;  // In bytes that take as long to copy.
 
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
@@ -57,7 +56,7 @@ Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs
 }
 
 // Returns whether all listed holders that answer have their copies.
-Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redundancy& found) {
+Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
   const Roster& roster = fleet.roster;
   std::unordered_map<WorkerId, uint64_t> machine_of;
   std::set<WorkerId> silent;
@@ -78,19 +77,17 @@ Task<bool> Count(Fleet fleet, const Survey& survey, const BlobList& blobs, Redun
   };
   const RoomByRack racks = RoomInRacks(roster);
   bool as_listed = true;
-  co_await MoveBytes(fleet.host, blobs.size() * kWorkForEachBlob, [&] {
-    blobs.ForEach([&](const pb::Blob& blob) {
-      const Copies copies = survey.Of(blob);
-      const size_t good = CountListed(blob, copies.good);
-      found.good = std::min(found.good, good);
-      found.with_silent = std::min(found.with_silent, good + on_silent_machines(copies));
-      const std::vector<Location> locations = survey.LocationsOf(copies.good);
-      const size_t apart = CopiesApart(std::span(locations).first(good), racks);
-      found.apart = std::min(found.apart, apart);
-      found.bytes[apart] += blob.size();
-      as_listed &= std::cmp_greater_equal(CountListed(blob, copies.Readable()) + copies.gone.size(),
-                                          blob.holders_size());
-    });
+  co_await survey.ForEachGroup(fleet.host, [&](const BlobGroup& group, const Copies& copies) {
+    const pb::Blob& blob = group.blob;
+    const size_t good = CountListed(blob, copies.good);
+    found.good = std::min(found.good, good);
+    found.with_silent = std::min(found.with_silent, good + on_silent_machines(copies));
+    const std::vector<Location> locations = survey.LocationsOf(copies.good);
+    const size_t apart = CopiesApart(std::span(locations).first(good), racks);
+    found.apart = std::min(found.apart, apart);
+    found.bytes[apart] += group.bytes;
+    as_listed &= std::cmp_greater_equal(CountListed(blob, copies.Readable()) + copies.gone.size(),
+                                        blob.holders_size());
   });
   co_return as_listed;
 }
@@ -126,18 +123,22 @@ Copies Survey::Of(const pb::Blob& blob) const {
     const bool stays = WorkerOf(id).word != Worker::kAnsweredDraining;
     (stays && is_apart(id, copies.good) ? copies.good : copies.other).push_back(id);
   };
-  const auto found = held_.found_any() ? held_.HoldersOf(MarkOf(blob)) : CopyTable::Holders();
+  const std::optional<CopyTable::Holders> found = shown_.HoldersOf(blob);
   copies.good.reserve(blob.holders_size());
   for (const WorkerId id : HoldersOf(blob)) {
     const Worker& worker = WorkerOf(id);
     if (worker.word == Worker::kSilent || worker.folder_unreadable ||
         worker.unreadable.contains(blob.name()))
       copies.gone.push_back(id);
-    if (worker.word == Worker::kTrusted || std::ranges::count(found, id) > 0) add_sound(id);
+    if (found && worker.word != Worker::kTrusted ? std::ranges::count(*found, id) > 0
+                                                 : worker.word != Worker::kSilent) {
+      add_sound(id);
+    }
   }
-  for (const WorkerId id : found) {
+  for (const WorkerId id : found.value_or(CopyTable::Holders())) {
     if (!Lists(blob, id)) add_sound(id);
   }
+  std::ranges::sort(copies.gone);  // So that the order of the list makes no difference.
   const bool is_spared = scope_.beside_jobs && copies.good.size() > 1;
   for (const WorkerId id : std::exchange(copies.gone, {})) {
     // Beside workers that are maintained, a last copy gets one more, and no other blob gets any,
@@ -152,6 +153,19 @@ Copies Survey::Of(const pb::Blob& blob) const {
     (counts ? copies.away : copies.gone).push_back(id);
   }
   return copies;
+}
+
+Task<> Survey::ForEachGroup(Host& host, VisitGroup visit) const {
+  const auto with_copies = [&](const BlobGroup& group) { visit(group, Of(group.blob)); };
+  co_await shown_.ForEachGroup(host, with_copies);
+}
+
+Task<std::vector<size_t>> Survey::BlobsWhere(Host& host, GroupTest test) const {
+  std::vector<size_t> groups;
+  co_await ForEachGroup(host, [&](const BlobGroup& group, const Copies& copies) {
+    if (test(group, copies)) groups.push_back(group.number);
+  });
+  co_return co_await shown_.BlobsOf(host, groups);
 }
 
 std::vector<Location> Survey::LocationsOf(const std::vector<WorkerId>& workers) const {
@@ -179,54 +193,67 @@ bool Survey::CouldMissADocument(const Roster& roster, uint32_t copies) const {
   return seen.size() + std::min(copies, (roster.Machines() + 1) / 2) <= roster.Machines();
 }
 
-Survey::Survey(const BlobList& blobs, SurveyScope scope, std::vector<Answer> answers)
-    : scope_(std::move(scope)), grace_(kHealingGrace), held_(blobs.size()) {
-  blobs.ForEach([&](const pb::Blob& blob) { held_.Seek(std::array{MarkOf(blob)}); });
-  for (Answer& answer : answers) Note(std::move(answer));
+Task<Survey> Survey::Begin(Host& host, BlobList blobs, SurveyScope scope, Duration grace) {
+  Survey survey;
+  survey.scope_ = std::move(scope);
+  survey.grace_ = grace;
+  survey.shown_ = co_await ShownCopies::Of(host, std::move(blobs));
+  if (survey.shown_.owner() != 0) survey.scope_.owner = survey.shown_.owner();
+  co_return survey;
+}
+
+Task<> Survey::Finish(Host& host) {
+  boost::unordered_flat_set<std::string_view, std::hash<std::string_view>> names;
+  for (const auto& [name, workers] : strays_) {
+    if (!IsDocumentName(name)) names.insert(name);
+  }
+  ShownCopies::NameTest is_stray;
+  if (!names.empty()) is_stray = [&](const std::string& name) { return names.contains(name); };
+  co_await shown_.Finish(host, is_stray);
+}
+
+Task<Survey> Survey::From(Host& host, BlobList blobs, SurveyScope scope,
+                          std::vector<Answer> answers) {
+  Survey survey = co_await Begin(host, std::move(blobs), std::move(scope), kHealingGrace);
+  for (Answer& answer : answers) co_await survey.Note(host, std::move(answer));
+  co_await survey.Finish(host);
+  co_return survey;
 }
 
 Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
   co_await fleet.roster.Settled();
-  Survey survey;
-  survey.scope_ = std::move(scope);
-  survey.grace_ = kHealingGrace;
-  std::set<WorkerId> workers = co_await survey.Seek(fleet.host, blobs);
+  Survey survey = co_await Begin(fleet.host, std::move(blobs), std::move(scope), kHealingGrace);
+  std::set<WorkerId> workers = survey.shown_.listed();
   workers.insert(survey.scope_.others.begin(), survey.scope_.others.end());
   co_await survey.AskAll(fleet, std::exchange(workers, {}), kSurveyStepPatience);
-  if (survey.held_.found_all() && !survey.scope_.everyone) co_return survey;
   for (const auto& [id, member] : fleet.roster.members()) {
     if (MayAnswer(member) && !survey.workers_.contains(id)) workers.insert(id);
   }
-  co_await survey.AskAll(fleet, std::move(workers), kSurveyStepPatience);
+  if (!workers.empty() && (survey.scope_.everyone || !co_await survey.shown_.HasAll(fleet.host))) {
+    co_await survey.AskAll(fleet, std::move(workers), kSurveyStepPatience);
+  }
+  co_await survey.Finish(fleet.host);
   co_return survey;
 }
 
 Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
   Roster& roster = fleet.roster;
   co_await roster.Settled();
-  Survey survey;
-  survey.scope_.draining_count = true;
+  SurveyScope scope{.draining_count = true};
+  Survey survey = co_await Begin(fleet.host, std::move(blobs), std::move(scope), 0s);
+  survey.workers_.reserve(survey.shown_.listed().size());
   std::set<WorkerId> in_doubt;
-  const auto recall = [&](WorkerId id) {
+  for (const WorkerId id : survey.shown_.listed()) {
     const Member* const member = roster.Find(id);
-    if (member == nullptr || member->replaced) return;
+    if (member == nullptr || member->replaced) continue;
     if (IsSound(*member) && member->reach == Reach::kAnswers && has_shown(*member)) {
       survey.workers_[id] = {.word = Worker::kTrusted, .location = LocationOf(*member)};
     } else {
       in_doubt.insert(id);
     }
-  };
-  if (blobs.size() < roster.members().size()) {
-    blobs.ForEach([&](const pb::Blob& blob) { std::ranges::for_each(HoldersOf(blob), recall); });
-  } else {
-    for (const auto& [id, member] : roster.members()) recall(id);
-  }
-  if (in_doubt.empty()) co_return survey;
-  if (std::ranges::any_of(in_doubt, [&](WorkerId id) { return MayAnswer(*roster.Find(id)); })) {
-    const std::set<WorkerId> listed = co_await survey.Seek(fleet.host, blobs);
-    std::erase_if(in_doubt, [&](WorkerId id) { return !listed.contains(id); });
   }
   co_await survey.AskAll(fleet, in_doubt, kPatienceOfAJob);
+  co_await survey.Finish(fleet.host);
   // One that is merely busy must not cause more copies to be made.
   for (const WorkerId id : in_doubt) {
     const Member& member = *roster.Find(id);
@@ -237,22 +264,6 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
     }
   }
   co_return survey;
-}
-
-// Returns the listed holders.
-Task<std::set<WorkerId>> Survey::Seek(Host& host, const BlobList& blobs) {
-  co_await MoveBytes(host, blobs.size() * kWorkForEachBlob,
-                     [&] { held_ = CopyTable(blobs.size()); });
-  boost::unordered_flat_set<uint64_t> holders;
-  std::vector<uint64_t> marks;
-  co_await blobs.ForEachOffloaded(host, [&](const pb::Blob& blob) {
-    scope_.owner = OwnerId(blob.owner());
-    holders.insert(blob.holders().begin(), blob.holders().end());
-    marks.push_back(MarkOf(blob));
-    if (marks.size() == kMarksAtOnce) held_.Seek(std::exchange(marks, {}));
-  });
-  held_.Seek(marks);
-  co_return std::set<WorkerId>(holders.begin(), holders.end());
 }
 
 Task<> Survey::AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience) {
@@ -282,7 +293,7 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
   }
   answer.silence = roster.Silence(id) - (grace_ > 0s ? roster.slack() : 0s);
   answer.is_maintained = grace_ > 0s && roster.IsInMaintenance(id);
-  std::vector<uint64_t> strays = Note(std::move(answer));
+  std::vector<uint64_t> strays = co_await Note(fleet.host, std::move(answer));
   if (scope_.permit != 0 && !strays.empty())
     co_await NameStrays(fleet, id, std::move(strays), patience);
 }
@@ -303,22 +314,22 @@ Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks,
 }
 
 // Returns the marks of the strays that it has not named.
-std::vector<uint64_t> Survey::Note(Answer answer) {
+Task<std::vector<uint64_t>> Survey::Note(Host& host, Answer answer) {
   Worker& worker = workers_[answer.worker] = {.location = answer.location};
   if (!answer.held) {
     all_answered_ = false;
     worker.silence = std::max<Duration>(answer.silence, 1us);
     worker.is_maintained = answer.is_maintained;
-    return {};
+    co_return {};
   }
   const bool leaves = answer.is_draining && !scope_.draining_count;
   worker.word = leaves ? Worker::kAnsweredDraining : Worker::kAnswered;
   worker.silence = 0s;
   worker.name_sum = answer.held->name_sum();
-  return Note(answer.worker, std::move(*answer.held));
+  co_return co_await Note(host, answer.worker, std::move(*answer.held));
 }
 
-std::vector<uint64_t> Survey::Note(WorkerId worker, pb::HeldBlobs held) {
+Task<std::vector<uint64_t>> Survey::Note(Host& host, WorkerId worker, pb::HeldBlobs held) {
   if (held.name_sum() != 0 || held.readable_size() + held.marks_size() + held.unreadable_size() > 0)
     holders_.push_back(worker);
   if (held.folder_unreadable() || !held.unreadable().empty()) {
@@ -334,22 +345,28 @@ std::vector<uint64_t> Survey::Note(WorkerId worker, pb::HeldBlobs held) {
     add_stray(name, false);
     workers_.at(worker).unreadable.insert(name);
   }
-  std::vector<uint64_t> named;
-  for (const pb::Blob& blob : held.readable()) named.push_back(MarkOf(blob));
-  named = held_.Note(worker, named);
-  std::ranges::sort(named);
+  std::vector<uint64_t> marks(held.marks().begin(), held.marks().end());
+  std::map<uint64_t, const std::string*> names;
   for (pb::Blob& blob : *held.mutable_readable()) {
     const uint64_t mark = MarkOf(blob);
-    if (!std::ranges::binary_search(named, mark)) continue;
-    add_stray(blob.name(), IsDocumentName(blob.name()));
-    if (!IsDocumentName(blob.name())) continue;
-    blob.set_owner(scope_.owner);
-    documents_.try_emplace(mark, blob).first->second.add_holders(worker);
+    if (!IsDocumentName(blob.name())) {
+      names[marks.emplace_back(mark)] = &blob.name();
+    } else if (!shown_.NoteDocument(worker, mark)) {
+      add_stray(blob.name(), true);
+      blob.set_owner(scope_.owner);
+      documents_.try_emplace(mark, blob).first->second.add_holders(worker);
+    }
   }
-  std::vector<uint64_t> unnamed =
-      held_.Note(worker, {held.marks().data(), static_cast<size_t>(held.marks_size())});
-  has_stray_data_ |= !unnamed.empty();
-  return unnamed;
+  std::vector<uint64_t> unnamed;
+  for (const uint64_t mark : co_await shown_.Note(host, worker, std::move(marks))) {
+    has_stray_data_ = true;
+    if (names.contains(mark)) {
+      add_stray(*names[mark], false);
+    } else {
+      unnamed.push_back(mark);
+    }
+  }
+  co_return unnamed;
 }
 
 WorkerTest HasShown(const Roster& roster, const pb::Blob& document) {
@@ -366,7 +383,7 @@ Task<Redundancy> RedundancyOf(Fleet fleet, const pb::Blob& document, BlobList bl
   const Instant began = fleet.host.Now();
   const Survey survey = co_await Survey::Recall(fleet, blobs, HasShown(fleet.roster, document));
   Redundancy fewest;
-  const bool as_listed = co_await Count(fleet, survey, blobs, fewest);
+  const bool as_listed = co_await Count(fleet, survey, fewest);
   if (as_listed && !survey.asked_in_vain()) fleet.roster.NoteShown(document, began);
   co_return fewest;
 }
@@ -375,7 +392,7 @@ Task<Redundancy> ListedRedundancyOf(Fleet fleet, BlobList blobs) {
   const auto has_shown = [](const Member& /*member*/) { return true; };
   const Survey survey = co_await Survey::Recall(fleet, blobs, has_shown);
   Redundancy fewest;
-  co_await Count(fleet, survey, blobs, fewest);
+  co_await Count(fleet, survey, fewest);
   co_return fewest;
 }
 

@@ -13,8 +13,8 @@
 #include <vector>
 
 #include "cluster/coordinator/fleet/blob_list.h"
-#include "cluster/coordinator/fleet/copy_table.h"
 #include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/coordinator/fleet/shown_copies.h"
 #include "cluster/placement/topology.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
@@ -67,10 +67,9 @@ class Survey {
     bool is_maintained = false;
   };
 
-  Survey() = default;
-
   // As Take, from answers that are at hand.
-  Survey(const BlobList& blobs, SurveyScope scope, std::vector<Answer> answers);
+  static Task<Survey> From(Host& host, BlobList blobs, SurveyScope scope,
+                           std::vector<Answer> answers);
 
   // Costs one request for each live holder, and 8 bytes for each copy. If that leaves a blob
   // without a copy, all other workers are asked too: the list may be older than the last healing.
@@ -80,13 +79,23 @@ class Survey {
   // since it last changed its state. Draining workers count.
   static Task<Survey> Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown);
 
-  // `blob` is one of those surveyed.
+  // `blob` is one of those surveyed, with the holders that it listed then, or that of a group.
   [[nodiscard]] Copies Of(const pb::Blob& blob) const;
+
+  // Covers each blob once, in far less time than asking for each. `visit` may run on other threads.
+  using VisitGroup = std::function<void(const BlobGroup&, const Copies&)>;
+  [[nodiscard]] Task<> ForEachGroup(Host& host, VisitGroup visit) const;
+
+  // The numbers of the blobs whose group passes the test, which may run on other threads.
+  using GroupTest = std::function<bool(const BlobGroup&, const Copies&)>;
+  [[nodiscard]] Task<std::vector<size_t>> BlobsWhere(Host& host, GroupTest test) const;
+  [[nodiscard]] pb::Blob BlobAt(size_t number) const { return shown_.blobs().At(number); }
 
   [[nodiscard]] std::vector<Location> LocationsOf(const std::vector<WorkerId>& workers) const;
 
   // What is no copy of a surveyed blob, by name: other blobs, and other or unreadable bytes under a
-  // surveyed name. Without a permit, only whether there is any but `documents`.
+  // surveyed name. Without a permit, only whether there is any but `documents`. With one, a
+  // surveyed blob that shares its name with a stray has a group of its own.
   [[nodiscard]] const std::map<std::string, std::vector<WorkerId>>& strays() const {
     return strays_;
   }
@@ -117,18 +126,19 @@ class Survey {
     bool folder_unreadable = false;
   };
 
-  Task<std::set<WorkerId>> Seek(Host& host, const BlobList& blobs);
+  static Task<Survey> Begin(Host& host, BlobList blobs, SurveyScope scope, Duration grace);
   Task<> AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience);
   Task<> Ask(Fleet fleet, WorkerId id, Duration patience);
   Task<> NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks, Duration patience);
-  std::vector<uint64_t> Note(Answer answer);
-  std::vector<uint64_t> Note(WorkerId worker, pb::HeldBlobs held);
+  Task<std::vector<uint64_t>> Note(Host& host, Answer answer);
+  Task<std::vector<uint64_t>> Note(Host& host, WorkerId worker, pb::HeldBlobs held);
+  Task<> Finish(Host& host);
   [[nodiscard]] const Worker& WorkerOf(WorkerId id) const;
 
   SurveyScope scope_;
   Duration grace_{};
   boost::unordered_flat_map<WorkerId, Worker, std::hash<WorkerId>> workers_;
-  CopyTable held_;
+  ShownCopies shown_;
   std::map<std::string, std::vector<WorkerId>> strays_;
   std::map<uint64_t, pb::Blob> documents_;  // By mark.
   std::vector<WorkerId> holders_;

@@ -48,8 +48,7 @@ class Gate {
       return !sweeps || spared_.contains(name) ||
              (still_runs && RangeOfSegmentName(job.cells(), name));
     };
-    Deletions deletions;
-    co_await fleet_.host.Offload([&] { deletions = PlanDeletions(sight, is_spared); });
+    Deletions deletions = co_await PlanDeletions(fleet_.host, sight, is_spared);
 
     if (!deletions.empty() && !co_await Fence(sight.inventory, std::move(still_open))) {
       throw Error(ErrorKind::kConflict, "its record has changed");
@@ -128,10 +127,8 @@ class Gate {
       co_return false;
     }
     std::set<std::string> listed;
-    co_await fleet_.host.Offload([&] {
-      sight.inventory.AllBlobs().ForEach([&](const pb::Blob& blob) {
-        if (survey.strays().contains(blob.name())) listed.insert(blob.name());
-      });
+    co_await survey.ForEachGroup(fleet_.host, [&](const BlobGroup& group, const Copies&) {
+      if (survey.strays().contains(group.blob.name())) listed.insert(group.blob.name());
     });
     // Several may have one name, and each of those is read.
     const std::set<std::string> of_parts = spared_;
@@ -152,11 +149,11 @@ class Gate {
   Task<> SpareStraysOf(const pb::Blob& document, const Survey& survey,
                        const std::set<std::string>& listed) {
     const BlobList blobs = co_await BlobsIn(*coordinator_, holding_, document);
-    const auto spare = [&](const pb::Blob& blob) {
+    const auto spare = [&](const pb::Blob& blob, size_t) {
       if (!survey.strays().contains(blob.name()) || listed.contains(blob.name())) return;
       spared_.insert({blob.name(), document.name()});
     };
-    co_await fleet_.host.Offload([&] { blobs.ForEach(spare); });
+    co_await blobs.ForEachOffloaded(fleet_.host, std::nullopt, spare);
   }
 
   // Writing the record makes any change of holders that is under way save its document again. No

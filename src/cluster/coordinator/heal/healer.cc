@@ -51,7 +51,7 @@ Task<Sight> SeeAndPlan(Healer& healer, Holding holding, HealingPlan& plan) {
   SurveyScope scope{.others = healer.stock.Of(holding.owner).workers,
                     .beside_jobs = healer.jobs_running};
   Sight sight = co_await See(healer.coordinator, holding, std::move(scope));
-  co_await healer.coordinator.host.Offload([&] { plan = PlanHealing(sight); });
+  plan = co_await PlanHealing(healer.coordinator.host, sight);
   co_return sight;
 }
 

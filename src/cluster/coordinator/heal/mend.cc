@@ -17,6 +17,9 @@ namespace {
 // One pass regroups at most one block in so many, since a copy is on two disks until the pass ends.
 constexpr size_t kBlocksForEachRegrouped = 8;
 
+// Once so many blobs have been mended they are listed, which bounds the memory that it takes.
+constexpr size_t kBlobsInARound = 1'000'000;
+
 std::vector<WorkerId> Joined(std::vector<WorkerId> workers, const std::vector<WorkerId>& more) {
   workers.insert(workers.end(), more.begin(), more.end());
   return workers;
@@ -44,14 +47,15 @@ Urgency UrgencyOf(size_t good, Urgency ordinary) {
 
 struct Mender {
   // Gives the blob its next copy if it has just `level` good ones, and at the last level all.
-  Task<> MendBlob(const std::string& serialized, size_t level, bool is_last_level) {
-    if (batch.called_off()) co_return;
-    pb::Blob blob;
-    CHECK(blob.ParseFromString(serialized));
+  Task<> MendBlob(size_t number, size_t level, bool is_last_level) {
+    if (batch.called_off() || changes.size() >= kBlobsInARound) co_return;
+    const pb::Blob blob = sight.survey.BlobAt(number);
     Copies copies = sight.survey.Of(blob);
     only_spares &= std::ranges::equal(copies.good, blob.holders());
-    if (const auto earlier = made.find(blob.name()); earlier != made.end()) {
-      copies.good = Joined(copies.good, earlier->second);
+    if (const auto earlier = changes.find(blob.name()); earlier != changes.end()) {
+      for (const WorkerId worker : earlier->second.added) {
+        if (std::ranges::count(copies.Readable(), worker) == 0) copies.good.push_back(worker);
+      }
     }
     if (copies.good.size() < level) co_return;  // An earlier level has tried in vain.
     NoteChange(blob, ToList(blob, copies, sight.counts), changes);
@@ -61,7 +65,6 @@ struct Mender {
                                UrgencyOf(level, urgency), sight.set_size(), &batch);
       if (!worker) break;
       copies.good.push_back(*worker);
-      made[blob.name()].push_back(*worker);
       NoteChange(blob, ToList(blob, copies, sight.counts), changes);
       ++copies_made;
       // The last one counts as missing until the next survey has found it listed.
@@ -75,7 +78,6 @@ struct Mender {
   Urgency urgency;
   Shortfall& left;
   CopyBatch batch;
-  std::map<std::string, std::vector<WorkerId>> made;  // By the blob's name.
   HolderChanges changes;
   uint64_t copies_made = 0;
   bool only_spares = sight.holding.kind == Holding::kEpoch;  // No listed copy was lost.
@@ -165,9 +167,19 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
   const bool can_save =
       coordinator.fleet.roster.MachinesWritable() >= sight.document_counts.possible;
   Mended mended;
-  std::vector<const std::string*> blobs;
+  std::vector<size_t> blobs;
   for (size_t level = 0; level < plan.to_mend.size() && !mended.put_off; ++level) {
-    for (const std::string& blob : plan.to_mend[level]) blobs.push_back(&blob);
+    // Nothing is done for copies that are only away.
+    const auto is_due = [&](const BlobGroup& group, const Copies& copies) {
+      return LevelOf(group.blob, copies, sight.counts) == level &&
+             (sight.counts.Missing(copies) > 0 ||
+              !std::ranges::is_permutation(ToList(group.blob, copies, sight.counts),
+                                           HoldersOf(group.blob)));
+    };
+    if (plan.to_mend[level] > 0) {
+      const std::vector<size_t> due = co_await sight.survey.BlobsWhere(coordinator.host, is_due);
+      blobs.insert(blobs.end(), due.begin(), due.end());
+    }
     if (blobs.empty()) continue;
     // What has been rescued from draining workers is listed at once, in a document that stays.
     const bool has_rescued = (level == 1 && mender.copies_made > 0) ||
@@ -177,9 +189,10 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
       break;
     }
     const auto mend = [&](size_t index) {
-      return mender.MendBlob(*blobs[index], level, level + 1 == plan.to_mend.size());
+      return mender.MendBlob(blobs[index], level, level + 1 == plan.to_mend.size());
     };
     co_await copier.Run(mender.batch, blobs.size(), mend);
+    if (mender.changes.size() >= kBlobsInARound) mended.put_off = UrgencyOf(level, urgency);
     if (mender.batch.called_off()) mended.put_off = UrgencyOf(0, urgency);
   }
   if (can_save) mender.changes.insert(plan.to_save.begin(), plan.to_save.end());

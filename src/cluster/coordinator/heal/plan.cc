@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "cluster/coordinator/fleet/steps.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -15,7 +16,8 @@ constexpr uint64_t kFileBytes = 4 * kKiB;
 
 // A worker that is found to be needed stays so, even if the repair replaces it. Only the next
 // survey shows that the change has held.
-void Count(const pb::Blob& blob, const Copies& copies, CopyCounts counts, Shortfall& left) {
+void Count(const BlobGroup& group, const Copies& copies, CopyCounts counts, Shortfall& left) {
+  const pb::Blob& blob = group.blob;
   const bool is_short = copies.good.size() < counts.possible;
   // A machine that is leaving stays listed while it owes a copy that no other can take.
   const size_t listed = CountListed(blob, copies.good);
@@ -26,28 +28,30 @@ void Count(const pb::Blob& blob, const Copies& copies, CopyCounts counts, Shortf
   if (is_short) left.needed.workers.insert(copies.gone.begin(), copies.gone.end());
   if (copies.good.size() < counts.wanted) {
     left.needed.workers.insert(copies.away.begin(), copies.away.end());
-    left.copies_away += copies.away.size();
+    left.copies_away += copies.away.size() * group.blobs;
   }
-  left.copies_missing += counts.Missing(copies);
-  left.bytes_missing += counts.Missing(copies) * blob.size();
+  left.copies_missing += counts.Missing(copies) * group.blobs;
+  left.bytes_missing += counts.Missing(copies) * group.bytes;
 }
 
-void CountSharing(const Sight& sight, const Copies& copies, HealingPlan& plan) {
+void CountSharing(const Sight& sight, const Copies& copies, uint64_t blobs, HealingPlan& plan) {
   if (!sight.SharesRacks(copies.good)) return;
-  ++plan.left.blobs_sharing_racks;
+  plan.left.blobs_sharing_racks += blobs;
   plan.can_spread |= sight.CanSpread(copies.good);
 }
 
-void CountLost(const pb::Blob& blob, const Copies& copies, Shortfall& left) {
+void CountLost(const BlobGroup& group, const Copies& copies, Shortfall& left) {
   left.needed.on_all_silent = true;
   left.needed.workers.insert(copies.away.begin(), copies.away.end());
   left.needed.workers.insert(copies.gone.begin(), copies.gone.end());
-  left.bytes_lost += blob.size();
-  left.copies_away += copies.away.size();
+  left.bytes_lost += group.bytes;
+  left.copies_away += copies.away.size() * group.blobs;
   if (!copies.away.empty()) return;
-  ++left.blobs_lost;
-  left.largest_lost = std::max(left.largest_lost, blob.size());
+  left.blobs_lost += group.blobs;
+  left.largest_lost = std::max(left.largest_lost, group.blob.size());
 }
+
+BlobGroup Alone(const pb::Blob& blob) { return {.blob = blob, .bytes = blob.size()}; }
 
 }  // namespace
 
@@ -63,27 +67,31 @@ void Shortfall::Add(const Shortfall& other) {
   needed.on_all_silent |= other.needed.on_all_silent;
 }
 
-HealingPlan PlanHealing(const Sight& sight) {
+std::optional<size_t> LevelOf(const pb::Blob& blob, const Copies& copies, CopyCounts counts) {
+  const size_t listed = CountListed(blob, copies.good);
+  const size_t enough = std::clamp(copies.good.size(), counts.possible, counts.wanted);
+  const bool is_whole = listed >= enough && std::cmp_equal(listed, blob.holders_size());
+  if (is_whole || !copies.readable() || IsDocumentName(blob.name())) return std::nullopt;
+  return std::min<size_t>(copies.good.size(), 2);
+}
+
+Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
   HealingPlan plan;
   std::unordered_set<uint64_t> sets;
-  sight.inventory.blobs.ForEach([&](const pb::Blob& blob) {
-    for (const WorkerId holder : HoldersOf(blob)) plan.stored_bytes[holder] += blob.size();
-    const Copies copies = sight.survey.Of(blob);
-    if (!copies.readable()) return CountLost(blob, copies, plan.left);
+  co_await sight.survey.ForEachGroup(host, [&](const BlobGroup& group, const Copies& copies) {
+    const pb::Blob& blob = group.blob;
+    if (IsDocumentName(blob.name())) return;
+    for (const WorkerId holder : HoldersOf(blob)) plan.stored_bytes[holder] += group.bytes;
+    if (!copies.readable()) return CountLost(group, copies, plan.left);
     plan.has_surplus_copies |= copies.good.size() >= sight.counts.wanted &&
                                copies.good.size() + copies.other.size() > sight.counts.wanted;
-    const size_t listed = CountListed(blob, copies.good);
-    const size_t enough =
-        std::clamp(copies.good.size(), sight.counts.possible, sight.counts.wanted);
-    if (listed >= enough && std::cmp_equal(listed, blob.holders_size())) {
-      if (listed != copies.good.size()) return;  // Until the surplus is gone.
-      CountSharing(sight, copies, plan);
+    if (const std::optional<size_t> level = LevelOf(blob, copies, sight.counts)) {
+      Count(group, copies, sight.counts, plan.left);
+      plan.to_mend[*level] += group.blobs;
+    } else if (std::cmp_equal(copies.good.size(), blob.holders_size())) {  // It has no surplus.
+      CountSharing(sight, copies, group.blobs, plan);
       if (sight.set_size() > 1) sets.insert(HashOfMachines(sight.survey.LocationsOf(copies.good)));
-      return;
     }
-    Count(blob, copies, sight.counts, plan.left);
-    plan.to_mend[std::min(copies.good.size(), plan.to_mend.size() - 1)].push_back(
-        blob.SerializeAsString());
   });
   plan.has_too_many_sets = sets.size() > kSetsForEachMachineMax * sight.machines;
 
@@ -93,12 +101,12 @@ HealingPlan PlanHealing(const Sight& sight) {
     plan.has_leftovers |= copies.good.size() + copies.other.size() > sight.document_counts.wanted;
     copies.good.resize(CountListed(document, copies.good));
     copies.other.resize(CountListed(document, copies.other));
-    Count(document, copies, sight.document_counts, plan.left);
+    Count(Alone(document), copies, sight.document_counts, plan.left);
     if (!copies.other.empty() || sight.document_counts.Missing(copies) > 0) {
       plan.to_save[document.name()];
       plan.document_is_leaving |= copies.good.empty() && !copies.other.empty();
     } else {
-      CountSharing(sight, copies, plan);
+      CountSharing(sight, copies, 1, plan);
     }
   }
 
@@ -106,54 +114,60 @@ HealingPlan PlanHealing(const Sight& sight) {
   for (const auto& [mark, old] : sight.survey.documents()) old_bytes += old.size() + kFileBytes;
   plan.has_leftovers |=
       plan.has_surplus_copies || sight.survey.has_stray_data() || old_bytes > kOldDocumentsBytesMax;
-  return plan;
+  co_return plan;
 }
 
 Shortfall LostDocuments(std::span<const Pointer> pointers, const Survey& survey) {
   Shortfall left;
   for (const Pointer& pointer : pointers) {
     const Copies copies = survey.Of(pointer.document);
-    if (!copies.readable()) CountLost(pointer.document, copies, left);
+    if (!copies.readable()) CountLost(Alone(pointer.document), copies, left);
   }
   return left;
 }
 
-Deletions PlanDeletions(const Sight& sight, const std::function<bool(const std::string&)>& spared) {
+Task<Deletions> PlanDeletions(Host& host, const Sight& sight,
+                              std::function<bool(const std::string&)> spared) {
   Deletions deletions;
-  auto strays = sight.survey.strays();
+  const auto& strays = sight.survey.strays();
+  std::set<std::string_view> listed;  // Of their names.
   const auto condemn = [&](const std::string& name, const std::vector<WorkerId>& workers) {
     for (const WorkerId worker : workers) deletions[worker].push_back(name);
   };
   // Returns whether as many listed copies are good as are owed.
   const auto trim = [&](const pb::Blob& blob, const Copies& copies, CopyCounts counts) {
-    const auto spoiled = strays.extract(blob.name());
+    const auto spoiled = strays.find(blob.name());
     const size_t keepers = CountListed(blob, copies.good);
-    if (spoiled && keepers >= counts.owed) condemn(blob.name(), spoiled.mapped());
+    if (spoiled != strays.end() && listed.insert(spoiled->first).second && keepers >= counts.owed) {
+      condemn(blob.name(), spoiled->second);
+    }
     std::vector<WorkerId> unlisted = copies.Readable();
     std::erase_if(unlisted, [&](WorkerId worker) { return Lists(blob, worker); });
     if (keepers >= counts.wanted) condemn(blob.name(), unlisted);
     return keepers >= counts.owed;
   };
   bool all_readable = true;
-  sight.inventory.blobs.ForEach([&](const pb::Blob& blob) {
-    const Copies copies = sight.survey.Of(blob);
+  co_await sight.survey.ForEachGroup(host, [&](const BlobGroup& group, const Copies& copies) {
     all_readable &= copies.readable();
-    trim(blob, copies, sight.counts);
+    if (!IsDocumentName(group.blob.name())) trim(group.blob, copies, sight.counts);
   });
   // An upload keeps all documents. Parts without records have the same one, each with holders of
   // its own, and a part that an old metadata store has forgotten is known only by its document.
   bool old_documents_go = false;
   for (const Pointer& pointer : sight.inventory.pointers) {
-    const Copies copies = sight.survey.Of(pointer.document);
-    all_readable &= copies.readable();
     if (sight.holding.kind == Holding::kUpload) continue;
-    old_documents_go = trim(pointer.document, copies, sight.document_counts);
+    old_documents_go =
+        trim(pointer.document, sight.survey.Of(pointer.document), sight.document_counts);
   }
-  for (const auto& [name, workers] : strays) {
-    const bool goes = all_readable && (old_documents_go || !IsDocumentName(name)) && !spared(name);
-    if (goes) condemn(name, workers);
-  }
-  return deletions;
+  auto stray = strays.begin();
+  co_await OffloadInSteps(host, all_readable ? strays.size() : 0, [&](size_t begin, size_t end) {
+    for (; begin < end; ++begin) {
+      const auto& [name, workers] = *stray++;
+      if (listed.contains(name) || spared(name)) continue;
+      if (old_documents_go || !IsDocumentName(name)) condemn(name, workers);
+    }
+  });
+  co_return deletions;
 }
 
 }  // namespace eshuf

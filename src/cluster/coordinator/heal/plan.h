@@ -1,12 +1,12 @@
 // The healer's second step: from what it has seen of a holding, to what is wrong and what to do.
-// These functions call nobody, and any thread may run them.
+// These functions call nobody.
 #pragma once
 
 #include <array>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -45,9 +45,8 @@ struct Shortfall {
 struct HealingPlan {
   Shortfall left;
 
-  // Blobs that lack copies or are wrongly listed: those with no good copy, with one, and with more.
-  // They can be all of an epoch's, so they are serialized.
-  std::array<std::deque<std::string>, 3> to_mend;
+  // How many blobs lack copies or are wrongly listed, by LevelOf.
+  std::array<uint64_t, 3> to_mend{};
   HolderChanges to_save;             // Documents are not copied, but saved anew.
   bool document_is_leaving = false;  // Only draining workers have one of those.
 
@@ -58,7 +57,10 @@ struct HealingPlan {
   std::map<WorkerId, uint64_t> stored_bytes;  // Of listed copies.
 };
 
-HealingPlan PlanHealing(const Sight& sight);
+Task<HealingPlan> PlanHealing(Host& host, const Sight& sight);
+
+// Of a block or segment that is to be mended: 0 with no good copy, 1 with one, and 2 with more.
+std::optional<size_t> LevelOf(const pb::Blob& blob, const Copies& copies, CopyCounts counts);
 
 // What is wrong with a holding whose documents cannot be read, by a survey of those.
 Shortfall LostDocuments(std::span<const Pointer> pointers, const Survey& survey);
@@ -68,6 +70,7 @@ using Deletions = std::map<WorkerId, std::vector<std::string>>;
 
 // Of a sight with a permit. Unlisted copies of a blob go once enough listed ones are good. Other
 // strays go once all that is listed can be read, and unless they are `spared`.
-Deletions PlanDeletions(const Sight& sight, const std::function<bool(const std::string&)>& spared);
+Task<Deletions> PlanDeletions(Host& host, const Sight& sight,
+                              std::function<bool(const std::string&)> spared);
 
 }  // namespace eshuf

@@ -10,6 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/io/real_host.h"
+
 namespace eshuf {
 namespace {
 
@@ -70,18 +72,21 @@ pb::Blob Scatter(const std::string& name, Fates fates, std::string_view racks, u
   return blob;
 }
 
-Sight SightOf(const Case& one) {
+Sight SightOf(RealHost& host, const Case& one) {
   std::vector<Survey::Answer> answers;
   Sight sight{.holding = {one.kind, OwnerId()}, .machines = one.machines};
   for (uint64_t rack = 0; rack < one.machines; ++rack) sight.racks[rack] = one.has_room;
-  sight.inventory.blobs = BlobList(Scatter("block", one.block, one.racks, 1, answers));
+  pb::Dataset dataset;
+  *dataset.add_blocks()->mutable_blob() = Scatter("block", one.block, one.racks, 1, answers);
+  sight.inventory.blobs = BlobList(std::make_shared<PackedDataset>(dataset));
   sight.inventory.pointers = {
       {.document = Scatter("d-now", one.document, "", kDocumentWorkers, answers)}};
   if (std::optional<pb::HeldBlobs>& held = answers.front().held) {
     for (const std::string& name : one.strays) *held->add_readable() = BlobNamed(name);
   }
-  sight.survey = Survey(sight.inventory.AllBlobs(), {.permit = 1, .beside_jobs = one.beside_jobs},
-                        std::move(answers));
+  sight.survey =
+      host.Run(Survey::From(host, sight.inventory.AllBlobs(),
+                            {.permit = 1, .beside_jobs = one.beside_jobs}, std::move(answers)));
   sight.counts =
       sight.document_counts = {.wanted = 3,
                                .owed = std::min<size_t>(3, one.machines + one.machines_silent),
@@ -101,9 +106,9 @@ std::string Describe(const HealingPlan& plan) {
   add("lost", plan.left.blobs_lost);
   add("shares racks", plan.left.blobs_sharing_racks);
   add("spread", plan.can_spread ? 1 : 0);
-  add("rescue", plan.to_mend[0].size());
-  add("last copy", plan.to_mend[1].size());
-  add("mend", plan.to_mend[2].size());
+  add("rescue", plan.to_mend[0]);
+  add("last copy", plan.to_mend[1]);
+  add("mend", plan.to_mend[2]);
   add("save", plan.to_save.size());
   add("at once", plan.document_is_leaving ? 1 : 0);
   add("surplus", plan.has_surplus_copies ? 1 : 0);
@@ -146,8 +151,9 @@ TEST(PlanHealing, SaysWhatIsWrongAndWhatToDo) {
       {{.strays = {"unknown"}}, "leftovers"},
       {{.strays = {"d-old"}}, ""},
   };
+  const auto host = RealHost::Make();
   for (const auto& [one, plan] : table) {
-    EXPECT_EQ(Describe(PlanHealing(SightOf(one))), plan) << one.block;
+    EXPECT_EQ(Describe(host->Run(PlanHealing(*host, SightOf(*host, one)))), plan) << one.block;
   }
 }
 
@@ -168,10 +174,12 @@ TEST(PlanDeletions, CondemnsOnlyWhatGoodListedCopiesMakeNeedless) {
       {{.block = "enn", .strays = {"unknown", "d-old"}}, ""},
       {{.strays = {"unknown", "d-old"}, .kind = Holding::kUpload}, "unknown on 1"},
   };
+  const auto host = RealHost::Make();
   for (const auto& [one, expected] : table) {
     std::vector<std::string> condemned;
     const auto is_spared = [](const std::string& name) { return name == "spared"; };
-    for (const auto& [worker, names] : PlanDeletions(SightOf(one), is_spared)) {
+    for (const auto& [worker, names] :
+         host->Run(PlanDeletions(*host, SightOf(*host, one), is_spared))) {
       for (const std::string& name : names)
         condemned.push_back(fmt::format("{} on {}", name, worker));
     }

@@ -21,11 +21,11 @@ struct Topper {
   [[nodiscard]] bool Lacks(const pb::Blob& blob) const {
     std::vector<WorkerId> good = survey.Of(blob).good;
     good.resize(CountListed(blob, good));
-    return Apart(good) < copies;
+    return CopiesApart(survey.LocationsOf(good), racks) < copies;
   }
 
   // Throws if it cannot be done, since the job must then make copies of its own all the same.
-  Task<> Copy(const pb::Blob& blob) {
+  Task<> Copy(pb::Blob blob) {
     Copies found = survey.Of(blob);
     for (size_t had = 0; (had = Apart(found.good)) < copies;) {
       if (batch.called_off()) co_return;
@@ -65,12 +65,12 @@ Task<> TopUp(CoordinatorContext& coordinator, OwnerId dataset, uint32_t copies,
                 .racks = RoomInRacks(coordinator.fleet.roster),
                 .copier = Copier(coordinator.fleet),
                 .batch = {coordinator.host, std::move(is_outdated)}};
-  std::vector<pb::Blob> lacking;
-  co_await inventory.blobs.ForEachInSteps(coordinator.host, [&](const pb::Blob& blob, WorkerId) {
-    if (topper.Lacks(blob)) lacking.push_back(blob);
-  });
+  const auto lacks = [&](const BlobGroup& group, const Copies& /*found*/) {
+    return group.blob.name() != document.name() && topper.Lacks(group.blob);
+  };
+  const std::vector<size_t> lacking = co_await survey.BlobsWhere(coordinator.host, lacks);
   if (topper.Lacks(document)) topper.changes[document.name()];
-  const auto copy = [&](size_t index) { return topper.Copy(lacking[index]); };
+  const auto copy = [&](size_t index) { return topper.Copy(survey.BlobAt(lacking[index])); };
   (void)co_await Try(topper.copier.Run(topper.batch, lacking.size(), copy));
   if (topper.changes.empty()) co_return;
   co_await PublishHolders(coordinator, holding, std::move(topper.changes), inventory.pointers);

@@ -98,10 +98,14 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
     return found == states.end() || found->second == StateOf(member.heartbeat);
   };
   const Survey survey = co_await Survey::Recall(fleet, blobs, has_shown);
-  co_await blobs.ForEachInSteps(fleet.host, [&](const pb::Blob& blob, WorkerId /*home*/) {
+  const auto is_short = [copies](const BlobGroup& group, const Copies& found) {
+    return CountListed(group.blob, found.good) < copies;
+  };
+  const std::vector<size_t> numbers = co_await survey.BlobsWhere(fleet.host, is_short);
+  for (size_t noted = 0; const size_t number : numbers) {
+    if (++noted % kBlobsInAStep == 0) co_await fleet.host.Sleep(1ms);
+    const pb::Blob blob = survey.BlobAt(number);
     const Copies found = survey.Of(blob);
-    const auto is_listed = [&](WorkerId worker) { return Lists(blob, worker); };
-    if (std::ranges::count_if(found.good, is_listed) >= copies) return;
     const std::vector<WorkerId> readable = found.Readable();
     if (IsLost(found, fleet.roster)) reply.add_lost(blob.name());
     pb::Blob& doubted = *reply.add_doubted();
@@ -109,30 +113,31 @@ Task<> NoteShortBlobs(Fleet fleet, BlobList blobs, ReceiptStates states, uint32_
     for (const WorkerId holder : HoldersOf(blob)) {
       if (std::ranges::count(readable, holder) == 0) doubted.add_holders(holder);
     }
-  });
+  }
 }
 
 Task<> RequireCopies(Fleet fleet, BlobList blobs, std::string dataset) {
   const Survey survey = co_await Survey::Take(fleet, blobs);
-  co_await blobs.ForEachInSteps(fleet.host, [&](const pb::Blob& blob, WorkerId /*home*/) {
-    const Copies found = survey.Of(blob);
-    if (found.readable()) return;
-    const bool lost = IsLost(found, fleet.roster);
-    throw Error(lost ? ErrorKind::kConflict : ErrorKind::kUnavailable,
-                "dataset {0} was added before, but some of it {1}. {2}", dataset,
-                lost ? "has been lost" : "is only on workers that cannot give it",
-                IsDocumentName(blob.name())
-                    ? "To load it anew, first run `eshuf dataset rm " + dataset + "`"
-                    : "Repeat its parts to repair it");
+  std::optional<pb::Blob> lacking;
+  co_await survey.ForEachGroup(fleet.host, [&](const BlobGroup& group, const Copies& found) {
+    if (!found.readable() && !lacking) lacking = group.blob;
   });
+  if (!lacking) co_return;
+  const bool lost = IsLost(survey.Of(*lacking), fleet.roster);
+  throw Error(lost ? ErrorKind::kConflict : ErrorKind::kUnavailable,
+              "dataset {0} was added before, but some of it {1}. {2}", dataset,
+              lost ? "has been lost" : "is only on workers that cannot give it",
+              IsDocumentName(lacking->name())
+                  ? "To load it anew, first run `eshuf dataset rm " + dataset + "`"
+                  : "Repeat its parts to repair it");
 }
 
 Task<> RequireAllCopies(Fleet fleet, BlobList blobs, WorkerTest has_shown, uint32_t copies,
                         std::string dataset) {
   const Survey survey = co_await Survey::Recall(fleet, blobs, std::move(has_shown));
   size_t fewest = copies;
-  co_await blobs.ForEachOffloaded(fleet.host, [&](const pb::Blob& blob) {
-    fewest = std::min(fewest, survey.Of(blob).good.size());
+  co_await survey.ForEachGroup(fleet.host, [&](const BlobGroup& /*group*/, const Copies& found) {
+    fewest = std::min(fewest, found.good.size());
   });
   if (fewest == copies) co_return;
   if (const std::string wait = fleet.roster.WaitFor(copies); !wait.empty()) {

@@ -126,22 +126,22 @@ bool MayReturn(const Roster& roster, const pb::Blob& document, const Copies& cop
 Task<> Replace(CoordinatorContext& coordinator, Holding holding, const Document& pointed_to,
                const std::vector<Document>& candidates) {
   const pb::Blob& lost = pointed_to.blob;
-  BlobList all;
-  for (const Document& candidate : candidates) all.Append(candidate.blobs);
-  const Survey survey = co_await Survey::Take(coordinator.fleet, all);
-  const Document* best = nullptr;
+  const Document* best = &candidates.front();
   uint64_t fewest = UINT64_MAX;
   HolderChanges changes;
-  co_await coordinator.host.Offload([&] {
-    for (const Document& candidate : candidates) {
-      uint64_t lacking = 0;
-      candidate.blobs.ForEach([&](const pb::Blob& one) { lacking += !survey.Of(one).readable(); });
-      if (lacking >= fewest) continue;
-      fewest = lacking;
-      best = &candidate;
-    }
-    changes = UnlistedHolders(best->blobs, survey);
-  });
+  const SurveyScope scope{.everyone = candidates.size() > 1};
+  for (const Document& candidate : candidates) {
+    const Survey survey = co_await Survey::Take(coordinator.fleet, candidate.blobs, scope);
+    uint64_t lacking = 0;
+    co_await survey.ForEachGroup(coordinator.host,
+                                 [&](const BlobGroup& group, const Copies& found) {
+                                   if (!found.readable()) lacking += group.blobs;
+                                 });
+    if (lacking >= fewest) continue;
+    fewest = lacking;
+    best = &candidate;
+    changes = co_await UnlistedHolders(coordinator.host, survey);
+  }
   // A dataset is of no use without all its blocks, and the workers that have the rest may have the
   // lost document too. What an epoch or a cache lacks can be made again.
   const bool needs_all = holding.kind != Holding::kEpoch && !pointed_to.cached;
@@ -184,14 +184,14 @@ Task<> ReadInto(Datasets& datasets, OwnerId id, StoredDataset& dataset) {
 
 }  // namespace
 
-HolderChanges UnlistedHolders(const BlobList& blobs, const Survey& survey) {
+Task<HolderChanges> UnlistedHolders(Host& host, const Survey& survey) {
   HolderChanges changes;
-  blobs.ForEach([&](const pb::Blob& blob) {
-    for (const WorkerId worker : survey.Of(blob).Readable()) {
-      if (!Lists(blob, worker)) changes[blob.name()].added.insert(worker);
+  co_await survey.ForEachGroup(host, [&](const BlobGroup& group, const Copies& found) {
+    for (const WorkerId worker : found.Readable()) {
+      if (!Lists(group.blob, worker)) changes[group.blob.name()].added.insert(worker);
     }
   });
-  return changes;
+  co_return changes;
 }
 
 Task<bool> IsLost(Fleet fleet, pb::Blob document) {
@@ -210,8 +210,7 @@ Task<Inventory> FindInventory(CoordinatorContext& coordinator, Holding holding) 
 Task<> FindMovedBlobs(CoordinatorContext& coordinator, Holding holding) {
   const Inventory inventory = co_await FindInventory(coordinator, holding);
   const Survey survey = co_await Survey::Take(coordinator.fleet, inventory.blobs);
-  HolderChanges changes;
-  co_await coordinator.host.Offload([&] { changes = UnlistedHolders(inventory.blobs, survey); });
+  HolderChanges changes = co_await UnlistedHolders(coordinator.host, survey);
   if (!changes.empty()) co_await PublishHolders(coordinator, holding, std::move(changes));
 }
 

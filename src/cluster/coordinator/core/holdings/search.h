@@ -13,7 +13,7 @@
 namespace eshuf {
 
 // The changes that list every worker that was found to have a blob.
-HolderChanges UnlistedHolders(const BlobList& blobs, const Survey& survey);
+Task<HolderChanges> UnlistedHolders(Host& host, const Survey& survey);
 
 // Whether no worker has the document, and none of its holders may only be restarting.
 Task<bool> IsLost(Fleet fleet, pb::Blob document);

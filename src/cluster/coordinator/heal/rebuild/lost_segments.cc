@@ -70,7 +70,7 @@ Task<SegmentList> ConfirmLosses(CoordinatorContext& coordinator, SegmentList sus
   if (!survey) co_return suspects;
 
   const Holding epoch{Holding::kEpoch, OwnerId(suspects.front().blob().owner())};
-  HolderChanges unlisted = UnlistedHolders(blobs, *survey);
+  HolderChanges unlisted = co_await UnlistedHolders(coordinator.host, *survey);
   if (!unlisted.empty()) co_await PublishHolders(coordinator, epoch, std::move(unlisted));
   std::erase_if(suspects,
                 [&](const pb::Segment& one) { return survey->Of(one.blob()).readable(); });

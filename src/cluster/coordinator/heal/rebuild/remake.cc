@@ -33,18 +33,24 @@ Task<> UntilRemoved(CoordinatorContext& coordinator, JobId job) {
   } while (!co_await IsRemoved(coordinator, epoch));
 }
 
+// The places of the blocks of which the survey has found no copy.
+Task<std::vector<uint32_t>> Unreadable(Host& host, const PackedDataset& dataset,
+                                       const Survey& survey) {
+  const auto is_lost = [](const BlobGroup&, const Copies& copies) { return !copies.readable(); };
+  const size_t keys = dataset.rest().keys_size();
+  std::vector<uint32_t> blocks;
+  for (const size_t number : co_await survey.BlobsWhere(host, is_lost)) {
+    if (number >= keys) blocks.push_back(number - keys);
+  }
+  std::ranges::sort(blocks);
+  co_return blocks;
+}
+
 // The places of the blocks for which no live worker is listed.
 Task<std::vector<uint32_t>> OutOfReach(Fleet fleet, std::shared_ptr<const PackedDataset> dataset) {
   const auto has_shown = [](const Member& /*member*/) { return true; };
   const Survey listed = co_await Survey::Recall(fleet, BlobList(dataset), has_shown);
-  std::vector<uint32_t> blocks;
-  co_await fleet.host.Offload([&] {
-    for (uint32_t index = 0; index < dataset->size(); ++index) {
-      const pb::Block block = dataset->item(index);
-      if (!block.has_in_place() && !listed.Of(block.blob()).readable()) blocks.push_back(index);
-    }
-  });
-  co_return blocks;
+  co_return co_await Unreadable(fleet.host, *dataset, listed);
 }
 
 // Has each block listed for a live worker, by a search or from the source. False if that had to
@@ -179,12 +185,11 @@ Task<> RemakeEpoch(CoordinatorContext& coordinator, ShuffleSpec spec, pb::Blob l
   // This takes a whole shuffle, so it is worth asking the holders first.
   for (const auto& dataset : spec.datasets) {
     if (HasSource(dataset->rest())) continue;
-    const BlobList blocks(dataset);
-    const Survey survey = co_await Survey::Take(coordinator.fleet, blocks);
-    co_await blocks.ForEachInSteps(host, [&](const pb::Blob& blob, WorkerId home) {
-      if (home == WorkerId() || survey.Of(blob).readable()) return;
-      throw Error(ErrorKind::kUnavailable, "no worker has {} of its datasets", blob.name());
-    });
+    const Survey survey = co_await Survey::Take(coordinator.fleet, BlobList(dataset));
+    const std::vector<uint32_t> lacking = co_await Unreadable(host, *dataset, survey);
+    if (lacking.empty()) continue;
+    throw Error(ErrorKind::kUnavailable, "no worker has {} of its datasets",
+                dataset->item(lacking.front()).blob().name());
   }
   spec.cells = co_await CellsForCoding(coordinator.catalog.jobs, job, RecodingOf(spec.datasets));
   host.Log("rebuild_begun", "job {}: all, since its document is lost", IdText(job));
