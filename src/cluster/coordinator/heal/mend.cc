@@ -83,13 +83,15 @@ struct Mender {
   bool only_spares = sight.holding.kind == Holding::kEpoch;  // No listed copy was lost.
 };
 
-// The copy at home; then unlisted ones, so that a worker that returns gets back what it had; and
-// then those on the workers that store least. But each rack has one before any has two.
+// The copy at home; then those that are not on suspects; then unlisted ones, so that a worker that
+// returns gets back what it had; and then those on the workers that store least. But each rack has
+// one before any has two.
 std::vector<WorkerId> BestCopies(const pb::Blob& blob, std::vector<WorkerId> good, WorkerId home,
-                                 const Sight& sight, Balance& balance) {
+                                 const Sight& sight, const Roster& roster, Balance& balance) {
   const size_t wanted = sight.counts.wanted;
   std::ranges::sort(good, {}, [&](WorkerId worker) {
-    return std::tuple(worker != home, Lists(blob, worker), balance.Excess(worker));
+    return std::tuple(worker != home, roster.Find(worker)->suspect, Lists(blob, worker),
+                      balance.Excess(worker));
   });
   const std::vector<Location> locations = sight.survey.LocationsOf(good);
   std::map<WorkerId, std::pair<size_t, size_t>> ranks;
@@ -219,7 +221,7 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
     const std::vector<WorkerId>& good = stored.holders;
     const bool listed_are_good = std::cmp_equal(CountListed(blob, good), blob.holders_size());
     if (listed_are_good && good.size() > sight.counts.wanted) {
-      surplus.emplace_back(blob, BestCopies(blob, good, home, sight, balance));
+      surplus.emplace_back(blob, BestCopies(blob, good, home, sight, mover.roster, balance));
     } else if (const auto move = ProposeMove(blob, stored, sight, wanted, balance)) {
       balance.Shift(move->from, move->to->id(), blob.size());
       proposed.emplace_back(blob, *move);
