@@ -14,11 +14,12 @@ constexpr size_t kDeposed = 0;  // Also the member that every coordinator asks f
 struct Question {
   std::string key;
   std::optional<int64_t> changed_after;
+  size_t limit;
   std::map<int64_t, MetaPage> answers;  // By revision, since the store keeps no history.
 };
 
 Task<MetaPage> Answer(FakeEtcd& etcd, Question& question, size_t member, int64_t revision) {
-  const auto& [key, changed_after, answers] = question;
+  const auto& [key, changed_after, limit, answers] = question;
   MetaListing answer;
   if (member == kDeposed && etcd.deposed) {
     answer.revision = etcd.deposed->revision;
@@ -28,10 +29,10 @@ Task<MetaPage> Answer(FakeEtcd& etcd, Question& question, size_t member, int64_t
                               ? entry.key.starts_with(key) && entry.revision > *changed_after
                               : entry.key == key;
       if (changed_after && entry.key.starts_with(key)) ++answer.count;
-      if (wanted) answer.entries.push_back(entry);
+      if (wanted && answer.entries.size() < limit) answer.entries.push_back(entry);
     }
   } else if (changed_after) {
-    answer = co_await etcd.store.List(key, *changed_after);
+    answer = etcd.store.ListSome(key, *changed_after, limit);
   } else {
     if (auto entry = co_await etcd.store.Get(key)) answer.entries.push_back(*entry);
     answer.revision = etcd.store.revision();
@@ -86,8 +87,9 @@ Task<std::optional<int64_t>> FakeEtcdClient::Commit(MetaTransaction transaction)
   co_return co_await Call(Apply(*etcd_, std::move(transaction)));
 }
 
-Task<MetaListing> FakeEtcdClient::Read(std::string key, std::optional<int64_t> changed_after) {
-  Question question{.key = std::move(key), .changed_after = changed_after};
+Task<MetaListing> FakeEtcdClient::Read(std::string key, std::optional<int64_t> changed_after,
+                                       size_t limit) {
+  Question question{.key = std::move(key), .changed_after = changed_after, .limit = limit};
   reads_.BeginWith(kDeposed);
   MetaPage page = co_await reads_.Run([&](size_t member, int64_t revision) {
     return Call(Answer(*etcd_, question, member, revision));
@@ -104,6 +106,12 @@ Task<std::optional<MetaEntry>> FakeEtcdClient::Get(std::string key) {
 
 Task<MetaListing> FakeEtcdClient::List(std::string prefix, int64_t changed_after) {
   return Read(std::move(prefix), changed_after);
+}
+
+Task<MetaGlimpse> FakeEtcdClient::Glimpse(std::string prefix) {
+  const MetaListing listing = co_await Read(std::move(prefix), 0, 1);
+  if (listing.entries.empty()) co_return MetaGlimpse();
+  co_return MetaGlimpse{.count = listing.count, .first = listing.entries.front()};
 }
 
 Task<int64_t> FakeEtcdClient::GrantLease(Duration time_to_live) {

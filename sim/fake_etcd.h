@@ -36,6 +36,7 @@ class FakeEtcdClient final : public MetaStore {
 
   Task<std::optional<MetaEntry>> Get(std::string key) override;
   Task<MetaListing> List(std::string prefix, int64_t changed_after) override;
+  Task<MetaGlimpse> Glimpse(std::string prefix) override;
   Task<std::optional<int64_t>> Commit(MetaTransaction transaction) override;
   Task<int64_t> GrantLease(Duration time_to_live) override;
   Task<bool> RenewLease(int64_t lease) override;
@@ -49,7 +50,8 @@ class FakeEtcdClient final : public MetaStore {
   Task<> TimeOut();
 
   // `key` is a whole key, or with `changed_after` a prefix.
-  Task<MetaListing> Read(std::string key, std::optional<int64_t> changed_after);
+  Task<MetaListing> Read(std::string key, std::optional<int64_t> changed_after,
+                         size_t limit = SIZE_MAX);
 
   FakeEtcd* etcd_;
   Process* caller_;

@@ -11,8 +11,8 @@ namespace {
 
 // It is global because operator new has no context.
 struct {
-  const World* world = nullptr;
   bool running = false;
+  const World* world = nullptr;
   Duration lap_began{};
   Duration stall{};  // Of this turn so far.
   int64_t heap_bytes = 0;

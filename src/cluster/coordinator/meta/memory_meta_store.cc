@@ -12,16 +12,21 @@ Task<std::optional<MetaEntry>> MemoryMetaStore::Get(std::string key) {
 }
 
 Task<MetaListing> MemoryMetaStore::List(std::string prefix, int64_t changed_after) {
+  co_return ListSome(prefix, changed_after, SIZE_MAX);
+}
+
+MetaListing MemoryMetaStore::ListSome(const std::string& prefix, int64_t changed_after,
+                                      size_t limit) {
   EndOverdueLeases();
   MetaListing listing{.revision = revision_};
   for (auto at = values_.lower_bound(prefix); at != values_.end(); ++at) {
     const auto& [key, value] = *at;
     if (!key.starts_with(prefix)) break;
     ++listing.count;
-    if (value.revision <= changed_after) continue;
+    if (value.revision <= changed_after || listing.entries.size() == limit) continue;
     listing.entries.push_back({key, value.bytes, value.revision});
   }
-  co_return listing;
+  return listing;
 }
 
 Task<std::optional<int64_t>> MemoryMetaStore::Commit(MetaTransaction transaction) {

@@ -26,6 +26,9 @@ class MemoryMetaStore : public MetaStore {
   Task<> RevokeLease(int64_t lease) override;
   Task<> Compact(int64_t revision) override;
 
+  // As List, but with at most `limit` entries.
+  MetaListing ListSome(const std::string& prefix, int64_t changed_after, size_t limit);
+
   [[nodiscard]] int64_t revision() const { return revision_; }
 
  private:
