@@ -48,6 +48,11 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   if (is_new) {
     by_id_[id] = &member;
     member.first_heard = host_->Now();
+    if (const auto listed = unheard_.find(id); listed != unheard_.end()) {
+      member.site = listed->second.site;
+      member.heartbeat.set_machine(listed->second.machine());
+      member.heartbeat.set_rack(listed->second.heartbeat.rack());
+    }
   }
   const bool has_restarted = member.heartbeat.incarnation() != heartbeat.incarnation();
   if (has_restarted) {
@@ -59,8 +64,9 @@ Task<pb::HeartbeatReply> Roster::Hear(const pb::Heartbeat& heartbeat) {
   if (member.doubted && member.doubted->unreachable) co_return ReplyTo(member);
   const bool arrives = has_restarted || !member.live;
   if (arrives && !is_new) host_->Log("worker_back", "{}", heartbeat.name());
+  const bool moves = arrives && (member.replaced || member.site != Site::Of(heartbeat));
   Note(heartbeat, member);
-  if (arrives) Admit(member);
+  if (arrives) Admit(member, moves);
   // A disk that only stalls keeps its room, so that no job gives way for one that is merely busy.
   disks_.Hear(heartbeat);
   co_return ReplyTo(member);
@@ -90,15 +96,17 @@ void Roster::Note(const pb::Heartbeat& heartbeat, Member& member) {
   Review(member);
 }
 
-void Roster::Admit(const Member& member) {
+// All workers arrive at once when a coordinator starts, but those stand where the register says.
+void Roster::Admit(const Member& member, bool moves) {
   for (auto& [id, other] : members_) {
     if (id == member.id() || other.name() != member.name()) continue;
     other.ousted = true;
     Review(other);
   }
   unheard_.erase(member.id());
-  if (listed_.Enrol(std::array{&member}, members_)) FollowRegister();
-  Regroup();
+  const bool displaces = listed_.Enrol(std::array{&member}, members_);
+  if (displaces) FollowRegister();
+  if (displaces || moves) Regroup();
   Changed();
 }
 
@@ -152,9 +160,9 @@ Observed Roster::Observe(const Member& member) const {
           .maintained = IsInMaintenance(member.id())};
 }
 
-void Roster::Review(Member& member) {
+void Roster::Review(Member& member, const Observed& observed) {
   const Condition was =
-      std::exchange(static_cast<Condition&>(member), ConditionOf(Observe(member), norm_));
+      std::exchange(static_cast<Condition&>(member), ConditionOf(observed, norm_));
   if (was == member) return;
   if (was.live && !member.live && !member.ousted) host_->Log("worker_silent", "{}", member.name());
   if (member.suspect && !was.suspect) {
@@ -173,9 +181,8 @@ void Roster::ReviewAll() {
   observed.reserve(members_.size());
   for (const auto& [id, member] : members_) observed.push_back(Observe(member));
   norm_ = NormOf(observed);
-  for (Members* const group : {&members_, &unheard_}) {
-    for (auto& [id, member] : *group) Review(member);
-  }
+  for (auto next = observed.begin(); auto& [id, member] : members_) Review(member, *next++);
+  for (auto& [id, member] : unheard_) Review(member);
 }
 
 void Roster::VoteOnTheTime() {

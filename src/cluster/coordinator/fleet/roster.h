@@ -156,11 +156,12 @@ class Roster {
  private:
   Task<pb::HeartbeatReply> Hear(const pb::Heartbeat& heartbeat);
   void Note(const pb::Heartbeat& heartbeat, Member& member);
-  void Admit(const Member& member);
+  void Admit(const Member& member, bool moves);
   pb::HeartbeatReply ReplyTo(const Member& member);
 
   [[nodiscard]] Observed Observe(const Member& member) const;
-  void Review(Member& member);
+  void Review(Member& member) { Review(member, Observe(member)); }
+  void Review(Member& member, const Observed& observed);
   void ReviewAll();
   void FollowRegister();
   void Regroup();

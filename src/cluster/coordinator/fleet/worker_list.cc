@@ -44,8 +44,10 @@ pb::Register WorkerList::Stored() const {
 
 bool WorkerList::Enrol(std::span<const Member* const> live, const Members& members) {
   std::vector<WorkerId> silent;
-  for (const auto& [id, entry] : entries_) {
-    if (!IsLive(members, id)) silent.push_back(id);
+  for (auto member = members.begin(); const auto& [id, entry] : entries_) {
+    while (member != members.end() && member->first < id) ++member;
+    if (member == members.end() || member->first != id || !member->second.live)
+      silent.push_back(id);
   }
   bool displaces = false;
   for (const Member* const member : live) displaces |= EnrolOne(*member, silent, members);
