@@ -112,16 +112,34 @@ uint64_t FingerprintOf(const Member& worker, uint64_t name_sum) {
   return XXH3_64bits_withSeed(&name_sum, sizeof name_sum, run);
 }
 
+bool Survey::IsApart(WorkerId id, const std::vector<WorkerId>& others) const {
+  return std::ranges::none_of(others, [&](WorkerId other) {
+    return WorkerOf(other).location.machine == WorkerOf(id).location.machine;
+  });
+}
+
+void Survey::TellAwayFromGone(const pb::Blob& blob, Copies& copies) const {
+  std::ranges::sort(copies.gone);  // So that the order of the list makes no difference.
+  const bool is_spared = scope_.beside_jobs && copies.good.size() > 1;
+  for (const WorkerId id : std::exchange(copies.gone, {})) {
+    // Beside workers that are maintained, a last copy gets one more, and no other blob gets any,
+    // unless a drain waits for it.
+    const bool is_excused =
+        WorkerOf(id).is_maintained && !copies.good.empty() && copies.other.empty() &&
+        (copies.good.size() > 1 || std::cmp_less(copies.away.size() + 2, blob.holders_size()));
+    const bool may_return =
+        WorkerOf(id).word == Worker::kSilent &&
+        (is_excused || WorkerOf(id).silence <= (is_spared ? kHealingGraceBesideJobs : grace_));
+    const bool counts = may_return && IsApart(id, copies.good) && IsApart(id, copies.away);
+    (counts ? copies.away : copies.gone).push_back(id);
+  }
+}
+
 Copies Survey::Of(const pb::Blob& blob) const {
   Copies copies;
-  const auto is_apart = [&](WorkerId id, const std::vector<WorkerId>& others) {
-    return std::ranges::none_of(others, [&](WorkerId other) {
-      return WorkerOf(other).location.machine == WorkerOf(id).location.machine;
-    });
-  };
   const auto add_sound = [&](WorkerId id) {
     const bool stays = WorkerOf(id).word != Worker::kAnsweredDraining;
-    (stays && is_apart(id, copies.good) ? copies.good : copies.other).push_back(id);
+    (stays && IsApart(id, copies.good) ? copies.good : copies.other).push_back(id);
   };
   const std::optional<CopyTable::Holders> found = shown_.HoldersOf(blob);
   copies.good.reserve(blob.holders_size());
@@ -138,20 +156,7 @@ Copies Survey::Of(const pb::Blob& blob) const {
   for (const WorkerId id : found.value_or(CopyTable::Holders())) {
     if (!Lists(blob, id)) add_sound(id);
   }
-  std::ranges::sort(copies.gone);  // So that the order of the list makes no difference.
-  const bool is_spared = scope_.beside_jobs && copies.good.size() > 1;
-  for (const WorkerId id : std::exchange(copies.gone, {})) {
-    // Beside workers that are maintained, a last copy gets one more, and no other blob gets any,
-    // unless a drain waits for it.
-    const bool is_excused =
-        WorkerOf(id).is_maintained && !copies.good.empty() && copies.other.empty() &&
-        (copies.good.size() > 1 || std::cmp_less(copies.away.size() + 2, blob.holders_size()));
-    const bool may_return =
-        WorkerOf(id).word == Worker::kSilent &&
-        (is_excused || WorkerOf(id).silence <= (is_spared ? kHealingGraceBesideJobs : grace_));
-    const bool counts = may_return && is_apart(id, copies.good) && is_apart(id, copies.away);
-    (counts ? copies.away : copies.gone).push_back(id);
-  }
+  TellAwayFromGone(blob, copies);
   return copies;
 }
 

@@ -133,6 +133,8 @@ class Survey {
   Task<std::vector<uint64_t>> Note(Host& host, Answer answer);
   Task<std::vector<uint64_t>> Note(Host& host, WorkerId worker, pb::HeldBlobs held);
   Task<> Finish(Host& host);
+  [[nodiscard]] bool IsApart(WorkerId id, const std::vector<WorkerId>& others) const;
+  void TellAwayFromGone(const pb::Blob& blob, Copies& copies) const;
   [[nodiscard]] const Worker& WorkerOf(WorkerId id) const;
 
   SurveyScope scope_;
