@@ -140,14 +140,37 @@ def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster,
     assert team.request("GET", "/v1/jobs").status == 401
 
 
-def test_a_restore_waits_for_most_of_a_cluster_that_has_grown(start_cluster, tmp_path):
+def grown_since_its_backup(start_cluster, path):
     cluster = start_cluster(workers=1)
     team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
-    cluster.run("backup", tmp_path / "backup.json")
+    cluster.run("backup", path)
     cluster.flags = ["--workers=2"]
     cluster.up()
+    return cluster, team
+
+
+def test_a_withdrawal_outlasts_a_restore_after_the_cluster_has_grown(start_cluster, tmp_path):
+    cluster, team = grown_since_its_backup(start_cluster, tmp_path / "backup.json")
     cluster.workers[0].pause()
-    cluster.run("team", "revoke", "a", team.token)
+    with cluster.start("team", "revoke", "a", team.token) as revoke:
+        try:
+            assert b"that the cluster had at its backup" in revoke.stderr.readline()
+        finally:
+            cluster.workers[0].kill()
+            cluster.up()
+        revoke.communicate()
+    assert revoke.returncode == 0
+    lose_metadata_while_the_last_worker_is_off(cluster)
+    cluster.run("restore", tmp_path / "backup.json")
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_a_restore_waits_for_most_of_a_cluster_that_has_grown(start_cluster, tmp_path):
+    cluster, team = grown_since_its_backup(start_cluster, tmp_path / "backup.json")
+    cluster.workers[0].pause()
+    with cluster.start("team", "revoke", "a", team.token) as revoke:
+        wait_until(lambda: cluster.workers[1].marks() == 1, "the newer worker knows")
+        revoke.kill()
     cluster.workers[0].kill()
     lose_metadata_while_the_last_worker_is_off(cluster)
     with cluster.start("restore", tmp_path / "backup.json", "--machines=2") as restore:

@@ -2,9 +2,9 @@
 
 from open_bugs import open_bug, the_bug
 from released import add_team_of_0_2_0
-from restoring import drained, lose_metadata, lose_metadata_while_the_last_worker_is_off
+from restoring import drained, lose_metadata
 
-from harness import Team, wait_until
+from harness import wait_until
 
 
 @open_bug("the root as it was typed counts as withdrawn, so that a later withdrawal holds")
@@ -45,22 +45,3 @@ def test_a_restore_keeps_a_drain_that_was_given_while_no_worker_answered(start_c
     with the_bug():
         assert cluster.workers[0].marks() == 3
     wait_until(lambda: drained(cluster), "it is shown as drained")
-
-
-@open_bug("half of today's machines and most of the backup's need not overlap")
-def test_a_withdrawal_outlasts_a_restore_after_the_cluster_has_grown(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1)
-    team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
-    cluster.run("backup", tmp_path / "backup.json")
-    cluster.flags = ["--workers=2"]
-    cluster.up()
-    cluster.workers[0].pause()
-    cluster.run("team", "revoke", "a", team.token)
-    cluster.workers[0].kill()
-    lose_metadata_while_the_last_worker_is_off(cluster)
-    cluster.run("restore", tmp_path / "backup.json")
-    status = team.request("GET", "/v1/jobs").status
-    cluster.workers[-1].resume()
-    wait_until(lambda: team.request("GET", "/v1/jobs").status == 401, "the newer worker is heard")
-    with the_bug():
-        assert status == 401

@@ -128,9 +128,13 @@ Task<Json> Backup(ApiClient& api, const Arguments& arguments) {
 // Sends a backup's entries in requests. A request waits until it is known not to be the last.
 class Restorer {
  public:
-  Restorer(Connection& connection, const std::string& sha256, uint64_t machines)
+  Restorer(Connection& connection, const BackupHead& head, std::optional<uint32_t> machines)
       : connection_(&connection),
-        request_{{"sha256", sha256}, {"machines", machines}, {"first", true}, {"last", false}} {}
+        request_{{"sha256", head.sha256},
+                 {"machines", machines.value_or(head.machines.value_or(0))},
+                 {"recounted", machines.has_value()},
+                 {"first", true},
+                 {"last", false}} {}
 
   // A wide value is sent in pieces, and then an entry that counts them.
   void Add(const std::string& key, const std::string& digits) {
@@ -192,8 +196,7 @@ Json Restore(const Arguments& arguments) {
                 arguments.file);
   };
   const BackupHead head = read([](const std::string& /*key*/, const std::string& /*digits*/) {});
-  Restorer restorer(connection, head.sha256,
-                    arguments.machines.value_or(head.machines.value_or(0)));
+  Restorer restorer(connection, head, arguments.machines);
   if (read(std::bind_front(&Restorer::Add, &restorer)).sha256 != head.sha256) {
     throw Error(ErrorKind::kInvalid, "{} has changed during the restore", arguments.file);
   }
@@ -220,7 +223,7 @@ void AddBackupCommands(CLI::App& app) {
   restore.callback([=] { (json->count() != 0 ? PrintJson : ShowEntries)(Restore(*arguments)); });
   restore.add_option("FILE", arguments->file, "A file that `eshuf backup` wrote")->required();
   restore.add_option("--machines", arguments->machines,
-                     "How many machines the cluster has, if that has changed since the backup");
+                     "How many machines the cluster has, if some have left it since the backup");
 }
 
 }  // namespace eshuf

@@ -103,6 +103,7 @@ Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& call) 
       co_await Within(coordinator.host, kRegisterPatience, "the register of workers",
                       CountMachines(coordinator.host, coordinator.fleet.roster));
   backup["machines"] = machines;
+  if (!backup.contains("next")) co_await NoteWorkersOfBackup(coordinator.catalog.meta, machines);
   HttpResponse response;
   co_await coordinator.host.Offload([&] {
     backup["sha256"] = Hex(Sha256(backup["entries"].dump()));
@@ -112,7 +113,7 @@ Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& call) 
 }
 
 // `gathered` is when the workers were last asked, which serves many steps of a restore.
-Task<> LeaveOutRevoked(CoordinatorContext& coordinator, uint64_t machines,
+Task<> LeaveOutRevoked(CoordinatorContext& coordinator, const FormerCluster& counted,
                        std::optional<Instant>& gathered, RestoreStep& step) {
   if (step.first) gathered.reset();
   const auto gives_access = [](const MetaTransaction::Put& entry) {
@@ -121,7 +122,7 @@ Task<> LeaveOutRevoked(CoordinatorContext& coordinator, uint64_t machines,
   if (std::ranges::none_of(step.entries, gives_access)) co_return;
   if (!gathered || coordinator.host.Now() - *gathered > kRevokedLasts) {
     const FormerCluster former =
-        co_await ReadFormerCluster(coordinator.catalog.meta, step.entries, machines);
+        co_await ReadFormerCluster(coordinator.catalog.meta, step.entries, counted);
     co_await GatherRevocations(coordinator, former);
     gathered = coordinator.host.Now();
   }
@@ -140,7 +141,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
                                    std::optional<Instant>& gathered, const ApiCall& call) {
   Catalog& catalog = coordinator.catalog;
   const nlohmann::json body = call.Json();
-  CheckFields(body, {"sha256", "entries", "machines", "first", "last"});
+  CheckFields(body, {"sha256", "entries", "machines", "recounted", "first", "last"});
   const std::string backup = body.at("sha256");
   const bool last = body.value("last", false);
   RestoreStep step{
@@ -157,15 +158,16 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     step.entries.push_back(std::move(put));
   }
   const size_t count = step.entries.size();
-  const uint64_t machines = NumberField(body, "machines", 0, UINT32_MAX).value_or(0);
-  co_await LeaveOutRevoked(coordinator, machines, gathered, step);
+  const FormerCluster counted{.machines = NumberField(body, "machines", 0, UINT32_MAX).value_or(0),
+                              .recounted = body.value("recounted", false)};
+  co_await LeaveOutRevoked(coordinator, counted, gathered, step);
   bool taken = co_await Restore(catalog.unfenced, std::move(step));
   for (const std::string& key : joined) co_await DropPieces(catalog.unfenced, key);
   bool unwitnessed = false;
   if (taken && last) {
     const BackupEntries none;
-    FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, machines);
-    if (machines == 0) former.machines = co_await MachinesThatDatasetsShow(catalog.meta);
+    FormerCluster former = co_await ReadFormerCluster(catalog.meta, none, counted);
+    if (former.machines == 0) former.machines = co_await MachinesThatDatasetsShow(catalog.meta);
     if (!co_await RemoveRevivedJobs(coordinator, former))
       co_return JsonResponse({{"entries", count}, {"again", true}});
     const auto is_back = [&](const pb::Register::Worker& worker) {
@@ -178,6 +180,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     co_await catalog.teams.table().Refresh();
     co_await ApplyRevocations(catalog.unfenced, catalog.teams.table().revoked());
     co_await RegisterAbsentWorkers(coordinator, former.workers);
+    co_await NoteBackup(catalog.unfenced, former);  // It may be restored again.
     RestoreStep end{.backup = backup,
                     .first = false,
                     .note = catalog.events.Note(ClusterEvent(call.actor(), "restored", backup))};

@@ -42,9 +42,17 @@ Task<> AddWorkersToBackup(MetaStore& meta, MetaListing& catalog) {
   catalog.entries.push_back(*std::move(listed));
 }
 
+Task<> NoteWorkersOfBackup(MetaStore& meta, uint32_t machines) {
+  FormerCluster backup{.machines = machines};
+  const std::optional<MetaEntry> listed = co_await meta.Get(kRegisterKey);
+  if (!listed || !backup.workers.ParseFromString(listed->value)) co_return;
+  const Result<> noted = co_await Try(NoteBackup(meta, backup));
+  if (noted.ok()) co_return;
+  if (std::ranges::none_of(co_await meta.Members(), &MetaMember::full)) throw noted.error();
+}
+
 Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entries,
-                                      uint64_t machines) {
-  FormerCluster former{.machines = machines};
+                                      FormerCluster former) {
   const auto entry = std::ranges::find(entries, keys::kWorkersAtBackup, &MetaTransaction::Put::key);
   std::string value = entry == entries.end() ? "" : entry->value;
   if (auto restored = co_await meta.Get(keys::Of(keys::kWorkersAtBackup))) value = restored->value;

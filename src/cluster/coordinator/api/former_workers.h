@@ -13,9 +13,12 @@ namespace eshuf {
 
 Task<> AddWorkersToBackup(MetaStore& meta, MetaListing& catalog);
 
-// From the entries that are about to be restored, or from those that have been.
+// See NoteBackup. A store that is full takes no note, and must still be backed up.
+Task<> NoteWorkersOfBackup(MetaStore& meta, uint32_t machines);
+
+// Adds the workers, from the entries that are about to be restored, or from those that have been.
 Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entries,
-                                      uint64_t machines);
+                                      FormerCluster former);
 
 // For a backup that does not say how many there were: at least the holders of any one document.
 Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/grants.h"
+#include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/protocol/revocations.h"
 #include "cluster/protocol/revocations.pb.h"
@@ -106,48 +107,64 @@ Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
   told = std::move(now);
 }
 
+Task<MetaEntry> ReadBackups(MetaStore& meta) {
+  const MetaEntry none{.key = keys::Of(keys::kBackedUpWorkers)};
+  co_return (co_await meta.Get(none.key)).value_or(none);
+}
+
+pb::BackedUpWorkers BackupsIn(const MetaEntry& entry) {
+  pb::BackedUpWorkers backups;
+  if (!backups.ParseFromString(entry.value))
+    throw Error(ErrorKind::kCorrupt, "{} in the metadata is damaged", entry.key);
+  return backups;
+}
+
 }  // namespace
 
 Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
   co_await coordinator.catalog.teams.table().Refresh();
   Told told;
   (void)co_await Try(Within(coordinator.host, kPeriod, "the workers", Exchange(coordinator, told)));
+  const pb::BackedUpWorkers backups = BackupsIn(co_await ReadBackups(coordinator.catalog.meta));
   const Roster& roster = coordinator.fleet.roster;
-  std::set<std::string> machines;
+  std::set<std::string> recorded;
   for (const auto& [id, member] : roster.members()) {
-    if (told.contains(id) && member.duty != Duty::kDrained) machines.insert(member.machine());
+    if (told.contains(id) && member.duty != Duty::kDrained) recorded.insert(member.machine());
   }
-  if (2 * machines.size() >= roster.MachinesInAll()) co_return;
-  throw Error(ErrorKind::kUnavailable,
-              "the access has ended, but a restore could bring it back until half of the machines "
-              "have recorded that, and only {} have. The others do when they are back; drain any "
-              "that are gone for good",
-              machines.size());
+  if (2 * recorded.size() < roster.MachinesInAll()) {
+    throw Error(ErrorKind::kUnavailable,
+                "the access has ended, but a restore could bring it back until half of the "
+                "machines have recorded that, and only {} have. The others do when they are back; "
+                "drain any that are gone for good",
+                recorded.size());
+  }
+  MachineOfWorker present;
+  for (const auto& [name, member] : roster.ByName()) {
+    if (member->duty != Duty::kDrained) present.emplace(member->id(), member->machine());
+  }
+  RequireWitnessOfEachBackup(backups, present, recorded);
+}
+
+Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup) {
+  while (true) {
+    const MetaEntry stored = co_await ReadBackups(meta);
+    const std::string value = WithBackup(BackupsIn(stored), backup).SerializeAsString();
+    if (value == stored.value) co_return;
+    MetaTransaction update{.conditions = {{stored.key, stored.revision}},
+                           .puts = {{stored.key, value}}};
+    if (co_await meta.Commit(std::move(update))) co_return;
+  }
 }
 
 void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
-                         const FormerCluster& former) {
-  std::set<WorkerId> known;
-  for (const pb::Register::Worker& worker : former.workers.workers()) known.emplace(worker.id());
-  std::set<std::string> machines;
-  std::set<std::string> witnesses;
+                         FormerCluster former) {
+  MachineOfWorker workers;
   for (const auto& [id, member] : roster.members()) {
-    if (!answered.contains(id)) continue;
-    machines.insert(member.machine());
-    if (known.empty() || known.contains(id)) witnesses.insert(member.machine());
+    if (answered.contains(id)) workers.emplace(id, member.machine());
   }
-  // Once the former workers are registered, the roster has those too that are gone for good.
-  const uint64_t counted = known.empty() ? roster.Machines() : machines.size();
-  const uint64_t all = std::max(counted, former.machines);
-  const uint64_t needed = all - std::min<uint64_t>(all, machines.size() - witnesses.size());
-  if (2 * witnesses.size() > needed || (needed == 0 && !machines.empty())) return;
-  throw Error(
-      ErrorKind::kUnavailable,
-      "most machines that have kept their disks must answer, since they know which tokens, "
-      "shares, roots and jobs ended after the backup, and only {} of {} do; start them, and "
-      "restore it again. If the cluster has more or fewer machines now, give their number with "
-      "--machines",
-      witnesses.size(), needed);
+  if (former.workers.workers().empty())
+    former.machines = std::max<uint64_t>(former.machines, roster.Machines());
+  RequireMostMachines(workers, former);
 }
 
 Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& former) {

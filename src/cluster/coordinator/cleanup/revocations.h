@@ -2,28 +2,24 @@
 // backup does not know of later revocations, and the workers do.
 #pragma once
 
-#include <cstdint>
 #include <set>
 
+#include "cluster/coordinator/cleanup/witnesses.h"
 #include "cluster/coordinator/core/context.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
 
 // With all live workers, for a few seconds at most. Throws kUnavailable unless half of the machines
-// then have the whole list. A restore hears most machines, and so one of those.
+// then have the whole list, and also half of those of each backup. See witnesses.h.
 Task<> ExchangeRevocations(CoordinatorContext& coordinator);
 
-// What a backup says of the cluster before its metadata was lost. One of 0.2.0 says nothing.
-struct FormerCluster {
-  uint64_t machines = 0;
-  pb::Register workers;
-};
+// Has later withdrawals wait for the machines of this backup.
+Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup);
 
-// Throws kUnavailable unless these workers are on most machines. One that the backup does not know
-// may have come with an empty disk, so those count neither way.
+// The one of witnesses.h, for workers of the roster.
 void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
-                         const FormerCluster& former);
+                         FormerCluster former);
 
 // As ExchangeRevocations, however long it takes. Afterwards the catalog's TokenTable has all that
 // the workers know. Throws as RequireMostMachines does.
