@@ -240,7 +240,9 @@ class Client:
             job = Job(self._api, self._submit_within_quota(series, number), origin)
             with contextlib.suppress(NotFoundError):
                 job._await_commit()
-                return job, job._open(partial(self._reshuffle, series, number))
+                epoch = job._open(partial(self._reshuffle, series, number))
+                epoch.is_in_series = True
+                return job, epoch
 
     def _open_with_match(self, series: Series, number: int, match: Match) -> Epoch:
         series.pin(match)

@@ -71,6 +71,7 @@ class Epoch(ABC):
     compression, so all copies of an epoch have the same.
     """
 
+    is_in_series = False  # It is one of those that `Client.epochs` gives.
     _origin: Origin | None = None
 
     def __init__(self, manifest: bytes, place: str) -> None:

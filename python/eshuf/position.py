@@ -8,9 +8,9 @@ from typing import Any
 from eshuf.batches import Batches
 
 _BETWEEN_PASSES = (
-    "the loaded state is from after a loop over a loader that is used again, so it is unclear "
-    "whether the resumed run is still in that pass: begin with the next pass and load no state. "
-    "Passes that are numbered with loader.set_epoch resume from anywhere"
+    "the loaded state is from after a loop's end, so it is unclear whether this loop is the empty "
+    "rest of that pass or a new one: begin with the next pass and load no state. Passes that are "
+    "numbered with loader.set_epoch resume from anywhere"
 )
 
 
@@ -26,6 +26,7 @@ class Position:
         self.consumed = 0
         self.loads = self.loops = 0  # So far.
         self.kept_by_trainer = False  # Then no resume depends on `state`.
+        self.number_was_asked = False  # The program has asked which epoch the loaded state is of.
         self.refusal: str | None = None  # Why no loop may begin before a state is loaded.
         self.unbegun = weakref.WeakSet[Cursor]()
         self.open_loops: set[Cursor] = set()
@@ -73,14 +74,16 @@ class Position:
             self._bypassed.discard(cursor)
 
     def _check_pass(self) -> None:
-        """A state from after a loop gives an empty one. That is right if each epoch has its own
-        loader, but a program that loops over one again may have counted that pass as done."""
+        """A state from after a loop gives an empty one. That is right only if the program is
+        still in that pass, and has not counted it as done. An epoch's number can stand for that
+        of the pass, as long as the epoch has only one."""
         if self.refusal:
             raise RuntimeError(self.refusal)
         saved = self._loaded or {}
         if saved.get("ended") and not ("pass" in saved and self._pass_is_coming):
             self.refusal = _BETWEEN_PASSES  # For the loop after the empty one.
-            if saved.get("reused"):
+            has_number = self.number_was_asked or self.batches.epoch.is_in_series
+            if saved.get("reused") or not has_number:
                 raise RuntimeError(self.refusal)
 
     def _is_finished(self) -> bool:
@@ -149,4 +152,5 @@ class Position:
         self._reused, self.refusal = state.get("reused", False), None
         if not self._pass_is_coming:
             self._pass = state.get("pass")
+        self.number_was_asked = False
         self.loads += 1

@@ -25,6 +25,8 @@ class Samples(Protocol):
     def match(self) -> Match | None: ...
     @property
     def is_own_match(self) -> bool: ...
+    @property
+    def is_in_series(self) -> bool: ...
     def take_match_of(self, state: Mapping[str, Any]) -> None: ...
     def claims(self) -> list[Claim]: ...
     def __len__(self) -> int: ...
@@ -57,6 +59,10 @@ class Derived(Samples):
     @property
     def is_own_match(self) -> bool:
         return self._base.is_own_match
+
+    @property
+    def is_in_series(self) -> bool:
+        return self._base.is_in_series
 
     def take_match_of(self, state: Mapping[str, Any]) -> None:
         self._base.take_match_of(state)

@@ -1,5 +1,6 @@
 """Small programs that train under Lightning and Accelerate, and note the batches that they get."""
 
+import importlib
 import json
 import logging
 import os
@@ -8,7 +9,6 @@ import warnings
 from pathlib import Path
 
 import torch
-import training
 from torch.utils.data import DataLoader
 from training import lightning, numbers
 
@@ -85,30 +85,13 @@ def accelerate(folder, log, checkpoint, plain=False):
     accelerator.end_training()
 
 
-def matrix(framework, folders, to):
-    """Runs tests of the matrix as one of several ranks."""
-    import test_accelerate
-    import test_lightning as tests
-    import test_lightning_faults as faults
-    from test_resume_matrix import test_a_loop_resumes_twice_from_any_place
-
+def as_a_rank(module, function, folders, to, **arguments):
+    """See `training.on_two_ranks`."""
+    check = getattr(importlib.import_module(module), function)
     logging.disable(logging.WARNING)
     warnings.simplefilter("ignore")
     torch.distributed.init_process_group("gloo")
-    epochs, to = [*map(eshuf.open_folder, folders)], Path(to)
-    if framework == "lightning":
-        options = {"estimates": True, "limit_val_batches": 1}
-        tests.test_lightning_resumes_twice_from_any_hook(epochs, to, True, options, (60, 25))
-        tests.test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch(epochs, to, 100)
-        tests.test_lightning_asks_for_no_epoch_after_the_last(epochs, to)
-    elif framework == "faults":
-        make = lambda number: training.loader_of(epochs[number], faults.BATCH)  # noqa: E731
-        faults.test_lightning_trains_again_on_what_it_had_only_accumulated(to, make, faults.stop, 0)
-        test_accelerate.test_accelerate_goes_back_to_a_checkpoint_in_one_process(
-            epochs, to / "two", False
-        )
-    else:
-        test_a_loop_resumes_twice_from_any_place(epochs, to, getattr(training, framework), True)
+    check([*map(eshuf.open_folder, folders)], Path(to), **arguments)
     torch.distributed.barrier()
     torch.distributed.destroy_process_group()
 

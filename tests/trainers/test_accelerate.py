@@ -10,6 +10,7 @@ from training import (
     accelerate,
     loader_of,
     numbers,
+    on_two_ranks,
     order,
     run,
     torch,
@@ -216,3 +217,11 @@ def test_a_dataset_gives_its_state_after_a_prepared_loop_over_a_part_of_it(epoch
     prepared = accelerate.Accelerator(cpu=True).prepare(loader)
     assert sum(1 for _ in prepared) == 3
     assert dataset.state_dict()["consumed"] == 30
+
+
+def go_back_as_a_rank(epochs, to):
+    test_accelerate_goes_back_to_a_checkpoint_in_one_process(epochs, to, False)
+
+
+def test_two_ranks_of_accelerate_go_back_to_a_checkpoint(folders, tmp_path):
+    on_two_ranks(go_back_as_a_rank, folders, tmp_path)

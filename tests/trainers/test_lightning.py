@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from training import COUNT, EPOCHS, SIZE, Model, fit, order, torch
+from training import COUNT, EPOCHS, SIZE, Model, fit, on_two_ranks, order, torch
 
 from eshuf.lightning import EpochCallback
 
@@ -97,3 +97,14 @@ def test_lightning_finishes_an_epoch_that_0_2_0_counted_as_complete(epochs, tmp_
     ]
     torch.save(saved, path)
     assert stopped.seen + fit(epochs, None, path).seen == order()
+
+
+def resume_as_a_rank(epochs, to):
+    options = {"estimates": True, "limit_val_batches": 1}
+    test_lightning_resumes_twice_from_any_hook(epochs, to, True, options, (60, 25))
+    test_lightning_resumes_after_an_error_in_the_transfer_of_a_batch(epochs, to, 100)
+    test_lightning_asks_for_no_epoch_after_the_last(epochs, to)
+
+
+def test_two_ranks_of_lightning_resume_from_any_place(folders, tmp_path):
+    on_two_ranks(resume_as_a_rank, folders, tmp_path)

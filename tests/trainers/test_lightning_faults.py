@@ -5,7 +5,7 @@ import itertools
 from functools import partial
 
 import pytest
-from training import COUNT, EPOCHS, devices, lightning, loader_of, ranks, torch
+from training import COUNT, EPOCHS, devices, lightning, loader_of, on_two_ranks, ranks, torch
 
 import eshuf
 from eshuf.lightning import EpochCallback
@@ -371,3 +371,13 @@ def test_an_interrupt_before_lightning_has_measured_a_loader_is_saved(tmp_path, 
     with monkeypatch.context() as broken:
         assert fit(tmp_path, interrupted) == {0, 1}
     assert fit(tmp_path, make) == {1}
+
+
+def accumulate_as_a_rank(epochs, to):
+    test_lightning_trains_again_on_what_it_had_only_accumulated(
+        to, lambda number: loader_of(epochs[number], BATCH), stop, 0
+    )
+
+
+def test_two_ranks_train_again_on_what_they_had_only_accumulated(folders, tmp_path):
+    on_two_ranks(accumulate_as_a_rank, folders, tmp_path)

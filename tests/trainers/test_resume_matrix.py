@@ -6,20 +6,20 @@ import pytest
 from training import (
     COUNT,
     SIZE,
-    TWO_RANKS,
     Accelerate,
     Fabric,
     Plain,
     Stateful,
     devices,
-    launch,
     lightning,
     numbers,
+    on_two_ranks,
     order,
     run,
     torch,
 )
 
+from eshuf import Client
 from eshuf.torch import EpochDataset, EpochLoader
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -38,12 +38,13 @@ def test_a_loop_resumes_twice_from_any_place(epochs, tmp_path, framework, fresh)
         assert seen == order(fresh), chosen
 
 
-@pytest.mark.parametrize(
-    "framework", ["lightning", "faults", "Plain", "Stateful", "Fabric", "Accelerate"]
-)
+def resume_as_a_rank(epochs, to, framework):
+    test_a_loop_resumes_twice_from_any_place(epochs, to, globals()[framework], True)
+
+
+@pytest.mark.parametrize("framework", ["Plain", "Stateful", "Fabric", "Accelerate"])
 def test_two_ranks_resume_from_any_place(folders, tmp_path, framework):
-    code, errors = launch("matrix", TWO_RANKS, framework=framework, folders=folders, to=tmp_path)
-    assert code == 0, errors
+    on_two_ranks(resume_as_a_rank, folders, tmp_path, framework=framework)
 
 
 @pytest.mark.parametrize("framework", [Plain, Fabric, Accelerate])
@@ -64,7 +65,22 @@ def test_a_resume_between_passes_without_numbers_is_refused(epochs, tmp_path, fr
     first.save()
     loader = second.make(epochs[0])
     second.restore()
-    if passes == 1:  # So far, this is a run with a loader for each epoch.
+    with pytest.raises(RuntimeError, match="begin with the next pass and load no state"):
+        list(loader)
+
+
+@pytest.mark.parametrize("framework", [Plain, Stateful, Fabric, Accelerate])
+@pytest.mark.parametrize("passes", [1, 2])
+def test_an_epoch_of_a_series_is_one_pass(cluster, name, tmp_path, framework, passes):
+    cluster.run("dataset", "add", name, "-", input=b"1\n" * COUNT)
+    [epoch] = Client(cluster.url, cluster.token).epochs(name, [4], seed=1)
+    first, second = framework(tmp_path), framework(tmp_path)
+    loader = first.make(epoch)
+    assert [len([*loader]) for _ in range(passes)] == [3] * passes
+    first.save()
+    loader = second.make(epoch)
+    second.restore()
+    if passes == 1:
         assert [*loader] == []
     with pytest.raises(RuntimeError, match="begin with the next pass and load no state"):
         list(loader)

@@ -90,6 +90,13 @@ def launch(program, environments=({},), **arguments):
     return processes[0].returncode, errors
 
 
+def on_two_ranks(check, folders, to, **arguments):
+    """Calls `check(epochs, to, **arguments)` in both processes of a process group."""
+    names = {"module": check.__module__, "function": check.__name__}
+    code, errors = launch("as_a_rank", TWO_RANKS, folders=folders, to=to, **names, **arguments)
+    assert code == 0, errors
+
+
 class Model(lightning.LightningModule):
     """Saves in every hook. `saved` maps each checkpoint to the records trained on before it."""
 
@@ -196,6 +203,8 @@ def run(framework, epochs, first, stop, seen):
             loader = framework.make(epochs[number % len(epochs)])
         if len(epochs) == 1:
             framework.loader.set_epoch(number)
+        else:
+            epochs[number].is_in_series = True  # As if `Client.epochs` had given it.
         if first and number == first[0]:
             framework.restore()
             of_all_ranks([])
