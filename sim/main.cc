@@ -64,6 +64,7 @@ bool ReachedAll(const Counts& totals) {
                                   "rebuild_done",
                                   "repaired",
                                   "runs_given_up",
+                                  "sequels",
                                   "uncommitted_reads_refused",
                                   "upload_kept"};
   for (const FaultKind& kind : FaultKinds()) events.push_back(fmt::format("fault_{}", kind.name));

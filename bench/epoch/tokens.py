@@ -1,4 +1,4 @@
-"""Times documents of tokens against fixed rows, --exclude and --after, and reading sequences.
+"""Times documents of tokens against fixed rows, --exclude and --after, and reading in Python.
 
 The documents are passages of `tokens.bin` from `bench.common.real_text`, with lengths as uneven as
 those of web pages. Every epoch must have the manifest that `eshuf shuffle` gives, and every batch
@@ -6,6 +6,7 @@ the tokens of that folder's shards.
 """
 
 import argparse
+import itertools
 import json
 import multiprocessing
 import re
@@ -29,6 +30,7 @@ import eshuf
 EOS = 50256
 LENGTH = 2048
 RANK_SEQUENCES = 16
+INDEXED_ROWS = 200_000
 FILES = 8
 FORMATS = {
     "rows": f"fixed:{2 * LENGTH}:drop-remainder",
@@ -60,6 +62,20 @@ def read_sequences(epoch: eshuf.Epoch, ranks: int) -> tuple[report.Figures, list
     rate = len(sums) * RANK_SEQUENCES * LENGTH / (time.monotonic() - began)
     peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0]
     return {"million_a_second": rate / 1e6, "peak_mb": int(peak_kib) * 1024 / 1e6}, sums
+
+
+def read_by_index(epoch: eshuf.Epoch) -> report.Figures:
+    """The first rows, as a loader reads them and then one by one."""
+    began = time.monotonic()
+    batches = itertools.islice(eshuf.Batches(epoch, 32, tail="drop").read(), INDEXED_ROWS // 32)
+    ends = [row[-8:] for batch in batches for row in batch]
+    between = time.monotonic()
+    if [epoch[position][-8:] for position in range(len(ends))] != ends:
+        raise RuntimeError("the batches have other rows than their positions")
+    return {
+        "batched_a_second": len(ends) / (between - began),
+        "indexed_a_second": len(ends) / (time.monotonic() - between),
+    }
 
 
 def sums_of_slices(folder: Path) -> list[int]:
@@ -133,9 +149,12 @@ def measure(
     locate, _ = timed(cluster, "locate", job, "1000:2024")
     yield name, {"load_s": load, "locate_s": locate} | figures
 
-    if name != "rows" and reads:
-        client = eshuf.Client(cluster.environment["ESHUF_URL"], cluster.environment["ESHUF_TOKEN"])
-        epochs = {"cluster": client.job(job).wait(), "folder": eshuf.open_folder(folder)}
+    client = eshuf.Client(cluster.environment["ESHUF_URL"], cluster.environment["ESHUF_TOKEN"])
+    epochs = {"cluster": client.job(job).wait(), "folder": eshuf.open_folder(folder)}
+    if reads and name == "rows":
+        for place, epoch in epochs.items():
+            yield f"rows, {place}", read_by_index(epoch)
+    elif reads:
         expected = sums_of_slices(folder)
         for place, epoch in epochs.items():
             for ranks in (1, 8):

@@ -1,16 +1,21 @@
 """From the keywords of `Client.submit` to POST /v1/jobs."""
 
 import codecs
+import contextlib
+import hashlib
 import io
+import itertools
 import json
 import operator
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeAlias
 
 from eshuf.api import Api
+from eshuf.errors import NotFoundError
 from eshuf.match import Fields
 
 # A file of lines SOURCE:NUMBER, such lines, or the numbers of each source.
@@ -20,7 +25,20 @@ Excluded: TypeAlias = str | os.PathLike[str] | Iterable[str] | Mapping[str, Iter
 Recipe: TypeAlias = str | os.PathLike[str] | Mapping[str, Any]
 
 _EXCLUDED_MAX = 16_000_000
+_SHORT_LIST_MAX = 10_000  # The cluster finds longer ones by their hashes.
 _PART_NUMBERS = 40_000  # A request has at most 1 MiB. Each byte of a name counts as a number.
+
+
+class _Numbers(list[int]):
+    """The excluded records of one source, in ascending order."""
+
+    @cached_property
+    def sha256(self) -> str:
+        digest = hashlib.sha256()
+        for first in range(0, len(self), _PART_NUMBERS):
+            some = tuple(self[first : first + _PART_NUMBERS])
+            digest.update(b"%d\n" * len(some) % some)
+        return digest.hexdigest()
 
 
 def as_json(options: Mapping[str, Any]) -> Fields:
@@ -37,7 +55,7 @@ def as_json(options: Mapping[str, Any]) -> Fields:
     return fields
 
 
-def _by_source(excluded: Excluded) -> dict[str, list[int]]:
+def _by_source(excluded: Excluded) -> dict[str, _Numbers]:
     if isinstance(excluded, str | os.PathLike):
         content = Path(excluded).read_bytes()
         is_wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
@@ -45,7 +63,10 @@ def _by_source(excluded: Excluded) -> dict[str, list[int]]:
             io.TextIOWrapper(io.BytesIO(content), "utf-16" if is_wide else "utf-8-sig")
         )
     if isinstance(excluded, Mapping):
-        return {name: sorted(map(operator.index, each)) for name, each in excluded.items()}
+        return {
+            name: _Numbers(x for x, _ in itertools.groupby(sorted(map(operator.index, each))))
+            for name, each in excluded.items()
+        }
     numbers = defaultdict(list)
     for line in filter(str.strip, excluded):
         source, colon, number = line.rpartition(":")
@@ -67,10 +88,19 @@ def post_job(api: Api, fields: Fields) -> Fields:
     if isinstance(sums := fields.get("consumed"), list | tuple):
         # Repeats have nine decimals, but their sum as floats has more.
         fields = fields | {"consumed": [round(x, 9) if isinstance(x, float) else x for x in sums]}
-    if fields.get("exclude"):
-        *ahead, last = _parts(fields["exclude"])
+    excluded = fields.get("exclude") or {}
+    if sum(map(len, excluded.values())) > _SHORT_LIST_MAX:
+        fields = fields | {"exclude_hashes": {name: x.sha256 for name, x in excluded.items() if x}}
+        with contextlib.suppress(NotFoundError):
+            return _post(api, fields | {"exclude": None})
+    if excluded:
+        *ahead, last = _parts(excluded)
         sent = [api.call("/v1/exclusions", {"exclude": part}, method="POST") for part in ahead]
         fields = fields | {"exclude": last, "exclude_parts": [json.loads(x)["part"] for x in sent]}
+    return _post(api, fields)
+
+
+def _post(api: Api, fields: Fields) -> Fields:
     return dict(json.loads(api.call("/v1/jobs", fields, method="POST")))
 
 

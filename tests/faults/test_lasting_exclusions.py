@@ -1,11 +1,14 @@
 """What an epoch leaves out outlives the job before it, all workers, and the metadata."""
 
+import json
 import shutil
 
 import mix_reference
 import numpy as np
+import pytest
 
-from harness import write_records
+from eshuf import Client, RefusedError
+from harness import Team, add_team, write_records
 
 
 def test_an_epoch_is_rebuilt_from_a_backup_and_its_source_alone(start_cluster, tmp_path):
@@ -36,6 +39,32 @@ def test_an_epoch_is_rebuilt_from_a_backup_and_its_source_alone(start_cluster, t
     empty(cluster.workers)
     same = cluster.run("cat", job) == expected
     assert same
+
+
+def test_a_long_list_that_a_job_has_is_not_sent_again(cluster, name, tmp_path):
+    """A read-only token cannot send one."""
+    owner, other = add_team(cluster, name), add_team(cluster, f"{name}-2")
+    reader = Team(cluster, name, owner.json("team", "token", name, "--read-only")["token"])
+    for team in owner, other:
+        team.run("dataset", "add", "a", "-", input=b"x\n" * 200_000)
+    gone = range(0, 200_000, 2)
+    listed = write_records(tmp_path / "list", [b"a:%d\n" % n for n in gone])
+    submit = "submit", "a", "--seed=1", "--exclude", listed, "--wait"
+    first = owner.json(*submit)["job"]
+    assert reader.json(*submit)["job"] == first
+    second = owner.json(*submit, "--epoch=1", f"--after={first}:5")
+    assert second["records"] == 99_995
+    owner.run("rm", first)
+    client, after = Client(cluster.url, reader.token), {"epoch": 1, "after": f"{first}:5"}
+    assert client.submit("a", seed=1, exclude={"a": [2, *gone]}, **after).name == second["job"]
+    with pytest.raises(RefusedError):
+        client.submit("a", seed=1, exclude={"a": [1, *gone]}, **after)
+
+    [source] = json.loads(owner.run("manifest", second["job"]))["mix"]["sources"]
+    body = {"datasets": ["a"], "seed": 2, "exclude_hashes": {"a": source["excluded"]["sha256"]}}
+    assert other.request("POST", "/v1/jobs", body).status == 404
+    both = json.loads(owner.request("POST", "/v1/jobs", body | {"exclude": ["a:1"]}).body)
+    assert owner.json("wait", both["job"])["records"] == 99_999
 
 
 def test_ten_million_exclusions_on_small_workers_and_no_more_than_the_limit(

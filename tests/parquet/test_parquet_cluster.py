@@ -297,8 +297,7 @@ def test_a_changed_run_and_its_recipe(cluster, name, tmp_path):
     job = run("submit", name, *flags, f"--after={first}:1", "--wait", input=piped).decode().strip()
     run("get", job, "-o", "got")
     run("shuffle", name, "-o", "alone", columns, *flags, "--after=first:1", input=piped)
-    (tmp_path / "recipe").write_bytes(run("recipe", job))
-    run("shuffle", "--recipe=recipe", "-o", "again")
+    run("shuffle", "--recipe=/dev/stdin", "-o", "again", input=run("recipe", job))
     assert len(read(shards_in(tmp_path / "got"))) == 498
     assert (
         files_of(tmp_path / "got") == files_of(tmp_path / "alone") == files_of(tmp_path / "again")

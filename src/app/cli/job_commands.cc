@@ -11,6 +11,7 @@
 #include "app/cli/option_checks.h"
 #include "app/cli/progress_bar.h"
 #include "app/cli/table.h"
+#include "cluster/client/exclusions.h"
 #include "records/order/job_key.h"
 #include "records/order/shards.h"
 #include "runtime/base/bytes.h"
@@ -116,7 +117,8 @@ Json SeedAndEpoch(const Arguments& arguments) {
 Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
   if (arguments.datasets.empty() && arguments.mix_files.recipe.empty())
     throw CLI::RequiredError("NAME");
-  Json request = co_await SendMixFiles(api, arguments.mix_files);
+  Json request = FieldsOf(arguments.mix_files);
+  NumberSets excluded = ReadExclusions(arguments.mix_files.exclude);
   request.update(SeedAndEpoch(arguments));
   request["datasets"] = arguments.datasets;
   if (arguments.shards) request["shards"] = *arguments.shards;
@@ -127,7 +129,7 @@ Task<Json> Submit(ApiClient& api, const Arguments& arguments) {
   if (arguments.expire_after_seconds) {
     request["expire_after_seconds"] = *arguments.expire_after_seconds;
   }
-  const Json job = co_await api.Post("/v1/jobs", request);
+  const Json job = co_await SubmitExcluding(api, request, std::move(excluded));
   if (!arguments.wait || arguments.dry_run || HasEnded(job)) co_return job;
   fmt::print(stderr, "Waiting for job {}\n", TextAt(job, "job"));
   const Arguments waiting{.job = job["job"]};

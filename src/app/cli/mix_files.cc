@@ -1,6 +1,9 @@
 #include "app/cli/mix_files.h"
 
+#include <sys/mman.h>
+
 #include <cerrno>
+#include <cstdlib>
 #include <fstream>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -12,6 +15,7 @@
 #include "cluster/client/exclusions.h"
 #include "records/order/exclusions.h"
 #include "records/output/output_reader.h"
+#include "runtime/io/environment.h"
 
 namespace eshuf {
 namespace {
@@ -33,6 +37,18 @@ Recipe ReadRecipe(const std::string& path) {
   } catch (const Error& error) {
     throw Error(error.kind(), "{}: {}", path, error.what());
   }
+}
+
+// The recipe says what the input is, and for Parquet the command then begins again in another
+// program. That one inherits a copy, since a pipe would be empty by then.
+Recipe ReadRecipeOnce(const std::string& path) {
+  constexpr const char* kCopy = "ESHUF_RECIPE_COPY";
+  if (const char* copy = std::getenv(kCopy)) return ReadRecipe(copy);
+  Recipe recipe = ReadRecipe(path);
+  const std::string copy = fmt::format("/proc/self/fd/{}", memfd_create("recipe", 0));
+  if (!(std::ofstream(copy) << RecipeJson(recipe) << std::flush)) throw SystemError(errno, copy);
+  SetOwnVariable(kCopy, copy.c_str());
+  return recipe;
 }
 
 void LookUpJob(const LocalShuffleOptions& next, EarlierEpoch& earlier) {
@@ -122,20 +138,20 @@ void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
     next();
   };
   if (files.recipe.empty()) return;
-  mix.recipe = std::make_shared<Recipe>(ReadRecipe(files.recipe));
+  mix.recipe = std::make_shared<Recipe>(ReadRecipeOnce(files.recipe));
   options.seed = mix.recipe->seed;
   options.epoch = mix.recipe->epoch;
   options.shards = mix.recipe->shards;
 }
 
-Task<Json> SendMixFiles(ApiClient& api, const MixFiles& files) {
-  Json fields = co_await SendExclusions(api, ReadExclusions(files.exclude));
+Json FieldsOf(const MixFiles& files) {
+  Json fields = Json::object();
   if (files.after) fields["after"] = *files.after;
-  if (files.recipe.empty()) co_return fields;
+  if (files.recipe.empty()) return fields;
   Recipe recipe = ReadRecipe(files.recipe);
   recipe.files.clear();  // They may be too many for a request.
   fields["recipe"] = RecipeJson(recipe);
-  co_return fields;
+  return fields;
 }
 
 }  // namespace eshuf

@@ -8,10 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/client/api_client.h"
 #include "local/shuffle.h"
 #include "records/order/number_set.h"
-#include "runtime/base/task.h"
 
 namespace eshuf {
 
@@ -31,7 +29,7 @@ NumberSets ReadExclusions(std::span<const std::string> paths);
 // where they are until the shuffle has ended.
 void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options);
 
-// For `submit`: as the fields of POST /v1/jobs. It sends a long list ahead, in parts.
-Task<nlohmann::json> SendMixFiles(ApiClient& api, const MixFiles& files);
+// For `submit`: --after and --recipe as fields of POST /v1/jobs.
+nlohmann::json FieldsOf(const MixFiles& files);
 
 }  // namespace eshuf

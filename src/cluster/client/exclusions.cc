@@ -6,6 +6,7 @@
 
 #include "cluster/client/read/job.h"
 #include "records/order/exclusions.h"
+#include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
@@ -41,6 +42,18 @@ Task<nlohmann::json> SendExclusions(ApiClient& api, NumberSets by_name) {
   if (kPartBytes - room > kWithJobBytesMax) co_await SendAhead(api, part, fields);
   fields.update(part);
   co_return fields;
+}
+
+Task<nlohmann::json> SubmitExcluding(ApiClient& api, nlohmann::json request, NumberSets by_name) {
+  uint64_t records = 0;
+  for (const auto& [name, set] : by_name) records += set.size();
+  if (records > kShortListMax) {
+    for (const auto& [name, set] : by_name) request["exclude_hashes"][name] = Hex(set.Sha256());
+    Result<nlohmann::json> job = co_await Try(api.Post("/v1/jobs", request));
+    if (!job.Is(ErrorKind::kNotFound)) co_return std::move(job.value());
+  }
+  request.update(co_await SendExclusions(api, std::move(by_name)));
+  co_return co_await api.Post("/v1/jobs", request);
 }
 
 Task<NumberSets> FetchLongLists(ApiClient& api, std::string job, const pb::Mixture& mix) {

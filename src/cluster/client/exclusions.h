@@ -14,6 +14,9 @@ namespace eshuf {
 // Returns the fields of POST /v1/jobs for these lists. What does not fit is sent ahead, in parts.
 Task<nlohmann::json> SendExclusions(ApiClient& api, NumberSets by_name);
 
+// POST /v1/jobs with these lists. Long ones are sent only if no job of the team has them.
+Task<nlohmann::json> SubmitExcluding(ApiClient& api, nlohmann::json request, NumberSets by_name);
+
 // Those of a job with this mixture.
 Task<NumberSets> FetchLongLists(ApiClient& api, std::string job, const pb::Mixture& mix);
 

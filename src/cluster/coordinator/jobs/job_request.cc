@@ -15,6 +15,7 @@
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/coordinator/jobs/mix_fields.h"
 #include "cluster/coordinator/jobs/recipes.h"
+#include "cluster/coordinator/jobs/stored_lists.h"
 #include "cluster/protocol/ids.h"
 #include "records/format/tokens.h"
 #include "records/input/holdout.h"
@@ -24,6 +25,7 @@
 #include "records/order/job_key.h"
 #include "records/order/mixture.h"
 #include "records/order/shards.h"
+#include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 #include "runtime/base/task_group.h"
 
@@ -35,7 +37,6 @@ constexpr uint64_t kKeepLastMax = 1000;
 constexpr size_t kReadsAtOnce = 8;
 constexpr size_t kNamesReadSinglyMax = 100;  // More could outlast the client's patience.
 constexpr size_t kPatternBytesMax = 500;
-constexpr size_t kPartsMax = 2000;
 
 std::string SeedOf(const nlohmann::json& body) {
   const nlohmann::json seed = body.value("seed", nlohmann::json());
@@ -118,11 +119,12 @@ Draft ReadFields(const Principal& caller, const nlohmann::json& body, const MixR
 
 Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
   CheckFields(body,
-              {"datasets",   "seed",    "epoch",         "shards",       "expire_after_seconds",
+              {"datasets",   "seed",    "epoch",         "shards",         "expire_after_seconds",
                "keep_last",  //
-               "spare",      "repeat",  "weights",       "size",         "records",
-               "max_repeat", "holdout", "holdout_by",    "only_holdout", "consumed",
-               "dry_run",    "exclude", "exclude_parts", "after",        "recipe"});
+               "spare",      "repeat",  "weights",       "size",           "records",
+               "max_repeat", "holdout", "holdout_by",    "only_holdout",   "consumed",
+               "dry_run",    "exclude", "exclude_parts", "exclude_hashes", "after",
+               "recipe"});
   const MixRequest mix = ReadMixFields(body);
   return ReadFields(caller, mix.recipe ? WithFieldsOf(*mix.recipe, body) : body, mix);
 }
@@ -233,24 +235,16 @@ Task<Draft> ReadAndFind(Host& host, Datasets& datasets, const Principal& caller,
   co_return draft;
 }
 
-Task<> AddParts(CoordinatorContext& coordinator, std::vector<std::string> parts, Draft& draft) {
-  if (parts.size() > kPartsMax)
-    throw Error(ErrorKind::kInvalid, "a list may have {} parts", kPartsMax);
-  ExclusionReader reader;
-  if (draft.mix.exclude) reader.Add(*draft.mix.exclude);
-  for (const std::string& name : parts) {
-    reader.Add(UnpackSets(co_await GetPiece(coordinator.catalog.meta, draft.job.team(), name)));
-  }
-  co_await coordinator.host.Offload(
-      [&] { draft.mix.exclude = std::make_shared<NumberSets>(reader.Finish()); });
-}
-
 // Once the earlier job has been removed, the same request must still find the job that it made.
 Task<> AddAfter(CoordinatorContext& coordinator, const Principal& caller, nlohmann::json body,
                 Draft& draft) {
   if (!body["after"].is_string())
     throw Error(ErrorKind::kInvalid, "after must be JOB or JOB:POSITION");
   body.erase("dry_run");
+  if (body.contains("exclude_hashes")) {  // It is one request, whether or not the lists were sent.
+    body.erase("exclude_parts");
+    body["exclude"] = Hex(Sha256(PackSets(*draft.mix.exclude)));
+  }
   draft.job.set_after_request(Sha256(body.dump()));
   const std::string after = body["after"];
   Result<EarlierEpoch> earlier = co_await Try(FindEarlier(coordinator, caller, after, draft.job));
@@ -273,8 +267,7 @@ Task<> AddAfter(CoordinatorContext& coordinator, const Principal& caller, nlohma
 Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal& caller,
                                 const nlohmann::json& body) {
   Draft draft = co_await ReadAndFind(coordinator.host, coordinator.catalog.datasets, caller, body);
-  if (auto parts = TextsField(body, "exclude_parts"))
-    co_await AddParts(coordinator, std::move(*parts), draft);
+  co_await AddStoredLists(coordinator, draft.job.team(), body, draft.mix);
   if (!body.value("after", nlohmann::json()).is_null())
     co_await AddAfter(coordinator, caller, body, draft);
   if (!draft.mix.NeedsFingerprints() && !draft.mix.exclude) co_return Completed(std::move(draft));
@@ -294,7 +287,7 @@ Task<std::vector<StoredDataset>> FindJobInputs(Host& host, Datasets& datasets,
 
 std::optional<JobRequest> RecallJobRequest(const Datasets& datasets, const Principal& caller,
                                            const nlohmann::json& body) {
-  for (const char* field : {"exclude", "exclude_parts", "after", "recipe"}) {
+  for (const char* field : {"exclude", "exclude_parts", "exclude_hashes", "after", "recipe"}) {
     if (body.contains(field)) return std::nullopt;
   }
   Draft draft = ReadBody(caller, body);
