@@ -78,6 +78,7 @@ def pretrain(args: argparse.Namespace) -> None:
     )
     sequences = client.job(args.job).wait().sequences(LENGTH, carry)
     loader = EpochLoader(EpochDataset(sequences, GLOBAL_BATCH_SIZE, tail="drop"))
+    loader.set_epoch(0)  # So that a finished run resumes at its end.
     if resumes:
         loader.load_state_dict(saved["data"])
     replicated, first = DistributedDataParallel(model), dist.get_rank() == 0

@@ -21,7 +21,7 @@ in `tests/operating/test_revoking.py`, and `token_table_test.cc`.
 
 **A hole,** found by a developer (a model) who tried to break this. Half of today's machines and most of the backup's need not overlap. With three at the backup and six later,
 the new three alone recorded a withdrawal, and the old three alone served the restore. Having workers remember the count would not close that, since they may be silent while
-the others join. So the manual asks for `--machines` after any change, and a later worker's word still takes effect when it is back.
+the others join. It had [a fix of its own](restore-after-growth.md).
 
 The same developer emptied every worker along with etcd, and the restore revived a token without a word. It now says that it cannot know. Refusing would leave no way on, and
 restoring no tokens would also punish a cluster whose workers were all replaced in good order, which cannot be told from it.

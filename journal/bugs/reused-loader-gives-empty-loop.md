@@ -8,10 +8,13 @@ pass, which has no batches, and nothing says so. Under Accelerate that holds for
 **Cause.** A loaded state applies to the next loop, and this state has no batch left.
 
 **Fix.** A program that resumes in the saved pass makes the same calls, so it must say which pass it is in. `loader.set_epoch` numbers the
-passes, and a state does not apply to a later one. Without numbers, a state from after a loop raises an error as soon as the loader is known
-to be used again: at once if it was before the save, and otherwise at its next loop.
+passes, and a state does not apply to a later one. Without numbers, a state from after a loop is refused.
 
-**What no loader can tell.** A run of two passes without numbers that saves between them makes exactly the calls of a run that saves after its
-only epoch, whose resumed loop must be empty. To refuse both would break the manual's loop.
+**A first fix left a hole.** It raised the error only once the loader was known to be used again. A run of two passes that saves between them makes
+exactly the calls of a run that saves after its only pass, so its second pass was still empty. Now both are refused. The manual's loop goes on
+working, because it gives `Client.epochs` the number of the epoch to begin with. What breaks is a run on folders or single jobs that resumes in an epoch that it had
+finished, as our own `pretrain.py` did. It gets an error before it has trained on anything.
+
+**What no loader can tell.** Two passes to which a program gives one number are one pass. That is noticed only from the third on.
 
 **Test.** `test_numbered_passes_resume_with_the_next_one` and `test_a_resume_between_passes_without_numbers_is_refused`.

@@ -148,6 +148,8 @@ def test_two_loaders_that_train_have_a_bookmark_each(epochs, tmp_path, done, sec
         accelerator, bookmarks = accelerate.Accelerator(cpu=True), [Bookmark(), Bookmark()]
         accelerator.register_for_checkpointing(*bookmarks)
         loaders = loader_of(epochs[0]), loader_of(epochs[second])
+        for loader in loaders:
+            loader.set_epoch(0)
         return accelerator, [*map(Bookmark.follow, bookmarks, loaders)]
 
     accelerator, loaders = make()

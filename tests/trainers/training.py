@@ -200,11 +200,11 @@ def run(framework, epochs, first, stop, seen):
     of_all_ranks([])
     for number in range(first[0] if first else 0, EPOCHS):
         if len(epochs) > 1 or number == (first[0] if first else 0):
-            loader = framework.make(epochs[number % len(epochs)])
+            epoch = epochs[number % len(epochs)]
+            epoch.is_in_series = len(epochs) > 1  # Folders stand in for those of `Client.epochs`.
+            loader = framework.make(epoch)
         if len(epochs) == 1:
             framework.loader.set_epoch(number)
-        else:
-            epochs[number].is_in_series = True  # As if `Client.epochs` had given it.
         if first and number == first[0]:
             framework.restore()
             of_all_ranks([])
