@@ -96,7 +96,8 @@ def test_stateful_data_loader_resumes_anywhere_even_after_the_end(epoch, workers
         with pytest.raises(ValueError, match="would repeat the epoch"):
             list(resumed)
     else:
-        assert list(resumed) == []
+        with pytest.raises(RuntimeError, match="from after a loop's end"):
+            list(resumed)
 
 
 def test_stateful_data_loader_resumes_twice(epoch):

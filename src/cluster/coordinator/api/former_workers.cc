@@ -48,7 +48,7 @@ Task<> NoteWorkersOfBackup(MetaStore& meta, uint32_t machines) {
   if (!listed || !backup.workers.ParseFromString(listed->value)) co_return;
   const Result<> noted = co_await Try(NoteBackup(meta, backup));
   if (noted.ok()) co_return;
-  if (std::ranges::none_of(co_await meta.Members(), &MetaMember::full)) throw noted.error();
+  if (std::ranges::none_of(co_await meta.Members(), &MetaMember::full)) throw Error(noted.error());
 }
 
 Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entries,
