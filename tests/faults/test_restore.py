@@ -141,9 +141,13 @@ def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster,
 
 
 def grown_since_its_backup(start_cluster, path):
+    def backup_lists_the_worker():
+        cluster.run("backup", path)
+        return '"catalog/workers"' in path.read_text()
+
     cluster = start_cluster(workers=1)
     team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
-    cluster.run("backup", path)
+    wait_until(backup_lists_the_worker, "the worker is registered")
     cluster.flags = ["--workers=2"]
     cluster.up()
     return cluster, team
@@ -153,13 +157,11 @@ def test_a_withdrawal_outlasts_a_restore_after_the_cluster_has_grown(start_clust
     cluster, team = grown_since_its_backup(start_cluster, tmp_path / "backup.json")
     cluster.workers[0].pause()
     with cluster.start("team", "revoke", "a", team.token) as revoke:
-        try:
-            assert b"that the cluster had at its backup" in revoke.stderr.readline()
-        finally:
-            cluster.workers[0].kill()
-            cluster.up()
+        assert b"a restore could bring it back" in revoke.stderr.readline()
+        cluster.workers[0].resume()
         revoke.communicate()
     assert revoke.returncode == 0
+    cluster.workers[0].kill()
     lose_metadata_while_the_last_worker_is_off(cluster)
     cluster.run("restore", tmp_path / "backup.json")
     assert team.request("GET", "/v1/jobs").status == 401
