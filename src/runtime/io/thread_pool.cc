@@ -56,8 +56,8 @@ ThreadPool::~ThreadPool() {
   {
     const std::scoped_lock lock(mutex_);
     stopping_ = true;
+    for (std::condition_variable& bell : bells_) bell.notify_one();
   }
-  job_queued_.notify_all();
   for (const pthread_t thread : threads_) pthread_join(thread, nullptr);
 }
 
@@ -82,8 +82,11 @@ ThreadPool::Queue::iterator ThreadPool::Enqueue(const std::shared_ptr<Job>& job)
   const bool all_taken = queue_.size() + busy_threads_ >= threads_.size();
   if (all_taken && threads_.size() < threads_max_) StartThread();
   const auto place = queue_.emplace(job->turn, job);
+  if (asleep_.empty()) return place;
+  std::condition_variable* const bell = asleep_.back();
+  asleep_.pop_back();
   lock.unlock();
-  job_queued_.notify_one();
+  bell->notify_one();
   return place;
 }
 
@@ -103,9 +106,13 @@ void ThreadPool::StartThread() {
 }
 
 void ThreadPool::Work() {
-  while (true) {
-    std::unique_lock lock(mutex_);
-    job_queued_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
+  std::unique_lock lock(mutex_);
+  for (std::condition_variable& bell = bells_.emplace_back();; lock.lock()) {
+    while (!stopping_ && queue_.empty()) {
+      asleep_.push_back(&bell);
+      bell.wait(lock);
+      std::erase(asleep_, &bell);
+    }
     if (queue_.empty()) return;
     std::shared_ptr<Job> job = std::move(queue_.extract(queue_.begin()).mapped());
     job->stage = Job::Stage::kRunning;

@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -56,7 +57,9 @@ class ThreadPool {
   std::vector<pthread_t> threads_;
 
   std::mutex mutex_;  // Guards what follows, and every job's stage.
-  std::condition_variable job_queued_;
+  // A bell for each thread. The last to fall asleep is woken first, since its cache is still warm.
+  std::deque<std::condition_variable> bells_;
+  std::vector<std::condition_variable*> asleep_;
   std::condition_variable job_ended_;
   Queue queue_;
   size_t busy_threads_ = 0;
