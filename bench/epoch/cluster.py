@@ -106,6 +106,7 @@ class Epochs:
             "commit_seconds": commit_seconds,
             "read_seconds": read_seconds,
             "cpu_seconds": growth("cpu_seconds"),
+            "cpu_seconds_per_gb": growth("cpu_seconds") / data_bytes * 1e9,
             "peak_rss_mb": max(worker["peak_rss_bytes"] for worker in after) / 1e6,
             "sent_gb": growth("bytes_sent") / 1e9,
             "spilled_gb": growth("bytes_spilled") / 1e9,

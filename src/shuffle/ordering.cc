@@ -15,7 +15,8 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kKeysAtOnce = 256;
-constexpr size_t kPiecesAtOnce = 16;
+constexpr size_t kPiecesAtOnceMin = 5;
+constexpr size_t kPiecesAtOnceMax = 24;
 constexpr size_t kRecordWindowBytes = 2048;
 
 // Where a labelled record is, in one word: an address or an offset in the spill file, with a hint
@@ -201,8 +202,8 @@ class SortedRange::Orderer {
   // left once they are too few to hide the wait for memory.
   std::vector<std::string_view> FindSideBySide(std::vector<std::string_view> pieces) {
     std::erase(pieces, std::string_view());
-    for (size_t turn = 0; pieces.size() >= kPiecesAtOnce && !full();
-         turn = (turn + 1) % kPiecesAtOnce) {
+    for (size_t turn = 0; pieces.size() >= kPiecesAtOnceMin && !full(); ++turn) {
+      if (turn >= std::min(pieces.size(), kPiecesAtOnceMax)) turn = 0;
       std::string_view& piece = pieces[turn];
       const RecordRow row = labels_.Read(piece.data());
       piece.remove_prefix(Add(row, Place::InMemory(piece.data(), row.size), piece.size()));

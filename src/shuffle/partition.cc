@@ -15,6 +15,9 @@
 namespace eshuf {
 namespace {
 
+// A cell's last line is written the ordinary way, so it takes a few to gain anything.
+constexpr uint64_t kLinedCellBytesMin = 8 * kLineBytes;
+
 struct RecordPlace {
   uint32_t block;
   uint32_t index;
@@ -193,12 +196,12 @@ std::span<const RunMark> WriteRun(const ExchangePlan& plan, std::span<const Numb
 
 RunScatter::RunScatter(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
                        std::span<char> scratch, std::span<char> run)
-    : labels_(plan.numbers()), records_(&run[MarksBytes(plan)]), blocks_(blocks) {
+    : labels_(plan.numbers()), run_(run), records_(&run[MarksBytes(plan)]), blocks_(blocks) {
   size_t records = 0;
   for (const NumberedBlock& block : blocks) records += CountChosen(block);
   const auto cell_of = Carve<uint32_t>(scratch, records);
   const auto targets = targets_ = Carve<Target>(scratch, records);
-  const auto marks = Carve<RunMark>(scratch, plan.CellsWanted() + 1);
+  const auto marks = marks_ = Carve<RunMark>(scratch, plan.CellsWanted() + 1);
   ChooseCells(plan, blocks, cell_of);
 
   // First each record's place in its cell, and then each cell's in the run.
@@ -210,7 +213,7 @@ RunScatter::RunScatter(const ExchangePlan& plan, std::span<const NumberedBlock> 
       bytes += size;
       if (!block.Chosen(index++)) continue;
       uint32_t& cell_bytes = marks[cell_of[next]].offset;
-      targets[next++] = {.offset = cell_bytes, .size = size};
+      targets[next++] = {.offset = cell_bytes, .size_or_cell = size};
       cell_bytes += labels_.BytesFor(size) + size;
     }
     RequireBytes(block, bytes);
@@ -219,18 +222,45 @@ RunScatter::RunScatter(const ExchangePlan& plan, std::span<const NumberedBlock> 
   for (RunMark& mark : marks) end += std::exchange(mark.offset, end);
   CHECK(end <= UINT32_MAX && MarksBytes(plan) + end + RecordLabels::kBytesMax == run.size());
   for (size_t i = 0; i < records; ++i) targets[i].offset += marks[cell_of[i]].offset;
-  std::memcpy(run.data(), marks.data(), marks.size_bytes());
+  if (end >= std::max(records * kLineBytes, marks.size() * kLinedCellBytesMin) &&
+      scratch.size() >= CellLines::MemoryBytes(marks.size())) {
+    CHECK(PlaceInLine(run.data()) == 0);
+    lines_.emplace(scratch);
+    for (size_t i = 0; i < records; ++i) targets[i].size_or_cell = cell_of[i];
+  }
   Add({});  // The records may all be empty.
 }
 
 void RunScatter::Add(std::string_view bytes) {
   for (; !blocks_.empty() && AddToFirstBlock(bytes); index_ = 0) blocks_ = blocks_.subspan(1);
+  SettleLines();
+  if (!whole()) return;
+  for (uint32_t cell = 0; lines_ && cell + 1 < marks_.size(); ++cell) {
+    lines_->Finish(cell, {records_ + marks_[cell].offset, records_ + marks_[cell + 1].offset});
+  }
+  std::memcpy(run_.data(), marks_.data(), marks_.size_bytes());
+}
+
+[[gnu::always_inline]] inline void RunScatter::Put(Target target, RecordRow row, size_t within,
+                                                   std::string_view part) const {
+  char* const to = records_ + target.offset;
+  if (!lines_) {
+    char* const record = labels_.Write(to, row);
+    if (!part.empty()) CopyRecord(record + within, part);
+    return;
+  }
+  std::array<char, RecordLabels::kBytesMax> room{};
+  const std::string_view label(room.data(), labels_.Write(room.data(), row));
+  if (within == 0) lines_->Append(target.size_or_cell, to, label);
+  lines_->Append(target.size_or_cell, to + label.size() + within, part);
 }
 
 bool RunScatter::AddToFirstBlock(std::string_view& bytes) {
   // Copies, which the compiler need not load again after each write to the run.
   const NumberedBlock block = blocks_.front();
   const RecordLabels labels = labels_;
+  const std::optional<CellLines> lines = lines_;
+  char* const records = records_;
   std::span<Target> targets = targets_;
   std::string_view left = bytes;
   size_t index = index_;
@@ -241,13 +271,25 @@ bool RunScatter::AddToFirstBlock(std::string_view& bytes) {
     const size_t size = block.sizes[index];
     const std::string_view part = left.substr(0, size - within);
     const bool ends = within + part.size() == size;
+    if (part.empty() && !ends) break;
+    const size_t margin = std::min(bytes.size() - left.size(), left.size() - part.size());
     left.remove_prefix(part.size());
     if (block.Chosen(index)) {
+      const RecordRow row{.number = block.first_number + index, .size = size};
+      const Target target = targets.front();
       const Target soon = targets[std::min(distance, targets.size() - 1)];
-      PrefetchRecord(records_ + soon.offset, labels.BytesFor(0) + soon.size);
-      char* const record = labels.Write(records_ + targets.front().offset,
-                                        {.number = block.first_number + index, .size = size});
-      if (!part.empty()) CopyRecord(record + within, part);
+      if (lines) {
+        lines->Prefetch(soon.size_or_cell);
+      } else {
+        PrefetchRecord(records + soon.offset, labels.BytesFor(0) + soon.size_or_cell);
+      }
+      if (lines && margin >= CellLines::kMarginBytes &&
+          labels.BytesFor(size) == labels.BytesFor(0)) {
+        lines->AppendLabelled(target.size_or_cell, records + target.offset,
+                              RecordLabels::WordOf(row), labels.BytesFor(0), part);
+      } else {
+        Put(target, row, within, part);
+      }
       targets = targets.subspan(ends ? 1 : 0);
     }
     within += part.size();

@@ -7,10 +7,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
 #include "runtime/io/disk.h"
+#include "shuffle/cell_lines.h"
 #include "shuffle/cells.h"
 #include "shuffle/plan.h"
 #include "shuffle/record_label.h"
@@ -59,8 +61,8 @@ std::span<const RunMark> WriteRun(const ExchangePlan& plan, std::span<const Numb
 // no CRCs: damage shows in the digests of what is made of the run.
 class RunScatter {
  public:
-  // `run` has RunBytes, and `scratch` is as WriteRun needs it. The arguments must outlive it, and
-  // only the size of the blocks' bytes matters.
+  // `run` has RunBytes and begins with a cache line, and `scratch` is as WriteRun needs it. The
+  // arguments must outlive it, and only the size of the blocks' bytes matters.
   RunScatter(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
              std::span<char> scratch, std::span<char> run);
 
@@ -70,15 +72,21 @@ class RunScatter {
 
  private:
   struct Target {
-    uint32_t offset;  // Of a chosen record's label.
-    uint32_t size;
+    uint32_t offset;        // Of a chosen record's label.
+    uint32_t size_or_cell;  // The cell if there are lines.
   };
+
+  // Puts some bytes of a record in their place, after its label if they are the first.
+  void Put(Target target, RecordRow row, size_t within, std::string_view part) const;
 
   // False if `bytes` end before the first block does.
   bool AddToFirstBlock(std::string_view& bytes);
 
   RecordLabels labels_;
+  std::span<char> run_;
   char* records_;
+  std::span<RunMark> marks_;
+  std::optional<CellLines> lines_;  // Unless they would not pay, or there is no room for them.
   std::span<const NumberedBlock> blocks_;  // Those that have not ended. So is the next.
   std::span<Target> targets_;
   size_t index_ = 0;   // Of the record that comes next, in its block.

@@ -64,16 +64,17 @@ RC_GTEST_PROP(RunScatter, MakesTheRunThatIsWrittenHoweverItsBytesAreCut, ()) {
     std::fill_n(&written[(mark * sizeof(RunMark)) + offsetof(RunMark, crc)], sizeof(uint32_t), 0);
   }
 
-  std::string scattered(written.size(), '?');
-  RunScatter run(plan, blocks, scratch.bytes(), scattered);
+  const Pages scattered(written.size());
+  std::ranges::fill(scattered.bytes(), '?');
+  RunScatter run(plan, blocks, scratch.bytes(), scattered.bytes());
   for (size_t done = 0; done < input.size();) {
     RC_ASSERT(!run.whole());
     const size_t step = *rc::gen::element<size_t>(1, 7, 300, 5000, 100'000);
-    run.Add(std::string_view(input).substr(done, step));
+    run.Add(input.substr(done, step));  // A copy, so that a sanitizer sees any read beyond it.
     done += step;
   }
   RC_ASSERT(run.whole());
-  RC_ASSERT(scattered == written);
+  RC_ASSERT(std::string(View(scattered.bytes())) == written);
 }
 
 TEST(RunScatter, RefusesSizesThatDoNotAddUp) {

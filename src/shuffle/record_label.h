@@ -34,9 +34,14 @@ class RecordLabels {
     return short_bytes_ + (size >= kLongSize ? 4 : 0);
   }
 
+  // Its low bytes are the label, but for a size that follows.
+  static uint64_t WordOf(RecordRow row) {
+    return (row.number << 16) | std::min(row.size, kLongSize);
+  }
+
   // Returns where the record's bytes go.
   char* Write(char* label, RecordRow row) const {
-    const uint64_t word = (row.number << 16) | std::min(row.size, kLongSize);
+    const uint64_t word = WordOf(row);
     for (const size_t pair : {0, 2, 4, 6}) {
       const size_t at = std::min(pair, short_bytes_ - 2);
       const auto bytes = static_cast<uint16_t>(word >> (8 * at));

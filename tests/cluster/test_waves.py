@@ -48,6 +48,18 @@ def test_every_reader_gets_the_order_and_damaged_segments_are_rebuilt_alike(
     assert files_of(tmp_path / "again") == files_of(tmp_path / "out")
 
 
+def test_large_workers_which_write_past_the_caches_make_the_shards_of_one_machine(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(workers=2, memory="600MB")
+    records = made_up.with_sizes([40, 300, 5000, 70_000] * 2500)
+    path = write_records(tmp_path / "a.txt", records)
+    cluster.run("dataset", "add", "a", path)
+    cluster.run("get", shuffle_in_waves(cluster, "a"), "-o", tmp_path / "got")
+    cluster.run("shuffle", path, "-o", tmp_path / "local", *ORDER)
+    assert files_of(tmp_path / "got") == files_of(tmp_path / "local")
+
+
 @pytest.mark.parametrize("flags", [(), ("--in-place",)], ids=["stored", "in-place"])
 def test_a_mixture_of_repeated_samples_is_that_of_one_machine(start_cluster, tmp_path, flags):
     cluster = start_cluster(workers=2, memory="64MB")

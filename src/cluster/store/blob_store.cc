@@ -94,6 +94,7 @@ BlobWriter::BlobWriter(BlobStore& store, OwnerId owner, std::string name)
     store.EndDraft(draft_path_);
     throw;
   }
+  out_ = Appender(*file_);
   blob_.set_owner(owner);
   blob_.set_name(std::move(name));
 }
@@ -105,7 +106,7 @@ BlobWriter::~BlobWriter() {
 }
 
 void BlobWriter::Append(std::string_view bytes) {
-  file_->Write(blob_.size(), bytes);
+  out_.Append(bytes);
   while (!bytes.empty()) {
     const uint64_t in_page = blob_.size() % kPageBytes;
     if (in_page == 0) page_crcs_.push_back(0);
@@ -209,7 +210,7 @@ uint32_t BlobReader::CrcOver(uint64_t begin, uint64_t end, uint32_t crc) {
   return crc;
 }
 
-uint32_t BlobReader::ReadChecked(uint64_t offset, std::span<char> into) {
+uint32_t BlobReader::ReadChecked(uint64_t offset, std::span<char> into, bool directly) {
   if (offset > size_ || into.size() > size_ - offset) {
     throw Error(ErrorKind::kInvalid, "{} ends at byte {}", path_, size_);
   }
@@ -222,9 +223,10 @@ uint32_t BlobReader::ReadChecked(uint64_t offset, std::span<char> into) {
   const uint64_t end = offset + into.size();
   const uint64_t end_page = DivideUp(end, page_bytes_);
   uint32_t crc = CrcOver(first_page * page_bytes_, offset, CrcBeforePage(first_page));
+  if (directly) UseFile([&] { file_->ReadDirectly(offset, into); });
   for (size_t done = 0; done < into.size(); done += kStepBytes) {
     const std::span<char> step = into.subspan(done, std::min(kStepBytes, into.size() - done));
-    ReadFile(offset + done, step);
+    if (!directly) ReadFile(offset + done, step);
     crc = Crc32(View(step), crc);
   }
   if (CrcOver(end, std::min(end_page * page_bytes_, size_), crc) != CrcBeforePage(end_page)) {

@@ -19,6 +19,7 @@
 #include "cluster/store/weave.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
+#include "runtime/io/appender.h"
 #include "runtime/io/disk.h"
 
 namespace eshuf {
@@ -42,10 +43,13 @@ class BlobWriter {
 
   void Append(std::string_view bytes);
 
-  // Instead of Append: the caller fills the file with strands and their weave, and then says where
-  // that ends and what it reads as.
+  // Instead of Append: the caller appends strands, writes their weave to the file, and then says
+  // where that ends and what it reads as.
+  void AppendToStrands(std::string_view bytes) { out_.Append(bytes); }
   File& file() { return *file_; }
   void SetWoven(uint64_t end, uint64_t size, uint32_t crc);
+
+  void WriteThrough(std::span<char> stage) { out_.WriteThrough(stage); }  // See Appender.
 
   // What has been appended so far, without holders.
   [[nodiscard]] const pb::Blob& blob() const { return blob_; }
@@ -65,6 +69,7 @@ class BlobWriter {
   std::string path_;
   std::string draft_path_;
   std::unique_ptr<File> file_;
+  Appender out_;
   std::vector<uint32_t> page_crcs_;
   std::optional<uint64_t> weave_end_;
 };
@@ -80,7 +85,10 @@ class BlobReader {
   // Fills `into` with checked bytes. Throws kInvalid if they pass the blob's end.
   void Read(uint64_t offset, std::span<char> into);
 
-  // The same, but also finds damage in the checksums of the pages between the two ends.
+  // The same through File::ReadDirectly, for a blob that is not woven.
+  void ReadDirectly(uint64_t offset, std::span<char> into) { ReadChecked(offset, into, true); }
+
+  // As Read, but also finds damage in the checksums of the pages between the two ends.
   void Verify(uint64_t offset, std::span<char> into);
 
   // The CRC-32 of the blob's first `size` bytes.
@@ -109,7 +117,7 @@ class BlobReader {
   void ReadCheckingEveryPage(uint64_t offset, std::span<char> into);
 
   // Returns the CRC of the blob up to the end of what was read.
-  uint32_t ReadChecked(uint64_t offset, std::span<char> into);
+  uint32_t ReadChecked(uint64_t offset, std::span<char> into, bool directly = false);
   uint32_t CrcOver(uint64_t begin, uint64_t end, uint32_t crc);
   uint32_t CrcBeforePage(uint64_t page);
   [[noreturn]] void Damaged();

@@ -58,6 +58,17 @@ class Blobs : public testing::Test {
   std::string bytes_;
 };
 
+TEST_F(Blobs, WhatIsReadPastThePageCacheIsCheckedToo) {
+  const pb::Blob blob = Store(OwnerId(1), "a");
+  std::string memory(4 * kPageBytes, '\0');
+  const std::span<char> into = InStepWith(7, memory).first(bytes_.size() - 7);
+  BlobReader(store_, blob).ReadDirectly(7, into);
+  EXPECT_EQ(View(into), bytes_.substr(7));
+  FlipBit("blobs/0000000000000001/a", kPageBytes + 1);
+  EXPECT_THROW(BlobReader(store_, blob).ReadDirectly(7, into), Error);
+  EXPECT_THAT(Names(), IsEmpty());
+}
+
 // A sync shows by failing, since the folders are gone.
 TEST_F(Blobs, AnUnfinishedCommitMakesOnlyItsOwnerSync) {
   Store(OwnerId(2), "a");

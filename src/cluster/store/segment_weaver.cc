@@ -18,48 +18,47 @@ SegmentWeaver::SegmentWeaver(BlobWriter& blob, File& notes, const pb::ExchangeJo
       follower_(job.coding()) {}
 
 void SegmentWeaver::Add(std::string_view chunk, std::span<const RecordRow> rows) {
-  blob_->file().Write(written_, chunk);
+  blob_->AppendToStrands(chunk);
   written_ += chunk.size();
-  const auto part = [this](const RecordRow& row, std::string_view bytes, bool /*coded*/) {
-    while (true) {
-      const std::string_view take = bytes.substr(0, kTakeBytesMax - note_.size);
-      note_.number = row.number;
-      note_.size += take.size();
-      note_.sums.crc = Crc32(take, note_.sums.crc);
-      bytes.remove_prefix(take.size());
-      if (bytes.empty()) return;
-      note_.goes_on = true;
-      notes_.Add(std::exchange(note_, {}));
+  // Locals stay in registers. Members would be stored in parts and loaded whole, which stalls.
+  uint32_t size = take_size_;
+  uint32_t crc = take_crc_;
+  const auto part = [&](const RecordRow& row, std::string_view bytes, bool /*coded*/) {
+    for (; bytes.size() > kTakeBytesMax - size; size = crc = 0) {
+      crc = Crc32(bytes.substr(0, kTakeBytesMax - size), crc);
+      bytes.remove_prefix(kTakeBytesMax - size);
+      notes_.Add({.number = row.number, .size = kTakeBytesMax, .goes_on = true, .sums = {crc}});
     }
+    size += bytes.size();
+    crc = Crc32(bytes, crc);
   };
-  const auto ended = [this](const RecordRow& row, const CodedHead& head) {
-    note_.sums.decoded_size = head.size;
-    note_.sums.decoded_crc = head.crc;
-    notes_.Add(std::exchange(note_, {}));
+  const auto ended = [&](const RecordRow& row, const CodedHead& head) {
+    notes_.Add(
+        {.number = row.number,
+         .size = std::exchange(size, 0),
+         .sums = {
+             .crc = std::exchange(crc, 0), .decoded_size = head.size, .decoded_crc = head.crc}});
     shape_.Widen(row, head.size);
   };
   follower_.Add(chunk, rows, part, ended);
+  take_size_ = size;
+  take_crc_ = crc;
 }
 
 void SegmentWeaver::EndPart(const Ordered& part) {
   if (part.rows.empty()) return;
   Add({}, part.rows);  // The last records may be empty.
   follower_ = RecordFollower(job_->coding());
-  const uint64_t begin = shape_.digest.bytes;
-  notes_.EndStrand(begin);
+  notes_.EndStrand(shape_.digest.bytes);
   shape_.digest.Merge(part.digest);
   CHECK(shape_.digest.bytes == written_);
-  // That also starts the disk, which is not worth while for a few pages.
-  if (written_ / kChunkBytes > begin / kChunkBytes) blob_->file().Evict();
 }
 
 pb::Segment SegmentWeaver::Finish(std::span<char> memory) {
   // The table is the last strand, so its takes wait for those of the records.
-  File& file = blob_->file();
   std::vector<std::pair<uint32_t, uint32_t>> table_takes;
   const auto write_table = [&](std::string_view bytes) {
-    file.Write(written_, bytes);
-    written_ += bytes.size();
+    blob_->AppendToStrands(bytes);
     for (size_t done = 0; done < bytes.size(); done += kTakeBytesMax) {
       const std::string_view take = bytes.substr(done, kTakeBytesMax);
       table_takes.emplace_back(take.size(), Crc32(take));
@@ -68,7 +67,7 @@ pb::Segment SegmentWeaver::Finish(std::span<char> memory) {
   const bool coded = job_->has_coding();
   SegmentTable table(coded);
   const uint64_t blob_bytes = written_ + table.BeginRows(shape_, write_table);
-  WeaveWriter weave(file, blob_bytes);
+  WeaveWriter weave(blob_->file(), blob_bytes);
 
   NoteMerger merger(notes_, *plan_, memory);
   for (uint32_t strand = 0; strand < merger.strands(); ++strand) {

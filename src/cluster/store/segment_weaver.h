@@ -27,6 +27,8 @@ class SegmentWeaver {
   void Add(std::string_view chunk, std::span<const RecordRow> rows);
   void EndPart(const Ordered& part);
 
+  [[nodiscard]] uint64_t bytes_added() const { return written_; }
+
   // Uses `memory` and throws as NoteMerger does.
   pb::Segment Finish(std::span<char> memory);
 
@@ -37,7 +39,8 @@ class SegmentWeaver {
   CellRange range_;
   StrandNotes notes_;
   RecordFollower follower_;
-  Note note_;           // Of the bytes that are going by.
+  uint32_t take_size_ = 0;  // Of the take that the last chunk ended in. So is the next.
+  uint32_t take_crc_ = 0;
   SegmentShape shape_;  // Its digest is of the parts that have ended.
   uint64_t written_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "cluster/store/strand_notes.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "runtime/base/checksum.h"
@@ -58,14 +59,17 @@ void StrandNotes::EndStrand(uint64_t position) {
 }
 
 NoteMerger::NoteMerger(const StrandNotes& notes, const ExchangePlan& plan, std::span<char> memory)
-    : notes_(&notes), cipher_(plan.job_key), memory_(memory) {
+    : notes_(&notes),
+      cipher_(plan.job_key),
+      memory_(memory),
+      strand_mask_(std::bit_ceil(notes.strands_) - 1) {
   if (notes.strands_ > memory.size() / kStrandMemoryMin) {
     throw Error(ErrorKind::kInvalid, "a segment came in {} parts; raise --memory", notes.strands_);
   }
   if (notes.strands_ == 0) return;
   notes.file_->Expect(0, notes.file_bytes_);
   cursors_.resize(notes.strands_);
-  tree_.resize(2 * cursors_.size());
+  tree_.resize(2 * (strand_mask_ + 1), kEnded);  // All strands are equally deep in it.
   uint64_t end = notes.file_bytes_;
   for (uint32_t strand = 0; strand < strands(); ++strand) {
     Summary summary{};
@@ -79,9 +83,9 @@ NoteMerger::NoteMerger(const StrandNotes& notes, const ExchangePlan& plan, std::
                         .position = summary.position};
     end = summary.begin;
     Refill(strand);
-    tree_[strands() + strand] = EntrantOf(strand);
+    tree_[(tree_.size() / 2) + strand] = *cursors_[strand].entrant;
   }
-  for (size_t node = strands() - 1; node > 0; --node) {
+  for (size_t node = strand_mask_; node > 0; --node) {
     tree_[node] = Winner(tree_[2 * node], tree_[(2 * node) + 1]);
   }
 }
@@ -95,6 +99,7 @@ void NoteMerger::Refill(uint32_t strand) {
                          (cursor.end - cursor.offset) / note_bytes);
   if (cursor.left == 0) {
     if (WithPosition(cursor.crc, cursor.position) != cursor.final_crc) throw Damaged();
+    cursor.entrant = &kEnded;
     return;
   }
   std::span<char> room = memory_.subspan(strand * share, share);
@@ -105,38 +110,17 @@ void NoteMerger::Refill(uint32_t strand) {
   cursor.crc = Crc32(View(room), cursor.crc);
   for (size_t i = 0; i < keys.size(); ++i) keys[i] = NoteAt(&room[i * note_bytes]).number;
   cipher_.ToKeyPrefixes(keys);
+  for (uint64_t& key : keys) key = ((key / 2) & ~strand_mask_) | strand;
   cursor.next = room.data();
-  cursor.key = keys.data();
-}
-
-NoteMerger::Entrant NoteMerger::EntrantOf(uint32_t strand) const {
-  const Cursor& cursor = cursors_[strand];
-  return {.key = cursor.left > 0 ? *cursor.key : UINT64_MAX, .strand = strand};
-}
-
-// Without a branch, since either wins as often.
-inline NoteMerger::Entrant NoteMerger::Winner(Entrant one, Entrant other) {
-  if (one.key == other.key) [[unlikely]] {
-    return SettleTie(one, other);
-  }
-  const uint64_t other_wins = -static_cast<uint64_t>(other.key < one.key);
-  return {.key = one.key ^ ((one.key ^ other.key) & other_wins),
-          .strand = one.strand ^ ((one.strand ^ other.strand) & other_wins)};
+  cursor.entrant = keys.data();
 }
 
 NoteMerger::Entrant NoteMerger::SettleTie(Entrant one, Entrant other) {
-  if (cursors_[one.strand].left == 0) return other;
-  if (cursors_[other.strand].left == 0) return one;
-  const uint64_t number = NoteAt(cursors_[one.strand].next).number;
-  const uint64_t other_number = NoteAt(cursors_[other.strand].next).number;
+  if (one == kEnded) return other;
+  const uint64_t number = NoteAt(cursors_[one & strand_mask_].next).number;
+  const uint64_t other_number = NoteAt(cursors_[other & strand_mask_].next).number;
   if (number == other_number) throw Error(ErrorKind::kCorrupt, "record {} came twice", number);
   return cipher_.KeyOf(number) < cipher_.KeyOf(other_number) ? one : other;
-}
-
-void NoteMerger::Replay(uint32_t strand) {
-  size_t node = strands() + strand;
-  Entrant winner = tree_[node] = EntrantOf(strand);
-  for (; node > 1; node /= 2) tree_[node / 2] = winner = Winner(winner, tree_[node ^ 1]);
 }
 
 }  // namespace eshuf

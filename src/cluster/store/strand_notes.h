@@ -40,8 +40,10 @@ class StrandNotes {
   void Add(const Note& note) {
     if (used_ + sizeof(Note) > buffer_.size()) MakeRoom();
     const RecordRow label{.number = note.number, .size = note.size | (note.goes_on ? kGoesOn : 0)};
-    std::memcpy(labels_.Write(&buffer_[used_], label), &note.sums, sizeof note.sums);
-    used_ += note_bytes_;
+    char* const to = &buffer_[std::exchange(used_, used_ + note_bytes_)];
+    char* const sums = to + labels_.BytesFor(0);
+    StoreAs(to, RecordLabels::WordOf(label));
+    StoreAs(sums, note.sums);
   }
 
   // `position` is where the strand begins in the blob's file.
@@ -79,33 +81,32 @@ class NoteMerger {
 
   // Calls `use(strand, note)` for each.
   void ForEach(const auto& use) {
-    while (!cursors_.empty() && cursors_[tree_[1].strand].left > 0) {
-      const uint32_t strand = tree_[1].strand;
+    for (Entrant first = tree_.empty() ? kEnded : tree_[1]; first != kEnded;) {
+      const uint32_t strand = first & strand_mask_;
       Cursor& cursor = cursors_[strand];
       const Note note = NoteAt(cursor.next);
-      use(strand, note);
       cursor.next += notes_->note_bytes_;
-      ++cursor.key;
+      ++cursor.entrant;
       if (--cursor.left == 0) Refill(strand);
-      if (!note.goes_on || cursor.left == 0) Replay(strand);
+      if (!note.goes_on || cursor.left == 0) first = Replay(strand);
+      use(strand, note);
     }
   }
 
  private:
+  // A strand's number, below as much as fits of its next key. So one comparison picks both.
+  using Entrant = uint64_t;
+  static constexpr Entrant kEnded = UINT64_MAX;
+
   struct Cursor {
-    const char* next = nullptr;  // The notes that are in memory, their keys, and how many.
-    const uint64_t* key = nullptr;
+    const char* next = nullptr;  // The notes that are in memory, their entrants, and how many.
+    const Entrant* entrant = nullptr;
     size_t left = 0;
     uint64_t offset = 0;  // The rest of them, in the file.
     uint64_t end = 0;
     uint32_t crc = 0;
     uint32_t final_crc = 0;
     uint64_t position = 0;
-  };
-
-  struct Entrant {
-    uint64_t key;
-    uint64_t strand;
   };
 
   [[nodiscard]] Note NoteAt(const char* bytes) const {
@@ -117,15 +118,28 @@ class NoteMerger {
   }
 
   void Refill(uint32_t strand);
-  [[nodiscard]] Entrant EntrantOf(uint32_t strand) const;
-  Entrant Winner(Entrant one, Entrant other);
   Entrant SettleTie(Entrant one, Entrant other);
-  void Replay(uint32_t strand);
+
+  Entrant Winner(Entrant one, Entrant other) {
+    if ((one ^ other) <= strand_mask_) [[unlikely]] {
+      return SettleTie(one, other);
+    }
+    return __builtin_unpredictable(one < other) ? one : other;
+  }
+
+  // Enters the strand's next note, and returns the winner of all.
+  Entrant Replay(uint32_t strand) {
+    size_t node = (tree_.size() / 2) + strand;
+    Entrant winner = tree_[node] = *cursors_[strand].entrant;
+    for (; node > 1; node /= 2) tree_[node / 2] = winner = Winner(winner, tree_[node ^ 1]);
+    return winner;
+  }
 
   const StrandNotes* notes_;
   KeyCipher cipher_;
   std::span<char> memory_;
   std::vector<Cursor> cursors_;
+  uint64_t strand_mask_;
   std::vector<Entrant> tree_;  // A tournament: node i has the winner of nodes 2i and 2i + 1.
 };
 

@@ -89,7 +89,11 @@ WeaveWriter::WeaveWriter(File& file, uint64_t blob_bytes)
     : file_(&file),
       blob_bytes_(blob_bytes),
       position_(blob_bytes),
-      index_{{.offset = 0, .position = blob_bytes}} {}
+      index_{{.offset = 0, .position = blob_bytes}} {
+  stretch_.strands.resize(kStretchTakesMax);
+  stretch_.sizes.resize(kStretchTakesMax);
+  stretch_.crcs.resize(kStretchTakesMax + 1);
+}
 
 uint32_t WeaveWriter::AddStrand(uint64_t position) {
   strands_.push_back({.position = position});
@@ -105,36 +109,32 @@ void WeaveWriter::Take(uint32_t strand, uint32_t size, uint32_t crc) {
     from.index = stretch_.cursors.size();
     stretch_.cursors.push_back(from.position);
   }
-  stretch_.strands.push_back(from.index);
-  stretch_.sizes.push_back(size);
+  stretch_.strands[takes_] = from.index;
+  stretch_.sizes[takes_++] = size;
   from.position += size;
   offset_ += size;
-  crc_ = CombineCrc32(crc_, crc, size);
-  if (offset_ - group_begin_ >= kGroupBytesMin) {
-    stretch_.crcs.push_back(crc_);
-    group_begin_ = offset_;
-  }
-  if (offset_ - index_.back().offset >= kStretchBytes || stretch_.sizes.size() == kStretchTakesMax)
-    EndStretch();
+  stretch_.crcs[groups_ + 1] = crc_ = CombineCrc32(crc_, crc, size);
+  const uint32_t ends = group_bytes_ + size >= kGroupBytesMin ? 1 : 0;  // Too even for a branch.
+  groups_ += ends;
+  group_bytes_ = (group_bytes_ + size) & (ends - 1);
+  if (offset_ - index_.back().offset >= kStretchBytes || takes_ == kStretchTakesMax) EndStretch();
 }
 
 void WeaveWriter::EndStretch() {
-  if (std::exchange(group_begin_, offset_) < offset_) stretch_.crcs.push_back(crc_);
+  if (std::exchange(group_bytes_, 0) > 0) ++groups_;
   const size_t begin = pending_.size();
   AppendAs(pending_, StretchHead{.crc = 0,
                                  .strands = static_cast<uint16_t>(stretch_.cursors.size()),
-                                 .takes = static_cast<uint16_t>(stretch_.sizes.size())});
-  const auto move_out = [this](auto& column) {
-    pending_ += BytesOf(std::span(column));
-    column.clear();
-  };
-  move_out(stretch_.cursors);
-  move_out(stretch_.strands);
-  move_out(stretch_.sizes);
-  move_out(stretch_.crcs);
+                                 .takes = static_cast<uint16_t>(takes_)});
+  pending_ += BytesOf(std::span(stretch_.cursors));
+  pending_ += BytesOf(std::span(stretch_.strands).first(takes_));
+  pending_ += BytesOf(std::span(stretch_.sizes).first(takes_));
+  pending_ += BytesOf(std::span(stretch_.crcs).first(groups_ + 1));
   const uint32_t crc = CrcOfStretch(index_.back(), View(pending_).substr(begin));
   std::memcpy(&pending_[begin], &crc, sizeof crc);
-  stretch_.crcs.push_back(crc_);
+  stretch_.cursors.clear();
+  stretch_.crcs[0] = crc_;
+  takes_ = groups_ = 0;
   index_.push_back({.offset = offset_, .position = position_ + pending_.size()});
   if (pending_.size() >= kBufferBytes / 2) Flush();
 }
@@ -147,7 +147,7 @@ void WeaveWriter::Flush() {
 
 uint64_t WeaveWriter::Finish() {
   CHECK(offset_ == blob_bytes_);
-  if (!stretch_.sizes.empty()) EndStretch();
+  if (takes_ > 0) EndStretch();
   const uint64_t stretches = index_.size() - 1;
   pending_ += BytesOf(std::span(index_));
   AppendAs(pending_, Footer{.stretches = stretches, .crc = CrcOfFooter(stretches, offset_, crc_)});

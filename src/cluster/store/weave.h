@@ -69,9 +69,11 @@ class WeaveWriter {
   std::string pending_;
   std::vector<Strand> strands_;
   std::vector<WeaveMark> index_;  // Its last is that of `stretch_`.
-  WeaveStretch stretch_{.crcs = {0}};
+  WeaveStretch stretch_;          // It has room for more than the next two count.
+  size_t takes_ = 0;
+  size_t groups_ = 0;  // That have ended.
   uint64_t offset_ = 0;
-  uint64_t group_begin_ = 0;
+  uint32_t group_bytes_ = 0;
   uint32_t crc_ = 0;
 };
 

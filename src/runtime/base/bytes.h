@@ -39,6 +39,11 @@ T LoadAs(const char* bytes) {
 }
 
 template <typename T>
+void StoreAs(char* bytes, const T& value) {
+  std::memcpy(bytes, &value, sizeof value);
+}
+
+template <typename T>
 void AppendAs(std::string& out, T value) {
   out += BytesOf(std::span(&value, 1));
 }

@@ -3,6 +3,7 @@
 // event loop. Any thread may call. Failures are Errors that name the path.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -14,6 +15,17 @@
 
 namespace eshuf {
 
+// The unit in which a disk can move bytes without the page cache.
+inline constexpr size_t kSectorBytes = 4096;
+
+// The most of `memory` that begins at the same place in a sector as `offset`, and ends with one.
+inline std::span<char> InStepWith(uint64_t offset, std::span<char> memory) {
+  const size_t begin = (offset - reinterpret_cast<uintptr_t>(memory.data())) % kSectorBytes;
+  const size_t beyond = reinterpret_cast<uintptr_t>(memory.data() + memory.size()) % kSectorBytes;
+  if (begin + beyond >= memory.size()) return {};
+  return memory.subspan(begin, memory.size() - begin - beyond);
+}
+
 class File {
  public:
   virtual ~File() = default;
@@ -21,6 +33,13 @@ class File {
   // Fills all of `into`. Throws kCorrupt if the file ends first.
   virtual void Read(uint64_t offset, std::span<char> into) = 0;
   virtual void Write(uint64_t offset, std::string_view bytes) = 0;
+
+  // The same past the page cache, as far as the memory is InStepWith the offset. That takes hardly
+  // any processor time, but each call waits for the disk. No other thread may use the file
+  // meanwhile.
+  virtual void ReadDirectly(uint64_t offset, std::span<char> into) { Read(offset, into); }
+  virtual void WriteDirectly(uint64_t offset, std::string_view bytes) { Write(offset, bytes); }
+
   virtual uint64_t Size() = 0;
 
   // Makes the bytes, though not the name, survive a power loss.
@@ -41,7 +60,8 @@ struct DiskSpace {
   uint64_t total_bytes = 0;
   uint64_t free_bytes = 0;
   bool in_memory = false;
-  uint64_t device = 0;  // The same for folders of one machine that share their space.
+  uint64_t device = 0;                // The same for folders of one machine that share their space.
+  uint64_t cache_bytes = UINT64_MAX;  // What the machine's page cache could now hold.
 };
 
 // One folder and all below it. Paths are relative to it, and "" is the folder itself.

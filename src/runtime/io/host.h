@@ -159,10 +159,15 @@ class [[nodiscard]] MoveBytes {
   std::optional<Task<>> offloaded_;
 };
 
+// Returns when `wait` does, which must not throw, or after `limit`.
+inline Task<> WaitAtMost(Host& host, Task<> wait, Duration limit) {
+  host_internal::Limited<void> limited(std::move(wait), host.Sleep(limit));
+  co_await limited;
+}
+
 // Returns at the signal's next notice, or after `limit`.
 inline Task<> WaitAtMost(Host& host, Signal& signal, Duration limit) {
-  host_internal::Limited<void> limited(host_internal::NextNotice(signal), host.Sleep(limit));
-  co_await limited;
+  return WaitAtMost(host, host_internal::NextNotice(signal), limit);
 }
 
 }  // namespace eshuf

@@ -71,9 +71,12 @@ uint64_t ProcessLimit(int resource) {
 
 }  // namespace
 
+uint64_t MemoryAvailable(const std::string& root) {
+  return std::min(AvailableBytes(root), CgroupLimit(root, "memory"));
+}
+
 uint64_t MemoryAllowed(const std::string& root) {
-  return std::min({AvailableBytes(root), CgroupLimit(root, "memory"), ProcessLimit(RLIMIT_AS),
-                   ProcessLimit(RLIMIT_DATA)});
+  return std::min({MemoryAvailable(root), ProcessLimit(RLIMIT_AS), ProcessLimit(RLIMIT_DATA)});
 }
 
 uint64_t MemoryOwned(const std::string& root) {

@@ -6,8 +6,11 @@
 
 namespace eshuf {
 
-// The least of the memory that is available and of the limits of the process and its cgroups.
+// The memory that is free or only caches files, or less under the limit of a cgroup.
 // /proc and /sys are looked for in `root`.
+uint64_t MemoryAvailable(const std::string& root = "");
+
+// The same, or less under the limits of the process.
 uint64_t MemoryAllowed(const std::string& root = "");
 
 // The machine's memory, in use or not, or less under the limit of a cgroup.

@@ -39,6 +39,9 @@ class Stream {
   virtual Task<> Readable() = 0;
   virtual Task<> Writable() = 0;
 
+  // Returns once so many bytes can be read. It too may return early, and even at once.
+  virtual Task<> ReadableFor(size_t /*bytes*/) { co_return; }
+
   // The other end's "HOST:PORT", if that is known.
   [[nodiscard]] virtual std::string_view peer() const { return {}; }
 };

@@ -17,6 +17,7 @@
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
 #include "runtime/io/descriptor.h"
+#include "runtime/io/machine_limits.h"
 #include "runtime/io/no_wait.h"
 #include "runtime/io/real_host.h"
 
@@ -77,6 +78,18 @@ class RealFile final : public File {
     }
   }
 
+  void ReadDirectly(uint64_t offset, std::span<char> into) override {
+    const auto [begin, end] = MoveSectors(pread, offset, into);
+    Read(offset, into.first(begin));
+    Read(offset + end, into.subspan(end));
+  }
+
+  void WriteDirectly(uint64_t offset, std::string_view bytes) override {
+    const auto [begin, end] = MoveSectors(pwrite, offset, bytes);
+    Write(offset, bytes.substr(0, begin));
+    Write(offset + end, bytes.substr(end));
+  }
+
   uint64_t Size() override {
     struct stat status{};
     Checked(fstat(descriptor_.get(), &status));
@@ -98,6 +111,19 @@ class RealFile final : public File {
   }
 
  private:
+  // Returns which of the bytes it has moved. Whatever goes wrong here is met again, and reported,
+  // by the ordinary call for the rest.
+  std::pair<size_t, size_t> MoveSectors(auto move, uint64_t offset, auto bytes) {
+    MayWait();
+    const size_t begin = std::min(-offset % kSectorBytes, bytes.size());
+    const size_t size = (bytes.size() - begin) / kSectorBytes * kSectorBytes;
+    if (size == 0 || fcntl(descriptor_.get(), F_SETFL, O_DIRECT) != 0) return {0, 0};
+    const ssize_t count =
+        move(descriptor_.get(), &bytes[begin], size, static_cast<off_t>(offset + begin));
+    Checked(fcntl(descriptor_.get(), F_SETFL, 0));
+    return {begin, begin + std::max<ssize_t>(count, 0)};
+  }
+
   // Whatever goes wrong here is met again, and reported, by the read that may wait.
   void ReadCached(uint64_t offset, std::span<char> into) {
     const iovec room{.iov_base = into.data(), .iov_len = into.size()};
@@ -219,7 +245,8 @@ class RealDisk final : public Disk {
     return {.total_bytes = shown(space.f_blocks),
             .free_bytes = shown(space.f_bavail),
             .in_memory = space.f_type == TMPFS_MAGIC,
-            .device = status.st_dev};
+            .device = status.st_dev,
+            .cache_bytes = MemoryAvailable()};
   }
 
  private:

@@ -6,6 +6,8 @@
 #include <string>
 
 #include "runtime/base/bytes.h"
+#include "runtime/base/crypto.h"
+#include "runtime/io/appender.h"
 #include "runtime/io/real_host.h"
 
 namespace eshuf {
@@ -34,6 +36,33 @@ class RealDiskTest : public testing::Test {
   fs::path folder_ = fmt::format("{}eshuf-disk-{}", testing::TempDir(), getpid());
   std::unique_ptr<Disk> disk_ = OpenRealDisk(folder_);
 };
+
+TEST_F(RealDiskTest, BytesThatPassThePageCacheMixWithThoseThatDoNot) {
+  const std::unique_ptr<File> file = disk_->Create("a");
+  Appender out(*file);
+  std::string all;
+  std::string memory(5 * kSectorBytes, '\0');
+  for (const size_t stage_bytes : {memory.size(), size_t{0}, size_t{100}, 2 * kSectorBytes}) {
+    for (const size_t size : {2 * kSectorBytes, size_t{0}, size_t{1}, size_t{50'001}}) {
+      const std::string bytes = SecureRandomBytes(size);
+      out.WriteThrough(std::span(memory).first(stage_bytes));
+      out.Append(bytes);
+      all += bytes;
+    }
+    out.WriteThrough({});
+    ASSERT_TRUE(Contents(*file) == all);
+  }
+  for (const uint64_t offset : {uint64_t{0}, uint64_t{4097}, all.size() - memory.size()}) {
+    for (const std::span<char> into :
+         {InStepWith(offset, memory), InStepWith(offset + 1, memory)}) {
+      file->ReadDirectly(offset, into);
+      EXPECT_TRUE(View(into) == all.substr(offset, into.size()));
+    }
+  }
+  const uint64_t last = all.size() - (2 * kSectorBytes);
+  EXPECT_THAT([&] { file->ReadDirectly(last, InStepWith(last, memory)); },
+              FailsWith(ErrorKind::kCorrupt, "/a"));
+}
 
 TEST_F(RealDiskTest, WithoutWaitingNothingIsOpenedOrWrittenAndNoReadComesOutShort) {
   const std::unique_ptr<File> file = disk_->Create("a");

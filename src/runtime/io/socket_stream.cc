@@ -45,6 +45,24 @@ size_t SocketStream::BytesArrived() {
   return bytes;
 }
 
+void SocketStream::WakeAt(int bytes) {
+  if (std::exchange(wakes_at_bytes_, bytes) == bytes) return;
+  setsockopt(descriptor(), SOL_SOCKET, SO_RCVLOWAT, &bytes, sizeof bytes);
+  if (!watch_.reading.ready && BytesArrived() > 0) watch_.reading.ready = true;
+}
+
+Task<> SocketStream::Readable() {
+  WakeAt(1);
+  return watch_.Wait(watch_.reading);
+}
+
+Task<> SocketStream::ReadableFor(size_t bytes) {
+  watch_.reading.ready = true;  // Fewer bytes come without an edge.
+  if (watch_.hung_up) co_return;
+  WakeAt(static_cast<int>(bytes));
+  co_await watch_.reading.news.Wait();
+}
+
 size_t SocketStream::TryWrite(std::span<const std::string_view> pieces) {
   std::array<iovec, kPiecesPerWriteMax> vectors;
   msghdr message{.msg_iov = vectors.data()};

@@ -19,7 +19,8 @@ class SocketStream final : public Stream {
   size_t BytesArrived() override;
   size_t TryWrite(std::span<const std::string_view> pieces) override;
   bool HasRoom() override;
-  Task<> Readable() override { return watch_.Wait(watch_.reading); }
+  Task<> Readable() override;
+  Task<> ReadableFor(size_t bytes) override;
   Task<> Writable() override { return watch_.Wait(watch_.writing); }
   [[nodiscard]] std::string_view peer() const override { return peer_; }
 
@@ -27,9 +28,11 @@ class SocketStream final : public Stream {
 
  private:
   [[nodiscard]] size_t NothingOrThrow() const;
+  void WakeAt(int bytes);
 
   Descriptor socket_;
   unsigned reads_in_turn_ = 0;
+  int wakes_at_bytes_ = 1;
   Poller::Watch watch_;
   std::string peer_;
 };

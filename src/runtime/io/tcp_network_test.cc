@@ -58,6 +58,18 @@ class Tcp : public testing::Test {
   std::unique_ptr<Stream> server_ = host_->Run(listener_->Accept());
 };
 
+TEST_F(Tcp, AReaderThatHasWaitedForManyBytesStillLearnsOfOne) {
+  host_->Run(Write(*client_, "a"));
+  host_->Run(WaitAtMost(*host_, server_->ReadableFor(1000), 1ms));
+  std::string bytes(10, '\0');
+  EXPECT_EQ(host_->Run(ReadSome(*host_, *server_, bytes, kForever)), 1);
+  host_->Run(Write(*client_, "b"));
+  EXPECT_EQ(host_->Run(ReadSome(*host_, *server_, bytes, kForever)), 1);
+  client_.reset();
+  host_->Run(server_->ReadableFor(1000));
+  EXPECT_EQ(host_->Run(ReadToEnd(*server_)), "");
+}
+
 TEST_F(Tcp, DeliversMoreThanItsBuffersHoldAndThenTheClose) {
   std::string sent;
   for (uint64_t i = 0; i < 4 * kMiB; ++i) AppendAs(sent, i);

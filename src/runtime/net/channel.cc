@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/base/cache_line.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/crypto.h"
+#include "runtime/base/memory.h"
 #include "runtime/io/stream_io.h"
 #include "runtime/net/clear_frame.h"
 #include "runtime/net/rpc.pb.h"
@@ -22,6 +24,15 @@ constexpr size_t kTurnBytes = 2 * kMiB;
 
 // On one core, frames are moved by the event loop, and a longer turn would gain nothing.
 size_t TurnBytes(Host& host) { return host.cores() > 1 ? kTurnBytes : 0; }
+
+// A frame comes in many packets, none of which is worth waking up for. On a slow link it is read in
+// parts all the same, so that any byte still renews the patience.
+constexpr Duration kWholeFrameWait = 10ms;
+
+std::span<char> FrameOfThisThread() {
+  thread_local const Pages frame(kFrameBytes);
+  return frame.bytes();
+}
 
 Error Broken(std::string_view how) { return {ErrorKind::kUnavailable, "connection {}", how}; }
 
@@ -253,13 +264,17 @@ bool Channel::TryReadRecord(Incoming& record) {
     record.arrived += ReadArrived(std::span(record.tag).subspan(record.arrived));
     if (record.arrived < sizeof(AeadTag)) return false;
   }
-  record.arrived += ReadArrived(record.text.subspan(record.arrived - sizeof(AeadTag)));
-  if (record.missing() > 0) return false;
-  if (!ciphers().receiving.Open(record.text, record.tag)) throw Broken("damaged a frame");
-  return true;
+  const size_t before = record.arrived - sizeof(AeadTag);
+  const bool staged = record.use == Use::kLater && before == 0;
+  const std::span<char> text = staged ? FrameOfThisThread().first(record.text.size()) : record.text;
+  const size_t count = ReadArrived(text.subspan(before));
+  record.arrived += count;
+  const bool whole = record.missing() == 0;
+  if (whole && !ciphers().receiving.Open(text, record.tag)) throw Broken("damaged a frame");
+  if (staged) CopyPastCache(record.text.data(), View(text.first(count)));
+  return whole;
 }
 
-// On a real link a frame comes in many packets, none of which is worth waking a thread for.
 size_t Channel::WorkFor(const Incoming& record) {
   const size_t size = record.text.size();
   if (!MoveBytes::Offloads(*host_, size)) return size;
@@ -336,7 +351,7 @@ bool Channel::HasHeaderOf(uint32_t type, size_t room) const {
          header_.size <= std::min(room, kFrameBytes);
 }
 
-Task<std::string_view> Channel::ReceiveFrame(std::span<char> into) {
+Task<std::string_view> Channel::ReceiveFrame(std::span<char> into, Use use) {
   co_await ReadHeader();
   if (packer_ != nullptr && HasHeaderOf(kPackedFrame, into.size())) {
     header_read_ = false;
@@ -349,7 +364,7 @@ Task<std::string_view> Channel::ReceiveFrame(std::span<char> into) {
   size_t received = 0;
   const auto begin_frame = [&] {
     header_read_ = false;
-    return std::optional(Incoming{.text = into.subspan(received, header_.size)});
+    return std::optional(Incoming{.text = into.subspan(received, header_.size), .use = use});
   };
   const auto next_is_here = [&] {
     TryReadHeader();
@@ -364,14 +379,20 @@ Task<std::string_view> Channel::ReceiveFrame(std::span<char> into) {
     }
   };
   while (frame) {
-    co_await MoveBytes(*host_, WorkFor(*frame), read);
+    size_t work = WorkFor(*frame);
+    if (work < frame->text.size()) {
+      co_await WaitAtMost(*host_, stream_->ReadableFor(frame->missing() - ahead_.size()),
+                          kWholeFrameWait);
+      work = WorkFor(*frame);
+    }
+    co_await MoveBytes(*host_, work, read);
     if (frame) co_await Patiently(*host_, patience_, stream_->Readable());
   }
   co_return View(into.first(received));
 }
 
-Task<> Channel::ReceiveData(std::span<char> into) {
-  while (!into.empty()) into = into.subspan((co_await ReceiveFrame(into)).size());
+Task<> Channel::ReceiveData(std::span<char> into, Use use) {
+  while (!into.empty()) into = into.subspan((co_await ReceiveFrame(into, use)).size());
 }
 
 Task<> Channel::Drain() {

@@ -79,12 +79,16 @@ class Channel {
   Task<uint32_t> PeekType();
   Task<> Receive(Message& message);
 
+  // When received data will be used. If that is later, it is kept out of the processor's cache,
+  // for which each thread takes a frame's worth of the heap.
+  enum class Use : uint8_t { kSoon, kLater };
+
   // Receives one data frame into the front of `into`, which must have room for it, and a few more
   // if they fit and have arrived whole.
-  Task<std::string_view> ReceiveFrame(std::span<char> into);
+  Task<std::string_view> ReceiveFrame(std::span<char> into, Use use = Use::kSoon);
 
   // Receives data frames that fill `into` exactly.
-  Task<> ReceiveData(std::span<char> into);
+  Task<> ReceiveData(std::span<char> into, Use use = Use::kSoon);
 
   // For a channel between calls: whether the peer has neither closed it nor sent anything.
   bool Quiet();
@@ -126,6 +130,7 @@ class Channel {
   // A record that may have arrived in part.
   struct Incoming {
     std::span<char> text;
+    Use use = Use::kSoon;
     AeadTag tag{};
     size_t arrived = 0;  // Of the tag, and then of the text.
 

@@ -10,6 +10,25 @@ namespace {
 
 // Each core takes a chunk of the task's memory.
 constexpr uint64_t kBytesForEachCore = 64 * kChunkBytes;
+constexpr uint64_t kStageBytes = kMiB + kSectorBytes;
+constexpr size_t kDirectLanesMin = 3;  // Some gather while others wait for the disk.
+
+// Its pieces leave the processor's cache before they are sorted, and it has room for those that
+// come while it waits for the disk.
+bool IsLarge(const WorkerContext& worker) { return worker.memory.total_bytes >= 512 * kMiB; }
+
+std::vector<SegmentDrafts::Lane> CarveLanes(const WorkerContext& worker, size_t segments,
+                                            std::span<char>& memory) {
+  const size_t ample = memory.size() / kBytesForEachCore;
+  const bool direct = IsLarge(worker) && ample > 0 && !worker.counters.disk_space.in_memory;
+  const size_t threads = std::max<size_t>(worker.host.cores(), direct ? kDirectLanesMin : 1);
+  std::vector<SegmentDrafts::Lane> lanes;
+  while (lanes.size() < std::min<size_t>({threads, segments, 1 + ample})) {
+    lanes.push_back({.chunk = Carve<char>(memory, lanes.empty() ? 0 : kChunkBytes),
+                     .stage = Carve<char>(memory, direct ? kStageBytes : 0)});
+  }
+  return lanes;
+}
 
 }  // namespace
 
@@ -18,9 +37,7 @@ Intake::Intake(TaskContext& task, SegmentDrafts& drafts, std::span<char> memory)
       drafts_(&drafts),
       bytes_expected_(PieceBytesExpected(task.state.job, drafts.range().size())),
       memory_(memory),
-      cores_(std::min<uint64_t>(
-          {task.worker.host.cores(), drafts.size(), 1 + (memory.size() / kBytesForEachCore)})),
-      chunks_(Carve<char>(memory, (cores_ - 1) * kChunkBytes)),
+      lanes_(CarveLanes(task.worker, drafts.size(), memory)),
       scratch_(
           Carve<char>(memory, SortBytesOf(task.state.job, drafts.range().size(), memory.size()))),
       room_(memory.first(memory.size() - kFrameBytes)),
@@ -95,7 +112,8 @@ Task<bool> Intake::Take(uint64_t bytes, std::function<Task<>(std::span<char>)> f
 }
 
 Task<> Intake::Receive(Channel& channel, uint64_t bytes) {
-  const auto receive = [&](std::span<char> room) { return channel.ReceiveData(room); };
+  const Channel::Use use = IsLarge(task_->worker) ? Channel::Use::kLater : Channel::Use::kSoon;
+  const auto receive = [&](std::span<char> room) { return channel.ReceiveData(room, use); };
   if (co_await Take(bytes, receive)) co_return;
   in_parts_ = true;
   if (bytes_arrived_ >= room_.size() / 2) BeginToStore();
@@ -111,7 +129,7 @@ void Intake::BeginToStore() {
 
 Task<> Intake::Store() {
   Pieces part{.in_memory = in_store_};
-  const Result<> stored = co_await Try(drafts_->Store(std::move(part), false, scratch_, chunks_));
+  const Result<> stored = co_await Try(drafts_->Store(std::move(part), false, scratch_, lanes_));
   if (!stored.ok()) failure_ = stored.error();
   in_store_.clear();
   // Pulls should have room for as long as a part takes to store.
@@ -133,12 +151,12 @@ Task<> Intake::Finish() {
   Pieces part{.in_memory = std::move(arrived_)};
   const RecordLabels labels(task_->state.plan.numbers());
   while (!spill_.empty()) {
-    co_await drafts_->Store(part, false, scratch_, chunks_);
+    co_await drafts_->Store(part, false, scratch_, lanes_);
     co_await task_->worker.host.Offload([&] { part = spill_.ReadPart(labels, room_); });
   }
-  co_await drafts_->Store(std::move(part), true, scratch_, chunks_);
+  co_await drafts_->Store(std::move(part), true, scratch_, lanes_);
   co_await spill_.Check();
-  co_await drafts_->Finish(memory_, cores_);
+  co_await drafts_->Finish(memory_, lanes_.size());
 }
 
 }  // namespace eshuf

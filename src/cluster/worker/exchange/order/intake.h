@@ -60,8 +60,7 @@ class Intake {
   SegmentDrafts* drafts_;
   uint64_t bytes_expected_;
   std::span<char> memory_;
-  size_t cores_;
-  std::span<char> chunks_;
+  std::vector<SegmentDrafts::Lane> lanes_;
   std::span<char> scratch_;
   std::span<char> room_;  // For pieces. The spill's frame follows it.
   Spill spill_;

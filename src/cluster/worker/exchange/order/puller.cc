@@ -323,7 +323,7 @@ Task<bool> Puller::CopyOwn(Source& source) {
   }
   const auto copy = [&](std::span<char> room) {
     source.answering = true;
-    return host_->Offload([&pieces, room] { pieces.Read(room); });
+    return host_->Offload([&pieces, room] { pieces.Read(room, /*past_cache=*/true); });
   };
   co_return co_await intake_->Take(pieces.Locate(), copy);
 }

@@ -12,6 +12,9 @@ namespace {
 
 constexpr size_t kSyncsAtOnce = kSpareThreads / 2;
 
+// Fewer bytes are not worth waiting for the disk.
+constexpr uint64_t kDirectBytesMin = 2 * kMiB;
+
 }  // namespace
 
 std::string NameAsRecorded(const pb::ExchangeJob& job, const pb::Segment& made) {
@@ -52,12 +55,18 @@ Task<> SegmentDrafts::InLanes(size_t lanes, std::function<void(Draft&, size_t)> 
   if (failure_) throw Error(*failure_);
 }
 
-void SegmentDrafts::Write(Draft& draft, SortedRange& sorted, std::span<char> chunk) const {
+void SegmentDrafts::Write(Draft& draft, SortedRange& sorted, Lane lane) const {
   const pb::ExchangeJob& job = state_->job;
+  const uint64_t first = sorted.CountBefore(draft.range.begin);
+  const uint64_t count = sorted.CountBefore(draft.range.end) - first;
+  if (count * (job.bytes() / std::max<uint64_t>(job.records(), 1)) < kDirectBytesMin)
+    lane.stage = {};
   const auto gather_into = [&](auto& writer) {
-    const uint64_t first = sorted.CountBefore(draft.range.begin);
     const auto add = [&](std::string_view bytes, auto rows) { writer.Add(bytes, rows); };
-    return sorted.Gather(first, sorted.CountBefore(draft.range.end) - first, add, chunk);
+    draft.blob->WriteThrough(lane.stage);
+    const Ordered ordered = sorted.Gather(first, count, add, lane.chunk);
+    draft.blob->WriteThrough({});
+    return ordered;
   };
   if (!draft.blob) {
     draft.blob = std::make_unique<BlobWriter>(worker_->blobs, OwnerId(job.owner()),
@@ -73,11 +82,16 @@ void SegmentDrafts::Write(Draft& draft, SortedRange& sorted, std::span<char> chu
     draft.weaver =
         std::make_unique<SegmentWeaver>(*draft.blob, *draft.notes, job, state_->plan, draft.range);
   }
+  const uint64_t before = draft.weaver->bytes_added();
   draft.weaver->EndPart(gather_into(*draft.weaver));
+  // That also starts the disk, which is not worth while for a few pages.
+  if (lane.stage.empty() && draft.weaver->bytes_added() / kChunkBytes > before / kChunkBytes) {
+    draft.blob->file().Evict();
+  }
 }
 
 Task<> SegmentDrafts::Store(Pieces part, bool last, std::span<char> scratch,
-                            std::span<char> chunks) {
+                            std::span<const Lane> lanes) {
   do {
     std::vector<std::string_view> left_over;
     std::unique_ptr<SortedRange> sorted;
@@ -88,11 +102,8 @@ Task<> SegmentDrafts::Store(Pieces part, bool last, std::span<char> scratch,
       worker_->host.Log("range_woven", "job {:016x}: cells {} to {}", state_->job.id(),
                         range_.begin, range_.end);
     }
-    const auto write = [&](Draft& draft, size_t lane) {
-      Write(draft, *sorted,
-            lane == 0 ? std::span<char>() : chunks.first(lane * kChunkBytes).last(kChunkBytes));
-    };
-    co_await InLanes(1 + (chunks.size() / kChunkBytes), write);
+    const auto write = [&](Draft& draft, size_t lane) { Write(draft, *sorted, lanes[lane]); };
+    co_await InLanes(lanes.size(), write);
     part = {.in_memory = std::move(left_over)};
   } while (!part.in_memory.empty());
 }

@@ -30,9 +30,14 @@ class SegmentDrafts {
   [[nodiscard]] CellRange range() const { return range_; }
   [[nodiscard]] size_t size() const { return drafts_.size(); }
 
-  // Sorts a part and writes it, in several steps if `scratch` is too small for its records. Uses a
-  // further core for each kChunkBytes of `chunks`.
-  Task<> Store(Pieces part, bool last, std::span<char> scratch, std::span<char> chunks);
+  // The memory of a thread that writes.
+  struct Lane {
+    std::span<char> chunk;  // For SortedRange::Gather. One lane needs none.
+    std::span<char> stage;  // For Appender::WriteThrough. None needs any.
+  };
+
+  // Sorts a part and writes it, in several steps if `scratch` is too small for its records.
+  Task<> Store(Pieces part, bool last, std::span<char> scratch, std::span<const Lane> lanes);
 
   // After the last part. It leaves no more work that needs memory.
   Task<> Finish(std::span<char> memory, size_t cores);
@@ -52,7 +57,7 @@ class SegmentDrafts {
   // Runs `work(draft, lane)` for each draft, on so many threads. Throws only once all have stopped.
   Task<> InLanes(size_t lanes, std::function<void(Draft&, size_t)> work);
   Task<> RunLane(const std::function<void(Draft&, size_t)>& work, size_t& next, size_t lane);
-  void Write(Draft& draft, SortedRange& sorted, std::span<char> chunk) const;
+  void Write(Draft& draft, SortedRange& sorted, Lane lane) const;
 
   WorkerContext* worker_;
   const JobState* state_;

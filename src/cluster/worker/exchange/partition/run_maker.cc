@@ -7,6 +7,17 @@
 #include "cluster/protocol/task_memory.h"
 
 namespace eshuf {
+namespace {
+
+// Then no block is still in the page cache when the next epoch wants it.
+bool OutgrowsCache(const TaskContext& task) {
+  const pb::ExchangeJob& job = task.state.job;
+  const uint64_t slots = uint64_t{job.waves().count()} * job.waves().stripe_slots();
+  return ShareStart(job.bytes(), slots, job.slots()) >
+         task.worker.counters.disk_space.cache_bytes / task.worker.link_users;
+}
+
+}  // namespace
 
 RunMaker::RunMaker(TaskContext& task, const pb::RunTask& request, std::span<char> memory)
     : task_(&task), request_(&request), memory_(memory), free_(memory) {}
@@ -106,7 +117,7 @@ Task<> RunMaker::Scatter(std::span<const NumberedBlock> part, std::span<char> sc
       };
       co_await WhileNaming(
           unread, unread.stored.ReadInSteps(unread.offset, unread.unseen.records.sizes, unread.room,
-                                            see_and_add));
+                                            OutgrowsCache(*task_), see_and_add));
       unread_.erase(found);
       part = part.subspan(1);
       continue;

@@ -12,6 +12,9 @@ namespace {
 // A read of its own costs about as much as this many more bytes of a long one.
 constexpr uint64_t kSeekBytes = 16 * kKiB;
 
+// Nothing is read ahead of such a step, so it must be worth the wait.
+constexpr uint64_t kDirectStepBytes = (2 * kMiB) + kSectorBytes;
+
 void ReadWanted(BlobReader& blob, uint64_t offset, std::span<const uint32_t> sizes,
                 std::span<const uint8_t> wanted, std::span<char> into) {
   const auto count = static_cast<uint64_t>(wanted.size() - std::ranges::count(wanted, 0));
@@ -60,16 +63,21 @@ Task<> StoredBlock::ReadRecords(uint64_t offset, std::span<const uint32_t> sizes
 }
 
 Task<> StoredBlock::ReadInSteps(uint64_t offset, std::span<const uint32_t> sizes,
-                                std::span<char> room, const ByteSink& sink) {
+                                std::span<char> room, bool once, const ByteSink& sink) {
   const uint64_t end = offset + room.size();
+  const bool directly = once && sizes.empty() && room.size() >= kDirectStepBytes / 2;
   const Result<> here = co_await Try(worker_->host.Offload([&] {
     BlobReader blob(worker_->blobs, source_->block().blob());
     while (offset < end) {
-      const std::span<char> step = room.first(std::min(TakeStep(sizes), end - offset));
-      blob.Read(offset, step);
+      std::span<char> step =
+          room.first(std::min(directly ? kDirectStepBytes : TakeStep(sizes), room.size()));
+      if (directly) step = InStepWith(offset, step);
+      step = step.first(std::min(step.size(), end - offset));
+      directly ? blob.ReadDirectly(offset, step) : blob.Read(offset, step);
       sink(View(step));
       offset += step.size();
     }
+    if (once) blob.Evict();
   }));
   if (here.ok()) co_return;
   const std::span<char> rest = room.first(end - offset);

@@ -32,8 +32,9 @@ class StoredBlock {
   // Gives `sink` as many bytes from `offset` on as `room` has, on another thread. From this
   // worker's disk they come in steps that stay in the processor's cache.
   // If the records' `sizes` are given, each step has only whole ones.
+  // Bytes that are read only `once` are kept out of the page cache.
   Task<> ReadInSteps(uint64_t offset, std::span<const uint32_t> sizes, std::span<char> room,
-                     const ByteSink& sink);
+                     bool once, const ByteSink& sink);
 
  private:
   Task<> ReadRemote(uint64_t offset, std::span<char> into);

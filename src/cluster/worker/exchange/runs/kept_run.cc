@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/base/bytes.h"
+#include "runtime/base/cache_line.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/error.h"
 
@@ -38,21 +39,24 @@ void PieceReader::EnterNextPiece(Position& at) const {
   if (at.piece.size > at.left) throw Damaged();
   ++at.passed;
   at.left -= at.piece.size;
-  at.checked = part.on_disk;
-  at.file = part.file.get();
+  at.from = &part;
 }
 
-void PieceReader::Read(std::span<char> into) {
+void PieceReader::Read(std::span<char> into, bool past_cache) {
   Position at = position_;
   RunPiece& piece = at.piece;
   while (!into.empty()) {
     while (piece.size == 0) EnterNextPiece(at);
     const std::span<char> step = into.first(std::min<uint64_t>(into.size(), piece.size));
-    at.file->Read(piece.offset, step);
+    if (past_cache && !at.from->memory.empty()) {
+      CopyPastCache(step.data(), View(at.from->memory).substr(piece.offset, step.size()));
+    } else {
+      at.from->file->Read(piece.offset, step);
+    }
     into = into.subspan(step.size());
     piece.offset += step.size();
     piece.size -= step.size();
-    if (!at.checked) continue;
+    if (!at.from->on_disk) continue;
     piece.crc_before = Crc32(View(step), piece.crc_before);
     if (piece.size == 0 && piece.crc_before != piece.crc_after) throw Damaged();
   }

@@ -37,18 +37,17 @@ class PieceReader {
   uint64_t Locate();
 
   // Fills `into` with the next bytes. The call that reads the last byte of a piece throws kCorrupt
-  // if the disk damaged any.
-  void Read(std::span<char> into);
+  // if the disk damaged any. Runs in memory can be copied past the processor's cache.
+  void Read(std::span<char> into, bool past_cache = false);
 
  private:
   struct Position {
     size_t run = 0;
-    size_t part = 0;    // In that run.
-    size_t passed = 0;  // Parts of all runs.
-    uint64_t left = 0;  // Bytes of the later pieces.
-    RunPiece piece{};   // What is left of the one before the part.
-    bool checked = false;
-    File* file = nullptr;
+    size_t part = 0;                // In that run.
+    size_t passed = 0;              // Parts of all runs.
+    uint64_t left = 0;              // Bytes of the later pieces.
+    RunPiece piece{};               // What is left of the one before the part.
+    const RunPart* from = nullptr;  // That piece is.
   };
 
   void EnterNextPiece(Position& at) const;
