@@ -56,7 +56,7 @@ Duration Attempts::PatienceFor(size_t request_bytes) const {
          (Duration(1s) * request_bytes / kSlowestBytesPerSecond);
 }
 
-void Attempts::Start(AttemptId id, const pb::RunTask& details, Scheduler::Seat seat) {
+void Attempts::Start(AttemptId id, const std::string& details, Scheduler::Seat seat) {
   CHECK(!Has(id));
   Entry& entry = entries_[id];
   entry.seat = std::move(seat);
@@ -69,8 +69,7 @@ void Attempts::Start(AttemptId id, const pb::RunTask& details, Scheduler::Seat s
   if (worker.tasks.at(id.kind)++ == 0) worker.owes_since.at(id.kind) = entry.attempt.begun;
   ++counts_.at(id.kind);
   if (id.kind == pb::TaskId::ORDER) ++wave_news_;
-  const bool has_details = details.ByteSizeLong() > 0;
-  std::string request = has_details ? job_ + details.SerializeAsString() : "";
+  std::string request = details.empty() ? "" : job_ + details;
   entry.calls->Spawn(WithTraits(fleet_.host, traits_, Follow(entry.attempt, std::move(request))));
 }
 

@@ -62,8 +62,8 @@ class Attempts {
   // `news` is notified whenever an attempt ends, or has got a wave.
   Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news);
 
-  // `details` has what the kind needs beside the job and the id.
-  void Start(AttemptId id, const pb::RunTask& details = {}, Scheduler::Seat seat = {});
+  // `details` is a serialized RunTask with what the kind needs beside the job and the id.
+  void Start(AttemptId id, const std::string& details = "", Scheduler::Seat seat = {});
   void Cancel(AttemptId id);
 
   // One that has ended, and so is no longer under way.

@@ -58,12 +58,17 @@ std::span<const WorkerId> BlockSupply::ReadersOf(uint32_t slot) {
     readers = files_.Of(slots_->dataset(slot), slot);
     if (files_.AwaitsTrial(slots_->dataset(slot), slot)) return {};
   } else if (!doubted_.contains(slot)) {
-    holders_ = slots_->holders(slot);
-    std::erase_if(holders_, [this](WorkerId holder) { return !crew_->Reachable(holder); });
+    holders_.clear();
+    std::ranges::copy_if(slots_->holders(slot), std::back_inserter(holders_),
+                         std::bind_front(&Crew::Reachable, crew_));
     readers = holders_;
   }
   if (readers.empty()) lacking_.push_back(slot);
   return readers;
+}
+
+bool BlockSupply::IsHeldBy(uint32_t slot, WorkerId worker) const {
+  return !doubted_.contains(slot) && std::ranges::count(slots_->holders(slot), worker) > 0;
 }
 
 // Each block has its own clock, which stands still while this coordinator does.
@@ -125,7 +130,7 @@ BlockState BlockSupply::Judge(uint32_t slot, const Wait& wait, const Absentees& 
                                                    : BlockState::kSought;
   }
   const Roster& roster = fleet_.roster;
-  const std::vector<WorkerId> holders = slots_->holders(slot);
+  const JobBlocks::Holders holders = slots_->holders(slot);
   const auto has_its_disk = [&](WorkerId holder) {
     return roster.Find(holder) == nullptr || !roster.Find(holder)->replaced;
   };

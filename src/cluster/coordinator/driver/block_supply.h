@@ -32,6 +32,9 @@ class BlockSupply {
   // awaited. It lasts until the next call. Throws kInvalid if the files are lost.
   std::span<const WorkerId> ReadersOf(uint32_t slot);
 
+  // Whether a worker within reach is among those of a stored block. It is cheaper to ask.
+  [[nodiscard]] bool IsHeldBy(uint32_t slot, WorkerId worker) const;
+
   // One of an in-place block's readers to try although it has no room, or kNobody.
   WorkerId WitnessAmong(uint32_t slot, std::span<const WorkerId> readers) {
     return files_.WitnessAmong(slots_->dataset(slot), readers);

@@ -59,7 +59,7 @@ Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
     const Duration wait = Dispatch();
     Report(progress);
     GiveWayUnlessInputIsNear(progress);
-    co_await WaitAtMost(fleet_.host, news_, wait);
+    co_await WaitAtMost(fleet_.host, news_, runs_.has_more_to_place() ? 1ms : wait);
   }
   if (const double again = segments_.attempts_per_cell() - 1; again > 0) {
     fleet_.host.Log("second_attempts", "job {:016x}: at {:.1f}% of its cells", job_.id(),

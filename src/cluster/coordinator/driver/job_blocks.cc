@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/job_blocks.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "cluster/coordinator/fleet/survey.h"
@@ -17,71 +18,79 @@ JobBlocks::JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets,
     : datasets_(std::move(datasets)),
       mix_(std::move(mix)),
       excluded_(ExcludedOf(mix_, long_lists)) {
-  size_t blocks = 0;
-  for (const auto& dataset : datasets_) blocks += dataset->size();
-  slots_.reserve(blocks);
-  for (uint32_t dataset = 0; dataset < datasets_.size(); ++dataset) AddDataset(dataset);
-  std::ranges::sort(slots_, {},
-                    [](const Slot& slot) { return std::pair(slot.home, slot.first_number); });
-  Measure();
+  NextSlots next_slots = CountHomes();
+  for (uint32_t dataset = 0; dataset < datasets_.size(); ++dataset) AddDataset(dataset, next_slots);
+  uint64_t partition_bytes = 0;
+  for (const Slot& slot : slots_) {
+    partition_bytes += slot.partition_bytes;
+    sizes_.partition_bytes_max =
+        std::max<uint64_t>(sizes_.partition_bytes_max, slot.partition_bytes);
+  }
+  sizes_.partition_bytes_mean = DivideUp(partition_bytes, std::max(size(), 1U));
+  sizes_.records = likely_output_.records();
+  sizes_.homes = next_slots.size();
+  sizes_.all_stored = std::ranges::none_of(datasets_, &PackedDataset::any_in_place);
 }
 
-void JobBlocks::AddDataset(uint32_t dataset) {
-  const uint64_t repeat = RepeatOf(mix_, dataset);
-  format_bytes_.push_back(datasets_[dataset]->rest().format().ByteSizeLong());
-  Digest digest;
-  uint64_t decoded_bytes = 0;
-  uint32_t index = 0;
-  for (const pb::Block& block : datasets_[dataset]->items()) {
-    const double bytes = MeanAppearances(mix_, NetRepeatOf(mix_, dataset)) *
-                         static_cast<double>(block.blob().size());
-    slots_.push_back(
-        {.home = WorkerId(block.home()),
-         .first_number = first_numbers_.back() + digest.records,
-         .bytes = std::max<uint64_t>(static_cast<uint64_t>(bytes), 1),
-         .partition_bytes =
-             PartitionBytesFor(block) + PartitionBytesForRepeat(block.digest().records(), repeat),
-         .omission_bytes = OmissionBytes(dataset, digest.records, block.digest().records()),
-         .index = index++,
-         .dataset = dataset,
-         .in_place = block.has_in_place()});
-    digest.Append(FromMessage(block.digest()));
-    decoded_bytes += DecodedDigestOf(block).bytes();
+JobBlocks::NextSlots JobBlocks::CountHomes() {
+  NextSlots counts;
+  for (const auto& dataset : datasets_) {
+    for (size_t index = 0; index < dataset->size(); ++index) ++counts[dataset->home(index)];
   }
+  uint32_t slots = 0;
+  for (const auto [home, count] : std::map(counts.begin(), counts.end())) {
+    counts[home] = std::exchange(slots, slots + count);
+  }
+  slots_.resize(slots);
+  return counts;
+}
+
+void JobBlocks::AddDataset(uint32_t dataset, NextSlots& next_slots) {
+  const PackedDataset& blocks = *datasets_[dataset];
+  const uint64_t repeat = RepeatOf(mix_, dataset);
+  const double appearances = MeanAppearances(mix_, NetRepeatOf(mix_, dataset));
+  const auto estimate = [](uint64_t bytes) {
+    return static_cast<uint32_t>(std::clamp<uint64_t>(bytes, 1, UINT32_MAX));
+  };
+  format_bytes_.push_back(blocks.rest().format().ByteSizeLong());
+  uint64_t number = first_numbers_.back();
+  for (uint32_t index = 0; index < blocks.size(); ++index) {
+    const BlockFigures block = blocks.facts(index);
+    const uint64_t records = block.stored.records;
+    const uint64_t partition_bytes = block.in_place
+                                         ? PartitionBytesFor(blocks.item(index))
+                                         : PartitionBytesFor(records, block.stored.bytes);
+    slots_[next_slots[blocks.home(index)]++] = {
+        .first_number = std::exchange(number, number + records),
+        .bytes =
+            estimate(static_cast<uint64_t>(appearances * static_cast<double>(block.blob_bytes))),
+        .partition_bytes = estimate(partition_bytes + PartitionBytesForRepeat(records, repeat)),
+        .index = index,
+        .dataset = dataset,
+        .in_place = block.in_place};
+  }
+  const Digest& digest = blocks.stored_digest();
   first_numbers_.push_back(first_numbers_.back() + (AppearancesMax(repeat) * digest.records));
-  expected_.AddSource(mix_, digest, decoded_bytes);
+  expected_.AddSource(mix_, digest, blocks.decoded_digest().bytes);
   const pb::Amount likely = LikelyAmount(mix_, dataset, AmountOf(digest.records, digest.bytes));
   AddTo(input_, digest.records, digest.bytes);
   AddTo(likely_output_, likely.records(), likely.bytes());
 }
 
-uint32_t JobBlocks::OmissionBytes(uint32_t dataset, uint64_t first_index, uint64_t records) const {
-  if (mix_.sources().empty()) return 0;
-  const size_t packed = excluded_[dataset].PackedAround(first_index, first_index + records).size();
-  return static_cast<uint32_t>(
-      2 * (packed + (sizeof(pb::Stop) * mix_.sources(static_cast<int>(dataset)).stops_size())));
-}
-
 uint64_t JobBlocks::listing_bytes(uint32_t slot) const {
   constexpr uint64_t kParsedBlockBytes = 1536;
-  return kParsedBlockBytes + slots_[slot].omission_bytes +
-         (in_place(slot) ? format_bytes_[slots_[slot].dataset] : 0);
-}
-
-void JobBlocks::Measure() {
-  uint64_t partition_bytes = 0;
-  for (uint32_t index = 0; index < size(); ++index) {
-    const Slot& slot = slots_[index];
-    partition_bytes += slot.partition_bytes;
-    sizes_.partition_bytes_max = std::max(sizes_.partition_bytes_max, slot.partition_bytes);
-    sizes_.all_stored &= slot.in_place == 0;
-    if (index == 0 || slot.home != home(index - 1)) ++sizes_.homes;
-  }
-  sizes_.partition_bytes_mean = DivideUp(partition_bytes, std::max(size(), 1U));
-  sizes_.records = likely_output_.records();
+  const uint32_t source = dataset(slot);
+  const uint64_t bytes = kParsedBlockBytes + (in_place(slot) ? format_bytes_[source] : 0);
+  if (mix_.sources().empty()) return bytes;
+  const uint64_t first = first_number(slot) - first_numbers_[source];
+  const uint64_t records = datasets_[source]->facts(index(slot)).stored.records;
+  const size_t exclusions = excluded_[source].PackedAround(first, first + records).size();
+  const size_t stops = sizeof(pb::Stop) * mix_.sources(static_cast<int>(source)).stops_size();
+  return bytes + (2 * (exclusions + stops));
 }
 
 void JobBlocks::AskForWitnesses() {
+  if (mix_.sources().empty()) return;
   for (Slot& slot : slots_) {
     slot.witnessed = IsTakenWhole(mix_, slot.dataset) ? 0 : 1;
     reports_missing_ += slot.witnessed;
@@ -103,17 +112,11 @@ void JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
   }
 }
 
-pb::Block JobBlocks::BlockOf(uint32_t slot) const {
-  pb::Block block = datasets_[slots_[slot].dataset]->item(slots_[slot].index);
+JobBlocks::Holders JobBlocks::holders(uint32_t slot) const {
   if (const auto found = rediscovered_.find(slot); found != rediscovered_.end()) {
-    block.mutable_blob()->mutable_holders()->Assign(found->second.begin(), found->second.end());
+    return {found->second.begin(), found->second.end()};
   }
-  return block;
-}
-
-std::vector<WorkerId> JobBlocks::holders(uint32_t slot) const {
-  const pb::Block block = BlockOf(slot);
-  return {block.blob().holders().begin(), block.blob().holders().end()};
+  return datasets_[dataset(slot)]->place(index(slot)).holders;
 }
 
 std::string JobBlocks::FileOf(uint32_t slot) const {
@@ -133,36 +136,45 @@ pb::AwaitedInput JobBlocks::Awaited(uint32_t slot, const std::string& what) cons
   return awaited;
 }
 
-void JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader,
-                         pb::RunTask& request) const {
+void JobBlocks::DescribeMixed(uint32_t slot, pb::BlockSource& source) const {
+  const uint32_t dataset = slots_[slot].dataset;
+  pb::MixedBlock& mixed = *source.mutable_mixed();
+  mixed.set_repeat(RepeatOf(mix_, dataset));
+  mixed.set_source_records(mix_.sources(static_cast<int>(dataset)).records());
+  mixed.set_first_index(first_number(slot) - first_numbers_[dataset]);
+  if (HasStarts(mix_)) mixed.set_start(mix_.sources(static_cast<int>(dataset)).start());
+  mixed.set_excluded(excluded_[dataset].PackedAround(
+      mixed.first_index(), mixed.first_index() + source.block().digest().records()));
+  *mixed.mutable_stops() = mix_.sources(static_cast<int>(dataset)).stops();
+  mixed.set_witnessed(slots_[slot].witnessed != 0);
+}
+
+std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader) {
+  const auto cost = [host = roster.Find(reader)->host()](const Member* holder) {
+    return std::tuple(holder->host() != host, !holder->live, holder->late != Late::kNothing);
+  };
+  std::string request;
+  std::vector<const Member*> others;
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
-    pb::BlockSource& source = *request.add_blocks();
-    *source.mutable_block() = BlockOf(slot);
-    source.set_first_number(first_number(slot));
-    if (!mix_.sources().empty()) {
-      const uint32_t dataset = slots_[slot].dataset;
-      pb::MixedBlock& mixed = *source.mutable_mixed();
-      mixed.set_repeat(RepeatOf(mix_, dataset));
-      mixed.set_source_records(mix_.sources(static_cast<int>(dataset)).records());
-      mixed.set_first_index(first_number(slot) - first_numbers_[dataset]);
-      if (HasStarts(mix_)) mixed.set_start(mix_.sources(static_cast<int>(dataset)).start());
-      mixed.set_excluded(excluded_[dataset].PackedAround(
-          mixed.first_index(), mixed.first_index() + source.block().digest().records()));
-      *mixed.mutable_stops() = mix_.sources(static_cast<int>(dataset)).stops();
-      mixed.set_witnessed(slots_[slot].witnessed != 0);
+    const PackedDataset& blocks = *datasets_[dataset(slot)];
+    blocks.Read(index(slot), *described_.mutable_block());
+    described_.mutable_block()->mutable_blob()->clear_holders();
+    described_.set_first_number(first_number(slot));
+    if (!mix_.sources().empty()) DescribeMixed(slot, described_);
+    described_.clear_format();
+    if (in_place(slot)) *described_.mutable_format() = blocks.rest().format();
+    others.clear();
+    for (const WorkerId id : holders(slot)) {
+      const Member* const holder = id != reader ? roster.Find(id) : nullptr;
+      if (holder == nullptr || holder->replaced) continue;
+      others.insert(std::ranges::upper_bound(others, cost(holder), {}, cost), holder);
     }
-    if (in_place(slot)) *source.mutable_format() = datasets_[slots_[slot].dataset]->rest().format();
-    pb::Blob& blob = *source.mutable_block()->mutable_blob();
-    const std::vector<pb::Peer> holders = roster.Holders(blob);
-    for (const bool near : {true, false}) {
-      for (const pb::Peer& peer : holders) {
-        const bool is_near =
-            roster.Find(WorkerId(peer.id()))->host() == roster.Find(reader)->host();
-        if (peer.id() != reader && is_near == near) *source.add_holders() = peer;
-      }
-    }
-    blob.clear_holders();
+    described_.clear_holders();
+    for (const Member* holder : others) *described_.add_holders() = holder->peer();
+    request += FieldHead(pb::RunTask::kBlocksFieldNumber, described_.ByteSizeLong());
+    described_.AppendToString(&request);
   }
+  return request;
 }
 
 Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, std::vector<uint32_t> slots) {
@@ -173,7 +185,10 @@ Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, std::vector<uint3
       readable.push_back(slot);
       continue;
     }
-    const pb::Blob blob = BlockOf(slot).blob();
+    pb::Blob blob;
+    datasets_[dataset(slot)]->Read(index(slot), blob);
+    const Holders known = holders(slot);
+    blob.mutable_holders()->Assign(known.begin(), known.end());
     by_owner[blob.owner()][slot] = blob;
   }
   for (const auto& [owner, by_slot] : by_owner) {

@@ -3,6 +3,7 @@
 // it depends only on what never changes in a dataset, so that every driver finds the same.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -24,6 +25,8 @@ namespace eshuf {
 
 class JobBlocks {
  public:
+  using Holders = decltype(BlockPlace::holders);
+
   // A `mix` without sources takes each dataset once.
   JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix,
             const NumberSets& long_lists = {});
@@ -46,17 +49,19 @@ class JobBlocks {
   }
   [[nodiscard]] uint32_t dataset(uint32_t slot) const { return slots_[slot].dataset; }
   [[nodiscard]] uint32_t index(uint32_t slot) const { return slots_[slot].index; }
-  [[nodiscard]] WorkerId home(uint32_t slot) const { return slots_[slot].home; }
+  [[nodiscard]] WorkerId home(uint32_t slot) const {
+    return datasets_[dataset(slot)]->home(index(slot));
+  }
   [[nodiscard]] uint64_t first_number(uint32_t slot) const { return slots_[slot].first_number; }
-  [[nodiscard]] std::vector<WorkerId> holders(uint32_t slot) const;
+  [[nodiscard]] Holders holders(uint32_t slot) const;  // As last known.
 
   // The path of the file from which the block's first record came.
   [[nodiscard]] std::string FileOf(uint32_t slot) const;
 
   [[nodiscard]] pb::AwaitedInput Awaited(uint32_t slot, const std::string& what) const;
 
-  // Adds the blocks of `range` to a request for `reader`.
-  void Describe(const Roster& roster, SlotRange range, WorkerId reader, pb::RunTask& request) const;
+  // A serialized RunTask for `reader`, with just the blocks of `range`.
+  std::string Describe(const Roster& roster, SlotRange range, WorkerId reader);
 
   // Has Describe ask for the reports that `expected` lacks. A rebuild needs none.
   void AskForWitnesses();
@@ -75,25 +80,23 @@ class JobBlocks {
   Task<std::vector<uint32_t>> Rediscover(Fleet fleet, std::vector<uint32_t> slots);
 
  private:
-  // What planning reads of every block. The rest is parsed when it is needed.
+  // What planning reads of every block, several times. A job can have tens of millions.
   struct Slot {
-    WorkerId home;
     uint64_t first_number;
-    uint64_t bytes;            // That the epoch is likely to have of it.
-    uint64_t partition_bytes;  // The memory that it takes in a partition task.
-    uint32_t omission_bytes;  // That the list of its exclusions and stops takes of a worker's heap.
-    uint32_t index;           // In its dataset.
+    uint32_t bytes;            // That the epoch is likely to have of it.
+    uint32_t partition_bytes;  // The memory that it takes in a partition task.
+    uint32_t index;            // In its dataset.
     uint32_t dataset : 29;
     uint32_t in_place : 1;
     uint32_t witnessed : 1 = 0;  // Its tasks report its appearances.
     uint32_t reported : 1 = 0;
   };
 
-  void AddDataset(uint32_t dataset);
-  void Measure();
-  [[nodiscard]] uint32_t OmissionBytes(uint32_t dataset, uint64_t first_index,
-                                       uint64_t records) const;
-  [[nodiscard]] pb::Block BlockOf(uint32_t slot) const;  // With its holders as last known.
+  using NextSlots = boost::unordered_flat_map<uint64_t, uint32_t>;  // By home.
+
+  NextSlots CountHomes();
+  void AddDataset(uint32_t dataset, NextSlots& next_slots);
+  void DescribeMixed(uint32_t slot, pb::BlockSource& source) const;
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
   std::vector<uint64_t> format_bytes_;  // By dataset.
@@ -107,6 +110,7 @@ class JobBlocks {
   ExpectedOutput expected_;
   uint32_t reports_missing_ = 0;
   std::map<uint32_t, std::vector<WorkerId>> rediscovered_;
+  pb::BlockSource described_;  // It is used again, which saves most of the time.
 };
 
 }  // namespace eshuf

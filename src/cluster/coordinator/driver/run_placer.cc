@@ -10,6 +10,8 @@
 namespace eshuf {
 namespace {
 
+constexpr uint32_t kSlotsInARoundAmple = 200'000;
+
 uint64_t BytesInPlace(const JobBlocks& slots, SlotRange range) {
   uint64_t bytes = 0;
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
@@ -45,7 +47,8 @@ RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSuppl
 }
 
 std::vector<RunPlacer::Stretch> RunPlacer::Place(std::span<const SlotRange> gaps) {
-  lacks_room_ = false;
+  lacks_room_ = has_paused_ = false;
+  given_in_round_ = 0;
   std::vector<Stretch> stretches;
   for (const SlotRange gap : gaps) PlaceGap(gap, stretches);
   supply_->EndRound();
@@ -55,12 +58,14 @@ std::vector<RunPlacer::Stretch> RunPlacer::Place(std::span<const SlotRange> gaps
 void RunPlacer::PlaceGap(SlotRange gap, std::vector<Stretch>& stretches) {
   // Blocks left in place can be read by anyone, so they are dealt out in equal shares. Waves
   // wait for the busiest worker, so there the blocks that change hands are dealt out one by one.
-  const uint64_t to_share = in_waves_ && given_[gap.begin] ? 0 : BytesInPlace(*slots_, gap);
+  const uint64_t to_share =
+      slots_->all_stored() || (in_waves_ && given_[gap.begin]) ? 0 : BytesInPlace(*slots_, gap);
   const uint64_t share =
       std::max(DivideUp(to_share, std::max(crew_->Eligible().size(), 1UL)), kMiB);
   uint64_t dealt = 0;
   WorkerId previous = kNobody;
   for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
+    if (IsRoundOver(slot)) break;
     const std::span<const WorkerId> readers = supply_->ReadersOf(slot);
     WorkerId worker = kNobody;
     if (!readers.empty() && slots_->in_place(slot)) {
@@ -76,11 +81,36 @@ void RunPlacer::PlaceGap(SlotRange gap, std::vector<Stretch>& stretches) {
     if (worker != kNobody) {
       Give(slot, worker);
       if (worker != previous) stretches.push_back({.slots = {.begin = slot}, .worker = worker});
-      stretches.back().slots.end = slot + 1;
+      stretches.back().slots.end = GiveOwn({.begin = slot + 1, .end = gap.end}, worker);
+      slot = stretches.back().slots.end - 1;
     }
     previous = worker;
   }
   next_reader_ += DivideUp(dealt, share);
+}
+
+// A round holds up the event loop. Blocks that are left in place must be dealt out in one go.
+bool RunPlacer::IsRoundOver(uint32_t slot) {
+  has_paused_ |= given_in_round_ >= kSlotsInARoundAmple && slots_->all_stored() &&
+                 slots_->home(slot) != slots_->home(slot - 1);
+  return has_paused_;
+}
+
+// Nearly all blocks go to their home, and this spares asking Choose about each. Returns the first
+// slot that it leaves.
+uint32_t RunPlacer::GiveOwn(SlotRange range, WorkerId worker) {
+  if (thin_ || !crew_->IsSeated(worker) || std::get<Late>(crew_->Rank(worker)) != Late::kNothing) {
+    return range.begin;
+  }
+  const uint64_t load = loads_[worker];
+  uint32_t slot = range.begin;
+  for (; slot < range.end && !given_[slot] && !slots_->in_place(slot) &&
+         slots_->home(slot) == worker && load - slots_->bytes(slot) < share_bytes_ &&
+         supply_->IsHeldBy(slot, worker) && crew_->room().Has(worker, RunBytes(slot));
+       ++slot) {
+    Give(slot, worker);
+  }
+  return slot;
 }
 
 // The block's home, unless that is late or has more than its share. Then the holder with the least
@@ -127,7 +157,7 @@ WorkerId RunPlacer::FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previou
   if (previous != kNobody && slots_->home(slot) == slots_->home(slot - 1) && fits(previous)) {
     return previous;
   }
-  const std::vector<WorkerId> holders = slots_->holders(slot);
+  const JobBlocks::Holders holders = slots_->holders(slot);
   const auto cost = [&](WorkerId worker) {
     return std::tuple(crew_->Rank(worker), std::ranges::count(holders, worker) == 0,
                       loads_[worker]);
@@ -183,6 +213,7 @@ void RunPlacer::Give(uint32_t slot, WorkerId worker) {
   loads_[worker] += bytes;
   if (!slots_->in_place(slot) && !given_[slot]) loads_[slots_->home(slot)] -= bytes;
   given_[slot] = true;
+  ++given_in_round_;
 }
 
 }  // namespace eshuf

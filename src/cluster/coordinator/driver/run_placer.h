@@ -34,6 +34,9 @@ class RunPlacer {
   // Whether a run had no room on any worker in the last round.
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
 
+  // Whether the last round ended before it had come to all slots.
+  [[nodiscard]] bool has_paused() const { return has_paused_; }
+
   // Other jobs keep the workers busy, and one task could take a host's share of this one. So one
   // worker on each host makes its runs, which saves most of the job's tasks and pulls.
   [[nodiscard]] bool thin() const { return thin_; }
@@ -52,6 +55,8 @@ class RunPlacer {
   WorkerId FindReaderWithRoom(uint32_t slot, std::span<const WorkerId> readers, WorkerId previous);
 
   void PlaceGap(SlotRange gap, std::vector<Stretch>& stretches);
+  bool IsRoundOver(uint32_t slot);
+  uint32_t GiveOwn(SlotRange range, WorkerId worker);
   void Give(uint32_t slot, WorkerId worker);
   [[nodiscard]] uint64_t RunBytes(uint32_t slot) const {
     return RunBytes({.begin = slot, .end = slot + 1});
@@ -66,6 +71,8 @@ class RunPlacer {
   bool in_waves_;
   bool thin_ = false;
   bool lacks_room_ = false;
+  bool has_paused_ = false;
+  uint32_t given_in_round_ = 0;
   uint64_t share_bytes_ = 0;  // Of stored blocks, for one worker that gets tasks.
   size_t next_reader_;        // It starts anywhere, or each attempt would try the same mounts.
 

@@ -15,12 +15,12 @@ namespace {
 constexpr uint32_t kMovesInALapMax = 8;
 
 // Only a block that eshuf 0.1.0 left in very many files can have so long a list of them.
-void RequireFitsHeap(const pb::RunTask& task, WorkerMemory memory) {
-  if (task.ByteSizeLong() <= memory.total_bytes / 16) return;
+void RequireFitsHeap(size_t task_bytes, uint64_t first_number, WorkerMemory memory) {
+  if (task_bytes <= memory.total_bytes / 16) return;
   throw Error(ErrorKind::kInvalid,
               "the records from number {} on lie in more files than a worker of {} can list; "
               "raise --memory",
-              task.blocks(0).first_number(), FormatSize(memory.total_bytes));
+              first_number, FormatSize(memory.total_bytes));
 }
 
 }  // namespace
@@ -89,7 +89,7 @@ bool RunPlanner::Turn(std::vector<uint8_t> needed) {
 }
 
 void RunPlanner::Dispatch() {
-  if (std::exchange(gaps_to_fill_, false)) FillGaps();
+  if (std::exchange(gaps_to_fill_, false) || has_more_to_place()) FillGaps();
   Announce();
   for (const WorkerId worker : std::exchange(to_dispatch_, {})) StartTasks(worker);
 }
@@ -133,14 +133,15 @@ void RunPlanner::StartTasks(WorkerId worker) {
   while ((*crew_)[worker].tasks[pb::TaskId::PARTITION] <= sizing_.partition_tasks_at_once) {
     const std::optional<SlotRange> range = table_.TakeNext(worker);
     if (!range) return;
-    pb::RunTask details;
-    slots_->Describe(fleet_.roster, *range, worker, details);
+    std::string task = slots_->Describe(fleet_.roster, *range, worker);
     if (waves_.count() == 0) {
+      pb::RunTask details;
       details.set_run_bytes_to_follow(table_.BytesQueued(worker));
       details.set_awaited(attempts_->Count(pb::TaskId::ORDER) > 0);
+      details.AppendToString(&task);
     }
-    RequireFitsHeap(details, sizing_.memory);
-    attempts_->Start(PartitionOn(worker, *range), details);
+    RequireFitsHeap(task.size(), slots_->first_number(range->begin), sizing_.memory);
+    attempts_->Start(PartitionOn(worker, *range), task);
   }
 }
 

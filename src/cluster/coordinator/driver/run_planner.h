@@ -46,6 +46,7 @@ class RunPlanner {
     return (table_.slots_done() + 1.0) / (slots_->size() + 1.0);
   }
   [[nodiscard]] bool ever_listed() const { return table_.ever_listed(); }
+  [[nodiscard]] bool has_more_to_place() const { return placer_.has_paused(); }
   [[nodiscard]] bool lacks_room() const { return placer_.lacks_room(); }
 
  private:
