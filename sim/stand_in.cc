@@ -83,50 +83,55 @@ StandIn::Timing StandIn::Begin(const pb::RunTask& request) {
           .has_wave = std::vector(waves, Instant::max())};
 }
 
-void StandIn::NoteSources(uint64_t job, const std::string& packed) {
-  ++commons_->counts["lists of runs sent"];
-  commons_->counts["bytes in a list of runs"] = packed.size();
-  auto& [latest, listed] = commons_->lists[job];
-  if (latest != packed) {
-    const pb::RunSources list = UnpackSources(packed);
-    latest = packed;
-    listed = {.version = list.version()};
-    for (const pb::RunSources::Source& source : list.sources()) {
-      listed.runs += source.runs_size();
+void StandIn::NoteLists(const pb::RunTask& request) {
+  uint64_t bytes = request.sources().size();
+  for (const std::string& packed : request.run_lists()) {
+    const auto [entry, is_new] = commons_->lists.try_emplace(packed);
+    if (is_new) {
+      const RunList list = UnpackRuns(packed);
+      entry->second = {.version = list.version, .runs = list.runs.size()};
     }
+    runs_listed_[request.job().id()][entry->second.version] = entry->second.runs;
+    bytes += packed.size();
   }
-  listed_[job] = listed;
+  commons_->counts["bytes in lists of runs"] += bytes;
 }
 
 // An order task takes a piece of every run, and a real worker pays for each.
-void StandIn::AddSegments(const pb::RunTask& request, pb::TaskStatus& status) {
+void StandIn::AddSegments(const pb::RunTask& request, uint64_t pieces, pb::TaskStatus& status) {
   uint64_t bytes = 0;
   for (const CellRange range : SegmentsOf(request.job(), CellsOf(request.id()))) {
     const pb::Segment& segment = *status.add_segments() = SegmentOf(request.job(), range);
     Hold(segment.blob());
     bytes += segment.digest().bytes();
   }
-  const uint64_t runs = listed_[request.job().id()].runs;
-  commons_->counts["pieces"] += runs;
+  commons_->counts["pieces"] += pieces;
   uint64_t& least =
       commons_->counts.try_emplace("bytes in the least piece", UINT64_MAX).first->second;
-  least = std::min(least, bytes / runs);
+  least = std::min(least, bytes / pieces);
 }
 
 void StandIn::TakeUpWaves(const pb::RunTask& request, Timing& task) {
   Instant& busy_until = busy_until_.at(request.id().kind());
-  const auto take_up = [&](uint32_t wave) {
+  const auto take_up = [&](uint32_t wave, uint64_t runs) {
     if (task.has_wave[wave] != Instant::max()) return;
     task.has_wave[wave] = busy_until = std::max(busy_until, host_->Now()) + task.takes;
+    task.pieces += runs;
   };
-  if (request.id().kind() == pb::TaskId::PARTITION || !request.job().has_waves()) {
-    take_up(0);
-  } else {
-    std::ranges::for_each(request.open_waves().ready(), take_up);
+  task.has_lists = true;
+  if (request.id().kind() == pb::TaskId::PARTITION) {
+    take_up(0, 0);
+    return;
+  }
+  const std::map<uint64_t, uint64_t>& runs = runs_listed_[request.job().id()];
+  for (const pb::ReadyWave& ready : request.open_waves().ready()) {
+    const auto list = runs.find(ready.list_version());
+    if (list != runs.end()) take_up(ready.wave(), list->second);
+    task.has_lists &= list != runs.end();
   }
 }
 
-pb::TaskStatus StandIn::StatusOf(const pb::RunTask& request, Timing& task) {
+pb::TaskStatus StandIn::StatusOf(Timing& task) {
   const Instant now = host_->Now();
   pb::TaskStatus status;
   task.waves_told = 0;
@@ -140,7 +145,7 @@ pb::TaskStatus StandIn::StatusOf(const pb::RunTask& request, Timing& task) {
   status.set_fraction(task.has_wave.size() > 1
                           ? 0.9 * task.waves_told / static_cast<double>(task.has_wave.size())
                           : status.seconds() / Seconds(task.has_wave.front() - task.began));
-  status.set_sources_version(listed_[request.job().id()].version);
+  status.set_has_lists(task.has_lists);
   status.set_done(task.waves_told == task.has_wave.size());
   return status;
 }
@@ -148,7 +153,7 @@ pb::TaskStatus StandIn::StatusOf(const pb::RunTask& request, Timing& task) {
 Task<pb::TaskStatus> StandIn::Run(const pb::RunTask& request) {
   const uint64_t job = request.job().id();
   ++commons_->counts["calls about " + pb::TaskId::Kind_Name(request.id().kind()) + " tasks"];
-  if (!request.sources().empty()) NoteSources(job, request.sources());
+  NoteLists(request);
   const TaskKey key{job, request.id().kind(), TaskRangeOf(request.id())};
   if (!running_.contains(key) && !request.only_ask()) running_.emplace(key, Begin(request));
   if (const auto task = running_.find(key); task != running_.end()) {
@@ -162,8 +167,9 @@ Task<pb::TaskStatus> StandIn::Run(const pb::RunTask& request) {
   pb::TaskStatus status;
   status.set_unknown(!running_.contains(key));
   if (status.unknown()) co_return status;
-  status = StatusOf(request, running_.at(key));
-  if (status.done() && key.kind == pb::TaskId::ORDER) AddSegments(request, status);
+  status = StatusOf(running_.at(key));
+  if (status.done() && key.kind == pb::TaskId::ORDER)
+    AddSegments(request, running_.at(key).pieces, status);
   if (status.done()) running_.erase(key);
   co_return status;
 }
@@ -176,6 +182,7 @@ Task<pb::Empty> StandIn::Cancel(const pb::CancelTask& request) {
 Task<pb::Empty> StandIn::Keep(const pb::KeepJob& request) {
   if (request.release()) {
     std::erase_if(running_, [&](const auto& task) { return task.first.job == request.job(); });
+    runs_listed_.erase(request.job());
   }
   co_return {};
 }

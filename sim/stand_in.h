@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <utility>
 
 #include "cluster/protocol/exchange.pb.h"
@@ -21,8 +22,8 @@ inline constexpr uint64_t kStandInMemoryBytes = 16'000'000'000;
 inline constexpr uint64_t kStandInRecordBytes = 300;
 inline constexpr uint64_t kStandInBytesPerMicrosecond = 1200;  // What 10 Gbit/s carry.
 
-// What a job's list of runs comes to.
-struct ListedRuns {
+// One wave's list of runs.
+struct ListedWave {
   uint64_t version = 0;
   uint64_t runs = 0;
 };
@@ -31,8 +32,8 @@ struct ListedRuns {
 struct StandInCommons {
   std::map<std::string, std::string> documents;
   std::map<std::string, uint64_t> counts;
-  // Each job's latest list as it was sent, so that it is unpacked only once.
-  std::map<uint64_t, std::pair<std::string, ListedRuns>> lists;
+  // By their bytes as they were sent, so that each is unpacked only once.
+  std::unordered_map<std::string, ListedWave> lists;
 };
 
 class StandIn {
@@ -50,7 +51,9 @@ class StandIn {
     Instant began;
     Duration takes;                 // For each wave.
     std::vector<Instant> has_wave;  // From when on. A partition task is one wave.
-    uint32_t waves_told = 0;        // That it had at its last answer.
+    uint64_t pieces = 0;
+    bool has_lists = false;
+    uint32_t waves_told = 0;  // That it had at its last answer.
   };
   struct TaskKey {
     uint64_t job;
@@ -61,10 +64,10 @@ class StandIn {
 
   Task<> Serve(std::string address, std::string coordinator);
   Timing Begin(const pb::RunTask& request);
-  void NoteSources(uint64_t job, const std::string& packed);
+  void NoteLists(const pb::RunTask& request);
   void TakeUpWaves(const pb::RunTask& request, Timing& task);
-  pb::TaskStatus StatusOf(const pb::RunTask& request, Timing& task);
-  void AddSegments(const pb::RunTask& request, pb::TaskStatus& status);
+  pb::TaskStatus StatusOf(Timing& task);
+  void AddSegments(const pb::RunTask& request, uint64_t pieces, pb::TaskStatus& status);
 
   Task<pb::TaskStatus> Run(const pb::RunTask& request);
   Task<pb::Empty> Cancel(const pb::CancelTask& request);
@@ -75,8 +78,8 @@ class StandIn {
   StandInCommons* commons_;
   WorkerId id_;
   StandInBlobs blobs_;
-  std::map<uint64_t, ListedRuns> listed_;  // By job.
-  std::array<Instant, 2> busy_until_{};    // With the tasks of each kind, which take turns.
+  std::map<uint64_t, std::map<uint64_t, uint64_t>> runs_listed_;  // By job and version.
+  std::array<Instant, 2> busy_until_{};  // With the tasks of each kind, which take turns.
   std::map<TaskKey, Timing> running_;
   TaskGroup tasks_;
 };

@@ -1,14 +1,33 @@
-// The list of a job's runs goes to every worker, so it travels compressed.
+// The lists of a job's runs go to every worker that pulls, so they travel compressed.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cluster/protocol/exchange.pb.h"
+#include "cluster/protocol/intervals.h"
 
 namespace eshuf {
 
-std::string PackSources(pb::RunSources sources);
-pb::RunSources UnpackSources(std::string_view packed);  // Throws kInvalid.
+struct ListedRun {
+  uint32_t source = 0;  // Its worker's place in the job's pb::Sources.
+  SlotRange slots;
+
+  auto operator<=>(const ListedRun&) const = default;
+};
+
+// The runs of one wave. No two overlap.
+struct RunList {
+  uint64_t version = 0;
+  std::vector<ListedRun> runs;  // They take the least room in the order of their slots.
+};
+
+std::string PackRuns(const RunList& list);
+RunList UnpackRuns(std::string_view packed);  // Throws kInvalid.
+
+std::string PackSources(const pb::Sources& sources);
+pb::Sources UnpackSources(std::string_view packed);  // Throws kInvalid.
 
 }  // namespace eshuf

@@ -4,28 +4,30 @@
 
 #include <cstdint>
 
-#include "cluster/protocol/intervals.h"
+#include "runtime/base/error.h"
 
 namespace eshuf {
 namespace {
 
 TEST(RunSources, ComeBackAsTheyWereInAnyOrder) {
-  pb::RunSources sources;
-  sources.set_version(7);
-  for (const SlotRange run : {SlotRange{9, 12}, SlotRange{0, 1}, SlotRange{20, UINT32_MAX}}) {
-    SetRange(*sources.add_sources()->add_runs(), run);
-    SetRange(*sources.mutable_sources(0)->add_runs(), run);
-  }
-  EXPECT_EQ(UnpackSources(PackSources(sources)).SerializeAsString(), sources.SerializeAsString());
+  const RunList list{.version = 7,
+                     .runs = {{5, {9, 12}}, {0, {0, 1}}, {UINT32_MAX, {20, UINT32_MAX}}}};
+  const RunList back = UnpackRuns(PackRuns(list));
+  EXPECT_EQ(back.version, 7);
+  EXPECT_EQ(back.runs, list.runs);
 }
 
-TEST(RunSources, TakeAlmostNoSpaceForRunsThatAdjoin) {
-  pb::RunSources sources;
-  pb::RunSources::Source& source = *sources.add_sources();
-  for (uint32_t run = 0; run < 50'000; ++run) {
-    SetRange(*source.add_runs(), SlotRange{.begin = 7 * run, .end = 7 * (run + 1)});
+TEST(RunSources, AWaveWithOneStripeOnEachWorkerTakesAlmostNoSpace) {
+  RunList list;
+  for (uint32_t source = 0; source < 4000; ++source) {
+    list.runs.push_back({source, {7000 * source, (7000 * source) + 13}});
   }
-  EXPECT_LT(PackSources(sources).size(), 1000);
+  EXPECT_LT(PackRuns(list).size(), 100);
+}
+
+TEST(RunSources, AListThatIsCutShortIsRefused) {
+  const std::string packed = PackRuns({.runs = {{1, {2, 3}}}});
+  EXPECT_THROW(UnpackRuns(packed.substr(0, packed.size() - 1)), Error);
 }
 
 }  // namespace

@@ -17,6 +17,32 @@ inline uint32_t WaveOf(const pb::Waves& waves, uint32_t slot) {
   return waves.count() == 0 ? 0 : slot / waves.stripe_slots() % waves.count();
 }
 
+// A job of one wave is one stripe.
+inline std::vector<SlotRange> StripesOf(const pb::Waves& waves, uint32_t slots, uint32_t wave) {
+  const uint64_t width = waves.count() == 0 ? slots : waves.stripe_slots();
+  std::vector<SlotRange> stripes;
+  for (uint64_t slot = wave * width; slot < slots; slot += std::max(waves.count(), 1U) * width) {
+    stripes.push_back({.begin = static_cast<uint32_t>(slot),
+                       .end = static_cast<uint32_t>(std::min<uint64_t>(slot + width, slots))});
+  }
+  return stripes;
+}
+
+// How many those have together.
+inline uint32_t SlotsInWave(const pb::Waves& waves, uint32_t slots, uint32_t wave) {
+  if (waves.count() == 0) return slots;
+  const uint64_t width = waves.stripe_slots();
+  const uint64_t round = width * waves.count();
+  const uint64_t last =
+      std::clamp(slots % round, wave * width, (wave + 1) * width) - (wave * width);
+  return (slots / round * width) + last;
+}
+
+inline bool IsInOneStripe(const pb::Waves& waves, uint32_t slots, SlotRange run) {
+  const uint32_t width = waves.count() == 0 ? slots : waves.stripe_slots();
+  return run.begin < run.end && run.end <= slots && run.begin / width == (run.end - 1) / width;
+}
+
 // Cuts `range` wherever one of `shares` equal shares of all `cells` ends.
 inline std::vector<CellRange> CutEvenly(CellRange range, uint32_t cells, uint64_t shares) {
   std::vector<CellRange> parts;

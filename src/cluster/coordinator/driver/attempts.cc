@@ -1,10 +1,11 @@
 #include "cluster/coordinator/driver/attempts.h"
 
 #include <algorithm>
+#include <iterator>
+#include <ranges>
 #include <set>
 
 #include "cluster/coordinator/driver/pacing.h"
-#include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {
@@ -42,12 +43,9 @@ Attempts::Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& 
       job_id_(job.id()),
       traits_(fleet.host.traits()),
       news_(&news),
-      in_waves_(job.has_waves()) {
-  open_waves_.set_serial(uint64_t{job.attempt()} << 32);
-  pb::RunTask shared;
-  *shared.mutable_job() = job;
-  job_ = shared.SerializeAsString();
-}
+      bulletin_(job),
+      in_waves_(job.has_waves()),
+      given_out_{std::vector<bool>(job.slots()), std::vector<bool>(job.cells())} {}
 
 // A request that the kernel has taken may still be on its way, and nothing shows how far it is.
 Duration Attempts::PatienceFor(size_t request_bytes) const {
@@ -56,40 +54,32 @@ Duration Attempts::PatienceFor(size_t request_bytes) const {
          (Duration(1s) * request_bytes / kSlowestBytesPerSecond);
 }
 
-void Attempts::Start(AttemptId id, const std::string& details, Scheduler::Seat seat) {
+void Attempts::Start(AttemptId id, std::string details, Scheduler::Seat seat) {
   CHECK(!Has(id));
   Entry& entry = entries_[id];
   entry.seat = std::move(seat);
   static_cast<AttemptId&>(entry.attempt) = id;
   entry.calls = std::make_unique<TaskGroup>(fleet_.host);
   entry.attempt.begun = entry.attempt.moved = entry.attempt.gained = fleet_.host.Now();
-  entry.attempt.extra = !given_out_.at(id.kind).Add(id.range);
-  in_order_.reset();
+  for (uint32_t unit = id.range.begin; unit < id.range.end; ++unit) {
+    entry.attempt.extra |= given_out_.at(id.kind).at(unit);
+    given_out_.at(id.kind).at(unit) = true;
+  }
   WorkerState& worker = (*crew_)[id.worker];
   if (worker.tasks.at(id.kind)++ == 0) worker.owes_since.at(id.kind) = entry.attempt.begun;
   ++counts_.at(id.kind);
-  if (id.kind == pb::TaskId::ORDER) ++wave_news_;
-  std::string request = details.empty() ? "" : job_ + details;
-  entry.calls->Spawn(WithTraits(fleet_.host, traits_, Follow(entry.attempt, std::move(request))));
-}
-
-void Attempts::SetOpenWaves(std::span<const uint32_t> open, std::span<const uint32_t> ready) {
-  if (std::ranges::equal(open, open_waves_.open()) &&
-      std::ranges::equal(ready, open_waves_.ready()) &&
-      open_waves_.sources_version() == sources_version_) {
-    return;
+  if (id.kind == pb::TaskId::ORDER) {
+    ++wave_news_;
+    orders_.reset();
   }
-  open_waves_.set_serial(open_waves_.serial() + 1);
-  open_waves_.mutable_open()->Assign(open.begin(), open.end());
-  open_waves_.mutable_ready()->Assign(ready.begin(), ready.end());
-  open_waves_.set_sources_version(sources_version_);
-  waves_changed_.NotifyAll();
+  entry.calls->Spawn(WithTraits(fleet_.host, traits_, Follow(entry.attempt, std::move(details))));
 }
 
 // A worker that holds a question hears nothing new, so then it is the driver that waits.
 bool Attempts::AwaitsWaves(const Attempt& attempt) const {
-  return attempt.waves_lacked > 0 && std::ranges::none_of(open_waves_.ready(), [&](uint32_t wave) {
-           return attempt.status.lacks_wave().at(static_cast<int>(wave));
+  return attempt.waves_lacked > 0 &&
+         std::ranges::none_of(bulletin_.versions(), [&](const auto& list) {
+           return attempt.status.lacks_wave().at(static_cast<int>(list.first));
          });
 }
 
@@ -106,10 +96,21 @@ void Attempts::NoteWaves(Attempt& attempt) {
   news_->NotifyAll();
 }
 
+Task<> Attempts::Send(Channel& channel, WorkerState& worker, pb::RunTask& request,
+                      std::string_view details) {
+  request.set_slack_ms(fleet_.roster.slack() / 1ms);
+  const bool pulls = worker.tasks[pb::TaskId::ORDER] > 0;
+  const uint64_t serial = bulletin_.serial();
+  const SharedBytes shared =
+      bulletin_.Since(pulls ? std::exchange(worker.told_serial, serial) : serial);
+  const std::string with_details = details.empty() ? "" : std::string(shared.view).append(details);
+  channel.set_patience(PatienceFor(shared.view.size() + details.size()));
+  co_await channel.SendMerged(request, details.empty() ? shared.view : with_details);
+}
+
 // Keeps one connection throughout, also while it pauses.
 Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, CallState& calls) {
   WorkerState& worker = (*crew_)[attempt.worker];
-  const bool orders = attempt.kind == pb::TaskId::ORDER;
   pb::RunTask request;
   *request.mutable_id() = TaskIdOf(attempt);
   request.set_extra(attempt.extra);
@@ -117,29 +118,20 @@ Task<> Attempts::AskUntilEnded(Attempt& attempt, const std::string& details, Cal
       co_await fleet_.rpc.Open(fleet_.roster.Find(attempt.worker)->peer(), PatienceFor(0));
   while (true) {
     request.set_only_ask(calls.known);
-    request.set_slack_ms(fleet_.roster.slack() / 1ms);
-    if (in_waves_) *request.mutable_open_waves() = open_waves_;
     request.set_answer_at_once(AwaitsWaves(attempt));
-    // They can stand in for an order task's details, which are just the job.
-    std::shared_ptr<const std::string> sources;
-    if (orders && std::exchange(worker.sources_version, sources_version_) != sources_version_) {
-      sources = sources_;
-    }
-    const std::string& rest = calls.known || details.empty() ? job_ : details;
-    call->set_patience(PatienceFor(sources ? sources->size() : rest.size()));
     calls.asked = fleet_.host.Now();
-    co_await call->SendMerged(request, sources ? *sources : rest);
+    co_await Send(call.channel(), worker, request, calls.known ? std::string_view() : details);
     pb::TaskStatus status;
     co_await call->Receive(status);
 
     calls = {.known = !status.unknown()};
     const Instant now = worker.answered.emplace(fleet_.host.Now());
-    if (orders) worker.sources_version = status.sources_version();
+    if (attempt.kind == pb::TaskId::ORDER && !status.has_lists()) worker.told_serial = 0;
     NoteStatus(attempt, std::move(status), now);
     if (attempt.status.done() || attempt.failure) break;
     NoteWaves(attempt);
     while (AwaitsWaves(attempt) && fleet_.host.Now() < now + kStatusWait) {
-      co_await WaitAtMost(fleet_.host, waves_changed_, now + kStatusWait - fleet_.host.Now());
+      co_await WaitAtMost(fleet_.host, wave_listed_, now + kStatusWait - fleet_.host.Now());
     }
     const Duration pause = in_waves_ ? 0s : PauseAfter(attempt.kind, attempt.status, size());
     if (pause > 0s) co_await fleet_.host.Sleep(pause);
@@ -169,17 +161,19 @@ Task<> Attempts::Follow(Attempt& attempt, std::string details) {
 Attempt Attempts::Remove(AttemptId id) {
   auto entry = entries_.extract(id);
   entry.mapped().calls.reset();
-  in_order_.reset();
-  std::erase(ended_, id);
   --(*crew_)[id.worker].tasks.at(id.kind);
   --counts_.at(id.kind);
-  if (id.kind == pb::TaskId::ORDER) ++wave_news_;
+  if (id.kind == pb::TaskId::ORDER) {
+    ++wave_news_;
+    orders_.reset();
+  }
   return std::move(entry.mapped().attempt);
 }
 
 void Attempts::Cancel(AttemptId id) {
   if (!Has(id)) return;
   Remove(id);
+  std::erase(ended_, id);
   // If it is lost, the worker drops the task a little later by itself.
   pb::CancelTask request;
   request.set_job(job_id_);
@@ -188,15 +182,31 @@ void Attempts::Cancel(AttemptId id) {
 }
 
 std::optional<Attempt> Attempts::TakeEnded() {
-  return ended_.empty() ? std::nullopt : std::optional(Remove(ended_.front()));
+  if (ended_.empty()) return std::nullopt;
+  const AttemptId id = ended_.front();
+  ended_.pop_front();
+  return Remove(id);
 }
 
 std::vector<const Attempt*> Attempts::UnderWay() {
-  if (!in_order_) {
-    in_order_.emplace().reserve(entries_.size());
-    for (const auto& [id, entry] : entries_) in_order_->push_back(&entry.attempt);
+  std::vector<const Attempt*> all;
+  all.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_ | std::views::take(Count(pb::TaskId::PARTITION))) {
+    all.push_back(&entry.attempt);
   }
-  return *in_order_;
+  std::ranges::copy(Orders(), std::back_inserter(all));
+  return all;
+}
+
+std::span<const Attempt* const> Attempts::Orders() {
+  if (!orders_) {
+    std::vector<const Attempt*>& orders = orders_.emplace();
+    const auto first = entries_.lower_bound({.kind = pb::TaskId::ORDER});
+    for (const auto& [id, entry] : std::ranges::subrange(first, entries_.end())) {
+      orders.push_back(&entry.attempt);
+    }
+  }
+  return *orders_;
 }
 
 std::vector<AttemptId> Attempts::Within(TaskKind kind, TaskRange range) const {
@@ -209,31 +219,23 @@ std::vector<AttemptId> Attempts::Within(TaskKind kind, TaskRange range) const {
   return ids;
 }
 
-void Attempts::Publish(pb::RunSources sources) {
-  sources_version_ = fleet_.host.Random() | 1;
-  sources.set_version(sources_version_);
-  pb::RunTask shared;
-  shared.set_sources(PackSources(std::move(sources)));
-  sources_ = std::make_shared<const std::string>(job_ + shared.SerializeAsString());
-
-  // Calls under way would bring them only after their wait.
+void Attempts::AnnounceList() {
+  wave_listed_.NotifyAll();
+  if (in_waves_) return;
+  // Calls under way would bring it only after their wait.
   std::set<WorkerId> pullers;
-  for (const auto& [id, entry] : entries_) {
-    if (id.kind == pb::TaskId::ORDER) pullers.insert(id.worker);
-  }
-  for (const WorkerId worker : pullers) notices_.Spawn(SendSources(worker, sources_));
+  for (const Attempt* attempt : Orders()) pullers.insert(attempt->worker);
+  for (const WorkerId worker : pullers) notices_.Spawn(SendLists(worker));
 }
 
-Task<> Attempts::SendSources(WorkerId worker, std::shared_ptr<const std::string> sources) {
-  (*crew_)[worker].sources_version = sources_version_;
+Task<> Attempts::SendLists(WorkerId worker) {
   pb::RunTask request;
   request.set_only_ask(true);
-  request.set_slack_ms(fleet_.roster.slack() / 1ms);
   Result<RpcClient::Call> call =
       co_await Try(fleet_.rpc.Open(fleet_.roster.Find(worker)->peer(), kTaskCallPatience));
-  if (in_waves_) *request.mutable_open_waves() = open_waves_;
   pb::TaskStatus no_task;
-  if (call.ok() && (co_await Try(call.value()->SendMerged(request, *sources))).ok() &&
+  if (call.ok() &&
+      (co_await Try(Send(call.value().channel(), (*crew_)[worker], request, {}))).ok() &&
       (co_await Try(call.value()->Receive(no_task))).ok()) {
     call.value().Finish();
   }

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/driver/bulletin.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/protocol/exchange.pb.h"
@@ -63,7 +64,7 @@ class Attempts {
   Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& news);
 
   // `details` is a serialized RunTask with what the kind needs beside the job and the id.
-  void Start(AttemptId id, const std::string& details = "", Scheduler::Seat seat = {});
+  void Start(AttemptId id, std::string details = "", Scheduler::Seat seat = {});
   void Cancel(AttemptId id);
 
   // One that has ended, and so is no longer under way.
@@ -71,6 +72,9 @@ class Attempts {
 
   // In the order of their ids.
   std::vector<const Attempt*> UnderWay();
+
+  // The order tasks among those. It lasts until one starts or ends.
+  std::span<const Attempt* const> Orders();
 
   // Those of this kind whose ranges begin within `range`.
   [[nodiscard]] std::vector<AttemptId> Within(TaskKind kind, TaskRange range) const;
@@ -80,13 +84,11 @@ class Attempts {
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] size_t Count(TaskKind kind) const { return counts_.at(kind); }
 
-  // Order tasks get these at once, or else with their next call.
-  void Publish(pb::RunSources sources);
-  [[nodiscard]] uint64_t sources_version() const { return sources_version_; }
+  // Every call tells the worker. Only one that has an order task is sent the lists.
+  Bulletin& bulletin() { return bulletin_; }
 
-  // Every call tells the worker. An order task that has all ready waves is called once there are
-  // more.
-  void SetOpenWaves(std::span<const uint32_t> open, std::span<const uint32_t> ready);
+  // Has the order tasks that may wait for the bulletin's new list called at once.
+  void AnnounceList();
 
   // Rises whenever the waves that order tasks lack may have changed.
   [[nodiscard]] uint64_t wave_news() const { return wave_news_; }
@@ -110,7 +112,9 @@ class Attempts {
   void NoteWaves(Attempt& attempt);
   Task<> Follow(Attempt& attempt, std::string details);
   Task<> AskUntilEnded(Attempt& attempt, const std::string& details, CallState& calls);
-  Task<> SendSources(WorkerId worker, std::shared_ptr<const std::string> sources);
+  Task<> Send(Channel& channel, WorkerState& worker, pb::RunTask& request,
+              std::string_view details);
+  Task<> SendLists(WorkerId worker);
   Attempt Remove(AttemptId id);
 
   Fleet fleet_;
@@ -118,20 +122,15 @@ class Attempts {
   JobId job_id_;
   TaskTraits traits_;  // The job's, since another job's driver may be the one that calls Start.
   Signal* news_;
-
-  // Serialized RunTasks that all calls share: with the job alone, and with the sources too.
-  std::string job_;
-  std::shared_ptr<const std::string> sources_;
-
-  uint64_t sources_version_ = 0;
-  pb::OpenWaves open_waves_;
-  Signal waves_changed_;
+  Bulletin bulletin_;
+  Signal wave_listed_;
   uint64_t wave_news_ = 0;
   bool in_waves_;
   ByKind<size_t> counts_{};
-  ByKind<RangeSet<TaskRange>> given_out_;
+  ByKind<std::vector<bool>> given_out_;  // By slot, and by cell.
   std::deque<AttemptId> ended_;
-  std::optional<std::vector<const Attempt*>> in_order_;  // A review walks them many times.
+  std::optional<std::vector<const Attempt*>>
+      orders_;  // They are walked far more often than changed.
   std::map<AttemptId, Entry> entries_;
   TaskGroup notices_{fleet_.host};
 };

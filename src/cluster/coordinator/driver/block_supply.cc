@@ -67,10 +67,6 @@ std::span<const WorkerId> BlockSupply::ReadersOf(uint32_t slot) {
   return readers;
 }
 
-bool BlockSupply::IsHeldBy(uint32_t slot, WorkerId worker) const {
-  return !doubted_.contains(slot) && std::ranges::count(slots_->holders(slot), worker) > 0;
-}
-
 // Each block has its own clock, which stands still while this coordinator does.
 void BlockSupply::EndRound() {
   rereads_.ThrowIfFailed();

@@ -32,8 +32,13 @@ class BlockSupply {
   // awaited. It lasts until the next call. Throws kInvalid if the files are lost.
   std::span<const WorkerId> ReadersOf(uint32_t slot);
 
-  // Whether a worker within reach is among those of a stored block. It is cheaper to ask.
-  [[nodiscard]] bool IsHeldBy(uint32_t slot, WorkerId worker) const;
+  // Whether the holders of any of these blocks must be asked before they are tried again.
+  [[nodiscard]] bool DoubtsAny(SlotRange slots) const {
+    return doubted_.lower_bound(slots.begin) != doubted_.lower_bound(slots.end);
+  }
+
+  // For blocks that are not wanted for now, so that no others wait for their trial.
+  void Forget(SlotRange slots) { files_.NoteRead(slots); }
 
   // One of an in-place block's readers to try although it has no room, or kNobody.
   WorkerId WitnessAmong(uint32_t slot, std::span<const WorkerId> readers) {

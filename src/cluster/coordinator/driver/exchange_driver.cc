@@ -20,8 +20,7 @@ static_assert(kInputPatienceMin > kRestAfterFailure);
 // A block keeps each record's size, and a segment its number too. A woven one also takes a
 // note of each until it is finished.
 double SegmentBytesForEachCell(const JobBlocks& slots, const pb::ExchangeJob& job) {
-  uint64_t bytes = (job.has_waves() ? 24 : 4) * job.records();
-  for (uint32_t slot = 0; slot < slots.size(); ++slot) bytes += slots.bytes(slot);
+  const uint64_t bytes = slots.bytes() + ((job.has_waves() ? 24 : 4) * job.records());
   return static_cast<double>(bytes) / job.cells();
 }
 
@@ -59,7 +58,7 @@ Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
     const Duration wait = Dispatch();
     Report(progress);
     GiveWayUnlessInputIsNear(progress);
-    co_await WaitAtMost(fleet_.host, news_, runs_.has_more_to_place() ? 1ms : wait);
+    co_await WaitAtMost(fleet_.host, news_, runs_.has_more() ? 1ms : wait);
   }
   if (const double again = segments_.attempts_per_cell() - 1; again > 0) {
     fleet_.host.Log("second_attempts", "job {:016x}: at {:.1f}% of its cells", job_.id(),

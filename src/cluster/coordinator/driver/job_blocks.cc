@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
@@ -13,39 +14,45 @@
 
 namespace eshuf {
 
-JobBlocks::JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix,
-                     const NumberSets& long_lists)
-    : datasets_(std::move(datasets)),
-      mix_(std::move(mix)),
-      excluded_(ExcludedOf(mix_, long_lists)) {
-  NextSlots next_slots = CountHomes();
-  for (uint32_t dataset = 0; dataset < datasets_.size(); ++dataset) AddDataset(dataset, next_slots);
-  uint64_t partition_bytes = 0;
-  for (const Slot& slot : slots_) {
-    partition_bytes += slot.partition_bytes;
-    sizes_.partition_bytes_max =
-        std::max<uint64_t>(sizes_.partition_bytes_max, slot.partition_bytes);
+Task<JobBlocks> JobBlocks::Of(Host& host,
+                              std::vector<std::shared_ptr<const PackedDataset>> datasets,
+                              pb::Mixture mix, const NumberSets& long_lists) {
+  JobBlocks blocks(std::move(datasets), std::move(mix));
+  blocks.excluded_ = ExcludedOf(blocks.mix_, long_lists);
+  const HomePlaces places = co_await blocks.FindHomes(host);
+  for (uint32_t dataset = 0; dataset < blocks.datasets_.size(); ++dataset) {
+    co_await blocks.AddDataset(host, dataset, places);
   }
-  sizes_.partition_bytes_mean = DivideUp(partition_bytes, std::max(size(), 1U));
-  sizes_.records = likely_output_.records();
-  sizes_.homes = next_slots.size();
-  sizes_.all_stored = std::ranges::none_of(datasets_, &PackedDataset::any_in_place);
+  BlockSizes& sizes = blocks.sizes_;
+  sizes.partition_bytes_mean = DivideUp(blocks.partition_bytes_, std::max(blocks.size(), 1U));
+  sizes.records = blocks.likely_output_.records();
+  sizes.homes = places.size();
+  sizes.all_stored = std::ranges::none_of(blocks.datasets_, &PackedDataset::any_in_place);
+  co_return blocks;
 }
 
-JobBlocks::NextSlots JobBlocks::CountHomes() {
-  NextSlots counts;
+// Makes room for the slots. Those of each home are empty as yet.
+Task<JobBlocks::HomePlaces> JobBlocks::FindHomes(Host& host) {
+  boost::unordered_flat_map<uint64_t, uint32_t> counts;
   for (const auto& dataset : datasets_) {
-    for (size_t index = 0; index < dataset->size(); ++index) ++counts[dataset->home(index)];
+    co_await OffloadInSteps(host, dataset->size(), [&](size_t begin, size_t end) {
+      for (size_t index = begin; index < end; ++index) ++counts[dataset->home(index)];
+    });
   }
+  HomePlaces places;
   uint32_t slots = 0;
   for (const auto [home, count] : std::map(counts.begin(), counts.end())) {
-    counts[home] = std::exchange(slots, slots + count);
+    places[home] = homes_.size();
+    homes_.push_back({.worker = WorkerId(home), .slots = {.begin = slots, .end = slots}});
+    slots += count;
   }
-  slots_.resize(slots);
-  return counts;
+  slots_.reserve(slots);
+  co_await OffloadInSteps(host, slots,
+                          [this](size_t /*begin*/, size_t end) { slots_.resize(end); });
+  co_return places;
 }
 
-void JobBlocks::AddDataset(uint32_t dataset, NextSlots& next_slots) {
+Task<> JobBlocks::AddDataset(Host& host, uint32_t dataset, const HomePlaces& places) {
   const PackedDataset& blocks = *datasets_[dataset];
   const uint64_t repeat = RepeatOf(mix_, dataset);
   const double appearances = MeanAppearances(mix_, NetRepeatOf(mix_, dataset));
@@ -54,13 +61,13 @@ void JobBlocks::AddDataset(uint32_t dataset, NextSlots& next_slots) {
   };
   format_bytes_.push_back(blocks.rest().format().ByteSizeLong());
   uint64_t number = first_numbers_.back();
-  for (uint32_t index = 0; index < blocks.size(); ++index) {
+  const auto slot_of = [&](uint32_t index) {
     const BlockFigures block = blocks.facts(index);
     const uint64_t records = block.stored.records;
     const uint64_t partition_bytes = block.in_place
                                          ? PartitionBytesFor(blocks.item(index))
                                          : PartitionBytesFor(records, block.stored.bytes);
-    slots_[next_slots[blocks.home(index)]++] = {
+    return Slot{
         .first_number = std::exchange(number, number + records),
         .bytes =
             estimate(static_cast<uint64_t>(appearances * static_cast<double>(block.blob_bytes))),
@@ -68,13 +75,41 @@ void JobBlocks::AddDataset(uint32_t dataset, NextSlots& next_slots) {
         .index = index,
         .dataset = dataset,
         .in_place = block.in_place};
-  }
+  };
+  co_await OffloadInSteps(host, blocks.size(), [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) {
+      const BlockPlace place = blocks.place(index);
+      AddSlot(slot_of(index), place.holders, homes_[places.at(place.home)]);
+    }
+  });
   const Digest& digest = blocks.stored_digest();
   first_numbers_.push_back(first_numbers_.back() + (AppearancesMax(repeat) * digest.records));
   expected_.AddSource(mix_, digest, blocks.decoded_digest().bytes);
   const pb::Amount likely = LikelyAmount(mix_, dataset, AmountOf(digest.records, digest.bytes));
   AddTo(input_, digest.records, digest.bytes);
   AddTo(likely_output_, likely.records(), likely.bytes());
+}
+
+void JobBlocks::AddSlot(const Slot& slot, const Holders& holders, Home& home) {
+  slots_[home.slots.end++] = slot;
+  bytes_ += slot.bytes;
+  partition_bytes_ += slot.partition_bytes;
+  sizes_.partition_bytes_max = std::max<uint64_t>(sizes_.partition_bytes_max, slot.partition_bytes);
+  home.holds_all &= slot.in_place == 0 && std::ranges::count(holders, home.worker) > 0;
+  if (slot.in_place != 0) return;
+  home.bytes += slot.bytes;
+  stored_bytes_ += slot.bytes;
+}
+
+size_t JobBlocks::PlaceOfHome(uint32_t slot) const {
+  const auto end_of = [](const Home& home) { return home.slots.end; };
+  return std::ranges::upper_bound(homes_, slot, {}, end_of) - homes_.begin();
+}
+
+uint64_t JobBlocks::bytes(SlotRange range) const {
+  uint64_t sum = 0;
+  for (uint32_t slot = range.begin; slot < range.end; ++slot) sum += bytes(slot);
+  return sum;
 }
 
 uint64_t JobBlocks::listing_bytes(uint32_t slot) const {
@@ -91,16 +126,17 @@ uint64_t JobBlocks::listing_bytes(uint32_t slot) const {
 
 void JobBlocks::AskForWitnesses() {
   if (mix_.sources().empty()) return;
-  for (Slot& slot : slots_) {
-    slot.witnessed = IsTakenWhole(mix_, slot.dataset) ? 0 : 1;
-    reports_missing_ += slot.witnessed;
+  for (size_t dataset = 0; dataset < datasets_.size(); ++dataset) {
+    witnessed_[dataset] = !IsTakenWhole(mix_, dataset);
+    if (witnessed_[dataset]) reports_missing_ += datasets_[dataset]->size();
   }
 }
 
 void JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
+  if (witnessed()) return;
   int next = 0;
   for (Slot& slot : std::span(slots_).subspan(range.begin, range.size())) {
-    if (slot.witnessed == 0) continue;
+    if (!witnessed_[slot.dataset]) continue;
     if (next == status.appearances_size()) {
       throw Error(ErrorKind::kInvalid, "a worker's eshuf is too old for mixtures");
     }
@@ -146,7 +182,7 @@ void JobBlocks::DescribeMixed(uint32_t slot, pb::BlockSource& source) const {
   mixed.set_excluded(excluded_[dataset].PackedAround(
       mixed.first_index(), mixed.first_index() + source.block().digest().records()));
   *mixed.mutable_stops() = mix_.sources(static_cast<int>(dataset)).stops();
-  mixed.set_witnessed(slots_[slot].witnessed != 0);
+  mixed.set_witnessed(witnessed_[dataset]);
 }
 
 std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader) {
@@ -201,6 +237,8 @@ Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, std::vector<uint3
       std::vector<WorkerId>& known = rediscovered_[slot] = copies.Readable();
       known.insert(known.end(), copies.away.begin(), copies.away.end());
       known.insert(known.end(), copies.gone.begin(), copies.gone.end());
+      Home& home = homes_[PlaceOfHome(slot)];
+      home.holds_all &= std::ranges::count(known, home.worker) > 0;
       if (copies.readable()) readable.push_back(slot);
     }
   }

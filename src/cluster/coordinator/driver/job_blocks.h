@@ -27,11 +27,20 @@ class JobBlocks {
  public:
   using Holders = decltype(BlockPlace::holders);
 
+  struct Home {
+    WorkerId worker;
+    SlotRange slots;
+    uint64_t bytes = 0;     // Of its stored blocks.
+    bool holds_all = true;  // As last known.
+  };
+
   // A `mix` without sources takes each dataset once.
-  JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix,
-            const NumberSets& long_lists = {});
+  static Task<JobBlocks> Of(Host& host, std::vector<std::shared_ptr<const PackedDataset>> datasets,
+                            pb::Mixture mix, const NumberSets& long_lists);
 
   [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(slots_.size()); }
+  [[nodiscard]] const std::vector<Home>& homes() const { return homes_; }
+  [[nodiscard]] const Home& HomeOf(uint32_t slot) const { return homes_[PlaceOfHome(slot)]; }
 
   // All that the datasets hold, and what the epoch is likely to. Bytes are as they are stored.
   [[nodiscard]] const pb::Amount& input() const { return input_; }
@@ -40,7 +49,13 @@ class JobBlocks {
   [[nodiscard]] const BlockSizes& sizes() const { return sizes_; }
   [[nodiscard]] bool all_stored() const { return sizes_.all_stored; }  // None is left in place.
   [[nodiscard]] bool in_place(uint32_t slot) const { return slots_[slot].in_place; }
+
+  // What the epoch is likely to have of one block, of some, of all, and of all stored ones.
   [[nodiscard]] uint64_t bytes(uint32_t slot) const { return slots_[slot].bytes; }
+  [[nodiscard]] uint64_t bytes(SlotRange range) const;
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
+
   // What it takes of a worker's heap to be told of the block, but for the list of its files.
   [[nodiscard]] uint64_t listing_bytes(uint32_t slot) const;
 
@@ -49,9 +64,7 @@ class JobBlocks {
   }
   [[nodiscard]] uint32_t dataset(uint32_t slot) const { return slots_[slot].dataset; }
   [[nodiscard]] uint32_t index(uint32_t slot) const { return slots_[slot].index; }
-  [[nodiscard]] WorkerId home(uint32_t slot) const {
-    return datasets_[dataset(slot)]->home(index(slot));
-  }
+  [[nodiscard]] WorkerId home(uint32_t slot) const { return HomeOf(slot).worker; }
   [[nodiscard]] uint64_t first_number(uint32_t slot) const { return slots_[slot].first_number; }
   [[nodiscard]] Holders holders(uint32_t slot) const;  // As last known.
 
@@ -83,28 +96,37 @@ class JobBlocks {
   // What planning reads of every block, several times. A job can have tens of millions.
   struct Slot {
     uint64_t first_number;
-    uint32_t bytes;            // That the epoch is likely to have of it.
+    uint32_t bytes;
     uint32_t partition_bytes;  // The memory that it takes in a partition task.
     uint32_t index;            // In its dataset.
-    uint32_t dataset : 29;
+    uint32_t dataset : 30;
     uint32_t in_place : 1;
-    uint32_t witnessed : 1 = 0;  // Its tasks report its appearances.
     uint32_t reported : 1 = 0;
   };
 
-  using NextSlots = boost::unordered_flat_map<uint64_t, uint32_t>;  // By home.
+  using HomePlaces = boost::unordered_flat_map<uint64_t, uint32_t>;  // In `homes_`, by worker.
 
-  NextSlots CountHomes();
-  void AddDataset(uint32_t dataset, NextSlots& next_slots);
+  JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix)
+      : datasets_(std::move(datasets)), mix_(std::move(mix)), witnessed_(datasets_.size()) {}
+
+  Task<HomePlaces> FindHomes(Host& host);
+  Task<> AddDataset(Host& host, uint32_t dataset, const HomePlaces& places);
+  void AddSlot(const Slot& slot, const Holders& holders, Home& home);
+  [[nodiscard]] size_t PlaceOfHome(uint32_t slot) const;
   void DescribeMixed(uint32_t slot, pb::BlockSource& source) const;
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
   std::vector<uint64_t> format_bytes_;  // By dataset.
   std::vector<Slot> slots_;
+  std::vector<Home> homes_;
   pb::Mixture mix_;
-  std::vector<NumberSet> excluded_;         // By dataset.
+  std::vector<bool> witnessed_;      // By dataset: tasks report the appearances of its blocks.
+  std::vector<NumberSet> excluded_;  // By dataset.
   std::vector<uint64_t> first_numbers_{0};  // Of each dataset.
   BlockSizes sizes_;
+  uint64_t bytes_ = 0;
+  uint64_t stored_bytes_ = 0;
+  uint64_t partition_bytes_ = 0;
   pb::Amount input_;
   pb::Amount likely_output_;
   ExpectedOutput expected_;

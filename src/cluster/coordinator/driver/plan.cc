@@ -13,17 +13,12 @@
 namespace eshuf {
 
 Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress) {
-  size_t document_bytes = 0;
-  for (const auto& dataset : spec.datasets) document_bytes += dataset->stored_bytes();
-  std::optional<JobBlocks> slots;
-  co_await MoveBytes(fleet.host, document_bytes,
-                     [&] { slots.emplace(spec.datasets, spec.mix, spec.long_lists); });
-  CHECK(slots.has_value());
+  JobBlocks slots = co_await JobBlocks::Of(fleet.host, spec.datasets, spec.mix, spec.long_lists);
   while (fleet.roster.Usable().empty()) {
     progress.waiting_for = "a live worker";
     co_await fleet.roster.changed().Wait();
   }
-  Plan plan{.slots = std::move(*slots),
+  Plan plan{.slots = std::move(slots),
             .coding = JobCoding(spec.datasets, spec.mix),
             .reread = spec.reread};
   const bool mixes = !spec.mix.sources().empty();

@@ -4,13 +4,16 @@
 #include <set>
 #include <string_view>
 #include <tuple>
+#include <utility>
 
 #include "cluster/protocol/task_memory.h"
 
 namespace eshuf {
 namespace {
 
-constexpr uint32_t kSlotsInARoundAmple = 200'000;
+// More would hold up the event loop.
+constexpr uint32_t kStepsInARound = 5'000;
+constexpr uint32_t kSlotsInAStep = 64;
 
 uint64_t BytesInPlace(const JobBlocks& slots, SlotRange range) {
   uint64_t bytes = 0;
@@ -30,98 +33,129 @@ RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSuppl
       supply_(&supply),
       cells_(job.cells()),
       cells_wanted_(PlanOf(job).CellsWanted()),
+      stripe_slots_(job.waves().stripe_slots()),
       in_waves_(job.has_waves()),
-      next_reader_(static_cast<uint32_t>(fleet.host.Random())),
-      given_(slots.size()) {
-  for (uint32_t slot = 0; slot < slots.size(); ++slot) {
-    if (slots.in_place(slot)) continue;
-    loads_[slots.home(slot)] += slots.bytes(slot);
-    share_bytes_ += slots.bytes(slot);
+      runs_fit_memory_(sizing.waves_fit_memory),
+      run_bytes_max_(sizing.partition_bytes_max),
+      first_reader_(static_cast<uint32_t>(fleet.host.Random())) {
+  if (sizing.crowded && !in_waves_) {
+    std::set<std::string_view> hosts;
+    for (const Member* worker : crew.Eligible()) hosts.insert(worker->host());
+    thin_ = hosts.size() < crew.Eligible().size() &&
+            slots.stored_bytes() <= hosts.size() * run_bytes_max_;
   }
-  std::set<std::string_view> hosts;
-  for (const Member* worker : crew.Eligible()) hosts.insert(worker->host());
-  thin_ = sizing.crowded && !in_waves_ && hosts.size() < crew.Eligible().size() &&
-          share_bytes_ <= hosts.size() * sizing.partition_bytes_max;
-  share_bytes_ = thin_ ? sizing.partition_bytes_max
-                       : share_bytes_ / std::max<size_t>(crew.Eligible().size(), 1);
+  if (!in_waves_ || slots.all_stored()) return;
+  for (uint32_t slot = 0; slot < slots.size(); slot += stripe_slots_) {
+    const SlotRange stripe{.begin = slot, .end = std::min(slot + stripe_slots_, slots.size())};
+    in_place_before_.push_back(in_place_before_.back() + BytesInPlace(slots, stripe));
+  }
 }
 
-std::vector<RunPlacer::Stretch> RunPlacer::Place(std::span<const SlotRange> gaps) {
-  lacks_room_ = has_paused_ = false;
-  given_in_round_ = 0;
+void RunPlacer::BeginRound() {
+  lacks_room_ = false;
+  steps_in_round_ = 0;
+}
+
+bool RunPlacer::has_paused() const { return steps_in_round_ >= kStepsInARound; }
+
+std::vector<RunPlacer::Stretch> RunPlacer::Place(std::span<const SlotRange> gaps, bool is_new) {
+  uint64_t slots = 0;
+  for (const SlotRange gap : gaps) slots += gap.size();
+  if (is_new && slots > 0) ShareOut(slots);
   std::vector<Stretch> stretches;
-  for (const SlotRange gap : gaps) PlaceGap(gap, stretches);
-  supply_->EndRound();
+  for (const SlotRange gap : gaps) PlaceGap(gap, is_new, stretches);
   return stretches;
 }
 
-void RunPlacer::PlaceGap(SlotRange gap, std::vector<Stretch>& stretches) {
-  // Blocks left in place can be read by anyone, so they are dealt out in equal shares. Waves
-  // wait for the busiest worker, so there the blocks that change hands are dealt out one by one.
-  const uint64_t to_share =
-      slots_->all_stored() || (in_waves_ && given_[gap.begin]) ? 0 : BytesInPlace(*slots_, gap);
+// A home is charged the same part of its blocks for each wave, whichever of them are in it. So one
+// with too many gives them away evenly, and one with its share keeps all.
+void RunPlacer::ShareOut(uint64_t wave_slots) {
+  const auto part_of = [&](uint64_t bytes) {
+    return static_cast<int64_t>(ShareStart(bytes, wave_slots, slots_->size()));
+  };
+  const int64_t workers = std::max<int64_t>(std::ssize(crew_->Eligible()), 1);
+  const int64_t share = thin_ ? part_of(run_bytes_max_) : part_of(slots_->stored_bytes()) / workers;
+  int64_t mean = 0;
+  for (const Member* worker : crew_->Eligible()) mean += leads_[worker->id()];
+  mean /= workers;
+  for (const JobBlocks::Home& home : slots_->homes()) leads_.try_emplace(home.worker);
+  // A link cannot make up for the time that it stood idle, nor should one that has just recovered.
+  for (auto& [worker, lead] : leads_) {
+    lead = (crew_->IsSeated(WorkerId(worker)) ? std::max(lead - mean, -share) : 0) - share;
+  }
+  for (const JobBlocks::Home& home : slots_->homes()) leads_[home.worker] += part_of(home.bytes);
+}
+
+int64_t RunPlacer::Lead(WorkerId worker) const {
+  const auto lead = leads_.find(worker);
+  return lead != leads_.end() ? lead->second : 0;
+}
+
+void RunPlacer::PlaceGap(SlotRange gap, bool is_new, std::vector<Stretch>& stretches) {
+  // Blocks left in place can be read by anyone, so they are dealt out in equal shares. In waves a
+  // reader's stripes follow each other in the files. Waves wait for the busiest worker, so there
+  // the blocks that change hands are dealt out one by one.
+  const uint64_t to_share = slots_->all_stored() || in_waves_ ? 0 : BytesInPlace(*slots_, gap);
   const uint64_t share =
       std::max(DivideUp(to_share, std::max(crew_->Eligible().size(), 1UL)), kMiB);
   uint64_t dealt = 0;
+  const auto whose_turn = [&](size_t readers) {
+    if (!in_waves_ || !is_new) return next_reader_ + (dealt / share);
+    const uint64_t before = in_place_before_[gap.begin / stripe_slots_];
+    return first_reader_ + ShareStart(readers, before, in_place_before_.back());
+  };
+  const bool needs_room = !is_new || !runs_fit_memory_;
+  const bool may_pause = slots_->all_stored() && !(in_waves_ && is_new);
   WorkerId previous = kNobody;
-  for (uint32_t slot = gap.begin; slot < gap.end; ++slot) {
-    if (IsRoundOver(slot)) break;
-    const std::span<const WorkerId> readers = supply_->ReadersOf(slot);
-    WorkerId worker = kNobody;
+  for (uint32_t slot = gap.begin; slot < gap.end && !(may_pause && has_paused());) {
+    auto [range, worker] = AtHome({.begin = slot, .end = gap.end}, needs_room);
+    const std::span<const WorkerId> readers =
+        worker == kNobody ? supply_->ReadersOf(slot) : std::span<const WorkerId>();
     if (!readers.empty() && slots_->in_place(slot)) {
-      worker = readers[(next_reader_ + (dealt / share)) % readers.size()];
+      worker = readers[whose_turn(readers.size()) % readers.size()];
       dealt += slots_->bytes(slot);
     } else if (!readers.empty()) {
       worker = Choose(slot, readers, previous);
     }
-    if (worker != kNobody && !crew_->room().Has(worker, RunBytes(slot))) {
+    if (!readers.empty() && needs_room && !crew_->room().Has(worker, RunBytes(slot))) {
       worker = lacks_room_ ? kNobody : FindReaderWithRoom(slot, readers, previous);
       lacks_room_ = worker == kNobody;
     }
     if (worker != kNobody) {
-      Give(slot, worker);
-      if (worker != previous) stretches.push_back({.slots = {.begin = slot}, .worker = worker});
-      stretches.back().slots.end = GiveOwn({.begin = slot + 1, .end = gap.end}, worker);
-      slot = stretches.back().slots.end - 1;
+      Give({.slots = range, .worker = worker});
+      if (worker != previous) stretches.push_back({.slots = range, .worker = worker});
+      stretches.back().slots.end = range.end;
     }
     previous = worker;
+    slot = range.end;
   }
   next_reader_ += DivideUp(dealt, share);
 }
 
-// A round holds up the event loop. Blocks that are left in place must be dealt out in one go.
-bool RunPlacer::IsRoundOver(uint32_t slot) {
-  has_paused_ |= given_in_round_ >= kSlotsInARoundAmple && slots_->all_stored() &&
-                 slots_->home(slot) != slots_->home(slot - 1);
-  return has_paused_;
-}
-
 // Nearly all blocks go to their home, and this spares asking Choose about each. Returns the first
-// slot that it leaves.
-uint32_t RunPlacer::GiveOwn(SlotRange range, WorkerId worker) {
-  if (thin_ || !crew_->IsSeated(worker) || std::get<Late>(crew_->Rank(worker)) != Late::kNothing) {
-    return range.begin;
+// of these slots, or else just one and kNobody.
+RunPlacer::Stretch RunPlacer::AtHome(SlotRange range, bool needs_room) {
+  const JobBlocks::Home& home = slots_->HomeOf(range.begin);
+  const WorkerId worker = home.worker;
+  range.end = std::min({range.end, home.slots.end, range.begin + kSlotsInAStep});
+  if (!thin_ && home.holds_all && std::cmp_less(Lead(worker), slots_->bytes(range.begin)) &&
+      crew_->IsSeated(worker) && std::get<Late>(crew_->Rank(worker)) == Late::kNothing &&
+      !supply_->DoubtsAny(range) &&
+      (!needs_room || fleet_.roster.disks().HasRoom(worker, RunBytes(range), DiskUse::kWork))) {
+    return {.slots = range, .worker = worker};
   }
-  const uint64_t load = loads_[worker];
-  uint32_t slot = range.begin;
-  for (; slot < range.end && !given_[slot] && !slots_->in_place(slot) &&
-         slots_->home(slot) == worker && load - slots_->bytes(slot) < share_bytes_ &&
-         supply_->IsHeldBy(slot, worker) && crew_->room().Has(worker, RunBytes(slot));
-       ++slot) {
-    Give(slot, worker);
-  }
-  return slot;
+  return {.slots = {.begin = range.begin, .end = range.begin + 1}, .worker = kNobody};
 }
 
 // The block's home, unless that is late or has more than its share. Then the holder with the least
 // to do, since all order tasks wait for the last run.
 WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, WorkerId previous) {
   const WorkerId home = slots_->home(slot);
-  const uint64_t counted = given_[slot] ? 0 : slots_->bytes(slot);
-  const bool fits_home = loads_[home] - counted < share_bytes_;
+  const auto counted = static_cast<int64_t>(slots_->bytes(slot));
+  const bool fits_home = Lead(home) < counted;
   const WorkerId holder = std::ranges::min(holders, {}, [&](WorkerId worker) {
     return std::tuple(crew_->Rank(worker), worker != home || !fits_home,
-                      loads_[worker] - (worker == home ? counted : 0), worker != home);
+                      Lead(worker) - (worker == home ? counted : 0), worker != home);
   });
   if (!crew_->IsOutgrown(holder)) return FindSeated(holder, previous);
   const WorkerId larger = FindRoom(slot, 0, kNobody);
@@ -129,21 +163,21 @@ WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, Wor
 }
 
 // A holder that gets no tasks has a neighbour read the block from it: that of the slot before, so
-// that runs stay long, until it has its share, and then the one with the least to do. In a thin job
-// so does any holder.
+// that runs stay long, until it has its share or the stripe ends, and then the one with the least
+// to do. In a thin job so does any holder.
 WorkerId RunPlacer::FindSeated(WorkerId holder, WorkerId previous) {
   if (!crew_->IsEligible(holder)) return holder;
   if (crew_->IsSeated(holder) && !thin_) return holder;
   const auto is_neighbour = [&, host = fleet_.roster.Find(holder)->host()](WorkerId other) {
     return fleet_.roster.Find(other)->host() == host;
   };
-  if (crew_->IsSeated(previous) && is_neighbour(previous) && loads_[previous] < share_bytes_) {
+  if (crew_->IsSeated(previous) && is_neighbour(previous) && (in_waves_ || Lead(previous) < 0)) {
     return previous;
   }
   if (crew_->IsSeated(holder)) return holder;
   WorkerId best = holder;
   for (const Member* other : crew_->Eligible()) {
-    if (is_neighbour(other->id()) && (best == holder || loads_[other->id()] < loads_[best])) {
+    if (is_neighbour(other->id()) && (best == holder || Lead(other->id()) < Lead(best))) {
       best = other->id();
     }
   }
@@ -159,8 +193,7 @@ WorkerId RunPlacer::FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previou
   }
   const JobBlocks::Holders holders = slots_->holders(slot);
   const auto cost = [&](WorkerId worker) {
-    return std::tuple(crew_->Rank(worker), std::ranges::count(holders, worker) == 0,
-                      loads_[worker]);
+    return std::tuple(crew_->Rank(worker), std::ranges::count(holders, worker) == 0, Lead(worker));
   };
   WorkerId best = kNobody;
   for (const Member* other : crew_->Eligible()) {
@@ -196,24 +229,27 @@ bool RunPlacer::HasBetterThan(WorkerId worker, SlotRange range) const {
 
 // A label is a little longer than a block's note of a size.
 uint64_t RunPlacer::RunBytes(SlotRange range) const {
-  uint64_t bytes = 0;
-  for (uint32_t slot = range.begin; slot < range.end; ++slot) bytes += slots_->bytes(slot);
+  const uint64_t bytes = slots_->bytes(range);
   return ShareStart(bytes + (bytes / 64), cells_wanted_, cells_);
 }
 
+// Without waves, what the worker has spent on the run still counts.
 void RunPlacer::TakeBack(SlotRange range, WorkerId worker) {
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
-    if (given_[slot]) loads_[worker] -= slots_->bytes(slot);
+    const auto bytes = static_cast<int64_t>(slots_->bytes(slot));
+    if (in_waves_) leads_[worker] -= bytes;
+    if (!slots_->in_place(slot)) leads_[slots_->home(slot)] += bytes;
   }
 }
 
-void RunPlacer::Give(uint32_t slot, WorkerId worker) {
-  if (!in_waves_) crew_->room().Take(worker, RunBytes(slot));
-  const uint64_t bytes = slots_->bytes(slot);
-  loads_[worker] += bytes;
-  if (!slots_->in_place(slot) && !given_[slot]) loads_[slots_->home(slot)] -= bytes;
-  given_[slot] = true;
-  ++given_in_round_;
+// The slots have one home, and are all stored or all in place.
+void RunPlacer::Give(const Stretch& stretch) {
+  const auto [range, worker] = stretch;
+  if (!in_waves_) crew_->room().Take(worker, RunBytes(range));
+  const auto bytes = static_cast<int64_t>(slots_->bytes(range));
+  leads_[worker] += bytes;
+  if (!slots_->in_place(range.begin)) leads_[slots_->home(range.begin)] -= bytes;
+  ++steps_in_round_;
 }
 
 }  // namespace eshuf

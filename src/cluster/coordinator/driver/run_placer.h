@@ -1,9 +1,12 @@
-// Chooses the worker that makes each slot's run, and keeps count of what each has been given.
+// Chooses the worker that makes each slot's run, wave by wave.
+//
+// A block goes to its home, unless that is ahead of its share of the work and another holder has
+// less. So the holders that stand in for a lost worker pass blocks of their own on to theirs.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "cluster/coordinator/driver/block_supply.h"
@@ -24,18 +27,22 @@ class RunPlacer {
   RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSupply& supply,
             const pb::ExchangeJob& job, const Sizing& sizing);
 
-  // One round of the supply, and throws as that does. It takes disk space for the runs of one wave,
-  // and leaves out the blocks that are awaited or find no room.
-  std::vector<Stretch> Place(std::span<const SlotRange> gaps);
+  // Before each round of the supply.
+  void BeginRound();
 
-  // For a run that its worker will not make, in this lap or a later one.
+  // Places the gaps of one wave, which `is_new` the first time after it has opened. Throws as the
+  // supply does. It takes disk space for the runs of a job of one wave, and leaves out the blocks
+  // that are awaited or find no room.
+  std::vector<Stretch> Place(std::span<const SlotRange> gaps, bool is_new);
+
+  // For a run that must be placed again.
   void TakeBack(SlotRange range, WorkerId worker);
 
   // Whether a run had no room on any worker in the last round.
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
 
-  // Whether the last round ended before it had come to all slots.
-  [[nodiscard]] bool has_paused() const { return has_paused_; }
+  // Whether that round has done so much that it may have left slots for the next.
+  [[nodiscard]] bool has_paused() const;
 
   // Other jobs keep the workers busy, and one task could take a host's share of this one. So one
   // worker on each host makes its runs, which saves most of the job's tasks and pulls.
@@ -54,10 +61,11 @@ class RunPlacer {
   WorkerId FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previous);
   WorkerId FindReaderWithRoom(uint32_t slot, std::span<const WorkerId> readers, WorkerId previous);
 
-  void PlaceGap(SlotRange gap, std::vector<Stretch>& stretches);
-  bool IsRoundOver(uint32_t slot);
-  uint32_t GiveOwn(SlotRange range, WorkerId worker);
-  void Give(uint32_t slot, WorkerId worker);
+  void ShareOut(uint64_t wave_slots);
+  void PlaceGap(SlotRange gap, bool is_new, std::vector<Stretch>& stretches);
+  Stretch AtHome(SlotRange range, bool needs_room);
+  void Give(const Stretch& stretch);
+  [[nodiscard]] int64_t Lead(WorkerId worker) const;
   [[nodiscard]] uint64_t RunBytes(uint32_t slot) const {
     return RunBytes({.begin = slot, .end = slot + 1});
   }
@@ -68,17 +76,22 @@ class RunPlacer {
   BlockSupply* supply_;
   uint32_t cells_;
   uint32_t cells_wanted_;
+  uint32_t stripe_slots_;
   bool in_waves_;
+  bool runs_fit_memory_;
+  uint64_t run_bytes_max_;
   bool thin_ = false;
   bool lacks_room_ = false;
-  bool has_paused_ = false;
-  uint32_t given_in_round_ = 0;
-  uint64_t share_bytes_ = 0;  // Of stored blocks, for one worker that gets tasks.
-  size_t next_reader_;        // It starts anywhere, or each attempt would try the same mounts.
+  uint32_t steps_in_round_ = 0;
+  size_t first_reader_;  // It is any, or each attempt would try the same mounts.
+  size_t next_reader_ = first_reader_;
 
-  // In bytes. At first each block counts for its home.
-  std::unordered_map<WorkerId, uint64_t> loads_;
-  std::vector<bool> given_;  // By slot.
+  // In waves: the bytes left in place before each stripe, and in all.
+  std::vector<uint64_t> in_place_before_{0};
+
+  // By how many bytes each worker is ahead of its share. A stored block counts for its home until
+  // it is given to another.
+  boost::unordered_flat_map<uint64_t, int64_t> leads_;
 };
 
 }  // namespace eshuf

@@ -1,7 +1,6 @@
 #include "cluster/coordinator/driver/run_planner.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "cluster/coordinator/driver/run_cuts.h"
@@ -12,7 +11,8 @@
 namespace eshuf {
 namespace {
 
-constexpr uint32_t kMovesInALapMax = 8;
+// More would hold up the event loop.
+constexpr size_t kStartsInARound = 1000;
 
 // Only a block that eshuf 0.1.0 left in very many files can have so long a list of them.
 void RequireFitsHeap(size_t task_bytes, uint64_t first_number, WorkerMemory memory) {
@@ -40,13 +40,20 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
       table_(slots.size(), waves_),
       window_(std::max(waves_.count(), 1U)),
       was_ready_(std::max(waves_.count(), 1U)) {
-  if (!job.has_waves()) window_.Adopt(0);
+  if (job.has_waves()) {
+    outlook_.emplace(fleet.roster, crew, slots, supply);
+    // Each one that came later would have all workers sent the whole list of them again.
+    for (const Member* worker : crew.Eligible()) attempts.bulletin().NumberOf(worker->peer());
+  } else {
+    window_.Adopt(0);
+    Open(0);
+  }
 }
 
 void RunPlanner::Adopt(const Member& worker, const pb::JobSurvey& survey) {
   const auto keep = [&](SlotRange range, bool done) {
-    if (const uint32_t wave = WaveOf(waves_, range.begin); window_.Adopt(wave)) table_.Open(wave);
-    Add(range, worker, done);
+    if (const uint32_t wave = WaveOf(waves_, range.begin); window_.Adopt(wave)) Open(wave);
+    Add(range, worker.id(), done);
   };
   // A worker that is asked for a run that it has reports on its blocks again.
   for (const pb::SlotRange& run : survey.runs()) keep(SlotsOf(run), slots_->witnessed());
@@ -56,53 +63,64 @@ void RunPlanner::Adopt(const Member& worker, const pb::JobSurvey& survey) {
 }
 
 // Does nothing if the range overlaps a run.
-void RunPlanner::Add(SlotRange range, const Member& worker, bool done) {
-  const PlannedRun run{.worker = worker.id(),
-                       .bytes = placer_.RunBytes(range),
-                       .placed = fleet_.host.Now(),
-                       .done = done};
-  if (!table_.Add(range, run)) return;
-  incarnations_.try_emplace(worker.id(), worker.heartbeat.incarnation());
-  (*crew_)[worker.id()].given_runs = true;
-  to_dispatch_.insert(worker.id());
+void RunPlanner::Add(SlotRange range, WorkerId worker, bool done) {
+  if (!table_.Add({.slots = range,
+                   .worker = worker,
+                   .bytes = placer_.RunBytes(range),
+                   .placed = fleet_.host.Now(),
+                   .done = done})) {
+    return;
+  }
+  if (!incarnations_.contains(worker)) {
+    incarnations_[worker] = fleet_.roster.Find(worker)->heartbeat.incarnation();
+    (*crew_)[worker].given_runs = true;
+  }
+  to_dispatch_.push_back(worker);
 }
 
 bool RunPlanner::Turn(std::vector<uint8_t> needed) {
+  if (lacks_room()) return false;  // It would seem to have room once the wave had closed.
   // A driver that has taken over lacks the reports on earlier waves.
   for (uint32_t wave = 0; !witnessed() && wave < needed.size(); ++wave) {
     if (!was_ready_[wave]) needed[wave] = 1;
   }
   const WaveWindow::Change change = window_.Turn(needed, sizing_.waves_open, awaited_);
-  for (const uint32_t wave : change.closed) {
-    const bool is_being_made = !table_.IsReady(wave);
-    for (const auto& [range, worker] : table_.Close(wave)) {
-      if (!is_being_made) break;
-      attempts_->Cancel(PartitionOn(worker, range));
-      to_dispatch_.insert(worker);
-    }
-  }
-  for (const uint32_t wave : change.opened) {
-    for (const auto& [range, worker] : table_.Open(wave)) to_dispatch_.insert(worker);
-  }
-  if (!change.opened.empty() && crew_->troubled()) Review();  // Before their tasks begin.
+  for (const uint32_t wave : change.closed) Close(wave);
+  for (const uint32_t wave : change.opened) Open(wave);
   return !change.closed.empty();
 }
 
-void RunPlanner::Dispatch() {
-  if (std::exchange(gaps_to_fill_, false) || has_more_to_place()) FillGaps();
-  Announce();
-  for (const WorkerId worker : std::exchange(to_dispatch_, {})) StartTasks(worker);
+void RunPlanner::Open(uint32_t wave) {
+  table_.Open(wave);
+  attempts_->bulletin().SetOpen(window_.open());
+  new_waves_.insert(wave);
+  gaps_to_fill_ = true;
 }
 
-void RunPlanner::Announce() {
-  std::vector<uint32_t> ready;
-  for (const uint32_t wave : window_.open()) {
-    if (!table_.IsReady(wave)) continue;
-    ready.push_back(wave);
-    was_ready_[wave] = true;
+void RunPlanner::Close(uint32_t wave) {
+  for (const SlotRange gap : table_.Gaps(wave)) {
+    if (outlook_) outlook_->Watch(gap);
+    supply_->Forget(gap);
+    gaps_to_fill_ = true;
   }
-  if (!ready.empty() && !table_.list_holds()) Publish();
-  if (waves_.count() > 0) attempts_->SetOpenWaves(window_.open(), ready);
+  for (const PlannedRun& run : table_.Close(wave)) {
+    if (run.done) continue;
+    attempts_->Cancel(PartitionOn(run.worker, run.slots));
+    supply_->Forget(run.slots);
+    to_dispatch_.push_back(run.worker);
+  }
+  attempts_->bulletin().SetOpen(window_.open());
+}
+
+void RunPlanner::Dispatch() {
+  if (std::exchange(gaps_to_fill_, false)) FillGaps();
+  for (const uint32_t wave : window_.open()) {
+    if (table_.IsReady(wave) && !table_.ListHolds(wave)) Publish(wave);
+  }
+  for (size_t starts = 0; !to_dispatch_.empty() && starts < kStartsInARound;) {
+    starts += StartTask(to_dispatch_.front()) ? 1 : 0;
+    to_dispatch_.pop_front();
+  }
 }
 
 void RunPlanner::FillGaps() {
@@ -115,127 +133,124 @@ void RunPlanner::FillGaps() {
                               .heap_bytes = slots_->listing_bytes(slot)},
                      .is_border = table_.IsBorder(slot)};
   };
-  const std::vector<SlotRange> gaps = table_.Gaps({.begin = 0, .end = slots_->size()});
-  for (const auto& [stretch, worker] : placer_.Place(gaps)) {
-    for (const SlotRange run : CutRuns(stretch, most, fixed_bytes_, to_cut)) {
-      Add(run, *fleet_.roster.Find(worker), false);
+  placer_.BeginRound();
+  for (const uint32_t wave : window_.open()) {
+    if (placer_.has_paused()) break;
+    const bool is_new = new_waves_.erase(wave) > 0;
+    for (const auto& [stretch, worker] : placer_.Place(table_.Gaps(wave), is_new)) {
+      for (const SlotRange run : CutRuns(stretch, most, fixed_bytes_, to_cut)) {
+        Add(run, worker, false);
+      }
     }
   }
+  if (outlook_) outlook_->Ask();
+  supply_->EndRound();
   awaited_.clear();
   for (const uint32_t slot : supply_->StoredSlotsAwaited()) {
     awaited_.resize(was_ready_.size());
     awaited_[WaveOf(waves_, slot)] = 1;
   }
+  gaps_to_fill_ = placer_.has_paused() || (outlook_ && outlook_->is_looking());
 }
 
 // One more than fit, so that the next is ready when memory is.
-void RunPlanner::StartTasks(WorkerId worker) {
-  while ((*crew_)[worker].tasks[pb::TaskId::PARTITION] <= sizing_.partition_tasks_at_once) {
-    const std::optional<SlotRange> range = table_.TakeNext(worker);
-    if (!range) return;
-    std::string task = slots_->Describe(fleet_.roster, *range, worker);
-    if (waves_.count() == 0) {
-      pb::RunTask details;
-      details.set_run_bytes_to_follow(table_.BytesQueued(worker));
-      details.set_awaited(attempts_->Count(pb::TaskId::ORDER) > 0);
-      details.AppendToString(&task);
-    }
-    RequireFitsHeap(task.size(), slots_->first_number(range->begin), sizing_.memory);
-    attempts_->Start(PartitionOn(worker, *range), task);
+bool RunPlanner::StartTask(WorkerId worker) {
+  if ((*crew_)[worker].tasks[pb::TaskId::PARTITION] > sizing_.partition_tasks_at_once) return false;
+  const std::optional<SlotRange> range = table_.TakeNext(worker);
+  if (!range) return false;
+  std::string task = slots_->Describe(fleet_.roster, *range, worker);
+  if (waves_.count() == 0) {
+    pb::RunTask details;
+    details.set_run_bytes_to_follow(table_.BytesQueued(worker));
+    details.set_awaited(attempts_->Count(pb::TaskId::ORDER) > 0);
+    details.AppendToString(&task);
   }
+  RequireFitsHeap(task.size(), slots_->first_number(range->begin), sizing_.memory);
+  attempts_->Start(PartitionOn(worker, *range), std::move(task));
+  return true;
 }
 
-void RunPlanner::Publish() {
-  if (table_.ever_listed()) fleet_.host.Log("runs_replaced", "job {:016x}", job_);
-  table_.NoteListed();
-  pb::RunSources sources;
-  for (const auto& [worker, share] : table_.shares()) {
-    if (share.runs.empty()) continue;
-    pb::RunSources::Source& source = *sources.add_sources();
-    *source.mutable_peer() = fleet_.roster.Find(worker)->peer();
-    for (const SlotRange run : share.runs) SetRange(*source.add_runs(), run);
+void RunPlanner::Publish(uint32_t wave) {
+  table_.NoteListed(wave);
+  was_ready_[wave] = true;
+  Bulletin& bulletin = attempts_->bulletin();
+  std::vector<ListedRun> runs;
+  for (const PlannedRun& run : table_.RunsOf(wave)) {
+    runs.push_back(
+        {.source = bulletin.NumberOf(fleet_.roster.Find(run.worker)->peer()), .slots = run.slots});
   }
-  attempts_->Publish(std::move(sources));
+  bulletin.List(wave, std::move(runs));
+  attempts_->AnnounceList();
 }
 
 void RunPlanner::Ended(const Attempt& attempt) {
   supply_->NoteEnded(attempt);
-  to_dispatch_.insert(attempt.worker);
   if (attempt.failure) {
     Drop(attempt.slots());
   } else {
     table_.Finish(attempt.slots());
     slots_->NoteAppearances(attempt.slots(), attempt.status);
-  }
-}
-
-// A worker that may soon be well again keeps the runs that are far ahead. Each move takes several
-// waves' runs, since all workers are then sent a new list.
-bool RunPlanner::IsNear(SlotRange range) const {
-  return window_.IsNear(WaveOf(waves_, range.begin), DivideUp(waves_.count(), kMovesInALapMax));
-}
-
-void RunPlanner::FindLost(WorkerId worker, const std::set<SlotRange>& runs,
-                          std::set<SlotRange>& lost) {
-  if (!crew_->Answers(worker)) {
-    lost.insert(runs.begin(), runs.end());
-    incarnations_.erase(worker);
-    return;
-  }
-  const auto is_open = [this](SlotRange range) {
-    return window_.IsOpen(WaveOf(waves_, range.begin));
-  };
-  const uint64_t incarnation = fleet_.roster.Find(worker)->heartbeat.incarnation();
-  if (std::exchange(incarnations_[worker], incarnation) != incarnation) {
-    std::ranges::copy_if(runs, std::inserter(lost, lost.end()), is_open);
-  }
-  const bool has_failed = !crew_->Reachable(worker);
-  if (!has_failed && crew_->LateWith(worker) == Late::kNothing) return;
-  const auto must_go = [&](SlotRange range) {
-    return IsNear(range) && (has_failed || ShouldMove(range, table_.runs().at(range)));
-  };
-  const auto holds_up = [&](SlotRange range) { return is_open(range) && must_go(range); };
-  if (std::ranges::any_of(runs, holds_up)) {
-    std::ranges::copy_if(runs, std::inserter(lost, lost.end()), must_go);
+    to_dispatch_.push_back(attempt.worker);
   }
 }
 
 // Another holder of its blocks makes a run again without sending a byte, and pullers keep the
 // pieces that they have. So a late run just moves. Each time it waits twice as long first, in case
 // it would be late anywhere.
-bool RunPlanner::ShouldMove(SlotRange range, const PlannedRun& run) const {
+bool RunPlanner::ShouldMove(const PlannedRun& run) const {
   if (crew_->LateWith(run.worker) < (run.done ? Late::kPulls : Late::kTasks)) return false;
   const Duration waited = std::min(crew_->LateFor(run.worker), fleet_.host.Now() - run.placed);
-  return waited >= kLateMargin * ((1 << table_.Moves(range.begin)) - 1) &&
-         placer_.HasBetterThan(run.worker, range);
+  return waited >= kLateMargin * ((1 << table_.Moves(run.slots.begin)) - 1) &&
+         placer_.HasBetterThan(run.worker, run.slots);
+}
+
+// Those of workers that are out of reach, late or restarted.
+std::set<SlotRange> RunPlanner::FindStranded() {
+  boost::unordered::erase_if(incarnations_, [this](const auto& one) {
+    const WorkerId worker(one.first);
+    return !crew_->Reachable(worker) ||
+           fleet_.roster.Find(worker)->heartbeat.incarnation() != one.second;
+  });
+  std::set<SlotRange> stranded;
+  for (const PlannedRun& run : table_.runs()) {
+    if (!incarnations_.contains(run.worker) || ShouldMove(run)) stranded.insert(run.slots);
+  }
+  return stranded;
+}
+
+// An earlier list may have named another worker, or the same one before it made the run again.
+bool RunPlanner::IsAsListed(const pb::MissingRun& missing) const {
+  const uint32_t wave = WaveOf(waves_, missing.begin());
+  return table_.Has(SlotsOf(missing)) && table_.ListHolds(wave) &&
+         attempts_->bulletin().versions().at(wave) == missing.list_version();
 }
 
 void RunPlanner::Review() {
   std::set<SlotRange> lost;
   if (crew_->troubled()) {
-    for (const auto& [worker, share] : table_.shares()) FindLost(worker, share.runs, lost);
+    lost = FindStranded();
+    if (outlook_) outlook_->Review();
   }
-  for (const Attempt* attempt : attempts_->UnderWay()) {
-    if (!table_.list_holds() || attempt->status.sources_version() != attempts_->sources_version()) {
-      continue;
-    }
-    for (const pb::SlotRange& missing : attempt->status.runs_missing()) {
-      const auto run = table_.runs().find(SlotsOf(missing));
-      if (run != table_.runs().end() && run->second.done) lost.insert(run->first);
+  for (const Attempt* attempt : attempts_->Orders()) {
+    for (const pb::MissingRun& missing : attempt->status.runs_missing()) {
+      if (IsAsListed(missing)) lost.insert(SlotsOf(missing));
     }
   }
   for (const SlotRange range : lost) Drop(range);
   if (!lost.empty()) fleet_.host.Log("runs_given_up", "job {:016x}: {}", job_, lost.size());
-  gaps_to_fill_ |= table_.has_gaps();
+  gaps_to_fill_ |=
+      table_.has_gaps() || supply_->awaits_any() || (outlook_ && outlook_->is_looking());
 }
 
 void RunPlanner::Drop(SlotRange range) {
   const WorkerId worker = table_.Drop(range);
-  if (waves_.count() > 0) placer_.TakeBack(range, worker);
+  placer_.TakeBack(range, worker);
+  // Pullers go on with other waves. If there are none, they go on with the rest of this one.
+  if (waves_.count() > 0) attempts_->bulletin().Withdraw(WaveOf(waves_, range.begin));
   // A run that fares no better on a second holder may follow a list that healing has outdated.
   if (table_.Moves(range.begin) > 1) supply_->Recheck(range);
   attempts_->Cancel(PartitionOn(worker, range));
-  to_dispatch_.insert(worker);
+  to_dispatch_.push_back(worker);
   gaps_to_fill_ = true;
 }
 

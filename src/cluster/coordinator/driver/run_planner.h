@@ -1,14 +1,17 @@
-// Sees to it that every slot is in exactly one run, on a worker that can serve it, and that the
-// runs of the open waves are made. BlockSupply says who can read a block, RunPlacer chooses among
-// those, CutRuns cuts, and RunTable keeps the books.
+// Sees to it that every slot of the open waves is in exactly one run, made on a worker that can
+// serve it. BlockSupply says who can read a block, RunPlacer chooses among those, CutRuns cuts, and
+// RunTable keeps the books.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <map>
+#include <deque>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
+#include "cluster/coordinator/driver/block_outlook.h"
 #include "cluster/coordinator/driver/block_supply.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/job_blocks.h"
@@ -29,7 +32,9 @@ class RunPlanner {
   void Adopt(const Member& worker, const pb::JobSurvey& survey);
 
   // Gives out slots that are in no run, and starts what tasks it can. Throws as BlockSupply does.
+  // It takes only a moment, so call it again soon if it then `has_more`.
   void Dispatch();
+  [[nodiscard]] bool has_more() const { return gaps_to_fill_ || !to_dispatch_.empty(); }
 
   void Ended(const Attempt& attempt);
 
@@ -46,18 +51,18 @@ class RunPlanner {
     return (table_.slots_done() + 1.0) / (slots_->size() + 1.0);
   }
   [[nodiscard]] bool ever_listed() const { return table_.ever_listed(); }
-  [[nodiscard]] bool has_more_to_place() const { return placer_.has_paused(); }
   [[nodiscard]] bool lacks_room() const { return placer_.lacks_room(); }
 
  private:
+  void Open(uint32_t wave);
+  void Close(uint32_t wave);
   void FillGaps();
-  void Add(SlotRange range, const Member& worker, bool done);
-  void StartTasks(WorkerId worker);
-  void Announce();
-  void Publish();
-  void FindLost(WorkerId worker, const std::set<SlotRange>& runs, std::set<SlotRange>& lost);
-  [[nodiscard]] bool IsNear(SlotRange range) const;
-  [[nodiscard]] bool ShouldMove(SlotRange range, const PlannedRun& run) const;
+  void Add(SlotRange range, WorkerId worker, bool done);
+  bool StartTask(WorkerId worker);
+  void Publish(uint32_t wave);
+  [[nodiscard]] bool ShouldMove(const PlannedRun& run) const;
+  std::set<SlotRange> FindStranded();
+  [[nodiscard]] bool IsAsListed(const pb::MissingRun& missing) const;
   void Drop(SlotRange range);
 
   Fleet fleet_;
@@ -72,11 +77,15 @@ class RunPlanner {
   RunPlacer placer_;
   RunTable table_;
   WaveWindow window_;
-  std::vector<uint8_t> awaited_;  // By wave, or empty. It has a block that nobody holds.
+  std::vector<uint8_t> awaited_;         // By wave, or empty. It has a block that nobody holds.
+  std::optional<BlockOutlook> outlook_;  // Unless the job is one wave.
+  std::set<uint32_t> new_waves_;  // None of their slots has been given out since they opened.
   std::vector<bool> was_ready_;   // By wave. Its blocks have then been reported on.
-  std::map<WorkerId, uint64_t> incarnations_;  // A restart loses a worker's runs.
 
-  std::set<WorkerId> to_dispatch_;  // Workers whose queue or whose tasks have changed.
+  // Of the workers that have been given runs, since a restart loses those.
+  boost::unordered_flat_map<uint64_t, uint64_t> incarnations_;
+
+  std::deque<WorkerId> to_dispatch_;  // Once for each run that a worker was given or has ended.
   bool gaps_to_fill_ = true;
 };
 

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/run_table.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "cluster/protocol/waves.h"
@@ -13,123 +14,117 @@ constexpr uint8_t kMovesCounted = 8;
 }  // namespace
 
 RunTable::RunTable(uint32_t slots, pb::Waves waves)
-    : layout_(std::move(waves)),
-      waves_(std::max(layout_.count(), 1U)),
-      moves_(slots),
-      is_border_(slots + 1) {
-  if (layout_.count() == 0) {
-    waves_.front() = {.slots = slots, .slots_missing = slots, .open = true};
-    slots_open_ = slots;
-    return;
-  }
-  for (uint32_t slot = 0; slot < slots; slot += layout_.stripe_slots()) {
-    Wave& wave = waves_[WaveOf(layout_, slot)];
-    wave.slots_missing = wave.slots += std::min(layout_.stripe_slots(), slots - slot);
-    is_border_[slot] = true;
+    : layout_(std::move(waves)), size_(slots), slots_(slots + 1) {
+  for (uint32_t wave = 0; wave < std::max(layout_.count(), 1U); ++wave) {
+    waves_.push_back({.slots = SlotsInWave(layout_, slots, wave)});
   }
 }
 
 RunTable::Wave& RunTable::WaveWith(SlotRange range) { return waves_[WaveOf(layout_, range.begin)]; }
 
-bool RunTable::Add(SlotRange range, const PlannedRun& run) {
-  if (Gaps(range) != std::vector{range}) return false;
-  runs_[range] = run;
-  shares_[run.worker].runs.insert(range);
-  is_border_[range.begin] = is_border_[range.end] = true;
+void RunTable::Open(uint32_t wave) {
+  CHECK(!std::exchange(waves_[wave].open, true));
+  slots_open_ += waves_[wave].slots;
+}
+
+std::vector<PlannedRun> RunTable::Close(uint32_t wave) {
+  CHECK(std::exchange(waves_[wave].open, false));
+  slots_open_ -= waves_[wave].slots;
+  std::vector<PlannedRun> runs = RunsOf(wave);
+  for (const PlannedRun& run : runs) Remove(run);
+  return runs;
+}
+
+bool RunTable::Add(const PlannedRun& run) {
+  const SlotRange range = run.slots;
+  if (!IsInOneStripe(layout_, size_, range) || !WaveWith(range).open) return false;
+  const std::span<Slot> slots = std::span(slots_).subspan(range.begin, range.size());
+  if (std::ranges::any_of(slots, [](Slot slot) { return slot.is_placed; })) return false;
+  for (Slot& slot : slots) slot.is_placed = true;
+  slots_[range.begin].is_border = slots_[range.end].is_border = true;
+  runs_[range.begin] = run;
   slots_placed_ += range.size();
-  list_holds_ = false;
+  WaveWith(range).slots_placed += range.size();
   if (run.done) {
     Finish(range);
-  } else if (WaveWith(range).open) {
-    Queue(range, run);
+  } else {
+    Queue& queue = queues_[run.worker];
+    queue.runs.push_back(range);
+    queue.bytes += run.bytes;
   }
   return true;
 }
 
-void RunTable::Queue(SlotRange range, const PlannedRun& run) {
-  Share& share = shares_.at(run.worker);
-  share.queue.push_back(range);
-  share.bytes_queued += run.bytes;
-}
-
 std::optional<SlotRange> RunTable::TakeNext(WorkerId worker) {
-  Share& share = shares_[worker];
-  if (share.queue.empty()) return std::nullopt;
-  const SlotRange range = share.queue.front();
-  share.queue.pop_front();
-  share.bytes_queued -= runs_.at(range).bytes;
+  Queue& queue = queues_[worker];
+  if (queue.runs.empty()) return std::nullopt;
+  const SlotRange range = queue.runs.front();
+  queue.runs.erase(queue.runs.begin());
+  queue.bytes -= runs_.at(range.begin).bytes;
   return range;
 }
 
 uint64_t RunTable::BytesQueued(WorkerId worker) const {
-  const auto share = shares_.find(worker);
-  return share != shares_.end() ? share->second.bytes_queued : 0;
+  const auto queue = queues_.find(worker);
+  return queue != queues_.end() ? queue->second.bytes : 0;
 }
 
 void RunTable::Finish(SlotRange range) {
-  CHECK(WaveWith(range).open);
-  runs_.at(range).done = true;
+  runs_.at(range.begin).done = true;
   WaveWith(range).slots_missing -= range.size();
   slots_done_ += range.size();
 }
 
-void RunTable::Undo(SlotRange range, PlannedRun& run) {
-  if (std::exchange(run.done, false)) {
-    WaveWith(range).slots_missing += range.size();
+void RunTable::Remove(PlannedRun run) {
+  const SlotRange range = run.slots;
+  Wave& wave = WaveWith(range);
+  if (run.done) {
+    wave.slots_missing += range.size();
     slots_done_ -= range.size();
-  } else if (Share& share = shares_.at(run.worker); std::erase(share.queue, range) > 0) {
-    share.bytes_queued -= run.bytes;
+  } else if (Queue& queue = queues_[run.worker]; std::erase(queue.runs, range) > 0) {
+    queue.bytes -= run.bytes;
   }
+  for (uint32_t slot = range.begin; slot < range.end; ++slot) slots_[slot].is_placed = false;
+  runs_.erase(range.begin);
+  slots_placed_ -= range.size();
+  wave.slots_placed -= range.size();
+  wave.list_holds = false;
 }
 
 WorkerId RunTable::Drop(SlotRange range) {
-  PlannedRun run = runs_.extract(range).mapped();
-  Undo(range, run);
-  shares_.at(run.worker).runs.erase(range);
-  slots_placed_ -= range.size();
+  const PlannedRun run = runs_.at(range.begin);
+  Remove(run);
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
-    moves_[slot] = std::min<uint8_t>(moves_[slot] + 1, kMovesCounted);
+    if (slots_[slot].moves < kMovesCounted) ++slots_[slot].moves;
   }
-  list_holds_ = false;
   return run.worker;
 }
 
-std::vector<std::pair<SlotRange, WorkerId>> RunTable::ForRunsOf(uint32_t wave, const auto& change) {
-  std::vector<std::pair<SlotRange, WorkerId>> changed;
-  const uint32_t width = layout_.stripe_slots();
-  for (uint32_t slot = wave * width; slot < moves_.size(); slot += layout_.count() * width) {
-    for (auto run = runs_.lower_bound({.begin = slot});
-         run != runs_.end() && run->first.begin < slot + width; ++run) {
-      change(run->first, run->second);
-      changed.emplace_back(run->first, run->second.worker);
+bool RunTable::Has(SlotRange run) const {
+  const auto found = runs_.find(run.begin);
+  return found != runs_.end() && found->second.slots == run;
+}
+
+std::vector<PlannedRun> RunTable::RunsOf(uint32_t wave) const {
+  std::vector<PlannedRun> runs;
+  for (const SlotRange stripe : StripesOf(layout_, size_, wave)) {
+    for (uint32_t slot = stripe.begin; slot < stripe.end;) {
+      slot = slots_[slot].is_placed ? runs.emplace_back(runs_.at(slot)).slots.end : slot + 1;
     }
   }
-  return changed;
+  return runs;
 }
 
-std::vector<std::pair<SlotRange, WorkerId>> RunTable::Open(uint32_t wave) {
-  CHECK(!std::exchange(waves_[wave].open, true));
-  slots_open_ += waves_[wave].slots;
-  return ForRunsOf(wave, [this](SlotRange range, const PlannedRun& run) { Queue(range, run); });
-}
-
-std::vector<std::pair<SlotRange, WorkerId>> RunTable::Close(uint32_t wave) {
-  CHECK(std::exchange(waves_[wave].open, false));
-  slots_open_ -= waves_[wave].slots;
-  return ForRunsOf(wave, [this](SlotRange range, PlannedRun& run) { Undo(range, run); });
-}
-
-std::vector<SlotRange> RunTable::Gaps(SlotRange within) const {
+std::vector<SlotRange> RunTable::Gaps(uint32_t wave) const {
   std::vector<SlotRange> gaps;
-  auto run = runs_.lower_bound({.begin = within.begin, .end = 0});
-  if (run != runs_.begin()) --run;
-  for (; run != runs_.end() && run->first.begin < within.end; ++run) {
-    if (run->first.begin > within.begin) {
-      gaps.push_back({.begin = within.begin, .end = run->first.begin});
+  if (waves_[wave].slots_placed == waves_[wave].slots) return gaps;
+  for (const SlotRange stripe : StripesOf(layout_, size_, wave)) {
+    for (uint32_t slot = stripe.begin; slot < stripe.end; ++slot) {
+      if (slots_[slot].is_placed) continue;
+      if (slot == stripe.begin || slots_[slot - 1].is_placed) gaps.push_back({.begin = slot});
+      gaps.back().end = slot + 1;
     }
-    within.begin = std::max(within.begin, run->first.end);
   }
-  if (within.begin < within.end) gaps.push_back(within);
   return gaps;
 }
 

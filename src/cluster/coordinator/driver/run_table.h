@@ -1,13 +1,11 @@
-// Which slots are in which run on which worker, and what the order tasks have been told of that.
-// A run exists only while its wave is open. This only keeps the books: it has no clock, and calls
-// nobody.
+// Which slots of the open waves are in which run on which worker. This only keeps the books: it has
+// no clock, and calls nobody.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <deque>
-#include <map>
 #include <optional>
-#include <set>
+#include <ranges>
 #include <vector>
 
 #include "cluster/protocol/exchange.pb.h"
@@ -18,6 +16,7 @@
 namespace eshuf {
 
 struct PlannedRun {
+  SlotRange slots;
   WorkerId worker;
   uint64_t bytes = 0;
   Instant placed;
@@ -26,18 +25,18 @@ struct PlannedRun {
 
 class RunTable {
  public:
-  struct Share {
-    std::set<SlotRange> runs;
-    std::deque<SlotRange> queue;  // Those that are to be begun.
-    uint64_t bytes_queued = 0;
-  };
-
-  // All waves are closed at first, unless there is only one.
+  // All waves are closed at first.
   explicit RunTable(uint32_t slots, pb::Waves waves = {});
 
-  // A run that is not done joins its worker's queue once its wave is open. False if it overlaps
-  // another.
-  bool Add(SlotRange range, const PlannedRun& run);
+  // Its slots are then in no run.
+  void Open(uint32_t wave);
+
+  // Returns the runs that the wave had.
+  std::vector<PlannedRun> Close(uint32_t wave);
+
+  // A run that is not done joins its worker's queue. False if it overlaps another, or does not lie
+  // in one stripe of an open wave.
+  bool Add(const PlannedRun& run);
 
   // Takes the first run from a worker's queue.
   std::optional<SlotRange> TakeNext(WorkerId worker);
@@ -48,52 +47,62 @@ class RunTable {
   // Its slots are then in no run. Returns its worker.
   WorkerId Drop(SlotRange range);
 
-  // Each returns the wave's runs. Those of a closed wave keep their places for the next lap.
-  std::vector<std::pair<SlotRange, WorkerId>> Open(uint32_t wave);
-  std::vector<std::pair<SlotRange, WorkerId>> Close(uint32_t wave);
-  [[nodiscard]] bool IsReady(uint32_t wave) const { return waves_[wave].slots_missing == 0; }
+  [[nodiscard]] auto runs() const { return std::views::values(runs_); }  // In any order.
+  [[nodiscard]] bool Has(SlotRange run) const;
 
-  [[nodiscard]] const std::map<SlotRange, PlannedRun>& runs() const { return runs_; }
-  [[nodiscard]] const std::map<WorkerId, Share>& shares() const { return shares_; }
-  [[nodiscard]] std::vector<SlotRange> Gaps(SlotRange within) const;
-  [[nodiscard]] bool has_gaps() const { return slots_placed_ < moves_.size(); }
+  // These are for an open wave, and in the order of the slots.
+  [[nodiscard]] std::vector<PlannedRun> RunsOf(uint32_t wave) const;
+  [[nodiscard]] std::vector<SlotRange> Gaps(uint32_t wave) const;
+
+  [[nodiscard]] bool IsReady(uint32_t wave) const { return waves_[wave].slots_missing == 0; }
+  [[nodiscard]] bool has_gaps() const { return slots_placed_ < slots_open_; }
   [[nodiscard]] uint32_t slots_done() const { return slots_done_; }
   [[nodiscard]] bool complete() const { return slots_done_ == slots_open_; }
 
   // How often a run with this slot has been dropped, up to a small number.
-  [[nodiscard]] int Moves(uint32_t slot) const { return moves_[slot]; }
+  [[nodiscard]] int Moves(uint32_t slot) const { return slots_[slot].moves; }
 
-  // Whether a stripe begins here, or a run has ever begun or ended here. Runs are split but never
-  // joined, since a puller cannot use a run that it has a part of.
-  [[nodiscard]] bool IsBorder(uint32_t slot) const { return is_border_[slot]; }
+  // Whether a run has ever begun or ended here. Runs are split but never joined, since a puller
+  // cannot use a run that it has a part of.
+  [[nodiscard]] bool IsBorder(uint32_t slot) const { return slots_[slot].is_border; }
 
-  // Order tasks are given a list of all runs.
-  void NoteListed() { list_holds_ = ever_listed_ = true; }
+  // Order tasks are given a list of a ready wave's runs. It holds until one of those goes.
+  void NoteListed(uint32_t wave) { waves_[wave].list_holds = ever_listed_ = true; }
+  [[nodiscard]] bool ListHolds(uint32_t wave) const { return waves_[wave].list_holds; }
   [[nodiscard]] bool ever_listed() const { return ever_listed_; }
-  [[nodiscard]] bool list_holds() const { return list_holds_; }  // No run has come or gone since.
 
  private:
   struct Wave {
     uint32_t slots = 0;
-    uint32_t slots_missing = 0;
+    uint32_t slots_missing = slots;
+    uint32_t slots_placed = 0;
     bool open = false;
+    bool list_holds = false;
+  };
+
+  struct Slot {
+    uint8_t moves : 4;
+    bool is_border : 1;
+    bool is_placed : 1;
+  };
+
+  struct Queue {
+    std::vector<SlotRange> runs;
+    uint64_t bytes = 0;
   };
 
   Wave& WaveWith(SlotRange range);
-  std::vector<std::pair<SlotRange, WorkerId>> ForRunsOf(uint32_t wave, const auto& change);
-  void Queue(SlotRange range, const PlannedRun& run);
-  void Undo(SlotRange range, PlannedRun& run);
+  void Remove(PlannedRun run);
 
   pb::Waves layout_;
+  uint32_t size_;
   std::vector<Wave> waves_;
-  std::map<SlotRange, PlannedRun> runs_;
-  std::map<WorkerId, Share> shares_;
-  std::vector<uint8_t> moves_;
-  std::vector<bool> is_border_;
+  std::vector<Slot> slots_;                               // And one more, for the last border.
+  boost::unordered_flat_map<uint32_t, PlannedRun> runs_;  // By their first slots.
+  boost::unordered_flat_map<uint64_t, Queue> queues_;     // By worker.
   uint32_t slots_placed_ = 0;
   uint32_t slots_open_ = 0;
   uint32_t slots_done_ = 0;
-  bool list_holds_ = false;
   bool ever_listed_ = false;
 };
 

@@ -22,7 +22,8 @@ struct Sizing {
   uint64_t order_tasks;
   uint64_t share_bytes;  // Of the job, for one worker.
   bool crowded;  // Other jobs keep the workers busy, so it is to be cheap rather than quick.
-  uint32_t waves_open = 0;  // At once, or 0 for a job of one wave.
+  uint32_t waves_open = 0;        // At once, or 0 for a job of one wave.
+  bool waves_fit_memory = false;  // The runs of those need no disk.
 };
 
 // A small job's tasks fit beside those of large jobs, whatever else runs. Each is so small, and

@@ -70,7 +70,8 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
                std::max(slots_each / kWavesWanted,
                         std::min(workers * kPullBytesWanted / slot_bytes, slots_each / kWavesMin)));
   // Otherwise runs go to scratch files, which are gone before the kernel would write them out.
-  if (slots_kept >= open_wanted) stripe = std::min(stripe, slots_kept / open_wanted);
+  sizing.waves_fit_memory = slots_kept >= open_wanted;
+  if (sizing.waves_fit_memory) stripe = std::min(stripe, slots_kept / open_wanted);
   stripe = std::max<uint64_t>(stripe, 1);
   sizing.waves_open =
       std::clamp(slots_kept / stripe, std::min(open_wanted, kOpenWavesMax), kOpenWavesMax);

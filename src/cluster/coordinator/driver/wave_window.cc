@@ -15,10 +15,6 @@ WaveWindow::WaveWindow(uint32_t count) : count_(count), circle_(count) {
 
 bool WaveWindow::IsOpen(uint32_t wave) const { return std::ranges::count(open_, wave) > 0; }
 
-bool WaveWindow::IsNear(uint32_t wave, uint32_t waves) const {
-  return (places_[wave] + count_ - next_) % count_ < waves || IsOpen(wave);
-}
-
 bool WaveWindow::Adopt(uint32_t wave) {
   if (IsOpen(wave)) return false;
   open_.insert(std::ranges::upper_bound(open_, wave), wave);

@@ -35,9 +35,6 @@ class WaveWindow {
   [[nodiscard]] const std::vector<uint32_t>& open() const { return open_; }  // The oldest first.
   [[nodiscard]] bool IsOpen(uint32_t wave) const;
 
-  // Whether it is open, or among the next so many.
-  [[nodiscard]] bool IsNear(uint32_t wave, uint32_t waves) const;
-
  private:
   void Remix();
 

@@ -6,7 +6,10 @@
 namespace eshuf {
 
 RunningTask::RunningTask(TaskContext context, const pb::RunTask& request)
-    : context_(std::move(context)), gate_(context_.worker.host), work_(context_.worker.host) {
+    : context_(std::move(context)),
+      pulls_(request.id().kind() == pb::TaskId::ORDER),
+      gate_(context_.worker.host),
+      work_(context_.worker.host) {
   context_.extra = request.extra();
   context_.awaited = request.awaited();
   context_.worker.counters.tasks.Add(request.extra());
@@ -43,6 +46,7 @@ Task<> RunningTask::Work(const pb::RunTask& request) {
 
 Task<> RunningTask::Run(pb::RunTask request) {
   std::string().swap(*request.mutable_sources());
+  google::protobuf::RepeatedPtrField<std::string>().Swap(request.mutable_run_lists());
   const Result<> outcome = co_await Try(Work(request));
   UpdateSeconds();
   context_.status.set_done(outcome.ok());

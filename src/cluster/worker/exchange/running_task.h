@@ -22,6 +22,7 @@ class RunningTask {
   [[nodiscard]] bool stuck() const {
     return !context_.status.stuck_on().empty() || !context_.status.runs_missing().empty();
   }
+  [[nodiscard]] bool lacks_lists() const { return pulls_ && !context_.state.sources.has_all(); }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
   // Since the last Status.
@@ -43,6 +44,7 @@ class RunningTask {
   Task<> Run(pb::RunTask request);
 
   TaskContext context_;
+  bool pulls_;
   std::optional<Error> failure_;
   OffloadGate gate_;
   TaskGroup work_;

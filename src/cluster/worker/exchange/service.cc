@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "cluster/protocol/ids.h"
-#include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
@@ -75,7 +74,7 @@ class ExchangeService {
       const std::shared_ptr<Signal> changed = task->changed();
       co_await WaitAtMost(worker_->host, *changed, kReviewInterval);
       task = FindTask(JobId(request.job().id()), KeyOf(request.id()));
-      if (task != nullptr && task->stuck()) break;
+      if (task != nullptr && (task->stuck() || task->lacks_lists())) break;
     }
     co_return Collect(JobId(request.job().id()), KeyOf(request.id()));
   }
@@ -193,11 +192,10 @@ class ExchangeService {
     worker_->counters.recycled_bytes = spares_.bytes();
   }
 
-  void FollowWaves(JobState& state, const pb::OpenWaves& waves) {
-    if (waves.serial() <= state.open_waves.serial()) return;
-    state.open_waves = waves;
+  void FollowWaves(JobState& state, const pb::RunTask& request) {
+    if (!state.sources.Follow(request, state.job)) return;
     DropRuns(state, [&](SlotRange slots) {
-      return std::ranges::count(waves.open(), WaveOf(state.job.waves(), slots.begin)) == 0;
+      return !state.sources.IsOpen(WaveOf(state.job.waves(), slots.begin));
     });
     state.news.NotifyAll();
   }
@@ -245,12 +243,8 @@ class ExchangeService {
   RunningTask* FindOrStart(const pb::RunTask& request) {
     Job& job = FindOrAdd(request.job());
     job.state.job.set_attempt(request.job().attempt());
-    FollowWaves(job.state, request.open_waves());
+    FollowWaves(job.state, request);
     job.state.slack = 1ms * request.slack_ms();
-    if (!request.sources().empty()) {
-      job.state.sources = SourceList(UnpackSources(request.sources()), job.state.job);
-      job.state.news.NotifyAll();
-    }
     // A paused worker reads old questions on waking, before its next sweep. They revive nothing.
     GiveUp(job, [now = worker_->host.Now(), slack = job.state.slack](const auto& task) {
       return now - task.second.asked > slack + kTaskIdleMax;
@@ -273,7 +267,7 @@ class ExchangeService {
     if (job == nullptr || !job->tasks.contains(key)) return status;
     RunningTask& task = job->tasks.at(key);
     status = task.Status();
-    status.set_sources_version(job->state.sources.version());
+    status.set_has_lists(job->state.sources.has_all());
     const std::optional<Error> failure = task.failure();
     if (task.over()) job->tasks.erase(key);
     if (failure) {

@@ -1,61 +1,105 @@
 #include "cluster/worker/exchange/source_list.h"
 
 #include <algorithm>
-#include <tuple>
+#include <utility>
 
 #include "cluster/protocol/waves.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
 
-SourceList::SourceList(const pb::RunSources& message, const pb::ExchangeJob& job)
-    : version_(message.version()) {
-  const uint32_t stripe = job.has_waves() ? job.waves().stripe_slots() : UINT32_MAX;
-  std::vector<std::tuple<uint32_t, uint32_t, SlotRange>> by_wave;
-  sources_.reserve(message.sources_size() + 1);
-  for (const pb::RunSources::Source& source : message.sources()) {
-    for (const pb::SlotRange& run : source.runs()) {
-      if (run.begin() >= run.end() || run.end() > job.slots() ||
-          run.begin() / stripe != (run.end() - 1) / stripe) {
-        throw Error(ErrorKind::kInvalid, "a run does not fit the job's {} slots", job.slots());
-      }
-      by_wave.emplace_back(WaveOf(job.waves(), run.begin()), sources_.size(), SlotsOf(run));
-    }
-    addresses_ += source.peer().address();
-    sources_.push_back({.id = WorkerId(source.peer().id()),
-                        .address_end = static_cast<uint32_t>(addresses_.size())});
+bool SourceList::Follow(const pb::RunTask& call, const pb::ExchangeJob& job) {
+  const uint64_t changes_before = changes_;
+  if (call.open_waves().serial() > waves_.serial()) {
+    waves_ = call.open_waves();
+    FindListed();
+  }
+  if (!call.sources().empty() && sources_version_ != waves_.sources_version()) {
+    Take(UnpackSources(call.sources()));
+  }
+  for (const std::string& packed : call.run_lists()) Take(UnpackRuns(packed), job);
+  return changes_ != changes_before;
+}
+
+void SourceList::Take(const pb::Sources& sources) {
+  sources_version_ = sources.version();
+  sources_.resize(1);
+  sources_.reserve(sources.peers_size() + 1);
+  addresses_.clear();
+  for (const pb::Peer& peer : sources.peers()) {
+    addresses_ += peer.address();
+    sources_.push_back(
+        {.id = WorkerId(peer.id()), .address_end = static_cast<uint32_t>(addresses_.size())});
   }
   addresses_.shrink_to_fit();
-  std::ranges::sort(by_wave);
-  runs_.reserve(by_wave.size());
-  for (const auto& [wave, source, run] : by_wave) {
-    if (wave + 2 > wave_ends_.size() || source != lots_.back().source) {
-      wave_ends_.resize(wave + 2, lots_.size() - 1);
-      wave_ends_.back() = lots_.size();
-      lots_.push_back({.source = source});
+  FindListed();
+}
+
+void SourceList::Take(RunList list, const pb::ExchangeJob& job) {
+  const auto ready = std::ranges::find(waves_.ready(), list.version, &pb::ReadyWave::list_version);
+  if (ready == waves_.ready().end()) return;
+  std::ranges::sort(list.runs);
+  Wave wave{.version = list.version};
+  wave.runs.reserve(list.runs.size());
+  for (const auto& [source, slots] : list.runs) {
+    if (!IsInOneStripe(job.waves(), job.slots(), slots) ||
+        WaveOf(job.waves(), slots.begin) != ready->wave()) {
+      throw Error(ErrorKind::kInvalid, "a run does not fit the job's {} slots", job.slots());
     }
-    runs_.push_back(run);
-    lots_.back().runs_end = runs_.size();
+    if (wave.runs.empty() || source != wave.shares.back().source) {
+      wave.shares.push_back({.source = source});
+    }
+    wave.runs.push_back(slots);
+    wave.shares.back().runs_end = wave.runs.size();
   }
-  lots_.shrink_to_fit();
+  wave.shares.shrink_to_fit();
+  lots_max_ = std::max(lots_max_, wave.shares.size() - 1);
+  lists_[ready->wave()] = std::move(wave);
+  FindListed();
 }
 
-LotRange SourceList::LotsOf(uint32_t wave) const {
-  if (wave >= wave_ends_.size() - 1) return {};
-  return {.begin = wave_ends_[wave], .end = wave_ends_[wave + 1]};
+// Also forgets the lists that no longer hold.
+void SourceList::FindListed() {
+  ++changes_;
+  listed_.clear();
+  std::map<uint32_t, Wave> earlier = std::exchange(lists_, {});
+  for (const pb::ReadyWave& ready : waves_.ready()) {
+    auto list = earlier.extract(ready.wave());
+    if (list.empty() || list.mapped().version != ready.list_version()) continue;
+    if (sources_version_ == waves_.sources_version() &&
+        list.mapped().shares.back().source < sources_.size() - 1) {
+      listed_.push_back(ready.wave());
+    }
+    lists_.insert(std::move(list));
+  }
 }
 
-pb::Peer SourceList::peer(uint32_t lot) const {
-  const uint32_t source = lots_[lot + 1].source;
-  const uint32_t begin = sources_[source - 1].address_end;
+bool SourceList::IsOpen(uint32_t wave) const { return std::ranges::count(waves_.open(), wave) > 0; }
+
+uint64_t SourceList::VersionOf(uint32_t wave) const {
+  return std::ranges::count(listed_, wave) > 0 ? lists_.at(wave).version : 0;
+}
+
+std::vector<Lot> SourceList::LotsOf(uint32_t wave) const {
+  std::vector<Lot> lots(lists_.at(wave).shares.size() - 1);
+  for (uint32_t index = 0; Lot & lot : lots) lot = {.wave = wave, .index = index++};
+  return lots;
+}
+
+pb::Peer SourceList::peer(Lot lot) const {
+  const uint32_t source = SourceOf(lot);
+  const uint32_t begin = sources_[source].address_end;
   pb::Peer peer;
   peer.set_id(id(lot));
-  peer.set_address(addresses_.substr(begin, sources_[source].address_end - begin));
+  peer.set_address(addresses_.substr(begin, sources_[source + 1].address_end - begin));
   return peer;
 }
 
-std::span<const SlotRange> SourceList::runs(uint32_t lot) const {
-  return std::span(runs_).first(lots_[lot + 1].runs_end).subspan(lots_[lot].runs_end);
+std::span<const SlotRange> SourceList::runs(Lot lot) const {
+  const Wave& wave = lists_.at(lot.wave);
+  return std::span(wave.runs)
+      .first(wave.shares[lot.index + 1].runs_end)
+      .subspan(wave.shares[lot.index].runs_end);
 }
 
 }  // namespace eshuf

@@ -1,11 +1,10 @@
-// Where a job's runs are, as a worker keeps it. A worker has one for each job that it works on, of
-// up to thousands of sources, so it is flat: a message of that size takes five times the memory.
-//
-// The runs that one source has of one wave are a lot. Lots are numbered wave by wave.
+// What a worker has been told of a job's waves: which are open, and where the runs of the ready
+// ones are. It has one for each job that it works on, of up to thousands of sources, so this is
+// flat: the messages would take five times the memory.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,44 +12,75 @@
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/intervals.h"
+#include "cluster/protocol/run_sources.h"
 
 namespace eshuf {
 
-using LotRange = Range<struct LotUnit>;
+// The runs that one source has of one wave. It holds while that wave's list keeps its version.
+struct Lot {
+  uint32_t wave = 0;
+  uint32_t index = 0;
+};
 
 class SourceList {
  public:
-  SourceList() = default;
+  // Takes what is new from a driver's call, and says whether anything was. Calls may come in any
+  // order. Throws kInvalid unless every run lies within the job's slots, and within its wave.
+  bool Follow(const pb::RunTask& call, const pb::ExchangeJob& job);
 
-  // Throws kInvalid unless every run lies within the job's slots, and within one of its waves.
-  SourceList(const pb::RunSources& message, const pb::ExchangeJob& job);
+  // Rises whenever something was new.
+  [[nodiscard]] uint64_t changes() const { return changes_; }
 
-  [[nodiscard]] uint64_t version() const { return version_; }
-  [[nodiscard]] size_t sources() const { return sources_.size() - 1; }
-  [[nodiscard]] LotRange lots() const { return {.begin = 0, .end = wave_ends_.back()}; }
-  [[nodiscard]] LotRange LotsOf(uint32_t wave) const;
+  [[nodiscard]] bool IsOpen(uint32_t wave) const;
 
-  [[nodiscard]] WorkerId id(uint32_t lot) const { return sources_[lots_[lot + 1].source].id; }
-  [[nodiscard]] pb::Peer peer(uint32_t lot) const;
-  [[nodiscard]] std::span<const SlotRange> runs(uint32_t lot) const;
+  // The ready waves whose lists have come, the oldest first.
+  [[nodiscard]] const std::vector<uint32_t>& listed() const { return listed_; }
+  [[nodiscard]] bool has_all() const { return std::ssize(listed_) == waves_.ready_size(); }
+
+  // Of the wave's list, or 0 if it is not among those.
+  [[nodiscard]] uint64_t VersionOf(uint32_t wave) const;
+
+  // These are for listed waves.
+  [[nodiscard]] std::vector<Lot> LotsOf(uint32_t wave) const;
+  [[nodiscard]] WorkerId id(Lot lot) const { return sources_[SourceOf(lot) + 1].id; }
+  [[nodiscard]] pb::Peer peer(Lot lot) const;
+  [[nodiscard]] std::span<const SlotRange> runs(Lot lot) const;
+
+  // The most that any wave has had, and at least 1.
+  [[nodiscard]] size_t lots_max() const { return lots_max_; }
 
  private:
+  // In each vector of these two, the first only marks the beginning.
   struct Source {
     WorkerId id;
     uint32_t address_end = 0;
   };
-  struct Lot {
+  struct Share {
     uint32_t source = 0;
     uint32_t runs_end = 0;
   };
 
-  uint64_t version_ = 0;
-  std::vector<Source> sources_{
-      Source{}};  // The first only marks the beginning. So in the next two.
-  std::vector<Lot> lots_{Lot{}};
-  std::vector<uint32_t> wave_ends_{0};
+  struct Wave {
+    uint64_t version = 0;
+    std::vector<Share> shares{Share{}};
+    std::vector<SlotRange> runs;
+  };
+
+  [[nodiscard]] uint32_t SourceOf(Lot lot) const {
+    return lists_.at(lot.wave).shares[lot.index + 1].source;
+  }
+  void Take(const pb::Sources& sources);
+  void Take(RunList list, const pb::ExchangeJob& job);
+  void FindListed();
+
+  pb::OpenWaves waves_;
+  uint64_t sources_version_ = 0;
+  std::vector<Source> sources_{Source{}};
   std::string addresses_;
-  std::vector<SlotRange> runs_;
+  std::map<uint32_t, Wave> lists_;
+  std::vector<uint32_t> listed_;
+  size_t lots_max_ = 1;
+  uint64_t changes_ = 0;
 };
 
 }  // namespace eshuf

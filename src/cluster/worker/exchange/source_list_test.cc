@@ -3,70 +3,78 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <initializer_list>
-
-#include "cluster/protocol/ids.h"
+#include "cluster/worker/exchange/test_calls.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
 namespace {
 
 using testing::ElementsAre;
+using testing::IsEmpty;
 
-void AddSource(pb::RunSources& message, WorkerId id, const char* address,
-               std::initializer_list<SlotRange> runs) {
-  pb::RunSources::Source& source = *message.add_sources();
-  source.mutable_peer()->set_id(id);
-  source.mutable_peer()->set_address(address);
-  for (const SlotRange run : runs) SetRange(*source.add_runs(), run);
+class SourceListTest : public testing::Test {
+ protected:
+  bool Follow(const pb::RunTask& call) { return list_.Follow(call, JobOfThreeWaves()); }
+
+  SourceList list_;
+};
+
+TEST_F(SourceListTest, GroupsAWavesRunsBySource) {
+  ASSERT_TRUE(
+      Follow(CallWith(5, {{.version = 4, .runs = {{1, {2, 3}}, {0, {3, 4}}, {1, {8, 10}}}}})));
+  EXPECT_THAT(list_.listed(), ElementsAre(1));
+  EXPECT_EQ(list_.VersionOf(1), 4);
+  EXPECT_EQ(list_.VersionOf(0), 0);
+  const std::vector<Lot> lots = list_.LotsOf(1);
+  ASSERT_EQ(lots.size(), 2);
+  EXPECT_EQ(list_.id(lots[0]), WorkerId(1));
+  EXPECT_THAT(list_.runs(lots[0]), ElementsAre(SlotRange{3, 4}));
+  EXPECT_EQ(list_.peer(lots[1]).address(), "host2:1");
+  EXPECT_THAT(list_.runs(lots[1]), ElementsAre(SlotRange{2, 3}, SlotRange{8, 10}));
 }
 
-pb::ExchangeJob JobOf(uint32_t slots, uint32_t waves = 0, uint32_t stripe_slots = 0) {
-  pb::ExchangeJob job;
-  job.set_slots(slots);
-  if (waves == 0) return job;
-  job.mutable_waves()->set_count(waves);
-  job.mutable_waves()->set_stripe_slots(stripe_slots);
-  return job;
+TEST_F(SourceListTest, KeepsAListForAsLongAsCallsNameIt) {
+  Follow(CallWith(3, {EvenList(0, 2), EvenList(1, 3)}));
+  pb::RunTask later = CallWith(5, {EvenList(0, 5), EvenList(1, 3)});
+  later.clear_run_lists();
+  Follow(later);
+  EXPECT_THAT(list_.listed(), ElementsAre(1));
+  EXPECT_TRUE(list_.IsOpen(0));
+  EXPECT_FALSE(list_.has_all());
 }
 
-TEST(SourceList, HoldsWhatItsMessageDoes) {
-  pb::RunSources message;
-  message.set_version(7);
-  AddSource(message, WorkerId(11), "a:1", {{0, 2}, {5, 9}});
-  AddSource(message, WorkerId(12), "longer:22", {{2, 5}});
-  const SourceList list(message, JobOf(9));
-  EXPECT_EQ(list.version(), 7);
-  ASSERT_EQ(list.lots().size(), 2);
-  EXPECT_EQ(list.peer(0).address(), "a:1");
-  EXPECT_EQ(list.peer(1).address(), "longer:22");
-  EXPECT_EQ(list.peer(1).id(), 12);
-  EXPECT_THAT(list.runs(0), ElementsAre(SlotRange{0, 2}, SlotRange{5, 9}));
-  EXPECT_THAT(list.runs(1), ElementsAre(SlotRange{2, 5}));
-  EXPECT_EQ(SourceList().lots().size(), 0);
+TEST_F(SourceListTest, TakesFromACallThatWasOvertakenOnlyWhatStillHolds) {
+  pb::RunTask later = CallWith(5, {EvenList(1, 3)});
+  later.clear_run_lists();
+  later.clear_sources();
+  Follow(later);
+  EXPECT_THAT(list_.listed(), IsEmpty());
+  Follow(CallWith(3, {EvenList(0, 2), EvenList(1, 3)}));
+  EXPECT_THAT(list_.listed(), ElementsAre(1));
+  EXPECT_FALSE(list_.IsOpen(0));
+  EXPECT_TRUE(list_.has_all());
+  EXPECT_FALSE(Follow(later));
 }
 
-TEST(SourceList, GivesEachWaveALotOfEachSourceThatHasRunsOfIt) {
-  pb::RunSources message;
-  AddSource(message, WorkerId(11), "a:1", {{0, 2}, {4, 5}, {5, 6}, {8, 10}});
-  AddSource(message, WorkerId(12), "b:2", {{12, 13}});
-  const SourceList list(message, JobOf(13, 4, 2));
-  EXPECT_EQ(list.LotsOf(0), (LotRange{0, 1}));
-  EXPECT_EQ(list.LotsOf(1).size(), 0);
-  EXPECT_EQ(list.LotsOf(2), (LotRange{1, 3}));
-  EXPECT_EQ(list.LotsOf(3).size(), 0);
-  EXPECT_THAT(list.runs(0), ElementsAre(SlotRange{0, 2}, SlotRange{8, 10}));
-  EXPECT_THAT(list.runs(1), ElementsAre(SlotRange{4, 5}, SlotRange{5, 6}));
-  EXPECT_EQ(list.peer(1).address(), "a:1");
-  EXPECT_EQ(list.peer(2).address(), "b:2");
+TEST_F(SourceListTest, UsesNoListWithTheSourcesOfAnotherDriver) {
+  Follow(CallWith(2, {EvenList(0, 2)}));
+  const pb::RunTask next = CallWith(12, {EvenList(0, 12)}, 11);
+  pb::RunTask without_sources = next;
+  without_sources.clear_sources();
+  Follow(without_sources);
+  EXPECT_THAT(list_.listed(), IsEmpty());
+  Follow(next);
+  EXPECT_EQ(list_.peer(list_.LotsOf(0).front()).address(), "host1:11");
 }
 
-TEST(SourceList, RefusesARunThatIsEmptyOrOutsideTheSlotsOrInTwoWaves) {
-  for (const SlotRange run :
-       {SlotRange{3, 3}, SlotRange{4, 3}, SlotRange{8, 10}, SlotRange{3, 5}}) {
-    pb::RunSources message;
-    AddSource(message, WorkerId(11), "a:1", {run});
-    EXPECT_THROW(SourceList(message, JobOf(9, 2, 4)), Error);
+TEST_F(SourceListTest, UsesNoListThatNamesAnUnknownSource) {
+  Follow(CallWith(2, {{.version = 2, .runs = {{2, {0, 2}}}}}));
+  EXPECT_THAT(list_.listed(), IsEmpty());
+}
+
+TEST_F(SourceListTest, RefusesRunsThatDoNotFitTheJob) {
+  for (const SlotRange run : {SlotRange{6, 6}, {12, 13}, {7, 9}, {8, 9}}) {
+    EXPECT_THROW(Follow(CallWith(2, {{.version = 2, .runs = {{0, {0, 2}}, {0, run}}}})), Error);
   }
 }
 

@@ -41,7 +41,6 @@ struct JobState {
   // For any driver who asks again: each run's appearances, as a serialized TaskStatus.
   std::map<SlotRange, std::string> appearances;
   SourceList sources;
-  pb::OpenWaves open_waves;
   std::set<WorkerId> failed_holders;  // Of blocks.
   OrderTurns order_turns;
   Duration slack{};  // As the driver last gave it.

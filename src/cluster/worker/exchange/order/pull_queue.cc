@@ -13,9 +13,8 @@ PullQueue::PullQueue(const pb::ExchangeJob& job, const SourceList& list, uint64_
       rotation_(dice | 1),
       have_(job.slots()),
       slots_lacked_(std::max(waves_->count(), 1U)) {
-  const uint64_t stripe = job.has_waves() ? waves_->stripe_slots() : job.slots();
-  for (uint64_t slot = 0; slot < have_.size(); slot += stripe) {
-    slots_lacked_[WaveOf(*waves_, slot)] += std::min(stripe, have_.size() - slot);
+  for (uint32_t wave = 0; wave < slots_lacked_.size(); ++wave) {
+    slots_lacked_[wave] = SlotsInWave(*waves_, job.slots(), wave);
   }
 }
 
@@ -23,16 +22,12 @@ size_t PullQueue::SlotsReceived(SlotRange run) const {
   return std::count(have_.begin() + run.begin, have_.begin() + run.end, true);
 }
 
-std::vector<SlotRange> PullQueue::RunsWanted(uint32_t lot) const {
+std::vector<SlotRange> PullQueue::RunsWanted(Lot lot) const {
   std::vector<SlotRange> wanted;
   for (const SlotRange run : list_->runs(lot)) {
     if (!have_[run.begin]) wanted.push_back(run);
   }
   return wanted;
-}
-
-uint32_t PullQueue::WaveOfLot(uint32_t lot) const {
-  return WaveOf(*waves_, list_->runs(lot).front().begin);
 }
 
 void PullQueue::NoteReceived(SlotRange run) {
@@ -42,43 +37,44 @@ void PullQueue::NoteReceived(SlotRange run) {
   slots_lacked_[WaveOf(*waves_, run.begin)] -= run.size();
 }
 
-bool PullQueue::FollowList() {
-  lots_.clear();
-  begun_.clear();
-  for (uint32_t lot = 0; slots_received_ > 0 && lot < list_->lots().end; ++lot) {
-    for (const SlotRange run : list_->runs(lot)) {
-      if (SlotsReceived(run) % run.size() != 0) return false;
-    }
-  }
-  return true;
+bool PullQueue::HasPartOfARun(uint32_t wave) const {
+  if (!Lacks(wave) || slots_lacked_[wave] == SlotsInWave(*waves_, have_.size(), wave)) return false;
+  const auto is_partial = [this](SlotRange run) { return SlotsReceived(run) % run.size() != 0; };
+  return std::ranges::any_of(list_->LotsOf(wave), [&](Lot lot) {
+    return std::ranges::any_of(list_->runs(lot), is_partial);
+  });
 }
 
-bool PullQueue::IsReady(uint32_t wave) const { return std::ranges::count(ready_, wave) > 0; }
-
-void PullQueue::SetReady(std::span<const uint32_t> waves) {
-  ready_.assign(waves.begin(), waves.end());
-  if (std::erase_if(begun_, [this](uint32_t wave) { return !IsReady(wave); }) == 0) return;
-  std::erase_if(lots_, [this](uint32_t lot) { return !IsReady(WaveOfLot(lot)); });
+bool PullQueue::FollowList() {
+  const auto is_outdated = [this](const auto& one) {
+    return list_->VersionOf(one.first) != one.second;
+  };
+  if (std::erase_if(begun_, is_outdated) > 0) {
+    std::erase_if(lots_, [this](Lot lot) { return !begun_.contains(lot.wave); });
+  }
+  return std::ranges::none_of(list_->listed(), [this](uint32_t wave) {
+    return !begun_.contains(wave) && HasPartOfARun(wave);
+  });
 }
 
 bool PullQueue::BeginNextWave() {
-  const auto is_new = [this](uint32_t wave) { return std::ranges::count(begun_, wave) == 0; };
-  const auto wave = std::ranges::find_if(ready_, is_new);
-  if (wave == ready_.end()) return false;
-  begun_.push_back(*wave);
-  const LotRange lots = list_->LotsOf(*wave);
-  for (uint32_t lot = lots.begin; lot < lots.end; ++lot) lots_.push_back(lot);
-  std::ranges::sort(lots_.end() - lots.size(), lots_.end(), {},
-                    [this](uint32_t lot) { return list_->id(lot) * rotation_; });
+  const auto is_new = [this](uint32_t wave) { return !begun_.contains(wave); };
+  const auto wave = std::ranges::find_if(list_->listed(), is_new);
+  if (wave == list_->listed().end()) return false;
+  begun_[*wave] = list_->VersionOf(*wave);
+  if (!Lacks(*wave)) return true;
+  std::vector<Lot> lots = list_->LotsOf(*wave);
+  std::ranges::sort(lots, {}, [this](Lot lot) { return list_->id(lot) * rotation_; });
+  lots_.insert(lots_.end(), lots.begin(), lots.end());
   return true;
 }
 
-std::optional<uint32_t> PullQueue::TakeLot(const std::function<bool(uint32_t)>& free) {
+std::optional<Lot> PullQueue::TakeLot(const std::function<bool(Lot)>& free) {
   ptrdiff_t passed = 0;
   do {
     if (const auto found = std::find_if(lots_.begin() + passed, lots_.end(), std::cref(free));
         found != lots_.end()) {
-      const uint32_t lot = *found;
+      const Lot lot = *found;
       lots_.erase(found);
       return lot;
     }

@@ -103,7 +103,7 @@ Task<bool> Puller::Run() {
   const Counted piece(task_->worker.counters.piece_bytes, job_->has_waves() ? PieceBytes() : 0);
   bool goes_on = true;
   while (!intake_->failed() && queue_.slots_received() < job_->slots()) {
-    goes_on = (state.sources.version() == sources_version_ || FollowSources()) && !MustLetGo();
+    goes_on = (state.sources.changes() == changes_followed_ || FollowSources()) && !MustLetGo();
     if (!goes_on) break;
     FollowWaves();
     StartPulls();
@@ -137,10 +137,11 @@ bool Puller::FollowSources() {
   const SourceList& list = task_->state.sources;
   if (!queue_.FollowList()) return false;
   Duration longest{};
-  sources_.remove_if([&](Source& source) {
+  const size_t given_up = sources_.remove_if([&](Source& source) {
+    const uint64_t version = list.VersionOf(source.wave);
+    if (version == 0 || std::exchange(source.list_version, version) == version) return false;
     if (!source.busy() || source.failed) return true;
-    const LotRange lots = list.LotsOf(source.wave);
-    for (uint32_t lot = lots.begin; lot < lots.end; ++lot) {
+    for (const Lot lot : list.LotsOf(source.wave)) {
       if (list.id(lot) != source.peer.id()) continue;
       source.runs = queue_.RunsWanted(lot);
       if (std::ranges::includes(source.runs, source.asking)) return false;
@@ -149,20 +150,16 @@ bool Puller::FollowSources() {
     return true;
   });
   wasted_ += longest;
-  sources_version_ = list.version();
-  sources_total_ = std::max<size_t>(list.sources(), 1);
-  Report();
+  changes_followed_ = list.changes();
+  sources_total_ = list.lots_max();
+  if (given_up > 0) Report();
   return true;
 }
 
+// A pull goes on although its wave is no longer ready, since its own runs may still exist.
 void Puller::FollowWaves() {
-  static constexpr uint32_t kOnlyWave = 0;
-  const pb::OpenWaves& open = task_->state.open_waves;
-  const size_t ready = open.sources_version() == sources_version_ ? open.ready_size() : 0;
-  queue_.SetReady(job_->has_waves() ? std::span(open.ready().data(), ready)
-                                    : std::span(&kOnlyWave, 1));
-  const auto is_gone = [this](const Source& one) {
-    return !one.busy() && !queue_.IsReady(one.wave);
+  const auto is_gone = [&listed = task_->state.sources.listed()](const Source& one) {
+    return !one.busy() && std::ranges::count(listed, one.wave) == 0;
   };
   if (sources_.remove_if(is_gone) > 0) Report();
 }
@@ -171,18 +168,19 @@ void Puller::FollowWaves() {
 // leave other links idle. Returns the end if there is nothing to ask for.
 std::list<Puller::Source>::iterator Puller::TakeUpNext(size_t width) {
   const SourceList& list = task_->state.sources;
-  const std::optional<uint32_t> lot = queue_.TakeLot([&](uint32_t next) {
+  const std::optional<Lot> lot = queue_.TakeLot([&](Lot next) {
+    const WorkerId id = list.id(next);
     size_t pulls = 0;
     for (const Source& source : sources_) {
-      if (source.peer.id() == list.id(next))
-        pulls += source.wave == queue_.WaveOfLot(next) ? width : 1;
+      if (source.peer.id() == id) pulls += source.wave == next.wave ? width : 1;
     }
     return pulls < DivideUp(width, sources_total_);
   });
   if (!lot) return sources_.end();
   const auto source = sources_.emplace(sources_.end(), *host_);
   source->peer = list.peer(*lot);
-  source->wave = queue_.WaveOfLot(*lot);
+  source->wave = lot->wave;
+  source->list_version = list.VersionOf(lot->wave);
   source->runs = queue_.RunsWanted(*lot);
   return source;
 }
@@ -276,7 +274,11 @@ void Puller::Report() {
   status.clear_runs_missing();
   for (const Source& source : sources_) {
     if (source.lacks_runs) {
-      for (const SlotRange run : source.asking) SetRange(*status.add_runs_missing(), run);
+      for (const SlotRange run : source.asking) {
+        pb::MissingRun& missing = *status.add_runs_missing();
+        SetRange(missing, run);
+        missing.set_list_version(source.list_version);
+      }
     } else if (source.failed || IsLate(source, reported_)) {
       status.add_stuck_on(source.peer.id());
     }

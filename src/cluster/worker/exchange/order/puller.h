@@ -32,6 +32,7 @@ class Puller {
 
     pb::Peer peer;
     uint32_t wave = 0;
+    uint64_t list_version = 0;
     std::vector<SlotRange> runs;    // Those still wanted.
     std::vector<SlotRange> asking;  // Those of the latest pull.
     Instant asked;
@@ -71,7 +72,7 @@ class Puller {
   Intake* intake_;
 
   PullQueue queue_;
-  uint64_t sources_version_ = 0;
+  uint64_t changes_followed_ = 0;
   Instant begun_;
   Instant moved_;
   size_t sources_total_ = 1;

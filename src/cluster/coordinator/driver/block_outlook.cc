@@ -1,0 +1,53 @@
+#include "cluster/coordinator/driver/block_outlook.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace eshuf {
+namespace {
+
+constexpr uint32_t kSlotsInARound = 50'000;
+
+}  // namespace
+
+BlockOutlook::BlockOutlook(const Roster& roster, const Crew& crew, const JobBlocks& slots,
+                           BlockSupply& supply)
+    : roster_(&roster),
+      crew_(&crew),
+      slots_(&slots),
+      supply_(&supply),
+      within_reach_(WithinReach()) {}
+
+std::vector<WorkerId> BlockOutlook::WithinReach() const {
+  std::vector<WorkerId> workers;
+  for (const auto& [id, member] : roster_->members()) {
+    if (crew_->Reachable(id)) workers.push_back(id);
+  }
+  return workers;
+}
+
+void BlockOutlook::Review() {
+  const std::vector<WorkerId> before = std::exchange(within_reach_, WithinReach());
+  if (!std::ranges::includes(within_reach_, before)) next_ = 0;
+}
+
+void BlockOutlook::Watch(SlotRange slots) {
+  for (uint32_t slot = slots.begin; slot < slots.end; ++slot) {
+    if (!slots_->in_place(slot)) lacking_.insert(slot);
+  }
+}
+
+void BlockOutlook::Ask() {
+  std::erase_if(lacking_, [this](uint32_t slot) { return !supply_->ReadersOf(slot).empty(); });
+  for (uint32_t asked = 0; is_looking() && asked < kSlotsInARound; ++asked) {
+    const JobBlocks::Home& home = slots_->HomeOf(next_);
+    if (home.bytes == 0 || (home.holds_all && crew_->Reachable(home.worker))) {
+      next_ = home.slots.end;
+      continue;
+    }
+    if (!slots_->in_place(next_) && supply_->ReadersOf(next_).empty()) lacking_.insert(next_);
+    ++next_;
+  }
+}
+
+}  // namespace eshuf

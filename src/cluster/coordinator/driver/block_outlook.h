@@ -1,0 +1,43 @@
+// A wave's runs are placed only when it opens, but a lost block must be sought, or read from its
+// source again, long before. So this looks through all of a job's stored blocks whenever a worker
+// goes out of reach, and keeps asking the supply for those that nobody can read.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "cluster/coordinator/driver/block_supply.h"
+#include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/job_blocks.h"
+
+namespace eshuf {
+
+class BlockOutlook {
+ public:
+  BlockOutlook(const Roster& roster, const Crew& crew, const JobBlocks& slots, BlockSupply& supply);
+
+  // Whenever a worker's state may have changed.
+  void Review();
+
+  // For slots that were in no run when their wave closed.
+  void Watch(SlotRange slots);
+
+  // Once in each round of the supply. It takes only a moment.
+  void Ask();
+
+  [[nodiscard]] bool is_looking() const { return next_ < slots_->size(); }
+
+ private:
+  [[nodiscard]] std::vector<WorkerId> WithinReach() const;
+
+  const Roster* roster_;
+  const Crew* crew_;
+  const JobBlocks* slots_;
+  BlockSupply* supply_;
+  std::vector<WorkerId> within_reach_;
+  uint32_t next_ = 0;  // The slot to look at.
+  std::set<uint32_t> lacking_;
+};
+
+}  // namespace eshuf

@@ -1,0 +1,83 @@
+#include "cluster/coordinator/driver/bulletin.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace eshuf {
+
+Bulletin::Bulletin(const pb::ExchangeJob& job) : serial_(uint64_t{job.attempt()} << 32) {
+  pb::RunTask shared;
+  *shared.mutable_job() = job;
+  job_ = shared.SerializeAsString();
+}
+
+void Bulletin::SetOpen(std::span<const uint32_t> waves) {
+  if (std::ranges::equal(waves, open_)) return;
+  for (const uint32_t wave : open_) {
+    if (std::ranges::count(waves, wave) == 0) Withdraw(wave);
+  }
+  open_.assign(waves.begin(), waves.end());
+  ++serial_;
+}
+
+// A worker may come back at another address.
+uint32_t Bulletin::NumberOf(const pb::Peer& source) {
+  const auto [entry, is_new] = numbers_.try_emplace(source.id(), numbers_.size());
+  pb::Peer& known =
+      is_new ? *sources_.add_peers() : *sources_.mutable_peers(static_cast<int>(entry->second));
+  if (is_new || known.address() != source.address()) {
+    known = source;
+    lists_.erase(sources_.version());
+    sources_.set_version(++serial_);
+  }
+  return entry->second;
+}
+
+void Bulletin::List(uint32_t wave, std::vector<ListedRun> runs) {
+  Withdraw(wave);
+  versions_[wave] = ++serial_;
+  pb::RunTask shared;
+  shared.add_run_lists(PackRuns({.version = serial_, .runs = std::move(runs)}));
+  lists_[serial_] = shared.SerializeAsString();
+}
+
+void Bulletin::Withdraw(uint32_t wave) {
+  const auto version = versions_.extract(wave);
+  if (version.empty()) return;
+  lists_.erase(version.mapped());
+  ++serial_;
+}
+
+void Bulletin::Compose() {
+  if (sources_.version() != 0 && !lists_.contains(sources_.version())) {
+    pb::RunTask shared;
+    shared.set_sources(PackSources(sources_));
+    lists_[sources_.version()] = shared.SerializeAsString();
+  }
+  pb::RunTask head;
+  pb::OpenWaves& waves = *head.mutable_open_waves();
+  waves.set_serial(serial_);
+  waves.set_sources_version(sources_.version());
+  for (const uint32_t wave : open_) {
+    waves.add_open(wave);
+    if (!versions_.contains(wave)) continue;
+    pb::ReadyWave& ready = *waves.add_ready();
+    ready.set_wave(wave);
+    ready.set_list_version(versions_.at(wave));
+  }
+  std::string text = job_ + head.SerializeAsString();
+  head_bytes_ = text.size();
+  for (const auto& [version, list] : lists_) text += list;
+  text_ = SharedBytes::Of(std::move(text));
+}
+
+SharedBytes Bulletin::Since(uint64_t serial) {
+  if (std::exchange(composed_, serial_) != serial_) Compose();
+  size_t bytes = head_bytes_;
+  for (auto list = lists_.begin(); list != lists_.end() && list->first > serial; ++list) {
+    bytes += list->second.size();
+  }
+  return {.whole = text_.whole, .view = text_.view.substr(0, bytes)};
+}
+
+}  // namespace eshuf

@@ -1,0 +1,67 @@
+#include "cluster/coordinator/driver/bulletin.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace eshuf {
+namespace {
+
+class BulletinTest : public testing::Test {
+ protected:
+  BulletinTest() { bulletin_.SetOpen(std::array{3U, 1U}); }
+
+  void List(uint32_t wave, const char* address = "host:1") {
+    pb::Peer source;
+    source.set_id(7);
+    source.set_address(address);
+    bulletin_.List(wave, {{bulletin_.NumberOf(source), {wave, wave + 1}}});
+  }
+
+  // As for a worker that has had all earlier ones.
+  pb::RunTask NextCall() {
+    pb::RunTask call;
+    EXPECT_TRUE(call.ParseFromString(std::string(bulletin_.Since(told_).view)));
+    told_ = bulletin_.serial();
+    return call;
+  }
+
+  Bulletin bulletin_{pb::ExchangeJob()};
+  uint64_t told_ = 0;
+};
+
+TEST_F(BulletinTest, AWorkerIsSentEachListOnce) {
+  List(1);
+  pb::RunTask call = NextCall();
+  EXPECT_EQ(call.run_lists_size(), 1);
+  EXPECT_EQ(UnpackSources(call.sources()).version(), call.open_waves().sources_version());
+  List(3);
+  call = NextCall();
+  EXPECT_EQ(call.sources(), "");
+  ASSERT_EQ(call.run_lists_size(), 1);
+  ASSERT_EQ(call.open_waves().ready_size(), 2);
+  EXPECT_EQ(call.open_waves().ready(0).wave(), 3);
+  EXPECT_EQ(call.open_waves().ready(0).list_version(), UnpackRuns(call.run_lists(0)).version);
+  EXPECT_EQ(NextCall().run_lists_size(), 0);
+}
+
+TEST_F(BulletinTest, OneThatHasNothingIsSentOnlyTheListsThatHold) {
+  for (const uint32_t wave : {3, 1, 1}) List(wave);
+  bulletin_.SetOpen(std::array{1U, 2U});
+  const pb::RunTask call = NextCall();
+  ASSERT_EQ(call.run_lists_size(), 1);
+  ASSERT_EQ(call.open_waves().ready_size(), 1);
+  EXPECT_EQ(UnpackRuns(call.run_lists(0)).version, bulletin_.versions().at(1));
+}
+
+TEST_F(BulletinTest, TheSourcesAreSentAgainOnceOneHasAnotherAddress) {
+  List(1);
+  NextCall();
+  List(3, "elsewhere:1");
+  const pb::Sources sources = UnpackSources(NextCall().sources());
+  ASSERT_EQ(sources.peers_size(), 1);
+  EXPECT_EQ(sources.peers(0).address(), "elsewhere:1");
+}
+
+}  // namespace
+}  // namespace eshuf
