@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "cluster/protocol/timing.h"
 #include "sim/beds.h"
 #include "sim/script.h"
 
@@ -168,13 +169,20 @@ TEST(Waves, AWorkerThatReadsSteadilyButSlowlyDoesNotSetThePace) {
   EXPECT_LT(cost.seconds, 1.2 * kReadThenWriteSeconds);
 }
 
+// The others' heartbeats may be held up on their busy links, and then a silence shows later.
+Task<> PauseUntilNoticed(Cluster& cluster) {
+  ++Victim(cluster).process.pauses;
+  const Instant last = cluster.client.Now() + kDeadAfter;
+  co_await cluster.client.Sleep(1500ms);
+  while (!cluster.world.outcome().counts.contains("worker_late") && cluster.client.Now() < last) {
+    co_await cluster.client.Sleep(kReviewInterval);
+  }
+  --Victim(cluster).process.pauses;
+}
+
 TEST(Waves, AShortPauseCostsNoSecondLap) {
-  const Strike pause = [](Cluster& cluster) {
-    ++Victim(cluster).process.pauses;
-    cluster.board.carriers.Spawn(
-        StrikeAfter(cluster, 1500ms, [](Cluster& again) { --Victim(again).process.pauses; }));
-  };
-  const Cost cost = CostOf(pause);
+  const Cost cost =
+      CostOf([](Cluster& cluster) { cluster.board.carriers.Spawn(PauseUntilNoticed(cluster)); });
   EXPECT_TRUE(cost.events.contains("worker_late"));
   EXPECT_LT(cost.repeated, 0.2);
 }
