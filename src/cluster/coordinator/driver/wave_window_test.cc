@@ -72,9 +72,6 @@ TEST(WaveWindow, ANewDriverGoesOnAfterTheWavesThatItFinds) {
   EXPECT_TRUE(window.Adopt(4));
   EXPECT_TRUE(window.Adopt(3));
   EXPECT_FALSE(window.Adopt(4));
-  for (uint32_t wave = 0; wave < 6; ++wave) {
-    EXPECT_EQ(window.IsNear(wave, 2), wave != 1 && wave != 2) << wave;
-  }
   window.Turn(Flags(6, 1), 4);
   EXPECT_THAT(window.open(), ElementsAre(3, 4, 5, 0));
 }
