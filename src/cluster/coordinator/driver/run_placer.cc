@@ -92,44 +92,48 @@ int64_t RunPlacer::Lead(WorkerId worker) const {
 }
 
 void RunPlacer::PlaceGap(SlotRange gap, bool is_new, std::vector<Stretch>& stretches) {
-  // Blocks left in place can be read by anyone, so they are dealt out in equal shares. In waves a
-  // reader's stripes follow each other in the files. Waves wait for the busiest worker, so there
-  // the blocks that change hands are dealt out one by one.
   const uint64_t to_share = slots_->all_stored() || in_waves_ ? 0 : BytesInPlace(*slots_, gap);
-  const uint64_t share =
-      std::max(DivideUp(to_share, std::max(crew_->Eligible().size(), 1UL)), kMiB);
-  uint64_t dealt = 0;
-  const auto whose_turn = [&](size_t readers) {
-    if (!in_waves_ || !is_new) return next_reader_ + (dealt / share);
-    const uint64_t before = in_place_before_[gap.begin / stripe_slots_];
-    return first_reader_ + ShareStart(readers, before, in_place_before_.back());
-  };
-  const bool needs_room = !is_new || !runs_fit_memory_;
-  const bool may_pause = slots_->all_stored() && !(in_waves_ && is_new);
-  WorkerId previous = kNobody;
-  for (uint32_t slot = gap.begin; slot < gap.end && !(may_pause && has_paused());) {
-    auto [range, worker] = AtHome({.begin = slot, .end = gap.end}, needs_room);
-    const std::span<const WorkerId> readers =
-        worker == kNobody ? supply_->ReadersOf(slot) : std::span<const WorkerId>();
-    if (!readers.empty() && slots_->in_place(slot)) {
-      worker = readers[whose_turn(readers.size()) % readers.size()];
-      dealt += slots_->bytes(slot);
-    } else if (!readers.empty()) {
-      worker = Choose(slot, readers, previous);
+  Deal deal{.is_whole_stripe = in_waves_ && is_new,
+            .needs_room = !is_new || !runs_fit_memory_,
+            .share = std::max(DivideUp(to_share, std::max(crew_->Eligible().size(), 1UL)), kMiB)};
+  const bool may_pause = slots_->all_stored() && !deal.is_whole_stripe;
+  while (gap.size() > 0 && !(may_pause && has_paused())) {
+    Stretch next = AtHome(gap, deal.needs_room);
+    if (next.worker == kNobody) next.worker = FindReader(gap.begin, deal);
+    if (next.worker != kNobody) {
+      Give(next);
+      if (next.worker != deal.previous) stretches.push_back(next);
+      stretches.back().slots.end = next.slots.end;
     }
-    if (!readers.empty() && needs_room && !crew_->room().Has(worker, RunBytes(slot))) {
-      worker = lacks_room_ ? kNobody : FindReaderWithRoom(slot, readers, previous);
-      lacks_room_ = worker == kNobody;
-    }
-    if (worker != kNobody) {
-      Give({.slots = range, .worker = worker});
-      if (worker != previous) stretches.push_back({.slots = range, .worker = worker});
-      stretches.back().slots.end = range.end;
-    }
-    previous = worker;
-    slot = range.end;
+    deal.previous = next.worker;
+    gap.begin = next.slots.end;
   }
-  next_reader_ += DivideUp(dealt, share);
+  next_reader_ += DivideUp(deal.dealt, deal.share);
+}
+
+WorkerId RunPlacer::FindReader(uint32_t slot, Deal& deal) {
+  const std::span<const WorkerId> readers = supply_->ReadersOf(slot);
+  if (readers.empty()) return kNobody;
+  WorkerId worker =
+      slots_->in_place(slot) ? DealOut(slot, readers, deal) : Choose(slot, readers, deal.previous);
+  if (deal.needs_room && !crew_->room().Has(worker, RunBytes(slot))) {
+    worker = lacks_room_ ? kNobody : FindReaderWithRoom(slot, readers, deal.previous);
+    lacks_room_ = worker == kNobody;
+  }
+  return worker;
+}
+
+// Blocks left in place can be read by anyone, so they are dealt out in equal shares. In waves a
+// reader's stripes follow each other in the files. Waves wait for the busiest worker, so there the
+// blocks that change hands are dealt out one by one.
+WorkerId RunPlacer::DealOut(uint32_t slot, std::span<const WorkerId> readers, Deal& deal) const {
+  size_t turn = next_reader_ + (deal.dealt / deal.share);
+  if (deal.is_whole_stripe) {
+    turn = first_reader_ + ShareStart(readers.size(), in_place_before_[slot / stripe_slots_],
+                                      in_place_before_.back());
+  }
+  deal.dealt += slots_->bytes(slot);
+  return readers[turn % readers.size()];
 }
 
 // Nearly all blocks go to their home, and this spares asking Choose about each. Returns the first

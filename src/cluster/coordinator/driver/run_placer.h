@@ -55,7 +55,18 @@ class RunPlacer {
   [[nodiscard]] uint64_t RunBytes(SlotRange range) const;
 
  private:
+  // How the placing of one gap stands.
+  struct Deal {
+    bool is_whole_stripe;  // Of a wave that has just opened.
+    bool needs_room;
+    uint64_t share;  // Of its bytes in place, for each reader.
+    uint64_t dealt = 0;
+    WorkerId previous = kNobody;
+  };
+
   // Each returns kNobody if there is none. `previous` has the slot before.
+  WorkerId FindReader(uint32_t slot, Deal& deal);
+  WorkerId DealOut(uint32_t slot, std::span<const WorkerId> readers, Deal& deal) const;
   WorkerId Choose(uint32_t slot, std::span<const WorkerId> holders, WorkerId previous);
   WorkerId FindSeated(WorkerId holder, WorkerId previous);
   WorkerId FindRoom(uint32_t slot, uint64_t run_bytes, WorkerId previous);
