@@ -1,7 +1,9 @@
 // Jobs in waves: what they read and write, and what a fault costs them, in virtual time.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <functional>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <string>
@@ -92,6 +94,25 @@ TEST(Waves, AJobLargerThanMemoryReadsAndWritesEachByteOnceWhileItSends) {
   EXPECT_LT(cost.written, 1.1);
   EXPECT_LT(cost.seconds, 0.9 * kReadThenWriteSeconds);
   EXPECT_FALSE(cost.events.contains("second_attempts"));
+}
+
+Task<> FindHolders(std::map<uint32_t, size_t>& by_first_cell, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kJobBytes, 80 * kMachines);
+  co_await TimeJob(api, "data", "1", false);
+  for (const auto& [path, machines] : PlacesOf(cluster, "/s-")) {
+    const std::string start = path.substr(0, path.rfind('-'));
+    by_first_cell[std::stoul(start.substr(start.rfind('-') + 1))] = *machines.begin();
+  }
+}
+
+TEST(Waves, NeighbouringSegmentsLieOnDifferentMachines) {
+  std::map<uint32_t, size_t> holders;
+  const Outcome outcome = Play(1, Plan(), std::bind_front(FindHolders, std::ref(holders)));
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_TRUE(outcome.counts.contains("job_in_waves"));
+  EXPECT_GE(holders.size(), 3 * kMachines);
+  const auto machines = holders | std::views::values;
+  EXPECT_TRUE(std::ranges::adjacent_find(machines) == machines.end());
 }
 
 TEST(Waves, JobsThatComeTogetherTakeTurnsAndStillReadEachByteOnce) {

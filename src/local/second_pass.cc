@@ -119,7 +119,7 @@ class SecondPass {
       const std::span<char> scratch =
           Carve<char>(memory, OrderScratchBytes(cell_starts_[step.range.end] - first));
       const Pieces pieces = runs_->Fetch(step.range, memory);
-      SortedRange sorted(runs_->plan(), step.range, pieces, scratch);
+      SortedRange sorted(runs_->plan(), {&step.range, 1}, pieces, scratch);
       for (uint64_t position = step.begin; position < step.end;) {
         const uint64_t shard = ShardAt(plan_->records(), position, plan_->shards());
         const uint64_t count = std::min(step.end, StartOf(shard + 1)) - position;

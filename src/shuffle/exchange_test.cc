@@ -2,6 +2,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <string>
 #include <utility>
@@ -19,7 +20,7 @@ namespace {
 
 Ordered Order(const ExchangePlan& plan, CellRange range, const Pieces& pieces,
               std::span<char> scratch, const ByteSink& sink) {
-  SortedRange sorted(plan, range, pieces, scratch);
+  SortedRange sorted(plan, {&range, 1}, pieces, scratch);
   return sorted.Gather(0, sorted.size(),
                        [&](std::string_view chunk, auto /*rows*/) { sink(chunk); });
 }
@@ -132,6 +133,33 @@ RC_GTEST_PROP(Exchange, AnyCutsAndAnySpillGiveTheOrderOfTheKeys, ()) {
   RC_ASSERT(digest == input);
 }
 
+RC_GTEST_PROP(Exchange, DealtSegmentsGiveTheOrderOfTheKeys, ()) {
+  const std::vector<std::string> records = SomeRecords();
+  const auto tasks = *rc::gen::inRange<uint32_t>(2, 8);
+  const ExchangePlan plan{
+      .job_key = MakeJobKey("seed", *rc::gen::arbitrary<uint32_t>()),
+      .records = records.size(),
+      .cells = *rc::gen::inRange<uint32_t>(1, 100),
+      .deal = {.tasks = tasks, .segments = tasks * *rc::gen::inRange<uint32_t>(1, 8)}};
+  const BuiltRun run = RunOf(plan, 0, records);
+  const Pages scratch(OrderScratchBytes(records.size()));
+  std::map<CellRange, std::string> segments;
+  for (CellRange places; places.end < plan.cells;) {
+    places = {.begin = places.end, .end = *rc::gen::inRange(places.end + 1, plan.cells + 1)};
+    const std::vector<CellRange> ranges = plan.deal.CellsAt(plan.cells, places);
+    const Pieces pieces{.in_memory = {run.Piece(places)}};
+    SortedRange sorted(plan, ranges, pieces, scratch.bytes());
+    for (const CellRange range : ranges) {
+      const uint64_t first = sorted.CountBefore(range.begin);
+      sorted.Gather(first, sorted.CountBefore(range.end) - first,
+                    [&](std::string_view chunk, auto /*rows*/) { segments[range] += chunk; });
+    }
+  }
+  std::string output;
+  for (const auto& [range, bytes] : segments) output += bytes;
+  RC_ASSERT(output == ReferenceShuffle(plan, 0, records));
+}
+
 TEST(Exchange, LeavesOverTheRecordsThatItsScratchMemoryCannotSort) {
   std::vector<std::string> records;
   Digest input;
@@ -146,7 +174,7 @@ TEST(Exchange, LeavesOverTheRecordsThatItsScratchMemoryCannotSort) {
   for (Pieces pieces{.in_memory = {runs[0].Piece(range), runs[1].Piece(range)}};
        !pieces.in_memory.empty();) {
     std::vector<std::string_view> left_over;
-    SortedRange sorted(plan, range, pieces, scratch.bytes(), &left_over);
+    SortedRange sorted(plan, {&range, 1}, pieces, scratch.bytes(), &left_over);
     sizes.push_back(sorted.size());
     output.Merge(sorted.Gather(0, sorted.size(), [](auto /*chunk*/, auto /*rows*/) {}).digest);
     pieces.in_memory = left_over;

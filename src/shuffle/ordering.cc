@@ -9,6 +9,7 @@
 #include "records/order/job_key.h"
 #include "runtime/base/memory.h"
 #include "shuffle/key_sort.h"
+#include "shuffle/packed_keys.h"
 #include "shuffle/twins.h"
 
 namespace eshuf {
@@ -81,9 +82,10 @@ class SpillWindow {
 
 class SortedRange::Orderer {
  public:
-  Orderer(const ExchangePlan& plan, const Pieces& pieces, std::span<char> scratch,
-          std::vector<std::string_view>* left_over)
+  Orderer(const ExchangePlan& plan, std::span<const CellRange> ranges, const Pieces& pieces,
+          std::span<char> scratch, std::vector<std::string_view>* left_over)
       : plan_(&plan),
+        packed_(ranges, plan.cells),
         pieces_(&pieces),
         left_over_(left_over),
         numbers_(plan.numbers()),
@@ -93,22 +95,21 @@ class SortedRange::Orderer {
         chunk_(Carve<char>(scratch, kChunkBytes)),
         room_(Carve<Keyed>(scratch, scratch.size() / sizeof(Keyed))) {}
 
-  void Sort(CellRange range) {
+  void Sort() {
     FindRecords();
     ComputeKeys();
     distance_ = PrefetchDistance(count_, bytes_);
     const std::span<Keyed> items = room_.first(count_);
     SortByKey(items, bounds_, room_.subspan(count_, count_));
-    if (!SettleTies(items) || !Within(items, range)) {
-      throw Error(ErrorKind::kCorrupt, "the keys of cells {} to {} do not ascend within them",
-                  range.begin, range.end);
-    }
+    if (!SettleTies(items)) throw Error(ErrorKind::kCorrupt, "the pieces hold a record twice");
   }
 
   [[nodiscard]] uint64_t size() const { return count_; }
 
   [[nodiscard]] uint64_t CountBefore(uint32_t cell) const {
-    const auto is_before = [&](const Keyed& item) { return CellOf(item.key, plan_->cells) < cell; };
+    const auto is_before = [&](const Keyed& item) {
+      return CellOf(packed_.Unpack(item.key), plan_->cells) < cell;
+    };
     return std::ranges::partition_point(room_.first(count_), is_before) - room_.begin();
   }
 
@@ -258,8 +259,10 @@ class SortedRange::Orderer {
     cipher_.ToKeyPrefixes(std::span(keys).first(items.size()));
     KeyBounds bounds = bounds_;
     for (size_t i = 0; i < items.size(); ++i) {
-      bounds.Add(keys[i]);
-      items[i].key = keys[i];
+      const std::optional<uint64_t> key = packed_.Pack(keys[i]);
+      if (!key) throw Error(ErrorKind::kCorrupt, "a piece holds a record of other cells");
+      bounds.Add(*key);
+      items[i].key = *key;
     }
     bounds_ = bounds;
     keyed_ = count_;
@@ -284,11 +287,6 @@ class SortedRange::Orderer {
     return true;
   }
 
-  [[nodiscard]] bool Within(std::span<const Keyed> sorted, CellRange range) const {
-    return sorted.empty() || (CellOf(sorted.front().key, plan_->cells) >= range.begin &&
-                              CellOf(sorted.back().key, plan_->cells) < range.end);
-  }
-
   void CopySpilled(uint64_t offset, RecordRow row, Digest& digest, ChunkWriter& out) {
     if (row.size <= kRecordWindowBytes) {
       const std::string_view record(window_.At(offset, row.size), row.size);
@@ -311,6 +309,7 @@ class SortedRange::Orderer {
   }
 
   const ExchangePlan* plan_;
+  PackedKeys packed_;
   const Pieces* pieces_;
   std::vector<std::string_view>* left_over_;
   uint64_t numbers_;
@@ -327,10 +326,11 @@ class SortedRange::Orderer {
   size_t distance_ = 0;
 };
 
-SortedRange::SortedRange(const ExchangePlan& plan, CellRange range, const Pieces& pieces,
-                         std::span<char> scratch, std::vector<std::string_view>* left_over)
-    : orderer_(std::make_unique<Orderer>(plan, pieces, scratch, left_over)) {
-  orderer_->Sort(range);
+SortedRange::SortedRange(const ExchangePlan& plan, std::span<const CellRange> ranges,
+                         const Pieces& pieces, std::span<char> scratch,
+                         std::vector<std::string_view>* left_over)
+    : orderer_(std::make_unique<Orderer>(plan, ranges, pieces, scratch, left_over)) {
+  orderer_->Sort();
 }
 
 SortedRange::~SortedRange() = default;

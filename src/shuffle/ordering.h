@@ -47,13 +47,14 @@ size_t OrderScratchBytes(uint64_t records_max);
 // Takes the next bytes, and the rows of all records so far. Rows may run ahead of their bytes.
 using RecordSink = std::function<void(std::string_view, std::span<const RecordRow>)>;
 
-// A range's records in key order, still where the pieces have them. The arguments must outlive it.
+// The records of some ascending ranges in key order, still where the pieces have them. The
+// arguments must outlive it.
 class SortedRange {
  public:
-  // Throws kCorrupt unless the keys strictly ascend within `range`, which rules out any record that
-  // is there twice or does not belong. With `left_over`, it takes only as many records as `scratch`
-  // can sort, and adds the rest of the pieces in memory to that list.
-  SortedRange(const ExchangePlan& plan, CellRange range, const Pieces& pieces,
+  // Throws kCorrupt unless the keys strictly ascend within `ranges`, which rules out any record
+  // that is there twice or does not belong. With `left_over`, it takes only as many records as
+  // `scratch` can sort, and adds the rest of the pieces in memory to that list.
+  SortedRange(const ExchangePlan& plan, std::span<const CellRange> ranges, const Pieces& pieces,
               std::span<char> scratch, std::vector<std::string_view>* left_over = nullptr);
   ~SortedRange();
 

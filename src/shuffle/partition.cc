@@ -37,9 +37,19 @@ void RequireBytes(const NumberedBlock& block, uint64_t sum_of_sizes) {
               block.first_number);
 }
 
-// From here on cells are counted among the wanted ones.
+void TurnIntoPlaces(const ExchangePlan& plan, std::span<uint32_t> cells, std::span<RunMark> table) {
+  plan.deal.ForEach(plan.cells, [&](DealtSegment segment) {
+    for (uint32_t i = 0; i < segment.cells.size(); ++i) {
+      table[segment.cells.begin + i].offset = segment.places.begin + i;
+    }
+  });
+  for (uint32_t& cell : cells) cell = table[cell].offset;
+}
+
+// From here on cells go by their places, or are counted among the wanted ones. It overwrites
+// `marks`.
 void ChooseCells(const ExchangePlan& plan, std::span<const NumberedBlock> blocks,
-                 std::span<uint32_t> cell_of) {
+                 std::span<uint32_t> cell_of, std::span<RunMark> marks) {
   KeyCipher cipher(plan.job_key);
   std::array<uint64_t, 256> batch{};
   auto next = cell_of.begin();
@@ -57,7 +67,10 @@ void ChooseCells(const ExchangePlan& plan, std::span<const NumberedBlock> blocks
       for (const uint64_t key : keys) *next++ = CellOf(key, plan.cells);
     }
   }
-  if (plan.wanted.all()) return;
+  if (plan.wanted.all()) {
+    if (plan.deal.tasks > 1) TurnIntoPlaces(plan, cell_of, marks);
+    return;
+  }
   for (uint32_t& cell : cell_of) {
     CHECK(plan.wanted.Wants(cell));
     cell = plan.wanted.CountBefore(cell);
@@ -154,7 +167,7 @@ std::span<const RunMark> WriteRun(const ExchangePlan& plan, std::span<const Numb
   const auto places = Carve<RecordPlace>(scratch, records);
   const auto cell_ends = Carve<uint32_t>(scratch, cells);
   const auto marks = Carve<RunMark>(scratch, cells + 1);
-  ChooseCells(plan, blocks, cell_of);
+  ChooseCells(plan, blocks, cell_of, marks);
   SortByCell(blocks, cell_of, cell_ends, places);
   if (!options.cell_records.empty()) {
     std::adjacent_difference(cell_ends.begin(), cell_ends.end(), options.cell_records.begin());
@@ -202,7 +215,7 @@ RunScatter::RunScatter(const ExchangePlan& plan, std::span<const NumberedBlock> 
   const auto cell_of = Carve<uint32_t>(scratch, records);
   const auto targets = targets_ = Carve<Target>(scratch, records);
   const auto marks = marks_ = Carve<RunMark>(scratch, plan.CellsWanted() + 1);
-  ChooseCells(plan, blocks, cell_of);
+  ChooseCells(plan, blocks, cell_of, marks);
 
   // First each record's place in its cell, and then each cell's in the run.
   std::ranges::fill(marks, RunMark{});

@@ -1,4 +1,5 @@
-// The first pass: blocks become a run, which is their labelled records sorted by cell.
+// The first pass: blocks become a run, which is their labelled records sorted by cell, with the
+// cells in the order of shuffle/deal.h.
 // A run is a pure function of the plan and the blocks, so anyone can make any part of it again.
 //
 // On one machine and on a cluster alike, a run is stored in a File, which may be memory: first a

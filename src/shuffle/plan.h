@@ -7,6 +7,7 @@
 
 #include "records/order/mixture.pb.h"
 #include "shuffle/cell_filter.h"
+#include "shuffle/deal.h"
 
 namespace eshuf {
 
@@ -15,6 +16,7 @@ struct ExchangePlan {
   uint64_t records = 0;  // A bound will do.
   uint32_t cells = 1;
   CellFilter wanted{};
+  Deal deal{};                                // Only if all cells are wanted.
   std::shared_ptr<const pb::MixRules> mix{};  // Or null, if every record appears once.
 
   // Every record's number is less than this.

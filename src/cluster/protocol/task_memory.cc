@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/protocol/intervals.h"
+#include "cluster/protocol/waves.h"
 #include "records/order/mixture.h"
 #include "runtime/net/channel.h"
 #include "shuffle/ordering.h"
@@ -27,6 +28,7 @@ ExchangePlan PlanOf(const pb::ExchangeJob& job) {
           .records = job.records(),
           .cells = job.cells(),
           .wanted = CellFilter(wanted),
+          .deal = DealOf(job),
           .mix = job.has_mix() ? std::make_shared<pb::MixRules>(job.mix()) : nullptr};
 }
 

@@ -8,6 +8,7 @@
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/protocol/intervals.h"
 #include "runtime/base/bytes.h"
+#include "shuffle/deal.h"
 
 namespace eshuf {
 
@@ -55,9 +56,14 @@ inline std::vector<CellRange> CutEvenly(CellRange range, uint32_t cells, uint64_
   return parts;
 }
 
-// Those that an order task makes.
-inline std::vector<CellRange> SegmentsOf(const pb::ExchangeJob& job, CellRange range) {
-  return CutEvenly(range, job.cells(), job.has_waves() ? job.waves().segments() : 1);
+inline Deal DealOf(const pb::ExchangeJob& job) {
+  if (!job.has_waves()) return {};
+  return {.tasks = job.waves().tasks(), .segments = job.waves().segments()};
+}
+
+// The cells of the segments that an order task makes.
+inline std::vector<CellRange> SegmentsOf(const pb::ExchangeJob& job, CellRange places) {
+  return DealOf(job).CellsAt(job.cells(), places);
 }
 
 }  // namespace eshuf

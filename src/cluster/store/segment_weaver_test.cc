@@ -61,7 +61,7 @@ class Woven : public testing::TestWithParam<Shape> {
     part.append(RecordLabels::kBytesMax, '\0');
     const Pieces pieces{.in_memory = {View(part).substr(0, size)}};
     const Pages scratch(OrderScratchBytes(plan_.records));
-    SortedRange sorted(plan_, kAll, pieces, scratch.bytes());
+    SortedRange sorted(plan_, {&kAll, 1}, pieces, scratch.bytes());
     use(sorted);
   }
 

@@ -55,7 +55,8 @@ Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progr
 
 void PlanWaves(Fleet fleet, std::span<WorkerSurvey> surveys, Plan& plan) {
   const auto begun = std::ranges::find_if(surveys, [](const WorkerSurvey& survey) {
-    return !survey.found.running().empty() || !survey.found.runs().empty();
+    return !survey.found.running().empty() || !survey.found.runs().empty() ||
+           (survey.found.waves().count() > 0 && !survey.found.segments().empty());
   });
   const bool is_wanted = begun != surveys.end()
                              ? begun->found.waves().count() > 0

@@ -31,6 +31,7 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, cons
       crew_(&crew),
       attempts_(&attempts),
       job_(&job),
+      places_(DealOf(job), job.cells()),
       sizing_(sizing),
       goal_(std::move(goal)),
       cell_bytes_(cell_bytes),
@@ -46,7 +47,8 @@ SegmentPlanner::SegmentPlanner(Fleet fleet, Crew& crew, Attempts& attempts, cons
   RangeSet<CellRange> covered;
   for (const auto& [worker, found] : surveys) {
     for (const pb::Segment& segment : found.segments()) {
-      if (covered.Add(CellsOf(segment))) Accept(segment, worker->id());
+      const std::optional<CellRange> range = places_.PlacesOf(CellsOf(segment));
+      if (range && covered.Add(*range)) Accept(*range, segment, worker->id());
     }
   }
   for (const auto& [worker, found] : surveys) {
@@ -93,12 +95,11 @@ void SegmentPlanner::Doubt(CellRange segment) {
 }
 
 // It takes the place of the segments that it overlaps.
-void SegmentPlanner::Accept(pb::Segment segment, WorkerId holder) {
-  const CellRange range = CellsOf(segment);
+void SegmentPlanner::Accept(CellRange range, pb::Segment segment, WorkerId holder) {
   if (IsMade(range)) return;
   for (auto old = FirstFrom(made_, range.begin);
        old != made_.end() && old->first.begin < range.end;) {
-    Drop((old++)->first);
+    Forget((old++)->first);
   }
   segment.mutable_blob()->clear_holders();
   segment.mutable_blob()->add_holders(holder);
@@ -107,7 +108,11 @@ void SegmentPlanner::Accept(pb::Segment segment, WorkerId holder) {
   if (goal_.on_made) goal_.on_made(segment);
 }
 
-void SegmentPlanner::Drop(CellRange range) {
+void SegmentPlanner::Drop(CellRange cells) {
+  if (const std::optional<CellRange> range = places_.PlacesOf(cells)) Forget(*range);
+}
+
+void SegmentPlanner::Forget(CellRange range) {
   if (made_.erase(range) == 0) return;
   cells_made_ -= range.size();
   Doubt(range);
@@ -118,7 +123,9 @@ void SegmentPlanner::Ended(Attempt& attempt) {
     in_doubt_.insert(attempt.cells());
   } else {
     for (pb::Segment& segment : *attempt.status.mutable_segments()) {
-      Accept(std::move(segment), attempt.worker);
+      const std::optional<CellRange> range = places_.PlacesOf(CellsOf(segment));
+      CHECK(range.has_value());
+      Accept(*range, std::move(segment), attempt.worker);
     }
   }
   if (waiting_.empty() || attempt.failure) PlanSecondAttempts();
@@ -256,9 +263,10 @@ void SegmentPlanner::Dispatch(bool may_pull) {
 // The shares of workers that are missing or full are cut up among the others.
 void SegmentPlanner::GiveAllWaiting() {
   if (waiting_.empty()) return;
-  for (const Member* worker : crew_->Eligible()) {
-    const uint32_t& has = (*crew_)[worker->id()].tasks[kOrder];
-    while (has < sizing_.order_tasks_at_once && Give(waiting_, *worker)) {
+  // In rounds, since neighbouring tasks make neighbouring segments.
+  for (uint32_t round = 0; round < sizing_.order_tasks_at_once; ++round) {
+    for (const Member* worker : crew_->Eligible()) {
+      if ((*crew_)[worker->id()].tasks[kOrder] <= round) Give(waiting_, *worker);
     }
   }
   for (const CellRange range : std::exchange(waiting_, {})) {
@@ -354,6 +362,7 @@ std::vector<pb::Segment> SegmentPlanner::segments() const {
   segments.reserve(made_.size());
   for (const auto& [range, made] : made_)
     CHECK(segments.emplace_back().ParseFromString(made.segment));
+  std::ranges::sort(segments, {}, &pb::Segment::begin);
   return segments;
 }
 

@@ -4,6 +4,8 @@
 // worker is late, or fails, the range is in doubt, and gets a second attempt on a worker that has
 // little to do. A job that is alone or in waves shares that among several workers. Whichever result
 // comes first is kept, and the other attempts are cancelled.
+//
+// Its ranges are of places (shuffle/deal.h), where nothing else is said.
 #pragma once
 
 #include <algorithm>
@@ -21,6 +23,7 @@
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/sizing.h"
 #include "cluster/protocol/ids.h"
+#include "shuffle/deal.h"
 
 namespace eshuf {
 
@@ -51,8 +54,8 @@ class SegmentPlanner {
   // Takes back all tasks that are under way, to be given out again.
   void RecallAll();
 
-  // For a segment that its holder does not give.
-  void Drop(CellRange range);
+  // For the cells of a segment that its holder does not give.
+  void Drop(CellRange cells);
 
   [[nodiscard]] bool complete() const { return cells_made_ == cells_wanted_ && in_doubt_.empty(); }
   [[nodiscard]] bool waiting() const { return !waiting_.empty(); }  // For a seat.
@@ -79,7 +82,8 @@ class SegmentPlanner {
   [[nodiscard]] bool IsMade(CellRange range) const;
   [[nodiscard]] std::vector<CellRange> PartsOf(CellRange range) const;
   void Doubt(CellRange segment);
-  void Accept(pb::Segment segment, WorkerId holder);
+  void Forget(CellRange range);
+  void Accept(CellRange range, pb::Segment segment, WorkerId holder);
   void PlanSecondAttempts();
   void SplitWaitingShare();
   void Start(AttemptId attempt);
@@ -93,6 +97,7 @@ class SegmentPlanner {
   Crew* crew_;
   Attempts* attempts_;
   const pb::ExchangeJob* job_;
+  PlaceFinder places_;
   Sizing sizing_;
   SegmentGoal goal_;
   double cell_bytes_;  // What a cell takes on disk, about.

@@ -34,7 +34,8 @@ TaskKey KeyOf(const pb::TaskId& id) { return {id.kind(), TaskRangeOf(id)}; }
 bool AreSound(const pb::ExchangeJob& job) {
   const pb::Waves& waves = job.waves();
   return waves.count() > 0 && waves.count() <= job.slots() && waves.stripe_slots() > 0 &&
-         waves.segments() > 0;
+         waves.tasks() > 0 && waves.segments() > 0 && waves.segments() % waves.tasks() == 0 &&
+         job.wanted().empty();
 }
 
 using Tasks = std::map<TaskKey, RunningTask>;

@@ -55,8 +55,9 @@ Task<bool> PullAndWrite(TaskContext& task, SegmentDrafts& drafts, Semaphore::Per
 }
 
 // None if it must start afresh.
-Task<Segments> MakeSegments(TaskContext& task, std::span<const CellRange> ranges) {
-  SegmentDrafts drafts(task.worker, task.state, ranges);
+Task<Segments> MakeSegments(TaskContext& task, CellRange places,
+                            std::span<const CellRange> ranges) {
+  SegmentDrafts drafts(task.worker, task.state, places, ranges);
   Semaphore::Permit write_turn;
   if (!co_await PullAndWrite(task, drafts, write_turn)) co_return {};
   // The next task has the memory while this one waits for the disk.
@@ -88,7 +89,7 @@ Task<> RunOrderTask(TaskContext& task, CellRange range) {
   }
   const std::vector<CellRange> ranges = SegmentsOf(task.state.job, range);
   Segments made = co_await FindMade(task, ranges);
-  if (made.empty()) made = co_await MakeSegments(task, ranges);
+  if (made.empty()) made = co_await MakeSegments(task, range, ranges);
   while (made.empty()) {
     task.worker.host.Log("range_begun_afresh", "job {:016x}: cells {} to {}", task.state.job.id(),
                          range.begin, range.end);
@@ -96,7 +97,7 @@ Task<> RunOrderTask(TaskContext& task, CellRange range) {
     task.status.Clear();
     task.started.reset();
     task.extra = true;
-    made = co_await MakeSegments(task, ranges);
+    made = co_await MakeSegments(task, range, ranges);
   }
   task.status.mutable_segments()->Assign(made.begin(), made.end());
 }

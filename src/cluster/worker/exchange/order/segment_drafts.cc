@@ -30,11 +30,9 @@ std::string NameAsRecorded(const pb::ExchangeJob& job, const pb::Segment& made) 
   throw Error(ErrorKind::kInvalid, "{} came out differently when it was made again", blob.name());
 }
 
-SegmentDrafts::SegmentDrafts(WorkerContext& worker, const JobState& state,
+SegmentDrafts::SegmentDrafts(WorkerContext& worker, const JobState& state, CellRange places,
                              std::span<const CellRange> ranges)
-    : worker_(&worker),
-      state_(&state),
-      range_{.begin = ranges.front().begin, .end = ranges.back().end} {
+    : worker_(&worker), state_(&state), range_(places), cells_(ranges.begin(), ranges.end()) {
   for (const CellRange range : ranges) drafts_.push_back({.range = range});
 }
 
@@ -96,7 +94,7 @@ Task<> SegmentDrafts::Store(Pieces part, bool last, std::span<char> scratch,
     std::vector<std::string_view> left_over;
     std::unique_ptr<SortedRange> sorted;
     co_await worker_->host.Offload([&] {
-      sorted = std::make_unique<SortedRange>(state_->plan, range_, part, scratch, &left_over);
+      sorted = std::make_unique<SortedRange>(state_->plan, cells_, part, scratch, &left_over);
     });
     if ((!last || !left_over.empty()) && !std::exchange(woven_, true)) {
       worker_->host.Log("range_woven", "job {:016x}: cells {} to {}", state_->job.id(),

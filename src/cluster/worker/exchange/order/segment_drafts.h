@@ -24,10 +24,11 @@ std::string NameAsRecorded(const pb::ExchangeJob& job, const pb::Segment& made);
 // One call at a time.
 class SegmentDrafts {
  public:
-  // The ranges adjoin.
-  SegmentDrafts(WorkerContext& worker, const JobState& state, std::span<const CellRange> ranges);
+  // `ranges` are the cells at the task's places.
+  SegmentDrafts(WorkerContext& worker, const JobState& state, CellRange places,
+                std::span<const CellRange> ranges);
 
-  [[nodiscard]] CellRange range() const { return range_; }
+  [[nodiscard]] CellRange range() const { return range_; }  // Of places.
   [[nodiscard]] size_t size() const { return drafts_.size(); }
 
   // The memory of a thread that writes.
@@ -62,6 +63,7 @@ class SegmentDrafts {
   WorkerContext* worker_;
   const JobState* state_;
   CellRange range_;
+  std::vector<CellRange> cells_;
   std::vector<Draft> drafts_;
   bool woven_ = false;
   std::optional<Error> failure_;
