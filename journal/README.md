@@ -28,6 +28,7 @@ To understand the design, read the first entry of each group, in this order.
 | [weaving](weaving.md) | Checking a woven blob by its own CRCs, and merging its notes, frees waves from any limit of memory. |
 | [waves-again](waves-again.md) | Waves with one list of runs, one task for each worker, and one detector of stragglers. |
 | [reading-woven](reading-woven.md) | What the segments that waves write cost their readers. |
+| [dealing-segments](dealing-segments.md) | Readers go through an epoch together, so a worker must not hold an unbroken stretch of it. |
 | [relay](relay.md) | Among 1,000 small workers, the requests cost more than their bytes. |
 | [compression](compression.md) | Only compressing each record once, at the load, spares the disks as well as the links. |
 | [dictionaries](dictionaries.md) | A dictionary is stored once with its dataset, not with every epoch. |

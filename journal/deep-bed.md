@@ -111,3 +111,12 @@ still overflow the queues that pulls now respect.
    own limit? Are HTTP and Python as quick on woven segments from capped disks as on 0.3.0's? And with one machine killed, paused or slow, is a
    job no slower than in 0.3.0?
 7. On 60 machines: do the changes for lost racks, lost tenths and crowds gain on real links what they gain in the simulator, at each of three moments?
+
+## Text on 20 machines
+
+Commit f2080d2 and 0.3.0 ran in turn on 39.5 GB of prose, which takes half as much when stored. The links allow 24.3 s. Waves took 30.5, 37.4 and 40.4 s, and
+0.3.0 took 48.9, 50.6 and 50.3. The cores were less than half busy, so I was wrong to fear them.
+
+In the two slower runs one machine received only 25 to 35 MB/s, for no reason of ours, and was taken for a straggler. With incompressible lines it made all others go at its
+pace, whether it was judged late or not: 49.9 and 47.2 s where the links allow 31. So the trials of single faults were called off.
+Reading had [become much slower](dealing-segments.md).
