@@ -25,6 +25,7 @@ class Lane {
   Lane(ShardFolder& folder, uint64_t first_shard, unsigned compressors)
       : folder_(&folder), shard_(first_shard), compressors_(compressors) {}
 
+  [[nodiscard]] uint64_t turn() const { return turn_; }
   [[nodiscard]] bool IsTurn(uint64_t turn) const { return turn_ == turn; }
 
   // The calls below are for the thread whose turn it is.

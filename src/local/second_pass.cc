@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <deque>
+#include <mutex>
 #include <vector>
 
 #include "records/order/shards.h"
@@ -50,8 +51,6 @@ class SecondPass {
       lanes_.emplace_back(folder, first_shard, compressors);
       PlanLane(first_shard, ShareStart(plan_->shards(), lane + 1, lanes), lanes < threads);
     }
-    std::ranges::sort(steps_, {},
-                      [](const LaneStep& step) { return std::pair(step.turn, step.lane); });
   }
 
   Digest Run() {
@@ -59,8 +58,8 @@ class SecondPass {
     ThreadTeam team(steps_.size());
     team.Run(threads_, [&](unsigned /*thread*/) {
       const Pages memory(runs_->layout().thread_bytes);
-      while (const std::optional<size_t> job = team.NextJob()) {
-        const LaneStep& step = steps_[*job];
+      while (team.NextJob()) {
+        const LaneStep& step = TakeStep();
         const Digest digest = Serve(team, step, memory.bytes());
         team.Announce([&] {
           total.Merge(digest);
@@ -73,6 +72,24 @@ class SecondPass {
   }
 
  private:
+  // The steps of a lane that no thread has taken yet.
+  struct StepsLeft {
+    size_t next;
+    size_t end;
+  };
+
+  // From the lane in which it has to wait for the fewest turns, and among those the longest.
+  const LaneStep& TakeStep() {
+    const std::scoped_lock lock(mutex_);
+    const auto lane = std::ranges::min_element(left_, {}, [this](const StepsLeft& left) {
+      const LaneStep& step = steps_[left.next];
+      return std::pair(step.turn - lanes_[step.lane].turn(), SIZE_MAX - (left.end - left.next));
+    });
+    const LaneStep& step = steps_[lane->next++];
+    if (lane->next == lane->end) left_.erase(lane);
+    return step;
+  }
+
   [[nodiscard]] uint64_t StartOf(uint64_t shard) const {
     return ShardStart(plan_->records(), shard, plan_->shards());
   }
@@ -100,6 +117,7 @@ class SecondPass {
   void PlanLane(uint64_t first_shard, uint64_t end_shard, bool crowded) {
     const uint64_t end = StartOf(end_shard);
     LaneStep step{.lane = lanes_.size() - 1, .end = StartOf(first_shard)};
+    const size_t first_step = steps_.size();
     do {
       step.begin = step.end;
       if (step.begin < end) {
@@ -110,6 +128,7 @@ class SecondPass {
       ++step.turn;
     } while (step.end < end);
     steps_.back().finished_shards = end_shard;
+    left_.push_back({.next = first_step, .end = steps_.size()});
   }
 
   Digest Serve(ThreadTeam& team, const LaneStep& step, std::span<char> memory) {
@@ -163,7 +182,9 @@ class SecondPass {
   PhaseProgress progress_;
   std::vector<uint64_t> cell_starts_{0};  // Positions in the output.
   std::deque<Lane> lanes_;
-  std::vector<LaneStep> steps_;  // Lanes alternate, and a lane's steps are in order.
+  std::vector<LaneStep> steps_;  // Lane after lane.
+  std::mutex mutex_;             // Guards the next.
+  std::vector<StepsLeft> left_;
 };
 
 }  // namespace
