@@ -8,9 +8,9 @@
 #include "cluster/protocol/coding.h"
 #include "cluster/reader/timing.h"
 #include "cluster/store/failover.h"
-#include "cluster/store/record_reading.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/store/segment_layout.h"
+#include "runtime/base/run_now.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/offload_gate.h"
 
@@ -45,6 +45,30 @@ Task<> FindRows(const PlacedSegment& placed, uint64_t first, uint64_t count, Blo
 
 Task<> Compute(Host& host, size_t bytes, std::function<void()> work) {
   co_await MoveBytes(host, bytes, std::move(work));
+}
+
+Task<> ComputeAtOnce(size_t /*bytes*/, std::function<void()> work) {
+  work();
+  co_return;
+}
+
+Task<> ReadAtOnce(BlobReader& reader, uint64_t offset, std::span<char> into) {
+  reader.Read(offset, into);
+  co_return;
+}
+
+Task<> FindAndRead(const pb::Segment& segment, const SegmentSource& source,
+                   const BlobRangeReader& read_table, uint64_t offset, std::span<char> into,
+                   uint64_t rows_max) {
+  while (!into.empty()) {
+    const SegmentSlice slice =
+        co_await FindBytes(segment, offset, into.size(), rows_max, read_table);
+    const uint64_t skip = offset - slice.offset;
+    const size_t count = std::min<uint64_t>(into.size(), slice.bytes() - skip);
+    co_await ReadRecords(source, slice.rows, skip, into.first(count));
+    offset += count;
+    into = into.subspan(count);
+  }
 }
 
 bool SameLiveHolders(const PlacedSegment& a, const PlacedSegment& b) {
@@ -253,35 +277,62 @@ Task<> EpochReader::ReadBytes(PlacedSegment& placed, uint64_t offset, size_t siz
 Task<> EpochReader::ReadCodedBytes(PlacedSegment& placed, uint64_t offset, size_t size,
                                    std::span<char> buffer, TableCache& tables) {
   const pb::Segment segment = placed.segment;
-  const uint64_t rows_max = buffer.size() / kBufferBytesPerRow;
-  const BlobRangeReader read_table = TableOf(placed, tables);
-  while (size > 0) {
-    const SegmentSlice slice = co_await FindBytes(segment, offset, size, rows_max, read_table);
-    const uint64_t skip = offset - slice.offset;
-    const size_t count = std::min<uint64_t>(size, slice.bytes() - skip);
-    co_await ReadRecords(placed, slice.rows, skip, count, buffer);
-    offset += count;
-    size -= count;
-    buffer = buffer.subspan(count);
-  }
+  const auto read = [&](const SegmentSource& source, const BlobRangeReader& read_table) {
+    return FindAndRead(segment, source, read_table, offset, buffer.first(size),
+                       buffer.size() / kBufferBytesPerRow);
+  };
+  co_await ReadCoded(placed, buffer.subspan(size), tables, read);
 }
 
 Task<> EpochReader::ReadRecords(PlacedSegment& placed, std::span<const SegmentRow> rows,
                                 uint64_t skip, size_t size, std::span<char> buffer) {
-  SegmentSource source{.read = BlobOf(placed), .scratch = buffer.subspan(size)};
-  std::optional<Decoding> decoding;
-  std::string spare;
+  const auto read = [&](const SegmentSource& source, const BlobRangeReader& /*read_table*/) {
+    return eshuf::ReadRecords(source, rows, skip, buffer.first(size));
+  };
   if (IsCoded(placed.segment)) {
-    std::shared_ptr<const Codebook> codebook;
-    co_await Retry([&] { return FetchCodebook(codebook); });
-    source.decoding = &decoding.emplace(std::move(codebook));
-    source.compute = std::bind_front(&EpochReader::Decode, this, std::ref(*decoding));
-    if (source.scratch.size() < kDecodingScratchBytesMin) {
-      spare.resize(kDecodingScratchBytesMin);
-      source.scratch = spare;
-    }
+    TableCache tables;
+    co_return co_await ReadCoded(placed, buffer.subspan(size), tables, read);
   }
-  co_await eshuf::ReadRecords(source, rows, skip, buffer.first(size));
+  const SegmentSource source{.read = BlobOf(placed)};
+  co_await read(source, source.read);
+}
+
+Task<> EpochReader::ReadCoded(PlacedSegment& placed, std::span<char> scratch, TableCache& tables,
+                              CodedRead read) {
+  std::shared_ptr<const Codebook> codebook;
+  co_await Retry([&] { return FetchCodebook(codebook); });
+  std::string spare(scratch.size() < kDecodingScratchBytesMin ? kDecodingScratchBytesMin : 0, '\0');
+  if (!spare.empty()) scratch = spare;
+  if (std::ranges::count(placed.live, options_.worker, &pb::Peer::id) > 0 &&
+      co_await TryOwnCopy(placed.segment.blob(), codebook, scratch, read)) {
+    co_return;
+  }
+  Decoding decoding(std::move(codebook));
+  const SegmentSource source{
+      .read = BlobOf(placed),
+      .decoding = &decoding,
+      .compute = std::bind_front(&EpochReader::Decode, this, std::ref(decoding)),
+      .scratch = scratch};
+  const BlobRangeReader read_table = TableOf(placed, tables);
+  co_await read(source, read_table);
+}
+
+// One thread finds the rows, reads the records and decodes them, which would otherwise take a
+// hand-over each. It gives up at any failure or lacking dictionary, and the usual way copes.
+Task<bool> EpochReader::TryOwnCopy(pb::Blob blob, std::shared_ptr<const Codebook> codebook,
+                                   std::span<char> scratch, const CodedRead& read) {
+  Decoding decoding(std::move(codebook));
+  const auto work = [&] {
+    BlobReader reader(*options_.store, blob);
+    const SegmentSource source{.read = std::bind_front(ReadAtOnce, std::ref(reader)),
+                               .decoding = &decoding,
+                               .compute = ComputeAtOnce,
+                               .scratch = scratch};
+    RunNow(read(source, source.read));
+  };
+  if (!(co_await Try(host().Offload(work))).ok()) co_return false;
+  patience_.NoteBytes();
+  co_return !decoding.NeedsAnotherPass();
 }
 
 // Decoding a byte takes at least as long as copying or checking four.

@@ -21,6 +21,7 @@
 #include "cluster/reader/table_cache.h"
 #include "cluster/store/blob_store.h"
 #include "cluster/store/codebook.h"
+#include "cluster/store/record_reading.h"
 #include "cluster/store/segment.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -132,6 +133,13 @@ class EpochReader {
     bool tried = false;
   };
 
+  // It reads rows and marks through its second argument. It may run on another thread, and twice.
+  using CodedRead = std::function<Task<>(const SegmentSource&, const BlobRangeReader&)>;
+
+  Task<> ReadCoded(PlacedSegment& placed, std::span<char> scratch, TableCache& tables,
+                   CodedRead read);
+  Task<bool> TryOwnCopy(pb::Blob blob, std::shared_ptr<const Codebook> codebook,
+                        std::span<char> scratch, const CodedRead& read);
   Task<> ReadCodedBytes(PlacedSegment& placed, uint64_t offset, size_t size, std::span<char> buffer,
                         TableCache& tables);
   BlobRangeReader BlobOf(PlacedSegment& placed);

@@ -291,8 +291,11 @@ TEST_P(StoredEpoch, AReadWaitsForARebuildOnlyWhileACoordinatorSpeaksOfIt) {
   const auto answer_for_a_while = [&](const pb::LocateSegments& /*place*/) {
     return Answer(page, ++questions <= kAnswers);
   };
-  EpochReader reader(rpc_, answer_for_a_while,
-                     {.waits = true, .patience = 0s, .store = &store_, .worker = kWorker});
+  EpochReader reader(
+      rpc_, answer_for_a_while,
+      {.waits = true, .patience = 0s, .store = &store_, .worker = kWorker, .codebook = [this] {
+         return GetCodebook();
+       }});
   memory_.resize(1);
   EXPECT_TRUE(host_->Run(Try(reader.ReadSome(0, 1, memory_))).Is(ErrorKind::kUnavailable));
   EXPECT_GT(questions, kAnswers);
