@@ -14,6 +14,26 @@
 #include "runtime/base/error.h"
 
 namespace eshuf {
+namespace {
+
+// It passes on the records in chunks, while they are in the cache.
+pb::Block Describe(const RecordBatch& batch, const ByteSink& pass_on) {
+  RecordTally tally;
+  uint64_t passed = 0;
+  for (const uint32_t size : batch.sizes) {
+    tally.Add({batch.bytes.data() + tally.bytes(), size});
+    if (tally.bytes() - passed < kChunkBytes) continue;
+    pass_on(batch.bytes.substr(passed, tally.bytes() - passed));
+    passed = tally.bytes();
+  }
+  pass_on(batch.bytes.substr(passed));
+  pb::Block block;
+  *block.mutable_digest() = tally.Message();
+  block.mutable_blob()->set_size(batch.bytes.size() + batch.sizes.size_bytes());
+  return block;
+}
+
+}  // namespace
 
 uint64_t FrugalWindowBytes(WorkerMemory memory) {
   return std::clamp(memory.total_bytes / 128, 4 * kMiB, 8 * kMiB);
@@ -39,11 +59,13 @@ uint64_t BlockBlobBytesMax(WorkerMemory memory) {
 }
 
 pb::Block DescribeBlock(const RecordBatch& batch) {
-  RecordTally tally;
-  for (const uint32_t size : batch.sizes) tally.Add({batch.bytes.data() + tally.bytes(), size});
-  pb::Block block;
-  *block.mutable_digest() = tally.Message();
-  block.mutable_blob()->set_size(batch.bytes.size() + batch.sizes.size_bytes());
+  return Describe(batch, [](std::string_view /*records*/) {});
+}
+
+pb::Block DescribePlainBlock(const RecordBatch& batch) {
+  uint32_t crc = 0;
+  pb::Block block = Describe(batch, [&](std::string_view records) { crc = Crc32(records, crc); });
+  block.mutable_blob()->set_crc(Crc32(BytesOf(batch.sizes), crc));
   return block;
 }
 

@@ -44,6 +44,9 @@ pb::Block DescribeBlock(const RecordBatch& batch);
 // The CRC of that blob.
 uint32_t PlainBlobCrc(const RecordBatch& batch);
 
+// Both in one pass over the memory.
+pb::Block DescribePlainBlock(const RecordBatch& batch);
+
 // The most that the blob of that block has once its records are coded.
 uint64_t CodedBlobBytesMax(const pb::Block& plain);
 

@@ -1,6 +1,5 @@
 // The client reads units on all its cores, and sends their blocks while it reads on.
 #include <algorithm>
-#include <cstring>
 #include <memory>
 #include <optional>
 #include <set>
@@ -38,26 +37,25 @@ struct Outgoing {
   size_t unit;
   int index;
   const Dictionary* dictionary = nullptr;
-  std::span<char> room{};  // Its plain blob lies at the end, and the one that is sent at the front.
+  std::string_view records;
+  std::string_view sizes;
+  std::span<char> room{};    // For the coded blob. The records lie at its end.
   Semaphore::Permit core{};  // While it is being compressed, and until it has the next.
   TransferWindow::Place place{};
 };
 
-// The room may overlap the batch.
-void PutAtEnd(const RecordBatch& batch, std::span<char> room) {
-  const std::string sizes(BytesOf(batch.sizes));
-  const std::span<char> blob = room.last(batch.bytes.size() + sizes.size());
-  std::memmove(blob.data(), batch.bytes.data(), batch.bytes.size());
-  sizes.copy(&blob[batch.bytes.size()], sizes.size());
+void MoveInto(std::span<char> room, Outgoing& out) {
+  const std::span<char> records = room.last(out.records.size());
+  out.room = room;
+  out.records = {records.data(), out.records.copy(records.data(), records.size())};
+  out.sizes = {room.data(), out.sizes.copy(room.data(), room.size())};
 }
 
 pb::Block CodeInPlace(const Outgoing& out) {
-  const pb::Block& plain = out.plain;
-  const std::string_view blob = View(out.room.last(plain.blob().size()));
-  std::vector<uint32_t> sizes(plain.digest().records());
-  std::ranges::copy(blob.substr(plain.digest().bytes()), WritableBytesOf(std::span(sizes)).begin());
+  std::vector<uint32_t> sizes(out.plain.digest().records());
+  std::ranges::copy(out.sizes, WritableBytesOf(std::span(sizes)).begin());
   auto end = out.room.begin();
-  return CodeBlock(plain, blob, sizes, *out.dictionary,
+  return CodeBlock(out.plain, out.records, sizes, *out.dictionary,
                    [&](std::string_view bytes) { end = std::ranges::copy(bytes, end).out; });
 }
 
@@ -110,11 +108,12 @@ class Pass {
       std::optional<RecordBatch> batch;
       pb::Block block;
       pb::SampleKeys keys;
+      const bool is_coded = part_->dictionary.get() != nullptr;
       co_await host_->Offload([&] {
         if (!reader) reader = source_->Open(number, limits, buffer);
         batch = reader->Next();
         if (!batch) return;
-        block = DescribeBlock(*batch);
+        block = is_coded ? DescribeBlock(*batch) : DescribePlainBlock(*batch);
         keys = KeysOf(part_->format, *batch);
       });
       part_->Count(unit, CountsOf(*reader));
@@ -131,46 +130,53 @@ class Pass {
       }
       if (part_->session.sending() && loaded.receipts().empty() &&
           started_.emplace(number, index).second) {
-        Outgoing out{.loaded = &loaded, .plain = std::move(block), .unit = number, .index = index};
+        Outgoing out{.loaded = &loaded,
+                     .plain = std::move(block),
+                     .unit = number,
+                     .index = index,
+                     .records = batch->bytes,
+                     .sizes = BytesOf(batch->sizes)};
         co_await StartSending(std::move(out), *batch);
       }
     }
   }
 
-  // The batch is copied into the pool, so that its reader can go on. But the pool has fewer blocks
-  // than a large machine has cores. So when it is full, a reader sends from its own buffer, if
-  // enough others are there to fill the pool meanwhile.
+  // A reader sends from its own buffer, and waits for that, if enough others go on meanwhile. With
+  // fewer, it copies the batch into the pool and reads on. In between, it does so if there is room.
   Task<> StartSending(Outgoing out, const RecordBatch& batch) {
     if (!repeatable_) co_await part_->dictionary.ChooseFromBatch(*source_, batch);
     out.dictionary = part_->dictionary.get();
     size_t size = out.plain.blob().size();
     if (out.dictionary == nullptr) {
-      co_await host_->Offload([&] { out.plain.mutable_blob()->set_crc(PlainBlobCrc(batch)); });
       out.place = co_await window_.Enter();
     } else {
       size = CodedBlobBytesMax(out.plain);
       out.core = co_await coding_.Acquire();
     }
     const bool may_stay = 2 * readers_ > pool_blocks_ && size <= batch.spent.size();
-    std::optional<MemoryPool::Grant> grant =
-        may_stay ? pool_.TryTake(size, part_->pool_bytes) : std::nullopt;
+    std::optional<MemoryPool::Grant> grant = may_stay && readers_ <= pool_blocks_
+                                                 ? pool_.TryTake(size, part_->pool_bytes)
+                                                 : std::nullopt;
     if (!may_stay) grant.emplace(co_await pool_.Take(size));
-    out.room = grant ? grant->bytes() : batch.spent.last(size);
-    co_await host_->Offload([&] { PutAtEnd(batch, out.room); });
-    if (!grant) co_return co_await Send(std::move(out), std::nullopt);
+    if (!grant) {
+      out.room = batch.spent.last(size);
+      co_return co_await Send(std::move(out), std::nullopt);
+    }
+    co_await host_->Offload([&, room = grant->bytes()] { MoveInto(room, out); });
     tasks_.Spawn(Send(std::move(out), std::move(grant)));
   }
 
   Task<> Send(Outgoing out, std::optional<MemoryPool::Grant> /*grant*/) {
     pb::Block stored = out.plain;
+    BlobBytes blob(out.records, out.sizes);
     if (out.dictionary != nullptr) {
       co_await host_->Offload([&] { stored = CodeInPlace(out); });
+      blob = BlobBytes(View(out.room.first(stored.blob().size())));
       out.place = co_await window_.Enter();
       out.core = {};
     }
     NameBlock(stored, OwnerId(part_->session.request().upload()), part_->Label(out.unit),
               out.index);
-    const std::string_view blob = View(out.room.first(stored.blob().size()));
     *out.loaded->mutable_block() = std::move(stored);
     const Instant began = host_->Now();
     co_await part_->sender.Store(*out.loaded, blob);

@@ -48,7 +48,7 @@ Task<> KeyChecker::StoreUnsent() {
   const std::string bytes = std::exchange(unsent_, "");
   pb::LoadedBlock& loaded = stored_.emplace_back();
   *loaded.mutable_block() = DescribeBytes(bytes, session_->request(), "keys");
-  co_await sender_->Store(loaded, bytes);
+  co_await sender_->Store(loaded, BlobBytes(bytes));
 }
 
 }  // namespace eshuf

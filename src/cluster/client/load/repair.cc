@@ -120,7 +120,7 @@ Task<pb::RepairReply> PartRepair::Ask(const pb::BlockList& mended) {
     pb::LoadedBlock list;
     if (!bytes.empty()) {
       *list.mutable_block() = DescribeBytes(bytes, session.request(), "list");
-      co_await part_->sender.Store(list, bytes);
+      co_await part_->sender.Store(list, BlobBytes(bytes));
     }
     Result<pb::RepairReply> reply = co_await Try(session.Repair(list));
     if (!reply.Is(ErrorKind::kUnavailable)) co_return std::move(reply.value());
@@ -169,7 +169,7 @@ Task<> PartRepair::Remake(Reader& reader, std::span<const pb::LostBlock> blocks,
     co_await host.Offload([&] {
       *loaded.mutable_block() = remaker.Remake(lost, [&](std::string_view more) { bytes += more; });
     });
-    co_await part_->sender.Store(loaded, bytes);
+    co_await part_->sender.Store(loaded, BlobBytes(bytes));
     *remade_.add_blocks() = std::move(loaded);
     ++blocks_sent_;
   }

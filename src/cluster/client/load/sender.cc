@@ -35,11 +35,13 @@ Task<> SendPacked(Channel& channel, std::string_view bytes) {
 }
 
 Task<> Ask(RpcClient& rpc, const pb::Peer& worker, Duration patience, const Message& request,
-           std::string_view bytes, bool coded, pb::Receipt& receipt) {
+           BlobBytes bytes, bool coded, pb::Receipt& receipt) {
   RpcClient::Call call = co_await rpc.Open(worker, patience);
   co_await call->Send(request);
-  co_await (call->has_packer() && !coded ? SendPacked(call.channel(), bytes)
-                                         : call->SendData(bytes));
+  for (const std::string_view part : bytes.parts) {
+    co_await (call->has_packer() && !coded ? SendPacked(call.channel(), part)
+                                           : call->SendData(part));
+  }
   co_await call->Receive(receipt);
   call.Finish();
 }
@@ -97,7 +99,7 @@ void Setbacks::GiveUpIfLate(Duration grace) {
               session_->grant().copies(), Seconds(kGiveUpAfter), cause.what());
 }
 
-Task<> BlockSender::Store(pb::LoadedBlock& loaded, std::string_view bytes) {
+Task<> BlockSender::Store(pb::LoadedBlock& loaded, BlobBytes bytes) {
   co_await AdoptLeftovers(loaded);
   Setbacks setbacks(*session_);
   co_await Finish(loaded, bytes, setbacks);
@@ -119,13 +121,13 @@ Task<> BlockSender::AdoptLeftovers(pb::LoadedBlock& loaded) {
   }
 }
 
-Task<> BlockSender::Finish(pb::LoadedBlock& loaded, std::string_view bytes, Setbacks& setbacks) {
+Task<> BlockSender::Finish(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks) {
   const pb::Blob& blob = loaded.block().blob();
   while (LacksCopies(blob)) {
     // After a failure the holders are suspects too, so the bytes go straight to the next worker.
     const bool send = blob.holders().empty() || setbacks.any();
     setbacks.NoteProgressOfOthers(last_success_);
-    co_await TryNextWorker(loaded, send ? bytes : std::string_view(), setbacks);
+    co_await TryNextWorker(loaded, send ? bytes : BlobBytes(), setbacks);
   }
 }
 
@@ -140,7 +142,7 @@ Task<bool> BlockSender::Replicate(pb::LoadedBlock& loaded) {
   // A holder that other workers cannot reach may still answer the client.
   const Semaphore::Permit turn = co_await relays_.Acquire();
   Result<std::string> bytes = co_await Try(session_->Download(blob));
-  if (bytes.ok()) co_await Finish(loaded, bytes.value(), setbacks);
+  if (bytes.ok()) co_await Finish(loaded, BlobBytes(bytes.value()), setbacks);
   co_return bytes.ok();
 }
 
@@ -148,8 +150,7 @@ bool BlockSender::LacksCopies(const pb::Blob& blob) const {
   return session_->placer().MachinesOf(blob).size() < session_->grant().copies();
 }
 
-Task<> BlockSender::TryNextWorker(pb::LoadedBlock& loaded, std::string_view bytes,
-                                  Setbacks& setbacks) {
+Task<> BlockSender::TryNextWorker(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks) {
   const std::optional<Placer::Choice> choice = co_await setbacks.Choose(loaded.block().blob());
   if (!choice) co_return;
   const Result<> added = co_await Try(AddCopy(choice->worker, loaded, bytes, setbacks));
@@ -158,7 +159,7 @@ Task<> BlockSender::TryNextWorker(pb::LoadedBlock& loaded, std::string_view byte
   setbacks.Note(added.error(), choice->worker);
 }
 
-Task<> BlockSender::AddCopy(WorkerId worker, pb::LoadedBlock& loaded, std::string_view bytes,
+Task<> BlockSender::AddCopy(WorkerId worker, pb::LoadedBlock& loaded, BlobBytes bytes,
                             const Setbacks& setbacks) {
   Host& host = session_->host();
   const Instant began = host.Now();
@@ -186,7 +187,7 @@ void BlockSender::NoteSuccess(uint64_t bytes, bool sent, Duration took) {
   slow_call_ = std::max(took, slow_call_.value_or(0s) * 63 / 64);
 }
 
-Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, std::string_view bytes,
+Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, BlobBytes bytes,
                          Duration patience, pb::Receipt& receipt) {
   const pb::Blob& blob = block.blob();
   const Placer& placer = session_->placer();
@@ -211,7 +212,7 @@ Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, std::string_vi
 
 // The same worker is asked again, since the fault is more often a connection's than its own. While
 // other calls succeed, a late one has mostly met a queue, and a second would only add to that.
-Task<> BlockSender::CallWhenLate(WorkerId worker, const pb::Block& block, std::string_view bytes,
+Task<> BlockSender::CallWhenLate(WorkerId worker, const pb::Block& block, BlobBytes bytes,
                                  Duration patience, pb::Receipt& receipt) {
   Host& host = session_->host();
   const CallTimes& times = call_times_[bytes.empty() ? 0 : 1];

@@ -50,6 +50,16 @@ class Setbacks {
 // As UploadSession::Download, but it gives up only as Setbacks does.
 Task<std::string> DownloadPatiently(UploadSession& session, const pb::Blob& blob);
 
+// A blob in memory. It may have two parts, as a batch has its records and their sizes.
+struct BlobBytes {
+  BlobBytes() = default;
+  explicit BlobBytes(std::string_view front, std::string_view back = {}) : parts{front, back} {}
+
+  [[nodiscard]] bool empty() const { return parts[0].empty() && parts[1].empty(); }
+
+  std::array<std::string_view, 2> parts;
+};
+
 class BlockSender {
  public:
   BlockSender(UploadSession& session, const Leftovers& leftovers)
@@ -59,7 +69,7 @@ class BlockSender {
   // They throw only after minutes without success, or seconds if the disks are full.
 
   // The bytes go out once, and workers fetch the other copies from each other unless that fails.
-  Task<> Store(pb::LoadedBlock& loaded, std::string_view bytes);
+  Task<> Store(pb::LoadedBlock& loaded, BlobBytes bytes);
 
   // For bytes that only the holders have. False if none of them seems able to give a copy.
   Task<bool> Replicate(pb::LoadedBlock& loaded);
@@ -67,14 +77,14 @@ class BlockSender {
  private:
   [[nodiscard]] bool LacksCopies(const pb::Blob& blob) const;
   Task<> AdoptLeftovers(pb::LoadedBlock& loaded);
-  Task<> Finish(pb::LoadedBlock& loaded, std::string_view bytes, Setbacks& setbacks);
-  Task<> TryNextWorker(pb::LoadedBlock& loaded, std::string_view bytes, Setbacks& setbacks);
-  Task<> AddCopy(WorkerId worker, pb::LoadedBlock& loaded, std::string_view bytes,
+  Task<> Finish(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks);
+  Task<> TryNextWorker(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks);
+  Task<> AddCopy(WorkerId worker, pb::LoadedBlock& loaded, BlobBytes bytes,
                  const Setbacks& setbacks);
-  Task<> Call(WorkerId worker, const pb::Block& block, std::string_view bytes, Duration patience,
+  Task<> Call(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration patience,
               pb::Receipt& receipt);
-  Task<> CallWhenLate(WorkerId worker, const pb::Block& block, std::string_view bytes,
-                      Duration patience, pb::Receipt& receipt);
+  Task<> CallWhenLate(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration patience,
+                      pb::Receipt& receipt);
   Task<> ThrowWhenOverdue(WorkerId worker, uint64_t bytes, const Setbacks& setbacks);
   void NoteSuccess(uint64_t bytes, bool sent, Duration took);
 

@@ -129,7 +129,7 @@ class Upload {
       pb::LoadedBlock list;
       if (!bytes.empty()) {
         *list.mutable_block() = DescribeBytes(bytes, session_->request(), "list");
-        co_await part_->sender.Store(list, bytes);
+        co_await part_->sender.Store(list, BlobBytes(bytes));
       }
       Result<pb::SealReply> sealed = co_await Try(session_->Seal(result_.summary, list));
       if (sealed.Is(ErrorKind::kUnavailable)) {
