@@ -74,6 +74,7 @@ RemoteBlobStream::RemoteBlobStream(RpcClient& rpc, pb::Blob blob, std::vector<pb
 Task<> RemoteBlobStream::NextFrom(const pb::Peer& holder, Duration patience,
                                   std::span<char>& into) {
   std::optional<RpcClient::Call> call = std::exchange(call_, std::nullopt);
+  if (const std::optional<Error> failure = std::exchange(failure_, {})) throw Error(*failure);
   if (!call) call.emplace(co_await OpenRemoteBlob(*rpc_, holder, blob_, offset_, left_, patience));
   into = into.first((co_await call->channel().ReceiveFrame(into)).size());
   offset_ += into.size();
@@ -90,6 +91,19 @@ Task<std::string_view> RemoteBlobStream::Next(std::span<char> into) {
   };
   co_await failover_.Run(next);
   co_return View(into);
+}
+
+std::string_view RemoteBlobStream::TryNext(std::span<char> into) {
+  if (!call_ || failure_ || left_ <= into.size()) return {};
+  try {
+    const std::string_view bytes = call_->channel().TryReceiveFrame(into);
+    offset_ += bytes.size();
+    left_ -= bytes.size();
+    return bytes;
+  } catch (const Error& error) {
+    failure_ = error;
+    return {};
+  }
 }
 
 Task<> RemoteBlobStream::ReadAll(std::span<char> into) {

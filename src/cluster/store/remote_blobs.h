@@ -45,6 +45,9 @@ class RemoteBlobStream {
   // left. Empty at the end. Throws as Failover::Run does.
   Task<std::string_view> Next(std::span<char> into);
 
+  // As Channel::TryReceiveFrame. It leaves the last frame, and any failure, to Next.
+  std::string_view TryNext(std::span<char> into);
+
   // Reads all that is left, which fills `into` exactly.
   Task<> ReadAll(std::span<char> into);
 
@@ -60,6 +63,7 @@ class RemoteBlobStream {
   uint64_t offset_;
   uint64_t left_;
   std::optional<RpcClient::Call> call_;
+  std::optional<Error> failure_;  // Of that call, if Next has not met it yet.
 };
 
 }  // namespace eshuf

@@ -20,7 +20,7 @@ class ResumingBlob : public testing::Test {
  public:
   Task<> Read(const pb::ReadBlob& request, Caller caller) {
     const std::string_view bytes = kBytes.substr(request.offset(), bytes_per_call_);
-    if (!bytes.empty()) co_await caller.channel.SendData(bytes);
+    for (const char& byte : bytes) co_await caller.channel.SendData({&byte, 1});
     if (stands_still_) co_await Forever();
     throw Error(ErrorKind::kUnavailable, "the connection broke");
   }
@@ -40,12 +40,16 @@ class ResumingBlob : public testing::Test {
     RpcClient rpc(*host_, MakeClusterPass(kSecret));
     RemoteBlobStream stream(rpc, blob, {holder}, 0, blob.size());
     std::string fetched;
-    std::string frame(kBytes.size(), '\0');
-    while (fetched.size() < kBytes.size()) fetched += co_await stream.Next(frame);
+    std::string frame(1, '\0');
+    while (fetched.size() < kBytes.size()) {
+      fetched += co_await stream.Next(frame);
+      if (takes_what_has_come_) fetched += stream.TryNext(frame);
+    }
     co_return fetched;
   }
 
   size_t bytes_per_call_ = 0;
+  bool takes_what_has_come_ = false;
   bool stands_still_ = false;
   std::unique_ptr<RealHost> host_ = RealHost::Make();
   std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
@@ -61,6 +65,12 @@ TEST_F(ResumingBlob, GoesOnFromTheSameByteAfterAStall) {
 
 TEST_F(ResumingBlob, SurvivesAnyNumberOfBreaksWhileItAdvances) {
   bytes_per_call_ = 1;
+  EXPECT_EQ(host_->Run(Fetch()), kBytes);
+}
+
+TEST_F(ResumingBlob, GoesOnAfterFramesThatWereTakenWithoutWaiting) {
+  bytes_per_call_ = 3;
+  takes_what_has_come_ = true;
   EXPECT_EQ(host_->Run(Fetch()), kBytes);
 }
 

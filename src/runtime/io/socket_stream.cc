@@ -42,6 +42,7 @@ std::optional<size_t> SocketStream::TryRead(std::span<char> into) {
 size_t SocketStream::BytesArrived() {
   int bytes = 0;
   ioctl(descriptor(), FIONREAD, &bytes);
+  if (bytes > 0) watch_.reading.ready = true;  // The poller may not have heard of them yet.
   return bytes;
 }
 

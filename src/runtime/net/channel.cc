@@ -351,6 +351,22 @@ bool Channel::HasHeaderOf(uint32_t type, size_t room) const {
          header_.size <= std::min(room, kFrameBytes);
 }
 
+bool Channel::HasWholeFrame(size_t room) {
+  if (!header_read_) TryReadHeader();
+  return HasHeaderOf(kDataFrame, room) &&
+         ahead_.size() + stream_->BytesArrived() >= sizeof(AeadTag) + header_.size;
+}
+
+std::string_view Channel::TryReceiveFrame(std::span<char> into) {
+  if (!server_proof_.empty() || !HasWholeFrame(into.size())) return {};
+  header_read_ = false;
+  Incoming frame{.text = into.first(header_.size)};
+  while (!TryReadRecord(frame)) {  // A stream may pause once, to give other tasks a turn.
+    if (stream_->BytesArrived() == 0) throw Broken("lost what had arrived");
+  }
+  return View(frame.text);
+}
+
 Task<std::string_view> Channel::ReceiveFrame(std::span<char> into, Use use) {
   co_await ReadHeader();
   if (packer_ != nullptr && HasHeaderOf(kPackedFrame, into.size())) {
@@ -366,16 +382,12 @@ Task<std::string_view> Channel::ReceiveFrame(std::span<char> into, Use use) {
     header_read_ = false;
     return std::optional(Incoming{.text = into.subspan(received, header_.size), .use = use});
   };
-  const auto next_is_here = [&] {
-    TryReadHeader();
-    return HasHeaderOf(kDataFrame, into.size() - received) &&
-           ahead_.size() + stream_->BytesArrived() >= sizeof(AeadTag) + header_.size;
-  };
   std::optional<Incoming> frame = begin_frame();
   const auto read = [&] {
     while (frame && TryReadRecord(*frame)) {
       received += frame->text.size();
-      frame = received < enough && next_is_here() ? begin_frame() : std::nullopt;
+      const bool goes_on = received < enough && HasWholeFrame(into.size() - received);
+      frame = goes_on ? begin_frame() : std::nullopt;
     }
   };
   while (frame) {

@@ -87,6 +87,10 @@ class Channel {
   // if they fit and have arrived whole.
   Task<std::string_view> ReceiveFrame(std::span<char> into, Use use = Use::kSoon);
 
+  // Receives the next frame only if it is plain data that fits and has arrived whole, and otherwise
+  // gives nothing. It never waits, so offloaded work may call it.
+  std::string_view TryReceiveFrame(std::span<char> into);
+
   // Receives data frames that fill `into` exactly.
   Task<> ReceiveData(std::span<char> into, Use use = Use::kSoon);
 
@@ -167,6 +171,7 @@ class Channel {
   size_t ReadArrived(std::span<char> into);
   bool TryReadRecord(Incoming& record);
   void TryReadHeader();
+  bool HasWholeFrame(size_t room);
 
   struct Ciphers {
     RecordCipher sending;

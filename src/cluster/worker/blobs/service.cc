@@ -18,24 +18,39 @@ namespace {
 constexpr size_t kListedInAStep = 64;
 constexpr size_t kListPageBytes = 16 * kKiB;
 
-using FrameSource = std::function<Task<std::string_view>(std::span<char>)>;
 using Progress = std::function<Task<>(uint64_t)>;
 
-// Memory is held for a frame at a time, so that any number of blobs can be arriving. A large worker
-// also takes the next few if they are there, which saves switches of thread.
-Task<> StoreFrames(WorkerContext& worker, const pb::Blob& blob, FrameSource next, Progress moved) {
+struct FrameSource {
+  std::function<Task<std::string_view>(std::span<char>)> next;
+  std::function<std::string_view(std::span<char>)> try_next;
+};
+
+// Memory is held for a turn at a time, so that any number of blobs can be arriving. A turn stores
+// one frame. On a large worker it goes on with the next few if they are there, through a buffer
+// that stays in the core's cache.
+Task<> StoreFrames(WorkerContext& worker, const pb::Blob& blob, FrameSource source,
+                   Progress moved) {
   std::optional<BlobWriter> writer;
   const auto open = [&]() -> BlobWriter& {
     return writer ? *writer : writer.emplace(worker.blobs, OwnerId(blob.owner()), blob.name());
   };
-  const uint64_t frames = std::clamp<uint64_t>(worker.intake.capacity() / kFrameBytes / 32, 1, 4);
-  for (uint64_t done = 0; done < blob.size();) {
-    co_await moved(done);
-    const MemoryPool::Grant frame =
-        co_await worker.intake.Take(std::min(frames * kFrameBytes, blob.size() - done));
-    const std::string_view bytes = co_await next(frame.bytes());
-    co_await worker.host.Offload([&] { open().Append(bytes); });
-    done += bytes.size();
+  const size_t frames_max = std::clamp<size_t>(worker.intake.capacity() / kFrameBytes / 16, 1, 8);
+  size_t frames = 0;  // In the last turn.
+  for (uint64_t left = blob.size(); left > 0;) {
+    co_await moved(blob.size() - left);
+    const MemoryPool::Grant buffer = co_await worker.intake.Take(std::min(kFrameBytes, left));
+    std::string_view bytes;
+    const bool is_behind = frames > 1 && frames == frames_max;
+    if (!is_behind) bytes = co_await source.next(buffer.bytes());
+    co_await worker.host.Offload([&] {
+      for (frames = 0; frames < frames_max && left > 0; ++frames) {
+        if (bytes.empty())
+          bytes = source.try_next(buffer.bytes().first(std::min(kFrameBytes, left)));
+        if (bytes.empty()) return;
+        open().Append(bytes);
+        left -= std::exchange(bytes, {}).size();
+      }
+    });
   }
   co_await worker.host.Offload([&] {
     if (open().blob().crc() != blob.crc()) {
@@ -168,18 +183,20 @@ class BlobService {
 }  // namespace
 
 Task<> ReceiveBlob(WorkerContext& worker, const pb::Blob& blob, Channel& channel) {
-  return StoreFrames(
-      worker, blob, [&channel](std::span<char> into) { return channel.ReceiveFrame(into); },
-      [&channel](uint64_t) { return AwaitFrame(channel); });
+  FrameSource source{
+      .next = [&channel](std::span<char> into) { return channel.ReceiveFrame(into); },
+      .try_next = std::bind_front(&Channel::TryReceiveFrame, &channel)};
+  return StoreFrames(worker, blob, std::move(source),
+                     [&channel](uint64_t) { return AwaitFrame(channel); });
 }
 
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
                  Progress moved) {
   if ((co_await Try(worker.host.Offload([&] { worker.blobs.Confirm(blob); }))).ok()) co_return;
   RemoteBlobStream stream(worker.rpc, blob, std::move(sources), 0, blob.size(), kFrameHoldPatience);
-  co_await StoreFrames(
-      worker, blob, [&stream](std::span<char> into) { return stream.Next(into); },
-      std::move(moved));
+  FrameSource source{.next = std::bind_front(&RemoteBlobStream::Next, &stream),
+                     .try_next = std::bind_front(&RemoteBlobStream::TryNext, &stream)};
+  co_await StoreFrames(worker, blob, std::move(source), std::move(moved));
 }
 
 Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Peer> sources,
