@@ -14,6 +14,7 @@
 #include "runtime/io/stream_io.h"
 #include "runtime/net/http_wire.h"
 #include "runtime/net/lobby.h"
+#include "runtime/net/tls_stream.h"
 #include "runtime/net/url.h"
 
 namespace eshuf {
@@ -21,6 +22,10 @@ namespace {
 
 // Closing with input unread resets the connection, which could destroy our last answer.
 constexpr Duration kLinger = 2s;
+
+// While so many TLS handshakes wait for a core, further connections wait in the kernel. There they
+// take no memory of ours, and do not come to count as idle.
+constexpr size_t kHandshakesQueuedMax = 32;
 
 HttpResponse FailureResponse(int status, std::string_view message) {
   HttpResponse response = ErrorResponse(Error(ErrorKind::kInvalid, "{}", message));
@@ -107,19 +112,24 @@ class Server {
     while (true) {
       std::unique_ptr<Stream> stream = co_await listener.Accept();
       Lobby::Seat seat = co_await lobby_.Enter();
-      Lobby::Seat second_seat;
-      if (limits_.newcomers_count_twice) second_seat = co_await lobby_.Enter();
-      connections_.Spawn(
-          ServeConnection(std::move(stream), std::move(seat), std::move(second_seat)));
+      Newcomer newcomer;
+      if (limits_.newcomers_count_twice) newcomer.second_seat = co_await lobby_.Enter();
+      newcomer.first_step = co_await first_steps_.Acquire();
+      connections_.Spawn(ServeConnection(std::move(stream), std::move(seat), std::move(newcomer)));
     }
   }
 
  private:
+  struct Newcomer {
+    Lobby::Seat second_seat;  // Until its first request is whole.
+    Semaphore::Permit first_step;
+  };
+
   Task<> ServeConnection(std::unique_ptr<Stream> stream, Lobby::Seat seat,
-                         Lobby::Seat second_seat) {
+                         std::optional<Newcomer> newcomer) {
     try {
       HttpReader reader(*host_, *stream, kForever, limits_.body_bytes_max);
-      while (co_await ServeRequest(*stream, reader, second_seat)) {
+      while (co_await ServeRequest(*stream, reader, newcomer)) {
       }
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): clients may leave at any time.
     } catch (const std::exception& failure) {
@@ -127,16 +137,16 @@ class Server {
     }
     stream.reset();
     seat.reset();
-    second_seat.reset();
+    newcomer.reset();
   }
 
   // False if the connection must be closed.
-  Task<bool> ServeRequest(Stream& stream, HttpReader& reader, Lobby::Seat& second_seat) {
+  Task<bool> ServeRequest(Stream& stream, HttpReader& reader, std::optional<Newcomer>& newcomer) {
     std::optional<HttpMessage> message;
     // It counts as idle until its request is whole, so slow senders cannot fill the server.
-    co_await Race(*host_, Receive(stream, reader, message), lobby_.UntilEvicted());
+    co_await Race(*host_, Receive(stream, reader, newcomer, message), lobby_.UntilEvicted());
     if (!message) co_return false;
-    second_seat.reset();
+    newcomer.reset();
 
     const Reply::Terms terms{.patience = limits_.patience,
                              .to_head = message->method == "HEAD",
@@ -145,7 +155,19 @@ class Server {
     co_return co_await Answer(std::move(*message), reply) && terms.keep_alive;
   }
 
-  Task<> Receive(Stream& stream, HttpReader& reader, std::optional<HttpMessage>& message) {
+  // A handshake computes for about a millisecond, and thousands of ranks may connect at once.
+  Task<> Greet(Stream& stream, Newcomer& newcomer) {
+    auto* const secure = dynamic_cast<TlsStream*>(&stream);
+    for (bool done = secure == nullptr;; co_await stream.Readable()) {
+      if (!done) co_await host_->Offload([&] { done = secure->TryHandshake(); });
+      newcomer.first_step = {};
+      if (done) co_return;
+    }
+  }
+
+  Task<> Receive(Stream& stream, HttpReader& reader, std::optional<Newcomer>& newcomer,
+                 std::optional<HttpMessage>& message) {
+    if (newcomer) co_await Within(*host_, limits_.patience, "new client", Greet(stream, *newcomer));
     co_await Within(*host_, limits_.patience, "idle client", reader.AwaitMessage());
     message = co_await Within(*host_, limits_.patience, "slow client", ReadRequest(stream, reader));
   }
@@ -204,6 +226,7 @@ class Server {
   HttpHandler handler_;
   HttpServerLimits limits_;
   Lobby lobby_;
+  Semaphore first_steps_{kHandshakesQueuedMax};
   TaskGroup connections_;
 };
 

@@ -86,13 +86,15 @@ Task<> TlsStream::WaitFor(int need) {
   return need == SSL_ERROR_WANT_READ ? plain_->Readable() : plain_->Writable();
 }
 
+bool TlsStream::TryHandshake() {
+  ERR_clear_error();
+  const int result = SSL_do_handshake(session_.get());
+  reader_needs_ = result == 1 ? SSL_ERROR_WANT_READ : Need(result);
+  return result == 1;
+}
+
 Task<> TlsStream::Handshake() {
-  while (true) {
-    ERR_clear_error();
-    const int result = SSL_do_handshake(session_.get());
-    if (result == 1) co_return;
-    co_await WaitFor(Need(result));
-  }
+  while (!TryHandshake()) co_await Readable();
 }
 
 std::optional<size_t> TlsStream::TryRead(std::span<char> into) {

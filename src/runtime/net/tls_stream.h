@@ -35,6 +35,9 @@ class TlsStream final : public Stream {
   // Optional: the first reads and writes do the same. Throws kDenied for an untrusted peer.
   Task<> Handshake();
 
+  // One step of it, which may be offloaded. Unless that was the last, await Readable.
+  bool TryHandshake();
+
   std::optional<size_t> TryRead(std::span<char> into) override;
   size_t TryWrite(std::span<const std::string_view> pieces) override;
   Task<> Readable() override;

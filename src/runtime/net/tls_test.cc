@@ -87,9 +87,10 @@ class Tls : public testing::Test {
   TaskGroup server_{*host_};
 };
 
-TEST_F(Tls, CarriesLargeBodiesWhileAnotherClientStallsItsHandshake) {
+TEST_F(Tls, CarriesLargeBodiesWhileManyClientsStallTheirHandshakes) {
   Serve({.identity = server_identity_});
-  const auto stalled = host_->Run(host_->network().Connect(listener_->address()));
+  std::array<std::unique_ptr<Stream>, 100> stalled;
+  for (auto& client : stalled) client = host_->Run(host_->network().Connect(listener_->address()));
   std::string body;
   for (uint64_t i = 0; i < 2 * kMiB; ++i) AppendAs(body, i);
   EXPECT_TRUE(Post({.ca_pem = ca_}, body).value().body == body);
