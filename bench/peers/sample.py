@@ -1,5 +1,6 @@
 """Real text in place of the generator's: every input file is the same sample of lines."""
 
+import shutil
 import zlib
 from collections.abc import Iterable
 from functools import cached_property
@@ -33,7 +34,7 @@ class Sample(Workload):
     def generate(self, folder: Path, part: str = "0/1") -> int:
         folder.mkdir()
         for number in range(self.args.files):
-            (folder / f"{number:04}.txt").symlink_to(self.args.sample.resolve())
+            shutil.copyfile(self.args.sample, folder / f"{number:04}.txt")
         return int(self.expected["bytes"])
 
     def check_files(self, files: list[Path]) -> dict[str, Any]:
