@@ -23,6 +23,10 @@ constexpr size_t kWindowMin = 8;
 constexpr size_t kWindowMax = 128;
 constexpr Duration kQueueing = 5ms;
 
+// So many are under way even if few links have the data. Each then sends one while its disk
+// fetches the next.
+constexpr size_t kReadsMin = 4;
+
 }  // namespace
 
 HolderChooser::Turn::Turn(HolderChooser& chooser, std::span<const Holder> holders, bool large)
@@ -91,6 +95,7 @@ const HolderChooser::Turn::Way& HolderChooser::BestWay(const Turn& turn) const {
 
 bool HolderChooser::Fits(const Turn::Way& way) const {
   if (way.near) return *way.reads < std::max(kNearReadsMin, host_->cores() / kCoresPerNearRead);
+  if (in_window_ < kReadsMin) return true;
   return in_window_ < window_.size() && *way.reads < window_.size() / kWindowMin;
 }
 

@@ -91,9 +91,9 @@ TEST_F(HolderChooserTest, AFreeLinkTakesTheOldestReadThatItCanServe) {
 }
 
 TEST_F(HolderChooserTest, ALaterReadPassesThoseThatWaitForABusyLink) {
-  std::vector<WorkerId> chosen(3);
+  std::vector<WorkerId> chosen(5);
   for (WorkerId& worker : chosen) worker = Ask({WorkerId(2), WorkerId(3)}).worker;
-  EXPECT_THAT(chosen, testing::UnorderedElementsAre(2, 3, kWaiting));
+  EXPECT_THAT(chosen, testing::UnorderedElementsAre(2, 2, 3, 3, kWaiting));
   EXPECT_EQ(Ask({WorkerId(3), WorkerId(4)}).worker, 4);
 }
 

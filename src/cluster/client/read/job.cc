@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/protocol/ids.h"
+#include "cluster/reader/scattered_order.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/address.h"
@@ -171,8 +172,10 @@ Task<> JobReader::WriteShards(std::vector<uint64_t> shards, std::string folder, 
   const size_t lanes = std::max(options_.lanes, cores * kLanesPerFile);
   MemoryPool pool(lanes * options_.lane_bytes);
   const size_t at_once = std::min(shards.size(), lanes / kLanesPerFile);
+  const std::vector<uint64_t> order = ScatteredOrder(shards.size());
   co_await ForEach(api_->host(), shards.size(), at_once, [&](size_t i) {
-    return WriteShard(layout_.MakeTarget(shards[i], folder, zstd), at_once, pool, progress, commit);
+    return WriteShard(layout_.MakeTarget(shards[order[i]], folder, zstd), at_once, pool, progress,
+                      commit);
   });
 }
 

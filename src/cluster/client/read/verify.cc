@@ -11,6 +11,7 @@
 
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/reader/scattered_order.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/task_group.h"
 
@@ -47,7 +48,9 @@ class Verifier {
 
   Task<VerifiedCopies> Run() {
     Host& host = job_->reader().host();
-    co_await ForEach(host, pieces_.size(), Width(), std::bind_front(&Verifier::CheckSegment, this));
+    const std::vector<uint64_t> order = ScatteredOrder(pieces_.size());
+    co_await ForEach(host, pieces_.size(), Width(),
+                     [&](size_t i) { return CheckSegment(order[i]); });
     const uint64_t shards = layout_->shards();
     const uint64_t step = DivideUp(kRowsAtOnce * shards, layout_->records() + 1);
     const auto check_starts = [&](size_t i) {
