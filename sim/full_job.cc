@@ -50,16 +50,20 @@ class FullJob {
                          .compute = {.offload = 10us, .cores = 8}}),
         coordinator_(&cluster_.coordinators.front()),
         api_(cluster_.client, cluster_.Api()) {
-    for (uint32_t index = 0; index < size.workers; ++index) {
-      workers_.emplace_back(cluster_.client, commons_, StandInAddress(index),
-                            coordinator_->Address(kRpcPort));
-    }
+    AddWorkers(size.workers);
     StartMeter(world, coordinator_->process);
     cluster_.client.Start(Run());
   }
   ~FullJob() { cluster_.client.Kill(); }
 
  private:
+  void AddWorkers(uint32_t count) {
+    for (; count > 0; --count) {
+      workers_.emplace_back(cluster_.client, commons_, StandInAddress(workers_.size()),
+                            coordinator_->Address(kRpcPort));
+    }
+  }
+
   Task<> Run() {
     Host& host = cluster_.client;
     co_await host.Sleep(2s);
@@ -108,6 +112,7 @@ class FullJob {
     co_await Measure("healing one worker", UntilWhole(20s));
     for (size_t index = 1; index <= workers_.size() / 10; ++index) workers_[index].Kill();
     co_await Measure("healing a tenth", UntilWhole(20s));
+    co_await Measure("evening out a new tenth", Grow(size_.workers / 10));
     co_await Measure("removing the dataset", Remove());
   }
 
@@ -174,6 +179,14 @@ class FullJob {
         quiet = 0;
       }
       if (report.at("blobs_lost") != 0) commons_.counts["blobs lost"] = report.at("blobs_lost");
+    }
+  }
+
+  Task<> Grow(uint32_t workers) {
+    AddWorkers(workers);
+    const uint64_t& copies = commons_.counts["copies for healing"];
+    for (uint64_t before = UINT64_MAX; std::exchange(before, copies) != copies;) {
+      co_await UntilWhole(60s);
     }
   }
 

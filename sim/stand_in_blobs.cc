@@ -9,6 +9,13 @@
 #include "cluster/store/remote_blobs.h"
 
 namespace eshuf::sim {
+namespace {
+
+constexpr Duration kTimeToDescribe = 100us;  // A blob, by one read of its end.
+constexpr Duration kSignOfLifePeriod = 500ms;
+constexpr size_t kBlobsInAPage = 2048;
+
+}  // namespace
 
 StandInBlob::StandInBlob(const pb::Blob& blob, std::pmr::memory_resource& descriptions)
     : name_hash(HashOfBlobName(blob.name())),
@@ -55,19 +62,29 @@ StandInBlobs::Folder& StandInBlobs::Settled(OwnerId owner) {
   return folder;
 }
 
-Task<pb::HeldBlobs> StandInBlobs::List(const pb::ListBlobs& request) {
+Task<> StandInBlobs::List(const pb::ListBlobs& request, Caller caller) {
   ++(*counts_)["lists of blobs"];
+  Duration left = kTimeToDescribe * folders_[OwnerId(request.owner())].blobs.size();
+  for (; left > kSignOfLifePeriod; left -= kSignOfLifePeriod) {
+    co_await host_->Sleep(kSignOfLifePeriod);
+    co_await caller.channel.SendSignOfLife();
+  }
+  co_await host_->Sleep(left);
   const Folder& folder = Settled(OwnerId(request.owner()));
-  pb::HeldBlobs reply;
-  reply.set_name_sum(folder.name_sum);
-  for (const StandInBlob& held : folder.blobs) {
+  std::vector<pb::HeldBlobs> pages(1 + (folder.blobs.size() / kBlobsInAPage));
+  pages.front().set_name_sum(folder.name_sum);
+  for (size_t index = 0; const StandInBlob& held : folder.blobs) {
+    pb::HeldBlobs& reply = pages[index++ / kBlobsInAPage];
     if (request.as_marks() && !held.is_document) {
       reply.add_marks(held.mark);
     } else if (request.only().empty() || std::ranges::binary_search(request.only(), held.mark)) {
       *reply.add_readable() = held.Described();
     }
   }
-  co_return reply;
+  for (pb::HeldBlobs& page : pages) {
+    page.set_more(&page != &pages.back());
+    co_await caller.channel.Send(page);
+  }
 }
 
 Task<pb::StockPage> StandInBlobs::Stock(const pb::TakeStock& /*request*/) {
@@ -97,9 +114,10 @@ Task<pb::Empty> StandInBlobs::Delete(const pb::DeleteBlobs& request) {
 }
 
 Task<pb::Empty> StandInBlobs::Copy(const pb::CopyBlob& request) {
-  ++(*counts_)["copies for healing"];
-  co_await host_->Sleep(1us * request.blob().size() / 1000);
+  (*counts_)["copies for healing"] += 1 + request.more_size();
+  co_await host_->Sleep(1us * request.blob().size() * (1 + request.more_size()) / 1000);
   Hold(request.blob());
+  for (const pb::Blob& blob : request.more()) Hold(blob);
   co_return {};
 }
 

@@ -48,7 +48,7 @@ class StandInBlobs {
 
   Folder& Settled(OwnerId owner);
 
-  Task<pb::HeldBlobs> List(const pb::ListBlobs& request);
+  Task<> List(const pb::ListBlobs& request, Caller caller);
   Task<pb::StockPage> Stock(const pb::TakeStock& request);
   Task<pb::Empty> Permit(const pb::PermitDeletion& request);
   Task<pb::Empty> Delete(const pb::DeleteBlobs& request);

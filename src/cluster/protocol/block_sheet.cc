@@ -67,6 +67,14 @@ void Fill(const auto& row, size_t first, Shape has_sequence, pb::Digest& message
   if ((row[kShape] & has_sequence) != 0) message.set_sequence(row[first + kSequence]);
 }
 
+// All its digits. Padding with fmt would take a third of the time that reading a block does.
+char* WriteHex(char* out, std::unsigned_integral auto number) {
+  for (size_t bits = 8 * sizeof number; bits > 0; bits -= 4) {
+    *out++ = "0123456789abcdef"[(number >> (bits - 4)) & 15];
+  }
+  return out;
+}
+
 // The name is spelled out here since it is part of the format, whatever NameBlock may come to do.
 void Fill(const auto& row, pb::Blob& blob) {
   blob.Clear();
@@ -74,9 +82,9 @@ void Fill(const auto& row, pb::Blob& blob) {
   blob.set_size(BlobBytesOf(row));
   blob.set_crc(static_cast<uint32_t>(row[kCrc]));
   std::array<char, 96> name{};
-  char* const end =
-      fmt::format_to(name.data(), FMT_COMPILE("block-{}-{}-{}-{:016x}{:08x}"), row[kPart],
-                     row[kUnit], row[kIndex], DigestAt(row, kStored).sum, blob.crc());
+  char* end = fmt::format_to(name.data(), FMT_COMPILE("block-{}-{}-{}-"), row[kPart], row[kUnit],
+                             row[kIndex]);
+  end = WriteHex(WriteHex(end, row[kStored + size_t{kSum}]), blob.crc());
   blob.mutable_name()->assign(name.data(), end);
 }
 

@@ -24,6 +24,7 @@ Task<std::shared_ptr<const Document>> Documents::Load(pb::Blob blob) {
 
   if (const auto known = Find(key)) co_return std::static_pointer_cast<const Document>(known);
   co_await fleet_.roster.Settled();
+  if (blob.size() > kCacheBytes) Evict(oversized_.key);
   std::string bytes = co_await shelves_->Load(blob);
   std::shared_ptr<const Document> document;
   co_await MoveBytes(fleet_.host, bytes.size(),

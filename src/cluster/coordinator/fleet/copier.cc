@@ -4,7 +4,7 @@
 #include <string_view>
 #include <utility>
 
-#include "cluster/store/remote_blobs.h"
+#include "cluster/protocol/blobs.pb.h"
 #include "runtime/base/stride.h"
 #include "runtime/base/task_group.h"
 
@@ -28,7 +28,7 @@ constexpr uint64_t kUrgentCopiesForEachLink = 16;
 constexpr uint64_t kMemoryForEachCopy = 16'000'000;
 
 // A copy dawdles once it has taken that long, and also so many times as long as the others did.
-Duration AmpleTimeFor(const pb::Blob& blob) { return 500ms + (1s * blob.size() / kMiB); }
+Duration AmpleTimeFor(Cargo cargo) { return 500ms + (1s * cargo.bytes / kMiB); }
 constexpr double kDawdlingFactor = 8;
 
 size_t SendsAtOnce(const Member& worker, Urgency urgency) {
@@ -37,6 +37,10 @@ size_t SendsAtOnce(const Member& worker, Urgency urgency) {
   const uint64_t for_link = std::clamp<uint64_t>(
       worker.heartbeat.memory_bytes() / kMemoryForEachCopy, kCopiesForEachLink, most);
   return std::max<size_t>(2, for_link / std::max(worker.heartbeat.link_users(), 1U));
+}
+
+Task<> Order(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request) {
+  co_await rpc.Ask(std::move(worker), request);
 }
 
 }  // namespace
@@ -86,33 +90,35 @@ Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)>
 }
 
 void Copier::SetLargeJobsRunning(bool running) {
+  const auto now = running ? std::optional(fleet_.roster.generation()) : std::nullopt;
+  if (std::exchange(trickles_in_, now) == now) return;
   std::set<std::string_view> hosts;
   for (const Member* worker : fleet_.roster.Usable()) hosts.insert(worker->host());
   beside_jobs_.limit = running ? 2 + (hosts.size() / kHostsForEachTrickle) : SIZE_MAX;
   beside_jobs_.line.WakeFirst();
 }
 
-bool Copier::HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency) const {
+bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
   if (worker.disk_fails()) return false;
   const Disks& disks = fleet_.roster.disks();
   if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kLastCopy ||
       urgency == Urgency::kMakingRoom) {
-    return disks.HasRoom(worker.id(), blob.size(), DiskUse::kWork);
+    return disks.HasRoom(worker.id(), cargo.bytes, DiskUse::kWork);
   }
   // A segment is not spread over machines, and can be half as large as a worker's memory.
   const uint64_t for_rebuilds =
       std::max(kRebuildWrites * bytes_lost_ / std::max(fleet_.roster.Machines(), 1U),
                std::min(bytes_lost_, worker.heartbeat.memory_bytes() / 2));
-  return disks.HasRoom(worker.id(), blob.size() + for_rebuilds, DiskUse::kStore);
+  return disks.HasRoom(worker.id(), cargo.bytes + for_rebuilds, DiskUse::kStore);
 }
 
 // A worker's load is what it receives, and then how full it is.
-const Member* Copier::ChooseDestination(const pb::Blob& blob, std::span<const WorkerId> apart,
+const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> apart,
                                         const std::set<WorkerId>& tried, Urgency urgency,
                                         size_t set_size) {
   const Roster& roster = fleet_.roster;
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
-    if (tried.contains(worker.id()) || !HasRoom(worker, blob, urgency)) return std::nullopt;
+    if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
     return Bid{.is_late = worker.late != Late::kNothing,
                .load = static_cast<int64_t>(receiving_[worker.id()].load),
                .turn = static_cast<uint64_t>(10 * roster.disks().Fullness(worker.id()))};
@@ -126,13 +132,13 @@ const Member* Copier::ChooseDestination(const pb::Blob& blob, std::span<const Wo
 }
 
 // While others are under way and none has ended, the links may be slow for all.
-Task<> Copier::ThrowIfItDawdles(const pb::Blob& blob, WorkerId destination, int patience) {
+Task<> Copier::ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience) {
   if (patience == 0) co_await Forever();
   const auto is_another = [&](const auto& in) {
     return in.first != destination && in.second.running > 0;
   };
   for (int times = 1;; ++times) {
-    co_await fleet_.host.Sleep(patience * AmpleTimeFor(blob));
+    co_await fleet_.host.Sleep(patience * AmpleTimeFor(cargo));
     if (time_allowed_ == 0s ? std::ranges::none_of(receiving_, is_another)
                             : times * time_allowed_ > kDawdlingFactor * time_taken_) {
       throw Error(ErrorKind::kUnavailable, "a copy takes too long");
@@ -140,7 +146,7 @@ Task<> Copier::ThrowIfItDawdles(const pb::Blob& blob, WorkerId destination, int 
   }
 }
 
-Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
+Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
                             std::function<const Member*()> choose, CopyBatch* batch, int patience) {
   Roster& roster = fleet_.roster;
   std::erase_if(sources, [&](WorkerId source) { return !roster.IsLive(source); });
@@ -158,49 +164,51 @@ Task<bool> Copier::Transfer(const pb::Blob& blob, std::vector<WorkerId> sources,
     if (trickles) co_await out.Enter(urgency);
   }
 
-  std::vector<pb::Peer> peers;
+  pb::CopyBlob request;
+  *request.mutable_blob() = cargo.blobs.front();
+  request.mutable_more()->Add(cargo.blobs.begin() + 1, cargo.blobs.end());
   for (const WorkerId source : sources) {
-    if (roster.IsLive(source)) peers.push_back(roster.Find(source)->peer());
+    if (roster.IsLive(source)) *request.add_sources() = roster.Find(source)->peer();
   }
-  const Member* const destination = peers.empty() ? nullptr : choose();
+  const Member* const destination = request.sources().empty() ? nullptr : choose();
   if (destination == nullptr) co_return false;
   // Twice as many, so that a source is seldom idle for want of a destination.
   receiving_[destination->id()].limit = 2 * SendsAtOnce(*destination, urgency);
   Passage in(receiving_[destination->id()]);
   co_await in.Enter(urgency);
-  if (!destination->live || !HasRoom(*destination, blob, urgency)) co_return false;
+  if (!destination->live || !HasRoom(*destination, cargo, urgency)) co_return false;
   if (batch != nullptr && batch->called_off()) co_return false;
 
-  roster.disks().Charge(destination->id(), blob.size());
+  roster.disks().Charge(destination->id(), cargo.bytes);
   if (batch != nullptr) ++batch->under_way_;
   const Instant began = fleet_.host.Now();
   const Result<> copied =
-      co_await Try(Race(fleet_.host, CopyRemoteBlob(fleet_.rpc, destination->peer(), blob, peers),
-                        ThrowIfItDawdles(blob, destination->id(), patience)));
+      co_await Try(Race(fleet_.host, Order(fleet_.rpc, destination->peer(), request),
+                        ThrowIfItDawdles(cargo, destination->id(), patience)));
   if (batch != nullptr) --batch->under_way_;
   if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination->id());
   if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination->id());
   if (!copied.ok()) co_return false;
-  bytes_copied_ += blob.size();
+  bytes_copied_ += cargo.bytes;
   time_taken_ += fleet_.host.Now() - began;
-  time_allowed_ += AmpleTimeFor(blob);
+  time_allowed_ += AmpleTimeFor(cargo);
   co_return true;
 }
 
-Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<WorkerId> sources,
+Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> sources,
                                            std::vector<WorkerId> apart, Urgency urgency,
                                            size_t set_size, CopyBatch* batch) {
   const size_t machines = fleet_.roster.MachinesUsable();
   for (std::set<WorkerId> tried; tried.size() < kTriesMax;) {
     const Member* destination = nullptr;
     const auto choose = [&] {
-      return destination = ChooseDestination(blob, apart, tried, urgency, set_size);
+      return destination = ChooseDestination(cargo, apart, tried, urgency, set_size);
     };
     // The last that could take it is given all the time that it needs.
     const bool has_rivals =
         tried.size() + 1 < kTriesMax && tried.size() + apart.size() + 1 < machines;
     const int patience = urgency == Urgency::kCommit && has_rivals ? 1 << tried.size() : 0;
-    if (co_await Transfer(blob, sources, urgency, choose, batch, patience))
+    if (co_await Transfer(cargo, sources, urgency, choose, batch, patience))
       co_return destination->id();
     if (destination == nullptr) break;
     tried.insert(destination->id());
@@ -208,10 +216,10 @@ Task<std::optional<WorkerId>> Copier::Copy(const pb::Blob& blob, std::vector<Wor
   co_return std::nullopt;
 }
 
-Task<bool> Copier::CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources,
-                          const Member& destination, Urgency urgency, CopyBatch& batch) {
+Task<bool> Copier::CopyTo(Cargo cargo, std::vector<WorkerId> sources, const Member& destination,
+                          Urgency urgency, CopyBatch& batch) {
   return Transfer(
-      blob, std::move(sources), urgency, [&destination] { return &destination; }, &batch);
+      cargo, std::move(sources), urgency, [&destination] { return &destination; }, &batch);
 }
 
 }  // namespace eshuf

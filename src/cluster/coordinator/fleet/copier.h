@@ -6,10 +6,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <optional>
 #include <set>
 #include <span>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -60,18 +60,29 @@ class CopyBatch {
 // Several copies at once fill a link better than one, since each also waits for two disks.
 inline constexpr uint32_t kCopiesForEachLink = 4;
 
+// A blob, or several that go the same way in one call. It does not own them.
+struct Cargo {
+  explicit(false) Cargo(const pb::Blob& blob) : blobs(&blob, 1), bytes(blob.size()) {}
+  explicit Cargo(std::span<const pb::Blob> several) : blobs(several) {
+    for (const pb::Blob& blob : blobs) bytes += blob.size();
+  }
+
+  std::span<const pb::Blob> blobs;
+  uint64_t bytes = 0;
+};
+
 class Copier {
  public:
   explicit Copier(Fleet fleet) : fleet_(fleet) {}
 
-  // Copies the blob from one of `sources` to a worker with room, which PlaceCopy chooses beside the
-  // holders `apart`. Returns that worker, or nothing if none could get it.
-  Task<std::optional<WorkerId>> Copy(const pb::Blob& blob, std::vector<WorkerId> sources,
+  // Copies the cargo from one of `sources` to a worker with room, which PlaceCopy chooses beside
+  // the holders `apart`. Returns that worker, or nothing if none could get it.
+  Task<std::optional<WorkerId>> Copy(Cargo cargo, std::vector<WorkerId> sources,
                                      std::vector<WorkerId> apart, Urgency urgency,
                                      size_t set_size = 0, CopyBatch* batch = nullptr);
 
   // The same to one worker.
-  Task<bool> CopyTo(const pb::Blob& blob, std::vector<WorkerId> sources, const Member& destination,
+  Task<bool> CopyTo(Cargo cargo, std::vector<WorkerId> sources, const Member& destination,
                     Urgency urgency, CopyBatch& batch);
 
   // Runs the steps that ask for a batch's copies, enough at once to keep all links busy. They are
@@ -96,22 +107,23 @@ class Copier {
   };
   class Passage;
 
-  [[nodiscard]] bool HasRoom(const Member& worker, const pb::Blob& blob, Urgency urgency) const;
-  const Member* ChooseDestination(const pb::Blob& blob, std::span<const WorkerId> apart,
+  [[nodiscard]] bool HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const;
+  const Member* ChooseDestination(Cargo cargo, std::span<const WorkerId> apart,
                                   const std::set<WorkerId>& tried, Urgency urgency,
                                   size_t set_size);
 
   // `choose` is called when a source is free. It names the destination, or null for none. A copy
   // that dawdles is given up after `patience` times the usual wait, or never if that is 0.
-  Task<bool> Transfer(const pb::Blob& blob, std::vector<WorkerId> sources, Urgency urgency,
+  Task<bool> Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
                       std::function<const Member*()> choose, CopyBatch* batch, int patience = 0);
-  Task<> ThrowIfItDawdles(const pb::Blob& blob, WorkerId destination, int patience);
+  Task<> ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience);
 
   Fleet fleet_;
   Takers takers_{fleet_.roster};
   Gate beside_jobs_;
-  std::map<WorkerId, Gate> sending_;  // By worker. So is the next.
-  std::map<WorkerId, Gate> receiving_;
+  std::optional<uint64_t> trickles_in_;         // The generation of the roster.
+  std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
+  std::unordered_map<WorkerId, Gate> receiving_;
   uint64_t bytes_lost_ = 0;
   uint64_t bytes_copied_ = 0;
   Duration time_taken_{};  // By the copies that have been made. So is the next.

@@ -1,6 +1,7 @@
 // What one coordinator knows of the workers, from their heartbeats and from the register.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -176,9 +177,9 @@ class Roster {
   ClusterClock clock_;
   Instant make_way_until_;
   Members members_;
-  std::unordered_map<WorkerId, const Member*> by_id_;  // Only to find them sooner.
-  Members unheard_;                                    // Known only from the register.
-  WorkerList listed_;                                  // With the arrivals since it was read.
+  boost::unordered_flat_map<uint64_t, const Member*> by_id_;  // Only to find them sooner.
+  Members unheard_;                                           // Known only from the register.
+  WorkerList listed_;  // With the arrivals since it was read.
   bool awaits_register_ = false;
   Twins twins_;
   Norm norm_;

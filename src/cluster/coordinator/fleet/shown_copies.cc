@@ -187,19 +187,26 @@ Task<> ShownCopies::ForEachGroup(Host& host, std::function<void(const BlobGroup&
 }
 
 Task<std::vector<size_t>> ShownCopies::BlobsOf(Host& host, std::span<const size_t> groups) const {
+  constexpr size_t kNotWanted = SIZE_MAX;
   std::vector<size_t> numbers;
-  std::vector<bool> sets(sets_->all().size());
-  bool any_set = false;
+  std::vector<size_t> next(sets_->all().size(), kNotWanted);  // Where each set's next blob goes.
+  size_t of_sets = 0;
   for (const size_t group : groups) {
-    if (group < sets.size()) {
-      any_set = sets[group] = true;
-    } else {
-      numbers.push_back(singled_out_[group - sets.size()]);
-    }
+    if (group < next.size()) next[group] = std::exchange(of_sets, of_sets + Group(group).blobs);
   }
-  if (!any_set) co_return numbers;
+  co_await MoveBytes(host, (of_sets + groups.size()) * sizeof(size_t), [&] {
+    numbers.reserve(of_sets + groups.size());
+    numbers.resize(of_sets);
+    for (const size_t group : groups) {
+      if (group >= next.size()) numbers.push_back(singled_out_[group - next.size()]);
+    }
+  });
+  if (of_sets == 0) co_return numbers;
+  const auto picked = std::span(singled_out_).subspan(blobs_.singles());
   co_await blobs_.ForEachOffloaded(host, kOfDocument, [&](const pb::Blob& blob, size_t number) {
-    if (sets[sets_->NumberOf(blob)] && !picked_.Seeks(MarkOf(blob))) numbers.push_back(number);
+    size_t& place = next[sets_->NumberOf(blob)];
+    if (place != kNotWanted && !std::ranges::binary_search(picked, number))
+      numbers[place++] = number;
   });
   co_return numbers;
 }

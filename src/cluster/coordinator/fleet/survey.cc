@@ -17,8 +17,15 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kPatienceOfAJob = 1s;
-constexpr size_t kAskedAtOnce = 32;
 constexpr size_t kMarksAtOnce = 2048;
+
+// A worker reads the end of each blob, which takes seconds if it has many. So more workers are then
+// asked at once, as far as the memory for their answers allows.
+size_t AskedAtOnce(size_t blobs, size_t workers) {
+  constexpr size_t kBlobsUnderWayMax = 4'000'000;
+  const size_t each = 1 + (blobs / std::max<size_t>(workers, 1));
+  return std::max<size_t>(32, std::min(each / 2, kBlobsUnderWayMax / each));
+}
 
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
@@ -273,7 +280,8 @@ Task<Survey> Survey::Recall(Fleet fleet, BlobList blobs, WorkerTest has_shown) {
 
 Task<> Survey::AskAll(Fleet fleet, std::set<WorkerId> workers, Duration patience) {
   auto next = workers.begin();
-  co_await ForEach(fleet.host, workers.size(), kAskedAtOnce,
+  const size_t at_once = AskedAtOnce(shown_.blobs().size(), shown_.listed().size());
+  co_await ForEach(fleet.host, workers.size(), at_once,
                    [&](size_t) { return Ask(fleet, *next++, patience); });
 }
 
@@ -351,6 +359,7 @@ Task<std::vector<uint64_t>> Survey::Note(Host& host, WorkerId worker, pb::HeldBl
     workers_.at(worker).unreadable.insert(name);
   }
   std::vector<uint64_t> marks(held.marks().begin(), held.marks().end());
+  google::protobuf::RepeatedField<uint64_t>().Swap(held.mutable_marks());
   std::map<uint64_t, const std::string*> names;
   for (pb::Blob& blob : *held.mutable_readable()) {
     const uint64_t mark = MarkOf(blob);

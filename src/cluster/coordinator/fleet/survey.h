@@ -86,7 +86,8 @@ class Survey {
   using VisitGroup = std::function<void(const BlobGroup&, const Copies&)>;
   [[nodiscard]] Task<> ForEachGroup(Host& host, VisitGroup visit) const;
 
-  // The numbers of the blobs whose group passes the test, which may run on other threads.
+  // The numbers of the blobs whose group passes the test, group by group. The test may run on other
+  // threads.
   using GroupTest = std::function<bool(const BlobGroup&, const Copies&)>;
   [[nodiscard]] Task<std::vector<size_t>> BlobsWhere(Host& host, GroupTest test) const;
   [[nodiscard]] pb::Blob BlobAt(size_t number) const { return shown_.blobs().At(number); }

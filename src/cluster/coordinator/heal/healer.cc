@@ -10,6 +10,7 @@
 #include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/heal/gate.h"
 #include "cluster/coordinator/heal/mend.h"
+#include "cluster/coordinator/heal/rearrange.h"
 #include "cluster/protocol/limits.h"
 
 namespace eshuf {

@@ -1,5 +1,5 @@
 // Takes one dataset, upload or epoch through the three steps: see what exists (see.h), plan
-// (plan.h), and carry out (mend.h and gate.h). service.h decides when.
+// (plan.h), and carry out (mend.h, rearrange.h and gate.h). service.h decides when.
 #pragma once
 
 #include <cstdint>

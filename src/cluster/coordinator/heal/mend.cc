@@ -1,24 +1,27 @@
 #include "cluster/coordinator/heal/mend.h"
 
 #include <algorithm>
-#include <map>
+#include <array>
+#include <deque>
 #include <optional>
 #include <span>
 #include <string>
-#include <tuple>
 #include <utility>
 #include <vector>
 
-#include "runtime/base/task_group.h"
+#include "cluster/coordinator/fleet/steps.h"
 
 namespace eshuf {
 namespace {
 
-// One pass regroups at most one block in so many, since a copy is on two disks until the pass ends.
-constexpr size_t kBlocksForEachRegrouped = 8;
-
 // Once so many blobs have been mended they are listed, which bounds the memory that it takes.
-constexpr size_t kBlobsInARound = 1'000'000;
+constexpr size_t kBlobsInARound = 3'000'000;
+
+// A call costs the coordinator ten times what one more blob in it does. Calls grow only while each
+// worker is left with many, so that all links stay busy to the end.
+constexpr size_t kBlobsInACallMax = 8;
+constexpr size_t kCallsForEachWorkerMin = 128;
+constexpr uint64_t kBytesInACallMax = 512 * kMiB;
 
 std::vector<WorkerId> Joined(std::vector<WorkerId> workers, const std::vector<WorkerId>& more) {
   workers.insert(workers.end(), more.begin(), more.end());
@@ -45,212 +48,171 @@ Urgency UrgencyOf(size_t good, Urgency ordinary) {
   return good == 1 ? Urgency::kLastCopy : ordinary;
 }
 
-struct Mender {
-  // Gives the blob its next copy if it has just `level` good ones, and at the last level all.
-  Task<> MendBlob(size_t number, size_t level, bool is_last_level) {
-    if (batch.called_off() || changes.size() >= kBlobsInARound) co_return;
-    const pb::Blob blob = sight.survey.BlobAt(number);
-    Copies copies = sight.survey.Of(blob);
-    only_spares &= std::ranges::equal(copies.good, blob.holders());
-    if (const auto earlier = changes.find(blob.name()); earlier != changes.end()) {
-      for (const WorkerId worker : earlier->second.added) {
-        if (std::ranges::count(copies.Readable(), worker) == 0) copies.good.push_back(worker);
+class Mender {
+ public:
+  Mender(CoordinatorContext& coordinator, Copier& copier, const Sight& sight, Urgency urgency,
+         CopyBatch& batch, Shortfall& left)
+      : fleet_(coordinator.fleet),
+        copier_(&copier),
+        sight_(&sight),
+        urgency_(urgency),
+        batch_(&batch),
+        left_(&left) {}
+
+  // Takes on the blobs that have so many good copies, but for those whose others are only away.
+  Task<> TakeOn(size_t level) {
+    const CopyCounts counts = sight_->counts;
+    const auto is_due = [&](const BlobGroup& group, const Copies& copies) {
+      return LevelOf(group.blob, copies, counts) == level &&
+             (counts.Missing(copies) > 0 ||
+              !std::ranges::is_permutation(ToList(group.blob, copies, counts),
+                                           HoldersOf(group.blob)));
+    };
+    std::vector<size_t>& due = numbers_[level];
+    due = co_await sight_->survey.BlobsWhere(fleet_.host, is_due);
+    const size_t calls =
+        kCallsForEachWorkerMin * std::max<size_t>(fleet_.roster.members().size(), 1);
+    const size_t most = std::clamp<size_t>(due.size() / calls, 1, kBlobsInACallMax);
+    co_await OffloadInSteps(fleet_.host, due.size(), [&](size_t begin, size_t end) {
+      while (begin < end) {
+        bundles_.push_back(
+            {FirstAlike(std::span(due).subspan(begin, std::min(most, end - begin)))});
+        begin += bundles_.back().numbers.size();
       }
+    });
+  }
+
+  // Gives each blob its next copy if it has just `level` good ones, and at the last level all.
+  Task<> Raise(size_t level) {
+    const auto mend = [this, level](size_t index) { return MendBundle(bundles_[index], level); };
+    co_await copier_->Run(*batch_, bundles_.size(), mend);
+  }
+
+  Task<HolderChanges> Changes() {
+    HolderChanges changes;
+    co_await OffloadInSteps(fleet_.host, bundles_.size(), [&](size_t begin, size_t end) {
+      for (; begin < end; ++begin) {
+        if (bundles_[begin].is_begun) NoteChanges(bundles_[begin], changes);
+      }
+    });
+    co_return changes;
+  }
+
+  [[nodiscard]] bool has_work() const { return !bundles_.empty(); }
+  [[nodiscard]] bool round_is_full() const { return blobs_changed_ >= kBlobsInARound; }
+  [[nodiscard]] uint64_t copies_made() const { return copies_made_; }
+  [[nodiscard]] bool only_spares() const { return only_spares_; }  // No listed copy was lost.
+
+ private:
+  // Blobs that list the same holders, and are on the same workers.
+  struct Bundle {
+    std::span<const size_t> numbers;
+    boost::container::small_vector<WorkerId, 2> made{};
+    bool is_begun = false;
+  };
+
+  [[nodiscard]] std::span<const size_t> FirstAlike(std::span<const size_t> numbers) const {
+    const Survey& survey = sight_->survey;
+    const pb::Blob first = survey.BlobAt(numbers.front());
+    const std::vector<WorkerId> readable = survey.Of(first).Readable();
+    const auto is_alike = [&](size_t number) {
+      const pb::Blob blob = survey.BlobAt(number);
+      return std::ranges::is_permutation(blob.holders(), first.holders()) &&
+             std::ranges::is_permutation(survey.Of(blob).Readable(), readable);
+    };
+    if (first.size() * numbers.size() > kBytesInACallMax) return numbers.first(1);
+    return {numbers.begin(), std::ranges::find_if_not(numbers.subspan(1), is_alike)};
+  }
+
+  [[nodiscard]] Copies CopiesOf(const Bundle& bundle, const pb::Blob& first) const {
+    Copies copies = sight_->survey.Of(first);
+    copies.good.insert(copies.good.end(), bundle.made.begin(), bundle.made.end());
+    return copies;
+  }
+
+  Task<> MendBundle(Bundle& bundle, size_t level) {
+    if (batch_->called_off() || round_is_full()) co_return;
+    std::vector<pb::Blob> blobs;
+    blobs.reserve(bundle.numbers.size());
+    for (const size_t number : bundle.numbers) blobs.push_back(sight_->survey.BlobAt(number));
+    const Cargo cargo(blobs);
+    Copies copies = CopiesOf(bundle, blobs.front());
+    if (!std::exchange(bundle.is_begun, true)) {
+      only_spares_ &= std::ranges::equal(copies.good, blobs.front().holders());
+      if (sight_->counts.Missing(copies) == 0) blobs_changed_ += blobs.size();
     }
     if (copies.good.size() < level) co_return;  // An earlier level has tried in vain.
-    NoteChange(blob, ToList(blob, copies, sight.counts), changes);
-    while (sight.counts.Missing(copies) > 0 && (is_last_level || copies.good.size() == level)) {
+    while (sight_->counts.Missing(copies) > 0 &&
+           (level + 1 == numbers_.size() || copies.good.size() == level)) {
       const std::optional<WorkerId> worker =
-          co_await copier.Copy(blob, copies.Readable(), Joined(copies.good, copies.away),
-                               UrgencyOf(level, urgency), sight.set_size(), &batch);
+          co_await copier_->Copy(cargo, copies.Readable(), Joined(copies.good, copies.away),
+                                 UrgencyOf(level, urgency_), sight_->set_size(), batch_);
       if (!worker) break;
+      if (bundle.made.empty()) blobs_changed_ += blobs.size();
       copies.good.push_back(*worker);
-      NoteChange(blob, ToList(blob, copies, sight.counts), changes);
-      ++copies_made;
+      bundle.made.push_back(*worker);
+      copies_made_ += blobs.size();
       // The last one counts as missing until the next survey has found it listed.
-      if (left.copies_missing > 1) --left.copies_missing;
-      left.bytes_missing -= std::min(left.bytes_missing, blob.size());
+      if (left_->copies_missing > blobs.size()) left_->copies_missing -= blobs.size();
+      left_->bytes_missing -= std::min(left_->bytes_missing, cargo.bytes);
     }
   }
 
-  Copier& copier;
-  const Sight& sight;
-  Urgency urgency;
-  Shortfall& left;
-  CopyBatch batch;
-  HolderChanges changes;
-  uint64_t copies_made = 0;
-  bool only_spares = sight.holding.kind == Holding::kEpoch;  // No listed copy was lost.
-};
-
-// The copy at home; then those that are not on suspects; then unlisted ones, so that a worker that
-// returns gets back what it had; and then those on the workers that store least. But each rack has
-// one before any has two.
-std::vector<WorkerId> BestCopies(const pb::Blob& blob, std::vector<WorkerId> good, WorkerId home,
-                                 const Sight& sight, const Roster& roster, Balance& balance) {
-  const size_t wanted = sight.counts.wanted;
-  std::ranges::sort(good, {}, [&](WorkerId worker) {
-    return std::tuple(worker != home, roster.Find(worker)->suspect, Lists(blob, worker),
-                      balance.Excess(worker));
-  });
-  const std::vector<Location> locations = sight.survey.LocationsOf(good);
-  std::map<WorkerId, std::pair<size_t, size_t>> ranks;
-  for (size_t rank = 0; rank < good.size(); ++rank) {
-    ranks[good[rank]] = {CountInRack(std::span(locations).first(rank), locations[rank].rack), rank};
-  }
-  std::ranges::sort(good, {}, [&](WorkerId worker) { return ranks[worker]; });
-  for (size_t rank = 0; const WorkerId worker : good) {
-    balance.Shift(Lists(blob, worker) ? worker : WorkerId(), rank++ < wanted ? worker : WorkerId(),
-                  blob.size());
-  }
-  good.resize(wanted);
-  return good;
-}
-
-std::optional<Balance::Move> ProposeMove(const pb::Blob& blob, const Balance::Stored& stored,
-                                         const Sight& sight, const Rearrangement& wanted,
-                                         Balance& balance) {
-  const std::vector<WorkerId>& good = stored.holders;
-  if (CountListed(blob, good) != good.size()) return std::nullopt;
-  if (wanted.vacates) return balance.Vacate(stored);
-  // Any room for a blob that lacks a copy should take one.
-  if (std::cmp_not_equal(good.size(), blob.holders_size()) || good.size() < sight.counts.possible)
-    return std::nullopt;
-  std::optional<Balance::Move> move;
-  if (sight.CanSpread(good)) move = balance.Spread(stored);
-  if (!move && wanted.moves != Moves::kNone) move = balance.EvenOut(stored, wanted.moves);
-  if (!move && wanted.regroups) move = balance.Regroup(stored);
-  return move;
-}
-
-struct Mover {
-  // Once a worker has come or gone, a repair may be waiting for this to end.
-  Task<> Move(const pb::Blob& blob, Balance::Move move) {
-    if (roster.generation() != generation) co_return;
-    std::vector<WorkerId> holders(blob.holders().begin(), blob.holders().end());
-    if (!co_await copier.CopyTo(blob, holders, *move.to, urgency, batch)) co_return;
-    std::ranges::replace(holders, move.from, move.to->id());
-    NoteChange(blob, holders, changes);
-    ++moved;
-  }
-
-  // A survey reads only the end of each copy. One that has been out of the cluster's sight is read
-  // whole, and mended, before it displaces another. If that fails, the listed ones stay.
-  Task<> Trim(const pb::Blob& blob, std::vector<WorkerId> keepers, std::vector<WorkerId> good) {
-    for (const WorkerId keeper : keepers) {
-      const Member& member = *roster.Find(keeper);
-      if (Lists(blob, keeper) && !member.was_shaken) continue;
-      if (roster.generation() == generation &&
-          co_await copier.CopyTo(blob, good, member, Urgency::kEvening, batch))
-        continue;
-      co_return NoteChange(blob, std::span(good).first(keepers.size()), changes);
+  void NoteChanges(const Bundle& bundle, HolderChanges& changes) const {
+    const pb::Blob first = sight_->survey.BlobAt(bundle.numbers.front());
+    NoteChange(first, ToList(first, CopiesOf(bundle, first), sight_->counts), changes);
+    for (const size_t number : bundle.numbers.subspan(1)) {
+      changes.Share(sight_->survey.BlobAt(number).name(), first.name());
     }
-    NoteChange(blob, keepers, changes);
   }
 
-  const Roster& roster;
-  Copier& copier;
-  Urgency urgency;
-  CopyBatch batch;
-  uint64_t generation = roster.generation();
-  HolderChanges changes;
-  uint64_t moved = 0;
+  Fleet fleet_;
+  Copier* copier_;
+  const Sight* sight_;
+  Urgency urgency_;
+  CopyBatch* batch_;
+  Shortfall* left_;
+  std::array<std::vector<size_t>, kLevels> numbers_;  // Of the blobs, by the level they began at.
+  std::deque<Bundle> bundles_;
+  uint64_t blobs_changed_ = 0;
+  uint64_t copies_made_ = 0;
+  bool only_spares_ = sight_->holding.kind == Holding::kEpoch;
 };
 
 }  // namespace
 
 Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
                   const HealingPlan& plan, Urgency urgency, Rivals rivals, Shortfall& left) {
-  Mender mender{.copier = copier,
-                .sight = sight,
-                .urgency = urgency,
-                .left = left,
-                .batch = {coordinator.host, rivals.fleet_has_changed}};
+  CopyBatch batch(coordinator.host, rivals.fleet_has_changed);
+  Mender mender(coordinator, copier, sight, urgency, batch, left);
   const bool can_save =
       coordinator.fleet.roster.MachinesWritable() >= sight.document_counts.possible;
   Mended mended;
-  std::vector<size_t> blobs;
-  for (size_t level = 0; level < plan.to_mend.size() && !mended.put_off; ++level) {
-    // Nothing is done for copies that are only away.
-    const auto is_due = [&](const BlobGroup& group, const Copies& copies) {
-      return LevelOf(group.blob, copies, sight.counts) == level &&
-             (sight.counts.Missing(copies) > 0 ||
-              !std::ranges::is_permutation(ToList(group.blob, copies, sight.counts),
-                                           HoldersOf(group.blob)));
-    };
-    if (plan.to_mend[level] > 0) {
-      const std::vector<size_t> due = co_await sight.survey.BlobsWhere(coordinator.host, is_due);
-      blobs.insert(blobs.end(), due.begin(), due.end());
-    }
-    if (blobs.empty()) continue;
+  for (size_t level = 0; level < kLevels && !mended.put_off; ++level) {
+    if (plan.to_mend[level] > 0) co_await mender.TakeOn(level);
+    if (!mender.has_work()) continue;
     // What has been rescued from draining workers is listed at once, in a document that stays.
-    const bool has_rescued = (level == 1 && mender.copies_made > 0) ||
+    const bool has_rescued = (level == 1 && mender.copies_made() > 0) ||
                              (level > 0 && plan.document_is_leaving && can_save);
     if (has_rescued || rivals.wait_before(UrgencyOf(level, urgency))) {
       mended.put_off = UrgencyOf(level, urgency);
       break;
     }
-    const auto mend = [&](size_t index) {
-      return mender.MendBlob(blobs[index], level, level + 1 == plan.to_mend.size());
-    };
-    co_await copier.Run(mender.batch, blobs.size(), mend);
-    if (mender.changes.size() >= kBlobsInARound) mended.put_off = UrgencyOf(level, urgency);
-    if (mender.batch.called_off()) mended.put_off = UrgencyOf(0, urgency);
+    co_await mender.Raise(level);
+    if (mender.round_is_full()) mended.put_off = UrgencyOf(level, urgency);
+    if (batch.called_off()) mended.put_off = UrgencyOf(0, urgency);
   }
-  if (can_save) mender.changes.insert(plan.to_save.begin(), plan.to_save.end());
-  if (mender.changes.empty()) co_return mended;
-  co_await PublishHolders(coordinator, sight.holding, std::move(mender.changes),
-                          sight.inventory.pointers);
-  const std::string_view event = mender.only_spares ? "spares_made" : "repaired";
-  coordinator.host.Log(mender.copies_made == 0 ? "holders_listed" : event, "{}: {} new copies",
-                       IdText(sight.holding.owner), mender.copies_made);
+  HolderChanges changes = co_await mender.Changes();
+  for (const std::string& document : plan.to_save) {
+    if (can_save) changes[document];
+  }
+  if (changes.empty()) co_return mended;
+  co_await PublishHolders(coordinator, sight.holding, std::move(changes), sight.inventory.pointers);
+  const std::string_view event = mender.only_spares() ? "spares_made" : "repaired";
+  coordinator.host.Log(mender.copies_made() == 0 ? "holders_listed" : event, "{}: {} new copies",
+                       IdText(sight.holding.owner), mender.copies_made());
   mended.changed = true;
   co_return mended;
-}
-
-Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
-                         Balance& balance, Rearrangement wanted) {
-  Mover mover{.roster = coordinator.fleet.roster,
-              .copier = copier,
-              .urgency = wanted.vacates ? Urgency::kMakingRoom : Urgency::kEvening,
-              .batch = {coordinator.host, std::move(wanted.fleet_has_changed)}};
-  std::vector<std::pair<pb::Blob, Balance::Move>> proposed;
-  std::vector<std::pair<pb::Blob, std::vector<WorkerId>>> surplus;
-  const auto consider = [&](const pb::Blob& blob, WorkerId home) {
-    const Balance::Stored stored{blob.size(), sight.survey.Of(blob).good, home, sight.set_size()};
-    const std::vector<WorkerId>& good = stored.holders;
-    const bool listed_are_good = std::cmp_equal(CountListed(blob, good), blob.holders_size());
-    if (listed_are_good && good.size() > sight.counts.wanted) {
-      surplus.emplace_back(blob, BestCopies(blob, good, home, sight, mover.roster, balance));
-    } else if (const auto move = ProposeMove(blob, stored, sight, wanted, balance)) {
-      balance.Shift(move->from, move->to->id(), blob.size());
-      proposed.emplace_back(blob, *move);
-      wanted.regroups &= proposed.size() * kBlocksForEachRegrouped < sight.inventory.blobs.size();
-    }
-  };
-  co_await sight.inventory.blobs.ForEachInSteps(coordinator.host, consider);
-  const auto rearrange = [&](size_t index) {
-    if (index < surplus.size()) {
-      const auto& [blob, keepers] = surplus[index];
-      return mover.Trim(blob, keepers, sight.survey.Of(blob).good);
-    }
-    const auto& [blob, move] = proposed[index - surplus.size()];
-    return mover.Move(blob, move);
-  };
-  co_await copier.Run(mover.batch, surplus.size() + proposed.size(), rearrange);
-  for (const Pointer& pointer : sight.inventory.pointers) {
-    const pb::Blob& document = pointer.document;
-    std::vector<WorkerId> good = sight.survey.Of(document).good;
-    good.resize(CountListed(document, good));
-    if (!sight.CanSpread(good)) continue;
-    mover.changes[document.name()];
-    ++mover.moved;
-  }
-  if (!mover.changes.empty()) {
-    co_await PublishHolders(coordinator, sight.holding, std::move(mover.changes),
-                            sight.inventory.pointers);
-  }
-  co_return mover.moved;
 }
 
 }  // namespace eshuf

@@ -1,5 +1,4 @@
-// The healer's third step, but for deleting: it makes copies, and changes which ones are listed.
-// Both functions throw as PublishHolders does.
+// The healer's third step for what is missing: it makes copies, and lists them.
 #pragma once
 
 #include <cstdint>
@@ -8,7 +7,6 @@
 
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/fleet/copier.h"
-#include "cluster/coordinator/heal/balance.h"
 #include "cluster/coordinator/heal/plan.h"
 #include "runtime/base/task.h"
 
@@ -28,19 +26,8 @@ struct Mended {
 // Gives each blob its number of copies on workers that stay, and unlists no good one. All get a
 // first such copy before any gets a second, and a second before any gets more. `urgency` is that of
 // a copy that is not one of the last. `left` begins as the plan's, and shrinks as copies are made.
+// Throws as PublishHolders does.
 Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
                   const HealingPlan& plan, Urgency urgency, Rivals rivals, Shortfall& left);
-
-struct Rearrangement {
-  Moves moves = Moves::kNone;
-  bool regroups = false;
-  bool vacates = false;  // See Balance::WantRoom. Then nothing else moves.
-  std::function<bool()> fleet_has_changed;
-};
-
-// Lists no more copies than are wanted, spreads over the racks those that share one, and moves some
-// as `balance` proposes. Returns how many it has moved.
-Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
-                         Balance& balance, Rearrangement wanted);
 
 }  // namespace eshuf

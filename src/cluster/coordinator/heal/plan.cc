@@ -72,7 +72,7 @@ std::optional<size_t> LevelOf(const pb::Blob& blob, const Copies& copies, CopyCo
   const size_t enough = std::clamp(copies.good.size(), counts.possible, counts.wanted);
   const bool is_whole = listed >= enough && std::cmp_equal(listed, blob.holders_size());
   if (is_whole || !copies.readable() || IsDocumentName(blob.name())) return std::nullopt;
-  return std::min<size_t>(copies.good.size(), 2);
+  return std::min<size_t>(copies.good.size(), kLevels - 1);
 }
 
 Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
@@ -103,7 +103,7 @@ Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
     copies.other.resize(CountListed(document, copies.other));
     Count(Alone(document), copies, sight.document_counts, plan.left);
     if (!copies.other.empty() || sight.document_counts.Missing(copies) > 0) {
-      plan.to_save[document.name()];
+      plan.to_save.insert(document.name());
       plan.document_is_leaving |= copies.good.empty() && !copies.other.empty();
     } else {
       CountSharing(sight, copies, 1, plan);

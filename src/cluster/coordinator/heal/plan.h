@@ -42,12 +42,14 @@ struct Shortfall {
   void Add(const Shortfall& other);
 };
 
+inline constexpr size_t kLevels = 3;  // See LevelOf.
+
 struct HealingPlan {
   Shortfall left;
 
   // How many blobs lack copies or are wrongly listed, by LevelOf.
-  std::array<uint64_t, 3> to_mend{};
-  HolderChanges to_save;             // Documents are not copied, but saved anew.
+  std::array<uint64_t, kLevels> to_mend{};
+  std::set<std::string> to_save;     // Documents are not copied, but saved anew.
   bool document_is_leaving = false;  // Only draining workers have one of those.
 
   bool can_spread = false;         // Some blob over more racks.

@@ -96,9 +96,15 @@ class BlobService {
 
   Task<> Copy(const pb::CopyBlob& request, Caller caller) {
     caller.Require(pb::Claims::CLUSTER, 0);
-    std::vector<pb::Peer> sources(request.sources().begin(), request.sources().end());
-    co_await FetchBlob(*worker_, request.blob(), std::move(sources), caller.channel);
-    co_await Evict(request.blob());
+    const std::vector<pb::Peer> sources(request.sources().begin(), request.sources().end());
+    Instant shown = worker_->host.Now();
+    const Progress moved = [&](uint64_t) { return ShowLife(worker_->host, caller.channel, shown); };
+    for (int index = 0; index <= request.more_size(); ++index) {
+      const pb::Blob& blob = index == 0 ? request.blob() : request.more(index - 1);
+      co_await moved(0);
+      co_await FetchBlob(*worker_, blob, sources, moved);
+      co_await Evict(blob);
+    }
     co_await caller.channel.Send(pb::Empty());
   }
 

@@ -20,88 +20,9 @@ Task<bool> SwapPart(MetaStore& meta, Stored<pb::PartRecord> part, pb::Blob docum
   co_return (co_await meta.Commit(std::move(with))).has_value();
 }
 
-// A blob without holders would read as one left in place.
-void Apply(const HolderChanges& changes, pb::Blob& blob) {
-  const auto found = changes.find(blob.name());
-  if (found == changes.end()) return;
-  const HolderChange& change = found->second;
-  auto holders = change.added;
-  for (const WorkerId holder : HoldersOf(blob)) {
-    if (!change.removed.contains(holder)) holders.insert(holder);
-  }
-  if (!holders.empty()) blob.mutable_holders()->Assign(holders.begin(), holders.end());
-}
-
-// Returns whether its bytes have changed.
-template <typename Item>
-bool ApplyToItem(const HolderChanges& changes, Item& item) {
-  if (!item.has_blob()) return false;
-  const auto found = changes.find(item.blob().name());
-  if (found == changes.end() || found->second.recoded.empty()) {
-    Apply(changes, *item.mutable_blob());
-    return false;
-  }
-  CHECK(item.ParseFromString(found->second.recoded));
-  return true;
-}
-
-BlockSheet Moved(const BlockSheet& sheet, const HolderChanges& changes) {
-  std::vector<BlockPlace> places(sheet.size());
-  pb::Blob blob;
-  for (size_t row = 0; row < sheet.size(); ++row) {
-    sheet.Read(row, blob);
-    Apply(changes, blob);
-    places[row].home = sheet.home(row);
-    for (const WorkerId holder : HoldersOf(blob)) places[row].holders.push_back(holder);
-  }
-  return sheet.WithPlaces(places);
-}
-
-BlockSheet Recoded(const BlockSheet& sheet, const HolderChanges& changes, pb::Dataset& rest) {
-  SheetWriter writer;
-  pb::Block block;
-  for (size_t row = 0; row < sheet.size(); ++row) {
-    sheet.Read(row, block);
-    if (ApplyToItem(changes, block)) NoteRecoding(rest, block.blob());
-    writer.Add(block);
-  }
-  return writer.Finish().front();
-}
-
-Task<std::shared_ptr<const PackedDataset>> Changed(Host& host, const PackedDataset& dataset,
-                                                   const HolderChanges& changes) {
-  const bool recodes = std::ranges::any_of(
-      changes, [](const auto& change) { return !change.second.recoded.empty(); });
-  pb::Dataset rest;
-  co_await MoveBytes(host, dataset.stored_bytes(), [&] { rest = dataset.rest(); });
-  for (pb::Blob& keys : *rest.mutable_keys()) Apply(changes, keys);
-  std::vector<BlockSheet> sheets = dataset.sheets();
-  for (BlockSheet& sheet : sheets) {
-    co_await host.Offload(
-        [&] { sheet = recodes ? Recoded(sheet, changes, rest) : Moved(sheet, changes); });
-  }
-  std::shared_ptr<const PackedDataset> changed;
-  co_await MoveBytes(host, dataset.stored_bytes(), [&] {
-    changed = std::make_shared<PackedDataset>(
-        recodes ? PackedDataset(std::move(rest), dataset.dictionaries(), std::move(sheets))
-                : dataset.Moved(std::move(rest), std::move(sheets)));
-  });
-  co_return changed;
-}
-
-Task<std::shared_ptr<const PackedEpoch>> Changed(Host& host, const PackedEpoch& epoch,
-                                                 const HolderChanges& changes) {
-  const auto segments = [&](const PackedEpoch::Sink& add) {
-    for (pb::Segment segment : epoch.items()) {
-      ApplyToItem(changes, segment);
-      add(segment);
-    }
-  };
-  std::shared_ptr<const PackedEpoch> changed;
-  co_await host.Offload([&] {
-    changed = std::make_shared<PackedEpoch>(epoch.rest(), epoch.dictionaries(), segments);
-  });
-  co_return changed;
+// Most pieces of a changed document are shared with the one before.
+bool AreSame(std::string_view one, std::string_view other) {
+  return (one.begin() == other.begin() && one.end() == other.end()) || one == other;
 }
 
 // Returns `blob` itself if there is no need to save it.
@@ -112,9 +33,10 @@ Task<pb::Blob> SaveChanged(CoordinatorContext& coordinator, const pb::Blob& blob
   const auto document = co_await OrUnavailable(std::move(load));
   auto changed = co_await Changed(coordinator.host, *document, changes);
   bool is_same = false;
-  co_await MoveBytes(coordinator.host, blob.size(),
-                     [&] { is_same = changed->pieces() == document->pieces(); });
-  if (is_same && !changes.contains(blob.name())) co_return blob;
+  co_await MoveBytes(coordinator.host, blob.size(), [&] {
+    is_same = std::ranges::equal(changed->pieces(), document->pieces(), AreSame);
+  });
+  if (is_same && changes.Find(blob.name()) == nullptr) co_return blob;
   const pb::Blob saved =
       co_await SaveDocument(coordinator.fleet, OwnerId(blob.owner()), changed->pieces(), copies);
   coordinator.documents.Remember(saved, std::move(changed));
@@ -212,19 +134,6 @@ BlobList Inventory::AllBlobs() const {
   return all;
 }
 
-void NoteChange(const pb::Blob& blob, std::span<const WorkerId> holders, HolderChanges& changes) {
-  HolderChange change{.added = {holders.begin(), holders.end()}};
-  for (const WorkerId holder : HoldersOf(blob)) {
-    if (change.added.erase(holder) == 0) change.removed.insert(holder);
-  }
-  if (!change.added.empty() || !change.removed.empty()) changes[blob.name()] = std::move(change);
-}
-
-void NoteRecoding(pb::Dataset& rest, const pb::Blob& blob) {
-  const uint64_t mark = MarkOf(blob);
-  rest.set_recoding(XXH3_64bits_withSeed(&mark, sizeof mark, rest.recoding()) | 1);
-}
-
 // A removed dataset's record stays, and it is repaired, for as long as an epoch needs it.
 Task<bool> IsRemoved(CoordinatorContext& coordinator, Holding holding) {
   if (holding.kind == Holding::kUpload) holding.kind = Holding::kDataset;
@@ -252,7 +161,7 @@ Task<> PublishHolders(CoordinatorContext& coordinator, Holding holding, HolderCh
     const Inventory records = co_await ReadRecords(coordinator, holding);
     if (!std::ranges::equal(surveyed, records.pointers, {}, &Pointer::revision,
                             &Pointer::revision)) {
-      for (auto& [name, change] : changes) change.removed.clear();
+      changes.KeepAllHolders();
     }
     for (const Pointer& pointer : records.pointers) {
       uint32_t copies = records.document_copies;
@@ -279,7 +188,7 @@ Task<> PublishDocument(CoordinatorContext& coordinator, Holding holding, pb::Blo
 
 Task<> ReplaceDocument(CoordinatorContext& coordinator, Holding holding, pb::Blob lost,
                        pb::Blob found, HolderChanges changes) {
-  changes.try_emplace(found.name());
+  changes[found.name()];
   const Inventory records = co_await ReadRecords(coordinator, holding);
   for (const Pointer& pointer : records.pointers) {
     if (pointer.document.SerializeAsString() != lost.SerializeAsString()) continue;

@@ -1,17 +1,16 @@
 // What a dataset, the parts of an upload or a job keep on the workers, and changes to who holds it.
 #pragma once
 
-#include <boost/container/flat_set.hpp>
 #include <compare>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <span>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "cluster/coordinator/core/context.h"
+#include "cluster/coordinator/core/holdings/changes.h"
 #include "cluster/coordinator/fleet/blob_list.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/task.h"
@@ -50,36 +49,6 @@ struct Inventory {
 
   [[nodiscard]] BlobList AllBlobs() const;  // With the documents.
 };
-
-struct HolderChange {
-  using Workers = boost::container::small_flat_set<WorkerId, 2>;
-
-  Workers added;
-  Workers removed;
-  std::string recoded;  // If not empty, the serialized block or segment that takes its place.
-};
-
-// By blob name. An entry for a document has that saved anew, even if nothing in it changes.
-using HolderChanges = std::unordered_map<std::string, HolderChange>;
-
-// Adds what makes `holders` the blob's holders, if they are not.
-void NoteChange(const pb::Blob& blob, std::span<const WorkerId> holders, HolderChanges& changes);
-
-// For the block or segment `made`, which has the records of `lost` and perhaps other bytes.
-template <typename Item>
-void NoteRemade(const pb::Blob& lost, Item made, WorkerId holder, HolderChanges& changes) {
-  HolderChange& change = changes[lost.name()];
-  if (made.blob().name() == lost.name()) {
-    change.added.insert(holder);
-    return;
-  }
-  made.mutable_blob()->clear_holders();
-  made.mutable_blob()->add_holders(holder);
-  change.recoded = made.SerializeAsString();
-}
-
-// For a dataset in which this blob takes the place of one with other bytes.
-void NoteRecoding(pb::Dataset& rest, const pb::Blob& blob);
 
 // Whether the owner has certainly been removed, which explains any failure to repair it.
 Task<bool> IsRemoved(CoordinatorContext& coordinator, Holding holding);
