@@ -41,16 +41,15 @@ class Choice {
   [[nodiscard]] bool WantsSet() const { return wanted_->set_size > 0 && !wanted_->holders.empty(); }
 
   [[nodiscard]] std::optional<Candidate> InASet() const {
-    const std::vector<const Topology::Set*> sets =
-        topology_->SetsWith(wanted_->holders, wanted_->set_size);
+    const Topology::Sets sets = topology_->SetsWith(wanted_->holders, wanted_->set_size);
     Best<std::tuple<std::pair<size_t, bool>, bool, int64_t, uint64_t>> best;
     for (size_t step = 0; step < sets.size(); ++step) {
       Best<std::tuple<std::pair<size_t, bool>, uint64_t, int64_t>> next;
       bool all_bid = true;
       Bid sum;
-      for (const Topology::Machine* machine : *sets[Rotated(step, sets.size())]) {
-        if (Holds(machine->location)) continue;
-        const std::optional<Candidate> member = OnMachine(*machine);
+      for (const Topology::Machine& machine : sets[Rotated(step, sets.size())]) {
+        if (Holds(machine.location)) continue;
+        const std::optional<Candidate> member = OnMachine(machine);
         all_bid &= member.has_value();
         if (!member) break;
         sum.is_late |= member->bid.is_late;
@@ -71,9 +70,11 @@ class Choice {
     Best<std::tuple<std::pair<size_t, bool>, uint64_t, int64_t, uint64_t>> best;
     for (size_t step = 0, good = 0; step < locations.size() && good < enough; ++step) {
       const size_t worker = Rotated(step, locations.size());
+      const uint64_t lot = WantsSet() ? HashOfMachines(std::array{holders, locations[worker]}) : 0;
+      if (best.chosen && best.chosen->grade() == kBestGrade && lot > std::get<1>(best.key))
+        continue;
       const std::optional<Candidate> one = Holds(locations[worker]) ? std::nullopt : Ask(worker);
       if (!one) continue;
-      const uint64_t lot = WantsSet() ? HashOfMachines(std::array{holders, locations[worker]}) : 0;
       best.Offer(*one, {one->grade(), lot, one->bid.load, one->bid.turn});
       good += one->grade() == kBestGrade ? 1 : 0;
     }

@@ -77,9 +77,9 @@ Topology MachinesFrom(size_t first, size_t end, size_t racks) {
 std::map<uint64_t, std::vector<Location>> AllSets(const Topology& topology, size_t size) {
   std::map<uint64_t, std::vector<Location>> sets;
   for (const Location& one : topology.locations()) {
-    for (const Topology::Set* set : topology.SetsWith({&one, 1}, size)) {
+    for (const Topology::Set set : topology.SetsWith({&one, 1}, size)) {
       std::vector<Location> members;
-      for (const Topology::Machine* member : *set) members.push_back(member->location);
+      for (const Topology::Machine& member : set) members.push_back(member.location);
       sets[HashOfMachines(members)] = members;
     }
   }

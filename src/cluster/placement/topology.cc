@@ -1,6 +1,7 @@
 #include "cluster/placement/topology.h"
 
 #include <algorithm>
+#include <deque>
 #include <set>
 
 #include "records/order/digest.h"
@@ -11,9 +12,11 @@ namespace {
 
 uint64_t HashOf(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
 
+using Machines = std::vector<const Topology::Machine*>;
+
 // The machine at `first`, and each time the nearest one after it whose rack has the fewest so far.
-Topology::Set SetFrom(const Topology::Set& ring, size_t first, size_t size, size_t racks) {
-  Topology::Set set{ring[first]};
+Machines SetFrom(const Machines& ring, size_t first, size_t size, size_t racks) {
+  Machines set{ring[first]};
   std::vector<Location> locations{ring[first]->location};
   while (set.size() < std::min(size, ring.size())) {
     const Topology::Machine* best = nullptr;
@@ -62,44 +65,49 @@ uint64_t HashOfMachines(std::span<const Location> locations) {
 }
 
 Topology::SetsByMachine Topology::MakeSets(size_t size) const {
-  if (machines_.empty()) {
+  if (workers_.empty()) {
     for (size_t worker = 0; worker < locations_.size(); ++worker) {
-      const Location& location = locations_[worker];
-      machines_.try_emplace(location.machine, Machine{.location = location})
-          .first->second.workers.push_back(worker);
+      workers_[locations_[worker].machine].push_back(worker);
     }
   }
-  Set ring;
-  for (const auto& [name, machine] : machines_) ring.push_back(&machine);
+  std::deque<Machine> machines;
+  Machines ring;
+  for (const auto& [name, workers] : workers_) {
+    ring.push_back(&machines.emplace_back(Machine{locations_[workers.front()], workers}));
+  }
   const size_t racks = CountRacks(locations_);
   SetsByMachine sets;
-  std::set<Set> made;
+  std::set<Machines> made;
   for (uint64_t seed = 0; seed < kSetsForEachMachine; ++seed) {
     std::ranges::sort(ring, {}, [seed](const Machine* machine) {
       return XXH3_64bits_withSeed(&machine->location.machine, sizeof(uint64_t), seed);
     });
     for (size_t first = 0; first < ring.size(); ++first) {
-      Set set = SetFrom(ring, first, size, racks);
+      Machines set = SetFrom(ring, first, size, racks);
       std::ranges::sort(set, {}, MachineOf);
       if (!made.insert(set).second) continue;
-      for (const Machine* member : set) sets[MachineOf(member)].push_back(set);
+      for (const Machine* member : set) {
+        for (const Machine* each : set) sets[MachineOf(member)].push_back(*each);
+      }
     }
   }
   return sets;
 }
 
-std::vector<const Topology::Set*> Topology::SetsWith(std::span<const Location> holders,
-                                                     size_t size) const {
+Topology::Sets Topology::SetsWith(std::span<const Location> holders, size_t size) const {
   if (!sets_.contains(size)) sets_[size] = MakeSets(size);
   SetsByMachine& sets = sets_[size];
   const Location fewest =
       std::ranges::min(holders, {}, [&](const Location& one) { return sets[one.machine].size(); });
-  std::vector<const Set*> found;
-  for (const Set& set : sets[fewest.machine]) {
+  const size_t members = std::min(size, workers_.size());
+  Sets found;
+  for (Set rest = sets[fewest.machine]; !rest.empty(); rest = rest.subspan(members)) {
+    const Set set = rest.first(members);
     const auto is_in = [&](const Location& one) {
-      return std::ranges::count(set, one.machine, MachineOf) > 0;
+      return std::ranges::any_of(
+          set, [&](const Machine& member) { return MachineOf(&member) == one.machine; });
     };
-    if (std::ranges::all_of(holders, is_in)) found.push_back(&set);
+    if (std::ranges::all_of(holders, is_in)) found.push_back(set);
   }
   return found;
 }

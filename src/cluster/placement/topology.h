@@ -1,6 +1,8 @@
 // Where the workers that take data stand, and the fixed sets of machines that hold blocks together.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -45,9 +47,10 @@ class Topology {
  public:
   struct Machine {
     Location location;
-    std::vector<size_t> workers;  // Their places in locations().
+    std::span<const size_t> workers;  // Their places in locations().
   };
-  using Set = std::vector<const Machine*>;
+  using Set = std::span<const Machine>;
+  using Sets = boost::container::small_vector<Set, 4 * kSetsForEachMachine>;
 
   // One location for each worker.
   explicit Topology(std::vector<Location> locations = {}) : locations_(std::move(locations)) {}
@@ -57,16 +60,17 @@ class Topology {
   [[nodiscard]] const std::vector<Location>& locations() const { return locations_; }
 
   // The sets of `size` machines that have all the holders, of which there is at least one.
-  [[nodiscard]] std::vector<const Set*> SetsWith(std::span<const Location> holders,
-                                                 size_t size) const;
+  [[nodiscard]] Sets SetsWith(std::span<const Location> holders, size_t size) const;
 
  private:
-  using SetsByMachine = std::map<uint64_t, std::vector<Set>>;
+  // A machine's sets stand end to end, since placing a copy mostly waits for memory.
+  using SetsByMachine = boost::unordered_flat_map<uint64_t, std::vector<Machine>>;
 
   [[nodiscard]] SetsByMachine MakeSets(size_t size) const;
 
   std::vector<Location> locations_;
-  mutable std::map<uint64_t, Machine> machines_;  // Made when first needed, as is the next.
+  mutable std::map<uint64_t, std::vector<size_t>>
+      workers_;                                   // By machine. Made when needed, as is the next.
   mutable std::map<size_t, SetsByMachine> sets_;  // By their size.
 };
 
