@@ -38,7 +38,7 @@ void BlobList::Append(const BlobList& more) {
 }
 
 void BlobList::ForEachIn(size_t begin, size_t end, std::optional<Kind> kind,
-                         const VisitAll& visit) const {
+                         const VisitWithHome& visit) const {
   pb::Blob blob;
   auto stretch = std::ranges::upper_bound(stretches_, begin, {}, &Stretch::end);
   for (; begin < std::min(end, size_); begin = stretch++->end) {
@@ -69,17 +69,18 @@ pb::Blob BlobList::At(size_t number) const {
 
 Task<> BlobList::ForEachOffloaded(Host& host, std::optional<Kind> kind, VisitNumbered visit) const {
   if (kind == Kind::kSingle ? singles_ == 0 : kind && singles_ == size_) co_return;
-  const VisitAll each = [&](const pb::Blob& blob, size_t number, WorkerId) { visit(blob, number); };
+  const VisitWithHome each = [&](const pb::Blob& blob, size_t number, WorkerId) {
+    visit(blob, number);
+  };
   if (kind == Kind::kSingle && singles_ <= kBlobsInAStep) co_return ForEachIn(0, size_, kind, each);
   co_await OffloadInSteps(host, size_,
                           [&](size_t begin, size_t end) { ForEachIn(begin, end, kind, each); });
 }
 
 Task<> BlobList::ForEachInSteps(Host& host, VisitWithHome visit) const {
-  const VisitAll each = [&](const pb::Blob& blob, size_t, WorkerId home) { visit(blob, home); };
   for (size_t begin = 0; begin < size_; begin += kBlobsInAStep) {
     if (begin > 0) co_await host.Sleep(1ms);
-    ForEachIn(begin, begin + kBlobsInAStep, {}, each);
+    ForEachIn(begin, begin + kBlobsInAStep, {}, visit);
   }
 }
 

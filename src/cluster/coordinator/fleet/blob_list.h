@@ -21,7 +21,7 @@ bool Lists(const pb::Blob& blob, WorkerId worker);
 class BlobList {
  public:
   using VisitNumbered = std::function<void(const pb::Blob&, size_t number)>;
-  using VisitWithHome = std::function<void(const pb::Blob&, WorkerId)>;
+  using VisitWithHome = std::function<void(const pb::Blob&, size_t number, WorkerId home)>;
 
   enum class Kind : uint8_t { kSingle, kOfDocument };
 
@@ -51,15 +51,14 @@ class BlobList {
   [[nodiscard]] size_t singles() const { return singles_; }
 
  private:
-  using VisitAll = std::function<void(const pb::Blob&, size_t number, WorkerId home)>;
-
   struct Stretch {
     size_t end;  // The number after that of its last blob.
     std::variant<pb::Blob, std::shared_ptr<const PackedDataset>, std::shared_ptr<const PackedEpoch>>
         blobs;
   };
 
-  void ForEachIn(size_t begin, size_t end, std::optional<Kind> kind, const VisitAll& visit) const;
+  void ForEachIn(size_t begin, size_t end, std::optional<Kind> kind,
+                 const VisitWithHome& visit) const;
   [[nodiscard]] const PackedDataset* OnlyDataset() const;
 
   std::vector<Stretch> stretches_;

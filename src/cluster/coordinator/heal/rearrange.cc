@@ -1,6 +1,9 @@
 #include "cluster/coordinator/heal/rearrange.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <map>
 #include <optional>
 #include <span>
@@ -13,6 +16,9 @@ namespace {
 
 // One pass regroups at most one block in so many, since a copy is on two disks until the pass ends.
 constexpr size_t kBlocksForEachRegrouped = 8;
+
+// This bounds the memory of a pass. The next one sees to the rest.
+constexpr size_t kBlobsInAPass = 2'000'000;
 
 // The copy at home; then those that are not on suspects; then unlisted ones, so that a worker that
 // returns gets back what it had; and then those on the workers that store least. But each rack has
@@ -54,9 +60,17 @@ std::optional<Balance::Move> ProposeMove(const pb::Blob& blob, const Balance::St
   return move;
 }
 
+uint64_t HashOfPlace(const pb::Blob& blob, const Balance::Stored& stored) {
+  size_t hash = boost::hash_unordered_range(blob.holders().begin(), blob.holders().end());
+  const HolderSets::Ids good(stored.holders.begin(), stored.holders.end());
+  boost::hash_unordered_range(hash, good.begin(), good.end());
+  boost::hash_combine(hash, uint64_t{stored.home});
+  return hash;
+}
+
 struct Mover {
   // Once a worker has come or gone, a repair may be waiting for this to end.
-  Task<> Move(const pb::Blob& blob, Balance::Move move) {
+  Task<> Move(pb::Blob blob, Balance::Move move) {
     if (roster.generation() != generation) co_return;
     std::vector<WorkerId> holders(blob.holders().begin(), blob.holders().end());
     if (!co_await copier.CopyTo(blob, holders, *move.to, urgency, batch)) co_return;
@@ -67,7 +81,7 @@ struct Mover {
 
   // A survey reads only the end of each copy. One that has been out of the cluster's sight is read
   // whole, and mended, before it displaces another. If that fails, the listed ones stay.
-  Task<> Trim(const pb::Blob& blob, std::vector<WorkerId> keepers, std::vector<WorkerId> good) {
+  Task<> Trim(pb::Blob blob, std::vector<WorkerId> keepers, std::vector<WorkerId> good) {
     for (const WorkerId keeper : keepers) {
       const Member& member = *roster.Find(keeper);
       if (Lists(blob, keeper) && !member.was_shaken) continue;
@@ -96,28 +110,40 @@ Task<uint64_t> Rearrange(CoordinatorContext& coordinator, Copier& copier, const 
               .copier = copier,
               .urgency = wanted.vacates ? Urgency::kMakingRoom : Urgency::kEvening,
               .batch = {coordinator.host, std::move(wanted.fleet_has_changed)}};
-  std::vector<std::pair<pb::Blob, Balance::Move>> proposed;
-  std::vector<std::pair<pb::Blob, std::vector<WorkerId>>> surplus;
-  const auto consider = [&](const pb::Blob& blob, WorkerId home) {
+  std::deque<std::pair<size_t, Balance::Move>> proposed;
+  std::deque<std::pair<size_t, std::vector<WorkerId>>> surplus;
+  // Where a blob cannot move, a larger one is not tried. The next pass tries again if any has
+  // moved.
+  boost::unordered_flat_map<uint64_t, uint64_t> least_in_vain;
+  const auto consider = [&](const pb::Blob& blob, size_t number, WorkerId home) {
+    if (proposed.size() + surplus.size() == kBlobsInAPass) return;
     const Balance::Stored stored{blob.size(), sight.survey.Of(blob).good, home, sight.set_size()};
     const std::vector<WorkerId>& good = stored.holders;
     const bool listed_are_good = std::cmp_equal(CountListed(blob, good), blob.holders_size());
     if (listed_are_good && good.size() > sight.counts.wanted) {
-      surplus.emplace_back(blob, BestCopies(blob, good, home, sight, mover.roster, balance));
-    } else if (const auto move = ProposeMove(blob, stored, sight, wanted, balance)) {
+      surplus.emplace_back(number, BestCopies(blob, good, home, sight, mover.roster, balance));
+      return;
+    }
+    uint64_t& in_vain =
+        least_in_vain.try_emplace(HashOfPlace(blob, stored), UINT64_MAX).first->second;
+    if (blob.size() >= in_vain) return;
+    if (const auto move = ProposeMove(blob, stored, sight, wanted, balance)) {
       balance.Shift(move->from, move->to->id(), blob.size());
-      proposed.emplace_back(blob, *move);
+      proposed.emplace_back(number, *move);
       wanted.regroups &= proposed.size() * kBlocksForEachRegrouped < sight.inventory.blobs.size();
+    } else {
+      in_vain = blob.size();
     }
   };
   co_await sight.inventory.blobs.ForEachInSteps(coordinator.host, consider);
   const auto rearrange = [&](size_t index) {
     if (index < surplus.size()) {
-      const auto& [blob, keepers] = surplus[index];
-      return mover.Trim(blob, keepers, sight.survey.Of(blob).good);
+      auto& [number, keepers] = surplus[index];
+      const pb::Blob blob = sight.inventory.blobs.At(number);
+      return mover.Trim(blob, std::move(keepers), sight.survey.Of(blob).good);
     }
-    const auto& [blob, move] = proposed[index - surplus.size()];
-    return mover.Move(blob, move);
+    const auto& [number, move] = proposed[index - surplus.size()];
+    return mover.Move(sight.inventory.blobs.At(number), move);
   };
   co_await copier.Run(mover.batch, surplus.size() + proposed.size(), rearrange);
   for (const Pointer& pointer : sight.inventory.pointers) {
