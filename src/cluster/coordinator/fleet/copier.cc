@@ -43,6 +43,15 @@ Task<> Order(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request) {
   co_await rpc.Ask(std::move(worker), request);
 }
 
+// Millions of steps may end without waiting, as when no disk has room, and would hold up the loop.
+Task<> Paced(Host& host, Semaphore& pace, size_t turn, Task<> step) {
+  constexpr size_t kStepsAtATime = 512;
+  Semaphore::Permit permit = co_await pace.Acquire();
+  if ((turn + 1) % kStepsAtATime == 0) co_await host.Sleep(1ms);
+  permit.reset();
+  co_await step;
+}
+
 }  // namespace
 
 Task<> CopyBatch::Run(Task<> copies) { return Race(*host_, std::move(copies), Watch()); }
@@ -85,7 +94,10 @@ Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)>
   const size_t width =
       std::min(2 * kUrgentCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
   const size_t stride = SpreadingStride(count);
-  const auto spread = [&](size_t turn) { return step(turn * stride % count); };
+  Semaphore pace(1);
+  const auto spread = [&](size_t turn) {
+    return Paced(fleet_.host, pace, turn, step(turn * stride % count));
+  };
   co_await batch.Run(ForEach(fleet_.host, count, width, spread));
 }
 
