@@ -1,24 +1,16 @@
 """A cluster whose workers have small disks, in a mount namespace of its own."""
 
-import os
 import random
 import subprocess
 
 import pytest
+from namespaced import ClusterInNamespace, namespace
 
-from harness import Cluster, write_records
+from harness import write_records
 
 
-class ClusterOnSmallDisks(Cluster):
-    """Its commands run in the mount namespace of the process `holder`."""
-
-    def __init__(self, folder, holder):
-        super().__init__(folder, memory="64MB")
-        self.enter = ["nsenter", f"--target={holder}", "--mount"]
-        self.disks = 0
-
-    def start(self, *arguments, **options):
-        return super().start(*arguments, under=self.enter, **options)
+class ClusterOnSmallDisks(ClusterInNamespace):
+    disks = 0
 
     def shell(self, script):
         return subprocess.check_output([*self.enter, "sh", "-ec", script])
@@ -60,13 +52,8 @@ class ClusterOnSmallDisks(Cluster):
 
 @pytest.fixture(name="cluster")
 def cluster_on_small_disks(tmp_path):
-    if os.geteuid() != 0:
-        pytest.skip("only root can mount small disks")
-    hold = ["unshare", "--mount", "sh", "-c", "echo && cat"]
-    with subprocess.Popen(hold, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        if not holder.stdout.readline():
-            pytest.skip("needs a mount namespace")
-        cluster = ClusterOnSmallDisks(tmp_path / "cluster", holder.pid)
+    with namespace("mount") as enter:
+        cluster = ClusterOnSmallDisks(tmp_path / "cluster", enter)
         cluster.folder.mkdir(mode=0o700)
         yield cluster
         cluster.down()

@@ -12,6 +12,7 @@
 
 #include "app/cli/api_command.h"
 #include "app/cli/backup_file.h"
+#include "cluster/coordinator/api/backup_timing.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/owners.h"
 #include "runtime/base/bytes.h"
@@ -25,12 +26,6 @@ namespace fs = std::filesystem;
 
 // Of the text of a request's entries, and of one entry. Together they stay under a request's 1 MiB.
 constexpr size_t kRestoreRequestBytes = 400 * kKiB;
-
-// A page may have some hundred thousand keys.
-constexpr Duration kPagePatience = 45s;
-
-// The last step may wait for the coordinators to learn of absent workers.
-constexpr Duration kRestoreStepPatience = 30s;
 
 struct Arguments {
   std::string file;
@@ -113,7 +108,7 @@ Task<Json> Backup(ApiClient& api, const Arguments& arguments) {
   while (page.contains("next")) {
     const HttpRequest request{
         .method = "GET", .path = "/v1/backup", .query = {{"page", page["next"]}}};
-    page = co_await api.SendForJson(request, kPagePatience);
+    page = co_await api.SendForJson(request, kBackupPagePatience);
     if (page["sha256"] != Hex(Sha256(page["entries"].dump()))) {
       throw Error(ErrorKind::kCorrupt, "the backup was damaged on its way");
     }

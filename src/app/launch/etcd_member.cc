@@ -3,21 +3,18 @@
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string/trim.hpp>
-#include <charconv>
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <utility>
 
 #include "app/launch/etcd_access.h"
 #include "app/launch/etcd_stall.h"
 #include "app/launch/etcd_start.h"
+#include "app/launch/etcd_survey.h"
 #include "app/launch/etcd_version.h"
-#include "cluster/coordinator/catalog/keys.h"
+#include "app/launch/etcd_voters.h"
 #include "cluster/coordinator/meta/etcd_damage.h"
-#include "cluster/coordinator/meta/etcd_timing.h"
 #include "cluster/coordinator/meta/meta_store.h"
-#include "runtime/base/base64.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 #include "runtime/io/real_host.h"
@@ -48,40 +45,6 @@ constexpr uint64_t kFreeBytesToRejoin = 32'000'000;
 constexpr const char* kFruitlessFile = "fruitless-starts";
 constexpr size_t kFruitlessStartsMax = 3;
 
-// What a waiting launcher answers on its peer port, where etcd would list its members.
-json WaitingReply(const MemberView& self) {
-  return {{"log_end", self.log ? json::array({self.log->term, self.log->index}) : json()},
-          {"cluster", self.cluster},
-          {"founding", self.founding},
-          {"may_vote_empty", self.may_vote_empty},
-          {"about_to_vote", self.about_to_vote}};
-}
-
-MemberView WaitingView(const json& reply) {
-  const json& end = reply["log_end"];
-  return {.state = MemberState::kWaiting,
-          .cluster = reply.value("cluster", uint64_t{0}),
-          .log = end.is_null() ? std::nullopt : std::optional(LogEnd{end.at(0), end.at(1)}),
-          .founding = reply.value("founding", uint64_t{0}),
-          .may_vote_empty = reply.at("may_vote_empty"),
-          .about_to_vote = reply.value("about_to_vote", false)};
-}
-
-uint64_t ClusterOf(const HttpResponse& response) {
-  const std::string_view hex = HeaderOf(response.headers, "x-etcd-cluster-id");
-  uint64_t cluster = 0;
-  std::from_chars(hex.begin(), hex.end(), cluster, 16);
-  return cluster;
-}
-
-std::string PeerUrlOf(const json& member) { return member.at("peerURLs").at(0); }
-
-std::vector<std::string> PeerUrlsOf(const json& members) {
-  std::vector<std::string> urls(members.size());
-  std::ranges::transform(members, urls.begin(), PeerUrlOf);
-  return urls;
-}
-
 class EtcdMember {
  public:
   EtcdMember(Host& host, const Settings& settings, EtcdProgram program, std::string_view secret,
@@ -94,7 +57,8 @@ class EtcdMember {
         folder_(std::move(folder)),
         disk_(OpenRealDisk(folder_)),
         etcd_(host, secret, settings.etcd),
-        members_(settings.etcd.size()) {
+        members_(settings.etcd.size()),
+        survey_(host, settings, etcd_, members_, self_, folder_) {
     members_[self_] = {.state = MemberState::kWaiting,
                        .cluster = ReadEtcdCluster(folder_ / "data"),
                        .log = ReadEtcdLogEnd(folder_ / "data")};
@@ -143,7 +107,7 @@ class EtcdMember {
       self.may_vote_empty = !self.log && fs::exists(folder_ / kVoteEmptyFile);
       self.may_resume_anyway = fs::exists(folder_ / kResumeAnywayFile);
       const size_t away_before = Away();
-      co_await Survey();
+      co_await survey_.Update();
       self.founding = FoundingOf(members_, self_, host_->Random() | 1);
       if (Away() != away_before) steady_since = host_->Now();
       const EtcdStart start = ChooseEtcdStart(members_, self_, host_->Now() - steady_since);
@@ -193,69 +157,13 @@ class EtcdMember {
     if (!members_[self_].log) {
       return "this disk is empty, so the other members must have a quorum, or all be up with empty "
              "disks; " +
-             last_failure_;
+             survey_.last_failure();
     }
     if (Away() == 0) return "for the other members to elect a leader";
     return fmt::format(
         "for members that may hold the latest writes; {}. Start or replace them. If most are up, "
         "and no disk was rolled back, `touch {}` goes on without the rest",
-        last_failure_, (folder_ / kResumeAnywayFile).string());
-  }
-
-  Task<> Survey() {
-    last_failure_ = "all have answered";
-    learner_urls_.clear();
-    co_await ForEach(*host_, members_.size(), members_.size(),
-                     [this](size_t member) { return Probe(member); });
-    for (size_t member = 0; member < members_.size(); ++member) {
-      members_[member].learner =
-          members_[member].state == MemberState::kLeaderless &&
-          learner_urls_.contains(EtcdUrl(settings_->etcd[member], kEtcdPeerPort));
-    }
-  }
-
-  Task<> Probe(size_t member) {
-    if (member == self_) co_return;
-    Result<MemberView> view = co_await Try(ViewOf(member));
-    if (!view.ok()) last_failure_ = view.error().what();
-    members_[member] = view.ok() ? view.value() : MemberView{};
-  }
-
-  Task<MemberView> ViewOf(size_t member) {
-    const HttpResponse response = co_await AskForMembers(member);
-    const json reply = json::parse(response.body, nullptr, false);
-    if (reply.contains("log_end")) co_return WaitingView(reply);
-    const json listed = reply.is_array() ? reply : json::array();
-    for (const json& each : listed) {
-      if (each.value("isLearner", false)) learner_urls_.insert(PeerUrlOf(each));
-    }
-    MemberView view{.state = MemberState::kLeaderless, .cluster = ClusterOf(response)};
-    const std::string client_url = EtcdUrl(settings_->etcd[member], kEtcdClientPort);
-    if (co_await EtcdMemberVotes(etcd_.gateway, client_url)) {
-      view.state = MemberState::kInQuorum;
-      // The first list may be from while etcd replayed its log, and found one member after another.
-      view.alone = json::parse((co_await AskForMembers(member)).body, nullptr, false).size() == 1;
-      if (IsStranger(view, members_[self_])) view.restored = co_await HasRestored(client_url);
-    }
-    co_return view;
-  }
-
-  // A disk that was in use after that restore may hold the cluster that the operator went back to.
-  // A wrong clock can only make this member wait, or follow a cluster that an operator has
-  // restored.
-  Task<bool> HasRestored(std::string client_url) {
-    json range{{"key", Base64(keys::kRestoreTime)}};
-    const json found = co_await etcd_.gateway.Ask(std::move(client_url), "kv/range",
-                                                  std::move(range), kEtcdProbePatience);
-    if (!found.contains("kvs")) co_return false;
-    const std::string ended = FromBase64(found["kvs"].at(0).value("value", ""));
-    co_return std::cmp_less_equal(ReadEtcdLogTime(folder_ / "data"),
-                                  ParseWholeNumber(ended).value_or(0));
-  }
-
-  Task<HttpResponse> AskForMembers(size_t member) {
-    return etcd_.http.Send(EtcdUrl(settings_->etcd.at(member), kEtcdPeerPort),
-                           {.method = "GET", .path = "/members"}, kEtcdProbePatience);
+        survey_.last_failure(), (folder_ / kResumeAnywayFile).string());
   }
 
   [[nodiscard]] size_t First(bool (*holds)(const MemberView& other, const MemberView& self)) const {
@@ -315,7 +223,7 @@ class EtcdMember {
     const auto survivor = std::ranges::find_if(members_, [](const MemberView& member) {
       return member.state == MemberState::kLeaderless && !member.learner;
     });
-    const HttpResponse listed = co_await AskForMembers(survivor - members_.begin());
+    const HttpResponse listed = co_await survey_.AskForMembers(survivor - members_.begin());
     std::vector<std::string> urls = PeerUrlsOf(json::parse(listed.body));
     if (std::ranges::count(urls, EtcdUrl(base_, kEtcdPeerPort)) == 0) {
       disk_->Remove(kVoteEmptyFile);
@@ -346,7 +254,7 @@ class EtcdMember {
     if (members_[self_].cluster != members_[followed].cluster) SetDataAside();
     DropData();
     // etcd asks any one peer for its id. This brings all that answer up to date first.
-    co_await Survey();
+    co_await survey_.Update();
     Say("etcd_rejoining", "as a learner, since the others have a quorum");
     co_return PeerUrlsOf(added["members"]);
   }
@@ -464,23 +372,11 @@ class EtcdMember {
   std::unique_ptr<Disk> disk_;
   EtcdAccess etcd_;
   std::vector<MemberView> members_;
+  EtcdSurvey survey_;
   std::map<std::string, Instant> learners_;
-  std::set<std::string> learner_urls_;  // As any running member lists them.
   bool held_back_ = false;
-  std::string last_failure_;
   std::string last_said_;
 };
-
-Task<> PromoteOnce(Host& host, EtcdGateway& etcd) {
-  json listed = co_await etcd.Read("cluster/member/list", json::object());
-  for (const json& member : listed["members"]) {
-    // A learner gets its client URL into the list once it runs; etcd checks that it has caught up.
-    if (!member.value("isLearner", false) || !member.contains("clientURLs")) continue;
-    co_await etcd.Write("cluster/member/promote", {{"ID", member.at("ID")}});
-    std::ignore = co_await Try(SettleEtcdMembers(etcd));
-    host.WriteLog("etcd_promoted", PeerUrlOf(member));
-  }
-}
 
 }  // namespace
 
@@ -489,24 +385,6 @@ Task<std::vector<std::string>> PrepareEtcdMember(Host& host, const Settings& set
                                                  uint32_t index, fs::path folder) {
   EtcdMember member(host, settings, std::move(program), secret, index, std::move(folder));
   co_return co_await member.Prepare();
-}
-
-// Deleting what does not exist adds an entry to the log, and changes nothing else.
-Task<> SettleEtcdMembers(EtcdGateway& etcd) {
-  json nothing{{"key", Base64("nothing")}};
-  co_await etcd.Write("kv/deleterange", std::move(nothing));
-}
-
-Task<> PromoteEtcdLearners(Host& host, EtcdGateway& etcd) {
-  while (true) {
-    static_cast<void>(co_await Try(PromoteOnce(host, etcd)));  // The next round tries again.
-    co_await host.Sleep(kRetryPause);
-  }
-}
-
-// A learner refuses linearizable reads.
-Task<bool> EtcdMemberVotes(EtcdGateway& etcd, std::string client_url) {
-  co_return (co_await Try(etcd.ConfirmQuorum(std::move(client_url), kEtcdProbePatience))).ok();
 }
 
 }  // namespace eshuf

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "app/launch/etcd_member.h"
+#include "app/launch/etcd_voters.h"
 #include "app/launch/process_lock.h"
 #include "cluster/coordinator/meta/etcd_timing.h"
 

@@ -12,6 +12,7 @@
 #include "app/launch/children.h"
 #include "app/launch/etcd_access.h"
 #include "app/launch/etcd_member.h"
+#include "app/launch/etcd_voters.h"
 #include "app/launch/machine.h"
 #include "app/launch/process_lock.h"
 #include "cluster/coordinator/coordinator.h"

@@ -9,8 +9,8 @@
 
 #include "app/launch/children.h"
 #include "app/launch/etcd_access.h"
-#include "app/launch/etcd_member.h"
 #include "app/launch/etcd_stall.h"
+#include "app/launch/etcd_voters.h"
 #include "app/launch/process_lock.h"
 #include "cluster/coordinator/catalog/tokens.h"
 

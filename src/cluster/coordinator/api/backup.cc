@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/coordinator/api/backup_timing.h"
 #include "cluster/coordinator/api/former_workers.h"
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
@@ -26,11 +27,7 @@ namespace {
 constexpr std::string_view kFirstPage = "first";
 constexpr size_t kPageBytes = 4 * kMiB;
 
-// After each page of a backup but the last. The command tries for a minute to get the next.
-constexpr Duration kHistoryHeld = 90s;
-
 constexpr Duration kRevokedLasts = 20s;
-constexpr Duration kRegisterPatience = 10s;
 
 // Keeps the janitor from compacting.
 Task<> HoldHistory(MetaStore& meta) {

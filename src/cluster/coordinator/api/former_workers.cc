@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/coordinator/api/backup_timing.h"
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/fleet/register.h"
@@ -102,7 +103,7 @@ Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register
                            .puts = {{kRegisterKey, listed.SerializeAsString()}}};
     done = (co_await meta.Commit(std::move(update))).has_value();
   }
-  co_await coordinator.host.Sleep(kRegisterReadPeriod + 1s);
+  co_await coordinator.host.Sleep(kRegisterSpread);
 }
 
 }  // namespace eshuf
