@@ -72,3 +72,45 @@ The fifth, a count, was conservative. The tail at 10^-6 itself was not measured.
 From its source we expected equal packets, which reach 16 of the 24 orders of four records. It
 reached 2 (`0 2 1 3` 988 times, `2 0 3 1` 1,012 times). Its reducers share one seed, and its senders
 use one seed both to shuffle a block and to deal the slices, which for two records cancel out.
+
+## Which test sees which scheme
+
+Five biased schemes, in `tests/uniformity/schemes.cc`, go through the same suite. A cell lists the
+numbers of records at which the test rejects the scheme.
+
+| test | equal packets | capped buckets | redraw on bytes | one seed for all buckets | shuffle buffer |
+|---|---|---|---|---|---|
+| chi-square over all *n*! orders (*n* ≤ 7) | all | all | all | 4–7 | all |
+| record by position | 3, 5–7 | 3, 5, 7 | all | | all |
+| joint positions of two records | all | all | all | 4–64 | all |
+| distance of two records | all | all | all | 4–64 | all |
+| relative order of all pairs | 3, 5–7 | | | | all |
+| surviving neighbours | all | all | 3–7 | 4–6 | all |
+| source block by output shard, two-sided (*n* = 64) | 64 | 64 | 64 | 64 | 64 |
+| **smallest share that is seen** | 0.2% | 0.5% | 1% | 2% | 0.2% |
+
+## Mixtures
+
+A [mixture](../docs/mixtures.md) chooses its records with other AES keys than the one that orders them. So the
+proof holds for whichever numbers are chosen. The suite runs on the numbers that the engine's
+filter chooses with a holdout of 0.1, in 400,000 orders of each size: over seeds at a repeat of 2.5,
+over epochs at 0.618, and over seeds for an epoch with exclusions that comes after a stopped one. No run has a rejection among its 58 tests.
+
+One more test takes four records at a repeat of 0.6 for 50,000 seeds, and checks that each set of chosen
+records comes in each of its orders equally often. It runs on the reference
+implementation, which `eshuf shuffle` must
+match on the first 300 seeds. It rejects a control that chooses records by their keys in the order.
+
+## Ray Data
+
+`tests/uniformity/ray_orders.py` gives Ray Data 2.54.0's `random_shuffle(seed=s)` the seeds 0 to
+1,999, and `build/uniformity judge` tests the orders.
+
+| records | input blocks | tests that reject | finding |
+|---|---|---|---|
+| 4 | 2 | 10 of 10 | only 2 of the 24 orders occur |
+| 64 | 4 | 6 of 7 | in every run, each block gives each quarter of the output exactly 4 records |
+
+Its `shuffle_task_spec.py` cuts each block into equal slices and gives every reducer the same seed:
+two of the schemes above. This says that the order is not uniform. It does not say that a model
+trained on it is worse.
