@@ -7,7 +7,7 @@ import signal
 import pytest
 
 pytest.register_assert_rewrite("answers", "harness", "networks", "small_jobs")
-pytest_plugins = ["hanging_mount", "nodes", "released"]
+pytest_plugins = ["hanging_mount", "nodes", "released", "s3_server"]
 
 from harness import Cluster, Eshuf, hold_port, new_name  # noqa: E402
 

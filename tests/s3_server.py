@@ -234,3 +234,10 @@ def hold(proxy, until):
         wait_until(until, "the request may go on")
     finally:
         proxy.lock.acquire()
+
+
+@pytest.fixture(scope="session")
+def minio(tmp_path_factory):
+    server = Minio(tmp_path_factory.mktemp("minio"))
+    yield server
+    server.stop()

@@ -18,4 +18,4 @@ later one. And if a prefix is emptied just as an export uploads its manifest, th
   may send the manifest before the shards, so their absence proves nothing.
 
 **Test.** `test_the_draft_of_a_machine_that_is_gone_is_taken_over` and
-`test_a_late_manifest_does_not_stop_the_next_export` in `tests/local/test_s3.py`, which are expected to fail.
+`test_a_late_manifest_does_not_stop_the_next_export` in `tests/s3/`, which are expected to fail.

@@ -9,6 +9,6 @@ worker's cause had left the case in which each was refused a HEAD.
 
 **Fix.** The listing's reason is told too.
 
-**Test.** `test_a_store_may_refuse_to_say_that_a_key_is_missing` in `tests/local/test_s3.py`.
+**Test.** `test_a_store_may_refuse_to_say_that_a_key_is_missing` in `tests/s3/`.
 
 **Cost.** A longer message.

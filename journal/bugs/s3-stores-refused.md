@@ -16,4 +16,4 @@ ignore ranges. It is not signed, since Google's servers are reported to change i
 A second tester (a model) found that a page with a token but without `IsTruncated` ended the listing, and so lost objects in silence. Only an
 explicit `false`, or a page with neither, ends it now.
 
-**Test.** The last tests of `tests/local/test_s3.py`, through a proxy before MinIO. None has run against the real services.
+**Test.** The last tests of `tests/s3/`, through a proxy before MinIO. None has run against the real services.

@@ -8,4 +8,4 @@
 itself. One request fails after 15 minutes of that. Without any limit, a worker's thread would keep its memory for a load that has long gone.
 The cleaning up after an interrupt keeps the twelve attempts.
 
-**Test.** `test_throttling_outlasts_the_attempts_of_a_shuffle_and_of_a_load` in `tests/local/test_s3.py`.
+**Test.** `test_throttling_outlasts_the_attempts_of_a_shuffle_and_of_a_load` in `tests/s3/`.

@@ -14,7 +14,7 @@ attempt whose worker was then killed.
 as it finishes, and so does a repeated one.
 
 **Test.** `test_an_upload_whose_first_answer_was_lost_is_aborted_through_faults` and
-`test_an_export_aborts_uploads_that_began_after_their_shard_was_written` in `tests/local/test_s3.py`.
+`test_an_export_aborts_uploads_that_began_after_their_shard_was_written` in `tests/s3/`.
 
 **Cost.** One more request for each shard of over 4 MiB. A killed process whose work is never repeated still leaves its
 uploads.

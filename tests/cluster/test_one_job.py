@@ -7,7 +7,7 @@ import subprocess
 import uuid
 
 import pytest
-from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Minio, Proxy, is_setting
+from s3_server import ACCESS_KEY, SECRET_KEY, Bucket, Proxy, is_setting
 
 import made_up
 import reference
@@ -16,13 +16,6 @@ from harness import BINARY, ROOT, Eshuf, assert_output, wait_until
 KEYS = {"AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
 RECORDS = made_up.typical(200_000)
 FILES = 20  # Of 3 MB. A unit has three.
-
-
-@pytest.fixture(scope="module")
-def minio(tmp_path_factory):
-    server = Minio(tmp_path_factory.mktemp("minio"))
-    yield server
-    server.stop()
 
 
 @pytest.fixture
