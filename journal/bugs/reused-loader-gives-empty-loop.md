@@ -15,6 +15,7 @@ exactly the calls of a run that saves after its only pass, so its second pass wa
 working, because it gives `Client.epochs` the number of the epoch to begin with. What breaks is a run on folders or single jobs that resumes in an epoch that it had
 finished, as our own `pretrain.py` did. It gets an error before it has trained on anything.
 
-**What no loader can tell.** Two passes to which a program gives one number are one pass. That is noticed only from the third on.
+**What no loader can tell.** Two unnumbered passes over one epoch of `Client.epochs` count as one, which is noticed only from a third on.
+To refuse that too would stop every run of the manual's loop that saves at an epoch's end. Its test is in `tests/open/`.
 
 **Test.** `test_numbered_passes_resume_with_the_next_one` and `test_a_resume_between_passes_without_numbers_is_refused`.

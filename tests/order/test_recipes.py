@@ -54,6 +54,8 @@ def test_a_year_later(cluster, name, tmp_path):
     assert remade(cluster, tmp_path) == files
     again = eshuf.Client(cluster.url, cluster.token).submit(recipe=tmp_path / "recipe.json")
     assert again.name == cluster.shuffle(*recipe)
+    piped = json.dumps(again.recipe()).encode("utf-16")
+    assert again.name == cluster.json("submit", "--recipe=-", input=piped)["job"]
     assert again.recipe() == json.loads((tmp_path / "recipe.json").read_bytes())
     assert [source["records"] for source in again.recipe()["mix"]["resting"]] == [50]
     answer = cluster.request("POST", "/v1/jobs", {"recipe": again.recipe()})

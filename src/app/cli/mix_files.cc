@@ -4,7 +4,9 @@
 
 #include <cerrno>
 #include <cstdlib>
+#include <cstring>
 #include <fstream>
+#include <iterator>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <utility>
@@ -29,11 +31,19 @@ std::string AsciiOf(std::string_view wide) {
   return text;
 }
 
+// PowerShell's `>` writes UTF-16.
+Json ParseText(const std::string& text) {
+  if (!text.starts_with("\xff\xfe")) return Json::parse(text, nullptr, false);
+  std::u16string wide(text.size() / 2, u' ');
+  std::memcpy(wide.data(), text.data(), 2 * wide.size());
+  return Json::parse(wide, nullptr, false);
+}
+
 Recipe ReadRecipe(const std::string& path) {
-  std::ifstream file(path);
+  std::ifstream file(path == "-" ? "/dev/stdin" : path);
   if (!file || (file.peek(), file.bad())) throw SystemError(errno, path);
   try {
-    return ParseRecipe(Json::parse(file, nullptr, false));
+    return ParseRecipe(ParseText(std::string(std::istreambuf_iterator(file), {})));
   } catch (const Error& error) {
     throw Error(error.kind(), "{}: {}", path, error.what());
   }

@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 
 namespace eshuf {
@@ -84,6 +85,12 @@ TEST(Witnesses, ABackupMayCountMachinesThatWereNotYetRegistered) {
   EXPECT_TRUE(Allows(RequireMostMachines, Workers(0b111), former));
   EXPECT_FALSE(Allows(RequireMostMachines, Workers(0b1110), former));
   EXPECT_FALSE(IsConfirmed(WithBackup({}, former), 0b111, 0b110));
+}
+
+TEST(Witnesses, TheListOfBackupsKeepsItsStoredForm) {
+  EXPECT_EQ(Hex(WithBackup(WithBackup({}, BackupOf(0b10)), BackupOf(0b1110)).SerializeAsString()),
+            "0a0c0a0801000000000000001001"
+            "0a140a10020000000000000003000000000000001003");
 }
 
 TEST(Witnesses, TheListOfBackupsDoesNotGrowWhileMachinesComeAndGo) {
