@@ -25,6 +25,7 @@ from bench.reading import rig as rigs
 import eshuf  # isort: skip
 
 KINDS = ["jsonl", "jsonl-long", "jsonl-zstd", "parquet", "parquet-long"]
+PASSES = 8  # Each as another rank. One alone would be over in a tenth of a second.
 
 
 def write_input(lines: list[str], kind: str, path: Path) -> None:
@@ -46,14 +47,18 @@ def read_plainly(folder: Path) -> Any:  # noqa: ANN401
 
 def measure(folder: Path, ranks: int, batch: int) -> report.Figures:
     began, cpu_seconds = time.monotonic(), time.process_time()
-    epoch, size, rank = eshuf.open_folder(folder), ranks * batch, ranks // 2
-    batches = [*eshuf.Batches(epoch, size, tail="drop", rank=rank, ranks=ranks).read()]
+    epoch, size = eshuf.open_folder(folder), ranks * batch
+    shares = {
+        rank: [*eshuf.Batches(epoch, size, tail="drop", rank=rank, ranks=ranks).read()]
+        for rank in range(0, ranks, -(-ranks // PASSES))
+    }
     seconds, cpu_seconds = time.monotonic() - began, time.process_time() - cpu_seconds
     whole = read_plainly(folder)
-    firsts = range(rank * batch, len(whole) // size * size, size)
-    if batches != [whole[first : first + batch] for first in firsts]:
-        raise RuntimeError("the batches differ from the shards")
-    records = len(batches) * batch
+    for rank, batches in shares.items():
+        firsts = range(rank * batch, len(whole) // size * size, size)
+        if batches != [whole[first : first + batch] for first in firsts]:
+            raise RuntimeError("the batches differ from the shards")
+    records = sum(map(len, shares.values())) * batch
     return {"records_a_second": records / seconds, "records_a_cpu_sec": records / cpu_seconds}
 
 

@@ -6,6 +6,7 @@ import struct
 import threading
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, chain, pairwise
@@ -15,6 +16,7 @@ from typing import Any, NamedTuple, TypeVar
 from eshuf.epoch import Epoch, Shard, holds_parquet, holds_tokens
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.prefetch import prefetched
+from eshuf.records_crc import all_match
 from eshuf.runs import Runs
 from eshuf.stores import DiskStore, S3Store, Store, read_across_gaps
 
@@ -28,6 +30,9 @@ _READS_AHEAD = 8
 # Threads that all make small reads spend half their time on handing the interpreter over. So they
 # take turns, unless the disk is so slow that a turn takes this long to come.
 _TURN_SECONDS = 0.1
+_SPANS_MANY = int(
+    os.environ.get("M", 16)
+)  # Joining so many for their check costs less than handing it over for each.
 
 T = TypeVar("T")
 
@@ -160,19 +165,19 @@ class FolderEpoch(Epoch):
     ) -> Iterator[T]:
         """What `cut` makes of the checked spans that hold what is selected. In what the runs count,
         `firsts` say where the shards begin, and `edges` where a shard's blocks do."""
-        turn = threading.Lock()
+        takes_turns = runs.is_sparse and self._gap_bytes == 0
+        turn = partial(_turn, threading.Lock() if takes_turns else None)
 
         def read(spans: list[Span]) -> Iterator[T]:
             """Cutting competes for the interpreter, so the consumer does it, unless it drops most
             bytes. Their memory is then used again at once."""
-            if 4 * runs.run >= runs.stride:
-                return chain.from_iterable(map(partial(cut, runs), spans, [*self._load(spans)]))
-            has_turn = self._gap_bytes == 0 and turn.acquire(timeout=_TURN_SECONDS)
-            try:
-                return chain(*map(partial(cut, runs), spans, self._load(spans)))
-            finally:
-                if has_turn:
-                    turn.release()
+            ranges = [(span.begin, span.end) for span in spans]
+            with turn():
+                contents = [*self._read_decoded(spans[0].indexed, ranges)]
+            self._check_spans(spans, contents)
+            parts = map(partial(cut, runs), spans, contents)
+            with turn():
+                return chain(*parts) if runs.is_sparse else chain.from_iterable(parts)
 
         def reads() -> Iterator[Callable[[], Iterator[T]]]:
             position = runs.next_from(runs.begin)
@@ -196,15 +201,18 @@ class FolderEpoch(Epoch):
             records = range(first * step, min(end * step, indexed.shard.records))
             yield Span(indexed, records, offsets[first], offsets[end])
 
-    def _load(self, spans: list[Span]) -> Iterator[bytes]:
-        """The checked bytes of each. They are of one shard."""
-        indexed = spans[0].indexed
-        contents = self._read_decoded(indexed, [(span.begin, span.end) for span in spans])
-        crcs, step = indexed.crcs, self._block_records
-        for (_, records, begin, _), content in zip(spans, contents, strict=True):
-            if zlib.crc32(content, crcs[records[0] // step]) != crcs[records[-1] // step + 1]:
-                raise self._damaged(f"{indexed.shard.name} from byte {begin}")
-            yield content
+    def _check_spans(self, spans: list[Span], contents: list[bytes]) -> None:
+        """They are of one shard."""
+        crcs, step = spans[0].indexed.crcs, self._block_records
+        parts = [
+            (crcs[span.records[0] // step], content, crcs[span.records[-1] // step + 1])
+            for span, content in zip(spans, contents, strict=True)
+        ]
+        if len(parts) >= _SPANS_MANY and all_match(parts):
+            return
+        for span, (before, content, after) in zip(spans, parts, strict=True):
+            if zlib.crc32(content, before) != after:
+                raise self._damaged(f"{span.indexed.shard.name} from byte {span.begin}")
 
     def _cut(self, runs: Runs, span: Span, content: bytes) -> list[bytes]:
         records = self._split(span, content)
@@ -235,6 +243,16 @@ class FolderEpoch(Epoch):
             return stream.read(end - begin)
         except zstandard.ZstdError as error:
             raise self._damaged(f"{name} from byte {bounds[0]}") from error
+
+
+@contextmanager
+def _turn(lock: "threading.Lock | None") -> Iterator[None]:
+    has_it = lock and lock.acquire(timeout=_TURN_SECONDS)
+    try:
+        yield
+    finally:
+        if lock and has_it:
+            lock.release()
 
 
 def _bundles(spans: Iterator[Span], gap_bytes: int) -> Iterator[list[Span]]:

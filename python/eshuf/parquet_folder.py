@@ -7,6 +7,7 @@ import zlib
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import accumulate
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -21,7 +22,27 @@ from eshuf.stores import Store
 
 _PART_HEAD = struct.Struct("<II")
 _GROUPS_AHEAD = 4
+_SPARSE_GROUPS_AHEAD = 12  # If most pages are skipped, so many take no more memory.
 _PAGE_BYTES = 256 << 10  # About, and decoded.
+
+
+class _Layout(NamedTuple):
+    footer: pq.FileMetaData
+    schema: pa.Schema
+    plain_fields: dict[int, int]  # By their leaves: those that are neither nested nor categorical.
+
+    @classmethod
+    def of(cls, end_of_shard: bytes) -> "_Layout":
+        file = open_file(pa.BufferReader(end_of_shard))
+        footer, schema = file.metadata, file.schema_arrow
+        plain_fields = {
+            leaf: field
+            for leaf, column in enumerate(footer.schema)
+            if (column.path, column.max_repetition_level) == (column.name, 0)
+            and (field := schema.get_field_index(column.name)) >= 0  # Or two have that name.
+            and not pa.types.is_dictionary(schema.field(field).type)
+        }
+        return cls(footer, schema, plain_fields)
 
 
 class ParquetFolderEpoch(ParquetEpoch):
@@ -45,7 +66,9 @@ class ParquetFolderEpoch(ParquetEpoch):
             begin = end
 
     def _tables(self, runs: Runs) -> Iterator[pa.Table]:
-        return prefetched(self._reads(runs), _GROUPS_AHEAD)
+        gap_bytes = (runs.stride - runs.run) * self._bytes / max(1, len(self))
+        is_sparse = runs.is_sparse and gap_bytes > 4 * _PAGE_BYTES
+        return prefetched(self._reads(runs), _SPARSE_GROUPS_AHEAD if is_sparse else _GROUPS_AHEAD)
 
     def _read_footer(self, shard: int = 0) -> bytes:
         return self._read_block(shard, len(self._marks[shard]) // MARK.size - 2)[1]
@@ -65,32 +88,30 @@ class ParquetFolderEpoch(ParquetEpoch):
         position = runs.next_from(runs.begin)
         while position < runs.end:
             shard = bisect.bisect_right(self._first_positions, position) - 1
-            footer = pq.read_metadata(pa.BufferReader(self._read_footer(shard)))
+            layout = _Layout.of(self._read_footer(shard))
+            footer = layout.footer
             if footer.num_rows != self.shards[shard].records:
                 raise CorruptError.in_folder(self._place, self.shards[shard].name)
             first = self._first_positions[shard]
             for group in range(footer.num_row_groups):
                 rows = footer.row_group(group).num_rows
                 if slices := list(runs.slices(first, rows)):
-                    yield partial(self._read_group, shard, footer, group, slices)
+                    yield partial(self._read_group, shard, layout, group, slices)
                 first += rows
             position = runs.next_from(first)
 
-    def _read_group(
-        self, shard: int, footer: pq.FileMetaData, group: int, slices: list[slice]
-    ) -> pa.Table:
+    def _read_group(self, shard: int, layout: _Layout, group: int, slices: list[slice]) -> pa.Table:
         offset, content = self._read_block(shard, group)
-        file = open_file(_FileWithOneBlock(offset, content), footer)
-        schema, chunks = file.schema_arrow, footer.row_group(group)
+        footer, schema, plain_fields = layout
+        chunks = footer.row_group(group)
         unwanted = 1 - sum(part.stop - part.start for part in slices) / chunks.num_rows
-        # The fields of plain columns that have whole pages between the slices, by their leaves.
+        # Those that have whole pages between the slices.
         sparse = {
-            leaf: schema.get_field_index(column.name)
-            for leaf, column in enumerate(footer.schema)
+            leaf: field
+            for leaf, field in plain_fields.items()
             if chunks.column(leaf).total_uncompressed_size * unwanted > _PAGE_BYTES * len(slices)
-            and (column.path, column.max_repetition_level) == (column.name, 0)
-            and schema.names.count(column.name) == 1
         }
+        file = open_file(_FileWithOneBlock(offset, content), footer)
         others = [leaf for leaf in range(chunks.num_columns) if leaf not in sparse]
         table = file.reader.read_row_group(group, others, use_threads=False)
         columns = _picked(table, slices).columns
@@ -101,7 +122,8 @@ class ParquetFolderEpoch(ParquetEpoch):
             some = excerpt(pages, slices)
             # With a buffer, pyarrow reads no further than its first batch takes it.
             reader = open_file(_FileWithOneBlock(begin, some.pages), footer, len(some.pages)).reader
-            rows = next(reader.iter_batches(some.rows, [group], [leaf], use_threads=False))
+            count = some.slices[-1].stop
+            rows = next(reader.iter_batches(count, [group], [leaf], use_threads=False))
             columns.insert(field, _picked(pa.Table.from_batches([rows]), some.slices)[0])
         return pa.Table.from_arrays(columns, schema=schema)
 

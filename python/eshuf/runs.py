@@ -20,6 +20,10 @@ class Runs:
     def __len__(self) -> int:
         return max(0, self._count_below(self.end) - self._count_below(self.begin))
 
+    @property
+    def is_sparse(self) -> bool:
+        return 4 * self.run < self.stride
+
     def _count_below(self, position: int) -> int:
         strides, phase = divmod(position - self.offset, self.stride)
         return strides * self.run + min(phase, self.run)
