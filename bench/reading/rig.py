@@ -38,6 +38,7 @@ import eshuf.cluster_epoch
 T = TypeVar("T")
 
 DATASET = "bench"
+MADV_POPULATE_READ = 22
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -60,7 +61,12 @@ class Lines:
         return self.text[self._offsets[first] : self._offsets[first + count]]
 
     def are(self, text: bytes, first: int, count: int) -> bool:
-        return text == self.part(first, count)
+        expected = memoryview(self.text)[self._offsets[first] : self._offsets[first + count]]
+        return len(text) == len(expected) and text.startswith(expected)  # This copies nothing.
+
+    def map_all(self) -> None:
+        """A fork would otherwise do that page by page, within its timed loop."""
+        self.text.madvise(MADV_POPULATE_READ)
 
 
 @dataclass(frozen=True)

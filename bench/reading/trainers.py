@@ -38,6 +38,8 @@ def measure(rig: Rig, ranks: int, batch: int, readers: int) -> report.Figures:
     def read(rank: int) -> Reading:
         requests: list[None] = []
         rigs.watch_requests(lambda *_: requests.append(None))
+        if ranks == 1:
+            rig.lines.map_all()
         began = time.monotonic()
         batches = eshuf.Batches(epoch, batch * ranks, tail="drop", rank=rank, ranks=ranks)
         for step, records in zip(range(steps), batches.read(), strict=True):

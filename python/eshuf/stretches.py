@@ -13,7 +13,8 @@ _REQUEST_STRETCHES_MAX = 32
 _CACHED_ROW_BYTES = 32
 # Keeping within the caches has all ranks queue at a few holders. Longer runs gain too little by it.
 _CACHED_RUN_BYTES_MAX = 32 << 10
-_UNRELAYED_BYTES_ENOUGH = 128 << 10  # Such a request costs less than a second hop does.
+# Such a request, with its new connection, costs less than a second hop does.
+_UNRELAYED_BYTES_ENOUGH = {"http": 32 << 10, "https": 512 << 10}
 _BANDS_MAX = 256
 _BAND_READERS_MIN = 8
 
@@ -102,7 +103,8 @@ def is_worth_a_relay(listing: dict[str, Any], runs: Runs) -> bool:
     size = min(segment["bytes"], segment["stretch_bytes"])
     length = (segment["end"] - segment["begin"]) * size / max(1, segment["bytes"])
     relayed = min(_relayed_length(relay, runs.stride), runs.end - runs.begin)
-    return bool(size * runs.run < _UNRELAYED_BYTES_ENOUGH * runs.stride and relayed > 2 * length)
+    enough = _UNRELAYED_BYTES_ENOUGH[relay["url"].partition(":")[0]]
+    return bool(size * runs.run < enough * runs.stride and relayed > 2 * length)
 
 
 def _relayed_length(relay: dict[str, Any], stride: int) -> int:

@@ -15,13 +15,13 @@ from eshuf.stretches import is_worth_a_relay, relay_option, relayed_in
 from harness import wait_until
 
 
-def listing_of(bands, band_records, segment_records=600_000):
+def listing_of(bands, band_records, segment_records=600_000, scheme="http"):
     segment = {"begin": 0, "end": segment_records, "stretch_bytes": 380_000_000}
     return {
         "path": "/",
         "records": 10**10,
         "segments": [segment | {"bytes": 300 * segment_records}],
-        "relay": {"url": "relay", "bands": bands, "records": band_records},
+        "relay": {"url": f"{scheme}://relay", "bands": bands, "records": band_records},
     }
 
 
@@ -56,8 +56,8 @@ def test_neighbours_ask_for_the_same_bands_and_any_ones_band_serves_all(size, co
     [
         (16_384, listing_of(256, 20_000), True),
         (16_384, listing_of(256, 20_000, 7_000_000), True),
-        (4096, listing_of(256, 20_000), True),
-        (1024, listing_of(128, 20_000), False),  # Its requests are large enough.
+        (4096, listing_of(256, 20_000, scheme="https"), True),
+        (4096, listing_of(256, 20_000), False),  # Its requests are large enough.
         (16_384, listing_of(4, 20_000), False),  # So few relays would make them no larger.
         (16_384, listing_of(256, 500), False),  # A band has no room for even one step.
         (64, listing_of(256, 20_000, 100), False),  # It would have no neighbours.
