@@ -83,11 +83,10 @@ class SegmentCache {
 };
 
 // A worker's own copy of a segment, through a cache. It is opened only if the cache lacks some
-// bytes. The arguments must outlive it. If `is_sparse`, the disk gives no more than is asked for.
-// Reading ahead would cost a rank that lags behind the others as much as all of them together.
+// bytes. The arguments must outlive it.
 class CachedSegment {
  public:
-  CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Segment& segment, bool is_sparse);
+  CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Segment& segment);
   CachedSegment(const CachedSegment&) = delete;
   CachedSegment& operator=(const CachedSegment&) = delete;
 
@@ -105,7 +104,6 @@ class CachedSegment {
   BlobStore* store_;
   SegmentCache* cache_;
   const pb::Segment* segment_;
-  bool is_sparse_;
   SegmentCache::BlobKey key_;
   std::optional<BlobReader> copy_;
 };

@@ -81,8 +81,7 @@ class StridedTokens::Walk {
 
   uint64_t SkipRowsBefore(const pb::Segment& segment, uint64_t offset) {
     if (!blob_) {
-      const bool is_sparse = all_->stretches_[cursor_->stretch].positions.is_sparse();
-      read_ = blob_.emplace(*all_->store_, *cache_, segment, is_sparse).reader();
+      read_ = blob_.emplace(*all_->store_, *cache_, segment).reader();
       rows_ = {};
     }
     for (; !rows_.empty() && slice_.offset + rows_.front().size <= offset;
