@@ -165,12 +165,21 @@ class Bed:
             raise RuntimeError(f"two builds gave different manifests for seed {seed}")
         shards = json.loads(manifest)["shards"]
         python_path = self.args.python_paths.get(cluster.program, workload.ROOT / "python")
-        share = Share(cluster, job, shards, self.worker_index, self.worker_count, python_path)
+        share = Share(
+            cluster,
+            job,
+            shards,
+            self.worker_index,
+            self.worker_count,
+            python_path,
+            self.machines.gather,
+        )
         figures: report.Figures = {}
         for way in self.args.ways:
             if figures and self.args.cache_bytes:
                 bed_machine.drop_page_cache()
-            _, used = self.timed(partial(WAYS[way], share) if self.worker_index >= 0 else bool)
+            takes_part = self.worker_index >= 0 or way == "python_in_step"
+            _, used = self.timed(partial(WAYS[way], share) if takes_part else bool)
             figures[f"{way}_seconds"] = used["seconds"]
             figures[f"{way}_cpu_a_gb"] = 1e9 * used["cpu"] / self.data_bytes
         return figures

@@ -4,16 +4,19 @@ import os
 import subprocess
 import sys
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO, Any
 from typing import Any
 
 from bench.common.wire import crc_of_url
 from bench.epoch.cluster import Cluster
 
 READERS = os.cpu_count() or 1
+PERMITS_MAX = 60_000  # Each is for 128 steps. A pipe has room for so many.
 
 OPEN = """
 import random, sys, eshuf
@@ -22,7 +25,13 @@ epoch = eshuf.Client().job(sys.argv[1]).wait()
 RANK = """
 rank, ranks = map(int, sys.argv[2:])
 batches = eshuf.Batches(epoch, 256 * ranks, tail="drop", rank=rank, ranks=ranks)
-assert sum(map(len, batches.read())) == len(epoch) // (256 * ranks) * 256
+steps = 0
+for steps, batch in enumerate(batches.read(), 1):
+    assert len(batch) == 256
+    if steps % 128 == 0:
+        print(flush=True)
+        sys.stdin.readline()
+assert steps == len(epoch) // (256 * ranks)
 """
 POSITIONS = """
 for position in random.sample(range(len(epoch)), 500):
@@ -38,6 +47,7 @@ class Share:
     index: int  # Among the machines that read.
     count: int
     python_path: Path
+    gather: Callable[[object], list[Any]]  # As `Machines.gather`.
 
     def _check_shards(self, crc_of: Callable[[int], str]) -> None:
         mine = range(self.index, len(self.shards), self.count)
@@ -60,22 +70,52 @@ class Share:
         urls = self.cluster.call("urls", self.job).decode().split()
         self._check_shards(lambda index: crc_of_url(urls[index]))
 
-    def _run_python(self, program: str, *numbers: int) -> None:
-        subprocess.run(
+    @contextmanager
+    def _python(self, program: str, *numbers: int) -> Iterator[tuple[IO[bytes], IO[bytes]]]:
+        """Its input and its output."""
+        with subprocess.Popen(
             [sys.executable, "-c", OPEN + program, self.job, *map(str, numbers)],
             env=self.cluster.environment | {"PYTHONPATH": str(self.python_path)},
-            check=True,
-        )
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            bufsize=0,
+        ) as process:
+            assert process.stdin
+            assert process.stdout
+            yield process.stdin, process.stdout
+            process.communicate()
+        if process.returncode:
+            raise RuntimeError(f"a reader of job {self.job} has failed")
+
+    @contextmanager
+    def _ranks(self) -> Iterator[list[tuple[IO[bytes], IO[bytes]]]]:
+        ranks = range(max(0, self.index) * READERS, (self.index + 1) * READERS)
+        with ExitStack() as stack:
+            yield [stack.enter_context(self._python(RANK, x, self.count * READERS)) for x in ranks]
 
     def python(self) -> None:
-        """A rank for each core."""
-        ranks = range(self.index * READERS, (self.index + 1) * READERS)
-        with ThreadPoolExecutor(READERS) as pool:
-            list(pool.map(lambda rank: self._run_python(RANK, rank, self.count * READERS), ranks))
+        """A rank for each core, each at its own pace."""
+        with self._ranks() as ranks:
+            for permits, _ in ranks:
+                permits.write(b"\n" * PERMITS_MAX)
+
+    def python_in_step(self) -> None:
+        """As in training, no rank gets more than 256 steps ahead. All machines must call it."""
+        with self._ranks() as ranks:
+            ended = False
+            while not ended:
+                for permits, _ in ranks:
+                    with suppress(BrokenPipeError):  # It has ended.
+                        permits.write(b"\n")
+                ended = any(self.gather(any(not steps.readline() for _, steps in ranks)))
 
     def positions(self) -> None:
         """500 single records, one after another."""
-        self._run_python(POSITIONS)
+        with self._python(POSITIONS):
+            pass
 
 
-WAYS = {way.__name__: way for way in (Share.cat, Share.http, Share.python, Share.positions)}
+WAYS = {
+    way.__name__: way
+    for way in (Share.cat, Share.http, Share.python, Share.python_in_step, Share.positions)
+}

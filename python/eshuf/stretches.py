@@ -1,6 +1,5 @@
 """Cuts a reader's share of the listed segments into requests. See docs/internals/readers.md."""
 
-import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
@@ -52,7 +51,7 @@ def stretches_in(
             part = runs.within(position, min(end, first + length))
             if len(part) > own_max * 1.25:  # Its runs are about as long as a request, or longer.
                 part = part.first(own_max)
-            turn = (zlib.crc32(b"%d" % begin) + number) % max(1, len(holders))
+            turn = number % max(1, len(holders))
             yield Stretch(
                 part,
                 int(len(part) * (size + overhead_bytes)),

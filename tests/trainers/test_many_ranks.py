@@ -69,6 +69,27 @@ def test_a_worker_stops_serving_a_removed_epoch_from_its_cache(cluster, name, tm
     wait_until(lambda: fetch(cluster, url).status == 404, "the address is refused")
 
 
+def test_any_listing_names_first_the_holder_that_has_had_no_turn_for_longest(
+    cluster, name, tmp_path
+):
+    def listed(position):
+        path = f"/v1/jobs/{job}/segments?position={position}"
+        return json.loads(fetch(cluster, path).body)["segments"]
+
+    def settled_listing():
+        later = listed((whole := listed(0))[1]["begin"])
+        return whole[1:] == later and all(len(each["holders"]) > 1 for each in whole) and whole
+
+    job = commit(cluster, tmp_path, name, made_up.typical(40_000)).job
+    client_of(cluster).job(job).wait(all_copies=True)
+    whole = wait_until(settled_listing, "two listings agree, and have all holders")
+    last_turns = {}
+    for turn, segment in enumerate(whole, 1):
+        waits = [last_turns.get(holder, 0) for holder in segment["holders"]]
+        assert waits[0] == min(waits)
+        last_turns[segment["holders"][0]] = turn
+
+
 @pytest.mark.filterwarnings("ignore:This process")
 def test_a_rank_and_its_fork_read_over_tls(make_nodes, tmp_path, monkeypatch):
     nodes, records = make_nodes(named=1), made_up.typical(3000)

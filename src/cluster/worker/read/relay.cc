@@ -33,13 +33,11 @@ void AddSources(const pb::SegmentPage& page, StridedPositions& rest, std::vector
     Source source{.positions = rest};
     rest.begin = source.positions.end = std::clamp(end, rest.begin, rest.end);
     if (source.positions.count() == 0) continue;
-    for (const pb::Peer& peer : page.holders().live()) {
-      if (std::ranges::count(segment.blob().holders(), peer.id()) > 0) {
-        source.holders.push_back(peer);
-      }
+    const auto& live = page.holders().live();
+    for (const uint64_t holder : segment.blob().holders()) {
+      const auto peer = std::ranges::find(live, holder, &pb::Peer::id);
+      if (peer != live.end()) source.holders.push_back(*peer);
     }
-    // All relays prefer the same copy, so that only one disk reads it.
-    if (segment.blob().crc() % 2 == 1) std::ranges::reverse(source.holders);
     sources.push_back(std::move(source));
   }
 }

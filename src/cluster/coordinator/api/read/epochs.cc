@@ -1,5 +1,6 @@
 #include "cluster/coordinator/api/read/epochs.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -53,9 +54,22 @@ uint64_t RequireTokenBytes(const CommittedEpoch& epoch) {
 }
 
 EpochOutline::EpochOutline(const PackedEpoch& epoch) : layout(WithCountsOnly(epoch)) {
+  std::map<uint64_t, size_t> last_turns;
   for (const pb::Segment& segment : epoch.items()) {
-    holders.insert(segment.blob().holders().begin(), segment.blob().holders().end());
+    const auto& own = segment.blob().holders();
+    holders.insert(own.begin(), own.end());
+    const auto next =
+        std::ranges::min_element(own, {}, [&](uint64_t id) { return last_turns[id]; });
+    turns.push_back(static_cast<uint8_t>(next - own.begin()));
+    if (next != own.end()) last_turns[*next] = turns.size();
   }
+}
+
+pb::Segment CommittedEpoch::SegmentForRanks(int index) const {
+  pb::Segment segment = document->item(index);
+  auto& holders = *segment.mutable_blob()->mutable_holders();
+  std::rotate(holders.begin(), holders.begin() + outline->turns[index], holders.end());
+  return segment;
 }
 
 Task<CommittedEpoch> CommittedEpochs::Find(const ApiCall& call) {

@@ -26,6 +26,10 @@ struct EpochOutline {
 
   EpochLayout layout;  // Its segments have only their counts.
   std::set<WorkerId> holders;
+
+  // For each segment, which of its holders has had no turn for longest. Ranks read a few dozen
+  // segments at once, and by chance one worker would get several times its share of those.
+  std::vector<uint8_t> turns;
 };
 
 struct ManifestText {
@@ -38,6 +42,9 @@ struct CommittedEpoch {
   std::shared_ptr<const PackedEpoch> document;
   std::shared_ptr<const EpochOutline> outline;
   const EpochLayout* layout;  // The outline's.
+
+  // With that holder first whom all ranks should ask, so that only one disk reads the segment.
+  [[nodiscard]] pb::Segment SegmentForRanks(int index) const;
 };
 
 // Throws kInvalid unless its records are documents of tokens.

@@ -246,7 +246,7 @@ Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
 
   nlohmann::json segments = nlohmann::json::array();
   for (int i = first; i < index.size() && segments.size() < limit; ++i) {
-    const pb::Segment segment = epoch.document->item(i);
+    const pb::Segment segment = epoch.SegmentForRanks(i);
     if (segment.digest().records() == 0) continue;
     segments.push_back(
         {{"begin", start_of(i)},

@@ -132,7 +132,7 @@ class Places {
     page.set_first_byte(index.first_byte(first));
     for (int i = first; i < std::min(first + segments_max, index.size()); ++i) {
       if (index.first_byte(i) - page.first_byte() >= bytes_enough) break;
-      *page.add_segments() = epoch.document->item(i);
+      *page.add_segments() = epoch.SegmentForRanks(i);
     }
     if (place.failed() && first < index.size()) {
       reads_->rebuilder.Urge(JobId(epoch.job.id()), page.segments(0));
