@@ -16,7 +16,6 @@ from typing import Any, NamedTuple, TypeVar
 from eshuf.epoch import Epoch, Shard, holds_parquet, holds_tokens
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.prefetch import prefetched
-from eshuf.records_crc import all_match
 from eshuf.runs import Runs
 from eshuf.stores import DiskStore, S3Store, Store, read_across_gaps
 
@@ -28,11 +27,8 @@ _TRAILER_BYTES_MAX = 1024
 _READ_BYTES = 4 << 20
 _READS_AHEAD = 8
 # Threads that all make small reads spend half their time on handing the interpreter over. So they
-# take turns, unless the disk is so slow that a turn takes this long to come.
+# take turns at all but their checks, unless the disk makes them wait this long for one.
 _TURN_SECONDS = 0.1
-_SPANS_MANY = int(
-    os.environ.get("M", 16)
-)  # Joining so many for their check costs less than handing it over for each.
 
 T = TypeVar("T")
 
@@ -174,7 +170,8 @@ class FolderEpoch(Epoch):
             ranges = [(span.begin, span.end) for span in spans]
             with turn():
                 contents = [*self._read_decoded(spans[0].indexed, ranges)]
-            self._check_spans(spans, contents)
+            for span, content in zip(spans, contents, strict=True):
+                self._check_span(span, content)
             parts = map(partial(cut, runs), spans, contents)
             with turn():
                 return chain(*parts) if runs.is_sparse else chain.from_iterable(parts)
@@ -201,18 +198,10 @@ class FolderEpoch(Epoch):
             records = range(first * step, min(end * step, indexed.shard.records))
             yield Span(indexed, records, offsets[first], offsets[end])
 
-    def _check_spans(self, spans: list[Span], contents: list[bytes]) -> None:
-        """They are of one shard."""
-        crcs, step = spans[0].indexed.crcs, self._block_records
-        parts = [
-            (crcs[span.records[0] // step], content, crcs[span.records[-1] // step + 1])
-            for span, content in zip(spans, contents, strict=True)
-        ]
-        if len(parts) >= _SPANS_MANY and all_match(parts):
-            return
-        for span, (before, content, after) in zip(spans, parts, strict=True):
-            if zlib.crc32(content, before) != after:
-                raise self._damaged(f"{span.indexed.shard.name} from byte {span.begin}")
+    def _check_span(self, span: Span, content: bytes) -> None:
+        crcs, step, records = span.indexed.crcs, self._block_records, span.records
+        if zlib.crc32(content, crcs[records[0] // step]) != crcs[records[-1] // step + 1]:
+            raise self._damaged(f"{span.indexed.shard.name} from byte {span.begin}")
 
     def _cut(self, runs: Runs, span: Span, content: bytes) -> list[bytes]:
         records = self._split(span, content)
