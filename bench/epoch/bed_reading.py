@@ -10,7 +10,6 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
-from typing import Any
 
 from bench.common.wire import crc_of_url
 from bench.epoch.cluster import Cluster
