@@ -17,9 +17,6 @@
 namespace eshuf {
 namespace {
 
-// Smaller buffers come from malloc.
-constexpr int64_t kBlockStepBytes = 32 * kKiB;
-
 // Each call that maps or unmaps memory holds up the other threads. So blocks are cut from larger
 // stretches, and neighbours go back together.
 constexpr uint64_t kStretchBytesMax = 32 * kMiB;

@@ -6,10 +6,10 @@
 #include <future>
 #include <utility>
 
-#include "records/arrow/recycling_pool.h"
 #include "records/arrow/row_encoding.h"
 #include "records/arrow/row_group.h"
 #include "records/arrow/schema.h"
+#include "records/arrow/writer_pool.h"
 #include "records/input/parquet_library.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
@@ -82,9 +82,9 @@ bool HoldsTokens(const parquet::ColumnDescriptor& column) {
 
 std::shared_ptr<parquet::WriterProperties> PropertiesFor(const parquet::ColumnDescriptor& column,
                                                          PageCodec codec, bool categorical,
-                                                         bool long_texts) {
+                                                         bool long_texts, arrow::MemoryPool& pool) {
   parquet::WriterProperties::Builder builder;
-  builder.memory_pool(RecyclingPool())
+  builder.memory_pool(&pool)
       ->data_pagesize(kPageBytes)
       ->dictionary_pagesize_limit(
           categorical || long_texts || HoldsTokens(column) ? kVocabularyBytes : kDictionaryBytes)
@@ -133,11 +133,13 @@ class Model {
     const parquet::ColumnDescriptor& column = *schema().Column(leaf.column);
     plans_.push_back(
         {.leaf = std::move(leaf),
-         .properties = PropertiesFor(column, codec, categorical, /*long_texts=*/false),
-         .long_text_properties = PropertiesFor(column, codec, categorical, /*long_texts=*/true),
+         .properties = PropertiesFor(column, codec, categorical, /*long_texts=*/false, pool_),
+         .long_text_properties =
+             PropertiesFor(column, codec, categorical, /*long_texts=*/true, pool_),
          .categories = categorical ? &top->categories() : nullptr});
   }
 
+  WriterPool pool_;
   pb::ParquetSchema schema_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
   std::vector<LeafPlan> plans_;
