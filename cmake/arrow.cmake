@@ -3,7 +3,8 @@
 file(STRINGS cmake/arrow-version ESHUF_ARROW_VERSION)
 target_compile_definitions(eshuf_cli PRIVATE ESHUF_ARROW_VERSION="${ESHUF_ARROW_VERSION}")
 file(GLOB eshuf_arrow_libraries CONFIGURE_DEPENDS
-     ${PROJECT_BINARY_DIR}/arrow/lib/libarrow.so ${PROJECT_BINARY_DIR}/arrow/lib/libparquet.so)
+     ${PROJECT_BINARY_DIR}/arrow/lib/libarrow.so ${PROJECT_BINARY_DIR}/arrow/lib/libparquet.so
+     ${PROJECT_BINARY_DIR}/arrow/lib/libsnappy.so)
 if(NOT eshuf_arrow_libraries)
   set_target_properties(eshuf_arrow PROPERTIES EXCLUDE_FROM_ALL ON EXPORT_COMPILE_COMMANDS OFF)
   return()
@@ -18,11 +19,9 @@ target_link_libraries(eshuf-arrow PRIVATE
   $<LINK_LIBRARY:WHOLE_ARCHIVE,eshuf_arrow> eshuf_cli ${eshuf_arrow_libraries})
 # Arrow loads another version of protobuf, and neither may see the other's symbols.
 find_library(PROTOBUF_LITE_ARCHIVE libprotobuf-lite.a REQUIRED)
-find_library(SNAPPY_ARCHIVE libsnappy.a REQUIRED)
 target_link_options(eshuf-arrow PRIVATE
   LINKER:--exclude-libs,libprotobuf-lite.a LINKER:--allow-shlib-undefined
-  LINKER:--version-script,${PROJECT_SOURCE_DIR}/cmake/arrow-symbols.map
-  LINKER:--whole-archive,${PROTOBUF_LITE_ARCHIVE},${SNAPPY_ARCHIVE},--no-whole-archive)
+  LINKER:--whole-archive,${PROTOBUF_LITE_ARCHIVE},--no-whole-archive)
 set_target_properties(eshuf-arrow PROPERTIES
   INSTALL_RPATH "$ORIGIN/arrow/lib;$ORIGIN" BUILD_WITH_INSTALL_RPATH ON)
 add_dependencies(eshuf eshuf-arrow)

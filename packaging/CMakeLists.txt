@@ -30,7 +30,7 @@ install(DIRECTORY ../docs ../examples ../journal DESTINATION ${doc} PATTERN __py
 install(FILES ../LICENSE DESTINATION ${doc} RENAME copyright)
 install(FILES ${PROJECT_BINARY_DIR}/etcd-server/usr/share/doc/etcd-server/copyright
         DESTINATION ${doc}/licenses RENAME etcd)
-foreach(package libcli11-dev libfmt9 libisal2 libprotobuf-lite32 libsnappy-dev
+foreach(package libcli11-dev libfmt9 libisal2 libprotobuf-lite32
                 liburiparser1 libxxhash-dev nlohmann-json3-dev)
   install(FILES /usr/share/doc/${package}/copyright DESTINATION ${doc}/licenses RENAME ${package})
 endforeach()

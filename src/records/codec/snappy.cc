@@ -1,13 +1,21 @@
+#include "records/codec/snappy.h"
+
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <optional>
 
-#include "records/codec/snappy.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
+
+// The size of the bytes comes first, as a varint. Then each element begins with a tag, whose low
+// two bits are its kind. A copy has an offset of one, two or four more bytes.
+enum Kind : uint8_t { kLiteral, kNearCopy, kCopy, kFarCopy };
+
+// A longer literal has its length in the bytes after its tag.
+constexpr size_t kShortLiteralMax = 60;
 
 // Most elements are shorter, and are moved as this many bytes whatever their length.
 constexpr size_t kMoveBytes = 32;
@@ -16,7 +24,7 @@ struct Tag {
   uint16_t length;       // Unless it is a long literal.
   uint16_t offset_high;  // The bits of a copy's offset that are in the tag.
   uint16_t offset_mask;  // For the two bytes after the tag.
-  uint16_t offset_min;   // From which on a move does for it.
+  uint16_t offset_min;   // With a smaller one, it is not a simple move.
 };
 
 constexpr std::array<Tag, 256> kTags = [] {
@@ -24,12 +32,12 @@ constexpr std::array<Tag, 256> kTags = [] {
   for (unsigned byte = 0; byte < tags.size(); ++byte) {
     Tag& tag = tags[byte];
     const unsigned kind = byte & 3;
-    tag.length = kind == kSnappyNearCopy ? 4 + ((byte >> 2) & 7) : 1 + (byte >> 2);
-    tag.offset_high = kind == kSnappyNearCopy ? (byte >> 5) << 8 : 0;
+    tag.length = kind == kNearCopy ? 4 + ((byte >> 2) & 7) : 1 + (byte >> 2);
+    tag.offset_high = kind == kNearCopy ? (byte >> 5) << 8 : 0;
     tag.offset_min = tag.length;
-    if (tag.length > kMoveBytes || kind == kSnappyFarCopy) continue;  // Its offset seems to be 0.
+    if (tag.length > kMoveBytes || kind == kFarCopy) continue;  // Its offset seems to be 0.
     tag.offset_mask = (1 << (8 * kind)) - 1;
-    if (kind == kSnappyLiteral) tag.offset_min = 0;
+    if (kind == kLiteral) tag.offset_min = 0;
   }
   return tags;
 }();
@@ -81,7 +89,7 @@ class Decoder {
       const size_t offset = (LoadAs<uint16_t>(in + 1) & tag.offset_mask) | tag.offset_high;
       if (offset < tag.offset_min || offset > done) [[unlikely]]
         break;
-      const bool is_literal = (byte & 3) == kSnappyLiteral;
+      const bool is_literal = (byte & 3) == kLiteral;
       const char* const from = __builtin_unpredictable(is_literal) ? in + 1 : &into[done - offset];
       std::memmove(&into[done], from, kMoveBytes);
       done += tag.length;
@@ -95,14 +103,14 @@ class Decoder {
     const auto byte = static_cast<uint8_t>(rest_.front());
     rest_.remove_prefix(1);
     const unsigned kind = byte & 3;
-    if (kind == kSnappyLiteral) return PutLiteral(kTags[byte].length);
-    const std::optional<uint64_t> offset = TakeNumber(kind == kSnappyFarCopy ? 4 : kind);
+    if (kind == kLiteral) return PutLiteral(kTags[byte].length);
+    const std::optional<uint64_t> offset = TakeNumber(kind == kFarCopy ? 4 : kind);
     return offset && PutCopy(*offset | kTags[byte].offset_high, kTags[byte].length);
   }
 
   bool PutLiteral(uint64_t length) {
-    if (length > kSnappyShortLiteralMax) {
-      const std::optional<uint64_t> less_one = TakeNumber(length - kSnappyShortLiteralMax);
+    if (length > kShortLiteralMax) {
+      const std::optional<uint64_t> less_one = TakeNumber(length - kShortLiteralMax);
       if (!less_one) return false;
       length = *less_one + 1;
     }
