@@ -11,9 +11,11 @@
 a probe finds each holder slow in its turn. A reader that compares a holder with those before it would blame whichever it reads when a large job starts.
 
 **Fix.** Readers needed no change, since those that wait for a sole holder already call a coordinator every 2 s. Once that has gone on for 4 s, the
-coordinator has the holders ahead of the reader check 64 KiB, and some others at the same moment. A holder counts as slow if it takes eight times as long as
+coordinator has the holders ahead of the reader check 64 KiB, and some others at the same moment. A holder counts as slow if it takes four times as long as
 the others, plus 50 ms, in eight rounds that are a second apart. A load on all is then no sign, and a holder that is overrun for that long gains by a second copy too.
 It becomes a suspect, and its segments are rebuilt elsewhere, within the budget for extra work.
+
+The factor was eight at first. Seed 35484 at `d914f871` has a machine that is ten times slower, and one of its eight rounds always fell just short.
 
 **What is left.** A reader still loses about 15 s. A narrow link without a queue does not slow a probe, since no records cross it.
 

@@ -15,7 +15,7 @@ namespace {
 
 constexpr int kRounds = 8;
 constexpr Duration kRoundPause = 1s;
-constexpr int kTimesSlower = 8;
+constexpr int kTimesSlower = 4;
 constexpr Duration kDelayUnfelt = 50ms;
 constexpr uint64_t kProbeBytes = 64 * kKiB;
 constexpr size_t kSegmentsCompared = 8;
