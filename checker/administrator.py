@@ -16,11 +16,15 @@ from checker.session import Session
 
 WATCH_INTERVAL_S = 5
 RESTORE_BATCH = 50
-HEALING_FIELDS = ("dataset_copies_missing", "copies_away", "blobs_lost")
+HEALING_FIELDS = ("dataset_copies_missing", "copies_away", "blobs_lost", "blobs_sharing_racks")
 
 
-def _tokens_beside(backup: Path) -> Path:
-    return backup.with_name(f"{backup.name}.tokens")
+def _endings_beside(backup: Path) -> Path:
+    return backup.with_name(f"{backup.name}.endings")
+
+
+def _request(dataset: str, seed: str) -> dict[str, object]:
+    return {"datasets": [dataset], "seed": seed, "epoch": 0, "shards": 1}
 
 
 @dataclass(frozen=True)
@@ -65,15 +69,22 @@ class Administrator:
             return all(list(pool.map(partial(self._command, "drain", flags=("--wait",)), names)))
 
     def back_up(self, file: Path) -> bool:
-        """Then revokes one of two tokens that the backup holds, for `restore` to try."""
-        team = f"check-restored-{random.getrandbits(32):08x}"
-        kept = self.client.command("team", "add", team, "--json").json()
-        revoked = self.client.http("POST", f"/v1/teams/{team}/tokens", {"read_only": True}).json()
-        if not (kept and revoked and self._command("backup", str(file))):
+        """Then ends a token, a dataset and a job that the backup holds, for `restore` to try."""
+        session, until_answered = self._session, self.patience.until_answered
+        name = f"check-restored-{random.getrandbits(32):08x}"
+        kept = self.client.command("team", "add", name, "--json").json()
+        revoked = self.client.http("POST", f"/v1/teams/{name}/tokens", {"read_only": True}).json()
+        self.patience.until_ok(partial(session.add, name, 0, 1, (name, 1000)))
+        job = until_answered(partial(session.submit, _request(name, "before"))).job
+        self.patience.until_ended(session, job)
+        if not (kept and revoked and job and self._command("backup", str(file))):
             return False
-        grant = f"/v1/teams/{team}/tokens/{revoked['token_id']}"
-        _tokens_beside(file).write_text(json.dumps({"": kept["token"], grant: revoked["token"]}))
-        return self.patience.until_ok(partial(self._session.withdraw, grant)).ok
+        grant = f"/v1/teams/{name}/tokens/{revoked['token_id']}"
+        tokens = {"": kept["token"], grant: revoked["token"]}
+        _endings_beside(file).write_text(json.dumps([tokens, name, job]))
+        until_answered(partial(session.remove, job))
+        until_answered(partial(session.remove_dataset, name))
+        return self.patience.until_ok(partial(session.withdraw, grant)).ok
 
     def restore_half(self, file: Path) -> bool:
         """Sends what `eshuf restore` has sent if it is killed halfway."""
@@ -91,7 +102,11 @@ class Administrator:
     def restore(self, file: Path) -> bool:
         if not self._command("restore", str(file)):
             return False
-        for grant, token in json.loads(_tokens_beside(file).read_text()).items():
+        tokens, dataset, job = json.loads(_endings_beside(file).read_text())
+        self.patience.until_answered(partial(self._session.status, job))
+        self.patience.until_answered(partial(self._session.submit, _request(dataset, "after")))
+        self.patience.until_answered(partial(self._session.remove_dataset, dataset))  # Withheld.
+        for grant, token in tokens.items():
             session = replace(self._session, client=replace(self.client, token=token), grant=grant)
             for url in self.client.urls:
                 self.patience.until(

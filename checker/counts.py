@@ -41,6 +41,9 @@ def _lacked_spares_at(job: Job, time: float) -> bool:
 def counts(history: History) -> dict[str, int]:
     reads, faults = history.of("read", "manifest"), [fault.begin for fault in history.faults]
     restores = [event.end for event in history.of("restore") if event.ok]
+    paths: Counter[str] = Counter()
+    for log in history.of("log"):
+        paths.update(log.got["paths"])
 
     def jobs(test: Callable[[Job], object]) -> int:
         return sum(bool(test(job)) for job in history.jobs)
@@ -57,6 +60,7 @@ def counts(history: History) -> dict[str, int]:
         "jobs on compressed records": jobs(_is_compressed),
         "jobs that waited for space": jobs(_waited_for_space),
         "sources changed": len(history.of("change-source")),
+        **{f"logged {name}": count for name, count in paths.items()},
         "epochs retired": jobs(_was_retired),
         "epochs exported": jobs(lambda job: job.of("export")),
         "exports repaired": jobs(lambda job: any(e.sent.get("damaged") for e in job.of("export"))),

@@ -44,7 +44,7 @@ class Event:
     disk             target, a machine's folder        blobs, examples
     healing                                            counts of what is missing, outdated
     memory                                             name, peak_rss_bytes, memory_bytes
-    log              (of one machine)                  crashes
+    log              (of one machine)                  crashes, paths
     fault            name, clock_error_s
     calm             (faults are over for this team, which now reads all that it has)
 

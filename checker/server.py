@@ -17,6 +17,9 @@ from checker.daemon import Daemon
 
 SECTOR_BYTES = 512
 
+# Events in a server's log that show which of the engine's paths a run has taken.
+PATHS = ("job_in_waves", "job_makes_way", "range_woven", "range_spilled", "rebuild_done")
+
 
 @dataclass(frozen=True)
 class Server:
@@ -81,6 +84,7 @@ class Server:
         ended = [line for line in log.splitlines() if '"process_ended"' in line]
         return {
             "crashes": [line for line in ended if "etcd-" not in line],  # Those end to rejoin.
+            "paths": {name: log.count(f'"{name}"') for name in PATHS},
         }
 
 

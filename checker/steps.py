@@ -7,12 +7,15 @@ others have the workers. No machine tells another what to do.
 
 import argparse
 import hashlib
+import os
 import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 from checker.administrator import Administrator
@@ -23,16 +26,13 @@ from checker.gate import BEGUN, END, GO_ON, HELD, HOLD
 from checker.history import Event, Recorder, now
 from checker.lab import NAMED_HOSTS
 from checker.patience import Patience
+from checker.racks import give_notice
 from checker.server import Server, freeze
 from checker.session import Session
 from checker.targets import Targets, is_under_way
 
-LOADS = [
-    *([f"--client={n}/5", "--teams=30", "--largest-mb=60", "--pause=2"] for n in range(5)),
-    # These teams' jobs are large for the scheduler.
-    ["--seed=1", "--teams=1", "--largest-mb=600", "--pause=10"],
-    ["--seed=2", "--teams=1", "--largest-mb=600", "--pause=3", "--export-mb=600"],
-]
+RACKS = 5
+NOTICE_S = 120
 WORKER_MACHINES_MIN = 8
 PATIENCE_S = 300
 FAULT_S = 20  # Long enough for the healer to begin.
@@ -51,6 +51,16 @@ def _step(action: Callable[["Part"], None]) -> Callable[["Part"], None]:
 def _require(done: bool, what: str) -> None:
     if not done:
         raise RuntimeError(f"{what} did not end well")
+
+
+def _flags_of_loads(teams: int, large_mb: float) -> list[list[str]]:
+    small = [f"--teams={teams}", f"--largest-mb={large_mb / 10}", "--pause=2"]
+    large = ["--teams=1", f"--largest-mb={large_mb}"]
+    return [
+        *([*small, f"--client={n}/5", f"--export-mb={large_mb / 200}"] for n in range(5)),
+        [*large, "--seed=1", "--pause=10"],
+        [*large, "--seed=2", "--pause=3", f"--export-mb={large_mb}"],
+    ]
 
 
 class Part:
@@ -73,17 +83,23 @@ class Part:
         )
         self.admin = Administrator(self.api, Recorder(self.folder / "steps.jsonl"), Patience())
         self.admin.patience.allow(PATIENCE_S)
-        self.targets = Targets(Session("admin", self.api, self.admin.recorder), self.admin.patience)
         self.bucket = Bucket(machines[-1], hashlib.sha256(token).hexdigest()[:32])
+        self.relayed = replace(self.bucket, port=self.bucket.port + 1)  # As eshuf reaches it.
+        sources = self.bucket.storage if args.cache else None
+        session = Session("admin", self.api, self.admin.recorder, sources=sources)
+        self.targets = Targets(session, self.admin.patience)
+        os.environ.update(self.relayed.environment)
         flags = [
             *(f"--coordinators={','.join(self.named)}", f"--advertise={self.name}", "--plain-http"),
             f"--workers={args.workers_each * (self.name in self.workers)}",
             *(f"--memory={args.memory}", f"--secret-file={args.secret_file}"),
+            *(f"--rack=r{args.me % RACKS}", f"--drain-on-term={NOTICE_S}"),
         ]
         node = Daemon(self.folder, "node")
-        self.server = Server(args.eshuf, flags, self.bucket.environment, args.disk, node)
-        self.minio = Daemon(self.folder, "minio")
-        self.loads = [Daemon(self.folder, f"load-{n}") for n in range(len(LOADS) * self.is_client)]
+        self.server = Server(args.eshuf, flags, {}, args.disk, node)
+        self.minio, self.relay = Daemon(self.folder, "minio"), Daemon(self.folder, "relay")
+        loads = _flags_of_loads(args.teams, args.large_mb) * self.is_client
+        self.loads = {Daemon(self.folder, f"load-{n}"): its for n, its in enumerate(loads)}
         self.backup = self.folder / "backup.json"
 
     @_step
@@ -93,13 +109,15 @@ class Part:
             self.server.start()
             return
         self.bucket.serve(self.minio, self.args.minio, self.args.disk)
+        self._start_relay()
         self._wait_for_workers()
         storage = self.bucket.storage
-        for load, flags in zip(self.loads, LOADS, strict=True):
+        for load, flags in self.loads.items():
             command = [sys.executable, "-m", "checker", "run", self.folder / f"{load.name}.jsonl"]
-            command += [f"--eshuf={self.args.eshuf}", "--seconds=3600", *flags]
+            command += [f"--eshuf={self.args.eshuf}", "--seconds=36000", *flags]
+            command += ["--cache", storage.root, storage.url] * self.args.cache
             load.start([*command, "--export", storage.root, storage.url], self.api.environment)
-        self.targets.prepare()
+        self.targets.prepare(int(self.args.large_mb * 1e6))
         for load in self.loads:
             load.wait_for_line(BEGUN, PATIENCE_S)
 
@@ -162,12 +180,8 @@ class Part:
     @_step
     def lose_drained(self) -> None:
         """The drained machines and the two with bad sectors are destroyed at once."""
-        pids = self.server.pids() if self.name in self.drained or self._is_victim(0, 1) else []
-        self._meet()
-        if self.is_client:
-            self.targets.run("drained")
-        elif pids:
-            self._destroy(self._aim("drained", "a machine destroyed after the drain"), pids)
+        is_lost = self.name in self.drained or self._is_victim(0, 1)
+        self._lose_in_a_job(is_lost, "a machine destroyed after the drain")
 
     @_step
     def lose_at_commit(self) -> None:
@@ -179,6 +193,29 @@ class Part:
         elif pids:
             when = "after" if self.targets.follow("commit")["all_copies"] else "before"
             self._destroy(f"a machine destroyed {when} the spares", pids)
+
+    @_step
+    def notice(self) -> None:
+        """A third of the machines get notice, and are destroyed once they have stopped."""
+        if self._is_victim(*range(len(self.workers) // 3)):
+            self._note("a machine given notice")
+            _require(give_notice([self.server]), "the drain on notice")
+            self._come_back()
+
+    @_step
+    def lose_racks(self) -> None:
+        """Two racks are destroyed in the middle of a large job, while the store is away."""
+        self._fail_store("the store away", self.relay.kill)
+        is_lost = self.name in self.workers and self.args.me % RACKS < 2
+        self._lose_in_a_job(is_lost, "a machine destroyed with its rack")
+
+    @_step
+    def lose_tenth(self) -> None:
+        """So is a random tenth, or two machines without --cache, while the store throttles."""
+        count = max(3, len(self.workers) // 10) if self.args.cache else 2
+        self._fail_store("the store throttling", lambda: self._start_relay("--throttle"))
+        is_lost = self.name in random.Random(1).sample(self.workers, count)
+        self._lose_in_a_job(is_lost, "a random machine destroyed")
 
     @_step
     def back_up(self) -> None:
@@ -252,7 +289,7 @@ class Part:
     @_step
     def stop(self) -> None:
         """Ends all that the steps have started."""
-        for daemon in (*self.loads, self.minio, self.server.node):
+        for daemon in (*self.loads, self.minio, self.relay, self.server.node):
             daemon.kill()
 
     def _is_victim(self, *numbers: int) -> bool:
@@ -273,6 +310,26 @@ class Part:
         job = self.targets.follow(seed, is_under_way)
         return f"{fault} in a large job" if job["state"] == "running" else fault
 
+    def _lose_in_a_job(self, is_lost: bool, fault: str) -> None:
+        pids = self.server.pids() if is_lost else []
+        self._meet()
+        if self.is_client:
+            self.targets.run(self.args.step)
+        elif pids:
+            self._destroy(self._aim(self.args.step, fault), pids)
+
+    def _start_relay(self, *flags: str) -> None:
+        self.relay.kill()
+        places = [self.name, self.relayed.port, self.bucket.port]
+        self.relay.start([sys.executable, "-m", "checker.relay", *places, *flags], {})
+
+    def _fail_store(self, fault: str, strike: Callable[[], None]) -> None:
+        """The step goes on meanwhile, and its process ends only once the store is back."""
+        if self.is_client:
+            self._note(fault)
+            strike()
+            threading.Timer(FAULT_S, self._start_relay).start()
+
     def _spoil(self) -> None:
         self.server.spoil(SPOILT_SHARE)
         self._note("bad sectors")
@@ -292,6 +349,9 @@ class Part:
         time.sleep(FAULT_S / 4)
         self.server.node.kill()
         self.server.wipe()
+        self._come_back()
+
+    def _come_back(self) -> None:
         self.server.start()
         time.sleep(FAULT_S / 4)
         _require(self.admin.wait_for_healing(), "healing")
@@ -310,8 +370,11 @@ def main() -> None:
     parser.add_argument("--secret-file", type=Path, required=True)
     parser.add_argument("--disk", type=Path, required=True, help="a file system to fill and wipe")
     parser.add_argument("--folder", type=Path, required=True, help="for logs and histories")
-    parser.add_argument("--workers-each", type=int, default=10)
-    parser.add_argument("--memory", default="64MB")
+    parser.add_argument("--workers-each", type=int, default=2)
+    parser.add_argument("--memory", default="128MB")
+    parser.add_argument("--teams", type=int, default=30, help="beside two with large datasets")
+    parser.add_argument("--large-mb", type=float, default=600, help="the largest datasets' size")
+    parser.add_argument("--cache", action="store_true", help="of sources, some of which change")
     parser.add_argument("--eshuf", type=Path, default="eshuf")
     parser.add_argument("--minio", type=Path, default="minio")
     args = parser.parse_args()

@@ -15,7 +15,7 @@ from checker import history
 from checker.patience import Patience
 from checker.session import Session
 
-DATA = ("aim", 500_000_000)  # The records of this label do not compress.
+DATASET = "aim"  # The records of this label do not compress.
 READ_AFTER_S = 5
 
 Status = dict[str, Any]
@@ -26,7 +26,7 @@ def is_under_way(job: Status) -> bool:
 
 
 def _request(seed: str) -> dict[str, Any]:
-    return {"datasets": [DATA[0]], "seed": seed, "epoch": 0, "shards": 4}
+    return {"datasets": [DATASET], "seed": seed, "epoch": 0, "shards": 4}
 
 
 @dataclass(frozen=True)
@@ -34,8 +34,8 @@ class Targets:
     session: Session
     patience: Patience
 
-    def prepare(self) -> None:
-        self.patience.until_ok(partial(self.session.add, DATA[0], 0, 1, DATA))
+    def prepare(self, size: int) -> None:
+        self.patience.until_ok(partial(self.session.add, DATASET, 0, 1, (DATASET, size)))
 
     def run(self, seed: str) -> None:
         """On the client. The epoch is read once the fault has struck."""
@@ -50,7 +50,7 @@ class Targets:
         for job in {event.job for event in events if event.kind == "submit" and event.ok}:
             self.patience.read_and_verify(self.session, job)
             self.patience.until_answered(partial(self.session.remove, job))
-        self.patience.until_answered(partial(self.session.remove_dataset, DATA[0]))
+        self.patience.until_answered(partial(self.session.remove_dataset, DATASET))
 
     def follow(self, seed: str, until: Callable[[Status], bool] | None = None) -> Status:
         """Until the job is so, or has ended. It asks all coordinators, since one may be slow."""

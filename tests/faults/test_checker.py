@@ -268,7 +268,7 @@ DOCTORED = {
     "drain never ends": (16, {"drain": None}),
     "restore fails": (17, {"restore": administered(3, "restore", 0)}),
     "token lost in a restore": (17, {"new": event(17, "token", 401, job="", team="")}),
-    "worker crashes": (18, {"new": administered(4, "log", crashes=["worker-0"])}),
+    "worker crashes": (18, {"new": administered(4, "log", crashes=["worker-0"], paths={})}),
     "memory passed": (
         18,
         {"memory": administered(4, "memory", name="w", peak_rss_bytes=65, memory_bytes=64)},
