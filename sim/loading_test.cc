@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <string>
 #include <utility>
 
@@ -100,6 +101,29 @@ TEST(Loading, ALoadTriesOnceMoreBeforeItGivesUp) {
   }
 }
 
+Task<> FailOneDiskDuringALoad(Cluster& cluster) {
+  while (PlacesOf(cluster, kBlocks).empty()) co_await cluster.client.Sleep(1ms);
+  ++cluster.Workers().front()->disk.read_failures;
+  co_await cluster.client.Sleep(116s);
+  --cluster.Workers().front()->disk.read_failures;
+}
+
+Task<> LoadUntilADiskIsBack(Duration delay, Cluster& cluster, ApiClient& api) {
+  co_await cluster.client.Sleep(delay);
+  TaskGroup fault(cluster.client);
+  fault.Spawn(FailOneDiskDuringALoad(cluster));
+  const Result<> loaded = co_await Try(AddDataset(api, "data", 100'000, 60));
+  EXPECT_THAT(loaded.ok() ? "" : loaded.error().what(),
+              testing::Not(testing::HasSubstr("Input/output")));
+}
+
+TEST(Loading, BlocksThatHaveOnlyWaitedGetALastTryToo) {
+  const ClusterPlan plan{.machines = 3, .coordinators = 1, .links = {.delay = 10ms}};
+  for (int seconds = 0; seconds < 10; ++seconds) {
+    EXPECT_EQ(Play(1, plan, std::bind_front(LoadUntilADiskIsBack, seconds * 1s)).violation, "");
+  }
+}
+
 Task<> PauseTheClientAfterFailures(Duration failing, Cluster& cluster) {
   Process& clock = cluster.etcd.process;
   for (Server* worker : cluster.Workers()) ++worker->disk.read_failures;
@@ -122,6 +146,25 @@ TEST(Loading, ALoadThatWasPausedForMinutesBlamesNoEarlierFault) {
     const Script script = std::bind_front(LoadThroughAPause, tenths * 100ms);
     EXPECT_EQ(Play(tenths, {.machines = 1}, script).violation, "");
   }
+}
+
+Task<> LoadBesideAFeud(Cluster& cluster, ApiClient& api) {
+  FakeNetwork& victim = cluster.Workers().back()->process.network();
+  for (Server* other : cluster.Workers() | std::views::take(3)) {
+    victim.Cut(other->process.network());
+    other->process.network().Cut(victim);
+  }
+  const DatasetPlan plan{.records = 3000, .record_bytes_max = 1000, .blocks = 300};
+  const Records records(plan);
+  const std::unique_ptr<BatchSource> source = MakeSource(records, plan, 0);
+  AddOptions options{.dataset = "data", .pool_bytes = 0};
+  co_await AddFromSource(api, std::move(options), *source);
+}
+
+TEST(Loading, WorkersThatCannotReachEachOtherAreNotAskedToForEveryBlock) {
+  const Outcome outcome = Play(1, {.machines = 5, .compute = {.cores = 1}}, LoadBesideAFeud);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_LE(outcome.counts.at("load_retry"), 3);
 }
 
 // The one long record takes seconds, and the short ones a moment.

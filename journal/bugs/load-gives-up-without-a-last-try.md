@@ -8,6 +8,10 @@
 
 **Fix.** It waits for the pause to end, and gives up if that try fails too.
 
-**Test.** `Loading.ALoadTriesOnceMoreBeforeItGivesUp`.
+**It came back** in seeds with many blocks. Only a block that had failed itself waited for the last try, and most had only queued. The error also
+had the kind of the worker's failure, which was damage, so a large load would not have been kept for resuming. Now every block waits, and a load
+that gives up counts as unavailable unless the disks are full.
+
+**Test.** `Loading.ALoadTriesOnceMoreBeforeItGivesUp` and `Loading.BlocksThatHaveOnlyWaitedGetALastTryToo`.
 
 **Cost.** A hopeless load fails up to 9 s later.

@@ -19,6 +19,9 @@ constexpr Duration kCallPatience = 5s;
 constexpr Duration kOverdueMin = 1s;
 constexpr int kOverdueFactor = 4;
 
+// For how long two workers are not asked to pass a block to each other, once that has failed.
+constexpr Duration kLinkRest = 30s;
+
 // When all calls are slow, only a new grant tells whether their workers are dead.
 constexpr Duration kAskIfDeadAfter = 3s;
 
@@ -52,8 +55,7 @@ Task<std::optional<Placer::Choice>> Setbacks::Choose(const pb::Blob& blob) {
   if (const std::optional<Placer::Choice> choice = session_->placer().Choose(blob, failed_workers_))
     co_return choice;
   // A worker that is only left alone for a while gets a last try.
-  const bool may_retry = any() && session_->grant().waits_for().empty();
-  GiveUpIfLate(may_retry ? kShunMax + 1s : 0s);
+  GiveUpIfLate(session_->grant().waits_for().empty() ? kShunMax + 1s : 0s);
   session_->Complain();
   co_await session_->host().Sleep(50ms);
   co_return std::nullopt;
@@ -95,7 +97,9 @@ void Setbacks::GiveUpIfLate(Duration grace) {
                 Seconds(kGiveUpAfter), wait);
   }
   session_->ThrowIfLapsed(ErrorKind::kUnavailable);
-  throw Error(cause.kind(), "could not store {} copies on different machines in {:.0f} s: {}",
+  const bool is_full = cause.kind() == ErrorKind::kExhausted;
+  throw Error(is_full ? cause.kind() : ErrorKind::kUnavailable,
+              "could not store {} copies on different machines in {:.0f} s: {}",
               session_->grant().copies(), Seconds(kGiveUpAfter), cause.what());
 }
 
@@ -124,10 +128,8 @@ Task<> BlockSender::AdoptLeftovers(pb::LoadedBlock& loaded) {
 Task<> BlockSender::Finish(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks) {
   const pb::Blob& blob = loaded.block().blob();
   while (LacksCopies(blob)) {
-    // After a failure the holders are suspects too, so the bytes go straight to the next worker.
-    const bool send = blob.holders().empty() || setbacks.any();
     setbacks.NoteProgressOfOthers(last_success_);
-    co_await TryNextWorker(loaded, send ? bytes : BlobBytes(), setbacks);
+    co_await TryNextWorker(loaded, bytes, setbacks);
   }
 }
 
@@ -151,11 +153,20 @@ bool BlockSender::LacksCopies(const pb::Blob& blob) const {
 }
 
 Task<> BlockSender::TryNextWorker(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks) {
-  const std::optional<Placer::Choice> choice = co_await setbacks.Choose(loaded.block().blob());
+  const pb::Blob& blob = loaded.block().blob();
+  const std::optional<Placer::Choice> choice = co_await setbacks.Choose(blob);
   if (!choice) co_return;
+  Host& host = session_->host();
+  const WorkerId source(blob.holders().empty() ? 0 : *blob.holders().rbegin());
+  const Link link = std::minmax(source, choice->worker);
+  std::erase_if(failed_links_,
+                [&](const auto& one) { return one.second + kLinkRest < host.Now(); });
+  // After a failure the holders are suspects too, so the bytes go straight to the next worker.
+  if (!blob.holders().empty() && !setbacks.any() && !failed_links_.contains(link)) bytes = {};
   const Result<> added = co_await Try(AddCopy(choice->worker, loaded, bytes, setbacks));
   session_->placer().Settle(*choice, added);
   if (added.ok()) co_return setbacks.NoteProgress();
+  if (bytes.empty()) failed_links_[link] = host.Now();
   setbacks.Note(added.error(), choice->worker);
 }
 

@@ -3,8 +3,10 @@
 
 #include <array>
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "cluster/client/load/leftovers.h"
@@ -75,6 +77,8 @@ class BlockSender {
   Task<bool> Replicate(pb::LoadedBlock& loaded);
 
  private:
+  using Link = std::pair<WorkerId, WorkerId>;  // In order of id.
+
   [[nodiscard]] bool LacksCopies(const pb::Blob& blob) const;
   Task<> AdoptLeftovers(pb::LoadedBlock& loaded);
   Task<> Finish(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks);
@@ -96,6 +100,7 @@ class BlockSender {
   std::optional<Duration> slow_call_;    // Near the longest of the recent successful calls.
   uint64_t measured_bytes_ = 0;  // Those calls had at least half as many, and at most twice.
   Instant last_success_;
+  std::map<Link, Instant> failed_links_;
 };
 
 }  // namespace eshuf
