@@ -28,6 +28,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from bench.common import report, workload
 from bench.common.workload import Workload
@@ -172,6 +173,10 @@ class Trial:
     def delete(self, keys: Iterable[str]) -> None:
         transfer([f"url={self.url}/{key}\nrequest=DELETE" for key in keys])
 
+    def check_object(self, key: str) -> dict[str, Any]:
+        with subprocess.Popen([*CURL, f"{self.url}/{key}"], stdout=subprocess.PIPE) as download:
+            return Workload(self.args).check_shard(download.stdout, self.seed)
+
     def one_job(self) -> report.Figures:
         with ThreadPoolExecutor(CORES) as pool:
             figures = self.measure(
@@ -197,11 +202,8 @@ class Trial:
         figures["times_the_copy"] = seconds / figures["copy_seconds"]
         manifest = json.loads(self.cluster.call("manifest", self.submit(self.seed)))
         keys = [f"{self.seed}/{shard['name']}" for shard in manifest["shards"]]
-        with subprocess.Popen(
-            [*CURL, *(f"{self.url}/{key}" for key in keys)], stdout=subprocess.PIPE
-        ) as download:
-            data = Workload(self.args)
-            data.join_shards([data.check_shard(download.stdout, self.seed)])
+        with ThreadPoolExecutor(CORES) as pool:
+            Workload(self.args).join_shards(pool.map(self.check_object, keys))
         self.delete(keys)
         return figures
 
