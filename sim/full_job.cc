@@ -75,6 +75,9 @@ class FullJob {
     StandInLoad load(cluster_, api_, commons_, workers_, size_.Records(), size_.parts);
     co_await Measure("load", size_.is_loaded ? load.Skip() : load.Run());
     co_await Measure("checking the dataset", UntilWhole(10s));
+    if (size_.with_upkeep) {
+      co_await Measure("deleting a failed load", UntilDeleted(load.LeaveStrays()));
+    }
     if (size_.with_jobs) co_await RunJobs();
     if (size_.with_upkeep) co_await RunUpkeep();
     fmt::print("\n{}connections at once: {}\n", facts_,
@@ -182,6 +185,10 @@ class FullJob {
     }
   }
 
+  Task<> UntilDeleted(uint64_t copies) {
+    while (commons_.counts["copies deleted"] < copies) co_await cluster_.client.Sleep(1s);
+  }
+
   Task<> Grow(uint32_t workers) {
     AddWorkers(workers);
     const uint64_t& copies = commons_.counts["copies for healing"];
@@ -223,7 +230,7 @@ int Main(int argc, char** argv) {
   app.add_flag("!--no-faults", size.faults, "Kill no worker");
   app.add_flag("--loaded", size.is_loaded, "Put the dataset there without the coordinator");
   app.add_flag("!--no-jobs", size.with_jobs, "Run no job");
-  app.add_flag("--upkeep", size.with_upkeep, "At the end, restart, heal and remove");
+  app.add_flag("--upkeep", size.with_upkeep, "Also delete, restart, heal, even out and remove");
   app.add_flag("--verbose", verbose, "Print the coordinator's log");
   CLI11_PARSE(app, argc, argv);
 

@@ -102,6 +102,7 @@ Task<pb::Empty> StandInBlobs::Permit(const pb::PermitDeletion& /*request*/) {
 }
 
 Task<pb::Empty> StandInBlobs::Delete(const pb::DeleteBlobs& request) {
+  (*counts_)["copies deleted"] += request.names_size();
   std::set<uint64_t> hashes;
   for (const std::string& name : request.names()) hashes.insert(HashOfBlobName(name));
   Folder& folder = Settled(OwnerId(request.owner()));

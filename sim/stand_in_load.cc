@@ -73,12 +73,12 @@ Task<> StandInLoad::Run() {
 Task<> StandInLoad::AddPart(size_t part) {
   UploadSession session(*api_, RequestFor(part, parts_));
   co_await session.Renew();
-  const OwnerId upload(session.request().upload());
-  const LoadProofs proofs(kSecret, upload);
+  upload_ = OwnerId(session.request().upload());
+  const LoadProofs proofs(kSecret, upload_);
 
   std::string bytes;
   pb::BlockList one;
-  MakeBlocks(upload, part, [&](const pb::Block& block) {
+  MakeBlocks(part, [&](const pb::Block& block) {
     Sign(block, proofs, *one.add_blocks());
     one.AppendToString(&bytes);
     one.Clear();
@@ -101,12 +101,12 @@ Task<> StandInLoad::AddPart(size_t part) {
 Task<> StandInLoad::Skip() {
   UploadSession session(*api_, RequestFor(0, 1));
   co_await session.Renew();
-  const OwnerId upload(session.request().upload());
+  upload_ = OwnerId(session.request().upload());
   pb::Dataset rest;
   *rest.mutable_format() = Lines();
   SheetWriter blocks;
   for (size_t part = 0; part < parts_; ++part) {
-    MakeBlocks(upload, part, [&](const pb::Block& block) { blocks.Add(block); });
+    MakeBlocks(part, [&](const pb::Block& block) { blocks.Add(block); });
     pb::DatasetFile& file = *rest.add_files();
     file.set_path(PathOf(part));
     file.set_records(part_records_);
@@ -115,7 +115,7 @@ Task<> StandInLoad::Skip() {
 
   pb::DatasetContents contents;
   pb::Blob& document = *contents.mutable_document();
-  document.set_owner(upload);
+  document.set_owner(upload_);
   document.set_name("d-full");
   std::string& bytes = commons_->documents[document.name()];
   bytes.reserve(dataset.stored_bytes());
@@ -129,11 +129,18 @@ Task<> StandInLoad::Skip() {
   contents.set_fingerprint(dataset.decoded_digest().Fingerprint());
   contents.set_files(parts_);
   Catalog catalog(cluster_->client, cluster_->etcd.store);
-  co_await catalog.datasets.Seal(upload, std::move(contents), std::nullopt, {});
+  co_await catalog.datasets.Seal(upload_, std::move(contents), std::nullopt, {});
 }
 
-void StandInLoad::MakeBlocks(OwnerId upload, size_t part,
-                             const std::function<void(const pb::Block&)>& add) {
+uint64_t StandInLoad::LeaveStrays() {
+  uint64_t copies = 0;
+  for (size_t part = 0; part < DivideUp(parts_, 10); ++part) {
+    MakeBlocks(parts_ + part, [&](const pb::Block& /*block*/) { copies += kCopies; });
+  }
+  return copies;
+}
+
+void StandInLoad::MakeBlocks(size_t part, const std::function<void(const pb::Block&)>& add) {
   Dice& dice = cluster_->world.dice();
   Digest all;
   pb::Block block;
@@ -151,7 +158,7 @@ void StandInLoad::MakeBlocks(OwnerId upload, size_t part,
     pb::Blob& blob = *block.mutable_blob();
     blob.set_size(records * (kStandInRecordBytes + sizeof(uint32_t)));
     blob.set_crc(dice.Next());
-    NameBlock(block, upload, fmt::format("{}-{}", part, index / kBlocksInAUnit),
+    NameBlock(block, upload_, fmt::format("{}-{}", part, index / kBlocksInAUnit),
               index % kBlocksInAUnit);
     blob.clear_holders();
     Place(blob);

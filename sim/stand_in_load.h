@@ -22,9 +22,12 @@ class StandInLoad {
   Task<> Run();   // As clients would, with grants, receipts and seals.
   Task<> Skip();  // Writes the dataset's document and record itself.
 
+  // Gives the workers a tenth more blocks, which nothing lists. Returns the number of copies.
+  uint64_t LeaveStrays();
+
  private:
   Task<> AddPart(size_t part);
-  void MakeBlocks(OwnerId upload, size_t part, const std::function<void(const pb::Block&)>& add);
+  void MakeBlocks(size_t part, const std::function<void(const pb::Block&)>& add);
   void Place(pb::Blob& blob);
   [[nodiscard]] uint64_t MarkOfPart(size_t part) const;
 
@@ -34,6 +37,7 @@ class StandInLoad {
   std::deque<StandIn>* workers_;
   uint64_t part_records_;
   uint32_t parts_;
+  OwnerId upload_;
   std::pmr::monotonic_buffer_resource descriptions_;
   Topology topology_;
   std::vector<int64_t> copies_;  // Of each worker.

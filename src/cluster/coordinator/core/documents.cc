@@ -24,7 +24,7 @@ Task<std::shared_ptr<const Document>> Documents::Load(pb::Blob blob) {
 
   if (const auto known = Find(key)) co_return std::static_pointer_cast<const Document>(known);
   co_await fleet_.roster.Settled();
-  if (blob.size() > kCacheBytes) Evict(oversized_.key);
+  if (blob.size() > kCacheBytes) MakeRoomForOversized(key.first);
   std::string bytes = co_await shelves_->Load(blob);
   std::shared_ptr<const Document> document;
   co_await MoveBytes(fleet_.host, bytes.size(),
@@ -56,7 +56,7 @@ void Documents::Keep(const pb::Blob& blob, uint64_t bytes, std::shared_ptr<const
   if (index_.contains(key)) return;
   Entry entry{key, bytes + kEntryBytes, std::move(document)};
   if (entry.bytes > kCacheBytes) {
-    Evict(oversized_.key);
+    MakeRoomForOversized(key.first);
     oversized_ = std::move(entry);
     return;
   }
@@ -64,6 +64,15 @@ void Documents::Keep(const pb::Blob& blob, uint64_t bytes, std::shared_ptr<const
   recent_.push_front(std::move(entry));
   index_[key] = recent_.begin();
   while (bytes_ > kCacheBytes) Evict(recent_.back().key);
+}
+
+// The owner's other documents are those of its parts.
+void Documents::MakeRoomForOversized(OwnerId owner) {
+  Evict(oversized_.key);
+  for (auto next = index_.lower_bound({owner, 0});
+       next != index_.end() && next->first.first == owner;) {
+    Evict(next++->first);
+  }
 }
 
 void Documents::Release(const pb::Blob& blob) { Evict(Key(blob.owner(), MarkOf(blob))); }

@@ -47,6 +47,7 @@ class Documents {
   template <typename Document>
   Task<std::shared_ptr<const Document>> Load(pb::Blob blob);
   void Keep(const pb::Blob& blob, uint64_t bytes, std::shared_ptr<const void> document);
+  void MakeRoomForOversized(OwnerId owner);
   void Evict(Key key);
   [[nodiscard]] std::shared_ptr<const void> Find(Key key);
 

@@ -307,19 +307,29 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
   answer.silence = roster.Silence(id) - (grace_ > 0s ? roster.slack() : 0s);
   answer.is_maintained = grace_ > 0s && roster.IsInMaintenance(id);
   std::vector<uint64_t> strays = co_await Note(fleet.host, std::move(answer));
-  if (scope_.permit != 0 && !strays.empty())
-    co_await NameStrays(fleet, id, std::move(strays), patience);
+  if (!strays.empty()) co_await NameStrays(fleet, id, std::move(strays), patience);
 }
 
 Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks,
                           Duration patience) {
+  if (scope_.strays_named_max == 0) {
+    names_all_strays_ = false;
+    co_return;
+  }
+  scope_.strays_named_max -= std::min(scope_.strays_named_max, marks.size());
   std::ranges::sort(marks);
   pb::ListBlobs request;
   request.set_owner(scope_.owner);
   request.set_permit(scope_.permit);
-  if (marks.size() <= kMarksAtOnce) request.mutable_only()->Add(marks.begin(), marks.end());
+  Semaphore::Permit turn;
+  if (marks.size() <= kMarksAtOnce) {
+    request.mutable_only()->Add(marks.begin(), marks.end());
+  } else {
+    turn = co_await naming_all_->Acquire();
+  }
   auto held = co_await Try(ListBlobsOn(fleet, *fleet.roster.Find(id), request, patience));
   all_answered_ &= held.ok();
+  names_all_strays_ &= held.ok();
   if (!held.ok()) co_return;
   for (const pb::Blob& blob : held.value().readable()) {
     if (std::ranges::binary_search(marks, MarkOf(blob))) strays_[blob.name()].push_back(id);

@@ -40,7 +40,8 @@ struct SurveyScope {
   OwnerId owner;                 // Needed only if there is no blob.
   std::vector<WorkerId> others;  // Workers to ask beside the listed holders.
   bool everyone = false;         // Asks all live workers.
-  uint64_t permit = 0;           // To delete. The survey leaves it valid, and names all strays.
+  uint64_t permit = 0;           // To delete. The survey leaves it valid.
+  size_t strays_named_max = 0;   // About. Unreadable ones and documents are always named.
   bool beside_jobs = false;      // See kHealingGraceBesideJobs.
   bool draining_count = false;
 };
@@ -101,6 +102,7 @@ class Survey {
     return strays_;
   }
   [[nodiscard]] bool has_stray_data() const { return has_stray_data_; }
+  [[nodiscard]] bool names_all_strays() const { return names_all_strays_; }
 
   // The readable documents among the strays, each with the workers that have it.
   [[nodiscard]] const std::map<uint64_t, pb::Blob>& documents() const { return documents_; }
@@ -142,10 +144,12 @@ class Survey {
   Duration grace_{};
   boost::unordered_flat_map<WorkerId, Worker, std::hash<WorkerId>> workers_;
   ShownCopies shown_;
+  std::unique_ptr<Semaphore> naming_all_ = std::make_unique<Semaphore>(32);  // Of a worker's blobs.
   std::map<std::string, std::vector<WorkerId>> strays_;
   std::map<uint64_t, pb::Blob> documents_;  // By mark.
   std::vector<WorkerId> holders_;
   bool has_stray_data_ = false;
+  bool names_all_strays_ = true;
   bool all_answered_ = true;
   bool asked_in_vain_ = false;
   uint64_t fingerprint_ = 0;

@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kDeletePatience = 60s;
 constexpr size_t kAskedAtOnce = 64;
 constexpr size_t kNamesInARequest = 1024;
+constexpr size_t kStraysInAPass = 400'000;  // A load that failed may have left a hundred million.
 constexpr const char* kPassedKey = "healing/gate";
 
 class Gate {
@@ -37,15 +38,21 @@ class Gate {
     const bool is_upload = holding_.kind == Holding::kUpload;
     // A load that begins after this look revokes the permits by storing its blocks.
     const bool may_sweep = !is_upload || co_await IsIdleUpload();
-    SurveyScope scope{.others = workers, .everyone = is_upload && may_sweep, .permit = permit_};
+    SurveyScope scope{.others = workers,
+                      .everyone = is_upload && may_sweep,
+                      .permit = permit_,
+                      .strays_named_max = may_sweep ? kStraysInAPass : 0};
     const Sight sight = co_await See(*coordinator_, holding_, std::move(scope));
     if (!sight.survey.all_answered()) Hinder("a worker is silent");
+    // A document may be all that speaks for the strays that have not been named.
+    const bool knows_all = sight.survey.names_all_strays();
+    if (may_sweep && !knows_all) Hinder("there are more leftovers");
 
     const bool sweeps = may_sweep && co_await SpareWhatDocumentsNeed(sight);
     const pb::JobRecord& job = sight.inventory.job.record;
     const bool still_runs = holding_.kind == Holding::kEpoch && !job.has_document();
     const auto is_spared = [&](const std::string& name) {
-      return !sweeps || spared_.contains(name) ||
+      return !sweeps || spared_.contains(name) || (!knows_all && IsDocumentName(name)) ||
              (still_runs && RangeOfSegmentName(job.cells(), name));
     };
     Deletions deletions = co_await PlanDeletions(fleet_.host, sight, is_spared);

@@ -33,6 +33,8 @@ constexpr Duration kTidyDelay = 2s;
 // Over ten times what a look takes.
 constexpr Duration kRestForEachLoadedBlob = 20us;
 
+constexpr uint64_t kLargeDocumentsBytes = 128 * kMiB;
+
 // An upload changes with each block that arrives, so one look at it would follow the other.
 Task<> RestDuringLoad(Healer& healer, const Finding& finding) {
   Host& host = healer.coordinator.host;
@@ -48,12 +50,44 @@ void Postpone(Healer& healer, Retry& retry) {
                  kRetryPauseMax + (kRetryPauseForEachHolding * healer.agenda.all().size()));
 }
 
+Task<> UntilDropped(Host& host, const Finding& finding) {
+  while (!finding.is_dropped()) co_await host.Sleep(kReviewInterval);
+}
+
+// A look at an upload takes as much memory as joining it does, so for a large one they take turns.
+// Once it is joined, this waits until the healer has learnt of that.
+Task<Semaphore::Permit> TurnBesideJoins(CoordinatorContext& coordinator, Holding holding) {
+  if (holding.kind != Holding::kUpload) co_return nullptr;
+  uint64_t bytes = 0;
+  for (const pb::PartRecord& part : co_await coordinator.catalog.datasets.Parts(holding.owner)) {
+    bytes += part.contents().document().size();
+  }
+  for (; bytes >= kLargeDocumentsBytes; co_await coordinator.host.Sleep(kPassPause)) {
+    Semaphore::Permit turn = co_await coordinator.joining.Acquire();
+    if (!(co_await coordinator.catalog.datasets.Get(holding.owner))->has_contents()) co_return turn;
+  }
+  co_return nullptr;
+}
+
+// Once an upload is a dataset, the work on its parts would only take memory.
+Task<> WhileListed(Host& host, Holding holding, const Finding& finding, Task<> work) {
+  if (holding.kind != Holding::kUpload) return work;
+  return Race(host, std::move(work), UntilDropped(host, finding));
+}
+
 Task<Sight> SeeAndPlan(Healer& healer, Holding holding, HealingPlan& plan) {
+  const Semaphore::Permit turn = co_await TurnBesideJoins(healer.coordinator, holding);
   SurveyScope scope{.others = healer.stock.Of(holding.owner).workers,
                     .beside_jobs = healer.jobs_running};
   Sight sight = co_await See(healer.coordinator, holding, std::move(scope));
   plan = co_await PlanHealing(healer.coordinator.host, sight);
   co_return sight;
+}
+
+Task<uint64_t> Delete(CoordinatorContext& coordinator, Holding holding,
+                      std::vector<WorkerId> workers) {
+  const Semaphore::Permit turn = co_await TurnBesideJoins(coordinator, holding);
+  co_return co_await DeleteLeftovers(coordinator, holding, std::move(workers));
 }
 
 std::vector<OwnerId> SourcesOf(const Sight& sight) {
@@ -164,7 +198,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   const bool vacates = std::exchange(finding.vacates, false);
   if (auto workers = std::exchange(finding.only_strays_on, {});
       !workers.empty() && moves == Moves::kNone && !vacates) {
-    finding.tidy_fingerprint = co_await DeleteLeftovers(coordinator, holding, std::move(workers));
+    finding.tidy_fingerprint = co_await Delete(coordinator, holding, std::move(workers));
     co_return;
   }
   const std::function<bool()> fleet_has_changed = WatchFleet(healer);
@@ -190,7 +224,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   }
   const bool cannot_spread = moved == 0 && plan.can_spread;
   if (moved == 0 && !plan.has_leftovers && !cannot_spread) co_return;
-  const uint64_t left = co_await DeleteLeftovers(coordinator, holding, sight.survey.holders());
+  const uint64_t left = co_await Delete(coordinator, holding, sight.survey.holders());
   if (leans) throw Error(ErrorKind::kUnavailable, "its copies stay while a dataset lacks some");
   if (cannot_spread) throw Error(ErrorKind::kUnavailable, "no other rack takes its copies");
   finding.tidy_fingerprint = left;
@@ -258,7 +292,8 @@ Task<> Healer::Look(Holding holding, Finding& finding) {
   finding.begun = host.Now();
   finding.begun_in = fleet_changes;
   const uint64_t in_stock = stock.Of(holding.owner).fingerprint;
-  const Result<> healed = co_await Try(Heal(*this, holding, finding));
+  const Result<> healed =
+      co_await Try(WhileListed(host, holding, finding, Heal(*this, holding, finding)));
   if (!healed.ok() && co_await IsRemoved(coordinator, holding)) co_return agenda.Drop(holding);
   finding.checked = true;
   if (!healed.ok()) finding.fingerprint = in_stock;
@@ -273,7 +308,8 @@ Task<> Healer::Look(Holding holding, Finding& finding) {
 
 Task<> Healer::Tidy(Holding holding, Finding& finding) {
   const uint32_t gave_way = finding.listed.gave_way;
-  if ((co_await Try(RearrangeAndDelete(*this, holding, finding))).ok()) {
+  Task<> tidy = RearrangeAndDelete(*this, holding, finding);
+  if ((co_await Try(WhileListed(coordinator.host, holding, finding, std::move(tidy)))).ok()) {
     finding.tidy_gave_way = gave_way;
     finding.tidy = {};
   } else {
