@@ -43,6 +43,8 @@ Task<> FindRows(const PlacedSegment& placed, uint64_t first, uint64_t count, Blo
   slice = co_await FindRecords(segment, first, count, std::move(read));
 }
 
+Task<> Keep(Task<SegmentBytes> search, SegmentBytes& found) { found = co_await std::move(search); }
+
 Task<> Compute(Host& host, size_t bytes, std::function<void()> work) {
   co_await MoveBytes(host, bytes, std::move(work));
 }
@@ -303,10 +305,14 @@ Task<> EpochReader::ReadCoded(PlacedSegment& placed, std::span<char> scratch, Ta
   co_await Retry([&] { return FetchCodebook(codebook); });
   std::string spare(scratch.size() < kDecodingScratchBytesMin ? kDecodingScratchBytesMin : 0, '\0');
   if (!spare.empty()) scratch = spare;
-  if (std::ranges::count(placed.live, options_.worker, &pb::Peer::id) > 0 &&
-      co_await TryOwnCopy(placed.segment.blob(), codebook, scratch, read)) {
-    co_return;
-  }
+  bool whole = false;
+  const auto at_once = [&](const BlobRangeReader& blob) {
+    Decoding own(codebook);
+    RunNow(
+        read({.read = blob, .decoding = &own, .compute = ComputeAtOnce, .scratch = scratch}, blob));
+    whole = !own.NeedsAnotherPass();
+  };
+  if (co_await TryOwnCopy(placed, at_once) && whole) co_return;
   Decoding decoding(std::move(codebook));
   const SegmentSource source{
       .read = BlobOf(placed),
@@ -317,22 +323,26 @@ Task<> EpochReader::ReadCoded(PlacedSegment& placed, std::span<char> scratch, Ta
   co_await read(source, read_table);
 }
 
-// One thread finds the rows, reads the records and decodes them, which would otherwise take a
-// hand-over each. It gives up at any failure or lacking dictionary, and the usual way copes.
-Task<bool> EpochReader::TryOwnCopy(pb::Blob blob, std::shared_ptr<const Codebook> codebook,
-                                   std::span<char> scratch, const CodedRead& read) {
-  Decoding decoding(std::move(codebook));
-  const auto work = [&] {
+Task<> EpochReader::ReadTable(PlacedSegment& placed, TableCache& tables, TableRead read) {
+  const auto at_once = [&](const BlobRangeReader& blob) { RunNow(read(blob, ComputeAtOnce)); };
+  if (co_await TryOwnCopy(placed, at_once)) co_return;
+  const BlobRangeReader read_table = TableOf(placed, tables);
+  const Computer compute = std::bind_front(Compute, std::ref(host()));
+  co_await read(read_table, compute);
+}
+
+// If this worker holds the segment, one thread does all of `work`, whose reads and computations
+// would otherwise take a hand-over each. Any failure is left for the usual way to cope with.
+Task<bool> EpochReader::TryOwnCopy(const PlacedSegment& placed,
+                                   std::function<void(const BlobRangeReader&)> work) {
+  if (std::ranges::count(placed.live, options_.worker, &pb::Peer::id) == 0) co_return false;
+  const pb::Blob blob = placed.segment.blob();
+  const Result<> done = co_await Try(host().Offload([&] {
     BlobReader reader(*options_.store, blob);
-    const SegmentSource source{.read = std::bind_front(ReadAtOnce, std::ref(reader)),
-                               .decoding = &decoding,
-                               .compute = ComputeAtOnce,
-                               .scratch = scratch};
-    RunNow(read(source, source.read));
-  };
-  if (!(co_await Try(host().Offload(work))).ok()) co_return false;
-  patience_.NoteBytes();
-  co_return !decoding.NeedsAnotherPass();
+    work(std::bind_front(ReadAtOnce, std::ref(reader)));
+  }));
+  if (done.ok()) patience_.NoteBytes();
+  co_return done.ok();
 }
 
 // Decoding a byte takes at least as long as copying or checking four.
@@ -375,8 +385,10 @@ Task<SegmentSlice> EpochReader::ReadRows(PlacedSegment& placed, uint64_t positio
   const uint64_t end =
       std::min(RoundUp(first + count, kRecordsPerMark), placed.segment.digest().records());
   SegmentSlice slice;
-  co_await OutlastRecoding(
-      placed, [&] { return FindRows(placed, first, end - first, TableOf(placed, tables), slice); });
+  const auto read = [&](const BlobRangeReader& table, const Computer& /*compute*/) {
+    return FindRows(placed, first, end - first, table, slice);
+  };
+  co_await OutlastRecoding(placed, [&] { return ReadTable(placed, tables, read); });
   slice.rows.resize(count);
   co_return slice;
 }
@@ -385,9 +397,14 @@ Task<SegmentBytes> EpochReader::ReadSizes(PlacedSegment& placed, uint64_t positi
                                           std::span<uint32_t> sizes, std::span<char> scratch,
                                           TableCache& tables) {
   const pb::Segment segment = placed.segment;
-  const Computer compute = std::bind_front(Compute, std::ref(host()));
-  co_return co_await FindSizes(segment, position - placed.first_position, sizes, scratch,
-                               TableOf(placed, tables), compute);
+  SegmentBytes found;
+  const auto read = [&](const BlobRangeReader& table, const Computer& compute) {
+    return Keep(
+        FindSizes(segment, position - placed.first_position, sizes, scratch, table, compute),
+        found);
+  };
+  co_await ReadTable(placed, tables, read);
+  co_return found;
 }
 
 // The holder whose turn it is comes first. Only the last hope is waited for long, and only once a

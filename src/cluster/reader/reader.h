@@ -133,13 +133,15 @@ class EpochReader {
     bool tried = false;
   };
 
-  // It reads rows and marks through its second argument. It may run on another thread, and twice.
+  // These may run on another thread, and twice. Their BlobRangeReader is for rows and marks.
   using CodedRead = std::function<Task<>(const SegmentSource&, const BlobRangeReader&)>;
+  using TableRead = std::function<Task<>(const BlobRangeReader&, const Computer&)>;
 
   Task<> ReadCoded(PlacedSegment& placed, std::span<char> scratch, TableCache& tables,
                    CodedRead read);
-  Task<bool> TryOwnCopy(pb::Blob blob, std::shared_ptr<const Codebook> codebook,
-                        std::span<char> scratch, const CodedRead& read);
+  Task<> ReadTable(PlacedSegment& placed, TableCache& tables, TableRead read);
+  Task<bool> TryOwnCopy(const PlacedSegment& placed,
+                        std::function<void(const BlobRangeReader&)> work);
   Task<> ReadCodedBytes(PlacedSegment& placed, uint64_t offset, size_t size, std::span<char> buffer,
                         TableCache& tables);
   BlobRangeReader BlobOf(PlacedSegment& placed);
