@@ -18,6 +18,7 @@ namespace eshuf {
 namespace {
 
 constexpr uint64_t kUnitBytesMin = 12 * kMiB;
+constexpr uint64_t kUnitsPerCore = 8;  // At the end, cores idle for about half a unit.
 constexpr size_t kUnitsPerWorkerMin = 4;
 constexpr size_t kCopiesAtOnceMin = 256;
 
@@ -53,7 +54,7 @@ class FileSource : public BatchSource {
 
   size_t Plan(uint64_t unit_bytes) override {
     // Compressed files are never split, so a few of them in one unit would leave cores idle.
-    unit_bytes = std::min(unit_bytes, std::max(bytes() / (4 * uint64_t{cores_}), kUnitBytesMin));
+    unit_bytes = std::min(unit_bytes, std::max(bytes() / (kUnitsPerCore * cores_), kUnitBytesMin));
     units_ = FitToRequests(PlanUnits(*inputs_, unit_bytes));
     return units_.size();
   }
