@@ -99,6 +99,7 @@ def main() -> None:
     eshuf, folder = sys.argv[1:]
     seeds = {"http": HTTP, "api": API, "input": [], "folder": [], "frames": [], "worker": []}
     seeds["weave"] = [bytes(range(256)) * count + b"\n--\n\x04\x00\x02" for count in (1, 9)]
+    seeds["snappy"] = [data for _, data in files()]
     for name, data in files():
         zstd = subprocess.check_output(["zstd"], input=data)
         seeds["input"] += [f"{name}\n".encode() + x for x in (data, gzip.compress(data), zstd)]

@@ -1,5 +1,5 @@
 // Decodes Snappy's raw format, in which most Parquet files have their pages. The library's packaged
-// builds call memmove for each element, and take twice as long. See journal/interfaces.md.
+// builds call memmove for each element, and take about twice as long. See journal/interfaces.md.
 #pragma once
 
 #include <span>
