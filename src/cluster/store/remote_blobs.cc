@@ -51,11 +51,13 @@ uint64_t MarkOfRecords(const pb::Segment& segment) {
 }
 
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
-                                     uint64_t offset, uint64_t size, Duration patience) {
+                                     uint64_t offset, uint64_t size, Duration patience,
+                                     bool is_step) {
   pb::ReadBlob request;
   *request.mutable_blob() = blob;
   request.set_offset(offset);
   request.set_size(size);
+  request.set_is_step(is_step);
   RpcClient::Call call = co_await rpc.Open(std::move(worker), patience);
   co_await call->Send(request);
   co_return call;
@@ -75,11 +77,16 @@ Task<> RemoteBlobStream::NextFrom(const pb::Peer& holder, Duration patience,
                                   std::span<char>& into) {
   std::optional<RpcClient::Call> call = std::exchange(call_, std::nullopt);
   if (const std::optional<Error> failure = std::exchange(failure_, {})) throw Error(*failure);
-  if (!call) call.emplace(co_await OpenRemoteBlob(*rpc_, holder, blob_, offset_, left_, patience));
+  if (!call) {
+    asked_ = step_bytes_ ? std::min(left_, step_bytes_()) : left_;
+    call.emplace(co_await OpenRemoteBlob(*rpc_, holder, blob_, offset_, asked_, patience,
+                                         step_bytes_ != nullptr));
+  }
   into = into.first((co_await call->channel().ReceiveFrame(into)).size());
   offset_ += into.size();
   left_ -= into.size();
-  if (left_ == 0) call->Finish();
+  asked_ -= into.size();
+  if (asked_ == 0) co_return call->Finish();
   call_ = std::move(call);
 }
 
@@ -94,11 +101,12 @@ Task<std::string_view> RemoteBlobStream::Next(std::span<char> into) {
 }
 
 std::string_view RemoteBlobStream::TryNext(std::span<char> into) {
-  if (!call_ || failure_ || left_ <= into.size()) return {};
+  if (!call_ || failure_ || asked_ <= into.size()) return {};
   try {
     const std::string_view bytes = call_->channel().TryReceiveFrame(into);
     offset_ += bytes.size();
     left_ -= bytes.size();
+    asked_ -= bytes.size();
     return bytes;
   } catch (const Error& error) {
     failure_ = error;

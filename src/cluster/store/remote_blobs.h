@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -32,7 +33,8 @@ uint64_t MarkOfRecords(const pb::Segment& segment);
 
 // One call for bytes [offset, offset + size) of a blob, which then come as frames.
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
-                                     uint64_t offset, uint64_t size, Duration patience);
+                                     uint64_t offset, uint64_t size, Duration patience,
+                                     bool is_step = false);
 
 // Bytes [offset, offset + size) of a blob, from the first of `holders` that has them.
 // If a connection or a holder fails part-way, the next one goes on from there.
@@ -51,6 +53,9 @@ class RemoteBlobStream {
   // Reads all that is left, which fills `into` exactly.
   Task<> ReadAll(std::span<char> into);
 
+  // Asks for no more than `bytes()` at a time, so that no more are on their way.
+  void GoInSteps(std::function<uint64_t()> bytes) { step_bytes_ = std::move(bytes); }
+
   // How many of the first holders it has given up.
   [[nodiscard]] size_t holders_failed() const { return failover_.holders_failed(); }
 
@@ -62,6 +67,8 @@ class RemoteBlobStream {
   Failover failover_;
   uint64_t offset_;
   uint64_t left_;
+  uint64_t asked_ = 0;  // Of those, in the present call.
+  std::function<uint64_t()> step_bytes_;
   std::optional<RpcClient::Call> call_;
   std::optional<Error> failure_;  // Of that call, if Next has not met it yet.
 };

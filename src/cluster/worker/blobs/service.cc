@@ -8,8 +8,10 @@
 #include "cluster/protocol/blob_names.h"
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/load_blocks.h"
 #include "cluster/store/remote_blobs.h"
 #include "cluster/worker/services.h"
+#include "runtime/base/counted.h"
 
 namespace eshuf {
 namespace {
@@ -17,6 +19,9 @@ namespace {
 // Each may take a seek, and the caller hears a sign of life between the steps.
 constexpr size_t kListedInAStep = 64;
 constexpr size_t kListPageBytes = 16 * kKiB;
+
+// What all workers of a machine may have on its way to them, however small they are.
+constexpr uint64_t kLinkWindowBytes = 3'000'000;
 
 using Progress = std::function<Task<>(uint64_t)>;
 
@@ -58,6 +63,14 @@ Task<> StoreFrames(WorkerContext& worker, const pb::Blob& blob, FrameSource sour
     }
     open().Commit();
   });
+}
+
+// Left to itself, TCP fills a link's queue until that drops packets, and crowds out the pulls.
+uint64_t FetchStepBytes(const WorkerContext& worker) {
+  const uint64_t window =
+      std::max<uint64_t>(worker.memory.WavePullWindowBytes(), kLinkWindowBytes / worker.link_users);
+  const uint64_t sharers = worker.counters.fetches * (worker.counters.pullers > 0 ? 2 : 1);
+  return RoundUp(window / sharers, 64 * kKiB);
 }
 
 Task<> AwaitFrame(Channel& channel) { co_await channel.PeekType(); }
@@ -136,7 +149,8 @@ class BlobService {
       worker_->counters.bytes_sent += sent.wire_bytes;
       left -= sent.bytes;
     }
-    if (is_peer && request.size() == request.blob().size() && request.size() > kFrameBytes) {
+    const uint64_t taken = request.is_step() ? offset : request.size();
+    if (is_peer && taken == request.blob().size() && taken > kFrameBytes) {
       co_await worker_->host.Offload([&] { reader->Evict(); });  // It has been copied.
     }
   }
@@ -200,6 +214,10 @@ Task<> FetchBlob(WorkerContext& worker, const pb::Blob& blob, std::vector<pb::Pe
                  Progress moved) {
   if ((co_await Try(worker.host.Offload([&] { worker.blobs.Confirm(blob); }))).ok()) co_return;
   RemoteBlobStream stream(worker.rpc, blob, std::move(sources), 0, blob.size(), kFrameHoldPatience);
+  // Segments are copied only a few at a time, and a woven one is dear to open.
+  const bool is_block = blob.name().starts_with(kBlockNamePrefix);
+  const Counted fetch(worker.counters.fetches, is_block ? 1 : 0);
+  if (is_block) stream.GoInSteps([&worker] { return FetchStepBytes(worker); });
   FrameSource source{.next = std::bind_front(&RemoteBlobStream::Next, &stream),
                      .try_next = std::bind_front(&RemoteBlobStream::TryNext, &stream)};
   co_await StoreFrames(worker, blob, std::move(source), std::move(moved));

@@ -79,7 +79,8 @@ size_t Puller::Width() const {
     const size_t own = worker.memory.WavePullWindowBytes() / PieceBytes() / (2 * pullers);
     const size_t width =
         std::clamp(std::max(pieces, own), is_large ? kWavePullsMin / pullers : 0, most);
-    return std::max(width / (worker.coordinators.MustMakeWay() ? 2 : 1), kPullsMin);
+    const bool shares = worker.coordinators.MustMakeWay() || worker.counters.fetches > 0;
+    return std::max(width / (shares ? 2 : 1), kPullsMin);
   }
   const uint64_t piece_bytes = (BytesExpected(job_->slots()) / sources_total_) + 1;
   const uint64_t pieces = std::min(worker.memory.PullWindowBytes(), kNarrowBytesMax) / piece_bytes;
