@@ -79,11 +79,12 @@ Task<Standing> WeighAndTopUp(CoordinatorContext& coordinator, const pb::JobRecor
   co_return standing;
 }
 
+// Those whose copies would not count at a commit.
 std::set<WorkerId> SilentWorkers(const Roster& roster) {
   std::set<WorkerId> silent;
-  if (roster.MachinesUsable() >= roster.Machines()) return silent;
+  if (roster.MachinesWritable() >= roster.Machines()) return silent;
   for (const auto& [name, member] : roster.ByName()) {
-    if (!member->live && !member->stalls) silent.insert(member->id());
+    if (member->live ? member->disk_fails() : !member->stalls) silent.insert(member->id());
   }
   return silent;
 }
@@ -124,6 +125,8 @@ Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& jo
   const Roster& roster = coordinator.fleet.roster;
   std::set<WorkerId> silent;
   const auto others_are_silent = [&] { return SilentWorkers(roster) != silent; };
+  // The first count has the workers look at every block, and is remembered.
+  if (job.large() && !others_are_silent()) (void)co_await Try(CopiesNeededNow(coordinator, job));
   for (;; co_await coordinator.host.Sleep(kHeartbeatInterval)) {
     if (!others_are_silent()) continue;
     silent = SilentWorkers(roster);
