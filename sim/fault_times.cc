@@ -28,6 +28,7 @@ namespace {
 
 constexpr int kSlowness = 10;
 constexpr Duration kPauseBeforeWaking = 22s;
+constexpr Duration kHiccup = 4s;
 constexpr uint32_t kRacks = 10;
 constexpr uint64_t kSmallJobsInALarge = 100;
 constexpr uint64_t kBlocksInAFile = 12;
@@ -69,6 +70,24 @@ void Slow(const Target& target) {
   (((*target.machine.hardware.*kDevices).slowness = kSlowness), ...);
 }
 
+void NarrowLink(const Target& target) {
+  CHECK(target.machine.hardware.has_value());
+  target.machine.hardware->link_in.slowness = 1.5;
+}
+
+Task<> EndHiccup(Target target) {
+  co_await target.cluster.client.Sleep(kHiccup);
+  CHECK(target.machine.hardware.has_value());
+  target.machine.hardware->link_in.slowness = 1;
+  for (Server& worker : target.machine.workers) worker.process.pauses = 0;
+}
+
+template <void (*kStrike)(const Target&)>
+void Briefly(const Target& target) {
+  kStrike(target);
+  target.cluster.client.Start(EndHiccup(target));
+}
+
 void KillCoordinator(const Target& target) {
   for (Server& coordinator : target.cluster.coordinators) {
     if (&coordinator.process == target.driver) coordinator.Halt(false);
@@ -87,6 +106,9 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"paused", Pause},
     {"woken", Wake},
     {"cut_off", CutOff},
+    {"short_pause", Briefly<Pause>},
+    {"hiccup", Briefly<Slow<&Hardware::link_in>>},
+    {"narrow_link", NarrowLink},
     {"slow_link", Slow<&Hardware::link_in, &Hardware::link_out>},
     {"slow_disk", Slow<&Hardware::disk_reads, &Hardware::disk_writes>},
     {"slow_cores", Slow<&Hardware::cores>},
@@ -203,7 +225,8 @@ class FaultTimes {
           const Device& device = *machine.hardware.*member;
           uint64_t& last = before.try_emplace(&device, device.bytes_served).first->second;
           const uint64_t bytes = device.bytes_served - std::exchange(last, device.bytes_served);
-          used.push_back(100 * bytes * device.slowness / speed / (kStep / 1s));
+          used.push_back(
+              static_cast<uint64_t>(100 * bytes * device.slowness / speed / Seconds(kStep)));
         }
         line +=
             fmt::format("  {} {:3} {:3}", name, std::reduce(used.begin(), used.end()) / used.size(),

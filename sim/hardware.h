@@ -31,10 +31,11 @@ class Device {
   // Returns when bytes that arrive now will have been served.
   Instant Serve(Instant now, uint64_t bytes) {
     bytes_served += bytes;
-    return free_ = std::max(free_, now) + (Duration(1s) * bytes * slowness / bytes_per_second_);
+    return free_ = std::max(free_, now) + std::chrono::duration_cast<Duration>(
+                                              Duration(1s) * bytes * slowness / bytes_per_second_);
   }
 
-  int slowness = 1;
+  double slowness = 1;
   uint64_t bytes_served = 0;
 
  private:

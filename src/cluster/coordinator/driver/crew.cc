@@ -10,6 +10,7 @@ namespace {
 
 // Doing without a late machine may cost a job this part of the time that it has waited for it.
 constexpr int kWaitForEachRest = 4;
+constexpr int kRestGrowthsMax = 2;
 
 // Workers that are late together are on a slow machine, which would also be slow to serve their
 // runs. Those would otherwise be moved only after they have held up every puller.
@@ -62,6 +63,11 @@ Late Crew::LateWith(WorkerId worker) const {
 Duration Crew::LateFor(WorkerId worker) const {
   const auto late = late_.find(worker);
   return late != late_.end() ? fleet_.host.Now() - late->second.since : 0s;
+}
+
+bool Crew::HasRelapsed(WorkerId worker) const {
+  const WorkerState* const state = Find(worker);
+  return state != nullptr && state->times_late > (late_.contains(worker) ? 1 : 0);
 }
 
 std::tuple<Late, double> Crew::Rank(WorkerId worker) const {
@@ -171,10 +177,18 @@ void Crew::Review(const Verdicts& verdicts) {
   const Duration rest =
       LongestWaitForNew(found) * fleet_.roster.MachinesUsable() / kWaitForEachRest;
   for (const auto [worker, with] : found) {
-    Lateness& late = late_.try_emplace(worker, Late::kNothing, now, now + rest, now).first->second;
+    const auto [entry, is_new] = late_.try_emplace(worker, Late::kNothing, now, now, now);
+    Lateness& late = entry->second;
     late.judged = now;
+    // All workers stand still for each new try of a slow one, so those become rare.
+    int& times = states_[worker].times_late;
+    if (is_new && in_waves_ && with != Late::kSigns) ++times;
+    const int growth = 1 << (2 * std::clamp(times - 1, 0, kRestGrowthsMax));
+    if (is_new) late.until = now + (growth * rest);
     // If it keeps up after all, it loses nothing by not being waited for.
-    if (with == Late::kWaves) late.until = std::max(late.until, now + kRestAfterFailure);
+    if (with == Late::kWaves && late.with < with) {
+      late.until = std::max(late.until, now + (growth * kRestAfterFailure));
+    }
     Late& known = late.with;
     if (with != known) ++generation_;
     if (with <= std::exchange(known, with) || fleet_.roster.Find(worker)->suspect) continue;

@@ -30,6 +30,7 @@ struct WorkerState {
   uint64_t told_serial = 0;      // Of the last bulletin whose lists it was sent.
   std::optional<Instant> answered;
   bool given_runs = false;
+  int times_late = 0;  // In waves.
 };
 
 class Crew {
@@ -65,6 +66,9 @@ class Crew {
 
   [[nodiscard]] Late LateWith(WorkerId worker) const;
   [[nodiscard]] Duration LateFor(WorkerId worker) const;
+
+  // For one that is found late in waves: whether it had been before, and was on time in between.
+  [[nodiscard]] bool HasRelapsed(WorkerId worker) const;
 
   // If not, no worker is late or failing, and none had changed at the last review.
   [[nodiscard]] bool troubled() const { return changed_ || !late_.empty() || !failed_.empty(); }

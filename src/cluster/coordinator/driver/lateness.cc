@@ -37,6 +37,9 @@ constexpr int kSlowdownMax = 8;
 // One such verdict keeps a slow machine a suspect for about 20 s, and so out of the next jobs.
 constexpr double kScoreForLateRuns = 4;
 
+// A task in waves goes on when it is not waited for, and so shows whether its worker has recovered.
+constexpr Duration kHiccupMax = 8s;
+
 // Half of all waiting was in longer waits. Tasks that share a worker end in
 // bunches, so by count most waits are short.
 Duration MedianByTime(const std::deque<Duration>& recent) {
@@ -109,7 +112,12 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool r
   SpreadOverMachines(late);
   KeepWithinBudget(late);
   Charge(late);
-  for (const auto [worker, with] : late) arrears_.erase(worker);
+  for (const auto [worker, with] : late) {
+    arrears_.erase(worker);
+    if (with == Late::kSigns || (with == Late::kWaves && crew_->LateWith(worker) < with)) {
+      paces_.Forget(worker);
+    }
+  }
   judged_ = now;
   return late;
 }
@@ -229,12 +237,11 @@ void Lateness::MeasurePaces(std::span<const Attempt* const> under_way) {
   paces_.Follow(under_way, fleet_.host.Now(), kPaceMemoryMin + open_for + (2 * Patience()));
   const std::deque<Duration>& for_runs = waits_[pb::TaskId::PARTITION];
   const Duration scan = for_runs.empty() ? 0s : MedianByTime(for_runs) * waves_;
-  const Duration lap = std::max(paces_.UsualLap(), scan) * Spread();
-  wave_time_ = lap / waves_;
-  for (const auto& [worker, pace] : paces_.SlowerThan(lap)) {
-    std::optional<WavePace>& worst = Observation(worker).pace;
-    if (!worst || worst->rest.Excess() < pace.rest.Excess()) worst = pace;
-  }
+  const Duration lap = std::max(paces_.UsualLap(), scan) * (crew_->crowded() ? kCrowdSpread : 1);
+  const PaceNorm norm{
+      .lap = lap, .spread = crew_->crowded() ? 1 : Spread(), .waves_open = waves_open_};
+  wave_time_ = lap * norm.spread / waves_;
+  for (const auto& [worker, pace] : paces_.SlowerThan(norm)) Observation(worker).pace = pace;
 }
 
 // Once a third of a machine's workers in the job are late, the rest would follow one by one, and
@@ -283,8 +290,12 @@ void Lateness::Charge(const Crew::Verdicts& late) {
   const double weight =
       std::min(1.0, kPullersForEachVote * pullers_ / (crew_->Eligible().size() + 1) / 2);
   for (const auto [worker, with] : late) {
-    if ((with == Late::kPulls || with == Late::kWaves) && crew_->LateWith(worker) < with) {
-      charges_[worker] += weight * kScoreForLateRuns;
+    if (with != Late::kPulls && with != Late::kWaves) continue;
+    if (crew_->LateWith(worker) < with) {
+      const bool may_be_hiccup = waves_ > 0 && !crew_->HasRelapsed(worker);
+      charges_[worker] += may_be_hiccup ? 0 : weight * kScoreForLateRuns;
+    } else if (with == Late::kWaves && crew_->LateFor(worker) > kHiccupMax) {
+      charges_[worker] += Seconds(std::min(fleet_.host.Now() - judged_, kStatusWait));
     }
   }
   for (const auto [worker, score] : std::exchange(charges_, {})) {

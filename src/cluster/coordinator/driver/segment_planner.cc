@@ -139,8 +139,8 @@ void SegmentPlanner::Review() {
     cuts_ = goal_.may_split && !job_->has_waves() && !are_busy;
   if (crew_->troubled()) {
     SplitWaitingShare();
-    for (const Attempt* attempt : attempts_->UnderWay()) {
-      if (attempt->kind == kOrder && !IsOnTime(*attempt)) in_doubt_.insert(attempt->cells());
+    for (const Attempt* attempt : attempts_->Orders()) {
+      if (!IsOnTime(*attempt)) in_doubt_.insert(attempt->cells());
     }
     for (const auto& [range, made] : made_) {
       if (!Holds(made.holder)) Doubt(range);
@@ -161,7 +161,7 @@ bool SegmentPlanner::IsInDoubt(CellRange range) const {
   });
 }
 
-// Those behind an attempt at all their cells that is on time again. They take what waves come by.
+// Those behind an attempt at all their cells that is on time again.
 std::set<AttemptId> SegmentPlanner::Overtaken() const {
   std::set<AttemptId> overtaken;
   for (const CellRange range : in_doubt_) {
@@ -187,13 +187,12 @@ std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
   const std::set<AttemptId> overtaken = Overtaken();
   std::vector<uint8_t> by_best(job_->waves().count());
   std::vector<uint8_t> by_others(by_best.size());
-  for (const Attempt* attempt : attempts_->UnderWay()) {
-    if (attempt->kind != kOrder || attempt->status.done() || !crew_->Reachable(attempt->worker))
-      continue;
-    if (overtaken.contains(*attempt)) continue;
+  for (const Attempt* attempt : attempts_->Orders()) {
+    if (attempt->status.done() || !crew_->Reachable(attempt->worker)) continue;
     const auto& lacks = attempt->status.lacks_wave();
     const bool has_begun = std::cmp_equal(lacks.size(), by_best.size());
-    const bool is_best = (has_begun || is_new(*attempt)) && IsOnTime(*attempt);
+    const bool is_best =
+        (has_begun || is_new(*attempt)) && IsOnTime(*attempt) && !overtaken.contains(*attempt);
     std::vector<uint8_t>& needed = is_best ? by_best : by_others;
     if (has_begun) {
       std::ranges::transform(needed, lacks, needed.begin(), std::bit_or());
@@ -204,12 +203,47 @@ std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
   return std::ranges::count(by_best, 1) > 0 ? by_best : by_others;
 }
 
+// It would only keep its worker's disk, link or cores busy, which the job may yet need.
+bool SegmentPlanner::IsLeftBehind(const Attempt& attempt) const {
+  if (crew_->LateWith(attempt.worker) != Late::kWaves || IsOnTime(attempt) ||
+      !fleet_.roster.Find(attempt.worker)->suspect) {
+    return false;
+  }
+  uint32_t reached = attempt.cells().begin;
+  for (const AttemptId& id : attempts_->Within(kOrder, attempt.range)) {
+    const Attempt& rival = attempts_->Get(id);
+    if (id.cells().begin <= reached && IsOnTime(rival) &&
+        rival.status.fraction() > attempt.status.fraction()) {
+      reached = std::max(reached, id.cells().end);
+    }
+  }
+  return reached >= attempt.cells().end;
+}
+
+// In waves, second attempts slow all workers for the rest of the lap. So those that have little to
+// lose end once the first keeps up again.
+void SegmentPlanner::CallOffIfRecovered(CellRange range) {
+  const std::vector<AttemptId> rivals = attempts_->Within(kOrder, AsTaskRange(range));
+  const auto whole = std::ranges::find_if(rivals, [&](const AttemptId& id) {
+    const Attempt& attempt = attempts_->Get(id);
+    return id.cells() == range && attempt.follows_waves && IsOnTime(attempt);
+  });
+  if (whole == rivals.end()) return;
+  const uint32_t lacked = attempts_->Get(*whole).waves_lacked;
+  for (const AttemptId& id : rivals) {
+    const bool is_part = id.cells().end <= range.end && id.cells() != range;
+    const double waves_had = attempts_->Get(id).status.fraction() * job_->waves().count();
+    if (is_part && 2 * waves_had < lacked) attempts_->Cancel(id);
+  }
+}
+
 void SegmentPlanner::PlanSecondAttempts() {
   std::set<CellRange> needed;
   std::erase_if(in_doubt_, [&](CellRange range) {
+    CallOffIfRecovered(range);
     std::vector<AttemptId> rivals = attempts_->Within(kOrder, AsTaskRange(range));
     std::erase_if(rivals, [&](const AttemptId& rival) {
-      const bool beaten = IsMade(rival.cells());
+      const bool beaten = IsMade(rival.cells()) || IsLeftBehind(attempts_->Get(rival));
       if (beaten) attempts_->Cancel(rival);
       return beaten || !IsOnTime(attempts_->Get(rival));
     });
@@ -315,8 +349,8 @@ void SegmentPlanner::GiveWhereMemoryIs(std::deque<CellRange>& ranges,
     return OrderTaskBytes(*job_, range.size(), sizing_.memory);
   };
   std::map<WorkerId, uint64_t> taken;
-  for (const Attempt* attempt : attempts_->UnderWay()) {
-    if (attempt->kind == kOrder) taken[attempt->worker] += bytes_for(attempt->cells());
+  for (const Attempt* attempt : attempts_->Orders()) {
+    taken[attempt->worker] += bytes_for(attempt->cells());
   }
   std::multimap<uint64_t, const Member*> by_taken;
   for (const Member* worker : workers) by_taken.emplace(taken[worker->id()], worker);
@@ -349,8 +383,8 @@ void SegmentPlanner::Start(AttemptId attempt) {
 
 double SegmentPlanner::fraction() const {
   double cells = cells_made_;
-  for (const Attempt* attempt : attempts_->UnderWay()) {
-    if (attempt->kind == kOrder && !in_doubt_.contains(attempt->cells())) {
+  for (const Attempt* attempt : attempts_->Orders()) {
+    if (!in_doubt_.contains(attempt->cells())) {
       cells += attempt->status.fraction() * attempt->cells().size();
     }
   }

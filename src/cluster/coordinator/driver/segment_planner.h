@@ -79,11 +79,13 @@ class SegmentPlanner {
   [[nodiscard]] bool IsOnTime(const Attempt& attempt) const;
   [[nodiscard]] bool IsInDoubt(CellRange range) const;
   [[nodiscard]] std::set<AttemptId> Overtaken() const;
+  [[nodiscard]] bool IsLeftBehind(const Attempt& attempt) const;
   [[nodiscard]] bool IsMade(CellRange range) const;
   [[nodiscard]] std::vector<CellRange> PartsOf(CellRange range) const;
   void Doubt(CellRange segment);
   void Forget(CellRange range);
   void Accept(CellRange range, pb::Segment segment, WorkerId holder);
+  void CallOffIfRecovered(CellRange range);
   void PlanSecondAttempts();
   void SplitWaitingShare();
   void Start(AttemptId attempt);

@@ -11,6 +11,16 @@ namespace {
 
 constexpr double kLapSecondsMax = 1e7;
 
+// Waves that come round again only for one worker's share hardly use the links. But however little
+// was left, going on without a worker takes a whole scan.
+constexpr double kSecondLap = 1.0 / 3;
+constexpr double kScanInLaps = 0.5;
+
+// Those who stand in for a worker get a sixteenth more to do, so it must cost more than that.
+constexpr double kDragFactor = 1.15;
+constexpr double kKeepingUpFactor = 1.1;
+constexpr size_t kWorkersForEachLeft = 25;
+
 Duration OfSeconds(double seconds) { return std::chrono::duration_cast<Duration>(1s * seconds); }
 
 }  // namespace
@@ -32,11 +42,17 @@ void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, D
     if (is_new || track.begun != attempt->begun) {
       track = {.begun = attempt->begun,
                .idled = now,
+               .fraction_when_idle = status.fraction(),
                .seconds_busy = busy,
                .fraction = status.fraction()};
     }
-    if (std::exchange(track.seconds_idle, status.seconds_idle()) < status.seconds_idle())
+    if (std::exchange(track.seconds_idle, status.seconds_idle()) < status.seconds_idle()) {
       track.idled = now;
+      track.fraction_when_idle = status.fraction();
+    }
+    track.busy_in_vain =
+        status.fraction() > track.fraction ? 0 : track.busy_in_vain + busy - track.seconds_busy;
+    track.waves_lacked = attempt->waves_lacked;
     track.busy = (kept * track.busy) + busy - std::exchange(track.seconds_busy, busy);
     track.gained =
         (kept * track.gained) +
@@ -52,29 +68,47 @@ void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, D
   }
 }
 
-Duration WavePaces::UsualLap() const {
-  if (lap_seconds_.empty()) return 0s;
-  const auto values = lap_seconds_ | std::views::values;
-  std::vector laps(values.begin(), values.end());
-  const auto median = laps.begin() + ((std::ssize(laps) - 1) / 2);
-  std::ranges::nth_element(laps, median);
-  return OfSeconds(*median);
+void WavePaces::Forget(WorkerId worker) {
+  std::erase_if(tracks_, [worker](const auto& one) { return one.first.worker == worker; });
 }
 
-std::vector<std::pair<WorkerId, WavePace>> WavePaces::SlowerThan(Duration lap) const {
-  // Waves that come round again only for one worker's share hardly use the links.
-  constexpr double kSecondLap = 1.0 / 3;
-  std::vector<std::pair<WorkerId, WavePace>> slow;
+double WavePaces::LapSecondsWithout(size_t slowest) const {
+  if (lap_seconds_.empty()) return 0;
+  const auto values = lap_seconds_ | std::views::values;
+  std::vector laps(values.begin(), values.end());
+  const auto next = laps.begin() + static_cast<ptrdiff_t>(std::min(slowest, laps.size() - 1));
+  std::ranges::nth_element(laps, next, std::greater());
+  return *next;
+}
+
+Duration WavePaces::UsualLap() const {
+  return OfSeconds(LapSecondsWithout(lap_seconds_.size() / 2));
+}
+
+std::map<WorkerId, WavePace> WavePaces::SlowerThan(const PaceNorm& norm) const {
+  const double lap = Seconds(norm.lap) * norm.spread;
+  // Going on without a few gains nothing if the next are as slow.
+  const double lap_of_the_rest =
+      kDragFactor *
+      std::max(lap, LapSecondsWithout(1 + (lap_seconds_.size() / kWorkersForEachLeft)));
+  std::map<WorkerId, WavePace> slow;
   for (const auto& [attempt, track] : tracks_) {
-    const Wait lately{.length = OfSeconds(track.busy),
-                      .usual = OfSeconds(Seconds(lap) * track.gained)};
-    if (lately.Excess() <= 0s) continue;
+    const double stalled = std::min(track.waves_lacked, norm.waves_open) * track.busy_in_vain;
     const double laps_without = track.left + (kSecondLap * (1 - track.left));
-    const Wait rest{.length = OfSeconds(track.left * track.LapSeconds()),
-                    .usual = OfSeconds(Seconds(lap) * laps_without)};
-    slow.emplace_back(
-        attempt.worker,
-        WavePace{.lately = lately, .rest = rest, .since_idle = followed_ - track.idled});
+    WavePace pace{
+        .lately = {.length = OfSeconds(track.busy), .usual = OfSeconds(lap * track.gained)},
+        .rest = {.length = OfSeconds(std::max(track.left * track.LapSeconds(), stalled)),
+                 .usual = OfSeconds(lap * laps_without)},
+        .since_idle = followed_ - track.idled,
+        .keeps_up = OfSeconds(track.busy - (kKeepingUpFactor * Seconds(norm.lap) * track.gained)) <=
+                    kLateMargin};
+    if (pace.keeps_up) continue;
+    if (Seconds(pace.rest.length) > lap_of_the_rest * std::max(track.left, kScanInLaps)) {
+      pace.drag = pace.since_idle -
+                  OfSeconds(lap_of_the_rest * (track.fraction - track.fraction_when_idle));
+    }
+    WavePace& worst = slow.try_emplace(attempt.worker, pace).first->second;
+    if (worst.rest.Excess() < pace.rest.Excess()) worst = pace;
   }
   return slow;
 }

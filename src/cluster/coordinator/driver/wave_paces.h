@@ -4,13 +4,17 @@
 
 #include <map>
 #include <span>
-#include <utility>
-#include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/fleet/condition.h"
 
 namespace eshuf {
+
+struct PaceNorm {
+  Duration lap{};
+  int spread = 1;  // A lap may take so many times as long before a worker becomes late.
+  uint32_t waves_open = 0;
+};
 
 class WavePaces {
  public:
@@ -20,8 +24,12 @@ class WavePaces {
   // How long the median worker would be busy with all waves. Those that have ended count too.
   [[nodiscard]] Duration UsualLap() const;
 
-  // Of the tasks that have been busy for longer than a lap of that length explains.
-  [[nodiscard]] std::vector<std::pair<WorkerId, WavePace>> SlowerThan(Duration lap) const;
+  // Of the workers that have been busy for longer than such a lap explains. A task that is busy and
+  // gains nothing is taken to need as long again for each open wave that it lacks.
+  [[nodiscard]] std::map<WorkerId, WavePace> SlowerThan(const PaceNorm& norm) const;
+
+  // Its tasks are measured afresh.
+  void Forget(WorkerId worker);
 
  private:
   struct Track {
@@ -29,14 +37,20 @@ class WavePaces {
 
     Instant begun;  // Tells attempts with the same id apart.
     Instant idled;
+    double fraction_when_idle = 0;
     Instant followed;
     double seconds_idle = 0;  // As last seen. So are the next two.
     double seconds_busy = 0;
     double fraction = 0;
     double busy = 0;  // Lately. So is the next.
     double gained = 0;
+    double busy_in_vain = 0;  // Since it last gained.
+    uint32_t waves_lacked = 0;
     double left = 1;  // The share of the waves that it lacks.
   };
+
+  // Of the slowest worker but for so many.
+  [[nodiscard]] double LapSecondsWithout(size_t slowest) const;
 
   std::map<AttemptId, Track> tracks_;
   std::map<WorkerId, double> lap_seconds_;  // Of its slowest task.

@@ -37,7 +37,7 @@ int WaveOfVerdict(double slowness, int first, double slowness_of_all = 1) {
         task.status.set_seconds_idle(task.status.seconds_idle() + seconds - usual);
     }
     paces.Follow(under_way, now, 2s);
-    for (const auto& [worker, pace] : paces.SlowerThan(paces.UsualLap())) {
+    for (const auto& [worker, pace] : paces.SlowerThan({.lap = paces.UsualLap()})) {
       EXPECT_EQ(worker, tasks.front().worker);
       if (ConditionOf({.live = true}, {.pace = pace}).late == Late::kWaves) return wave;
     }
@@ -53,10 +53,11 @@ TEST(WavePaces, TheWavesGoOnWithoutATaskOnlyIfThatIsQuicker) {
   };
   for (const Case& late : {Case{"much slower", WaveOfVerdict(10, 20), 21},
                            Case{"twice as slow from the start", WaveOfVerdict(2, 0), 10},
+                           Case{"steadily slower", WaveOfVerdict(1.4, 0), 20},
                            Case{"all but stopped near the end", WaveOfVerdict(100, 95), 96}}) {
     EXPECT_LE(late.verdict, late.by_wave) << late.what;
   }
-  EXPECT_EQ(WaveOfVerdict(1.4, 0), kWaves) << "a little slower";
+  EXPECT_EQ(WaveOfVerdict(1.12, 0), kWaves) << "a little slower";
   EXPECT_EQ(WaveOfVerdict(2, 70), kWaves) << "twice as slow once most waves have passed";
   EXPECT_EQ(WaveOfVerdict(1, 20, 10), kWaves) << "all are slower";
 }

@@ -109,7 +109,8 @@ void CompareDisks(Workers live, Norm& norm) {
 // Going on without a task means reading the waves that have passed once more.
 bool HoldsUpWaves(const ObservedByJob& job) {
   if (!job.pace) return false;
-  if (job.was_late >= Late::kWaves) return job.pace->lately.Excess() > 0s;
+  if (job.was_late >= Late::kWaves) return !job.pace->keeps_up;
+  if (job.pace->drag > LateAfter(kStatusWait) + job.patience) return true;
   return job.pace->rest.Excess() > 0s && job.pace->lately.Excess() > job.patience &&
          job.pace->since_idle > LateAfter(kStatusWait) + job.patience;
 }

@@ -114,6 +114,8 @@ struct WavePace {
   Wait lately;            // The time in which it was busy, for what it got.
   Wait rest;              // Until it has all waves, beside doing without it.
   Duration since_idle{};  // A task that waits for others holds nobody up.
+  bool keeps_up = false;
+  Duration drag{};  // By which the others would have been quicker without it, since it was idle.
 };
 
 // What one job has observed of a worker.
