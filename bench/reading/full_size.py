@@ -19,7 +19,7 @@ from bench.common import report
 from bench.reading import rig as rigs
 from bench.reading.rig import Rig
 
-from eshuf import cluster_epoch, connections, stretches  # isort: skip
+from eshuf import cluster_epoch, connections, relays, stretches  # isort: skip
 from eshuf.runs import Runs  # isort: skip
 
 Listing: TypeAlias = dict[str, Any]
@@ -82,7 +82,7 @@ def ask_relays(
     for band in range(sender, BANDS, SENDERS):
         own = range(band * loaders // BANDS, (band + 1) * loaders // BANDS)
         shares = [Runs(0, listing["records"], x * batch, batch, loaders * batch) for x in own]
-        windows = itertools.zip_longest(*(stretches.relayed_in(listing, 0, x) for x in shares))
+        windows = itertools.zip_longest(*(relays.relayed_in(listing, 0, x) for x in shares))
         for each in filter(None, itertools.chain(*windows)):
             ask(rig, each.holders[0] + each.path, each.runs, each.band, closes)
 

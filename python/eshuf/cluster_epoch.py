@@ -25,17 +25,9 @@ from eshuf.connections import request
 from eshuf.epoch import Epoch, Shard, shards_in
 from eshuf.errors import CorruptError, NotFoundError, UnavailableError
 from eshuf.prefetch import prefetched, start
+from eshuf.relays import is_worth_a_relay, relay_option, relayed_in
 from eshuf.runs import Runs
-from eshuf.stretches import (
-    Stretch,
-    is_worth_a_relay,
-    next_window,
-    query_for,
-    relay_option,
-    relayed_in,
-    requests_for,
-    stretches_in,
-)
+from eshuf.stretches import Stretch, next_window, query_for, requests_for, stretches_in
 
 # A window is what is fetched together. When many ranks share an epoch, a window reaches over many
 # segments, and so over many workers. The first has one stretch, so that all ranks start soon.
@@ -139,7 +131,7 @@ class ClusterEpoch(SummarisedEpoch):
         self._failed_at = self._asked_at = self._unrelayed_until = -math.inf
 
     def read(self, runs: Runs) -> Iterator[bytes]:
-        reads = self._windows(runs, may_relay=self._view == ClusterEpoch._view)
+        reads = self._windows(runs, may_relay=not self._view.options)
         first = (read() for read in itertools.islice(reads, 1))
         windows = itertools.chain(first, prefetched(reads, _WINDOWS_AHEAD))
         return itertools.chain.from_iterable(itertools.chain.from_iterable(windows))

@@ -12,10 +12,6 @@ _REQUEST_STRETCHES_MAX = 32
 _CACHED_ROW_BYTES = 32
 # Keeping within the caches has all ranks queue at a few holders. Longer runs gain too little by it.
 _CACHED_RUN_BYTES_MAX = 32 << 10
-# Such a request, with its new connection, costs less than a second hop does.
-_UNRELAYED_BYTES_ENOUGH = {"http": 32 << 10, "https": 512 << 10}
-_BANDS_MAX = 256
-_BAND_READERS_MIN = 8
 
 
 class Stretch(NamedTuple):
@@ -61,53 +57,6 @@ def stretches_in(
                 listed_at,
             )
             position = runs.next_from(part.end)
-
-
-def relay_option(runs: Runs) -> str:
-    """What asks a listing for this reader's relay."""
-    is_wanted = runs.stride >= _BAND_READERS_MIN * runs.run
-    return f"&relay={runs.offset % runs.stride * _BANDS_MAX // runs.stride}" * is_wanted
-
-
-def relayed_in(
-    listing: dict[str, Any], listed_at: float, runs: Runs, starts: bool = False
-) -> Iterator[Stretch]:
-    """All of the share, as the listing's relay gives it. Neighbours ask for the same bands. If they
-    all start here, the first is short."""
-    relay, stride = listing["relay"], runs.stride
-    number = runs.offset % stride * relay["bands"] // stride
-    offset, next_offset = (-(-each * stride // relay["bands"]) for each in (number, number + 1))
-    # The last slice that begins in a band ends after it, and may be one record longer than this.
-    run = min(stride, next_offset - offset + runs.run)
-    length, position = _relayed_length(relay, stride), runs.next_from(runs.begin)
-    begin = runs.begin - runs.begin % stride
-    while length and position < runs.end:
-        first = position - position % length
-        end = min(first + length, listing["records"])
-        if starts:
-            end, starts = min(end, begin + (2 + length // stride // 8) * stride), False
-        band, begin = Runs(max(first, begin), end, offset, run, stride), end
-        yield Stretch(
-            runs.within(position, end), 0, 1, [relay["url"]], listing["path"], listed_at, band
-        )
-        position = runs.next_from(end)
-
-
-def is_worth_a_relay(listing: dict[str, Any], runs: Runs) -> bool:
-    """Whether requests to the holders would be small, and those to the relay much larger."""
-    relay = listing.get("relay")
-    if not relay or runs.stride < _BAND_READERS_MIN * relay["bands"] * runs.run:
-        return False
-    segment = max(listing["segments"], key=lambda each: int(each["bytes"]))
-    size = min(segment["bytes"], segment["stretch_bytes"])
-    length = (segment["end"] - segment["begin"]) * size / max(1, segment["bytes"])
-    relayed = min(_relayed_length(relay, runs.stride), runs.end - runs.begin)
-    enough = _UNRELAYED_BYTES_ENOUGH[relay["url"].partition(":")[0]]
-    return bool(size * runs.run < enough * runs.stride and relayed > 2 * length)
-
-
-def _relayed_length(relay: dict[str, Any], stride: int) -> int:
-    return int(relay["records"] * relay["bands"] // stride * stride)
 
 
 def next_window(stretches: Iterator[Stretch], bytes_enough: int, count_max: int) -> list[Stretch]:

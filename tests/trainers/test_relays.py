@@ -10,18 +10,17 @@ from plain_epochs import client_of
 
 import made_up
 from eshuf import Batches, cluster_epoch
+from eshuf.relays import is_worth_a_relay, relay_option, relayed_in
 from eshuf.runs import Runs
-from eshuf.stretches import is_worth_a_relay, relay_option, relayed_in
 from harness import wait_until
 
 
 def listing_of(bands, band_records, segment_records=600_000, scheme="http"):
     segment = {"begin": 0, "end": segment_records, "stretch_bytes": 380_000_000}
     return {
-        "path": "/",
-        "records": 10**10,
+        "path": "/records",
         "segments": [segment | {"bytes": 300 * segment_records}],
-        "relay": {"url": f"{scheme}://relay", "bands": bands, "records": band_records},
+        "relay": {"url": f"{scheme}://relay", "bands": bands, "room": band_records, "end": 10**10},
     }
 
 
@@ -57,6 +56,8 @@ def test_neighbours_ask_for_the_same_bands_and_any_ones_band_serves_all(size, co
         (16_384, listing_of(256, 20_000), True),
         (16_384, listing_of(256, 20_000, 7_000_000), True),
         (4096, listing_of(256, 20_000, scheme="https"), True),
+        (1024, listing_of(256, 20_000, scheme="https"), True),
+        (1024, listing_of(64, 20_000, scheme="https"), False),  # It keeps all its connections.
         (4096, listing_of(256, 20_000), False),  # Its requests are large enough.
         (16_384, listing_of(4, 20_000), False),  # So few relays would make them no larger.
         (16_384, listing_of(256, 500), False),  # A band has no room for even one step.
@@ -115,6 +116,27 @@ def test_ranks_get_their_batches_through_relays_and_outlast_one(stored, relayed,
     assert same
 
 
+def test_relayed_sequences_are_those_of_the_holders(start_cluster, tmp_path, relayed):
+    def some_rank_is_relayed():
+        for rank in range(40):
+            first, end = 60 * rank // 40, 60 * (rank + 1) // 40
+            batches = Batches(sequences, 60, tail="drop", rank=rank, ranks=40).read(7)
+            for step, batch in zip(range(7, len(sequences) - 59, 60), batches, strict=True):
+                assert np.array_equal(batch.labels, whole.labels[step + first : step + end])
+                assert np.array_equal(batch.starts, whole.starts[step + first : step + end])
+        return relayed
+
+    np = pytest.importorskip("numpy")
+    cluster = start_cluster(workers=2, memory="800MB")
+    ids = np.random.default_rng(1).integers(0, 300, 4_000_000, "<u2")
+    ids[-1] = 0
+    ids.tofile(tmp_path / "a.bin")
+    cluster.run("dataset", "add", "data", tmp_path / "a.bin", "--format=tokens:uint16:0")
+    sequences = client_of(cluster).submit("data", seed=1).wait().sequences(501)
+    whole = sequences.batch(0, len(sequences))
+    wait_until(some_rank_is_relayed, "a relay has served")
+
+
 def test_a_relay_refuses_bad_bands_and_a_removed_epoch(stored):
     def ask(band):
         return fetch(cluster, f"{address}?begin=0&end=8&offset=3&run=1&stride=8&band={band}")
@@ -125,7 +147,7 @@ def test_a_relay_refuses_bad_bands_and_a_removed_epoch(stored):
     for band in "0,8,0", "0,8,0,3", "1,8,0,4", "0,7,0,4", "0,8,8,4", "0,8,0,9", "0,40009,0,4":
         assert ask(band).status == 400, band
     assert ask("0,8,0,4&numbers=1").status == 400
-    assert ask(f"0,{2**62},0,4").status == 503
+    assert ask(f"0,{2**60},0,4").status == 503
     wait_until(lambda: ask("0,8,2,2").status != 503, "a holder has answered in time")
     assert ask("0,8,2,2").body[4:-4] == epoch.order[3]
     cluster.run("rm", epoch.job)

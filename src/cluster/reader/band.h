@@ -28,10 +28,11 @@ bool Covers(const StridedPositions& all, const StridedPositions& some);
 
 class Band {
  public:
-  // `parts` follow each other, and each lies in one segment.
-  Band(const std::vector<StridedPositions>& parts, std::span<char> memory);
+  // `parts` follow each other, and each lies in one segment. They count tokens unless `token_bytes`
+  // is 0.
+  Band(const std::vector<StridedPositions>& parts, uint64_t token_bytes, std::span<char> memory);
 
-  // Where to put a part's body, as StridedRecords makes it. It may be asked again after a failure.
+  // Where to put a part's body, as its holder makes it. It may be asked again after a failure.
   // Throws kUnavailable if the memory is used up.
   std::span<char> RoomFor(size_t part, uint64_t body_bytes);
 
@@ -49,6 +50,14 @@ class Band {
     std::span<uint32_t> ends;  // Of the records. They take the place of the sizes.
   };
 
+  // Calls `visit(part, first, count)` for each run, with its place among what the part holds.
+  void ForEachRun(const StridedPositions& positions, const auto& visit) const;
+
+  // These leave out the CRC, and return how many bytes they have filled.
+  size_t CutRecords(const StridedPositions& positions, std::span<char> into) const;
+  size_t CutTokens(const StridedPositions& positions, std::span<char> into) const;
+
+  uint64_t token_bytes_;
   std::vector<Part> parts_;
   std::span<char> unused_;
 };

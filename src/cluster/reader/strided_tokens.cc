@@ -12,7 +12,6 @@
 namespace eshuf {
 namespace {
 
-constexpr uint64_t kFrameTokens = 32 * kKiB;
 constexpr uint64_t kRowsAtOnceMax = 1024;
 constexpr size_t kScratchBytes = 2 * kDecodingScratchBytesMin;
 constexpr size_t kCrcBytes = sizeof(uint32_t);

@@ -21,6 +21,8 @@
 
 namespace eshuf {
 
+inline constexpr uint64_t kFrameTokens = 32 * kKiB;
+
 class StridedTokens {
  public:
   struct Cursor {

@@ -190,7 +190,8 @@ Task<MemoryPool::Grant> TakeShowingLife(WorkerContext& worker, size_t bytes, Cha
   throw Error(ErrorKind::kUnavailable, "this worker has too many readers");
 }
 
-Task<> SendInFrames(WorkerContext& worker, StridedBody<StridedRecords>& body, Channel& channel) {
+template <typename Strided>
+Task<> SendInFrames(WorkerContext& worker, StridedBody<Strided> body, Channel& channel) {
   co_await body.Prepare();
   channel.set_patience(kFrameHoldPatience);
   uint64_t sent = 0;
@@ -231,7 +232,7 @@ std::vector<StridedPositions> ParsePositions(const HttpRequest& request) {
 
 StridedPositions ParseBand(const HttpRequest& request, uint64_t stride) {
   const std::vector<uint64_t> band = QueryNumbers(request, "band");
-  if (band.size() != 4 || band[1] > kStrideMax || band[2] >= stride || band[3] > stride) {
+  if (band.size() != 4 || band[1] > kTokensMax || band[2] >= stride || band[3] > stride) {
     throw Error(ErrorKind::kInvalid, "a band is BEGIN,END,OFFSET,RUN, within the same stride");
   }
   return {band[0], band[1], band[2], band[3], stride};
@@ -306,15 +307,18 @@ Task<> RecordService::Answer(JobId job, Strided strided, std::string count_heade
   co_await FinishAnswer(worker, body, std::move(unsent.value()), request, reply);
 }
 
-Task<> RecordService::SendAsRelay(JobId job, const HttpRequest& request, HttpReply& reply) {
+Task<> RecordService::SendAsRelay(JobId job, uint64_t token_bytes, const HttpRequest& request,
+                                  HttpReply& reply) {
   const std::vector<StridedPositions> all = ParsePositions(request);
   if (all.size() != 1) throw Error(ErrorKind::kInvalid, "a band goes with one begin and one end");
   const StridedPositions& wanted = all.front();
   co_await leases_.ConfirmCommitted(job);
-  RelayedBody body(co_await relay_.Get(job, ParseBand(request, wanted.stride), wanted), wanted);
+  const Relay::Subject subject{job, token_bytes};
+  RelayedBody body(co_await relay_.Get(subject, ParseBand(request, wanted.stride), wanted), wanted);
   WorkerContext& worker = epochs_->worker();
-  HttpHeaders headers{{"content-type", "application/octet-stream"},
-                      {"eshuf-records", std::to_string(wanted.count())}};
+  HttpHeaders headers{
+      {"content-type", "application/octet-stream"},
+      {token_bytes == 0 ? "eshuf-records" : "eshuf-tokens", std::to_string(wanted.count())}};
   Unsent unsent = co_await BeginAnswer(worker, body, std::move(headers), request, reply);
   co_await FinishAnswer(worker, body, std::move(unsent), request, reply);
 }
@@ -325,9 +329,17 @@ Task<> RecordService::SendToRelay(const pb::ReadSelection& request, Caller calle
   const std::vector<StridedPositions> wanted{
       {request.begin(), request.end(), request.offset(), request.run(), request.stride()}};
   WorkerContext& worker = epochs_->worker();
-  StridedRecords records(worker.blobs, co_await Locate(job, 0, wanted), Selection::kContents);
-  StridedBody body(*epochs_, cache_, job, std::move(records));
-  const Result<> sent = co_await Try(SendInFrames(worker, body, caller.channel));
+  const uint64_t token_bytes = request.token_bytes();
+  const std::vector<Stretch> stretches = co_await Locate(job, token_bytes, wanted);
+  const auto send = [&](auto strided) {
+    return SendInFrames(worker, StridedBody(*epochs_, cache_, job, std::move(strided)),
+                        caller.channel);
+  };
+  Task<> sending =
+      token_bytes == 0
+          ? send(StridedRecords(worker.blobs, stretches, Selection::kContents))
+          : send(StridedTokens(worker.blobs, stretches, Selection::kContents, token_bytes));
+  const Result<> sent = co_await Try(std::move(sending));
   if (!sent.ok()) known_.clear();
   sent.ThrowIfFailed();
 }
@@ -338,10 +350,9 @@ Task<> RecordService::Send(JobId job, uint64_t token_bytes, const HttpRequest& r
   const Selection selection =
       request.query.contains("numbers") ? Selection::kNumbers : Selection::kContents;
   if (request.query.contains("band")) {
-    if (token_bytes != 0 || selection != Selection::kContents) {
-      throw Error(ErrorKind::kInvalid, "only the contents of records are relayed");
-    }
-    co_return co_await SendAsRelay(job, request, reply);
+    if (selection == Selection::kNumbers)
+      throw Error(ErrorKind::kInvalid, "numbers are not relayed");
+    co_return co_await SendAsRelay(job, token_bytes, request, reply);
   }
   std::vector<Stretch> stretches = co_await Locate(job, token_bytes, ParsePositions(request));
   Task<> answering =

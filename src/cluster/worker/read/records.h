@@ -32,7 +32,7 @@ class RecordService {
  private:
   using Segment = std::shared_ptr<const PlacedSegment>;
 
-  Task<> SendAsRelay(JobId job, const HttpRequest& request, HttpReply& reply);
+  Task<> SendAsRelay(JobId job, uint64_t token_bytes, const HttpRequest& request, HttpReply& reply);
   Task<> SendToRelay(const pb::ReadSelection& request, Caller caller);
 
   Task<std::vector<Stretch>> Locate(JobId job, uint64_t token_bytes,

@@ -26,10 +26,13 @@ struct Source {
 };
 
 // Adds one for each of the page's segments, and takes their positions off `rest`.
-void AddSources(const pb::SegmentPage& page, StridedPositions& rest, std::vector<Source>& sources) {
-  uint64_t end = page.first_position();
-  for (const pb::Segment& segment : page.segments()) {
-    end += segment.digest().records();
+void AddSources(const pb::SegmentPage& page, uint64_t token_bytes, StridedPositions& rest,
+                std::vector<Source>& sources) {
+  const SegmentIndex index(page.segments(), page.first_position(), page.first_byte());
+  for (int next = 0; const pb::Segment& segment : page.segments()) {
+    ++next;
+    const uint64_t end =
+        token_bytes == 0 ? index.first_position(next) : index.first_byte(next) / token_bytes;
     Source source{.positions = rest};
     rest.begin = source.positions.end = std::clamp(end, rest.begin, rest.end);
     if (source.positions.count() == 0) continue;
@@ -59,10 +62,11 @@ struct Failures {
   std::optional<Error> of_a_part;
 };
 
-Task<> FetchPart(RpcClient& rpc, JobId job, Source source, Band& band, size_t part,
+Task<> FetchPart(RpcClient& rpc, Relay::Subject subject, Source source, Band& band, size_t part,
                  Failures& failures) {
   pb::ReadSelection request;
-  request.set_job(job);
+  request.set_job(subject.job);
+  request.set_token_bytes(subject.token_bytes);
   request.set_begin(source.positions.begin);
   request.set_end(source.positions.end);
   request.set_offset(source.positions.offset);
@@ -85,15 +89,15 @@ Task<> FetchPart(RpcClient& rpc, JobId job, Source source, Band& band, size_t pa
 }  // namespace
 
 struct Relay::Kept {
-  Kept(JobId of, const StridedPositions& at, MemoryPool::Grant grant)
-      : job(of), positions(at), memory(std::move(grant)) {}
+  Kept(Subject of, const StridedPositions& at, MemoryPool::Grant grant)
+      : subject(of), positions(at), memory(std::move(grant)) {}
 
-  [[nodiscard]] bool HasRanksOf(JobId of, const StridedPositions& other) const {
-    return job == of && positions.offset == other.offset && positions.stride == other.stride;
+  [[nodiscard]] bool HasRanksOf(Subject of, const StridedPositions& other) const {
+    return subject == of && positions.offset == other.offset && positions.stride == other.stride;
   }
   [[nodiscard]] bool is_shared() const { return 2 * records_asked > positions.count(); }
 
-  JobId job;
+  Subject subject;
   StridedPositions positions;
   MemoryPool::Grant memory;
   Instant used_at;
@@ -103,10 +107,10 @@ struct Relay::Kept {
   std::optional<Error> failure;
 };
 
-Task<std::shared_ptr<const Band>> Relay::Get(JobId job, StridedPositions positions,
+Task<std::shared_ptr<const Band>> Relay::Get(Subject subject, StridedPositions positions,
                                              StridedPositions wanted) {
   if (!Covers(positions, wanted)) throw Error(ErrorKind::kInvalid, "the band lacks these records");
-  const std::shared_ptr<Kept> kept = FindOrAdd(job, positions);
+  const std::shared_ptr<Kept> kept = FindOrAdd(subject, positions);
   if (!kept->failure) kept->used_at = epochs_->worker().host.Now();
   if (!Covers(kept->positions, wanted)) {
     throw Error(ErrorKind::kUnavailable, "another reader has asked for a narrower band");
@@ -121,23 +125,24 @@ Task<std::shared_ptr<const Band>> Relay::Get(JobId job, StridedPositions positio
   co_return std::shared_ptr<const Band>(kept, &*kept->band);
 }
 
-std::shared_ptr<Relay::Kept> Relay::FindOrAdd(JobId job, const StridedPositions& positions) {
+std::shared_ptr<Relay::Kept> Relay::FindOrAdd(Subject subject, const StridedPositions& positions) {
   const auto found = std::ranges::find_if(kept_, [&](const auto& one) {
-    return one->HasRanksOf(job, positions) && one->positions.begin == positions.begin &&
+    return one->HasRanksOf(subject, positions) && one->positions.begin == positions.begin &&
            one->positions.end == positions.end;
   });
   if (found != kept_.end()) {
     kept_.splice(kept_.end(), kept_, found);
     return kept_.back();
   }
-  const size_t unshared = std::ranges::count_if(
-      kept_, [&](const auto& one) { return one->HasRanksOf(job, positions) && !one->is_shared(); });
+  const size_t unshared = std::ranges::count_if(kept_, [&](const auto& one) {
+    return one->HasRanksOf(subject, positions) && !one->is_shared();
+  });
   if (unshared >= kUnsharedInARowMax) {
     throw Error(ErrorKind::kUnavailable, "too few readers share this band");
   }
   WorkerContext& worker = epochs_->worker();
   const uint64_t bytes = BandBytes(worker.memory);
-  if (positions.count() >= bytes / sizeof(uint32_t)) {
+  if (positions.count() >= bytes) {
     throw Error(ErrorKind::kUnavailable, "this band is too large for this worker");
   }
   const auto spent = std::ranges::find_if(
@@ -150,31 +155,31 @@ std::shared_ptr<Relay::Kept> Relay::FindOrAdd(JobId job, const StridedPositions&
   if (forgetting_.running() == 0) {
     forgetting_.Spawn(WithTraits(worker.host, TaskTraits(), ForgetIdleOnes()));
   }
-  return kept_.emplace_back(std::make_shared<Kept>(job, positions, std::move(*memory)));
+  return kept_.emplace_back(std::make_shared<Kept>(subject, positions, std::move(*memory)));
 }
 
 Task<> Relay::Fetch(Kept& kept) {
   std::vector<Source> sources;
   for (StridedPositions rest = kept.positions; rest.count() > 0;) {
     pb::LocateSegments place;
-    place.set_job(kept.job);
-    place.set_position(rest.begin = rest.NextFrom(rest.begin));
-    place.set_end_position(rest.end);
-    const auto page = co_await epochs_->Ask<pb::SegmentPage>(place);
-    if (page.segments().empty())
-      throw Error(ErrorKind::kInvalid, "the band passes the epoch's end");
-    AddSources(page, rest, sources);
+    const uint64_t begin = rest.begin = rest.NextFrom(rest.begin);
+    const uint64_t token_bytes = kept.subject.token_bytes;
+    place.set_job(kept.subject.job);
+    token_bytes == 0 ? place.set_position(begin) : place.set_byte(begin * token_bytes);
+    place.set_end(rest.end * std::max<uint64_t>(token_bytes, 1));
+    AddSources(co_await epochs_->Ask<pb::SegmentPage>(place), token_bytes, rest, sources);
+    if (rest.begin == begin) throw Error(ErrorKind::kInvalid, "the band passes the epoch's end");
     if (sources.size() > kBandPartsMax) {
       throw Error(ErrorKind::kUnavailable, "this band lies in too many segments");
     }
   }
   std::vector<StridedPositions> parts(sources.size());
   std::ranges::transform(sources, parts.begin(), &Source::positions);
-  Band band(parts, kept.memory.bytes());
+  Band band(parts, kept.subject.token_bytes, kept.memory.bytes());
   WorkerContext& worker = epochs_->worker();
   Failures failures;
   const auto fetch = [&](size_t part) {
-    return FetchPart(worker.rpc, kept.job, sources[part], band, part, failures);
+    return FetchPart(worker.rpc, kept.subject, sources[part], band, part, failures);
   };
   co_await ForEach(worker.host, sources.size(), kPartsAtOnce, fetch);
   if (failures.of_a_part) throw Error(*failures.of_a_part);

@@ -17,18 +17,25 @@ namespace eshuf {
 
 class Relay {
  public:
+  struct Subject {
+    JobId job;
+    uint64_t token_bytes = 0;  // Unless it is 0, positions count tokens.
+
+    bool operator==(const Subject& other) const = default;
+  };
+
   explicit Relay(EpochAccess& epochs) : epochs_(&epochs), forgetting_(epochs.worker().host) {}
 
   // The band that covers `wanted`, which is fetched as `positions` unless a neighbour has had that
   // done. Throws kUnavailable if the reader had better ask the holders, and never waits for a
   // rebuild.
-  Task<std::shared_ptr<const Band>> Get(JobId job, StridedPositions positions,
+  Task<std::shared_ptr<const Band>> Get(Subject subject, StridedPositions positions,
                                         StridedPositions wanted);
 
  private:
   struct Kept;
 
-  std::shared_ptr<Kept> FindOrAdd(JobId job, const StridedPositions& positions);
+  std::shared_ptr<Kept> FindOrAdd(Subject subject, const StridedPositions& positions);
   Task<> Fetch(Kept& kept);
   Task<> ForgetIdleOnes();
 

@@ -30,7 +30,7 @@ constexpr uint64_t kTicketSecondsMax = 30 * kTicketSecondsDefault;
 constexpr uint64_t kSegmentsListedDefault = 256;
 constexpr uint64_t kSegmentsListedMax = 4096;
 constexpr uint64_t kBandsMax = 256;
-constexpr uint64_t kBandBytesEnough = 16 * kMiB;
+constexpr uint64_t kBandBytesEnough = 6 * kMiB;  // An eighth of it fits in a relayed answer.
 
 std::string Sign(ReadContext& reads, const ApiCall& call, const CommittedEpoch& epoch,
                  uint64_t seconds) {
@@ -202,7 +202,11 @@ uint64_t StretchBytes(const Roster& roster, const pb::Blob& blob) {
 
 // The relay for the ranks whose slices begin in this one of the kBandsMax parts of a stride, or
 // null. Workers that are away keep their places, so that the others keep their ranks.
-nlohmann::json RelayFor(const Roster& roster, const CommittedEpoch& epoch, uint64_t part) {
+nlohmann::json RelayFor(const Roster& roster, const CommittedEpoch& epoch, uint64_t token_bytes,
+                        uint64_t part) {
+  const uint64_t all_bytes = epoch.layout->record_bytes();
+  const uint64_t end = token_bytes > 0 ? all_bytes / token_bytes : epoch.layout->records();
+  const uint64_t bits_each = (8 * DivideUp(all_bytes, end)) + (token_bytes > 0 ? 1 : 32);
   std::vector<const Member*> workers;
   for (const auto& [name, worker] : roster.ByName()) workers.push_back(worker);
   const uint64_t bands = std::bit_floor(std::min<uint64_t>(workers.size(), kBandsMax));
@@ -214,11 +218,9 @@ nlohmann::json RelayFor(const Roster& roster, const CommittedEpoch& epoch, uint6
     const Member& relay = *workers[place % workers.size()];
     const uint64_t bytes = BandBytes({.total_bytes = relay.heartbeat.memory_bytes()});
     if (!relay.live || relay.stuck() || bytes == 0) continue;
-    const uint64_t record_bytes =
-        DivideUp(epoch.layout->record_bytes(), epoch.layout->records()) + sizeof(uint32_t);
-    // The rest is for bands whose records are longer than most.
-    const uint64_t records = std::min(bytes * 3 / 4, kBandBytesEnough) / record_bytes;
-    return {{"url", relay.heartbeat.url()}, {"bands", bands}, {"records", records}};
+    // The rest is for margins, and for bands whose records are longer than most.
+    const uint64_t room = std::min(bytes * 3 / 4, kBandBytesEnough) * 8 / bits_each;
+    return {{"url", relay.heartbeat.url()}, {"bands", bands}, {"room", room}, {"end", end}};
   }
   return nullptr;
 }
@@ -259,9 +261,9 @@ Task<HttpResponse> ListSegments(ReadContext& reads, const ApiCall& call) {
   nlohmann::json listing = {{"records", epoch.layout->records()},
                             {"path", Sign(reads, call, epoch, kHourSeconds) + "/" + name},
                             {"segments", std::move(segments)}};
-  if (call.request.query.contains("relay") && token_bytes == 0 && first < index.size()) {
-    listing["relay"] =
-        RelayFor(reads.coordinator.fleet.roster, epoch, QueryNumber(call.request, "relay", 0));
+  if (call.request.query.contains("relay") && first < index.size()) {
+    listing["relay"] = RelayFor(reads.coordinator.fleet.roster, epoch, token_bytes,
+                                QueryNumber(call.request, "relay", 0));
   }
   co_return JsonResponse(listing);
 }

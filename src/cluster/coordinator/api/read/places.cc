@@ -56,7 +56,8 @@ class Places {
     const CommittedEpoch epoch = co_await reads_->epochs.Get(JobId(request.job()));
     const SegmentIndex& index = epoch.layout->segments();
     const std::optional<int> first = index.At(request);
-    const std::optional<int> last = index.AtPosition(request.end_position() - 1);
+    const std::optional<int> last =
+        request.has_byte() ? index.AtByte(request.end() - 1) : index.AtPosition(request.end() - 1);
     if (!first || !last) co_return PageAt(epoch, request, kPageSegmentsMax, kPageBytesEnough);
     co_return PageAt(epoch, request, std::clamp(*last - *first + 1, 1, kRelayPageSegments),
                      UINT64_MAX);
