@@ -10,9 +10,6 @@
 
 namespace eshuf {
 
-// Its XXH3, on wider vectors if the processor has them.
-uint64_t HashOfLongRecord(std::string_view record);
-
 // A sum over a set of numbered records that does not depend on their order. It is linear in the
 // numbers, so a block can be summed at load from 0, and moved once its first number is known.
 struct Digest {
@@ -22,9 +19,7 @@ struct Digest {
   uint64_t weighted = 0;  // Of hash times number, modulo 2^64.
 
   [[gnu::always_inline]] void Add(uint64_t number, std::string_view record) {
-    AddHashed(number, record.size(),
-              record.size() > XXH3_MIDSIZE_MAX ? HashOfLongRecord(record)
-                                               : XXH3_64bits(record.data(), record.size()));
+    AddHashed(number, record.size(), XXH3_64bits(record.data(), record.size()));
   }
 
   // For a record whose XXH3 was taken in parts.

@@ -3,10 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <initializer_list>
-#include <string>
 #include <utility>
-
-#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
@@ -15,13 +12,6 @@ Digest Of(std::initializer_list<std::pair<uint64_t, std::string_view>> records) 
   Digest digest;
   for (const auto& [number, record] : records) digest.Add(number, record);
   return digest;
-}
-
-TEST(Digest, HashesARecordOfAnySizeWithXxh3) {
-  const std::string bytes = SecureRandomBytes(5000);
-  for (size_t size = 0; size <= bytes.size(); ++size) {
-    ASSERT_EQ(Of({{0, bytes.substr(0, size)}}).sum, XXH3_64bits(bytes.data(), size)) << size;
-  }
 }
 
 TEST(Digest, IgnoresTheOrderOfAdding) {

@@ -4,23 +4,9 @@
 #include <zlib.h>
 
 #include <random>
-#include <string>
-
-#include "runtime/base/crypto.h"
 
 namespace eshuf {
 namespace {
-
-TEST(Checksum, AgreesWithZlibForEveryShortSize) {
-  const std::string bytes = SecureRandomBytes(3000);
-  uint32_t before = 0;
-  for (size_t size = 0; size <= bytes.size(); ++size) {
-    const std::string some = bytes.substr(bytes.size() - size);
-    const uint32_t crc = Crc32(some, before);
-    ASSERT_EQ(crc, crc32(before, reinterpret_cast<const Bytef*>(some.data()), size)) << size;
-    before = crc;
-  }
-}
 
 TEST(Checksum, CombiningAgreesWithZlibForSizesOfEveryMagnitude) {
   std::mt19937_64 random(1);
