@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/base/cache_line.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/crypto.h"
-#include "runtime/base/memory.h"
 #include "runtime/io/stream_io.h"
 #include "runtime/net/clear_frame.h"
 #include "runtime/net/rpc.pb.h"
@@ -28,11 +26,6 @@ size_t TurnBytes(Host& host) { return host.cores() > 1 ? kTurnBytes : 0; }
 // A frame comes in many packets, none of which is worth waking up for. On a slow link it is read in
 // parts all the same, so that any byte still renews the patience.
 constexpr Duration kWholeFrameWait = 10ms;
-
-std::span<char> FrameOfThisThread() {
-  thread_local const Pages frame(kFrameBytes);
-  return frame.bytes();
-}
 
 Error Broken(std::string_view how) { return {ErrorKind::kUnavailable, "connection {}", how}; }
 
@@ -264,15 +257,10 @@ bool Channel::TryReadRecord(Incoming& record) {
     record.arrived += ReadArrived(std::span(record.tag).subspan(record.arrived));
     if (record.arrived < sizeof(AeadTag)) return false;
   }
-  const size_t before = record.arrived - sizeof(AeadTag);
-  const bool staged = record.use == Use::kLater && before == 0;
-  const std::span<char> text = staged ? FrameOfThisThread().first(record.text.size()) : record.text;
-  const size_t count = ReadArrived(text.subspan(before));
-  record.arrived += count;
-  const bool whole = record.missing() == 0;
-  if (whole && !ciphers().receiving.Open(text, record.tag)) throw Broken("damaged a frame");
-  if (staged) CopyPastCache(record.text.data(), View(text.first(count)));
-  return whole;
+  record.arrived += ReadArrived(record.text.subspan(record.arrived - sizeof(AeadTag)));
+  if (record.missing() > 0) return false;
+  if (!ciphers().receiving.Open(record.text, record.tag)) throw Broken("damaged a frame");
+  return true;
 }
 
 size_t Channel::WorkFor(const Incoming& record) {
@@ -367,7 +355,7 @@ std::string_view Channel::TryReceiveFrame(std::span<char> into) {
   return View(frame.text);
 }
 
-Task<std::string_view> Channel::ReceiveFrame(std::span<char> into, Use use) {
+Task<std::string_view> Channel::ReceiveFrame(std::span<char> into) {
   co_await ReadHeader();
   if (packer_ != nullptr && HasHeaderOf(kPackedFrame, into.size())) {
     header_read_ = false;
@@ -380,7 +368,7 @@ Task<std::string_view> Channel::ReceiveFrame(std::span<char> into, Use use) {
   size_t received = 0;
   const auto begin_frame = [&] {
     header_read_ = false;
-    return std::optional(Incoming{.text = into.subspan(received, header_.size), .use = use});
+    return std::optional(Incoming{.text = into.subspan(received, header_.size)});
   };
   std::optional<Incoming> frame = begin_frame();
   const auto read = [&] {
@@ -403,8 +391,8 @@ Task<std::string_view> Channel::ReceiveFrame(std::span<char> into, Use use) {
   co_return View(into.first(received));
 }
 
-Task<> Channel::ReceiveData(std::span<char> into, Use use) {
-  while (!into.empty()) into = into.subspan((co_await ReceiveFrame(into, use)).size());
+Task<> Channel::ReceiveData(std::span<char> into) {
+  while (!into.empty()) into = into.subspan((co_await ReceiveFrame(into)).size());
 }
 
 Task<> Channel::Drain() {

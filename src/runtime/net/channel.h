@@ -79,20 +79,16 @@ class Channel {
   Task<uint32_t> PeekType();
   Task<> Receive(Message& message);
 
-  // When received data will be used. If that is later, it is kept out of the processor's cache,
-  // for which each thread takes a frame's worth of the heap.
-  enum class Use : uint8_t { kSoon, kLater };
-
   // Receives one data frame into the front of `into`, which must have room for it, and a few more
   // if they fit and have arrived whole.
-  Task<std::string_view> ReceiveFrame(std::span<char> into, Use use = Use::kSoon);
+  Task<std::string_view> ReceiveFrame(std::span<char> into);
 
   // Receives the next frame only if it is plain data that fits and has arrived whole, and otherwise
   // gives nothing. It never waits, so offloaded work may call it.
   std::string_view TryReceiveFrame(std::span<char> into);
 
   // Receives data frames that fill `into` exactly.
-  Task<> ReceiveData(std::span<char> into, Use use = Use::kSoon);
+  Task<> ReceiveData(std::span<char> into);
 
   // For a channel between calls: whether the peer has neither closed it nor sent anything.
   bool Quiet();
@@ -134,7 +130,6 @@ class Channel {
   // A record that may have arrived in part.
   struct Incoming {
     std::span<char> text;
-    Use use = Use::kSoon;
     AeadTag tag{};
     size_t arrived = 0;  // Of the tag, and then of the text.
 

@@ -49,12 +49,12 @@ class Frames : public testing::TestWithParam<unsigned> {
     co_await sender_.SendData(data_);
   }
 
-  Task<std::string> ReceiveAll(Channel::Use use = Channel::Use::kSoon) {
+  Task<std::string> ReceiveAll() {
     std::string received(data_.size(), '\0');
     pb::Peer before;
     pb::Peer after;
     co_await receiver_.Receive(before);
-    co_await receiver_.ReceiveData(received, use);
+    co_await receiver_.ReceiveData(received);
     co_await receiver_.Receive(after);
     EXPECT_EQ(before.address(), note_.address());
     EXPECT_EQ(after.address(), note_.address());
@@ -73,13 +73,11 @@ class Frames : public testing::TestWithParam<unsigned> {
 
 TEST_P(Frames, ArriveInOrderBetweenMessagesAndSignsOfLife) {
   for (const size_t frame_bytes : {size_t{1000}, size_t{100'001}, kFrameBytes}) {
-    for (const Channel::Use use : {Channel::Use::kSoon, Channel::Use::kLater}) {
-      sending_.Spawn(SendAll(frame_bytes));
-      EXPECT_TRUE(host_->Run(ReceiveAll(use)) == data_);
-      host_->Run(sending_.Join());
-    }
+    sending_.Spawn(SendAll(frame_bytes));
+    EXPECT_TRUE(host_->Run(ReceiveAll()) == data_);
+    host_->Run(sending_.Join());
   }
-  EXPECT_EQ(wire_bytes_, 6 * data_.size());
+  EXPECT_EQ(wire_bytes_, 3 * data_.size());
 }
 
 TEST_P(Frames, AreNotTakenBeyondWhatTheReceiverAsksFor) {

@@ -13,14 +13,14 @@ constexpr uint64_t kBytesForEachCore = 64 * kChunkBytes;
 constexpr uint64_t kStageBytes = kMiB + kSectorBytes;
 constexpr size_t kDirectLanesMin = 3;  // Some gather while others wait for the disk.
 
-// Its pieces leave the processor's cache before they are sorted, and it has room for those that
-// come while it waits for the disk.
-bool IsLarge(const WorkerContext& worker) { return worker.memory.total_bytes >= 512 * kMiB; }
+// A smaller worker has too little room for the pieces that come while it waits for the disk.
+constexpr uint64_t kDirectWorkerBytesMin = 512 * kMiB;
 
 std::vector<SegmentDrafts::Lane> CarveLanes(const WorkerContext& worker, size_t segments,
                                             std::span<char>& memory) {
   const size_t ample = memory.size() / kBytesForEachCore;
-  const bool direct = IsLarge(worker) && ample > 0 && !worker.counters.disk_space.in_memory;
+  const bool direct = worker.memory.total_bytes >= kDirectWorkerBytesMin && ample > 0 &&
+                      !worker.counters.disk_space.in_memory;
   const size_t threads = std::max<size_t>(worker.host.cores(), direct ? kDirectLanesMin : 1);
   std::vector<SegmentDrafts::Lane> lanes;
   while (lanes.size() < std::min<size_t>({threads, segments, 1 + ample})) {
@@ -112,8 +112,7 @@ Task<bool> Intake::Take(uint64_t bytes, std::function<Task<>(std::span<char>)> f
 }
 
 Task<> Intake::Receive(Channel& channel, uint64_t bytes) {
-  const Channel::Use use = IsLarge(task_->worker) ? Channel::Use::kLater : Channel::Use::kSoon;
-  const auto receive = [&](std::span<char> room) { return channel.ReceiveData(room, use); };
+  const auto receive = [&](std::span<char> room) { return channel.ReceiveData(room); };
   if (co_await Take(bytes, receive)) co_return;
   in_parts_ = true;
   if (bytes_arrived_ >= room_.size() / 2) BeginToStore();
