@@ -24,8 +24,8 @@ constexpr uint64_t kOpenWavesMax = 32;
 constexpr uint64_t kPartsWanted = 6;
 constexpr uint64_t kOrderBytesAmple = 16 * kMiB;  // For the pulls in flight too.
 
-// One task sorts and writes on several cores, but finds its keys on one. In a large cluster the
-// links bind long before that, and each task costs the coordinator a call for each wave.
+// One task uses all cores, but first sorts a part and then writes it. In a large cluster the
+// links bind long before that matters, and each task costs the coordinator a call for each wave.
 constexpr uint64_t kCoresForEachTask = 2;
 constexpr uint64_t kTasksAmple = 1024;
 
@@ -39,8 +39,10 @@ constexpr uint64_t kSegmentsEachMax = 128;
 // bytes.
 constexpr uint64_t kStrandRoomBytes = 2 * kMiB;
 
-// For a shorter record, its note and its place in the weave cost as much as a second pass.
+// For a shorter record, its note and its place in the weave cost as much as a second pass: through
+// the page cache, and through a disk. See journal/cost-of-a-byte.md.
 constexpr uint64_t kMeanRecordBytesMin = 64;
+constexpr uint64_t kMeanRecordBytesMinOnDisk = 24;
 
 // A small worker's runs go to scratch files anyway. So much of them never leaves the page cache.
 constexpr uint64_t kCachedBytes = 8 * kMiB;
@@ -123,8 +125,10 @@ bool IsWorthWaves(const pb::ExchangeJob& job, const BlockSizes& blocks, const Si
       share <= std::max(memory.RunBytes() / 2, std::min(LargeTaskBytesMax(memory), kCachedBytes));
   const bool scans_long =
       memory.ScanBytes() > 0 && share > std::max(memory.ScanBytes() / 8, memory.WorkBytes() / 32);
+  const uint64_t record_bytes_min =
+      share > memory.total_bytes ? kMeanRecordBytesMinOnDisk : kMeanRecordBytesMin;
   return (sizing.crowded ? !fits && blocks.all_stored : !fits || scans_long) &&
-         job.bytes() >= kMeanRecordBytesMin * blocks.records &&
+         job.bytes() >= record_bytes_min * blocks.records &&
          bytes_ahead <= kBytesAheadForEachOwn * job.bytes();
 }
 

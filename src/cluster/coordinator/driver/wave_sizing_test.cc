@@ -76,6 +76,8 @@ TEST(WaveSizing, JobsGoInWavesWhereverTheirPullsStayWorthWhile) {
            Bed{"many small workers", 800, 64 * kMB, 1, 20 * kMB},
            Bed{"a small job", 8, 16 * kGB, 8, 10 * kMB},
            Bed{"short records", 8, 256 * kMB, 2, kGB, 0, 8},
+           Bed{"longer ones that fit", 8, 256 * kMB, 2, 200 * kMB, 0, 30},
+           Bed{"longer ones that do not", 8, 256 * kMB, 2, kGB, 64'000, 30},
        }) {
     Check(bed);
   }
