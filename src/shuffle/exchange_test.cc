@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 #include <string>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -183,6 +184,41 @@ TEST(Exchange, LeavesOverTheRecordsThatItsScratchMemoryCannotSort) {
   EXPECT_EQ(output, input);
 }
 
+TEST(Exchange, SeveralThreadsSortTogetherAndLoseNothingThatIsLeftOver) {
+  std::vector<std::string> records;
+  Digest input;
+  for (size_t i = 0; i < 300'000; ++i) input.Add(i, records.emplace_back(std::to_string(i) + '\n'));
+  const ExchangePlan plan{.job_key = MakeJobKey("42", 0), .records = records.size(), .cells = 100};
+  const CellRange all{.begin = 0, .end = plan.cells};
+  const BuiltRun run = RunOf(plan, 0, records);
+  for (const size_t room : {records.size() + 1000, size_t{200'000}}) {
+    const Pages scratch(OrderScratchBytes(room));
+    Pieces pieces;
+    for (uint32_t cell = 0; cell < plan.cells; ++cell) {
+      pieces.in_memory.push_back(run.Piece({.begin = cell, .end = cell + 1}));
+    }
+    Digest output;
+    std::string bytes;
+    size_t lanes_used = 0;
+    while (!pieces.in_memory.empty()) {
+      std::vector<std::string_view> left_over;
+      SortedRange sorted(plan, {&all, 1}, pieces, scratch.bytes(), &left_over, 3);
+      while (const size_t lanes = sorted.NextStep()) {
+        lanes_used = std::max(lanes_used, lanes);
+        std::vector<std::jthread> threads;
+        while (threads.size() < lanes)
+          threads.emplace_back(&SortedRange::Work, &sorted, threads.size());
+      }
+      const auto keep = [&](std::string_view chunk, auto /*rows*/) { bytes += chunk; };
+      output.Merge(sorted.Gather(0, sorted.size(), keep).digest);
+      pieces.in_memory = left_over;
+    }
+    EXPECT_EQ(lanes_used, 3);
+    EXPECT_EQ(output, input);
+    EXPECT_EQ(bytes == ReferenceShuffle(plan, 0, records), room > records.size());
+  }
+}
+
 TEST(Exchange, RefusesRepeatedAndStrayRecords) {
   const std::vector<std::string> records(100, "record");
   const ExchangePlan plan{.job_key = MakeJobKey("42", 0), .records = 100, .cells = 2};
@@ -207,7 +243,10 @@ RC_GTEST_PROP(KeySort, SortsAnyKeys, (const std::vector<uint64_t>& keys)) {
   std::vector<Keyed> expected = items;
   std::ranges::sort(expected, {}, &Keyed::key);
   std::vector<Keyed> scratch(items.size());
-  SortByKey(items, BoundsOf(items), scratch);
+  const size_t lanes = *rc::gen::inRange(1, 5);
+  for (KeySort sort(items, BoundsOf(items), scratch, lanes); sort.NextStep();) {
+    for (size_t lane = lanes; lane-- > 0;) sort.Work(lane);
+  }
   RC_ASSERT(std::ranges::equal(items, expected, {}, &Keyed::key, &Keyed::key));
 }
 

@@ -12,24 +12,35 @@ namespace {
 constexpr size_t kGroupItems = 1024;
 constexpr size_t kGroupsMax = 2048;
 
-// Spreads `from` over ends.size() bins of equal key width in `to`, and notes where each bin ends.
-void Spread(std::span<const Keyed> from, KeyBounds bounds, std::span<Keyed> to,
-            std::span<uint32_t> ends) {
-  const uint64_t low = bounds.low;
-  const __uint128_t width = __uint128_t{std::max<uint64_t>(bounds.high - low, ends.size())} + 1;
-  const auto scale = static_cast<uint64_t>((__uint128_t{ends.size()} << 64) / width);
-  const auto bin_of = [&](const Keyed& item) {
-    return static_cast<size_t>((__uint128_t{item.key - low} * scale) >> 64);
-  };
-  std::ranges::fill(ends, 0);
-  for (const Keyed& item : from) ++ends[bin_of(item)];
-  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 0U);
-  for (const Keyed& item : from) {
-    Keyed* const place = &to[ends[bin_of(item)]++];
-    *place = item;
-    __builtin_prefetch(place + 4, 1);  // The bin's next cache line.
+// Bins of equal key width.
+class Bins {
+ public:
+  Bins(KeyBounds bounds, size_t count)
+      : low_(bounds.low),
+        scale_((__uint128_t{count} << 64) /
+               (__uint128_t{std::max(bounds.high - low_, count)} + 1)) {}
+
+  void Count(std::span<const Keyed> items, std::span<uint32_t> counts) const {
+    for (const Keyed& item : items) ++counts[Of(item)];
   }
-}
+
+  // `places` says where each bin goes on.
+  void Spread(std::span<const Keyed> from, std::span<Keyed> to, std::span<uint32_t> places) const {
+    for (const Keyed& item : from) {
+      Keyed* const place = &to[places[Of(item)]++];
+      *place = item;
+      __builtin_prefetch(place + 4, 1);  // The bin's next cache line.
+    }
+  }
+
+ private:
+  [[nodiscard]] size_t Of(const Keyed& item) const {
+    return (__uint128_t{item.key - low_} * scale_) >> 64;
+  }
+
+  uint64_t low_;
+  uint64_t scale_;
+};
 
 // Most items that are out of place are so by one, which is put right without a branch.
 void InsertionSort(std::span<Keyed> items) {
@@ -48,6 +59,17 @@ void InsertionSort(std::span<Keyed> items) {
   }
 }
 
+// With two bins an item, few items are left out of place.
+void SortGroup(std::span<const Keyed> from, std::span<Keyed> to, std::vector<uint32_t>& places) {
+  if (from.empty()) return;
+  places.assign(2 * from.size(), 0);
+  const Bins bins(BoundsOf(from), places.size());
+  bins.Count(from, places);
+  std::exclusive_scan(places.begin(), places.end(), places.begin(), 0U);
+  bins.Spread(from, to, places);
+  InsertionSort(to);
+}
+
 }  // namespace
 
 KeyBounds BoundsOf(std::span<const Keyed> items) {
@@ -56,21 +78,41 @@ KeyBounds BoundsOf(std::span<const Keyed> items) {
   return bounds;
 }
 
-void SortByKey(std::span<Keyed> items, KeyBounds bounds, std::span<Keyed> scratch) {
-  if (items.empty()) return;
-  std::vector<uint32_t> group_ends(std::min((items.size() / kGroupItems) + 1, kGroupsMax));
-  Spread(items, bounds, scratch, group_ends);
-  std::vector<uint32_t> bin_ends;
-  size_t begin = 0;
-  for (const size_t end : group_ends) {
-    if (end == begin) continue;
-    // With two bins an item, few items are left out of place.
-    const std::span<Keyed> group = items.subspan(begin, end - begin);
-    bin_ends.resize(2 * group.size());
-    const std::span<const Keyed> unsorted = scratch.subspan(begin, group.size());
-    Spread(unsorted, BoundsOf(unsorted), group, bin_ends);
-    InsertionSort(group);
-    begin = end;
+KeySort::KeySort(std::span<Keyed> items, KeyBounds bounds, std::span<Keyed> scratch, size_t lanes)
+    : items_(items),
+      bounds_(bounds),
+      scratch_(scratch),
+      lanes_(lanes),
+      counts_(lanes,
+              std::vector<uint32_t>(std::min((items.size() / kGroupItems) + 1, kGroupsMax))) {}
+
+bool KeySort::NextStep() {
+  step_ = static_cast<Step>(static_cast<int>(step_) + 1);
+  return step_ != Step::kDone;
+}
+
+std::vector<uint32_t> KeySort::StartsOf(size_t lane) const {
+  std::vector<uint32_t> starts(counts_.front().size());
+  for (uint32_t group = 0, next = 0; group < starts.size(); ++group) {
+    for (size_t other = 0; other < lane; ++other) next += counts_[other][group];
+    starts[group] = next;
+    for (size_t other = lane; other < lanes_; ++other) next += counts_[other][group];
+  }
+  return starts;
+}
+
+void KeySort::Work(size_t lane) {
+  const std::span<const Keyed> own = ShareOf(items_, lane, lanes_);
+  const size_t groups = counts_[lane].size();
+  const Bins bins(bounds_, groups);
+  if (step_ == Step::kCount) return bins.Count(own, counts_[lane]);
+  std::vector<uint32_t> starts = StartsOf(step_ == Step::kSpread ? lane : 0);
+  if (step_ == Step::kSpread) return bins.Spread(own, scratch_, starts);
+  starts.push_back(items_.size());
+  std::vector<uint32_t> places;
+  for (size_t group = lane; group < groups; group += lanes_) {
+    const size_t size = starts[group + 1] - starts[group];
+    SortGroup(scratch_.subspan(starts[group], size), items_.subspan(starts[group], size), places);
   }
 }
 

@@ -5,103 +5,69 @@
 #include <bit>
 #include <cmath>
 #include <memory>
+#include <optional>
 
 #include "records/order/job_key.h"
 #include "runtime/base/memory.h"
 #include "shuffle/key_sort.h"
 #include "shuffle/packed_keys.h"
+#include "shuffle/record_finder.h"
 #include "shuffle/twins.h"
 
 namespace eshuf {
 namespace {
 
-constexpr size_t kKeysAtOnce = 256;
-constexpr size_t kPiecesAtOnceMin = 5;
-constexpr size_t kPiecesAtOnceMax = 24;
 constexpr size_t kRecordWindowBytes = 2048;
 
-// Where a labelled record is, in one word: an address or an offset in the spill file, with a hint
-// of how much to prefetch.
-class Place {
- public:
-  static Place InMemory(const char* label, uint64_t size) {
-    return Place(reinterpret_cast<uint64_t>(label) | (std::min<uint64_t>(size / 16, 127) << 56));
-  }
-  static Place OfReference(const char* label) {
-    return Place(reinterpret_cast<uint64_t>(label) | kReference);
-  }
-  static Place InFile(uint64_t offset) { return Place(offset | kInFile); }
-  explicit Place(uint64_t word) : word_(word) {}
-
-  [[nodiscard]] uint64_t word() const { return word_; }
-  [[nodiscard]] bool in_file() const { return (word_ & kInFile) != 0; }
-  [[nodiscard]] bool is_reference() const { return (word_ & kReference) != 0; }
-  [[nodiscard]] uint64_t offset() const { return word_ & (kReference - 1); }
-  [[nodiscard]] const char* label() const {
-    return reinterpret_cast<const char*>(offset());  // NOLINT(performance-no-int-to-ptr)
-  }
-  void Prefetch() const {
-    if (!in_file()) PrefetchRecord(label(), ((word_ >> 56) * 16) + 16);
-  }
-
- private:
-  static constexpr uint64_t kInFile = uint64_t{1} << 63;
-  static constexpr uint64_t kReference = uint64_t{1} << 55;
-
-  uint64_t word_;
-};
-
-// Reads the spill file through a window, so that short records share a system call.
-class SpillWindow {
- public:
-  // The end of `buffer` is slack for reading a label.
-  SpillWindow(File* file, std::span<char> buffer)
-      : file_(file),
-        file_size_(file != nullptr ? file->Size() : 0),
-        bytes_(buffer.first(buffer.size() - RecordLabels::kBytesMax)) {}
-
-  // The bytes at `offset`: at least `size` of them, or all that the file has. `size` is small.
-  const char* At(uint64_t offset, size_t size) {
-    if (offset < begin_ || std::min(offset + size, file_size_) > end_) {
-      begin_ = offset;
-      end_ = std::min(offset + bytes_.size(), file_size_);
-      file_->Read(begin_, bytes_.first(end_ - begin_));
-    }
-    return bytes_.data() + (offset - begin_);
-  }
-
- private:
-  File* file_;
-  uint64_t file_size_;
-  std::span<char> bytes_;
-  uint64_t begin_ = 0;
-  uint64_t end_ = 0;
-};
+// With fewer, waking a thread costs a good part of what it saves.
+constexpr size_t kRecordsForEachLane = 65536;
 
 }  // namespace
 
 class SortedRange::Orderer {
  public:
   Orderer(const ExchangePlan& plan, std::span<const CellRange> ranges, const Pieces& pieces,
-          std::span<char> scratch, std::vector<std::string_view>* left_over)
+          std::span<char> scratch, std::vector<std::string_view>* left_over, size_t lanes)
       : plan_(&plan),
         packed_(ranges, plan.cells),
         pieces_(&pieces),
         left_over_(left_over),
-        numbers_(plan.numbers()),
-        labels_(numbers_),
-        cipher_(plan.job_key),
+        lanes_max_(lanes),
+        labels_(plan.numbers()),
         window_(pieces.spill_file, window_bytes_),
         chunk_(Carve<char>(scratch, kChunkBytes)),
         room_(Carve<Keyed>(scratch, scratch.size() / sizeof(Keyed))) {}
 
-  void Sort() {
-    FindRecords();
-    ComputeKeys();
-    distance_ = PrefetchDistance(count_, bytes_);
+  size_t NextStep() {
+    if (!finder_) {
+      const std::span<Keyed> half = room_.first(room_.size() / 2);
+      return finder_.emplace(*plan_, packed_, *pieces_, half, chunk_, LanesFor(half.size()))
+          .lanes();
+    }
+    if (!sort_) {
+      const RecordFinder::Found found = finder_->Sum();
+      if (left_over_ != nullptr) {
+        left_over_->insert(left_over_->end(), found.left_over.begin(), found.left_over.end());
+      } else if (!found.left_over.empty()) {
+        throw Error(ErrorKind::kCorrupt, "the pieces hold more records than their cells can have");
+      }
+      count_ = found.records;
+      distance_ = PrefetchDistance(count_, found.bytes);
+      sort_.emplace(room_.first(count_), found.bounds, room_.subspan(count_, count_),
+                    LanesFor(count_));
+    }
+    if (sort_->NextStep()) return LanesFor(count_);
     const std::span<Keyed> items = room_.first(count_);
-    SortByKey(items, bounds_, room_.subspan(count_, count_));
     if (!SettleTies(items)) throw Error(ErrorKind::kCorrupt, "the pieces hold a record twice");
+    return 0;
+  }
+
+  void Work(size_t lane) {
+    if (sort_) {
+      sort_->Work(lane);
+    } else if (finder_) {
+      finder_->Work(lane);
+    }
   }
 
   [[nodiscard]] uint64_t size() const { return count_; }
@@ -135,6 +101,10 @@ class SortedRange::Orderer {
   }
 
  private:
+  [[nodiscard]] size_t LanesFor(size_t records) const {
+    return std::clamp<size_t>(records / kRecordsForEachLane, 1, lanes_max_);
+  }
+
   Ordered GatherAsTheyAre(std::span<RecordRow> rows, uint64_t first, std::span<char> buffer,
                           const RecordSink& sink) {
     const std::span<const Keyed> items = room_.subspan(first, rows.size());
@@ -144,13 +114,13 @@ class SortedRange::Orderer {
     ChunkWriter out(buffer, with_rows);
     for (size_t i = 0; i < items.size(); ++i) {
       Prefetch(items.subspan(i));
-      const Place place(items[i].value);
-      const RecordRow row = rows[i] = RowAt(place);
+      const Spot spot(items[i].value);
+      const RecordRow row = rows[i] = RowAt(spot);
       begun = i + 1;
-      if (place.in_file()) {
-        CopySpilled(place.offset() + labels_.BytesFor(row.size), row, digest, out);
+      if (spot.in_file()) {
+        CopySpilled(spot.offset() + labels_.BytesFor(row.size), row, digest, out);
       } else {
-        const std::string_view record(RecordAt(place, row), row.size);
+        const std::string_view record(RecordAt(spot, row), row.size);
         digest.Add(row.number, record);
         out.Append(record);
       }
@@ -159,22 +129,22 @@ class SortedRange::Orderer {
     return {.digest = digest, .rows = rows};
   }
 
-  RecordRow RowAt(Place place) {
-    return labels_.Read(place.in_file() ? window_.At(place.offset(), RecordLabels::kBytesMax)
-                                        : place.label());
+  RecordRow RowAt(Spot spot) {
+    return labels_.Read(spot.in_file() ? window_.At(spot.offset(), RecordLabels::kBytesMax)
+                                       : spot.label());
   }
 
-  const char* RecordAt(Place place, RecordRow row) const {
-    const char* const body = place.label() + labels_.BytesFor(row.size);
-    return place.is_reference() ? std::bit_cast<const char*>(LoadAs<uintptr_t>(body)) : body;
+  const char* RecordAt(Spot spot, RecordRow row) const {
+    const char* const body = spot.label() + labels_.BytesFor(row.size);
+    return spot.is_reference() ? std::bit_cast<const char*>(LoadAs<uintptr_t>(body)) : body;
   }
 
   // A reference is fetched well before its record, which cannot be found without it.
   void Prefetch(std::span<const Keyed> coming) const {
     const auto ahead = [&](size_t count) {
-      return Place(coming[std::min(count, coming.size() - 1)].value);
+      return Spot(coming[std::min(count, coming.size() - 1)].value);
     };
-    const Place soon = ahead(distance_);
+    const Spot soon = ahead(distance_);
     if (!soon.is_reference()) {
       soon.Prefetch();
       return;
@@ -184,91 +154,9 @@ class SortedRange::Orderer {
     PrefetchRecord(RecordAt(soon, row), row.size);
   }
 
-  [[nodiscard]] bool full() const { return 2 * (count_ + 1) > room_.size(); }
-
-  // Notes a record's number and place, and returns its labelled size.
-  [[gnu::always_inline]] uint64_t Add(RecordRow row, Place place, uint64_t bytes_left) {
-    const uint64_t size =
-        labels_.BytesFor(row.size) + (place.is_reference() ? sizeof(const char*) : row.size);
-    if (size > bytes_left || row.number >= numbers_ || full()) {
-      throw Error(ErrorKind::kCorrupt, "a piece of a run does not hold the records it should");
-    }
-    bytes_ += row.size;
-    room_[count_++] = {.key = row.number, .value = place.word()};
-    if (count_ - keyed_ == kKeysAtOnce) ComputeKeys();
-    return size;
+  RecordKey WholeKey(const Keyed& item) {
+    return KeyCipher(plan_->job_key).KeyOf(RowAt(Spot(item.value)).number);
   }
-
-  // Walks many pieces side by side, so that only their labels need to be fetched. Returns what is
-  // left once they are too few to hide the wait for memory.
-  std::vector<std::string_view> FindSideBySide(std::vector<std::string_view> pieces) {
-    std::erase(pieces, std::string_view());
-    for (size_t turn = 0; pieces.size() >= kPiecesAtOnceMin && !full(); ++turn) {
-      if (turn >= std::min(pieces.size(), kPiecesAtOnceMax)) turn = 0;
-      std::string_view& piece = pieces[turn];
-      const RecordRow row = labels_.Read(piece.data());
-      piece.remove_prefix(Add(row, Place::InMemory(piece.data(), row.size), piece.size()));
-      if (piece.empty()) {
-        piece = pieces.back();
-        pieces.pop_back();
-      } else {
-        __builtin_prefetch(piece.data());
-        __builtin_prefetch(piece.data() + sizeof(uint64_t) - 1);
-      }
-    }
-    return pieces;
-  }
-
-  void FindRecords() {
-    for (std::string_view piece : FindSideBySide(pieces_->in_memory)) {
-      const char* fetched = piece.data();
-      while (!piece.empty()) {
-        if (full() && left_over_ != nullptr) {
-          left_over_->push_back(piece);
-          break;
-        }
-        // Each label leads to the next, so without this every record would wait for memory.
-        fetched = std::max(fetched, piece.data());
-        const char* const soon = piece.data() + std::min<size_t>(piece.size(), 2048);
-        for (; fetched < soon; fetched += 64) __builtin_prefetch(fetched);
-        const RecordRow row = labels_.Read(piece.data());
-        piece.remove_prefix(Add(row, Place::InMemory(piece.data(), row.size), piece.size()));
-      }
-    }
-    for (std::string_view piece : pieces_->by_reference) {
-      while (!piece.empty()) {
-        const RecordRow row = labels_.Read(piece.data());
-        piece.remove_prefix(Add(row, Place::OfReference(piece.data()), piece.size()));
-      }
-    }
-    SpillWindow wide(pieces_->spill_file, chunk_);
-    for (const Pieces::Spilled& piece : pieces_->spilled) {
-      for (uint64_t done = 0; done < piece.size;) {
-        const Place place = Place::InFile(piece.offset + done);
-        const RecordRow row = labels_.Read(wide.At(place.offset(), RecordLabels::kBytesMax));
-        done += Add(row, place, piece.size - done);
-      }
-    }
-  }
-
-  // Turns the newest items' numbers into keys, while they are still in the cache.
-  void ComputeKeys() {
-    const std::span<Keyed> items = room_.subspan(keyed_, count_ - keyed_);
-    std::array<uint64_t, kKeysAtOnce> keys;
-    std::ranges::transform(items, keys.begin(), &Keyed::key);
-    cipher_.ToKeyPrefixes(std::span(keys).first(items.size()));
-    KeyBounds bounds = bounds_;
-    for (size_t i = 0; i < items.size(); ++i) {
-      const std::optional<uint64_t> key = packed_.Pack(keys[i]);
-      if (!key) throw Error(ErrorKind::kCorrupt, "a piece holds a record of other cells");
-      bounds.Add(*key);
-      items[i].key = *key;
-    }
-    bounds_ = bounds;
-    keyed_ = count_;
-  }
-
-  RecordKey WholeKey(const Keyed& item) { return cipher_.KeyOf(RowAt(Place(item.value)).number); }
 
   // Among 40 billion records, some 43 pairs share the high half of their keys.
   // False unless the whole keys then strictly ascend.
@@ -312,26 +200,33 @@ class SortedRange::Orderer {
   PackedKeys packed_;
   const Pieces* pieces_;
   std::vector<std::string_view>* left_over_;
-  uint64_t numbers_;
+  size_t lanes_max_;
   RecordLabels labels_;
-  KeyCipher cipher_;
   std::array<char, kRecordWindowBytes + RecordLabels::kBytesMax> window_bytes_{};
   SpillWindow window_;
   std::span<char> chunk_;
   std::span<Keyed> room_;  // An item for each record, and as many again for sorting.
   size_t count_ = 0;
-  size_t keyed_ = 0;  // The items after these still hold their numbers.
-  KeyBounds bounds_;
-  uint64_t bytes_ = 0;
+  std::optional<RecordFinder> finder_;
+  std::optional<KeySort> sort_;
   size_t distance_ = 0;
 };
 
 SortedRange::SortedRange(const ExchangePlan& plan, std::span<const CellRange> ranges,
                          const Pieces& pieces, std::span<char> scratch,
                          std::vector<std::string_view>* left_over)
-    : orderer_(std::make_unique<Orderer>(plan, ranges, pieces, scratch, left_over)) {
-  orderer_->Sort();
+    : SortedRange(plan, ranges, pieces, scratch, left_over, 1) {
+  while (NextStep() > 0) Work(0);
 }
+
+SortedRange::SortedRange(const ExchangePlan& plan, std::span<const CellRange> ranges,
+                         const Pieces& pieces, std::span<char> scratch,
+                         std::vector<std::string_view>* left_over, size_t lanes)
+    : orderer_(std::make_unique<Orderer>(plan, ranges, pieces, scratch, left_over, lanes)) {}
+
+size_t SortedRange::NextStep() { return orderer_->NextStep(); }
+
+void SortedRange::Work(size_t lane) { orderer_->Work(lane); }
 
 SortedRange::~SortedRange() = default;
 

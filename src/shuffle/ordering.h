@@ -10,28 +10,13 @@
 #include <vector>
 
 #include "records/order/digest.h"
-#include "runtime/io/disk.h"
 #include "shuffle/cells.h"
 #include "shuffle/chunk_writer.h"
 #include "shuffle/plan.h"
 #include "shuffle/record_label.h"
+#include "shuffle/record_spot.h"
 
 namespace eshuf {
-
-// Pieces of runs, each a whole number of labelled records. Those that did not fit in memory are
-// in a file, so a range that chance made too large costs time and nothing else.
-struct Pieces {
-  struct Spilled {
-    uint64_t offset;
-    uint64_t size;
-  };
-
-  // RecordLabels::kBytesMax bytes after each must be readable.
-  std::vector<std::string_view> in_memory;
-  std::vector<std::string_view> by_reference;  // Likewise, but of runs that hold addresses.
-  std::vector<Spilled> spilled;
-  File* spill_file = nullptr;
-};
 
 struct Ordered {
   Digest digest;  // Of the records as they came, before any got new keys; see shuffle/twins.h.
@@ -56,6 +41,14 @@ class SortedRange {
   // `scratch` can sort, and adds the rest of the pieces in memory to that list.
   SortedRange(const ExchangePlan& plan, std::span<const CellRange> ranges, const Pieces& pieces,
               std::span<char> scratch, std::vector<std::string_view>* left_over = nullptr);
+
+  // The same on up to so many threads, which the caller brings. NextStep says for how many lanes
+  // Work must be called before the next step. The records are in order once it says 0.
+  SortedRange(const ExchangePlan& plan, std::span<const CellRange> ranges, const Pieces& pieces,
+              std::span<char> scratch, std::vector<std::string_view>* left_over, size_t lanes);
+  size_t NextStep();
+  void Work(size_t lane);
+
   ~SortedRange();
 
   [[nodiscard]] uint64_t size() const;

@@ -1,5 +1,5 @@
 // Closes the gaps between the keys of several ranges of cells. The keys keep their order, and are
-// then spread evenly, as SortByKey needs them.
+// then spread evenly, as KeySort needs them.
 #pragma once
 
 #include <algorithm>

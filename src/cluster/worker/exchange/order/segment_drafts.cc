@@ -36,21 +36,26 @@ SegmentDrafts::SegmentDrafts(WorkerContext& worker, const JobState& state, CellR
   for (const CellRange range : ranges) drafts_.push_back({.range = range});
 }
 
-Task<> SegmentDrafts::RunLane(const std::function<void(Draft&, size_t)>& work, size_t& next,
-                              size_t lane) {
-  while (!failure_ && next < drafts_.size()) {
-    Draft& draft = drafts_[next++];
-    const Result<> done = co_await Try(worker_->host.Offload([&] { work(draft, lane); }));
+Task<> SegmentDrafts::RunLane(const Work& work, size_t& next, size_t count, size_t lane) {
+  while (!failure_ && next < count) {
+    const size_t index = next++;
+    const Result<> done = co_await Try(worker_->host.Offload([&] { work(index, lane); }));
     if (!done.ok()) failure_ = done.error();
   }
 }
 
-Task<> SegmentDrafts::InLanes(size_t lanes, std::function<void(Draft&, size_t)> work) {
+Task<> SegmentDrafts::InLanes(size_t lanes, size_t count, Work work) {
   size_t next = 0;
   TaskGroup group(worker_->host);
-  for (size_t lane = 0; lane < lanes; ++lane) group.Spawn(RunLane(work, next, lane));
+  for (size_t lane = 0; lane < lanes; ++lane) group.Spawn(RunLane(work, next, count, lane));
   co_await group.Join();
   if (failure_) throw Error(*failure_);
+}
+
+Task<> SegmentDrafts::ForEachDraft(size_t lanes, std::function<void(Draft&, size_t)> work) {
+  return InLanes(lanes, size(), [this, work = std::move(work)](size_t index, size_t lane) {
+    work(drafts_[index], lane);
+  });
 }
 
 void SegmentDrafts::Write(Draft& draft, SortedRange& sorted, Lane lane) const {
@@ -92,16 +97,22 @@ Task<> SegmentDrafts::Store(Pieces part, bool last, std::span<char> scratch,
                             std::span<const Lane> lanes) {
   do {
     std::vector<std::string_view> left_over;
-    std::unique_ptr<SortedRange> sorted;
-    co_await worker_->host.Offload([&] {
-      sorted = std::make_unique<SortedRange>(state_->plan, cells_, part, scratch, &left_over);
-    });
+    SortedRange sorted(state_->plan, cells_, part, scratch, &left_over, lanes.size());
+    size_t busy = 0;
+    const std::function<void()> work_alone = [&] {
+      while ((busy = sorted.NextStep()) == 1) sorted.Work(0);
+    };
+    const Work work = [&](size_t index, size_t /*lane*/) { sorted.Work(index); };
+    do {
+      co_await worker_->host.Offload(work_alone);
+      if (busy > 0) co_await InLanes(busy, busy, work);
+    } while (busy > 0);
     if ((!last || !left_over.empty()) && !std::exchange(woven_, true)) {
       worker_->host.Log("range_woven", "job {:016x}: cells {} to {}", state_->job.id(),
                         range_.begin, range_.end);
     }
-    const auto write = [&](Draft& draft, size_t lane) { Write(draft, *sorted, lanes[lane]); };
-    co_await InLanes(lanes.size(), write);
+    const auto write = [&](Draft& draft, size_t lane) { Write(draft, sorted, lanes[lane]); };
+    co_await ForEachDraft(lanes.size(), write);
     part = {.in_memory = std::move(left_over)};
   } while (!part.in_memory.empty());
 }
@@ -114,7 +125,7 @@ Task<> SegmentDrafts::Finish(std::span<char> memory, size_t cores) {
     draft.notes.reset();
     draft.blob->Evict();  // That starts the disk on it.
   };
-  if (woven_) co_await InLanes(cores, finish);
+  if (woven_) co_await ForEachDraft(cores, finish);
 }
 
 Task<std::vector<pb::Segment>> SegmentDrafts::Commit() {
@@ -128,7 +139,7 @@ Task<std::vector<pb::Segment>> SegmentDrafts::Commit() {
     draft.blob->Commit();
     draft.blob->Evict();
   };
-  co_await InLanes(std::min(kSyncsAtOnce, size()), commit);
+  co_await ForEachDraft(std::min(kSyncsAtOnce, size()), commit);
   co_return segments;
 }
 

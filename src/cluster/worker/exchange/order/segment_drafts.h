@@ -55,9 +55,12 @@ class SegmentDrafts {
     pb::Segment segment;
   };
 
-  // Runs `work(draft, lane)` for each draft, on so many threads. Throws only once all have stopped.
-  Task<> InLanes(size_t lanes, std::function<void(Draft&, size_t)> work);
-  Task<> RunLane(const std::function<void(Draft&, size_t)>& work, size_t& next, size_t lane);
+  // Runs `work(index, lane)` for each index below `count`, on so many threads. Throws only once all
+  // have stopped.
+  using Work = std::function<void(size_t, size_t)>;
+  Task<> InLanes(size_t lanes, size_t count, Work work);
+  Task<> RunLane(const Work& work, size_t& next, size_t count, size_t lane);
+  Task<> ForEachDraft(size_t lanes, std::function<void(Draft&, size_t)> work);
   void Write(Draft& draft, SortedRange& sorted, Lane lane) const;
 
   WorkerContext* worker_;
