@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kGrantPatience = 5s;
 constexpr Duration kSealPatience = 8s;
 constexpr Duration kRepairPatience = 60s;
+constexpr uint64_t kListBytesJoinedInAMillisecond = 16 * kKiB;  // At least.
 
 // With those of ParallelRpc and the calls under way, this stays within the usual 1,024 descriptors.
 constexpr size_t kIdleConnectionsMax = 32;
@@ -125,6 +126,7 @@ Task<pb::SealReply> UploadSession::Seal(const pb::PartSummary& part, const pb::L
   // Each failure earns more time, since the part's document may need a slow disk.
   const Duration patience = (kSealPatience * (1 << std::min(seals_failed_++, 2))) +
                             (1s * (list.block().blob().size() / kMiB));
+  list_bytes_ = list.block().blob().size();
   pb::SealReply reply;
   sealing_ = true;
   const Result<> sealed = co_await Try(Post("/v1/uploads/seal", request, reply, patience));
@@ -139,7 +141,9 @@ Task<pb::JoinReply> UploadSession::Join(bool keys_checked) {
   *request.mutable_upload() = request_;
   request.set_keys_checked(keys_checked);
   pb::JoinReply reply;
-  co_await Insist("/v1/uploads/join", request, reply, kSealPatience + 50ms * request_.parts());
+  const Duration for_each_part = 50ms + (1ms * (list_bytes_ / kListBytesJoinedInAMillisecond));
+  co_await Insist("/v1/uploads/join", request, reply,
+                  kSealPatience + (for_each_part * request_.parts()));
   co_return reply;
 }
 

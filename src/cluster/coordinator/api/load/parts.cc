@@ -11,6 +11,7 @@
 #include "cluster/coordinator/api/load/calls.h"
 #include "cluster/coordinator/api/load/checks.h"
 #include "cluster/coordinator/core/source/stretches.h"
+#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
@@ -22,16 +23,26 @@ namespace {
 
 constexpr size_t kPartsFetchedAtOnce = 32;
 constexpr size_t kPartsComparedMax = 64;
-constexpr uint64_t kShortListBytesMax = 64 * kKiB;
 
-pb::PartSummary SummaryOf(const PackedDataset& dataset) {
+// Of a serialized BlockList, in which a block takes about 200. A few long ones are checked at a
+// time, and only one that is huge.
+constexpr uint64_t kLongListBytes = 64 * kKiB;
+constexpr uint64_t kHugeListBytes = 64 * kMiB;
+constexpr uint64_t kListBytesMax = 1536 * kMiB;
+
+Task<pb::PartSummary> SummaryOf(Host& host, const PackedDataset& dataset) {
   pb::PartSummary summary;
   *summary.mutable_format() = dataset.rest().format();
   summary.mutable_format()->clear_extension();
   PartDigest digest;
-  for (const pb::Block& block : dataset.items()) digest.Append(block);
+  co_await OffloadInSteps(host, dataset.size(), [&](size_t begin, size_t end) {
+    for (pb::Block block; begin < end; ++begin) {
+      dataset.Read(begin, block);
+      digest.Append(block);
+    }
+  });
   *summary.mutable_digest() = digest.Message();
-  return summary;
+  co_return summary;
 }
 
 Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, OwnerId upload,
@@ -80,7 +91,8 @@ Task<std::shared_ptr<const PackedDataset>> FetchPart(CoordinatorContext& coordin
   Result<std::string> list{std::string()};
   if (blob.size() > 0) {
     CheckReceipts(request.list(), secret, upload);
-    if (blob.size() > kShortListBytesMax) turn = co_await coordinator.sealing.Acquire();
+    Semaphore& turns = blob.size() > kHugeListBytes ? coordinator.joining : coordinator.sealing;
+    if (blob.size() > kLongListBytes) turn = co_await turns.Acquire();
     list = co_await Try(LoadBytes(coordinator.fleet, blob));
     if (!list.ok()) co_return nullptr;
   }
@@ -184,9 +196,7 @@ Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call
   refusal.set_copies_missing(true);
   auto dataset = co_await FetchPart(coordinator, OwnerId(upload->id()), request, refusal);
   if (!dataset) co_return ProtobufResponse(refusal);
-  pb::PartSummary summary;
-  co_await MoveBytes(coordinator.host, dataset->stored_bytes(),
-                     [&] { summary = SummaryOf(*dataset); });
+  pb::PartSummary summary = co_await SummaryOf(coordinator.host, *dataset);
   summary.set_cached(request.upload().cache());
   co_await RequireJoinable(datasets, upload, index, summary);
   summary.set_in_place(request.in_place());

@@ -16,9 +16,6 @@
 
 namespace eshuf {
 
-// Of a serialized BlockList.
-inline constexpr uint64_t kListBytesMax = 256 * kMiB;
-
 // Throws kInvalid unless every holder has signed for this blob as a block of this upload.
 void CheckReceipts(const pb::LoadedBlock& loaded, std::string_view secret, OwnerId upload);
 

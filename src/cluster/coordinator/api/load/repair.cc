@@ -13,6 +13,8 @@
 namespace eshuf {
 namespace {
 
+constexpr uint64_t kListBytesMax = 256 * kMiB;  // It is parsed whole.
+
 Holding HoldingOf(const StoredDataset& upload) {
   return {upload->has_contents() ? Holding::kDataset : Holding::kUpload, OwnerId(upload->id())};
 }
