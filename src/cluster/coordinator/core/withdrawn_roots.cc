@@ -1,9 +1,9 @@
 #include "cluster/coordinator/core/withdrawn_roots.h"
 
 #include <algorithm>
-#include <functional>
 #include <string>
 
+#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/roots.h"
 
@@ -12,17 +12,21 @@ namespace {
 
 constexpr Duration kCheckPeriod = 2s;
 
-std::vector<std::string> FilesInPlace(const PackedDataset& document) {
-  std::vector<std::string> paths;
-  for (const pb::Block& block : document.items()) {
-    for (const pb::Extent& extent : block.in_place().extents()) {
-      const std::string& path = extent.file().path();
-      if (!paths.empty() && paths.back() == path) continue;
-      if (extent.file().has_index()) paths.push_back(extent.file().index().path());
-      paths.push_back(path);
-    }
+void AddFiles(const pb::Block& block, std::vector<std::string>& paths) {
+  for (const pb::Extent& extent : block.in_place().extents()) {
+    const std::string& path = extent.file().path();
+    if (!paths.empty() && paths.back() == path) continue;
+    if (extent.file().has_index()) paths.push_back(extent.file().index().path());
+    paths.push_back(path);
   }
-  return paths;
+}
+
+Task<std::vector<std::string>> FilesInPlace(Host& host, const PackedDataset& document) {
+  std::vector<std::string> paths;
+  co_await OffloadInSteps(host, document.size(), [&](size_t begin, size_t end) {
+    for (; begin < end; ++begin) AddFiles(document.item(begin), paths);
+  });
+  co_return paths;
 }
 
 bool NeedsRoots(const pb::DatasetRecord& dataset) {
@@ -30,20 +34,22 @@ bool NeedsRoots(const pb::DatasetRecord& dataset) {
 }
 
 Task<> RequireUnderRoots(CoordinatorContext& coordinator, std::string name,
-                         std::function<std::vector<std::string>()> paths) {
+                         const std::vector<std::string>& paths) {
   // A team that was removed has no roots.
   const auto team =
       co_await ReadRecord<pb::TeamRecord>(coordinator.catalog.meta, keys::Of(keys::kTeams, name));
   std::vector<std::string> roots;
   if (team) roots.assign(team->record.roots().begin(), team->record.roots().end());
-  co_await coordinator.host.Offload([&] { RequireStillConfined(name, roots, paths()); });
+  co_await coordinator.host.Offload([&] { RequireStillConfined(name, roots, paths); });
 }
 
 Task<> RequireRootsOf(CoordinatorContext& coordinator, OwnerId id, const PackedDataset& document,
-                      bool& needed) {
+                      std::vector<std::string>& paths, bool& needed) {
   const StoredDataset dataset = co_await coordinator.catalog.datasets.Get(id);
   needed = NeedsRoots(dataset.record);
-  co_await RequireRoots(coordinator, dataset.record, document);
+  if (!needed) co_return;
+  if (paths.empty()) paths = co_await FilesInPlace(coordinator.host, document);
+  co_await RequireUnderRoots(coordinator, dataset->team(), paths);
 }
 
 }  // namespace
@@ -51,18 +57,21 @@ Task<> RequireRootsOf(CoordinatorContext& coordinator, OwnerId id, const PackedD
 Task<> RequireRoots(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset,
                     const PackedDataset& document) {
   if (!NeedsRoots(dataset)) co_return;
-  co_await RequireUnderRoots(coordinator, dataset.team(), [&] { return FilesInPlace(document); });
+  const std::vector<std::string> paths = co_await FilesInPlace(coordinator.host, document);
+  co_await RequireUnderRoots(coordinator, dataset.team(), paths);
 }
 
 Task<> UntilRootWithdrawn(CoordinatorContext& coordinator, pb::JobRecord job,
                           std::vector<std::shared_ptr<const PackedDataset>> documents) {
+  std::vector<std::vector<std::string>> paths(documents.size());
   while (std::ranges::any_of(documents, &std::shared_ptr<const PackedDataset>::get)) {
     co_await coordinator.host.Sleep(kCheckPeriod);
     for (size_t i = 0; i < documents.size(); ++i) {
       if (!documents[i]) continue;
       bool needed = true;
       const OwnerId id(job.datasets(static_cast<int>(i)).id());
-      const Result<> checked = co_await Try(RequireRootsOf(coordinator, id, *documents[i], needed));
+      const Result<> checked =
+          co_await Try(RequireRootsOf(coordinator, id, *documents[i], paths[i], needed));
       if (checked.Is(ErrorKind::kDenied)) throw Error(checked.error());
       if (!needed) documents[i].reset();
     }
@@ -71,10 +80,10 @@ Task<> UntilRootWithdrawn(CoordinatorContext& coordinator, pb::JobRecord job,
 }
 
 Task<> UntilRootWithdrawn(CoordinatorContext& coordinator, std::string team, std::string folder) {
+  const std::vector paths{std::move(folder)};
   while (team != kAdminTeam) {
     co_await coordinator.host.Sleep(kCheckPeriod);
-    const Result<> checked =
-        co_await Try(RequireUnderRoots(coordinator, team, [&] { return std::vector{folder}; }));
+    const Result<> checked = co_await Try(RequireUnderRoots(coordinator, team, paths));
     if (checked.Is(ErrorKind::kDenied)) throw Error(checked.error());
   }
   co_await Forever();
