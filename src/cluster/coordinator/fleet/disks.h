@@ -5,10 +5,10 @@
 // disk calls NoteFull, and goes elsewhere.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_map.hpp>
 #include <cstdint>
-#include <map>
 #include <string>
-#include <unordered_map>
 #include <utility>
 
 #include "cluster/protocol/ids.h"
@@ -70,8 +70,8 @@ class Disks {
 
   [[nodiscard]] Account& AccountOf(WorkerId worker) const { return *tenants_.at(worker).account; }
 
-  std::map<std::pair<std::string, uint64_t>, Account> accounts_;  // By host and device.
-  std::unordered_map<WorkerId, Tenant> tenants_;
+  boost::unordered_map<std::pair<std::string, uint64_t>, Account> accounts_;  // By host and device.
+  boost::unordered_flat_map<uint64_t, Tenant> tenants_;
 };
 
 }  // namespace eshuf

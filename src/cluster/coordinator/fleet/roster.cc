@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <ranges>
 #include <tuple>
 #include <utility>
@@ -186,7 +187,7 @@ void Roster::ReviewAll() {
 }
 
 void Roster::VoteOnTheTime() {
-  std::set<std::string_view> voters;
+  boost::unordered_flat_set<std::string_view> voters(members_.size());
   std::vector<Duration> offsets;
   for (const auto& [id, member] : members_) {
     if (!member.live || !voters.insert(member.machine()).second) continue;
