@@ -11,6 +11,8 @@ constexpr uint64_t kCacheBytes = 512 * kMiB;
 // So that a great many tiny documents are bounded too.
 constexpr uint64_t kEntryBytes = 4 * kKiB;
 
+constexpr uint64_t kLargeBytes = kMiB;
+
 }  // namespace
 
 template <typename Document>
@@ -24,13 +26,41 @@ Task<std::shared_ptr<const Document>> Documents::Load(pb::Blob blob) {
 
   if (const auto known = Find(key)) co_return std::static_pointer_cast<const Document>(known);
   co_await fleet_.roster.Settled();
-  if (blob.size() > kCacheBytes) MakeRoomForOversized(key.first);
-  std::string bytes = co_await shelves_->Load(blob);
   std::shared_ptr<const Document> document;
-  co_await MoveBytes(fleet_.host, bytes.size(),
-                     [&] { document = std::make_shared<const Document>(std::move(bytes)); });
+  co_await Fetch(blob, document);
   Remember(blob, document);
   co_return document;
+}
+
+Task<> Documents::Fetch(const pb::Blob& blob, std::shared_ptr<const PackedDataset>& dataset) {
+  const OwnerId owner(blob.owner());
+  const auto earlier = large_datasets_.contains(owner) ? large_datasets_[owner].lock() : nullptr;
+  if (blob.size() > kCacheBytes) MakeRoomForOversized(owner);
+  DatasetReader reader;
+  BlobSink sink{.begin = [&] { reader = DatasetReader(earlier); },
+                .add = [&](std::string_view bytes) { reader.Add(bytes); }};
+  co_await shelves_->Load(blob, std::move(sink));
+  co_await MoveBytes(fleet_.host, blob.size(),
+                     [&] { dataset = std::make_shared<PackedDataset>(reader.Finish()); });
+}
+
+Task<> Documents::Fetch(const pb::Blob& blob, std::shared_ptr<const PackedEpoch>& epoch) {
+  std::string bytes;
+  co_await shelves_->Load(blob, BlobSink::Of(bytes, blob));
+  co_await MoveBytes(fleet_.host, blob.size(),
+                     [&] { epoch = std::make_shared<PackedEpoch>(std::move(bytes)); });
+}
+
+void Documents::Remember(const pb::Blob& blob, std::shared_ptr<const PackedDataset> dataset) {
+  if (blob.size() >= kLargeBytes) {
+    std::erase_if(large_datasets_, [](const auto& one) { return one.second.expired(); });
+    large_datasets_[OwnerId(blob.owner())] = dataset;
+  }
+  Keep(blob, dataset->memory_bytes(), dataset);
+}
+
+void Documents::Remember(const pb::Blob& blob, std::shared_ptr<const PackedEpoch> epoch) {
+  Keep(blob, epoch->memory_bytes(), epoch);
 }
 
 Task<std::shared_ptr<const PackedDataset>> Documents::Dataset(pb::Blob blob) {

@@ -28,10 +28,8 @@ class Documents {
   Task<std::shared_ptr<const PackedEpoch>> Epoch(pb::Blob blob);
 
   // For a document that has just been saved as `blob`.
-  template <typename Document>
-  void Remember(const pb::Blob& blob, std::shared_ptr<const Document> document) {
-    Keep(blob, document->memory_bytes(), document);
-  }
+  void Remember(const pb::Blob& blob, std::shared_ptr<const PackedDataset> dataset);
+  void Remember(const pb::Blob& blob, std::shared_ptr<const PackedEpoch> epoch);
 
   // For one that another has replaced. It can still be had for as long as somebody holds it.
   void Release(const pb::Blob& blob);
@@ -46,6 +44,8 @@ class Documents {
 
   template <typename Document>
   Task<std::shared_ptr<const Document>> Load(pb::Blob blob);
+  Task<> Fetch(const pb::Blob& blob, std::shared_ptr<const PackedDataset>& dataset);
+  Task<> Fetch(const pb::Blob& blob, std::shared_ptr<const PackedEpoch>& epoch);
   void Keep(const pb::Blob& blob, uint64_t bytes, std::shared_ptr<const void> document);
   void MakeRoomForOversized(OwnerId owner);
   void Evict(Key key);
@@ -57,6 +57,7 @@ class Documents {
   std::map<Key, std::list<Entry>::iterator> index_;
   std::map<Key, std::weak_ptr<Semaphore>> fetching_;
   std::map<Key, std::weak_ptr<const void>> evicted_;
+  std::map<OwnerId, std::weak_ptr<const PackedDataset>> large_datasets_;  // The latest of each.
   uint64_t bytes_ = 0;
   Entry oversized_;  // The last one that could never fit.
 };

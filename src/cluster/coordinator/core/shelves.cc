@@ -70,10 +70,8 @@ Task<> Shelves::Keep(pb::Blob blob, bool vital) {
               keeping.request.blob().name(), keeping.failure);
 }
 
-Task<std::string> Shelves::Load(pb::Blob blob) {
-  std::string bytes;
-  co_await Find(blob, ReadInto(bytes, fleet_, blob), kHastyPatience);
-  co_return bytes;
+Task<> Shelves::Load(const pb::Blob& blob, BlobSink sink) {
+  return Find(blob, ReadInto(std::move(sink), fleet_, blob), kHastyPatience);
 }
 
 Task<> Shelves::Find(const pb::Blob& blob, BlobRead read, Duration for_others) {

@@ -31,7 +31,7 @@ class Shelves {
 
   // From its holders or from a shelf, which comes first if a holder is silent. Throws what
   // LoadBytes threw.
-  Task<std::string> Load(pb::Blob blob);
+  Task<> Load(const pb::Blob& blob, BlobSink sink);
 
   [[nodiscard]] const std::vector<pb::Peer>& peers() const { return peers_; }  // This one first.
 

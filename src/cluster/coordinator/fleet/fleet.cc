@@ -92,19 +92,19 @@ class Placement {
   TaskGroup sends_;
 };
 
-Task<> ReadWhole(std::string& bytes, Fleet fleet, const pb::Blob& blob, std::vector<pb::Peer> peers,
+Task<> ReadWhole(BlobSink sink, Fleet fleet, const pb::Blob& blob, std::vector<pb::Peer> peers,
                  Duration patience) {
   RemoteBlobStream stream(fleet.rpc, blob, std::move(peers), 0, blob.size(), patience);
-  bytes.clear();
-  bytes.reserve(blob.size());
+  sink.begin();
   std::string frame(std::min(kFrameBytes, blob.size()), '\0');
   uint32_t crc = 0;
-  while (bytes.size() < blob.size()) {
+  for (uint64_t left = blob.size(); left > 0;) {
     const std::string_view next = co_await stream.Next(frame);
     co_await MoveBytes(fleet.host, next.size(), [&] {
-      bytes += next;
+      sink.add(next);
       crc = Crc32(next, crc);
     });
+    left -= next.size();
   }
   RequireCrc(blob, crc);
 }
@@ -152,14 +152,20 @@ Task<> ReadFromHolders(Fleet fleet, const pb::Blob& blob, BlobRead read) {
   outcome.ThrowIfFailed();
 }
 
+BlobSink BlobSink::Of(std::string& bytes, const pb::Blob& blob) {
+  bytes.reserve(blob.size());
+  return {.begin = [&bytes] { bytes.clear(); },
+          .add = [&bytes](std::string_view next) { bytes += next; }};
+}
+
 Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob) {
   std::string bytes;
-  co_await ReadFromHolders(fleet, blob, ReadInto(bytes, fleet, blob));
+  co_await ReadFromHolders(fleet, blob, ReadInto(BlobSink::Of(bytes, blob), fleet, blob));
   co_return bytes;
 }
 
-BlobRead ReadInto(std::string& bytes, Fleet fleet, const pb::Blob& blob) {
-  return std::bind_front(ReadWhole, std::ref(bytes), fleet, std::cref(blob));
+BlobRead ReadInto(BlobSink sink, Fleet fleet, const pb::Blob& blob) {
+  return std::bind_front(ReadWhole, std::move(sink), fleet, std::cref(blob));
 }
 
 void RequireCrc(const pb::Blob& blob, uint32_t found) {

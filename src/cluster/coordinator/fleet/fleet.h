@@ -43,9 +43,17 @@ Task<pb::Blob> SaveDocument(Fleet fleet, OwnerId owner, std::vector<std::string_
 using BlobRead = std::function<Task<>(std::vector<pb::Peer>, Duration patience)>;
 Task<> ReadFromHolders(Fleet fleet, const pb::Blob& blob, BlobRead read);
 
+// Takes a blob's bytes from each `begin` on. `add` may run on other threads.
+struct BlobSink {
+  static BlobSink Of(std::string& bytes, const pb::Blob& blob);
+
+  std::function<void()> begin;
+  std::function<void(std::string_view)> add;
+};
+
 // These also throw kCorrupt if the bytes are not the blob's.
 Task<std::string> LoadBytes(Fleet fleet, const pb::Blob& blob);
-BlobRead ReadInto(std::string& bytes, Fleet fleet, const pb::Blob& blob);
+BlobRead ReadInto(BlobSink sink, Fleet fleet, const pb::Blob& blob);
 void RequireCrc(const pb::Blob& blob, uint32_t found);
 
 }  // namespace eshuf

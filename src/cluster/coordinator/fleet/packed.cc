@@ -81,38 +81,57 @@ void ForEachLargeField(const PackedDataset& dataset, const auto& visit) {
 
 }  // namespace
 
-PackedDataset::PackedDataset(std::string bytes) {
-  const SharedBytes all = SharedBytes::Of(std::move(bytes));
-  std::string rest;
-  SheetWriter messages;
-  std::vector<SharedBytes> blocks;
-  std::vector<SharedBytes> places;
-  ForEachField(all.view, [&](uint32_t tag, std::string_view field) {
-    if (tag == MessageTag(pb::Dataset::kBlocksFieldNumber)) {
-      messages.Add(Parsed<pb::Block>(ValueAt(field)));
-    } else if (tag == MessageTag(pb::Dataset::kDictionariesFieldNumber)) {
-      dictionaries_.push_back({all.whole, ValueAt(field)});
-    } else if (tag == MessageTag(pb::Dataset::kBlockTablesFieldNumber)) {
-      blocks.push_back({all.whole, ValueAt(field)});
-    } else if (tag == MessageTag(pb::Dataset::kPlaceTablesFieldNumber)) {
-      places.push_back({all.whole, ValueAt(field)});
-    } else {
-      rest += field;
-    }
-  });
-  rest_ = Parsed<pb::Dataset>(rest);
-  RequireVersionAtMost(rest_.version(), kVersion);
-  RequireWellFormed(blocks.size() == places.size());
-  sheets_ = messages.Finish();
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    sheets_.emplace_back(Columns(blocks[index]), Columns(places[index]));
+DatasetReader& DatasetReader::Add(std::string_view bytes) {
+  std::string_view left = unread_ += bytes;
+  while (!left.empty()) {
+    CodedInputStream reader = ReaderOf(left);
+    const uint32_t tag = reader.ReadTag();
+    if (!WireFormatLite::SkipField(&reader, tag)) break;
+    AddField(tag, left.substr(0, reader.CurrentPosition()));
+    left.remove_prefix(reader.CurrentPosition());
   }
-  if (blocks.empty()) {  // Then nothing else needs the bytes.
-    for (SharedBytes& each : dictionaries_) each = SharedBytes::Of(std::string(each.view));
-  }
-  AddUp();
-  WriteHeads();
+  unread_.erase(0, unread_.size() - left.size());
+  return *this;
 }
+
+void DatasetReader::AddField(uint32_t tag, std::string_view field) {
+  if (tag == MessageTag(pb::Dataset::kBlocksFieldNumber)) {
+    messages_.Add(Parsed<pb::Block>(ValueAt(field)));
+  } else if (tag == MessageTag(pb::Dataset::kDictionariesFieldNumber)) {
+    dictionaries_.emplace_back(ValueAt(field));
+  } else if (tag == MessageTag(pb::Dataset::kBlockTablesFieldNumber)) {
+    blocks_.push_back(TableOfBlocks(ValueAt(field)));
+  } else if (tag == MessageTag(pb::Dataset::kPlaceTablesFieldNumber)) {
+    places_.push_back(SharedBytes::Of(std::string(ValueAt(field))));
+  } else {
+    rest_ += field;
+  }
+}
+
+SharedBytes DatasetReader::TableOfBlocks(std::string_view bytes) const {
+  if (earlier_ && blocks_.size() < earlier_->sheets().size()) {
+    if (earlier_->sheets()[blocks_.size()].blocks().stored() == bytes) return {};
+  }
+  return SharedBytes::Of(std::string(bytes));
+}
+
+PackedDataset DatasetReader::Finish() {
+  RequireWellFormed(unread_.empty());
+  auto rest = Parsed<pb::Dataset>(rest_);
+  RequireVersionAtMost(rest.version(), PackedDataset::kVersion);
+  RequireWellFormed(blocks_.size() == places_.size());
+  std::vector<BlockSheet> sheets = messages_.Finish();
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    sheets.emplace_back(
+        blocks_[index].whole ? Columns(blocks_[index]) : earlier_->sheets()[index].blocks(),
+        Columns(places_[index]));
+  }
+  const std::vector<std::string_view> dictionaries(dictionaries_.begin(), dictionaries_.end());
+  return {std::move(rest), dictionaries, std::move(sheets)};
+}
+
+PackedDataset::PackedDataset(std::string_view bytes)
+    : PackedDataset(DatasetReader().Add(bytes).Finish()) {}
 
 PackedDataset::PackedDataset(pb::Dataset dataset)
     : sheets_(SheetsOf([&](const Sink& add) { std::ranges::for_each(dataset.blocks(), add); })) {

@@ -32,7 +32,7 @@ class PackedDataset {
 
   // Throws kInvalid for a later version, and kCorrupt for bytes that are no pb::Dataset. So does
   // reading a block, for the bytes of its own.
-  explicit PackedDataset(std::string bytes);
+  explicit PackedDataset(std::string_view bytes);
   explicit PackedDataset(pb::Dataset dataset);  // With its blocks as messages.
 
   PackedDataset(pb::Dataset rest, std::span<const std::string_view> dictionaries,
@@ -94,6 +94,30 @@ class PackedDataset {
   Digest decoded_digest_;
   bool any_in_place_ = false;
   std::shared_ptr<KeptSets> kept_sets_;
+};
+
+// Makes a dataset of its stored bytes as they arrive. Throws as PackedDataset does.
+class DatasetReader {
+ public:
+  // The tables that are the same as those of `earlier`, which may be null, share its memory. A
+  // change of holders leaves five sixths of a document so.
+  explicit DatasetReader(std::shared_ptr<const PackedDataset> earlier = nullptr)
+      : earlier_(std::move(earlier)) {}
+
+  DatasetReader& Add(std::string_view bytes);
+  PackedDataset Finish();
+
+ private:
+  void AddField(uint32_t tag, std::string_view field);
+  [[nodiscard]] SharedBytes TableOfBlocks(std::string_view bytes) const;
+
+  std::shared_ptr<const PackedDataset> earlier_;
+  std::string unread_;  // The beginning of a field.
+  std::string rest_;
+  std::vector<std::string> dictionaries_;
+  SheetWriter messages_;
+  std::vector<SharedBytes> blocks_;  // Null where the earlier table is the same.
+  std::vector<SharedBytes> places_;
 };
 
 inline Digest DigestOf(const PackedDataset& dataset) { return dataset.decoded_digest(); }

@@ -107,5 +107,26 @@ TEST(Packed, RefusesWhatParsingTheWholeWould) {
   EXPECT_THROW(PackedDataset{bad_block}, Error);
 }
 
+TEST(DatasetReader, TakesPiecesOfAnySizeAndSharesOnlyEqualTables) {
+  pb::Dataset dataset;
+  pb::Blob& blob = *dataset.add_blocks()->mutable_blob();
+  blob.add_holders(1);
+  const auto earlier = std::make_shared<const PackedDataset>(dataset);
+  blob.set_holders(0, 2);
+  for (const uint32_t crc : {0, 1}) {
+    blob.set_crc(crc);
+    const std::string bytes = fmt::to_string(fmt::join(PackedDataset(dataset).pieces(), ""));
+    for (size_t step = 1; step <= bytes.size(); ++step) {
+      DatasetReader reader(earlier);
+      for (size_t at = 0; at < bytes.size(); at += step) reader.Add(bytes.substr(at, step));
+      const PackedDataset read = reader.Finish();
+      EXPECT_EQ(fmt::to_string(fmt::join(read.pieces(), "")), bytes);
+      EXPECT_EQ(read.sheets()[0].blocks().stored().begin() ==
+                    earlier->sheets()[0].blocks().stored().begin(),
+                crc == 0);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace eshuf
