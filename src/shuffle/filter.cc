@@ -14,9 +14,7 @@ namespace {
 constexpr uint64_t kPartBytesMax = 2 * kGiB;
 constexpr size_t kPartBlocksMax = 4096;
 
-// For a source that appears more often than this, nothing may be drawn for every appearance of the
-// records that are held out, which can be nearly all. Longer gaps than this are then cut out.
-constexpr uint64_t kFewAppearances = 16;
+// Beyond kFewAppearances, longer gaps than this between kept records are cut out.
 constexpr size_t kGapRecordsMax = 16;
 
 // Calls `keep` with each record's index among `chosen`, and a value that `fill` gave for it.

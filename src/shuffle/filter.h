@@ -14,6 +14,10 @@
 
 namespace eshuf {
 
+// For a source that appears more often than this, nothing may be drawn for every appearance of the
+// records that are held out, which can be nearly all. So its blocks are cut into stretches.
+inline constexpr uint64_t kFewAppearances = 16;
+
 // Consecutive records of one source.
 struct SourceBlock {
   NumberedBlock records;  // Numbered as in their first appearance. Any flags are from ChooseAny.

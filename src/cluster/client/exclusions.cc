@@ -40,8 +40,8 @@ Task<nlohmann::json> SendExclusions(ApiClient& api, NumberSets by_name) {
     }
   }
   if (kPartBytes - room > kWithJobBytesMax) co_await SendAhead(api, part, fields);
-  fields.update(part);
-  co_return fields;
+  part.update(fields);
+  co_return part;
 }
 
 Task<nlohmann::json> SubmitExcluding(ApiClient& api, nlohmann::json request, NumberSets by_name) {
@@ -52,8 +52,9 @@ Task<nlohmann::json> SubmitExcluding(ApiClient& api, nlohmann::json request, Num
     Result<nlohmann::json> job = co_await Try(api.Post("/v1/jobs", request));
     if (!job.Is(ErrorKind::kNotFound)) co_return std::move(job.value());
   }
-  request.update(co_await SendExclusions(api, std::move(by_name)));
-  co_return co_await api.Post("/v1/jobs", request);
+  nlohmann::json whole = co_await SendExclusions(api, std::move(by_name));
+  whole.update(request);
+  co_return co_await api.Post("/v1/jobs", whole);
 }
 
 Task<NumberSets> FetchLongLists(ApiClient& api, std::string job, const pb::Mixture& mix) {

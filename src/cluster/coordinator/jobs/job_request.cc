@@ -126,7 +126,8 @@ Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
                "dry_run",    "exclude", "exclude_parts", "exclude_hashes", "after",
                "recipe"});
   const MixRequest mix = ReadMixFields(body);
-  return ReadFields(caller, mix.recipe ? WithFieldsOf(*mix.recipe, body) : body, mix);
+  if (mix.recipe) return ReadFields(caller, WithFieldsOf(*mix.recipe, body), mix);
+  return ReadFields(caller, body, mix);
 }
 
 // A pattern stands for the whole datasets that it matches, in the order of their names, less those

@@ -78,7 +78,8 @@ bool RunMaker::ReadsOnce() const {
   const ExchangePlan& plan = task_->state.plan;
   if (!plan.wanted.all()) return false;
   if (!plan.mix) return true;
-  return source_->mixed().repeat() <= kBillion && !plan.mix->holdout_by_content() &&
+  return AppearancesMax(source_->mixed().repeat()) <= kFewAppearances &&
+         !plan.mix->holdout_by_content() &&
          (witness_ != nullptr ||
           !LeavesOutAny(plan, InSource({.first_number = source_->first_number()})));
 }
@@ -89,6 +90,7 @@ void RunMaker::AddUnread(NumberedBlock records, StoredBlock stored, uint64_t off
                   Unread{.stored = stored,
                          .offset = offset,
                          .room = room,
+                         .repeats = source_->mixed().repeat() > kBillion,
                          .block = blocks_ended_,
                          .witness = witness_,
                          .unseen = witness_ != nullptr ? InSource(records) : SourceBlock()});
@@ -117,7 +119,7 @@ Task<> RunMaker::Scatter(std::span<const NumberedBlock> part, std::span<char> sc
       };
       co_await WhileNaming(
           unread, unread.stored.ReadInSteps(unread.offset, unread.unseen.records.sizes, unread.room,
-                                            OutgrowsCache(*task_), see_and_add));
+                                            OutgrowsCache(*task_), unread.repeats, see_and_add));
       unread_.erase(found);
       part = part.subspan(1);
       continue;

@@ -41,11 +41,11 @@ class RunMaker {
   // no flags if it wants all. The bytes of those need only be there by the next Flush.
   Task<std::span<const uint8_t>> Add(NumberedBlock records);
 
-  // Whether all of the block's bytes are needed, just once, and only after its records are chosen.
+  // Whether all of the block's bytes are needed, and only after its records are chosen.
   [[nodiscard]] bool ReadsOnce() const;
 
   // If so, instead of Add: for records that begin at `offset` in a stored block. Flush reads them,
-  // and needs the `room` for their bytes only if the run does not go straight to memory.
+  // and needs the `room` for their bytes only if they repeat, or the run goes to a disk.
   void AddUnread(NumberedBlock records, StoredBlock stored, uint64_t offset, std::span<char> room);
 
   Task<> Flush();
@@ -56,7 +56,8 @@ class RunMaker {
     StoredBlock stored;
     uint64_t offset;
     std::span<char> room;
-    int block;  // Of the request.
+    bool repeats;  // Later appearances of its records are taken from the room.
+    int block;     // Of the request.
     BlockWitness* witness;
     SourceBlock unseen;  // By the witness. Empty without one.
   };

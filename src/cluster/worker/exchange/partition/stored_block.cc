@@ -63,9 +63,9 @@ Task<> StoredBlock::ReadRecords(uint64_t offset, std::span<const uint32_t> sizes
 }
 
 Task<> StoredBlock::ReadInSteps(uint64_t offset, std::span<const uint32_t> sizes,
-                                std::span<char> room, bool once, const ByteSink& sink) {
+                                std::span<char> room, bool once, bool keep, const ByteSink& sink) {
   const uint64_t end = offset + room.size();
-  const bool directly = once && sizes.empty() && room.size() >= kDirectStepBytes / 2;
+  const bool directly = once && !keep && sizes.empty() && room.size() >= kDirectStepBytes / 2;
   const Result<> here = co_await Try(worker_->host.Offload([&] {
     BlobReader blob(worker_->blobs, source_->block().blob());
     while (offset < end) {
@@ -76,6 +76,7 @@ Task<> StoredBlock::ReadInSteps(uint64_t offset, std::span<const uint32_t> sizes
       directly ? blob.ReadDirectly(offset, step) : blob.Read(offset, step);
       sink(View(step));
       offset += step.size();
+      if (keep) room = room.subspan(step.size());
     }
     if (once) blob.Evict();
   }));

@@ -33,8 +33,9 @@ class StoredBlock {
   // worker's disk they come in steps that stay in the processor's cache.
   // If the records' `sizes` are given, each step has only whole ones.
   // Bytes that are read only `once` are kept out of the page cache.
+  // With `keep`, `room` has all the bytes afterwards.
   Task<> ReadInSteps(uint64_t offset, std::span<const uint32_t> sizes, std::span<char> room,
-                     bool once, const ByteSink& sink);
+                     bool once, bool keep, const ByteSink& sink);
 
  private:
   Task<> ReadRemote(uint64_t offset, std::span<char> into);
