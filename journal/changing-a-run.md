@@ -64,8 +64,48 @@ By the best runs, documents cost at most 1.08 times what rows do, against a targ
 On one machine `--after` added 37%, since it reads the input once more for its fingerprints.
 
 A plain job streamed each block through the processor's cache into its run, while any mixture first read whole blocks into memory for the witness. Since 8284b5d the witness sees the stream too,
-if no record appears twice and none is held out by content. That has not been timed on a quiet machine. On a busy one, with 400 MB, the workers' median CPU time
-with exclusions was 9 to 17% above a plain job's before, and 3 to 13% after, which is within the noise. A whole epoch after half of one still takes the old way, and took 24 to 39% more.
+if no record appears twice and none is held out by content. On a busy machine, with 400 MB, the workers' median CPU time
+with exclusions was 9 to 17% above a plain job's before, and 3 to 13% after, which is within the noise. A whole epoch after half of one took the old way, and 24 to 39% more.
+
+### On a quiet machine
+
+The same command at 7b5eca80 gave these medians and ranges of six runs.
+
+| | load | job | one machine |
+|---|---|---|---|
+| fixed rows | 2.52 (2.37-2.59) | 0.311 (0.298-0.969) | 0.49 (0.46-1.52) |
+| token documents | 2.52 (2.40-2.60) | 0.314 (0.300-0.365) | 0.51 (0.47-0.58) |
+| Megatron's files | 2.59 (2.47-3.20) | 0.325 (0.314-0.371) | 0.53 (0.51-0.62) |
+| token documents, another epoch | | 0.309 (0.294-0.337) | 0.52 (0.47-1.55) |
+| the same without a hundredth | | 0.354 (0.343-0.422) | 0.49 (0.47-0.51) |
+| the rest after a hundredth | | 0.317 (0.305-0.336) | 0.66 (0.62-0.70) |
+| a whole epoch after half of one | | 0.394 (0.365-0.406) | 0.73 (0.65-0.91) |
+
+So documents cost what rows do, and the rest of an epoch adds 2%. Three figures miss the tenth. Their causes were measured in CPU time, on a busy machine with 500 MB:
+
+- **Exclusions add 45 ms, or 14%.** About 22 ms of CPU go to reading, sending and parsing the 20,000 numbers, one step after the other, as a dry run shows. The list
+  also takes a write to etcd. Saving three copies of the JSON gained 2 ms. A packed form in the request might save half of the rest, and was not built.
+- **A whole epoch after half of one adds 28%.** Some of its records appear twice, so its blocks did not stream. Now their first appearances do, and the bytes stay in memory for the
+  others. In three alternating runs, the worker took 1.51, 1.37 and 1.39 times a plain job's CPU before, and 1.29, 1.25 and 1.23 after. The witness's hashing is 7% of what is
+  left. Streaming all appearances side by side would break the rule that a run's cells are filled in order.
+- **On one machine `--after` adds 28 to 41%,** since it reads the input once more for its fingerprints.
+
+One Python process read these millions of tokens a second, in three runs on 1 GB, within 180 MB:
+
+| from | all sequences | one rank of eight |
+|---|---|---|
+| a cluster | 243-265 | 191-223 |
+| a folder of Megatron's files | 654-686 | 143-166 |
+| a folder of `tokens` | 607-657 | 91-100 |
+
+In the last case the largest cost is the CRC, at 24% of the CPU time, since the rank checks whole blocks around each slice. `epoch[i]` gave 207,000 to 241,000 rows of 4 kB a second
+from the cluster, where batches gave 184,000 to 201,000. From a folder it had 67 to 77% of their rate.
+
+## Sending a long list once
+
+Every rank sent the list with every request, and a read-only token, which may store nothing, could not find its job at all. A cache in the client would have helped one process only,
+and parts last five minutes. But jobs have their lists, and a manifest's hash of a list is easy to compute in any language. So a request first names the hashes, and
+sends the list only after a 404.
 
 ## Wrong guesses
 
