@@ -70,12 +70,12 @@ Task<> StandIn::Serve(std::string address, std::string coordinator) {
   co_await Race(*host_, server.Serve(*listener), link.SendHeartbeats([&] { return heartbeat; }));
 }
 
-StandIn::Timing StandIn::Begin(const pb::RunTask& request) {
+StandIn::Timing StandIn::Begin(const pb::ExchangeJob& job, const pb::RunTask& request) {
   const pb::TaskId::Kind kind = request.id().kind();
   ++commons_->counts[pb::TaskId::Kind_Name(kind) + " tasks"];
   const bool orders = kind == pb::TaskId::ORDER;
-  const uint32_t waves = orders ? std::max(request.job().waves().count(), 1U) : 1;
-  uint64_t bytes = orders ? SegmentOf(request.job(), CellsOf(request.id())).blob().size() : 0;
+  const uint32_t waves = orders ? std::max(job.waves().count(), 1U) : 1;
+  uint64_t bytes = orders ? SegmentOf(job, CellsOf(request.id())).blob().size() : 0;
   for (const pb::BlockSource& source : request.blocks()) bytes += source.block().blob().size();
   const uint64_t speed = orders ? kStandInBytesPerMicrosecond : kDiskBytesPerMicrosecond;
   return {.began = host_->Now(),
@@ -83,7 +83,7 @@ StandIn::Timing StandIn::Begin(const pb::RunTask& request) {
           .has_wave = std::vector(waves, Instant::max())};
 }
 
-void StandIn::NoteLists(const pb::RunTask& request) {
+void StandIn::NoteLists(const pb::FollowTasks& request) {
   uint64_t bytes = request.sources().size();
   for (const std::string& packed : request.run_lists()) {
     const auto [entry, is_new] = commons_->lists.try_emplace(packed);
@@ -98,10 +98,11 @@ void StandIn::NoteLists(const pb::RunTask& request) {
 }
 
 // An order task takes a piece of every run, and a real worker pays for each.
-void StandIn::AddSegments(const pb::RunTask& request, uint64_t pieces, pb::TaskStatus& status) {
+void StandIn::AddSegments(const pb::ExchangeJob& job, CellRange cells, uint64_t pieces,
+                          pb::TaskStatus& status) {
   uint64_t bytes = 0;
-  for (const CellRange range : SegmentsOf(request.job(), CellsOf(request.id()))) {
-    const pb::Segment& segment = *status.add_segments() = SegmentOf(request.job(), range);
+  for (const CellRange range : SegmentsOf(job, cells)) {
+    const pb::Segment& segment = *status.add_segments() = SegmentOf(job, range);
     Hold(segment.blob());
     bytes += segment.digest().bytes();
   }
@@ -111,29 +112,32 @@ void StandIn::AddSegments(const pb::RunTask& request, uint64_t pieces, pb::TaskS
   least = std::min(least, bytes / pieces);
 }
 
-void StandIn::TakeUpWaves(const pb::RunTask& request, Timing& task) {
-  Instant& busy_until = busy_until_.at(request.id().kind());
+// False if it lacks the list of a ready wave.
+bool StandIn::TakeUpWaves(const pb::FollowTasks& request, pb::TaskId::Kind kind, Timing& task) {
+  Instant& busy_until = busy_until_.at(kind);
   const auto take_up = [&](uint32_t wave, uint64_t runs) {
     if (task.has_wave[wave] != Instant::max()) return;
     task.has_wave[wave] = busy_until = std::max(busy_until, host_->Now()) + task.takes;
     task.pieces += runs;
   };
-  task.has_lists = true;
-  if (request.id().kind() == pb::TaskId::PARTITION) {
+  if (kind == pb::TaskId::PARTITION) {
     take_up(0, 0);
-    return;
+    return true;
   }
   const std::map<uint64_t, uint64_t>& runs = runs_listed_[request.job().id()];
-  for (const pb::ReadyWave& ready : request.open_waves().ready()) {
+  return std::ranges::all_of(request.open_waves().ready(), [&](const pb::ReadyWave& ready) {
     const auto list = runs.find(ready.list_version());
     if (list != runs.end()) take_up(ready.wave(), list->second);
-    task.has_lists &= list != runs.end();
-  }
+    return list != runs.end();
+  });
 }
 
-pb::TaskStatus StandIn::StatusOf(Timing& task) {
-  const Instant now = host_->Now();
+pb::TaskStatus StandIn::Collect(const pb::ExchangeJob& job, const TaskKey& key) {
   pb::TaskStatus status;
+  status.set_unknown(!running_.contains(key));
+  if (status.unknown()) return status;
+  const Instant now = host_->Now();
+  Timing& task = running_.at(key);
   task.waves_told = 0;
   for (const Instant from : task.has_wave) {
     task.waves_told += from <= now ? 1 : 0;
@@ -145,33 +149,45 @@ pb::TaskStatus StandIn::StatusOf(Timing& task) {
   status.set_fraction(task.has_wave.size() > 1
                           ? 0.9 * task.waves_told / static_cast<double>(task.has_wave.size())
                           : status.seconds() / Seconds(task.has_wave.front() - task.began));
-  status.set_has_lists(task.has_lists);
   status.set_done(task.waves_told == task.has_wave.size());
+  if (status.done() && key.kind == pb::TaskId::ORDER) {
+    AddSegments(job, {.begin = key.range.begin, .end = key.range.end}, task.pieces, status);
+  }
+  if (status.done()) running_.erase(key);
   return status;
 }
 
-Task<pb::TaskStatus> StandIn::Run(const pb::RunTask& request) {
-  const uint64_t job = request.job().id();
-  ++commons_->counts["calls about " + pb::TaskId::Kind_Name(request.id().kind()) + " tasks"];
+Task<> StandIn::Follow(const pb::FollowTasks& request, Caller caller) {
+  const pb::ExchangeJob& job = request.job();
+  ++commons_->counts["calls about tasks"];
   NoteLists(request);
-  const TaskKey key{job, request.id().kind(), TaskRangeOf(request.id())};
-  if (!running_.contains(key) && !request.only_ask()) running_.emplace(key, Begin(request));
-  if (const auto task = running_.find(key); task != running_.end()) {
-    TakeUpWaves(request, task->second);
-    std::vector<Instant> news = task->second.has_wave;
-    const auto next = news.begin() + task->second.waves_told;
-    std::ranges::nth_element(news, next);
-    const Duration wait = std::clamp<Duration>(*next - host_->Now(), 0s, kStatusWait);
-    if (!request.answer_at_once()) co_await host_->Sleep(wait);
+  std::vector<TaskKey> keys;
+  for (const pb::TaskId& id : request.asked())
+    keys.push_back({job.id(), id.kind(), TaskRangeOf(id)});
+  for (const pb::RunTask& task : request.started()) {
+    keys.push_back({job.id(), task.id().kind(), TaskRangeOf(task.id())});
+    if (!running_.contains(keys.back())) running_.emplace(keys.back(), Begin(job, task));
   }
-  pb::TaskStatus status;
-  status.set_unknown(!running_.contains(key));
-  if (status.unknown()) co_return status;
-  status = StatusOf(running_.at(key));
-  if (status.done() && key.kind == pb::TaskId::ORDER)
-    AddSegments(request, running_.at(key).pieces, status);
-  if (status.done()) running_.erase(key);
-  co_return status;
+  pb::TaskStatuses reply;
+  reply.set_has_lists(true);
+  const Instant asked = host_->Now();
+  Instant due = asked + kStatusWait;
+  for (const TaskKey& key : keys) {
+    if (!running_.contains(key)) continue;
+    Timing& task = running_.at(key);
+    if (!TakeUpWaves(request, key.kind, task)) reply.set_has_lists(false);
+    std::vector<Instant> news = task.has_wave;
+    std::erase(news, Instant::max());
+    std::ranges::sort(news);
+    news.resize(task.waves_told + kWavesUnreportedMax + 1, Instant::max());
+    due = std::min(
+        {due, news.back(), std::max(news[task.waves_told], asked + (1ms * request.gather_ms()))});
+  }
+  if (due > asked && caller.channel.Quiet()) {
+    co_await Race(*host_, host_->Sleep(due - asked), caller.channel.Arrival());
+  }
+  for (const TaskKey& key : keys) *reply.add_statuses() = Collect(job, key);
+  co_await caller.channel.Send(reply);
 }
 
 Task<pb::Empty> StandIn::Cancel(const pb::CancelTask& request) {
@@ -187,13 +203,17 @@ Task<pb::Empty> StandIn::Keep(const pb::KeepJob& request) {
   co_return {};
 }
 
-Task<pb::SegmentCuts> StandIn::Cut(const pb::CutSegment& request) {
-  pb::SegmentCuts cuts;
-  for (const uint64_t record : request.records()) {
-    cuts.add_offsets(record * kStandInRecordBytes);
-    cuts.add_crcs(host_->Random());
+Task<pb::CutsOfSegments> StandIn::Cut(const pb::CutSegments& request) {
+  ++commons_->counts["calls for the ends of shards"];
+  pb::CutsOfSegments reply;
+  for (const pb::CutSegment& segment : request.segments()) {
+    pb::SegmentCuts& cuts = *reply.add_segments();
+    for (const uint64_t record : segment.records()) {
+      cuts.add_offsets(record * kStandInRecordBytes);
+      cuts.add_crcs(host_->Random());
+    }
   }
-  co_return cuts;
+  co_return reply;
 }
 
 }  // namespace eshuf::sim

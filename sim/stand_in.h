@@ -52,7 +52,6 @@ class StandIn {
     Duration takes;                 // For each wave.
     std::vector<Instant> has_wave;  // From when on. A partition task is one wave.
     uint64_t pieces = 0;
-    bool has_lists = false;
     uint32_t waves_told = 0;  // That it had at its last answer.
   };
   struct TaskKey {
@@ -63,16 +62,17 @@ class StandIn {
   };
 
   Task<> Serve(std::string address, std::string coordinator);
-  Timing Begin(const pb::RunTask& request);
-  void NoteLists(const pb::RunTask& request);
-  void TakeUpWaves(const pb::RunTask& request, Timing& task);
-  pb::TaskStatus StatusOf(Timing& task);
-  void AddSegments(const pb::RunTask& request, uint64_t pieces, pb::TaskStatus& status);
+  Timing Begin(const pb::ExchangeJob& job, const pb::RunTask& request);
+  void NoteLists(const pb::FollowTasks& request);
+  bool TakeUpWaves(const pb::FollowTasks& request, pb::TaskId::Kind kind, Timing& task);
+  pb::TaskStatus Collect(const pb::ExchangeJob& job, const TaskKey& key);
+  void AddSegments(const pb::ExchangeJob& job, CellRange cells, uint64_t pieces,
+                   pb::TaskStatus& status);
 
-  Task<pb::TaskStatus> Run(const pb::RunTask& request);
+  Task<> Follow(const pb::FollowTasks& request, Caller caller);
   Task<pb::Empty> Cancel(const pb::CancelTask& request);
   Task<pb::Empty> Keep(const pb::KeepJob& request);
-  Task<pb::SegmentCuts> Cut(const pb::CutSegment& request);
+  Task<pb::CutsOfSegments> Cut(const pb::CutSegments& request);
 
   Host* host_;
   StandInCommons* commons_;

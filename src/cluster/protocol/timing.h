@@ -20,8 +20,11 @@ inline constexpr Duration kUsualSilenceMin = 350ms;
 // A worker that has been silent for this long is taken for dead.
 inline constexpr Duration kDeadAfter = 2500ms;
 
-// A worker holds a driver's question about a task for this long, unless the task ends or is stuck.
+// A worker holds a driver's question about its tasks for this long, unless it has news.
 inline constexpr Duration kStatusWait = 400ms;
+
+// Even while it gathers its news, it answers once a task has got more waves than this.
+inline constexpr size_t kWavesUnreportedMax = 1;
 
 // How often a puller notes its late pulls, and a driver looks for what is late.
 inline constexpr Duration kReviewInterval = 100ms;

@@ -6,7 +6,7 @@
 namespace eshuf {
 
 Bulletin::Bulletin(const pb::ExchangeJob& job) : serial_(uint64_t{job.attempt()} << 32) {
-  pb::RunTask shared;
+  pb::FollowTasks shared;
   *shared.mutable_job() = job;
   job_ = shared.SerializeAsString();
 }
@@ -36,7 +36,7 @@ uint32_t Bulletin::NumberOf(const pb::Peer& source) {
 void Bulletin::List(uint32_t wave, std::vector<ListedRun> runs) {
   Withdraw(wave);
   versions_[wave] = ++serial_;
-  pb::RunTask shared;
+  pb::FollowTasks shared;
   shared.add_run_lists(PackRuns({.version = serial_, .runs = std::move(runs)}));
   lists_[serial_] = shared.SerializeAsString();
 }
@@ -50,11 +50,11 @@ void Bulletin::Withdraw(uint32_t wave) {
 
 void Bulletin::Compose() {
   if (sources_.version() != 0 && !lists_.contains(sources_.version())) {
-    pb::RunTask shared;
+    pb::FollowTasks shared;
     shared.set_sources(PackSources(sources_));
     lists_[sources_.version()] = shared.SerializeAsString();
   }
-  pb::RunTask head;
+  pb::FollowTasks head;
   pb::OpenWaves& waves = *head.mutable_open_waves();
   waves.set_serial(serial_);
   waves.set_sources_version(sources_.version());

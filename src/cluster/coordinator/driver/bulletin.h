@@ -22,6 +22,7 @@ class Bulletin {
 
   // The oldest first. The lists of all others are withdrawn.
   void SetOpen(std::span<const uint32_t> waves);
+  [[nodiscard]] size_t waves_open() const { return open_.size(); }
 
   // The number by which lists name this worker.
   uint32_t NumberOf(const pb::Peer& source);
@@ -36,7 +37,7 @@ class Bulletin {
   // Rises with each change, and is above that of any earlier driver.
   [[nodiscard]] uint64_t serial() const { return serial_; }
 
-  // A serialized RunTask, without the lists that there were at that serial.
+  // A serialized FollowTasks, without the lists that there were at that serial.
   SharedBytes Since(uint64_t serial);
 
  private:
@@ -49,8 +50,8 @@ class Bulletin {
   pb::Sources sources_;
   boost::unordered_flat_map<uint64_t, uint32_t> numbers_;  // By id.
 
-  // Each is a serialized RunTask, by its version. The newest come first, so that what any worker
-  // lacks is the beginning of one text.
+  // Each is a serialized FollowTasks, by its version. The newest come first, so that what any
+  // worker lacks is the beginning of one text.
   std::map<uint64_t, std::string, std::greater<>> lists_;
   SharedBytes text_;
   size_t head_bytes_ = 0;

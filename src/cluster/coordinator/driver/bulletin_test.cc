@@ -19,8 +19,8 @@ class BulletinTest : public testing::Test {
   }
 
   // As for a worker that has had all earlier ones.
-  pb::RunTask NextCall() {
-    pb::RunTask call;
+  pb::FollowTasks NextCall() {
+    pb::FollowTasks call;
     EXPECT_TRUE(call.ParseFromString(std::string(bulletin_.Since(told_).view)));
     told_ = bulletin_.serial();
     return call;
@@ -32,7 +32,7 @@ class BulletinTest : public testing::Test {
 
 TEST_F(BulletinTest, AWorkerIsSentEachListOnce) {
   List(1);
-  pb::RunTask call = NextCall();
+  pb::FollowTasks call = NextCall();
   EXPECT_EQ(call.run_lists_size(), 1);
   EXPECT_EQ(UnpackSources(call.sources()).version(), call.open_waves().sources_version());
   List(3);
@@ -48,7 +48,7 @@ TEST_F(BulletinTest, AWorkerIsSentEachListOnce) {
 TEST_F(BulletinTest, OneThatHasNothingIsSentOnlyTheListsThatHold) {
   for (const uint32_t wave : {3, 1, 1}) List(wave);
   bulletin_.SetOpen(std::array{1U, 2U});
-  const pb::RunTask call = NextCall();
+  const pb::FollowTasks call = NextCall();
   ASSERT_EQ(call.run_lists_size(), 1);
   ASSERT_EQ(call.open_waves().ready_size(), 1);
   EXPECT_EQ(UnpackRuns(call.run_lists(0)).version, bulletin_.versions().at(1));

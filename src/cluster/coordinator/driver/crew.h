@@ -27,7 +27,6 @@ using ByKind = std::array<T, pb::TaskId::Kind_ARRAYSIZE>;
 struct WorkerState {
   ByKind<uint32_t> tasks{};      // Under way.
   ByKind<Instant> owes_since{};  // When it last delivered a result, or was given work while idle.
-  uint64_t told_serial = 0;      // Of the last bulletin whose lists it was sent.
   std::optional<Instant> answered;
   bool given_runs = false;
   int times_late = 0;  // In waves.

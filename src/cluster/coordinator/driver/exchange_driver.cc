@@ -4,7 +4,6 @@
 #include <optional>
 #include <utility>
 
-#include "cluster/coordinator/driver/pacing.h"
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {
@@ -22,6 +21,12 @@ static_assert(kInputPatienceMin > kRestAfterFailure);
 double SegmentBytesForEachCell(const JobBlocks& slots, const pb::ExchangeJob& job) {
   const uint64_t bytes = slots.bytes() + ((job.has_waves() ? 24 : 4) * job.records());
   return static_cast<double>(bytes) / job.cells();
+}
+
+// A review looks at every task, so among very many it comes less often.
+Duration ReviewInterval(size_t under_way) {
+  constexpr size_t kTasksForEachInterval = 1024;
+  return kReviewInterval * std::min<size_t>(1 + (under_way / kTasksForEachInterval), 4);
 }
 
 // Longer than any worker should take for its first result: a second, and a poor disk's time.

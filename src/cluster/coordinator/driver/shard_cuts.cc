@@ -1,6 +1,9 @@
 #include "cluster/coordinator/driver/shard_cuts.h"
 
+#include <algorithm>
 #include <functional>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "cluster/protocol/coding.h"
@@ -13,35 +16,77 @@ namespace eshuf {
 namespace {
 
 // Each takes a few reads of the disk, and only an answer shows that the holder gets on.
-constexpr int kCutsPerCall = 16;
+constexpr size_t kCutsPerCall = 16;
+
+constexpr size_t kErrandsAtOnceMin = 256;
 
 // The places in one segment where shards end, short of its own end.
 struct Cuts {
+  const pb::Segment* segment = nullptr;
   std::vector<uint64_t> records;
   pb::SegmentCuts found;
+
+  [[nodiscard]] std::span<const uint64_t> left() const {
+    return std::span(records).subspan(found.offsets_size());
+  }
 };
 
-Task<> AskHolder(Fleet fleet, const pb::Segment& segment, Cuts& cuts, pb::Peer holder,
-                 Duration timeout) {
-  while (std::cmp_less(cuts.found.offsets_size(), cuts.records.size())) {
-    pb::CutSegment request;
-    *request.mutable_segment() = segment;
-    for (size_t next = cuts.found.offsets_size();
-         next < cuts.records.size() && request.records_size() < kCutsPerCall; ++next) {
-      request.add_records(cuts.records[next]);
+// Segments with the same holders, which are asked about together. They are several only if one call
+// takes all their cuts.
+struct Errand {
+  std::vector<Cuts*> segments;
+  size_t cuts = 0;
+  size_t earlier = 0;  // Errands to those holders.
+};
+
+Task<> AskHolder(Fleet fleet, const Errand& errand, pb::Peer holder, Duration timeout) {
+  while (!errand.segments.front()->left().empty()) {
+    pb::CutSegments request;
+    for (const Cuts* cuts : errand.segments) {
+      pb::CutSegment& one = *request.add_segments();
+      *one.mutable_segment() = *cuts->segment;
+      const auto records = cuts->left() | std::views::take(kCutsPerCall);
+      one.mutable_records()->Add(records.begin(), records.end());
     }
-    cuts.found.MergeFrom(co_await fleet.rpc.Ask<pb::SegmentCuts>(holder, request, timeout));
+    const auto reply = co_await fleet.rpc.Ask<pb::CutsOfSegments>(holder, request, timeout);
+    if (!std::ranges::equal(request.segments(), reply.segments(), {}, &pb::CutSegment::records_size,
+                            &pb::SegmentCuts::offsets_size)) {
+      throw Error(ErrorKind::kUnavailable, "a worker did not give the cuts that it was asked for");
+    }
+    for (int index = 0; Cuts * cuts : errand.segments)
+      cuts->found.MergeFrom(reply.segments(index++));
   }
 }
 
-Task<> FindCuts(Fleet fleet, const pb::Segment& segment, Cuts& cuts, Duration patience,
-                const HolderFailed& failed) {
-  if (cuts.records.empty()) co_return;
-  Failover failover(segment.blob().name(), fleet.roster.Holders(segment.blob()),
+Task<> FindCuts(Fleet fleet, const Errand& errand, Duration patience, const HolderFailed& failed) {
+  const pb::Blob& first = errand.segments.front()->segment->blob();
+  Failover failover(first.name(), fleet.roster.Holders(first),
                     {.stall = patience / 2, .silence = patience});
-  const auto ask = std::bind_front(AskHolder, fleet, std::cref(segment), std::ref(cuts));
+  const auto ask = std::bind_front(AskHolder, fleet, std::cref(errand));
   if ((co_await Try(failover.Run(ask))).ok()) co_return;
-  for (const WorkerId holder : HoldersOf(segment.blob())) failed(segment, holder);
+  for (const Cuts* cuts : errand.segments) {
+    for (const WorkerId holder : HoldersOf(first)) failed(*cuts->segment, holder);
+  }
+}
+
+// The holders take turns.
+std::vector<Errand> PlanErrands(std::span<Cuts> all) {
+  std::vector<Errand> errands;
+  std::map<std::vector<uint64_t>, size_t> latest;  // By holders.
+  for (Cuts& cuts : all) {
+    if (cuts.records.empty()) continue;
+    const auto& holders = cuts.segment->blob().holders();
+    const auto [entry, is_first] = latest.try_emplace({holders.begin(), holders.end()});
+    size_t& index = entry->second;
+    if (is_first || errands[index].cuts + cuts.records.size() > kCutsPerCall) {
+      errands.push_back({.earlier = is_first ? 0 : errands[index].earlier + 1});
+      index = errands.size() - 1;
+    }
+    errands[index].segments.push_back(&cuts);
+    errands[index].cuts += cuts.records.size();
+  }
+  std::ranges::sort(errands, {}, &Errand::earlier);
+  return errands;
 }
 
 std::vector<Cuts> PlaceCuts(std::span<const pb::Segment> segments, uint64_t shards) {
@@ -51,6 +96,7 @@ std::vector<Cuts> PlaceCuts(std::span<const pb::Segment> segments, uint64_t shar
   uint64_t first = 0;
   uint64_t shard = 1;
   for (size_t index = 0; index < segments.size(); ++index) {
+    cuts[index].segment = &segments[index];
     const uint64_t end = first + segments[index].digest().records();
     for (; shard < shards && ShardStart(records, shard, shards) < end; ++shard) {
       cuts[index].records.push_back(ShardStart(records, shard, shards) - first);
@@ -89,13 +135,18 @@ Task<std::optional<std::vector<pb::Shard>>> CutShards(Fleet fleet,
                                                       uint64_t shards, Duration patience,
                                                       HolderFailed failed) {
   std::vector<Cuts> cuts = PlaceCuts(segments, shards);
-  co_await ForEach(fleet.host, segments.size(), 256, [&](size_t index) {
-    return FindCuts(fleet, segments[index], cuts[index], patience, failed);
-  });
-  for (const Cuts& cut : cuts) {
-    if (std::cmp_less(cut.found.offsets_size(), cut.records.size())) co_return std::nullopt;
+  const std::vector<Errand> errands = PlanErrands(cuts);
+  const size_t at_once = std::max(kErrandsAtOnceMin, fleet.roster.members().size());
+  co_await ForEach(fleet.host, errands.size(), at_once,
+                   [&](size_t index) { return FindCuts(fleet, errands[index], patience, failed); });
+  if (!std::ranges::all_of(cuts, [](const Cuts& one) { return one.left().empty(); })) {
+    co_return std::nullopt;
   }
-  co_return JoinSlices(segments, cuts, shards);
+  constexpr size_t kWorkForEachShard = 4 * kKiB;  // In bytes that take as long to copy.
+  std::vector<pb::Shard> joined;
+  co_await MoveBytes(fleet.host, shards * kWorkForEachShard,
+                     [&] { joined = JoinSlices(segments, cuts, shards); });
+  co_return joined;
 }
 
 }  // namespace eshuf

@@ -22,15 +22,19 @@ constexpr WorkerId kFailingHolder(2);
 class ShardCuts : public testing::Test {
  public:
   // A segment's blob is named after its first position.
-  Task<pb::SegmentCuts> AnswerAsHolder(const pb::CutSegment& request) {
-    const uint64_t first = std::stoull(request.segment().blob().name());
-    pb::SegmentCuts cuts;
-    for (const uint64_t record : request.records()) {
-      const std::string before = Joined(first, first + record);
-      cuts.add_offsets(before.size());
-      cuts.add_crcs(Crc32(before));
+  Task<pb::CutsOfSegments> AnswerAsHolder(const pb::CutSegments& request) {
+    ++calls_;
+    pb::CutsOfSegments reply;
+    for (const pb::CutSegment& one : request.segments()) {
+      const uint64_t first = std::stoull(one.segment().blob().name());
+      pb::SegmentCuts& cuts = *reply.add_segments();
+      for (const uint64_t record : one.records()) {
+        const std::string before = Joined(first, first + record);
+        cuts.add_offsets(before.size());
+        cuts.add_crcs(Crc32(before));
+      }
     }
-    co_return cuts;
+    co_return reply;
   }
 
  protected:
@@ -77,6 +81,7 @@ class ShardCuts : public testing::Test {
   }
 
   TestFleet cluster_;
+  int calls_ = 0;
   std::vector<std::string> records_;
   std::vector<pb::Segment> segments_;
   std::vector<std::pair<std::string, uint64_t>> failures_;
@@ -85,6 +90,12 @@ class ShardCuts : public testing::Test {
 TEST_F(ShardCuts, GiveTheSizesAndChecksumsOfSlicesOfAllRecords) {
   for (const uint64_t count : {0, 1, 349, 0, 0, 345, 5, 0}) AddSegment(count, {kHolder});
   for (const uint64_t shards : {1, 2, 3, 64, 699, 700, 1500}) ExpectSlicesOfAllRecords(shards);
+}
+
+TEST_F(ShardCuts, OfSeveralSegmentsShareACall) {
+  for (int segment = 0; segment < 20; ++segment) AddSegment(10, {kHolder});
+  ExpectSlicesOfAllRecords(21);
+  EXPECT_EQ(calls_, 2);
 }
 
 TEST_F(ShardCuts, AreFoundByAnotherHolderIfOneFails) {

@@ -1,6 +1,5 @@
 #include "cluster/worker/exchange/running_task.h"
 
-#include <string>
 #include <utility>
 
 namespace eshuf {
@@ -20,17 +19,17 @@ RunningTask::RunningTask(TaskContext context, const pb::RunTask& request)
 
 RunningTask::~RunningTask() {
   context_.End();
-  context_.changed->NotifyAll();
+  context_.state.tasks_changed->NotifyAll();
 }
 
 Task<> RunningTask::Stop() {
-  context_.changed->NotifyAll();
+  context_.state.tasks_changed->NotifyAll();
   return gate_.Close();
 }
 
 pb::TaskStatus RunningTask::Status() {
   if (!over()) UpdateSeconds();
-  context_.has_news = false;
+  context_.news = 0;
   return context_.status;
 }
 
@@ -45,14 +44,12 @@ Task<> RunningTask::Work(const pb::RunTask& request) {
 }
 
 Task<> RunningTask::Run(pb::RunTask request) {
-  std::string().swap(*request.mutable_sources());
-  google::protobuf::RepeatedPtrField<std::string>().Swap(request.mutable_run_lists());
   const Result<> outcome = co_await Try(Work(request));
   UpdateSeconds();
   context_.status.set_done(outcome.ok());
   context_.End();
   if (!outcome.ok()) failure_ = outcome.error();
-  context_.changed->NotifyAll();
+  context_.state.tasks_changed->NotifyAll();
 }
 
 }  // namespace eshuf

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/protocol/timing.h"
 #include "cluster/worker/exchange/task_context.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task_group.h"
@@ -26,10 +27,8 @@ class RunningTask {
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
   // Since the last Status.
-  [[nodiscard]] bool has_news() const { return over() || context_.has_news; }
-
-  // Notified when the task has news or is destroyed, which the signal outlives.
-  [[nodiscard]] std::shared_ptr<Signal> changed() const { return context_.changed; }
+  [[nodiscard]] bool has_news() const { return over() || context_.news > 0; }
+  [[nodiscard]] bool has_urgent_news() const { return context_.news > kWavesUnreportedMax; }
 
   pb::TaskStatus Status();
 

@@ -54,6 +54,20 @@ struct Leaving {
 
 Task<> Retire(Leaving leaving) { co_await leaving.task.mapped().Stop(); }
 
+Task<> UntilPoked(Channel& channel) {
+  while (channel.Quiet()) co_await channel.Arrival();
+}
+
+pb::TaskStatuses RefusalOf(size_t tasks) {
+  pb::TaskStatuses reply;
+  for (; tasks > 0; --tasks) {
+    pb::TaskStatus& refusal = *reply.add_statuses();
+    refusal.set_failure_kind(static_cast<uint32_t>(ErrorKind::kConflict));
+    refusal.set_failure("a worker knows of a later attempt at the job");
+  }
+  return reply;
+}
+
 class ExchangeService {
  public:
   explicit ExchangeService(WorkerContext& worker)
@@ -62,22 +76,20 @@ class ExchangeService {
         run_room_(worker.disk, spares_, worker.memory.RunBytes()),
         leaving_(worker.host) {}
 
-  Task<pb::TaskStatus> Run(const pb::RunTask& request) {
+  Task<> Follow(const pb::FollowTasks& request, Caller caller) {
+    caller.Require(pb::Claims::CLUSTER, 0);
+    std::vector<TaskKey> keys;
+    for (const pb::TaskId& id : request.asked()) keys.push_back(KeyOf(id));
+    for (const pb::RunTask& task : request.started()) keys.push_back(KeyOf(task.id()));
+    pb::TaskStatuses reply;
     if (IsOutdated(request.job())) {
-      pb::TaskStatus refusal;
-      refusal.set_failure_kind(static_cast<uint32_t>(ErrorKind::kConflict));
-      refusal.set_failure("a worker knows of a later attempt at the job");
-      co_return refusal;
+      reply = RefusalOf(keys.size());
+    } else {
+      TakeUp(request, keys);
+      co_await Race(worker_->host, UntilNews(request, keys), UntilPoked(caller.channel));
+      reply = Collect(JobId(request.job().id()), keys);
     }
-    const RunningTask* task = FindOrStart(request);
-    const Instant last = worker_->host.Now() + (request.answer_at_once() ? 0s : kStatusWait);
-    while (task != nullptr && !task->has_news() && worker_->host.Now() < last) {
-      const std::shared_ptr<Signal> changed = task->changed();
-      co_await WaitAtMost(worker_->host, *changed, kReviewInterval);
-      task = FindTask(JobId(request.job().id()), KeyOf(request.id()));
-      if (task != nullptr && (task->stuck() || task->lacks_lists())) break;
-    }
-    co_return Collect(JobId(request.job().id()), KeyOf(request.id()));
+    co_await caller.channel.Send(reply);
   }
 
   Task<pb::Empty> Cancel(const pb::CancelTask& request) {
@@ -128,7 +140,9 @@ class ExchangeService {
     sent.ThrowIfFailed();
   }
 
-  Task<pb::SegmentCuts> Cut(const pb::CutSegment& request) { return FindCuts(*worker_, request); }
+  Task<pb::CutsOfSegments> Cut(const pb::CutSegments& request) {
+    return FindCuts(*worker_, request);
+  }
 
   Task<pb::Empty> Touch(const pb::TouchFiles& request) {
     const Semaphore::Permit turn =
@@ -161,9 +175,25 @@ class ExchangeService {
     return job->second.get();
   }
 
-  RunningTask* FindTask(JobId job_id, TaskKey key) {
-    Job* const job = Find(job_id);
-    return job != nullptr && job->tasks.contains(key) ? &job->tasks.at(key) : nullptr;
+  // A task that is stuck says so at each review.
+  Task<> UntilNews(const pb::FollowTasks& request, std::span<const TaskKey> keys) {
+    Host& host = worker_->host;
+    const Instant asked = host.Now();
+    const auto hold_for = [&](const RunningTask& task) -> Duration {
+      if (task.has_urgent_news()) return 0s;
+      const Duration longest = task.stuck() || task.lacks_lists() ? kReviewInterval : kStatusWait;
+      return task.has_news() ? std::min<Duration>(1ms * request.gather_ms(), longest) : longest;
+    };
+    while (const Job* const job = Find(JobId(request.job().id()))) {
+      Duration hold = keys.empty() ? 0s : kStatusWait;
+      for (const TaskKey& key : keys) {
+        hold = std::min(hold, job->tasks.contains(key) ? hold_for(job->tasks.at(key)) : 0s);
+      }
+      const Duration left = asked + hold - host.Now();
+      if (left <= 0s) break;
+      const std::shared_ptr<Signal> changed = job->state.tasks_changed;
+      co_await WaitAtMost(host, *changed, std::min(left, kReviewInterval));
+    }
   }
 
   void GiveUp(Job& job, const auto& unwanted) {
@@ -193,7 +223,7 @@ class ExchangeService {
     worker_->counters.recycled_bytes = spares_.bytes();
   }
 
-  void FollowWaves(JobState& state, const pb::RunTask& request) {
+  void FollowWaves(JobState& state, const pb::FollowTasks& request) {
     if (!state.sources.Follow(request, state.job)) return;
     DropRuns(state, [&](SlotRange slots) {
       return !state.sources.IsOpen(WaveOf(state.job.waves(), slots.begin));
@@ -241,7 +271,7 @@ class ExchangeService {
     return *jobs_.at(id);
   }
 
-  RunningTask* FindOrStart(const pb::RunTask& request) {
+  void TakeUp(const pb::FollowTasks& request, std::span<const TaskKey> keys) {
     Job& job = FindOrAdd(request.job());
     job.state.job.set_attempt(request.job().attempt());
     FollowWaves(job.state, request);
@@ -250,25 +280,32 @@ class ExchangeService {
     GiveUp(job, [now = worker_->host.Now(), slack = job.state.slack](const auto& task) {
       return now - task.second.asked > slack + kTaskIdleMax;
     });
-    if (request.only_ask() && !job.tasks.contains(KeyOf(request.id()))) return nullptr;
-    TaskContext context{
-        .worker = *worker_, .memory = memory_, .run_room = run_room_, .state = job.state};
-    RunningTask& task =
-        job.tasks.try_emplace(KeyOf(request.id()), std::move(context), request).first->second;
+    for (const pb::RunTask& task : request.started()) {
+      TaskContext context{
+          .worker = *worker_, .memory = memory_, .run_room = run_room_, .state = job.state};
+      job.tasks.try_emplace(KeyOf(task.id()), std::move(context), task);
+    }
+    for (const TaskKey& key : keys) {
+      if (job.tasks.contains(key)) job.tasks.at(key).asked = worker_->host.Now();
+    }
     job.idle_sweeps = 0;
-    task.asked = worker_->host.Now();
-    return &task;
+  }
+
+  pb::TaskStatuses Collect(JobId id, std::span<const TaskKey> keys) {
+    Job* const job = Find(id);
+    pb::TaskStatuses reply;
+    reply.set_has_lists(job != nullptr && job->state.sources.has_all());
+    for (const TaskKey& key : keys) *reply.add_statuses() = Collect(job, key);
+    return reply;
   }
 
   // An outcome is told once. If the answer is lost, the task is merely done again.
-  pb::TaskStatus Collect(JobId job_id, TaskKey key) {
-    Job* const job = Find(job_id);
+  static pb::TaskStatus Collect(Job* job, TaskKey key) {
     pb::TaskStatus status;
     status.set_unknown(true);
     if (job == nullptr || !job->tasks.contains(key)) return status;
     RunningTask& task = job->tasks.at(key);
     status = task.Status();
-    status.set_has_lists(job->state.sources.has_all());
     const std::optional<Error> failure = task.failure();
     if (task.over()) job->tasks.erase(key);
     if (failure) {
@@ -324,7 +361,7 @@ class ExchangeService {
 
 Task<> ServeExchange(WorkerContext& worker) {
   ExchangeService service(worker);
-  worker.server.Handle(service, &ExchangeService::Run);
+  worker.server.Handle(service, &ExchangeService::Follow);
   worker.server.Handle(service, &ExchangeService::Cancel);
   worker.server.Handle(service, &ExchangeService::Keep);
   worker.server.Handle(service, &ExchangeService::Drop);

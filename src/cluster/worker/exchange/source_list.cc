@@ -8,7 +8,7 @@
 
 namespace eshuf {
 
-bool SourceList::Follow(const pb::RunTask& call, const pb::ExchangeJob& job) {
+bool SourceList::Follow(const pb::FollowTasks& call, const pb::ExchangeJob& job) {
   const uint64_t changes_before = changes_;
   if (call.open_waves().serial() > waves_.serial()) {
     waves_ = call.open_waves();

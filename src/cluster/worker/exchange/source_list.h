@@ -26,7 +26,7 @@ class SourceList {
  public:
   // Takes what is new from a driver's call, and says whether anything was. Calls may come in any
   // order. Throws kInvalid unless every run lies within the job's slots, and within its wave.
-  bool Follow(const pb::RunTask& call, const pb::ExchangeJob& job);
+  bool Follow(const pb::FollowTasks& call, const pb::ExchangeJob& job);
 
   // Rises whenever something was new.
   [[nodiscard]] uint64_t changes() const { return changes_; }

@@ -14,7 +14,7 @@ using testing::IsEmpty;
 
 class SourceListTest : public testing::Test {
  protected:
-  bool Follow(const pb::RunTask& call) { return list_.Follow(call, JobOfThreeWaves()); }
+  bool Follow(const pb::FollowTasks& call) { return list_.Follow(call, JobOfThreeWaves()); }
 
   SourceList list_;
 };
@@ -35,7 +35,7 @@ TEST_F(SourceListTest, GroupsAWavesRunsBySource) {
 
 TEST_F(SourceListTest, KeepsAListForAsLongAsCallsNameIt) {
   Follow(CallWith(3, {EvenList(0, 2), EvenList(1, 3)}));
-  pb::RunTask later = CallWith(5, {EvenList(0, 5), EvenList(1, 3)});
+  pb::FollowTasks later = CallWith(5, {EvenList(0, 5), EvenList(1, 3)});
   later.clear_run_lists();
   Follow(later);
   EXPECT_THAT(list_.listed(), ElementsAre(1));
@@ -44,7 +44,7 @@ TEST_F(SourceListTest, KeepsAListForAsLongAsCallsNameIt) {
 }
 
 TEST_F(SourceListTest, TakesFromACallThatWasOvertakenOnlyWhatStillHolds) {
-  pb::RunTask later = CallWith(5, {EvenList(1, 3)});
+  pb::FollowTasks later = CallWith(5, {EvenList(1, 3)});
   later.clear_run_lists();
   later.clear_sources();
   Follow(later);
@@ -58,8 +58,8 @@ TEST_F(SourceListTest, TakesFromACallThatWasOvertakenOnlyWhatStillHolds) {
 
 TEST_F(SourceListTest, UsesNoListWithTheSourcesOfAnotherDriver) {
   Follow(CallWith(2, {EvenList(0, 2)}));
-  const pb::RunTask next = CallWith(12, {EvenList(0, 12)}, 11);
-  pb::RunTask without_sources = next;
+  const pb::FollowTasks next = CallWith(12, {EvenList(0, 12)}, 11);
+  pb::FollowTasks without_sources = next;
   without_sources.clear_sources();
   Follow(without_sources);
   EXPECT_THAT(list_.listed(), IsEmpty());

@@ -4,8 +4,22 @@
 
 #include "cluster/protocol/ids.h"
 #include "cluster/store/segment.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
+namespace {
+
+Task<> FindCutsOfOne(WorkerContext& worker, const pb::CutSegment& request, pb::SegmentCuts& cuts) {
+  const std::span records(request.records().data(), request.records().size());
+  co_await worker.host.Offload([&] {
+    for (const SegmentCut& cut : CutSegment(worker.blobs, request.segment(), records)) {
+      cuts.add_offsets(cut.offset);
+      cuts.add_crcs(cut.crc);
+    }
+  });
+}
+
+}  // namespace
 
 void ListSegments(BlobStore& store, const pb::SurveyJob& request, pb::JobSurvey& survey) {
   const Disk::NameSource next = store.WalkNames(OwnerId(request.job()));
@@ -22,16 +36,14 @@ void ListSegments(BlobStore& store, const pb::SurveyJob& request, pb::JobSurvey&
   if (!survey.segments().empty()) store.SyncNames(OwnerId(request.job()));
 }
 
-Task<pb::SegmentCuts> FindCuts(WorkerContext& worker, const pb::CutSegment& request) {
-  const std::span records(request.records().data(), request.records().size());
-  pb::SegmentCuts cuts;
-  co_await worker.host.Offload([&] {
-    for (const SegmentCut& cut : CutSegment(worker.blobs, request.segment(), records)) {
-      cuts.add_offsets(cut.offset);
-      cuts.add_crcs(cut.crc);
-    }
-  });
-  co_return cuts;
+Task<pb::CutsOfSegments> FindCuts(WorkerContext& worker, const pb::CutSegments& request) {
+  pb::CutsOfSegments reply;
+  co_await ForEach(worker.host, request.segments_size(), request.segments_size(),
+                   [&](size_t index) {
+                     return FindCutsOfOne(worker, request.segments(static_cast<int>(index)),
+                                          *reply.add_segments());
+                   });
+  co_return reply;
 }
 
 }  // namespace eshuf

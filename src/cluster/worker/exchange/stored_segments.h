@@ -10,6 +10,6 @@ namespace eshuf {
 void ListSegments(BlobStore& store, const pb::SurveyJob& request, pb::JobSurvey& survey);
 
 // The offset of each of the records, and the checksum of the bytes before it.
-Task<pb::SegmentCuts> FindCuts(WorkerContext& worker, const pb::CutSegment& request);
+Task<pb::CutsOfSegments> FindCuts(WorkerContext& worker, const pb::CutSegments& request);
 
 }  // namespace eshuf

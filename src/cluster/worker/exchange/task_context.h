@@ -45,6 +45,9 @@ struct JobState {
   OrderTurns order_turns;
   Duration slack{};  // As the driver last gave it.
   Signal news;       // The sources or waves changed, a pull ended, or a part was stored.
+
+  // Notified when a task has news for the driver or is destroyed. A question may outlive the job.
+  std::shared_ptr<Signal> tasks_changed = std::make_shared<Signal>();
 };
 
 struct TaskContext {
@@ -56,18 +59,17 @@ struct TaskContext {
   pb::TaskStatus status;
   std::optional<Instant> started;
   uint64_t granted_bytes = 0;
-  bool extra = false;     // A second attempt.
-  bool awaited = false;   // By order tasks.
-  bool has_news = false;  // That a driver should not wait for.
-  std::shared_ptr<Signal> changed = std::make_shared<Signal>();
+  bool extra = false;    // A second attempt.
+  bool awaited = false;  // By order tasks.
+  size_t news = 0;       // How often it has had any for the driver since it last gave its status.
 
   // Waits for the task's turn and memory, and starts its clock. Beside a job in waves it may get
   // less, down to `bytes_min`.
   Task<MemoryPool::Grant> Begin(pb::TaskId::Kind kind, uint64_t bytes, uint64_t bytes_min);
 
   void TellDriver() {
-    has_news = true;
-    changed->NotifyAll();
+    ++news;
+    state.tasks_changed->NotifyAll();
   }
 
   // Counts the task, finished or not, towards the worker's speed. Later calls do nothing.

@@ -26,9 +26,9 @@ inline RunList EvenList(uint32_t wave, uint64_t version) {
 }
 
 // The lists' waves are ready. The sources are workers 1 and 2.
-inline pb::RunTask CallWith(uint64_t serial, const std::vector<RunList>& lists,
-                            uint64_t sources_version = 1) {
-  pb::RunTask call;
+inline pb::FollowTasks CallWith(uint64_t serial, const std::vector<RunList>& lists,
+                                uint64_t sources_version = 1) {
+  pb::FollowTasks call;
   pb::OpenWaves& waves = *call.mutable_open_waves();
   waves.set_serial(serial);
   waves.set_sources_version(sources_version);

@@ -1,0 +1,185 @@
+#include "cluster/coordinator/driver/conversation.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/protocol/timing.h"
+
+namespace eshuf {
+namespace {
+
+constexpr int kCallFailuresMax = 2;
+
+// A worker that has enough waves in hand gathers its news for so long, times the number of workers.
+// So the coordinator of a large cluster makes one call where it would make four.
+constexpr Duration kGatherForEachWorker = 500us;
+
+}  // namespace
+
+Conversation::Conversation(Setting& setting, WorkerId worker)
+    : setting_(&setting),
+      host_(&setting.fleet.host),
+      member_(setting.fleet.roster.Find(worker)),
+      state_(&(*setting.crew)[worker]),
+      calls_(*host_) {}
+
+void Conversation::Add(Attempt& attempt, std::string details) {
+  pb::RunTask head;
+  attempt.WriteTo(*head.mutable_id());
+  head.set_extra(attempt.extra);
+  head.AppendToString(&details);
+  topics_.push_back({.attempt = &attempt, .task = std::move(details)});
+  if (calls_.running() == 0) calls_.Spawn(WithTraits(*host_, setting_->traits, Run()));
+  PokeAt(attempt.extra ? asked_ : gathers_until_);
+}
+
+void Conversation::Remove(const Attempt& attempt) {
+  const auto topic = std::ranges::find(topics_, &attempt, &Topic::attempt);
+  const bool was_open = !topic->has_ended();
+  topics_.erase(topic);
+  // The call may hang, and the worker's next task must not wait for it.
+  if (was_open && topics_.empty()) calls_.Cancel();
+  changed_.NotifyAll();
+}
+
+void Conversation::NoteNewList() {
+  const auto awaits_it = [this](const Topic& topic) {
+    const Attempt& attempt = *topic.attempt;
+    if (!setting_->in_waves) return attempt.kind == pb::TaskId::ORDER;
+    return attempt.waves_lacked > 0 && WavesInHand(attempt) == 0;
+  };
+  if (gathers_until_ == asked_ && std::ranges::any_of(topics_, awaits_it)) PokeAt(asked_);
+}
+
+void Conversation::PokeAt(Instant time) {
+  if (time >= poke_at_) return;
+  poke_at_ = time;
+  changed_.NotifyAll();
+}
+
+bool Conversation::has_open_topic() const {
+  return !std::ranges::all_of(topics_, &Topic::has_ended);
+}
+
+// A request that the kernel has taken may still be on its way, and nothing shows how far it is.
+Duration Conversation::PatienceFor(size_t request_bytes) const {
+  constexpr uint64_t kSlowestBytesPerSecond = 4 * kKiB;
+  return kTaskCallPatience + setting_->fleet.roster.slack() +
+         (Duration(1s) * request_bytes / kSlowestBytesPerSecond);
+}
+
+// The ready ones that it lacks and has been told of.
+size_t Conversation::WavesInHand(const Attempt& attempt) const {
+  if (attempt.waves_lacked == 0) return 0;
+  return std::ranges::count_if(setting_->bulletin.versions(), [&](const auto& list) {
+    const auto [wave, version] = list;
+    return version <= told_serial_ && attempt.status.lacks_wave().at(static_cast<int>(wave));
+  });
+}
+
+// Late news leaves fewer waves ready, and then it is no longer gathered.
+Duration Conversation::TimeToGather() const {
+  const size_t enough = std::max(kWavesUnreportedMax + 2, setting_->bulletin.waves_open() / 2);
+  const auto runs_low = [&](const Topic& topic) {
+    return topic.attempt->kind == pb::TaskId::ORDER && WavesInHand(*topic.attempt) < enough;
+  };
+  if (state_->tasks[pb::TaskId::ORDER] == 0 || std::ranges::any_of(topics_, runs_low)) return 0s;
+  return std::min<Duration>(kGatherForEachWorker * setting_->fleet.roster.members().size(),
+                            kStatusWait);
+}
+
+// A call that times out says only that the worker is slow, which is for Lateness to judge, or that
+// it takes no connections, which is for the roster.
+Task<> Conversation::Run() {
+  const Fleet fleet = setting_->fleet;
+  for (failures_ = 0; has_open_topic();) {
+    gathers_until_ = asked_ = host_->Now();
+    const Result<> talked = co_await Try(Talk());
+    if (talked.ok()) continue;
+    if (host_->Now() - asked_ >= kTaskCallPatience && setting_->crew->Answers(member_->id())) {
+      fleet.roster.Doubt(member_->id());
+      continue;
+    }
+    fleet.rpc.CloseIdle(member_->peer());
+    if (++failures_ < kCallFailuresMax) continue;
+    for (const Topic& topic : topics_) {
+      if (topic.has_ended()) continue;
+      topic.attempt->unreachable = true;
+      topic.attempt->failure = talked.error();
+      setting_->on_end(*topic.attempt);
+    }
+  }
+}
+
+// A poke may cross the answer, so another question always follows it.
+Task<> Conversation::Talk() {
+  RpcClient::Call call = co_await setting_->fleet.rpc.Open(member_->peer(), PatienceFor(0));
+  for (bool poked = true; poked || has_open_topic();) {
+    co_await Ask(call.channel());
+    const bool may_poke = gathers_until_ < asked_ + kStatusWait;
+    if (may_poke) co_await Race(*host_, call->Arrival(), UntilPokeIsDue());
+    poked = may_poke && host_->Now() >= poke_at_;
+    if (poked) co_await call->SendSignOfLife();
+    co_await call->Receive(reply_);
+    Hear();
+    // What the driver starts in their place can then go with the next question.
+    if (std::ranges::any_of(topics_, &Topic::has_ended)) {
+      co_await WaitAtMost(*host_, changed_, kReviewInterval);
+    }
+  }
+  call.Finish();
+}
+
+Task<> Conversation::Ask(Channel& channel) {
+  Bulletin& bulletin = setting_->bulletin;
+  const bool pulls = state_->tasks[pb::TaskId::ORDER] > 0;
+  const SharedBytes shared =
+      bulletin.Since(pulls ? std::exchange(told_serial_, bulletin.serial()) : bulletin.serial());
+  request_.clear_asked();
+  int places = 0;
+  for (Topic& topic : topics_) {
+    topic.place.reset();
+    if (topic.has_ended() || !topic.known) continue;
+    topic.place = places++;
+    topic.attempt->WriteTo(*request_.add_asked());
+  }
+  std::string started;
+  for (Topic& topic : topics_) {
+    if (topic.has_ended() || topic.known) continue;
+    topic.place = places++;
+    AppendField(started, pb::FollowTasks::kStartedFieldNumber, topic.task);
+  }
+  const std::string_view rest = started.empty() ? shared.view : started.append(shared.view);
+  const Duration gather = std::chrono::floor<std::chrono::milliseconds>(TimeToGather());
+  request_.set_gather_ms(gather / 1ms);
+  request_.set_slack_ms(setting_->fleet.roster.slack() / 1ms);
+  asked_ = host_->Now();
+  gathers_until_ = asked_ + gather;
+  poke_at_ = Instant::max();
+  channel.set_patience(PatienceFor(rest.size()));
+  co_await channel.SendMerged(request_, rest);
+}
+
+// Or until the answer is overdue.
+Task<> Conversation::UntilPokeIsDue() {
+  const auto left = [this] {
+    return std::min(poke_at_, asked_ + kStatusWait + kReviewInterval) - host_->Now();
+  };
+  while (left() > 0s) co_await WaitAtMost(*host_, changed_, left());
+}
+
+void Conversation::Hear() {
+  failures_ = 0;
+  state_->answered = host_->Now();
+  if (!reply_.has_lists()) told_serial_ = 0;
+  for (Topic& topic : topics_) {
+    if (!topic.place || *topic.place >= reply_.statuses_size()) continue;
+    pb::TaskStatus& status = *reply_.mutable_statuses(*topic.place);
+    topic.known = !status.unknown();
+    setting_->on_status(*topic.attempt, status);
+    if (topic.has_ended()) setting_->on_end(*topic.attempt);
+  }
+}
+
+}  // namespace eshuf
