@@ -47,7 +47,7 @@ Task<> StandIn::Serve(std::string address, std::string coordinator) {
   RpcClient rpc(*host_, MakeClusterPass(kSecret));
   CoordinatorLink link(rpc, {std::move(coordinator)});
   RpcServer server(*host_, std::string(kSecret), id_, [&] { return link.UnixSeconds(); });
-  server.Handle(*this, &StandIn::Run);
+  server.Handle(*this, &StandIn::Follow);
   server.Handle(*this, &StandIn::Cancel);
   server.Handle(*this, &StandIn::Keep);
   server.Handle(*this, &StandIn::Cut);

@@ -39,6 +39,10 @@ class Columns {
     return one.least + (LoadAs<uint64_t>(one.values + (row * one.width)) & one.mask);
   }
 
+  void Prefetch(size_t row) const {
+    for (const Column& one : columns_) __builtin_prefetch(one.values + (row * one.width));
+  }
+
  private:
   struct Column {
     uint64_t least;

@@ -23,12 +23,6 @@ double SegmentBytesForEachCell(const JobBlocks& slots, const pb::ExchangeJob& jo
   return static_cast<double>(bytes) / job.cells();
 }
 
-// A review looks at every task, so among very many it comes less often.
-Duration ReviewInterval(size_t under_way) {
-  constexpr size_t kTasksForEachInterval = 1024;
-  return kReviewInterval * std::min<size_t>(1 + (under_way / kTasksForEachInterval), 4);
-}
-
 // Longer than any worker should take for its first result: a second, and a poor disk's time.
 Duration FirstGuess(const Sizing& sizing) {
   return 1s + (1s * std::min(sizing.share_bytes, 256 * kMiB) / (4 * kMiB));
@@ -74,7 +68,7 @@ Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
 
 // Returns how soon it is due again without any news.
 Duration ExchangeDriver::Dispatch() {
-  Duration wait = ReviewInterval(attempts_.size());
+  Duration wait = ReviewInterval();
   if (!waves_) {
     runs_.Dispatch();
     segments_.Dispatch(runs_.complete());
@@ -113,7 +107,7 @@ void ExchangeDriver::TakeNews() {
       segments_.Ended(*attempt);
     }
   }
-  if (fleet_.host.Now() - reviewed_ >= ReviewInterval(attempts_.size()) || crew_.needs_review()) {
+  if (fleet_.host.Now() - reviewed_ >= ReviewInterval() || crew_.needs_review()) {
     Review();
   }
 }
@@ -132,6 +126,13 @@ void ExchangeDriver::NoteFailure(const Attempt& attempt, const Error& failure) {
     crew_.NoteFailure(attempt.worker, failure.what());
     if (!attempt.unreachable) last_failure_ = failure.what();
   }
+}
+
+// A review looks at every task, so among very many it comes less often. A worker has fewer in
+// waves.
+Duration ExchangeDriver::ReviewInterval() const {
+  const size_t many = waves_ ? 512 : 4096;
+  return kReviewInterval * std::min<size_t>(1 + (attempts_.size() / many), 4);
 }
 
 void ExchangeDriver::Review() {
@@ -153,9 +154,10 @@ void ExchangeDriver::Review() {
 }
 
 void ExchangeDriver::ReviewRoom() {
-  const bool all_late = std::ranges::all_of(attempts_.UnderWay(), [this](const Attempt* attempt) {
-    return crew_.LateWith(attempt->worker) != Late::kNothing;
-  });
+  const bool all_late = crew_.room().refusing() &&
+                        std::ranges::all_of(attempts_.UnderWay(), [this](const Attempt* attempt) {
+                          return crew_.LateWith(attempt->worker) != Late::kNothing;
+                        });
   try {
     crew_.room().Review(best_fraction_, all_late && supply_.waiting_for().empty());
   } catch (const Error&) {

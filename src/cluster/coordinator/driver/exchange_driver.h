@@ -43,6 +43,7 @@ class ExchangeDriver {
   Duration Dispatch();
   void TakeNews();
   void NoteFailure(const Attempt& attempt, const Error& failure);
+  [[nodiscard]] Duration ReviewInterval() const;
   void Review();
   void ReviewRoom();
   void GiveWayUnlessInputIsNear(ShuffleProgress& progress);

@@ -1,7 +1,6 @@
 #include "cluster/coordinator/driver/job_blocks.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "cluster/coordinator/fleet/steps.h"
@@ -186,11 +185,13 @@ void JobBlocks::DescribeMixed(uint32_t slot, pb::BlockSource& source) const {
 }
 
 std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId reader) {
-  const auto cost = [host = roster.Find(reader)->host()](const Member* holder) {
-    return std::tuple(holder->host() != host, !holder->live, holder->late != Late::kNothing);
-  };
+  constexpr size_t kUsualBlockBytes = 256;
   std::string request;
-  std::vector<const Member*> others;
+  request.reserve(range.size() * kUsualBlockBytes);
+  std::string block;
+  for (uint32_t slot = range.begin; slot < range.end; ++slot) {
+    datasets_[dataset(slot)]->Prefetch(index(slot));
+  }
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
     const PackedDataset& blocks = *datasets_[dataset(slot)];
     blocks.Read(index(slot), *described_.mutable_block());
@@ -199,16 +200,9 @@ std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId 
     if (!mix_.sources().empty()) DescribeMixed(slot, described_);
     described_.clear_format();
     if (in_place(slot)) *described_.mutable_format() = blocks.rest().format();
-    others.clear();
-    for (const WorkerId id : holders(slot)) {
-      const Member* const holder = id != reader ? roster.Find(id) : nullptr;
-      if (holder == nullptr || holder->replaced) continue;
-      others.insert(std::ranges::upper_bound(others, cost(holder), {}, cost), holder);
-    }
-    described_.clear_holders();
-    for (const Member* holder : others) *described_.add_holders() = holder->peer();
-    request += FieldHead(pb::RunTask::kBlocksFieldNumber, described_.ByteSizeLong());
-    described_.AppendToString(&request);
+    described_.SerializeToString(&block);
+    holder_names_.Append(roster, holders(slot), reader, block);
+    AppendField(request, pb::RunTask::kBlocksFieldNumber, block);
   }
   return request;
 }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "cluster/coordinator/driver/expected_output.h"
+#include "cluster/coordinator/driver/holder_names.h"
 #include "cluster/coordinator/driver/wave_sizing.h"
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/coordinator/fleet/packed.h"
@@ -132,6 +133,7 @@ class JobBlocks {
   ExpectedOutput expected_;
   uint32_t reports_missing_ = 0;
   std::map<uint32_t, std::vector<WorkerId>> rediscovered_;
+  HolderNames holder_names_;
   pb::BlockSource described_;  // It is used again, which saves most of the time.
 };
 

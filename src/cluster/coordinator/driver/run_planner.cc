@@ -42,8 +42,11 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
       was_ready_(std::max(waves_.count(), 1U)) {
   if (job.has_waves()) {
     outlook_.emplace(fleet.roster, crew, slots, supply);
-    // Each one that came later would have all workers sent the whole list of them again.
-    for (const Member* worker : crew.Eligible()) attempts.bulletin().NumberOf(worker->peer());
+    // Each one that came later would have them all sent again. In this order, that of the slots,
+    // the lists of runs are the shortest.
+    for (const auto& [id, member] : fleet.roster.members()) {
+      if (crew.IsSeated(id)) attempts.bulletin().NumberOf(member.peer());
+    }
   } else {
     window_.Adopt(0);
     Open(0);

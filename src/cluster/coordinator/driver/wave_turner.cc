@@ -9,7 +9,7 @@
 namespace eshuf {
 namespace {
 
-// Turning looks at every task.
+// Turning looks at every order task.
 constexpr Duration kPauseForEachTask = 20us;
 
 }  // namespace
@@ -31,7 +31,7 @@ WaveTurner::WaveTurner(Fleet fleet, const pb::ExchangeJob& job, Attempts& attemp
 Duration WaveTurner::Turn() {
   if (!has_turn() || news_followed_ == attempts_->wave_news()) return Duration::max();
   const Instant now = fleet_.host.Now();
-  const Instant due = turned_ + (kPauseForEachTask * attempts_->size());
+  const Instant due = turned_ + (kPauseForEachTask * attempts_->Count(pb::TaskId::ORDER));
   if (now < due) return due - now;
   turned_ = now;
   news_followed_ = attempts_->wave_news();

@@ -78,6 +78,12 @@ class PackedDataset {
     SheetOf(index).Read(index % kSheetBlocks, block_or_blob);
   }
 
+  // For a block that is soon to be read. Its numbers lie far apart in memory.
+  void Prefetch(size_t index) const {
+    SheetOf(index).blocks().Prefetch(index % kSheetBlocks);
+    SheetOf(index).places().Prefetch(index % kSheetBlocks);
+  }
+
   [[nodiscard]] KeptSets& kept_sets() const { return *kept_sets_; }
 
  private:

@@ -67,6 +67,8 @@ const Capacity& Dispatcher::capacity() {
 
 // Each line has slots of its own, but all share the disks.
 std::vector<Verdict> Dispatcher::JudgeAmongAll(JobQueue queue) {
+  // Measuring the capacity looks at every worker.
+  if (std::ranges::count(queue, Record::RUNNING, &Record::state) == std::ssize(queue)) return {};
   const auto promised_to = [](JobQueue jobs) {
     uint64_t bytes = 0;
     for (const Record* job : jobs) bytes += job->state() == Record::RUNNING ? job->disk_bytes() : 0;

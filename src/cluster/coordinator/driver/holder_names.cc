@@ -1,0 +1,45 @@
+#include "cluster/coordinator/driver/holder_names.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <functional>
+#include <tuple>
+#include <utility>
+
+#include "cluster/coordinator/fleet/packed.h"
+#include "cluster/protocol/exchange.pb.h"
+
+namespace eshuf {
+
+HolderNames::Name HolderNames::NameOf(const Roster& roster, WorkerId worker) {
+  const auto [entry, is_new] = names_.try_emplace(worker);
+  const Member* const member = is_new ? roster.Find(worker) : nullptr;
+  if (member == nullptr || member->replaced) return entry->second;
+  const size_t begin = fields_.size();
+  AppendField(fields_, pb::BlockSource::kHoldersFieldNumber, member->peer().SerializeAsString());
+  return entry->second = {.host = std::hash<std::string_view>()(member->host()),
+                          .begin = static_cast<uint32_t>(begin),
+                          .size = static_cast<uint32_t>(fields_.size() - begin),
+                          .silent = !member->live,
+                          .late = member->late != Late::kNothing};
+}
+
+void HolderNames::Append(const Roster& roster, std::span<const WorkerId> holders, WorkerId reader,
+                         std::string& source) {
+  if (std::exchange(generation_, roster.usable_generation()) != roster.usable_generation()) {
+    names_.clear();
+    fields_.clear();
+  }
+  const auto cost = [host = NameOf(roster, reader).host](const Name& holder) {
+    return std::tuple(holder.host != host, holder.silent, holder.late);
+  };
+  boost::container::small_vector<Name, 4> others;
+  for (const WorkerId holder : holders) {
+    if (holder == reader) continue;
+    const Name name = NameOf(roster, holder);
+    others.insert(std::ranges::upper_bound(others, cost(name), {}, cost), name);
+  }
+  for (const Name& name : others) source.append(fields_, name.begin, name.size);
+}
+
+}  // namespace eshuf

@@ -1,0 +1,37 @@
+// Names a block's holders to the worker that reads it, the nearest first. That is done millions of
+// times for a job, so what it needs of the roster is kept close together, and already serialized.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "cluster/coordinator/fleet/roster.h"
+#include "cluster/protocol/ids.h"
+
+namespace eshuf {
+
+class HolderNames {
+ public:
+  // Adds all but the reader to a serialized pb::BlockSource.
+  void Append(const Roster& roster, std::span<const WorkerId> holders, WorkerId reader,
+              std::string& source);
+
+ private:
+  struct Name {
+    size_t host = 0;     // A hash.
+    uint32_t begin = 0;  // In `fields_`.
+    uint32_t size = 0;   // 0 if it is not worth asking.
+    bool silent = false;
+    bool late = false;
+  };
+
+  Name NameOf(const Roster& roster, WorkerId worker);
+
+  boost::unordered_flat_map<uint64_t, Name> names_;
+  std::string fields_;
+  uint64_t generation_ = 0;
+};
+
+}  // namespace eshuf
