@@ -26,11 +26,12 @@ uint64_t BytesInPlace(const JobBlocks& slots, SlotRange range) {
 }  // namespace
 
 RunPlacer::RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSupply& supply,
-                     const pb::ExchangeJob& job, const Sizing& sizing)
+                     const RunTable& table, const pb::ExchangeJob& job, const Sizing& sizing)
     : fleet_(fleet),
       crew_(&crew),
       slots_(&slots),
       supply_(&supply),
+      table_(&table),
       cells_(job.cells()),
       cells_wanted_(PlanOf(job).CellsWanted()),
       stripe_slots_(job.waves().stripe_slots()),
@@ -76,8 +77,14 @@ void RunPlacer::ShareOut(uint64_t wave_slots) {
   const int64_t workers = std::max<int64_t>(std::ssize(crew_->Eligible()), 1);
   const int64_t share = thin_ ? part_of(run_bytes_max_) : part_of(slots_->stored_bytes()) / workers;
   int64_t mean = 0;
-  for (const Member* worker : crew_->Eligible()) mean += leads_[worker->id()];
+  uint64_t slots_owed = 0;
+  for (const Member* worker : crew_->Eligible()) {
+    mean += leads_[worker->id()];
+    slots_owed += table_->SlotsOwed(worker->id());
+  }
   mean /= workers;
+  // A worker that makes its runs slowly is thus given only as many as it gets done.
+  if (in_waves_) slots_owed_max_ = (slots_owed / workers) + stripe_slots_;
   for (const JobBlocks::Home& home : slots_->homes()) leads_.try_emplace(home.worker);
   // A link cannot make up for the time that it stood idle, nor should one that has just recovered.
   for (auto& [worker, lead] : leads_) {
@@ -144,7 +151,7 @@ RunPlacer::Stretch RunPlacer::AtHome(SlotRange range, bool needs_room) {
   range.end = std::min({range.end, home.slots.end, range.begin + kSlotsInAStep});
   if (!thin_ && home.holds_all && std::cmp_less(Lead(worker), slots_->bytes(range.begin)) &&
       crew_->IsSeated(worker) && std::get<Late>(crew_->Rank(worker)) == Late::kNothing &&
-      !supply_->DoubtsAny(range) &&
+      !IsBehind(worker) && !supply_->DoubtsAny(range) &&
       (!needs_room || fleet_.roster.disks().HasRoom(worker, RunBytes(range), DiskUse::kWork))) {
     return {.slots = range, .worker = worker};
   }
@@ -158,7 +165,7 @@ WorkerId RunPlacer::Choose(uint32_t slot, std::span<const WorkerId> holders, Wor
   const auto counted = static_cast<int64_t>(slots_->bytes(slot));
   const bool fits_home = Lead(home) < counted;
   const WorkerId holder = std::ranges::min(holders, {}, [&](WorkerId worker) {
-    return std::tuple(crew_->Rank(worker), worker != home || !fits_home,
+    return std::tuple(crew_->Rank(worker), IsBehind(worker), worker != home || !fits_home,
                       Lead(worker) - (worker == home ? counted : 0), worker != home);
   });
   if (!crew_->IsOutgrown(holder)) return FindSeated(holder, previous);

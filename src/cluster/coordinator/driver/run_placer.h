@@ -12,6 +12,7 @@
 #include "cluster/coordinator/driver/block_supply.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/job_blocks.h"
+#include "cluster/coordinator/driver/run_table.h"
 #include "cluster/coordinator/driver/sizing.h"
 #include "cluster/protocol/ids.h"
 
@@ -25,7 +26,7 @@ class RunPlacer {
   };
 
   RunPlacer(Fleet fleet, Crew& crew, const JobBlocks& slots, BlockSupply& supply,
-            const pb::ExchangeJob& job, const Sizing& sizing);
+            const RunTable& table, const pb::ExchangeJob& job, const Sizing& sizing);
 
   // Before each round of the supply.
   void BeginRound();
@@ -76,6 +77,9 @@ class RunPlacer {
   void PlaceGap(SlotRange gap, bool is_new, std::vector<Stretch>& stretches);
   Stretch AtHome(SlotRange range, bool needs_room);
   void Give(const Stretch& stretch);
+  [[nodiscard]] bool IsBehind(WorkerId worker) const {
+    return table_->SlotsOwed(worker) > slots_owed_max_;
+  }
   [[nodiscard]] int64_t Lead(WorkerId worker) const;
   [[nodiscard]] uint64_t RunBytes(uint32_t slot) const {
     return RunBytes({.begin = slot, .end = slot + 1});
@@ -85,6 +89,7 @@ class RunPlacer {
   Crew* crew_;
   const JobBlocks* slots_;
   BlockSupply* supply_;
+  const RunTable* table_;
   uint32_t cells_;
   uint32_t cells_wanted_;
   uint32_t stripe_slots_;
@@ -93,6 +98,7 @@ class RunPlacer {
   uint64_t run_bytes_max_;
   bool thin_ = false;
   bool lacks_room_ = false;
+  uint64_t slots_owed_max_ = UINT64_MAX;
   uint32_t steps_in_round_ = 0;
   size_t first_reader_;  // It is any, or each attempt would try the same mounts.
   size_t next_reader_ = first_reader_;

@@ -36,8 +36,8 @@ RunPlanner::RunPlanner(Fleet fleet, Crew& crew, Attempts& attempts, JobBlocks& s
       sizing_(sizing),
       fixed_bytes_(PartitionBytesFixed(job)),
       waves_(job.waves()),
-      placer_(fleet, crew, slots, supply, job, sizing),
       table_(slots.size(), waves_),
+      placer_(fleet, crew, slots, supply, table_, job, sizing),
       window_(std::max(waves_.count(), 1U)),
       was_ready_(std::max(waves_.count(), 1U)) {
   if (job.has_waves()) {

@@ -74,8 +74,8 @@ class RunPlanner {
   Sizing sizing_;
   uint64_t fixed_bytes_;  // Of a partition task's memory.
   pb::Waves waves_;
-  RunPlacer placer_;
   RunTable table_;
+  RunPlacer placer_;
   WaveWindow window_;
   std::vector<uint8_t> awaited_;         // By wave, or empty. It has a block that nobody holds.
   std::optional<BlockOutlook> outlook_;  // Unless the job is one wave.

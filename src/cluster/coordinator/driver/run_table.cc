@@ -45,10 +45,11 @@ bool RunTable::Add(const PlannedRun& run) {
   runs_[range.begin] = run;
   slots_placed_ += range.size();
   WaveWith(range).slots_placed += range.size();
+  Queue& queue = queues_[run.worker];
+  queue.slots_owed += range.size();
   if (run.done) {
     Finish(range);
   } else {
-    Queue& queue = queues_[run.worker];
     queue.runs.push_back(range);
     queue.bytes += run.bytes;
   }
@@ -69,8 +70,15 @@ uint64_t RunTable::BytesQueued(WorkerId worker) const {
   return queue != queues_.end() ? queue->second.bytes : 0;
 }
 
+uint32_t RunTable::SlotsOwed(WorkerId worker) const {
+  const auto queue = queues_.find(worker);
+  return queue != queues_.end() ? queue->second.slots_owed : 0;
+}
+
 void RunTable::Finish(SlotRange range) {
-  runs_.at(range.begin).done = true;
+  PlannedRun& run = runs_.at(range.begin);
+  run.done = true;
+  queues_.at(run.worker).slots_owed -= range.size();
   WaveWith(range).slots_missing -= range.size();
   slots_done_ += range.size();
 }
@@ -81,8 +89,10 @@ void RunTable::Remove(PlannedRun run) {
   if (run.done) {
     wave.slots_missing += range.size();
     slots_done_ -= range.size();
-  } else if (Queue& queue = queues_[run.worker]; std::erase(queue.runs, range) > 0) {
-    queue.bytes -= run.bytes;
+  } else {
+    Queue& queue = queues_.at(run.worker);
+    queue.slots_owed -= range.size();
+    if (std::erase(queue.runs, range) > 0) queue.bytes -= run.bytes;
   }
   for (uint32_t slot = range.begin; slot < range.end; ++slot) slots_[slot].is_placed = false;
   runs_.erase(range.begin);

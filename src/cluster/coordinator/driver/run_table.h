@@ -42,6 +42,9 @@ class RunTable {
   std::optional<SlotRange> TakeNext(WorkerId worker);
   [[nodiscard]] uint64_t BytesQueued(WorkerId worker) const;
 
+  // Of its runs that are not done, begun or not.
+  [[nodiscard]] uint32_t SlotsOwed(WorkerId worker) const;
+
   void Finish(SlotRange range);
 
   // Its slots are then in no run. Returns its worker.
@@ -89,6 +92,7 @@ class RunTable {
   struct Queue {
     std::vector<SlotRange> runs;
     uint64_t bytes = 0;
+    uint32_t slots_owed = 0;
   };
 
   Wave& WaveWith(SlotRange range);
