@@ -154,6 +154,7 @@ pb::TaskStatus StandIn::Collect(const pb::ExchangeJob& job, const TaskKey& key) 
     AddSegments(job, {.begin = key.range.begin, .end = key.range.end}, task.pieces, status);
   }
   if (status.done()) running_.erase(key);
+  PackWavesLacked(status);
   return status;
 }
 

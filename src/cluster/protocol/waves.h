@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/protocol/exchange.pb.h"
@@ -42,6 +44,26 @@ inline uint32_t SlotsInWave(const pb::Waves& waves, uint32_t slots, uint32_t wav
 inline bool IsInOneStripe(const pb::Waves& waves, uint32_t slots, SlotRange run) {
   const uint32_t width = waves.count() == 0 ? slots : waves.stripe_slots();
   return run.begin < run.end && run.end <= slots && run.begin / width == (run.end - 1) / width;
+}
+
+inline void PackWavesLacked(pb::TaskStatus& status) {
+  std::string bits(DivideUp(status.lacks_wave_size(), 8), '\0');
+  for (size_t wave = 0; const bool lacks : status.lacks_wave()) {
+    bits[wave / 8] = static_cast<char>(bits[wave / 8] | ((lacks ? 1 : 0) << (wave % 8)));
+    ++wave;
+  }
+  status.clear_lacks_wave();
+  status.set_lacks_wave_bits(std::move(bits));
+}
+
+inline void UnpackWavesLacked(pb::TaskStatus& status, uint32_t waves) {
+  const std::string& bits = status.lacks_wave_bits();
+  if (bits.size() != DivideUp(waves, 8)) return;
+  status.mutable_lacks_wave()->Resize(static_cast<int>(waves), false);
+  for (size_t wave = 0; bool& lacks : *status.mutable_lacks_wave()) {
+    lacks = ((bits[wave / 8] >> (wave % 8)) & 1) != 0;
+    ++wave;
+  }
 }
 
 // Cuts `range` wherever one of `shares` equal shares of all `cells` ends.

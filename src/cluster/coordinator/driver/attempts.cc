@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 
@@ -13,6 +14,7 @@ Attempts::Attempts(Fleet fleet, Crew& crew, const pb::ExchangeJob& job, Signal& 
     : fleet_(fleet),
       crew_(&crew),
       job_id_(job.id()),
+      waves_(job.waves().count()),
       news_(&news),
       setting_{.fleet = fleet,
                .crew = &crew,
@@ -54,6 +56,7 @@ void Attempts::NoteStatus(Attempt& attempt, pb::TaskStatus& status) {
   if (status.seconds() > 0 && !attempt.started) {
     attempt.started = now - std::chrono::duration_cast<Duration>(1s * status.seconds());
   }
+  UnpackWavesLacked(status, waves_);
   attempt.status.Swap(&status);
   attempt.heard = now;
   if (const uint32_t kind = attempt.status.failure_kind(); kind != 0) {

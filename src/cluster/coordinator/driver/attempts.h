@@ -70,6 +70,7 @@ class Attempts {
   Fleet fleet_;
   Crew* crew_;
   JobId job_id_;
+  uint32_t waves_;
   Signal* news_;
   Conversation::Setting setting_;
   uint64_t wave_news_ = 0;

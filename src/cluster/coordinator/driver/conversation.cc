@@ -10,6 +10,7 @@ namespace eshuf {
 namespace {
 
 constexpr int kCallFailuresMax = 2;
+constexpr size_t kFieldHeadBytesMax = 8;
 
 // A worker that has enough waves in hand gathers its news for so long, times the number of workers.
 // So the coordinator of a large cluster makes one call where it would make four.
@@ -148,6 +149,8 @@ Task<> Conversation::Ask(Channel& channel) {
   for (Topic& topic : topics_) {
     if (topic.has_ended() || topic.known) continue;
     topic.place = places++;
+    if (started.empty())
+      started.reserve(topic.task.size() + shared.view.size() + kFieldHeadBytesMax);
     AppendField(started, pb::FollowTasks::kStartedFieldNumber, topic.task);
   }
   const std::string_view rest = started.empty() ? shared.view : started.append(shared.view);

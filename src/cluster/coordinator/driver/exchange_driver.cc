@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/timing.h"
 
 namespace eshuf {
@@ -63,7 +64,9 @@ Task<std::vector<pb::Segment>> ExchangeDriver::Run(ShuffleProgress& progress) {
     fleet_.host.Log("second_attempts", "job {:016x}: at {:.1f}% of its cells", job_.id(),
                     100 * again);
   }
-  co_return segments_.segments();
+  std::vector<pb::Segment> segments;
+  co_await OffloadIfMany(fleet_.host, segments_.size(), [&] { segments = segments_.segments(); });
+  co_return segments;
 }
 
 // Returns how soon it is due again without any news.
@@ -202,6 +205,11 @@ void ExchangeDriver::Release() {
   TellAll(true);
 }
 
+Task<> ExchangeDriver::Finish() {
+  Release();
+  co_await OffloadIfMany(fleet_.host, segments_.size(), [this] { segments_.ForgetAll(); });
+}
+
 void ExchangeDriver::TellAll(bool release) {
   pb::KeepJob request;
   request.set_job(job_.id());
@@ -209,6 +217,8 @@ void ExchangeDriver::TellAll(bool release) {
   for (const auto& [id, member] : fleet_.roster.members()) {
     const WorkerState* const state = crew_.Find(id);
     const bool has_runs = state != nullptr && state->given_runs;
+    // Each question about a task keeps the job alive too.
+    if (!release && state != nullptr && state->tasks != ByKind<uint32_t>{}) continue;
     if ((has_runs || crew_.TookPart(id)) && crew_.Reachable(id))
       fleet_.rpc.Tell(member.peer(), request, kTaskCallPatience);
   }

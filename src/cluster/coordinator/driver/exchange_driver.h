@@ -39,6 +39,9 @@ class ExchangeDriver {
   // Tells the workers that they may drop the job's runs.
   void Release();
 
+  // Also frees what takes long to free. The driver is then of no more use.
+  Task<> Finish();
+
  private:
   Duration Dispatch();
   void TakeNews();

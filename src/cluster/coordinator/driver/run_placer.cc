@@ -15,6 +15,9 @@ namespace {
 constexpr uint32_t kStepsInARound = 5'000;
 constexpr uint32_t kSlotsInAStep = 64;
 
+// One that is well may owe so many more than the others, since its news is on its way.
+constexpr uint64_t kStripesBehindMax = 2;
+
 uint64_t BytesInPlace(const JobBlocks& slots, SlotRange range) {
   uint64_t bytes = 0;
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {
@@ -84,7 +87,7 @@ void RunPlacer::ShareOut(uint64_t wave_slots) {
   }
   mean /= workers;
   // A worker that makes its runs slowly is thus given only as many as it gets done.
-  if (in_waves_) slots_owed_max_ = (slots_owed / workers) + stripe_slots_;
+  if (in_waves_) slots_owed_max_ = (slots_owed / workers) + (kStripesBehindMax * stripe_slots_);
   for (const JobBlocks::Home& home : slots_->homes()) leads_.try_emplace(home.worker);
   // A link cannot make up for the time that it stood idle, nor should one that has just recovered.
   for (auto& [worker, lead] : leads_) {

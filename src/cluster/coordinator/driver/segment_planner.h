@@ -67,6 +67,8 @@ class SegmentPlanner {
     return static_cast<double>(cells_begun_) / std::max(cells_wanted_, 1U);
   }
   [[nodiscard]] std::vector<pb::Segment> segments() const;  // In order.
+  [[nodiscard]] size_t size() const { return made_.size(); }
+  void ForgetAll() { made_.clear(); }  // Only to be destroyed more quickly.
 
  private:
   // A full job makes 70,000, so each is kept small.

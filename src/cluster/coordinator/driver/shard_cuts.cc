@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/exchange.pb.h"
 #include "cluster/store/failover.h"
@@ -19,6 +20,7 @@ namespace {
 constexpr size_t kCutsPerCall = 16;
 
 constexpr size_t kErrandsAtOnceMin = 256;
+constexpr size_t kErrandsAtOnceMax = 2048;  // To begin more would hold up the event loop.
 
 // The places in one segment where shards end, short of its own end.
 struct Cuts {
@@ -134,18 +136,24 @@ Task<std::optional<std::vector<pb::Shard>>> CutShards(Fleet fleet,
                                                       std::span<const pb::Segment> segments,
                                                       uint64_t shards, Duration patience,
                                                       HolderFailed failed) {
-  std::vector<Cuts> cuts = PlaceCuts(segments, shards);
-  const std::vector<Errand> errands = PlanErrands(cuts);
-  const size_t at_once = std::max(kErrandsAtOnceMin, fleet.roster.members().size());
+  std::vector<Cuts> cuts;
+  std::vector<Errand> errands;
+  co_await OffloadIfMany(fleet.host, segments.size() + shards, [&] {
+    cuts = PlaceCuts(segments, shards);
+    errands = PlanErrands(cuts);
+  });
+  const size_t at_once =
+      std::clamp(fleet.roster.members().size(), kErrandsAtOnceMin, kErrandsAtOnceMax);
   co_await ForEach(fleet.host, errands.size(), at_once,
                    [&](size_t index) { return FindCuts(fleet, errands[index], patience, failed); });
   if (!std::ranges::all_of(cuts, [](const Cuts& one) { return one.left().empty(); })) {
     co_return std::nullopt;
   }
-  constexpr size_t kWorkForEachShard = 4 * kKiB;  // In bytes that take as long to copy.
   std::vector<pb::Shard> joined;
-  co_await MoveBytes(fleet.host, shards * kWorkForEachShard,
-                     [&] { joined = JoinSlices(segments, cuts, shards); });
+  co_await OffloadIfMany(fleet.host, segments.size() + shards, [&] {
+    errands.clear();
+    joined = JoinSlices(segments, std::exchange(cuts, {}), shards);
+  });
   co_return joined;
 }
 

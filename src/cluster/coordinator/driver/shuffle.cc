@@ -8,6 +8,7 @@
 #include "cluster/coordinator/driver/plan.h"
 #include "cluster/coordinator/driver/replicator.h"
 #include "cluster/coordinator/driver/shard_cuts.h"
+#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/waves.h"
 #include "records/input/input.h"
 #include "records/order/mixture.h"
@@ -88,9 +89,10 @@ class Shuffler {
   }
 
   // Lets the workers drop their runs.
-  pb::Epoch Finish() {
+  Task<pb::Epoch> Finish() {
     CHECK(shards_.has_value());
-    driver_.Release();
+    const std::vector<pb::Shard>& shards = *shards_;
+    co_await driver_.Finish();
     pb::Epoch epoch = EpochOf(*spec_);
     plan_->coding.AddTo(epoch);
     if (!spec_->mix.sources().empty()) {
@@ -98,11 +100,13 @@ class Shuffler {
       const std::vector<pb::Amount> amounts = plan_->slots.expected().Amounts();
       epoch.mutable_amounts()->Add(amounts.begin(), amounts.end());
     }
-    for (pb::Segment& segment : std::exchange(segments_, {})) {
-      *epoch.add_segments() = std::move(segment);
-    }
-    epoch.mutable_shards()->Add(shards_->begin(), shards_->end());
-    return epoch;
+    co_await OffloadIfMany(fleet_.host, segments_.size() + shards.size(), [&] {
+      for (pb::Segment& segment : std::exchange(segments_, {})) {
+        *epoch.add_segments() = std::move(segment);
+      }
+      epoch.mutable_shards()->Add(shards.begin(), shards.end());
+    });
+    co_return epoch;
   }
 
  private:
@@ -159,7 +163,7 @@ Task<pb::Epoch> ExchangeAndCheck(Fleet fleet, const ShuffleSpec& spec, Plan plan
     co_await shuffler.Exchange();
     shuffler.Check();
   } while (!co_await shuffler.PrepareCommit());
-  co_return shuffler.Finish();
+  co_return co_await shuffler.Finish();
 }
 
 }  // namespace

@@ -25,4 +25,11 @@ inline Task<> OffloadInSteps(Host& host, size_t count,
   }
 }
 
+// For work that makes or frees a message for each of so many segments or shards. A thousand are not
+// worth another thread.
+inline Task<> OffloadIfMany(Host& host, size_t messages, std::function<void()> work) {
+  constexpr size_t kBytesForEachMessage = 64;
+  co_await MoveBytes(host, messages * kBytesForEachMessage, work);
+}
+
 }  // namespace eshuf

@@ -13,6 +13,7 @@
 #include "cluster/coordinator/driver/job_coding.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
+#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/coordinator/fleet/survey.h"
 #include "cluster/coordinator/jobs/awaited_input.h"
 #include "cluster/coordinator/jobs/commit_rule.h"
@@ -88,18 +89,15 @@ void StandAside(Record& job, const pb::AwaitedInput& awaited) {
 }
 
 // How much a mixture takes is known only once it has been shuffled.
-void ReplaceEstimates(const PackedEpoch& epoch, Record& job) {
+void ReplaceEstimates(const PackedEpoch& epoch, uint64_t coded_bytes, Record& job) {
   job.set_shards(epoch.rest().shards_size());
   job.set_records(0);
   job.set_bytes(0);
-  job.set_coded_bytes(0);
+  job.set_coded_bytes(coded_bytes);
   for (int index = 0; const pb::Amount& amount : epoch.rest().amounts()) {
     *job.mutable_datasets(index++)->mutable_amount() = amount;
     job.set_records(job.records() + amount.records());
     job.set_bytes(job.bytes() + amount.bytes());
-  }
-  for (const pb::Segment& segment : epoch.items()) {
-    job.set_coded_bytes(job.coded_bytes() + segment.digest().bytes());
   }
 }
 
@@ -246,7 +244,12 @@ class JobDriver {
     if (judged_.copies > 1) EmbedDictionaries(spec.datasets, made);
     if (spec.fits_shard_names) FitShardNames(*made.mutable_format(), made.shards_size());
     const BytesMoved moved(made);
-    const auto epoch = std::make_shared<const PackedEpoch>(std::exchange(made, {}));
+    std::shared_ptr<const PackedEpoch> epoch;
+    uint64_t coded_bytes = 0;
+    co_await OffloadIfMany(*host_, made.segments_size() + made.shards_size(), [&] {
+      for (const pb::Segment& segment : made.segments()) coded_bytes += segment.digest().bytes();
+      epoch = std::make_shared<const PackedEpoch>(std::exchange(made, {}));
+    });
     const auto save = [&, met = judged_] { return Save(epoch, met); };
     const pb::Blob document = co_await Persist<pb::Blob>(save, Duration::max());
     coordinator_->documents.Remember(document, epoch);
@@ -257,7 +260,7 @@ class JobDriver {
       job.set_has_source(has_source);
       *job.mutable_document() = document;
       moved.Note(job);
-      if (job.has_mix()) ReplaceEstimates(*epoch, job);
+      if (job.has_mix()) ReplaceEstimates(*epoch, coded_bytes, job);
     };
     co_await End(Record::COMMITTED, point);
   }

@@ -306,6 +306,7 @@ class ExchangeService {
     if (job == nullptr || !job->tasks.contains(key)) return status;
     RunningTask& task = job->tasks.at(key);
     status = task.Status();
+    PackWavesLacked(status);
     const std::optional<Error> failure = task.failure();
     if (task.over()) job->tasks.erase(key);
     if (failure) {
