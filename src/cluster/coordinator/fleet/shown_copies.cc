@@ -15,6 +15,7 @@ namespace {
 using enum BlobList::Kind;
 
 constexpr size_t kMarksAtOnce = 2048;
+constexpr size_t kWorkForEachMark = 64;  // In bytes that take as long to copy.
 
 Task<CopyTable> TableFor(Host& host, size_t blobs) {
   CopyTable table;
@@ -67,8 +68,10 @@ Task<std::vector<uint64_t>> ShownCopies::Note(Host& host, WorkerId worker,
   const Sum shown = Sum::Of(marks);
   std::vector<uint64_t> strays;
   if (shown != listed) {
-    co_await SeekAll(host);
-    strays = all_.value().Note(worker, marks);
+    const Semaphore::Permit turn = co_await using_all_->Acquire();
+    if (!all_) co_await SeekAll(host);
+    co_await MoveBytes(host, marks.size() * kWorkForEachMark,
+                       [&] { strays = all_.value().Note(worker, marks); });
   }
   const Sum stray = Sum::Of(strays);
   const bool differs = Sum{shown.count - stray.count, shown.amount - stray.amount} != listed;
@@ -78,8 +81,6 @@ Task<std::vector<uint64_t>> ShownCopies::Note(Host& host, WorkerId worker,
 }
 
 Task<> ShownCopies::SeekAll(Host& host) {
-  const Semaphore::Permit turn = co_await seeking_->Acquire();
-  if (all_) co_return;
   CopyTable all = co_await TableFor(host, blobs_.size());
   std::vector<uint64_t> marks;
   co_await blobs_.ForEachOffloaded(host, kOfDocument, [&](const pb::Blob& blob, size_t) {

@@ -5,12 +5,12 @@
 // then singled out, and the others remain known only as sums.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,7 +35,7 @@ class ShownCopies {
   // The list's single blobs are singled out from the start.
   static Task<ShownCopies> Of(Host& host, BlobList blobs);
 
-  [[nodiscard]] const std::set<WorkerId>& listed() const { return listed_; }
+  [[nodiscard]] const auto& listed() const { return listed_; }
   [[nodiscard]] OwnerId owner() const { return owner_; }  // 0 if there is no blob.
 
   // False if it is none of the blobs.
@@ -82,7 +82,7 @@ class ShownCopies {
 
   BlobList blobs_;
   OwnerId owner_;
-  std::set<WorkerId> listed_;
+  boost::unordered_flat_set<WorkerId, std::hash<WorkerId>> listed_;
   std::shared_ptr<const HolderSets> sets_ = std::make_shared<HolderSets>();
   boost::unordered_flat_map<uint64_t, Worker> workers_;
   bool any_differs_ = false;
@@ -90,7 +90,7 @@ class ShownCopies {
   CopyTable singles_;
   bool singles_are_documents_ = true;
   std::optional<CopyTable> all_;  // Of the documents' blobs, on the workers that seemed to differ.
-  std::unique_ptr<Semaphore> seeking_ = std::make_unique<Semaphore>(1);
+  std::unique_ptr<Semaphore> using_all_ = std::make_unique<Semaphore>(1);
   CopyTable picked_;  // Those of the documents' blobs that are singled out.
 
   std::vector<size_t> singled_out_;  // Their numbers in `blobs_`. Their groups follow the sets.

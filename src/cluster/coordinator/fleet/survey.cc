@@ -235,7 +235,7 @@ Task<Survey> Survey::From(Host& host, BlobList blobs, SurveyScope scope,
 Task<Survey> Survey::Take(Fleet fleet, BlobList blobs, SurveyScope scope) {
   co_await fleet.roster.Settled();
   Survey survey = co_await Begin(fleet.host, std::move(blobs), std::move(scope), kHealingGrace);
-  std::set<WorkerId> workers = survey.shown_.listed();
+  std::set<WorkerId> workers(survey.shown_.listed().begin(), survey.shown_.listed().end());
   workers.insert(survey.scope_.others.begin(), survey.scope_.others.end());
   co_await survey.AskAll(fleet, std::exchange(workers, {}), kSurveyStepPatience);
   for (const auto& [id, member] : fleet.roster.members()) {
