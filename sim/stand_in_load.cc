@@ -22,6 +22,7 @@ constexpr uint64_t kBlockRecords =
 constexpr size_t kBlocksInAUnit = 8;
 constexpr size_t kPartsAtOnce = 32;
 constexpr size_t kCopies = 3;
+constexpr uint64_t kStraysMax = 700'000;  // More than the healer deletes in one pass.
 
 pb::UploadRequest RequestFor(size_t part, size_t parts) {
   pb::UploadRequest request;
@@ -134,7 +135,7 @@ Task<> StandInLoad::Skip() {
 
 uint64_t StandInLoad::LeaveStrays() {
   uint64_t copies = 0;
-  for (size_t part = 0; part < DivideUp(parts_, 10); ++part) {
+  for (size_t part = 0; part < DivideUp(parts_, 10) && copies < kStraysMax; ++part) {
     MakeBlocks(parts_ + part, [&](const pb::Block& /*block*/) { copies += kCopies; });
   }
   return copies;

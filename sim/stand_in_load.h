@@ -22,7 +22,7 @@ class StandInLoad {
   Task<> Run();   // As clients would, with grants, receipts and seals.
   Task<> Skip();  // Writes the dataset's document and record itself.
 
-  // Gives the workers a tenth more blocks, which nothing lists. Returns the number of copies.
+  // Gives the workers up to a tenth more blocks, which nothing lists. Returns the number of copies.
   uint64_t LeaveStrays();
 
  private:
