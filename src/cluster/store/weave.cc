@@ -83,37 +83,6 @@ void ParseStretch(std::string_view stored, uint64_t bytes, WeaveStretch& stretch
   Require(total == bytes && stored.empty());
 }
 
-struct GroupStart {
-  uint64_t at = 0;  // In the blob.
-  size_t take = 0;  // In the stretch. So is the next.
-  size_t group = 0;
-};
-
-// Goes on from `start` to the group that has the byte at `offset`, or as far as groups are full.
-// About every second take ends a group, so a branch on that would mostly be guessed wrong.
-GroupStart GroupAround(const WeaveStretch& stretch, GroupStart start, uint64_t offset) {
-  uint64_t at = start.at;
-  for (size_t take = start.take;
-       take < stretch.sizes.size() && (at += stretch.sizes[take++]) <= offset;) {
-    const uint64_t ends = (start.at + kGroupBytesMin - 1 - at) >> 63;
-    start.at += (at - start.at) & -ends;
-    start.take += (take - start.take) & -ends;
-    start.group += ends;
-  }
-  return start;
-}
-
-// The same, but to the group after that one, or to the stretch's end.
-GroupStart GroupAfter(const WeaveStretch& stretch, GroupStart start, uint64_t offset) {
-  start = GroupAround(stretch, start, offset);
-  GroupStart next = start;
-  while (next.take < stretch.sizes.size() && next.at - start.at < kGroupBytesMin) {
-    next.at += stretch.sizes[next.take++];
-    next.group = start.group + 1;
-  }
-  return next;
-}
-
 }  // namespace
 
 WeaveWriter::WeaveWriter(File& file, uint64_t blob_bytes)
@@ -209,30 +178,32 @@ struct WeaveReader::Batch {
     const size_t earlier = chains.size();
     for (const uint64_t cursor : stretch.cursors) chains.push_back({.end = cursor});
     const std::span own = std::span(chains).subspan(earlier);
-    const GroupStart first = GroupAround(stretch, {.at = at}, from);
-    for (size_t take = 0; take < first.take; ++take)
-      own[stretch.strands[take]].end += stretch.sizes[take];
+    size_t take = 0;
+    size_t group = 0;
+    for (uint64_t passed = at, next = 0; (passed += stretch.sizes[next++]) <= from;) {
+      if (passed - at < kGroupBytesMin) continue;
+      for (; take < next; ++take) own[stretch.strands[take]].end += stretch.sizes[take];
+      at = passed;
+      ++group;
+    }
     if (takes.empty()) {
-      begin = first.at;
-      crc_before = stretch.crcs[first.group];
+      begin = at;
+      crc_before = stretch.crcs[group];
     }
     for (Chain& chain : own) chain.begin = chain.end;
-
-    // Backwards, so that each take goes to the front of its chain.
-    const GroupStart last = GroupAfter(stretch, first, to - 1);
-    size_t index = takes.size() + last.take - first.take;
-    takes.resize(index);
-    end = last.at;
-    uint32_t next_at = end - begin;
-    for (size_t take = last.take; take-- > first.take;) {
-      const uint16_t size = stretch.sizes[take];
-      Chain& chain = own[stretch.strands[take]];
-      takes[--index] = {.at = next_at -= size, .size = size, .next = chain.first};
-      if (chain.first == kNone) chain.last = index;
-      chain.first = index;
-      chain.end += size;
+    for (end = at; end < to && take < stretch.sizes.size(); end = at, ++group) {
+      for (; at - end < kGroupBytesMin && take < stretch.sizes.size(); ++take) {
+        const auto index = static_cast<uint16_t>(takes.size());
+        const uint16_t size = stretch.sizes[take];
+        takes.push_back({.at = static_cast<uint32_t>(at - begin), .size = size, .next = kNone});
+        Chain& chain = own[stretch.strands[take]];
+        (chain.last == kNone ? chain.first : takes[chain.last].next) = index;
+        chain.last = index;
+        chain.end += size;
+        at += size;
+      }
     }
-    crc_after = stretch.crcs[last.group];
+    crc_after = stretch.crcs[group];
   }
 
   void JoinChains() {
