@@ -3,3 +3,6 @@ add_executable(eshuf-bench-data data/check.cc data/generate.cc data/main.cc data
                                 data/records.cc)
 target_link_libraries(eshuf-bench-data PRIVATE fmt::fmt OpenSSL::Crypto Threads::Threads
                                                PkgConfig::Codecs)
+
+add_executable(eshuf-bench-link epoch/link.cc)
+target_link_libraries(eshuf-bench-link PRIVATE eshuf_net)
