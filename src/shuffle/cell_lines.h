@@ -23,6 +23,7 @@ class CellLines {
 
   static constexpr size_t MemoryBytes(size_t cells) { return (cells + 1) * kLineBytes; }
 
+  CellLines() = default;
   explicit CellLines(std::span<char> memory)
       : lines_(memory.data() + (-PlaceInLine(memory.data()) % kLineBytes)) {}
 
@@ -90,7 +91,7 @@ class CellLines {
 
   [[nodiscard]] char* LineOf(uint32_t cell) const { return lines_ + (cell * kLineBytes); }
 
-  char* lines_;
+  char* lines_ = nullptr;
 };
 
 }  // namespace eshuf

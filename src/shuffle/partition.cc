@@ -238,41 +238,40 @@ RunScatter::RunScatter(const ExchangePlan& plan, std::span<const NumberedBlock> 
   if (end >= std::max(records * kLineBytes, marks.size() * kLinedCellBytesMin) &&
       scratch.size() >= CellLines::MemoryBytes(marks.size())) {
     CHECK(PlaceInLine(run.data()) == 0);
-    lines_.emplace(scratch);
+    lined_ = true;
+    lines_ = CellLines(scratch);
     for (size_t i = 0; i < records; ++i) targets[i].size_or_cell = cell_of[i];
   }
   Add({});  // The records may all be empty.
 }
 
 void RunScatter::Add(std::string_view bytes) {
-  for (; !blocks_.empty() && AddToFirstBlock(bytes); index_ = 0) blocks_ = blocks_.subspan(1);
+  const auto add =
+      lined_ ? &RunScatter::AddToFirstBlock<true> : &RunScatter::AddToFirstBlock<false>;
+  for (; !blocks_.empty() && (this->*add)(bytes); index_ = 0) blocks_ = blocks_.subspan(1);
   SettleLines();
   if (!whole()) return;
-  for (uint32_t cell = 0; lines_ && cell + 1 < marks_.size(); ++cell) {
-    lines_->Finish(cell, {records_ + marks_[cell].offset, records_ + marks_[cell + 1].offset});
+  for (uint32_t cell = 0; lined_ && cell + 1 < marks_.size(); ++cell) {
+    lines_.Finish(cell, {records_ + marks_[cell].offset, records_ + marks_[cell + 1].offset});
   }
   std::memcpy(run_.data(), marks_.data(), marks_.size_bytes());
 }
 
-[[gnu::always_inline]] inline void RunScatter::Put(Target target, RecordRow row, size_t within,
-                                                   std::string_view part) const {
+void RunScatter::AppendToLine(Target target, RecordRow row, size_t within,
+                              std::string_view part) const {
   char* const to = records_ + target.offset;
-  if (!lines_) {
-    char* const record = labels_.Write(to, row);
-    if (!part.empty()) CopyRecord(record + within, part);
-    return;
-  }
   std::array<char, RecordLabels::kBytesMax> room{};
   const std::string_view label(room.data(), labels_.Write(room.data(), row));
-  if (within == 0) lines_->Append(target.size_or_cell, to, label);
-  lines_->Append(target.size_or_cell, to + label.size() + within, part);
+  if (within == 0) lines_.Append(target.size_or_cell, to, label);
+  lines_.Append(target.size_or_cell, to + label.size() + within, part);
 }
 
+template <bool kLined>
 bool RunScatter::AddToFirstBlock(std::string_view& bytes) {
   // Copies, which the compiler need not load again after each write to the run.
   const NumberedBlock block = blocks_.front();
   const RecordLabels labels = labels_;
-  const std::optional<CellLines> lines = lines_;
+  const CellLines lines = lines_;
   char* const records = records_;
   std::span<Target> targets = targets_;
   std::string_view left = bytes;
@@ -291,17 +290,18 @@ bool RunScatter::AddToFirstBlock(std::string_view& bytes) {
       const RecordRow row{.number = block.first_number + index, .size = size};
       const Target target = targets.front();
       const Target soon = targets[std::min(distance, targets.size() - 1)];
-      if (lines) {
-        lines->Prefetch(soon.size_or_cell);
+      if constexpr (kLined) {
+        lines.Prefetch(soon.size_or_cell);
+        if (margin >= CellLines::kMarginBytes && labels.BytesFor(size) == labels.BytesFor(0)) {
+          lines.AppendLabelled(target.size_or_cell, records + target.offset,
+                               RecordLabels::WordOf(row), labels.BytesFor(0), part);
+        } else {
+          AppendToLine(target, row, within, part);
+        }
       } else {
         PrefetchRecord(records + soon.offset, labels.BytesFor(0) + soon.size_or_cell);
-      }
-      if (lines && margin >= CellLines::kMarginBytes &&
-          labels.BytesFor(size) == labels.BytesFor(0)) {
-        lines->AppendLabelled(target.size_or_cell, records + target.offset,
-                              RecordLabels::WordOf(row), labels.BytesFor(0), part);
-      } else {
-        Put(target, row, within, part);
+        char* const record = labels.Write(records + target.offset, row);
+        if (!part.empty()) CopyRecord(record + within, part);
       }
       targets = targets.subspan(ends ? 1 : 0);
     }

@@ -8,7 +8,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string_view>
 
@@ -78,16 +77,18 @@ class RunScatter {
   };
 
   // Puts some bytes of a record in their place, after its label if they are the first.
-  void Put(Target target, RecordRow row, size_t within, std::string_view part) const;
+  void AppendToLine(Target target, RecordRow row, size_t within, std::string_view part) const;
 
   // False if `bytes` end before the first block does.
+  template <bool kLined>
   bool AddToFirstBlock(std::string_view& bytes);
 
   RecordLabels labels_;
   std::span<char> run_;
   char* records_;
   std::span<RunMark> marks_;
-  std::optional<CellLines> lines_;  // Unless they would not pay, or there is no room for them.
+  CellLines lines_;
+  bool lined_ = false;                     // They pay, and there is room for them.
   std::span<const NumberedBlock> blocks_;  // Those that have not ended. So is the next.
   std::span<Target> targets_;
   size_t index_ = 0;   // Of the record that comes next, in its block.

@@ -138,7 +138,7 @@ class [[nodiscard]] MoveBytes {
   }
 
   static bool Offloads(Host& host, size_t bytes) {
-    return bytes >= kOffloadBytesMin && host.cores() > 1;
+    return host.cores() > 1 && bytes >= (host.cores() < kManyCores ? kBytesMin : kBytesMin / 2);
   }
 
   [[nodiscard]] bool await_ready() const { return !offloaded_; }
@@ -154,7 +154,9 @@ class [[nodiscard]] MoveBytes {
   }
 
  private:
-  static constexpr size_t kOffloadBytesMin = 65536;
+  // With many cores, the loop's time is worth more than that of the others.
+  static constexpr size_t kBytesMin = 65536;
+  static constexpr unsigned kManyCores = 8;
 
   std::optional<Task<>> offloaded_;
 };

@@ -131,9 +131,11 @@ Task<> Intake::Store() {
   const Result<> stored = co_await Try(drafts_->Store(std::move(part), false, scratch_, lanes_));
   if (!stored.ok()) failure_ = stored.error();
   in_store_.clear();
-  // Pulls should have room for as long as a part takes to store.
+  // Pulls should have room for as long as a part takes to store. Through the page cache that takes
+  // more processor time, but the disk goes on while the next part is sorted.
   if (std::exchange(held_up_, false)) {
     part_bytes_max_ = std::max(part_bytes_max_ - (room_.size() / 16), room_.size() / 2);
+    for (SegmentDrafts::Lane& lane : lanes_) lane.stage = {};
   }
   FindGaps();
   if (bytes_arrived_ >= PartBytes()) BeginToStore();

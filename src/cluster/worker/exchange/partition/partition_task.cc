@@ -65,7 +65,8 @@ Task<> AddStoredBlock(TaskContext& task, const pb::BlockSource& source, BlockWit
         1, left.records);
     const std::span<uint32_t> sizes = maker.Hold<uint32_t>(likely);
     co_await stored.ReadSizes(done.records, sizes);
-    const Stretch next = LongestThatFits(sizes, maker);
+    Stretch next;
+    co_await MoveBytes(worker.host, sizes.size(), [&] { next = LongestThatFits(sizes, maker); });
     if (next.records == 0) {
       throw Error(ErrorKind::kInvalid,
                   "record {} has {}, which is more than a worker of {} can shuffle; raise --memory",
