@@ -94,8 +94,8 @@ class Team:
 
     def change_sources(self) -> None:
         if storage := self.shape.sources:
-            draw, pause = self._draw_for("sources"), 10 * self.shape.pause_seconds
-            ChangingSource(self.session, self.patience, draw, storage, pause).run(self.stop)
+            draw = self._draw_for("sources")
+            ChangingSource(self.session, self.patience, draw, storage).run(self.stop)
 
     def finish(self) -> None:
         """Shuffles each dataset once more, then reads, verifies and removes every epoch."""

@@ -13,6 +13,7 @@ from checker.storage import Storage
 
 DATASET_BYTES = 1_000_000
 JOBS_WHILE_CHANGED = 20
+PAUSE_S = 1  # Short, since nothing that is lost meanwhile can be healed.
 
 
 @dataclass(frozen=True)
@@ -21,7 +22,6 @@ class ChangingSource:
     patience: Patience
     draw: random.Random
     storage: Storage
-    pause_seconds: float
 
     def run(self, stop: threading.Event) -> None:
         while not stop.is_set():
@@ -40,7 +40,7 @@ class ChangingSource:
             jobs += self._shuffle(name)
             for job in self.draw.sample(jobs, min(len(jobs), 1)):
                 session.cat(job)
-            if stop.wait(self.pause_seconds):
+            if stop.wait(PAUSE_S):
                 break
         self.patience.until_ok(add)  # This writes the file anew.
         session.record("mend-source", now(), Answer(), sent=sent)
