@@ -113,8 +113,9 @@ Task<> LoadUntilADiskIsBack(Duration delay, Cluster& cluster, ApiClient& api) {
   TaskGroup fault(cluster.client);
   fault.Spawn(FailOneDiskDuringALoad(cluster));
   const Result<> loaded = co_await Try(AddDataset(api, "data", 100'000, 60));
-  EXPECT_THAT(loaded.ok() ? "" : loaded.error().what(),
-              testing::Not(testing::HasSubstr("Input/output")));
+  // A worker tests its disk every 10 s, so the cluster may not know yet that it is back.
+  EXPECT_THAT(loaded.ok() ? "loaded" : loaded.error().what(),
+              testing::MatchesRegex("loaded|the load has waited 120 s for .*"));
 }
 
 TEST(Loading, BlocksThatHaveOnlyWaitedGetALastTryToo) {
