@@ -38,6 +38,21 @@ def test_workers_load_and_export_objects_through_every_fault(s3_cluster, proxy, 
     )
 
 
+def test_parts_in_a_large_workers_memory_outlast_every_fault(
+    proxy, start_cluster, monkeypatch, bucket, tmp_path
+):
+    for variable, value in KEYS.items():
+        monkeypatch.setenv(variable, value)
+    cluster, records = start_cluster(workers=1, memory="512MB"), lines(60_000)
+    bucket.put("in/a.txt", b"".join(records))
+    cluster.run("dataset", "add", "data", bucket.url("in/"))
+    job = cluster.shuffle("data", "--seed=1", "--shards=1")
+    add_faults(proxy)
+    cluster.run("export", job, bucket.url("out"))
+    assert any("partNumber=6" in path for _, path, _ in proxy.requests)
+    assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=1)
+
+
 def test_workers_read_and_write_megatrons_indexes(s3_cluster, bucket, tmp_path):
     records = documents(25_000, eos=None)
     bucket.put("in/a.bin", b"".join(records))

@@ -200,12 +200,14 @@ Task<> StreamRecords(EpochReader& reader, uint64_t begin, uint64_t end, Lanes la
 }
 
 Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned threads, Lanes lanes,
-                 std::function<void(uint64_t)> progress, ShardCommitter commit) {
+                 std::function<void(uint64_t)> progress, ShardCommitter commit,
+                 std::span<char> lent) {
   Host& host = reader.host();
   const pb::OutputPlan& plan = target.plan();
   std::unique_ptr<ShardWriter> writer;
   co_await host.Offload([&] {
     writer = std::make_unique<ShardWriter>(target.folder(), plan, target.shard(), threads);
+    writer->file().Lend(lent);
   });
 
   const PortionSink sink = [&](const Portion& portion) {

@@ -54,8 +54,10 @@ Task<> StreamRecords(EpochReader& reader, uint64_t begin, uint64_t end, Lanes la
 using ShardCommitter = std::function<void(const pb::WrittenShard&, FileWriter&)>;
 
 // Writes one shard's file, compressing on `threads`, and tells `progress` the size of each portion.
-// Throws kCorrupt, and commits nothing, if the file differs from the manifest.
+// Throws kCorrupt, and commits nothing, if the file differs from the manifest. See
+// FileWriter::Lend for `lent`.
 Task<> CopyShard(EpochReader& reader, const pb::ShardTarget& target, unsigned threads, Lanes lanes,
-                 std::function<void(uint64_t)> progress, ShardCommitter commit);
+                 std::function<void(uint64_t)> progress, ShardCommitter commit,
+                 std::span<char> lent = {});
 
 }  // namespace eshuf

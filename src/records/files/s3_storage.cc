@@ -108,6 +108,7 @@ class Writer final : public FileWriter {
   explicit Writer(const std::string& path) : object_(S3Location::Parse(path)) {}
 
   void ExpectSize(uint64_t bytes) override { object_.ExpectSize(bytes); }
+  void Lend(std::span<char> memory) override { object_.Lend(memory); }
   void Append(std::string_view bytes) override { object_.Append(bytes); }
   void Commit() override { object_.Commit(); }
   bool CommitUnlessTaken() override { return object_.CommitUnlessTaken(); }

@@ -41,6 +41,9 @@ class FileWriter {
   // A hint before the first Append, for storage that takes a file in a limited number of parts.
   virtual void ExpectSize(uint64_t /*bytes*/) {}
 
+  // For storage that must keep what it has yet to send. The memory must outlast the writer.
+  virtual void Lend(std::span<char> /*memory*/) {}
+
   virtual void Append(std::string_view bytes) = 0;
   virtual void Commit() = 0;  // Replaces any file of that name.
 

@@ -7,27 +7,31 @@
 #include "records/s3/xml.h"
 #include "runtime/base/base64.h"
 #include "runtime/base/crypto.h"
+#include "runtime/base/memory.h"
 
 namespace eshuf {
 namespace {
 
 constexpr std::string_view kMarkHeader = "x-amz-meta-eshuf-upload";
-constexpr uint64_t kPieceBytes = 64 * kKiB;
 
 }  // namespace
 
 ObjectWriter::ObjectWriter(S3Location location) : location_(std::move(location)) {}
 
+void ObjectWriter::Lend(std::span<char> memory) {
+  lent_ = memory;
+  if (spool_.size() == 0) spool_ = NewSpool();
+}
+
 void ObjectWriter::Append(std::string_view bytes) {
   while (!bytes.empty()) {
-    if (spool_.bytes == part_bytes_) {
+    if (spool_.size() == part_bytes_) {
       StartPart();
       spool_ = NextSpool();
     }
-    const std::string_view piece = bytes.substr(0, part_bytes_ - spool_.bytes);
-    spool_.file->Write(spool_.bytes, piece);
+    const std::string_view piece = bytes.substr(0, part_bytes_ - spool_.size());
+    spool_.Append(piece);
     sha256_.Add(piece);
-    spool_.bytes += piece.size();
     bytes.remove_prefix(piece.size());
   }
 }
@@ -84,22 +88,22 @@ HttpResponse ObjectWriter::Send(std::string method, HttpQuery query, HttpHeaders
 HttpResponse ObjectWriter::Put(const Spool& spool, const std::string& sha256, HttpQuery query,
                                bool with_md5) {
   std::string buffer;
-  const auto piece = [&](uint64_t offset) -> std::string_view {
-    buffer.resize(std::min(kPieceBytes, spool.bytes - offset));
-    spool.file->Read(offset, buffer);
-    return buffer;
-  };
+  const auto piece = [&](uint64_t offset) { return spool.PieceAt(offset, buffer); };
   HttpHeaders headers;
   if (with_md5) {
     RunningHash md5 = RunningHash::Md5();
-    for (uint64_t offset = 0; offset < spool.bytes; offset += kPieceBytes) md5.Add(piece(offset));
+    for (uint64_t offset = 0; offset < spool.size();) {
+      const std::string_view bytes = piece(offset);
+      md5.Add(bytes);
+      offset += bytes.size();
+    }
     headers["content-md5"] = Base64(md5.Take());
   }
   return Deliver({.method = "PUT",
                   .location = location_,
                   .query = std::move(query),
                   .headers = std::move(headers),
-                  .upload = {.size = spool.bytes, .piece = piece},
+                  .upload = {.size = spool.size(), .piece = piece},
                   .upload_sha256 = sha256});
 }
 
@@ -149,17 +153,22 @@ std::string ObjectWriter::PutPart(const Spool& spool, const std::string& sha256,
 }
 
 // Returns its spool, emptied.
-ObjectWriter::Spool ObjectWriter::AwaitOldestPart() {
+Spool ObjectWriter::AwaitOldestPart() {
   under_way_.front().etag.wait();
   PartUnderWay part = std::move(under_way_.front());
   under_way_.pop_front();
   part_etags_.push_back(part.etag.get());
-  return {.file = std::move(part.spool.file)};
+  part.spool.Clear();
+  return std::move(part.spool);
 }
 
-ObjectWriter::Spool ObjectWriter::NextSpool() {
+Spool ObjectWriter::NextSpool() {
   const bool is_free = under_way_.front().etag.wait_for(0s) == std::future_status::ready;
-  return is_free || under_way_.size() == kPartsAtOnce ? AwaitOldestPart() : Spool{};
+  return is_free || under_way_.size() == kS3PartsAtOnce ? AwaitOldestPart() : NewSpool();
+}
+
+Spool ObjectWriter::NewSpool() {
+  return lent_.size() < part_bytes_ ? Spool() : Spool(Carve<char>(lent_, part_bytes_));
 }
 
 void ObjectWriter::Complete() {

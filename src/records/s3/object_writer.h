@@ -8,15 +8,16 @@
 #include <future>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "records/s3/connection.h"
 #include "records/s3/open_uploads.h"
+#include "records/s3/spool.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/running_hash.h"
-#include "runtime/io/disk.h"
 #include "runtime/io/thread_pool.h"
 
 namespace eshuf {
@@ -28,15 +29,20 @@ constexpr uint64_t S3PartBytes(uint64_t expected_bytes) {
   return std::clamp<uint64_t>(expected_bytes / (kS3PartsMax / 5) + 1, 8 * kMiB, 5 * kGiB);
 }
 
-// The object appears at Commit, whole. A part must be kept until S3 has confirmed it, and is more
-// than a small worker can spare, so it waits in a nameless file under TMPDIR. A few parts are sent
-// while the next is appended, so a part's failure is thrown by a later call.
+// A store gives one connection far less than a link carries.
+inline constexpr size_t kS3PartsAtOnce = 4;
+
+// The object appears at Commit, whole. A few parts are sent while the next is appended, so a part's
+// failure is thrown by a later call.
 class ObjectWriter {
  public:
   explicit ObjectWriter(S3Location location);
 
   // Call it before Append, for an object that may be larger than 16 GB.
   void ExpectSize(uint64_t bytes) { part_bytes_ = S3PartBytes(bytes); }
+
+  // As many parts wait in this memory as fit. It must outlast the writer.
+  void Lend(std::span<char> memory);
 
   void Append(std::string_view bytes);
   void Commit();
@@ -46,14 +52,6 @@ class ObjectWriter {
   bool CommitUnlessTaken();
 
  private:
-  // A store gives one connection far less than a link carries.
-  static constexpr size_t kPartsAtOnce = 4;
-
-  struct Spool {
-    std::unique_ptr<File> file = CreateTemporaryFile();
-    uint64_t bytes = 0;
-  };
-
   struct PartUnderWay {
     Spool spool;
     std::future<std::string> etag;
@@ -61,7 +59,7 @@ class ObjectWriter {
 
   struct Senders {
     Poller poller;
-    ThreadPool threads{poller, kPartsAtOnce, ThreadPool::OnCancel::kWait};
+    ThreadPool threads{poller, kS3PartsAtOnce, ThreadPool::OnCancel::kWait};
   };
 
   HttpResponse Send(std::string method, HttpQuery query, HttpHeaders headers, std::string body);
@@ -72,9 +70,11 @@ class ObjectWriter {
   std::string PutPart(const Spool& spool, const std::string& sha256, const HttpQuery& query);
   Spool AwaitOldestPart();
   Spool NextSpool();
+  Spool NewSpool();
   void Complete();
 
   S3Location location_;
+  std::span<char> lent_;  // What no spool has taken yet.
   Spool spool_;
   uint64_t part_bytes_ = S3PartBytes(0);
   bool unless_taken_ = false;

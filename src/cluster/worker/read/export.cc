@@ -11,6 +11,7 @@
 #include "records/output/marker.h"
 #include "records/output/shard_check.h"
 #include "records/output/shard_writer.h"
+#include "records/s3/object_writer.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -108,8 +109,17 @@ class ExportService {
       if (!claim.CommitShard(written, file)) return;
       stamp = StampOfShard(target.folder(), target.plan(), target.shard());
     };
-    co_await CopyShard(reader, target, 1, {buffer, kLanes}, count, commit);
+    const std::optional<MemoryPool::Grant> lent = RoomForParts(target);
+    co_await CopyShard(reader, target, 1, {buffer, kLanes}, count, commit,
+                       lent ? lent->bytes() : std::span<char>());
     status.progress.set_stamp(stamp);
+  }
+
+  // Parts can also wait in files, which costs more CPU time, so this leaves half the pool to jobs.
+  std::optional<MemoryPool::Grant> RoomForParts(const pb::ShardTarget& target) {
+    if (!IsS3Url(target.folder())) return std::nullopt;
+    const uint64_t part_bytes = S3PartBytes(target.plan().record_bytes() / target.plan().shards());
+    return worker_->work.TryTake(kS3PartsAtOnce * part_bytes, worker_->work.capacity() / 2);
   }
 
   // Writing stops itself between portions: cancelling a write to slow storage would hold up the
