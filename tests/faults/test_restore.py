@@ -141,13 +141,9 @@ def test_emptied_workers_cannot_tell_a_restore_what_was_withdrawn(start_cluster,
 
 
 def grown_since_its_backup(start_cluster, path):
-    def backup_lists_the_worker():
-        cluster.run("backup", path)
-        return '"catalog/workers"' in path.read_text()
-
     cluster = start_cluster(workers=1)
     team = Team(cluster, "a", cluster.json("team", "add", "a")["token"])
-    wait_until(backup_lists_the_worker, "the worker is registered")
+    cluster.run("backup", path)
     cluster.flags = ["--workers=2"]
     cluster.up()
     return cluster, team

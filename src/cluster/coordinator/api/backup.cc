@@ -73,7 +73,7 @@ Task<std::string> AddPage(CoordinatorContext& coordinator, std::string name,
   }
   const std::string from = is_first ? "" : FromHex(name.substr(dot + 1));
   BackupPage page = co_await ListForBackup(meta, revision, from, kPageBytes);
-  if (is_first) co_await AddWorkersToBackup(meta, page.listing);
+  if (is_first) co_await AddWorkersToBackup(coordinator, page.listing);
   const std::string next = IdText(page.listing.revision) + '.' + Hex(page.next);
   if (!page.next.empty()) (void)co_await Try(HoldHistory(meta));  // etcd may be full.
   co_await coordinator.host.Offload([&] {
@@ -100,7 +100,7 @@ Task<HttpResponse> Backup(CoordinatorContext& coordinator, const ApiCall& call) 
       co_await Within(coordinator.host, kRegisterPatience, "the register of workers",
                       CountMachines(coordinator.host, coordinator.fleet.roster));
   backup["machines"] = machines;
-  if (!backup.contains("next")) co_await NoteWorkersOfBackup(coordinator.catalog.meta, machines);
+  if (!backup.contains("next")) co_await NoteWorkersOfBackup(coordinator, machines);
   HttpResponse response;
   co_await coordinator.host.Offload([&] {
     backup["sha256"] = Hex(Sha256(backup["entries"].dump()));

@@ -32,21 +32,30 @@ void AddMissing(const pb::Register& former, pb::Register& listed) {
   }
 }
 
-}  // namespace
-
-Task<> AddWorkersToBackup(MetaStore& meta, MetaListing& catalog) {
-  // A restore by an eshuf that did not know this key has left it in the catalog.
-  std::erase_if(catalog.entries, [](const auto& one) { return one.key == keys::kWorkersAtBackup; });
-  std::optional<MetaEntry> listed = co_await meta.Get(kRegisterKey);
-  if (!listed || listed->value.empty()) co_return;
-  listed->key = keys::kWorkersAtBackup;
-  catalog.entries.push_back(*std::move(listed));
+// With the workers that have only just been heard.
+Task<pb::Register> PresentWorkers(CoordinatorContext& coordinator) {
+  const std::optional<MetaEntry> entry = co_await coordinator.catalog.meta.Get(kRegisterKey);
+  pb::Register stored;
+  if (entry && !stored.ParseFromString(entry->value)) stored.Clear();
+  WorkerList listed(stored);
+  listed.Merge(coordinator.fleet.roster.members());
+  co_return listed.Stored();
 }
 
-Task<> NoteWorkersOfBackup(MetaStore& meta, uint32_t machines) {
+}  // namespace
+
+Task<> AddWorkersToBackup(CoordinatorContext& coordinator, MetaListing& catalog) {
+  // A restore by an eshuf that did not know this key has left it in the catalog.
+  std::erase_if(catalog.entries, [](const auto& one) { return one.key == keys::kWorkersAtBackup; });
+  const pb::Register workers = co_await PresentWorkers(coordinator);
+  if (workers.workers().empty()) co_return;
+  catalog.entries.push_back({keys::Of(keys::kWorkersAtBackup), workers.SerializeAsString()});
+}
+
+Task<> NoteWorkersOfBackup(CoordinatorContext& coordinator, uint32_t machines) {
   FormerCluster backup{.machines = machines};
-  const std::optional<MetaEntry> listed = co_await meta.Get(kRegisterKey);
-  if (!listed || !backup.workers.ParseFromString(listed->value)) co_return;
+  backup.workers = co_await PresentWorkers(coordinator);
+  MetaStore& meta = coordinator.catalog.meta;
   const Result<> noted = co_await Try(NoteBackup(meta, backup));
   if (noted.ok()) co_return;
   if (std::ranges::none_of(co_await meta.Members(), &MetaMember::full)) throw Error(noted.error());

@@ -11,10 +11,10 @@
 
 namespace eshuf {
 
-Task<> AddWorkersToBackup(MetaStore& meta, MetaListing& catalog);
+Task<> AddWorkersToBackup(CoordinatorContext& coordinator, MetaListing& catalog);
 
 // See NoteBackup. A store that is full takes no note, and must still be backed up.
-Task<> NoteWorkersOfBackup(MetaStore& meta, uint32_t machines);
+Task<> NoteWorkersOfBackup(CoordinatorContext& coordinator, uint32_t machines);
 
 // Adds the workers, from the entries that are about to be restored, or from those that have been.
 Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entries,
