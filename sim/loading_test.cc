@@ -238,6 +238,28 @@ TEST(Loading, NoBlockGoesToADiskThatIsKnownToHang) {
   EXPECT_EQ(outcome.counts["load_retry"], 0);
 }
 
+Task<> LoadAPartFromAWorkersMachine(Cluster& cluster, ApiClient& api) {
+  for (Machine& machine : cluster.machines | std::views::drop(1)) {
+    if (machine.hardware) machine.hardware->link_in.slowness = 150;
+  }
+  const DatasetPlan plan{
+      .records = 20'000, .record_bytes_max = 200, .blocks = 8, .parts = 5, .compresses = false};
+  const Records records(plan);
+  const std::unique_ptr<BatchSource> source = MakeSource(records, plan, 0);
+  AddOptions options{.dataset = "data", .parts = plan.parts};
+  options.is_own_host = [](const std::string& host) { return host == "m0w0"; };
+  const Instant began = cluster.client.Now();
+  co_await AddFromSource(api, std::move(options), *source);
+  EXPECT_GT(cluster.client.Now() - began, 1500ms);
+}
+
+TEST(Loading, CopiesOverSlowLinksAreNotJudgedByTheOneThatStays) {
+  const ClusterPlan plan{.machines = 5, .hardware = BedNamed("small").cluster.hardware};
+  Outcome outcome = Play(1, plan, LoadAPartFromAWorkersMachine);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_EQ(outcome.counts["load_retry"], 0);
+}
+
 // The list of blocks is then on the workers, and not in etcd.
 Task<> LoseEtcdOnceTheListIsStored(Cluster& cluster) {
   while (PlacesOf(cluster, "/d-").empty()) co_await cluster.client.Sleep(10us);

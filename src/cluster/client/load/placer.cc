@@ -79,6 +79,7 @@ std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob,
     chosen = Place(holders, hop,
                    [&](const Worker& one) { return one.listed.machine() == own_machine_; });
   }
+  const bool stays_here = chosen != nullptr;
   // If all others have failed, the one that did so longest ago is tried again.
   for (size_t forgiven = 0; chosen == nullptr && forgiven <= failed.size(); ++forgiven) {
     std::vector<Location> avoided;
@@ -91,8 +92,10 @@ std::optional<Placer::Choice> Placer::Choose(const pb::Blob& blob,
   ++chosen->calls;
   ++calls_;
   Give(*chosen, hop, static_cast<int64_t>(blob.size()));
-  return Choice{
-      .worker = WorkerId(chosen->listed.address().peer().id()), .bytes = blob.size(), .hop = hop};
+  return Choice{.worker = WorkerId(chosen->listed.address().peer().id()),
+                .bytes = blob.size(),
+                .hop = hop,
+                .stays_here = stays_here};
 }
 
 void Placer::Settle(const Choice& choice, const Result<>& outcome) {

@@ -32,8 +32,9 @@ class Placer {
  public:
   struct Choice {
     WorkerId worker;
-    uint64_t bytes;
-    size_t hop;
+    uint64_t bytes = 0;
+    size_t hop = 0;           // How many copies the blob had, up to two.
+    bool stays_here = false;  // A first copy that the client's machine keeps.
   };
 
   Placer(Host& host, const pb::UploadRequest& upload);

@@ -163,31 +163,33 @@ Task<> BlockSender::TryNextWorker(pb::LoadedBlock& loaded, BlobBytes bytes, Setb
                 [&](const auto& one) { return one.second + kLinkRest < host.Now(); });
   // After a failure the holders are suspects too, so the bytes go straight to the next worker.
   if (!blob.holders().empty() && !setbacks.any() && !failed_links_.contains(link)) bytes = {};
-  const Result<> added = co_await Try(AddCopy(choice->worker, loaded, bytes, setbacks));
+  const Result<> added = co_await Try(AddCopy(*choice, loaded, bytes, setbacks));
   session_->placer().Settle(*choice, added);
   if (added.ok()) co_return setbacks.NoteProgress();
   if (bytes.empty()) failed_links_[link] = host.Now();
   setbacks.Note(added.error(), choice->worker);
 }
 
-Task<> BlockSender::AddCopy(WorkerId worker, pb::LoadedBlock& loaded, BlobBytes bytes,
+Task<> BlockSender::AddCopy(Placer::Choice choice, pb::LoadedBlock& loaded, BlobBytes bytes,
                             const Setbacks& setbacks) {
   Host& host = session_->host();
   const Instant began = host.Now();
   pb::Blob& blob = *loaded.mutable_block()->mutable_blob();
+  const WorkerId worker = choice.worker;
   pb::Receipt receipt;
   const Duration patience = setbacks.Stretch(kCallPatience);
   co_await Race(host, Call(worker, loaded.block(), bytes, patience, receipt),
                 Race(host, CallWhenLate(worker, loaded.block(), bytes, patience, receipt),
                      ThrowWhenOverdue(worker, blob.size(), setbacks)));
-  NoteSuccess(blob.size(), !bytes.empty(), host.Now() - began);
+  last_success_ = host.Now();
+  // Beside a copy that crosses no link, all others would seem overdue.
+  if (!choice.stays_here) NoteTime(blob.size(), !bytes.empty(), host.Now() - began);
   blob.add_holders(worker);
   loaded.add_receipts(receipt.signature());
 }
 
 // The time of a short block says nothing about that of a long one.
-void BlockSender::NoteSuccess(uint64_t bytes, bool sent, Duration took) {
-  last_success_ = session_->host().Now();
+void BlockSender::NoteTime(uint64_t bytes, bool sent, Duration took) {
   if (2 * bytes < measured_bytes_) return;
   if (bytes > 2 * measured_bytes_) {
     measured_bytes_ = bytes;
@@ -223,17 +225,24 @@ Task<> BlockSender::Call(WorkerId worker, const pb::Block& block, BlobBytes byte
 
 // The same worker is asked again, since the fault is more often a connection's than its own. While
 // other calls succeed, a late one has mostly met a queue, and a second would only add to that.
+// So each second call that gains nothing doubles the wait for the next.
 Task<> BlockSender::CallWhenLate(WorkerId worker, const pb::Block& block, BlobBytes bytes,
                                  Duration patience, pb::Receipt& receipt) {
   Host& host = session_->host();
   const CallTimes& times = call_times_[bytes.empty() ? 0 : 1];
   const auto due = [&, began = host.Now()] {
-    const Duration limit = times.limit();
+    const Duration limit = times.limit() * (1 << std::min(second_calls_in_vain_, 4));
     return std::clamp(last_success_ + kStandstill, began + limit, began + (2 * limit));
   };
-  while (host.Now() < due()) co_await host.Sleep(due() - host.Now());
-  const Semaphore::Permit turn = co_await second_calls_.Acquire();
+  Semaphore::Permit turn;
+  while (host.Now() < due()) {
+    turn = {};
+    co_await host.Sleep(due() - host.Now());
+    turn = co_await second_calls_.Acquire();
+  }
+  ++second_calls_in_vain_;
   co_await Call(worker, block, bytes, patience, receipt);
+  second_calls_in_vain_ = 0;
 }
 
 Task<> BlockSender::ThrowWhenOverdue(WorkerId worker, uint64_t bytes, const Setbacks& setbacks) {

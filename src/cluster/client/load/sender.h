@@ -83,19 +83,20 @@ class BlockSender {
   Task<> AdoptLeftovers(pb::LoadedBlock& loaded);
   Task<> Finish(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks);
   Task<> TryNextWorker(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& setbacks);
-  Task<> AddCopy(WorkerId worker, pb::LoadedBlock& loaded, BlobBytes bytes,
+  Task<> AddCopy(Placer::Choice choice, pb::LoadedBlock& loaded, BlobBytes bytes,
                  const Setbacks& setbacks);
   Task<> Call(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration patience,
               pb::Receipt& receipt);
   Task<> CallWhenLate(WorkerId worker, const pb::Block& block, BlobBytes bytes, Duration patience,
                       pb::Receipt& receipt);
   Task<> ThrowWhenOverdue(WorkerId worker, uint64_t bytes, const Setbacks& setbacks);
-  void NoteSuccess(uint64_t bytes, bool sent, Duration took);
+  void NoteTime(uint64_t bytes, bool sent, Duration took);
 
   UploadSession* session_;
   const Leftovers* leftovers_;
-  Semaphore relays_{8};        // Each holds a block in memory.
-  Semaphore second_calls_{2};  // Few, so that they add little to a link that is merely slow.
+  Semaphore relays_{8};           // Each holds a block in memory.
+  Semaphore second_calls_{2};     // Few, so that they add little to a link that is merely slow.
+  int second_calls_in_vain_ = 0;  // Since one was the quicker.
   std::array<CallTimes, 2> call_times_;  // Of calls that fetch a block, and of those that send one.
   std::optional<Duration> slow_call_;    // Near the longest of the recent successful calls.
   uint64_t measured_bytes_ = 0;  // Those calls had at least half as many, and at most twice.
