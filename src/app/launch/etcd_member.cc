@@ -14,6 +14,7 @@
 #include "app/launch/etcd_version.h"
 #include "app/launch/etcd_voters.h"
 #include "cluster/coordinator/meta/etcd_damage.h"
+#include "cluster/coordinator/meta/etcd_timing.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
@@ -340,8 +341,7 @@ class EtcdMember {
         // That check refuses a learner while any voter is down. Here only stopped members are
         // removed and only learners added, and neither can cost the quorum.
         "--strict-reconfig-check=false",
-        // An election starts within twice this, which the gateway's reads wait out.
-        "--election-timeout=1300", "--pre-vote",
+        fmt::format("--election-timeout={}", kEtcdElectionTimeout / 1ms), "--pre-vote",
         // The janitor compacts much sooner, except during a backup, which this must outlast.
         "--auto-compaction-mode=periodic", "--auto-compaction-retention=30m",
         "--snapshot-count=10000", "--logger=zap",

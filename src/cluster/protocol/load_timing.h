@@ -1,4 +1,5 @@
-// The waits by which a loading client and the coordinators keep an upload alive.
+// The waits by which a loading client and the coordinators keep an upload alive, and follow
+// the workers that read its files.
 #pragma once
 
 #include <chrono>
@@ -32,6 +33,15 @@ inline constexpr std::chrono::seconds kGrantLifeUnderQuota = 8s;
 inline constexpr int kRenewalsInAGrant = 4;
 inline constexpr Duration kRenewalGapMin = 500ms;
 inline constexpr Duration kRenewalPatience = 2500ms;
+
+// A worker that reads a file sends a step at least this often. A client waits so long for one, and
+// a coordinator, which has lost blocks read again, a little longer.
+inline constexpr Duration kUnitStepInterval = 500ms;
+inline constexpr Duration kUnitStepPatience = 3s;
+inline constexpr Duration kRereadStepPatience = 5s;
+
+static_assert(4 * kUnitStepInterval < kUnitStepPatience &&
+              kUnitStepPatience <= kRereadStepPatience);
 
 // The client gives up before the cluster can, even if its last renewal was not written down.
 static_assert(kLoadSilenceMax + kLoadWritePeriod + kRenewalPatience < kUploadIdleMax);

@@ -6,15 +6,11 @@
 
 #include "cluster/protocol/limits.h"
 #include "cluster/protocol/membership.pb.h"
+#include "cluster/protocol/notice_timing.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
-
-constexpr Duration kCallPatience = 3s;
-
-// Longer than a coordinator takes to restart.
-constexpr Duration kSilenceMax = 15s;
 
 using Replies = std::vector<std::optional<pb::NoticeReply>>;
 
@@ -22,7 +18,7 @@ Task<> Tell(RpcClient& rpc, std::string address, const pb::Notice& notice,
             std::optional<pb::NoticeReply>& reply) {
   pb::Peer coordinator;
   coordinator.set_address(std::move(address));
-  auto answer = co_await Try(rpc.Ask<pb::NoticeReply>(coordinator, notice, kCallPatience));
+  auto answer = co_await Try(rpc.Ask<pb::NoticeReply>(coordinator, notice, kNoticePatience));
   if (answer.ok()) reply = std::move(answer.value());
 }
 
@@ -34,7 +30,7 @@ Task<> GiveNotice(RpcClient& rpc, std::vector<std::string> coordinators,
   pb::Notice notice;
   notice.mutable_workers()->Assign(workers.begin(), workers.end());
   std::string shown;
-  for (Instant answered = host.Now(); host.Now() - answered < kSilenceMax;
+  for (Instant answered = host.Now(); host.Now() - answered < kNoticeSilenceMax;
        co_await host.Sleep(kHeartbeatInterval)) {
     Replies replies(coordinators.size());
     co_await ForEach(host, replies.size(), replies.size(), [&](size_t index) {

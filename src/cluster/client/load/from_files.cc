@@ -11,6 +11,7 @@
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_blocks.h"
+#include "cluster/protocol/load_timing.h"
 #include "records/format/parquet_header.h"
 #include "records/s3/location.h"
 
@@ -21,9 +22,6 @@ constexpr uint64_t kUnitBytesMin = 12 * kMiB;
 constexpr uint64_t kUnitsPerCore = 8;  // At the end, cores idle for about half a unit.
 constexpr size_t kUnitsPerWorkerMin = 4;
 constexpr size_t kCopiesAtOnceMin = 256;
-
-// A worker sends a step at least twice a second.
-constexpr Duration kStepPatience = 3s;
 
 // With a unit, a longer one might not fit in a request.
 constexpr size_t kWorkersHeaderBytesMax = 24 * kKiB;
@@ -181,7 +179,7 @@ class FileLoader : public UnitLoader {
   Task<> Ask(WorkerId worker, size_t number, Setbacks& setbacks) {
     ThrowIfStuck(worker);
     Host& host = session_->host();
-    const Duration patience = setbacks.Stretch(kStepPatience);
+    const Duration patience = setbacks.Stretch(kUnitStepPatience);
     pb::LoadUnit request;
     request.set_upload(session_->request().upload());
     *request.mutable_roots() = session_->grant().roots();

@@ -16,13 +16,15 @@
 #include "cluster/coordinator/fleet/forgetting.h"
 #include "cluster/coordinator/fleet/register.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/protocol/notice_timing.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
 constexpr Duration kDrainsPeriod = 500ms;
-constexpr Duration kAskedAgainWithin = 10s;
+static_assert(2 * kDrainsPeriod < kDrainNewsAgeMax);  // Or jobs would often wait for the news.
+
 constexpr Duration kForgettingPeriod = 5s;
 
 // Missing spares do not count: a busy cluster always lacks some, and no silent worker has them.
@@ -75,7 +77,7 @@ class Membership {
       if (worker.duty == Duty::kServes) continue;  // It is silent, and may hold anything.
       unheard.erase(worker.name());
       if (worker.duty == Duty::kMaintained) continue;
-      asked_until_ = coordinator_->host.Now() + kAskedAgainWithin;
+      asked_until_ = coordinator_->host.Now() + kNoticeRepeatedWithin;
       const std::string wait = drains_.value(IdText(id), "the next check");
       if (!wait.empty()) reply.set_waits_for(wait);
     }

@@ -5,8 +5,12 @@
 
 namespace eshuf {
 
+// An election starts within twice this of the leader's silence.
+inline constexpr Duration kEtcdElectionTimeout = 1300ms;
+
 // For a call to the store. It outlasts an election.
 inline constexpr Duration kEtcdCallPatience = 4s;
+static_assert(kEtcdCallPatience > 3 * kEtcdElectionTimeout);
 
 // Before a read is also sent to members other than the usual ones, at the least.
 inline constexpr Duration kEtcdHeadStart = 300ms;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "cluster/protocol/load_timing.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 #include "runtime/io/host.h"
@@ -38,7 +39,7 @@ class Steps {
  private:
   Task<> Report(Channel& caller) {
     for (bool last = false; !last;) {
-      if (!outcome_) co_await WaitAtMost(*host_, ended_, 500ms);
+      if (!outcome_) co_await WaitAtMost(*host_, ended_, kUnitStepInterval);
       last = outcome_.has_value();
       if (last) outcome_->ThrowIfFailed();
       Step step = std::exchange(unsent_, {});

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/coordinator/fleet/survey.h"
+#include "cluster/protocol/load_timing.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -17,9 +18,6 @@ constexpr size_t kLongTriesMax = 3;
 
 // A source that refuses so many stretches is gone, and need not be asked for each of its files.
 constexpr size_t kRefusedMax = 64;
-
-// A worker sends a step twice a second.
-constexpr Duration kStepPatience = 5s;
 
 uint64_t BytesOfBlocks(const pb::RereadUnit& request) {
   uint64_t bytes = 0;
@@ -217,7 +215,7 @@ const Member* SourcePass::Choose(uint64_t bytes, const std::set<WorkerId>& tried
 
 // Takes each block that is stored off the request, so that the next worker makes only the rest.
 Task<> SourcePass::Ask(const Member& worker, pb::RereadUnit& request) {
-  RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kStepPatience);
+  RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kRereadStepPatience);
   co_await call->Send(request);
   for (pb::RereadStep step; !step.last();) {
     co_await call->Receive(step);
