@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/protocol/notice_timing.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/worker_state.h"
 #include "runtime/base/bytes.h"
@@ -22,7 +23,7 @@ constexpr Duration kSettlingTime = 3 * kHeartbeatInterval;
 constexpr Duration kUsualGapMax = kHeartbeatInterval + kReviewInterval;
 
 // A notice may arrive after its node has restarted, so one that is not repeated lapses.
-constexpr int64_t kNoticeTicks = 10s / kReviewInterval;
+constexpr int64_t kNoticeTicks = kNoticeRepeatedWithin / kReviewInterval;
 
 constexpr size_t kShownMax = 65'536;
 
