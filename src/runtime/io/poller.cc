@@ -47,15 +47,12 @@ Poller::Poller()
       bell_watch_(*this, bell_.get()) {}
 
 void Poller::Poll(Duration at_most) {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (next_turn_.has_waiters() || !posted_.empty()) at_most = 0s;
-    may_sleep_ = at_most > 0s;
-  }
   // All of them, so that after a pause no answer that came in time is left to its timeout.
-  while (TakeEvents(at_most) == kEventsAtOnce) at_most = 0s;
+  for (at_most = next_turn_.has_waiters() ? 0s : at_most; TakeEvents(at_most) == kEventsAtOnce;) {
+    at_most = 0s;
+  }
   next_turn_.NotifyAll();
-  RunPosted();
+  if (bell_watch_.reading.ready.exchange(false)) RunPosted();
 }
 
 size_t Poller::TakeEvents(Duration at_most) {
@@ -77,13 +74,12 @@ size_t Poller::TakeEvents(Duration at_most) {
 
 void Poller::Post(std::function<void()> act) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(may_sleep_, false)) eventfd_write(bell_.get(), 1);
+  if (posted_.empty()) eventfd_write(bell_.get(), 1);
   posted_.push_back(std::move(act));
 }
 
 void Poller::RunPosted() {
   std::unique_lock lock(mutex_);
-  may_sleep_ = false;
   const std::vector<std::function<void()>> acts = std::exchange(posted_, {});
   lock.unlock();
   for (const std::function<void()>& act : acts) act();

@@ -66,7 +66,6 @@ class Poller {
 
   std::mutex mutex_;
   std::vector<std::function<void()>> posted_;
-  bool may_sleep_ = false;  // Otherwise the loop needs no bell to see what is posted.
 };
 
 // Returns at the next SIGINT or SIGTERM. One task of a process may wait at a time.
