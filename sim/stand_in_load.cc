@@ -22,7 +22,7 @@ constexpr uint64_t kBlockRecords =
 constexpr size_t kBlocksInAUnit = 8;
 constexpr size_t kPartsAtOnce = 32;
 constexpr size_t kCopies = 3;
-constexpr uint64_t kStraysMax = 700'000;  // More than the healer deletes in one pass.
+constexpr uint64_t kStraysMax = 400'000;  // More than the healer deletes in one pass.
 
 pb::UploadRequest RequestFor(size_t part, size_t parts) {
   pb::UploadRequest request;

@@ -19,7 +19,7 @@ namespace {
 constexpr Duration kDeletePatience = 60s;
 constexpr size_t kAskedAtOnce = 64;
 constexpr size_t kNamesInARequest = 1024;
-constexpr size_t kStraysInAPass = 400'000;  // A load that failed may have left a hundred million.
+constexpr size_t kStraysInAPass = 150'000;  // A load that failed may have left a hundred million.
 constexpr const char* kPassedKey = "healing/gate";
 
 class Gate {
