@@ -77,6 +77,7 @@ To understand the design, read the first entry of each group, in this order.
 | [etcd-versions](etcd-versions.md) | A node checks the cluster's version before its member drops any data. |
 | [coordinator-heap](coordinator-heap.md) | Parsed documents were most of a coordinator's heap. |
 | [documents-at-scale](documents-at-scale.md) | Workers list hashes, and a dataset's blocks are stored as columns. |
+| [a-petabyte](a-petabyte.md) | Surveys judge sets of holders instead of blocks, and one call heals several blocks. |
 | [many-epochs](many-epochs.md) | With thousands of kept epochs, most of the time went into reading etcd again. |
 | [stored-versions](stored-versions.md) | An older program must refuse newer data, and not take it for damage. |
 | [upgrading](upgrading.md) | What a rolling upgrade from 0.1.0 does. |

@@ -49,7 +49,9 @@ so differences of under a half mean little.
 So the check misses its aim of 10 CPU-seconds, and at this size the columns did not shorten it. It is three surveys: a look, the deletion of
 the load's lists, and a look after that. One offloaded call took 5.3 s, probably `PlanHealing`, which allocates several vectors for each block.
 
-## What failed, and what is left
+## What failed, and what was left
+
+[A later entry](a-petabyte.md) goes on from here.
 
 - A small document was at first sent in five pieces. Each costs a worker a call to its disk, and a load beside a slow disk failed. Pieces that fit one frame are now joined.
 - **1 PB is not shown.** `full_job --workers 4000 --gb-each 250` was stopped after 35 minutes, still in its load and at 18 GB. Half of the samples were in `malloc`, whose one heap the
