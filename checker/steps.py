@@ -354,7 +354,8 @@ class Part:
     def _come_back(self) -> None:
         self.server.start()
         time.sleep(FAULT_S / 4)
-        _require(self.admin.wait_for_healing(), "healing")
+        # A cache survives the next loss without, and cannot heal while its source is spoilt.
+        _require(self.args.cache or self.admin.wait_for_healing(), "healing")
 
 
 def main() -> None:
