@@ -106,6 +106,26 @@ TEST(Racks, ADarkOneStopsNoLoadAndGetsItsCopiesWhenItReturns) {
   }
 }
 
+// It may be full only between two of the healer's rounds, and yet at the look at the new epoch.
+Task<> CommitWhileARackIsBrieflyFull(Duration delay, Cluster& cluster, ApiClient& api) {
+  co_await DealToRacks(cluster, 3);
+  co_await AddDataset(api, "data", 100'000, 3);
+  co_await cluster.client.Sleep(delay);
+  InRack(cluster, "r2", [](Machine& one) { ++one.workers.front().disk.fillers; });
+  co_await TimeJob(api, "data", "1");
+  co_await cluster.client.Sleep(1s);
+  InRack(cluster, "r2", [](Machine& one) { --one.workers.front().disk.fillers; });
+  co_await cluster.client.Sleep(40s);
+  EXPECT_EQ(FewestRacks(cluster, "/d-"), 3);
+}
+
+TEST(Racks, OneThatWasFullForAMomentGetsItsCopies) {
+  for (int seconds = 0; seconds < 6; ++seconds) {
+    const Script script = std::bind_front(CommitWhileARackIsBrieflyFull, seconds * 1s);
+    EXPECT_EQ(Play(1, {.machines = 6}, script).violation, "");
+  }
+}
+
 Task<> NameRacksLater(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 1'000'000, 300);
   co_await TimeJob(api, "data", "1");

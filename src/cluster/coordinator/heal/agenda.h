@@ -70,6 +70,7 @@ class Finding {
   uint64_t fingerprint = 0;               // See Stock.
   uint32_t copies_possible = UINT32_MAX;  // Of its document, with the machines that there were.
   size_t racks = SIZE_MAX;                // That its document could be in.
+  std::vector<uint64_t> full_racks;
   Instant begun = Instant::min();
   uint64_t begun_in = 0;  // The change of the workers.
   size_t blobs = 0;

@@ -137,6 +137,10 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.fingerprint = sight.survey.fingerprint();
   finding.copies_possible = sight.document_counts.possible;
   finding.racks = std::min(sight.racks.size(), sight.document_counts.wanted);
+  finding.full_racks.clear();
+  for (const auto& [rack, has_room] : sight.racks) {
+    if (!has_room) finding.full_racks.push_back(rack);
+  }
   finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
   finding.sources = plan.left.blobs_lost > 0 ? SourcesOf(sight) : std::vector<OwnerId>();
   if (plan.left.blobs_lost == 0) finding.rebuild = {};

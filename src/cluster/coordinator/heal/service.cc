@@ -225,12 +225,13 @@ class Rounds {
     }
     const uint32_t possible = roster_->CopiesWritable(coordinator_->options.DocumentCopies());
     const RoomByRack room = RoomInRacks(*roster_);
-    const bool room_has_changed = std::exchange(room_in_racks_, room) != room;
+    const auto has_room = [&](uint64_t rack) { return room.contains(rack) && room.at(rack); };
     const size_t racks = std::min<size_t>(room.size(), possible);
     for (auto& [holding, finding] : agenda_->all()) {
       const bool amiss = !finding.left.none() || finding.failing;
       const bool has_new_places = possible > finding.copies_possible || racks > finding.racks ||
-                                  (room_has_changed && finding.left.blobs_sharing_racks > 0);
+                                  (finding.left.blobs_sharing_racks > 0 &&
+                                   std::ranges::any_of(finding.full_racks, has_room));
       if (amiss ? !changed : !has_new_places) continue;
       finding.look = finding.rebuild = {};
       agenda_->AskForLook(holding);
@@ -356,7 +357,6 @@ class Rounds {
   Instant evened_at_;
   Instant quiet_from_ = host_->Now() + kQuietAfter;
   FleetState state_{};
-  RoomByRack room_in_racks_;
   std::optional<Situation> checked_in_;
   TaskGroup rebuilds_{*host_};
 };
