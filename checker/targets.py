@@ -47,7 +47,8 @@ class Targets:
     def finish(self) -> None:
         self.session.note_calm()
         events = history.load([self.session.recorder.path])
-        for job in {event.job for event in events if event.kind == "submit" and event.ok}:
+        submits = (x for x in events if x.kind == "submit" and x.team == self.session.team)
+        for job in {event.job for event in submits if event.ok}:
             self.patience.read_and_verify(self.session, job)
             self.patience.until_answered(partial(self.session.remove, job))
         self.patience.until_answered(partial(self.session.remove_dataset, DATASET))
