@@ -32,7 +32,7 @@ from eshuf.stretches import Stretch, next_window, query_for, requests_for, stret
 # A window is what is fetched together. When many ranks share an epoch, a window reaches over many
 # segments, and so over many workers. The first has one stretch, so that all ranks start soon.
 _WINDOW_STRETCHES_MAX = 256
-_WINDOW_BYTES_MAX = 16 << 20
+_WINDOW_BYTES_MAX = 30 << 20
 _WINDOWS_AHEAD = 2
 _LISTED_FIRST = 4
 _LISTED_MAX = 256
@@ -48,9 +48,6 @@ _AVOID_SECONDS = 60.0
 _UNRELAYED_SECONDS = 10.0  # After a relay has failed or refused.
 _LISTING_SECONDS = 60.0
 _SPARELESS_LISTING_SECONDS = 2.0
-
-# Trainers seed `random` alike on all ranks, and count on no one else drawing from it.
-_dice = random.SystemRandom()
 
 # Given the digest of a removed epoch, has it shuffled again and returns the path of the new job.
 Reshuffle: TypeAlias = Callable[[str], str]
@@ -187,7 +184,7 @@ class ClusterEpoch(SummarisedEpoch):
             stretches = self._stretches(runs, self._patience(), options, starts=count == 1)
             while window := next_window(stretches, _WINDOW_BYTES_MAX, count):
                 if count == 1:  # All ranks connect at once, so they take all holders.
-                    _dice.shuffle(window[0].holders)
+                    _shuffle(window[0].holders)
                 yield partial(self._read_window, window)
                 runs = runs.within(window[-1].runs.end, runs.end)
                 count = min(2 * count, _WINDOW_STRETCHES_MAX)
@@ -206,7 +203,7 @@ class ClusterEpoch(SummarisedEpoch):
 
     def _read_window(self, window: list[Stretch]) -> list[Iterator[bytes]]:
         requests = requests_for(window, self._best_first)
-        _dice.shuffle(requests)  # All ranks need this window now, and should not queue in step.
+        _shuffle(requests)  # All ranks need this window now, and should not queue in step.
         reads = (partial(self._read_bundle, *each) for each in requests)
         found: dict[int, Iterator[bytes]] = {}
         for (_, bundle), parts in zip(requests, prefetched(reads, _REQUESTS_AHEAD), strict=True):
@@ -314,6 +311,11 @@ def _download(holder: str, path: str, timeout_seconds: float) -> bytes:
     if zlib.crc32(memoryview(answer.body)[:-4]).to_bytes(4, "little") != answer.body[-4:]:
         raise UnavailableError(f"{holder}: its answer fails its checksum")
     return answer.body
+
+
+def _shuffle(items: list[Any]) -> None:
+    """Trainers seed `random` alike on all ranks, and count on no one else drawing from it."""
+    random.Random().shuffle(items)
 
 
 def _have_spares(stretches: list[Stretch]) -> bool:

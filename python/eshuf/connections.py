@@ -3,15 +3,18 @@
 import atexit
 import functools
 import http.client
+import io
 import json
 import os
 import select
+import socket
 import ssl
+import struct
 import threading
 import time
 import urllib.parse
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from eshuf.errors import UnavailableError
 
@@ -34,6 +37,29 @@ class Answer(NamedTuple):
 
 class UnheardError(UnavailableError):
     """The request has certainly changed nothing, and never will."""
+
+
+class _PlainSocket(socket.socket):
+    """Receives a body in one call, and has the kernel keep the time. Python would make two calls
+    for each piece that arrives, and wait for the interpreter after each."""
+
+    def settimeout(self, seconds: float | None) -> None:
+        self._patience_seconds = seconds = seconds or 0.0
+        # A call that has got some bytes waits out its time, so silence is timed in several.
+        for option, limit in (socket.SO_SNDTIMEO, seconds), (socket.SO_RCVTIMEO, seconds / 8):
+            timeval = struct.pack("ll", *divmod(round(limit * 1e6), 10**6))
+            self.setsockopt(socket.SOL_SOCKET, option, timeval)
+
+    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:  # noqa: ANN401
+        if len(buffer) > io.DEFAULT_BUFFER_SIZE:  # Only a read of a known length is so large.
+            flags |= socket.MSG_WAITALL
+        deadline = time.monotonic() + self._patience_seconds
+        while True:
+            try:
+                return super().recv_into(buffer, nbytes, flags)
+            except BlockingIOError:
+                if time.monotonic() >= deadline:
+                    raise TimeoutError("timed out") from None
 
 
 class _Idle(NamedTuple):
@@ -120,6 +146,9 @@ def _connect(scheme: str, address: str, timeout_seconds: float) -> http.client.H
         else:
             connection = http.client.HTTPConnection(address, timeout=timeout_seconds)
         connection.connect()
+        if scheme != "https":
+            connection.sock = _PlainSocket(fileno=connection.sock.detach())
+            connection.sock.setblocking(True)
     except (OSError, http.client.HTTPException) as error:
         raise UnheardError(f"{address}: {error}") from error
     return connection

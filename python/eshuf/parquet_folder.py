@@ -21,8 +21,7 @@ from eshuf.runs import Runs
 from eshuf.stores import Store
 
 _PART_HEAD = struct.Struct("<II")
-_GROUPS_AHEAD = 4
-_SPARSE_GROUPS_AHEAD = 12  # If most pages are skipped, so many take no more memory.
+_GROUPS_AHEAD = 4  # More threads only wait for the interpreter.
 _PAGE_BYTES = 256 << 10  # About, and decoded.
 
 
@@ -66,9 +65,7 @@ class ParquetFolderEpoch(ParquetEpoch):
             begin = end
 
     def _tables(self, runs: Runs) -> Iterator[pa.Table]:
-        gap_bytes = (runs.stride - runs.run) * self._bytes / max(1, len(self))
-        is_sparse = runs.is_sparse and gap_bytes > 4 * _PAGE_BYTES
-        return prefetched(self._reads(runs), _SPARSE_GROUPS_AHEAD if is_sparse else _GROUPS_AHEAD)
+        return prefetched(self._reads(runs), _GROUPS_AHEAD)
 
     def _read_footer(self, shard: int = 0) -> bytes:
         return self._read_block(shard, len(self._marks[shard]) // MARK.size - 2)[1]

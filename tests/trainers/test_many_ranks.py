@@ -1,9 +1,11 @@
 """What thousands of ranks need: shared work at the start, few requests, and kept connections."""
 
+import contextlib
 import http.server
 import json
 import multiprocessing
 import os
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -77,8 +79,12 @@ def test_any_listing_names_first_the_holder_that_has_had_no_turn_for_longest(
         return json.loads(fetch(cluster, path).body)["segments"]
 
     def settled_listing():
-        later = listed((whole := listed(0))[1]["begin"])
-        return whole[1:] == later and all(len(each["holders"]) > 1 for each in whole) and whole
+        later = listed((whole := listed(0))[len(whole) // 2]["begin"])
+        return (
+            whole[len(whole) // 2 :] == later
+            and all(len(each["holders"]) > 1 for each in whole)
+            and whole
+        )
 
     job = commit(cluster, tmp_path, name, made_up.typical(40_000)).job
     client_of(cluster).job(job).wait(all_copies=True)
@@ -126,7 +132,7 @@ def test_stretches_cover_a_share_once_and_are_bounded(records, run, stride):
     bounds = [bound for each in found for bound in (each.runs.begin, each.runs.end)]
     assert bounds == sorted(bounds)
     assert all(each.runs.begin // records == (each.runs.end - 1) // records for each in found)
-    assert all(0 < each.memory_bytes < 6_000_000 for each in found)
+    assert all(0 < each.memory_bytes < 12_000_000 for each in found)
 
 
 def test_ranks_with_small_slices_ask_the_same_holder_for_what_fits_its_cache():
@@ -202,3 +208,20 @@ def test_an_older_cluster_is_not_taken_for_a_removed_job(server):
     server.statuses = [404]
     with pytest.raises(RefusedError, match="newer cluster"):
         call(server)
+
+
+@pytest.mark.parametrize("sent", [0, 1, 300_000, 1_000_000])
+def test_a_body_comes_whole_or_its_silence_is_noticed(sent):
+    body = os.urandom(1_000_000)
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        url, is_whole = f"http://127.0.0.1:{listener.getsockname()[1]}/", sent == len(body)
+        answer = pool.submit(api.request, url, PATIENCE_S if is_whole else 0.5, {})
+        with listener.accept()[0] as connection:
+            with contextlib.suppress(ConnectionError):  # On a busy machine, it has left already.
+                connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n")
+                connection.sendall(body[:sent])
+            if is_whole:
+                assert answer.result().body == body
+            else:
+                with pytest.raises(UnavailableError, match="timed out"):
+                    answer.result(PATIENCE_S)

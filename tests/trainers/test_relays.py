@@ -93,27 +93,30 @@ def relayed(monkeypatch):
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize("harm", ["kill", "pause"])
-def test_ranks_get_their_batches_through_relays_and_outlast_one(stored, relayed, harm):
+def test_ranks_get_their_batches_through_relays_and_outlast_one(stored, relayed, monkeypatch, harm):
     def begin(rank):
         own = client_of(cluster).job(epoch.job).wait()
         batches = Batches(own, 100, tail="short", rank=rank, ranks=32).read(777)
-        return next(batches), batches
+        return next(batches), batches, own
 
     def begin_all():
         begun = [*pool.map(begin, range(32))]
-        return relayed and begun
+        return relayed and not any(own._avoid_until for *_, own in begun) and begun
 
+    monkeypatch.setattr(cluster_epoch, "_LISTING_SECONDS", 3000)  # So the relay is asked again.
     cluster, epoch = stored
     workers = cluster.json("workers")["workers"]
     with ThreadPoolExecutor(32) as pool:
         begun = wait_until(begin_all, "a relay has served")
-        [name] = [each["name"] for each in workers if each["url"].endswith(relayed[0])]
+        url = f"http://{relayed[-1]}"
+        [name] = [each["name"] for each in workers if each["url"] == url]
         getattr(next(each for each in cluster.workers if each.name == name), harm)()
         ranks = [*pool.map(lambda each: [each[0], *each[1]], begun)]
     same = [x for step in zip(*ranks, strict=True) for own in step for x in own] == epoch.order[
         777:
     ]
     assert same
+    assert any(url in own._avoid_until for *_, own in begun)
 
 
 def test_relayed_sequences_are_those_of_the_holders(start_cluster, tmp_path, relayed):
@@ -141,14 +144,18 @@ def test_a_relay_refuses_bad_bands_and_a_removed_epoch(stored):
     def ask(band):
         return fetch(cluster, f"{address}?begin=0&end=8&offset=3&run=1&stride=8&band={band}")
 
+    def listing_with_a_relay():
+        listing = json.loads(fetch(cluster, f"/v1/jobs/{epoch.job}/segments?relay=0").body)
+        return listing.get("relay") and listing
+
     cluster, epoch = stored
-    listing = json.loads(fetch(cluster, f"/v1/jobs/{epoch.job}/segments?relay=0").body)
+    listing = wait_until(listing_with_a_relay, "a worker is live")
     address = listing["relay"]["url"] + listing["path"]
     for band in "0,8,0", "0,8,0,3", "1,8,0,4", "0,7,0,4", "0,8,8,4", "0,8,0,9", "0,40009,0,4":
         assert ask(band).status == 400, band
     assert ask("0,8,0,4&numbers=1").status == 400
     assert ask(f"0,{2**60},0,4").status == 503
-    wait_until(lambda: ask("0,8,2,2").status != 503, "a holder has answered in time")
-    assert ask("0,8,2,2").body[4:-4] == epoch.order[3]
+    answer = wait_until(lambda: (x := ask("0,8,2,2")).status != 503 and x, "a holder is in time")
+    assert answer.body[4:-4] == epoch.order[3]
     cluster.run("rm", epoch.job)
     wait_until(lambda: ask("0,8,2,2").status == 404, "the address is refused")
