@@ -137,6 +137,30 @@ TEST(Reading, TheSegmentsOfASlowSoleHolderAreRebuilt) {
   for (uint64_t seed = 1; seed <= 4; ++seed) EXPECT_LT(SlowdownByASlowHolder(seed, false), 5);
 }
 
+Task<> ReadTwiceFromTheOneSlowHolder(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 2'000'000, 2);
+  co_await TimeJob(api, "data", "1", false);
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  cluster.machines.front().workers.front().process.network().slowness = 20;
+  cluster.machines.back().present = true;
+  cluster.machines.back().workers.front().Resume(false);
+  double first = 0;
+  co_await TimeRead(api, job, first);
+  double second = 0;
+  co_await TimeRead(api, job, second);
+  EXPECT_LT(second, first / 2);
+}
+
+TEST(Reading, ASlowHolderOfAWholeEpochIsComparedWithOtherWorkers) {
+  ClusterPlan plan;
+  plan.machines = 1;
+  plan.copies = 1;
+  plan.links.delay = 5ms;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_EQ(Play(seed, plan, ReadTwiceFromTheOneSlowHolder).violation, "");
+  }
+}
+
 Task<> SlowEachInTurnAndThenAll(Cluster& cluster, Host& host) {
   const auto set_slowness = [&](size_t machine, int slowness) {
     cluster.machines[machine % 3].workers.front().process.network().slowness = slowness;

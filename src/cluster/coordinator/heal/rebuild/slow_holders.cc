@@ -19,6 +19,7 @@ constexpr int kTimesSlower = 4;
 constexpr Duration kDelayUnfelt = 50ms;
 constexpr uint64_t kProbeBytes = 64 * kKiB;
 constexpr size_t kSegmentsCompared = 8;
+constexpr size_t kWorkersComparedMin = 4;
 
 struct Probe {
   pb::Blob blob;
@@ -63,6 +64,10 @@ Task<std::set<WorkerId>> FindSlowHolders(Fleet fleet, const PackedEpoch& epoch, 
     for (const WorkerId holder : HoldersOf(segment.blob())) {
       if (fleet.roster.IsLive(holder)) probes.emplace(holder, Probe{.blob = segment.blob()});
     }
+  }
+  // A small epoch may have no other holders. These check no bytes.
+  for (const Member* const worker : fleet.roster.Usable()) {
+    if (probes.size() < kWorkersComparedMin) probes.try_emplace(worker->id());
   }
   for (int round = 0; round < kRounds && !slow.empty(); ++round) {
     if (round > 0) co_await fleet.host.Sleep(kRoundPause);
