@@ -9,14 +9,17 @@
 namespace eshuf {
 namespace {
 
-Task<> FindCutsOfOne(WorkerContext& worker, const pb::CutSegment& request, pb::SegmentCuts& cuts) {
+// A failure must not cancel the others, since that would wait for the disk.
+Task<> FindCutsOfOne(WorkerContext& worker, const pb::CutSegment& request, pb::SegmentCuts& cuts,
+                     std::optional<Error>& failure) {
   const std::span records(request.records().data(), request.records().size());
-  co_await worker.host.Offload([&] {
+  const Result<> found = co_await Try(worker.host.Offload([&] {
     for (const SegmentCut& cut : CutSegment(worker.blobs, request.segment(), records)) {
       cuts.add_offsets(cut.offset);
       cuts.add_crcs(cut.crc);
     }
-  });
+  }));
+  if (!found.ok()) failure = found.error();
 }
 
 }  // namespace
@@ -38,11 +41,13 @@ void ListSegments(BlobStore& store, const pb::SurveyJob& request, pb::JobSurvey&
 
 Task<pb::CutsOfSegments> FindCuts(WorkerContext& worker, const pb::CutSegments& request) {
   pb::CutsOfSegments reply;
+  std::optional<Error> failure;
   co_await ForEach(worker.host, request.segments_size(), request.segments_size(),
                    [&](size_t index) {
                      return FindCutsOfOne(worker, request.segments(static_cast<int>(index)),
-                                          *reply.add_segments());
+                                          *reply.add_segments(), failure);
                    });
+  if (failure) throw Error(*failure);
   co_return reply;
 }
 
