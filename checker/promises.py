@@ -1,6 +1,7 @@
 """Judges a history by the numbered promises of docs/guarantees.md."""
 
 import json
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, groupby, pairwise
@@ -17,9 +18,10 @@ from checker.facts import (
     is_after,
     state_shown,
 )
-from checker.history import FINAL_STATES
+from checker.history import FINAL_STATES, Event
 
 COMMAND_PATIENCE_S = 60
+START_S = 10
 UNEXPLAINED_WAIT_S = 30  # These two outlast the faults that the checker is meant for.
 RETIREMENT_DELAY_S = 120
 
@@ -204,6 +206,13 @@ def _check_submissions(history: History) -> Iterator[Violation]:
                 yield Violation(8, f"the same request had given {earlier.submit.job}", later.submit)
 
 
+def _never_began(event: Event) -> bool:
+    """A load lists its objects before it asks a coordinator."""
+    if re.match(r"eshuf: s3://\S+ cannot connect", event.error):
+        return event.kind == "add" and event.end - event.begin < START_S
+    return event.error.startswith("eshuf: cannot connect") and not event.got.get("bytes")
+
+
 def _check_commands(history: History) -> Iterator[Violation]:
     owed = [
         read
@@ -219,8 +228,11 @@ def _check_commands(history: History) -> Iterator[Violation]:
     for dataset in history.datasets.values():
         owed += [e for x in dataset.parts() for e in x if e.sent["data"] == x[0].sent["data"]]
     for event in owed:
-        never_began = event.error.startswith("eshuf: cannot connect") and not event.got.get("bytes")
-        if not event.ok and not never_began and event.end - event.begin < COMMAND_PATIENCE_S:
+        if (
+            not event.ok
+            and not _never_began(event)
+            and event.end - event.begin < COMMAND_PATIENCE_S
+        ):
             yield Violation(11, "a command gave up early", event)
     for event in history.events:
         if event.error in ("hung", "crashed"):
