@@ -1,5 +1,5 @@
 // Many machines are told that they will be taken away, and are drained against that deadline.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -89,6 +89,25 @@ TEST(Notice, AThirdOfTheMachinesLeaveBesideJobsAndNoBlockIsLost) {
 // More than the healer looks at at once.
 TEST(Notice, NoDatasetsLastCopiesWaitForTheFurtherCopiesOfOthers) {
   EXPECT_EQ(Play(2, SlowLinks(), std::bind_front(GiveNotice, 100)).violation, "");
+}
+
+Task<> DrainBesideANotice(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 16);
+  Machine& drained = cluster.machines[0];
+  Server& rebooted = cluster.machines[1].workers.front();
+  co_await sim::GiveNotice(cluster, cluster.machines[1]);
+  co_await SetDraining(cluster, drained, true);
+  EXPECT_FALSE(co_await AwaitDrained(cluster, cluster.client, drained, 8s));
+  rebooted.Halt(false);
+  rebooted.Resume(false);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, drained, 30s));
+  Destroy(drained);
+  EXPECT_THAT(PlacesOf(cluster, kBlocks),
+              testing::Each(testing::Pair(testing::_, testing::SizeIs(3))));
+}
+
+TEST(Notice, AnotherMachinesDrainStillOwesItCopies) {
+  EXPECT_EQ(Play(1, {.machines = 4}, DrainBesideANotice).violation, "");
 }
 
 }  // namespace

@@ -47,13 +47,14 @@ Task<> DrainWatch::Update() {
   for (auto& [id, state] : states_) {
     if (is_over(state)) continue;
     state.situation = situation;
-    state.waits_for = metadata_is_lost ? kRestore : WhyNeeded(id, dependence);
-    if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, before);
+    const bool is_notice = state.revision < 0;
+    state.waits_for = metadata_is_lost ? kRestore : WhyNeeded(id, is_notice, dependence);
+    if (state.waits_for.empty()) state.waits_for = WhyNeeded(id, is_notice, before);
     if (!state.waits_for.empty()) {
       state.older_writers.reset();
       continue;
     }
-    if (state.revision < 0 && writers_need_leavers) continue;
+    if (is_notice && writers_need_leavers) continue;
     Writers older = state.older_writers.value_or(writers);
     std::erase_if(older, [&](const auto& writer) { return !writers.contains(writer.first); });
     if (!older.empty()) state.waits_for = older.begin()->second + " to end";
@@ -83,12 +84,16 @@ Task<Writers> DrainWatch::ListWriters() {
   co_return writers;
 }
 
-std::string DrainWatch::WhyNeeded(const std::string& id, const Dependence& dependence) const {
+std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,
+                                  const Dependence& dependence) const {
   const Roster& roster = coordinator_->fleet.roster;
   const Member* const worker = roster.Find(WorkerId(ParseId(id).value_or(0)));
   if (worker != nullptr && !worker->drains()) return kCopying;
-  // Healing settles for one copy on each machine that answers, but a drain must not.
-  const uint32_t owed = std::min(roster.MachinesStaying(), coordinator_->options.DocumentCopies());
+  // Healing settles for one copy on each machine that answers, but a drain must not. A machine that
+  // has given notice may only be rebooting, so only a notice may do without it.
+  const uint32_t wanted = coordinator_->options.DocumentCopies();
+  const uint32_t owed =
+      is_notice ? std::min(roster.MachinesStaying(), wanted) : roster.CopiesOwed(wanted);
   if (std::string wait = roster.WaitFor(owed); !wait.empty()) return wait;
   if (dependence.on_all_silent && (worker == nullptr || !worker->live)) {
     return "it to answer, since it may hold data that is missing";

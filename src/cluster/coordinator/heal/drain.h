@@ -27,7 +27,8 @@ class DrainWatch {
 
  private:
   Task<Writers> ListWriters();
-  [[nodiscard]] std::string WhyNeeded(const std::string& id, const Dependence& dependence) const;
+  [[nodiscard]] std::string WhyNeeded(const std::string& id, bool is_notice,
+                                      const Dependence& dependence) const;
 
   CoordinatorContext* coordinator_;
   Check check_;
