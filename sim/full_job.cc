@@ -26,6 +26,7 @@ struct Size {
   uint32_t crowd = 0;  // Jobs at once.
   bool faults = true;
   bool is_loaded = false;
+  bool is_cache = false;
   bool with_upkeep = false;
   bool with_jobs = true;
 
@@ -73,7 +74,11 @@ class FullJob {
                "on loop", "stall", "offload", "messages", "bytes", "heap");
     co_await Measure("idle", host.Sleep(10s));
     StandInLoad load(cluster_, api_, commons_, workers_, size_.Records(), size_.parts);
-    co_await Measure("load", size_.is_loaded ? load.Skip() : load.Run());
+    if (size_.is_cache) {
+      co_await load.Cache();
+    } else {
+      co_await Measure("load", size_.is_loaded ? load.Skip() : load.Run());
+    }
     co_await Measure("checking the dataset", UntilWhole(10s));
     if (size_.with_upkeep) {
       co_await Measure("deleting a failed load", UntilDeleted(load.LeaveStrays()));
@@ -92,8 +97,12 @@ class FullJob {
     const Duration job_time = world_->now() - began;
     co_await Measure("manifest and plan", Describe());
     if (size_.faults) {
-      co_await Measure("job with a worker killed",
-                       Race(host, Shuffle("second"), KillOne(job_time * 7 / 10)));
+      if (size_.is_cache) {
+        co_await api_.Delete("/v1/jobs/" + job_);  // Or it would be rebuilt meanwhile.
+        --epochs_;
+      }
+      co_await Measure(size_.is_cache ? "job with a tenth killed" : "job with a worker killed",
+                       Race(host, Shuffle("second"), Kill(job_time * 7 / 10)));
       if (!killed_) world_->Fail("the job ended before the worker was killed");
       co_await Measure("healing", UntilWhole(20s));
     }
@@ -163,9 +172,10 @@ class FullJob {
     commons_.counts["bytes in the dataset's document"] = dataset->contents().document().size();
   }
 
-  Task<> KillOne(Duration after) {
+  Task<> Kill(Duration after) {
     co_await cluster_.client.Sleep(after);
-    workers_.back().Kill();
+    const size_t victims = size_.is_cache ? DivideUp(workers_.size(), 10) : 1;
+    for (size_t index = 1; index <= victims; ++index) workers_[workers_.size() - index].Kill();
     killed_ = true;
     co_await Forever();
   }
@@ -229,6 +239,7 @@ int Main(int argc, char** argv) {
   app.add_option("--crowd", size.crowd, "At the end, run so many jobs at once");
   app.add_flag("!--no-faults", size.faults, "Kill no worker");
   app.add_flag("--loaded", size.is_loaded, "Put the dataset there without the coordinator");
+  app.add_flag("--cache", size.is_cache, "Put it there as a cache, and kill a tenth in a job");
   app.add_flag("!--no-jobs", size.with_jobs, "Run no job");
   app.add_flag("--upkeep", size.with_upkeep, "Also delete, restart, heal, even out and remove");
   app.add_flag("--verbose", verbose, "Print the coordinator's log");

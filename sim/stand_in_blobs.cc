@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kTimeToDescribe = 100us;  // A blob, by one read of its end.
 constexpr Duration kSignOfLifePeriod = 500ms;
 constexpr size_t kBlobsInAPage = 2048;
+constexpr uint64_t kStoreBytesPerMicrosecond = 139;  // 100 GB/s for 720 workers.
 
 }  // namespace
 
@@ -42,6 +43,7 @@ void StandInBlobs::ServeOn(RpcServer& server) {
   server.Handle(*this, &StandInBlobs::Copy);
   server.Handle(*this, &StandInBlobs::Put);
   server.Handle(*this, &StandInBlobs::Read);
+  server.Handle(*this, &StandInBlobs::Reread);
 }
 
 StandInBlobs::Folder& StandInBlobs::Settled(OwnerId owner) {
@@ -133,6 +135,20 @@ Task<> StandInBlobs::Put(const pb::PutBlob& request, Caller caller) {
 Task<> StandInBlobs::Read(const pb::ReadBlob& request, Caller caller) {
   const std::string_view bytes = documents_->at(request.blob().name());
   co_await caller.channel.SendData(bytes.substr(request.offset(), request.size()));
+}
+
+Task<> StandInBlobs::Reread(const pb::RereadUnit& request, Caller caller) {
+  for (int left = request.blocks_size(); const pb::LostBlock& lost : request.blocks()) {
+    rereads_until_ = std::max(rereads_until_, host_->Now()) +
+                     (1us * (lost.block().blob().size() / kStoreBytesPerMicrosecond));
+    co_await host_->Sleep(rereads_until_ - host_->Now());
+    Hold(lost.block().blob());
+    ++(*counts_)["blocks read again"];
+    pb::RereadStep step;
+    *step.add_stored() = lost.block();
+    step.set_last(--left == 0);
+    co_await caller.channel.Send(step);
+  }
 }
 
 }  // namespace eshuf::sim

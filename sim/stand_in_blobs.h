@@ -10,6 +10,7 @@
 
 #include "cluster/protocol/blobs.pb.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/source.pb.h"
 #include "runtime/net/rpc.h"
 
 namespace eshuf::sim {
@@ -55,12 +56,14 @@ class StandInBlobs {
   Task<pb::Empty> Copy(const pb::CopyBlob& request);
   Task<> Put(const pb::PutBlob& request, Caller caller);
   Task<> Read(const pb::ReadBlob& request, Caller caller);
+  Task<> Reread(const pb::RereadUnit& request, Caller caller);
 
   Host* host_;
   std::map<std::string, std::string>* documents_;
   std::map<std::string, uint64_t>* counts_;
   std::pmr::monotonic_buffer_resource descriptions_;
   std::map<OwnerId, Folder> folders_;
+  Instant rereads_until_;
 };
 
 }  // namespace eshuf::sim

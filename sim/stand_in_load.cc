@@ -23,6 +23,7 @@ constexpr size_t kBlocksInAUnit = 8;
 constexpr size_t kPartsAtOnce = 32;
 constexpr size_t kCopies = 3;
 constexpr uint64_t kStraysMax = 400'000;  // More than the healer deletes in one pass.
+constexpr size_t kBlocksInACachedFile = 19;
 
 pb::UploadRequest RequestFor(size_t part, size_t parts) {
   pb::UploadRequest request;
@@ -88,7 +89,7 @@ Task<> StandInLoad::AddPart(size_t part) {
   one.AppendToString(&bytes);
 
   pb::Block list = DescribeBytes(bytes, session.request(), "list");
-  Place(*list.mutable_blob());
+  Place(*list.mutable_blob(), kCopies);
   Sign(list, proofs, *one.add_blocks());
   commons_->documents[list.blob().name()] = std::move(bytes);
   pb::PartSummary summary;
@@ -97,6 +98,11 @@ Task<> StandInLoad::AddPart(size_t part) {
   CHECK(!reply.copies_missing());
   commons_->documents.erase(list.blob().name());
   if (reply.parts_missing() == 0) co_await session.Join(true);
+}
+
+Task<> StandInLoad::Cache() {
+  is_cache_ = true;
+  return Skip();
 }
 
 Task<> StandInLoad::Skip() {
@@ -108,9 +114,14 @@ Task<> StandInLoad::Skip() {
   SheetWriter blocks;
   for (size_t part = 0; part < parts_; ++part) {
     MakeBlocks(part, [&](const pb::Block& block) { blocks.Add(block); });
-    pb::DatasetFile& file = *rest.add_files();
-    file.set_path(PathOf(part));
-    file.set_records(part_records_);
+    const uint64_t each = is_cache_ ? kBlocksInACachedFile * kBlockRecords : part_records_;
+    for (uint64_t first = 0; first < part_records_; first += each) {
+      const std::string path = PathOf(rest.files_size());
+      pb::DatasetFile& file = *rest.add_files();
+      file.set_path(path);
+      file.set_records(std::min(each, part_records_ - first));
+      if (is_cache_) file.mutable_source()->set_size(file.records() * kStandInRecordBytes);
+    }
   }
   const PackedDataset dataset(std::move(rest), {}, blocks.Finish());
 
@@ -123,12 +134,14 @@ Task<> StandInLoad::Skip() {
   for (const std::string_view piece : dataset.pieces()) bytes += piece;
   document.set_size(bytes.size());
   document.set_crc(Crc32(bytes));
-  Place(document);
+  Place(document, kCopies);
+  contents.set_cached(is_cache_);
+  contents.set_has_source(is_cache_);
   *contents.mutable_format() = Lines();
   contents.set_records(dataset.decoded_digest().records);
   contents.set_bytes(dataset.decoded_digest().bytes);
   contents.set_fingerprint(dataset.decoded_digest().Fingerprint());
-  contents.set_files(parts_);
+  contents.set_files(dataset.rest().files_size());
   Catalog catalog(cluster_->client, cluster_->etcd.store);
   co_await catalog.datasets.Seal(upload_, std::move(contents), std::nullopt, {});
 }
@@ -162,19 +175,20 @@ void StandInLoad::MakeBlocks(size_t part, const std::function<void(const pb::Blo
     NameBlock(block, upload_, fmt::format("{}-{}", part, index / kBlocksInAUnit),
               index % kBlocksInAUnit);
     blob.clear_holders();
-    Place(blob);
+    if (is_cache_ && index % kBlocksInACachedFile > 0) --next_home_;
+    Place(blob, is_cache_ ? 1 : kCopies);
     block.set_home(blob.holders(0));
     add(block);
   }
   commons_->counts["blocks"] += index;
 }
 
-void StandInLoad::Place(pb::Blob& blob) {
+void StandInLoad::Place(pb::Blob& blob, size_t copies) {
   const StandInBlob copy(blob, descriptions_);
   std::vector<Location> holders;
   holders.reserve(kCopies);
   const auto bid = [this](size_t worker) { return Bid{.load = copies_[worker]}; };
-  while (holders.size() < kCopies) {
+  while (holders.size() < copies) {
     const CopyWanted wanted{
         .holders = holders, .set_size = kCopies, .chance = cluster_->world.dice().Next()};
     const std::optional<size_t> next =

@@ -19,8 +19,9 @@ class StandInLoad {
   StandInLoad(Cluster& cluster, ApiClient& api, StandInCommons& commons,
               std::deque<StandIn>& workers, uint64_t records, uint32_t parts);
 
-  Task<> Run();   // As clients would, with grants, receipts and seals.
-  Task<> Skip();  // Writes the dataset's document and record itself.
+  Task<> Run();    // As clients would, with grants, receipts and seals.
+  Task<> Skip();   // Writes the dataset's document and record itself.
+  Task<> Cache();  // The same for a cache, whose files the workers can read again.
 
   // Gives the workers up to a tenth more blocks, which nothing lists. Returns the number of copies.
   uint64_t LeaveStrays();
@@ -28,7 +29,7 @@ class StandInLoad {
  private:
   Task<> AddPart(size_t part);
   void MakeBlocks(size_t part, const std::function<void(const pb::Block&)>& add);
-  void Place(pb::Blob& blob);
+  void Place(pb::Blob& blob, size_t copies);
   [[nodiscard]] uint64_t MarkOfPart(size_t part) const;
 
   Cluster* cluster_;
@@ -42,6 +43,7 @@ class StandInLoad {
   Topology topology_;
   std::vector<int64_t> copies_;  // Of each worker.
   size_t next_home_ = 0;
+  bool is_cache_ = false;
 };
 
 // Which is also the name of its machine.
