@@ -74,6 +74,7 @@ class Finding {
   Instant begun = Instant::min();
   uint64_t begun_in = 0;  // The change of the workers.
   size_t blobs = 0;
+  int looks_that_only_listed = 0;   // In a row.
   std::optional<int64_t> revision;  // Of the record that it read.
   bool failing = false;
   std::vector<std::pair<WorkerId, uint64_t>> stored_bytes;

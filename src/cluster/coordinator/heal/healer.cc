@@ -35,11 +35,15 @@ constexpr Duration kRestForEachLoadedBlob = 20us;
 
 constexpr uint64_t kLargeDocumentsBytes = 128 * kMiB;
 
-// An upload changes with each block that arrives, so one look at it would follow the other.
-Task<> RestDuringLoad(Healer& healer, const Finding& finding) {
+// An upload changes with each block that arrives, so one look at it would follow the other. So does
+// a dataset whose blocks a job has made again, and each of those looks stores its document anew.
+Task<> RestWhileBlocksArrive(Healer& healer, Holding holding, const Finding& finding) {
   Host& host = healer.coordinator.host;
-  const Instant until = finding.begun + (kRestForEachLoadedBlob * finding.blobs);
-  while (!finding.is_dropped() && finding.left.none() && finding.begun_in == healer.fleet_changes &&
+  const bool is_loaded = holding.kind == Holding::kUpload && finding.left.none();
+  if (!is_loaded && finding.looks_that_only_listed < 2) co_return;
+  const Duration rest = kRestForEachLoadedBlob * finding.blobs;
+  const Instant until = finding.begun + (is_loaded ? rest : std::min(rest, kRetryPauseMax));
+  while (!finding.is_dropped() && finding.begun_in == healer.fleet_changes &&
          host.Now() + kPassPause < until) {
     co_await host.Sleep(kPassPause);
   }
@@ -160,6 +164,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   const Mended mended = co_await Mend(healer.coordinator, healer.copier, sight, plan, urgency,
                                       std::move(rivals), finding.left);
   if (!fleet_has_changed()) finding.put_off = mended.put_off;
+  finding.looks_that_only_listed = mended.only_listed ? finding.looks_that_only_listed + 1 : 0;
   bool changed = mended.changed || mended.put_off;
   if (!changed && has_source && plan.left.blobs_lost > 0) {
     changed = co_await RereadLostBlocks(healer.coordinator, holding, sight.inventory, sight.survey);
@@ -291,7 +296,7 @@ Task<> Healer::EvenOut() {
 // A lost blob sets no time to come back: only a change on the workers can bring it back.
 Task<> Healer::Look(Holding holding, Finding& finding) {
   Host& host = coordinator.host;
-  if (holding.kind == Holding::kUpload) co_await RestDuringLoad(*this, finding);
+  co_await RestWhileBlocksArrive(*this, holding, finding);
   if (finding.is_dropped()) co_return;
   finding.begun = host.Now();
   finding.begun_in = fleet_changes;

@@ -212,6 +212,7 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
   coordinator.host.Log(mender.copies_made() == 0 ? "holders_listed" : event, "{}: {} new copies",
                        IdText(sight.holding.owner), mender.copies_made());
   mended.changed = true;
+  mended.only_listed = mender.copies_made() == 0;
   co_return mended;
 }
 

@@ -20,6 +20,7 @@ struct Rivals {
 
 struct Mended {
   bool changed = false;            // A document has.
+  bool only_listed = false;        // The copies that it lists now were made by others.
   std::optional<Urgency> put_off;  // Of the next copy, if it made way before it had tried all.
 };
 
