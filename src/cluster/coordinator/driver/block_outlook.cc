@@ -33,19 +33,18 @@ void BlockOutlook::Review() {
 
 void BlockOutlook::Watch(SlotRange slots) {
   for (uint32_t slot = slots.begin; slot < slots.end; ++slot) {
-    if (!slots_->in_place(slot)) lacking_.insert(slot);
+    if (!slots_->in_place(slot)) supply_->ReadersOf(slot);
   }
 }
 
 void BlockOutlook::Ask() {
-  std::erase_if(lacking_, [this](uint32_t slot) { return !supply_->ReadersOf(slot).empty(); });
   for (uint32_t asked = 0; is_looking() && asked < kSlotsInARound; ++asked) {
     const JobBlocks::Home& home = slots_->HomeOf(next_);
     if (home.bytes == 0 || (home.holds_all && crew_->Reachable(home.worker))) {
       next_ = home.slots.end;
       continue;
     }
-    if (!slots_->in_place(next_) && supply_->ReadersOf(next_).empty()) lacking_.insert(next_);
+    if (!slots_->in_place(next_)) supply_->ReadersOf(next_);
     ++next_;
   }
 }

@@ -1,10 +1,9 @@
 // A wave's runs are placed only when it opens, but a lost block must be sought, or read from its
 // source again, long before. So this looks through all of a job's stored blocks whenever a worker
-// goes out of reach, and keeps asking the supply for those that nobody can read.
+// goes out of reach, and has the supply await those that nobody can read.
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <vector>
 
 #include "cluster/coordinator/driver/block_supply.h"
@@ -37,7 +36,6 @@ class BlockOutlook {
   BlockSupply* supply_;
   std::vector<WorkerId> within_reach_;
   uint32_t next_ = 0;  // The slot to look at.
-  std::set<uint32_t> lacking_;
 };
 
 }  // namespace eshuf

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
 
@@ -12,6 +13,7 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kSearchInterval = 1s;
+constexpr Duration kSearchPauseForEachBlock = 20us;  // Ten times what it costs to seek one.
 
 std::string Describe(BlockState state, uint64_t first_number, const std::string& absent_holders) {
   const std::string records = fmt::format("the records from number {} on", first_number);
@@ -50,6 +52,7 @@ BlockSupply::BlockSupply(Fleet fleet, Crew& crew, JobBlocks& slots, pb::Waves wa
       waves_(std::move(waves)),
       files_(fleet, crew),
       rereads_(fleet.host, std::move(reread)),
+      stored_(slots.size(), waves_),
       search_(fleet.host) {}
 
 std::span<const WorkerId> BlockSupply::ReadersOf(uint32_t slot) {
@@ -63,8 +66,19 @@ std::span<const WorkerId> BlockSupply::ReadersOf(uint32_t slot) {
                          std::bind_front(&Crew::Reachable, crew_));
     readers = holders_;
   }
-  if (readers.empty()) lacking_.push_back(slot);
-  return readers;
+  if (!readers.empty()) return readers;
+  if (slots_->in_place(slot)) {
+    in_place_lacking_.try_emplace(slots_->dataset(slot), slot);
+  } else {
+    stored_.Add(slot, PlightOf(slot), round_ended_);
+  }
+  return {};
+}
+
+AwaitedBlocks::Plight BlockSupply::PlightOf(uint32_t slot) const {
+  return {.dataset = slots_->dataset(slot),
+          .holders = slots_->holders(slot),
+          .is_doubted = doubted_.contains(slot)};
 }
 
 // Each block has its own clock, which stands still while this coordinator does.
@@ -73,54 +87,66 @@ void BlockSupply::EndRound() {
   files_.EndRound();
   const Instant now = fleet_.host.Now();
   const Duration passed = std::min(now - std::exchange(round_ended_, now), kStatusWait);
-  std::map<uint32_t, Wait> earlier = std::exchange(waits_, {});
+  stored_.EraseIf([this](const AwaitedBlocks::Plight& plight) {
+    return !plight.is_doubted &&
+           std::ranges::any_of(plight.holders, std::bind_front(&Crew::Reachable, crew_));
+  });
+  const bool is_as_before = std::exchange(stored_before_, stored_.size()) == stored_.size();
+  since_any_came_ = is_as_before ? since_any_came_ + passed : 0s;
+  std::erase_if(in_place_waits_,
+                [this](const auto& one) { return !in_place_lacking_.contains(one.first); });
   foremost_.reset();
   longest_wait_ = 0s;
-  since_any_came_ = lacking_.size() == earlier.size() ? since_any_came_ + passed : 0s;
-  StartSearch(lacking_);
-  if (lacking_.empty()) return;
+  StartSearch();
+  if (stored_.size() == 0 && in_place_lacking_.empty()) return;
 
   const Absentees absentees(fleet_.roster);
-  for (const uint32_t slot : std::exchange(lacking_, {})) {
-    Wait& wait = waits_[slot] = earlier[slot];
-    longest_wait_ = std::max(longest_wait_, wait.in_all += passed);
-    const BlockState state = Judge(slot, wait, absentees);
-    if (IsLost(state)) {
-      throw Error(state == BlockState::kCopiesLost ? ErrorKind::kNotFound : ErrorKind::kUnavailable,
-                  "{}", Explain(slot, state, absentees));
-    }
-    if (state == BlockState::kSought) wait.sought += passed;
-    if (state >= BlockState::kAwaitsSource) wait.sought = 0s;
-    if (!foremost_ ||
-        std::tie(state, wait.in_all) > std::tie(foremost_->state, foremost_->waited)) {
-      foremost_ = {.slot = slot, .state = state, .waited = wait.in_all};
-    }
+  for (auto& [key, group] : stored_.groups())
+    Review(group.slots.front(), group.wait, passed, absentees);
+  for (const auto [dataset, slot] : std::exchange(in_place_lacking_, {})) {
+    Review(slot, in_place_waits_[dataset], passed, absentees);
   }
   if (foremost_) foremost_->what = Explain(foremost_->slot, foremost_->state, absentees);
 }
 
-std::vector<uint32_t> BlockSupply::StoredSlotsAwaited() const {
-  std::vector<uint32_t> awaited;
-  for (const auto& [slot, wait] : waits_) {
-    if (!slots_->in_place(slot) && wait.in_all > kRestAfterFailure) awaited.push_back(slot);
+void BlockSupply::Review(uint32_t slot, BlockWait& wait, Duration passed,
+                         const Absentees& absentees) {
+  longest_wait_ = std::max(longest_wait_, wait.in_all += passed);
+  const BlockState state = Judge(slot, wait, absentees);
+  if (IsLost(state)) {
+    throw Error(state == BlockState::kCopiesLost ? ErrorKind::kNotFound : ErrorKind::kUnavailable,
+                "{}", Explain(slot, state, absentees));
   }
-  return awaited;
+  if (state == BlockState::kSought) wait.sought += passed;
+  if (state >= BlockState::kAwaitsSource) wait.sought = 0s;
+  if (!foremost_ || std::tie(state, wait.in_all) > std::tie(foremost_->state, foremost_->waited)) {
+    foremost_ = {.slot = slot, .state = state, .waited = wait.in_all};
+  }
+}
+
+std::vector<uint8_t> BlockSupply::WavesAwaited() const {
+  return stored_.WavesAwaitedFor(kRestAfterFailure);
 }
 
 void BlockSupply::Recheck(SlotRange slots) {
   for (uint32_t slot = slots.begin; slot < slots.end; ++slot) to_recheck_.insert(slot);
 }
 
-void BlockSupply::StartSearch(const std::vector<uint32_t>& lacking) {
+void BlockSupply::StartSearch() {
   if (search_.running() > 0 || fleet_.host.Now() < next_search_) return;
-  std::set<uint32_t> slots = std::exchange(to_recheck_, {});
-  slots.insert(lacking.begin(), lacking.end());
+  std::vector<uint32_t> slots(to_recheck_.begin(), to_recheck_.end());
+  for (const auto& [key, group] : stored_.groups()) {
+    std::ranges::copy_if(group.slots, std::back_inserter(slots),
+                         [this](uint32_t slot) { return !to_recheck_.contains(slot); });
+  }
+  to_recheck_.clear();
   if (slots.empty()) return;
-  next_search_ = fleet_.host.Now() + kSearchInterval;
-  search_.Spawn(Search({slots.begin(), slots.end()}));
+  next_search_ = fleet_.host.Now() + kSearchInterval + (kSearchPauseForEachBlock * slots.size());
+  search_.Spawn(Search(std::move(slots)));
 }
 
-BlockState BlockSupply::Judge(uint32_t slot, const Wait& wait, const Absentees& absentees) const {
+BlockState BlockSupply::Judge(uint32_t slot, const BlockWait& wait,
+                              const Absentees& absentees) const {
   if (slots_->in_place(slot)) {
     return files_.IsRefused(slots_->dataset(slot)) ? BlockState::kAwaitsHolder
                                                    : BlockState::kSought;
@@ -152,30 +178,33 @@ std::string BlockSupply::Explain(uint32_t slot, BlockState state,
   return cause.empty() ? what : fmt::format("{} ({})", what, cause);
 }
 
-std::vector<uint32_t> BlockSupply::WavesOfBlocks(uint32_t dataset) const {
-  std::vector<uint32_t> waves;
-  for (uint32_t slot = 0; waves_.count() > 0 && slot < slots_->size(); ++slot) {
-    if (slots_->dataset(slot) != dataset) continue;
-    waves.resize(std::max<size_t>(waves.size(), slots_->index(slot) + 1));
-    waves[slots_->index(slot)] = WaveOf(waves_, slot);
+Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
+  const std::vector<uint32_t> readable = co_await slots_->Rediscover(fleet_, slots);
+  std::map<uint32_t, std::vector<uint32_t>> missing;  // By dataset.
+  for (auto next = readable.begin(); const uint32_t slot : slots) {
+    if (next != readable.end() && *next == slot) {
+      doubted_.erase(*next++);
+    } else {
+      missing[slots_->dataset(slot)].push_back(slots_->index(slot));
+    }
   }
-  return waves;
+  stored_.Regroup(std::bind_front(&BlockSupply::PlightOf, this));
+  for (auto& [dataset, blocks] : missing) {
+    if (rereads_.MayAsk(dataset)) co_await AskSource(dataset, std::move(blocks));
+  }
 }
 
-Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
-  std::set<uint32_t> missing(slots.begin(), slots.end());
-  const std::vector<uint32_t> readable = co_await slots_->Rediscover(fleet_, std::move(slots));
-  for (const uint32_t slot : readable) {
-    doubted_.erase(slot);
-    missing.erase(slot);
-  }
-  std::map<uint32_t, std::vector<uint32_t>> by_dataset;
-  for (const uint32_t slot : missing)
-    by_dataset[slots_->dataset(slot)].push_back(slots_->index(slot));
-  for (auto& [dataset, blocks] : by_dataset) {
-    if (rereads_.MayAsk(dataset))
-      rereads_.Ask(dataset, {.places = std::move(blocks), .waves = WavesOfBlocks(dataset)});
-  }
+Task<> BlockSupply::AskSource(uint32_t dataset, std::vector<uint32_t> blocks) {
+  BlocksWanted wanted{.places = std::move(blocks)};
+  const auto note_waves = [&](size_t begin, size_t end) {
+    for (auto slot = static_cast<uint32_t>(begin); slot < end; ++slot) {
+      if (slots_->dataset(slot) != dataset) continue;
+      wanted.waves.resize(std::max<size_t>(wanted.waves.size(), slots_->index(slot) + 1));
+      wanted.waves[slots_->index(slot)] = WaveOf(waves_, slot);
+    }
+  };
+  if (waves_.count() > 0) co_await OffloadInSteps(fleet_.host, slots_->size(), note_waves);
+  rereads_.Ask(dataset, std::move(wanted));
 }
 
 std::optional<uint32_t> BlockSupply::InPlaceSlotThatFailed(const Attempt& attempt) const {

@@ -2,7 +2,8 @@
 // nobody can read is awaited: its copies are sought, and its dataset's source is read again. Once
 // nothing is left to wait for, it is lost.
 //
-// A planner asks in rounds, and in each for all the blocks that it wants and has not given out.
+// A planner asks in rounds, and in each for all the blocks that it wants and has not given out. A
+// stored block stays awaited until it can be read, even if it is not asked for again.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "cluster/coordinator/driver/attempts.h"
+#include "cluster/coordinator/driver/awaited_blocks.h"
 #include "cluster/coordinator/driver/block_state.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/driver/file_readers.h"
@@ -60,8 +62,11 @@ class BlockSupply {
   bool TryOtherReaders(const Attempt& attempt);
 
   // These are as of the last round.
-  [[nodiscard]] bool awaits_any() const { return !waits_.empty(); }
-  [[nodiscard]] std::vector<uint32_t> StoredSlotsAwaited() const;  // For more than a moment.
+  [[nodiscard]] bool awaits_any() const { return stored_.size() > 0 || !in_place_waits_.empty(); }
+
+  // A flag for each wave that has lacked a stored block for more than a moment, or empty for none.
+  [[nodiscard]] std::vector<uint8_t> WavesAwaited() const;
+
   [[nodiscard]] Duration longest_wait() const { return longest_wait_; }
   [[nodiscard]] std::string waiting_for() const;  // For people, or empty.
 
@@ -70,11 +75,6 @@ class BlockSupply {
   [[nodiscard]] std::optional<pb::AwaitedInput> AwaitedFor(Duration patience) const;
 
  private:
-  struct Wait {
-    Duration in_all{};
-    Duration sought{};  // See BlockFacts.
-  };
-
   // The awaited block that best says why the job stands still.
   struct Foremost {
     uint32_t slot;
@@ -84,12 +84,15 @@ class BlockSupply {
   };
 
   [[nodiscard]] std::optional<uint32_t> InPlaceSlotThatFailed(const Attempt& attempt) const;
-  [[nodiscard]] BlockState Judge(uint32_t slot, const Wait& wait, const Absentees& absentees) const;
+  [[nodiscard]] AwaitedBlocks::Plight PlightOf(uint32_t slot) const;
+  void Review(uint32_t slot, BlockWait& wait, Duration passed, const Absentees& absentees);
+  [[nodiscard]] BlockState Judge(uint32_t slot, const BlockWait& wait,
+                                 const Absentees& absentees) const;
   [[nodiscard]] std::string Explain(uint32_t slot, BlockState state,
                                     const Absentees& absentees) const;
-  [[nodiscard]] std::vector<uint32_t> WavesOfBlocks(uint32_t dataset) const;
-  void StartSearch(const std::vector<uint32_t>& lacking);
+  void StartSearch();
   Task<> Search(std::vector<uint32_t> slots);
+  Task<> AskSource(uint32_t dataset, std::vector<uint32_t> blocks);
 
   Fleet fleet_;
   Crew* crew_;
@@ -100,9 +103,11 @@ class BlockSupply {
 
   std::vector<WorkerId> holders_;  // The last that were returned.
   std::set<uint32_t> doubted_;     // Slots whose holders must be asked before another try.
-  std::vector<uint32_t> lacking_;  // In this round.
   std::set<uint32_t> to_recheck_;
-  std::map<uint32_t, Wait> waits_;
+  AwaitedBlocks stored_;
+  size_t stored_before_ = 0;                       // Their number after the last round.
+  std::map<uint32_t, uint32_t> in_place_lacking_;  // In this round: one slot, by dataset.
+  std::map<uint32_t, BlockWait> in_place_waits_;   // By dataset.
   std::optional<Foremost> foremost_;
   Duration longest_wait_{};
   Duration since_any_came_{};  // Of the awaited blocks.

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/coordinator/fleet/seek_each.h"
 #include "cluster/coordinator/fleet/steps.h"
-#include "cluster/coordinator/fleet/survey.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/task_memory.h"
@@ -149,7 +149,7 @@ void JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
 
 JobBlocks::Holders JobBlocks::holders(uint32_t slot) const {
   if (const auto found = rediscovered_.find(slot); found != rediscovered_.end()) {
-    return {found->second.begin(), found->second.end()};
+    return found->second;
   }
   return datasets_[dataset(slot)]->place(index(slot)).holders;
 }
@@ -207,35 +207,42 @@ std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId 
   return request;
 }
 
-Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, std::vector<uint32_t> slots) {
-  std::vector<uint32_t> readable;
-  std::map<uint64_t, std::map<uint32_t, pb::Blob>> by_owner;
+pb::Blob JobBlocks::BlobOf(uint32_t slot) const {
+  pb::Blob blob;
+  datasets_[dataset(slot)]->Read(index(slot), blob);
+  const Holders known = holders(slot);
+  blob.mutable_holders()->Assign(known.begin(), known.end());
+  return blob;
+}
+
+Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, const std::vector<uint32_t>& slots) {
+  std::map<uint32_t, std::vector<uint32_t>> by_dataset;
   for (const uint32_t slot : slots) {
-    if (in_place(slot)) {
-      readable.push_back(slot);
-      continue;
-    }
-    pb::Blob blob;
-    datasets_[dataset(slot)]->Read(index(slot), blob);
-    const Holders known = holders(slot);
-    blob.mutable_holders()->Assign(known.begin(), known.end());
-    by_owner[blob.owner()][slot] = blob;
+    if (!in_place(slot)) by_dataset[dataset(slot)].push_back(slot);
   }
-  for (const auto& [owner, by_slot] : by_owner) {
-    BlobList blobs;
-    for (const auto& [slot, blob] : by_slot) blobs.Append(BlobList(blob));
+  std::vector<bool> is_missing(size());
+  std::vector<std::pair<uint32_t, Holders>> moved;
+  for (const auto& [dataset, sought] : by_dataset) {
+    const auto note = [&](size_t number, const Copies& copies) {
+      const uint32_t slot = sought[number];
+      Holders known;
+      for (const auto* some : {&copies.good, &copies.other, &copies.away, &copies.gone}) {
+        known.insert(known.end(), some->begin(), some->end());
+      }
+      if (known != holders(slot)) moved.emplace_back(slot, std::move(known));
+      is_missing[slot] = !copies.readable();
+    };
+    const auto blob_at = [&](size_t number) { return BlobOf(sought[number]); };
     SurveyScope scope{.everyone = true};
-    const Survey survey = co_await Survey::Take(fleet, std::move(blobs), std::move(scope));
-    for (const auto& [slot, blob] : by_slot) {
-      const Copies copies = survey.Of(blob);
-      std::vector<WorkerId>& known = rediscovered_[slot] = copies.Readable();
-      known.insert(known.end(), copies.away.begin(), copies.away.end());
-      known.insert(known.end(), copies.gone.begin(), copies.gone.end());
-      Home& home = homes_[PlaceOfHome(slot)];
-      home.holds_all &= std::ranges::count(known, home.worker) > 0;
-      if (copies.readable()) readable.push_back(slot);
-    }
+    co_await SeekEach(fleet, sought.size(), blob_at, note, std::move(scope));
   }
+  for (auto& [slot, known] : moved) {
+    Home& home = homes_[PlaceOfHome(slot)];
+    home.holds_all &= std::ranges::count(known, home.worker) > 0;
+    rediscovered_[slot] = std::move(known);
+  }
+  std::vector<uint32_t> readable = slots;
+  std::erase_if(readable, [&](uint32_t slot) -> bool { return is_missing[slot]; });
   co_return readable;
 }
 

@@ -90,8 +90,8 @@ class JobBlocks {
   [[nodiscard]] const ExpectedOutput& expected() const { return expected_; }
 
   // Asks every live worker which of these blocks it holds now: copies get lost, and restored.
-  // Returns those that some worker can read.
-  Task<std::vector<uint32_t>> Rediscover(Fleet fleet, std::vector<uint32_t> slots);
+  // Returns those that some worker can read, in the same order.
+  Task<std::vector<uint32_t>> Rediscover(Fleet fleet, const std::vector<uint32_t>& slots);
 
  private:
   // What planning reads of every block, several times. A job can have tens of millions.
@@ -114,6 +114,7 @@ class JobBlocks {
   Task<> AddDataset(Host& host, uint32_t dataset, const HomePlaces& places);
   void AddSlot(const Slot& slot, const Holders& holders, Home& home);
   [[nodiscard]] size_t PlaceOfHome(uint32_t slot) const;
+  [[nodiscard]] pb::Blob BlobOf(uint32_t slot) const;  // With its holders as last known.
   void DescribeMixed(uint32_t slot, pb::BlockSource& source) const;
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
@@ -132,8 +133,8 @@ class JobBlocks {
   pb::Amount likely_output_;
   ExpectedOutput expected_;
   uint32_t reports_missing_ = 0;
-  std::map<uint32_t, std::vector<WorkerId>> rediscovered_;
   HolderNames holder_names_;
+  boost::unordered_flat_map<uint32_t, Holders> rediscovered_;
   pb::BlockSource described_;  // It is used again, which saves most of the time.
 };
 

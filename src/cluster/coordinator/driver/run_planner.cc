@@ -148,11 +148,7 @@ void RunPlanner::FillGaps() {
   }
   if (outlook_) outlook_->Ask();
   supply_->EndRound();
-  awaited_.clear();
-  for (const uint32_t slot : supply_->StoredSlotsAwaited()) {
-    awaited_.resize(was_ready_.size());
-    awaited_[WaveOf(waves_, slot)] = 1;
-  }
+  awaited_ = supply_->WavesAwaited();
   gaps_to_fill_ = placer_.has_paused() || (outlook_ && outlook_->is_looking());
 }
 

@@ -5,7 +5,7 @@
 #include <tuple>
 #include <utility>
 
-#include "cluster/coordinator/fleet/survey.h"
+#include "cluster/coordinator/fleet/seek_each.h"
 #include "cluster/protocol/load_timing.h"
 #include "runtime/base/task_group.h"
 
@@ -75,34 +75,31 @@ Task<bool> SourcePass::MarkOutOfReach() {
   const auto answers = [&now](WorkerId worker) { return now.contains(worker); };
   const auto before = std::exchange(answering_, now);
   if (before && std::ranges::all_of(*before, answers)) co_return false;
-  co_await fleet_.host.Offload([&] {
-    for (auto marks = blocks_.begin(); const pb::Block& block : document_->items()) {
-      (marks++)->out_of_reach |=
-          !block.has_in_place() && std::ranges::none_of(HoldersOf(block.blob()), answers);
+  co_await OffloadInSteps(fleet_.host, blocks_.size(), [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) {
+      blocks_[index].out_of_reach |=
+          std::ranges::none_of(document_->place(index).holders, answers) &&
+          !document_->facts(index).in_place;
     }
   });
   co_return true;
 }
 
 Task<> SourcePass::PlanMarked(std::span<const uint32_t> waves) {
+  std::vector<uint32_t> marked;
+  for (uint32_t index = 0; index < blocks_.size(); ++index) {
+    const Marks marks = blocks_[index];
+    if (!marks.planned && (marks.needed || marks.out_of_reach)) marked.push_back(index);
+  }
+  if (marked.empty()) co_return;
   std::vector<uint32_t> lost;
-  BlobList blobs;
-  co_await fleet_.host.Offload([&] {
-    for (uint32_t index = 0; index < blocks_.size(); ++index) {
-      const Marks marks = blocks_[index];
-      if (marks.planned || !(marks.needed || marks.out_of_reach)) continue;
-      lost.push_back(index);
-      blobs.Append(BlobList(document_->item(index).blob()));
-    }
-  });
-  if (lost.empty()) co_return;
-  const Survey survey = co_await Survey::Take(fleet_, std::move(blobs));
+  const auto blob_at = [&](size_t number) { return document_->item(marked[number]).blob(); };
+  const auto note = [&](size_t number, const Copies& copies) {
+    if (!copies.readable()) lost.push_back(marked[number]);
+  };
+  co_await SeekEach(fleet_, marked.size(), blob_at, note);
   SourcePlan plan;
-  co_await fleet_.host.Offload([&] {
-    std::erase_if(
-        lost, [&](uint32_t index) { return survey.Of(document_->item(index).blob()).readable(); });
-    plan = PlanStretches(*document_, lost);
-  });
+  co_await fleet_.host.Offload([&] { plan = PlanStretches(*document_, lost); });
   for (const uint32_t index : lost) blocks_[index].planned = true;
   for (const auto [index, file] : plan.without_source) {
     if (!blocks_[index].needed) continue;

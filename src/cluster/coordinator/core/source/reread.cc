@@ -8,6 +8,7 @@
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/core/source/pass.h"
 #include "cluster/coordinator/fleet/claim.h"
+#include "cluster/coordinator/fleet/seek_each.h"
 #include "cluster/coordinator/fleet/takers.h"
 #include "cluster/store/remote_blobs.h"
 
@@ -66,9 +67,9 @@ Task<> FetchKeys(CoordinatorContext& coordinator, const pb::Blob& keys, HolderCh
 
 // A cache is not worth a longer wait than the healer grants. Other copies are waited for until
 // their workers are known to have lost them.
-bool MayComeBack(const Roster& roster, const Copies& copies, bool cached) {
+bool MayComeBack(const Roster& roster, const std::set<WorkerId>& gone, bool cached) {
   const auto is_replaced = [&](WorkerId id) { return roster.IsReplaced(id); };
-  return !copies.away.empty() || (!cached && !std::ranges::all_of(copies.gone, is_replaced));
+  return !cached && !std::ranges::all_of(gone, is_replaced);
 }
 
 // It has no text, since there is nothing to add to what the job says of the holders.
@@ -91,16 +92,19 @@ Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
   if (!stored->contents().has_source()) throw NoSource();
   // It has the holders that healing has added since.
   document = co_await OrUnavailable(FindDocument(coordinator, stored));
-  BlobList blobs;
-  for (const uint32_t index : blocks.places) blobs.Append(BlobList(document->item(index).blob()));
-  const Survey survey = co_await Survey::Take(coordinator.fleet, std::move(blobs));
   bool may_come_back = false;
-  std::erase_if(blocks.places, [&](uint32_t index) {
-    const Copies copies = survey.Of(document->item(index).blob());
-    may_come_back |= !copies.readable() &&
-                     MayComeBack(coordinator.fleet.roster, copies, stored->contents().cached());
-    return copies.readable();
-  });
+  std::set<WorkerId> gone;
+  std::vector<uint32_t> missing;
+  const auto blob_at = [&](size_t number) { return document->item(blocks.places[number]).blob(); };
+  const auto note = [&](size_t number, const Copies& copies) {
+    if (copies.readable()) return;
+    missing.push_back(blocks.places[number]);
+    may_come_back |= !copies.away.empty();
+    gone.insert(copies.gone.begin(), copies.gone.end());
+  };
+  co_await SeekEach(coordinator.fleet, blocks.places.size(), blob_at, note);
+  may_come_back |= MayComeBack(coordinator.fleet.roster, gone, stored->contents().cached());
+  blocks.places = std::move(missing);
   if (blocks.places.empty()) co_return true;
   const Holding holding{Holding::kDataset, dataset};
   Result<bool> read = co_await Try(
@@ -134,9 +138,10 @@ Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
   for (const Pointer& pointer : inventory.pointers) {
     const auto document = co_await OrUnavailable(coordinator.documents.Dataset(pointer.document));
     std::vector<uint32_t> lost;
-    co_await coordinator.host.Offload([&] {
-      for (uint32_t index = 0; index < document->size(); ++index) {
-        const pb::Block block = document->item(index);
+    co_await OffloadInSteps(coordinator.host, document->size(), [&](size_t begin, size_t end) {
+      pb::Block block;
+      for (auto index = static_cast<uint32_t>(begin); index < end; ++index) {
+        document->Read(index, block);
         if (!block.has_in_place() && IsLost(survey.Of(block.blob()))) lost.push_back(index);
       }
     });

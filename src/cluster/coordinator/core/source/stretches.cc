@@ -51,7 +51,9 @@ SourcePlan PlanStretches(const PackedDataset& dataset, std::span<const uint32_t>
   SourceStretch start;      // The last place where reading can begin.
   uint64_t read_until = 0;  // By the last stretch.
   uint64_t first = 0;
-  for (uint32_t index = 0; const pb::Block& block : dataset.items()) {
+  pb::Block block;
+  for (uint32_t index = 0; index < dataset.size(); ++index) {
+    dataset.Read(index, block);
     const uint64_t end = first + block.digest().records();
     const int file = files.FileOf(first);
     if (block.source_begin() != 0) {
@@ -75,7 +77,6 @@ SourcePlan PlanStretches(const PackedDataset& dataset, std::span<const uint32_t>
       }
     }
     first = end;
-    ++index;
   }
   return plan;
 }
