@@ -28,7 +28,8 @@ struct WorkerCounters {
   uint64_t bytes_spilled = 0;
   uint64_t recycled_bytes = 0;  // In scratch files that are kept for reuse.
   uint64_t pullers = 0;         // At work now. They share the pull window.
-  uint64_t piece_bytes = 0;     // Of one pull by each of those that are in waves.
+  uint64_t wave_pullers = 0;    // Among them.
+  uint64_t piece_bytes = 0;     // Of one pull by each of those.
   uint64_t fetches = 0;         // Of copies of blocks, now. They share that window too.
   double task_seconds =
       0;  // Of tasks that held memory, the recent ones weighing most. So is the next.

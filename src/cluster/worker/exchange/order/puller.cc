@@ -74,13 +74,14 @@ size_t Puller::Width() const {
     // A second attempt has small pieces, but needs as many as the task beside it.
     const uint64_t pieces = worker.memory.WavePullWindowBytes() / worker.counters.piece_bytes;
     const bool is_large = worker.memory.AmpleBytes() > 0;
-    const uint64_t pullers = worker.counters.pullers;
+    const uint64_t pullers = worker.counters.wave_pullers;
     const size_t most = kSmallPullsMax / (is_large ? DivideUp(pullers, 3) : pullers);
     const size_t own = worker.memory.WavePullWindowBytes() / PieceBytes() / (2 * pullers);
     const size_t width =
         std::clamp(std::max(pieces, own), is_large ? kWavePullsMin / pullers : 0, most);
     const bool shares = worker.coordinators.MustMakeWay() || worker.counters.fetches > 0;
-    return std::max(width / (shares ? 2 : 1), kPullsMin);
+    const uint64_t of_other_jobs = worker.counters.pullers - pullers;
+    return std::max(width / (1 + of_other_jobs) / (shares ? 2 : 1), kPullsMin);
   }
   const uint64_t piece_bytes = (BytesExpected(job_->slots()) / sources_total_) + 1;
   const uint64_t pieces = std::min(worker.memory.PullWindowBytes(), kNarrowBytesMax) / piece_bytes;
@@ -101,6 +102,7 @@ size_t Puller::Width() const {
 Task<bool> Puller::Run() {
   JobState& state = task_->state;
   const Counted puller(task_->worker.counters.pullers);
+  const Counted wave_puller(task_->worker.counters.wave_pullers, job_->has_waves() ? 1 : 0);
   const Counted piece(task_->worker.counters.piece_bytes, job_->has_waves() ? PieceBytes() : 0);
   bool goes_on = true;
   while (!intake_->failed() && queue_.slots_received() < job_->slots()) {
