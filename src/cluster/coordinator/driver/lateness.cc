@@ -233,6 +233,16 @@ void Lateness::MeasurePaces(std::span<const Attempt* const> under_way) {
   has_stand_ins_ = std::ranges::any_of(under_way, [](const Attempt* attempt) {
     return attempt->extra && attempt->kind == pb::TaskId::ORDER;
   });
+  // A task that waits for a source which is silent is busy through no fault of its own.
+  const auto is_to_blame = [this](WorkerId source) {
+    return !crew_->Reachable(source) || crew_->LateWith(source) == Late::kSigns;
+  };
+  for (const Attempt* attempt : under_way) {
+    if (crew_->LateWith(attempt->worker) < Late::kWaves &&
+        std::ranges::any_of(IdsIn<WorkerId>(attempt->status.stuck_on()), is_to_blame)) {
+      paces_.Forget(attempt->worker);
+    }
+  }
   const Duration open_for = std::min(paces_.UsualLap() / waves_ * waves_open_, kPatienceMax);
   paces_.Follow(under_way, fleet_.host.Now(), kPaceMemoryMin + open_for + (2 * Patience()));
   const std::deque<Duration>& for_runs = waits_[pb::TaskId::PARTITION];

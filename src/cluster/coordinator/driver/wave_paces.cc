@@ -23,6 +23,13 @@ constexpr size_t kWorkersForEachLeft = 25;
 
 Duration OfSeconds(double seconds) { return std::chrono::duration_cast<Duration>(1s * seconds); }
 
+double LongestBut(std::vector<double> laps, size_t left_out) {
+  if (laps.empty()) return 0;
+  const auto next = laps.begin() + static_cast<ptrdiff_t>(std::min(left_out, laps.size() - 1));
+  std::ranges::nth_element(laps, next, std::greater());
+  return *next;
+}
+
 }  // namespace
 
 double WavePaces::Track::LapSeconds() const {
@@ -30,6 +37,8 @@ double WavePaces::Track::LapSeconds() const {
 }
 
 void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, Duration memory) {
+  std::erase_if(tracks_, [this](const auto& one) { return to_forget_.contains(one.first.worker); });
+  to_forget_.clear();
   const double kept = std::exp(-Seconds(now - std::exchange(followed_, now)) / Seconds(memory));
   for (const Attempt* attempt : under_way) {
     if (attempt->waves_lacked == 0) continue;
@@ -68,29 +77,27 @@ void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, D
   }
 }
 
-void WavePaces::Forget(WorkerId worker) {
-  std::erase_if(tracks_, [worker](const auto& one) { return one.first.worker == worker; });
-}
-
-double WavePaces::LapSecondsWithout(size_t slowest) const {
-  if (lap_seconds_.empty()) return 0;
-  const auto values = lap_seconds_ | std::views::values;
-  std::vector laps(values.begin(), values.end());
-  const auto next = laps.begin() + static_cast<ptrdiff_t>(std::min(slowest, laps.size() - 1));
-  std::ranges::nth_element(laps, next, std::greater());
-  return *next;
-}
+void WavePaces::Forget(WorkerId worker) { to_forget_.insert(worker); }
 
 Duration WavePaces::UsualLap() const {
-  return OfSeconds(LapSecondsWithout(lap_seconds_.size() / 2));
+  const auto laps = lap_seconds_ | std::views::values;
+  return OfSeconds(LongestBut({laps.begin(), laps.end()}, laps.size() / 2));
+}
+
+double WavePaces::LapSecondsWithoutTheSlowest() const {
+  std::set<WorkerId> pulling;
+  std::vector<double> laps;
+  for (const auto& [attempt, track] : tracks_) {
+    if (pulling.insert(attempt.worker).second) laps.push_back(lap_seconds_.at(attempt.worker));
+  }
+  return LongestBut(std::move(laps), 1 + (pulling.size() / kWorkersForEachLeft));
 }
 
 std::map<WorkerId, WavePace> WavePaces::SlowerThan(const PaceNorm& norm) const {
   const double lap = Seconds(norm.lap) * norm.spread;
   // Going on without a few gains nothing if the next are as slow.
   const double lap_of_the_rest =
-      kDragFactor *
-      std::max(lap, LapSecondsWithout(1 + (lap_seconds_.size() / kWorkersForEachLeft)));
+      kDragFactor * std::max(Seconds(norm.lap), LapSecondsWithoutTheSlowest());
   std::map<WorkerId, WavePace> slow;
   for (const auto& [attempt, track] : tracks_) {
     const double stalled = std::min(track.waves_lacked, norm.waves_open) * track.busy_in_vain;

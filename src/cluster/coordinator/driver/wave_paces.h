@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "cluster/coordinator/driver/attempts.h"
@@ -12,7 +13,7 @@ namespace eshuf {
 
 struct PaceNorm {
   Duration lap{};
-  int spread = 1;  // A lap may take so many times as long before a worker becomes late.
+  int spread = 1;  // A lap may take so many times as long before a worker is late, unless it drags.
   uint32_t waves_open = 0;
 };
 
@@ -49,11 +50,11 @@ class WavePaces {
     double left = 1;  // The share of the waves that it lacks.
   };
 
-  // Of the slowest worker but for so many.
-  [[nodiscard]] double LapSecondsWithout(size_t slowest) const;
+  [[nodiscard]] double LapSecondsWithoutTheSlowest() const;  // Few of those that still pull.
 
   std::map<AttemptId, Track> tracks_;
   std::map<WorkerId, double> lap_seconds_;  // Of its slowest task.
+  std::set<WorkerId> to_forget_;
   Instant followed_;
 };
 
