@@ -129,9 +129,16 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
                                         const std::set<WorkerId>& tried, Urgency urgency,
                                         size_t set_size) {
   const Roster& roster = fleet_.roster;
+  // The sets can give one machine three times its share, and a job waits for the last copy.
+  const uint64_t share = bytes_given_ / sending_.size();
+  const auto has_enough = [&](WorkerId worker) {
+    return urgency == Urgency::kCommit &&
+           receiving_[worker].bytes_given >
+               share + (share / 4) + (kCopiesForEachLink * cargo.bytes);
+  };
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
-    return Bid{.is_late = worker.late != Late::kNothing,
+    return Bid{.is_late = worker.late != Late::kNothing || has_enough(worker.id()),
                .load = static_cast<int64_t>(receiving_[worker.id()].load),
                .turn = static_cast<uint64_t>(10 * roster.disks().Fullness(worker.id()))};
   };
@@ -184,6 +191,8 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   }
   const Member* const destination = request.sources().empty() ? nullptr : choose();
   if (destination == nullptr) co_return false;
+  bytes_given_ += cargo.bytes;
+  receiving_[destination->id()].bytes_given += cargo.bytes;
   // Twice as many, so that a source is seldom idle for want of a destination.
   receiving_[destination->id()].limit = 2 * SendsAtOnce(*destination, urgency);
   Passage in(receiving_[destination->id()]);

@@ -102,7 +102,8 @@ class Copier {
   struct Gate {
     size_t limit = SIZE_MAX;
     size_t running = 0;
-    size_t load = 0;  // Running or waiting.
+    size_t load = 0;           // Running or waiting.
+    uint64_t bytes_given = 0;  // To a receiver, so far.
     TurnLine line;
   };
   class Passage;
@@ -125,6 +126,7 @@ class Copier {
   std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
   std::unordered_map<WorkerId, Gate> receiving_;
   uint64_t bytes_lost_ = 0;
+  uint64_t bytes_given_ = 0;
   uint64_t bytes_copied_ = 0;
   Duration time_taken_{};  // By the copies that have been made. So is the next.
   Duration time_allowed_{};

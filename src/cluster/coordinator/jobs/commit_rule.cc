@@ -129,7 +129,11 @@ Task<> PrepareForCommit(CoordinatorContext& coordinator, const pb::JobRecord& jo
   if (job.large() && !others_are_silent()) (void)co_await Try(CopiesNeededNow(coordinator, job));
   for (;; co_await coordinator.host.Sleep(kHeartbeatInterval)) {
     if (!others_are_silent()) continue;
-    silent = SilentWorkers(roster);
+    // Machines that fail together are missed a moment apart, and copies to the later ones hang.
+    do {
+      silent = SilentWorkers(roster);
+      co_await coordinator.host.Sleep(2 * kHeartbeatInterval);
+    } while (others_are_silent());
     if (!silent.empty()) (void)co_await Try(WeighAndTopUp(coordinator, job, others_are_silent));
   }
 }
