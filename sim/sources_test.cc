@@ -64,6 +64,21 @@ TEST(Sources, LostBlocksAreReadOnceAndInEvenShares) {
   }
 }
 
+Task<> LoseTwoASecondApart(Cluster& cluster, ApiClient& api) {
+  const Records records(kData);
+  const SourceFiles source(records, 20, 1);
+  co_await AddCache(api, source);
+  Destroy(cluster.machines[0]);
+  co_await api.host().Sleep(1s);
+  Destroy(cluster.machines[1]);
+  const double seconds = co_await TimeJob(api, "data", "1");
+  EXPECT_LT(seconds, 5);
+}
+
+TEST(Sources, TheSearchForOneMachinesBlocksDoesNotWaitForTheNextToBeLost) {
+  EXPECT_EQ(Play(1, {.machines = 8}, LoseTwoASecondApart).violation, "");
+}
+
 Task<> LoseAllAndOneFile(Cluster& cluster, ApiClient& api) {
   const Records records(kData);
   const SourceFiles source(records, 300, 1);

@@ -28,7 +28,7 @@ struct BlockFacts {
   bool holder_is_live = false;
   bool holder_has_its_disk = false;  // As far as is known.
   Duration sought{};                 // For how long it has been kSought.
-  Duration since_any_came{};         // Of the blocks that the job awaits.
+  Duration since_any_came{};         // Of the awaited blocks, or since the source was asked.
 };
 
 enum class BlockState : uint8_t {

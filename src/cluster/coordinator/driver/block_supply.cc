@@ -162,7 +162,7 @@ BlockState BlockSupply::Judge(uint32_t slot, const BlockWait& wait,
        .holder_is_live = std::ranges::any_of(holders, std::bind_front(&Roster::IsLive, &roster)),
        .holder_has_its_disk = std::ranges::any_of(holders, has_its_disk),
        .sought = wait.sought,
-       .since_any_came = since_any_came_});
+       .since_any_came = std::min(since_any_came_, rereads_.CallAge(slots_->dataset(slot)))});
 }
 
 std::string BlockSupply::Explain(uint32_t slot, BlockState state,

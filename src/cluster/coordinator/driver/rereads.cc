@@ -16,6 +16,7 @@ void Rereads::Ask(uint32_t dataset, BlocksWanted blocks) {
   Source& source = sources_[dataset];
   source.state = SourceState::kBeingRead;
   source.next_call = Instant::max();
+  source.called = host_->Now();
   calls_.Spawn(Call(dataset, std::move(blocks)));
 }
 
@@ -37,6 +38,11 @@ Task<> Rereads::Call(uint32_t dataset, BlocksWanted blocks) {
 SourceState Rereads::StateOf(uint32_t dataset) const {
   if (!reread_) return SourceState::kNone;
   return sources_.contains(dataset) ? sources_.at(dataset).state : SourceState::kBeingRead;
+}
+
+Duration Rereads::CallAge(uint32_t dataset) const {
+  const Instant now = host_->Now();
+  return sources_.contains(dataset) ? now - sources_.at(dataset).called.value_or(now) : 0s;
 }
 
 std::string Rereads::FailureOf(uint32_t dataset) const {

@@ -25,6 +25,9 @@ class Rereads {
   // A source counts as being read until a call has failed.
   [[nodiscard]] SourceState StateOf(uint32_t dataset) const;
 
+  // Of the call that is under way, or 0.
+  [[nodiscard]] Duration CallAge(uint32_t dataset) const;
+
   // Why the latest call failed, or empty.
   [[nodiscard]] std::string FailureOf(uint32_t dataset) const;
 
@@ -36,6 +39,7 @@ class Rereads {
     SourceState state = SourceState::kBeingRead;
     std::string failure;
     Instant next_call;
+    std::optional<Instant> called;  // While a call is under way.
   };
 
   Task<> Call(uint32_t dataset, BlocksWanted blocks);
