@@ -19,8 +19,11 @@ constexpr uint64_t kHolderId = 7;
 class ResumingBlob : public testing::Test {
  public:
   Task<> Read(const pb::ReadBlob& request, Caller caller) {
-    const std::string_view bytes = kBytes.substr(request.offset(), bytes_per_call_);
+    const std::string_view bytes =
+        kBytes.substr(request.offset(), std::min<uint64_t>(bytes_per_call_, request.size()));
+    sizes_asked_.push_back(request.size());
     for (const char& byte : bytes) co_await caller.channel.SendData({&byte, 1});
+    if (step_bytes_ > 0 && bytes.size() == request.size()) co_return;
     if (stands_still_) co_await Forever();
     throw Error(ErrorKind::kUnavailable, "the connection broke");
   }
@@ -39,6 +42,7 @@ class ResumingBlob : public testing::Test {
     blob.set_size(kBytes.size());
     RpcClient rpc(*host_, MakeClusterPass(kSecret));
     RemoteBlobStream stream(rpc, blob, {holder}, 0, blob.size());
+    if (step_bytes_ > 0) stream.GoInSteps([this] { return step_bytes_; });
     std::string fetched;
     std::string frame(1, '\0');
     while (fetched.size() < kBytes.size()) {
@@ -50,6 +54,8 @@ class ResumingBlob : public testing::Test {
 
   size_t bytes_per_call_ = 0;
   bool takes_what_has_come_ = false;
+  uint64_t step_bytes_ = 0;
+  std::vector<uint64_t> sizes_asked_;
   bool stands_still_ = false;
   std::unique_ptr<RealHost> host_ = RealHost::Make();
   std::unique_ptr<Listener> listener_ = host_->network().Listen("127.0.0.1:0");
@@ -61,6 +67,16 @@ TEST_F(ResumingBlob, GoesOnFromTheSameByteAfterAStall) {
   bytes_per_call_ = 4;
   stands_still_ = true;
   EXPECT_EQ(host_->Run(Fetch()), kBytes);
+}
+
+TEST_F(ResumingBlob, AsksForOneStepAtATimeAlsoAfterABreak) {
+  step_bytes_ = 4;
+  takes_what_has_come_ = true;
+  for (const size_t given : {4, 3}) {
+    bytes_per_call_ = given;
+    EXPECT_EQ(host_->Run(Fetch()), kBytes);
+    EXPECT_EQ(std::exchange(sizes_asked_, {}), (std::vector<uint64_t>{4, kBytes.size() - given}));
+  }
 }
 
 TEST_F(ResumingBlob, SurvivesAnyNumberOfBreaksWhileItAdvances) {

@@ -169,13 +169,21 @@ void Crew::Review(const Verdicts& verdicts) {
   }
   generation_ += std::erase_if(
       failed_, [&](const auto& failure) { return now - failure.second >= kRestAfterFailure; });
+  for (auto& [worker, late] : late_) {
+    if (!late.is_behind || late.with != Late::kSigns || found.contains(worker)) continue;
+    late.with = Late::kWaves;
+    late.until = std::max(late.until, now + kRestAfterFailure);
+    ++generation_;
+  }
   generation_ += std::erase_if(late_, [&](const auto& one) {
     const auto& [worker, late] = one;
     return !found.contains(worker) && (now >= late.until || late.with == Late::kSigns ||
                                        HasDeliveredSince(worker, late.judged));
   });
-  const Duration rest =
-      LongestWaitForNew(found) * fleet_.roster.MachinesUsable() / kWaitForEachRest;
+  const auto rest_for = [this](Duration wait) {
+    return wait * fleet_.roster.MachinesUsable() / kWaitForEachRest;
+  };
+  const Duration rest = rest_for(LongestWaitForNew(found));
   for (const auto [worker, with] : found) {
     const auto [entry, is_new] = late_.try_emplace(worker, Late::kNothing, now, now, now);
     Lateness& late = entry->second;
@@ -184,7 +192,9 @@ void Crew::Review(const Verdicts& verdicts) {
     int& times = states_[worker].times_late;
     if (is_new && in_waves_ && with != Late::kSigns) ++times;
     const int growth = 1 << (2 * std::clamp(times - 1, 0, kRestGrowthsMax));
-    if (is_new) late.until = now + (growth * rest);
+    const bool is_relapse = times > 1 && with <= Late::kPulls;
+    if (is_new) late.until = now + (growth * (is_relapse ? std::max(rest, rest_for(1s)) : rest));
+    late.is_behind |= with == Late::kWaves;
     // If it keeps up after all, it loses nothing by not being waited for.
     if (with == Late::kWaves && late.with < with) {
       late.until = std::max(late.until, now + (growth * kRestAfterFailure));

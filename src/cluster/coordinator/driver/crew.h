@@ -116,8 +116,9 @@ class Crew {
   struct Lateness {
     Late with;
     Instant since;
-    Instant until;   // At least.
-    Instant judged;  // When it was last found so.
+    Instant until;           // At least.
+    Instant judged;          // When it was last found so.
+    bool is_behind = false;  // With the waves. A silence in between does not end that.
   };
 
   [[nodiscard]] bool IsTooSmall(const Member& worker) const {

@@ -38,7 +38,8 @@ constexpr int kSlowdownMax = 8;
 constexpr double kScoreForLateRuns = 4;
 
 // A task in waves goes on when it is not waited for, and so shows whether its worker has recovered.
-constexpr Duration kHiccupMax = 8s;
+// It has a quarter of a lap for that, so that even a short job warns the next.
+constexpr Duration kHiccupMax = 15s;
 
 // Half of all waiting was in longer waits. Tasks that share a worker end in
 // bunches, so by count most waits are short.
@@ -300,12 +301,13 @@ void Lateness::Charge(const Crew::Verdicts& late) {
   const double weight =
       std::min(1.0, kPullersForEachVote * pullers_ / (crew_->Eligible().size() + 1) / 2);
   for (const auto [worker, with] : late) {
-    if (with != Late::kPulls && with != Late::kWaves) continue;
-    if (crew_->LateWith(worker) < with) {
+    if (with == Late::kPulls && crew_->LateWith(worker) < with) {
       const bool may_be_hiccup = waves_ > 0 && !crew_->HasRelapsed(worker);
       charges_[worker] += may_be_hiccup ? 0 : weight * kScoreForLateRuns;
-    } else if (with == Late::kWaves && crew_->LateFor(worker) > kHiccupMax) {
-      charges_[worker] += Seconds(std::min(fleet_.host.Now() - judged_, kStatusWait));
+    } else if (with == Late::kWaves) {
+      const Duration passed = std::min(fleet_.host.Now() - judged_, kStatusWait);
+      const Duration hiccup = std::min(paces_.UsualLap() / 4, kHiccupMax);
+      charges_[worker] += crew_->LateFor(worker) > hiccup ? Seconds(passed) : 0;
     }
   }
   for (const auto [worker, score] : std::exchange(charges_, {})) {

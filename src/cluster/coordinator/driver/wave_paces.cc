@@ -19,6 +19,7 @@ constexpr double kScanInLaps = 0.5;
 // Those who stand in for a worker get a sixteenth more to do, so it must cost more than that.
 constexpr double kDragFactor = 1.15;
 constexpr double kKeepingUpFactor = 1.1;
+constexpr Duration kShortMemory = 2s;
 constexpr size_t kWorkersForEachLeft = 25;
 
 Duration OfSeconds(double seconds) { return std::chrono::duration_cast<Duration>(1s * seconds); }
@@ -32,14 +33,23 @@ double LongestBut(std::vector<double> laps, size_t left_out) {
 
 }  // namespace
 
-double WavePaces::Track::LapSeconds() const {
+void WavePaces::Effort::Add(Effort more, double share_kept) {
+  busy = (share_kept * busy) + more.busy;
+  gained = (share_kept * gained) + more.gained;
+}
+
+Duration WavePaces::Effort::Beyond(double lap_seconds) const {
+  return OfSeconds(busy - (gained * lap_seconds));
+}
+
+double WavePaces::Effort::LapSeconds() const {
   return busy < gained * kLapSecondsMax ? std::max(busy, 0.0) / gained : kLapSecondsMax;
 }
 
 void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, Duration memory) {
   std::erase_if(tracks_, [this](const auto& one) { return to_forget_.contains(one.first.worker); });
   to_forget_.clear();
-  const double kept = std::exp(-Seconds(now - std::exchange(followed_, now)) / Seconds(memory));
+  const double passed = Seconds(now - std::exchange(followed_, now));
   for (const Attempt* attempt : under_way) {
     if (attempt->waves_lacked == 0) continue;
     const pb::TaskStatus& status = attempt->status;
@@ -62,10 +72,12 @@ void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, D
     track.busy_in_vain =
         status.fraction() > track.fraction ? 0 : track.busy_in_vain + busy - track.seconds_busy;
     track.waves_lacked = attempt->waves_lacked;
-    track.busy = (kept * track.busy) + busy - std::exchange(track.seconds_busy, busy);
-    track.gained =
-        (kept * track.gained) +
-        std::max(status.fraction() - std::exchange(track.fraction, status.fraction()), 0.0);
+    const Effort more{
+        .busy = busy - std::exchange(track.seconds_busy, busy),
+        .gained =
+            std::max(status.fraction() - std::exchange(track.fraction, status.fraction()), 0.0)};
+    track.lately.Add(more, std::exp(-passed / Seconds(memory)));
+    track.just_now.Add(more, std::exp(-passed / Seconds(kShortMemory)));
     track.left = 1.0 * attempt->waves_lacked / status.lacks_wave_size();
     track.followed = now;
     lap_seconds_[attempt->worker] = 0;
@@ -73,7 +85,7 @@ void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, D
   std::erase_if(tracks_, [now](const auto& one) { return one.second.followed != now; });
   for (const auto& [attempt, track] : tracks_) {
     double& slowest = lap_seconds_[attempt.worker];
-    slowest = std::max(slowest, track.LapSeconds());
+    slowest = std::max(slowest, track.lately.LapSeconds());
   }
 }
 
@@ -96,24 +108,25 @@ double WavePaces::LapSecondsWithoutTheSlowest() const {
 std::map<WorkerId, WavePace> WavePaces::SlowerThan(const PaceNorm& norm) const {
   const double lap = Seconds(norm.lap) * norm.spread;
   // Going on without a few gains nothing if the next are as slow.
-  const double lap_of_the_rest =
-      kDragFactor * std::max(Seconds(norm.lap), LapSecondsWithoutTheSlowest());
+  const double lap_of_the_rest = std::pow(kDragFactor, norm.spread) *
+                                 std::max(Seconds(norm.lap), LapSecondsWithoutTheSlowest());
   std::map<WorkerId, WavePace> slow;
   for (const auto& [attempt, track] : tracks_) {
     const double stalled = std::min(track.waves_lacked, norm.waves_open) * track.busy_in_vain;
     const double laps_without = track.left + (kSecondLap * (1 - track.left));
     WavePace pace{
-        .lately = {.length = OfSeconds(track.busy), .usual = OfSeconds(lap * track.gained)},
-        .rest = {.length = OfSeconds(std::max(track.left * track.LapSeconds(), stalled)),
+        .lately = {.length = OfSeconds(track.lately.busy),
+                   .usual = OfSeconds(lap * track.lately.gained)},
+        .rest = {.length = OfSeconds(std::max(track.left * track.lately.LapSeconds(), stalled)),
                  .usual = OfSeconds(lap * laps_without)},
         .since_idle = followed_ - track.idled,
-        .keeps_up = OfSeconds(track.busy - (kKeepingUpFactor * Seconds(norm.lap) * track.gained)) <=
-                    kLateMargin};
-    if (pace.keeps_up) continue;
+        .keeps_up = track.just_now.Beyond(Seconds(norm.lap)) <= 0s ||
+                    track.lately.Beyond(kKeepingUpFactor * Seconds(norm.lap)) <= kLateMargin};
     if (Seconds(pace.rest.length) > lap_of_the_rest * std::max(track.left, kScanInLaps)) {
       pace.drag = pace.since_idle -
                   OfSeconds(lap_of_the_rest * (track.fraction - track.fraction_when_idle));
     }
+    if (pace.keeps_up && pace.lately.Excess() <= 0s && pace.drag <= 0s) continue;
     WavePace& worst = slow.try_emplace(attempt.worker, pace).first->second;
     if (worst.rest.Excess() < pace.rest.Excess()) worst = pace;
   }

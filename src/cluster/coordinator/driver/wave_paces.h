@@ -33,9 +33,15 @@ class WavePaces {
   void Forget(WorkerId worker);
 
  private:
-  struct Track {
+  struct Effort {
+    void Add(Effort more, double share_kept);
     [[nodiscard]] double LapSeconds() const;
+    [[nodiscard]] Duration Beyond(double lap_seconds) const;
 
+    double busy = 0;
+    double gained = 0;
+  };
+  struct Track {
     Instant begun;  // Tells attempts with the same id apart.
     Instant idled;
     double fraction_when_idle = 0;
@@ -43,8 +49,8 @@ class WavePaces {
     double seconds_idle = 0;  // As last seen. So are the next two.
     double seconds_busy = 0;
     double fraction = 0;
-    double busy = 0;  // Lately. So is the next.
-    double gained = 0;
+    Effort lately;
+    Effort just_now;          // A recovery should show soon.
     double busy_in_vain = 0;  // Since it last gained.
     uint32_t waves_lacked = 0;
     double left = 1;  // The share of the waves that it lacks.

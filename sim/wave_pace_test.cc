@@ -1,0 +1,73 @@
+// What a worker that is slow for a moment, or a little for good, costs a job in waves.
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "sim/beds.h"
+#include "sim/script.h"
+
+namespace eshuf::sim {
+namespace {
+
+constexpr uint32_t kMachines = 8;
+constexpr uint64_t kJobBytes = kMachines * 24'000'000;
+
+struct Slowdown {
+  double slowness = 1;  // Of what one machine receives.
+  Duration lasts = 1h;
+};
+
+struct Cost {
+  double seconds = 0;
+  double sent = 0;  // For each byte of the job.
+  Counts events;
+};
+
+Task<> Slow(Cluster& cluster, Slowdown slowdown) {
+  Device& link = cluster.machines.front().hardware->link_in;
+  link.slowness = slowdown.slowness;
+  co_await cluster.client.Sleep(slowdown.lasts);
+  link.slowness = 1;
+}
+
+Task<> Measure(Slowdown slowdown, Cost& cost, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", kJobBytes, 140 * kMachines);
+  co_await cluster.client.Sleep(30s);
+  const uint64_t sent_before = cluster.BytesSent();
+  TaskGroup fault(cluster.client);
+  fault.Spawn(Slow(cluster, slowdown));
+  cost.seconds = co_await TimeJob(api, "data", "1");
+  cost.sent = static_cast<double>(cluster.BytesSent() - sent_before) / kJobBytes;
+}
+
+// The links allow 52 s.
+Cost CostOf(Slowdown slowdown) {
+  ClusterPlan plan = BedNamed("deep").cluster;
+  plan.machines = kMachines;
+  plan.worker_memory_bytes = 71'000'000;
+  plan.hardware->link_bytes_per_second = 404'000;
+  Cost cost;
+  Outcome outcome = Play(1, plan, std::bind_front(Measure, slowdown, std::ref(cost)));
+  EXPECT_EQ(outcome.violation, "");
+  cost.events = std::move(outcome.counts);
+  EXPECT_TRUE(cost.events.contains("job_in_waves"));
+  return cost;
+}
+
+TEST(WavePace, AHiccupCostsAboutItsLengthAndMarksNoWorker) {
+  const Cost healthy = CostOf({});
+  const Cost cost = CostOf({.slowness = 6, .lasts = 6s});
+  EXPECT_TRUE(cost.events.contains("second_attempts"));
+  EXPECT_FALSE(cost.events.contains("worker_suspect"));
+  EXPECT_LT(cost.seconds, healthy.seconds + 7);
+  EXPECT_LT(cost.sent, healthy.sent * (1 + (0.5 / kMachines)));
+}
+
+TEST(WavePace, AReceiverAtTwoThirdsOfTheSpeedDoesNotSetThePace) {
+  const Cost cost = CostOf({.slowness = 1.5});
+  EXPECT_TRUE(cost.events.contains("second_attempts"));
+  EXPECT_LT(cost.seconds, 1.35 * 52);
+}
+
+}  // namespace
+}  // namespace eshuf::sim
