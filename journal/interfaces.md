@@ -49,13 +49,100 @@ most of a pause of 0.4 s between its passes.
 | a load that begins with its whole window | 2.7 and 2.8 s against 2.7 to 3.2, and it would overrun real links |
 | four compressors for each Parquet shard in place of two | 2.5 s against 2.45 to 2.65 |
 
+## The second round
+
+We sampled the busy cores ten times a second, which showed more than the profiles had. These runs took turns on one machine. "After" has the first four
+changes of the next table, before they met the engine's own.
+
+| seconds, every run; CPU-seconds | `f2080d2` | after | target |
+|---|---|---|---|
+| `verify` of text | 3.09; 33 | **1.66**; 34 | 2.8 |
+| downloads of text, GB/s | 2.2; 29 | **3.1**; 27 | 2.5 |
+| an incompressible load | 3.77, 2.73; 56 | 2.15, 2.22; 44 | |
+| that, its job and its export | 8.5, 4.7 | **4.2, 4.1** | 3.75 |
+| a load of text | 3.66; 97 | 3.81; 96 | |
+| that, its job and its export | 5.8 | **6.0** | 5.3 |
+| `shuffle` of Parquet; Polars took 2.50 and 2.28 | 2.42, 2.42; 56 | 2.52, 2.39; 56 | |
+
+| cause | change | what it gained |
+|---|---|---|
+| A step of decoding changed threads four times or more. Only 11 cores were busy, while 20 threads were runnable. | One thread does all of it for a worker's own segment (`983d8648`). | The first two rows above. `verify` also had the scattered order. |
+| A loaded block passed through memory three times more than needed. | It is sent from where it was read (`677edde3`). | With the next, 12 CPU-seconds. |
+| An arriving blob changed threads twice for each MiB. | One thread receives and stores it (`b2194021`). | The busiest loop fell from 25% to 16%. |
+| We guessed that Parquet's writers waited for each other's turns. | A thread takes any free shard (`29d72124`). | Nothing here: 24 cores were busy as before. |
+| Arrow takes and frees about ten buffers for each page, all under one lock. | Each writer keeps a few (`209e9f72`). | Writing keeps 29 cores or more busy. |
+| Half of the cores idled for the last 0.5 s of a load of text. | Eight units for each core in place of four (`54ec91d0`). | Not timed by itself. |
+| An export's event loop parsed rows. | The thread that reads them does (`8d9e3eb8`). | Not timed by itself. |
+
+### Snappy
+
+It was two thirds of a Parquet shuffle on an Intel Xeon. These are CPU-seconds a GB on one core of that busy machine, the best of five.
+
+| pages | encoding: conda-forge's 1.2.2 | ours | decoding: conda-forge's | ours |
+|---|---|---|---|---|
+| prose, 200 kB | 3.0 | 2.7 | 1.9 | 0.77 |
+| prose, 265 kB | 3.4 | 2.8 | 1.6 | 0.62 |
+| prose, 30 kB | 2.9 | 3.4 | 1.5 | 0.60 |
+| tokens | 2.4 | 1.9 | 1.3 | 0.63 |
+| addresses | 0.56 | 1.1 | 0.42 | 0.23 |
+
+The packaged decoders call `memmove` for each element. Debian's, which we had linked, takes 1.3 for prose. Ours moves 32 bytes without a call. It took a whole shuffle of
+0.6 GB from 4.6 CPU-seconds with conda-forge's (4.6 to 4.9) to 4.0 (3.9 to 4.3), in five runs each, in turn. So it stays, and a fuzzer compares it with the library.
+
+Our encoder (`62878e0b`) gave the library's very bytes. It searched four fragments in turn, without a branch on whether a place matches. It gained too little and lost elsewhere, so it was taken back.
+So was ISA-L in place of Arrow's CRC of pages: it gained under 3%, and replaced a call that is not public. A whole pool for each writer had six to twenty times the page faults.
+
+### TLS handshakes
+
+3,000 clients connected at once to a coordinator with a key of RSA 2048, all on four busy cores, twice for each program. Workers have the same server.
+
+| | on the event loop | on other threads (`9a33545a`) |
+|---|---|---|
+| the loops' CPU time for a connection | 1.14 ms | 0.22 ms |
+| the longest wait of a client that was connected already | 4.6, 5.0 s | 0.19, 0.22 s |
+| until all were answered | 6.6, 6.5 s | 4.4, 4.6 s |
+
+### Every machine reads at once
+
+On [the deep bed](deep-bed.md), `cat` took 76.7 s where the links allow 52. We blamed the reader's choice of holders. A fluid model of that bed, with disks and fair
+links but no TCP, gave these seconds for two seeds:
+
+| | neighbouring segments on one worker | on different workers |
+|---|---|---|
+| one read at a time for each holder | 73, 74 | 61, 61 |
+| at least four reads under way (kept, `e6a3f0cf`) | 70, 72 | 60, 60 |
+| at least eight | 71, 73 | 59, 60 |
+| eight, and 256 MB ahead in place of 64 | 67, 66 | |
+
+Readers advance through the epoch together, so they used only about 14 of the 60 first holders. No reader can mend that, and so segments are now dealt to the workers in a circle (`465ca82d`).
+`verify` and `get` need no order, and take an epoch in a scattered one. The reader's changes were not timed by themselves on real links.
+
+### Every machine loads at once
+
+Ten network namespaces with links of 78 Mbit/s each loaded a part of 36 MB, for which the links allow 7.7 s. That took 13.0, 13.5 and 14.5 s, and the busiest machine sent 3.1 to 3.4 bytes for
+each of its part. [The cause](bugs/parts-give-up-sound-copies.md) was not the queues. Without it, the load takes 11.3 to 11.5 s, and the busiest sends 2.3.
+
+## In turn with 0.3.0
+
+`1cf08e0` has that release's speed. These are seconds, as the median and range of three runs.
+
+| | `1cf08e0` | `92599775` | target |
+|---|---|---|---|
+| `shuffle` of 6.1 GB of Parquet; Polars took 2.67 (2.55 to 2.72) | 3.50 (3.42 to 3.54) | **2.05** (2.04 to 2.10), 0.77 of Polars | 0.7 of Polars |
+
+| 300 kB, milliseconds, medians; text / Parquet | `1cf08e0` | `92599775` |
+|---|---|---|
+| `dataset add` | 112 / 150 | 116 / 156 |
+| the job | 40 / 43 | 43 / 50 |
+| `export` | 34 / 68 | 35 / 70 |
+| `verify` | 17 / 17 | 18 / 19 |
+| `shuffle` | 16 / 58 | 18 / 62 |
+
 ## What is left
 
-- **Text is bound by zstd,** which takes 65 to 80 of a load's 103 CPU-seconds, and half of a download's. Load, job and export take 154, so 32 cores
-  need 4.8 s. Only [an encoder of our own](cost-of-compression.md#a-codec-of-our-own-lost-although-it-was-faster) or a lower level would change that.
-- **An incompressible load** takes 56 CPU-seconds on 25 cores. A quarter is the kernel's copies, and a fifth its locks and wake-ups.
-- **A shuffle of Parquet** takes 61 CPU-seconds, as Polars does, so it cannot get below 0.8 of Polars' time. Snappy is 38% of them and `memmove` 25%.
-  On another machine, four tenths of the latter came from Snappy's decoder, in which conda-forge's build does not inline it.
-- **`verify` and downloads of text** keep only 11 cores busy. I did not find out why.
-- **On 60 real machines** with links of 39 MB/s and queues of about 4 MB, a load in parts took 67 s where the links allow 42, and sent 2.76 bytes for each in
-  place of 2.05. Its window allows [1.2 s of queue](loading.md#every-machine-at-once), so it probably cannot notice one of 0.1 s that overflows.
+- **Text is bound by zstd,** which is 86% of the client's work in a load. Load, job and export take 145 CPU-seconds, so 32 cores need 4.5 s. Of twelve other settings, none
+  saved more than 2% of zstd's time on prose without storing at least 2.7% more. Only [an encoder of our own](cost-of-compression.md#a-codec-of-our-own-lost-although-it-was-faster) did better.
+- **Incompressible lines** take 87 CPU-seconds for those three, and keep about 24 cores busy although 32 to 40 threads are runnable. So this virtual machine's
+  kernel leaves woken threads waiting beside idle cores. Four fifths of the workers' part of a load is the kernel's copying and its page cache.
+- **A shuffle of Parquet** takes 56 CPU-seconds where Polars takes 65, so 32 cores need 1.75 s. The other 0.3 s are the program's start, the step between its passes, and its end.
+  Polars' time leaves out its own start.
