@@ -101,10 +101,12 @@ SegmentCache::Extent* SegmentCache::ClaimIfWorthLoading(const Key& key, size_t r
   return by_key_[key] = &oldest;
 }
 
-CachedSegment::CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Segment& segment)
+CachedSegment::CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Segment& segment,
+                             bool is_sparse)
     : store_(&store),
       cache_(&cache),
       segment_(&segment),
+      is_sparse_(is_sparse),
       key_{.owner = segment.blob().owner(),
            .name_hash = HashOfBlobName(segment.blob().name()),
            .size = segment.blob().size(),
@@ -142,6 +144,7 @@ Task<> CachedSegment::Read(uint64_t offset, std::span<char> into) {
 
 void CachedSegment::ReadCopy(uint64_t offset, std::span<char> into) {
   if (!copy_) copy_.emplace(*store_, segment_->blob());
+  if (is_sparse_) copy_->ExpectReadsUpTo(offset + into.size());
   copy_->Read(offset, into);
 }
 

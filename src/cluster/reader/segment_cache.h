@@ -83,10 +83,11 @@ class SegmentCache {
 };
 
 // A worker's own copy of a segment, through a cache. It is opened only if the cache lacks some
-// bytes. The arguments must outlive it.
+// bytes. The arguments must outlive it. If `is_sparse`, the disk gives no more than is asked for.
+// Reading ahead would cost a rank that lags behind the others as much as all of them together.
 class CachedSegment {
  public:
-  CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Segment& segment);
+  CachedSegment(BlobStore& store, SegmentCache& cache, const pb::Segment& segment, bool is_sparse);
   CachedSegment(const CachedSegment&) = delete;
   CachedSegment& operator=(const CachedSegment&) = delete;
 
@@ -104,6 +105,7 @@ class CachedSegment {
   BlobStore* store_;
   SegmentCache* cache_;
   const pb::Segment* segment_;
+  bool is_sparse_;
   SegmentCache::BlobKey key_;
   std::optional<BlobReader> copy_;
 };

@@ -103,9 +103,10 @@ class StridedRecords::Walk {
  private:
   void Enter(uint64_t position) {
     for (; !done(); ++stretch_, position = 0) {
-      segment_ = std::make_unique<CachedSegment>(*records_->store_, *cache_,
-                                                 records_->stretches_[stretch_].placed->segment);
-      if (MoveTo(std::max(position, records_->stretches_[stretch_].positions.begin))) return;
+      const auto& [placed, positions] = records_->stretches_[stretch_];
+      segment_ = std::make_unique<CachedSegment>(*records_->store_, *cache_, placed->segment,
+                                                 positions.is_sparse());
+      if (MoveTo(std::max(position, positions.begin))) return;
     }
   }
 

@@ -80,7 +80,8 @@ class StridedTokens::Walk {
 
   uint64_t SkipRowsBefore(const pb::Segment& segment, uint64_t offset) {
     if (!blob_) {
-      read_ = blob_.emplace(*all_->store_, *cache_, segment).reader();
+      const bool is_sparse = all_->stretches_[cursor_->stretch].positions.is_sparse();
+      read_ = blob_.emplace(*all_->store_, *cache_, segment, is_sparse).reader();
       rows_ = {};
     }
     for (; !rows_.empty() && slice_.offset + rows_.front().size <= offset;
