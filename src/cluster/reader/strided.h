@@ -38,7 +38,7 @@ struct StridedPositions {
   [[nodiscard]] uint64_t CountBelow(uint64_t position) const;
   [[nodiscard]] uint64_t count() const { return CountBelow(end); }
 
-  [[nodiscard]] bool is_sparse() const { return 2 * width < stride; }
+  [[nodiscard]] bool is_sparse() const { return width < stride / 8; }
 
   // Where the group of neighbours around a selected position ends.
   [[nodiscard]] uint64_t GroupEnd(uint64_t position) const;

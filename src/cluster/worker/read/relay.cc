@@ -12,6 +12,7 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kKeptFor = 20s;
+constexpr Duration kKeptWhenFull = 5s;  // Its other ranks may be gone.
 
 // Ranks read three bands ahead. With more than that waiting for most of their ranks, those have
 // drifted apart or do not exist, and fetching for them is a waste.
@@ -145,8 +146,10 @@ std::shared_ptr<Relay::Kept> Relay::FindOrAdd(Subject subject, const StridedPosi
   if (positions.count() >= bytes) {
     throw Error(ErrorKind::kUnavailable, "this band is too large for this worker");
   }
-  const auto spent = std::ranges::find_if(
-      kept_, [](const auto& one) { return one.use_count() == 1 && one->is_shared(); });
+  const auto spent = std::ranges::find_if(kept_, [&](const auto& one) {
+    const bool is_idle = one->used_at + kKeptWhenFull <= worker.host.Now();
+    return one.use_count() == 1 && (one->is_shared() || is_idle);
+  });
   if (kept_.size() == kBandsKeptMax && spent != kept_.end()) kept_.erase(spent);
   std::optional<MemoryPool::Grant> memory = worker.readers.TryTake(bytes);
   if (kept_.size() == kBandsKeptMax || !memory) {
