@@ -109,6 +109,9 @@ To understand the design, read the first entry of each group, in this order.
 | [trainers](trainers.md) | A global batch is a stretch of positions, so a loader's state is one number. |
 | [reading-by-index](reading-by-index.md) | Reading ahead for samplers that index, and a state that fits any number of shards. |
 | [many-ranks](many-ranks.md) | Thousands of ranks share their reads of etcd, and of segments. |
+| [relays](relays.md) | One worker fetches the tiny slices of many neighbouring loaders. |
+| [ranks-on-cold-disks](ranks-on-cold-disks.md) | Ranks spread over holders, and a laggard does not make the disk read ahead. |
+| [python-hand-overs](python-hand-overs.md) | Readers in Python are bound by handing the interpreter over. |
 | [trainer-frameworks](trainer-frameworks.md) | How Lightning and Accelerate went wrong with ranks and resumes. |
 | [trainers-by-public-hooks](trainers-by-public-hooks.md) | A callback and a bookmark replaced the guesses at what a framework was doing. |
 

@@ -62,14 +62,14 @@ Large requests and a shared cache pull in opposite ways: 32 kB for each of 16,38
 800 workers, kept connections help little, since a loader meets 800 holders in turn and keeps 128. For 12 TB in segments of 175 MB, `bench.reading.full_size`
 counts requests of 44 kB for 4,096 loaders and of 11 kB for 16,384, and 86% need a new connection. Such requests cost 12.3 and 25.0 CPU-seconds a GB.
 
-The next step would be to give each group of ranks one worker, which fetches the group's runs from the holders. Requests would have megabytes, on one
-connection, whatever the segments' size. It costs a second hop, and was not built.
+[Relays](relays.md) now serve such loaders. [Another entry](ranks-on-cold-disks.md) is about real links and disks.
 
 ## A lost rack
 
 A request that meets 2 s of silence goes straight to the spare, without a new listing. For the next 5 s, waiting requests also ask whether coordinators have given their holder up.
 In `bench.reading.lost_rack`, 1,000 ranks take ten steps a second, and 4 of 40 workers freeze. The longest wait was 1.9 s, and 0.8 s without the fault. A first version had no
 pause for a step, and windows that grew fourfold. Its ranks read as fast as they could, and waited up to 7.3 s, or 4.6 s without the fault.
+With relays, at `f619d0f6`, one run gave 3.1 s, and 0.3 s without the fault.
 
 ## Python
 
@@ -90,6 +90,4 @@ pyarrow cannot skip pages, so the package shows it a column with only the wanted
 to 13,400 to 14,500, and the rows for a CPU-second from 2,000 to 4,600. A third of the rest is the row group's CRC. The pages' own CRCs would be cheaper, but do not
 cover their headers. Rows of 300 bytes gain nothing, since nearly every page has some of each rank's. Neither do zstd shards. Eight row groups ahead were no faster than four.
 
-From a cluster, one process gets 0.46 to 0.51 GB/s of text, where the aim is 0.8. 0.3.0 got 0.31 to 0.33, but with a dearer check of each batch, with which 6880703 got 0.34 to 0.37. Its main thread is busy for only a third of the
-time, and from a folder it gets 1.5 GB/s without that check. Reused threads, a larger heap, a shorter switch interval and smaller requests all stayed within the noise or lost. Twice the
-memory for reading ahead gave 0.73 GB/s against 0.47 to 0.55, unchecked. So it probably waits for the workers, which decode each request on one thread. We did not prove that.
+[What Python waits for](python-hand-overs.md) goes on from there, and has the latest table.
