@@ -176,7 +176,7 @@ def test_parts_are_sent_side_by_side_and_may_end_in_any_order(eshuf, proxy, buck
 
     def meddle(request):
         if "partNumber=1&" in request.path:
-            hold(proxy, lambda: len(ended) == 3)
+            hold(proxy, lambda: {"2", "3", "4"} <= set(ended))
 
     def amend(request, status, headers, answer):
         ended.extend(re.findall(r"partNumber=(\d+)", request.path))
@@ -184,8 +184,8 @@ def test_parts_are_sent_side_by_side_and_may_end_in_any_order(eshuf, proxy, buck
 
     proxy.meddle, proxy.amend = meddle, amend
     path = write_records(tmp_path / "a.txt", records)
-    eshuf.run("shuffle", path, "-o", bucket.url("out"), "--seed=1", "--shards=1")
-    assert ended[3] == "1"
+    eshuf.run("shuffle", path, "-o", bucket.url("out"), "--seed=1", "--shards=1", "--memory=256MB")
+    assert set(ended[: ended.index("1")]) == {"2", "3", "4"}
     assert_output(bucket.download("out/", tmp_path / "out"), records, 1, shard_count=1)
 
 
