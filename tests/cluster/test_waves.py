@@ -73,6 +73,16 @@ def test_a_mixture_of_repeated_samples_is_that_of_one_machine(start_cluster, tmp
     assert files_of(tmp_path / "got") == files_of(tmp_path / "local")
 
 
+def test_one_very_long_record_does_not_cost_a_job_its_waves(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, memory="64MB")
+    records = made_up.with_sizes([2000] * 15_000 + [7_900_000] + [2000] * 15_000)
+    path = write_records(tmp_path / "a.txt", records)
+    cluster.run("dataset", "add", "a", path)
+    cluster.run("get", shuffle_in_waves(cluster, "a"), "-o", tmp_path / "got")
+    cluster.run("shuffle", path, "-o", tmp_path / "local", *ORDER)
+    assert files_of(tmp_path / "got") == files_of(tmp_path / "local")
+
+
 def test_a_job_leaves_its_memory_to_the_reading_of_blocks_that_it_lacks(start_cluster, tmp_path):
     """A file with so long a record cannot be read beside the order tasks."""
     cluster = start_cluster(workers=3, memory="100MB")
@@ -84,7 +94,8 @@ def test_a_job_leaves_its_memory_to_the_reading_of_blocks_that_it_lacks(start_cl
     cluster.workers[0].pause()
     job = cluster.shuffle("cache", *ORDER)
     # Two tasks on each of two workers would otherwise give way twice for each of its six files.
-    assert logged(cluster.folder, "range_begun_afresh") <= 24
+    assert logged(cluster.folder, "range_lets_go") <= 24
+    assert logged(cluster.folder, "range_begun_afresh") == 0
     cluster.workers[0].resume()
     cluster.run("get", job, "-o", tmp_path / "got")
     cluster.run("shuffle", *paths, "-o", tmp_path / "local", *ORDER)

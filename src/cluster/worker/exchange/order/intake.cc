@@ -148,15 +148,23 @@ Task<> Intake::Close() {
   if (failure_) throw Error(*failure_);
 }
 
-Task<> Intake::Finish() {
+Task<> Intake::StoreAll(bool last) {
   Pieces part{.in_memory = std::move(arrived_)};
   const RecordLabels labels(task_->state.plan.numbers());
   while (!spill_.empty()) {
     co_await drafts_->Store(part, false, scratch_, lanes_);
     co_await task_->worker.host.Offload([&] { part = spill_.ReadPart(labels, room_); });
   }
-  co_await drafts_->Store(std::move(part), true, scratch_, lanes_);
+  co_await drafts_->Store(std::move(part), last, scratch_, lanes_);
   co_await spill_.Check();
+}
+
+Task<> Intake::Empty() {
+  if (!arrived_.empty() || !spill_.empty()) co_await StoreAll(false);
+}
+
+Task<> Intake::Finish() {
+  co_await StoreAll(true);
   co_await drafts_->Finish(memory_, lanes_.size());
 }
 

@@ -48,6 +48,9 @@ class Intake {
   // After Close, if all pieces have come. The drafts can then be committed.
   Task<> Finish();
 
+  // After Close, if some have not. Another intake can then go on with the drafts.
+  Task<> Empty();
+
  private:
   [[nodiscard]] bool storing() const { return !in_store_.empty(); }
   [[nodiscard]] uint64_t PartBytes() const;
@@ -55,6 +58,7 @@ class Intake {
   std::optional<std::span<char>> CutRoom(uint64_t bytes);
   void BeginToStore();
   Task<> Store();
+  Task<> StoreAll(bool last);
 
   TaskContext* task_;
   SegmentDrafts* drafts_;

@@ -31,8 +31,17 @@ Task<Semaphore::Permit> TurnOf(std::optional<Semaphore>& turns, uint32_t at_once
   return turns->Acquire();
 }
 
-// False if it must start afresh.
-Task<bool> PullAndWrite(TaskContext& task, SegmentDrafts& drafts, Semaphore::Permit& write_turn) {
+// To the driver, it is again a task that waits for its memory.
+void BeginAgain(TaskContext& task, CellRange places, std::string_view event) {
+  task.worker.host.Log(event, "job {:016x}: cells {} to {}", task.state.job.id(), places.begin,
+                       places.end);
+  task.End();
+  task.status.Clear();
+  task.started.reset();
+}
+
+Task<Puller::End> PullAndWrite(TaskContext& task, PullQueue& queue, SegmentDrafts& drafts,
+                               Semaphore::Permit& write_turn) {
   const pb::ExchangeJob& job = task.state.job;
   OrderTurns& turns = task.state.order_turns;
   Semaphore::Permit pull_turn;
@@ -42,16 +51,17 @@ Task<bool> PullAndWrite(TaskContext& task, SegmentDrafts& drafts, Semaphore::Per
   const uint64_t bytes = OrderTaskBytes(job, drafts.range().size(), task.worker.memory);
   const MemoryPool::Grant grant = co_await task.Begin(pb::TaskId::ORDER, bytes, OrderBytesMin());
   Intake intake(task, drafts, grant.bytes());
-  const bool complete = co_await Puller(task, drafts.range(), intake).Run();
+  const Puller::End end = co_await Puller(task, drafts.range(), queue, intake).Run();
   co_await intake.Close();
-  if (!complete) {
+  if (end == Puller::End::kLetsGo) co_await intake.Empty();
+  if (end != Puller::End::kDone) {
     if (job.has_waves() && task.worker.work.shuts_out_any()) StayAway(turns, host.Now());
-    co_return false;
+    co_return end;
   }
   pull_turn.reset();
   write_turn = co_await TurnOf(turns.writing, host.cores() * 3 / 4);
   co_await intake.Finish();
-  co_return true;
+  co_return end;
 }
 
 // None if it must start afresh.
@@ -59,7 +69,13 @@ Task<Segments> MakeSegments(TaskContext& task, CellRange places,
                             std::span<const CellRange> ranges) {
   SegmentDrafts drafts(task.worker, task.state, places, ranges);
   Semaphore::Permit write_turn;
-  if (!co_await PullAndWrite(task, drafts, write_turn)) co_return {};
+  PullQueue queue(task.state.job, task.state.sources, task.worker.host.Random());
+  Puller::End end = co_await PullAndWrite(task, queue, drafts, write_turn);
+  while (end == Puller::End::kLetsGo) {
+    BeginAgain(task, places, "range_lets_go");
+    end = co_await PullAndWrite(task, queue, drafts, write_turn);
+  }
+  if (end == Puller::End::kStartsOver) co_return {};
   // The next task has the memory while this one waits for the disk.
   co_return co_await drafts.Commit();
 }
@@ -91,11 +107,7 @@ Task<> RunOrderTask(TaskContext& task, CellRange range) {
   Segments made = co_await FindMade(task, ranges);
   if (made.empty()) made = co_await MakeSegments(task, range, ranges);
   while (made.empty()) {
-    task.worker.host.Log("range_begun_afresh", "job {:016x}: cells {} to {}", task.state.job.id(),
-                         range.begin, range.end);
-    task.End();
-    task.status.Clear();
-    task.started.reset();
+    BeginAgain(task, range, "range_begun_afresh");
     task.extra = true;
     made = co_await MakeSegments(task, range, ranges);
   }

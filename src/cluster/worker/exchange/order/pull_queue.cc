@@ -69,6 +69,11 @@ bool PullQueue::BeginNextWave() {
   return true;
 }
 
+void PullQueue::PutAllBack() {
+  begun_.clear();
+  lots_.clear();
+}
+
 std::optional<Lot> PullQueue::TakeLot(const std::function<bool(Lot)>& free) {
   ptrdiff_t passed = 0;
   do {

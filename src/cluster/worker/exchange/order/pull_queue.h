@@ -30,6 +30,7 @@ class PullQueue {
 
   // Takes out the first lot that is `free` to be asked for. It may have no run that is wanted.
   std::optional<Lot> TakeLot(const std::function<bool(Lot)>& free);
+  void PutAllBack();
   [[nodiscard]] bool empty() const {
     return lots_.empty() && begun_.size() == list_->listed().size();
   }

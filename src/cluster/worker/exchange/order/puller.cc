@@ -46,18 +46,18 @@ uint64_t SlotsIn(const std::vector<SlotRange>& runs) {
 
 }  // namespace
 
-Puller::Puller(TaskContext& task, CellRange range, Intake& intake)
+Puller::Puller(TaskContext& task, CellRange range, PullQueue& queue, Intake& intake)
     : task_(&task),
       host_(&task.worker.host),
       job_(&task.state.job),
       range_(range),
       intake_(&intake),
-      queue_(*job_, task.state.sources, host_->Random()),
+      queue_(&queue),
       begun_(host_->Now()),
       moved_(begun_) {
   if (!job_->has_waves()) return;
   for (uint32_t wave = 0; wave < job_->waves().count(); ++wave) {
-    task.status.add_lacks_wave(queue_.Lacks(wave));
+    task.status.add_lacks_wave(queue_->Lacks(wave));
   }
   task.TellDriver();
 }
@@ -99,15 +99,17 @@ size_t Puller::Width() const {
   return std::max(narrow, std::min({soon_in, pieces_max / pullers, kWidePullsMax}));
 }
 
-Task<bool> Puller::Run() {
+Task<Puller::End> Puller::Run() {
+  queue_->PutAllBack();
   JobState& state = task_->state;
   const Counted puller(task_->worker.counters.pullers);
   const Counted wave_puller(task_->worker.counters.wave_pullers, job_->has_waves() ? 1 : 0);
   const Counted piece(task_->worker.counters.piece_bytes, job_->has_waves() ? PieceBytes() : 0);
-  bool goes_on = true;
-  while (!intake_->failed() && queue_.slots_received() < job_->slots()) {
-    goes_on = (state.sources.changes() == changes_followed_ || FollowSources()) && !MustLetGo();
-    if (!goes_on) break;
+  End end = End::kDone;
+  while (!intake_->failed() && queue_->slots_received() < job_->slots()) {
+    if (MustLetGo()) end = End::kLetsGo;
+    if (state.sources.changes() != changes_followed_ && !FollowSources()) end = End::kStartsOver;
+    if (end != End::kDone) break;
     FollowWaves();
     StartPulls();
     const Instant now = host_->Now();
@@ -118,8 +120,8 @@ Task<bool> Puller::Run() {
     if (idle) status.set_seconds_idle(status.seconds_idle() + Seconds(host_->Now() - now));
   }
   sources_.clear();
-  if (goes_on) Report();
-  co_return goes_on;
+  if (end == End::kDone) Report();
+  co_return end;
 }
 
 bool Puller::MustLetGo() const {
@@ -132,13 +134,13 @@ bool Puller::IsIdle() const {
   const auto holds_up = [this, now = host_->Now()](const Source& source) {
     return !source.busy() || source.failed || IsLate(source, now);
   };
-  return queue_.empty() && sources_.size() <= sources_total_ / 4 &&
+  return queue_->empty() && sources_.size() <= sources_total_ / 4 &&
          std::ranges::none_of(sources_, holds_up);
 }
 
 bool Puller::FollowSources() {
   const SourceList& list = task_->state.sources;
-  if (!queue_.FollowList()) return false;
+  if (!queue_->FollowList()) return false;
   Duration longest{};
   const size_t given_up = sources_.remove_if([&](Source& source) {
     const uint64_t version = list.VersionOf(source.wave);
@@ -146,7 +148,7 @@ bool Puller::FollowSources() {
     if (!source.busy() || source.failed) return true;
     for (const Lot lot : list.LotsOf(source.wave)) {
       if (list.id(lot) != source.peer.id()) continue;
-      source.runs = queue_.RunsWanted(lot);
+      source.runs = queue_->RunsWanted(lot);
       if (std::ranges::includes(source.runs, source.asking)) return false;
     }
     longest = std::max(longest, host_->Now() - source.asked);
@@ -171,7 +173,7 @@ void Puller::FollowWaves() {
 // leave other links idle. Returns the end if there is nothing to ask for.
 std::list<Puller::Source>::iterator Puller::TakeUpNext(size_t width) {
   const SourceList& list = task_->state.sources;
-  const std::optional<Lot> lot = queue_.TakeLot([&](Lot next) {
+  const std::optional<Lot> lot = queue_->TakeLot([&](Lot next) {
     const WorkerId id = list.id(next);
     size_t pulls = 0;
     for (const Source& source : sources_) {
@@ -184,7 +186,7 @@ std::list<Puller::Source>::iterator Puller::TakeUpNext(size_t width) {
   source->peer = list.peer(*lot);
   source->wave = lot->wave;
   source->list_version = list.VersionOf(lot->wave);
-  source->runs = queue_.RunsWanted(*lot);
+  source->runs = queue_->RunsWanted(*lot);
   return source;
 }
 
@@ -272,7 +274,7 @@ void Puller::StartPulls() {
 void Puller::Report() {
   reported_ = host_->Now();
   pb::TaskStatus& status = task_->status;
-  status.set_fraction(0.9 * queue_.slots_received() / std::max(task_->state.job.slots(), 1U));
+  status.set_fraction(0.9 * queue_->slots_received() / std::max(task_->state.job.slots(), 1U));
   status.clear_stuck_on();
   status.clear_runs_missing();
   for (const Source& source : sources_) {
@@ -294,8 +296,8 @@ Task<> Puller::PullFrom(Source& source) {
   source.lacks_runs = received.Is(ErrorKind::kNotFound) || received.Is(ErrorKind::kCorrupt);
   if (received.ok()) {
     moved_ = host_->Now();
-    for (const SlotRange run : source.asking) queue_.NoteReceived(run);
-    if (job_->has_waves() && !queue_.Lacks(source.wave)) {
+    for (const SlotRange run : source.asking) queue_->NoteReceived(run);
+    if (job_->has_waves() && !queue_->Lacks(source.wave)) {
       task_->status.set_lacks_wave(static_cast<int>(source.wave), false);
       task_->TellDriver();
     }

@@ -17,14 +17,17 @@ namespace eshuf {
 
 class Puller {
  public:
-  Puller(TaskContext& task, CellRange range, Intake& intake);
+  enum class End : uint8_t {
+    kDone,       // The intake has had every slot, or has failed.
+    kLetsGo,     // It stands still while others need its memory. Another puller can go on later.
+    kStartsOver  // A new driver has made a run of which it has a part.
+  };
 
-  // Returns once the intake has every slot, or has failed. Until then it tries again and again, and
-  // names the sources at fault in the task's status, for the driver to replace.
-  //
-  // False if the task must start afresh: it stands still while others need its memory, or a new
-  // driver has made a run of which it has a part.
-  Task<bool> Run();
+  Puller(TaskContext& task, CellRange range, PullQueue& queue, Intake& intake);
+
+  // It tries again and again, and names the sources at fault in the task's status, for the driver
+  // to replace.
+  Task<End> Run();
 
  private:
   struct Source {
@@ -71,7 +74,7 @@ class Puller {
   CellRange range_;
   Intake* intake_;
 
-  PullQueue queue_;
+  PullQueue* queue_;
   uint64_t changes_followed_ = 0;
   Instant begun_;
   Instant moved_;
