@@ -55,10 +55,16 @@ bool SizeRuns(const pb::ExchangeJob& job, const BlockSizes& blocks, WavePlan& pl
   const uint64_t room = LargeTaskBytesMax(sizing.memory);
   const uint64_t fixed = PartitionBytesFixed(job);
   const uint64_t largest = fixed + blocks.partition_bytes_max;
-  const bool own_pool = largest <= sizing.memory.ScanBytes();
-  const uint64_t scan_bytes = own_pool ? sizing.memory.ScanBytes() : (room / 4) - kKiB;
-  if (largest > scan_bytes) return false;
-  plan.waves.set_order_bytes_each_max(own_pool ? room / 8 * 7 : room / 4 * 3);
+  const uint64_t beside_orders = (room / 4) - kKiB;
+  const bool all_fit = largest <= std::max(sizing.memory.ScanBytes(), beside_orders);
+  const uint64_t usual = all_fit ? largest : fixed + (blocks.partition_bytes_mean / 4 * 5);
+  const bool own_pool = usual <= sizing.memory.ScanBytes();
+  const uint64_t scan_bytes = own_pool ? sizing.memory.ScanBytes() : beside_orders;
+  // A block with a very long record is a run by itself, made in what the order tasks leave.
+  const uint64_t left =
+      sizing.memory.WorkBytes() - std::min(sizing.memory.WorkBytes(), largest + kKiB);
+  if (usual > scan_bytes || left < room / 3) return false;
+  plan.waves.set_order_bytes_each_max(std::min(own_pool ? room / 8 * 7 : room / 4 * 3, left));
   sizing.partition_bytes_max = std::clamp(sizing.partition_bytes_max, fixed, scan_bytes);
 
   const uint64_t workers = sizing.workers_on_time;

@@ -27,7 +27,7 @@ struct WavePlan {
 bool IsWorthWaves(const pb::ExchangeJob& job, const BlockSizes& blocks, const Sizing& sizing,
                   uint64_t bytes_ahead);
 
-// Given the sizing for one wave. None if pulls would be too small, or a block is too large.
+// Given the sizing for one wave. None if pulls would be too small, or the blocks are too large.
 std::optional<WavePlan> SizeWaves(const pb::ExchangeJob& job, const BlockSizes& blocks,
                                   Sizing sizing);
 

@@ -24,6 +24,7 @@ struct Bed {
   uint64_t record_bytes = 300;
   bool crowded = false;
   uint64_t bytes_ahead = 0;
+  bool has_longest_record = false;
 };
 
 void Check(const Bed& bed) {
@@ -39,9 +40,10 @@ void Check(const Bed& bed) {
   job.set_cells(ChooseCells(cluster.roster, job.records(), job.bytes()));
   const uint64_t block =
       PartitionBytesFor(memory.BlockBytes() / bed.record_bytes, memory.BlockBytes());
+  const uint64_t largest = block + (bed.has_longest_record ? memory.RecordBytesMax() : 0);
   const BlockSizes blocks{.records = job.records(),
                           .partition_bytes_mean = block,
-                          .partition_bytes_max = block,
+                          .partition_bytes_max = largest,
                           .homes = bed.workers};
   const Sizing sizing = SizeJob(cluster.roster, job.records(), job.bytes(), bed.crowded);
   const WavePlan plan = SizeWaves(job, blocks, sizing).value_or(WavePlan());
@@ -58,6 +60,7 @@ void Check(const Bed& bed) {
   EXPECT_LT(waves.order_bytes() / bed.workers, waves.order_bytes_each_max());
   EXPECT_LE(PartitionBytesFixed(job) + (waves.stripe_slots() * block),
             std::max(memory.ScanBytes(), LargeTaskBytesMax(memory) - waves.order_bytes_each_max()));
+  EXPECT_LE(PartitionBytesFixed(job) + largest + waves.order_bytes_each_max(), memory.WorkBytes());
   EXPECT_EQ(waves.second_tasks() % waves.tasks(), 0);
   EXPECT_EQ(waves.segments() % waves.second_tasks(), 0);
   EXPECT_LT(job.bytes() / waves.segments(), memory.total_bytes);
@@ -80,6 +83,18 @@ TEST(WaveSizing, JobsGoInWavesWhereverTheirPullsStayWorthWhile) {
            Bed{"longer ones that do not", 8, 256 * kMB, 2, kGB, 64'000, 30},
        }) {
     Check(bed);
+  }
+}
+
+TEST(WaveSizing, ARecordOfTheGreatestLengthFitsBesideTheOrderTasks) {
+  for (const uint64_t memory : {32 * kMB, 256 * kMB, 16 * kGB}) {
+    Check({.what = "one long record",
+           .workers = 8,
+           .memory_bytes = memory,
+           .cores = 2,
+           .bytes_each = 8 * memory,
+           .pull_bytes_min = 64'000,
+           .has_longest_record = true});
   }
 }
 
