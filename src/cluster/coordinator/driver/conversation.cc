@@ -12,7 +12,7 @@ namespace {
 constexpr int kCallFailuresMax = 2;
 constexpr size_t kFieldHeadBytesMax = 8;
 
-// A worker that has enough waves in hand gathers its news for so long, times the number of workers.
+// While enough waves are ready, a worker gathers its news for so long, times the number of workers.
 // So the coordinator of a large cluster makes one call where it would make four.
 constexpr Duration kGatherForEachWorker = 500us;
 
@@ -48,9 +48,9 @@ void Conversation::NoteNewList() {
   const auto awaits_it = [this](const Topic& topic) {
     const Attempt& attempt = *topic.attempt;
     if (!setting_->in_waves) return attempt.kind == pb::TaskId::ORDER;
-    return attempt.waves_lacked > 0 && WavesInHand(attempt) == 0;
+    return attempt.waves_lacked > 0 && !HasWaveToPull(attempt);
   };
-  if (gathers_until_ == asked_ && std::ranges::any_of(topics_, awaits_it)) PokeAt(asked_);
+  if (may_poke() && std::ranges::any_of(topics_, awaits_it)) PokeAt(gathers_until_);
 }
 
 void Conversation::PokeAt(Instant time) {
@@ -70,10 +70,9 @@ Duration Conversation::PatienceFor(size_t request_bytes) const {
          (Duration(1s) * request_bytes / kSlowestBytesPerSecond);
 }
 
-// The ready ones that it lacks and has been told of.
-size_t Conversation::WavesInHand(const Attempt& attempt) const {
-  if (attempt.waves_lacked == 0) return 0;
-  return std::ranges::count_if(setting_->bulletin.versions(), [&](const auto& list) {
+// A ready one that it lacks and has been told of.
+bool Conversation::HasWaveToPull(const Attempt& attempt) const {
+  return std::ranges::any_of(setting_->bulletin.versions(), [&](const auto& list) {
     const auto [wave, version] = list;
     return version <= told_serial_ && attempt.status.lacks_wave().at(static_cast<int>(wave));
   });
@@ -82,10 +81,13 @@ size_t Conversation::WavesInHand(const Attempt& attempt) const {
 // Late news leaves fewer waves ready, and then it is no longer gathered.
 Duration Conversation::TimeToGather() const {
   const size_t enough = std::max(kWavesUnreportedMax + 2, setting_->bulletin.waves_open() / 2);
-  const auto runs_low = [&](const Topic& topic) {
-    return topic.attempt->kind == pb::TaskId::ORDER && WavesInHand(*topic.attempt) < enough;
+  const auto has_far_to_go = [&](const Topic& topic) {
+    return topic.attempt->waves_lacked >= enough;
   };
-  if (state_->tasks[pb::TaskId::ORDER] == 0 || std::ranges::any_of(topics_, runs_low)) return 0s;
+  if (setting_->bulletin.versions().size() < enough ||
+      std::ranges::none_of(topics_, has_far_to_go)) {
+    return 0s;
+  }
   return std::min<Duration>(kGatherForEachWorker * setting_->fleet.roster.members().size(),
                             kStatusWait);
 }
@@ -118,9 +120,8 @@ Task<> Conversation::Talk() {
   RpcClient::Call call = co_await setting_->fleet.rpc.Open(member_->peer(), PatienceFor(0));
   for (bool poked = true; poked || has_open_topic();) {
     co_await Ask(call.channel());
-    const bool may_poke = gathers_until_ < asked_ + kStatusWait;
-    if (may_poke) co_await Race(*host_, call->Arrival(), UntilPokeIsDue());
-    poked = may_poke && host_->Now() >= poke_at_;
+    if (may_poke()) co_await Race(*host_, call->Arrival(), UntilPokeIsDue());
+    poked = may_poke() && host_->Now() >= poke_at_;
     if (poked) co_await call->SendSignOfLife();
     co_await call->Receive(reply_);
     Hear();

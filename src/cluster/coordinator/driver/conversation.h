@@ -13,6 +13,7 @@
 #include "cluster/coordinator/driver/bulletin.h"
 #include "cluster/coordinator/driver/crew.h"
 #include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/protocol/timing.h"
 
 namespace eshuf {
 
@@ -60,7 +61,8 @@ class Conversation {
 
   [[nodiscard]] bool has_open_topic() const;
   [[nodiscard]] Duration PatienceFor(size_t request_bytes) const;
-  [[nodiscard]] size_t WavesInHand(const Attempt& attempt) const;
+  [[nodiscard]] bool HasWaveToPull(const Attempt& attempt) const;
+  [[nodiscard]] bool may_poke() const { return gathers_until_ < asked_ + kStatusWait; }
   [[nodiscard]] Duration TimeToGather() const;
   void PokeAt(Instant time);
 
