@@ -15,8 +15,9 @@ namespace {
 constexpr uint32_t kStepsInARound = 5'000;
 constexpr uint32_t kSlotsInAStep = 64;
 
-// One that is well may owe so many more than the others, since its news is on its way.
-constexpr uint64_t kStripesBehindMax = 2;
+// One that is well may owe so many more than the others, since its news is on its way. In a large
+// cluster news is also gathered.
+uint64_t StripesBehindMax(int64_t workers) { return workers < 200 ? 2 : 4; }
 
 uint64_t BytesInPlace(const JobBlocks& slots, SlotRange range) {
   uint64_t bytes = 0;
@@ -87,7 +88,8 @@ void RunPlacer::ShareOut(uint64_t wave_slots) {
   }
   mean /= workers;
   // A worker that makes its runs slowly is thus given only as many as it gets done.
-  if (in_waves_) slots_owed_max_ = (slots_owed / workers) + (kStripesBehindMax * stripe_slots_);
+  if (in_waves_)
+    slots_owed_max_ = (slots_owed / workers) + (StripesBehindMax(workers) * stripe_slots_);
   for (const JobBlocks::Home& home : slots_->homes()) leads_.try_emplace(home.worker);
   // A link cannot make up for the time that it stood idle, nor should one that has just recovered.
   for (auto& [worker, lead] : leads_) {
@@ -229,7 +231,7 @@ WorkerId RunPlacer::FindReaderWithRoom(uint32_t slot, std::span<const WorkerId> 
 
 bool RunPlacer::HasBetterThan(WorkerId worker, SlotRange range) const {
   const auto better = [&, rank = crew_->Rank(worker)](WorkerId other) {
-    return crew_->Reachable(other) && crew_->Rank(other) < rank &&
+    return other != worker && crew_->Reachable(other) && crew_->Rank(other) < rank &&
            fleet_.roster.disks().HasRoom(other, RunBytes(range.begin), DiskUse::kWork);
   };
   for (uint32_t slot = range.begin; slot < range.end; ++slot) {

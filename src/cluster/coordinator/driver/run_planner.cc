@@ -230,13 +230,17 @@ void RunPlanner::Review() {
     lost = FindStranded();
     if (outlook_) outlook_->Review();
   }
+  const size_t stranded = lost.size();
   for (const Attempt* attempt : attempts_->Orders()) {
     for (const pb::MissingRun& missing : attempt->status.runs_missing()) {
       if (IsAsListed(missing)) lost.insert(SlotsOf(missing));
     }
   }
   for (const SlotRange range : lost) Drop(range);
-  if (!lost.empty()) fleet_.host.Log("runs_given_up", "job {:016x}: {}", job_, lost.size());
+  if (!lost.empty()) {
+    fleet_.host.Log("runs_given_up", "job {:016x}: {}, of which {} were missing", job_, lost.size(),
+                    lost.size() - stranded);
+  }
   gaps_to_fill_ |=
       table_.has_gaps() || supply_->awaits_any() || (outlook_ && outlook_->is_looking());
 }
