@@ -40,7 +40,7 @@ class BlockSupply {
   }
 
   // For blocks that are not wanted for now, so that no others wait for their trial.
-  void Forget(SlotRange slots) { files_.NoteRead(slots); }
+  void Forget(SlotRange slots) { files_.PutOffTrial(slots); }
 
   // One of an in-place block's readers to try although it has no room, or kNobody.
   WorkerId WitnessAmong(uint32_t slot, std::span<const WorkerId> readers) {

@@ -40,6 +40,14 @@ void FileReaders::NoteRead(SlotRange slots) {
   std::erase_if(refusals_, [](const auto& one) { return one.second.on_trial && !one.second.slot; });
 }
 
+void FileReaders::PutOffTrial(SlotRange slots) {
+  for (auto& [dataset, refusals] : refusals_) {
+    if (refusals.slot < slots.begin || refusals.slot >= slots.end) continue;
+    refusals.slot.reset();
+    refusals.on_trial = false;
+  }
+}
+
 // Late workers, small ones and those without a seat are tried last.
 std::vector<const Member*> FileReaders::Untried(const Refusals& refusals) const {
   const auto has_refused = [&](const Member* one) { return refusals.workers.contains(one->id()); };

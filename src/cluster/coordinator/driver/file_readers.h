@@ -33,6 +33,9 @@ class FileReaders {
   // If that ends a trial, the dataset's refusals are forgotten.
   void NoteRead(SlotRange slots);
 
+  // For blocks that are not wanted for now. If one is on trial, another takes its place.
+  void PutOffTrial(SlotRange slots);
+
   // Those to give the dataset's blocks to in this round, of which `slot` is one that is in no run.
   // Throws kInvalid once all workers have refused the block on trial, and none is absent.
   std::span<const WorkerId> Of(uint32_t dataset, uint32_t slot);
