@@ -73,13 +73,8 @@ silent after 48 s it took 107.5 s. The copies for the commit competed with the e
 
 ## What is left
 
-- One block that is too large for the scan pool makes the whole job one wave.
-- A worker that was taken for dead gets no runs back, and a lost worker's runs go only to the holders of its blocks. Their links then bind.
-- A job far smaller than the one in waves takes two passes beside it.
-- Each run is still a call of the coordinator. 12 TB on 800 stand-ins now take about 70,000 calls and 350,000 messages. That cost 6.8 CPU-seconds on a
-  busy machine, where 0.3.0 took 20. For 30 such jobs in 40 CPU-seconds, workers would probably have to derive their runs.
-- 120 TB on 4,000 stand-ins cost 55 CPU-seconds on a busy machine, with eb14715, which 546f0ba took back. That commit halves the memory for each block and
-  places blocks in steps, but gained no processor time.
+A job far smaller than the one in waves takes two passes beside it. [Driving at full size](driving-at-full-size.md) replaced the one list of
+runs, and says what a job costs its coordinator.
 
 ## What it costs elsewhere
 

@@ -1,0 +1,68 @@
+# Driving a job of full size
+
+## The problem
+
+`full_job --gb-each 150 --no-faults` (120 TB on 800 stand-ins) stalled the coordinator's loop for 6 s, against a lease of 4 s. The driver placed all blocks
+in one go, kept every run until the end, and sent all workers the whole list again after each change. Each task had calls and a connection of its own.
+The targets were a longest stall of 0.3 s, 15 CPU-seconds for 120 TB on 4,000 workers, 40 for 30 jobs of 12 TB, and 1 PB within 4 GB.
+
+## Options
+
+| option | why, or why not |
+|---|---|
+| workers derive their blocks from a plan | Each would need its part of the dataset's document, and every fault a new plan. The driver must also choose the order of waves after a loss. Not built. |
+| one list of stretches of slots, with changes sent as differences | A lost tenth makes a stretch of each of its blocks, and the driver would still keep them all. Not built. |
+| place and list a wave when it opens (chosen) | [We had rejected this](waves-again.md) as gigabytes of lists. That was wrong: told as steps from the run before, a wave's list takes about 90 bytes on 4,000 workers. It first took 8 kB, because sources were numbered by name and slots by id. |
+| both ends send whenever they have news | Two senders with full buffers would wait for each other. |
+| one question for all of a worker's tasks, which the driver can cut short with a poke (chosen) | It keeps strict turns, at the price of one more round trip when the driver has news first. |
+
+## What each step gained
+
+These are single runs of `full_job --loaded --no-faults --workers 4000 --gb-each 30`. All but the last were on a busy machine, where the same job of 12 TB cost
+between 1.7 and 3.4 CPU-seconds, so trust the counts.
+
+| | CPU-seconds | longest stall | calls about tasks | connections |
+|---|---|---|---|---|
+| blocks placed in steps | 45 | 1.18 | 697,000 | 28,000 |
+| each wave placed when it opens | 56 | 0.77 | 688,000 | 28,000 |
+| the commit's rule counts sets of holders | 37 | 0.67 | 688,000 | 28,000 |
+| one call for each worker, and cheaper descriptions of blocks | 27 | 0.98 | 349,000 | 15,000 |
+| the epoch put together off the loop, on 32 quiet cores | 23 | 0.16 | 347,000 | |
+
+| at that last step | links allow | seconds | CPU-seconds | longest stall | heap |
+|---|---|---|---|---|---|
+| 12 TB on 800 | 12.5 | 13.6 | 2.5 | 0.03 | 70 MB |
+| 120 TB on 800 | 125 | 135 | 20 | 0.04 | 345 MB |
+| 120 TB on 4,000 | 25 | 27 | 23 | 0.16 | 392 MB |
+| 1 PB on 4,000, on the busy machine | 208 | 242 | 275 | 0.23 | 2.8 GB |
+
+Seconds are virtual and leave out the coordinator's own time, so on 4,000 workers its one thread would about set the pace.
+
+**Both targets for processor time are missed.** 30 jobs cost 137 CPU-seconds at the third step. The profile is now flat. Heartbeats take 0.02 CPU-seconds a second on 800
+workers and 0.09 on 4,000, which is 8 of the 40 and 2.5 of the 15. At 1 PB, describing blocks took 12%, and the allocator 14%, on a heap that it shares with the stand-ins.
+The simulator's timers and sockets took about 14%, and most of the rest is the calls themselves. A worker must answer every 0.4 s, or it seems silent,
+so the calls cannot get much fewer until jobs notice silence by heartbeats alone.
+
+## Placing
+
+A home is charged the same part of its blocks for each wave. With the old rule, all homes that had too many blocks would have given them away in the first
+waves at once. With one of twelve workers late, no other gets over 1.15 times its share, where its two partners had 1.5. On the simulated deep bed that gained
+little: a killed machine cost 78 to 87 s, against 79 to 90.
+
+## What went wrong
+
+- **A slow reader got its runs back too soon,** since nothing moved them for an eighth of a lap any more. A job of 20 s took 29.6 s. A worker that owes
+  two stripes more than the others now gets none of the next wave. With a margin of one stripe, sound workers lost blocks too, and there were 16% more runs.
+- **Gathering news only on workers with waves in hand** left out the quick ones, which never have any. Going by the number of ready waves saved a tenth of the calls at 12 TB.
+- **Closing a wave forgot its blocks' failures,** so a job on a file with a bad sector never failed. CI found that on 32 cores, where that job goes in waves.
+
+## One engine
+
+A job of one wave now uses the same table of runs, lists and calls. What still differs is policy: its order tasks are many and short, and wait for seats.
+That is what lets jobs share the workers in a crowd, so it stays.
+
+A task that must give up its memory now stores what it has and goes on later. Going on with less memory was not built. No simulated seed reaches this, so
+it was checked by making every task let go after a few pulls: 200 seeds passed, with 1,995 such pauses.
+
+In the wide test on 12 cores, one cluster made 0.08% extra pulls in its first job and none in its second. They took 69 and 12.6 s. The first took
+about 24 s [before](overload.md), and this host held cores back, but the difference was not traced.
