@@ -27,15 +27,11 @@ class Bookmark:
         self._loader: EpochLoader | None = None
         self._saved: dict[str, Any] | None = None  # Loaded, and no loop has gone on from it yet.
         self._loops = 0  # Those of the loader when it was given that.
-        self._asked = False  # For `epoch`, since that was loaded.
         self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
 
     @property
     def epoch(self) -> int:
         """The epoch to begin with: its number, or that which its loader's `set_epoch` was given."""
-        self._asked = True
-        if self._loader is not None:
-            self._loader._position.number_was_asked = True
         return int(self._state().get("epoch", 0))
 
     @property
@@ -69,7 +65,7 @@ class Bookmark:
         return {"bookmark": json.dumps(self._state())}
 
     def load_state_dict(self, state: Mapping[str, str]) -> None:
-        self._saved, self._asked = json.loads(state["bookmark"]), False
+        self._saved = json.loads(state["bookmark"])
         if self._loader is not None:
             position = self._loader._position
             position.loads, self._loops = position.loads + 1, position.loops
@@ -83,7 +79,6 @@ class Bookmark:
     def _give(self, saved: dict[str, Any], loader: "EpochLoader") -> None:
         if "manifest" in saved:
             loader.load_state_dict(saved)
-            loader._position.number_was_asked = self._asked
         else:  # It is from before the first loader.
             loader._position.refusal = None
             loader._position.unload()

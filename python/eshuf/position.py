@@ -26,7 +26,6 @@ class Position:
         self.consumed = 0
         self.loads = self.loops = 0  # So far.
         self.kept_by_trainer = False  # Then no resume depends on `state`.
-        self.number_was_asked = False  # The program has asked which epoch the loaded state is of.
         self.refusal: str | None = None  # Why no loop may begin before a state is loaded.
         self.unbegun = weakref.WeakSet[Cursor]()
         self.open_loops: set[Cursor] = set()
@@ -82,8 +81,7 @@ class Position:
         saved = self._loaded or {}
         if saved.get("ended") and not ("pass" in saved and self._pass_is_coming):
             self.refusal = _BETWEEN_PASSES  # For the loop after the empty one.
-            has_number = self.number_was_asked or self.batches.epoch.is_in_series
-            if saved.get("reused") or not has_number:
+            if saved.get("reused") or not self.batches.epoch.is_in_series:
                 raise RuntimeError(self.refusal)
 
     def _is_finished(self) -> bool:
@@ -152,5 +150,4 @@ class Position:
         self._reused, self.refusal = state.get("reused", False), None
         if not self._pass_is_coming:
             self._pass = state.get("pass")
-        self.number_was_asked = False
         self.loads += 1

@@ -65,6 +65,7 @@ def test_a_resume_between_passes_without_numbers_is_refused(epochs, tmp_path, fr
     first.save()
     loader = second.make(epochs[0])
     second.restore()
+    assert framework is not Accelerate or second.bookmark.epoch == 0  # As for a line of the log.
     with pytest.raises(RuntimeError, match="begin with the next pass and load no state"):
         list(loader)
 
