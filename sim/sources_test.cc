@@ -8,6 +8,7 @@
 #include <string>
 
 #include "cluster/client/load/upload.h"
+#include "cluster/coordinator/fleet/claim.h"
 #include "runtime/base/bytes.h"
 #include "sim/beds.h"
 #include "sim/script.h"
@@ -77,6 +78,27 @@ Task<> LoseTwoASecondApart(Cluster& cluster, ApiClient& api) {
 
 TEST(Sources, TheSearchForOneMachinesBlocksDoesNotWaitForTheNextToBeLost) {
   EXPECT_EQ(Play(1, {.machines = 8}, LoseTwoASecondApart).violation, "");
+}
+
+// Whoever has the dataset's claim reads for all.
+Task<> HangTheOnlyReader(Cluster& cluster, ApiClient& api) {
+  const Records records(kData);
+  const SourceFiles source(records, 20, 1);
+  co_await AddCache(api, source);
+  const std::filesystem::path block = PlacesOf(cluster, kAllBlocks).begin()->first;
+  const std::string key = "healing/source/" + block.parent_path().filename().string();
+  Host& host = api.host();
+  TaskGroup job(host);
+  Destroy(cluster.machines[0]);
+  job.Spawn(Shuffle(api, 1));
+  EXPECT_TRUE(co_await WhileClaiming(host, cluster.etcd.store, key, host.Sleep(60s)));
+  co_await job.Join();
+}
+
+TEST(Sources, AJobStandsAsideWhileItsSourceHangsAndCommitsAfterwards) {
+  const Outcome outcome = Play(1, {.machines = 5}, HangTheOnlyReader);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_TRUE(outcome.counts.contains("job_stands_aside"));
 }
 
 Task<> LoseAllAndOneFile(Cluster& cluster, ApiClient& api) {
