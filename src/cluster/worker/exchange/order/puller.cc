@@ -80,8 +80,9 @@ size_t Puller::Width() const {
     const size_t width =
         std::clamp(std::max(pieces, own), is_large ? kWavePullsMin / pullers : 0, most);
     const bool shares = worker.coordinators.MustMakeWay() || worker.counters.fetches > 0;
+    // Those use a narrower window, so each counts for half.
     const uint64_t of_other_jobs = worker.counters.pullers - pullers;
-    return std::max(width / (1 + of_other_jobs) / (shares ? 2 : 1), kPullsMin);
+    return std::max(2 * width / (2 + of_other_jobs) / (shares ? 2 : 1), kPullsMin);
   }
   const uint64_t piece_bytes = (BytesExpected(job_->slots()) / sources_total_) + 1;
   const uint64_t pieces = std::min(worker.memory.PullWindowBytes(), kNarrowBytesMax) / piece_bytes;
