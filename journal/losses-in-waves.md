@@ -43,7 +43,7 @@ Shedding only a part of a slow worker's cells would cost 2% in place of 7%. It w
 ## Wrong guesses
 
 - Second attempts had left the task beside them a third of its pulls, so I shared the window by the size of the pieces, and forgot other jobs. Beside 29 small jobs the real queues overflowed: 83.8 s
-  in place of 77.7, and a small job took 17 s. The simulator has no queues that overflow. Other jobs have their share again.
+  in place of 77.7, and a small job took 17 s. The simulator has no queues that overflow. With a whole share for each of their tasks, the links carried only 32 MB/s, and the job took 86.8 s beside a straggler. Each now gets half a share.
 - Waves that lacked a block first closed at once. When five of six workers restarted, that walked through all waves and gave their runs to the sixth. They now wait 3 s.
 - Small jobs' runs go to disk beside a job in waves, but the disks were not at their limit, so that was left.
 
@@ -51,7 +51,18 @@ Shedding only a part of a slow worker's cells would cost 2% in place of 7%. It w
 
 Virtual seconds of `fault_times --bed deep --trials 8`, whose links allow 52. The median and the worst of eight moments are given.
 
-TABLE
+| | before | after |
+|---|---|---|
+| no fault; with a cache | 59; 66 | 59; 66 |
+| a cache loses a tenth | 108, 111 | 91, 103 |
+| a rack is lost | 93, 96 | 89, 95 |
+| one machine is killed or paused | 84, 91 | 76, 90 |
+| its link is ten times slower | 80, 89 | 83, 88 |
+| its disk is | 80, 112 | 75, 94 |
+| its cores are | 91, 100 | 75, 90 |
+
+On 60 real machines, one of which was slow by itself, a cache lost a tenth after 5, 25 and 48 s. The job took 83.1, 84.5 and 95.1 s, in single runs of two commits along the way. The first had taken 103.5 s before the
+last change for slow workers. A lost rack took 92.6, 100.5 and 122.1 s before its copies were spread.
 
 That bed's order tasks hold a third of their share, where real ones hold a fiftieth, and its scan reaches only 80% of the disks. Both make it slower than real machines.
 
