@@ -16,6 +16,7 @@ namespace eshuf {
 Task<JobBlocks> JobBlocks::Of(Host& host,
                               std::vector<std::shared_ptr<const PackedDataset>> datasets,
                               pb::Mixture mix, const NumberSets& long_lists) {
+  CHECK(datasets.size() <= UINT16_MAX);
   JobBlocks blocks(std::move(datasets), std::move(mix));
   blocks.excluded_ = ExcludedOf(blocks.mix_, long_lists);
   const HomePlaces places = co_await blocks.FindHomes(host);
@@ -72,7 +73,7 @@ Task<> JobBlocks::AddDataset(Host& host, uint32_t dataset, const HomePlaces& pla
             estimate(static_cast<uint64_t>(appearances * static_cast<double>(block.blob_bytes))),
         .partition_bytes = estimate(partition_bytes + PartitionBytesForRepeat(records, repeat)),
         .index = index,
-        .dataset = dataset,
+        .dataset = static_cast<uint16_t>(dataset),
         .in_place = block.in_place};
   };
   co_await OffloadInSteps(host, blocks.size(), [&](size_t begin, size_t end) {
@@ -94,8 +95,8 @@ void JobBlocks::AddSlot(const Slot& slot, const Holders& holders, Home& home) {
   bytes_ += slot.bytes;
   partition_bytes_ += slot.partition_bytes;
   sizes_.partition_bytes_max = std::max<uint64_t>(sizes_.partition_bytes_max, slot.partition_bytes);
-  home.holds_all &= slot.in_place == 0 && std::ranges::count(holders, home.worker) > 0;
-  if (slot.in_place != 0) return;
+  home.holds_all &= !slot.in_place && std::ranges::count(holders, home.worker) > 0;
+  if (slot.in_place) return;
   home.bytes += slot.bytes;
   stored_bytes_ += slot.bytes;
 }
@@ -140,8 +141,8 @@ void JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
       throw Error(ErrorKind::kInvalid, "a worker's eshuf is too old for mixtures");
     }
     const pb::Appearances& appearances = status.appearances(next++);
-    if (slot.reported != 0) continue;
-    slot.reported = 1;
+    if (slot.reported) continue;
+    slot.reported = true;
     --reports_missing_;
     expected_.AddBlock(slot.dataset, appearances);
   }

@@ -100,9 +100,9 @@ class JobBlocks {
     uint32_t bytes;
     uint32_t partition_bytes;  // The memory that it takes in a partition task.
     uint32_t index;            // In its dataset.
-    uint32_t dataset : 30;
-    uint32_t in_place : 1;
-    uint32_t reported : 1 = 0;
+    uint16_t dataset;
+    bool in_place;
+    bool reported = false;  // It changes while other threads read the rest, so it is no bit-field.
   };
 
   using HomePlaces = boost::unordered_flat_map<uint64_t, uint32_t>;  // In `homes_`, by worker.
