@@ -22,10 +22,10 @@ constexpr uint64_t ShardAt(uint64_t records, uint64_t position, uint64_t shards)
 }
 
 // The smallest power of two that leaves at most 256 MiB of records a shard on average, but no
-// more shards than records.
+// more shards than records, nor than a recipe may have.
 constexpr uint64_t DefaultShardCount(uint64_t records, uint64_t record_bytes) {
   return std::min(std::bit_ceil(DivideUp(record_bytes, 256 * kMiB)),
-                  std::bit_floor(std::max<uint64_t>(records, 1)));
+                  std::bit_floor(std::clamp<uint64_t>(records, 1, kShardsMax)));
 }
 
 }  // namespace eshuf

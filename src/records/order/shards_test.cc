@@ -32,6 +32,7 @@ TEST(Shards, DefaultCountKeepsShardsWithin256MiBAndNotEmpty) {
   EXPECT_EQ(DefaultShardCount(1000, (512 * kMiB) + 1), 4);
   EXPECT_EQ(DefaultShardCount(7, 10 * kGiB), 4);
   EXPECT_EQ(DefaultShardCount(40'000'000'000, 12'000'000'000'000), 65'536);
+  EXPECT_EQ(DefaultShardCount(3'000'000'000'000, 1'000'000'000'000'000), 524'288);
 }
 
 }  // namespace
