@@ -37,8 +37,10 @@ between 1.7 and 3.4 CPU-seconds, so trust the counts.
 | 1 PB on 4,000, on the busy machine | 208 | 242 | 275 | 0.23 | 2.8 GB |
 
 Seconds are virtual and leave out the coordinator's own time, so on 4,000 workers its one thread would about set the pace.
+Beside a job that loses one of 4,000 workers, the choice of places for copies stalled the loop for 0.6 s.
 
-**Both targets for processor time are missed.** 30 jobs cost 137 CPU-seconds at the third step. The profile is now flat. Heartbeats take 0.02 CPU-seconds a second on 800
+**Both targets for processor time are missed.** On the busy machine, `--crowd 30` cost 137 CPU-seconds and 10.1 million messages at the third step.
+In the end, when it was busier, that cost 112 and 3.8 million, a quarter of it in the allocator. The profile is now flat. Heartbeats take 0.02 CPU-seconds a second on 800
 workers and 0.09 on 4,000, which is 8 of the 40 and 2.5 of the 15. At 1 PB, describing blocks took 12%, and the allocator 14%, on a heap that it shares with the stand-ins.
 The simulator's timers and sockets took about 14%, and most of the rest is the calls themselves. A worker must answer every 0.4 s, or it seems silent,
 so the calls cannot get much fewer until jobs notice silence by heartbeats alone.
@@ -62,7 +64,7 @@ A job of one wave now uses the same table of runs, lists and calls. What still d
 That is what lets jobs share the workers in a crowd, so it stays.
 
 A task that must give up its memory now stores what it has and goes on later. Going on with less memory was not built. No simulated seed reaches this, so
-it was checked by making every task let go after a few pulls: 200 seeds passed, with 1,995 such pauses.
+it was checked by making every task let go after a few pulls: 200 seeds passed, with 1,995 such pauses. Real processes reached it in 3 of 24 jobs with random faults, and all gave the right bytes.
 
 In the wide test on 12 cores, one cluster made 0.08% extra pulls in its first job and none in its second. They took 69 and 12.6 s. The first took
 about 24 s [before](overload.md), and this host held cores back, but the difference was not traced.
