@@ -120,3 +120,25 @@ Commit f2080d2 and 0.3.0 ran in turn on 39.5 GB of prose, which takes half as mu
 In the two slower runs one machine received only 25 to 35 MB/s, for no reason of ours, and was taken for a straggler. With incompressible lines it made all others go at its
 pace, whether it was judged late or not: 49.9 and 47.2 s where the links allow 31. So the trials of single faults were called off.
 Reading had [become much slower](dealing-segments.md).
+
+## Losses on 60 machines
+
+These are single runs of commit 73cc2c67, checked by their commits. The three runs of each loss gave one manifest. From the second run on, one machine was at times
+only two thirds as fast as the others, because its host took its cores away.
+
+| seconds | | target |
+|---|---|---|
+| no fault; 1.03 bytes read and 1.08 written | 56.7 | 60 |
+| beside 29 small jobs | 83.8, and a small job 17.0 | 77; 15 |
+| a cache loses a tenth after 5, 25 and 48 s | 103.5, 84.5, 95.1 | 104 |
+| a rack is lost after 5, 25 and 48 s | 92.6, 100.5, 122.1 | 104 |
+| every machine reads its share with `cat`, by the counters | about 65 | |
+| 120 ranks of 256 records, in step | 136 | |
+| the same, each at its own pace | stopped after 6 minutes | |
+
+- The large job had kept its whole pull window beside the small ones, and the queues overflowed. With a shared window it took 86.8 s and the small jobs at most 4.6, but the slow machine struck again.
+- In the early loss the slow machine set the pace, since the rule against that was off beside second attempts. With the rule on, it took 83.1 s.
+- After the late loss of a rack, the segments were done at about 98 s. Then one machine received the commit's copies for 23 s, while all others idled.
+- Ranks that drift apart miss the page cache. These disks read 8 MB ahead, so they read 20 times what was sent. With that set to 0 in mid-run, the rate rose from 3 to 12 MB/s a machine at once.
+
+8. On 60 fresh machines: are the rack's tail, the crowd and the drifting ranks mended, and how do both kinds of ranks compare with 0.3.0?
