@@ -17,9 +17,9 @@ of the links, and a rack's copies 18 s.
 |---|---|---|
 | After a loss, the waves are walked with a stride of the golden ratio. | That mixes repeated waves evenly with new ones. It also parts the blocks of one file, which one worker has read again. | A tenth lost at 60%: 106.5 to 99.5 s, together with the next. |
 | A wave that lacks a block makes room for others. | The job stood still until all blocks were back. | |
-| Lost blocks are read in the order of their waves, in small batches. | Waves then become whole one by one, and three units fit beside the job where one did. | With a store of a tenth of the links, and all of the above: 138 to 116 s. |
+| Lost blocks are read in the order of their waves, in small batches. | Waves then become whole one by one, and three units fit beside the job where one did. | With a store of a tenth of the links, and all of the above: 138 to 116 s at the worst moment. |
 | A survey's call ends when its worker is missed. | The first lost machine caused a search, which waited 5 s for the second. | Those 5 s. |
-| Copies of blocks go in steps within the pull window. | Free streams overflowed the queues. | On real links, 4% of what was sent was lost, in place of a quarter. |
+| Copies of blocks go in steps within the pull window. | Free streams overflowed the queues. | On real links, 4% of what was sent was lost, in place of a quarter. A load costs 12 workers of 64 MB about 7% more processor time. |
 | A commit's copies leave a fixed set once its machine has 1.25 times its share. | One real machine received copies for 23 s after all others were done. | Twenty simulated machines do not show it. |
 | Awaited blocks are kept in groups, and the healer rests between looks that only list them. | Each round of the driver walked all of them, and the healer stored the document twice a second. | A lost tenth of 25 TB had not ended after 150 s of real time. |
 
@@ -60,17 +60,19 @@ Virtual seconds of `fault_times --bed deep --trials 8`, whose links allow 52. Th
 | its link is ten times slower | 80, 89 | 83, 88 |
 | its disk is | 80, 112 | 75, 94 |
 | its cores are | 91, 100 | 75, 90 |
+| beside 29 small jobs, in two trials | 77 | 77 |
+| those, and a cache with a store of a tenth of the links loses a tenth, in four | | 116, 127 |
 
 On 60 real machines, one of which was slow by itself, a cache lost a tenth after 5, 25 and 48 s. The job took 83.1, 84.5 and 95.1 s, in single runs of two commits along the way. The first had taken 103.5 s before the
 last change for slow workers. A lost rack took 92.6, 100.5 and 122.1 s before its copies were spread.
 
 That bed's order tasks hold a third of their share, where real ones hold a fiftieth, and its scan reaches only 80% of the disks. Both make it slower than real machines.
 
-`full_job --cache --gb-each 125` has 100 TB on 800 stand-ins and a store of 100 GB/s. The job takes 112 s, and 224 s if a tenth is killed after 79 s. The target, beside 29 jobs that this leaves out, is 300 s.
+`full_job --cache --gb-each 125` has 100 TB on 800 stand-ins and a store of 100 GB/s. The job takes 112 s, and 224 s if a tenth is killed after 79 s. The target is 300 s, but beside 29 jobs, which this leaves out. The table's last row has them, and its target is 151 s.
 It costs the coordinator 160 CPU-seconds on a busy machine, 99 of them on its loop, and 770 MB. Stand-ins have no disks.
 
 ## What is left
 
 - A loss at the very end costs a whole scan, whatever is done.
 - While blocks are awaited, each search has every worker list all its blocks.
-- A load on slow links sends its first blocks twice, since a call counts as late after 0.5 s until one has ended.
+- Small jobs in a crowd make healthy workers suspects, which then make no runs for the large job.
