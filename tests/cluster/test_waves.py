@@ -83,9 +83,12 @@ def test_one_very_long_record_does_not_cost_a_job_its_waves(start_cluster, tmp_p
     assert files_of(tmp_path / "got") == files_of(tmp_path / "local")
 
 
-def test_a_job_leaves_its_memory_to_the_reading_of_blocks_that_it_lacks(start_cluster, tmp_path):
+@pytest.mark.parametrize("memory", ["32MB", "100MB"])
+def test_a_job_leaves_its_memory_to_the_reading_of_blocks_that_it_lacks(
+    start_cluster, tmp_path, memory
+):
     """A file with so long a record cannot be read beside the order tasks."""
-    cluster = start_cluster(workers=3, memory="100MB")
+    cluster = start_cluster(workers=3, memory=memory)
     sizes = [2000] * 1500 + [2_700_000]
     paths = [
         write_records(tmp_path / f"{n:02}.txt", made_up.with_sizes(sizes, n)) for n in range(36)
