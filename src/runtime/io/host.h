@@ -138,7 +138,7 @@ class [[nodiscard]] MoveBytes {
   }
 
   static bool Offloads(Host& host, size_t bytes) {
-    return host.cores() > 1 && bytes >= (host.cores() < kManyCores ? kBytesMin : kBytesMin / 2);
+    return bytes >= kOffloadBytesMin && host.cores() > 1;
   }
 
   [[nodiscard]] bool await_ready() const { return !offloaded_; }
@@ -154,9 +154,7 @@ class [[nodiscard]] MoveBytes {
   }
 
  private:
-  // With many cores, the loop's time is worth more than that of the others.
-  static constexpr size_t kBytesMin = 65536;
-  static constexpr unsigned kManyCores = 8;
+  static constexpr size_t kOffloadBytesMin = 65536;
 
   std::optional<Task<>> offloaded_;
 };
