@@ -1,5 +1,7 @@
 """A job that is larger than its workers' memory goes in waves, and no reader can tell."""
 
+import os
+
 import pytest
 from every_reader import SEED, SHARDS, add, assert_every_reader_gets
 from format_files import tar
@@ -51,12 +53,17 @@ def test_every_reader_gets_the_order_and_damaged_segments_are_rebuilt_alike(
 def test_large_workers_which_write_past_the_caches_make_the_shards_of_one_machine(
     start_cluster, tmp_path
 ):
-    cluster = start_cluster(workers=2, memory="600MB")
-    records = made_up.with_sizes([40, 300, 5000, 70_000] * 2500)
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [max(cores)])  # More cores would make the writes too short for that.
+    try:
+        cluster = start_cluster(workers=2, memory="600MB")
+    finally:
+        os.sched_setaffinity(0, cores)
+    records = made_up.with_sizes([40, 300, 5000, 70_000] * 1500)
     path = write_records(tmp_path / "a.txt", records)
     cluster.run("dataset", "add", "a", path)
-    cluster.run("get", shuffle_in_waves(cluster, "a"), "-o", tmp_path / "got")
-    cluster.run("shuffle", path, "-o", tmp_path / "local", *ORDER)
+    cluster.run("get", shuffle_in_waves(cluster, "a", "--repeat", 4), "-o", tmp_path / "got")
+    cluster.run("shuffle", path, "-o", tmp_path / "local", *ORDER, "--repeat", 4)
     assert files_of(tmp_path / "got") == files_of(tmp_path / "local")
 
 
