@@ -37,6 +37,7 @@ To understand the design, read the first entry of each group, in this order.
 | [cost-of-compression](cost-of-compression.md) | What compression cost loads and reads where cores bind, and how much came back. |
 | [cluster-cpu](cluster-cpu.md) | Where a job's processor time goes. |
 | [cost-of-a-byte](cost-of-a-byte.md) | With all cores busy, passes over main memory cost more than the cipher and the wake-ups. |
+| [passes-over-memory](passes-over-memory.md) | Runs are written past the cache and large blobs past the page cache. What is left is mostly the kernel. |
 | [one-machine](one-machine.md) | `eshuf shuffle` numbers records as it reads them, and holds all its threads to one memory limit. |
 | [spilling](spilling.md) | On a slow disk, one read and then one write is the floor. |
 

@@ -87,11 +87,9 @@ from 28.2 s to 25.5, in one run each. Only Linux 6.15 and later allow that. Some
 SYN was already dialled again. My reading is that TCP's last ACK was lost: the server speaks first, so both ends then wait. A caller
 now dials up to four times, and sends four bytes after 100 ms of silence. That was not measured alone.
 
-## What gained nothing, and what is left
+## What gained nothing
 
 Encrypting straight from the run into the frame was as fast as copying first. Other distances and cache levels for prefetching
 changed nothing.
 
-By the table, stores that pass the cache would save about 0.2 in scattering and up to 0.3 in receiving. Direct writes would save
-0.3 or more on a real disk. They were not built: an order task would hold its memory while it waits for the disk, unless the
-writes were also asynchronous.
+[Passes over memory](passes-over-memory.md) goes on from here, with stores past the cache and direct I/O.

@@ -40,7 +40,7 @@ constexpr uint64_t kSegmentsEachMax = 128;
 constexpr uint64_t kStrandRoomBytes = 2 * kMiB;
 
 // For a shorter record, its note and its place in the weave cost as much as a second pass: through
-// the page cache, and through a disk. See journal/cost-of-a-byte.md.
+// the page cache, and through a disk. See journal/passes-over-memory.md.
 constexpr uint64_t kMeanRecordBytesMin = 64;
 constexpr uint64_t kMeanRecordBytesMinOnDisk = 24;
 
