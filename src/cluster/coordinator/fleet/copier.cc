@@ -12,6 +12,7 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kWidthMax = 8192;
+constexpr size_t kStepsAtATime = 512;
 constexpr size_t kHostsForEachTrickle = 32;
 constexpr size_t kDestinationsCompared = 16;
 constexpr Duration kWatchPause = 250ms;
@@ -41,15 +42,6 @@ size_t SendsAtOnce(const Member& worker, Urgency urgency) {
 
 Task<> Order(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request) {
   co_await rpc.Ask(std::move(worker), request);
-}
-
-// Millions of steps may end without waiting, as when no disk has room, and would hold up the loop.
-Task<> Paced(Host& host, Semaphore& pace, size_t turn, Task<> step) {
-  constexpr size_t kStepsAtATime = 512;
-  Semaphore::Permit permit = co_await pace.Acquire();
-  if ((turn + 1) % kStepsAtATime == 0) co_await host.Sleep(1ms);
-  permit.reset();
-  co_await step;
 }
 
 }  // namespace
@@ -90,14 +82,23 @@ class Copier::Passage {
   bool entered_ = false;
 };
 
-Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step) const {
+// Millions of steps may end without waiting, as when no disk has room, and thousands of copies go
+// on together when a large job ends. Either would hold up the event loop.
+Task<> Copier::Pace() {
+  const Semaphore::Permit permit = co_await pacing_.Acquire();
+  if (++steps_ % kStepsAtATime == 0) co_await fleet_.host.Sleep(1ms);
+}
+
+Task<> Copier::Paced(Task<> step) {
+  co_await Pace();
+  co_await step;
+}
+
+Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step) {
   const size_t width =
       std::min(2 * kUrgentCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
   const size_t stride = SpreadingStride(count);
-  Semaphore pace(1);
-  const auto spread = [&](size_t turn) {
-    return Paced(fleet_.host, pace, turn, step(turn * stride % count));
-  };
+  const auto spread = [&](size_t turn) { return Paced(step(turn * stride % count)); };
   co_await batch.Run(ForEach(fleet_.host, count, width, spread));
 }
 
@@ -180,7 +181,10 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
     const bool trickles = beside_jobs_.limit != SIZE_MAX;
     if (trickles) out.Leave();
     co_await trickle.Enter(urgency);
-    if (trickles) co_await out.Enter(urgency);
+    if (trickles) {
+      co_await Pace();
+      co_await out.Enter(urgency);
+    }
   }
 
   pb::CopyBlob request;

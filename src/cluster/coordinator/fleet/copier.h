@@ -87,7 +87,7 @@ class Copier {
 
   // Runs the steps that ask for a batch's copies, enough at once to keep all links busy. They are
   // taken from all over their list, since neighbours in a document often have the same holder.
-  Task<> Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step) const;
+  Task<> Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step);
 
   void SetLargeJobsRunning(bool running);
 
@@ -108,6 +108,8 @@ class Copier {
   };
   class Passage;
 
+  Task<> Pace();
+  Task<> Paced(Task<> step);
   [[nodiscard]] bool HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const;
   const Member* ChooseDestination(Cargo cargo, std::span<const WorkerId> apart,
                                   const std::set<WorkerId>& tried, Urgency urgency,
@@ -121,6 +123,8 @@ class Copier {
 
   Fleet fleet_;
   Takers takers_{fleet_.roster};
+  Semaphore pacing_{1};
+  size_t steps_ = 0;
   Gate beside_jobs_;
   std::optional<uint64_t> trickles_in_;         // The generation of the roster.
   std::unordered_map<WorkerId, Gate> sending_;  // By worker. So is the next.
