@@ -37,7 +37,7 @@ between 1.7 and 3.4 CPU-seconds, so trust the counts.
 | 1 PB on 4,000, on the busy machine | 208 | 242 | 275 | 0.23 | 2.8 GB |
 
 Seconds are virtual and leave out the coordinator's own time, so on 4,000 workers its one thread would about set the pace.
-Beside a job that loses one of 4,000 workers, the choice of places for copies stalled the loop for 0.6 s.
+Beside a job that loses one of 4,000 workers, choosing places for copies stalled the loop for 0.6 s, until that was paced too.
 
 **Both targets for processor time are missed.** On the busy machine, `--crowd 30` cost 137 CPU-seconds and 10.1 million messages at the third step.
 In the end, when it was busier, that cost 112 and 3.8 million, a quarter of it in the allocator. The profile is now flat. Heartbeats take 0.02 CPU-seconds a second on 800
