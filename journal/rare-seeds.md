@@ -97,10 +97,27 @@ revoked", and the test waited for "wrong or revoked".
 
 *Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
 
-## Open, from sweeps in which every seed goes in waves
+## After the engine went in waves
 
-Those seeds have five times the blocks. In one, a load beside a machine that reaches only some of the others lost a second for block after block, and
-passed the 45 s. In another, a load needed a disk that failed its reads for 130 s, and gave up 7 s after that had ended. Neither was traced.
+Six failures had been noted without a trace: three seeds that ran too long, two loads, and a restore. All their seeds passed at `f2080d2`, which shows
+nothing, since seeds shift with the code. Two things worked better. A sweep kept each program that it ran, so that a failure could be replayed later.
+And a failure that was known only by its description was provoked, by adding its kind of fault to every seed. The load beside a failing disk then came
+in one of 200 seeds. Seeds from 2,000,000,000 on now all have data for waves, and those from 3,000,000,000 on end with a restore.
 
-In a sweep of 4,200 ordinary seeds on the engine in waves, three ran too long: 21687, 22221 and 30502. Changes were made for the first and the last,
-but seeds shift with the code, so that they are mended was not shown.
+About 40,000 fresh seeds ran on a dozen commits, while the engine changed.
+
+| complaint | cause | age |
+|---|---|---|
+| a drain ended with blocks on two machines | [another machine had given notice](bugs/drain-ends-beside-a-notice.md) | old |
+| a document stayed in two racks | [the third was full between two of the healer's rounds](bugs/rack-that-was-briefly-full.md) | old |
+| a load ran too long | [two workers could not reach each other](bugs/load-slow-beside-a-feud.md) | old |
+| a load gave up after a fault had ended | [most blocks had no last try](bugs/load-gives-up-without-a-last-try.md) | old |
+| a read ran too long, twice | [a slow sole holder](bugs/slow-sole-holder.md), which once held the whole epoch | old |
+| a job whose input was lost never ended | it stood aside for a source that it did not have, which began its 90 s anew | new |
+| a worker's event loop waited for its disk, twice | a failed cut of a segment cancelled the others (`ada1803f`) | new |
+
+That is one old failure in about 8,000 seeds, and most of the causes were seen only once. So a sweep of 100,000 will probably find more.
+
+**Not found.** A restore was once refused since "only 0 of 0" machines answered, which is what it says if no worker answers at all. About 5,000 seeds
+that end with a restore did not show it. Of those, 900 left only one worker up during the restore, 500 added a drain, and 300 cut a coordinator off from all
+workers. Nothing showed again either that could be told as one of the three seeds that ran too long.
