@@ -7,7 +7,6 @@
 #include "records/s3/xml.h"
 #include "runtime/base/base64.h"
 #include "runtime/base/crypto.h"
-#include "runtime/base/memory.h"
 
 namespace eshuf {
 namespace {
@@ -168,7 +167,8 @@ Spool ObjectWriter::NextSpool() {
 }
 
 Spool ObjectWriter::NewSpool() {
-  return lent_.size() < part_bytes_ ? Spool() : Spool(Carve<char>(lent_, part_bytes_));
+  if (lent_.size() < part_bytes_) return {};
+  return Spool(std::exchange(lent_, lent_.subspan(part_bytes_)).first(part_bytes_));
 }
 
 void ObjectWriter::Complete() {
