@@ -100,6 +100,7 @@ To understand the design, read the first entry of each group, in this order.
 | [token-documents](token-documents.md) | An epoch of token documents is already one stream to cut into sequences. |
 | [changing-a-run](changing-a-run.md) | One key says all that a stopped epoch has given. |
 | [object-stores](object-stores.md) | Keys that expire, and stores that differ from MinIO. |
+| [store-to-store](store-to-store.md) | On one machine, a shuffle between stores is bound by CPU time, of which checksums took much. |
 
 ## Getting data out
 

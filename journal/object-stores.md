@@ -49,5 +49,6 @@ shards to 78 GiB. But the plan does know a shard's mean size, so parts are now 1
 
 With Object Lock, Amazon refuses a PUT that has only the signed SHA-256, as several clients' bug reports
 quote. `x-amz-checksum-sha256` would cost no time, but must be declared when an upload begins, and not all
-servers know it. `Content-MD5` is as old as S3, and is now always sent. It is not free: `openssl speed` on
+servers know it. `Content-MD5` is as old as S3, and was at first always sent. It is not free: `openssl speed` on
 blocks of 128 KiB gave 0.63 GB for a CPU-second of MD5, beside 1.30 for the SHA-256 (one run, busy machine).
+Parts now get it [only on demand](store-to-store.md).

@@ -1,0 +1,48 @@
+# From a store to a store
+
+## The problem
+
+Loading 6 GB from MinIO, shuffling it and exporting it took 4 to 6 times as long as a plain copy with `curl`, and should take 3.
+A load of 160,000 compressed files had no timing on a quiet machine.
+
+## Where the time went
+
+This is `python3 -m bench.faults.with_store one-job --records 20000000 --shards 128 --machines 8 --memory 1GB` at `f2080d2`, in its best of five rounds.
+The machine has 32 cores, and also runs the store.
+
+| step | seconds | CPU-seconds of the workers | of the store | of the metadata hosts | of `curl` |
+|---|---|---|---|---|---|
+| plain copy | 1.46 | | 24 | 1 | 16 |
+| load | 1.13 | 13 | 8 | 1 | |
+| job | 1.79 | 33 | | 2 | |
+| export | 2.56 | 27 | 23 | 5 | |
+
+I had expected waits: a shard's next part was not made while the last was sent. But 22 to 29 cores were busy in every step, except for about 0.3 s of the
+load and 0.3 s of the export. So on one machine the target is a budget of CPU time, of about 110 s.
+
+## What changed
+
+| change | why |
+|---|---|
+| A part gets an MD5 only once the store has refused one without. | It costs 1.6 CPU-seconds for a GB, and only Object Lock wants it. Whole objects and unsigned requests still have one. |
+| Four parts of a shard are under way at once. | A distant store gives one connection far less than a link. On one machine there is little to gain. |
+| Parts wait in a worker's spare memory. | Four files for each shard cost fresh pages and two more copies, and can reach a disk. |
+| All TLS clients share the system's authorities. | Each had its own copy. A worker of 32 MB now peaks at 27 MB in an export over TLS. |
+| An object of up to 1 MiB is asked for whole. | The first 64 KiB had a request of their own. |
+
+**Not built.** A CRC-32 in place of the signed SHA-256 would save 0.7 CPU-seconds for a GB at each end. But stores that do not know it would still need both
+other sums, the bytes would no longer be signed, and I could test it only against MinIO.
+
+**Open.** Besides its parts, an export makes 21 requests for each shard, about 12 of them from the coordinator, 32 at a time. For 65,536 shards at 15 ms
+each, that is six minutes (calculated). They guard against late writers, so I left them.
+
+## The limit for many files
+
+A plain download was the wrong limit, since two thirds of the workers' time goes to zstd and a ninth to gzip. The benchmark now adds the time that all cores
+need to do only that, with the same libraries, to that of listing and downloading the files.
+
+## A trap in measuring
+
+The same job took 32 CPU-seconds in one round and 56 in the next, and the store 23 or 45 for the same export, while the copy and the load stayed the
+same. Those two reuse pages that were just freed, and the others need new ones. My guess is that a virtual machine must first get those back from its host, so the benchmark
+now touches free memory before each step.
