@@ -142,3 +142,4 @@ only two thirds as fast as the others, because its host took its cores away.
 - Ranks that drift apart miss the page cache. These disks read 8 MB ahead, so they read 20 times what was sent. With that set to 0 in mid-run, the rate rose from 3 to 12 MB/s a machine at once.
 
 8. On 60 fresh machines: are the rack's tail, the crowd and the drifting ranks mended, and how do both kinds of ranks compare with 0.3.0?
+9. On the same machines, with workers of 1 GB: those write past the page cache, which no capped disk has yet seen. Does it hold up the pulls?
