@@ -64,7 +64,7 @@ Virtual seconds of `fault_times --bed deep --trials 8`, whose links allow 52. Th
 | those, and a cache with a store of a tenth of the links loses a tenth, in four | | 116, 127 |
 
 On 60 real machines, one of which was slow by itself, a cache lost a tenth after 5, 25 and 48 s. The job took 83.1, 84.5 and 95.1 s, in single runs of two commits along the way. The first had taken 103.5 s before the
-last change for slow workers. A lost rack took 92.6, 100.5 and 122.1 s before its copies were spread.
+last change for slow workers. A lost rack took 92.6, 100.5 and 122.1 s before its copies were spread. On fresh machines, 046b6360 took 91.5 s for the last of those, and 77.5 s beside 29 small jobs.
 
 That bed's order tasks hold a third of their share, where real ones hold a fiftieth, and its scan reaches only 80% of the disks. Both make it slower than real machines.
 

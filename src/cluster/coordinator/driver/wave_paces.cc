@@ -43,7 +43,9 @@ Duration WavePaces::Effort::Beyond(double lap_seconds) const {
 }
 
 double WavePaces::Effort::LapSeconds() const {
-  return busy < gained * kLapSecondsMax ? std::max(busy, 0.0) / gained : kLapSecondsMax;
+  // A silence that was taken for work may turn out to have been idle.
+  const double seconds = std::max(busy, 0.0);
+  return seconds < gained * kLapSecondsMax ? seconds / gained : kLapSecondsMax;
 }
 
 void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, Duration memory) {

@@ -45,6 +45,18 @@ int WaveOfVerdict(double slowness, int first, double slowness_of_all = 1) {
   return kWaves;
 }
 
+TEST(WavePaces, ATaskThatWasIdleInItsSilenceAndHasGainedNothingHasALongLap) {
+  WavePaces paces;
+  Attempt task{};
+  task.waves_lacked = 1;
+  task.status.add_lacks_wave(true);
+  const std::array<const Attempt*, 1> under_way{&task};
+  paces.Follow(under_way, task.heard + 2s, 2s);
+  task.heard += 3s;
+  paces.Follow(under_way, task.heard, 2s);
+  EXPECT_GT(paces.UsualLap(), 24h);
+}
+
 TEST(WavePaces, TheWavesGoOnWithoutATaskOnlyIfThatIsQuicker) {
   struct Case {
     std::string_view what;
