@@ -138,6 +138,8 @@ each of its part. [The cause](bugs/parts-give-up-sound-copies.md) was not the qu
 | `verify` | 17 / 17 | 18 / 19 |
 | `shuffle` | 16 / 58 | 18 / 62 |
 
+The other ways were not timed in turn with that release at full size, nor on an input that we had not tuned to. Their latest figures are those further up.
+
 ## What is left
 
 - **Text is bound by zstd,** which is 86% of the client's work in a load. Load, job and export take 145 CPU-seconds, so 32 cores need 4.5 s. Of twelve other settings, none
