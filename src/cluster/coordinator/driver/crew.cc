@@ -159,16 +159,8 @@ bool Crew::HasDeliveredSince(WorkerId worker, Instant since) const {
   return state != nullptr && std::ranges::max(state->owes_since) > since;
 }
 
-void Crew::Review(const Verdicts& verdicts) {
-  const Verdicts found = WithRunsOfSlowMachines(fleet_.roster, verdicts);
-  const Instant now = fleet_.host.Now();
-  for (const WorkerId worker : room_.TakeRefusers()) {
-    if (!any_unseated_) break;
-    full_[worker] = now;
-    ++generation_;
-  }
-  generation_ += std::erase_if(
-      failed_, [&](const auto& failure) { return now - failure.second >= kRestAfterFailure; });
+// Of those that are no longer `found` late.
+void Crew::LiftVerdicts(const Verdicts& found, Instant now) {
   for (auto& [worker, late] : late_) {
     if (!late.is_behind || late.with != Late::kSigns || found.contains(worker)) continue;
     late.with = Late::kWaves;
@@ -180,6 +172,19 @@ void Crew::Review(const Verdicts& verdicts) {
     return !found.contains(worker) && (now >= late.until || late.with == Late::kSigns ||
                                        HasDeliveredSince(worker, late.judged));
   });
+}
+
+void Crew::Review(const Verdicts& verdicts) {
+  const Verdicts found = WithRunsOfSlowMachines(fleet_.roster, verdicts);
+  const Instant now = fleet_.host.Now();
+  for (const WorkerId worker : room_.TakeRefusers()) {
+    if (!any_unseated_) break;
+    full_[worker] = now;
+    ++generation_;
+  }
+  generation_ += std::erase_if(
+      failed_, [&](const auto& failure) { return now - failure.second >= kRestAfterFailure; });
+  LiftVerdicts(found, now);
   const auto rest_for = [this](Duration wait) {
     return wait * fleet_.roster.MachinesUsable() / kWaitForEachRest;
   };

@@ -121,6 +121,7 @@ class Crew {
     bool is_behind = false;  // With the waves. A silence in between does not end that.
   };
 
+  void LiftVerdicts(const Verdicts& found, Instant now);
   [[nodiscard]] bool IsTooSmall(const Member& worker) const {
     return worker.heartbeat.memory_bytes() < memory_bytes_;
   }
