@@ -26,6 +26,7 @@ Single blobs, such as documents and keys, always go through a table, since two r
 | 120 TB, CPU-seconds (on the event loop) | workers | before | after |
 |---|---|---|---|
 | the load: sign an upload's workers once, keep the HMAC's key, parse lists in pieces | 4,000 | 224 (173) | 116 (84) |
+| the same: sums by set, and a simulated etcd that counts without listing | 4,000 | 116 (84) | 93 (36) |
 | the first check: sums by set | 800 | 13.4 | 6.3 |
 | a coordinator's restart: the same | 800 | 13.9 | 3.2 |
 | healing one worker: the same | 800 | 37.5 | 8.1 |
@@ -38,6 +39,30 @@ The links need about 42 s to heal a tenth, so with a call for each block the coo
 
 Three changes were for memory. A shelf is written frame by frame. A document that is fetched shares its tables of blocks with the version before. And the healer's
 look at a large upload takes turns with the join, and ends once that is done: with both at once, the heap reached 4.1 GB at 1 PB, and now 2.1 GB.
+
+When a large job ended, thousands of waiting copies went on in one turn. Pacing them took that stall from 0.47 s to 0.23 s on 4,000 workers.
+
+## Where it stands
+
+At commit 4d465094, `full_job --workers 4000 --gb-each 250 --no-faults --upkeep` gave the first four columns of figures. The last is of `--gb-each 150` on 800 workers, just before that commit.
+
+| step | 1 PB: CPU-seconds | on the loop | longest stall | heap | 120 TB: CPU-seconds |
+|---|---|---|---|---|---|
+| ten idle seconds | 1.0 | 1.0 | 0.02 s | 18 MB | 0.3 |
+| the load | 402 | 60 | 0.06 s | 2.1 GB | 35 |
+| the first check | 66 | 15 | 0.04 s | 2.1 GB | 5.5 |
+| deleting a failed load | 87 | 34 | 0.62 s | 2.1 GB | 20 |
+| the job | 309 | 293 | 0.31 s | 2.8 GB | 34 |
+| making spares | 59 | 50 | 0.27 s | 2.0 GB | 4.8 |
+| the coordinator's restart | 39 | 16 | 0.28 s | 1.9 GB | 3.1 |
+| healing one worker | 68 | 24 | 0.26 s | 2.4 GB | 9.3 |
+| healing a tenth | unfinished | | | | 45 |
+| evening out a new tenth | not reached | | | | 83 |
+| removing the dataset, whose epoch stays | not reached | | | | 1.7 |
+
+The run was stopped after about ten minutes of healing a tenth, when the whole simulation had grown to 30 GB. It was then adding up a new document's sets.
+Those deletions took 400,000 strays in a pass. With 150,000, their stall at 120 TB fell from 0.51 s to 0.15 s, and 1 PB was not run again.
+On 4,000 workers, the first check of 120 TB takes 10.3 CPU-seconds, and took 22.5.
 
 ## Wrong guesses
 
@@ -56,4 +81,5 @@ look at a large upload takes turns with the join, and ends once that is done: wi
 - Evening out reads every block on the loop, in short steps, and moves one in a call.
 - A worker's very first heartbeat regroups all machines, which adds up to about 8 CPU-seconds for 4,000 new workers.
 - A repeated load that repairs, and a restore from before a join, each read the whole document once for every part.
+- An epoch's document is still rewritten in one offloaded call. To cancel one holds up the loop, and the longest while spares were made took 2.6 s at 1 PB.
 - The heap counts what is allocated. What the allocator keeps beyond that in a real coordinator is not measured.
