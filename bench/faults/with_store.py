@@ -14,7 +14,6 @@ That needs a --dir on a disk. Every epoch is read back and checked.
 
 import argparse
 import json
-import mmap
 import os
 import random
 import secrets
@@ -74,14 +73,6 @@ def blocks_on(machines: Iterable[Server]) -> list[Path]:
 
 def bytes_of(paths: Iterable[Path]) -> int:
     return sum(path.stat().st_size for path in paths)
-
-
-def warm_memory(size: int) -> None:
-    """A virtual machine gives free pages back, and only steps that need more would pay for that."""
-    flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
-    with ThreadPoolExecutor(CORES) as pool:
-        shares = list(pool.map(lambda _: mmap.mmap(-1, size // CORES, flags), range(CORES)))
-        pool.map(mmap.mmap.close, shares)
 
 
 def transfer(settings: Sequence[str]) -> None:
@@ -168,7 +159,6 @@ class Trial:
 
     def measure(self, name: str, work: Callable[[], object]) -> report.Figures:
         """Its time, and who spent how many CPU-seconds on it."""
-        warm_memory(2 * sum(self.corpus.sizes.values()))
         before = self.cpu_so_far()
         return {f"{name}_seconds": timed(work)} | {
             f"{name}_cpu_{who}": now - before[who] for who, now in self.cpu_so_far().items()
