@@ -104,7 +104,7 @@ nothing, since seeds shift with the code. Two things worked better. A sweep kept
 And a failure that was known only by its description was provoked, by adding its kind of fault to every seed. The load beside a failing disk then came
 in one of 200 seeds. Seeds from 2,000,000,000 on now all have data for waves, and those from 3,000,000,000 on end with a restore.
 
-About 45,000 fresh seeds ran on a dozen commits, while the engine changed.
+About 50,000 fresh seeds ran on a dozen commits, while the engine changed. The last 11,000, with all these fixes, passed.
 
 | complaint | cause | age |
 |---|---|---|
@@ -116,7 +116,7 @@ About 45,000 fresh seeds ran on a dozen commits, while the engine changed.
 | a job whose input was lost never ended | it stood aside for a source that it did not have, which began its 90 s anew | new |
 | a worker's event loop waited for its disk, twice | a failed cut of a segment cancelled the others (`ada1803f`) | new |
 
-That is one old failure in about 8,000 seeds, and most of the causes were seen only once. So a sweep of 100,000 will probably find more.
+That is one old failure in about 10,000 seeds, and most of the causes were seen only once. So a sweep of 100,000 will probably find more.
 
 **Not found.** A restore was once refused since "only 0 of 0" machines answered, which is what it says if no worker answers at all. Over 6,000 seeds
 of that range did not show it. Of those, 900 left only one worker up during the restore, 500 added a drain, and 300 cut a coordinator off from all

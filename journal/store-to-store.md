@@ -44,5 +44,31 @@ need to do only that, with the same libraries, to that of listing and downloadin
 ## A trap in measuring
 
 The same job took 32 CPU-seconds in one round and 56 in the next, and the store 23 or 45 for the same export, while the copy and the load stayed the
-same. Those two reuse pages that were just freed, and the others need new ones. My guess is that a virtual machine must first get those back from its host, so the benchmark
-now touches free memory before each step.
+same. Those two reuse pages that were just freed, and the others need new ones. My guess is that a virtual machine must first get those back from its host.
+
+Touching 12 GB of free memory before each step did not help. It ran on one core, and the only timed run with it reached its limit of 120 s after the job,
+either in the touching or in the export. I took it back. Smaller exports from 2 and 8 such workers ended as usual.
+
+## Results
+
+**The target of 3 is not shown.** The last timing, with all changes but the parts in memory, was on a host that others kept busy. Its three rounds gave 3.1, 4.1 and 5.0
+times the copy. Variants of the export ran once each there. These are the rounds in which the job took 56 to 62 CPU-seconds:
+
+| export | seconds | CPU-seconds of the workers |
+|---|---|---|
+| four parts at once, with MD5 | 5.1 | 56 |
+| four parts at once | 3.7 | 37 |
+| one part at a time | 3.9 | 29 |
+| four parts at once, without SHA-256 | 3.4 | 36 |
+
+Parts in memory saved under a tenth of the workers' CPU time on a busy machine, and all writes to `TMPDIR`.
+
+The loads are single runs of `many-files --gzip --content text --records 40000000 --machines 4 --memory 16GB`, with 12 GB of text.
+
+| `--files`, `--sources` | limit | load | share, with a target of 0.8 | CPU-seconds of workers, store, metadata hosts and clients |
+|---|---|---|---|---|
+| 1,600 and 2 | 5.9 s | 7.3 s | 0.81 | 197, 9, 4, 1 |
+| 160,000 and 200 | 15.0 s | 23.8 s | 0.63 | 250, 169, 52, 51 |
+
+The gap is a cost for each load: a quarter of a CPU-second at the metadata hosts, and as much at the client, which samples the files and trains a dictionary. That
+counts for sources of 60 MB. The second limit is also lenient, since its download kept only half of the cores busy.
