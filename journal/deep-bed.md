@@ -143,3 +143,22 @@ only two thirds as fast as the others, because its host took its cores away.
 
 8. On 60 fresh machines: are the rack's tail, the crowd and the drifting ranks mended, and how do both kinds of ranks compare with 0.3.0?
 9. On the same machines, with workers of 1 GB: those write past the page cache, which no capped disk has yet seen. Does it hold up the pulls?
+
+## The same after those fixes
+
+These are single runs on 60 fresh machines. Python checked each answer's CRC, and `cat` each shard.
+
+| seconds | 0.3.0 | 046b6360 |
+|---|---|---|
+| load, before the caps | 42.6 | 42.5 |
+| commit | 105.5 | 56.5 |
+| all copies exist | 174.4 | 124.0 |
+| `cat` | not run | 67.9 |
+| 120 ranks in step; each at its own pace | 197.6; 166.5 | 95.1; 79.4 |
+| beside 29 small jobs | | 77.5, and a small job 7.8 |
+| a rack is lost after 48 s | | 91.5 |
+
+0.3.0's healer moved copies during the first third of its ranks in step. The crowd still misses 77 s by a little: the links carry 34 MB/s while the small jobs run, and 37 afterwards.
+
+With workers of 1 GB, the job took 61.0 s with direct writes and 60.0 s without, at the same CPU time. One run each cannot tell them apart, so direct writes have shown neither harm nor gain here.
+Both sent 1.07 bytes for each, against 1.01 with 256 MB. My guess is that the larger pull window overflows these links' queues.

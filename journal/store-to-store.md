@@ -72,3 +72,5 @@ The loads are single runs of `many-files --gzip --content text --records 4000000
 
 The gap is a cost for each load: a quarter of a CPU-second at the metadata hosts, and as much at the client, which samples the files and trains a dictionary. That
 counts for sources of 60 MB. The second limit is also lenient, since its download kept only half of the cores busy.
+
+The run that had not ended was repeated at its full size, twice, on a busy machine. It ended normally, with every output checked.

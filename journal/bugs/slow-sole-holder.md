@@ -15,7 +15,7 @@ coordinator has the holders ahead of the reader check 64 KiB, and some others at
 the others, plus 50 ms, in eight rounds that are a second apart. A load on all is then no sign, and a holder that is overrun for that long gains by a second copy too.
 It becomes a suspect, and its segments are rebuilt elsewhere, within the budget for extra work.
 
-The factor was eight at first. Seed 35484 at `d914f871` has a machine that is ten times slower, and one of its eight rounds always fell just short.
+The factor was eight at first. Seed 35484 at about `89ca24c5` has a machine that is ten times slower, and one of its eight rounds always fell just short.
 In seed 38365 at `8f57883e` the slow machine held the whole epoch, so there was no other holder to compare it with. Any worker now serves for that.
 
 **What is left.** A reader still loses about 15 s. A narrow link without a queue does not slow a probe, since no records cross it.
