@@ -91,9 +91,8 @@ std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,
   if (worker != nullptr && !worker->drains()) return kCopying;
   // Healing settles for one copy on each machine that answers, but a drain must not. A machine that
   // has given notice may only be rebooting, so only a notice may do without it.
-  const uint32_t wanted = coordinator_->options.DocumentCopies();
-  const uint32_t owed =
-      is_notice ? std::min(roster.MachinesStaying(), wanted) : roster.CopiesOwed(wanted);
+  const uint32_t machines = is_notice ? roster.MachinesStaying() : roster.MachinesInAll();
+  const uint32_t owed = std::min(machines, coordinator_->options.DocumentCopies());
   if (std::string wait = roster.WaitFor(owed); !wait.empty()) return wait;
   if (dependence.on_all_silent && (worker == nullptr || !worker->live)) {
     return "it to answer, since it may hold data that is missing";
