@@ -14,7 +14,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
-from train import save
+from train import process_group, save
 
 import eshuf
 from eshuf.sequences import TokenBatch
@@ -119,9 +119,8 @@ def main() -> None:
     parser.add_argument("--kill-at-step", type=int, help="send this process SIGKILL there")
     parser.add_argument("--stop-at-step", type=int, help="save a checkpoint there, and end")
     args = parser.parse_args()
-    dist.init_process_group("gloo")
-    pretrain(args)
-    dist.destroy_process_group()
+    with process_group():
+        pretrain(args)
 
 
 if __name__ == "__main__":

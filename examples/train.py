@@ -7,14 +7,18 @@ The second command prints the same last line as a run that was never killed.
 """
 
 import argparse
+import contextlib
+import gc
 import hashlib
 import os
 import signal
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import torch
 import torch.distributed as dist
+import torch.distributed.nn  # Imported later, it would keep the process group for ever.
 from torch.nn.parallel import DistributedDataParallel
 
 import eshuf
@@ -74,6 +78,15 @@ def train(args: argparse.Namespace) -> None:
         print(f"weights after step {step}: {digest}")
 
 
+@contextlib.contextmanager
+def process_group() -> Iterator[None]:
+    """Its threads end with its last reference. If they outlive Python, the process may abort."""
+    dist.init_process_group("gloo")
+    yield
+    gc.collect()
+    dist.destroy_process_group()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dataset")
@@ -82,9 +95,8 @@ def main() -> None:
     parser.add_argument("--loader-workers", type=int, default=2)
     parser.add_argument("--kill-at-step", type=int, help="send this process SIGKILL there")
     args = parser.parse_args()
-    dist.init_process_group("gloo")
-    train(args)
-    dist.destroy_process_group()
+    with process_group():
+        train(args)
 
 
 if __name__ == "__main__":
