@@ -66,5 +66,17 @@ That is what lets jobs share the workers in a crowd, so it stays.
 A task that must give up its memory now stores what it has and goes on later. Going on with less memory was not built. No simulated seed reaches this, so
 it was checked by making every task let go after a few pulls: 200 seeds passed, with 1,995 such pauses. Real processes reached it in 3 of 24 jobs with random faults, and all gave the right bytes.
 
-In the wide test on 12 cores, one cluster made 0.08% extra pulls in its first job and none in its second. They took 69 and 12.6 s. The first took
-about 24 s [before](overload.md), and this host held cores back, but the difference was not traced.
+## What it costs elsewhere
+
+Each commit had one fresh cluster for each test, in turn, on 32 quiet cores. The later one also has other changes to the engine.
+
+| seconds | f2080d2 | 6669a9e |
+|---|---|---|
+| wide test, first job; next jobs | 21.1; 5.0, 5.1 | 11.0; 4.5, 4.8 |
+| on 12 cores | 23.4; 13.8 | 22.0; 16.8 |
+| its extra pulls | 2.6%; 0 | 0; 0 |
+| crowd test | 9.6, 7.6 | 9.0, 10.2 |
+| its large job alone | 2.1, 2.2, 2.1 | 2.7, 4.1, 2.7 |
+
+Both times that a wide job was the first on a fresh machine, it was slow: 21.1 s here, and 69 s on 12 cores at 0069f54, whose next job took 12.6.
+The crowd's large job is slower. News was gathered as for 800 workers, although only 32 of them get tasks there. It now goes by those, which has not been timed.

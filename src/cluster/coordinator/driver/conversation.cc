@@ -12,7 +12,7 @@ namespace {
 constexpr int kCallFailuresMax = 2;
 constexpr size_t kFieldHeadBytesMax = 8;
 
-// While enough waves are ready, a worker gathers its news for so long, times the number of workers.
+// While enough waves are ready, a worker gathers its news for so long, for each that gets tasks.
 // So the coordinator of a large cluster makes one call where it would make four.
 constexpr Duration kGatherForEachWorker = 500us;
 
@@ -88,8 +88,7 @@ Duration Conversation::TimeToGather() const {
       std::ranges::none_of(topics_, has_far_to_go)) {
     return 0s;
   }
-  return std::min<Duration>(kGatherForEachWorker * setting_->fleet.roster.members().size(),
-                            kStatusWait);
+  return std::min<Duration>(kGatherForEachWorker * setting_->crew->Eligible().size(), kStatusWait);
 }
 
 // A call that times out says only that the worker is slow, which is for Lateness to judge, or that
