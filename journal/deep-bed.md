@@ -162,3 +162,13 @@ These are single runs on 60 fresh machines. Python checked each answer's CRC, an
 
 With workers of 1 GB, the job took 61.0 s with direct writes and 60.0 s without, at the same CPU time. One run each cannot tell them apart, so direct writes have shown neither harm nor gain here.
 Both sent 1.07 bytes for each, against 1.01 with 256 MB. My guess is that the larger pull window overflows these links' queues.
+
+## Questions before release 0.4.0
+
+10. On 20 machines, in turn with 0.3.0: question 6 again, since one slow machine spoiled its answers, and reading has changed since.
+11. On 20 machines: segments are now written in parts, and by large workers past the page cache. Does all that was confirmed outlast a loss of power on every
+    machine, just after a load and just after a commit? One machine cannot drop what was not synced.
+12. On 8 machines: how does Spark compare when the data is several times the machines' memory?
+13. On 200 machines with the same data on each: does the time still follow the links? Pieces and each flow's share of a queue shrink with the width, and the projection to 800 rests on it.
+14. On 60 machines, with the final code in turn with 0.3.0: the figures alone, in a crowd and with a tenth lost. So far the victims were only frozen, so their kernels still
+    answered, and those epochs were not read back. Is it the same when the machines are really gone?

@@ -141,7 +141,7 @@ class Bed:
         part = f"{self.worker_index}/{self.worker_count}"
         return [str(folder), "--part", part, *make_input(self.args, size, folder, part)]
 
-    def load(self) -> Iterator[tuple[str, report.Figures]]:
+    def load(self, then_kill: bool = False) -> Iterator[tuple[str, report.Figures]]:
         args = self.args
         with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
             if args.cache_of:
@@ -155,6 +155,8 @@ class Bed:
                     listed = json.loads(cluster.call("dataset", "list", "--json"))
                     self.data_bytes = self.machines.gather(listed["datasets"][0]["bytes"])[0]
                     add_dataset(cluster, "small", small)
+                    if then_kill:
+                        cluster.kill()
                     yield f"{name}, load", self.for_each_byte(used)
 
     def read_back(self, cluster: Cluster, job: str, seed: str) -> report.Figures:

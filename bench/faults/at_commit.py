@@ -3,9 +3,9 @@
 It runs on a bed as bench.epoch.bed does, with one of --programs. The two machines wait for the
 commit themselves, and then kill their processes and delete their data.
 
-To add a power loss of all machines, give --stop: every machine then kills its processes at the
-commit, and the script ends. Cut their power at once, and run it again with the flags that it
-printed. The two destroyed machines then come back empty.
+To add a power loss of all machines, give --stop: every machine then kills its processes at the end
+of the load or at the commit, and the script ends. Cut their power at once, and run it again with
+the flags that it printed. The two destroyed machines then come back empty.
 """
 
 import argparse
@@ -14,9 +14,9 @@ import os
 import random
 import time
 
-from bench.common import workload
+from bench.common import report, workload
 from bench.epoch import bed_machine
-from bench.epoch.bed import Bed, parse_arguments, prepare
+from bench.epoch.bed import Bed, meet, parse_arguments
 from bench.epoch.bed_machine import Node
 
 
@@ -41,11 +41,17 @@ def commit_and_destroy(bed: Bed, node: Node) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--stop", action="store_true", help="end at the commit, for a power loss")
+    parser.add_argument("--stop", choices=["load", "commit"], help="end there, for a power loss")
     parser.add_argument("--job", help="only read this job of an earlier run; needs --loaded")
     args = parse_arguments(parser)
-    bed, _ = prepare(args)
+    bed = Bed(args, meet(args), args.loaded or 0)
     os.sync()  # The secret must outlast the power loss.
+    if not args.loaded:
+        report.repeat(0, 1, lambda: bed.load(then_kill=args.stop == "load"))
+    if args.stop == "load":
+        if bed.machines.first:
+            print(f"cut the power, and then run with --loaded {bed.data_bytes}")
+        return
     (name,) = args.programs
     with bed_machine.running(args, bed.machines, name) as node:
         job = args.job or commit_and_destroy(bed, node)

@@ -48,6 +48,7 @@ class Engine(ExitStack, ABC):
         super().__init__()
         self.args, self.machines, self.files = args, machines, list(map(str, files))
         self.data = data_of(args)
+        self.memory_bytes = round(args.memory_gb * 1e9)
         self.folder: Path = args.dir / "engine"
         self.folder.mkdir()
         self.callback(shutil.rmtree, self.folder)
@@ -84,7 +85,7 @@ class Eshuf(Engine):
         secret = self.folder / "secret"
         secret.touch(mode=0o600)
         secret.write_text(machines.gather(secrets.token_hex(32))[0])
-        workers, memory = (8, "64MB") if form == "small" else (1, f"{self.args.memory_gb}GB")
+        workers, memory = (8, "64MB") if form == "small" else (1, f"{self.memory_bytes}")
         coordinators = (
             machines.addresses[-3:] if len(machines.addresses) >= 3 else machines.addresses[-1:]
         )
@@ -162,7 +163,7 @@ class Spark(Peer):
         os.environ["SPARK_LOCAL_DIRS"] = str(self.folder / "spill")
         os.environ["SPARK_MASTER_OPTS"] = "-Dspark.master.rest.enabled=false"
         master = f"spark://{machines.addresses[0]}:7077"
-        memory = f"{self.args.memory_gb * 10**9 // 2**20}m"
+        memory = f"{self.memory_bytes // 2**20}m"
         run, deploy = home / "bin/spark-class", "org.apache.spark.deploy"
         if machines.first:
             self.serve(run, f"{deploy}.master.Master", "--host", machines.address)
@@ -213,7 +214,7 @@ class Ray(Peer):
             *("--disable-usage-stats", f"--node-ip-address={machines.address}"),
             *(f"--num-cpus={CORES}", "--num-gpus=0", "--max-worker-port=11000"),
             *("--node-manager-port=6380", "--object-manager-port=6381"),
-            f"--object-store-memory={self.args.memory_gb * 10**9}",
+            f"--object-store-memory={self.memory_bytes}",
             f"--object-spilling-directory={self.folder}/spill",
         )
         connect(machines.address, 6380).close()

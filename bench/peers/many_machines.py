@@ -11,10 +11,12 @@ import os
 import shutil
 import time
 from collections.abc import Iterator
+from contextlib import nullcontext
 from pathlib import Path
 
 from bench.common import report, workload
 from bench.common.machines import Machines
+from bench.epoch import bed_machine
 from bench.peers.engines import Engine, Eshuf, Ray, Spark, data_of
 
 ENGINES: dict[str, type[Eshuf | Spark | Ray]] = {"eshuf": Eshuf, "spark": Spark, "ray": Ray}
@@ -23,10 +25,15 @@ ENTRIES = ["eshuf:large", "eshuf:small", "spark:raw", "spark:lz4", "ray:pull", "
 # So that no run starts amid the last one's clean-up, or on memory that it has just freed.
 REST_SECONDS = 3
 
+# The first machine keeps so much more than --cache-bytes, for Spark's master and driver.
+DRIVER_BYTES = 2e9
+
 
 def time_once(engine: Engine) -> report.Figures:
     machines = engine.machines
     os.sync()
+    if engine.args.cache_bytes:
+        bed_machine.drop_page_cache()
     time.sleep(REST_SECONDS)
     seed = machines.gather(workload.fresh_seed())[0]
     start = time.monotonic()
@@ -43,8 +50,9 @@ def take_turn(
     """The engines do not fit in memory together, so each starts afresh and then has its runs."""
     name, form = entry.split(":")
     files = sorted((args.dir / "in").iterdir())
-    for file in files:
-        file.read_bytes()  # Into the page cache.
+    if not args.cache_bytes:
+        for file in files:
+            file.read_bytes()  # Into the page cache.
     with ENGINES[name](args, machines, files) as engine:
         if figures := engine.start(form):
             yield f"{entry}, before any job", figures
@@ -63,7 +71,8 @@ def main() -> None:
     parser.add_argument("--entries", nargs="+", default=ENTRIES, choices=ENTRIES)
     parser.add_argument("--sample", type=Path, help="real lines, of which each file is a copy")
     parser.add_argument("--rounds", type=int, default=2, help="turns that each entry gets")
-    parser.add_argument("--memory-gb", type=int, default=5, help="on each machine")
+    parser.add_argument("--memory-gb", type=float, default=5, help="of each machine's engine")
+    parser.add_argument("--cache-bytes", type=float, help="for engine and cold cache; else warm")
     parser.add_argument("--partitions-a-core", type=int, default=4, help="for Spark")
     args = parser.parse_args()
     hosts = args.hosts.split(",")
@@ -74,11 +83,13 @@ def main() -> None:
     args.data_seed = machines.gather(args.data_seed)[0]
     args.dir.mkdir()
     data_bytes = data_of(args).generate(args.dir / "in")
-    runs = report.repeat(
-        0,
-        args.rounds,
-        lambda: (run for entry in args.entries for run in take_turn(args, machines, entry)),
-    )
+    bytes_left = args.cache_bytes and int(args.cache_bytes + machines.first * DRIVER_BYTES)
+    with bed_machine.take_memory(bytes_left) if bytes_left else nullcontext():
+        runs = report.repeat(
+            0,
+            args.rounds,
+            lambda: (run for entry in args.entries for run in take_turn(args, machines, entry)),
+        )
     shutil.rmtree(args.dir)
     if machines.first:
         report.summarise(runs, data_bytes, args.json)

@@ -32,9 +32,14 @@ class Sample(Workload):
         return total([self.check_files([self.args.sample])] * self.args.files)
 
     def generate(self, folder: Path, part: str = "0/1") -> int:
+        """One machine's share of the files takes up space. The others are links to those."""
         folder.mkdir()
-        for number in range(self.args.files):
-            shutil.copyfile(self.args.sample, folder / f"{number:04}.txt")
+        files = [folder / f"{number:04}.txt" for number in range(self.args.files)]
+        share = len(files) // len(self.args.hosts.split(","))
+        for file in files[:share]:
+            shutil.copyfile(self.args.sample, file)
+        for earlier, file in zip(files, files[share:], strict=False):
+            file.hardlink_to(earlier)
         return int(self.expected["bytes"])
 
     def check_files(self, files: list[Path]) -> dict[str, Any]:
