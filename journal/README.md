@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Entries describe the code as it
 was when they were written. [The manual](../docs/internals/README.md) describes it as it is. [bugs/](bugs/) has a short entry for each bug.
+The developers, testers and reviewers that entries mention are all models.
 
 To understand the design, read the first entry of each group, in this order.
 
@@ -83,6 +84,7 @@ To understand the design, read the first entry of each group, in this order.
 | [a-petabyte](a-petabyte.md) | Surveys judge sets of holders instead of blocks, and one call heals several blocks. |
 | [many-epochs](many-epochs.md) | With thousands of kept epochs, most of the time went into reading etcd again. |
 | [stored-versions](stored-versions.md) | An older program must refuse newer data, and not take it for damage. |
+| [folder-version-5](folder-version-5.md) | 0.3.0 committed an epoch of a format that it did not know, so new fields alone needed a new version. |
 | [upgrading](upgrading.md) | What a rolling upgrade from 0.1.0 does. |
 
 ## Getting data in
@@ -147,5 +149,5 @@ To understand the design, read the first entry of each group, in this order.
 | [fault-testing](fault-testing.md) | Clients are recorded under faults, and the record is checked against the promises. |
 | [changed-tests-checked](changed-tests-checked.md) | Which changes made tests weaker, and their repair. |
 | [bed-runs](bed-runs.md) | The runs on real machines behind the performance page. |
-| [The deep bed](deep-bed.md) | On 60 real machines one pass takes 59 s and two take 102. Lost packets stalled the waves until more of them were open. |
+| [deep-bed](deep-bed.md) | On 60 real machines one pass takes 59 s and two take 102. Lost packets stalled the waves until more of them were open. |
 | [baseline](baseline.md), [against-the-first-release](against-the-first-release.md), [earlier-figures](earlier-figures.md) | Figures of earlier versions. |

@@ -80,4 +80,4 @@ It took five steps to get the simulated crowd under 5%. Seed 1, of about 3,240 u
 
 [A later entry](crowd-costs.md) has the stall on a hung disk that this left, and takeovers in the budget.
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commits 26f8a1f and dffff80 are not in the history. They were joined into 1b4e970, which has the code that was kept.*

@@ -228,4 +228,6 @@ The target of 3.5 for ranks and workers together is missed by a tenth. zlib's CR
 machine and 0.7 on the busy one, where waking a thread does not have to wake a core. Reading a large record of a woven blob straight into its place (`ca4ba36`) saves a third of their calls, and no
 time that we could measure.
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commits e716f42, 4481b27, 0b480d2, 57f1e9a, 828dcfa, 052ac118, 4680c235, d851b24, 01178df, 5845d789, 67fe909, 408256d, 74d9e75,
+63bc0dd, abe1d65, 05ede01, b39614d, 801f534, 11ecc5f and ca4ba36 are not in the history. They were joined into 1b4e970, which has the code
+that was kept.*

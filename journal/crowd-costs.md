@@ -113,4 +113,5 @@ had cost 7,** in one run whose logs were lost. The simulated crowd does not show
 f2f6cbd, with 14% more extra tasks now. The rule that keeps a late machine late is the first thing to look at, since its rest grows
 with the number of machines.
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commits d317b444, 9d28a39e, a0f7807c, d8b23d2a, 2bec798b, 40c3eabf, bada228, 665c15a0, 44a7bffb, dc11030d, 87e0316a, e440b61c, 5e75dcc,
+280ed2a and f2f6cbd are not in the history. They were joined into 1b4e970, which has the code that was kept.*

@@ -41,7 +41,7 @@ the prefix, and 3.7 wants members of 3.6.11 or later. Both rules follow from rea
 
 | fault | fixed in | what it means here |
 |---|---|---|
-| A learner's promotion is not written to the v3 store (issue 19557) | 3.5.20; from 3.5.1 on, and never in 3.4 | Every restart here is a promotion. But 3.5 takes its members from the v2 store, so nothing shows until 3.6, which then fails with "too many learner members" |
+| A learner's promotion is not written to the v3 store (etcd's issue 19557) | 3.5.20; from 3.5.1 on, and never in 3.4 | Every restart here is a promotion. But 3.5 takes its members from the v2 store, so nothing shows until 3.6, which then fails with "too many learner members" |
 | The wrong entry spreads through snapshots (20793); removed members stay in the v3 store (pull 20995) | 3.5.24; 3.5.26 | the same, and etcd's guide now asks for 3.5.26 before 3.6 |
 | Taking in a snapshot during a defragmentation can corrupt the file (20271) | 3.4.38, 3.5.23 | reachable: a full etcd is defragmented at once, and the cure for a full etcd is to restart members, which then take in a snapshot |
 | A panic when defragmentation meets an error (pull 18842) | 3.5.17 | the member ends, and rejoins |

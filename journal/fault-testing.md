@@ -298,7 +298,7 @@ The drill used to be one process that reached into its namespaces, so a run on r
 Runs of the drill with 800 small workers and with 8 large ones found no violation. Reading the code of waves found two bugs that no
 run had met: a smaller worker that joined made a job fail, and the CRCs of open segments grew on the heap with the size of the job.
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commits 0887aa4, 3b65ccb and f2f6cbd are not in the history. They were joined into 1b4e970, which has the code that was kept.*
 
 ## Racks, caches and notice together
 

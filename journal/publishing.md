@@ -97,4 +97,4 @@ five seconds.
 input to eshuf. The file also carries the CSV dialect, since pandas takes the first line of every
 shard for a header unless told otherwise.
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commits 3de8d8c and 8af7d2af are not in the history. They were joined into 1b4e970, which has the code that was kept.*

@@ -95,7 +95,7 @@ been forgotten, so I blamed a late refusal of the first token for removing the s
 is now closed. But the cause was plainer: from `785d9c6` to `63cd38e` the refusal said "wrong, expired or
 revoked", and the test waited for "wrong or revoked".
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commit b7747a2 is not in the history. It was joined into 1b4e970, which has the code that was kept.*
 
 ## After the engine went in waves
 

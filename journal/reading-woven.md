@@ -47,4 +47,4 @@ A worker has one heap, and before `a79a675` its threads spent three tenths of th
 eight neighbouring records lie in seven pages and need a stretch, where a plain segment has them in one page. A spare does not have that cost. One
 position took 13 ms from a cold disk against 14, with 8 requests against 5.
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commits 267fddf, b39614d, 67fe909 and a79a675 are not in the history. They were joined into 1b4e970, which has the code that was kept.*

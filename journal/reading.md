@@ -189,4 +189,4 @@ records now fetch rows up to the next mark, and share them through the cache tha
 run unchanged until that read begins, it takes 34 s in place of over 45. A step whose records overflow its
 lane still takes a second request.
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commit b66727e is not in the history. It was joined into 1b4e970, which has the code that was kept.*

@@ -121,4 +121,5 @@ the ideal leaves them out.
 
 [A later entry](crowd-costs.md) profiles the crowd test, the middling jobs and slow cores.
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commits 13413c7, 2e99ba6, e716f42, 99862ec, 6f11e9f, 0887aa4 and f2f6cbd are not in the history. They were joined into 1b4e970, which
+has the code that was kept.*

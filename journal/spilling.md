@@ -62,3 +62,5 @@ kernel read 8 MB ahead of each piece, and dropped it again before its turn, so a
 
 Where cores bind, the rule costs little. With 9.6 GB in memory, `--memory 2GB` and 32 threads, five runs in turn took 3.2 to 3.6 s,
 and 3.1 to 3.5 s in 0.2.0. That release had taken 2.4 s on another machine of the same kind, and I first took the difference for a loss.
+
+*The commit 690ade18 is not in the history. It was joined into 1b4e970, which has the code that was kept.*

@@ -101,3 +101,5 @@ rows between. A range takes one request for each 16,384 documents.
 
 These were judged by arithmetic, and only the last was built. The client turns numbers into sources, so a worker needs to know nothing
 of mixtures. A folder holds no numbers, and so cannot tell.
+
+*The commit b5e7584e is not in the history. It was joined into 1b4e970, which has the code that was kept.*

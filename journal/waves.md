@@ -191,4 +191,5 @@ was never left behind. My guess is that the others wait for their pulls from it,
 one last worker as idle. It did no harm in nine healthy jobs, but the one trial with slow cores missed its moment, so the change is
 not in. The paused job of 40.6 s was not traced.
 
-*Some commits that this entry names were joined into 1b4e970, which has the code that was kept.*
+*The commits 965d0cd, 103380c, efdd7df, 267fddf, b39614d, b7747a2, bada228 and 4b1c0a6 are not in the history. They were joined into
+1b4e970, which has the code that was kept.*

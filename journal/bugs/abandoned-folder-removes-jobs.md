@@ -1,6 +1,6 @@
 # A folder from an abandoned history removed a live epoch
 
-**Found by** a developer, by reading, and then shown on real processes.
+**Found by** a developer (a model), by reading, and then shown on real processes.
 
 **How it showed.** All folders were copied, an epoch was removed, and the cluster went back to the copies, as after an upgrade
 that is given up. One worker came with its later folder. Within seconds the epoch was removed again, although all its data was there.

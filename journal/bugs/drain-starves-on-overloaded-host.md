@@ -1,6 +1,6 @@
 # A drain did not end on an overloaded machine
 
-**Found by** a developer, running the drill with 12 machines of 10 workers beside the test suite. The machine's load was 100 to 240
+**Found by** a developer (a model), running the drill with 12 machines of 10 workers beside the test suite. The machine's load was 100 to 240
 on 32 cores.
 
 **How it showed.** `drain --wait` of three machines had not returned after ten minutes. Jobs committed throughout. Nearly every

@@ -1,6 +1,6 @@
 # An etcd member ran without ever serving
 
-**Found by** a developer, with random bit flips in a member's file: once in 49 rounds.
+**Found by** a developer (a model), with random bit flips in a member's file: once in 49 rounds.
 
 **How it showed.** The member neither ended nor became ready, and `cluster up` failed naming it.
 

@@ -1,6 +1,6 @@
 # A worker's folder gained a file without a new version
 
-**Found by** a developer, reading the rules for stored formats.
+**Found by** a developer (a model), reading the rules for stored formats.
 
 **How it showed.** The file `finished` was added to version 3 after that had been released. The earlier program would start on such
 a folder, and could restore a job that the file lists. The next upgrade would then remove that job. This was reasoned, not run.

@@ -1,6 +1,6 @@
 # Full workers kept their seats
 
-**Found by** a developer, in a test of full disks.
+**Found by** a developer (a model), in a test of full disks.
 
 **How it showed.** On a host with more workers than cores, a job gave way without end while some disks had ample room.
 

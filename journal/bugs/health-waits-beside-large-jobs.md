@@ -1,6 +1,6 @@
 # `health` took over two seconds each time, long after an overload
 
-**Found by** a developer, with `bench.faults.overload` and 120 jobs. The slowest answer of a run took up to 3.9 s, where 2 s are the aim.
+**Found by** a developer (a model), with `bench.faults.overload` and 120 jobs. The slowest answer of a run took up to 3.9 s, where 2 s are the aim.
 
 **How it showed.** A run that printed each slow answer had seven in a row, from 5 to 23 s after the overload. All were of `health`, took
 2.2 to 2.5 s, and said that copies had not been checked. `jobs` was never slow.

@@ -1,6 +1,6 @@
 # A small holdout by content with a huge repeat took minutes on a cluster
 
-**Found by** a developer, while fixing another bug.
+**Found by** a developer (a model), while fixing another bug.
 
 **How it showed.** A million lines with `--repeat 100000 --holdout 0.000005 --only-holdout` give some 500,000 records.
 By position the job took 1 s. By content it was a fifth done after 45 s.

@@ -1,6 +1,6 @@
 # One hanging disk among three machines stopped every job
 
-**Found by** a developer, while fixing another bug, and then by an independent tester (a model).
+**Found by** a developer (a model), while fixing another bug, and then by an independent tester (a model).
 
 **How it showed.** While one worker's disk hung and its heartbeats went on, a job on three machines never committed, and
 said that it waited for disk space. It did commit if that worker was paused.

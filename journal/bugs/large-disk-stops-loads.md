@@ -1,6 +1,6 @@
 # Beside one large machine, the room for rebuilds stopped loads
 
-**Found by** a developer, by reading, after [a like bug](small-disk-stops-jobs-and-loads.md).
+**Found by** a developer (a model), by reading, after [a like bug](small-disk-stops-jobs-and-loads.md).
 
 **How it showed.** With one large disk and two far smaller ones, a few epochs without spares made loads fail, although
 the large disk was nearly empty.

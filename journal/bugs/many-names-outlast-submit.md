@@ -1,6 +1,6 @@
 # A job that named 2,000 datasets could not be submitted on a busy machine
 
-**Found by** a developer, when the test of such a job failed beside other heavy work.
+**Found by** a developer (a model), when the test of such a job failed beside other heavy work.
 
 **How it showed.** `submit` with 2,000 names ended with "no answer in 15.0 s". A pattern for the same datasets worked.
 

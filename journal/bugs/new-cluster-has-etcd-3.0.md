@@ -1,6 +1,6 @@
 # A node refused a new cluster as one of etcd 3.0
 
-**Found by** a developer, while testing another fix.
+**Found by** a developer (a model), while testing another fix.
 
 **How it showed.** A member stopped just after the founding. Its replacement exited with "this cluster runs on 3.0; first
 upgrade all members to 3.1", and would have done so at every start.

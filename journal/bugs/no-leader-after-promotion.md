@@ -1,6 +1,6 @@
 # Two sound etcd members elect no leader after a stop just after a promotion
 
-**Found by** a developer, while fixing another bug.
+**Found by** a developer (a model), while fixing another bug.
 
 **How it shows.** A member rejoins with an empty disk, and the cluster stops within about a second of its promotion,
 with no write since. If another member's file is then damaged, the two sound ones elect no leader. With a write and a

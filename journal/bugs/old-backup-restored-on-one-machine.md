@@ -1,6 +1,6 @@
 # One wrong clock removed the epochs of a restored backup of 0.2.0
 
-**Found by** a developer, following a tester's lead.
+**Found by** a developer (a model), following a tester's lead.
 
 **How it showed.** The only metadata host had a clock 30 days ahead, and the other two machines were still off. A backup of 0.2.0 was
 restored, and epochs with a week to live were removed at once. With a newer backup, or three metadata hosts, they stayed.

@@ -1,6 +1,6 @@
 # The simulator no longer noticed a planted bug
 
-**Found by** a developer, running `sim/plant-bugs 2000`.
+**Found by** a developer (a model), running `sim/plant-bugs 2000`.
 
 **How it showed.** `drained-beside-a-reboot` failed none of 2,000 seeds, and `reclaiming-during-a-load` failed only 2. The
 script's default had been raised to 10,000 seeds, where the manual of 0.2.0 promised 2,000.

@@ -1,6 +1,6 @@
 # A load past its quota was told that its upload was removed
 
-**Found by** a developer, once, in a run of the tests.
+**Found by** a developer (a model), once, in a run of the tests.
 
 **How it showed.** `dataset add` failed with "the upload was removed", and did not name the quota.
 

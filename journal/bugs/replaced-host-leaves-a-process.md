@@ -1,6 +1,6 @@
 # A replaced host could leave one process running
 
-**Found by** a developer, when a test failed on a busy machine.
+**Found by** a developer (a model), when a test failed on a busy machine.
 
 **How it showed.** A node logged `node_replaced`, but its etcd member went on, and so could have evicted its replacement.
 

@@ -1,6 +1,6 @@
 # A node that restarts at once after `kill -9` can find its port in use
 
-**Found by** a developer, while fixing another bug.
+**Found by** a developer (a model), while fixing another bug.
 
 **How it shows.** The new node exits with "Address already in use". With 1,500 connections open to its coordinator, that
 happened in more than half of the restarts on a busy machine, and with none it did not. A later start works.

@@ -1,6 +1,6 @@
 # The test of two lost machines took minutes
 
-**Found by** a developer, in the times of the tests.
+**Found by** a developer (a model), in the times of the tests.
 
 **How it showed.** `test_two_machines_lost_at_once` took 280 s and more, which looked like a stall.
 
