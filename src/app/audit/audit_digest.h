@@ -1,5 +1,5 @@
-// A Digest is linear in the numbers, so records that repeat, such as labels, have other orders with
-// the same one. An audit sees each record under its final number, and so can do better.
+// A stronger checksum than Digest, which is linear in the numbers and so can be the same for two
+// orders of records that repeat, such as labels. This one needs each record's final number.
 #pragma once
 
 #include <array>

@@ -1,6 +1,6 @@
 // What is remembered of each record of a woven segment until all have come: enough to put them in
 // order and to sum them up, so that none is read again. The notes wait in a scratch file, strand
-// after strand. Each strand's end with a summary, so memory does not grow with their number.
+// after strand. Each strand's notes end with a summary, so memory does not grow with the strands.
 #pragma once
 
 #include <cstddef>

@@ -1,5 +1,5 @@
-// With new keys, an old key may come back. That is another sample if it has some of the suffixes
-// that the key had before, and otherwise a piece of the same one.
+// Finds WebDataset samples whose members lie apart. Under `rekey` a key may occur twice in a tar.
+// That is another sample if it repeats one of the key's suffixes, and otherwise a torn one.
 #pragma once
 
 #include <array>

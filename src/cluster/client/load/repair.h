@@ -1,4 +1,4 @@
-// Gives a part that has arrived before the blocks that the cluster has lost of it since.
+// A repeated load's repair: it sends those blocks of its part that the cluster has lost.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,4 @@
-// Holds a team without a quota of jobs to the default exactly, without making its submissions take
+// Enforces the default limit on a team's jobs exactly, without making the team's submissions take
 // turns. Each job takes one of the team's slots, which is free again once that job is not active.
 // While the team has an active job without a slot, the default must be checked as a set quota is.
 #pragma once

@@ -1,9 +1,9 @@
 // How many copies of an epoch must be synced before it may be committed.
 //
 // With `--copies N`, an epoch survives the loss of any N machines from its commit on. That rests on
-// the N + 1 copies of its datasets, from which a lost segment is made again. So one copy is enough.
-// A cache has its source instead, however many copies it lacks.
-// The others, its spares, only save readers a wait, and the healer makes them afterwards.
+// the N + 1 copies of its datasets, from which a lost segment is made again, or on a cache's
+// source. So one copy of the epoch is enough. The others, its spares, only save readers a wait, and
+// the healer makes them afterwards.
 #pragma once
 
 #include <vector>

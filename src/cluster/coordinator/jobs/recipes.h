@@ -1,4 +1,4 @@
-// A job as a recipe, and as the epoch that another comes after.
+// Describes a job for `eshuf recipe`, and for another job that is submitted `--after` it.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// A repeated load gives a part that has arrived what the cluster has lost of it.
+// The coordinator's side of a repair, in which a repeated load sends a part's lost blocks again.
 #pragma once
 
 #include "cluster/coordinator/api/services.h"
