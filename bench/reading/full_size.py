@@ -118,10 +118,7 @@ def main() -> None:
     parser.add_argument("--loaders", type=int, nargs="+", default=[4096, 16384])
     parser.add_argument("--batch", type=int, default=8, help="records, for each rank")
     parser.add_argument("--segment-bytes", type=float, nargs="*", default=[175e6, 2e9])
-    args = parser.parse_args()
-    with rigs.rigged(args) as rig:
-        runs = report.repeat(args.warmups, args.runs, lambda: measure_round(args, rig))
-        report.summarise(runs, len(rig.lines.text), args.json)
+    rigs.run_rounds(parser.parse_args(), measure_round)
 
 
 if __name__ == "__main__":

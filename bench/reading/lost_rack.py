@@ -11,6 +11,7 @@ import mmap
 import os
 import signal
 import time
+from collections.abc import Iterator
 
 from bench.common import report
 from bench.epoch.cluster import Cluster
@@ -65,21 +66,18 @@ def measure(rig: Rig, ranks: int, batch: int, loses: bool) -> report.Figures:
     return {"frozen": len(rack), "longest_wait": waits[-1], "median_rank": waits[ranks // 2]}
 
 
+def measure_round(args: argparse.Namespace, rig: Rig) -> Iterator[tuple[str, report.Figures]]:
+    for name, loses in ("no fault", False), ("lost rack", True):
+        yield name, measure(rig, args.ranks, args.batch, loses)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     rigs.add_arguments(parser)
     parser.set_defaults(workers=40, memory="1GB")
     parser.add_argument("--ranks", type=int, default=1000)
     parser.add_argument("--batch", type=int, default=8, help="records, for each rank")
-    args = parser.parse_args()
-    with rigs.rigged(args) as rig:
-        kinds = {"no fault": False, "lost rack": True}.items()
-        runs = report.repeat(
-            args.warmups,
-            args.runs,
-            lambda: ((name, measure(rig, args.ranks, args.batch, loses)) for name, loses in kinds),
-        )
-        report.summarise(runs, len(rig.lines.text), args.json)
+    rigs.run_rounds(parser.parse_args(), measure_round)
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
-from bench.common import workload
+from bench.common import report, workload
 from bench.common.etcd import etcd_requests
 from bench.common.workload import Workload
 from bench.epoch.cluster import Cluster
@@ -102,13 +102,18 @@ class Rig:
         spent |= {role: now - before[role] for role, now in self.cpu_seconds().items()}
 
 
-@contextmanager
-def rigged(args: argparse.Namespace) -> Iterator[Rig]:
+def run_rounds(
+    args: argparse.Namespace,
+    measure_round: Callable[[argparse.Namespace, Rig], Iterator[tuple[str, report.Figures]]],
+) -> None:
+    """Sets up a rig, and prints the figures of its rounds."""
     with (
         tempfile.TemporaryDirectory("", "eshuf-bench-", args.dir) as scratch,
         (node_with_tls if args.tls else local_cluster)(args, Path(scratch)) as up,
     ):
-        yield with_epoch(args, up, Path(scratch))
+        rig = with_epoch(args, up, Path(scratch))
+        runs = report.repeat(args.warmups, args.runs, lambda: measure_round(args, rig))
+        report.summarise(runs, len(rig.lines.text), args.json)
 
 
 @contextmanager

@@ -175,10 +175,7 @@ def main() -> None:
     kinds = ["start", "resume"]
     help_text = "a start includes the first epoch's shuffle; both have the next one shuffled"
     parser.add_argument("--kinds", nargs="+", choices=kinds, default=kinds, help=help_text)
-    args = parser.parse_args()
-    with rigs.rigged(args) as rig:
-        runs = report.repeat(args.warmups, args.runs, lambda: measure_round(args, rig))
-        report.summarise(runs, len(rig.lines.text), args.json)
+    rigs.run_rounds(parser.parse_args(), measure_round)
 
 
 if __name__ == "__main__":

@@ -63,8 +63,8 @@ def measure(rig: Rig, ranks: int, batch: int, readers: int) -> report.Figures:
     }
 
 
-def measure_round(rig: Rig, shapes: list[str]) -> Iterator[tuple[str, report.Figures]]:
-    for shape in shapes:
+def measure_round(args: argparse.Namespace, rig: Rig) -> Iterator[tuple[str, report.Figures]]:
+    for shape in args.shapes:
         readers, _, world = shape.rpartition("of")
         ranks, batch = map(int, world.split("x"))
         yield shape, measure(rig, ranks, batch, int(readers or ranks))
@@ -79,10 +79,7 @@ def main() -> None:
         default=["1x256", "8x256", "512x4"],
         help="ranks x records a step; with 1of64x16, one of those ranks reads alone",
     )
-    args = parser.parse_args()
-    with rigs.rigged(args) as rig:
-        runs = report.repeat(args.warmups, args.runs, lambda: measure_round(rig, args.shapes))
-        report.summarise(runs, len(rig.lines.text), args.json)
+    rigs.run_rounds(parser.parse_args(), measure_round)
 
 
 if __name__ == "__main__":
