@@ -54,3 +54,7 @@ state again either, so it is now refused.
 ## What still reads the stack
 
 `misuse.py`, and only to raise errors. If a library changes, a refusal can go missing, which the tests show. A position cannot go wrong.
+
+We know of no public hook that gives the same refusals. `get_worker_info` does not name the loader, whose `in_order` matters. Lightning calls only `len`, `iter`,
+`state_dict` and the sampler's `set_epoch`, as a plain loop may. Accelerate's `GradientState` lists the running loaders, but does not say which of them asks for a
+batch, or whether torchdata asks for the state.

@@ -16,7 +16,19 @@ working, because it gives `Client.epochs` the number of the epoch to begin with.
 finished, as our own `pretrain.py` did. It gets an error before it has trained on anything. Reading `bookmark.epoch` first counted as
 numbering the pass too. A tester (a model) only logged it, and got the empty pass again.
 
-**What no loader can tell.** Two unnumbered passes over one epoch of `Client.epochs` count as one, which is noticed only from a third on.
-To refuse that too would stop every run of the manual's loop that saves at an epoch's end. Its test is in `tests/open/`.
+**A second hole.** Two unnumbered passes over one epoch of `Client.epochs` counted as one. Three rules now narrow that, each from a fact:
 
-**Test.** `test_numbered_passes_resume_with_the_next_one` and `test_a_resume_between_passes_without_numbers_is_refused`.
+- An epoch's number stands for the pass only while the generator `epochs` is suspended at it. A program that takes one epoch out, to make several
+  passes over it, is treated as one on a folder.
+- A loader whose state was saved after a loop's end refuses another loop under the same number. So the program fails in its first run, before it needs a
+  resume. That also covers two passes after one `set_epoch`.
+- A state with a number does not resume in a pass without one, nor the other way round. Otherwise a program that followed the error's advice would get the
+  empty pass from its old checkpoint.
+
+**Cost.** A program that saves after a numbered pass and then evaluates on the same loader is refused too. It needs a second loader.
+
+**What no loader can tell.** Within a `for` over `epochs`, a program may end right after its save, or make a new loader for its second pass. The first makes exactly the calls of the manual's loop with
+a save at each epoch's end, and the second those of that loop with an evaluation. The resumed pass is still empty. Refusing every unnumbered
+state from after a loop would close that with less code, but it would stop the common program at its resume to protect a rare one. Its test is in `tests/open/`, and is expected to fail.
+
+**Tests.** Those from `test_numbered_passes_resume_with_the_next_one` on, in `tests/trainers/test_resume_matrix.py`.

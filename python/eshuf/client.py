@@ -229,7 +229,11 @@ class Client:
                     if not ("keep_last" in options and last and last._is_removed()):
                         series.submit(number)
             last = job
-            yield epoch
+            epoch.is_in_series = True
+            try:
+                yield epoch
+            finally:
+                epoch.is_in_series = False
 
     def _open_in_series(self, series: Series, number: int) -> tuple[Job, Epoch]:
         """The job may expire at any time, or another run with the same seed may push it out."""
@@ -240,9 +244,7 @@ class Client:
             job = Job(self._api, self._submit_within_quota(series, number), origin)
             with contextlib.suppress(NotFoundError):
                 job._await_commit()
-                epoch = job._open(partial(self._reshuffle, series, number))
-                epoch.is_in_series = True
-                return job, epoch
+                return job, job._open(partial(self._reshuffle, series, number))
 
     def _open_with_match(self, series: Series, number: int, match: Match) -> Epoch:
         series.pin(match)

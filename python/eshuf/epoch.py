@@ -71,7 +71,7 @@ class Epoch(ABC):
     compression, so all copies of an epoch have the same.
     """
 
-    is_in_series = False  # It is one of those that `Client.epochs` gives.
+    is_in_series = False  # A loop over `Client.epochs` is at this epoch.
     _origin: Origin | None = None
 
     def __init__(self, manifest: bytes, place: str) -> None:
@@ -130,7 +130,7 @@ class Epoch(ABC):
         becomes the epoch of those, and so do the run's later epochs."""
         saved, own = state.get("match"), self._origin
         if own and saved and saved != own.match and saved["request"] == own.match["request"]:
-            self.__dict__ = own.reopen(saved).__dict__
+            self.__dict__ = own.reopen(saved).__dict__ | {"is_in_series": self.is_in_series}
 
     def claims(self) -> list[Claim]:
         """That this is the epoch of a dataset, under each name that other ranks may know it by."""

@@ -12,6 +12,11 @@ _BETWEEN_PASSES = (
     "rest of that pass or a new one: begin with the next pass and load no state. Passes that are "
     "numbered with loader.set_epoch resume from anywhere"
 )
+_SECOND_PASS = (
+    "the state was saved after the last loop's end, and a resume from it would leave this loop "
+    "out: call an EpochLoader's set_epoch with a new number before each pass, and evaluate with "
+    "another dataset and loader"
+)
 
 
 class Cursor:
@@ -35,6 +40,7 @@ class Position:
         self._pass: int | None = None  # The program's number for the latest or the coming loop.
         self._pass_is_coming = False
         self._reused = False  # A loop has followed a whole one.
+        self._end_is_saved = False  # In a state that makes a loop in this pass empty.
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy has none of the loops."""
@@ -75,17 +81,26 @@ class Position:
     def _check_pass(self) -> None:
         """A state from after a loop gives an empty one. That is right only if the program is
         still in that pass, and has not counted it as done. An epoch's number can stand for that
-        of the pass, as long as the epoch has only one."""
+        of the pass, as long as the epoch has only one. A resume cannot tell that, so the run that
+        saves must not begin a second."""
         if self.refusal:
             raise RuntimeError(self.refusal)
+        if self._end_is_saved:
+            raise RuntimeError(_SECOND_PASS)
         saved = self._loaded or {}
         if saved.get("ended") and not ("pass" in saved and self._pass_is_coming):
             self.refusal = _BETWEEN_PASSES  # For the loop after the empty one.
-            if saved.get("reused") or not self.batches.epoch.is_in_series:
+            if not self._is_numbered_by_epoch():
                 raise RuntimeError(self.refusal)
+
+    def _is_numbered_by_epoch(self) -> bool:
+        return self.batches.epoch.is_in_series and self._pass is None and not self._reused
 
     def _is_finished(self) -> bool:
         return self.consumed > 0 and self.batches.count(self.consumed) == 0
+
+    def _has_ended(self) -> bool:
+        return not self._loaded and self._is_finished() and self._described not in self.open_loops
 
     def rewind(self) -> None:
         """To where the next loop will begin."""
@@ -99,7 +114,7 @@ class Position:
         self.rewind()
 
     def unload(self) -> None:
-        self._loaded = None
+        self._loaded, self._end_is_saved = None, False
         self.rewind()
 
     def resume_unbegun(self, consumed: int) -> None:
@@ -113,6 +128,7 @@ class Position:
         self.consumed, cursor.consumed, self._described = end, end, cursor
 
     def set_pass(self, number: int) -> None:
+        self._end_is_saved &= number == self._pass
         if number != self._pass and self._loaded is None:
             reused = self._reused or self._is_finished()
             # In one statement, since a signal's handler may save the state.
@@ -122,6 +138,8 @@ class Position:
     def note_saving(self) -> None:
         if not self.kept_by_trainer:
             self._bypassed |= self.open_loops - {self._described}
+            is_numbered = self._pass is not None or self._is_numbered_by_epoch()
+            self._end_is_saved |= is_numbered and self._has_ended()
 
     def report_bypass(self, cursor: Cursor) -> None:
         if cursor in self._bypassed:
@@ -139,7 +157,7 @@ class Position:
             state["pass"] = self._pass
         if self._reused:
             state["reused"] = True
-        if not self._loaded and self._is_finished() and self._described not in self.open_loops:
+        if self._has_ended():
             state["ended"] = True
         return state
 
@@ -148,6 +166,7 @@ class Position:
         self._loaded = {name: state[name] for name in ("pass", "reused", "ended") if name in state}
         self._loaded["consumed"] = self.consumed
         self._reused, self.refusal = state.get("reused", False), None
+        self._end_is_saved = False
         if not self._pass_is_coming:
             self._pass = state.get("pass")
         self.loads += 1

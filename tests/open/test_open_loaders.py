@@ -7,17 +7,25 @@ from eshuf import Client
 
 
 @open_bug("it makes the calls of the manual's loop, which resumes in an epoch that it has finished")
-def test_a_second_pass_over_one_epoch_of_a_series_is_not_empty_after_a_resume(cluster, name):
+@pytest.mark.parametrize("then", ["ends", "makes another loader"])
+def test_a_second_pass_over_one_epoch_of_a_series_is_not_empty_after_a_resume(cluster, name, then):
+    """A run that went on with the same loader would be refused."""
     pytest.importorskip("torch")
     from eshuf.torch import EpochDataset, EpochLoader
 
-    def loader():
-        [epoch] = Client(cluster.url, cluster.token).epochs(name, [0], seed=1)
+    def loader_of(epoch):
         return EpochLoader(EpochDataset(epoch, 5, tail="short"))
 
     cluster.run("dataset", "add", name, "-", input=b"x\n" * 10)
-    first, second = loader(), loader()
-    assert len([*first]) == 2
-    second.load_state_dict(first.state_dict())
-    with the_bug():
-        assert len([*second]) == 2
+    client = Client(cluster.url, cluster.token)
+    for epoch in client.epochs(name, [0], seed=1):
+        loader = loader_of(epoch)
+        assert len([*loader]) == 2
+        state = loader.state_dict()
+        if then == "makes another loader":
+            next(iter(loader_of(epoch)))
+    for epoch in client.epochs(name, [0], seed=1):
+        loader = loader_of(epoch)
+        loader.load_state_dict(state)
+        with the_bug():
+            assert len([*loader]) == 2

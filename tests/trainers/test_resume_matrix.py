@@ -25,6 +25,12 @@ from eshuf.torch import EpochDataset, EpochLoader
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
+@pytest.fixture
+def series(cluster, name):
+    cluster.run("dataset", "add", name, "-", input=b"1\n" * COUNT)
+    return Client(cluster.url, cluster.token).epochs(name, [4, 5], seed=1)
+
+
 @pytest.mark.parametrize(
     ("framework", "fresh"),
     [*itertools.product([Plain, Fabric, Accelerate], [False, True]), (Stateful, True)],
@@ -65,16 +71,16 @@ def test_a_resume_between_passes_without_numbers_is_refused(epochs, tmp_path, fr
     first.save()
     loader = second.make(epochs[0])
     second.restore()
-    assert framework is not Accelerate or second.bookmark.epoch == 0  # As for a line of the log.
+    if framework is Accelerate:
+        assert second.bookmark.epoch == epochs[0].number  # As for a line of the log.
     with pytest.raises(RuntimeError, match="begin with the next pass and load no state"):
         list(loader)
 
 
 @pytest.mark.parametrize("framework", [Plain, Stateful, Fabric, Accelerate])
 @pytest.mark.parametrize("passes", [1, 2])
-def test_an_epoch_of_a_series_is_one_pass(cluster, name, tmp_path, framework, passes):
-    cluster.run("dataset", "add", name, "-", input=b"1\n" * COUNT)
-    [epoch] = Client(cluster.url, cluster.token).epochs(name, [4], seed=1)
+def test_an_epoch_of_a_series_is_one_pass(series, tmp_path, framework, passes):
+    epoch = next(series)
     first, second = framework(tmp_path), framework(tmp_path)
     loader = first.make(epoch)
     assert [len([*loader]) for _ in range(passes)] == [3] * passes
@@ -85,6 +91,47 @@ def test_an_epoch_of_a_series_is_one_pass(cluster, name, tmp_path, framework, pa
         assert [*loader] == []
     with pytest.raises(RuntimeError, match="begin with the next pass and load no state"):
         list(loader)
+
+
+@pytest.mark.parametrize("framework", [Plain, Stateful, Fabric, Accelerate])
+def test_a_series_numbers_only_the_epoch_that_it_is_at(series, tmp_path, framework):
+    for epoch in [*series]:
+        test_a_resume_between_passes_without_numbers_is_refused([epoch], tmp_path, framework, 1)
+
+
+@pytest.mark.parametrize("framework", [Plain, Stateful, Fabric, Accelerate])
+def test_a_second_pass_that_a_resume_would_lose_is_refused_at_once(series, tmp_path, framework):
+    first = framework(tmp_path)
+    loader = first.make(next(series))
+    assert len([*loader]) == 3
+    first.save()
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="would leave this loop out"):
+            list(loader)
+
+
+@pytest.mark.parametrize("framework", [Plain, Fabric, Accelerate])
+def test_a_pass_after_a_saved_one_needs_another_number(epochs, tmp_path, framework):
+    first = framework(tmp_path)
+    loader = first.make(epochs[0])
+    for number in range(2):
+        first.loader.set_epoch(number)
+        assert len([*loader]) == 3
+        first.save()
+        for _ in range(2):
+            with pytest.raises(RuntimeError, match="would leave this loop out"):
+                list(loader)
+            first.loader.set_epoch(number)
+
+
+def test_a_run_that_was_given_numbers_after_its_save_gets_no_empty_pass(series, tmp_path):
+    plain, epoch = Plain(tmp_path), next(series)
+    list(plain.make(epoch))
+    plain.save()
+    plain.make(epoch).set_epoch(1)
+    plain.restore()
+    with pytest.raises(RuntimeError, match="begin with the next pass and load no state"):
+        list(plain.loader)
 
 
 @pytest.mark.parametrize("framework", [Plain, Stateful, Fabric, Accelerate])
