@@ -65,6 +65,8 @@ bool ReachedAll(const Counts& totals) {
                                   "repaired",
                                   "runs_given_up",
                                   "sequels",
+                                  "slices_read",
+                                  "slices_relayed",
                                   "uncommitted_reads_refused",
                                   "upload_kept"};
   for (const FaultKind& kind : FaultKinds()) events.push_back(fmt::format("fault_{}", kind.name));

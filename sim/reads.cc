@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <utility>
 
 #include "cluster/client/read/job.h"
+#include "runtime/base/bytes.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf::sim {
 namespace {
@@ -56,6 +59,10 @@ Task<> ReadRecords(Reading reading) {
   Require(reading, left.empty() && position == end, "the number of records");
 }
 
+uint32_t CrcOf(std::string_view bytes) {
+  return crc32(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+}
+
 std::string ShardNamed(uint64_t shard) { return fmt::format("shard-{:05}.txt", shard); }
 
 Task<> ReadManifest(Reading reading) {
@@ -65,14 +72,25 @@ Task<> ReadManifest(Reading reading) {
   nlohmann::json shards = nlohmann::json::array();
   for (uint64_t shard = 0; shard < expected.shards; ++shard) {
     const std::string_view bytes = expected.Shards(shard, shard + 1);
-    const uLong crc = crc32(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
     shards.push_back({{"name", ShardNamed(shard)},
                       {"records", std::ranges::count(bytes, '\n')},
                       {"bytes", bytes.size()},
-                      {"crc32", fmt::format("{:08x}", crc)}});
+                      {"crc32", fmt::format("{:08x}", CrcOf(bytes))}});
   }
   Require(reading, manifest.at("records") == records && manifest.at("shards") == shards,
           "the manifest");
+}
+
+// No value if the worker fails in a way after which a reader turns to another.
+Task<std::optional<std::string>> AskWorker(Reading& reading, std::string url, HttpRequest request) {
+  Result<HttpResponse> sent = co_await Try(reading.api.http().Send(url, request, kDefaultPatience));
+  if (!sent.ok() || sent.value().status == 503 ||
+      (sent.value().status == 403 && reading.world.time_was_in_doubt)) {
+    reading.world.Count("path_worker_failed_a_reader");
+    co_return std::nullopt;
+  }
+  if (sent.value().status != 200) throw ErrorOf(sent.value());
+  co_return std::move(sent.value().body);
 }
 
 // As curl would: a holder that fails is not replaced, but the body is never wrong or short.
@@ -80,21 +98,82 @@ Task<> ReadShardByHttp(Reading reading) {
   const uint64_t shard = reading.world.dice().Below(reading.expected.shards);
   HttpRequest request{.method = "GET", .path = JobPath(reading.job, "shards/" + ShardNamed(shard))};
   HttpResponse response = co_await reading.api.Send(request);
+  std::optional<std::string> body = std::move(response.body);
   if (response.status == 307) {
     const std::string location(HeaderOf(response.headers, "location"));
     const size_t path = location.find('/', std::string_view("http://").size());
     request.path = location.substr(path);
-    Result<HttpResponse> sent =
-        co_await Try(reading.api.http().Send(location.substr(0, path), request, kDefaultPatience));
-    if (!sent.ok() || sent.value().status == 503 ||
-        (sent.value().status == 403 && reading.world.time_was_in_doubt)) {
-      reading.world.Count("path_redirect_failed");
-      co_return;
-    }
-    response = std::move(sent.value());
-    if (response.status != 200) throw ErrorOf(response);
+    body = co_await AskWorker(reading, location.substr(0, path), request);
   }
-  Require(reading, response.body == reading.expected.Shards(shard, shard + 1), "a shard by HTTP");
+  Require(reading, !body || body == reading.expected.Shards(shard, shard + 1), "a shard by HTTP");
+}
+
+// The first kRanks ranks of a training run, each of which takes `run` positions of every `stride`.
+struct Slices {
+  static constexpr uint64_t kRanks = 6;
+
+  std::string url;
+  std::string path;
+  bool relayed = false;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t run = 0;
+  uint64_t stride = 0;
+};
+
+Task<> ReadSlice(Reading& reading, const Slices& slices, uint64_t rank) {
+  HttpRequest request{.method = "GET",
+                      .path = slices.path,
+                      .query = {{"begin", std::to_string(slices.begin)},
+                                {"end", std::to_string(slices.end)},
+                                {"offset", std::to_string(rank * slices.run)},
+                                {"run", std::to_string(slices.run)},
+                                {"stride", std::to_string(slices.stride)}}};
+  if (slices.relayed) {
+    request.query["band"] =
+        fmt::format("{},{},0,{}", slices.begin, slices.end, Slices::kRanks * slices.run);
+  }
+  const std::optional<std::string> body = co_await AskWorker(reading, slices.url, request);
+  if (!body) co_return;
+  std::string expected;
+  std::string records;
+  for (uint64_t position = slices.begin; position < slices.end; ++position) {
+    if (position % slices.stride / slices.run != rank) continue;
+    const std::string_view record = reading.expected.Slice(position, position + 1);
+    AppendAs(expected, static_cast<uint32_t>(record.size()));
+    records += record;
+  }
+  expected += records;
+  AppendAs(expected, CrcOf(expected));
+  Require(reading, body == expected, slices.relayed ? "a relayed slice" : "a rank's slice");
+  reading.world.Count(slices.relayed ? "slices_relayed" : "slices_read");
+}
+
+// From a relay if there is one, and else from one holder. There are few shapes of windows, so that
+// different readers often meet in a worker's caches.
+Task<> ReadAsRanks(Reading reading) {
+  constexpr uint64_t kWindow = 240;
+  Dice& dice = reading.world.dice();
+  const uint64_t records = reading.expected.numbers.size();
+  const uint64_t begin = dice.Percent(50) ? 0 : dice.Between(0, records) / kWindow * kWindow;
+  const HttpRequest request{.method = "GET",
+                            .path = JobPath(reading.job, "segments"),
+                            .query = {{"position", std::to_string(begin)}, {"relay", "0"}}};
+  const nlohmann::json listing = co_await reading.api.SendForJson(request);
+  Require(reading, listing.at("segments").empty() == (begin == records), "the list of segments");
+  if (listing.at("segments").empty()) co_return;
+  const nlohmann::json& segment = listing.at("segments").front();
+  const bool relayed = !listing.at("relay").is_null();
+  const Slices slices{
+      .url = relayed ? listing.at("relay").at("url") : segment.at("holders").at(0),
+      .path = listing.at("path"),
+      .relayed = relayed,
+      .begin = begin,
+      .end = std::min(begin + kWindow, relayed ? records : segment.at("end").get<uint64_t>()),
+      .run = dice.OneOf({1U, 2U, 2U, 2U}),
+      .stride = dice.OneOf({12U, 12U, 12U, 50U})};
+  co_await ForEach(reading.api.host(), Slices::kRanks, dice.Between(1, Slices::kRanks),
+                   [&](size_t rank) { return ReadSlice(reading, slices, rank); });
 }
 
 }  // namespace
@@ -109,8 +188,8 @@ Task<> ReadWhole(Reading reading) {
 }
 
 Task<> ReadAnyhow(Reading reading) {
-  const auto read =
-      reading.world.dice().OneOf({ReadWhole, ReadRecords, ReadManifest, ReadShardByHttp});
+  const auto read = reading.world.dice().OneOf(
+      {ReadWhole, ReadRecords, ReadManifest, ReadShardByHttp, ReadAsRanks});
   return read(std::move(reading));
 }
 

@@ -22,7 +22,8 @@ struct Reading {
 // Every shard, straight from the holders.
 Task<> ReadWhole(Reading reading);
 
-// One of: the whole, some records with their numbers, the manifest, or a shard by HTTP.
+// One of: the whole, some records with their numbers, the manifest, a shard by HTTP, or the slices
+// of some ranks.
 Task<> ReadAnyhow(Reading reading);
 
 }  // namespace eshuf::sim

@@ -13,6 +13,7 @@ namespace eshuf::sim {
 namespace {
 
 constexpr uint32_t kLargeWorkerBytes = 80'000'000;
+constexpr uint64_t kRelayWorkerBytes = 800'000'000;
 
 // All sizes follow from memory, so with little of it small data takes many tasks.
 // The largest workers keep their first 4 MB of runs in memory.
@@ -197,6 +198,7 @@ Scenario DrawScenario(uint64_t seed) {
   if (dice.Percent(4)) PauseBetweenParts(dice, scenario);
   if (dice.Percent(2)) DrainTheOnlySpareMachine(dice, scenario);
   if (dice.Percent(25)) scenario.racks = dice.Between(2, 4);
+  if (dice.Percent(8)) scenario.cluster.memory_bytes = {kRelayWorkerBytes};
   return scenario;
 }
 
