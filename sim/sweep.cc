@@ -88,7 +88,8 @@ class Sweeper {
 }  // namespace
 
 SweepResult Sweep(const SweepOptions& options) {
-  const uint64_t share = options.seeds / options.processes / 4;
+  // Seeds that fail may be slow, and a child runs all of its own.
+  const uint64_t share = std::min(options.seeds / options.processes / 4, 5 * options.failures_max);
   const Sweeper all(options, options.seeds, std::clamp<uint64_t>(share, 2, kSeedsPerChildMax));
   SweepResult result = all.result();
   // Each now has a process to itself, so whatever one seed leaves behind for the next shows too.
