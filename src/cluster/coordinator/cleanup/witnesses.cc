@@ -47,7 +47,7 @@ void RequireMostMachines(const MachineOfWorker& answered, const FormerCluster& f
       "shares, roots and jobs ended after the backup, and only {} of {} do; start them, and "
       "restore it again. If machines have left the cluster since, give the number that it has now "
       "with --machines",
-      witnesses.size(), needed);
+      witnesses.size(), std::max<uint64_t>(needed, 1));
 }
 
 void RequireWitnessOfEachBackup(const pb::BackedUpWorkers& backups, const MachineOfWorker& present,

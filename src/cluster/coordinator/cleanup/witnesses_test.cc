@@ -64,6 +64,12 @@ TEST(Witnesses, AWithdrawalIsConfirmedExactlyIfNoRestoreCanMissIt) {
   }
 }
 
+TEST(Witnesses, ABackupThatCountsNoMachinesNeedsOne) {
+  EXPECT_THAT([] { RequireMostMachines({}, {}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("only 0 of 1 do; start them")));
+  EXPECT_TRUE(Allows(RequireMostMachines, Workers(0b1), FormerCluster()));
+}
+
 TEST(Witnesses, AWithdrawalDoesNotWaitForMachinesThatHaveLeft) {
   const auto backups = WithBackup({}, BackupOf(0b111));
   EXPECT_FALSE(IsConfirmed(backups, 0b111'110, 0b111'000));
