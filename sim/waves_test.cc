@@ -4,13 +4,17 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <string>
 #include <utility>
 
+#include "cluster/client/load/upload.h"
 #include "cluster/protocol/timing.h"
 #include "sim/beds.h"
+#include "sim/reads.h"
+#include "sim/record_source.h"
 #include "sim/script.h"
 
 namespace eshuf::sim {
@@ -232,6 +236,36 @@ TEST(Waves, ANewDriverGoesOnWithTheWaveThatTheOldOneHadReached) {
   });
   EXPECT_EQ(cost.events.at("job_in_waves"), 2);
   EXPECT_LT(cost.read, 1.3);
+}
+
+Task<> ReadDamagedWovenSegments(Cluster& cluster, ApiClient& api) {
+  const DatasetPlan plan{
+      .records = 12'000, .record_bytes_max = 2000, .blocks = 120, .compresses = false};
+  const Records records(plan);
+  const std::unique_ptr<BatchSource> source = MakeSource(records, plan, 0);
+  AddOptions options{.dataset = "data"};
+  co_await AddFromSource(api, std::move(options), *source);
+  co_await TimeJob(api, "data", "1", /*spare=*/false);
+  size_t damaged = 0;
+  for (Server* worker : cluster.Workers()) {
+    for (const std::string& path : worker->disk.BlobPaths()) {
+      Inode file = *worker->disk.Durable(path);
+      if (!file.bytes.ends_with("ESW1")) continue;
+      file.bytes[file.bytes.size() / 2] ^= 1;
+      worker->disk.PlantImpostor(path, std::move(file));
+      ++damaged;
+    }
+  }
+  EXPECT_GT(damaged, 0);
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  const ExpectedEpoch expected({&records, 1}, {.datasets = {0}, .seed = "1"});
+  const Reading reading{cluster.world, api, job, expected, cluster.plan};
+  co_await ReadWhole(reading);
+}
+
+TEST(Waves, AFlippedBitInAWovenSegmentReachesNoReader) {
+  const ClusterPlan plan{.machines = 3, .worker_memory_bytes = 68'500'000};
+  EXPECT_EQ(Play(1, plan, ReadDamagedWovenSegments).violation, "");
 }
 
 }  // namespace
