@@ -119,9 +119,11 @@ struct Slices {
   uint64_t end = 0;
   uint64_t run = 0;
   uint64_t stride = 0;
+  bool worker_failed = false;  // No later rank then waits for it too.
 };
 
-Task<> ReadSlice(Reading& reading, const Slices& slices, uint64_t rank) {
+Task<> ReadSlice(Reading& reading, Slices& slices, uint64_t rank) {
+  if (slices.worker_failed) co_return;
   HttpRequest request{.method = "GET",
                       .path = slices.path,
                       .query = {{"begin", std::to_string(slices.begin)},
@@ -134,6 +136,7 @@ Task<> ReadSlice(Reading& reading, const Slices& slices, uint64_t rank) {
         fmt::format("{},{},0,{}", slices.begin, slices.end, Slices::kRanks * slices.run);
   }
   const std::optional<std::string> body = co_await AskWorker(reading, slices.url, request);
+  slices.worker_failed |= !body;
   if (!body) co_return;
   std::string expected;
   std::string records;
@@ -164,7 +167,7 @@ Task<> ReadAsRanks(Reading reading) {
   if (listing.at("segments").empty()) co_return;
   const nlohmann::json& segment = listing.at("segments").front();
   const bool relayed = !listing.at("relay").is_null();
-  const Slices slices{
+  Slices slices{
       .url = relayed ? listing.at("relay").at("url") : segment.at("holders").at(0),
       .path = listing.at("path"),
       .relayed = relayed,
