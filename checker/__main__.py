@@ -35,6 +35,8 @@ def _say(text: str) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
+    if args.ranks and not args.export:
+        sys.exit("--ranks needs --export, as a place for its files")
     admin = _admin(args)
     client, clients = map(int, args.client.split("/"))
     shape = load.Shape(
@@ -47,6 +49,7 @@ def run(args: argparse.Namespace) -> None:
         storage=Storage(*args.export) if args.export else None,
         export_bytes=int(args.export_mb * 1e6),
         sources=Storage(*args.cache) if args.cache else None,
+        ranks=args.ranks,
     )
     signal.pthread_sigmask(signal.SIG_BLOCK, {END, HOLD, GO_ON})
     with load.running(admin, history.Recorder(args.history), shape):
@@ -130,6 +133,7 @@ def main() -> None:
         metavar=("ROOT", "URL"),
         help="as --export; all datasets are caches of files there",
     )
+    command.add_argument("--ranks", type=int, default=0, help="to train with; needs --export")
 
     command = recording(drain, "drain machines; success means that they can be stopped for good")
     command.add_argument("machines", nargs="+")

@@ -47,6 +47,7 @@ class Bucket:
         settings = {"MINIO_ROOT_USER": USER, "MINIO_ROOT_PASSWORD": self.password}
         settings |= {f"MINIO_{name}": "off" for name in ("BROWSER", "UPDATE", "CALLHOME_ENABLE")}
         settings |= {"HOME": str(folder), "AWS_EC2_METADATA_DISABLED": "true"}
+        settings |= {"MINIO_API_DELETE_CLEANUP_INTERVAL": "10s"}
         daemon.start(
             [minio, "server", "--quiet", f"--address={self.listen}:{self.port}", folder / "data"],
             settings,

@@ -41,6 +41,7 @@ def _lacked_spares_at(job: Job, time: float) -> bool:
 def counts(history: History) -> dict[str, int]:
     reads, faults = history.of("read", "manifest"), [fault.begin for fault in history.faults]
     restores = [event.end for event in history.of("restore") if event.ok]
+    legs = [event.sent for event in history.of("ranks-read") if event.ok]
     paths: Counter[str] = Counter()
     for log in history.of("log"):
         paths.update(log.got["paths"])
@@ -61,6 +62,9 @@ def counts(history: History) -> dict[str, int]:
         "jobs that waited for space": jobs(_waited_for_space),
         "sources changed": len(history.of("change-source")),
         **{f"logged {name}": count for name, count in paths.items()},
+        "epochs of changed runs": sum("after" in e.sent for e in history.of("ranks-submit")),
+        "tokens read by ranks": sum((x["end"] - x["begin"]) * x["length"] for x in legs),
+        "ranks started": sum(leg["ranks"] for leg in legs),
         "epochs retired": jobs(_was_retired),
         "epochs exported": jobs(lambda job: job.of("export")),
         "exports repaired": jobs(lambda job: any(e.sent.get("damaged") for e in job.of("export"))),

@@ -2,13 +2,16 @@
 
 import argparse
 import os
+import random
 import subprocess
 import sys
 import time
 from pathlib import Path
 
+from checker.history import Recorder, now
 from checker.lab import Lab, open_lab
 from checker.steps import STEPS
+from checker.storm import LONGEST_S
 
 CLIENT = "192.168.0.1"
 CORES_EACH = 4
@@ -42,6 +45,26 @@ class Drill:
         for machine in self.lab.machines:
             machine.drop_from(majority if machine in minority else minority)
 
+    def _break_links(self) -> None:
+        machines = random.sample(self.lab.machines, len(self.lab.machines))
+        count = random.randint(1, len(machines) // 4)
+        few, others = machines[:count], machines[count:]
+        kind = random.choice(["a partition", "a one-way partition", "a feud", "lost packets"])
+        if kind == "a feud":
+            others = others[: len(others) // 3]
+        begin = now()
+        for machine in few:
+            if kind == "lost packets":
+                machine.filter("input", "iifname eth0 numgen random mod 10 == 0")
+            else:
+                machine.drop_from(others)
+        for machine in others if kind == "a partition" else []:
+            machine.drop_from(few)
+        time.sleep(random.uniform(1, LONGEST_S))
+        if sum(machine.heal() for machine in machines):
+            Recorder(self.folder / "notes-0/links.jsonl").note_fault(f"storm: {kind}", begin)
+        time.sleep(random.uniform(1, LONGEST_S))
+
     def _take(self, step: str) -> None:
         machines, cores = self.lab.machines, sorted(os.sched_getaffinity(0))
         began = time.monotonic()
@@ -61,6 +84,8 @@ class Drill:
                 [*machine.enter, f"--wd={Path.cwd()}", *pinned, *part(number, machine.folder)]
             )
         processes = list(map(subprocess.Popen, commands))
+        while step == "storm" and any(process.poll() is None for process in processes):
+            self._break_links()
         failures = sum(process.wait() != 0 for process in processes)
         print(f"{step:<16}{time.monotonic() - began:4.0f} s", flush=True)
         if failures:
@@ -79,6 +104,7 @@ def main() -> None:
     args, flags = parser.parse_known_args()
     eshuf, folder = args.eshuf.resolve(), args.folder.resolve()
     folder.mkdir()
+    os.environ["PYTHONPATH"] = str(Path(__file__).parents[1] / "python")
     with open_lab(eshuf, folder, args.machines) as lab:
         Drill(lab, folder, [*flags, f"--eshuf={eshuf}", f"--secret-file={folder}/secret"]).run()
     histories = folder.glob("notes-*/*.jsonl")

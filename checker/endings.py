@@ -22,19 +22,19 @@ class Endings:
 
     def run(self, stop: threading.Event) -> None:
         while not stop.is_set():
-            for job in self._use_a_name_twice():
-                self._lend_and_remove(job)
+            for dataset, job in self._use_a_name_twice().items():
+                self._lend_and_remove(job, dataset)
 
-    def _use_a_name_twice(self) -> list[str]:
+    def _use_a_name_twice(self) -> dict[str, str]:
         """Only once if a request went unanswered, since that could still hit the second dataset."""
-        session, name, jobs = self.session, f"name-{self.draw.getrandbits(32):08x}", []
+        session, name, jobs = self.session, f"name-{self.draw.getrandbits(32):08x}", {}
         for dataset in (f"{name}#1", f"{name}#2"):
             request = {"datasets": [dataset], "seed": "same", "epoch": 0, "shards": 1}
             add = partial(session.add, dataset, 0, 1, (dataset, DATASET_BYTES))
             if not (added := add()).ok:
                 self.patience.until_ok(add)
             if job := self.patience.until_answered(partial(session.submit, request)).job:
-                jobs.append(job)
+                jobs[dataset] = job
             if not (removed := session.remove_dataset(dataset)).ok:
                 self.patience.until_answered(partial(session.remove_dataset, dataset))
             late = session.submit(request | {"seed": "late"})
@@ -42,7 +42,7 @@ class Endings:
                 break
         return jobs
 
-    def _lend_and_remove(self, job: str) -> None:
+    def _lend_and_remove(self, job: str, dataset: str) -> None:
         session, remove = self.session, partial(self.session.remove, job)
         if self.patience.until_ended(session, job).got.get("state") != "committed":
             return
@@ -59,6 +59,7 @@ class Endings:
             time.sleep(ADDRESS_GRACE_S)
             self._read(reader, job, addresses)
         self.patience.until_answered(remove)
+        session.delete_source((dataset, DATASET_BYTES))
 
     def _read(self, reader: Session, job: str, addresses: list[str]) -> None:
         for address in addresses:

@@ -13,7 +13,7 @@ from typing import Any
 
 Data = tuple[str, int]  # A label, which seeds the records, and about how many bytes they hold.
 
-_BILLION = 10**9
+BILLION = 10**9
 _RECORD_BYTES_MAX = 200_000
 
 
@@ -76,7 +76,7 @@ class Recipe:
         weights = [Fraction(text) for text in self.weights]
         unit = (self.records or self.size or sum(amounts)) / sum(weights)
         return [
-            Fraction(math.floor(_BILLION * weight * unit / amount), _BILLION)
+            Fraction(math.floor(BILLION * weight * unit / amount), BILLION)
             for weight, amount in zip(weights, amounts, strict=True)
         ]
 
@@ -95,8 +95,8 @@ def _blocks(label: str, indices: Iterable[int]) -> list[bytes]:
     return [stream[at : at + 16] for at in range(0, len(stream), 16)]
 
 
-def _draws(label: str, indices: Iterable[int]) -> list[int]:
-    return [int.from_bytes(block[:8], "big") * _BILLION >> 64 for block in _blocks(label, indices)]
+def draws(label: str, indices: Iterable[int]) -> list[int]:
+    return [int.from_bytes(block[:8], "big") * BILLION >> 64 for block in _blocks(label, indices)]
 
 
 def order(count: int, seed: str, epoch: int) -> list[int]:
@@ -106,9 +106,9 @@ def order(count: int, seed: str, epoch: int) -> list[int]:
 
 def _holdout_draws(recipe: Recipe, source: int) -> list[int]:
     if recipe.holdout_by == "position":
-        return _draws("eshuf-holdout-1", range(recipe.counts()[source]))
+        return draws("eshuf-holdout-1", range(recipe.counts()[source]))
     lines = (line for data in recipe.sources[source] for line in records(data))
-    return _draws("eshuf-holdout-2", (len(line) * 2**32 + zlib.crc32(line) for line in lines))
+    return draws("eshuf-holdout-2", (len(line) * 2**32 + zlib.crc32(line) for line in lines))
 
 
 def _appearances(
@@ -117,11 +117,11 @@ def _appearances(
     """How often each record of a source appears, by trying each pass as the definition does."""
     times = [1] * count
     if repeat != 1:
-        window = range(int(start * _BILLION), int((start + repeat) * _BILLION))
-        passes = range(window.start // _BILLION, window.stop // _BILLION + 1)
-        offsets = _draws(f"eshuf-mix-1:{recipe.seed}", range(count))
-        times = [sum(p * _BILLION + offset in window for p in passes) for offset in offsets]
-    if bound := int(Fraction(recipe.holdout) * _BILLION):
+        window = range(int(start * BILLION), int((start + repeat) * BILLION))
+        passes = range(window.start // BILLION, window.stop // BILLION + 1)
+        offsets = draws(f"eshuf-mix-1:{recipe.seed}", range(count))
+        times = [sum(p * BILLION + offset in window for p in passes) for offset in offsets]
+    if bound := int(Fraction(recipe.holdout) * BILLION):
         held_out = (draw < bound for draw in _holdout_draws(recipe, source))
         times = [n * (out == recipe.only_holdout) for n, out in zip(times, held_out, strict=True)]
     return times

@@ -34,6 +34,8 @@ class Exports:
                 ):
                     self._export(job, shards, damaged=True)
                 self.patience.until_answered(partial(session.remove, job))
+                for file in ["manifest.json", *map(shard_name, range(shards))]:
+                    self.storage.write(f"{job}/{file}", None)
         self.patience.until_answered(partial(session.remove_dataset, name))
 
     def _export(self, job: str, shards: int, damaged: bool) -> None:

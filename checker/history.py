@@ -36,6 +36,10 @@ class Event:
     read             shard or null, first, last;       bytes, sha256, etag
                      or positions: begin, end, stride
     locate           position                          record
+    ranks-submit     the request                       wrong: not 0 if ranks got different jobs,
+    ranks-read       job, and a Leg's fields           other batches than the reference's,
+    ranks-stop       job, length, at                   or another position or carry
+    chore            words (a load or removal for the ranks)
     withdraw         (the token or share in `grant`)
     token            (tried after a restore; `grant` names it if it was revoked)
     drain            target, a worker

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
+from checker import expected
 from checker.administrator import Administrator
 from checker.client import Client
 from checker.endings import Endings
@@ -22,6 +23,7 @@ from checker.storage import Storage
 
 DATASETS_KEPT = 3
 EPOCHS_KEPT = 5
+TOKEN_BYTES_MIN = 2_000_000
 COMMON = "common"  # A dataset that every team loads, so that their manifests can be compared.
 
 
@@ -36,6 +38,7 @@ class Shape:
     storage: Storage | None = None  # For exports.
     export_bytes: int = 3_000_000
     sources: Storage | None = None  # If there is one, all datasets are caches of files there.
+    ranks: int = 0  # With which each team also trains, on files in `storage`.
 
 
 @dataclass
@@ -56,6 +59,7 @@ class Team:
     datasets: list[str] = field(default_factory=list)
     jobs: list[Job] = field(default_factory=list)  # Those that it has not tried to remove.
     past_jobs: list[Job] = field(default_factory=list)
+    parts: dict[expected.Data, str] = field(default_factory=dict)  # Each with its dataset.
 
     def __post_init__(self) -> None:
         self.draw = random.Random(f"{self.shape.seed} {self.number}")
@@ -97,6 +101,14 @@ class Team:
             draw = self._draw_for("sources")
             ChangingSource(self.session, self.patience, draw, storage).run(self.stop)
 
+    def train(self) -> None:
+        if self.shape.ranks and (storage := self.shape.storage):
+            from checker.training import Training  # Only this needs NumPy and the Python package.
+
+            draw = self._draw_for("training")
+            training = Training(self.session, self.patience, draw, storage, self.shape.ranks)
+            training.run(self.stop, max(self.size // 2, TOKEN_BYTES_MIN))
+
     def finish(self) -> None:
         """Shuffles each dataset once more, then reads, verifies and removes every epoch."""
         self.session.note_calm()
@@ -118,6 +130,7 @@ class Team:
     def _add_dataset(self, size: int) -> None:
         name, parts = f"data-{self.draw.getrandbits(32):08x}", self.draw.choice([1, 2, 3])
         *others, last = self.draw.sample(range(parts), parts)
+        self.parts |= {(f"{name}.{part}", size // parts): name for part in range(parts)}
 
         def send(part: int, label: str = name) -> Event:
             return self.session.add(name, part, parts, (f"{label}.{part}", size // parts))
@@ -210,6 +223,10 @@ class Team:
                 self._remove(job)
         if len(self.datasets) > DATASETS_KEPT:
             self.patience.until_answered(partial(self.session.remove_dataset, self.datasets.pop(1)))
+        in_use = set(self.datasets).union(*(job.request["datasets"] for job in self.jobs))
+        for data in [data for data, dataset in self.parts.items() if dataset not in in_use]:
+            self.session.delete_source(data)
+            del self.parts[data]
 
     def _read_somehow(self, job: Job, draw: random.Random) -> None:
         session, shard = self.session, draw.randrange(job.request["shards"])
@@ -250,13 +267,13 @@ def running(admin: Client, recorder: Recorder, shape: Shape) -> Iterator[list[Te
     guest = add_team("guest")
     administrator = Administrator(admin, recorder, patience)
 
-    with ThreadPoolExecutor(1 + len(teams) * (5 + shape.readers)) as pool:
+    with ThreadPoolExecutor(1 + len(teams) * (6 + shape.readers)) as pool:
         patience.allow(shape.patience_seconds)
         list(pool.map(Team.prepare, teams))
         patience.allow(float("inf"))
         loops = [pool.submit(administrator.watch_memory, stop)]
         loops += [pool.submit(x) for team in teams for x in (team.write, team.retain, team.export)]
-        loops += [pool.submit(team.change_sources) for team in teams]
+        loops += [pool.submit(x) for team in teams for x in (team.change_sources, team.train)]
         loops += [pool.submit(team.end_things, guest) for team in teams]
         loops += [pool.submit(team.read, n) for team in teams for n in range(shape.readers)]
         try:

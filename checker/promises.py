@@ -207,7 +207,7 @@ def _check_submissions(history: History) -> Iterator[Violation]:
 
 
 def _never_began(event: Event) -> bool:
-    """A load lists its objects before it asks a coordinator."""
+    """A load lists its objects first, and soon gives up on a store that has never answered."""
     if re.match(r"eshuf: s3://\S+ cannot connect", event.error):
         return event.kind == "add" and event.end - event.begin < START_S
     return event.error.startswith("eshuf: cannot connect") and not event.got.get("bytes")
@@ -239,6 +239,16 @@ def _check_commands(history: History) -> Iterator[Violation]:
             yield Violation(11, f"a command {event.error}", event)
 
 
+def _check_ranks(history: History) -> Iterator[Violation]:
+    for event in history.of("ranks-submit", "ranks-read", "ranks-stop"):
+        if not event.ok:  # The package's patience outlasts all faults.
+            yield Violation(6, "a trainer could not go on", event)
+        elif event.got["wrong"] and event.kind == "ranks-submit":
+            yield Violation(8, "ranks got different jobs for one request", event)
+        elif event.got["wrong"]:
+            yield Violation(1, "a rank got other tokens than its run's order", event)
+
+
 def _check_teams_finish(history: History) -> Iterator[Violation]:
     last_events = {event.team: event for event in history.events if event.team}
     for team in sorted(last_events.keys() - history.calm.keys()):
@@ -263,6 +273,7 @@ _HISTORY_CHECKS = (
     _check_removed_datasets,
     _check_submissions,
     _check_commands,
+    _check_ranks,
     _check_teams_finish,
     _check_administration,
     _check_restored_tokens,

@@ -17,8 +17,11 @@ from checker.daemon import Daemon
 
 SECTOR_BYTES = 512
 
-# Events in a server's log that show which of the engine's paths a run has taken.
-PATHS = ("job_in_waves", "job_makes_way", "range_woven", "range_spilled", "rebuild_done")
+# Events in a server's log that show which paths a run has taken, and that its faults were felt.
+PATHS = (
+    *("job_in_waves", "job_makes_way", "job_gives_way", "range_woven", "range_spilled"),
+    *("rebuild_done", "source_reread", "worker_silent", "disk_full", "node_drained"),
+)
 
 
 @dataclass(frozen=True)

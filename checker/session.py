@@ -34,6 +34,11 @@ class Session:
     def source_name(self, data: expected.Data) -> str:
         return f"{self.team}-{hashlib.sha256(repr(data).encode()).hexdigest()[:16]}.txt"
 
+    def delete_source(self, data: expected.Data) -> None:
+        """Once its dataset and all epochs of that have been removed."""
+        if self.sources:
+            self.sources.write(self.source_name(data), None)
+
     @contextmanager
     def _input(self, data: expected.Data) -> Iterator[list[str]]:
         if self.sources:

@@ -48,6 +48,7 @@ class ChangingSource:
             if self.patience.until_ok(partial(session.cat, job)).ok:
                 self.patience.until_answered(partial(session.remove, job))
         self.patience.until_answered(partial(session.remove_dataset, name))
+        session.delete_source(data)
 
     def _shuffle(self, dataset: str) -> list[str]:
         """Returns the job if it has committed."""

@@ -16,6 +16,7 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from checker.administrator import Administrator
@@ -29,9 +30,11 @@ from checker.patience import Patience
 from checker.racks import give_notice
 from checker.server import Server, freeze
 from checker.session import Session
+from checker.storm import Fault, rage
 from checker.targets import Targets, is_under_way
 
 RACKS = 5
+RANKS = 32
 NOTICE_S = 120
 WORKER_MACHINES_MIN = 8
 PATIENCE_S = 300
@@ -39,6 +42,7 @@ FAULT_S = 20  # Long enough for the healer to begin.
 MEETING_S = 5
 TIGHT_BYTES = 30_000_000
 SPOILT_SHARE = 0.2
+STORM_VICTIMS = 4  # At a time, on average.
 
 STEPS: dict[str, Callable[["Part"], None]] = {}
 
@@ -55,10 +59,12 @@ def _require(done: bool, what: str) -> None:
 
 def _flags_of_loads(teams: int, large_mb: float) -> list[list[str]]:
     small = [f"--teams={teams}", f"--largest-mb={large_mb / 10}", "--pause=2"]
+    small.append(f"--export-mb={large_mb / 200}")
     large = ["--teams=1", f"--largest-mb={large_mb}"]
     return [
-        *([*small, f"--client={n}/5", f"--export-mb={large_mb / 200}"] for n in range(5)),
-        [*large, "--seed=1", "--pause=10"],
+        [*small, "--client=0/5", f"--ranks={RANKS // 4}"],
+        *([*small, f"--client={n}/5"] for n in range(1, 5)),
+        [*large, "--seed=1", "--pause=10", f"--ranks={RANKS}"],
         [*large, "--seed=2", "--pause=3", f"--export-mb={large_mb}"],
     ]
 
@@ -218,6 +224,29 @@ class Part:
         self._lose_in_a_job(is_lost, "a random machine destroyed")
 
     @_step
+    def storm(self) -> None:
+        """Machines and the store fail at random, several at a time."""
+        faults: list[Fault] = [partial(self._reboot, "storm: a reboot"), self._pause_for]
+        share = 0.1
+        if self.is_client:
+            faults, share = [self._fail_store_for], 0.2
+        elif self.name in self.workers:
+            faults.append(self._fill_for)
+            share = min(0.25, STORM_VICTIMS / len(self.workers))
+            if self.args.cache or self._is_victim(0, 1):
+                faults.append(partial(self._reboot, "storm: a disk lost", wipe=True))
+            if self._is_victim(0, 1):
+                share = 0.4
+        rage(faults, self.args.storm_seconds, share)
+
+    @_step
+    def calm(self) -> None:
+        """The cluster heals."""
+        if self.is_client:
+            self._wait_for_workers()
+            self._wait_for_healing()
+
+    @_step
     def back_up(self) -> None:
         """The load is held back, and the metadata is saved."""
         for load in self.loads:
@@ -330,6 +359,28 @@ class Part:
             strike()
             threading.Timer(FAULT_S, self._start_relay).start()
 
+    def _fail_store_for(self, seconds: float) -> None:
+        self.relay.kill()
+        if throttles := random.random() < 0.5:
+            self._start_relay("--throttle")
+        self._note(f"storm: the store {'throttling' if throttles else 'away'}")
+        time.sleep(seconds)
+        self._start_relay()
+
+    def _pause_for(self, seconds: float) -> None:
+        if pids := self.server.pids():
+            pids = random.sample(pids, random.choice([1, len(pids)]))
+            freeze(pids)
+            self._note("storm: a pause")
+            time.sleep(seconds)
+            freeze(pids, signal.SIGCONT)
+
+    def _fill_for(self, seconds: float) -> None:
+        self.server.fill(0)
+        self._note("storm: a disk filled")
+        time.sleep(seconds)
+        self.server.free()
+
     def _spoil(self) -> None:
         self.server.spoil(SPOILT_SHARE)
         self._note("bad sectors")
@@ -353,6 +404,9 @@ class Part:
 
     def _come_back(self) -> None:
         self.server.start()
+        self._wait_for_healing()
+
+    def _wait_for_healing(self) -> None:
         time.sleep(FAULT_S / 4)
         # A cache survives the next loss without, and cannot heal while its source is spoilt.
         _require(self.args.cache or self.admin.wait_for_healing(), "healing")
@@ -375,6 +429,7 @@ def main() -> None:
     parser.add_argument("--memory", default="128MB")
     parser.add_argument("--teams", type=int, default=30, help="beside two with large datasets")
     parser.add_argument("--large-mb", type=float, default=600, help="the largest datasets' size")
+    parser.add_argument("--storm-seconds", type=float, default=120)
     parser.add_argument("--cache", action="store_true", help="of sources, some of which change")
     parser.add_argument("--eshuf", type=Path, default="eshuf")
     parser.add_argument("--minio", type=Path, default="minio")

@@ -34,7 +34,7 @@ class Storage:
             request = urllib.request.Request(url, body, method="DELETE" if body is None else "PUT")
             urllib.request.urlopen(request, timeout=10 * HTTP_PATIENCE_S).close()
         elif body is None:
-            path.unlink()
+            path.unlink(missing_ok=True)
         else:
             path.write_bytes(body)
 

@@ -4,6 +4,7 @@ import hashlib
 import json
 import zlib
 from dataclasses import replace
+from fractions import Fraction
 
 import pytest
 
@@ -11,6 +12,7 @@ import reference
 from checker import expected, promises
 from checker.facts import History
 from checker.history import Event
+from checker.sequels import Run, Source
 
 PARTS = [("a", 5_000), ("b", 4_000)]
 REQUEST = {"datasets": ["d"], "seed": "42", "epoch": 0, "shards": 2}
@@ -19,6 +21,7 @@ SHARDS = reference.shards(RECORDS, "42", 0, 2)
 OUTPUT = SHARDS[0] + SHARDS[1]
 MANIFEST = {"order": "eshuf-order-1", "seed": "42", "epoch": 0, "format": "lines", "records": 9}
 MANIFEST |= {"shards": reference.shard_entries(SHARDS)}
+STORE_AWAY = "eshuf: s3://data/b.txt: cannot connect"
 
 
 def event(time, kind, status=200, job="j", team="t", seconds=0.5, **fields):
@@ -97,6 +100,10 @@ def locate(time, position, record):
     return event(time, "locate", sent={"position": position}, got={"record": record})
 
 
+def ranks(kind, wrong=0, status=200):
+    return event(12, f"ranks-{kind}", status, job="", via="python", got={"wrong": wrong})
+
+
 def remove_dataset(time):
     return event(time, "remove-dataset", job="", sent={"dataset": "d"})
 
@@ -138,6 +145,7 @@ RIGHT = {
     "cut short": read(11, OUTPUT[:2], status=0),
     "stranger": event(12, "status", 404, team="u"),
     "locate": locate(12, 3, RECORDS.index(OUTPUT[3])),
+    "ranks": ranks("read"),
     "guest": read(12, grant="g"),
     "withdraw": event(13, "withdraw", job="", grant="g"),
     "guest refused": read(14, [], status=404, grant="g"),
@@ -185,6 +193,10 @@ DOCTORED = {
     "sequel starts elsewhere": (1, sequel(rest_of_the_pass())),
     "plain job called a mixture": (1, {"manifest": manifest(9, mix={})}),
     "exported manifest empty": (1, {"manifest": event(9, "manifest", got={"text": ""})}),
+    "wrong tokens": (1, {"ranks": ranks("read", wrong=1)}),
+    "wrong carry": (1, {"ranks": ranks("stop", wrong=1)}),
+    "trainer fails": (6, {"ranks": ranks("read", status=0)}),
+    "ranks get two jobs": (8, {"ranks": ranks("submit", wrong=1)}),
     "changed source not named": (10, failed_beside_a_change("records are lost")),
     "source blamed before its change": (10, failed_beside_a_change("d.txt: changed", changed=8)),
     "source blamed after its mending": (10, failed_beside_a_change("d.txt: changed", 3, 4)),
@@ -244,6 +256,7 @@ DOCTORED = {
     "history unfinished": (10, {"calm": None}),
     "cat gives up": (11, {"new": read(13, [], status=0, via="cat")}),
     "load gives up": (11, {"new": add(1, 1, status=0)}),
+    "load gives up on its store": (11, {"new": add(1, 1, status=0, error=STORE_AWAY, seconds=30)}),
     "command crashes": (11, {"refused": read(5, [], status=0, via="cat", error="crashed")}),
     "token outlasts its end": (12, {"guest refused": read(14, grant="g")}),
     "address outlasts its token": (12, {"address refused": read(16, via="address", grant="g")}),
@@ -302,6 +315,20 @@ def test_the_checkers_mixtures_are_the_published_ones():
     assert expected.origins(held_out) == [5]
 
 
+def test_the_checkers_changed_runs_are_the_published_ones():
+    run = Run("42", {"digits": Source(10)})
+    run.shuffle(0, {"digits": Fraction(1)})
+    run.sources["digits"].left_out = {3, 6}
+    for epoch, position, repeat, output in [
+        (1, 4, "1.2", [1, 8, 2, 9, 8, 5, 5, 0, 9]),
+        (2, 5, "0.5", [9, 0, 5, 5]),
+        (3, None, "1", [2, 7, 1, 9, 4, 5, 0, 8]),
+    ]:
+        run.stop(position)
+        run.shuffle(epoch, {"digits": Fraction(repeat)})
+        assert [appearance.record for appearance in run.output] == output
+
+
 def test_a_right_history_passes():
     assert broken_promises({}) == set()
 
@@ -315,6 +342,10 @@ def test_right_mixtures_and_retirements_pass():
 
 def test_work_may_fail_if_it_names_a_changed_source():
     assert broken_promises(read_beside_a_change("d.txt: changed")) == set()
+
+
+def test_a_load_may_fail_at_once_if_its_store_is_away():
+    assert broken_promises({"new": add(1, 1, status=0, error=STORE_AWAY)}) == set()
 
 
 def test_right_sequels_pass():
