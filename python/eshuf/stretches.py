@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 from eshuf.runs import Runs
 
-_REQUEST_BYTES = 8 << 20
+_REQUEST_BYTES = 16 << 20
 _REQUEST_BYTES_MIN = 16 << 10  # Smaller ones cost a worker more than missing its cache does.
 _REQUEST_STRETCHES_MAX = 32
 _CACHED_ROW_BYTES = 32

@@ -132,7 +132,7 @@ def test_stretches_cover_a_share_once_and_are_bounded(records, run, stride):
     bounds = [bound for each in found for bound in (each.runs.begin, each.runs.end)]
     assert bounds == sorted(bounds)
     assert all(each.runs.begin // records == (each.runs.end - 1) // records for each in found)
-    assert all(0 < each.memory_bytes < 12_000_000 for each in found)
+    assert all(0 < each.memory_bytes < 24_000_000 for each in found)
 
 
 def test_ranks_with_small_slices_ask_the_same_holder_for_what_fits_its_cache():
