@@ -3,10 +3,9 @@
 import bisect
 import os
 import struct
-import threading
+import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate, chain, pairwise
@@ -26,9 +25,10 @@ _FRAME_OFFSET = struct.Struct("<Q")
 _TRAILER_BYTES_MAX = 1024
 _READ_BYTES = 4 << 20
 _READS_AHEAD = 8
-# Threads that all make small reads spend half their time on handing the interpreter over. So they
-# take turns at all but their checks, unless the disk makes them wait this long for one.
-_TURN_SECONDS = 0.1
+# Threads that all make small reads spend half their time on handing the interpreter over. So there
+# are few of them, unless the disk takes this long for one thread's reads.
+_SMALL_READS_AHEAD = 2
+_SLOW_DISK_SECONDS = 0.05
 
 T = TypeVar("T")
 
@@ -161,20 +161,23 @@ class FolderEpoch(Epoch):
     ) -> Iterator[T]:
         """What `cut` makes of the checked spans that hold what is selected. In what the runs count,
         `firsts` say where the shards begin, and `edges` where a shard's blocks do."""
-        takes_turns = runs.is_sparse and self._gap_bytes == 0
-        turn = partial(_turn, threading.Lock() if takes_turns else None)
+        are_small, disk_seconds = runs.is_sparse and self._gap_bytes == 0, 0.0
+
+        def ahead() -> int:
+            is_quick = disk_seconds < _SLOW_DISK_SECONDS
+            return _SMALL_READS_AHEAD if are_small and is_quick else _READS_AHEAD
 
         def read(spans: list[Span]) -> Iterator[T]:
             """Cutting competes for the interpreter, so the consumer does it, unless it drops most
             bytes. Their memory is then used again at once."""
-            ranges = [(span.begin, span.end) for span in spans]
-            with turn():
-                contents = [*self._read_decoded(spans[0].indexed, ranges)]
+            nonlocal disk_seconds
+            ranges, began = [(span.begin, span.end) for span in spans], time.monotonic()
+            contents = [*self._read_decoded(spans[0].indexed, ranges)]
+            disk_seconds = time.monotonic() - began
             for span, content in zip(spans, contents, strict=True):
                 self._check_span(span, content)
             parts = map(partial(cut, runs), spans, contents)
-            with turn():
-                return chain(*parts) if runs.is_sparse else chain.from_iterable(parts)
+            return chain(*parts) if runs.is_sparse else chain.from_iterable(parts)
 
         def reads() -> Iterator[Callable[[], Iterator[T]]]:
             position = runs.next_from(runs.begin)
@@ -185,7 +188,7 @@ class FolderEpoch(Epoch):
                 yield from (partial(read, some) for some in _bundles(spans, self._gap_bytes))
                 position = runs.next_from(shard_end)
 
-        return chain.from_iterable(prefetched(reads(), _READS_AHEAD))
+        return chain.from_iterable(prefetched(reads(), ahead))
 
     def _spans_in(self, indexed: IndexedShard, runs: Runs, edges: Sequence[int]) -> Iterator[Span]:
         offsets, step, position = indexed.offsets, self._block_records, runs.begin
@@ -232,16 +235,6 @@ class FolderEpoch(Epoch):
             return stream.read(end - begin)
         except zstandard.ZstdError as error:
             raise self._damaged(f"{name} from byte {bounds[0]}") from error
-
-
-@contextmanager
-def _turn(lock: "threading.Lock | None") -> Iterator[None]:
-    has_it = lock and lock.acquire(timeout=_TURN_SECONDS)
-    try:
-        yield
-    finally:
-        if lock and has_it:
-            lock.release()
 
 
 def _bundles(spans: Iterator[Span], gap_bytes: int) -> Iterator[list[Span]]:

@@ -18,12 +18,12 @@ _idle: list[_Inbox] = []  # Of the threads that wait for another read.
 os.register_at_fork(after_in_child=_idle.clear)
 
 
-def prefetched(reads: Iterable[Callable[[], T]], ahead: int) -> Iterator[T]:
+def prefetched(reads: Iterable[Callable[[], T]], ahead: int | Callable[[], int]) -> Iterator[T]:
     """Yields each read's result in order, while up to `ahead` later ones run in threads."""
     started: deque[Future[T]] = deque()
     for read in reads:
         started.append(start(read))
-        if len(started) > ahead:
+        while len(started) > (ahead() if callable(ahead) else ahead):
             yield started.popleft().result()
     while started:
         yield started.popleft().result()

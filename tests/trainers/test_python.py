@@ -9,6 +9,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import threading
 import time
 
 import numpy as np
@@ -29,6 +30,7 @@ from eshuf import (
     UnavailableError,
     api,
     connections,
+    folder_epoch,
     open_folder,
     stores,
     stretches,
@@ -544,3 +546,23 @@ def test_pip_installs_it_from_a_wheel_and_from_a_git_url(tmp_path):
         )
         assert (target / "eshuf/py.typed").exists()
     assert number == 1
+
+
+def test_a_slow_disk_gets_many_small_reads_at_once(eshuf, tmp_path, monkeypatch):
+    def read_slowly(store, name, ranges):
+        """After the first, no read ends until eight have begun."""
+        time.sleep(2 * folder_epoch._SLOW_DISK_SECONDS)
+        if (name, ranges[0][0]) != (epoch.shards[0].name, 0):
+            if next(numbers) == 7:
+                met.set()
+            assert met.wait(PATIENCE_S)
+        return read_each(store, name, ranges)
+
+    records = [b"%01023d\n" % number for number in range(8192)]
+    epoch = open_folder(shuffled_folder(eshuf, tmp_path, records))
+    numbers, met, read_each = itertools.count(), threading.Event(), stores.DiskStore.read_each
+    monkeypatch.setattr(stores.DiskStore, "read_each", read_slowly)
+    monkeypatch.setattr(folder_epoch, "_READ_BYTES", 1)
+    batches = Batches(epoch, 512, tail="drop", rank=0, ranks=64).read()
+    order = reference.shuffle(records, 7)
+    assert [*batches] == [order[first : first + 8] for first in range(0, 8192, 512)]
