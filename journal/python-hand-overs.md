@@ -53,3 +53,40 @@ The two versions ran in turn, three times each. Both had the same benchmark, who
 
 One process gained less than the count of switches had promised, and less than the larger requests alone did in their single run. So receiving a body in one call has no proved gain: we never timed it by itself, nor
 took the waits apart again afterwards. JSON lines keep only 1.2 cores busy, so little of the CRC really runs beside the rest. A faster CRC than zlib's would save up to half of their time, but the package would need its first dependency.
+
+## A second round
+
+Each variant below ran three times, in turn with the others. Only one thing differs in each.
+
+| one process, from a cluster | GB/s | the main thread waits for data, seconds a GB |
+|---|---|---|
+| as above: requests of 8 MiB, three windows of 30 MiB | 0.56 to 0.62 | 0.78 to 0.91 |
+| no CRC | 0.57 to 0.61 | 0.75 to 0.83 |
+| a heap that is never given back | 0.52 to 0.62 | 0.80 to 1.03 |
+| a switch interval of 1 ms | 0.56 to 0.66 | 0.63 to 0.74 |
+| nine requests of a window at once, in place of four | 0.65 to 0.76 | 0.52 to 0.58 |
+| four windows | 0.66 to 0.77 | 0.46 to 0.55 |
+| five windows | 0.74 to 0.79 | 0.24 to 0.29 |
+| nine windows | 0.78 to 0.79 | 0.08 to 0.15 |
+| twelve windows of 6 MiB | 0.69 to 0.79 | 0.13 to 0.23 |
+| **requests of 15 MiB** | 0.71 to 0.87 | 0.40 to 0.50 |
+
+So the CRC is not the cause. A request takes about 60 ms, and only five are under way. Reading further ahead ends that wait, but the rate stops at 0.79 GB/s, or 1.27 s a GB.
+With nine windows, the main thread works for 0.72 s of those, waits 0.13 for data and 0.15 for threads to start, and most of the rest for the interpreter.
+
+We chose requests of 16 MiB, since they change nothing for ranks whose windows span many holders. More windows, or more requests at once, would change what thousands of ranks ask of the workers'
+caches, which we could not test on real links. The cost is memory: in one run each, a reader's heap peaked at 134 MB, against 113.
+
+| from a folder of random text | JSON lines, thousand records a second | one rank of 8, million tokens a second | Parquet, thousand rows a second |
+|---|---|---|---|
+| nine threads that take turns, or five for Parquet | 152 to 165 | 126 to 138 | 12 to 13 |
+| the same with zlib-ng's CRC, which is seven times as fast | 174 to 176 | 137 to 143 | 15 to 18 |
+| the same without a CRC | 211 to 229 | 164 to 193 | |
+| no threads | 192 to 209 | 173 to 197 | 5 to 6 |
+| three threads that take turns | 179 to 190 | 113 to 173 | |
+| nine without turns | 136 to 138 | 103 to 119 | |
+| **three without turns** | 192 to 243 | 141 to 166 | |
+
+We had blamed the CRC, but fewer threads gain more than a faster CRC does, and need no dependency. So the turns are gone. A network's file system needs many reads under way, so
+a reader has nine threads whenever its latest bundle took over 50 ms to read. That is tested with a slowed store, and was not timed on a real mount.
+For Parquet, the faster CRC gains a third, where the aim needs twice the rate.
