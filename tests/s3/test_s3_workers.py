@@ -2,6 +2,7 @@
 
 import collections
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -36,6 +37,22 @@ def test_workers_load_and_export_objects_through_every_fault(s3_cluster, proxy, 
     assert json.loads(s3_cluster.run("manifest", job)) == json.loads(
         (out / "manifest.json").read_bytes()
     )
+
+
+def test_a_load_outlasts_a_store_that_is_away_for_a_minute(s3_cluster, proxy, bucket):
+    records, failed_at = lines(50), []
+    bucket.put("in/a.txt", b"".join(records))
+
+    def stay_away_after_the_first_answer(request):
+        if not proxy.requests or (failed_at and time.monotonic() > failed_at[0] + 59):
+            return None
+        failed_at.append(time.monotonic())
+        return "lose the answer"
+
+    proxy.requests.clear()
+    proxy.meddle = stay_away_after_the_first_answer
+    assert s3_cluster.json("dataset", "add", "data", bucket.url("in/"))["records"] == len(records)
+    assert failed_at
 
 
 def test_parts_in_a_large_workers_memory_outlast_every_fault(

@@ -29,6 +29,8 @@ constexpr Duration kPauseFirst = 50ms;
 constexpr Duration kPauseMax = 10s;
 
 constexpr uint32_t kAttemptsDefault = 12;
+constexpr Duration kOutageMax = 1min;
+
 // A service that has never answered is more likely misnamed than busy.
 constexpr uint32_t kAttemptsBeforeAnyAnswer = 5;
 constexpr int kRedirectsMax = 3;
@@ -132,6 +134,11 @@ void EndureThrottling(const S3Location& location, const Error& error, Duration l
   std::cerr << fmt::format("eshuf: the store is busy, so requests wait for up to {:.0f} s: {:?}\n",
                            Seconds(kThrottlingMax),
                            fmt::format("{}: {}", location.Url(), error.what()));
+}
+
+// If the attempts are not set. A process that was interrupted waits for no outage to end.
+bool HasTriedEnough(uint32_t failures, Duration lasted) {
+  return failures >= kAttemptsDefault && (lasted > kOutageMax || TheShared().writes_ended);
 }
 
 std::string ReadAuthorities(const std::string& path) {
@@ -280,7 +287,9 @@ Task<HttpDownload> S3Connection::Deliver(Url target, HttpRequest request, const 
 Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()> attempt) {
   Backoff pauses(kPauseFirst, kPauseMax);
   const Instant begun = host_->Now();
+  Instant failing_since = begun;
   for (uint32_t failures = 0;;) {
+    const Instant asked = host_->Now();
     try {
       co_return co_await attempt();
     } catch (const Error& error) {
@@ -288,8 +297,9 @@ Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()>
       const bool waits =
           dynamic_cast<const Throttled*>(&error) != nullptr && !set && !TheShared().writes_ended;
       if (waits) EndureThrottling(location, error, host_->Now() - begun);
-      if (!waits) ++failures;
-      if (error.kind() != ErrorKind::kUnavailable || failures >= set.value_or(kAttemptsDefault) ||
+      if (!waits && ++failures == 1) failing_since = host_->Now();
+      const bool used_up = set ? failures >= *set : HasTriedEnough(failures, asked - failing_since);
+      if (error.kind() != ErrorKind::kUnavailable || used_up ||
           (failures >= kAttemptsBeforeAnyAnswer && !TheShared().ever_answered)) {
         throw Error(error.kind(), "{}: {}{}", location.Url(), error.what(),
                     set && failures >= *set && error.kind() == ErrorKind::kUnavailable
