@@ -33,8 +33,16 @@ load and 0.3 s of the export. So on one machine the target is a budget of CPU ti
 **Not built.** A CRC-32 in place of the signed SHA-256 would save 0.7 CPU-seconds for a GB at each end. But stores that do not know it would still need both
 other sums, the bytes would no longer be signed, and I could test it only against MinIO.
 
-**Open.** Besides its parts, an export makes 21 requests for each shard, about 12 of them from the coordinator, 32 at a time. For 65,536 shards at 15 ms
-each, that is six minutes (calculated). They guard against late writers, so I left them.
+## Requests for each shard
+
+Besides its parts, an export made 21 requests for each large shard. The coordinator made 12 of them after the last shard, 32 at a time. For 65,536 shards at 15 ms
+each, that was six minutes (calculated). It now asks for a shard's size once less, and has 64 reads under way, which is near the 5,500 a second that S3 allows
+a prefix. That makes three minutes (calculated).
+
+I counted 17.3 requests a shard before and 16.3 after, for 128 shards that each fit one request. With a delay of 1 s for each request about a shard, the time
+after the last upload fell from 46.8 to 24.8 s, in one run each. Four seconds of that are the request that was saved, and the rest the 64 at once.
+
+**Open.** The coordinator reads each shard's note twice, with four requests each time. Those guard against late writers, so I left them.
 
 ## The limit for many files
 

@@ -23,6 +23,9 @@ namespace {
 
 constexpr int kTriesMax = 10;
 
+// At 15 ms a request, more would pass the 5,500 reads a second that S3 allows a prefix.
+size_t ShardsAtOnce(const std::string& folder) { return IsS3Url(folder) ? 64 : 1; }
+
 Error Occupied(const std::string& folder, std::string_view by) {
   return {ErrorKind::kConflict,
           "{}: the output folder is not empty (it holds {}), and is never overwritten", folder, by};
@@ -77,7 +80,7 @@ void AbortUnfinishedUploads(const std::string& folder, const Manifest& manifest)
     if (shard.bytes > S3PartBytes(0) / 2) names.push_back(shard.name);
   }
   std::atomic<bool> lists = true;
-  InParallel(names.size(), RequestsAtOnce(folder), [&](size_t index) {
+  InParallel(names.size(), ShardsAtOnce(folder), [&](size_t index) {
     if (lists && !AbortUploadsOf(S3Location::Parse(JoinPath(folder, names[index])))) lists = false;
   });
 }
@@ -200,22 +203,25 @@ void SharedOutput::PutClaim(
 std::vector<SharedOutput::Known> SharedOutput::Survey() const {
   const std::vector<std::string> names = NamesIn(folder());
   const std::vector<std::string> noted = NamesIn(claim_.NotesFolder());
-  std::vector<std::optional<uint64_t>> sizes(plan_.shards());
+  const auto is_listed = [&](size_t shard) {
+    return std::ranges::binary_search(names, manifest_.shards[shard].name);
+  };
   std::vector<Known> known(plan_.shards());
   std::vector<uint32_t> crcs_of_parts(plan_.shards());
-  InParallel(known.size(), RequestsAtOnce(folder()), [&](size_t shard) {
-    const std::string& name = manifest_.shards[shard].name;
-    if (!std::ranges::binary_search(names, name)) return;
-    if (const auto file = StorageFor(folder()).Stat(JoinPath(folder(), name))) {
-      sizes[shard] = file->size();
-    }
-    if (!std::ranges::binary_search(noted, std::to_string(shard))) return;
+  InParallel(known.size(), ShardsAtOnce(folder()), [&](size_t shard) {
+    if (!is_listed(shard) || !std::ranges::binary_search(noted, std::to_string(shard))) return;
     if (const std::optional<pb::WrittenShard> note = claim_.ReadNote(plan_, shard)) {
       known[shard] = Known::kByNote;
       crcs_of_parts[shard] = Crc32(note->index());
     }
   });
   if (!IsFinished()) return known;
+  std::vector<std::optional<uint64_t>> sizes(plan_.shards());
+  InParallel(sizes.size(), ShardsAtOnce(folder()), [&](size_t shard) {
+    if (!is_listed(shard)) return;
+    const std::string path = JoinPath(folder(), manifest_.shards[shard].name);
+    if (const auto file = StorageFor(path).Stat(path)) sizes[shard] = file->size();
+  });
   bool has_index = false;
   RecallShards(folder(), plan_, manifest_, [&](const pb::WrittenShard& written) {
     has_index = true;
@@ -237,7 +243,7 @@ std::vector<uint64_t> SharedOutput::Look() {
   has_looked_ = true;
   const std::vector<std::string> names = NamesIn(folder());
   std::vector<uint64_t> stamps(plan_.shards());
-  InParallel(stamps.size(), RequestsAtOnce(folder()), [&](size_t shard) {
+  InParallel(stamps.size(), ShardsAtOnce(folder()), [&](size_t shard) {
     if (!std::ranges::binary_search(names, manifest_.shards[shard].name)) return;
     stamps[shard] = StampOfShard(folder(), plan_, shard);
   });
@@ -308,7 +314,7 @@ void SharedOutput::PublishText(std::string_view name, std::string_view text) con
 
 // Returns the card.
 std::string SharedOutput::PublishIndexFromNotes() const {
-  std::vector<std::optional<pb::WrittenShard>> ahead(RequestsAtOnce(folder()));
+  std::vector<std::optional<pb::WrittenShard>> ahead(ShardsAtOnce(folder()));
   const WrittenShardSource noted = [&](uint64_t shard) {
     if (shard % ahead.size() == 0) {
       InParallel(std::min(ahead.size(), plan_.shards() - shard), ahead.size(),
