@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -11,6 +12,7 @@
 
 #include "cluster/client/load/sender.h"
 #include "cluster/client/load/upload.h"
+#include "cluster/coordinator/catalog/keys.h"
 #include "sim/beds.h"
 #include "sim/operations.h"
 #include "sim/record_source.h"
@@ -317,6 +319,74 @@ Task<> WakeWithAnExpiredPass(Cluster& cluster, ApiClient& api) {
 
 TEST(Loading, ALoadThatWasPausedIsNotSaidToBeDenied) {
   EXPECT_EQ(Play(1, {.machines = 1}, WakeWithAnExpiredPass).violation, "");
+}
+
+constexpr DatasetPlan kInParts{.records = 800, .record_bytes_max = 100, .blocks = 8, .parts = 8};
+
+Task<> AddPart(ApiClient& api, const Records& records, uint32_t part) {
+  const std::unique_ptr<BatchSource> source = MakeSource(records, kInParts, part);
+  AddOptions options{.dataset = "data", .part = part, .parts = kInParts.parts};
+  co_await AddFromSource(api, std::move(options), *source);
+}
+
+// The fault begins when the last part has been recorded. Returns the seconds from its end until
+// the parts are joined.
+Task<double> JoinThrough(Cluster& cluster, ApiClient& api, Task<> fault) {
+  const Records records(kInParts);
+  int64_t missing = kInParts.parts;
+  Signal recorded;
+  cluster.etcd.on_applied = [&](const MetaTransaction& change) {
+    missing -= std::ranges::count_if(
+        change.puts, [](const auto& put) { return put.key.starts_with(keys::kParts); });
+    recorded.NotifyAll();
+  };
+  TaskGroup loads(cluster.client);
+  for (uint32_t part = 0; part < kInParts.parts; ++part) loads.Spawn(AddPart(api, records, part));
+  while (missing > 0) co_await recorded.Wait();
+  cluster.etcd.on_applied = [](const MetaTransaction&) {};
+  co_await std::move(fault);
+  EXPECT_GT(loads.running(), 0);
+  const Instant calm = cluster.world.now();
+  co_await loads.Join();
+  co_return Seconds(cluster.world.now() - calm);
+}
+
+Task<> LosePowerInAWrite(Cluster& cluster) {
+  Server& worker = *cluster.Workers().front();
+  co_await worker.CatchChanging(1);
+  worker.Halt(true);
+  co_await cluster.client.Sleep(1s);
+  worker.Resume(true);
+}
+
+Task<> JoinThroughALossOfPower(Cluster& cluster, ApiClient& api) {
+  EXPECT_LT(co_await JoinThrough(cluster, api, LosePowerInAWrite(cluster)), 5);
+}
+
+// Nothing closes the connection on which the coordinator waits for the answer.
+TEST(Loading, ADocumentIsSentAgainToAWorkerThatLostPowerWhileStoringIt) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    EXPECT_EQ(Play(seed, {.machines = 3, .coordinators = 1}, JoinThroughALossOfPower).violation,
+              "");
+  }
+}
+
+Task<> HangAllDisks(Cluster& cluster) {
+  for (Server* worker : cluster.Workers()) ++worker->disk.hangs;
+  co_await cluster.client.Sleep(35s);
+  for (Server* worker : cluster.Workers()) --worker->disk.hangs;
+}
+
+// Each join then waits two seconds for the paused coordinator's shelf.
+Task<> JoinThroughHungDisks(Cluster& cluster, ApiClient& api) {
+  ++cluster.coordinators.back().process.pauses;
+  EXPECT_LT(co_await JoinThrough(cluster, api, HangAllDisks(cluster)), 7);
+}
+
+TEST(Loading, AJoinDoesNotWaitForAttemptsThatItsClientsHaveGivenUp) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    EXPECT_EQ(Play(seed, {}, JoinThroughHungDisks).violation, "");
+  }
 }
 
 }  // namespace

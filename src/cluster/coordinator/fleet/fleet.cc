@@ -58,19 +58,30 @@ class Placement {
     roster.disks().Charge(member->id(), blob_->size());
     tried_.insert(member->id());
     sending_.insert(member->id());
-    sends_.Spawn(SendTo(member->peer()));
+    sends_.Spawn(SendTo(*member));
     return true;
   }
 
-  Task<> SendTo(pb::Peer worker) {
-    const Result<> sent = co_await Try(PutRemoteBlob(fleet_.rpc, worker, *blob_, pieces_));
-    sending_.erase(WorkerId(worker.id()));
+  // A machine that loses power closes no connection.
+  Task<> ThrowAtRestart(const Member& worker, uint64_t incarnation) {
+    while (worker.heartbeat.incarnation() == incarnation) co_await fleet_.roster.changed().Wait();
+    throw Error(ErrorKind::kUnavailable, "{} has restarted", worker.name());
+  }
+
+  Task<> SendTo(const Member& worker) {
+    const uint64_t incarnation = worker.heartbeat.incarnation();
+    const Result<> sent =
+        co_await Try(Race(fleet_.host, PutRemoteBlob(fleet_.rpc, worker.peer(), *blob_, pieces_),
+                          ThrowAtRestart(worker, incarnation)));
+    sending_.erase(worker.id());
     if (sent.ok()) {
       blob_->add_holders(worker.id());
+    } else if (worker.heartbeat.incarnation() != incarnation) {
+      tried_.erase(worker.id());
     } else {
       failure_ = sent.error();
-      if (sent.Is(ErrorKind::kUnavailable)) fleet_.roster.Doubt(WorkerId(worker.id()));
-      if (sent.Is(ErrorKind::kExhausted)) fleet_.roster.disks().NoteFull(WorkerId(worker.id()));
+      if (sent.Is(ErrorKind::kUnavailable)) fleet_.roster.Doubt(worker.id());
+      if (sent.Is(ErrorKind::kExhausted)) fleet_.roster.disks().NoteFull(worker.id());
     }
     ended_.NotifyAll();
   }

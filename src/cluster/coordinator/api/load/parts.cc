@@ -10,6 +10,7 @@
 
 #include "cluster/coordinator/api/load/calls.h"
 #include "cluster/coordinator/api/load/checks.h"
+#include "cluster/coordinator/catalog/answers.h"
 #include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/digests.h"
@@ -215,6 +216,10 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   if (request.upload().parts() > 1) turn = co_await coordinator.joining.Acquire();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
   if (upload->state() == pb::DatasetRecord::READY) co_return ProtobufResponse(pb::JoinReply());
+  // Clients repeat what waits for long, and a void attempt would learn that only after all the
+  // work.
+  if (const auto* attempt = AttemptIn(call.caller.fence); attempt && upload->parts() > 1)
+    co_await coordinator.catalog.attempts.RequireLatest(*attempt);
   const std::vector<pb::PartRecord> parts = co_await datasets.Parts(OwnerId(upload->id()));
   if (parts.size() < upload->parts()) {
     throw Error(ErrorKind::kConflict, "dataset {} still lacks parts", upload->name());
