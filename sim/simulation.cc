@@ -112,6 +112,11 @@ class Simulation {
     // With fewer than half of its machines, a cluster rightly refuses to store anything.
     if (2 * (cluster_.MachinesInUse() - 1) < cluster_.plan.machines + 1) co_return;
     ApiClient api(cluster_.client, cluster_.Api());
+    // Unlike `eshuf drain`, the operator here leaves no mark on the workers, so a restore would
+    // undo its drain of a machine that has only just come back empty.
+    for (Machine& machine : cluster_.machines) {
+      if (machine.ids_drained) co_await SetDraining(cluster_, machine, true);
+    }
     const std::set<OwnerId> abandoned_before = ledger_.AbandonedUploads();
     const nlohmann::json backup = co_await api.Get("/v1/backup");
     world_->Log("fault", "fault_etcd_restored", "");
