@@ -156,6 +156,25 @@ TEST(Racks, ACommitCountsThem) {
   EXPECT_EQ(Play(1, {.machines = 12}, CommitBeforeTheHealerSpreads).violation, "");
 }
 
+// The job first tries to give the blocks their copies in that rack, and then copies its epoch.
+Task<> CommitBesideARackThatReachesNoWorker(Cluster& cluster, ApiClient& api) {
+  co_await DealToRacks(cluster, 3);
+  InRack(cluster, "r2", Stop);
+  co_await AddDataset(api, "data", 2'000'000, 300);
+  FakeNetwork& cut_off = cluster.machines[2].workers.front().process.network();
+  for (Server* other : cluster.Workers()) {
+    cut_off.Cut(other->process.network());
+    other->process.network().Cut(cut_off);
+  }
+  InRack(cluster, "r2", Start);
+  co_await cluster.client.Sleep(1s);
+  EXPECT_LT(co_await TimeJob(api, "data", "1"), 45);
+}
+
+TEST(Racks, ACommitDoesNotTryEveryBlockOnOneThatCannotFetchAny) {
+  EXPECT_EQ(Play(1, {.machines = 4}, CommitBesideARackThatReachesNoWorker).violation, "");
+}
+
 Task<> Shuffle(ApiClient& api) { co_await TimeJob(api, "data", "1", false); }
 
 // The cores bind, as the disks do while a job scans its input again, so the links have time.

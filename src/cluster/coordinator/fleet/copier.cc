@@ -65,8 +65,10 @@ class Copier::Passage {
     Leave();
   }
 
-  Task<> Enter(Urgency urgency) {
-    TurnLine::Place place(gate_->line, static_cast<uint64_t>(urgency));
+  // A retry has waited once already. At the end of the line, the first copy that cannot be made
+  // would say so only after all others had been tried.
+  Task<> Enter(Urgency urgency, bool is_retry = false) {
+    TurnLine::Place place(gate_->line, (2 * static_cast<uint64_t>(urgency)) + (is_retry ? 0 : 1));
     while (gate_->running >= gate_->limit || !place.first()) co_await place.Wait();
     ++gate_->running;
     entered_ = true;
@@ -167,14 +169,15 @@ Task<> Copier::ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience)
 }
 
 Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
-                            std::function<const Member*()> choose, CopyBatch* batch, int patience) {
+                            std::function<const Member*()> choose, CopyBatch* batch, int patience,
+                            bool is_retry) {
   Roster& roster = fleet_.roster;
   std::erase_if(sources, [&](WorkerId source) { return !roster.IsLive(source); });
   if (sources.empty()) co_return false;
   std::ranges::sort(sources, {}, [this](WorkerId source) { return sending_[source].load; });
   sending_[sources.front()].limit = SendsAtOnce(*roster.Find(sources.front()), urgency);
   Passage out(sending_[sources.front()]);
-  co_await out.Enter(urgency);
+  co_await out.Enter(urgency, is_retry);
   Passage trickle(beside_jobs_);
   if (urgency >= Urgency::kDataset) {
     // While it waits for the trickle, it must not keep a last copy from its source.
@@ -233,7 +236,7 @@ Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> so
     const bool has_rivals =
         tried.size() + 1 < kTriesMax && tried.size() + apart.size() + 1 < machines;
     const int patience = urgency == Urgency::kCommit && has_rivals ? 1 << tried.size() : 0;
-    if (co_await Transfer(cargo, sources, urgency, choose, batch, patience))
+    if (co_await Transfer(cargo, sources, urgency, choose, batch, patience, !tried.empty()))
       co_return destination->id();
     if (destination == nullptr) break;
     tried.insert(destination->id());

@@ -118,7 +118,8 @@ class Copier {
   // `choose` is called when a source is free. It names the destination, or null for none. A copy
   // that dawdles is given up after `patience` times the usual wait, or never if that is 0.
   Task<bool> Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
-                      std::function<const Member*()> choose, CopyBatch* batch, int patience = 0);
+                      std::function<const Member*()> choose, CopyBatch* batch, int patience = 0,
+                      bool is_retry = false);
   Task<> ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience);
 
   Fleet fleet_;
