@@ -1,4 +1,5 @@
 // What a frozen process and small steps cost readers, in virtual time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <memory>
@@ -250,6 +251,37 @@ TEST(Reading, AFullWorkerThatBorrowsDictionariesNeverFallsSilent) {
   plan.worker_memory_bytes = 20'000'000;
   plan.links.delay = 1ms;
   EXPECT_EQ(Play(1, plan, ReadWithBorrowedDictionaries).violation, "");
+}
+
+// As curl would. Returns the seconds that it takes, and notes the worker's URL.
+Task<double> TimeDownload(ApiClient& api, std::string& worker) {
+  const Instant began = api.host().Now();
+  const std::string job = (co_await api.Get("/v1/jobs")).at("jobs").at(0).at("job");
+  HttpRequest request{.method = "GET", .path = JobPath(job, "shards/shard-00000.txt")};
+  const std::string location = (co_await api.Send(request)).headers.at("location");
+  worker = location.substr(0, location.find("/v1/"));
+  request.path = location.substr(worker.size());
+  EXPECT_EQ((co_await api.http().Send(worker, request, kDefaultPatience)).status, 200);
+  co_return Seconds(api.host().Now() - began);
+}
+
+Task<> DownloadBesideASlowLink(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 4'000'000, 20);
+  co_await TimeJob(api, "data", "1", /*spare=*/false);
+  std::string url;
+  const double usual = co_await TimeDownload(api, url);
+  for (Server* worker : cluster.Workers()) {
+    if (url.ends_with(worker->Address(kHttpPort))) worker->process.network().slowness += 10;
+  }
+  const double slowed = co_await TimeDownload(api, url);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowed, 5 * usual), "slowed");
+}
+
+// An open bug, so this is expected to fail: see journal/bugs/download-stays-with-slow-worker.md.
+TEST(Reading, ASlowWorkerSlowsOnlyItsOwnPartOfADownload) {
+  const ClusterPlan plan{.worker_memory_bytes = 19'500'000,
+                         .links = {.bytes_per_second = 2'000'000}};
+  EXPECT_EQ(Play(1, plan, DownloadBesideASlowLink).violation, "");
 }
 
 }  // namespace

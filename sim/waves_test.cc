@@ -1,4 +1,5 @@
 // Jobs in waves: what they read and write, and what a fault costs them, in virtual time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -168,14 +169,16 @@ TEST(Waves, TheOnlyWorkerThatIsLeftForAMomentDoesNotGetAllTheWork) {
   EXPECT_LT(cost.seconds, 2.5 * kReadThenWriteSeconds);
 }
 
+void CutVictimOffFrom(int others, Cluster& cluster) {
+  for (Machine& machine : cluster.machines | std::views::drop(1) | std::views::take(others)) {
+    Victim(cluster).process.network().Cut(machine.workers.front().process.network());
+    machine.workers.front().process.network().Cut(Victim(cluster).process.network());
+  }
+}
+
 // Most tasks then stand still, so none is slower than usual.
 TEST(Waves, AWorkerThatMostOthersCannotReachLosesItsCells) {
-  const Cost cost = CostOf([](Cluster& cluster) {
-    for (Machine& machine : cluster.machines | std::views::drop(1) | std::views::take(3)) {
-      Victim(cluster).process.network().Cut(machine.workers.front().process.network());
-      machine.workers.front().process.network().Cut(Victim(cluster).process.network());
-    }
-  });
+  const Cost cost = CostOf(std::bind_front(CutVictimOffFrom, 3));
   EXPECT_TRUE(cost.events.contains("second_attempts"));
   EXPECT_LT(cost.seconds, 4 * kReadThenWriteSeconds);
 }
@@ -236,6 +239,28 @@ TEST(Waves, ANewDriverGoesOnWithTheWaveThatTheOldOneHadReached) {
   });
   EXPECT_EQ(cost.events.at("job_in_waves"), 2);
   EXPECT_LT(cost.read, 1.3);
+}
+
+Task<> TimeJobsBesideAFeud(double& longest, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 10'000'000, 90);
+  CutVictimOffFrom(2, cluster);
+  EXPECT_LT(co_await TimeJob(api, "data", "first"), 10);
+  for (int job = 0; job < 5; ++job) {
+    const double seconds = co_await TimeJob(api, "data", std::to_string(job));
+    longest = std::max(longest, seconds);
+  }
+}
+
+// An open bug, so this is expected to fail: see journal/bugs/slow-way-round-a-feud.md.
+TEST(Waves, LaterJobsGetRoundAFeudAsSoonAsTheFirst) {
+  const ClusterPlan plan{.worker_memory_bytes = 68'500'000,
+                         .links = {.delay = 1500us, .bytes_per_second = 3'000'000}};
+  double longest = 0;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    EXPECT_EQ(Play(seed, plan, std::bind_front(TimeJobsBesideAFeud, std::ref(longest))).violation,
+              "");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 10), "longest");
 }
 
 Task<> ReadDamagedWovenSegments(Cluster& cluster, ApiClient& api) {
