@@ -145,7 +145,7 @@ class Part:
             self.targets.run("pause")
         elif self.name in self.named:
             job = self.targets.follow("pause", is_under_way)
-            if job["attempts"] == 1 and job["coordinator"].startswith(f"{self.name}-"):
+            if job["attempts"] == 1 and job.get("coordinator", "").startswith(f"{self.name}-"):
                 self._reboot("the driver of large jobs killed", FAULT_S / 2)
         elif pids:
             self._note(self._aim("pause", "a machine paused"))
