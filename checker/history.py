@@ -43,6 +43,7 @@ class Event:
     withdraw         (the token or share in `grant`)
     token            (tried after a restore; `grant` names it if it was revoked)
     drain            target, a worker
+    notice           target, a machine (`ok` if it was drained in time)
     backup, restore  target, a file
     half-restore     target, a file
     disk             target, a machine's folder        blobs, examples

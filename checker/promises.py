@@ -140,6 +140,12 @@ def _check_administration(history: History) -> Iterator[Violation]:
             yield Violation(16 if event.kind == "drain" else 17, f"no {event.kind} ended", event)
 
 
+def _check_notices(history: History) -> Iterator[Violation]:
+    for event in history.of("notice"):
+        if not event.ok:
+            yield Violation(16, "a machine was not drained within its notice", event)
+
+
 def _check_restored_tokens(history: History) -> Iterator[Violation]:
     for event in history.of("token"):
         if event.ok and history.is_too_late(event):
@@ -276,6 +282,7 @@ _HISTORY_CHECKS = (
     _check_ranks,
     _check_teams_finish,
     _check_administration,
+    _check_notices,
     _check_restored_tokens,
     _check_memory,
 )

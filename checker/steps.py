@@ -205,7 +205,8 @@ class Part:
         """A third of the machines get notice, and are destroyed once they have stopped."""
         if self._is_victim(*range(len(self.workers) // 3)):
             self._note("a machine given notice")
-            _require(give_notice([self.server]), "the drain on notice")
+            begin, ok, sent = now(), give_notice([self.server]), {"target": self.name}
+            self.admin.recorder.add(Event("notice", "", begin, now(), ok=ok, sent=sent))
             self._come_back()
 
     @_step

@@ -279,6 +279,7 @@ DOCTORED = {
     "copies unverified": (15, {"verify": event(22, "verify", 0)}),
     "dataset unhealed": (15, {"healing": administered(20, "healing", dataset_copies_missing=1)}),
     "drain never ends": (16, {"drain": None}),
+    "notice runs out": (16, {"new": administered(2, "notice", 0)}),
     "restore fails": (17, {"restore": administered(3, "restore", 0)}),
     "token lost in a restore": (17, {"new": event(17, "token", 401, job="", team="")}),
     "worker crashes": (18, {"new": administered(4, "log", crashes=["worker-0"], paths={})}),
