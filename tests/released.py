@@ -32,6 +32,13 @@ from stored_cluster import (
     tar_of,
 )
 
+# As the programs of 0.1.0, 0.2.0 and 0.3.0 gave them.
+ETAGS = {
+    ("lines_job", "manifest"): '"51e9376c-400"',
+    ("lines_job", "shards/shard-00001.txt"): '"33138cb1-71436"',
+    ("table_job", "shards/shard-00000.csv"): '"1e9c6d39-4102"',
+}
+
 
 @pytest.fixture
 def stored(request, tmp_path):
@@ -46,6 +53,14 @@ def stored(request, tmp_path):
         cluster.down()
 
 
+def assert_same_etags(cluster):
+    for (job, name), etag in ETAGS.items():
+        answer = cluster.request("GET", f"/v1/jobs/{cluster.names[job]}/{name}")
+        if answer.status == 307:
+            answer = cluster.request("GET", answer.getheader("Location"))
+        assert (answer.status, answer.getheader("ETag")) == (200, etag)
+
+
 def assert_whole_from_format_3(cluster, folder):
     job = cluster.names["mixture_job"]
     mixture = {"repeats": [0.5], "consumed": [0.25], "holdout": 0.2, "holdout_by": "content"}
@@ -55,6 +70,8 @@ def assert_whole_from_format_3(cluster, folder):
     assert cluster.json("verify", folder / "mixture")["ok"]
     assert cluster.json("verify", job)["copies_bad"] == 0
     assert cluster.json("audit", job)["ok"]
+    new = cluster.run("cat", cluster.shuffle("documents", "--seed=new"))
+    assert new == b"".join(reference.shuffle(DOCUMENTS, "new"))
 
     # The backup still has the shares and the root of the team `ended`.
     for path in ("datasets/documents", f"jobs/{job}"):

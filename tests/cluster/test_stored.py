@@ -14,12 +14,14 @@ import zlib
 
 import pytest
 from released import (
+    assert_same_etags,
     assert_sources_give_their_records,
     assert_whole,
 )
 
+import made_up
 import reference
-from harness import wait_until, write_records
+from harness import logged, wait_until, write_records
 from stored_cluster import (
     FOLDER,
     FROM_SOURCES,
@@ -46,6 +48,7 @@ def test_a_stored_cluster_opens_whole(stored, tmp_path):
     lasting = {path: file for path, file in blobs_in(stored.folder).items() if path not in lists}
     stored.up()
     assert_whole(stored, tmp_path)
+    assert_same_etags(stored)
     wait_until(lambda: not any(path.exists() for path in lists), "the lists are removed")
     assert {path: path.read_bytes() for path in lasting} == lasting
     identities = [path.read_bytes() for path in stored.folder.glob("worker-*/identity")]
@@ -59,6 +62,25 @@ def test_a_stored_backup_restores_whole(stored, tmp_path):
     stored.up()
     stored.run("restore", tmp_path / "backup.json")
     assert_whole(stored, tmp_path)
+    assert_same_etags(stored)
+
+
+@pytest.mark.parametrize(
+    "stored",
+    [FOLDER / f"{name}.tar.xz" for name in ("0.1.0", "0.2.0", "format-4")],
+    ids=lambda path: path.name,
+    indirect=True,
+)
+def test_blocks_from_before_waves_are_shuffled_in_waves(stored, tmp_path):
+    stored.up()
+    large = made_up.with_sizes([4000] * 15_000)
+    stored.run("dataset", "add", "large", write_records(tmp_path / "large.txt", large))
+    coded = ["text"] * ("text_job" in stored.names)
+    job = stored.shuffle("lines", "large", *coded, "--seed=new", "--no-spare")
+    assert logged(stored.folder, "job_in_waves")
+    expected = reference.shuffle(LINES + large + TEXT * len(coded), "new")
+    same = stored.run("cat", job) == b"".join(expected)
+    assert same
 
 
 @pytest.mark.parametrize("stored", [FOLDER / "format-5.tar.xz"], indirect=True)
