@@ -238,7 +238,8 @@ def fill_with_runs(cluster, folder):
     short = write_records(folder / "short", [b"documents:3\n"])
     seed = "--seed=stored"
     names = {
-        "woven": cluster.shuffle("noise", seed, "--repeat", NOISE_REPEAT, "--no-spare"),
+        # With --repeat the records would be the same, but one block makes no waves.
+        "woven": cluster.shuffle(*["noise"] * NOISE_REPEAT, seed, "--no-spare"),
         "first": cluster.shuffle("numbers", "documents", seed, "--exclude", long),
         "short": cluster.shuffle("documents", seed, "--exclude", short),
     }
