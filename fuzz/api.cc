@@ -1,4 +1,5 @@
-// A team's requests to a coordinator without workers: lines of METHOD PATH BODY.
+// A team's requests to a coordinator without workers: lines of METHOD PATH BODY. After an empty
+// first line they are the administrator's, and the cluster is empty.
 #include <nlohmann/json.hpp>
 
 #include "cluster/client/api_client.h"
@@ -6,6 +7,7 @@
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/meta/memory_meta_store.h"
 #include "fuzz/harness.h"
+#include "fuzz/numbers.h"
 #include "sim/fake_disk.h"
 
 namespace eshuf::fuzz {
@@ -25,7 +27,8 @@ Task<> Ask(Scene& scene, std::string_view input) {
   ApiOptions options{.urls = {"http://" + scene.http->address()}, .token = AdminToken(kSecret)};
   ApiClient admin(scene.host, options);
   const nlohmann::json team = {{"name", "team"}};
-  const std::string token = (co_await admin.Post("/v1/teams", team)).at("token");
+  std::string token = options.token;
+  if (!input.starts_with('\n')) token = (co_await admin.Post("/v1/teams", team)).at("token");
   while (!input.empty()) {
     std::string_view line = CutAt(input, "\n");
     const std::string_view method = CutAt(line, " ");

@@ -23,6 +23,12 @@ namespace eshuf::fuzz {
 // Each target defines it. A refusal is a right answer; a crash, a CHECK or a hang is a finding.
 void Fuzz(std::string_view input);
 
+inline void RequireNoViolation(const sim::Outcome& outcome) {
+  if (outcome.violation.empty()) return;
+  fmt::print(stderr, "{}\n", outcome.violation);
+  std::abort();
+}
+
 // The server and its client talk over a simulated network, in simulated time.
 class Scene {
  public:
@@ -35,10 +41,7 @@ class Scene {
     scene.host.Start(scene.StopAfter(client));
     scene.world.Run();
     scene.host.Kill();
-    if (const std::string& violation = scene.world.outcome().violation; !violation.empty()) {
-      fmt::print(stderr, "{}\n", violation);
-      std::abort();
-    }
+    RequireNoViolation(scene.world.outcome());
   }
 
   // Writes the bytes in pieces that arrive apart. The bytes themselves decide where the cuts fall.

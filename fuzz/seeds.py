@@ -3,6 +3,7 @@
 
 import gzip
 import io
+import json
 import struct
 import subprocess
 import sys
@@ -27,8 +28,64 @@ API = [
     b"GET %b/positions?begin=1&end=2&sequence_length=3&from=4" % JOB,
     b"GET %b/segments?token=1" % JOB,
     b'POST %b/export {"path":"s3://a/b","compress":"zstd"}' % JOB,
-    *(b"POST /v1/uploads%b \x0a\x01a\x18\x01" % step for step in (b"", b"/seal", b"/join")),
+    *(
+        b"POST /v1/uploads%b \x0a\x01a\x18\x01" % step
+        for step in (b"", b"/seal", b"/join", b"/repair")
+    ),
+    b"\nGET /v1/backup?page=first\nGET /v1/backup?page=0000000000000001.63\nGET /v1/orphans",
+    b'\nPOST /v1/restore {"sha256":"a","machines":1,"entries":[["catalog/workers","0801"]]}',
+    b'\nPOST /v1/restore {"sha256":"a","first":false,"last":true,"entries":[["catalog/a",1]]}',
 ]
+SUBMIT = b'POST /v1/jobs?wait=5 {"datasets":["a"],"seed":1,%b}\n'
+CLUSTER = [
+    SUBMIT % b'"exclude":["a:3","a:17"]' + b"GET /v1/jobs/$JOB/recipe",
+    SUBMIT % b'"exclude":{"a":[3]},"exclude_hashes":{"a":"ab"}' + b"GET /v1/jobs/$JOB/exclusions",
+    SUBMIT % b'"epoch":1,"after":"$JOB:7"' + SUBMIT % b'"epoch":2,"after":"$JOB","repeat":[1.5]',
+    SUBMIT % b'"weights":[1],"size":"1K-tokens","holdout":0.1,"holdout_by":"content"',
+    b'POST /v1/exclusions {"exclude":{"a":[1,2]}}\n' + SUBMIT % b'"exclude_parts":[$PART]',
+    b"POST /v1/uploads/repair \x8a\x00\x09\x21$UPLOAD",  # A tag of one byte would end the line.
+    b'PUT /v1/workers/m0w0/maintenance {"seconds":9}\nPUT /v1/workers/m1w0/drain\nGET /v1/workers',
+    b"GET /v1/jobs/$JOB/ticket?seconds=9\nGET /v1/jobs/$JOB/shards/shard-00001.bin",
+    b"GET /v1/jobs/$JOB/positions?begin=1&end=9&sequence_length=3\nGET /v1/jobs/$JOB/positions/1",
+    b"GET /v1/jobs/$JOB/positions?begin=1&end=9&from=4\nGET /v1/jobs/$JOB/summary",
+    b"GET /v1/jobs/$JOB/segments?token=1&relay=0&limit=2&failed=1\nGET /v1/jobs/$JOB/manifest",
+    b"POST /v1/datasets/a/keep\nDELETE /v1/datasets/a\nDELETE /v1/jobs/$JOB",
+    b"GET $SIGNED/shard-00000.bin\nCHECK / 3 9 100",
+    *(
+        b"GET $SIGNED/%b?begin=0&end=40&offset=1&run=2&stride=8%b" % (what, more)
+        for what in (b"records", b"tokens/2", b"tokens/4")
+        for more in (b"", b"&numbers=1", b"&band=0,40,0,4")
+    ),
+]
+KEYS = [
+    ["a.txt", "a.txt.bak", "a (1).txt", "backup/a.txt"],
+    ["train-00000-of-00002.jsonl", "train-00001-of-00003-0123456789abcdef.jsonl", "test.jsonl"],
+    ["documents/a.jsonl", "attributes/a.jsonl", "_SUCCESS", "manifest.json", "b.jsonl.part"],
+    ["day=1/part-00000.json", "day=2/part-00001.json", "a+b%21.json"],
+    ["xaa", "xab", "xac"],
+]
+
+
+def listing(keys: list[str]) -> bytes:
+    entry = "<Contents><Key>{}</Key><Size>2</Size><ETag>&quot;e&quot;</ETag></Contents>"
+    return (
+        "<s3:ListBucketResult><EncodingType>url</EncodingType><IsTruncated>true</IsTruncated>"
+        f"<NextContinuationToken>t</NextContinuationToken>{''.join(map(entry.format, keys))}"
+        "<CommonPrefixes><Prefix>_logs/</Prefix></CommonPrefixes></s3:ListBucketResult>"
+    ).encode()
+
+
+def recipe() -> bytes:
+    """Of the dataset that fuzz/cluster.cc loads."""
+    stop = {"epoch": 0, "position": 7, "records": 300, "last_number": 5, "first_number": 0}
+    span = {"consumed": 0, "span": 1}
+    source = {"records": 300, "repeat": 0.9, "excluded": [3], "stops": [stop | span]} | span
+    long_list = {"records": 20_000, "sha256": "ab" * 32}
+    resting = {"records": 50_000, "repeat": 0, "digest": "1", "consumed": 1, "excluded": long_list}
+    mix = {"name": "eshuf-mix-1", "holdout": 0.1, "only_holdout": False, "sources": [source]}
+    fields = {"eshuf_recipe": 1, "seed": "1", "epoch": 1, "shards": 2, "format": "tokens:uint16:0"}
+    named = {"name": "a", "digest": "1267f05a4ff8bbcb", "files": ["a.bin"]}
+    return json.dumps(fields | {"sources": [named], "mix": mix | {"resting": [resting]}}).encode()
 
 
 def masked_crc(data: bytes) -> bytes:
@@ -80,6 +137,17 @@ def megatron() -> tuple[bytes, bytes]:
     return b"MMIDIDX\0\0" + struct.pack("<QBQQ", 1, 8, 4, 5) + arrays, bytes(range(16))
 
 
+def stored_documents() -> list[bytes]:
+    documents = set()
+    for path in Path(__file__).parents[1].glob("tests/stored/*.tar.xz"):
+        with tarfile.open(path) as archive:
+            for member in archive:
+                if "/d-" in member.name and (file := archive.extractfile(member)):
+                    blob = file.read()
+                    documents.add(blob[: struct.unpack("<Q", blob[-16:-8])[0]])
+    return sorted(document for document in documents if len(document) < 1000)
+
+
 def output(eshuf: str, name: str, data: bytes, *flags: str) -> bytes:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "a.bin").write_bytes(data)
@@ -99,6 +167,10 @@ def main() -> None:
     eshuf, folder = sys.argv[1:]
     seeds = {"http": HTTP, "api": API, "input": [], "folder": [], "frames": [], "worker": []}
     seeds["weave"] = [bytes(range(256)) * count + b"\n--\n\x04\x00\x02" for count in (1, 9)]
+    seeds["cluster"] = [*CLUSTER, b'POST /v1/jobs?wait=5 {"recipe":%b}' % recipe()]
+    seeds["listing"] = [listing(keys) for keys in KEYS]
+    seeds["mixture"] = [recipe() + b"\n--\na:3\r\nb/c:d:17\n--\n\x0a\x07\x0a\x01a\x12\x02\x01\x05"]
+    seeds["document"] = stored_documents()
     seeds["snappy"] = [data for _, data in files()]
     for name, data in files():
         zstd = subprocess.check_output(["zstd"], input=data)

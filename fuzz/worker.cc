@@ -47,7 +47,7 @@ class Client {
  private:
   Task<> Call(Host& host) {
     const std::string data = dice_.ConsumeRandomLengthString();
-    const auto kind = dice_.ConsumeIntegralInRange(0, 4);
+    const auto kind = dice_.ConsumeIntegralInRange(0, 5);
     const std::unique_ptr<Message> request = Request(kind, data);
     pb::Claims claims;
     claims.set_scope(kind < 2 ? pb::Claims::READ : pb::Claims::WRITE);
@@ -62,6 +62,7 @@ class Client {
     if (kind == 0) return Stretch<pb::ReadBlob>();
     if (kind == 1) return Stretch<pb::CheckBlob>();
     if (kind == 4) return Load(data);
+    if (kind == 5) return Find();
     blob_.set_owner(kOwner);
     blob_.set_name(std::string(kBlockNamePrefix) + dice_.ConsumeRandomLengthString(300));
     blob_.set_size(Often(data.size()));
@@ -100,13 +101,21 @@ class Client {
     return request;
   }
 
+  std::unique_ptr<pb::FindLeft> Find() {
+    auto find = std::make_unique<pb::FindLeft>();
+    find->set_upload(kOwner);
+    find->set_part(static_cast<uint32_t>(Often(0)));
+    return find;
+  }
+
   std::unique_ptr<pb::LoadUnit> Load(const std::string& data) {
     auto load = std::make_unique<pb::LoadUnit>();
     load->set_upload(kOwner);
     load->mutable_roots()->add_roots(folder_.path);
     load->mutable_roots()->set_signature(proofs_.Roots(load->roots()));
-    load->mutable_format()->set_name(dice_.PickValueInArray(
-        {"lines", "jsonl", "csv", "fixed:3", "fixed:0", "npy", "tfrecord", "webdataset", ""}));
+    load->mutable_format()->set_name(
+        dice_.PickValueInArray({"lines", "jsonl", "csv", "fixed:3", "fixed:0", "npy", "tfrecord",
+                                "webdataset", "", "tokens:uint16:0", "megatron:uint16"}));
     load->mutable_format()->set_extension(
         dice_.PickValueInArray({"txt", "jsonl", "csv", "bin", "npy", "tfrecord", "tar"}));
     load->mutable_format()->set_header(dice_.ConsumeRandomLengthString());

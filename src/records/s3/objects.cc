@@ -40,13 +40,31 @@ S3Request ListingOf(const S3Location& prefix, bool one_level) {
   return request;
 }
 
-struct Page {
-  std::vector<S3Object> objects;
-  std::string next_token;  // Empty on the last page.
-};
+// A key comes before all others that begin with it. The `refusal` of a HEAD has no body, so only
+// that of the listing can give a reason.
+bool IsMissingFromListing(S3Connection& s3, const S3Location& location, const Error& refusal) {
+  S3Request request = ListingOf(location, /*one_level=*/false);
+  request.query["max-keys"] = "1";
+  Result<HttpResponse> response = s3.Run(Try(s3.Send(std::move(request))));
+  if (response.Is(ErrorKind::kDenied)) {
+    throw Error(ErrorKind::kDenied, "{}; listing it failed too: {}", refusal.what(),
+                response.error().what());
+  }
+  if (!location.Zone().empty()) return false;
+  const std::vector<S3Object> objects = ParsePage(response.value().body, location).objects;
+  return objects.empty() || objects.front().location.key != location.key;
+}
 
-Page ParsePage(const HttpResponse& response, const S3Location& prefix) {
-  const XmlAnswer answer = XmlAnswer::Parse(response.body);
+Task<> Delete(S3Connection& connection, const S3Location& location) {
+  Result<HttpResponse> response =
+      co_await Try(connection.Send({.method = "DELETE", .location = location}));
+  if (!response.Is(ErrorKind::kNotFound)) response.ThrowIfFailed();
+}
+
+}  // namespace
+
+S3Page ParsePage(const std::string& body, const S3Location& prefix) {
+  const XmlAnswer answer = XmlAnswer::Parse(body);
   const Xml& xml = answer.root;
   const bool named =
       answer.root_name.starts_with("ListBucket") || answer.root_name.starts_with("ListObjects");
@@ -56,7 +74,7 @@ Page ParsePage(const HttpResponse& response, const S3Location& prefix) {
     if (encoded) std::ranges::replace(key, '+', ' ');
     return {.bucket = prefix.bucket, .key = encoded ? PercentDecode(key) : key};
   };
-  Page page;
+  S3Page page;
   for (const auto& [name, entry] : xml) {
     if (name == "Contents") {
       page.objects.push_back(MakeObject(location_of(TextAt(entry, "Key")), TextAt(entry, "Size"),
@@ -74,29 +92,6 @@ Page ParsePage(const HttpResponse& response, const S3Location& prefix) {
   if (page.next_token.empty() && !truncated.empty()) throw NotS3(prefix);
   return page;
 }
-
-// A key comes before all others that begin with it. The `refusal` of a HEAD has no body, so only
-// that of the listing can give a reason.
-bool IsMissingFromListing(S3Connection& s3, const S3Location& location, const Error& refusal) {
-  S3Request request = ListingOf(location, /*one_level=*/false);
-  request.query["max-keys"] = "1";
-  Result<HttpResponse> response = s3.Run(Try(s3.Send(std::move(request))));
-  if (response.Is(ErrorKind::kDenied)) {
-    throw Error(ErrorKind::kDenied, "{}; listing it failed too: {}", refusal.what(),
-                response.error().what());
-  }
-  if (!location.Zone().empty()) return false;
-  const std::vector<S3Object> objects = ParsePage(response.value(), location).objects;
-  return objects.empty() || objects.front().location.key != location.key;
-}
-
-Task<> Delete(S3Connection& connection, const S3Location& location) {
-  Result<HttpResponse> response =
-      co_await Try(connection.Send({.method = "DELETE", .location = location}));
-  if (!response.Is(ErrorKind::kNotFound)) response.ThrowIfFailed();
-}
-
-}  // namespace
 
 bool AreSameEtag(std::string_view one, std::string_view other) {
   const auto strong = [](std::string_view etag) {
@@ -135,7 +130,7 @@ void ForEachObject(const S3Location& prefix, bool one_level,
   S3Request request = ListingOf(prefix, one_level);
   const S3Connection::Lease s3 = S3Connection::Borrow();
   while (true) {
-    const Page page = ParsePage(s3->Run(s3->Send(request)), prefix);
+    const S3Page page = ParsePage(s3->Run(s3->Send(request)).body, prefix);
     for (const S3Object& object : page.objects) take(object);
     if (page.next_token.empty()) return;
     if (std::exchange(request.query["continuation-token"], page.next_token) == page.next_token) {

@@ -19,6 +19,14 @@ struct S3Object {
   std::string etag;  // With its quotes.
 };
 
+struct S3Page {
+  std::vector<S3Object> objects;
+  std::string next_token;  // Empty on the last page.
+};
+
+// Of a listing.
+S3Page ParsePage(const std::string& body, const S3Location& prefix);
+
 // Listings and gateways differ in quotes, in the case of letters, and in the mark of a weak ETag.
 bool AreSameEtag(std::string_view one, std::string_view other);
 
