@@ -125,6 +125,13 @@ def test_a_line_break_after_a_backslash_ends_no_row(shuffler, name, header, flag
             assert "backslash" in shuffler.refusal(table(name, header, row, place), *flags)
 
 
+@pytest.mark.parametrize("rows", [9, 200_000])
+@pytest.mark.parametrize("end", [b"\n", b""])
+def test_a_torn_last_row_is_found_without_a_final_line_feed(shuffler, rows, end):
+    text = b"".join(b"%d\tsome words\n" % number for number in range(rows))
+    assert "backslash" in shuffler.refusal({"a.tsv": text + b"7\tfirst\\\nsecond" + end})
+
+
 @pytest.mark.parametrize(("name", "header", "flags"), TABLES)
 def test_a_whole_row_may_end_with_a_backslash(shuffler, name, header, flags):
     for place in (0, 4, 9):

@@ -56,12 +56,13 @@ class LinesCutter final : public Cutter {
   void Cut(Window& window) override {
     std::string_view text = window.pending();
     if (tsv_ && guessed()) {
-      const UntornLines lines = FindTornLine(text, window.at_end());
+      const bool ended = window.at_end() && text.ends_with('\n');  // A missing LF is yet to come.
+      const UntornLines lines = FindTornLine(text, ended);
       if (lines.torn) {
         FollowQuotes(text.substr(0, text.find('\n', lines.bytes) + 1), window.offset());
         RefuseTornRow(window.offset() + lines.bytes, as_quoted_);
       }
-      const UntornLines unescaped = FindEscapedBreak(text, window.at_end());
+      const UntornLines unescaped = FindEscapedBreak(text, ended);
       if (unescaped.torn)
         Refuse(window.offset() + unescaped.bytes,
                "{}. If its fields are quoted, use --format tsv:quoted, or without a header "
