@@ -37,6 +37,9 @@ constexpr int kSlowdownMax = 8;
 // One such verdict keeps a slow machine a suspect for about 20 s, and so out of the next jobs.
 constexpr double kScoreForLateRuns = 4;
 
+// This makes no suspect. In a crowd, the next job soon shows whether it was only a hiccup.
+constexpr double kScoreForWarning = 1;
+
 // A task in waves goes on when it is not waited for, and so shows whether its worker has recovered.
 // It has a quarter of a lap for that, so that even a short job warns the next.
 constexpr Duration kHiccupMax = 15s;
@@ -295,6 +298,12 @@ void Lateness::KeepWithinBudget(Crew::Verdicts& late) {
   std::erase_if(late, [](const auto& one) { return one.second == Late::kNothing; });
 }
 
+double Lateness::ScoreForLateRuns(WorkerId worker) const {
+  if (waves_ > 0) return crew_->HasRelapsed(worker) ? kScoreForLateRuns : 0;
+  const bool was_warned = fleet_.roster.ScoreOf(worker) >= kScoreForWarning / 2;
+  return crew_->crowded() && !was_warned ? kScoreForWarning : kScoreForLateRuns;
+}
+
 // Every coordinator sees silence for itself, and sees it end. The few pullers of a small job are
 // poor witnesses against a source.
 void Lateness::Charge(const Crew::Verdicts& late) {
@@ -302,8 +311,7 @@ void Lateness::Charge(const Crew::Verdicts& late) {
       std::min(1.0, kPullersForEachVote * pullers_ / (crew_->Eligible().size() + 1) / 2);
   for (const auto [worker, with] : late) {
     if (with == Late::kPulls && crew_->LateWith(worker) < with) {
-      const bool may_be_hiccup = waves_ > 0 && !crew_->HasRelapsed(worker);
-      charges_[worker] += may_be_hiccup ? 0 : weight * kScoreForLateRuns;
+      charges_[worker] += weight * ScoreForLateRuns(worker);
     } else if (with == Late::kWaves) {
       const Duration passed = std::min(fleet_.host.Now() - judged_, kStatusWait);
       const Duration hiccup = std::min(paces_.UsualLap() / 4, kHiccupMax);

@@ -45,6 +45,7 @@ class Lateness {
   Crew::Verdicts Verdicts();
   void SpreadOverMachines(Crew::Verdicts& late) const;
   void KeepWithinBudget(Crew::Verdicts& late);
+  [[nodiscard]] double ScoreForLateRuns(WorkerId worker) const;
   void Charge(const Crew::Verdicts& late);
 
   Fleet fleet_;
