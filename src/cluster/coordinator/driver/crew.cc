@@ -12,6 +12,9 @@ namespace {
 constexpr int kWaitForEachRest = 4;
 constexpr int kRestGrowthsMax = 2;
 
+// Pulls end in bunches, so even a slow task seems to keep up with the waves for a moment.
+constexpr Duration kKeepingUpMin = 2s;
+
 // Workers that are late together are on a slow machine, which would also be slow to serve their
 // runs. Those would otherwise be moved only after they have held up every puller.
 Crew::Verdicts WithRunsOfSlowMachines(const Roster& roster, Crew::Verdicts verdicts) {
@@ -201,8 +204,9 @@ void Crew::Review(const Verdicts& verdicts) {
     if (is_new) late.until = now + (growth * (is_relapse ? std::max(rest, rest_for(1s)) : rest));
     late.is_behind |= with == Late::kWaves;
     // If it keeps up after all, it loses nothing by not being waited for.
-    if (with == Late::kWaves && late.with < with) {
-      late.until = std::max(late.until, now + (growth * kRestAfterFailure));
+    if (with == Late::kWaves) {
+      const Duration stay = late.with < with ? growth * kRestAfterFailure : kKeepingUpMin;
+      late.until = std::max(late.until, now + stay);
     }
     Late& known = late.with;
     if (with != known) ++generation_;

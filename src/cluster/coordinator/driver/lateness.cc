@@ -121,6 +121,7 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool r
     if (with == Late::kSigns || (with == Late::kWaves && crew_->LateWith(worker) < with)) {
       paces_.Forget(worker);
     }
+    if (with == Late::kWaves) behind_.insert(worker);
   }
   judged_ = now;
   return late;
@@ -247,6 +248,12 @@ void Lateness::MeasurePaces(std::span<const Attempt* const> under_way) {
       paces_.Forget(attempt->worker);
     }
   }
+  // One that is taken back would otherwise be late again for the time that it has already lost.
+  std::erase_if(behind_, [this](WorkerId worker) {
+    const bool is_back = crew_->LateWith(worker) < Late::kWaves;
+    if (is_back) paces_.Forget(worker);
+    return is_back;
+  });
   const Duration open_for = std::min(paces_.UsualLap() / waves_ * waves_open_, kPatienceMax);
   paces_.Follow(under_way, fleet_.host.Now(), kPaceMemoryMin + open_for + (2 * Patience()));
   const std::deque<Duration>& for_runs = waits_[pb::TaskId::PARTITION];

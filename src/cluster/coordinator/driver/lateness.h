@@ -56,6 +56,7 @@ class Lateness {
   uint32_t waves_open_;
   bool has_stand_ins_ = false;
   WavePaces paces_;
+  std::set<WorkerId> behind_;             // With the waves.
   Duration wave_time_{};                  // As it would be if nobody held the waves up.
   std::map<WorkerId, Duration> arrears_;  // With their runs, in waves. Less than none is a lead.
   Instant began_;
