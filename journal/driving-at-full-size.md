@@ -79,4 +79,11 @@ Each commit had one fresh cluster for each test, in turn, on 32 quiet cores. The
 | its large job alone | 2.1, 2.2, 2.1 | 2.7, 4.1, 2.7 |
 
 Both times that a wide job was the first on a fresh machine, it was slow: 21.1 s here, and 69 s on 12 cores at 0069f54, whose next job took 12.6.
-The crowd's large job is slower. News was gathered as for 800 workers, although only 32 of them get tasks there. It now goes by those, which has not been timed.
+The crowd's large job is slower. News was gathered as for 800 workers, although only 32 of them get tasks there. It now goes by those:
+
+| seconds, three clusters each, in turn | f2080d2 | c431aea9's code |
+|---|---|---|
+| crowd test | 9.7, 7.5, 7.6 | 7.2, 7.1, 7.8 |
+| its large job alone | 2.0 to 2.1 | 1.7 to 1.8 |
+
+That is 1.22 to 1.27 times the ideal. No small job took over 1.23 s, and the largest worker used 47.6 MB.

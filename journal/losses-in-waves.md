@@ -34,7 +34,7 @@ Real machines showed that a slightly slow receiver is the common case, and that 
   not been idle for a while and is 15% slower than all but a few others. Second attempts doubled what counts as usual, which lifted the verdict that had caused them.
 - **A hiccup of a second cost 7 to 10 s.** One verdict made the worker a suspect for half a minute. Now only lateness that lasts adds to the score, second attempts are called off when the first keeps up,
   and each relapse brings four times the rest. With a short memory alone the slow receiver was taken back, and with a long one alone the hiccup lasted, so either may lift a verdict, the short one
-  by a stricter rule.
+  by a stricter rule. That [still flickered](bugs/verdicts-on-receivers-flicker.md).
 - **A disk that became slow near the end** was waited for 14 s, and its second attempts were then starved. A task that gains nothing is now taken to need as long for each open wave: 112 to 94 s.
 - **Each loss made three healthy workers late,** since their pulls from the dead hung. Such a task is now measured afresh.
 
@@ -75,4 +75,3 @@ It costs the coordinator 160 CPU-seconds on a busy machine, 99 of them on its lo
 
 - A loss at the very end costs a whole scan, whatever is done.
 - While blocks are awaited, each search has every worker list all its blocks.
-- Small jobs in a crowd make healthy workers suspects, which then make no runs for the large job.
