@@ -90,3 +90,21 @@ caches, which we could not test on real links. The cost is memory: in one run ea
 We had blamed the CRC, but fewer threads gain more than a faster CRC does, and need no dependency. So the turns are gone. A network's file system needs many reads under way, so
 a reader has nine threads whenever its latest bundle took over 50 ms to read. That is tested with a slowed store, and was not timed on a real mount.
 For Parquet, the faster CRC gains a third, where the aim needs twice the rate.
+
+## The release
+
+The two versions ran in turn, three times each, with Python 3.11. Commit 1cf08e0 stands for 0.3.0.
+
+| `python3 -m bench.` | 0.3.0 | `c8eec0fb` | aim |
+|---|---|---|---|
+| `reading.trainers --records 5000000`: one process, GB/s | 0.43 to 0.45 | 0.68 to 0.78 | 0.8, missed |
+| the cluster's CPU-seconds a GB for 8 ranks of 256 | | 7.2 to 7.7 | |
+| for 512 ranks of 4 | | 14.3 to 17.4, or 1.9, 2.0 and 2.3 times that | 2 times, missed in one run |
+| `reading.folders --records 1000000`: JSON lines, thousand records a second | 37 to 42 | 182 to 228, or 4.95 times by the medians | 5 times, just missed |
+| Parquet rows of 3 kB | 7.2 to 8.0 | 17.4 to 18.2, or 2.3 times | 5 times, missed |
+| `reading.start --replay --ranks 16384 --kinds resume`: seconds until all have a batch | | 5.8 to 6.1 | 20 |
+| `epoch.tokens tokens.bin --tokens 1e9 --dir /dev/shm`: million tokens a second from a cluster; as one rank of 8 | | 254 to 267; 197 to 202 | 100 |
+| from a folder | | 523 to 626; 100 to 120 | 100 |
+
+The larger requests cost more memory than the heap shows. A process that reads all tokens from a cluster peaked at 334 to 368 MB, and one rank of 8 at 165 to 195. In two smaller runs each,
+its heap peaked at 83 MB with requests of 8 MiB and at about 100 with 16, but the process at 212 to 231 and at 275 to 286. We suspect that the allocator keeps freed bodies for each thread, and did not trace it.
