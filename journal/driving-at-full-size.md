@@ -45,6 +45,27 @@ workers and 0.09 on 4,000, which is 8 of the 40 and 2.5 of the 15. At 1 PB, desc
 The simulator's timers and sockets took about 14%, and most of the rest is the calls themselves. A worker must answer every 0.4 s, or it seems silent,
 so the calls cannot get much fewer until jobs notice silence by heartbeats alone.
 
+## Where the time goes in 0.4.0
+
+These are profiles of c431aea9 on a busy machine. They count only the coordinator's turns during the jobs, and each sample in the first row that fits it.
+
+| percent | 120 TB on 4,000 workers: 22 CPU-seconds | 8 jobs of 12 TB: 2.7 CPU-seconds each |
+|---|---|---|
+| the allocator | 28 | 30 |
+| the simulator's timers and sockets | 5 | 3 |
+| listing and describing blocks | 20 | 13 |
+| handling heartbeats | 6 | 4 |
+| the cipher | 4 | 4 |
+| the ends of shards, and the commit | 3 | 10 |
+| judging lateness | 4 | 3 |
+| placing runs, turning waves and taking results | 11 | 14 |
+| admission | 0 | 3 |
+| calls | 14 | 13 |
+
+The targets need a third and a half less, and no row is that large. Merging freed chunks is 12 of the allocator's points, on a heap that the stand-ins share.
+Without glibc's fast bins, three jobs took 7.0 CPU-seconds in place of 8.1, and with a larger thread cache too 6.5, in single runs. One job alone gained nothing from
+the first. Neither was adopted, since a real coordinator has its heap to itself and they were not measured there.
+
 ## Placing
 
 A home is charged the same part of its blocks for each wave. With the old rule, all homes that had too many blocks would have given them away in the first
