@@ -18,6 +18,13 @@ def _start_of(pid: int) -> str | None:
     return None
 
 
+def has_ended(pid: int) -> bool:
+    """With all its threads, the last of which closes its files."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return not _start_of(pid) and len(list(Path(f"/proc/{pid}/task").iterdir())) <= 1
+    return True
+
+
 def wait_until(condition: Callable[[], object], what: str, seconds: float) -> None:
     deadline = time.monotonic() + seconds
     while not condition():

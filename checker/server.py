@@ -13,9 +13,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from checker.daemon import Daemon
+from checker.daemon import Daemon, has_ended, wait_until
 
 SECTOR_BYTES = 512
+PATIENCE_S = 60
 
 # Events in a server's log that show which paths a run has taken, and that its faults were felt.
 PATHS = (
@@ -43,6 +44,20 @@ class Server:
     def start(self) -> None:
         command = [self.program, "node", f"--dir={self.folder}", *self.flags]
         self.node.start(command, self.environment)
+
+    def start_and_wait(self) -> None:
+        def starts() -> int:
+            return self.node.log.read_bytes().count(b'"node_started"')
+
+        earlier = starts()
+        self.start()
+        wait_until(lambda: starts() > earlier, "the node has started", PATIENCE_S)
+
+    def kill(self) -> None:
+        """Returns once its processes have given up their ports."""
+        pids = self.pids()
+        self.node.kill()
+        wait_until(lambda: all(map(has_ended, pids)), "its processes have ended", PATIENCE_S)
 
     def pids(self) -> list[int]:
         command = [str(self.program), "cluster", "status", "--json", f"--dir={self.folder}"]

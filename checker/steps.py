@@ -388,23 +388,23 @@ class Part:
 
     def _reboot(self, fault: str, seconds: float, wipe: bool = False) -> None:
         self._note(fault)
-        self.server.node.kill()
+        self.server.kill()
         time.sleep(seconds)
         if wipe:
             self.server.wipe()
-        self.server.start()
+        self.server.start_and_wait()
 
     def _destroy(self, fault: str, pids: list[int]) -> None:
         """The machine falls silent, and comes back empty. Returns once the cluster has healed."""
         freeze(pids)
         self._note(fault)
         time.sleep(FAULT_S / 4)
-        self.server.node.kill()
+        self.server.kill()
         self.server.wipe()
         self._come_back()
 
     def _come_back(self) -> None:
-        self.server.start()
+        self.server.start_and_wait()
         self._wait_for_healing()
 
     def _wait_for_healing(self) -> None:
