@@ -97,6 +97,7 @@ class FakeStream final : public Stream {
   }
 
   size_t BytesArrived() override {
+    if (!Arrived()) return 0;  // A cut holds back even what is due.
     size_t bytes = 0;
     for (const Pipe::Packet& packet : in_->packets) {
       if (packet.arrives > world_->now()) break;
