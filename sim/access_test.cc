@@ -335,5 +335,29 @@ TEST(Access, AClockThatASecondMachineContradictsJudgesNoToken) {
   }
 }
 
+Task<> RestartCoordinatorsThatHoldARequest(Cluster& cluster) {
+  ++cluster.etcd.quorum_losses;
+  co_await cluster.client.Sleep(500ms);
+  for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
+  co_await cluster.client.Sleep(20s);
+  --cluster.etcd.quorum_losses;
+  for (Server& coordinator : cluster.coordinators) coordinator.Resume(false);
+}
+
+Task<> LoseCoordinatorsAfterTheGreeting(Cluster& cluster, ApiClient& admin) {
+  co_await AddTeam(admin, "t");
+  ApiClient fresh(cluster.client, cluster.Api());
+  TaskGroup faults(cluster.client);
+  faults.Spawn(RestartCoordinatorsThatHoldARequest(cluster));
+  const Instant began = cluster.client.Now();
+  co_await AddTeam(fresh, "u");
+  EXPECT_GT(cluster.client.Now() - began, 20s);
+}
+
+TEST(Access, AClientThatWasOnlyGreetedOutlastsAnOutage) {
+  EXPECT_EQ(Play(1, {.machines = 3, .coordinators = 2}, LoseCoordinatorsAfterTheGreeting).violation,
+            "");
+}
+
 }  // namespace
 }  // namespace eshuf::sim

@@ -52,6 +52,7 @@ void ApiClient::LearnCoordinators(std::string_view addresses) {
 Task<> ApiClient::Greet(size_t index, Signal& ended) {
   const HttpRequest request{.method = "GET", .path = "/healthz"};
   if ((co_await Try(http_.Send(options_.urls[index], request, kFirstAnswerWithin))).ok()) {
+    reached_ = true;
     favourite_ = index;
     favourite_heard_ = host_->Now();
   }
