@@ -29,7 +29,7 @@ To understand the design, read the first entry of each group, in this order.
 | [weaving](weaving.md) | Checking a woven blob by its own CRCs, and merging its notes, frees waves from any limit of memory. |
 | [waves-again](waves-again.md) | Waves with one list of runs, one task for each worker, and one detector of stragglers. |
 | [driving-at-full-size](driving-at-full-size.md) | Placing each wave when it opens, and one call for each worker, let one coordinator drive 1 PB without stalling. |
-| [engine-on-one-machine](engine-on-one-machine.md) | Where cores bind, waves beat two passes, but a tiny job takes a few milliseconds longer. |
+| [engine-on-one-machine](engine-on-one-machine.md) | Where cores bind, 0.4.0 is as fast as 0.3.0 or faster, but a tiny job takes a few milliseconds longer. |
 | [losses-in-waves](losses-in-waves.md) | Repeated waves need the disks and new ones the links, so after a loss they go together. |
 | [reading-woven](reading-woven.md) | What the segments that waves write cost their readers. |
 | [dealing-segments](dealing-segments.md) | Readers go through an epoch together, so a worker must not hold an unbroken stretch of it. |

@@ -26,6 +26,25 @@ For the last row, the pause for counters between jobs was cut from 1.2 s to 0.05
 The wide job of 22.3 s was the first on a fresh machine, like the slow ones [before it](driving-at-full-size.md#what-it-costs-elsewhere). It had the usual user time, but 481
 CPU-seconds in the kernel where the next two had 149 and 129. So that slowness belongs to neither engine.
 
+## The crowd test
+
+```sh
+python3 -m bench.teams.mix mix --workers 800 --records 20000000 --content random --runs 1 --warmups 0 --spread 4 --check-bytes 5e7
+```
+
+These runs were on another such machine, and 50 MB of each job were read back. "New" also has the healer's own line for etcd.
+
+| | old | new |
+|---|---|---|
+| the last of 72 jobs commits, seconds | 9.5, 7.5, 7.3 | 6.9, 6.9, 7.4 |
+| the large job alone | 2.0, 1.9, 1.9 | 1.7, 1.6, 1.7 |
+| the slowest small job | 1.0, 0.9, 1.0 | 1.2, 0.8, 1.7 |
+| making the spare copies | 5.9, 4.2, 3.9 | 4.6, 3.4, 4.7 |
+| pulls, in thousands; none was extra | 107, 108, 107 | 140, 140, 143 |
+| largest worker, MB | 50, 51, 51 | 47, 48, 47 |
+
+The crowd is no slower, but its slowest small job was slower in two of three runs. That was not traced.
+
 ## The wide test on 12 cores
 
 One later job had once taken 16.8 s there, against 13.8. This time the workers of two new clusters were confined to ten cores after their second job, beside two for the metadata.
