@@ -122,6 +122,20 @@ def test_a_backup_that_counts_no_machines_still_waits_for_most(stored, tmp_path)
     stored.run("restore", tmp_path / "backup.json")
 
 
+@pytest.mark.parametrize("stored", [FOLDER / "0.4.0.tar.xz"], indirect=True)
+def test_a_stored_cluster_knows_the_machines_of_its_backup(stored):
+    """Three of today's five machines are too few, since only one of them is in the backup."""
+    stored.flags = ["--workers=5"]
+    stored.up()
+    for worker in stored.workers[:2]:
+        worker.pause()
+    with stored.start("team", "revoke", "vision", stored.names["token"]) as revoke:
+        assert any(b"had at its backup" in line for line in revoke.stderr)
+        stored.workers[0].resume()
+        revoke.communicate()
+    assert revoke.returncode == 0
+
+
 @every_version
 def test_a_stored_epochs_segments_are_made_again_byte_for_byte(stored):
     def segments_of(job):
