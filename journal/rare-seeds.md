@@ -121,3 +121,38 @@ That is one old failure in about 10,000 seeds, and most of the causes were seen 
 **Not found.** A restore was once refused since "only 0 of 0" machines answered, which is what it says if no worker answers at all. Over 6,000 seeds
 of that range did not show it. Of those, 900 left only one worker up during the restore, 500 added a drain, and 300 cut a coordinator off from all
 workers. Nothing showed again either that could be told as one of the three seeds that ran too long.
+
+## Before 0.4.0
+
+182,000 seeds ran on three builds while the last fixes were made. Of those, 2,000 came from each of the three special ranges. Thirteen failed, and none
+with a loss or a wrong answer. Each was replayed on the build where it failed. Each fix was first applied to that build, so that its seed took the same course up to the change.
+
+| seeds | complaint | cause | now |
+|---|---|---|---|
+| 82915 | a job stayed at committing | [it tried every block on a machine that could fetch none](bugs/commit-tries-every-block-in-vain.md) | fixed |
+| 13802 | a job ran too long | [a machine reached only half of the others](bugs/slow-way-round-a-feud.md) | open |
+| 33933 | a download ran too long | [it went through a slow worker](bugs/download-stays-with-slow-worker.md) | open |
+| 79510 | a segment had one copy | It had two. The simulated operator's drains leave no marks, so a restore undid one, and the check still left that machine out. | the operator drains before the backup |
+| 131619, 154736 | the process never ended | On a cut link, the fake network counted bytes as arrived that it would not give. A real socket cannot do that. | it counts none |
+| six | a read ran too long | My new simulated ranks waited in turn for one dead worker, 10 s each. | they stop at the first failure |
+| 164004 | a load ran too long, with no fault | The seed has the slowest links, four copies, and a client without buffers. Its 95 blocks take 53 s, and 8 s with the usual buffers. | unchanged: the seed asks for more than 45 s allow |
+
+### The seeds that were never traced
+
+Their commit was not noted, so I built about 25 commits of that hour, and replayed the three seeds on each. The compiler's cache made that a matter of seconds.
+
+- **21687** fails at `38400115`, and [its cause was still there](bugs/document-waits-for-a-rebooted-worker.md). It had passed for hours only because the dice had shifted.
+- **22221** fails on a commit from before a rebase. It reads an epoch without spares beside a machine that is slow for good, and nothing is rebuilt. From the log,
+  that is the [slow sole holder](bugs/slow-sole-holder.md).
+- **30502** failed on none, so its cause is unknown. Its scenario, ten reboots with notice, passed 600 times with other dice on the old code, and 3,000 times on the new.
+- **"0 of 0"** was [a right refusal with a wrong number](bugs/restore-needs-0-of-0.md).
+
+### Planted bugs in the new mechanisms
+
+There are 13 more patches, and 40 in all. They break woven segments, syncs, shelves, the joining and saving of documents, reading a source again, holder sets, notice,
+exclusions, relays and the holders' caches. They showed two gaps in the simulator.
+
+- No seed read as a rank does, so relays and caches had never met a fault. A fifth of the drawn reads now do, and 8% of seeds have a worker that can relay.
+- A woven segment that is read unchecked failed only one of 1,115 seeds. A scenario now flips a bit in each.
+
+Seeds check neither the number of holder sets nor how soon a leaving machine is emptied, so those patches name the scenarios that do.

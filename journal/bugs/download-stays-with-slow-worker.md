@@ -1,6 +1,6 @@
 # An HTTP download stays with a slow worker
 
-**Found by** the simulator, in one of about 120,000 seeds.
+**Found by** the simulator, in one of 182,000 seeds.
 
 **How it shows.** One machine's link is ten times slower than the others', at 0.2 MB/s. A download of a shard of 8.8 MB passes the 45 s that the simulator allows.
 

@@ -9,7 +9,7 @@ power for 12 s. A small job ends 48 s after the last fault, where the simulator 
 
 **Why it is open.** Whom to blame in such a feud is a guess, and blaming both ends at once can cost a job all its workers. The check stays as it is.
 
-**In waves.** One of about 120,000 later seeds showed it with five machines, of which one could not reach two others. Its first two jobs took 3 s
+**In waves.** Seed 13802, which also fails at `cf7eb051`, showed it with five machines, of which one could not reach two others. Its first two jobs took 3 s
 each. The third blamed four of the five in turn, made suspects of the two innocent ends, and stood at 97% after 45 s.
 
 **Test.** `Waves.LaterJobsGetRoundAFeudAsSoonAsTheFirst` is expected to fail. In its eight runs, the first job takes 3 to 5 s, and the worst of the next
