@@ -148,6 +148,7 @@ To understand the design, read the first entry of each group, in this order.
 | [simulator](simulator.md) | Faults are tied to moments, not to times, and planted bugs show that it notices. |
 | [rare-seeds](rare-seeds.md) | What long sweeps found, and where the simulator itself was wrong. |
 | [fault-testing](fault-testing.md) | Clients are recorded under faults, and the record is checked against the promises. |
+| [promises-checked](promises-checked.md) | Each promise of 0.4.0 and its check. Overlapping faults under 32 teams showed four bugs, and no loss. |
 | [changed-tests-checked](changed-tests-checked.md) | Which changes made tests weaker, and their repair. |
 | [bed-runs](bed-runs.md) | The runs on real machines behind the performance page. |
 | [deep-bed](deep-bed.md) | On 60 real machines one pass takes 59 s and two take 102. Lost packets stalled the waves until more of them were open. |
