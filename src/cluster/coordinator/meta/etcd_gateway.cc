@@ -8,7 +8,6 @@
 #include "runtime/base/base64.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
-#include "runtime/io/rank.h"
 
 namespace eshuf {
 namespace {
@@ -119,19 +118,13 @@ void EtcdGateway::Prefer(size_t member) {
 }
 
 // Leases never wait in line, so that a busy coordinator does not lose its jobs. Its other
-// work has no rank, and so goes before all requests. Background work must not: it stands in line as
-// a request would that came later by its handicap. But the other work can fill all turns for good,
-// so after that time it stands with that. It would only begin again, so it never gives up.
+// work has no rank, and so goes before all requests. Background work would hold up requests if it
+// went before them, and crawl if it went after them, so it has a line of its own. It would only
+// begin again, so it never gives up.
 Task<Semaphore::Permit> EtcdGateway::TurnFor(std::string_view method) {
   if (method.starts_with("lease/")) co_return nullptr;
-  TaskTraits traits = host_->traits();
-  if (traits.priority == Priority::kBackground) {
-    const Duration handicap = HandicapOf(traits.priority);
-    traits.rank = RankAt(host_->Now() + handicap);
-    Result<Semaphore::Permit> turn = co_await Try(
-        Within(*host_, handicap, "etcd", WithTraits(*host_, traits, turns_.Acquire())));
-    if (turn.ok()) co_return std::move(turn.value());
-    co_return co_await WithTraits(*host_, TaskTraits(), turns_.Acquire());
+  if (host_->traits().priority == Priority::kBackground) {
+    co_return co_await background_turns_.Acquire();
   }
   co_return co_await Within(*host_, kEtcdCallPatience, "etcd", turns_.Acquire());
 }

@@ -38,6 +38,7 @@ class EtcdGateway {
   // Each call at once needs a connection, and each new one a TLS handshake. Without a bound, a
   // burst of requests has etcd doing nothing but handshakes for callers that have given up.
   static constexpr size_t kCallsAtOnce = 16;
+  static constexpr size_t kBackgroundCallsAtOnce = 8;  // Beside those.
 
   // `members` are origins, such as "https://HOST:PORT".
   EtcdGateway(Host& host, HttpClient& http, std::vector<std::string> members);
@@ -95,6 +96,7 @@ class EtcdGateway {
   HttpClient* http_;
   std::vector<std::string> members_;
   Semaphore turns_;
+  Semaphore background_turns_{kBackgroundCallsAtOnce};
   Duration usual_latency_{};
   std::optional<size_t> preferred_;
   Instant next_return_;  // To the preferred one.

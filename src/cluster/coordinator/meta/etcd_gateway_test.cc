@@ -21,9 +21,7 @@ class EtcdLineTest : public testing::Test {
  protected:
   EtcdLineTest() {
     serving_.Spawn(ServeHttp(*host_, *listener_, std::bind_front(&EtcdLineTest::Answer, this), {}));
-    for (size_t turn = 1; turn < EtcdGateway::kCallsAtOnce; ++turn) {
-      serving_.Spawn(Call("unanswered"));
-    }
+    TakeTurns(EtcdGateway::kCallsAtOnce - 1, {});
     Add("under-way", {});
   }
 
@@ -31,11 +29,8 @@ class EtcdLineTest : public testing::Test {
     calls_.Spawn(WithTraits(*host_, traits, Call(std::move(name))));
   }
 
-  // With more calls that go first than there are turns. The member answers each, slowly.
-  void KeepBusy() {
-    for (size_t caller = 0; caller < 2 * EtcdGateway::kCallsAtOnce; ++caller) {
-      serving_.Spawn(CallSlowly());
-    }
+  void TakeTurns(size_t count, TaskTraits traits) {
+    for (; count > 0; --count) serving_.Spawn(WithTraits(*host_, traits, CallInVain()));
   }
 
   std::vector<std::string> Served() {
@@ -44,22 +39,20 @@ class EtcdLineTest : public testing::Test {
   }
 
   std::unique_ptr<RealHost> host_ = RealHost::Make();
+  size_t turns_given_back_ = 0;
 
  private:
   Task<> Call(std::string name) { co_await gateway_.Read(std::move(name), nlohmann::json()); }
 
-  Task<> CallSlowly() {
-    while (true) (void)co_await Try(Call("slow"));
+  Task<> CallInVain() {
+    (void)co_await Try(Call("unanswered"));
+    ++turns_given_back_;
   }
 
   Task<> Answer(const HttpRequest& request, HttpReply& reply) {
     const std::string name = request.path.substr(request.path.rfind('/') + 1);
     if (name == "unanswered") co_await Forever();
-    if (name == "slow") {
-      co_await host_->Sleep(20ms);
-    } else {
-      served_.push_back(name);
-    }
+    served_.push_back(name);
     co_await reply.Send(JsonResponse(nlohmann::json::object()));
   }
 
@@ -71,23 +64,19 @@ class EtcdLineTest : public testing::Test {
   TaskGroup calls_{*host_};
 };
 
-TEST_F(EtcdLineTest, ARequestGoesBeforeTheHealerAndAfterTheCoordinatorsOtherWork) {
-  Add("healer", {.priority = Priority::kBackground});
-  Add("request", {.rank = RankAt(host_->Now() + 100ms)});
-  Add("board", {});
-  EXPECT_THAT(Served(), ElementsAre("under-way", "board", "request", "healer"));
-}
-
-TEST_F(EtcdLineTest, TheHealerGoesBeforeARequestThatStandsFarBack) {
+TEST_F(EtcdLineTest, ARequestGoesAfterTheCoordinatorsOtherWorkAndDoesNotWaitForTheHealer) {
+  TakeTurns(100, {.priority = Priority::kBackground});
   Add("request", {.rank = RankAt(host_->Now() + 1min)});
-  Add("healer", {.priority = Priority::kBackground});
-  EXPECT_THAT(Served(), ElementsAre("under-way", "healer", "request"));
+  Add("board", {});
+  EXPECT_THAT(Served(), ElementsAre("under-way", "board", "request"));
+  EXPECT_EQ(turns_given_back_, 0);
 }
 
-TEST_F(EtcdLineTest, TheHealerGetsATurnAlthoughOtherWorkKeepsTheLineFull) {
+TEST_F(EtcdLineTest, TheHealerDoesNotWaitForOtherWork) {
+  TakeTurns(100, {});
   Add("healer", {.priority = Priority::kBackground});
-  KeepBusy();
-  EXPECT_THAT(Served(), ElementsAre("under-way", "healer"));
+  EXPECT_THAT(Served(), testing::UnorderedElementsAre("under-way", "healer"));
+  EXPECT_EQ(turns_given_back_, 0);
 }
 
 // Of a member whose values are so wide that it cannot send 100 of them in time.
