@@ -37,12 +37,15 @@ void Agenda::Drop(Holding holding) {
   answered_.NotifyAll();
 }
 
-// Until a look has told better, a holding is taken to need the most urgent copy that it can.
+// From a change of the workers until its next look, a holding is taken to need the most urgent copy
+// that it can. If new ones were too, a steady stream of them would put off the others for good.
 void Agenda::Enqueue(Holding holding, Lane lane) {
-  const Urgency of_epoch = draining_ ? Urgency::kLeavingSegment : Urgency::kLargeEpoch;
-  const Urgency at_most = holding.kind == Holding::kEpoch ? of_epoch : Urgency::kLeavingBlock;
-  lines_[static_cast<size_t>(lane)].emplace(findings_.at(holding).put_off.value_or(at_most),
-                                            holding);
+  const Finding& finding = findings_.at(holding);
+  Urgency urgency = finding.in_doubt_ ? Urgency::kLeavingBlock : Urgency::kDataset;
+  if (holding.kind == Holding::kEpoch) {
+    urgency = finding.in_doubt_ && draining_ ? Urgency::kLeavingSegment : Urgency::kLargeEpoch;
+  }
+  lines_[static_cast<size_t>(lane)].emplace(finding.put_off.value_or(urgency), holding);
   enqueued_[static_cast<size_t>(lane)].NotifyAll();
 }
 
@@ -77,6 +80,7 @@ void Agenda::Reconsider(bool draining) {
   }
   for (auto& [holding, finding] : findings_) {
     finding.put_off.reset();
+    finding.in_doubt_ = true;
     if (finding.due_ && !finding.busy_) Enqueue(holding, finding.listed.lane);
   }
 }
@@ -94,6 +98,7 @@ bool Agenda::TryToBegin(Finding& finding, Lane lane) {
   } else {
     finding.answering_ = std::exchange(finding.due_, std::nullopt);
     finding.busy_ = finding.answering_.has_value();
+    finding.in_doubt_ &= !finding.busy_;
   }
   return finding.busy_;
 }

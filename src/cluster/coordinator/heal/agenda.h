@@ -99,6 +99,7 @@ class Finding {
 
   std::optional<uint64_t> due_;        // The number of the request that it is in line for.
   std::optional<uint64_t> answering_;  // The same for the look that is under way.
+  bool in_doubt_ = false;              // The workers have changed since its last look began.
   bool tidying_due_ = false;
   bool busy_ = false;
   bool dropped_ = false;
@@ -126,7 +127,7 @@ class Agenda {
   // Asks for a look at each holding whose blobs are not what an earlier look found.
   void Compare(const Stock& stock);
 
-  // After a change of the workers, any holding may need an urgent copy.
+  // After a change of the workers, any known holding may need an urgent copy.
   void Reconsider(bool draining);
 
   // Whether a holding that may need a more urgent copy waits in the lane.

@@ -65,6 +65,7 @@ class Rounds {
     damaged_ = co_await ReadDamaged(*meta_);
     co_await TakeStock();
     co_await ListHoldings();
+    agenda_->Reconsider(AnyDrains());
     TaskGroup tasks(*host_);
     tasks.Spawn(Repeat(kBoardPeriod / 2, [this] { return FollowJobs(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowCatalog(); }));
@@ -204,6 +205,12 @@ class Rounds {
     return {roster_->generation(), damaged, graces};
   }
 
+  [[nodiscard]] bool AnyDrains() const {
+    return std::ranges::any_of(roster_->members(), [](const auto& entry) {
+      return entry.second.live && entry.second.drains();
+    });
+  }
+
   Task<> FollowFleet() {
     const Duration pause = kStockPause + (kStockPauseForEachOwner * healer_.stock.owners().size());
     if (StateOfFleet() != state_ || host_->Now() > healer_.stock.begun() + pause) {
@@ -219,9 +226,7 @@ class Rounds {
     const bool changed = std::exchange(state_, state) != state;
     if (changed) {
       ++healer_.fleet_changes;
-      agenda_->Reconsider(std::ranges::any_of(roster_->members(), [](const auto& entry) {
-        return entry.second.live && entry.second.drains();
-      }));
+      agenda_->Reconsider(AnyDrains());
     }
     const uint32_t possible = roster_->CopiesWritable(coordinator_->options.DocumentCopies());
     const RoomByRack room = RoomInRacks(*roster_);

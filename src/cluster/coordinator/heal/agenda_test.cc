@@ -1,0 +1,67 @@
+#include "cluster/coordinator/heal/agenda.h"
+
+#include <gmock/gmock.h>
+
+#include <memory>
+#include <vector>
+
+#include "runtime/io/real_host.h"
+
+namespace eshuf {
+namespace {
+
+using testing::ElementsAre;
+
+// During a drain, the look at epoch 1 has made way for others.
+class AgendaTest : public testing::Test {
+ protected:
+  AgendaTest() {
+    Add(Holding::kEpoch, 1);
+    agenda_.Reconsider(/*draining=*/true);
+    const Holding epoch = host_->Run(agenda_.Begin(Lane::kSmall));
+    agenda_.Find(epoch)->put_off = Urgency::kSmallEpoch;
+    agenda_.AskForLook(epoch);
+    agenda_.End(epoch);
+  }
+
+  void Add(Holding::Kind kind, uint64_t id) { agenda_.Note({kind, OwnerId(id)}, {}); }
+
+  std::vector<uint64_t> LookAtAll() {
+    std::vector<uint64_t> ids;
+    while (agenda_.looks_due() > 0) {
+      const Holding holding = host_->Run(agenda_.Begin(Lane::kSmall));
+      agenda_.End(holding);
+      ids.push_back(holding.owner);
+    }
+    return ids;
+  }
+
+  std::unique_ptr<RealHost> host_ = RealHost::Make();
+  Agenda agenda_;
+};
+
+TEST_F(AgendaTest, NewEpochsDoNotPutOffTheCopiesOfOlderOnes) {
+  Add(Holding::kEpoch, 2);
+  EXPECT_FALSE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kSmallEpoch));
+  EXPECT_THAT(LookAtAll(), ElementsAre(1, 2));
+}
+
+TEST_F(AgendaTest, NewDatasetsPutOffOnlyTheCopiesOfEpochs) {
+  Add(Holding::kDataset, 2);
+  EXPECT_FALSE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kDataset));
+  EXPECT_THAT(LookAtAll(), ElementsAre(2, 1));
+}
+
+TEST_F(AgendaTest, AHoldingMayBeUrgentFromAChangeOfTheWorkersUntilItsNextLook) {
+  agenda_.Reconsider(/*draining=*/true);
+  EXPECT_TRUE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kDataset));
+  Add(Holding::kDataset, 2);
+  agenda_.Reconsider(/*draining=*/true);
+  EXPECT_TRUE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kLastCopy));
+  EXPECT_THAT(LookAtAll(), ElementsAre(2, 1));
+  for (const auto& [holding, finding] : agenda_.all()) agenda_.AskForLook(holding);
+  EXPECT_FALSE(agenda_.WaitsBefore(Lane::kSmall, Urgency::kDataset));
+}
+
+}  // namespace
+}  // namespace eshuf
