@@ -205,6 +205,22 @@ def test_a_source_that_will_not_do_is_named_until_it_is_mended(start_cluster, tm
     assert_epoch(team, old, 1, RECORDS[:20_000])
 
 
+def test_a_cache_that_cannot_be_read_again_holds_up_no_drain(start_cluster, source, tmp_path):
+    cluster = start_cluster(workers=5)
+    cluster.run("dataset", "add", "data", source, "--cache")
+    source.rename(tmp_path / "away")
+    lost, drained = fullest(cluster, 2)
+    empty(cluster, [lost])
+    wait_until(lambda: state(cluster) == "damaged", "the source is missed")
+    left = names(blocks(cluster.workers))
+
+    cluster.run("drain", drained.name, "--wait")
+    empty(cluster, [drained])
+    assert names(blocks(cluster.workers)) == left
+    (tmp_path / "away").rename(source)
+    shuffle_and_check(cluster, 1)
+
+
 def test_a_repeated_load_moves_a_cache_to_its_files(start_cluster, source):
     cluster = start_cluster()
     cluster.run("dataset", "add", "data", source, "--cache")

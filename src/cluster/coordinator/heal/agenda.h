@@ -77,6 +77,7 @@ class Finding {
   int looks_that_only_listed = 0;   // In a row.
   std::optional<int64_t> revision;  // Of the record that it read.
   bool failing = false;
+  bool only_source_left = false;  // All else is done, so `left` holds even if it is failing.
   std::vector<std::pair<WorkerId, uint64_t>> stored_bytes;
   std::vector<OwnerId> sources;  // The datasets of an epoch that has lost segments.
 

@@ -127,6 +127,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   Host& host = healer.coordinator.host;
   const std::function<bool()> fleet_has_changed = WatchFleet(healer);
   finding.put_off.reset();
+  finding.only_source_left = false;
   HealingPlan plan;
   Result<Sight> seen = co_await Try(SeeAndPlan(healer, holding, plan));
   if (seen.Is(ErrorKind::kUnavailable))
@@ -167,6 +168,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.looks_that_only_listed = mended.only_listed ? finding.looks_that_only_listed + 1 : 0;
   bool changed = mended.changed || mended.put_off;
   if (!changed && has_source && plan.left.blobs_lost > 0) {
+    finding.only_source_left = true;
     changed = co_await RereadLostBlocks(healer.coordinator, holding, sight.inventory, sight.survey);
   }
   const bool rearranges = MustRearrange(healer, finding, plan);

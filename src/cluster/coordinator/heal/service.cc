@@ -270,7 +270,7 @@ class Rounds {
     std::set<WorkerId>& needed = left.needed.workers;
     for (const auto& [holding, finding] : agenda_->all()) {
       left.Add(finding.left);
-      if (!finding.failing) continue;
+      if (!finding.failing || finding.only_source_left) continue;
       left.needed.on_all_silent = true;
       const std::vector<WorkerId>& holders = healer_.stock.Of(holding.owner).workers;
       needed.insert(holders.begin(), holders.end());
