@@ -56,13 +56,29 @@ At commit 4d465094, `full_job --workers 4000 --gb-each 250 --no-faults --upkeep`
 | making spares | 59 | 50 | 0.27 s | 2.0 GB | 4.8 |
 | the coordinator's restart | 39 | 16 | 0.28 s | 1.9 GB | 3.1 |
 | healing one worker | 68 | 24 | 0.26 s | 2.4 GB | 9.3 |
-| healing a tenth | unfinished | | | | 45 |
+| healing a tenth | see below | | | | 45 |
 | evening out a new tenth | not reached | | | | 83 |
 | removing the dataset, whose epoch stays | not reached | | | | 1.7 |
 
 The run was stopped after about ten minutes of healing a tenth, when the whole simulation had grown to 30 GB. It was then adding up a new document's sets.
 Those deletions took 400,000 strays in a pass. With 150,000, their stall at 120 TB fell from 0.51 s to 0.15 s, and 1 PB was not run again.
 On 4,000 workers, the first check of 120 TB takes 10.3 CPU-seconds, and took 22.5.
+
+## Whose 30 GB it was
+
+The same run with `--loaded`, at c431aea9, was given up to 40 GB, and counted what the simulator itself holds. Healing a tenth then finished.
+
+| healing a tenth | 120 TB on 800, without an epoch | 1 PB on 4,000 |
+|---|---|---|
+| simulated seconds, with 15 of grace | 42 | 186 |
+| the coordinator's CPU-seconds (on the loop) | 27 (13) | 480 (201) |
+| its longest stall | 0.04 s | 0.45 s |
+| its heap | 0.28 GB | 2.6 GB |
+| the whole simulation before the step, and at its peak | 1.9 and 3.5 GB | 15 and 31 GB |
+| of that, versions of documents that the stand-ins never free | 0.9 GB | 10 GB |
+
+So the memory was the simulator's. The coordinator's limit is its loop: at 1 PB that needs about as long as the simulated seconds, which leave it out.
+The same run measured the smaller passes of deletion, whose stall at 1 PB is now 0.12 s.
 
 ## Wrong guesses
 
@@ -78,6 +94,7 @@ On 4,000 workers, the first check of 120 TB takes 10.3 CPU-seconds, and took 22.
 - Each change of holders saves the whole document, of 1.4 GB for 1 PB, to three workers and all shelves. A document of changes beside it would be a new stored format.
 - One lost worker causes about nine surveys of each dataset and epoch. They are cheap for the coordinator, but each has the workers read the end of every blob.
 - Each seal still costs the loop time for every worker, and each first grant lists them all.
+- Evening out gives a slow worker its full share. A worker's score fades within a minute once it has no tasks, so to skip suspects would only delay that.
 - Evening out reads every block on the loop, in short steps, and moves one in a call.
 - A worker's very first heartbeat regroups all machines, which adds up to about 8 CPU-seconds for 4,000 new workers.
 - A repeated load that repairs, and a restore from before a join, each read the whole document once for every part.
