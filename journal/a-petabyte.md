@@ -78,6 +78,7 @@ The same run with `--loaded`, at c431aea9, was given up to 40 GB, and counted wh
 | of that, versions of documents that the stand-ins never free | 0.9 GB | 10 GB |
 
 So the memory was the simulator's. The coordinator's limit is its loop: at 1 PB that needs about as long as the simulated seconds, which leave it out.
+The loss of 401 workers at once took all copies of 30,749 blocks and segments, as [is to be expected](few-sets-of-holders.md) beyond two machines.
 The same run measured the smaller passes of deletion, whose stall at 1 PB is now 0.12 s.
 
 ## Wrong guesses

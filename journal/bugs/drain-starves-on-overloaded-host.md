@@ -31,6 +31,11 @@ epochs that the drain waited for stayed behind them. In 90 s, the healer made 1,
 
 These are single runs on a machine whose load was 70 to 100. With `--cache`, 20 machines and eight cores, the drain had not ended after 420 s, and now took 30 s.
 
+Release 0.3.0 took 108 s in one run of its own drill at these sizes. That drill's load is not the same.
+
+Without a load, two of eight workers with 2,000 small epochs drain in 11 to 18 s in five runs, and took 26 s in one run of 0.3.0. Healing after the loss of two more took 21 to 24 s
+in four runs and 95 s in one, which was not traced, against 51 s.
+
 **Wrong guesses.** The trickle beside large jobs, and the shelves' one turn at their disk. Neither took a tenth of the time.
 
 **Tests.** `EtcdLineTest` and `AgendaTest`. The simulator has no line for etcd.
