@@ -172,3 +172,63 @@ Both sent 1.07 bytes for each, against 1.01 with 256 MB. My guess is that the la
 13. On 200 machines with the same data on each: does the time still follow the links? Pieces and each flow's share of a queue shrink with the width, and the projection to 800 rests on it.
 14. On 60 machines, with the final code in turn with 0.3.0: the figures alone, in a crowd and with a tenth lost. So far the victims were only frozen, so their kernels still
     answered, and those epochs were not read back. Is it the same when the machines are really gone?
+
+### Text and single faults, on 20 machines
+
+Commit c431aea9 and 0.3.0 ran on the same machines. The runs on prose alternated. For the incompressible lines, all runs of one program came before those of the other.
+One epoch of prose of each was read back, and the rest were checked by their commits.
+
+| seconds | 0.3.0 | c431aea9 |
+|---|---|---|
+| prose; the links allow 24.3 | 49.3, 49.6, 49.5 | 28.2, 29.9, 28.3 |
+| all its copies; reading by HTTP; by `cat` | 79.3; 40.4; 36.4 | 59.2; 36.6; 32.9 |
+| prose, one link of a tenth | 53.4, 52.6 | 30.7, 30.7 |
+| prose, one disk of a tenth | 52.1, 52.8 | 38.6, 35.7 |
+| incompressible, on other machines, after a first job | 101.2 | 66.4, and the first 75.0 |
+| one killed at the start, and halfway | 120.7, 128.6 | 90.8, 82.0 |
+| paused | 141.7, 145.0 | 87.6, 96.9 |
+| slow cores | 137.7, 132.9 | 82.0, 84.5 |
+
+Prose takes 1.16 to 1.23 times its limit, and so misses 1.15. In the slowest run the links carried 37 MB/s for most of the job, but dipped together four times, to between 21 and 33. The first read and
+the last write add about 2 s, which weighs twice as much as in a job of 52 s.
+
+The 66 s are a miss too. Two of those machines had lost as much processor time to their hosts as they had used, and one of them was judged late again and again.
+
+### Power losses
+
+All 23 machines lost power four times, at c431aea9: just after a load and just after a commit, each with workers of 64 MB and 0.5 GB of data, and with workers of 1 GB and 1 GB of data.
+The processes were killed at the confirmation, and the power went within a few seconds. At each commit, two machines also lost their disks, before any spare existed.
+Both datasets gave an epoch, and every shard of both epochs matched its manifest. In the first trial we also wrote a file without a sync on each machine. All 23 were lost, and no blob changed.
+
+### Spark
+
+8 machines of 4 cores had 46 GB of prose, and 2 GB each for the engine and the page cache. The first had 2 GB more, for Spark's driver. Each engine got 1.2 GB. Links and disks had no caps.
+Each turn began with a warm-up, whose time is in brackets. eshuf stores its output compressed and synced, and Spark does neither.
+
+| turn | eshuf's load | eshuf | Spark with lz4 | its partitions for each core |
+|---|---|---|---|---|
+| 1 | 38.3 | 11.4 (12.2) | 41.3 (51.3) | 24 |
+| 2 | 33.1 | 10.5 (22.8) | 53.3 (63.3) | 12 |
+| 3 | 32.6 | 10.5 (11.0) | 46.8 (54.9) | 24 |
+| 4 | 41.8 | 23.5 (38.3) | 52.5 (58.0) | 24 |
+
+By the medians of Spark's better setting, that is 4.1 times, and misses the goal of 5. With its load, eshuf's first epoch is no faster than Spark's. In the quick runs each machine sent 250 MB/s, and the busiest
+used three of its four cores, tunnels included. During the last turn, one machine's host took 730 CPU-seconds from it while it used 810. That cost Spark an eighth, and doubled eshuf's time.
+
+### 200 machines
+
+Each had 2 GB, so the links allow 54 s. The load took 57 s before the caps. The jobs were checked by their commits.
+
+| workers | waves | bytes a piece, calculated | seconds | CPU-seconds a GB | sent |
+|---|---|---|---|---|---|
+| 256 MB, c431aea9 | 384 | 26 kB | 96.9, 99.9 | 36, 37 | 1.08, 1.09 |
+| 256 MB, a trial with larger waves that is not in the history | 128 | 78 kB | 94.4 | 29 | 1.07 |
+| 850 MB, c431aea9 | 77 | 130 kB | 76.8, 75.8 | 24, 23 | 1.12 |
+
+**The time does not follow the links there.** I blamed the small pieces, but three times larger ones saved only processor time. All links dip together. With 256 MB the mean link carried 22 MB/s in
+the median second, and never over 35. With 850 MB it carried 35 in the median second, but under 15 in a tenth of them, and 8% of what was sent was lost in the links' queues.
+So more memory helps because it holds more seconds of waves, which carry the others over one machine's stall.
+
+In each job three to seven workers were judged late, among them those whose hosts took most of their cores, up to 1.2 of 2. At any time about 20 machines lost over half a core.
+Those stalls are my best explanation, but it is not proved: over stretches of 8 s, the worst machine's stolen time did not predict the rate, and we had no steady machines to compare.
+0.3.0 was not run at this width. The next thing to try is to let runs for a receiver that is behind go to disk, so that the others need not wait for it.

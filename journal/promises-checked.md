@@ -79,7 +79,6 @@ With 32 and 200 workers, those datasets were too small for waves, and most aimed
 | 10 | 12 | no | 107 | 5,596 | Stopped in its last fault, for lack of disk space. No violation until then |
 | 11 | 20 | yes | 137 | 6,082 | Passed: 53,904 requests, 52 starts in waves, 76 changed sources, 108 million tokens |
 | 12 | 200 | no | 223 | 6,433 | Passed: 60,493 requests, 124 million tokens |
-| 13 | 9 | no | | | On the release's code, with 40 MB. Its drain took 27 s, and it was still running when this was written |
+| 13 | 9 | no | | | Without the healer's fixes, and with 40 MB. Its drain took 27 s, and it was still running when this was written |
 
-**Runs 4 to 12 had a fix of the healer that the release lacks,** that for the slow drain, and from run 9 on also that for the damaged cache. Runs 10 to 12
-differed from the release by nothing else. So the failures of runs 2 and 7 must be expected of the release.
+Runs 4 to 12 had the healer's fix for the slow drain, and from run 9 on also that for the damaged cache. Runs 10 to 12 had the release's code.
