@@ -124,27 +124,71 @@ each of its part. [The cause](bugs/parts-give-up-sound-copies.md) was not the qu
 
 ## In turn with 0.3.0
 
-`1cf08e0` has that release's speed. These are seconds, as the median and range of three runs.
+`1cf08e0` has that release's speed. These are seconds, as the median and range of three runs. The new program is `ad52407f` for the first ten rows, and
+`c431aea9` for the others. Downloads of text ran out of time twice, so that row joins five old runs and three new ones, of both commits, from two machines.
 
-| | `1cf08e0` | `92599775` | target |
-|---|---|---|---|
-| `shuffle` of 6.1 GB of Parquet; Polars took 2.67 (2.55 to 2.72) | 3.50 (3.42 to 3.54) | **2.05** (2.04 to 2.10), 0.77 of Polars | 0.7 of Polars |
+| input, way | `1cf08e0` | new | its CPU-seconds | target |
+|---|---|---|---|---|
+| incompressible, `dataset add` | 4.54 (4.52 to 4.97) | 2.40 (2.35 to 2.42) | 50 | |
+| the job | 1.83 (1.71 to 2.25) | 1.02 (1.02 to 1.03) | 27 | |
+| `export` | 1.28 (1.24 to 2.63) | 0.91 (0.88 to 0.93) | 21 | 3.75 for the three: **4.33, missed** |
+| `cat` | 2.29 (2.19 to 2.47) | 1.01 (0.85 to 1.35) | 13 | |
+| `verify` | 1.04 (1.03 to 1.08) | 0.57 (0.57 to 0.61) | 10 | |
+| text, `dataset add` | 7.36 (7.31 to 7.47) | 4.04 (3.85 to 4.04) | 104 | |
+| the job | 1.07 (1.04 to 1.09) | 0.69 (0.64 to 0.75) | 16 | |
+| `export` | 2.00 (1.93 to 2.06) | 1.48 (1.44 to 1.50) | 37 | 5.3 for the three: **6.21, missed** |
+| `cat` | 3.16 (2.99 to 3.24) | 1.93 (1.84 to 2.06) | 34 | |
+| `verify` | 8.20 (8.08 to 8.65) | 1.68 (1.60 to 1.72) | 36 | a third: met |
+| text, downloads | 8.12 (8.11 to 9.07) | 2.11 (2.02 to 2.14) | 31 | 2.5 GB/s: 2.9 |
+| incompressible, downloads | 2.69 (2.59 to 2.77) | 0.88 (0.84 to 0.92) | 12 | 5 GB/s: 7.0 |
+| Parquet, `dataset add` | 5.33 (5.25 to 5.59) | 3.35 (3.11 to 3.63) | 85 | |
+| the job | 0.74 (0.70 to 0.75) | 0.46 (0.45 to 0.48) | 9 | |
+| `export` | 9.10 (8.81 to 9.57) | 2.33 (2.24 to 2.44) | 59 | a third: met |
+| `verify` | 6.66 (6.56 to 7.25) | 1.36 (1.27 to 1.37) | 26 | |
+| 1 GB of 8-byte lines, `dataset add` | 1.84 (1.83 to 1.84) | 1.20 (1.14 to 1.24) | 12 | |
+| the job | 1.14 (1.09 to 1.18) | 0.81 (0.77 to 0.83) | 19 | |
+| `export` | 3.30 (2.77 to 3.61) | 0.50 (0.44 to 0.56) | 3 | a third: met |
+| `get` | 2.24 (1.96 to 2.30) | 0.45 (0.40 to 0.50) | 5 | |
+| `shuffle` | 0.64 (0.59 to 0.66) | 0.66 (0.66 to 0.73) | 16 | |
 
-| 300 kB, milliseconds, medians; text / Parquet | `1cf08e0` | `92599775` |
+`cp` and `sendfile` took 0.3 s for the lines. All copies existed 1.4 s after the incompressible job's commit, and 0.6 s after that of text; the old program took 2.9 and 1.5.
+`get` at 6.1 GB, `audit` and single downloads were not timed again.
+
+We had not tuned to the next two inputs: 1 GB of short JSON documents in five files, on three workers of 1 GB. These are medians, old and then new.
+
+| way | gzip, seconds | Parquet, seconds | 300 kB of text, ms | 300 kB of Parquet, ms |
+|---|---|---|---|---|
+| `dataset add` | 1.16, 1.10 | 1.27, 1.24 | 109, 114 | 152, 145 |
+| the job | 0.43, 0.26 | 0.43, 0.25 | 49, 47 | 41, 39 |
+| `export` | 1.01, 0.77 | 2.23, 0.67 | 34, 35 | 76, 68 |
+| `get` | 0.57, 0.36 | 2.24, 0.69 | 22, 22 | 74, 59 |
+| `cat` | 0.51, 0.37 | 3.37, 2.06 | 18, 18 | 70, 64 |
+| `verify` | 1.89, 0.58 | 1.92, 0.61 | 20, 17 | 16, 19 |
+| `shuffle` | 0.70, 0.66 | 1.44, 0.73 | 18, 21 | 73, 75 |
+
+### The peers' settings
+
+Polars 1.44 had run with its defaults, and a shuffle of Parquet took 0.77 of its time. That flattered us. We ran each of these settings once, unchecked and in this order,
+and then the best three times in turn with eshuf, checked. The first runs of prose were also the first to touch the machine's memory. The peers' times leave out their start.
+
+| seconds for 6.1 GB | prose | Parquet, whose files have 3.0 GB |
 |---|---|---|
-| `dataset add` | 112 / 150 | 116 / 156 |
-| the job | 40 / 43 | 43 / 50 |
-| `export` | 34 / 68 | 35 / 70 |
-| `verify` | 17 / 17 | 18 / 19 |
-| `shuffle` | 16 / 58 | 18 / 62 |
+| Polars: defaults; huge pages; those and keeping freed memory; huge pages and streaming | 6.6; 6.0; 2.9; 4.4 | 2.4; 2.7; 2.1; 2.5 |
+| DuckDB 1.5 with huge pages: 16 threads; 32 | 4.8; 4.2 | 3.2; 3.8 |
+| the same with 2 GB: 16 or 8 threads; 4, with which it used up to 3 GB | out of memory; 10.2 | out of memory; 14.7 |
+| the best Polars | 2.87 (2.79 to 2.95) | 2.13 (2.09 to 2.15) |
+| the best DuckDB | 4.53 (4.25 to 4.64) | 3.48 (3.19 to 3.55) |
+| the best DuckDB with 2 GB | 10.4 (10.0 to 10.4) | 14.9 (14.5 to 15.0) |
+| `eshuf shuffle` | 0.94 (0.84 to 0.96) | 1.98 (1.97 to 2.02): **0.93 of Polars, where the target is 0.7** |
+| `eshuf shuffle` with 2 GB | 1.43 (1.40 to 1.52) | 3.29 (3.23 to 3.36) |
 
-The other ways were not timed in turn with that release at full size, nor on an input that we had not tuned to. Their latest figures are those further up.
+In an earlier run, `1cf08e0` took 3.50 s (3.42 to 3.54) for that Parquet.
 
 ## What is left
 
-- **Text is bound by zstd,** which is 86% of the client's work in a load. Load, job and export take 145 CPU-seconds, so 32 cores need 4.5 s. Of twelve other settings, none
+- **Text is bound by zstd,** which is 86% of the client's work in a load. Load, job and export take 157 CPU-seconds, so 32 cores need 4.9 s. Of twelve other settings, none
   saved more than 2% of zstd's time on prose without storing at least 2.7% more. Only [an encoder of our own](cost-of-compression.md#a-codec-of-our-own-lost-although-it-was-faster) did better.
-- **Incompressible lines** take 87 CPU-seconds for those three, and keep about 24 cores busy although 32 to 40 threads are runnable. So this virtual machine's
+- **Incompressible lines** take 98 CPU-seconds for those three, and keep about 23 cores busy although 32 to 40 threads are runnable. So this virtual machine's
   kernel leaves woken threads waiting beside idle cores. Four fifths of the workers' part of a load is the kernel's copying and its page cache.
-- **A shuffle of Parquet** takes 56 CPU-seconds where Polars takes 65, so 32 cores need 1.75 s. The other 0.3 s are the program's start, the step between its passes, and its end.
-  Polars' time leaves out its own start.
+- **A shuffle of Parquet** takes 53 CPU-seconds where Polars takes 48. So 32 cores need 1.66 s, and the target is 1.49. In a profile on the Xeon, Snappy's
+  encoder had 51% of the time, `memmove` 12% and our decoder 9%. The encoder's bytes must not change, and no single copy has more than 2%.

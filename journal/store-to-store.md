@@ -82,3 +82,5 @@ The gap is a cost for each load: a quarter of a CPU-second at the metadata hosts
 counts for sources of 60 MB. The second limit is also lenient, since its download kept only half of the cores busy.
 
 The run that had not ended was repeated at its full size, twice, on a busy machine. It ended normally, with every output checked.
+So did four rounds of `c431aea9` on a quiet machine. The three timed ones took 4.4, 4.8 and 5.4 times the copy. The job took 60 CPU-seconds, and the store
+53 for the export, so those two alone pass the budget.

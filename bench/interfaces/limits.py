@@ -23,6 +23,15 @@ PEER_SETTINGS = {
     "2GB": {"duckdb": (2, 4), "spark": (2, CORES)},
 }
 
+# Huge pages for both, and Polars keeps what it frees. See journal/interfaces.md.
+ALLOCATORS = {
+    "duckdb": {
+        "DUCKDB_JE_MALLOC_CONF": "thp:always,metadata_thp:always,background_thread:true",
+        "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+    },
+    "polars": {"POLARS_THP": "1", "_RJEM_MALLOC_CONF": "dirty_decay_ms:-1,muzzy_decay_ms:-1"},
+}
+
 # Peers run with no network but loopback, so that none can report its use to anyone.
 OFFLINE = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
 
@@ -85,7 +94,8 @@ def shuffle_by_peer(
     with tempfile.TemporaryDirectory(dir=output.parent) as spill:
         job = [source.folder, output, spill, workload.fresh_seed(), *PEER_SETTINGS[memory][peer]]
         figures, said = measure(
-            [*OFFLINE, args.peer_python, "-m", f"bench.peers.with_{peer}", *job]
+            [*OFFLINE, args.peer_python, "-m", f"bench.peers.with_{peer}", *job],
+            os.environ | ALLOCATORS.get(peer, {}),
         )
     source.check(output, None)
     remove(output)
