@@ -232,3 +232,18 @@ So more memory helps because it holds more seconds of waves, which carry the oth
 In each job three to seven workers were judged late, among them those whose hosts took most of their cores, up to 1.2 of 2. At any time about 20 machines lost over half a core.
 Those stalls are my best explanation, but it is not proved: over stretches of 8 s, the worst machine's stolen time did not predict the rate, and we had no steady machines to compare.
 0.3.0 was not run at this width. The next thing to try is to let runs for a receiver that is behind go to disk, so that the others need not wait for it.
+
+### The release on 60 machines
+
+The code was that of 80189895, but for one line in the client. Three rounds in turn with 0.3.0 were planned. Their start hung before any node ran, probably by a race in my
+command, and I saw that too late. So these are single runs, and 0.3.0 had only the first.
+
+| seconds | 0.3.0 | 0.4.0 | target |
+|---|---|---|---|
+| load, before the caps | 40.5 | 49.4 | |
+| commit | 101.9 | 59.6 | 60 |
+| bytes read; written | 2.05; 2.05 | 1.03; 1.09 | 1.1; 1.15 |
+| beside 29 small jobs | | 78.1, and a small job 7.9 | 77; 15 |
+| a cache, of whose machines a random tenth is destroyed after 44 s | | 92.5 | 104 |
+
+The load was slower than 0.3.0's here, and on 20 machines too: 46.7 s against 39.8, and 45.1 against 43.5 for prose. It always came first, and for the incompressible lines on fresh machines. That was not traced.
