@@ -247,3 +247,4 @@ command, and I saw that too late. So these are single runs, and 0.3.0 had only t
 | a cache, of whose machines a random tenth is destroyed after 44 s | | 92.5 | 104 |
 
 The load was slower than 0.3.0's here, and on 20 machines too: 46.7 s against 39.8, and 45.1 against 43.5 for prose. It always came first, and for the incompressible lines on fresh machines. That was not traced.
+After the tenth was destroyed, the 54 other machines read every shard, and all matched the manifest. The other jobs were checked by their commits.
