@@ -84,8 +84,8 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   Metrics counters;
   Router router(host, gatekeeper, counters,
                 std::min(kOpenRequestsMax, OpenRequestsMax(host.network())));
-  CoordinatorContext coordinator{host,       fleet,  catalog,  documents,         server,
-                                 gatekeeper, router, counters, std::move(options)};
+  CoordinatorContext coordinator{host,   disk,       fleet,  catalog,  documents,
+                                 server, gatekeeper, router, counters, std::move(options)};
   Board board(host, meta, roster);
   const HostAndPort api{SplitAddress(coordinator.options.address).host,
                         SplitAddress(http_listener.address()).port};

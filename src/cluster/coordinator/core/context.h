@@ -11,6 +11,7 @@
 #include "cluster/coordinator/core/options.h"
 #include "cluster/coordinator/core/router.h"
 #include "cluster/coordinator/fleet/fleet.h"
+#include "runtime/io/disk.h"
 #include "runtime/io/host.h"
 #include "runtime/net/rpc.h"
 
@@ -20,6 +21,7 @@ struct CoordinatorContext {
   [[nodiscard]] const ClusterClock& clock() const { return fleet.roster.clock(); }
 
   Host& host;
+  Disk& disk;
   Fleet fleet;
   Catalog& catalog;
   Documents& documents;
