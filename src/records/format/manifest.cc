@@ -16,6 +16,7 @@ namespace eshuf {
 namespace {
 
 constexpr uint64_t kManifestVersion = 1;
+constexpr std::string_view kStartsMark = "# eshuf mix: ";
 
 std::string Quoted(const std::string& text) { return nlohmann::json(text).dump(); }
 
@@ -106,6 +107,30 @@ Manifest ParseManifest(std::string_view json) {
     return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw Error(ErrorKind::kInvalid, "not a manifest: {}", error.what());
+  }
+}
+
+std::string StartsComment(const Manifest& manifest) {
+  if (ChangesAnything(manifest.mix) || (manifest.epoch == 0 && !HasStarts(manifest.mix))) return "";
+  std::string mix = HasStarts(manifest.mix) ? MixJson(manifest.mix) : "null";
+  std::erase_if(mix, [](char c) { return c == ' ' || c == '\n'; });
+  return fmt::format("{}{}\n", kStartsMark, mix);
+}
+
+std::optional<pb::Mixture> MixWithStarts(const Manifest& manifest,
+                                         const std::optional<std::string>& card) {
+  if (!manifest.mix.sources().empty()) return manifest.mix;
+  if (!card) return std::nullopt;
+  const size_t mark = card->rfind(kStartsMark);
+  if (mark == std::string::npos) {
+    return manifest.epoch == 0 ? std::optional(manifest.mix) : std::nullopt;
+  }
+  try {
+    const size_t begin = mark + kStartsMark.size();
+    const auto mix = nlohmann::json::parse(card->substr(begin, card->find('\n', begin) - begin));
+    return mix.is_null() ? manifest.mix : ParseMix(mix);
+  } catch (const nlohmann::json::exception& error) {
+    throw Error(ErrorKind::kInvalid, "{} is damaged: {}", kDatasetCardName, error.what());
   }
 }
 

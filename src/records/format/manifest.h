@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -54,5 +55,14 @@ bool BelongsToShards(std::span<const std::string> file_names, const std::string&
 
 std::string ManifestJson(const Manifest& manifest);
 Manifest ParseManifest(std::string_view json);  // Throws kInvalid, also for a later version.
+
+// A manifest omits a mixture that changes no record, but the next epoch needs its starts. So the
+// dataset card ends with this comment. It is empty where the manifest says all, or for epoch 0
+// without starts.
+std::string StartsComment(const Manifest& manifest);
+
+// The mixture with its starts, or no value if the folder does not tell them. Throws kInvalid.
+std::optional<pb::Mixture> MixWithStarts(const Manifest& manifest,
+                                         const std::optional<std::string>& card);
 
 }  // namespace eshuf
