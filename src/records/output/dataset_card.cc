@@ -63,7 +63,7 @@ std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest) 
       OutputId(format, manifest),
       NeedsNoGuess(format) ? DataFiles(manifest) : std::string(kRefusal));
   const std::optional<Dialect> table = DialectOf(format);
-  if (!table) return yaml;
+  if (!table) return yaml + StartsComment(manifest);
 
   // These are arguments of pandas.read_csv, which would take each shard's first line for a header.
   const Dialect& dialect = *table;
@@ -77,7 +77,7 @@ std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest) 
   // Here a backslash escapes only within quotes, but for pandas everywhere or nowhere. It refuses
   // this value, so the caller must choose.
   if (dialect.quotes == Quotes::kBackslash) yaml += "  escapechar: \"use eshuf.open_folder\"\n";
-  return yaml;
+  return yaml + StartsComment(manifest);
 }
 
 }  // namespace eshuf
