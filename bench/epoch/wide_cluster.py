@@ -79,6 +79,7 @@ def wide_cluster(args: argparse.Namespace, folder: Path) -> Iterator[WideCluster
         command = ["taskset", "-c", ",".join(map(str, cores)), args.eshuf, "node", secret]
         command += [f"--dir={folder / address}", f"--coordinators={','.join(metadata)}"]
         command += [f"--listen={address}", f"--advertise={address}", "--plain-http"]
+        command += [f"--machine={address}"]
         command += [f"--workers={workers}", f"--memory={args.memory}", f"--copies={args.copies}"]
         with (folder / f"{address}.log").open("w") as log:
             nodes.append(stack.enter_context(subprocess.Popen(command, stderr=log)))

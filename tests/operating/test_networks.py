@@ -283,6 +283,25 @@ def test_nodes_at_one_address_are_one_machine_whatever_they_are_called(tmp_path)
 
 
 @needs_root
+def test_nodes_of_one_host_are_one_machine_whatever_their_addresses(tmp_path):
+    script = """
+        start() {
+            ip address add 10.0.0.$1/32 dev lo
+            "$program" node --dir n$1 --secret-file secret --memory 64MB --plain-http \\
+                --coordinators 10.0.0.2 --listen 10.0.0.$1 "${@:2}" 2>log$1 &
+        }
+        start 2; start 3; start 4 --machine named
+        export ESHUF_URL=http://10.0.0.2:7400
+        until [[ $(eshuf workers 2>/dev/null | grep -c live) == 3 ]]; do sleep 0.1; done
+        eshuf health > health || true
+        eshuf workers --json
+    """
+    workers = json.loads(run_isolated(tmp_path, "", script))["workers"]
+    assert {one["machine"] for one in workers} == {"10.0.0.2"}
+    assert "machine names that share a host" in (tmp_path / "health").read_text()
+
+
+@needs_root
 def test_a_host_whose_name_leads_to_loopback_is_one_machine_that_others_can_reach(tmp_path):
     script = """
         ip address add 10.0.0.2/32 dev lo

@@ -162,7 +162,7 @@ void AddNode(CLI::App& app) {
   node.add_option("--advertise", flags->advertise, "The name or address by which others reach it");
   node.add_option("--listen", flags->listen, "The address to listen on (default: all)");
   node.add_option("--machine", flags->machine,
-                  "Nodes with one such name hold one copy between them")
+                  "Nodes with one such name hold one copy (default: the host)")
       ->check(WithoutControls);
   node.add_option("--rack", flags->rack, "Machines with one such name may fail together")
       ->check(WithoutControls);

@@ -18,6 +18,10 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::udp;
 
+std::string BootId() { return ReadSmallFile("/proc/sys/kernel/random/boot_id"); }
+
+uint64_t MarkOf(const std::string& text) { return LoadAs<uint64_t>(Sha256(text).data()); }
+
 }  // namespace
 
 uint64_t DefaultWorkerMemory(uint32_t workers) {
@@ -36,21 +40,26 @@ bool IsOwnNameAtLoopback(const std::string& host) {
   return !IsLoopback(host) && std::ranges::any_of(Resolve(host), IsLoopback);
 }
 
+uint64_t KernelMark(const Settings& settings) {
+  const bool plays = IsLoopback(settings.advertised_host) || IsLoopback(settings.listen_host);
+  return plays ? 0 : MarkOf(BootId());
+}
+
 // The addresses that a machine finds for its own name may be private to it, as in a container. So
 // they join only workers under one running kernel.
-std::vector<uint64_t> HostMarks(const std::string& advertised, const std::string& listen,
-                                std::span<const std::string> coordinators) {
-  if (IsLoopback(advertised) || IsLoopback(listen)) return {};
-  const auto mark = [](const std::string& text) { return LoadAs<uint64_t>(Sha256(text).data()); };
-  const std::string kernel = ReadSmallFile("/proc/sys/kernel/random/boot_id");
-  std::vector<uint64_t> marks{mark(advertised)};
+std::vector<uint64_t> HostMarks(const Settings& settings) {
+  const uint64_t kernel = KernelMark(settings);
+  if (kernel == 0) return {};
+  const std::string& advertised = settings.advertised_host;
+  std::vector<uint64_t> marks{MarkOf(advertised)};
   for (const std::string& address : Resolve(advertised)) {
-    if (!IsLoopback(address)) marks.push_back(mark(kernel + address));
+    if (!IsLoopback(address)) marks.push_back(MarkOf(BootId() + address));
   }
-  for (const std::string& coordinator : coordinators) {
+  for (const std::string& coordinator : settings.coordinators) {
     const std::string name = SplitAddress(coordinator).host;
-    if (name != advertised && IsOwnNameAtLoopback(name)) marks.push_back(mark(name));
+    if (name != advertised && IsOwnNameAtLoopback(name)) marks.push_back(MarkOf(name));
   }
+  if (!settings.machine_is_given && !BootId().empty()) marks.push_back(kernel);
   return marks;
 }
 

@@ -2,11 +2,12 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string>
 #include <vector>
 
 namespace eshuf {
+
+struct Settings;
 
 // Half of the memory of the machine, or of its control group, shared out among the workers.
 // The other half is for the page cache, sockets, a coordinator and etcd.
@@ -20,11 +21,13 @@ bool IsLoopback(const std::string& host);
 // For others it leads to this machine.
 bool IsOwnNameAtLoopback(const std::string& host);
 
-// What the workers of a host have in common, however their nodes are named: the names by which
-// others reach it, and their addresses. There are none on loopback, where nodes only play at being
-// machines. `coordinators` are "HOST:PORT".
-std::vector<uint64_t> HostMarks(const std::string& advertised, const std::string& listen,
-                                std::span<const std::string> coordinators);
+// The same for all nodes under one running kernel. It is 0 on loopback, where nodes only play at
+// being machines.
+uint64_t KernelMark(const Settings& settings);
+
+// What the workers of a host have in common: the names by which others reach it, their addresses,
+// and the kernel's mark unless the node was told which machine it is. There are none on loopback.
+std::vector<uint64_t> HostMarks(const Settings& settings);
 
 // The numeric addresses of `host`; none if it has none just now.
 std::vector<std::string> Resolve(const std::string& host);

@@ -154,6 +154,7 @@ Settings PlanNode(const NodeOptions& options) {
                 settings.listen_host);
   }
   settings.machine = options.machine.empty() ? settings.advertised_host : options.machine;
+  settings.machine_is_given = !options.machine.empty();
   settings.rack = options.rack;
 
   const uint16_t port = settings.named_host >= 0 ? hosts[settings.named_host].port

@@ -125,6 +125,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
       folder.FirstNamePrefix().value_or("") + ProcessId{Role::kWorker, process.index}.Name();
   bool published = false;
   double unmapped_at_cpu_seconds = 0;
+  const uint64_t kernel_mark = KernelMark(settings);
   const auto report = [&](pb::Heartbeat& heartbeat) {
     // By its first heartbeat, the worker has opened its folder and serves.
     const bool first = !std::exchange(published, true);
@@ -138,6 +139,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
       unmapped_at_cpu_seconds = heartbeat.cpu_seconds();
     }
     heartbeat.set_version(ESHUF_VERSION);
+    heartbeat.set_kernel_mark(kernel_mark);
     if (first_name != process.name) heartbeat.set_first_name(first_name);
     heartbeat.set_certificate_begins(certificate.begins);
     heartbeat.set_certificate_expires(certificate.expires);
@@ -147,8 +149,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   WorkerOptions options{.name = process.name,
                         .machine = settings.local ? process.name : settings.machine,
                         .rack = settings.rack,
-                        .host_marks = HostMarks(settings.advertised_host, settings.listen_host,
-                                                settings.coordinators),
+                        .host_marks = HostMarks(settings),
                         .folder = std::filesystem::canonical(process.data),
                         .secret = process.secret,
                         .memory_bytes = settings.memory_bytes,

@@ -26,6 +26,7 @@ namespace {
 constexpr int kSettingsVersion = 1;
 constexpr std::string_view kSettingsFile = "settings.json";
 constexpr const char* kFirstNamePrefix = "first_name_prefix";
+constexpr const char* kMachineIsGiven = "machine_is_given";
 constexpr const char* kRack = "rack";
 constexpr const char* kForgetAfter = "forget_after_seconds";
 constexpr std::string_view kSecretFile = "secret";
@@ -97,6 +98,7 @@ std::optional<Settings> LaunchFolder::FindSettings() const {
       throw Error(ErrorKind::kInvalid, "{} was written by another version of eshuf", file.string());
     }
     auto settings = stored.get<Settings>();
+    settings.machine_is_given = stored.value(kMachineIsGiven, false);
     settings.rack = stored.value(kRack, "");
     settings.forget_after_seconds = stored.value(kForgetAfter, uint64_t{0});
     return settings;
@@ -121,6 +123,7 @@ std::optional<std::string> LaunchFolder::FirstNamePrefix() const {
 void LaunchFolder::WriteSettings(const Settings& settings) const {
   nlohmann::json stored = settings;
   stored["version"] = kSettingsVersion;
+  if (settings.machine_is_given) stored[kMachineIsGiven] = true;
   if (!settings.rack.empty()) stored[kRack] = settings.rack;
   if (settings.forget_after_seconds != 0) stored[kForgetAfter] = settings.forget_after_seconds;
   const std::string first = FirstNamePrefix().value_or(settings.name_prefix);

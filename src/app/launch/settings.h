@@ -44,6 +44,7 @@ struct Settings {
   int32_t named_host = -1;         // For a node: the one of each that runs here, if any.
   uint16_t first_worker_port = 0;  // For a node: its workers take two each from here.
   std::string machine;             // For a node.
+  bool machine_is_given = false;   // By --machine.
   std::string rack;                // For a node, if it was given one.
   std::string name_prefix;         // Makes a node's process names unique in the cluster.
 

@@ -31,6 +31,11 @@ std::vector<MachineAndRack> GroupIntoMachines(std::span<const Site* const> sites
     join(by_name, sites[index]->machine);
     for (const uint64_t mark : sites[index]->host_marks) join(by_mark, mark);
   }
+  for (size_t index = 0; index < sites.size(); ++index) {
+    const auto unnamed = by_mark.find(sites[index]->kernel_mark);
+    if (sites[index]->kernel_mark != 0 && unnamed != by_mark.end())
+      machines.union_set(index, unnamed->second);
+  }
   std::vector<MachineAndRack> places(sites.size());
   for (size_t index = 0; index < sites.size(); ++index) {
     MachineAndRack& place = places[machines.find_set(index)];

@@ -15,18 +15,21 @@ struct Site {
   std::string machine;
   std::string rack = {};                  // Empty if none was named.
   std::vector<uint64_t> host_marks = {};  // Workers that share one are on one host.
+  uint64_t kernel_mark = 0;  // It is also on one host with those that have this among theirs.
 
   // Of a heartbeat, or of an entry of the register.
   static Site Of(const auto& message) {
     return {.machine = message.machine(),
             .rack = message.rack(),
-            .host_marks = {message.host_marks().begin(), message.host_marks().end()}};
+            .host_marks = {message.host_marks().begin(), message.host_marks().end()},
+            .kernel_mark = message.kernel_mark()};
   }
 
   void WriteTo(auto& message) const {
     message.set_machine(machine);
     message.set_rack(rack);
     message.mutable_host_marks()->Assign(host_marks.begin(), host_marks.end());
+    message.set_kernel_mark(kernel_mark);
   }
 
   bool operator==(const Site&) const = default;
