@@ -61,3 +61,15 @@ def test_one_copy_outlives_two_machines_and_its_datasets_name(start_cluster, tmp
     for worker in cluster.workers[:2]:
         worker.wipe()
     assert cluster.run("cat", job) == b"".join(reference.shuffle(records, 7))
+
+
+def test_files_left_in_place_keep_their_spares(start_cluster, tmp_path, records):
+    cluster = start_cluster(workers=3)
+    path = write_records(tmp_path / "a.txt", records)
+    cluster.run("dataset", "add", "placed", path, "--in-place")
+    cluster.run("dataset", "add", "stored", write_records(tmp_path / "b.txt", [b"b\n"]))
+    status = cluster.json("submit", "stored", "placed", "--seed", 7, "--no-spare", "--wait")
+    assert (status["copies"], status["all_copies"]) == (2, True)
+    write_records(path, [*records, b"one more\n"])
+    cluster.workers[0].wipe()
+    assert cluster.run("cat", status["job"]) == b"".join(reference.shuffle([b"b\n", *records], 7))

@@ -15,6 +15,7 @@
 #include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/fields.h"
+#include "cluster/coordinator/jobs/commit_rule.h"
 #include "cluster/coordinator/jobs/dispatcher.h"
 #include "cluster/coordinator/jobs/job_request.h"
 #include "cluster/coordinator/jobs/job_run.h"
@@ -234,7 +235,7 @@ class JobApi {
 
   Task<std::optional<StoredJob>> Create(const Principal& caller, JobRequest request) {
     Record& job = request.job;
-    job.set_copies(job.no_spare() ? 1 : coordinator_->options.copies);
+    job.set_copies(CopiesOfEpoch(job, request.inputs, coordinator_->options.copies));
     job.set_fits_shard_names(true);
     job.set_submitter(TokenIdOf(caller));
     job.set_submitted(coordinator_->host.UnixSeconds());

@@ -102,6 +102,12 @@ CopyGoal GoalFor(const CoordinatorContext& coordinator, const pb::JobRecord& job
 
 }  // namespace
 
+uint32_t CopiesOfEpoch(const pb::JobRecord& job, const std::vector<StoredDataset>& datasets,
+                       uint32_t copies) {
+  const auto is_in_place = [](const StoredDataset& one) { return one->contents().in_place(); };
+  return job.no_spare() && std::ranges::none_of(datasets, is_in_place) ? 1 : copies;
+}
+
 Task<CopyGoal> CopiesBeforeCommit(CoordinatorContext& coordinator, const pb::JobRecord& job,
                                   const std::vector<StoredDataset>& known, size_t segments) {
   Result<Standing> standing = co_await Try(Weigh(coordinator, known));

@@ -15,6 +15,11 @@
 
 namespace eshuf {
 
+// How many the job's epoch keeps, in a cluster with that value of `--copies`. It does without
+// spares only if its datasets can stand in for them, which files that were left in place cannot.
+uint32_t CopiesOfEpoch(const pb::JobRecord& job, const std::vector<StoredDataset>& datasets,
+                       uint32_t copies);
+
 // One, unless the datasets cannot stand in for the epoch. Files that were left in place may change,
 // so their epochs need all their copies. A stored dataset may be short of copies, and those on
 // silent machines do not count, nor those that share a rack needlessly. It is then given them at
