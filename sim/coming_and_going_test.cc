@@ -4,15 +4,18 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <string>
 #include <utility>
 
+#include "cluster/client/load/upload.h"
 #include "sim/beds.h"
 #include "sim/operations.h"
 #include "sim/script.h"
+#include "sim/source_files.h"
 
 namespace eshuf::sim {
 namespace {
@@ -209,6 +212,142 @@ Task<> DrainBesideMaintenance(Cluster& cluster, ApiClient& api) {
 }
 
 TEST(Maintenance, HoldsUpNoDrainOfAnotherMachine) { PlaySeeds({}, DrainBesideMaintenance); }
+
+void RestartCoordinators(Cluster& cluster) {
+  for (Server& coordinator : cluster.coordinators) {
+    coordinator.Halt(false);
+    coordinator.Resume(false);
+  }
+}
+
+void Wipe(Server& worker) {
+  worker.Halt(false);
+  worker.disk.Replace({});
+  worker.Resume(false);
+}
+
+Task<> ReplaceADiskInMaintenance(bool restart, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  co_await Maintain(api, "m0w0", 24h);
+  Wipe(WorkerOn(cluster, 0));
+  if (restart) RestartCoordinators(cluster);
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(FewestCopies(cluster), 3);
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+}
+
+TEST(Maintenance, EndsForADiskThatIsReplaced) {
+  for (const bool restart : {false, true})
+    PlaySeeds({}, std::bind_front(ReplaceADiskInMaintenance, restart));
+}
+
+Task<> GoAwayInMaintenance(Cluster& cluster, ApiClient& api, size_t machine) {
+  co_await Maintain(api, WorkerOn(cluster, machine).process.name(), 24h);
+  Destroy(cluster, machine);
+}
+
+size_t HolderOfFirstBlock(const Cluster& cluster) {
+  return *PlacesOf(cluster, kBlocks).begin()->second.begin();
+}
+
+Task<> LoseOneBesideTwoInMaintenance(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  for (int away = 0; away < 2; ++away)
+    co_await GoAwayInMaintenance(cluster, api, HolderOfFirstBlock(cluster));
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(FewestCopies(cluster), 2);
+  if (cluster.MachinesInUse() == 2) co_return;
+  Destroy(cluster, HolderOfFirstBlock(cluster));
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(FewestCopies(cluster), 2);
+}
+
+TEST(Maintenance, LeavesNoBlockWithOneLiveCopy) {
+  for (const uint32_t machines : {4, 7})
+    PlaySeeds({.machines = machines}, LoseOneBesideTwoInMaintenance);
+}
+
+Task<> DrainTheDeadBesideMaintenance(bool restart, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  co_await GoAwayInMaintenance(cluster, api, HolderOfFirstBlock(cluster));
+  const size_t dead = HolderOfFirstBlock(cluster);
+  Destroy(cluster, dead);
+  if (restart) RestartCoordinators(cluster);
+  co_await SetDraining(cluster, cluster.machines[dead], true);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[dead], 90s));
+}
+
+TEST(Maintenance, HoldsUpNoDrainOfADeadMachine) {
+  for (const bool restart : {false, true})
+    PlaySeeds({.machines = 7}, std::bind_front(DrainTheDeadBesideMaintenance, restart));
+}
+
+Task<> LeaveOneAfterAnother(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  co_await ForEach(cluster.client, 10, 10, std::bind_front(LeaveForGood, std::ref(cluster)));
+  co_await cluster.client.Sleep(5s);
+  for (size_t machine = 10; machine < 13; ++machine) {
+    co_await Leave(cluster, machine, 10s);
+    Destroy(cluster, machine);
+  }
+  EXPECT_EQ(FewestCopies(cluster), 3);
+}
+
+TEST(Notice, DrainsHoweverManyHaveLeftBefore) {
+  for (const uint32_t coordinators : {1, 3})
+    PlaySeeds({.machines = 16, .coordinators = coordinators}, LeaveOneAfterAnother);
+}
+
+// Whoever has a cache's claim reads for all, so the healer waits as it does for a slow store. The
+// caches are more than it looks at at once.
+Task<> LeaveWhileSourcesHang(Cluster& cluster, ApiClient& api) {
+  const Records records({.records = 100, .record_bytes_max = 200});
+  const SourceFiles source(records, 1, 1);
+  const Inputs inputs = ListInputs(source.parts().front(), "lines");
+  for (int cache = 0; cache < 70; ++cache) {
+    AddOptions options{.dataset = std::to_string(cache), .cache = true};
+    co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
+  }
+  for (const auto& [block, machines] : PlacesOf(cluster, kBlocks)) {
+    const std::string owner = std::filesystem::path(block).parent_path().filename();
+    MetaTransaction claim{.puts = {{.key = "healing/source/" + owner}}};
+    co_await cluster.etcd.store.Commit(std::move(claim));
+  }
+  for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
+    Wipe(WorkerOn(cluster, machine));
+  co_await cluster.client.Sleep(30s);
+  co_await AddDataset(api, "data", 200'000, 40);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  for (int left = 0; left < 3; ++left) co_await LeaveForGood(cluster, HolderOfFirstBlock(cluster));
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+  EXPECT_EQ(FewestCopies(cluster), 3);
+}
+
+TEST(Notice, WaitsForNoSourceThatIsReadAgain) {
+  EXPECT_EQ(Play(1, {.machines = 7}, LeaveWhileSourcesHang).violation, "");
+}
+
+Task<> PutAFileBack(Cluster& cluster, ApiClient& api) {
+  const Records records({.records = 1000, .record_bytes_max = 200});
+  const SourceFiles source(records, 1, 1);
+  const std::string& path = source.parts().front().front();
+  const Inputs inputs = ListInputs(source.parts().front(), "lines");
+  AddOptions options{.dataset = "data"};
+  co_await AddFiles(api, std::move(options), inputs, /*in_place=*/true);
+  co_await TimeJob(api, "data", "1");
+  std::filesystem::rename(path, path + ".away");
+  const Places segments = PlacesOf(cluster, "/s-");
+  for (const size_t machine : segments.begin()->second) Wipe(WorkerOn(cluster, machine));
+  co_await cluster.client.Sleep(15min);
+  EXPECT_THAT(co_await Problems(cluster), HasSubstr("blobs with no copy left"));
+  std::filesystem::rename(path + ".away", path);
+  co_await cluster.client.Sleep(1min);
+  EXPECT_EQ(co_await Problems(cluster), "[]");
+}
+
+TEST(Rebuilds, AreTriedAgainUntilAFileInPlaceIsBack) {
+  EXPECT_EQ(Play(1, {}, PutAFileBack).violation, "");
+}
 
 Task<> ComeBackAfterAnHour(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);

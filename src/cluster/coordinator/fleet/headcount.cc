@@ -36,12 +36,14 @@ Headcount Headcount::Of(std::span<const Member* const> counted,
   std::set<std::string_view> expected;
   std::set<std::string_view> heard;
   std::set<std::string_view> writable;
+  std::set<std::string_view> names;
   std::map<std::string_view, size_t> usable_on;
   std::map<std::pair<size_t, std::string_view>, const Member*> interleaved;
   for (const Member* const member : counted) {
     const std::string& machine = member->machine();
     if (member->duty == Duty::kDrained) continue;
     owing.insert(machine);
+    names.insert(member->site.machine);
     if (!member->drains()) staying.insert(machine);
     if (member->expected) expected.insert(machine);
     if (member->live) heard.insert(machine);
@@ -56,6 +58,7 @@ Headcount Headcount::Of(std::span<const Member* const> counted,
           .heard = static_cast<uint32_t>(heard.size()),
           .usable = static_cast<uint32_t>(usable_on.size()),
           .writable = static_cast<uint32_t>(writable.size()),
+          .names = static_cast<uint32_t>(names.size()),
           .workers = {workers.begin(), workers.end()},
           .mark = MarkOf(workers)};
 }

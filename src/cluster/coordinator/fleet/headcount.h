@@ -22,6 +22,7 @@ struct Headcount {
   uint32_t heard = 0;
   uint32_t usable = 0;  // They are heard and stay.
   uint32_t writable = 0;
+  uint32_t names = 0;  // That the workers of the owing ones give them.
 
   // The live workers that take new data, so that neighbours are on different machines.
   std::vector<const Member*> workers;

@@ -276,6 +276,11 @@ bool Roster::IsReplaced(WorkerId id) const {
   return member != nullptr && member->replaced;
 }
 
+bool Roster::Drains(WorkerId id) const {
+  const Member* const member = Find(id);
+  return member != nullptr ? member->drains() : draining_.contains(id);
+}
+
 std::vector<const Member*> Roster::Counted() const {
   std::vector<const Member*> counted;
   for (const Members* const group : {&members_, &unheard_}) {
@@ -408,7 +413,8 @@ void Roster::SetMaintenance(std::map<WorkerId, int64_t> until) {
 
 bool Roster::IsInMaintenance(WorkerId id) const {
   const auto until = maintained_until_.find(id);
-  return until != maintained_until_.end() && clock_.IfKnown().value_or(INT64_MAX) < until->second;
+  return until != maintained_until_.end() && clock_.IfKnown().value_or(INT64_MAX) < until->second &&
+         (awaits_register_ || listed_.entries().contains(id));
 }
 
 double Roster::ScoreOf(WorkerId worker) const {

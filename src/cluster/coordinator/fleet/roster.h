@@ -52,6 +52,7 @@ class Roster {
   [[nodiscard]] const Member* Find(WorkerId id) const;  // Null if never heard of.
   [[nodiscard]] bool IsLive(WorkerId id) const;
   [[nodiscard]] bool IsReplaced(WorkerId id) const;  // See Member::replaced.
+  [[nodiscard]] bool Drains(WorkerId id) const;      // Also if it has not been heard of.
 
   // The workers that have not been replaced, by name. Of one that is known only from the register,
   // the heartbeat has just the id, name and machine, and the pointer lasts until the caller waits.
@@ -95,6 +96,8 @@ class Roster {
   [[nodiscard]] uint32_t MachinesInAll() const { return headcount().owing; }
   [[nodiscard]] uint32_t MachinesStaying() const { return headcount().staying; }
   [[nodiscard]] uint32_t Machines() const { return headcount().expected; }
+  [[nodiscard]] uint32_t MachinesHeard() const { return headcount().heard; }
+  [[nodiscard]] uint32_t MachineNames() const { return headcount().names; }
   [[nodiscard]] uint32_t MachinesUsable() const { return headcount().usable; }
   [[nodiscard]] uint32_t MachinesWritable() const { return headcount().writable; }
   [[nodiscard]] bool HearsMost() const { return headcount().HearsMost(); }
@@ -129,7 +132,8 @@ class Roster {
   // The node of this live worker is about to stop it, and keeps saying so. See Duty::kLeaves.
   void NoteNotice(WorkerId id);
 
-  // Until when, in Unix seconds, each of these workers is in maintenance.
+  // Until when, in Unix seconds, each of these workers is in maintenance. That ends when
+  // another takes its place in the register.
   void SetMaintenance(std::map<WorkerId, int64_t> until);
   [[nodiscard]] bool IsInMaintenance(WorkerId id) const;
   [[nodiscard]] const std::map<WorkerId, int64_t>& maintenance() const { return maintained_until_; }

@@ -1,12 +1,14 @@
 #include "cluster/coordinator/fleet/survey.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <string_view>
 #include <unordered_map>
 
 #include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/fleet/held_blobs.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/fleet/takers.h"
 #include "cluster/store/remote_blobs.h"
@@ -29,38 +31,6 @@ size_t AskedAtOnce(size_t blobs, size_t workers) {
 
 // A disk that fails its test may have lost any copy, though no read has met that yet.
 bool IsSound(const Member& member) { return member.live && !member.disk_fails(); }
-
-// One that only stalls is waited for, which costs less than making its copies again.
-bool MayAnswer(const Member& member) { return member.live || member.stalls; }
-
-Task<> ReceivePages(RpcClient& rpc, pb::Peer worker, pb::ListBlobs request, Duration patience,
-                    pb::HeldBlobs& held) {
-  request.set_in_pages(true);
-  RpcClient::Call call = co_await rpc.Open(std::move(worker), patience);
-  co_await call->Send(request);
-  for (bool more = true; more;) {
-    pb::HeldBlobs page;
-    co_await call->Receive(page);
-    more = page.more();
-    held.MergeFrom(page);
-  }
-  call.Finish();
-}
-
-Task<> ThrowOnceMissed(Host& host, const Member& member) {
-  while (MayAnswer(member)) co_await host.Sleep(kPauseBeforeRetry);
-  throw Error(ErrorKind::kUnavailable, "{} has fallen silent", member.name());
-}
-
-// Machines that fail together are not missed at the same moment, and the first causes a survey.
-Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs request,
-                                Duration patience) {
-  pb::HeldBlobs held;
-  co_await Race(fleet.host,
-                ReceivePages(fleet.rpc, member.peer(), std::move(request), patience, held),
-                ThrowOnceMissed(fleet.host, member));
-  co_return held;
-}
 
 // Returns whether all listed holders that answer have their copies.
 Task<bool> Count(Fleet fleet, const Survey& survey, Redundancy& found) {
@@ -105,12 +75,6 @@ size_t CountListed(const pb::Blob& blob, const std::vector<WorkerId>& workers) {
   return std::ranges::count_if(workers, [&](WorkerId worker) { return Lists(blob, worker); });
 }
 
-std::vector<WorkerId> Copies::Readable() const {
-  std::vector<WorkerId> workers = good;
-  workers.insert(workers.end(), other.begin(), other.end());
-  return workers;
-}
-
 uint64_t FingerprintOf(const Member& worker, uint64_t name_sum) {
   if (name_sum == 0) return 0;
   const Location location = LocationOf(worker);
@@ -119,52 +83,38 @@ uint64_t FingerprintOf(const Member& worker, uint64_t name_sum) {
   return XXH3_64bits_withSeed(&name_sum, sizeof name_sum, run);
 }
 
-bool Survey::IsApart(WorkerId id, const std::vector<WorkerId>& others) const {
-  return std::ranges::none_of(others, [&](WorkerId other) {
-    return WorkerOf(other).location.machine == WorkerOf(id).location.machine;
-  });
-}
-
-void Survey::TellAwayFromGone(const pb::Blob& blob, Copies& copies) const {
-  std::ranges::sort(copies.gone);  // So that the order of the list makes no difference.
-  const bool is_spared = scope_.beside_jobs && copies.good.size() > 1;
-  for (const WorkerId id : std::exchange(copies.gone, {})) {
-    // Beside workers that are maintained, a last copy gets one more, and no other blob gets any,
-    // unless a drain waits for it.
-    const bool is_excused =
-        WorkerOf(id).is_maintained && !copies.good.empty() && copies.other.empty() &&
-        (copies.good.size() > 1 || std::cmp_less(copies.away.size() + 2, blob.holders_size()));
-    const bool may_return =
-        WorkerOf(id).word == Worker::kSilent &&
-        (is_excused || WorkerOf(id).silence <= (is_spared ? kHealingGraceBesideJobs : grace_));
-    const bool counts = may_return && IsApart(id, copies.good) && IsApart(id, copies.away);
-    (counts ? copies.away : copies.gone).push_back(id);
-  }
+CopyHolder Survey::HolderOf(WorkerId id, bool has_it) const {
+  const Worker& worker = WorkerOf(id);
+  CopyHolder holder{.id = id,
+                    .machine = worker.location.machine,
+                    .state = has_it ? CopyHolder::kHasIt : CopyHolder::kGone,
+                    .drains = worker.drains};
+  if (worker.word != Worker::kSilent) return holder;
+  if (worker.silence <= grace_) holder.state = CopyHolder::kRestarting;
+  if (scope_.beside_jobs && worker.silence <= kHealingGraceBesideJobs)
+    holder.excuse = CopyHolder::kJobsRun;
+  if (worker.is_maintained) holder.excuse = CopyHolder::kMaintained;
+  return holder;
 }
 
 Copies Survey::Of(const pb::Blob& blob) const {
-  Copies copies;
-  const auto add_sound = [&](WorkerId id) {
-    const bool stays = WorkerOf(id).word != Worker::kAnsweredDraining;
-    (stays && IsApart(id, copies.good) ? copies.good : copies.other).push_back(id);
-  };
+  boost::container::small_vector<CopyHolder, 8> holders;
   const std::optional<CopyTable::Holders> found = shown_.HoldersOf(blob);
-  copies.good.reserve(blob.holders_size());
   for (const WorkerId id : HoldersOf(blob)) {
     const Worker& worker = WorkerOf(id);
-    if (worker.word == Worker::kSilent || worker.folder_unreadable ||
-        worker.unreadable.contains(blob.name()))
-      copies.gone.push_back(id);
     if (found && worker.word != Worker::kTrusted ? std::ranges::count(*found, id) > 0
                                                  : worker.word != Worker::kSilent) {
-      add_sound(id);
+      holders.push_back(HolderOf(id, /*has_it=*/true));
+    } else if (worker.word == Worker::kSilent || worker.folder_unreadable ||
+               worker.unreadable.contains(blob.name())) {
+      holders.push_back(HolderOf(id, /*has_it=*/false));
     }
   }
   for (const WorkerId id : found.value_or(CopyTable::Holders())) {
-    if (!Lists(blob, id)) add_sound(id);
+    if (!Lists(blob, id)) holders.push_back(HolderOf(id, /*has_it=*/true));
   }
-  TellAwayFromGone(blob, copies);
-  return copies;
+  return CountCopies({holders.data(), holders.size()},
+                     IsDocumentName(blob.name()) ? scope_.document_counts : scope_.counts);
 }
 
 Task<> Survey::ForEachGroup(Host& host, VisitGroup visit) const {
@@ -301,11 +251,11 @@ Task<> Survey::Ask(Fleet fleet, WorkerId id, Duration patience) {
     if (held.ok()) {
       fingerprint_ += FingerprintOf(*member, held.value().name_sum());
       answer.held = std::move(held.value());
-      answer.is_draining = member->drains();
     }
   }
   answer.silence = roster.Silence(id) - (grace_ > 0s ? roster.slack() : 0s);
-  answer.is_maintained = grace_ > 0s && roster.IsInMaintenance(id);
+  answer.is_draining = roster.Drains(id);
+  answer.is_maintained = grace_ > 0s && roster.IsInMaintenance(id) && !roster.IsLive(id);
   std::vector<uint64_t> strays = co_await Note(fleet.host, std::move(answer));
   if (!strays.empty()) co_await NameStrays(fleet, id, std::move(strays), patience);
 }
@@ -338,15 +288,15 @@ Task<> Survey::NameStrays(Fleet fleet, WorkerId id, std::vector<uint64_t> marks,
 
 // Returns the marks of the strays that it has not named.
 Task<std::vector<uint64_t>> Survey::Note(Host& host, Answer answer) {
-  Worker& worker = workers_[answer.worker] = {.location = answer.location};
+  Worker& worker = workers_[answer.worker] = {
+      .location = answer.location, .drains = answer.is_draining && !scope_.draining_count};
   if (!answer.held) {
     all_answered_ = false;
     worker.silence = std::max<Duration>(answer.silence, 1us);
     worker.is_maintained = answer.is_maintained;
     co_return {};
   }
-  const bool leaves = answer.is_draining && !scope_.draining_count;
-  worker.word = leaves ? Worker::kAnsweredDraining : Worker::kAnswered;
+  worker.word = Worker::kAnswered;
   worker.silence = 0s;
   worker.name_sum = answer.held->name_sum();
   co_return co_await Note(host, answer.worker, std::move(*answer.held));

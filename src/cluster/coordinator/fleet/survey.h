@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "cluster/coordinator/fleet/blob_list.h"
+#include "cluster/coordinator/fleet/copy_count.h"
 #include "cluster/coordinator/fleet/fleet.h"
 #include "cluster/coordinator/fleet/shown_copies.h"
 #include "cluster/placement/topology.h"
@@ -21,18 +22,6 @@
 #include "runtime/base/task.h"
 
 namespace eshuf {
-
-// Where a blob is. In each list, its listed holders come first.
-struct Copies {
-  std::vector<WorkerId> good;   // Each on a machine of its own.
-  std::vector<WorkerId> other;  // As sound, but on a draining worker or a machine that has one.
-  std::vector<WorkerId>
-      away;  // Listed and silent, but their machines may only be restarting or maintained.
-  std::vector<WorkerId> gone;  // The other listed holders that are silent, or cannot read it.
-
-  [[nodiscard]] bool readable() const { return !good.empty() || !other.empty(); }
-  [[nodiscard]] std::vector<WorkerId> Readable() const;
-};
 
 size_t CountListed(const pb::Blob& blob, const std::vector<WorkerId>& workers);
 
@@ -44,6 +33,8 @@ struct SurveyScope {
   size_t strays_named_max = 0;   // About. Unreadable ones and documents are always named.
   bool beside_jobs = false;      // See kHealingGraceBesideJobs.
   bool draining_count = false;
+  CopyCounts counts;  // See CountCopies. So is the next.
+  CopyCounts document_counts;
 };
 
 // What one worker adds to an owner's fingerprint. That changes if a blob comes, goes or turns out
@@ -119,10 +110,11 @@ class Survey {
 
  private:
   struct Worker {
-    enum Word : uint8_t { kSilent, kTrusted, kAnswered, kAnsweredDraining };
+    enum Word : uint8_t { kSilent, kTrusted, kAnswered };
     Word word = kSilent;
     Location location;
     Duration silence = Duration::max();
+    bool drains = false;
     bool is_maintained = false;
     uint64_t name_sum = 0;
     std::set<std::string> unreadable;
@@ -136,8 +128,7 @@ class Survey {
   Task<std::vector<uint64_t>> Note(Host& host, Answer answer);
   Task<std::vector<uint64_t>> Note(Host& host, WorkerId worker, pb::HeldBlobs held);
   Task<> Finish(Host& host);
-  [[nodiscard]] bool IsApart(WorkerId id, const std::vector<WorkerId>& others) const;
-  void TellAwayFromGone(const pb::Blob& blob, Copies& copies) const;
+  [[nodiscard]] CopyHolder HolderOf(WorkerId id, bool has_it) const;
   [[nodiscard]] const Worker& WorkerOf(WorkerId id) const;
 
   SurveyScope scope_;

@@ -130,7 +130,7 @@ void Agenda::End(Holding holding) {
 }
 
 Task<> Agenda::CatchUp() {
-  const uint64_t last = requests_;
+  const uint64_t last = awaited_ = requests_;
   while (!unanswered_.empty() && *unanswered_.begin() <= last) co_await answered_.Wait();
 }
 

@@ -57,12 +57,12 @@ class Finding {
   }
   // From when a blob is lost until all have been found. To a new healer, lost ones are only away.
   [[nodiscard]] bool IsDamaged(bool was_so) const {
-    return (left.blobs_lost > 0 && !source_will_do) ||
+    return (left.blobs_lost > 0 && (!source_will_do || reread_has_failed)) ||
            (was_so && (!checked || failing || left.bytes_lost > 0));
   }
 
   Listed listed;
-  bool source_will_do = false;  // It has one, and the last try to read from that has not failed.
+  bool source_will_do = false;  // It has one, and the last look has not failed.
 
   // Of the last look that has ended. One that is under way keeps `left` up to date.
   bool checked = false;
@@ -77,7 +77,6 @@ class Finding {
   int looks_that_only_listed = 0;   // In a row.
   std::optional<int64_t> revision;  // Of the record that it read.
   bool failing = false;
-  bool only_source_left = false;  // All else is done, so `left` holds even if it is failing.
   std::vector<std::pair<WorkerId, uint64_t>> stored_bytes;
   std::vector<OwnerId> sources;  // The datasets of an epoch that has lost segments.
 
@@ -85,6 +84,8 @@ class Finding {
   Retry look;                      // While something is amiss.
   Retry rebuild;
   bool rebuild_has_failed = false;
+  Retry reread;  // From its source.
+  bool reread_has_failed = false;
 
   Retry tidy;
   std::vector<WorkerId> only_strays_on;      // If it has no other leftovers.
@@ -134,6 +135,12 @@ class Agenda {
   // Whether a holding that may need a more urgent copy waits in the lane.
   [[nodiscard]] bool WaitsBefore(Lane lane, Urgency urgency) const;
 
+  // Whether a look that only rests in the lane would hold up a drain, or an urgent copy.
+  [[nodiscard]] bool IsPressed(Lane lane) const {
+    return (!unanswered_.empty() && *unanswered_.begin() <= awaited_) ||
+           WaitsBefore(lane, Urgency::kDataset);
+  }
+
   // The lane's most urgent holding. No other look at it begins before End.
   Task<Holding> Begin(Lane lane);
   void End(Holding holding);
@@ -153,6 +160,7 @@ class Agenda {
   std::array<Signal, kLanes> enqueued_;
   bool draining_ = false;
   uint64_t requests_ = 0;
+  uint64_t awaited_ = 0;  // The last request that CatchUp has waited for.
   std::set<uint64_t> unanswered_;
   size_t tidyings_due_ = 0;  // With those under way.
   Signal answered_;

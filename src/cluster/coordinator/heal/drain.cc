@@ -97,8 +97,12 @@ std::string DrainWatch::WhyNeeded(const std::string& id, bool is_notice,
   if (dependence.on_all_silent && (worker == nullptr || !worker->live)) {
     return "it to answer, since it may hold data that is missing";
   }
-  // If it has not been heard since this coordinator started, it could be any unknown holder.
-  const auto may_be_it = [&](WorkerId holder) { return roster.Find(holder) == worker; };
+  // One that was drained by name, and has not been heard, could be any unknown holder. But those
+  // in maintenance have names of their own.
+  const auto may_be_it = [&](WorkerId holder) {
+    return roster.Find(holder) == worker &&
+           (IdText(holder) == id || !roster.IsInMaintenance(holder));
+  };
   return std::ranges::any_of(dependence.workers, may_be_it) ? kCopying : "";
 }
 

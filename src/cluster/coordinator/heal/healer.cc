@@ -19,7 +19,11 @@ namespace {
 constexpr Duration kRetryPauseMax = 20s;
 constexpr Duration kRetryPauseForEachHolding = 5ms;
 
-constexpr Duration kRebuildPauseMax = 24h;
+// A rebuild that keeps failing takes at most one part in so many of the time.
+constexpr int kPauseForEachRebuild = 10;
+
+// Each keeps a document and its survey in memory.
+constexpr size_t kRereadsAtOnce = 64;
 
 // Mostly a look comes sooner, because the worker returns or its grace ends.
 constexpr Duration kAwayPause = 20s;
@@ -44,7 +48,7 @@ Task<> RestWhileBlocksArrive(Healer& healer, Holding holding, const Finding& fin
   const Duration rest = kRestForEachLoadedBlob * finding.blobs;
   const Instant until = finding.begun + (is_loaded ? rest : std::min(rest, kRetryPauseMax));
   while (!finding.is_dropped() && finding.begun_in == healer.fleet_changes &&
-         host.Now() + kPassPause < until) {
+         !healer.agenda.IsPressed(finding.listed.lane) && host.Now() + kPassPause < until) {
     co_await host.Sleep(kPassPause);
   }
 }
@@ -54,8 +58,11 @@ void Postpone(Healer& healer, Retry& retry) {
                  kRetryPauseMax + (kRetryPauseForEachHolding * healer.agenda.all().size()));
 }
 
-Task<> UntilDropped(Host& host, const Finding& finding) {
-  while (!finding.is_dropped()) co_await host.Sleep(kReviewInterval);
+Task<> UntilDropped(Healer& healer, Holding holding) {
+  for (;; co_await healer.coordinator.host.Sleep(kReviewInterval)) {
+    const Finding* const finding = healer.agenda.Find(holding);
+    if (finding == nullptr || finding->is_dropped()) co_return;
+  }
 }
 
 // A look at an upload takes as much memory as joining it does, so for a large one they take turns.
@@ -74,9 +81,9 @@ Task<Semaphore::Permit> TurnBesideJoins(CoordinatorContext& coordinator, Holding
 }
 
 // Once an upload is a dataset, the work on its parts would only take memory.
-Task<> WhileListed(Host& host, Holding holding, const Finding& finding, Task<> work) {
+Task<> WhileListed(Healer& healer, Holding holding, Task<> work) {
   if (holding.kind != Holding::kUpload) return work;
-  return Race(host, std::move(work), UntilDropped(host, finding));
+  return Race(healer.coordinator.host, std::move(work), UntilDropped(healer, holding));
 }
 
 Task<Sight> SeeAndPlan(Healer& healer, Holding holding, HealingPlan& plan) {
@@ -123,11 +130,42 @@ bool MustRearrange(const Healer& healer, const Finding& finding, const HealingPl
   return plan.has_surplus_copies || plan.can_spread || MustRegroup(healer, finding, plan);
 }
 
+Task<> ReadFromSource(CoordinatorContext& coordinator, const Sight& sight, bool& any) {
+  any = co_await RereadLostBlocks(coordinator, sight.holding, sight.inventory, sight.survey);
+}
+
+// A store may take hours, or never answer, so this takes no turn from the looks.
+Task<> Reread(Healer& healer, Sight sight) {
+  Host& host = healer.coordinator.host;
+  const Holding holding = sight.holding;
+  bool any = false;
+  const Result<> read = co_await Try(
+      Race(host, ReadFromSource(healer.coordinator, sight, any), UntilDropped(healer, holding)));
+  bool has_failed = !read.ok();
+  if (has_failed) has_failed = !co_await IsRemoved(healer.coordinator, holding);
+  healer.rereading.erase(holding);
+  Finding* const finding = healer.agenda.Find(holding);
+  if (finding == nullptr) co_return;
+  if (!std::exchange(finding->reread_has_failed, has_failed) && has_failed) {
+    host.Log("repair_failed", "{}: {}", IdText(holding.owner), read.error().what());
+  }
+  if (!any) co_return Postpone(healer, finding->reread);
+  finding->reread = {};
+  healer.agenda.AskForLook(holding);
+}
+
+void BeginReread(Healer& healer, Finding& finding, Sight sight) {
+  if (finding.reread.at || healer.rereading.contains(sight.holding)) return;
+  if (healer.rereading.size() >= kRereadsAtOnce) return Postpone(healer, finding.reread);
+  healer.rereading.insert(sight.holding);
+  healer.rereads.Spawn(
+      AtPriority(healer.coordinator.host, Priority::kBackground, Reread(healer, std::move(sight))));
+}
+
 Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   Host& host = healer.coordinator.host;
   const std::function<bool()> fleet_has_changed = WatchFleet(healer);
   finding.put_off.reset();
-  finding.only_source_left = false;
   HealingPlan plan;
   Result<Sight> seen = co_await Try(SeeAndPlan(healer, holding, plan));
   if (seen.Is(ErrorKind::kUnavailable))
@@ -148,7 +186,10 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   }
   finding.stored_bytes.assign(plan.stored_bytes.begin(), plan.stored_bytes.end());
   finding.sources = plan.left.blobs_lost > 0 ? SourcesOf(sight) : std::vector<OwnerId>();
-  if (plan.left.blobs_lost == 0) finding.rebuild = {};
+  if (plan.left.blobs_lost == 0) {
+    finding.rebuild = finding.reread = {};
+    finding.reread_has_failed = false;
+  }
   if (holding.kind != Holding::kUpload && !sight.inventory.pointers.empty()) {
     finding.revision = sight.inventory.pointers.front().revision;
   }
@@ -166,17 +207,16 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
                                       std::move(rivals), finding.left);
   if (!fleet_has_changed()) finding.put_off = mended.put_off;
   finding.looks_that_only_listed = mended.only_listed ? finding.looks_that_only_listed + 1 : 0;
-  bool changed = mended.changed || mended.put_off;
-  if (!changed && has_source && plan.left.blobs_lost > 0) {
-    finding.only_source_left = true;
-    changed = co_await RereadLostBlocks(healer.coordinator, holding, sight.inventory, sight.survey);
-  }
+  const bool changed = mended.changed || mended.put_off;
   const bool rearranges = MustRearrange(healer, finding, plan);
   if (changed) {
     healer.agenda.AskForLook(holding);
   } else if (rearranges || (plan.has_leftovers && !finding.is_tidy())) {
     finding.tidy.at = finding.tidy.at.value_or(host.Now() + kTidyDelay);
     if (!rearranges) finding.only_strays_on = sight.survey.holders();
+  }
+  if (!changed && has_source && plan.left.blobs_lost > 0) {
+    BeginReread(healer, finding, std::move(seen.value()));
   }
 }
 
@@ -303,8 +343,7 @@ Task<> Healer::Look(Holding holding, Finding& finding) {
   finding.begun = host.Now();
   finding.begun_in = fleet_changes;
   const uint64_t in_stock = stock.Of(holding.owner).fingerprint;
-  const Result<> healed =
-      co_await Try(WhileListed(host, holding, finding, Heal(*this, holding, finding)));
+  const Result<> healed = co_await Try(WhileListed(*this, holding, Heal(*this, holding, finding)));
   if (!healed.ok() && co_await IsRemoved(coordinator, holding)) co_return agenda.Drop(holding);
   finding.checked = true;
   if (!healed.ok()) finding.fingerprint = in_stock;
@@ -320,7 +359,7 @@ Task<> Healer::Look(Holding holding, Finding& finding) {
 Task<> Healer::Tidy(Holding holding, Finding& finding) {
   const uint32_t gave_way = finding.listed.gave_way;
   Task<> tidy = RearrangeAndDelete(*this, holding, finding);
-  if ((co_await Try(WhileListed(coordinator.host, holding, finding, std::move(tidy)))).ok()) {
+  if ((co_await Try(WhileListed(*this, holding, std::move(tidy)))).ok()) {
     finding.tidy_gave_way = gave_way;
     finding.tidy = {};
   } else {
@@ -329,8 +368,9 @@ Task<> Healer::Tidy(Holding holding, Finding& finding) {
   agenda.AskForLook(holding);
 }
 
-// If the input has changed or is gone, only a reader or a change of workers brings another try.
+// No failure is final, since input that has changed or is gone may be put back.
 Task<> Healer::Rebuild(Holding epoch) {
+  const Instant began = coordinator.host.Now();
   const Result<> rebuilt = co_await Try(rebuilder.Restore(epoch.job()));
   rebuilding.erase(epoch.job());
   Finding* const finding = agenda.Find(epoch);
@@ -338,8 +378,8 @@ Task<> Healer::Rebuild(Holding epoch) {
   if (!rebuilt.ok() && !std::exchange(finding->rebuild_has_failed, true)) {
     coordinator.host.Log("repair_failed", "{}: {}", IdText(epoch.owner), rebuilt.error().what());
   }
-  finding->rebuild.Postpone(coordinator.host.Now(), kRebuildPauseMax);
-  if (rebuilt.Is(ErrorKind::kInvalid)) finding->rebuild.at = Instant::max();
+  const Instant now = coordinator.host.Now();
+  finding->rebuild.Postpone(now, std::max(kRetryPauseMax, kPauseForEachRebuild * (now - began)));
   agenda.AskForLook(epoch);
 }
 

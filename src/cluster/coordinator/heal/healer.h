@@ -12,11 +12,13 @@
 #include "cluster/coordinator/heal/rebuild/rebuilder.h"
 #include "cluster/coordinator/heal/see.h"
 #include "runtime/base/task.h"
+#include "runtime/base/task_group.h"
 
 namespace eshuf {
 
 struct Healer {
-  // Restores missing copies, and notes in the finding what is left and when to come back.
+  // Restores missing copies, and notes in the finding what is left and when to come back. It waits
+  // only for workers. What must be read from a source is read beside the looks.
   Task<> Look(Holding holding, Finding& finding);
 
   // Moves copies as the finding asks, and deletes the leftovers.
@@ -38,11 +40,13 @@ struct Healer {
   Copier copier{coordinator.fleet};
   Balance balance{coordinator.fleet.roster};
   std::set<JobId> rebuilding;
+  std::set<Holding> rereading;
   Retry gathering;
   bool jobs_running = false;
   bool is_quiet = false;       // No large job has run for a while.
   uint64_t fleet_changes = 0;  // That the agenda has been told of.
   uint64_t copies_moved = 0;   // To even out the workers.
+  TaskGroup rereads{coordinator.host};
 };
 
 }  // namespace eshuf

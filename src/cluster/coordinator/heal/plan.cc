@@ -51,6 +51,25 @@ void CountLost(const BlobGroup& group, const Copies& copies, Shortfall& left) {
   left.largest_lost = std::max(left.largest_lost, group.blob.size());
 }
 
+// The unlisted copies that the listed ones make needless. With fewer of those than are wanted, that
+// is so only of a second copy on one machine, and only if no two machines may have been taken for
+// one.
+std::vector<WorkerId> Needless(const Sight& sight, const pb::Blob& blob, const Copies& copies,
+                               CopyCounts counts) {
+  const size_t keepers = CountListed(blob, copies.good);
+  if (keepers == copies.good.size() + copies.other.size()) return {};
+  std::vector<WorkerId> workers = copies.Readable();
+  std::erase_if(workers, [&](WorkerId worker) { return Lists(blob, worker); });
+  if (keepers >= counts.wanted) return workers;
+  if (keepers < std::max(counts.owed, sight.machine_names)) return {};
+  const std::vector<Location> kept = sight.survey.LocationsOf(copies.good);
+  std::erase_if(workers, [&](WorkerId worker) {
+    const uint64_t machine = sight.survey.LocationsOf({worker}).front().machine;
+    return std::ranges::count(std::span(kept).first(keepers), machine, &Location::machine) == 0;
+  });
+  return workers;
+}
+
 BlobGroup Alone(const pb::Blob& blob) { return {.blob = blob, .bytes = blob.size()}; }
 
 }  // namespace
@@ -85,6 +104,7 @@ Task<HealingPlan> PlanHealing(Host& host, const Sight& sight) {
     if (!copies.readable()) return CountLost(group, copies, plan.left);
     plan.has_surplus_copies |= copies.good.size() >= sight.counts.wanted &&
                                copies.good.size() + copies.other.size() > sight.counts.wanted;
+    plan.has_leftovers |= !Needless(sight, blob, copies, sight.counts).empty();
     if (const std::optional<size_t> level = LevelOf(blob, copies, sight.counts)) {
       Count(group, copies, sight.counts, plan.left);
       plan.to_mend[*level] += group.blobs;
@@ -141,9 +161,7 @@ Task<Deletions> PlanDeletions(Host& host, const Sight& sight,
     if (spoiled != strays.end() && listed.insert(spoiled->first).second && keepers >= counts.owed) {
       condemn(blob.name(), spoiled->second);
     }
-    std::vector<WorkerId> unlisted = copies.Readable();
-    std::erase_if(unlisted, [&](WorkerId worker) { return Lists(blob, worker); });
-    if (keepers >= counts.wanted) condemn(blob.name(), unlisted);
+    condemn(blob.name(), Needless(sight, blob, copies, counts));
     return keepers >= counts.owed;
   };
   bool all_readable = true;

@@ -20,6 +20,7 @@ namespace {
 //   g  listed and good       u  good, but not listed    d  listed, on a draining worker
 //   e  listed, but emptied   x  listed, but unreadable  s  unlisted and unreadable
 //   a  listed, and silent for 5 s    A  for 30 s    n  for an hour    m  the same, in maintenance
+//   t  good, but not listed, and on the first one's machine
 using Fates = std::string_view;
 
 struct Case {
@@ -28,6 +29,7 @@ struct Case {
   std::string_view racks;  // Of the block's workers. By default each has its own.
   size_t machines = 9;
   size_t machines_silent = 0;
+  size_t machine_names = 0;
   bool has_room = true;
   bool beside_jobs = false;
   std::vector<std::string> strays;  // On the block's first worker.
@@ -51,11 +53,11 @@ pb::Blob Scatter(const std::string& name, Fates fates, std::string_view racks, u
   for (size_t index = 0; index < fates.size(); ++index) {
     const char fate = fates[index];
     const WorkerId worker(first + index);
-    if (fate != 'u' && fate != 's') blob.add_holders(worker);
+    if (fate != 'u' && fate != 's' && fate != 't') blob.add_holders(worker);
     Survey::Answer& answer = answers.emplace_back(Survey::Answer{
         .worker = worker,
-        .location =
-            LocationNamed(std::to_string(worker), racks.empty() ? "" : racks.substr(index, 1)),
+        .location = LocationNamed(std::to_string(fate == 't' ? first : first + index),
+                                  racks.empty() ? "" : racks.substr(index, 1)),
         .is_draining = fate == 'd',
         .is_maintained = fate == 'm'});
     if (silences.contains(fate)) {
@@ -74,7 +76,9 @@ pb::Blob Scatter(const std::string& name, Fates fates, std::string_view racks, u
 
 Sight SightOf(RealHost& host, const Case& one) {
   std::vector<Survey::Answer> answers;
-  Sight sight{.holding = {one.kind, OwnerId()}, .machines = one.machines};
+  Sight sight{.holding = {one.kind, OwnerId()},
+              .machines = one.machines,
+              .machine_names = one.machine_names};
   for (uint64_t rack = 0; rack < one.machines; ++rack) sight.racks[rack] = one.has_room;
   pb::Dataset dataset;
   *dataset.add_blocks()->mutable_blob() = Scatter("block", one.block, one.racks, 1, answers);
@@ -84,13 +88,16 @@ Sight SightOf(RealHost& host, const Case& one) {
   if (std::optional<pb::HeldBlobs>& held = answers.front().held) {
     for (const std::string& name : one.strays) *held->add_readable() = BlobNamed(name);
   }
-  sight.survey =
-      host.Run(Survey::From(host, sight.inventory.AllBlobs(),
-                            {.permit = 1, .beside_jobs = one.beside_jobs}, std::move(answers)));
   sight.counts =
       sight.document_counts = {.wanted = 3,
                                .owed = std::min<size_t>(3, one.machines + one.machines_silent),
                                .possible = std::min<size_t>(3, one.machines)};
+  SurveyScope scope{.permit = 1,
+                    .beside_jobs = one.beside_jobs,
+                    .counts = sight.counts,
+                    .document_counts = sight.counts};
+  sight.survey = host.Run(
+      Survey::From(host, sight.inventory.AllBlobs(), std::move(scope), std::move(answers)));
   return sight;
 }
 
@@ -132,6 +139,10 @@ TEST(PlanHealing, SaysWhatIsWrongAndWhatToDo) {
       {{.block = "gAA", .beside_jobs = true}, "2 missing, last copy, needs 2 3"},
       {{.block = "ggm"}, "away, mend, needs 3"},
       {{.block = "gmm"}, "missing, away, last copy, needs 2 3"},
+      {{.block = "gmmn"}, "missing, away, last copy, needs 2 3 4"},
+      {{.block = "gmm", .document = "gg", .machines = 2, .machines_silent = 2},
+       "missing, last copy, needs 2 3"},
+      {{.block = "ggt", .document = "gg", .machines = 2}, "leftovers"},
       {{.block = "gdm"}, "2 missing, last copy, needs 2 3"},
       {{.block = "ggd"}, "missing, mend, needs 3"},
       {{.block = "gdd"}, "2 missing, last copy, needs 2 3"},
@@ -168,6 +179,9 @@ TEST(PlanDeletions, CondemnsOnlyWhatGoodListedCopiesMakeNeedless) {
       {{.block = "ggx"}, ""},
       {{.block = "ggs", .machines = 2}, "block on 3"},
       {{.block = "ggs", .machines = 2, .machines_silent = 1}, ""},
+      {{.block = "ggt", .machines = 2}, "block on 3"},
+      {{.block = "ggt", .machines = 2, .machines_silent = 1}, ""},
+      {{.block = "ggt", .machines = 2, .machine_names = 3}, ""},
       {{.document = "gggu"}, "d-now on 103"},
       {{.strays = {"unknown", "spared", "d-old"}}, "d-old on 1, unknown on 1"},
       {{.document = "ggn", .strays = {"unknown", "d-old"}}, "unknown on 1"},

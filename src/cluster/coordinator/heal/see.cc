@@ -5,12 +5,32 @@
 
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/fleet/absence_timing.h"
+#include "cluster/coordinator/fleet/held_blobs.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
 constexpr size_t kAskedAtOnce = 64;
+
+Task<> AskForPage(RpcClient& rpc, const Member& worker, const pb::TakeStock& request,
+                  pb::StockPage& page) {
+  page = co_await rpc.Ask<pb::StockPage>(worker.peer(), request, kSurveyStepPatience);
+}
+
+void NoteMachines(const Roster& roster, Sight& sight) {
+  const Inventory& inventory = sight.inventory;
+  sight.counts = {.wanted = inventory.copies,
+                  .owed = roster.CopiesOwed(inventory.copies),
+                  .possible = roster.CopiesPossible(inventory.copies)};
+  // A document is saved anew with each change.
+  sight.document_counts = {.wanted = inventory.document_copies,
+                           .owed = roster.CopiesOwed(inventory.document_copies),
+                           .possible = roster.CopiesWritable(inventory.document_copies)};
+  sight.machines = roster.MachinesWritable();
+  sight.racks = RoomInRacks(roster);
+  sight.machine_names = roster.MachineNames();
+}
 
 }  // namespace
 
@@ -28,13 +48,14 @@ Task<Stock> Stock::Take(Fleet fleet) {
 
 Task<> Stock::Ask(Fleet fleet, const Member& worker) {
   for (pb::TakeStock request;;) {
-    Result<pb::StockPage> answer =
-        co_await Try(fleet.rpc.Ask<pb::StockPage>(worker.peer(), request, kSurveyStepPatience));
+    pb::StockPage page;
+    const Result<> answer =
+        co_await Try(Race(fleet.host, AskForPage(fleet.rpc, worker, request, page),
+                          ThrowOnceMissed(fleet.host, worker)));
     if (!answer.ok()) {
       fleet.roster.Doubt(worker.id());
       co_return unanswered_.push_back(worker.id());
     }
-    const pb::StockPage& page = answer.value();
     for (int index = 0; index < page.owners_size(); ++index) {
       request.set_after_owner(page.owners(index));
       if (page.name_sums(index) == 0) continue;
@@ -52,10 +73,6 @@ const Stock::Owner& Stock::Of(OwnerId owner) const {
   return found == owners_.end() ? kNowhere : found->second;
 }
 
-size_t CopyCounts::Missing(const Copies& copies) const {
-  return possible - std::min(copies.good.size() + copies.away.size(), possible);
-}
-
 bool Sight::SharesRacks(const std::vector<WorkerId>& holders) const {
   return CountRacks(survey.LocationsOf(holders)) < std::min(holders.size(), racks.size());
 }
@@ -66,20 +83,15 @@ bool Sight::CanSpread(const std::vector<WorkerId>& holders) const {
 
 Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope scope) {
   Sight sight{.holding = holding, .inventory = co_await FindInventory(coordinator, holding)};
+  Roster& roster = coordinator.fleet.roster;
+  co_await roster.Settled();
+  NoteMachines(roster, sight);
   scope.owner = holding.owner;
+  scope.counts = sight.counts;
+  scope.document_counts = sight.document_counts;
   sight.survey =
       co_await Survey::Take(coordinator.fleet, sight.inventory.AllBlobs(), std::move(scope));
-  const Roster& roster = coordinator.fleet.roster;
-  const Inventory& inventory = sight.inventory;
-  sight.counts = {.wanted = inventory.copies,
-                  .owed = roster.CopiesOwed(inventory.copies),
-                  .possible = roster.CopiesPossible(inventory.copies)};
-  // A document is saved anew with each change.
-  sight.document_counts = {.wanted = inventory.document_copies,
-                           .owed = roster.CopiesOwed(inventory.document_copies),
-                           .possible = roster.CopiesWritable(inventory.document_copies)};
-  sight.machines = roster.MachinesWritable();
-  sight.racks = RoomInRacks(roster);
+  NoteMachines(roster, sight);
   co_return sight;
 }
 

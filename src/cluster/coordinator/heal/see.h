@@ -39,14 +39,6 @@ class Stock {
   std::vector<WorkerId> unanswered_;
 };
 
-struct CopyCounts {
-  size_t wanted = 0;
-  size_t owed = 0;      // With the machines that the cluster has.
-  size_t possible = 0;  // With those that can take a copy just now.
-
-  [[nodiscard]] size_t Missing(const Copies& copies) const;
-};
-
 // One holding in full: what is listed, and what the workers have.
 struct Sight {
   Holding holding;
@@ -54,7 +46,8 @@ struct Sight {
   Survey survey;
   CopyCounts counts;
   CopyCounts document_counts;
-  size_t machines = 0;  // That take data.
+  size_t machines = 0;       // That take data.
+  size_t machine_names = 0;  // That workers give. Some may have been taken for one machine.
   RoomByRack racks;
 
   // See CopyWanted.

@@ -16,6 +16,7 @@
 #include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/heal/drain.h"
 #include "cluster/coordinator/heal/healer.h"
+#include "cluster/coordinator/heal/relief.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/protocol/ids.h"
@@ -59,7 +60,7 @@ class Rounds {
         drains_(coordinator, [this] { return CheckAll(); }),
         reports_(*host_, *meta_) {}
 
-  // Returns if few workers are heard, so that a coordinator that hears more can take over.
+  // Returns once a coordinator that hears more workers wants to take over.
   Task<> Run() {
     co_await roster_->Settled();
     damaged_ = co_await ReadDamaged(*meta_);
@@ -79,9 +80,7 @@ class Rounds {
         tasks.Spawn(AtPriority(*host_, Priority::kBackground, Serve(static_cast<Lane>(lane))));
       }
     }
-    do {
-      co_await host_->Sleep(kClaimPause);
-    } while (roster_->HearsMost());
+    co_await UntilRelieved(*host_, *meta_, *roster_);
   }
 
  private:
@@ -238,7 +237,7 @@ class Rounds {
                                   (finding.left.blobs_sharing_racks > 0 &&
                                    std::ranges::any_of(finding.full_racks, has_room));
       if (amiss ? !changed : !has_new_places) continue;
-      finding.look = finding.rebuild = {};
+      finding.look = finding.rebuild = finding.reread = {};
       agenda_->AskForLook(holding);
     }
   }
@@ -270,7 +269,7 @@ class Rounds {
     std::set<WorkerId>& needed = left.needed.workers;
     for (const auto& [holding, finding] : agenda_->all()) {
       left.Add(finding.left);
-      if (!finding.failing || finding.only_source_left) continue;
+      if (!finding.failing) continue;
       left.needed.on_all_silent = true;
       const std::vector<WorkerId>& holders = healer_.stock.Of(holding.owner).workers;
       needed.insert(holders.begin(), holders.end());
@@ -318,14 +317,21 @@ class Rounds {
   Task<> Review() {
     const Instant now = host_->Now();
     HealingReport report{.situation = checked_in_,
-                         .to_check = agenda_->looks_due(),
+                         .to_check = agenda_->looks_due() + healer_.rereading.size(),
                          .bytes_copied = healer_.copier.bytes_copied(),
                          .drains = drains_.states()};
     for (auto& [holding, finding] : agenda_->all()) {
       if (finding.look.IsDue(now)) agenda_->AskForLook(holding);
+      if (finding.reread.IsDue(now)) {
+        finding.reread.at.reset();
+        agenda_->AskForLook(holding);
+      }
       if (finding.tidy.IsDue(now)) agenda_->AskForTidying(holding);
       report.checked += finding.checked ? 1 : 0;
-      report.to_check += finding.failing && finding.look.at ? 1 : 0;
+      report.to_check +=
+          (finding.failing && finding.look.at) || (finding.reread_has_failed && finding.reread.at)
+              ? 1
+              : 0;
       report.left.Add(finding.left);
       if (holding.kind != Holding::kEpoch) {
         report.dataset_copies_missing += finding.left.copies_missing;
@@ -376,10 +382,11 @@ Task<> ServeHealing(CoordinatorContext& coordinator, const Board& board, Rebuild
   coordinator.router.Add("GET", "/v1/healing", Access::kAdmin, coordinator, GetReport);
   while (true) {
     Rounds rounds(coordinator, board, rebuilder);
-    (void)co_await Try(
+    Result<bool> healed = co_await Try(
         WhileClaiming(coordinator.host, coordinator.catalog.meta, kHealerKey, rounds.Run()));
     coordinator.fleet.roster.set_room_kept(std::nullopt);
-    co_await coordinator.host.Sleep(kClaimPause * (coordinator.fleet.roster.HearsMost() ? 1 : 3));
+    (void)co_await Try(RelieveHealer(coordinator.catalog.meta, coordinator.fleet.roster));
+    co_await coordinator.host.Sleep(kClaimPause * (healed.ok() && healed.value() ? 3 : 1));
   }
 }
 

@@ -1,0 +1,21 @@
+// Asks one worker what it holds.
+#pragma once
+
+#include "cluster/coordinator/fleet/fleet.h"
+#include "cluster/protocol/blobs.pb.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// One that only stalls is waited for, which costs less than making its copies again.
+inline bool MayAnswer(const Member& member) { return member.live || member.stalls; }
+
+// To race with a question. Machines that fail together are not missed at the same moment, and the
+// first has the others asked.
+Task<> ThrowOnceMissed(Host& host, const Member& member);
+
+// Throws kUnavailable if the worker is missed, or takes longer than `patience` for one page.
+Task<pb::HeldBlobs> ListBlobsOn(Fleet fleet, const Member& member, pb::ListBlobs request,
+                                Duration patience);
+
+}  // namespace eshuf

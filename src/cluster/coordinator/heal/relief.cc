@@ -1,0 +1,50 @@
+#include "cluster/coordinator/heal/relief.h"
+
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/coordinator/fleet/absence_timing.h"
+#include "runtime/base/bytes.h"
+
+namespace eshuf {
+namespace {
+
+// Holds how many machines the healer hears. Whoever takes the offer deletes it.
+constexpr const char* kOfferKey = "healing/offer";
+
+// `offered` is what it has last written. Returns whether that offer has been taken.
+Task<bool> KeepOffering(MetaStore& meta, const Roster& roster, std::optional<uint32_t>& offered) {
+  const auto heard = roster.HearsMost() ? std::nullopt : std::optional(roster.MachinesHeard());
+  if (offered && heard) {
+    if (!co_await meta.Get(kOfferKey)) co_return true;
+  }
+  if (heard == offered) co_return false;
+  MetaTransaction change;
+  if (heard) {
+    change.puts.push_back({kOfferKey, std::to_string(*heard)});
+  } else {
+    change.deletes.emplace_back(kOfferKey);
+  }
+  co_await meta.Commit(std::move(change));
+  offered = heard;
+  co_return false;
+}
+
+}  // namespace
+
+Task<> UntilRelieved(Host& host, MetaStore& meta, const Roster& roster) {
+  for (std::optional<uint32_t> offered;; co_await host.Sleep(kHeartbeatInterval)) {
+    Result<bool> taken = co_await Try(KeepOffering(meta, roster, offered));
+    if (taken.ok() && taken.value()) co_return;
+  }
+}
+
+Task<> RelieveHealer(MetaStore& meta, const Roster& roster) {
+  const std::optional<MetaEntry> offer = co_await meta.Get(kOfferKey);
+  if (!offer || roster.MachinesHeard() <= ParseWholeNumber(offer->value).value_or(0)) co_return;
+  MetaTransaction take{.conditions = {{kOfferKey, offer->revision}}, .deletes = {kOfferKey}};
+  co_await meta.Commit(std::move(take));
+}
+
+}  // namespace eshuf

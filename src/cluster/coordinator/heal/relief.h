@@ -1,0 +1,17 @@
+// A healer that hears few workers may be cut off from them, or they may be gone. It cannot tell
+// which, so it goes on healing, and offers its place to any coordinator that hears more.
+#pragma once
+
+#include "cluster/coordinator/fleet/roster.h"
+#include "cluster/coordinator/meta/meta_store.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// For the healer. Returns once another has taken its offer.
+Task<> UntilRelieved(Host& host, MetaStore& meta, const Roster& roster);
+
+// For the others. Takes the offer if there is one, and this coordinator hears more machines.
+Task<> RelieveHealer(MetaStore& meta, const Roster& roster);
+
+}  // namespace eshuf
