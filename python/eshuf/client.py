@@ -12,12 +12,14 @@ from functools import partial
 from typing import Any, Literal, TypedDict, Unpack
 
 from eshuf.api import Api, Patience
+from eshuf.arguments import in_order, seed_text, whole_number
 from eshuf.cluster_epoch import ClusterEpoch, Reshuffle, Summary
 from eshuf.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
-from eshuf.match import Fields, Match, find_match, pinned
+from eshuf.match import Fields, Match, find_match, pinned, require_same_records
+from eshuf.phases import Mixtures, PhasedSeries
 from eshuf.prefetch import start
-from eshuf.series import Mixtures, PhasedSeries, Series
+from eshuf.series import Series
 from eshuf.submitting import Excluded, Recipe, as_json, post_job
 
 _POLL_SECONDS = 20
@@ -118,10 +120,6 @@ class Job:
         self._api.call(self._path, method="DELETE")
 
 
-def _names(datasets: str | Sequence[str]) -> list[str]:
-    return [datasets] if isinstance(datasets, str) else list(datasets)
-
-
 class Client:
     """A cluster, by default that of ESHUF_URL and ESHUF_TOKEN.
 
@@ -155,12 +153,14 @@ class Client:
         """
         if epoch is None and not options.get("recipe"):
             epoch = 0
-        seed = None if seed is None else str(seed)
-        fields = as_json({"datasets": _names(datasets), "seed": seed, "epoch": epoch, **options})
+        fields = as_json({"datasets": datasets, "seed": seed, "epoch": epoch, **options})
         return self._submit(fields, None)
 
     def _submit(self, fields: Fields, given: Match | None) -> Job:
         match = given or find_match(fields, self._post_job)
+        if given:
+            preview = self._post_job(pinned(fields, given) | {"dry_run": True})
+            require_same_records(given.get("digests", {}), preview)
         reopen = partial(self._submit_again, fields)
         origin = Origin(fields["datasets"], match, not given, reopen) if match else None
         return Job(self._api, self._post_job(pinned(fields, match))["job"], origin)
@@ -177,10 +177,8 @@ class Client:
         **options: Unpack[JobOptions],
     ) -> dict[str, Any]:
         """What an epoch would hold of each source, as `eshuf submit --dry-run --json` says."""
-        order = {} if options.get("recipe") else {"seed": str(seed), "epoch": epoch}
-        return self._post_job(
-            as_json({"datasets": _names(datasets), "dry_run": True, **order, **options})
-        )
+        order = {} if options.get("recipe") else {"seed": seed, "epoch": epoch}
+        return self._post_job(as_json({"datasets": datasets, "dry_run": True, **order, **options}))
 
     def _post_job(self, fields: Fields) -> Fields:
         return post_job(self._api, fields)
@@ -206,20 +204,18 @@ class Client:
         """
         if options.get("keep_last", 2) < 2:
             raise ValueError("keep_last must be 2 or more, or the epoch in use would be removed")
-        fields = as_json({"datasets": _names(datasets), "seed": str(seed), **options})
-        upcoming = iter(numbers)
+        fields = as_json({"datasets": datasets, "seed": seed_text(seed), **options})
+        upcoming = (whole_number(x, "an epoch's number") for x in in_order(numbers, "numbers"))
         if (number := next(upcoming, None)) is None:
             return
         if mixture is None:
             series = Series(self._api, self._post_job, fields, match)
-        elif match is None:
-            series = PhasedSeries(self._api, self._post_job, fields, mixture)
         else:
-            raise ValueError("give `match` or `mixture`, not both")
+            series = PhasedSeries(self._api, self._post_job, fields, match, mixture)
         last: Job | None = None
         while number is not None:
             job, epoch = self._open_in_series(series, number)
-            if mixture is not None:  # The cluster counts each mixture's epochs separately.
+            if mixture is not None:
                 self._remove_all(series.spent(number))
             if (number := next(upcoming, None)) is not None:
                 # It is asked for again when it is needed.
@@ -238,8 +234,8 @@ class Client:
     def _open_in_series(self, series: Series, number: int) -> tuple[Job, Epoch]:
         """The job may expire at any time, or another run with the same seed may push it out."""
         reopen = partial(self._open_with_match, series, number)
-        match = series.match
-        origin = Origin(series.names, match, series.is_new_match, reopen) if match else None
+        match, is_new = series.match_of(number)
+        origin = Origin(series.names, match, is_new, reopen) if match else None
         while True:
             job = Job(self._api, self._submit_within_quota(series, number), origin)
             with contextlib.suppress(NotFoundError):

@@ -5,28 +5,57 @@ import json
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
+from eshuf.errors import RefusedError
 from eshuf.world import place_in_process_group, store_of_ranks
 
 Fields: TypeAlias = dict[str, Any]
 
-# A hash of the `request`, and the `fields` that replace its patterns and amounts. It is plain JSON.
+# A hash of the `request`, its datasets' `digests` by their names, and the `fields` that replace its
+# patterns and amounts. With `mixture`, it has the names for each of the `patterns` in place of
+# those fields. It is plain JSON.
 Match: TypeAlias = dict[str, Any]
 
 _AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
 _KEEPING = frozenset({"keep_last", "expire_after_seconds", "spare"})  # These change no epoch.
 
 
-def _key(fields: Fields, without: frozenset[str] = _KEEPING | {"shards"}) -> str:
+def request_key(fields: Fields, without: frozenset[str] = _KEEPING | {"shards"}) -> str:
     request = {name: fields[name] for name in fields.keys() - without}
     return hashlib.sha256(json.dumps(request, sort_keys=True).encode()).hexdigest()
 
 
-def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match | None:
-    """None without a pattern. Under torch.distributed, that of whichever rank first had one.
+def is_pattern(name: str) -> bool:
+    return any(mark in name for mark in "*?[")
+
+
+def digests_in(preview: Fields) -> dict[str, str]:
+    """By the datasets' names. Only the answer to a dry run has any."""
+    return dict(zip(preview["datasets"], preview.get("dataset_digests", ()), strict=False))
+
+
+def require_same_records(digests: dict[str, str], preview: Fields) -> None:
+    for name, digest in digests_in(preview).items():
+        if digests.get(name, digest) != digest:
+            raise RefusedError(
+                f"dataset {name} was replaced during this run, and has other records, so what the "
+                "run excluded or used would come again. Put the earlier data back, or begin anew "
+                "without the run's match and state"
+            )
+
+
+def agreed(key: str, found: Any) -> Any:  # noqa: ANN401
+    """Under torch.distributed, what the first rank has found.
 
     The ranks' store keeps it, so no rank waits for another, and not all need to call.
     """
-    if not any(mark in name for name in fields["datasets"] for mark in "*?["):
+    if not place_in_process_group():
+        return found
+    return json.loads(store_of_ranks().compare_set(f"eshuf/{key}", "", json.dumps(found)))
+
+
+def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match | None:
+    """None without a pattern."""
+    if not any(map(is_pattern, fields["datasets"])):
         return None
     preview = post(fields | {"dry_run": True})
     found = {"datasets": preview["datasets"], "repeat": [s["repeat"] for s in preview["sources"]]}
@@ -34,16 +63,18 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match | None
         found["consumed"] = [source["start"] for source in preview["sources"]]
     if fields.get("after") and not fields.get("repeat") and not fields.get("weights"):
         del found["repeat"]  # It takes the rest of that job.
-    if place_in_process_group():
-        store = store_of_ranks()
-        found = json.loads(store.compare_set(f"eshuf/{_key(fields)}", "", json.dumps(found)))
-    return {"request": _key(fields), "fields": found}
+    key = request_key(fields)
+    return dict(agreed(key, {"request": key, "fields": found, "digests": digests_in(preview)}))
+
+
+def require_own(match: Match, *keys: str) -> None:
+    if match["request"] not in keys:
+        raise ValueError("the match is that of a run with other datasets, amounts or seed")
 
 
 def pinned(fields: Fields, match: Match | None) -> Fields:
     """A request for the same job, which stays so if a pattern comes to match more."""
     if match is None:
         return fields
-    if match["request"] not in (_key(fields), _key(fields, _KEEPING)):  # As 0.3.0 saved it.
-        raise ValueError("the match is that of a run with other datasets, amounts or seed")
+    require_own(match, request_key(fields), request_key(fields, _KEEPING))  # As 0.3.0 saved it.
     return {name: fields[name] for name in fields.keys() - _AMOUNTS} | dict(match["fields"])

@@ -6,7 +6,6 @@ import hashlib
 import io
 import itertools
 import json
-import operator
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
@@ -15,6 +14,7 @@ from pathlib import Path
 from typing import Any, TypeAlias
 
 from eshuf.api import Api
+from eshuf.arguments import amounts, dataset_names, record_numbers, seed_text, whole_number
 from eshuf.errors import NotFoundError
 from eshuf.match import Fields
 
@@ -44,6 +44,15 @@ class _Numbers(list[int]):
 def as_json(options: Mapping[str, Any]) -> Fields:
     """Reads any files and iterators, once."""
     fields = dict(options)
+    if "datasets" in fields:
+        fields["datasets"] = dataset_names(fields["datasets"])
+    for name in (name for name, value in options.items() if value is not None):
+        if name == "seed":
+            fields[name] = seed_text(fields[name])
+        elif name in ("repeat", "weights", "consumed"):
+            fields[name] = amounts(fields[name], name)
+        elif name == "epoch":
+            fields[name] = whole_number(fields[name], name)
     if fields.get("exclude") is not None:
         fields["exclude"] = _by_source(fields["exclude"])
         if sum(map(len, fields["exclude"].values())) > _EXCLUDED_MAX:
@@ -59,21 +68,57 @@ def _by_source(excluded: Excluded) -> dict[str, _Numbers]:
     if isinstance(excluded, str | os.PathLike):
         content = Path(excluded).read_bytes()
         is_wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-        return _by_source(
-            io.TextIOWrapper(io.BytesIO(content), "utf-16" if is_wide else "utf-8-sig")
-        )
+        lines = io.TextIOWrapper(io.BytesIO(content), "utf-16" if is_wide else "utf-8")
+        try:
+            return _in_lines(lines)
+        except ValueError as error:
+            raise ValueError(f"{excluded}: {error}") from None
     if isinstance(excluded, Mapping):
-        return {
-            name: _Numbers(x for x, _ in itertools.groupby(sorted(map(operator.index, each))))
-            for name, each in excluded.items()
-        }
+        return {name: _numbers_of(name, each) for name, each in excluded.items()}
+    return _in_lines(_unless_spent(excluded))
+
+
+def _in_lines(lines: Iterable[object]) -> dict[str, _Numbers]:
     numbers = defaultdict(list)
-    for line in filter(str.strip, excluded):
-        source, colon, number = line.rpartition(":")
+    for line in lines:
+        if not isinstance(line, str):
+            raise ValueError(f"{line!r:.200} is not SOURCE:NUMBER, such as 'web:17'")
+        # Lists that were joined have a byte order mark each.
+        if not (text := line.lstrip("\ufeff").strip()):
+            continue
+        if "\0" in text:
+            raise ValueError(
+                "the list has zero bytes, as when PowerShell's >> adds UTF-16 to a file. Save the "
+                "whole list as UTF-8 text"
+            )
+        source, colon, number = text.rpartition(":")
         if not colon or not number.strip().isdecimal():
-            raise ValueError(f"{line.strip()[:200]!r} is not SOURCE:NUMBER, such as web:17")
+            raise ValueError(f"{text[:200]!r} is not SOURCE:NUMBER, such as web:17")
         numbers[source.strip()].append(int(number))
-    return _by_source(numbers)
+    return {name: _ascending(each) for name, each in numbers.items()}
+
+
+def _numbers_of(source: str, values: Iterable[int]) -> _Numbers:
+    return _ascending(record_numbers(_unless_spent(values), f"exclude[{source!r}]"))
+
+
+def union(*lists: list[int]) -> list[int]:
+    """Of the lists in the `exclude` of `as_json`."""
+    return lists[0] if len(lists) == 1 else _ascending(itertools.chain(*lists))
+
+
+def _ascending(numbers: Iterable[int]) -> _Numbers:
+    return _Numbers(x for x, _ in itertools.groupby(sorted(numbers)))
+
+
+def _unless_spent(values: Iterable[Any]) -> Iterable[Any]:
+    if not isinstance(values, Iterator):
+        return values
+    if first := list(itertools.islice(values, 1)):
+        return itertools.chain(first, values)
+    raise ValueError(
+        "exclude has an empty iterator, which an earlier call may have used up. Give a list"
+    )
 
 
 def _without_files(recipe: Recipe) -> Fields:

@@ -24,11 +24,12 @@ Mixer::Mixer(MixRequest request, std::span<const std::string> names, const Input
   CheckMixRequest(request_, sizes_);
   if (request_.holdout_by == "content") RequireContentOnly(inputs.format);
   if (request_.recipe) RequireFormat(inputs.format, *request_.recipe);
-  if (request_.weights.empty() && !NeedsHashes()) mix_ = ResolveMixture(request_, sizes_, epoch_);
+  if (request_.weights.empty() && !request_.NeedsFingerprints())
+    mix_ = ResolveMixture(request_, sizes_, epoch_);
 }
 
 bool Mixer::NeedsCount(size_t source) const {
-  return !request_.weights.empty() || NeedsHashes() ||
+  return !request_.weights.empty() || request_.NeedsFingerprints() ||
          mix_.sources(static_cast<int>(source)).repeat() > kBillion;
 }
 
@@ -96,27 +97,31 @@ void Mixer::Take(size_t source, uint64_t source_first_number, SourceBlock& block
   block.place.first_index = records.first_number - source_first_number;
   records.first_number += sources_[source].numbers_added;
 
+  Digest read;
   Digest taken;
   AppearanceCounter counter(rules_, block.place);
   counter.VisitNext(records.sizes, records.bytes.data(), [&](const CountedRecord& record) {
-    if (record.count == 0) return;
-    counter.AddTo(taken, record, XXH3_64bits(&records.bytes[record.offset], record.size));
+    const bool is_hashed = record.count > 0 || ComparesSources();
+    const uint64_t hash = is_hashed ? XXH3_64bits(&records.bytes[record.offset], record.size) : 0;
+    read.AddHashed(record.index, record.size, hash);
+    if (record.count > 0) counter.AddTo(taken, record, hash);
   });
   block.held_out = counter.TakeHeldOut();
   const std::scoped_lock lock(mutex_);
   sources_[source].taken.Merge(taken);
-  AddTo(sources_[source].read, records.sizes.size(), records.bytes.size());
+  sources_[source].read.Merge(read);
 }
 
 Digest Mixer::Finish() {
   for (size_t index = 0; index < sources_.size(); ++index) {
     Source& source = sources_[index];
-    if (source.counted && source.read.records() != sizes_[index].whole.records()) {
+    if (source.counted && source.read.records != sizes_[index].whole.records()) {
       throw Error(ErrorKind::kInvalid, "{}: changed while it was read", sizes_[index].name);
     }
     source.counted = true;
-    sizes_[index].whole = source.read;
-    mix_.mutable_sources(static_cast<int>(index))->set_records(source.read.records());
+    sizes_[index].whole = AmountOf(source.read.records, source.read.bytes);
+    sizes_[index].fingerprint = ComparesSources() ? source.read.Fingerprint() : 0;
+    mix_.mutable_sources(static_cast<int>(index))->set_records(source.read.records);
   }
   CheckMixture(mix_);
   CheckExclusions(excluded_, sizes_);

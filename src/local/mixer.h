@@ -29,7 +29,9 @@ class Mixer {
   [[nodiscard]] bool NeedsCount(size_t source) const;
 
   // Whether Count needs whole digests, and not only their sizes.
-  [[nodiscard]] bool NeedsHashes() const { return request_.NeedsFingerprints(); }
+  [[nodiscard]] bool NeedsHashes() const {
+    return request_.NeedsFingerprints() || ComparesSources();
+  }
 
   // Of the source's next records.
   void Count(size_t source, const Digest& records);
@@ -64,9 +66,12 @@ class Mixer {
     bool counted = false;
     Digest whole;                // As it was counted.
     uint64_t numbers_added = 0;  // By the repeats of the sources before it.
-    pb::Amount read;
-    Digest taken;  // Numbered as if it were the first source.
+    Digest read;                 // With hashes only if sources are compared.
+    Digest taken;                // Numbered as if it were the first source.
   };
+
+  // A record that is excluded from one source must not stay in through an equal one.
+  [[nodiscard]] bool ComparesSources() const { return request_.exclude && sources_.size() > 1; }
 
   void Number();
 

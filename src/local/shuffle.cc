@@ -119,7 +119,7 @@ ListedInputs ListWithinMemory(const LocalShuffleOptions& options, bool as_source
   Inputs inputs = List(options, as_sources,
                        {SetsAllowed(options), options.columns,
                         ListingBytesMax(request.memory_bytes), refuse, footers_at_once});
-  options.on_listed();
+  options.on_listed(inputs);
   request.exclusion_bytes = ExclusionBytes(options.mix);
   const size_t indexes = std::ranges::count_if(inputs.files, &pb::InputFile::has_index);
   count(inputs.files.size() + indexes, PathBytes(inputs.files));

@@ -30,7 +30,8 @@ struct LocalShuffleOptions {
   std::optional<unsigned> threads;       // By default one for each core.
   std::string scratch;                   // A folder; by default beside the output.
   ProgressSink progress;
-  std::function<void()> on_listed = [] {};  // Before this, the command may be begun again.
+  // Before this, the command may be begun again.
+  std::function<void(const Inputs&)> on_listed = [](const Inputs&) {};
 };
 
 struct LocalShuffleResult {

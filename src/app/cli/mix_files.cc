@@ -5,16 +5,19 @@
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <utility>
 
 #include "app/audit/earlier_folder.h"
-#include "app/audit/whole_records.h"
 #include "app/cli/connection.h"
 #include "cluster/client/exclusions.h"
+#include "cluster/client/read/job.h"
+#include "records/files/storage.h"
 #include "records/order/exclusions.h"
 #include "records/output/output_reader.h"
 #include "runtime/io/environment.h"
@@ -23,13 +26,6 @@ namespace eshuf {
 namespace {
 
 using Json = nlohmann::json;
-
-// Of UTF-16, as PowerShell writes it. Other characters then name no source, and so are refused.
-std::string AsciiOf(std::string_view wide) {
-  std::string text(wide);
-  std::erase(text, '\0');
-  return text;
-}
 
 // PowerShell's `>` writes UTF-16.
 Json ParseText(const std::string& text) {
@@ -61,12 +57,46 @@ Recipe ReadRecipeOnce(const std::string& path) {
   return recipe;
 }
 
-void LookUpJob(const LocalShuffleOptions& next, EarlierEpoch& earlier) {
+// A job knows its sources as datasets, and here they are paths. An input stands for a dataset whose
+// files it has. The files of a resting one are not known, so there `data/web.txt` stands for `web`.
+void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs, Recipe& recipe) {
+  namespace fs = std::filesystem;
+  const auto real = [](const std::string& path) {
+    std::error_code error;
+    const fs::path found = fs::canonical(path, error);
+    return error ? path : found.string();
+  };
+  std::map<std::string, uint64_t> by_file;
+  for (int index = 0; const std::vector<std::string>& files : recipe.files) {
+    const uint64_t fingerprint = recipe.mix.sources(index++).fingerprint();
+    for (const std::string& file : files) by_file[real(file)] = fingerprint;
+  }
+  std::map<std::string, uint64_t> by_name;
+  for (const auto& each : recipe.mix.earlier_names()) by_name[each.name()] = each.fingerprint();
+  std::map<std::string, uint64_t> found;
+  for (const std::string& name : names) {
+    const std::string last = fs::path(real(name)).filename();
+    const auto known = by_name.find(last.substr(0, last.find('.')));
+    if (known != by_name.end()) found[name] = known->second;
+  }
+  for (const pb::InputFile& file : inputs.files) {
+    const auto known = by_file.find(real(file.path()));
+    if (known != by_file.end() && !file.stream()) found[names[file.source()]] = known->second;
+  }
+  for (const auto& [name, fingerprint] : found) {
+    pb::Mixture::EarlierName& earlier = *recipe.mix.add_earlier_names();
+    earlier.set_name(name);
+    earlier.set_fingerprint(fingerprint);
+  }
+}
+
+void LookUpJob(const LocalShuffleOptions& next, const Inputs& inputs, EarlierEpoch& earlier) {
   Connection cluster;
   const auto get = [&](const std::string& what) {
     return cluster.Run(cluster.api().Get(JobPath(earlier.job, what)));
   };
   earlier.recipe = ParseRecipe(get("recipe"));
+  AddInputsAsNames(next.inputs, inputs, earlier.recipe);
   if (earlier.position) earlier.records = get("manifest").at("records");
   CheckCanFollow(earlier, next.seed, next.epoch);
   earlier.long_lists = cluster.Run(FetchLongLists(cluster.api(), earlier.job, earlier.recipe.mix));
@@ -77,19 +107,24 @@ void LookUpJob(const LocalShuffleOptions& next, EarlierEpoch& earlier) {
 }
 
 // The folder's own long lists may be those of the first few files.
-void LookUpFolder(const LocalShuffleOptions& next, std::span<const std::string> lists,
-                  EarlierEpoch& earlier) {
-  const Manifest manifest = ReadManifest(earlier.job);
+void LookUpFolder(const LocalShuffleOptions& next, const Inputs& inputs,
+                  std::span<const std::string> lists, EarlierEpoch& earlier) {
+  Manifest manifest = ReadManifest(earlier.job);
+  const auto mix = MixWithStarts(manifest, ReadFile(JoinPath(earlier.job, kDatasetCardName)));
+  if (!mix) {
+    throw Error(ErrorKind::kInvalid,
+                "{} does not say where its sources started, since eshuf 0.4.0 or earlier wrote it "
+                "or it lacks {}. Write it again with the same command, or give --consumed instead",
+                earlier.job, kDatasetCardName);
+  }
+  manifest.mix = *mix;
   earlier.recipe = {.seed = manifest.seed, .epoch = manifest.epoch, .mix = manifest.mix};
   earlier.records = manifest.records;
   CheckCanFollow(earlier, next.seed, next.epoch);
   for (; HasLongLists(manifest.mix) && !lists.empty(); lists = lists.first(lists.size() - 1)) {
     earlier.long_lists.merge(ByHash(ReadExclusions(lists)));
   }
-  TraceFolder(
-      manifest,
-      ListSources(next.inputs, next.format, {.sets = Sets::kSeveral, .columns = next.columns}),
-      earlier);
+  TraceFolder(manifest, inputs, earlier);
 }
 
 }  // namespace
@@ -111,24 +146,18 @@ void AddMixFileOptions(CLI::App& command, MixFiles& files) {
       ->excludes("--seed", "--epoch", "--shards", "--after");
 }
 
-NumberSets ReadExclusions(std::span<const std::string> paths) {
-  ExclusionReader reader;
-  for (const std::string& path : paths) {
-    uint64_t lines = 0;
-    bool is_utf16 = false;
-    ForEachInputRecord(
-        ListInputs({&path, 1}, "lines", {.sets = Sets::kSeveral}), [&](std::string_view line) {
-          try {
-            if (++lines == 1)
-              is_utf16 = line.starts_with("\xff\xfe") || line.starts_with("\xfe\xff");
-            is_utf16 ? reader.AddLine(AsciiOf(line.substr(lines == 1 ? 2 : 0)))
-                     : reader.AddLine(line);
-          } catch (const Error& error) {
-            throw Error(error.kind(), "{}, line {}: {}", path, lines, error.what());
-          }
-        });
+std::vector<std::string> InputsAfterLists(const CLI::App& command) {
+  std::vector<std::string> inputs;
+  bool follows_list = false;
+  for (size_t index = 0; const CLI::Option* option : command.parse_order()) {
+    if (!option->get_positional()) {
+      follows_list = option->check_lname("exclude");
+      continue;
+    }
+    if (follows_list) inputs.push_back(option->results().at(index));
+    ++index;
   }
-  return reader.Finish();
+  return inputs;
 }
 
 void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
@@ -139,13 +168,18 @@ void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
   mix.exclude = excluded;
   mix.after = earlier;
   // A list may be a pipe, so it is read only once the command will not be begun again.
-  options.on_listed = [&files, &options, excluded, earlier, next = options.on_listed] {
-    if (excluded) *excluded = ReadExclusions(files.exclude);
-    if (earlier) {
-      NamesJob(earlier->job) ? LookUpJob(options, *earlier)
-                             : LookUpFolder(options, files.exclude, *earlier);
+  options.on_listed = [&files, &options, excluded, earlier,
+                       next = options.on_listed](const Inputs& inputs) {
+    if (excluded) {
+      *excluded = ReadExclusions(files.exclude);
+      for (const std::string& input : files.inputs_after_lists) RefuseIfList(input);
+      RefuseListsAmong(inputs, options.inputs);
     }
-    next();
+    if (earlier) {
+      NamesJob(earlier->job) ? LookUpJob(options, inputs, *earlier)
+                             : LookUpFolder(options, inputs, files.exclude, *earlier);
+    }
+    next(inputs);
   };
   if (files.recipe.empty()) return;
   mix.recipe = std::make_shared<Recipe>(ReadRecipeOnce(files.recipe));

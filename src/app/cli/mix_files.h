@@ -4,12 +4,11 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
+#include "app/cli/exclusion_files.h"
 #include "local/shuffle.h"
-#include "records/order/number_set.h"
 
 namespace eshuf {
 
@@ -17,13 +16,14 @@ struct MixFiles {
   std::vector<std::string> exclude;
   std::optional<std::string> after;
   std::string recipe;
+  std::vector<std::string> inputs_after_lists;
 };
 
 // The command has --seed, --epoch and --shards already. `files` must outlive it.
 void AddMixFileOptions(CLI::App& command, MixFiles& files);
 
-// By the sources' names. Throws kInvalid, naming the file and the line.
-NumberSets ReadExclusions(std::span<const std::string> paths);
+// The inputs that directly follow `--exclude FILE` in a command that has been parsed.
+std::vector<std::string> InputsAfterLists(const CLI::App& command);
 
 // For `shuffle`. A recipe also sets the seed, the epoch and the shards. Both arguments must stay
 // where they are until the shuffle has ended.

@@ -49,7 +49,9 @@ LocalShuffleResult ShuffleWithProgress(const Arguments& arguments) {
   } else {
     options.seed = Hex(SecureRandomBytes(16));
     if (!arguments.dry_run && arguments.mix_files.recipe.empty())
-      options.on_listed = [&] { fmt::print(stderr, "Drew the seed {}\n", options.seed); };
+      options.on_listed = [&](const Inputs&) {
+        fmt::print(stderr, "Drew the seed {}\n", options.seed);
+      };
   }
   ReadMixFiles(arguments.mix_files, options);
   ProgressBar bar;
@@ -172,7 +174,10 @@ void AddShuffleCommand(CLI::App& app) {
                      "A folder for what does not fit in memory; by default beside the output, or "
                      "for S3 the temporary folder");
   command.add_flag("--json", arguments->json, "Print the result as JSON");
-  command.callback([arguments] { Run(*arguments); });
+  command.callback([arguments, &command] {
+    arguments->mix_files.inputs_after_lists = InputsAfterLists(command);
+    Run(*arguments);
+  });
 }
 
 }  // namespace eshuf

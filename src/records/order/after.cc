@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <list>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -108,6 +109,49 @@ void KeepHoldout(const EarlierEpoch& earlier, pb::Mixture& mix) {
   mix.set_only_holdout(before.only_holdout());
 }
 
+using Names = std::set<std::pair<std::string, uint64_t>>;  // With their fingerprints.
+
+Names NamesOf(const pb::Mixture& mix) {
+  Names names;
+  for (const Source& each : mix.sources()) names.emplace(each.name(), each.fingerprint());
+  for (const auto& each : mix.earlier_names()) names.emplace(each.name(), each.fingerprint());
+  return names;
+}
+
+// Starts and exclusions count records by their places, so they mean nothing in a changed source.
+void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
+  const pb::Mixture& before = earlier.recipe.mix;
+  std::set<std::string> names;
+  std::set<uint64_t> named;
+  for (const auto& [name, fingerprint] : NamesOf(before)) {
+    names.insert(name);
+    named.insert(fingerprint);
+  }
+  std::set<uint64_t> known = named;
+  for (const Source& source : before.resting()) known.insert(source.fingerprint());
+  for (const Source& source : mix.sources()) named.insert(source.fingerprint());
+  // Folders, and jobs of 0.4.0, do not name their resting sources.
+  const auto nameless = std::ranges::find_if(before.resting(), [&](const Source& source) {
+    return source.has_excluded() && !named.contains(source.fingerprint());
+  });
+  for (const Source& source : mix.sources()) {
+    if (known.contains(source.fingerprint())) continue;
+    if (names.contains(source.name())) {
+      throw Error(ErrorKind::kInvalid,
+                  "{0} has other records than it had in the run of {1}, so what that run excluded "
+                  "or used would come again. Put the earlier data back. Or, to begin {0} anew, "
+                  "give it another name and exclude records by their new numbers",
+                  source.name(), earlier.job);
+    }
+    if (nameless == before.resting().end()) continue;
+    throw Error(ErrorKind::kInvalid,
+                "{} keeps exclusions for an earlier source of {} records, but not its name, so {} "
+                "may be that source with other records. Name the earlier source too, with a "
+                "repeat as small as you like, or go on after a job that knows its name",
+                earlier.job, nameless->records(), source.name());
+  }
+}
+
 }  // namespace
 
 EarlierEpoch ParseAfter(std::string_view text) {
@@ -135,15 +179,18 @@ void CheckCanFollow(const EarlierEpoch& earlier, std::string_view seed, uint64_t
   for (const Source& source : LeftBy(earlier)) {
     for (const pb::Stop& stop : source.stops()) used.push_back(stop.epoch());
   }
-  if (std::ranges::count(used, epoch) > 0) {
+  // No epoch knows all those before it, since they need not have named each other.
+  if (const uint64_t last = std::ranges::max(used); epoch <= last) {
     throw Error(ErrorKind::kInvalid,
-                "an epoch after {} needs a number that its run has not used, such as --epoch {}",
-                earlier.job, std::ranges::max(used) + 1);
+                "an epoch after {} needs a higher number than its run has used, such as --epoch {}",
+                earlier.job, last + 1);
   }
 }
 
 void GoOnAfter(const EarlierEpoch& earlier, bool takes_rest, pb::Mixture& mix) {
   KeepHoldout(earlier, mix);
+  RefuseChangedSources(earlier, mix);
+  RememberNames(earlier.recipe.mix, mix);
   std::list<Source> left = LeftBy(earlier);
   for (Source& source : *mix.mutable_sources()) {
     const uint64_t repeat = source.repeat();
@@ -163,6 +210,16 @@ void GoOnAfter(const EarlierEpoch& earlier, bool takes_rest, pb::Mixture& mix) {
     source.clear_repeat();
     source.clear_given();
     *mix.add_resting() = std::move(source);
+  }
+}
+
+void RememberNames(const pb::Mixture& before, pb::Mixture& mix) {
+  const Names own = NamesOf(mix);
+  for (const auto& each : NamesOf(before)) {
+    if (each.first.empty() || own.contains(each)) continue;
+    pb::Mixture::EarlierName& earlier = *mix.add_earlier_names();
+    earlier.set_name(each.first);
+    earlier.set_fingerprint(each.second);
   }
 }
 

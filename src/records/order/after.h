@@ -28,8 +28,12 @@ EarlierEpoch ParseAfter(std::string_view text);
 // Before `last_number` is looked up.
 void CheckCanFollow(const EarlierEpoch& earlier, std::string_view seed, uint64_t epoch);
 
-// `mix` has the repeats that were asked for, and its sources' fingerprints. With `takes_rest`,
-// those of the earlier epoch keep their spans instead.
+// `mix` has the repeats that were asked for, and its sources' names and fingerprints. With
+// `takes_rest`, those of the earlier epoch keep their spans instead. A source that has changed is
+// refused.
 void GoOnAfter(const EarlierEpoch& earlier, bool takes_rest, pb::Mixture& mix);
+
+// Notes in `mix` the names of `before` that its own sources lack. Both have names and fingerprints.
+void RememberNames(const pb::Mixture& before, pb::Mixture& mix);
 
 }  // namespace eshuf

@@ -15,6 +15,8 @@ constexpr size_t kSourcesMax = 10'000;
 
 std::string_view Trimmed(std::string_view text) {
   const auto is_space = [](char c) { return c == ' ' || c == '\t' || c == '\r' || c == '\n'; };
+  // Lists that were joined have a byte order mark each.
+  while (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
   while (!text.empty() && is_space(text.front())) text.remove_prefix(1);
   while (!text.empty() && is_space(text.back())) text.remove_suffix(1);
   return text;
@@ -45,15 +47,26 @@ NumberSet ListOf(const pb::Mixture::Source& source, const NumberSets& long_lists
 
 }  // namespace
 
+std::optional<ExcludedRecord> ParseExcludedRecord(std::string_view line) {
+  const size_t colon = line.rfind(':');
+  const std::optional<uint64_t> number = ParseWholeNumber(Trimmed(line.substr(colon + 1)));
+  if (colon == std::string_view::npos || !number) return std::nullopt;
+  return ExcludedRecord{.source = Trimmed(line.substr(0, colon)), .number = *number};
+}
+
 void ExclusionReader::AddLine(std::string_view line) {
   line = Trimmed(line);
   if (line.empty()) return;
-  const size_t colon = line.rfind(':');
-  const std::optional<uint64_t> number = ParseWholeNumber(Trimmed(line.substr(colon + 1)));
-  if (colon == std::string_view::npos || !number) {
+  if (line.find('\0') != std::string_view::npos) {
+    throw Error(ErrorKind::kInvalid,
+                "it has zero bytes, as when PowerShell's >> adds UTF-16 to a file. Save the whole "
+                "list as UTF-8 text");
+  }
+  const std::optional<ExcludedRecord> record = ParseExcludedRecord(line);
+  if (!record) {
     throw Error(ErrorKind::kInvalid, "'{:.200}' is not SOURCE:NUMBER, such as web:17", line);
   }
-  Add(Trimmed(line.substr(0, colon)), *number);
+  Add(record->source, record->number);
 }
 
 void ExclusionReader::Add(std::string_view source, uint64_t number) {

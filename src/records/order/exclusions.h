@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -20,6 +21,14 @@ namespace eshuf {
 // Both count the records of all sources together.
 inline constexpr uint64_t kExcludedMax = 16'000'000;
 inline constexpr uint64_t kShortListMax = 10'000;
+
+struct ExcludedRecord {
+  std::string_view source;
+  uint64_t number = 0;
+};
+
+// No value unless the line is SOURCE:NUMBER.
+std::optional<ExcludedRecord> ParseExcludedRecord(std::string_view line);
 
 // Gathers what users list, in any order, with little more memory than the result takes.
 class ExclusionReader {

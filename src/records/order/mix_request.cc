@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cctype>
+#include <map>
 #include <set>
 #include <string_view>
 
@@ -174,6 +175,10 @@ void SetStarts(const MixRequest& request, std::span<const MixSource> sources, pb
   }
 }
 
+const std::string& NameInRun(const MixSource& source) {
+  return source.short_name.empty() ? source.name : source.short_name;
+}
+
 pb::Mixture AskedFor(const MixRequest& request, std::span<const MixSource> sources) {
   pb::Mixture mix;
   if (request.holdout) mix.set_holdout(ParseBillionths(*request.holdout, "the holdout"));
@@ -181,6 +186,7 @@ pb::Mixture AskedFor(const MixRequest& request, std::span<const MixSource> sourc
   mix.set_holdout_by_content(mix.holdout() > 0 && request.holdout_by == "content");
   for (size_t index = 0; const uint64_t repeat : RepeatsOf(request, sources)) {
     pb::Mixture::Source& source = *mix.add_sources();
+    source.set_name(NameInRun(sources[index]));
     source.set_fingerprint(sources[index].fingerprint);
     source.set_records(sources[index++].whole.records());
     source.set_repeat(repeat);
@@ -190,7 +196,9 @@ pb::Mixture AskedFor(const MixRequest& request, std::span<const MixSource> sourc
 }
 
 pb::Mixture Prescribed(const Recipe& recipe, std::span<const MixSource> sources) {
+  pb::Mixture mix = recipe.mix;
   for (int index = 0; const MixSource& found : sources) {
+    mix.mutable_sources(index)->set_name(found.name);
     const pb::Mixture::Source& wanted = recipe.mix.sources(index++);
     if (found.fingerprint == wanted.fingerprint() && found.whole.records() == wanted.records())
       continue;
@@ -200,7 +208,8 @@ pb::Mixture Prescribed(const Recipe& recipe, std::span<const MixSource> sources)
                 wanted.name(), found.name == wanted.name() ? "" : " (now " + found.name + ')',
                 found.whole.records(), found.fingerprint, wanted.records(), wanted.fingerprint());
   }
-  return recipe.mix;
+  RememberNames(recipe.mix, mix);
+  return mix;
 }
 
 // Starts that follow from the epoch anyway are left out, so that the job is the same as without.
@@ -236,6 +245,21 @@ void CheckExcludedNames(const MixRequest& request, std::span<const MixSource> so
                 "records of '{:.200}' are to be excluded, but that is none of the sources: {:.500}",
                 name, fmt::to_string(fmt::join(names, ", ")));
   }
+}
+
+// Exclusions belong to records, under however many names a run has those.
+std::map<uint64_t, NumberSet> ExcludedByFingerprint(const EarlierEpoch& earlier) {
+  const pb::Mixture& mix = earlier.recipe.mix;
+  const std::vector<NumberSet> lists = ExcludedOf(mix, earlier.long_lists);
+  std::map<uint64_t, NumberSet> excluded;
+  for (auto list = lists.begin(); const auto* sources : {&mix.sources(), &mix.resting()}) {
+    for (const pb::Mixture::Source& source : *sources) {
+      const auto [all, is_first] = excluded.emplace(source.fingerprint(), *list);
+      if (!is_first) all->second = NumberSet::Union(std::array{all->second, *list});
+      ++list;
+    }
+  }
+  return excluded;
 }
 
 }  // namespace
@@ -294,8 +318,12 @@ NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> s
     }
     return SetExcluded(excluded, mix);
   }
-  std::vector<NumberSet> excluded =
-      ExcludedOf(mix, request.after ? request.after->long_lists : NumberSets());
+  std::map<uint64_t, NumberSet> inherited;
+  if (request.after) inherited = ExcludedByFingerprint(*request.after);
+  std::vector<NumberSet> excluded;
+  excluded.reserve(sources.size() + mix.resting().size());
+  for (const MixSource& source : sources) excluded.push_back(inherited[source.fingerprint]);
+  for (const auto& source : mix.resting()) excluded.push_back(inherited[source.fingerprint()]);
   for (size_t index = 0; index < sources.size(); ++index) {
     const auto more = named.find(sources[index].name);
     if (more != named.end())
@@ -305,8 +333,16 @@ NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> s
 }
 
 void CheckExclusions(std::span<const NumberSet> excluded, std::span<const MixSource> sources) {
+  std::map<uint64_t, size_t> firsts;  // By fingerprint.
   for (size_t index = 0; const MixSource& source : sources) {
+    const size_t first = firsts.emplace(source.fingerprint, index).first->second;
     const NumberSet& set = excluded[index++];
+    if (source.fingerprint != 0 && set.packed() != excluded[first].packed()) {
+      throw Error(ErrorKind::kInvalid,
+                  "{} and {} have the same records, so one that is excluded from only one of them "
+                  "would stay in. Exclude it under both names",
+                  sources[first].name, source.name);
+    }
     if (set.empty() || set.highest() < source.whole.records()) continue;
     throw Error(ErrorKind::kInvalid, "{} has no record {} to exclude: its {} records count from 0",
                 source.name, set.highest(), source.whole.records());

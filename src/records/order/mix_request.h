@@ -41,8 +41,9 @@ struct MixRequest {
 struct MixSource {
   std::string name;
   pb::Amount whole;
-  size_t named_by = 0;  // The place of the name or pattern that stands for it. These ascend.
-  uint64_t fingerprint = 0;
+  size_t named_by = 0;       // The place of the name or pattern that stands for it. These ascend.
+  uint64_t fingerprint = 0;  // 0 while it is not known.
+  std::string short_name{};  // By which a run knows it, if that is not `name`.
 };
 
 // Finds what is wrong whatever the sources hold.
@@ -53,12 +54,13 @@ void CheckMixRequest(const MixRequest& request, std::span<const MixSource> sourc
 pb::Mixture ResolveMixture(const MixRequest& request, std::span<const MixSource> sources,
                            uint64_t epoch);
 
-// Adds those of the request, and returns the mixture's long lists. It needs only the sources'
-// names.
+// Adds those of the request, and returns the mixture's long lists. Without `after` it needs
+// only the sources' names.
 NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> sources,
                          pb::Mixture& mix);
 
-// Throws if one of a source's `excluded` is not among its records.
+// Throws if one of a source's `excluded` is not among its records, or would stay in through another
+// source with the same fingerprint.
 void CheckExclusions(std::span<const NumberSet> excluded, std::span<const MixSource> sources);
 
 // Reads a count such as "10B tokens", or a size as ParseSize does. It refuses "10B" alone, by

@@ -42,6 +42,11 @@ Recipe ParseFields(const Json& json) {
     mixed.set_fingerprint(DigestIn(source));
     recipe.files.push_back(source.value("files", Texts()));
   }
+  for (const Json& listed : json.value("earlier_names", Json::array())) {
+    pb::Mixture::EarlierName& earlier = *recipe.mix.add_earlier_names();
+    earlier.set_name(listed.at("name").get<std::string>());
+    earlier.set_fingerprint(DigestIn(listed));
+  }
   return recipe;
 }
 
@@ -62,6 +67,10 @@ Json RecipeJson(const Recipe& recipe) {
                                {"records", source.records()},
                                {"digest", fmt::format("{:016x}", source.fingerprint())}});
     if (index < recipe.files.size()) json["sources"].back()["files"] = recipe.files[index++];
+  }
+  for (const pb::Mixture::EarlierName& earlier : recipe.mix.earlier_names()) {
+    json["earlier_names"].push_back(
+        {{"name", earlier.name()}, {"digest", fmt::format("{:016x}", earlier.fingerprint())}});
   }
   return json;
 }

@@ -78,6 +78,8 @@ struct Draft {
   MixRequest mix;
   std::vector<MixSource> sources;
   std::vector<StoredDataset> inputs;  // One for each source. Until it is found, its revision is 0.
+  std::map<std::string, std::vector<std::string>>
+      matches{};  // What some patterns are to stand for.
 };
 
 bool IsPattern(const MixSource& source) {
@@ -114,6 +116,12 @@ Draft ReadFields(const Principal& caller, const nlohmann::json& body, const MixR
     draft.sources.push_back({.name = name, .named_by = draft.sources.size()});
   }
   draft.inputs.resize(names.size());
+  const nlohmann::json matches = body.value("matches", nlohmann::json::object());
+  if (!matches.is_object())
+    throw Error(ErrorKind::kInvalid, R"(matches must be like {{"web-*": ["web-de", "web-en"]}})");
+  for (const auto& [pattern, value] : matches.items()) {
+    if (auto matched = TextsField(matches, pattern)) draft.matches[pattern] = std::move(*matched);
+  }
   return draft;
 }
 
@@ -124,7 +132,7 @@ Draft ReadBody(const Principal& caller, const nlohmann::json& body) {
                "spare",      "repeat",  "weights",       "size",           "records",
                "max_repeat", "holdout", "holdout_by",    "only_holdout",   "consumed",
                "dry_run",    "exclude", "exclude_parts", "exclude_hashes", "after",
-               "recipe"});
+               "recipe",     "matches"});
   const MixRequest mix = ReadMixFields(body);
   if (mix.recipe) return ReadFields(caller, WithFieldsOf(*mix.recipe, body), mix);
   return ReadFields(caller, body, mix);
@@ -136,14 +144,22 @@ void AddMatches(const MixSource& pattern, std::span<const StoredDataset> visible
                 std::set<std::string>& taken, Draft& draft) {
   const bool with_team = pattern.name.find('/') != std::string::npos;
   const size_t before = draft.sources.size();
+  const auto given = draft.matches.find(pattern.name);
+  std::set<std::string> missing;
+  if (given != draft.matches.end()) missing.insert(given->second.begin(), given->second.end());
   for (const StoredDataset& dataset : visible) {
     if (dataset->state() != pb::DatasetRecord::READY) continue;
     if (!with_team && dataset->team() != draft.job.team()) continue;
     const std::string name = (with_team ? dataset->team() + '/' : "") + dataset->name();
     if (fnmatch(pattern.name.c_str(), name.c_str(), FNM_PATHNAME) != 0) continue;
+    if (given != draft.matches.end() && missing.erase(name) == 0) continue;
     if (!taken.insert(dataset->team() + '/' + dataset->name()).second) continue;
     draft.sources.push_back({.name = name, .named_by = pattern.named_by});
     draft.inputs.push_back(dataset);
+  }
+  if (!missing.empty()) {
+    throw Error(ErrorKind::kNotFound, "there is no dataset {:.200}, for which {:.200} stood",
+                *missing.begin(), pattern.name);
   }
   if (draft.sources.size() == before) {
     throw Error(ErrorKind::kNotFound,
@@ -194,8 +210,9 @@ JobRequest Completed(Draft draft) {
   CountSizeInBytes(draft.mix, draft.job.token_bytes());
   if (draft.mix.holdout_by == "content") RequireContentOnly(format);
   for (size_t index = 0; const StoredDataset& dataset : draft.inputs) {
-    draft.sources[index++].whole =
-        AmountOf(dataset->contents().records(), dataset->contents().bytes());
+    MixSource& source = draft.sources[index++];
+    source.short_name = ShortName(source.name, draft.job.team(), draft.job.team());
+    source.whole = AmountOf(dataset->contents().records(), dataset->contents().bytes());
   }
   pb::JobRecord& job = draft.job;
   pb::Mixture mix = ResolveMixture(draft.mix, draft.sources, job.epoch());
@@ -272,7 +289,8 @@ Task<JobRequest> ReadJobRequest(CoordinatorContext& coordinator, const Principal
   if (!body.value("after", nlohmann::json()).is_null())
     co_await AddAfter(coordinator, caller, body, draft);
   if (!draft.mix.NeedsFingerprints() && !draft.mix.exclude) co_return Completed(std::move(draft));
-  for (size_t index = 0; draft.mix.NeedsFingerprints() && index < draft.inputs.size(); ++index) {
+  const bool compares = draft.mix.NeedsFingerprints() || draft.inputs.size() > 1;
+  for (size_t index = 0; compares && index < draft.inputs.size(); ++index) {
     draft.sources[index].fingerprint = co_await FingerprintOf(coordinator, draft.inputs[index]);
   }
   JobRequest request;

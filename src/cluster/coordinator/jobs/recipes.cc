@@ -80,6 +80,11 @@ Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal&
   const StoredJob job = co_await std::move(find);
   std::vector<StoredDataset> datasets;
   earlier.recipe = co_await OutlineOf(coordinator, job.record, datasets);
+  const auto shorten = [&](auto& all) {
+    for (auto& each : all) each.set_name(ShortName(each.name(), job->team(), next.team()));
+  };
+  shorten(*earlier.recipe.mix.mutable_sources());
+  shorten(*earlier.recipe.mix.mutable_earlier_names());
   earlier.records = job->records();
   CheckCanFollow(earlier, next.seed(), next.epoch());
   earlier.long_lists = co_await GetLists(coordinator.host, coordinator.catalog.meta, job.record);
@@ -87,6 +92,11 @@ Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal&
     earlier.last_number = co_await coordinator.number_at(JobId(job->id()), position - 1);
   }
   co_return earlier;
+}
+
+std::string ShortName(std::string name, const std::string& speaker, const std::string& team) {
+  if (name.find('/') == std::string::npos) name = speaker + '/' + name;
+  return name.starts_with(team + '/') ? name.substr(team.size() + 1) : name;
 }
 
 }  // namespace eshuf

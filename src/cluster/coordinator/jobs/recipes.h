@@ -21,4 +21,7 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
 Task<EarlierEpoch> FindEarlier(CoordinatorContext& coordinator, const Principal& caller,
                                std::string after, const pb::JobRecord& next);
 
+// What `team` calls the dataset that `speaker` calls `name`: without a team, if it is its own.
+std::string ShortName(std::string name, const std::string& speaker, const std::string& team);
+
 }  // namespace eshuf

@@ -1,0 +1,209 @@
+"""The requests of a run in which each epoch has a mixture of its own."""
+
+import contextlib
+from collections.abc import Callable, Mapping, Sequence
+from decimal import Decimal
+from fnmatch import fnmatchcase
+from typing import NamedTuple, TypeAlias, TypedDict
+
+from eshuf.api import Api
+from eshuf.errors import NotFoundError, RefusedError
+from eshuf.match import Fields, Match, agreed, digests_in, is_pattern, request_key, require_own
+from eshuf.series import Series, mixture_of
+from eshuf.submitting import as_json, union
+
+
+class Mixture(TypedDict, total=False):
+    """What one epoch takes. These replace the arguments of `Client.epochs` of the same names."""
+
+    datasets: str | Sequence[str]
+    repeat: Sequence[float | str]
+    weights: Sequence[float | str]
+    size: int | str
+    records: int
+    max_repeat: float | str
+
+
+Mixtures: TypeAlias = Callable[[int], Mixture] | Sequence[Mixture] | Mapping[int, Mixture]
+
+
+class _Plan(NamedTuple):
+    """Of one epoch. Its `match` and `ends` cover those before it too."""
+
+    fields: Fields  # Without exclusions.
+    preview: Fields
+    match: Match
+    ends: dict[str, Decimal]  # By the datasets' digests.
+
+
+class PhasedSeries(Series):
+    """An epoch's request depends on no job, so all ranks and any resumed run agree."""
+
+    def __init__(
+        self,
+        api: Api,
+        post: Callable[[Fields], Fields],
+        fields: Fields,
+        match: Match | None,
+        mixtures: Mixtures,
+    ) -> None:
+        self._mixtures = mixtures
+        self._excluded: dict[str, list[int]] = fields.get("exclude") or {}
+        self._phases: list[Fields] = []  # For the epochs from 0 on. So is the next.
+        self._plans: list[_Plan] = []
+        self._given: dict[str, list[str]] = {}  # By pattern. So is the next.
+        self._found: dict[str, list[str]] = {}
+        self._jobs: dict[str, int] = {}  # With their epochs' numbers.
+        self._knows_earlier_jobs = False
+        self._must_have_matched = match is not None
+        super().__init__(api, post, fields | {"exclude": None}, match)
+
+    def __getstate__(self) -> Fields:
+        """A loader's worker submits only epochs that are planned, and cannot pickle a lambda."""
+        return self.__dict__ | {"_mixtures": self._phases.__getitem__}
+
+    @property
+    def _key(self) -> str:
+        return request_key(self._request | {"mixture": True})
+
+    def _begin(self, match: Match | None) -> None:
+        self._fields = self._request
+        if match:
+            self.pin(match)
+
+    def pin(self, match: Match) -> None:
+        require_own(match, self._key)
+        self._given, self._plans = match["patterns"], []
+        self._digests = dict(match["digests"])
+
+    def match_of(self, number: int) -> tuple[Match, bool]:
+        match = self._plan_of(number).match
+        return match, not match["patterns"].keys() <= self._given.keys()
+
+    def submit(self, number: int) -> str:
+        job = super().submit(number)
+        self._jobs[job] = number
+        return job
+
+    def spent(self, number: int) -> list[str]:
+        """The cluster counts each mixture's epochs separately, so it would keep these for good."""
+        if self._fields.get("keep_last") is None:
+            return []
+        if not self._knows_earlier_jobs:
+            self._jobs |= {x["job"]: x["epoch"] for x in self._listed() if self._is_own(x, number)}
+            self._knows_earlier_jobs = True
+        earlier = sorted({each for each in self._jobs.values() if each < number}, reverse=True)
+        numbers = set(earlier[self._fields["keep_last"] - 1 :])
+        spent = [job for job, each in self._jobs.items() if each in numbers]
+        self._jobs = {job: each for job, each in self._jobs.items() if each not in numbers}
+        return spent
+
+    def _is_own(self, job: Fields, number: int) -> bool:
+        """Whether the job is one of this run's epochs before `number`."""
+        if job["epoch"] >= number or "keep_last" not in job:
+            return False
+        plan = self._plan_of(job["epoch"])
+        if job["dataset_ids"] != plan.preview["dataset_ids"] or not (status := self._status(job)):
+            return False
+        starts = [source["start"] for source in status["sources"]]
+        wanted = [float(start) for start in plan.fields["consumed"]]
+        return (starts, mixture_of(status)) == (wanted, mixture_of(plan.preview))
+
+    def _fields_for(self, number: int) -> Fields:
+        plan = self._plan_of(number)
+        return plan.fields | {"exclude": self._excluded_from(plan)}
+
+    def _plan_of(self, number: int) -> _Plan:
+        while len(self._plans) <= max(number, 0):
+            self._plans.append(self._plan_next(is_past=len(self._plans) < number))
+        self._must_have_matched = False
+        return self._plans[max(number, 0)]
+
+    def _plan_next(self, *, is_past: bool) -> _Plan:
+        last = (
+            self._plans[-1] if self._plans else _Plan({}, {}, {"patterns": {}, "digests": {}}, {})
+        )
+        fields = self._fields | self._phase(len(self._plans))
+        patterns = list(filter(is_pattern, fields["datasets"]))
+        if is_past and self._must_have_matched and not self._given.keys() >= set(patterns):
+            raise ValueError(
+                f"the match does not say what the patterns of epoch {len(self._plans)} stood for. "
+                "Give that of the last epoch that the run has read"
+            )
+        if matches := {pattern: self._names_for(pattern) for pattern in patterns}:
+            fields["matches"] = matches
+        preview = self._post_checked(fields | {"dry_run": True})
+        ends, fields["consumed"] = dict(last.ends), []
+        for digest, source in zip(preview["dataset_digests"], preview["sources"], strict=True):
+            start = last.ends.get(digest, Decimal(0))
+            fields["consumed"].append(f"{start:f}")
+            ends[digest] = max(start + Decimal(str(source["repeat"])), ends.get(digest, start))
+        match = {
+            "request": self._key,
+            "patterns": last.match["patterns"] | matches,
+            "digests": last.match["digests"] | digests_in(preview),
+        }
+        return _Plan(fields, preview, match, ends)
+
+    def _phase(self, number: int) -> Fields:
+        if number == len(self._phases):
+            try:
+                mixtures = self._mixtures
+                mixture = mixtures(number) if callable(mixtures) else mixtures[number]
+            except LookupError as error:
+                raise ValueError(
+                    f"`mixture` has none for epoch {number}. It needs one for each epoch from 0 "
+                    "on, also in a resumed run"
+                ) from error
+            self._phases.append(_checked(mixture))
+        return self._phases[number]
+
+    def _names_for(self, pattern: str) -> list[str]:
+        if pattern in self._given:
+            return list(self._given[pattern])
+        if pattern not in self._found:
+            names = self._post(_preview_of(pattern))["datasets"]
+            self._found[pattern] = agreed(f"{self._key}/{pattern}", names)
+        return self._found[pattern]
+
+    def _excluded_from(self, plan: _Plan) -> dict[str, list[int]]:
+        """Exclusions go by the records, however an epoch names their dataset."""
+        by_digest: dict[str | None, list[list[int]]] = {}
+        for name, numbers in self._excluded.items():
+            if name not in self._digests and not is_pattern(name):
+                with contextlib.suppress(NotFoundError):
+                    self._post_checked(_preview_of(name))
+            digest = self._digests.get(name)
+            if digest not in plan.match["digests"].values() and not self._may_come(name):
+                raise RefusedError(
+                    f"records of {name[:200]!r} are to be excluded, but that is none of the run's "
+                    "datasets"
+                )
+            by_digest.setdefault(digest, []).append(numbers)
+        digests = digests_in(plan.preview).items()
+        return {name: union(*by_digest[digest]) for name, digest in digests if digest in by_digest}
+
+    def _may_come(self, name: str) -> bool:
+        """Whether a later epoch may have this dataset. A function's cannot be foreseen."""
+        named, exists = list(self.names), name in self._digests
+        if callable(self._mixtures):
+            named.append("*")
+        else:
+            mixtures = self._mixtures
+            for mixture in mixtures.values() if isinstance(mixtures, Mapping) else mixtures:
+                named += _checked(mixture).get("datasets", ())
+        if not exists:
+            return name in named and not is_pattern(name)
+        return any(fnmatchcase(name.rpartition("/")[2], each.rpartition("/")[2]) for each in named)
+
+
+def _preview_of(name: str) -> Fields:
+    return {"datasets": [name], "seed": "any", "dry_run": True}
+
+
+def _checked(mixture: Mixture) -> Fields:
+    if not isinstance(mixture, Mapping):
+        raise ValueError(f"each entry of `mixture` must be a dict, not {mixture!r:.100}")
+    if unknown := mixture.keys() - Mixture.__optional_keys__:
+        raise ValueError(f"`mixture` cannot set {', '.join(sorted(unknown))}")
+    return as_json(mixture)

@@ -1,0 +1,146 @@
+#include "app/cli/exclusion_files.h"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <boost/locale/encoding_utf.hpp>
+#include <cstring>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string_view>
+
+#include "records/files/storage.h"
+#include "records/input/source.h"
+#include "records/order/exclusions.h"
+#include "records/s3/location.h"
+#include "runtime/base/bytes.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kChunkBytes = 64 * kKiB;  // No line of a list is longer.
+constexpr size_t kHeadBytes = 4 * kKiB;
+
+// Cuts a file into lines of UTF-8. With a byte order mark it may be UTF-16, as PowerShell writes
+// it.
+class Lines {
+ public:
+  explicit Lines(std::function<void(std::string_view)> take) : take_(std::move(take)) {}
+
+  // All pieces but the last have an even size.
+  void Add(std::string_view bytes, bool is_last) {
+    if (mark_.empty()) mark_ = bytes.substr(0, 2);
+    text_ += mark_ == "\xff\xfe" || mark_ == "\xfe\xff" ? FromUtf16(bytes) : std::string(bytes);
+    if (is_last) text_ += '\n';
+    std::string_view rest = text_;
+    for (size_t end = 0; (end = rest.find('\n')) != std::string_view::npos;) {
+      take_(rest.substr(0, end));
+      rest.remove_prefix(end + 1);
+    }
+    if (rest.size() > kChunkBytes) throw Error(ErrorKind::kInvalid, "the line is far too long");
+    text_.erase(0, text_.size() - rest.size());
+  }
+
+ private:
+  std::string FromUtf16(std::string_view bytes) {
+    if (bytes.size() % 2 != 0) {
+      throw Error(ErrorKind::kInvalid, "the file begins as UTF-16, but does not end so");
+    }
+    std::u16string wide(bytes.size() / 2, u' ');
+    std::memcpy(wide.data(), bytes.data(), bytes.size());
+    if (mark_ == "\xfe\xff") {
+      for (char16_t& unit : wide) boost::endian::endian_reverse_inplace(unit);
+    }
+    wide.insert(0, std::exchange(half_pair_, {}));
+    if (!wide.empty() && (wide.back() & 0xfc00) == 0xd800) {
+      half_pair_ = wide.back();
+      wide.pop_back();
+    }
+    return boost::locale::conv::utf_to_utf<char>(wide);
+  }
+
+  std::function<void(std::string_view)> take_;
+  std::string mark_;
+  std::u16string half_pair_;
+  std::string text_;
+};
+
+void ReadList(const pb::InputFile& file, ExclusionReader& reader) {
+  uint64_t number = 1;
+  Lines lines([&](std::string_view line) {
+    reader.AddLine(line);
+    ++number;
+  });
+  Source source(file, {.decoder_bytes_max = 2 * kGiB});
+  for (std::string chunk(kChunkBytes, ' '); chunk.size() == kChunkBytes;) {
+    chunk.resize(source.Read(chunk));
+    try {
+      lines.Add(chunk, chunk.size() < kChunkBytes);
+    } catch (const Error& error) {
+      throw Error(error.kind(), "{}, line {}: {}", file.path(), number, error.what());
+    }
+  }
+  source.CheckUnchanged();
+}
+
+// The first line near the file's start that names a record of one of the sources.
+std::optional<std::string> LineThatExcludes(const pb::InputFile& file,
+                                            const std::set<std::string_view>& sources) {
+  std::optional<std::string> found;
+  Lines lines([&](std::string_view line) {
+    const std::optional<ExcludedRecord> record = ParseExcludedRecord(line);
+    if (found || !record || !sources.contains(record->source)) return;
+    found = fmt::format("{}:{}", record->source, record->number);
+  });
+  std::string head = ReadRange(file, 0, kHeadBytes);
+  const bool is_all = head.size() < kHeadBytes;
+  head.append(head.size() % 2, '\n');
+  lines.Add(head, is_all);
+  return found;
+}
+
+}  // namespace
+
+NumberSets ReadExclusions(std::span<const std::string> paths) {
+  ExclusionReader reader;
+  for (const std::string& path : paths) {
+    const Inputs lists = ListInputs({&path, 1}, "lines", {.sets = Sets::kSeveral});
+    if (lists.files_left_out > 0) {
+      throw Error(ErrorKind::kInvalid,
+                  "{} has {} file(s) that would be passed over for their names, such as those that "
+                  "begin with . or _. Give each list its own --exclude",
+                  path, lists.files_left_out);
+    }
+    for (const pb::InputFile& file : lists.files) ReadList(file, reader);
+  }
+  return reader.Finish();
+}
+
+void RefuseIfList(const std::string& input) {
+  if (input == "-") return;
+  if (const auto file = StorageFor(input).Stat(input); file && file->stream()) return;
+  try {
+    if (ReadExclusions({&input, 1}).empty()) return;
+  } catch (const Error&) {
+    return;
+  }
+  throw Error(ErrorKind::kInvalid,
+              "{} looks like a list of records to exclude, but stands as an input. Give each list "
+              "its own --exclude, or quote their glob. If it is data, name it before --exclude",
+              input);
+}
+
+void RefuseListsAmong(const Inputs& inputs, std::span<const std::string> sources) {
+  const std::set<std::string_view> names(sources.begin(), sources.end());
+  for (const pb::InputFile& file : inputs.files) {
+    if (file.stream() || IsS3Url(file.path())) continue;
+    if (const std::optional<std::string> line = LineThatExcludes(file, names)) {
+      throw Error(ErrorKind::kInvalid,
+                  "{} is among the inputs, but lists records to exclude, such as {}. Keep lists "
+                  "outside the inputs, and give each its own --exclude",
+                  file.path(), *line);
+    }
+  }
+}
+
+}  // namespace eshuf

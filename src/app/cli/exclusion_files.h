@@ -1,0 +1,23 @@
+// The files of --exclude. All calls throw kInvalid, naming the file.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "records/input/input.h"
+#include "records/order/number_set.h"
+
+namespace eshuf {
+
+// By the sources' names. A path may be a folder or a glob.
+NumberSets ReadExclusions(std::span<const std::string> paths);
+
+// Throws if the input reads as a list. This is for those that directly follow `--exclude FILE`,
+// where a shell puts the rest of a glob.
+void RefuseIfList(const std::string& input);
+
+// Throws if a local input file begins like a list of the records of `sources`. As data, it would
+// exclude nothing and shift the numbers of the records after it.
+void RefuseListsAmong(const Inputs& inputs, std::span<const std::string> sources);
+
+}  // namespace eshuf
