@@ -3,7 +3,6 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <filesystem>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -17,6 +16,7 @@
 #include "app/cli/progress_bar.h"
 #include "app/cli/table.h"
 #include "app/launch/machine.h"
+#include "cluster/client/load/sources.h"
 #include "cluster/client/load/upload.h"
 #include "records/format/megatron_index.h"
 #include "records/format/parquet_header.h"
@@ -74,7 +74,7 @@ void RequirePlainFiles(const Inputs& inputs) {
 void MakeAbsolute(Inputs& inputs) {
   for (pb::InputFile& file : inputs.files) {
     if (file.stream() || IsS3Url(file.path())) continue;
-    file.set_path(std::filesystem::absolute(file.path()).string());
+    file.set_path(LastingPath(file.path()));
     if (file.has_index()) file.mutable_index()->set_path(MegatronIndexPath(file.path()));
   }
 }
@@ -144,7 +144,13 @@ void Add(const Arguments& arguments) {
   CheckShardsAmong(inputs.files, MemoryAllowed(), CoresAllowed());
   if (arguments.in_place) RequirePlainFiles(inputs);
   if (arguments.in_place || arguments.cache) MakeAbsolute(inputs);
+  if (!arguments.in_place) FindRealPaths(inputs);
   const AddResult result = Send(connection, options, inputs, arguments.in_place);
+  if (!result.beyond_workers.empty()) {
+    fmt::print(stderr,
+               "eshuf: this file is no last copy, since the workers could not read it: {:?}\n",
+               result.beyond_workers);
+  }
   if (!arguments.json) {
     PrintAdded(options, inputs, result);
     return;

@@ -10,6 +10,7 @@
 #include "cluster/coordinator/cleanup/revocations.h"
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/core/shelf_keeper.h"
+#include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/fleet/reach.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
@@ -117,6 +118,7 @@ Task<> RunCoordinator(Host& host, MetaStore& meta, Disk& disk, Listener& rpc_lis
   services.Spawn(KeepShelf(coordinator));
   services.Spawn(KeepExchangingRevocations(coordinator));
   services.Spawn(ResolveOldRoots(coordinator));
+  services.Spawn(ServePresentRoots(coordinator));
   services.Spawn(ServeLoadApi(coordinator));
   services.Spawn(ServeReadApi(coordinator, board));
   services.Spawn(RunJanitor(coordinator, board, presence));

@@ -46,6 +46,13 @@ uint64_t UnitsAtOnce(WorkerMemory memory) {
   return std::clamp<uint64_t>(memory.HeapBytes() / bytes_each, 1, 16);
 }
 
+uint64_t WindowBytesMax(WorkerMemory memory) {
+  memory.serves_tls = true;  // So that all who know its size agree.
+  const uint64_t beside = BlockLimits(memory, 0).BufferBytes() + (2 * kDecoderSpareBytes);
+  const uint64_t left = memory.WorkBytes() - std::min(memory.WorkBytes(), beside);
+  return std::clamp(left, FrugalWindowBytes(memory), 2 * kGiB);
+}
+
 ReadLimits BlockLimits(WorkerMemory memory, uint64_t decoder_bytes_max) {
   return {.batch_bytes = memory.BlockBytes(),
           .record_bytes_max = memory.RecordBytesMax(),

@@ -34,6 +34,9 @@ inline constexpr uint64_t kParquetWorkerBytesMin = 1'000'000'000;
 uint64_t FrugalWindowBytes(WorkerMemory memory);
 uint64_t UnitsAtOnce(WorkerMemory memory);
 
+// The largest zstd window that a worker can read, beside the largest record.
+uint64_t WindowBytesMax(WorkerMemory memory);
+
 // The limits that give blocks which a worker with this memory can shuffle.
 ReadLimits BlockLimits(WorkerMemory memory, uint64_t decoder_bytes_max);
 uint64_t BlockBlobBytesMax(WorkerMemory memory);

@@ -40,6 +40,11 @@ inline constexpr Duration kUnitStepInterval = 500ms;
 inline constexpr Duration kUnitStepPatience = 3s;
 inline constexpr Duration kRereadStepPatience = 5s;
 
+// Work on a team's files asks this often whether its roots still stand. A worker that gets no
+// answer goes on for as long as a grant lasts.
+inline constexpr Duration kRootsRenewalPeriod = 500ms;
+inline constexpr Duration kRootsUnconfirmedMax = kUploadIdleMax;
+
 static_assert(4 * kUnitStepInterval < kUnitStepPatience &&
               kUnitStepPatience <= kRereadStepPatience);
 

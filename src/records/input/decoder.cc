@@ -1,6 +1,7 @@
 #include "records/input/decoder.h"
 
 #include <isa-l/igzip_lib.h>
+#define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
 
 #include <algorithm>
@@ -63,7 +64,8 @@ uint64_t WindowBytesOf(std::string_view frame) {
 
 class ZstdDecoder final : public Decoder {
  public:
-  explicit ZstdDecoder(const ReadLimits& limits) : limits_(limits) {
+  explicit ZstdDecoder(const ReadLimits& limits)
+      : limits_(limits), context_(NewContext(limits.decoder_room)) {
     ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax,
                            ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
   }
@@ -88,6 +90,15 @@ class ZstdDecoder final : public Decoder {
   [[nodiscard]] bool between_frames() const override { return !in_frame_; }
 
  private:
+  using Context = std::unique_ptr<ZSTD_DCtx, void (*)(ZSTD_DCtx*)>;
+
+  static Context NewContext(std::span<char> room) {
+    if (room.empty()) return {ZSTD_createDCtx(), [](ZSTD_DCtx* made) { ZSTD_freeDCtx(made); }};
+    ZSTD_DCtx* const within = ZSTD_initStaticDCtx(room.data(), room.size());
+    CHECK(within != nullptr);
+    return {within, [](ZSTD_DCtx* /*within*/) {}};
+  }
+
   void CheckWindowFits(std::string_view frame) const {
     const uint64_t needed = WindowBytesOf(frame);
     if (needed <= limits_.decoder_bytes_max) return;
@@ -99,11 +110,12 @@ class ZstdDecoder final : public Decoder {
               FormatSize(needed), DivideUp(needed, kMiB), FormatSize(limits_.decoder_bytes_max),
               limits_.memory_bytes == 0
                   ? fmt::format(" {}-fold", factor)
-                  : fmt::format(" to {}MB", DivideUp(factor * limits_.memory_bytes, 1'000'000))));
+                  : fmt::format(" to {}MB", DivideUp(factor * limits_.memory_bytes, 1'000'000))),
+        needed);
   }
 
   ReadLimits limits_;
-  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
+  Context context_;
   bool in_frame_ = false;
 };
 

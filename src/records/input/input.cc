@@ -148,6 +148,7 @@ std::vector<uint64_t> SplitPoints(const pb::Format& format, const RecordFormat& 
   const uint64_t step =
       anywhere ? 1 : std::max(record_format.row_bytes(), record_format.token_bytes());
   if (step == 0 || file.size() <= unit_bytes || !CanReread(file)) return {};
+  if (file.list().path().ends_with(".gz")) return {};  // It can be read only from its start.
   // In text, no extent may begin within a BOM.
   const uint64_t begin = anywhere
                              ? std::min<uint64_t>(file.size(), 4)

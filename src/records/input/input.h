@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -26,6 +27,8 @@ struct Inputs {
   uint64_t files_left_out = 0;
   // The paths of two tars that get new keys, have one name and belong to different inputs, if any.
   std::optional<std::pair<std::string, std::string>> namesakes_apart;
+  // By path, of the files and indexes that have links on their way. See FindRealPaths.
+  std::map<std::string, std::string> real_paths{};
 };
 
 struct ListingOptions {
@@ -72,16 +75,26 @@ inline size_t SourceOf(const pb::InputUnit& unit) { return unit.extents(0).file(
 // The refusal of a file that a reader with a larger decoder_bytes_max could read.
 class WindowTooLarge : public Error {
  public:
-  explicit WindowTooLarge(const Error& error) : Error(error) {}
+  explicit WindowTooLarge(const Error& error, uint64_t window_bytes = 0)
+      : Error(error), window_bytes_(window_bytes) {}
+
+  [[nodiscard]] uint64_t window_bytes() const { return window_bytes_; }  // 0 if it is not known.
+
+ private:
+  uint64_t window_bytes_;
 };
+
+inline constexpr size_t kDecoderSpareBytes = 1'000'000;
 
 struct ReadLimits {
   // A batch ends with the record that brings it to this size, or to batch_bytes / 16 records.
   size_t batch_bytes = 0;
   size_t record_bytes_max = 0;
-  size_t decoder_bytes_max = 0;  // For a decompressor's window, which lives on the heap.
+  size_t decoder_bytes_max = 0;  // For a decompressor's window.
   // The --memory that these limits follow from, if any, so that a refusal can say what would do.
   uint64_t memory_bytes = 0;
+  // Where a zstd decoder lives, with kDecoderSpareBytes beside its window. If empty, on the heap.
+  std::span<char> decoder_room{};
 
   // The memory that a reader needs.
   [[nodiscard]] size_t BufferBytes() const;

@@ -5,6 +5,7 @@
 #include "records/format/file_names.h"
 #include "records/format/refusal.h"
 #include "records/input/decoder.h"
+#include "records/s3/read_monitor.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -68,6 +69,7 @@ Source::Source(const pb::InputFile& file, const ReadLimits& limits, Compression 
 Source::~Source() = default;
 
 size_t Source::ReadStored(std::span<char> bytes) {
+  ReadMonitor::Tell();
   const size_t count = reader_->Read(offset_, bytes);
   offset_ += count;
   stored_ended_ = count < bytes.size();
@@ -89,7 +91,8 @@ size_t Source::Read(std::span<char> bytes) {
     try {
       decoder_->Decode(in, out);
     } catch (const WindowTooLarge& error) {
-      throw WindowTooLarge(Refusal(path_, offset_ - in.size(), "{}", error.what()));
+      throw WindowTooLarge(Refusal(path_, offset_ - in.size(), "{}", error.what()),
+                           error.window_bytes());
     } catch (const Error& error) {
       throw Refusal(path_, offset_ - in.size(), "{}", error.what());
     }

@@ -13,6 +13,7 @@
 
 #include "records/s3/credential_process.h"
 #include "records/s3/key_cache.h"
+#include "records/s3/read_monitor.h"
 #include "records/s3/signature.h"
 #include "records/s3/xml.h"
 #include "runtime/base/crypto.h"
@@ -139,6 +140,16 @@ void EndureThrottling(const S3Location& location, const Error& error, Duration l
 // If the attempts are not set. A process that was interrupted waits for no outage to end.
 bool HasTriedEnough(uint32_t failures, Duration lasted) {
   return failures >= kAttemptsDefault && (lasted > kOutageMax || TheShared().writes_ended);
+}
+
+// A store that is only far away does not count as holding a read up.
+Task<> KeepTellingMonitor(Host& host, const bool& any_failed) {
+  constexpr Duration kSilenceMax = 10s;
+  for (const Instant begun = host.Now();;) {
+    co_await host.Sleep(200ms);
+    const Duration lasted = host.Now() - begun;
+    ReadMonitor::Tell(any_failed || lasted > kSilenceMax ? lasted : Duration());
+  }
 }
 
 std::string ReadAuthorities(const std::string& path) {
@@ -285,6 +296,14 @@ Task<HttpDownload> S3Connection::Deliver(Url target, HttpRequest request, const 
 }
 
 Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()> attempt) {
+  bool any_failed = false;
+  Task<> repeat = Repeat(location, std::move(attempt), any_failed);
+  if (!ReadMonitor::IsListening()) co_return co_await std::move(repeat);
+  co_await Race(*host_, std::move(repeat), KeepTellingMonitor(*host_, any_failed));
+}
+
+Task<> S3Connection::Repeat(const S3Location& location, std::function<Task<>()> attempt,
+                            bool& any_failed) {
   Backoff pauses(kPauseFirst, kPauseMax);
   const Instant begun = host_->Now();
   Instant failing_since = begun;
@@ -293,6 +312,7 @@ Task<> S3Connection::Persist(const S3Location& location, std::function<Task<>()>
     try {
       co_return co_await attempt();
     } catch (const Error& error) {
+      any_failed = true;
       const std::optional<uint32_t> set = ReadS3Settings().attempts_max;
       const bool waits =
           dynamic_cast<const Throttled*>(&error) != nullptr && !set && !TheShared().writes_ended;

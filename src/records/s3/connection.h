@@ -63,7 +63,7 @@ class S3Connection {
   Task<HttpDownload> Open(const S3Request& request);
 
   // Repeats `attempt` while it throws kUnavailable, with growing and randomised pauses. Throttling
-  // uses up no attempts, unless their number is set, but has a limit of time.
+  // uses up no attempts, unless their number is set, but has a limit of time. See also ReadMonitor.
   Task<> Persist(const S3Location& location, std::function<Task<>()> attempt);
 
   [[nodiscard]] Host& host() const { return *host_; }
@@ -79,6 +79,7 @@ class S3Connection {
 
   S3Connection();
 
+  Task<> Repeat(const S3Location& location, std::function<Task<>()> attempt, bool& any_failed);
   Task<> WriteOnce(const S3Request& request, HttpResponse& response);
   Task<> SendOnce(const S3Request& request, HttpResponse& response);
   Task<HttpDownload> Ask(const S3Request& request, const S3Settings& settings,

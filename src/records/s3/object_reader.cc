@@ -71,8 +71,10 @@ Task<> ObjectReader::Request(uint64_t offset, uint64_t end) {
   try {
     download.emplace(co_await s3_->Open(request));
   } catch (const Error& error) {
-    if (error.kind() != ErrorKind::kConflict) throw;
-    throw Changed(object_);
+    if (error.kind() == ErrorKind::kConflict) throw Changed(object_);
+    if (error.kind() != ErrorKind::kInvalid) throw;
+    // What the store finds wrong with a request, such as its token, says nothing of the object.
+    throw Error(ErrorKind::kDenied, "{}", error.what());
   }
   const HttpResponse& head = download->head();
   const bool as_asked =

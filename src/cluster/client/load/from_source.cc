@@ -90,15 +90,21 @@ class Pass {
   }
 
   Task<> ReadInTurn(size_t number, std::span<char> buffer) {
-    ReadLimits usual = limits_;
-    if (repeatable_) usual.decoder_bytes_max = kUsualWindowBytes;
-    try {
-      co_return co_await ReadUnit(number, usual, buffer);
-    } catch (const WindowTooLarge&) {
-      if (!repeatable_) throw;
+    if (!repeatable_) co_return co_await ReadUnit(number, limits_, buffer);
+    // The workers' limit is one of the steps, so that the load learns what they could not read.
+    const uint64_t of_workers = WindowBytesMax(part_->session.memory());
+    const std::set<uint64_t> steps{of_workers, kUsualWindowBytes, kLongWindowBytes};
+    Semaphore::Permit turn;
+    for (ReadLimits limits = limits_; const uint64_t window_bytes : steps) {
+      if (window_bytes > kUsualWindowBytes && !turn) turn = co_await long_windows_.Acquire();
+      limits.decoder_bytes_max = window_bytes;
+      try {
+        co_return co_await ReadUnit(number, limits, buffer);
+      } catch (const WindowTooLarge& error) {
+        if (window_bytes == kLongWindowBytes) throw;
+        if (window_bytes == of_workers) part_->units[number].beyond_workers = error.what();
+      }
     }
-    const Semaphore::Permit turn = co_await long_windows_.Acquire();
-    co_await ReadUnit(number, limits_, buffer);
   }
 
   Task<> ReadUnit(size_t number, ReadLimits limits, std::span<char> buffer) {

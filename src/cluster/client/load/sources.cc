@@ -15,14 +15,36 @@
 namespace eshuf {
 namespace {
 
-// Null for one that is given twice, since a dataset's list of files does not tell the two apart.
-std::map<std::string_view, const pb::InputFile*> FilesByPath(const Inputs& inputs) {
-  std::map<std::string_view, const pb::InputFile*> files;
+// Of each input, from the files of a list. One that is given twice has the same records each time.
+std::vector<uint64_t> RecordsOfEach(const Inputs& inputs, const pb::BlockList& whole) {
+  std::map<std::string_view, uint64_t> records;
+  std::map<std::string_view, uint64_t> times;
+  for (const pb::DatasetFile& file : whole.files()) records[file.path()] += file.records();
+  for (const pb::InputFile& file : inputs.files) ++times[file.path()];
+  std::vector<uint64_t> each;
+  each.reserve(inputs.files.size());
   for (const pb::InputFile& file : inputs.files) {
-    const auto [entry, is_new] = files.try_emplace(file.path(), &file);
-    if (!is_new) entry->second = nullptr;
+    each.push_back(records[file.path()] / times[file.path()]);
   }
-  return files;
+  return each;
+}
+
+bool IsLocalFile(const pb::InputFile& file) { return !file.stream() && !IsS3Url(file.path()); }
+
+std::string RealPathOf(const Inputs& inputs, const pb::InputFile& file) {
+  const auto found = inputs.real_paths.find(file.path());
+  return found == inputs.real_paths.end() ? "" : found->second;
+}
+
+void SetSource(const Inputs& inputs, const pb::InputFile& input, const std::string& path,
+               pb::DatasetFile& file) {
+  *file.mutable_source() = input;
+  file.mutable_source()->clear_list();
+  file.mutable_source()->set_path(path == file.path() ? "" : path);
+  file.set_real_path(RealPathOf(inputs, input));
+  if (!input.has_index()) return;
+  file.mutable_source()->mutable_index()->set_path(MegatronIndexPath(path));
+  file.set_real_index_path(RealPathOf(inputs, input.index()));
 }
 
 std::set<std::string_view> ReadByWorkers(std::span<const pb::InputUnit> planned,
@@ -52,44 +74,88 @@ void NoteBeginnings(std::span<const pb::InputUnit> planned, std::span<const Load
 }  // namespace
 
 void RequireCacheable(const Inputs& inputs) {
-  for (const auto& [path, file] : FilesByPath(inputs)) {
-    if (file == nullptr) {
+  std::set<std::string_view> seen;
+  for (const pb::InputFile& file : inputs.files) {
+    const std::string& path = file.path();
+    if (!seen.insert(path).second) {
       throw Error(ErrorKind::kInvalid,
                   "--cache is refused, since {} is given twice. Give it once, and repeat its "
                   "records with `submit --repeat`",
                   path);
     }
-    if (file->stream()) {
+    if (file.stream()) {
       throw Error(ErrorKind::kInvalid, "--cache is refused, since {} can be read only once", path);
     }
   }
 }
 
+std::string LastingPath(const std::string& path) {
+  std::filesystem::path lasting;
+  for (const std::filesystem::path& step : std::filesystem::absolute(path)) {
+    if (step == ".") continue;
+    lasting /= step;
+    std::error_code is_gone;
+    const auto above = step == ".." ? std::filesystem::canonical(lasting, is_gone) : lasting;
+    if (!is_gone) lasting = above;
+  }
+  return lasting;
+}
+
+void FindRealPaths(Inputs& inputs) {
+  const auto find = [&](const std::string& path) {
+    std::error_code is_gone;
+    const std::string real = std::filesystem::canonical(path, is_gone);
+    if (!is_gone && real != LastingPath(path)) inputs.real_paths[path] = real;
+  };
+  for (const pb::InputFile& file : inputs.files) {
+    if (!IsLocalFile(file)) continue;
+    find(file.path());
+    if (file.has_index()) find(file.index().path());
+  }
+}
+
+void ListEachFile(const Inputs& inputs, pb::BlockList& whole) {
+  const std::vector<uint64_t> records = RecordsOfEach(inputs, whole);
+  whole.clear_files();
+  google::protobuf::RepeatedPtrField<std::string> empty;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const pb::InputFile& input = inputs.files[index];
+    if (records[index] == 0) {
+      if (!input.stream())
+        *empty.Add() = IsLocalFile(input) ? LastingPath(input.path()) : input.path();
+      continue;
+    }
+    pb::DatasetFile& file = *whole.add_files();
+    file.set_path(input.path());
+    file.set_records(records[index]);
+    file.mutable_empty_before()->Swap(&empty);
+  }
+  if (whole.files().empty()) return;
+  whole.mutable_files()->rbegin()->mutable_empty_after()->Swap(&empty);
+  std::error_code is_gone;  // Then no path is relative.
+  whole.mutable_files(0)->set_working_folder(std::filesystem::current_path(is_gone).string());
+  whole.mutable_files(0)->set_header_rows(inputs.files.front().header_rows());
+}
+
 void NoteSources(const Inputs& inputs, std::span<const pb::InputUnit> planned,
                  std::span<const LoadedUnit> loaded, const pb::SignedRoots& roots,
                  pb::BlockList& whole) {
-  if (!whole.files().empty()) {
-    std::error_code is_gone;  // Then no path is relative.
-    whole.mutable_files(0)->set_working_folder(std::filesystem::current_path(is_gone).string());
-    whole.mutable_files(0)->set_header_rows(inputs.files.front().header_rows());
-  }
   NoteBeginnings(planned, loaded, whole);
   const std::set<std::string_view> read_by_workers = ReadByWorkers(planned, loaded);
   const std::vector<std::string> folders(roots.roots().begin(), roots.roots().end());
-  const auto listed = FilesByPath(inputs);
-  for (pb::DatasetFile& file : *whole.mutable_files()) {
-    const pb::InputFile* const source = listed.at(file.path());
-    if (source == nullptr || source->stream()) continue;
-    std::string path = file.path();
-    if (!read_by_workers.contains(path)) {
-      if (IsS3Url(path) || IsParquet(inputs.format)) continue;
-      path = std::filesystem::absolute(path);
-      if (!IsUnderAny(std::filesystem::path(path).lexically_normal(), folders)) continue;
-    }
-    *file.mutable_source() = *source;
-    file.mutable_source()->set_path(path == file.path() ? "" : path);
-    if (source->has_index()) {
-      file.mutable_source()->mutable_index()->set_path(MegatronIndexPath(path));
+  const std::vector<uint64_t> records = RecordsOfEach(inputs, whole);
+  auto next = whole.mutable_files()->begin();
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (records[index] == 0) continue;
+    const pb::InputFile& input = inputs.files[index];
+    pb::DatasetFile& file = *next++;
+    if (read_by_workers.contains(input.path())) {
+      SetSource(inputs, input, input.path(), file);
+    } else if (IsLocalFile(input) && !IsParquet(inputs.format) && !folders.empty()) {
+      const std::string path = LastingPath(input.path());
+      if (IsUnderAny(path, folders) || IsUnderAny(RealPathOf(inputs, input), folders)) {
+        SetSource(inputs, input, path, file);
+      }
     }
   }
 }

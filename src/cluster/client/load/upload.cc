@@ -62,11 +62,9 @@ Identities IdentitiesOf(const Inputs& inputs) {
 
 class Upload {
  public:
-  Upload(PartLoad& part, UnitLoader& loader, uint64_t in_place = 0, Identities identities = {})
-      : part_(&part),
-        session_(&part.session),
-        loader_(&loader),
-        identities_(std::move(identities)) {
+  Upload(PartLoad& part, UnitLoader& loader, const Inputs* inputs = nullptr, uint64_t in_place = 0)
+      : part_(&part), session_(&part.session), loader_(&loader), inputs_(inputs) {
+    if (inputs != nullptr && session_->request().parts() > 1) identities_ = IdentitiesOf(*inputs);
     *result_.summary.mutable_format() = part.format;
     result_.summary.mutable_format()->clear_guessed();  // It makes no part differ from another.
     result_.summary.set_in_place(in_place);
@@ -83,6 +81,7 @@ class Upload {
     result_.counts = part_->counts;
     result_.units_read_by_workers = std::ranges::count(part_->units, true, &LoadedUnit::by_worker);
     result_.units_read_here = part_->units.size() - result_.units_read_by_workers;
+    if (session_->sending()) result_.beyond_workers = SourceBeyondWorkers();
     co_return result_;
   }
 
@@ -112,6 +111,8 @@ class Upload {
     if (!session_->sending() && (session_->repairing() || reply.summary().cached())) {
       pb::BlockList whole = WholeList();
       if (!reply.summary().cached()) whole.clear_files();
+      if (!whole.files().empty())
+        *whole.mutable_files(0)->mutable_read_as() = result_.summary.format();
       result_.blocks_repaired = co_await repair.Finish(std::move(*whole.mutable_files()));
     }
     if (reply.parts_missing() == 0) co_await Join();
@@ -159,6 +160,7 @@ class Upload {
   [[nodiscard]] pb::BlockList WholeList() const {
     pb::BlockList list;
     for (const LoadedUnit& unit : part_->units) AppendBlocks(list, unit.list);
+    if (inputs_ != nullptr) ListEachFile(*inputs_, list);
     for (pb::DatasetFile& file : *list.mutable_files()) {
       if (identities_.contains(file.path())) file.set_identity(identities_.at(file.path()));
     }
@@ -168,6 +170,14 @@ class Upload {
     if (part_->keys)
       list.mutable_keys()->Add(part_->keys->stored().begin(), part_->keys->stored().end());
     return list;
+  }
+
+  [[nodiscard]] std::string SourceBeyondWorkers() const {
+    const auto unit =
+        std::ranges::find_if_not(part_->units, &std::string::empty, &LoadedUnit::beyond_workers);
+    if (unit == part_->units.end()) return "";
+    const bool has_source = std::ranges::any_of(WholeList().files(), &pb::DatasetFile::has_source);
+    return has_source ? unit->beyond_workers : "";
   }
 
   // Workers may have died, or come back with less, since they gave their receipts.
@@ -222,6 +232,7 @@ class Upload {
   PartLoad* part_;
   UploadSession* session_;
   UnitLoader* loader_;
+  const Inputs* inputs_;  // If the records come from files.
   Identities identities_;
   std::map<std::string, pb::Blob> doubted_;  // As in the last SealReply. So is the next.
   std::set<std::string> lost_;
@@ -242,8 +253,7 @@ Task<AddResult> AddFiles(ApiClient& api, AddOptions options, const Inputs& input
   PartLoad part(api, RequestFor(options), inputs.format, options);
   if (in_place) part.dictionary.ChooseNone();
   const std::unique_ptr<UnitLoader> loader = MakeFileLoader(part, inputs, in_place);
-  Upload upload(part, *loader, in_place ? HashOfPlaces(inputs) : 0,
-                options.parts > 1 ? IdentitiesOf(inputs) : Identities());
+  Upload upload(part, *loader, &inputs, in_place ? HashOfPlaces(inputs) : 0);
   co_return co_await upload.Run(options);
 }
 

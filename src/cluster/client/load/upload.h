@@ -58,6 +58,7 @@ struct AddResult {
   pb::ReadCounts counts;
   size_t units_read_here = 0;
   size_t units_read_by_workers = 0;
+  std::string beyond_workers;  // Why they could not read a file of the source again, if so.
 };
 
 // These return once every block has its synced copies and the part is recorded. Repeating one is

@@ -79,7 +79,7 @@ class ShelfKeeper {
     const auto add = [&](const pb::DatasetContents& contents) {
       Wanted& of_owner = wanted[OwnerId(contents.document().owner())];
       of_owner.documents.push_back(contents.document());
-      of_owner.with_keys |= contents.cached() && HasKeys(contents.format());
+      of_owner.with_keys |= AreKeysShelved(contents);
       any_source |= contents.has_source();
     };
     std::vector<OwnerId> uploads;
@@ -157,6 +157,10 @@ class ShelfKeeper {
 };
 
 }  // namespace
+
+bool AreKeysShelved(const pb::DatasetContents& contents) {
+  return (contents.has_source() || contents.in_place()) && HasKeys(contents.format());
+}
 
 Task<> KeepShelf(CoordinatorContext& coordinator) {
   ShelfKeeper keeper(coordinator);

@@ -6,6 +6,9 @@
 
 namespace eshuf {
 
+// WebDataset keys are not read from files again, so they are shelved wherever blocks can be.
+bool AreKeysShelved(const pb::DatasetContents& contents);
+
 // Runs until cancelled. It deletes nothing of an owner that the metadata does not know, and no old
 // document before the shelf has the new one.
 Task<> KeepShelf(CoordinatorContext& coordinator);

@@ -25,6 +25,8 @@ void RequireRoom(const DiskSpace& space, uint64_t bytes) {
   throw Error(ErrorKind::kExhausted, "its disk has only {} free", FormatSize(space.free_bytes));
 }
 
+size_t ShelvesForVital(size_t shelves) { return (shelves + 1) / 2; }
+
 struct Keeping {
   Task<> Ask(RpcClient& rpc, pb::Peer coordinator) {
     const Duration patience = kShelfPatience + (1s * (request.blob().size() / kBytesInASecond));
@@ -54,10 +56,11 @@ Shelves::Shelves(Fleet fleet, Disk& disk, RpcServer& server, const CoordinatorOp
     if (address != options.address) peers_.emplace_back().set_address(address);
   }
   server.Handle(*this, &Shelves::Copy);
+  server.Handle(*this, &Shelves::List);
   server.Handle(*this, &Shelves::Read);
 }
 
-Task<> Shelves::Keep(pb::Blob blob, bool vital) {
+Task<size_t> Shelves::Keep(pb::Blob blob, bool vital) {
   Keeping keeping;
   *keeping.request.mutable_blob() = std::move(blob);
   TaskGroup asking(fleet_.host);
@@ -65,9 +68,49 @@ Task<> Shelves::Keep(pb::Blob blob, bool vital) {
   while (keeping.answers < peers_.size() && 2 * keeping.kept <= peers_.size()) {
     co_await keeping.answered.Wait();
   }
-  if (keeping.kept > 0 || !vital) co_return;
-  throw Error(ErrorKind::kUnavailable, "no metadata host could store {}: {}",
-              keeping.request.blob().name(), keeping.failure);
+  const size_t needed = ShelvesForVital(peers_.size());
+  if (keeping.kept >= needed || !vital) co_return keeping.kept;
+  throw Error(ErrorKind::kUnavailable, "{} of the metadata hosts must store {}, and {} could: {}",
+              needed, keeping.request.blob().name(), keeping.kept, keeping.failure);
+}
+
+Task<Shelves::Listing> Shelves::DocumentsOf(OwnerId owner) {
+  Listing listing;
+  size_t answers = 0;
+  co_await ForEach(fleet_.host, peers_.size(), peers_.size(), [&](size_t index) {
+    return AskForDocuments(peers_[index], owner, listing, answers);
+  });
+  listing.is_conclusive = answers + ShelvesForVital(peers_.size()) > peers_.size();
+  co_return listing;
+}
+
+Task<> Shelves::AskForDocuments(pb::Peer shelf, OwnerId owner, Listing& listing, size_t& answers) {
+  pb::ListBlobs request;
+  request.set_owner(owner);
+  auto held =
+      co_await Try(fleet_.rpc.Ask<pb::HeldBlobs>(std::move(shelf), request, kShelfPatience));
+  if (!held.ok()) co_return;
+  ++answers;
+  for (const pb::Blob& blob : held.value().readable()) {
+    (listing.documents[blob.name()] = blob).set_owner(owner);
+  }
+}
+
+Task<pb::HeldBlobs> Shelves::List(const pb::ListBlobs& request) {
+  const OwnerId owner(request.owner());
+  pb::HeldBlobs held;
+  const auto list = [&](BlobStore& store) {
+    for (const Disk::NameSource next = store.WalkNames(owner); const auto name = next();) {
+      if (!IsDocumentName(*name)) continue;
+      try {
+        held.mutable_readable()->Add(store.Describe(owner, *name));
+      } catch (const Error&) {
+        held.add_unreadable(*name);
+      }
+    }
+  };
+  co_await AsRequest(UseStore(list));
+  co_return held;
 }
 
 Task<> Shelves::Load(const pb::Blob& blob, BlobSink sink) {
@@ -122,12 +165,16 @@ Task<> Shelves::UseStore(std::function<void(BlobStore&)> use) {
   co_await fleet_.host.Offload([&] { use(store_ ? *store_ : store_.emplace(*disk_)); });
 }
 
-Task<pb::Empty> Shelves::Copy(const pb::CopyBlob& request) {
+Task<> Shelves::AsRequest(Task<> work) {
   if (requests_ == kRequestsMax) throw Error(ErrorKind::kUnavailable, "its disk is too slow");
   ++requests_;
-  const Result<> fetched = co_await Try(Fetch(request.blob()));
+  const Result<> done = co_await Try(std::move(work));
   --requests_;
-  fetched.ThrowIfFailed();
+  done.ThrowIfFailed();
+}
+
+Task<pb::Empty> Shelves::Copy(const pb::CopyBlob& request) {
+  co_await AsRequest(Fetch(request.blob()));
   co_return pb::Empty();
 }
 

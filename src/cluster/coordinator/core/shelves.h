@@ -7,6 +7,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,9 +26,16 @@ class Shelves {
  public:
   Shelves(Fleet fleet, Disk& disk, RpcServer& server, const CoordinatorOptions& options);
 
-  // Has all coordinators fetch the blob. Returns once most have synced it, or no more of them can
-  // just now. If it is `vital` and none has, this throws kUnavailable.
-  Task<> Keep(pb::Blob blob, bool vital);
+  // Has all coordinators fetch the blob. Returns how many have synced it, once most have or no more
+  // can just now. If it is `vital`, this throws kUnavailable unless so many have that one is left
+  // after the loss of any minority of the metadata hosts.
+  Task<size_t> Keep(pb::Blob blob, bool vital);
+
+  struct Listing {
+    std::map<std::string, pb::Blob> documents;  // By name. They have no holders.
+    bool is_conclusive = false;                 // It has all that were kept as vital.
+  };
+  Task<Listing> DocumentsOf(OwnerId owner);
 
   // From its holders or from a shelf, which comes first if a holder is silent. Throws what
   // LoadBytes threw.
@@ -45,7 +53,10 @@ class Shelves {
   Task<> Find(const pb::Blob& blob, BlobRead read, Duration for_others);
   Task<bool> Take(const BlobRead& read, Duration for_others);
   Task<> Shelve(const pb::Blob& blob, std::vector<pb::Peer> sources, Duration patience);
+  Task<> AsRequest(Task<> work);
   Task<pb::Empty> Copy(const pb::CopyBlob& request);
+  Task<> AskForDocuments(pb::Peer shelf, OwnerId owner, Listing& listing, size_t& answers);
+  Task<pb::HeldBlobs> List(const pb::ListBlobs& request);
   Task<> Read(const pb::ReadBlob& request, Caller caller);
 
   Fleet fleet_;

@@ -1,11 +1,15 @@
 #include "cluster/coordinator/core/withdrawn_roots.h"
 
 #include <algorithm>
+#include <functional>
 #include <string>
 
+#include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/recent_roots.h"
 #include "cluster/protocol/roots.h"
+#include "records/s3/location.h"
 
 namespace eshuf {
 namespace {
@@ -35,11 +39,8 @@ bool NeedsRoots(const pb::DatasetRecord& dataset) {
 
 Task<> RequireUnderRoots(CoordinatorContext& coordinator, std::string name,
                          const std::vector<std::string>& paths) {
-  // A team that was removed has no roots.
-  const auto team =
-      co_await ReadRecord<pb::TeamRecord>(coordinator.catalog.meta, keys::Of(keys::kTeams, name));
-  std::vector<std::string> roots;
-  if (team) roots.assign(team->record.roots().begin(), team->record.roots().end());
+  const pb::SignedRoots present = co_await PresentRoots(coordinator, name);
+  const std::vector<std::string> roots(present.roots().begin(), present.roots().end());
   co_await coordinator.host.Offload([&] { RequireStillConfined(name, roots, paths); });
 }
 
@@ -52,7 +53,58 @@ Task<> RequireRootsOf(CoordinatorContext& coordinator, OwnerId id, const PackedD
   co_await RequireUnderRoots(coordinator, dataset->team(), paths);
 }
 
+struct RootsService {
+  Task<pb::SignedRoots> Answer(const pb::AskRoots& request) {
+    return roots.After(host->Now(), request.team());
+  }
+
+  Host* host;
+  RecentRoots roots;
+};
+
 }  // namespace
+
+Task<pb::SignedRoots> PresentRoots(CoordinatorContext& coordinator, std::string team) {
+  pb::SignedRoots roots;
+  roots.set_team(team);
+  roots.set_anywhere(team == kAdminTeam);
+  if (roots.anywhere()) co_return roots;
+  // A team that was removed has no roots.
+  const auto stored =
+      co_await ReadRecord<pb::TeamRecord>(coordinator.catalog.meta, keys::Of(keys::kTeams, team));
+  if (stored) *roots.mutable_roots() = stored->record.roots();
+  co_return roots;
+}
+
+Task<> ServePresentRoots(CoordinatorContext& coordinator) {
+  RootsService service{&coordinator.host,
+                       {coordinator.host, std::bind_front(PresentRoots, std::ref(coordinator))}};
+  coordinator.server.Handle(service, &RootsService::Answer);
+  co_await Forever();
+}
+
+Task<> RequireRootsOfLoad(CoordinatorContext& coordinator, std::string team,
+                          const PackedDataset& part, bool cached) {
+  if (team == kAdminTeam) co_return;
+  if (part.any_in_place()) {
+    const std::vector<std::string> paths = co_await FilesInPlace(coordinator.host, part);
+    co_await RequireUnderRoots(coordinator, team, paths);
+  }
+  if (!HasSource(part.rest())) co_return;
+  const pb::SignedRoots present = co_await PresentRoots(coordinator, team);
+  const std::vector<std::string> roots(present.roots().begin(), present.roots().end());
+  co_await coordinator.host.Offload([&] {
+    std::vector<std::string> doubted;  // Unless links lead them under a root.
+    for (const pb::DatasetFile& file : part.rest().files()) {
+      const std::string& path = SourcePathOf(file);
+      const bool by_workers = file.has_source() && (cached || IsS3Url(path));
+      if (by_workers && !IsUnderAny(path, roots) && !IsUnderAny(file.real_path(), roots)) {
+        doubted.push_back(path);
+      }
+    }
+    Confine(team, roots, doubted);
+  });
+}
 
 Task<> RequireRoots(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset,
                     const PackedDataset& document) {

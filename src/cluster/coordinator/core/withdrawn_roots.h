@@ -6,9 +6,21 @@
 #include <vector>
 
 #include "cluster/coordinator/core/context.h"
+#include "cluster/protocol/load_messages.pb.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
+
+// What workers may read for the team just now.
+Task<pb::SignedRoots> PresentRoots(CoordinatorContext& coordinator, std::string team);
+
+// Tells that to the workers that ask, until cancelled.
+Task<> ServePresentRoots(CoordinatorContext& coordinator);
+
+// For a part that is about to be recorded. Throws kDenied unless the files that workers have read
+// for it lie under the team's present roots.
+Task<> RequireRootsOfLoad(CoordinatorContext& coordinator, std::string team,
+                          const PackedDataset& part, bool cached);
 
 // Throws kDenied unless the files of an in-place dataset lie under its team's present roots.
 Task<> RequireRoots(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset,

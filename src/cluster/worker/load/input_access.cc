@@ -1,6 +1,5 @@
 #include "cluster/worker/load/input_access.h"
 
-#include <algorithm>
 #include <string>
 #include <utility>
 #include <vector>
@@ -15,39 +14,55 @@
 
 namespace eshuf {
 
-uint64_t DecoderBytesMax(WorkerMemory memory) {
-  return std::max(memory.total_bytes / 128, 4 * kMiB);
+std::string_view CauseOf(const Error& error) {
+  std::string_view cause = error.what();
+  if (cause.starts_with(posix::kNoLinks)) cause.remove_prefix(posix::kNoLinks.size());
+  return cause;
 }
+
+namespace {
+
+Error CannotRead(const Error& error) {
+  return {ErrorKind::kNotFound, "the workers cannot read the input: {}", CauseOf(error)};
+}
+
+}  // namespace
 
 void Reading(const std::function<void()>& read) {
   try {
     read();
   } catch (const RecordsDiffer& error) {
     throw Error(ErrorKind::kConflict, "{}", error.what());
+  } catch (const WindowTooLarge& error) {
+    throw WindowTooLarge(CannotRead(error), error.window_bytes());
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
-    const bool bad = (error.kind() == ErrorKind::kInvalid || error.kind() == ErrorKind::kCorrupt) &&
-                     dynamic_cast<const WindowTooLarge*>(&error) == nullptr;
-    std::string cause = error.what();
-    if (cause.starts_with(posix::kNoLinks)) cause.erase(0, posix::kNoLinks.size());
-    throw Error(bad ? ErrorKind::kInvalid : ErrorKind::kNotFound, "{}{}",
-                bad ? "" : "the workers cannot read the input: ", cause);
+    const bool bad = error.kind() == ErrorKind::kInvalid || error.kind() == ErrorKind::kCorrupt;
+    throw bad ? Error(ErrorKind::kInvalid, "{}", CauseOf(error)) : CannotRead(error);
   }
 }
 
-void AdmitFiles(const pb::SignedRoots& roots, pb::InputUnit& unit) {
-  const std::vector<pb::InputFile*> files = FilesAndIndexes(unit);
-  std::vector<std::string> paths(files.size());
-  std::ranges::transform(files, paths.begin(), &pb::InputFile::path);
-  if (!roots.anywhere()) {
-    Confine(roots.team(), std::vector(roots.roots().begin(), roots.roots().end()), paths);
+std::string Confined(const pb::SignedRoots& roots, std::string path) {
+  if (roots.anywhere()) return path;
+  std::vector paths{std::move(path)};
+  Confine(roots.team(), std::vector(roots.roots().begin(), roots.roots().end()), paths);
+  return paths.front();
+}
+
+void RequireCredentialsFor(const std::string& path) {
+  try {
+    if (!IsS3Url(path) || ReadS3Settings().signs()) return;
+  } catch (const Error& unusable) {
+    throw Error(ErrorKind::kDenied, "{}: {}", path, unusable.what());
   }
-  for (auto resolved = paths.begin(); pb::InputFile* const file : files) {
-    const std::string given = std::exchange(*file->mutable_path(), *resolved++);
+  throw Error(ErrorKind::kDenied, "{}: they have no AWS credentials", path);
+}
+
+void AdmitFiles(const pb::SignedRoots& roots, pb::InputUnit& unit) {
+  for (pb::InputFile* const file : FilesAndIndexes(unit)) {
+    const std::string given = std::exchange(*file->mutable_path(), Confined(roots, file->path()));
     file->set_given_path(given == file->path() ? "" : given);
-    if (IsS3Url(given) && !ReadS3Settings().signs()) {
-      throw Error(ErrorKind::kDenied, "{}: they have no AWS credentials", given);
-    }
+    RequireCredentialsFor(given);
   }
 }
 

@@ -1,9 +1,10 @@
 #include "cluster/worker/load/reading_room.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 #include "cluster/protocol/load_blocks.h"
-#include "cluster/worker/load/input_access.h"
 #include "cluster/worker/load/rows_helper.h"
 #include "records/format/parquet_header.h"
 
@@ -11,7 +12,7 @@ namespace eshuf {
 namespace {
 
 ReadLimits Ample(const pb::Format& format, WorkerMemory smallest, const WorkerContext& worker) {
-  ReadLimits limits = BlockLimits(smallest, DecoderBytesMax(worker.memory));
+  ReadLimits limits = BlockLimits(smallest, WindowBytesMax(smallest));
   if (!IsParquet(format)) return limits;
   limits.record_bytes_max /= 4;  // Both processes hold it.
   limits.decoder_bytes_max = std::min(worker.memory.total_bytes / 8, kGiB);
@@ -32,24 +33,37 @@ ReadLimits Frugal(const pb::Format& format, ReadLimits limits, WorkerMemory own)
 Task<> ReadWithin(WorkerContext& worker, const pb::Format& format, ReadLimits limits,
                   const std::function<Task<>(UnitOpener)>& read) {
   const bool is_helped = IsParquet(format);
-  const size_t elsewhere = is_helped ? RowsHelperBytes(limits)
-                                     : limits.decoder_bytes_max - FrugalWindowBytes(worker.memory);
-  const size_t bytes = limits.BufferBytes() + elsewhere;
+  const bool has_long_window =
+      !is_helped && limits.decoder_bytes_max > FrugalWindowBytes(worker.memory);
+  const size_t decoder_bytes =
+      has_long_window ? RoundUp(limits.decoder_bytes_max + kDecoderSpareBytes, 64) : 0;
+  const size_t helper_bytes = is_helped ? RowsHelperBytes(limits) : 0;
+  const size_t bytes = decoder_bytes + limits.BufferBytes() + helper_bytes;
   // Large jobs leave the top of the pool free, and may be waiting for what is read here.
   const MemoryPool::Grant room =
       co_await (bytes <= worker.work.capacity() / 8 ? worker.work.TakeFromTop(bytes)
                                                     : worker.work.Take(bytes));
-  const std::span<char> buffer = room.bytes().first(limits.BufferBytes());
+  limits.decoder_room = room.bytes().first(decoder_bytes);
+  const std::span<char> buffer = room.bytes().subspan(decoder_bytes, limits.BufferBytes());
   std::unique_ptr<UnitReader> reader;
   const UnitOpener open = [&](const pb::InputUnit& unit) -> UnitReader& {
     if (reader) return *reader;
-    ReturnPages(room.bytes().subspan(buffer.size()));
+    ReturnPages(room.bytes().last(helper_bytes));
     reader = (is_helped ? StartRowsHelper : UnitReader::Open)(format, unit, limits, buffer);
     return *reader;
   };
   const Result<> done = co_await Try(read(open));
   if (reader) co_await worker.host.Offload([&] { reader.reset(); });
   done.ThrowIfFailed();
+}
+
+Task<> NoteWindow(Task<> read, uint64_t& window_bytes) {
+  try {
+    co_await std::move(read);
+  } catch (const WindowTooLarge& error) {
+    window_bytes = error.window_bytes();
+    throw;
+  }
 }
 
 }  // namespace
@@ -61,12 +75,25 @@ Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMem
                 FormatSize(kParquetWorkerBytesMin));
   }
   ReadLimits ample = Ample(format, smallest, worker);
-  ReadLimits frugal = Frugal(format, ample, worker.memory);
-  frugal.batch_bytes = ample.batch_bytes = std::min(ample.batch_bytes, batch_bytes_max);
-  const Result<> done = co_await Try(ReadWithin(worker, format, frugal, read));
-  if (!done.Is(ErrorKind::kInvalid) && !done.Is(ErrorKind::kNotFound))
-    co_return done.ThrowIfFailed();
-  co_await ReadWithin(worker, format, ample, read);
+  ReadLimits limits = Frugal(format, ample, worker.memory);
+  limits.batch_bytes = ample.batch_bytes = std::min(ample.batch_bytes, batch_bytes_max);
+  for (bool is_frugal = true;;) {
+    uint64_t window_bytes = 0;
+    const std::function<Task<>(UnitOpener)> noting = [&](UnitOpener open) {
+      return NoteWindow(read(std::move(open)), window_bytes);
+    };
+    const Result<> done = co_await Try(ReadWithin(worker, format, limits, noting));
+    const bool refused = done.Is(ErrorKind::kInvalid) || done.Is(ErrorKind::kNotFound);
+    if (window_bytes != 0 && limits.decoder_bytes_max < ample.decoder_bytes_max) {
+      limits.decoder_bytes_max = std::min(
+          std::bit_ceil(std::min(window_bytes, ample.decoder_bytes_max)), ample.decoder_bytes_max);
+    } else if (window_bytes == 0 && refused && std::exchange(is_frugal, false)) {
+      limits.record_bytes_max = ample.record_bytes_max;
+      if (IsParquet(format)) limits = ample;
+    } else {
+      co_return done.ThrowIfFailed();
+    }
+  }
 }
 
 }  // namespace eshuf

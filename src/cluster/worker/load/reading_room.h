@@ -2,7 +2,7 @@
 //
 // A record may take an eighth of a worker's memory, but few come near that. Room for one in every
 // unit would leave most cores idle, and would not be had beside a job. So a unit is first read with
-// little memory, and once more with all that it may have if that fails.
+// little memory, and again with room for such a record, or for its zstd window, if that fails.
 #pragma once
 
 #include <functional>
@@ -18,7 +18,7 @@ namespace eshuf {
 using UnitOpener = std::function<UnitReader&(const pb::InputUnit&)>;
 
 // Calls `read`, and again if the input was refused and more memory may help. The batches are the
-// same both times, and are blocks for workers of the `smallest` memory unless those pass
+// same each time, and are blocks for workers of the `smallest` memory unless those pass
 // `batch_bytes_max`.
 Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMemory smallest,
                       std::function<Task<>(UnitOpener)> read, size_t batch_bytes_max = SIZE_MAX);

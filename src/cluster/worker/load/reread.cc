@@ -8,8 +8,10 @@
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/worker/load/input_access.h"
 #include "cluster/worker/load/reading_room.h"
+#include "cluster/worker/load/source_files.h"
 #include "cluster/worker/load/steps.h"
-#include "records/files/storage.h"
+#include "records/format/file_names.h"
+#include "records/s3/read_monitor.h"
 
 namespace eshuf {
 namespace {
@@ -18,18 +20,48 @@ namespace {
 // job in waves.
 constexpr size_t kBatchBytes = 256 * kKiB;
 
+constexpr Duration kCheckHeldUpMax = 2s;
+
 class UnitReread {
  public:
-  UnitReread(WorkerContext& worker, const pb::RereadUnit& request, Steps<pb::RereadStep>& steps)
-      : worker_(&worker), request_(&request), steps_(&steps) {}
+  UnitReread(WorkerContext& worker, const pb::RereadUnit& request, ReadingTurns& turns,
+             Steps<pb::RereadStep>& steps)
+      : worker_(&worker),
+        request_(&request),
+        steps_(&steps),
+        reading_(turns, request.roots(), first_path(), steps.stopped()) {}
 
-  Task<> Run(Semaphore& unit_turns) {
-    const Semaphore::Permit turn = co_await unit_turns.Acquire();
-    co_await WithRoomToRead(*worker_, request_->format(), worker_->memory,
-                            std::bind_front(&UnitReread::MakeTheRest, this), kBatchBytes);
-  }
+  Task<> Run() { return reading_.Run(std::bind_front(&UnitReread::ReadAndJudge, this)); }
 
  private:
+  [[nodiscard]] const std::string& first_path() const {
+    return GivenPath(request_->unit().extents(0).file());
+  }
+
+  Task<> ReadAndJudge(const pb::SignedRoots& roots) {
+    roots_ = &roots;
+    pb::Format format = request_->format();
+    Result<> read = co_await Try(ReadAs(format));
+    // Release 0.4.0 did not note that the files which replaced a cache's own needed this.
+    if (read.Is(ErrorKind::kInvalid) && !format.drop_remainder() &&
+        (format.name().starts_with("fixed:") || format.name().starts_with("tokens:"))) {
+      format.set_drop_remainder(true);
+      read = co_await Try(ReadAs(format));
+    }
+    remaker_.reset();
+    dictionaries_.clear();
+    if (!read.Is(ErrorKind::kNotFound)) co_return read.ThrowIfFailed();
+    co_await reading_.Offload([&] {
+      for (const pb::Extent& extent : request_->unit().extents()) ProbeSource(roots, extent.file());
+    });
+    throw Error(ErrorKind::kDenied, "{}", read.error().what());
+  }
+
+  Task<> ReadAs(const pb::Format& format) {
+    return WithRoomToRead(*worker_, format, worker_->memory,
+                          std::bind_front(&UnitReread::MakeTheRest, this), kBatchBytes);
+  }
+
   Task<> MakeTheRest(UnitOpener open) {
     remaker_.reset();
     for (; made_ < request_->blocks_size(); ++made_) {
@@ -37,8 +69,7 @@ class UnitReread {
       pb::RereadStep step;
       pb::Block& block = *step.add_stored() = lost.block();
       for (bool stored = false; !stored;) {
-        if (steps_->stopped()) co_return;
-        co_await worker_->host.Offload([&] { stored = Advance(lost, open, block); });
+        co_await reading_.Offload([&] { stored = Advance(lost, open, block); });
       }
       steps_->Add(step);
     }
@@ -70,26 +101,26 @@ class UnitReread {
 
   void Open(const UnitOpener& open) {
     unit_ = request_->unit();
-    AdmitFiles(request_->roots(), unit_);
+    AdmitSources(*roots_, unit_);
     dictionaries_ = PrepareDictionaries(request_->dictionaries());
-    remaker_.emplace(open(unit_), request_->unit().extents(0).file().path(), dictionaries_);
+    remaker_.emplace(open(unit_), first_path(), dictionaries_);
   }
 
   WorkerContext* worker_;
   const pb::RereadUnit* request_;
   Steps<pb::RereadStep>* steps_;
+  UnitReading reading_;
+  const pb::SignedRoots* roots_ = nullptr;  // Of the present turn.
   int made_ = 0;
   pb::InputUnit unit_;
   DictionariesById dictionaries_;
   std::optional<BlockRemaker> remaker_;
 };
 
-void RequireAsListed(const pb::InputFile& listed, const pb::InputFile& admitted) {
-  if (listed.has_index()) RequireAsListed(listed.index(), admitted.index());
-  const std::optional<pb::InputFile> now = StorageFor(admitted.path()).Stat(admitted.path());
-  if (!now) throw Error(ErrorKind::kInvalid, "{}: no such file", listed.path());
-  if (now->size() == listed.size() && now->version() == listed.version()) return;
-  throw Error(ErrorKind::kInvalid, "{}: changed since it was added", listed.path());
+// Few checks run at once, so one does not wait for a store that is busy or away.
+void EndLongWait(const std::string& path, Duration held_up) {
+  if (held_up < kCheckHeldUpMax) return;
+  throw Error(ErrorKind::kDenied, "{}: its store is busy or away", path);
 }
 
 }  // namespace
@@ -100,20 +131,18 @@ Task<> SourceReads::Reread(const pb::RereadUnit& request, Caller caller) {
     throw Error(ErrorKind::kInvalid, "blocks are read again from some file, and in order");
   }
   Steps<pb::RereadStep> steps(worker_->host);
-  UnitReread reread(*worker_, request, steps);
-  co_await steps.SendWhile(reread.Run(*unit_turns_), caller.channel);
+  UnitReread reread(*worker_, request, *turns_, steps);
+  co_await steps.SendWhile(reread.Run(), caller.channel);
 }
 
 Task<pb::Empty> SourceReads::Check(const pb::CheckFiles& request) {
   const Semaphore::Permit turn = co_await checking_.Acquire();
-  const auto check = [&] {
-    pb::InputUnit admitted = request.unit();
-    AdmitFiles(request.roots(), admitted);
-    for (int index = 0; const pb::Extent& extent : request.unit().extents()) {
-      RequireAsListed(extent.file(), admitted.extents(index++).file());
+  co_await worker_->host.Offload([&] {
+    for (const pb::Extent& extent : request.unit().extents()) {
+      const ReadMonitor monitor(std::bind_front(EndLongWait, GivenPath(extent.file())));
+      ProbeSource(request.roots(), extent.file());
     }
-  };
-  co_await worker_->host.Offload([&] { Reading(check); });
+  });
   co_return pb::Empty();
 }
 

@@ -3,6 +3,7 @@
 
 #include "cluster/protocol/source.pb.h"
 #include "cluster/worker/context.h"
+#include "cluster/worker/load/reading_turns.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 
@@ -10,9 +11,8 @@ namespace eshuf {
 
 class SourceReads {
  public:
-  // It shares the turns with loads. See UnitsAtOnce.
-  SourceReads(WorkerContext& worker, Semaphore& unit_turns)
-      : worker_(&worker), unit_turns_(&unit_turns) {}
+  // It shares the turns with loads.
+  SourceReads(WorkerContext& worker, ReadingTurns& turns) : worker_(&worker), turns_(&turns) {}
 
   Task<> Reread(const pb::RereadUnit& request, Caller caller);
 
@@ -20,7 +20,7 @@ class SourceReads {
 
  private:
   WorkerContext* worker_;
-  Semaphore* unit_turns_;
+  ReadingTurns* turns_;
   Semaphore checking_{4};
 };
 

@@ -14,6 +14,7 @@
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/input/parquet_library.h"
+#include "records/s3/read_monitor.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/memory.h"
 #include "runtime/io/descriptor.h"
@@ -91,7 +92,10 @@ class HelpedReader final : public UnitReader {
 
   std::optional<RecordBatch> Next() override {
     pb::RowsBatch told;
-    Require(ReceiveMessage(socket_.get(), told));
+    do {
+      Require(ReceiveMessage(socket_.get(), told));
+      ReadMonitor::Tell(std::chrono::milliseconds(told.waited_ms()));
+    } while (told.has_waited_ms());
     if (told.failure_kind() != 0) {
       throw Error(static_cast<ErrorKind>(told.failure_kind()), "{}", told.failure());
     }
@@ -136,6 +140,11 @@ pb::RowsBatch SendRows(const pb::RowsWanted& wanted) {
                           .record_bytes_max = wanted.record_bytes_max(),
                           .decoder_bytes_max = wanted.decoder_bytes_max()};
   LimitOwnMemory(RowsHelperBytes(limits));
+  const ReadMonitor monitor([](Duration held_up) {
+    pb::RowsBatch told;
+    told.set_waited_ms(held_up / 1ms);
+    SendMessage(STDIN_FILENO, told);
+  });
   const Pages buffer(limits.BufferBytes());
   const auto reader = UnitReader::Open(wanted.format(), wanted.unit(), limits, buffer.bytes());
   while (true) {

@@ -25,8 +25,8 @@ constexpr int kNamesInAPage = 512;
 
 class LoadService {
  public:
-  LoadService(WorkerContext& worker, Semaphore& unit_turns)
-      : worker_(&worker), room_(worker), unit_turns_(&unit_turns), loaded_(worker) {}
+  LoadService(WorkerContext& worker, ReadingTurns& turns)
+      : worker_(&worker), room_(worker), turns_(&turns), loaded_(worker) {}
 
   Task<> Store(const pb::StoreBlock& request, Caller caller) {
     RequireBlock(request.blob(), caller);
@@ -61,7 +61,7 @@ class LoadService {
     if (expires != 0 && expires < co_await worker_->server.TimeToJudge(expires)) {
       throw Error(ErrorKind::kDenied, "the list of roots has expired");
     }
-    co_await LoadUnit(*worker_, request, *unit_turns_, caller.channel);
+    co_await LoadUnit(*worker_, request, *turns_, caller.channel);
   }
 
   Task<> Find(const pb::FindLeft& request, Caller caller) {
@@ -114,17 +114,15 @@ class LoadService {
 
   WorkerContext* worker_;
   LoadRoom room_;
-  Semaphore* unit_turns_;
+  ReadingTurns* turns_;
   LoadedBytes loaded_;
 };
 
 }  // namespace
 
 Task<> ServeLoads(WorkerContext& worker) {
-  // A store that throttles holds a thread for each unit, and some must stay free.
-  Semaphore unit_turns(
-      std::min<uint64_t>(UnitsAtOnce(worker.memory), worker.host.cores() + (kSpareThreads / 2)));
-  LoadService service(worker, unit_turns);
+  ReadingTurns turns(worker);
+  LoadService service(worker, turns);
   worker.server.Handle(service, &LoadService::Store);
   worker.server.Handle(service, &LoadService::Copy);
   worker.server.Handle(service, &LoadService::Load);
@@ -132,7 +130,7 @@ Task<> ServeLoads(WorkerContext& worker) {
   worker.server.Handle(service.loaded(), &LoadedBytes::Count);
   KeyChecks keys(worker);
   worker.server.Handle(keys, &KeyChecks::Check);
-  SourceReads rereads(worker, unit_turns);
+  SourceReads rereads(worker, turns);
   worker.server.Handle(rereads, &SourceReads::Reread);
   worker.server.Handle(rereads, &SourceReads::Check);
   co_await Forever();

@@ -2,6 +2,7 @@
 // waits for memory or for slow storage.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <utility>
 
@@ -33,8 +34,8 @@ class Steps {
 
   void Add(const Step& step) { unsent_.MergeFrom(step); }
 
-  // The caller has gone, so the work should return.
-  [[nodiscard]] bool stopped() const { return stopped_; }
+  // The caller has gone, so the work should return. Any thread may look.
+  [[nodiscard]] const std::atomic<bool>& stopped() const { return stopped_; }
 
  private:
   Task<> Report(Channel& caller) {
@@ -56,7 +57,7 @@ class Steps {
   Host* host_;
   Step unsent_;
   std::optional<Result<>> outcome_;
-  bool stopped_ = false;
+  std::atomic<bool> stopped_ = false;
   Signal ended_;
 };
 

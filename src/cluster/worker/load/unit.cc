@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -37,20 +38,27 @@ class UnitCutter {
       : worker_(&worker),
         request_(&request),
         proofs_(worker.secret, OwnerId(request.upload())),
-        unit_(request.unit()) {
-    if (request.keep() == pb::LoadUnit::STORED) note_.emplace(worker.blobs, request, dictionary);
-    if (!dictionary.empty()) dictionary_.emplace(std::move(dictionary));
+        dictionary_bytes_(std::move(dictionary)) {}
+
+  // Before each new reader. The next calls pass over the batches that have been kept.
+  void Rewind(const pb::SignedRoots& roots) {
+    batches_read_ = 0;
+    unit_ = request_->unit();
+    if (request_->keep() == pb::LoadUnit::STORED && !note_) {
+      note_.emplace(worker_->blobs, *request_, dictionary_bytes_);
+    }
+    if (!dictionary_bytes_.empty()) dictionary_.emplace(dictionary_bytes_);
     Reading([&] {
-      CheckFormat(request.format());
-      AdmitFiles(request.roots(), unit_);
+      CheckFormat(request_->format());
+      AdmitFiles(roots, unit_);
       for (const pb::Extent& extent : unit_.extents()) {
-        CheckReadable(extent.file(), request.keep() == pb::LoadUnit::IN_PLACE);
+        CheckReadable(extent.file(), request_->keep() == pb::LoadUnit::IN_PLACE);
       }
     });
   }
 
-  // The next call begins with a new reader, and passes over the batches that have been kept.
-  void Rewind() { batches_read_ = 0; }
+  // Frees what a unit may take only during its turn.
+  void Rest() { dictionary_.reset(); }
 
   pb::UnitStep Next(const UnitOpener& open) {
     std::optional<pb::UnitStep> step;
@@ -126,6 +134,7 @@ class UnitCutter {
   WorkerContext* worker_;
   const pb::LoadUnit* request_;
   LoadProofs proofs_;
+  std::string dictionary_bytes_;
   pb::InputUnit unit_;
   std::optional<Dictionary> dictionary_;
   std::optional<UnitNote> note_;
@@ -133,39 +142,42 @@ class UnitCutter {
   uint64_t batches_kept_ = 0;
 };
 
-Task<> CutSteps(Host& host, UnitCutter& cutter, Steps<pb::UnitStep>& steps, UnitOpener open) {
-  cutter.Rewind();
-  for (pb::UnitStep step; !step.last() && !steps.stopped(); steps.Add(step)) {
-    co_await host.Offload([&] { step = cutter.Next(open); });
+Task<> CutSteps(UnitReading& reading, const pb::SignedRoots& roots, UnitCutter& cutter,
+                Steps<pb::UnitStep>& steps, UnitOpener open) {
+  const std::shared_ptr<void> turn(&cutter, std::mem_fn(&UnitCutter::Rest));
+  co_await reading.Offload([&] { cutter.Rewind(roots); });
+  for (pb::UnitStep step; !step.last(); steps.Add(step)) {
+    co_await reading.Offload([&] { step = cutter.Next(open); });
   }
 }
 
 Task<> Cut(WorkerContext& worker, const pb::LoadUnit& request, std::string dictionary,
-           Semaphore& unit_turns, Steps<pb::UnitStep>& steps) {
-  Semaphore::Permit turn;
-  if (request.keep() != pb::LoadUnit::IN_PLACE) turn = co_await unit_turns.Acquire();
+           ReadingTurns& turns, Steps<pb::UnitStep>& steps) {
   const WorkerMemory memory{
       std::min(std::max(request.memory_bytes(), kWorkerMemoryMin), worker.memory.total_bytes)};
-  if (steps.stopped()) co_return;
-  std::optional<UnitCutter> cutter;
-  co_await worker.host.Offload([&] { cutter.emplace(worker, request, std::move(dictionary)); });
-  const auto cut = [&](UnitOpener open) {
-    return CutSteps(worker.host, *cutter, steps, std::move(open));
+  UnitReading reading(turns, request.roots(), request.unit().extents(0).file().path(),
+                      steps.stopped());
+  UnitCutter cutter(worker, request, std::move(dictionary));
+  const auto read = [&](const pb::SignedRoots& roots) {
+    return WithRoomToRead(worker, request.format(), memory, [&](UnitOpener open) {
+      return CutSteps(reading, roots, cutter, steps, std::move(open));
+    });
   };
-  co_await WithRoomToRead(worker, request.format(), memory, cut);
+  co_await reading.Run(read, /*takes_turns=*/request.keep() != pb::LoadUnit::IN_PLACE);
 }
 
 }  // namespace
 
-Task<> LoadUnit(WorkerContext& worker, const pb::LoadUnit& request, Semaphore& unit_turns,
+Task<> LoadUnit(WorkerContext& worker, const pb::LoadUnit& request, ReadingTurns& turns,
                 Channel& caller) {
+  if (request.unit().extents().empty()) throw Error(ErrorKind::kInvalid, "a unit has some file");
   if (request.dictionary_bytes() > kDictionaryBytesMax) {
     throw Error(ErrorKind::kInvalid, "a dictionary has at most {} bytes", kDictionaryBytesMax);
   }
   std::string dictionary(request.dictionary_bytes(), '\0');
   co_await caller.ReceiveData(dictionary);
   Steps<pb::UnitStep> steps(worker.host);
-  co_await steps.SendWhile(Cut(worker, request, std::move(dictionary), unit_turns, steps), caller);
+  co_await steps.SendWhile(Cut(worker, request, std::move(dictionary), turns, steps), caller);
 }
 
 }  // namespace eshuf

@@ -3,15 +3,15 @@
 
 #include "cluster/protocol/load_messages.pb.h"
 #include "cluster/worker/context.h"
-#include "runtime/base/signal.h"
+#include "cluster/worker/load/reading_turns.h"
 #include "runtime/base/task.h"
 #include "runtime/net/channel.h"
 
 namespace eshuf {
 
 // Sends UnitSteps up to the last. The request's roots must have been checked to be genuine.
-// Refuses a file that lies outside them once links are resolved. For the turns, see UnitsAtOnce.
-Task<> LoadUnit(WorkerContext& worker, const pb::LoadUnit& request, Semaphore& unit_turns,
+// Refuses a file that lies outside them once links are resolved.
+Task<> LoadUnit(WorkerContext& worker, const pb::LoadUnit& request, ReadingTurns& turns,
                 Channel& caller);
 
 }  // namespace eshuf

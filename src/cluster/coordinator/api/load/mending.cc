@@ -47,12 +47,23 @@ void MendKeys(pb::Dataset& rest, uint32_t part, const pb::BlockList& list) {
   std::rotate(keys.begin() + first, keys.end() - list.keys_size(), keys.end());
 }
 
+void MoveSource(pb::DatasetFile& file, const pb::DatasetFile& given) {
+  *file.mutable_source() = given.source();
+  file.mutable_source()->set_path(SourcePathOf(given) == file.path() ? "" : SourcePathOf(given));
+  file.set_real_path(given.real_path());
+  file.set_real_index_path(given.real_index_path());
+  *file.mutable_empty_before() = given.empty_before();
+  *file.mutable_empty_after() = given.empty_after();
+}
+
 // The files keep their names in `locate`. Returns the ends of the records of those whose size has
 // changed, by their beginnings.
 std::map<uint64_t, uint64_t> MoveSources(pb::Dataset& rest, PartPlace place,
                                          const pb::BlockList& list) {
   std::map<uint64_t, uint64_t> resized;
   auto given = list.files().begin();
+  pb::DatasetFile* first_file = nullptr;
+  bool any_elsewhere = false;
   for (uint64_t end = 0; pb::DatasetFile & file : *rest.mutable_files()) {
     const uint64_t first = std::exchange(end, end + file.records());
     if (!IsWithin(place, first)) continue;
@@ -63,8 +74,17 @@ std::map<uint64_t, uint64_t> MoveSources(pb::Dataset& rest, PartPlace place,
                   file.path());
     }
     if (given->source().size() != file.source().size()) resized[first] = end;
-    *file.mutable_source() = WholeSourceOf(*given++).file();
-    if (file.source().path() == file.path()) file.mutable_source()->clear_path();
+    const bool is_elsewhere =
+        WholeSourceOf(*given).SerializeAsString() != WholeSourceOf(file).SerializeAsString();
+    any_elsewhere |= is_elsewhere;
+    if (first_file == nullptr) first_file = &file;
+    if (is_elsewhere) MoveSource(file, *given);
+    ++given;
+  }
+  if (any_elsewhere) {
+    CheckFormat(list.files(0).read_as());
+    *first_file->mutable_read_as() = list.files(0).read_as();
+    first_file->set_header_rows(list.files(0).header_rows());
   }
   return resized;
 }

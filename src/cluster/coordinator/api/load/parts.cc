@@ -11,7 +11,9 @@
 #include "cluster/coordinator/api/load/calls.h"
 #include "cluster/coordinator/api/load/checks.h"
 #include "cluster/coordinator/catalog/answers.h"
+#include "cluster/coordinator/core/shelf_keeper.h"
 #include "cluster/coordinator/core/source/stretches.h"
+#include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/digests.h"
 #include "cluster/protocol/ids.h"
@@ -68,11 +70,10 @@ Task<pb::DatasetContents> Save(CoordinatorContext& coordinator, OwnerId upload,
       co_await SaveDocument(coordinator.fleet, upload, dataset->pieces(), copies, owed);
   Shelves& shelves = coordinator.documents.shelves();
   co_await shelves.Keep(contents.document(), cached);
-  // Keys cannot be read from the source again.
-  for (const pb::Blob& keys : dataset->rest().keys()) {
-    if (cached) co_await shelves.Keep(keys, cached);
-  }
   *contents.mutable_format() = dataset->rest().format();
+  for (const pb::Blob& keys : dataset->rest().keys()) {
+    if (AreKeysShelved(contents)) co_await shelves.Keep(keys, cached);
+  }
   contents.set_copies(coordinator.options.copies);
   contents.set_files(dataset->rest().files().size());
   if (whole) coordinator.documents.Remember(contents.document(), std::move(dataset));
@@ -146,6 +147,7 @@ Task<> Record(CoordinatorContext& coordinator, const pb::TeamRecord& team,
     co_return co_await catalog.loads.End(load);
   }
   co_await coordinator.fleet.roster.DrainsKnown();
+  co_await RequireRootsOfLoad(coordinator, team.name(), *dataset, summary.cached());
   pb::PartRecord part;
   part.set_index(load.part);
   part.set_fingerprint(summary.SerializeAsString());

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/core/shelf_keeper.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/store/remote_blobs.h"
 
@@ -18,6 +19,11 @@ Task<bool> SwapPart(MetaStore& meta, Stored<pb::PartRecord> part, pb::Blob docum
   with.conditions.push_back({key, part.revision});
   with.puts.push_back({key, Encode(part.record)});
   co_return (co_await meta.Commit(std::move(with))).has_value();
+}
+
+// Of a dataset in place, only the keys are blobs.
+bool CanRegainBlobs(const pb::DatasetContents& contents) {
+  return contents.has_source() || AreKeysShelved(contents);
 }
 
 // Most pieces of a changed document are shared with the one before.
@@ -53,9 +59,12 @@ uint32_t CopiesForReaders(const Roster& roster, Holding holding, const pb::Blob&
 // An epoch without a source is of no use once all workers are lost, and can otherwise be made
 // again.
 Task<bool> ShelveAndSwap(CoordinatorContext& coordinator, Holding holding, const Inventory& records,
-                         const Pointer& pointer, pb::Blob saved) {
+                         const Pointer& pointer, pb::Blob saved, bool vital) {
   if (holding.kind != Holding::kEpoch || records.has_source) {
-    co_await coordinator.documents.shelves().Keep(saved, /*vital=*/records.cached);
+    const size_t shelves = co_await coordinator.documents.shelves().Keep(saved, vital);
+    if (shelves == 0 && records.cached) {
+      throw Error(ErrorKind::kUnavailable, "no metadata host could store {}", saved.name());
+    }
   }
   const bool swapped = co_await pointer.swap(saved, {});
   if (swapped && saved.name() != pointer.document.name())
@@ -77,7 +86,9 @@ Task<bool> Publish(CoordinatorContext& coordinator, Holding holding, const Inven
     saved = co_await SaveChanged(coordinator, base, documents.Dataset(base), changes, copies);
   }
   if (saved.SerializeAsString() == pointer.document.SerializeAsString()) co_return true;
-  co_return co_await ShelveAndSwap(coordinator, holding, records, pointer, std::move(saved));
+  // A shelf keeps the earlier document until it has this one, and a search can go on from either.
+  co_return co_await ShelveAndSwap(coordinator, holding, records, pointer, std::move(saved),
+                                   /*vital=*/false);
 }
 
 }  // namespace
@@ -92,7 +103,7 @@ Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
       inventory.pointers.push_back({part->contents().document(), part.revision,
                                     std::bind_front(SwapPart, std::ref(catalog.meta), part)});
       stored_with = std::max(stored_with, part->contents().copies());
-      inventory.has_source |= part->contents().has_source();
+      inventory.has_source |= CanRegainBlobs(part->contents());
       inventory.cached =
           part->contents().cached() && (inventory.cached || inventory.pointers.size() == 1);
     }
@@ -101,7 +112,7 @@ Task<Inventory> ReadRecords(CoordinatorContext& coordinator, Holding holding) {
     // Epochs come to rely on the copies of a raised flag, so any change records that too.
     stored_with = std::max(set->contents().copies(), coordinator.options.copies);
     set.record.mutable_contents()->set_copies(stored_with);
-    inventory.has_source = set->contents().has_source();
+    inventory.has_source = CanRegainBlobs(set->contents());
     inventory.cached = set->contents().cached();
     const auto swap = [&catalog, set](pb::Blob document, MetaTransaction with) {
       StoredDataset changed = set;
@@ -182,7 +193,7 @@ Task<> PublishDocument(CoordinatorContext& coordinator, Holding holding, pb::Blo
     const pb::Blob saved = co_await SaveDocument(coordinator.fleet, holding.owner,
                                                  document->pieces(), records.document_copies);
     coordinator.documents.Remember(saved, document);
-    co_await ShelveAndSwap(coordinator, holding, records, pointer, saved);
+    co_await ShelveAndSwap(coordinator, holding, records, pointer, saved, /*vital=*/records.cached);
   }
 }
 

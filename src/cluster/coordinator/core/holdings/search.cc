@@ -28,7 +28,7 @@ struct Document {
   BlobList blobs;
   pb::PartRecord part;  // Of an upload, which points to it.
   Digest digest;
-  bool cached = false;
+  bool has_source = false;
 };
 
 std::string IdentityOf(const Digest& digest, const pb::Format& format, uint64_t files) {
@@ -48,7 +48,7 @@ Task<std::vector<Document>> PointedTo(Catalog& catalog, Holding holding) {
     documents.push_back({.blob = contents.document(),
                          .identity = IdentityOf(digest, contents.format(), contents.files()),
                          .digest = digest,
-                         .cached = contents.cached()});
+                         .has_source = contents.has_source()});
   };
   Digest whole;
   for (const pb::PartRecord& part : co_await catalog.datasets.Parts(holding.owner)) {
@@ -143,8 +143,8 @@ Task<> Replace(CoordinatorContext& coordinator, Holding holding, const Document&
     changes = co_await UnlistedHolders(coordinator.host, survey);
   }
   // A dataset is of no use without all its blocks, and the workers that have the rest may have the
-  // lost document too. What an epoch or a cache lacks can be made again.
-  const bool needs_all = holding.kind != Holding::kEpoch && !pointed_to.cached;
+  // lost document too. What an epoch lacks can be made again, and so can blocks with a source.
+  const bool needs_all = holding.kind != Holding::kEpoch && !pointed_to.has_source;
   if (best->blob.name() != lost.name() && fewest > 0 && needs_all) co_return;
   co_await ReplaceDocument(coordinator, holding, lost, best->blob, std::move(changes));
   coordinator.host.Log("document_found", "{}: {} in place of {}", IdText(holding.owner),
@@ -156,6 +156,7 @@ Task<> SearchForDocuments(CoordinatorContext& coordinator, Holding holding) {
   BlobList pointers;
   for (const Document& document : pointed_to) pointers.Append(BlobList(document.blob));
   const Survey survey = co_await Survey::Take(coordinator.fleet, pointers);
+  std::optional<Shelves::Listing> shelved;
   for (const Document& document : pointed_to) {
     const Copies copies = survey.Of(document.blob);
     const std::vector<WorkerId> workers = copies.Readable();
@@ -167,15 +168,22 @@ Task<> SearchForDocuments(CoordinatorContext& coordinator, Holding holding) {
           .mutable_holders()
           ->Assign(workers.begin(), workers.end());
     } else if (!MayReturn(coordinator.fleet.roster, document.blob, copies)) {
-      for (const auto& [mark, other] : survey.documents()) {
-        if (other.name() != document.blob.name()) stand_ins.push_back(other);
-      }
+      if (!shelved) shelved = co_await coordinator.documents.shelves().DocumentsOf(holding.owner);
+      std::map<std::string, pb::Blob> others = shelved->documents;
+      for (const auto& [mark, other] : survey.documents()) others[other.name()] = other;
+      // One that a slow shelf has is not lost.
+      if (const auto same = others.extract(document.blob.name()))
+        others = {{same.key(), same.mapped()}};
+      for (auto& [name, other] : others) stand_ins.push_back(std::move(other));
     }
     const std::vector<Document> candidates =
         co_await CandidatesFor(coordinator, holding, document, stand_ins);
     if (!candidates.empty()) co_await Replace(coordinator, holding, document, candidates);
   }
   if (!survey.all_answered()) throw Error(ErrorKind::kUnavailable, "a worker does not answer");
+  if (shelved && !shelved->is_conclusive) {
+    throw Error(ErrorKind::kUnavailable, "too few coordinators answer");
+  }
 }
 
 Task<> ReadInto(Datasets& datasets, OwnerId id, StoredDataset& dataset) {

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/fleet/seek_each.h"
 #include "cluster/protocol/load_timing.h"
 #include "runtime/base/task_group.h"
@@ -35,11 +36,13 @@ size_t StretchesAtOnce(const Roster& roster) {
 }  // namespace
 
 SourcePass::SourcePass(CoordinatorContext& coordinator, const PackedDataset& document,
-                       pb::SignedRoots roots)
+                       PartFormats formats, std::string team)
     : fleet_(coordinator.fleet),
       progressed_(&coordinator.reread_progressed),
       document_(&document),
-      roots_(std::move(roots)),
+      formats_(PresentFormats(document.rest(), std::move(formats))),
+      team_(std::move(team)),
+      roots_(coordinator.host, std::bind_front(PresentRoots, std::ref(coordinator))),
       blocks_(document.size()) {}
 
 Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
@@ -144,8 +147,7 @@ Task<> SourcePass::ReadAndTell(SourceStretch stretch) {
 }
 
 Task<> SourcePass::Read(const SourceStretch& stretch) {
-  pb::RereadUnit request = RequestFor(*document_, stretch);
-  *request.mutable_roots() = roots_;
+  pb::RereadUnit request = RequestFor(*document_, formats_, stretch);
   Tries tries;
   Semaphore::Permit asks_all;
   while (tries.long_ones < kLongTriesMax) {
@@ -153,7 +155,7 @@ Task<> SourcePass::Read(const SourceStretch& stretch) {
     if (tries.workers.size() == kLongTriesMax) {
       if (!IsNeeded(stretch)) break;
       asks_all = co_await asking_all_.Acquire();
-      if (failure_ && failure_->kind() == ErrorKind::kInvalid) break;
+      if (failure_ && (failure_->kind() == ErrorKind::kInvalid || tries.setback)) break;
     }
     const Member* const worker = Choose(BytesOfBlocks(request), tries.workers);
     if (worker == nullptr) break;
@@ -170,8 +172,8 @@ Task<> SourcePass::Read(const SourceStretch& stretch) {
 
 void SourcePass::Tries::Note(WorkerId worker, const Error& error) {
   workers.insert(worker);
-  const bool refused = error.kind() == ErrorKind::kInvalid || error.kind() == ErrorKind::kNotFound;
-  long_ones += refused ? 0 : 1;
+  const bool refused = error.kind() == ErrorKind::kInvalid;
+  long_ones += refused || error.kind() == ErrorKind::kDenied ? 0 : 1;
   (refused || error.kind() == ErrorKind::kConflict ? refusal : setback) = error;
 }
 
@@ -212,6 +214,7 @@ const Member* SourcePass::Choose(uint64_t bytes, const std::set<WorkerId>& tried
 
 // Takes each block that is stored off the request, so that the next worker makes only the rest.
 Task<> SourcePass::Ask(const Member& worker, pb::RereadUnit& request) {
+  *request.mutable_roots() = co_await roots_.After(fleet_.host.Now() - kRootsRenewalPeriod, team_);
   RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kRereadStepPatience);
   co_await call->Send(request);
   for (pb::RereadStep step; !step.last();) {

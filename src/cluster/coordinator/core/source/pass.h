@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <string>
 #include <unordered_map>
 #include <unordered_set>
 #include <vector>
@@ -15,6 +16,7 @@
 #include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/coordinator/fleet/blocks_wanted.h"
 #include "cluster/protocol/load_messages.pb.h"
+#include "cluster/protocol/recent_roots.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
@@ -30,7 +32,8 @@ class SourcePass {
     kAllOutOfReach,
   };
 
-  SourcePass(CoordinatorContext& coordinator, const PackedDataset& document, pb::SignedRoots roots);
+  SourcePass(CoordinatorContext& coordinator, const PackedDataset& document, PartFormats formats,
+             std::string team);
 
   // Reads the blocks that no worker shows, by waves and the `needed` ones first. If one of those is
   // left, throws kInvalid if its source will not do, and kUnavailable if another try may help.
@@ -57,7 +60,7 @@ class SourcePass {
     std::set<WorkerId> workers;
     size_t long_ones = 0;
     std::optional<Error> refusal;
-    std::optional<Error> setback;
+    std::optional<Error> setback;  // Any failure that proves nothing about the source.
   };
 
   Task<bool> MarkOutOfReach();
@@ -76,7 +79,9 @@ class SourcePass {
   Fleet fleet_;
   Instant* progressed_;
   const PackedDataset* document_;
-  pb::SignedRoots roots_;
+  PartFormats formats_;
+  std::string team_;
+  RecentRoots roots_;
 
   std::vector<Marks> blocks_;
   std::optional<std::unordered_set<WorkerId>> answering_;

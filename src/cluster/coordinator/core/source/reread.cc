@@ -22,10 +22,24 @@ uint64_t Mix(uint64_t value, uint64_t seed) {
   return XXH3_64bits_withSeed(&value, sizeof value, seed);
 }
 
+Task<PartFormats> FormatsOfParts(Datasets& datasets, OwnerId dataset) {
+  const std::vector<pb::PartRecord> parts = co_await datasets.Parts(dataset);
+  PartFormats formats;
+  for (uint64_t first = 0; const pb::PartRecord& part : parts) {
+    if (part.contents().records() > 0) formats[first] = part.contents().format();
+    first += part.contents().records();
+  }
+  co_return formats;
+}
+
 Task<> ReadAndList(CoordinatorContext& coordinator, Holding holding, const PackedDataset& document,
                    const BlocksWanted& blocks, SourcePass::Scope scope) {
   const StoredDataset dataset = co_await coordinator.catalog.datasets.Get(holding.owner);
-  SourcePass pass(coordinator, document, co_await PresentRoots(coordinator, dataset.record));
+  PartFormats formats;
+  if (holding.kind == Holding::kDataset && dataset->parts() > 1) {
+    formats = co_await FormatsOfParts(coordinator.catalog.datasets, holding.owner);
+  }
+  SourcePass pass(coordinator, document, std::move(formats), dataset->team());
   const Result<> read = co_await Try(pass.Run(blocks, scope));
   if (!pass.changes().empty()) {
     coordinator.host.Log("source_reread", "{}: {} blocks", IdText(holding.owner),
@@ -120,21 +134,10 @@ Task<bool> TryForShuffle(CoordinatorContext& coordinator, OwnerId dataset,
 
 }  // namespace
 
-Task<pb::SignedRoots> PresentRoots(CoordinatorContext& coordinator,
-                                   const pb::DatasetRecord& dataset) {
-  pb::SignedRoots roots;
-  roots.set_team(dataset.team());
-  roots.set_anywhere(dataset.team() == kAdminTeam);
-  // A team that was removed has no roots.
-  const auto team = co_await ReadRecord<pb::TeamRecord>(coordinator.catalog.meta,
-                                                        keys::Of(keys::kTeams, dataset.team()));
-  if (team) *roots.mutable_roots() = team->record.roots();
-  co_return roots;
-}
-
 Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
                             const Inventory& inventory, const Survey& survey) {
   bool any = false;
+  std::optional<Error> keys_lacking;  // Blocks are of use without them.
   for (const Pointer& pointer : inventory.pointers) {
     const auto document = co_await OrUnavailable(coordinator.documents.Dataset(pointer.document));
     std::vector<uint32_t> lost;
@@ -147,14 +150,18 @@ Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
     });
     HolderChanges fetched;
     for (const pb::Blob& keys : document->rest().keys()) {
-      if (inventory.cached && IsLost(survey.Of(keys)))
-        co_await FetchKeys(coordinator, keys, fetched);
+      if (!IsLost(survey.Of(keys))) continue;
+      const Result<> had = co_await Try(FetchKeys(coordinator, keys, fetched));
+      if (!had.ok()) keys_lacking = had.error();
     }
     any |= !lost.empty() || !fetched.empty();
     if (!fetched.empty()) co_await PublishHolders(coordinator, holding, std::move(fetched));
     if (lost.empty()) continue;
     const BlocksWanted wanted{.places = std::move(lost)};
     co_await Reread(coordinator, holding, *document, wanted, SourcePass::Scope::kNeeded);
+  }
+  if (keys_lacking && !any) {
+    throw Error(ErrorKind::kUnavailable, "its keys cannot be fetched: {}", keys_lacking->what());
   }
   co_return any;
 }

@@ -13,19 +13,14 @@
 #include "cluster/coordinator/core/holdings/holding.h"
 #include "cluster/coordinator/fleet/blocks_wanted.h"
 #include "cluster/coordinator/fleet/survey.h"
-#include "cluster/protocol/load_messages.pb.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
 
-// What workers may read for the dataset just now.
-Task<pb::SignedRoots> PresentRoots(CoordinatorContext& coordinator,
-                                   const pb::DatasetRecord& dataset);
-
 // Stores and lists one copy of each block that has none, nor a holder that may be restarting.
-// A cache's keys come from the shelves. Returns whether there was any. Throws kInvalid, naming the
-// file, if the source has changed, is gone or may not be read, and kUnavailable if another try may
-// help.
+// WebDataset keys come from the shelves. Returns whether there was any. Throws kInvalid, naming the
+// file, if the source has changed, is gone or lies outside the roots, and kUnavailable if another
+// try may help.
 Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
                             const Inventory& inventory, const Survey& survey);
 

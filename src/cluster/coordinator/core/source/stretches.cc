@@ -1,6 +1,7 @@
 #include "cluster/coordinator/core/source/stretches.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <optional>
 #include <set>
 #include <string>
@@ -81,9 +82,20 @@ SourcePlan PlanStretches(const PackedDataset& dataset, std::span<const uint32_t>
   return plan;
 }
 
-pb::RereadUnit RequestFor(const PackedDataset& dataset, const SourceStretch& stretch) {
+PartFormats PresentFormats(const pb::Dataset& rest, PartFormats as_loaded) {
+  as_loaded.try_emplace(0, rest.format());
+  for (uint64_t first = 0; const pb::DatasetFile& file : rest.files()) {
+    if (file.has_read_as()) as_loaded[first] = file.read_as();
+    first += file.records();
+  }
+  return as_loaded;
+}
+
+// No block has records of two parts, so no stretch has.
+pb::RereadUnit RequestFor(const PackedDataset& dataset, const PartFormats& formats,
+                          const SourceStretch& stretch) {
   pb::RereadUnit request;
-  *request.mutable_format() = dataset.rest().format();
+  *request.mutable_format() = std::prev(formats.upper_bound(stretch.first_record))->second;
   for (int index = stretch.first_file; index <= stretch.last_file; ++index) {
     pb::Extent& extent = *request.mutable_unit()->add_extents();
     extent = WholeSourceOf(dataset.rest().files(index));
@@ -103,10 +115,24 @@ pb::RereadUnit RequestFor(const PackedDataset& dataset, const SourceStretch& str
   return request;
 }
 
+const std::string& SourcePathOf(const pb::DatasetFile& file) {
+  return file.source().path().empty() ? file.path() : file.source().path();
+}
+
 pb::Extent WholeSourceOf(const pb::DatasetFile& file) {
+  // Release 0.4.0 kept `..` in paths, which then lead nowhere once the working folder is gone.
+  const auto prefer = [](pb::InputFile& source, std::string real) {
+    if (real.empty() && source.path().starts_with('/')) {
+      real = std::filesystem::path(source.path()).lexically_normal();
+    }
+    if (real.empty() || real == source.path()) return;
+    source.set_given_path(std::exchange(*source.mutable_path(), std::move(real)));
+  };
   pb::Extent extent;
-  *extent.mutable_file() = file.source();
-  if (file.source().path().empty()) extent.mutable_file()->set_path(file.path());
+  pb::InputFile& source = *extent.mutable_file() = file.source();
+  source.set_path(SourcePathOf(file));
+  prefer(source, file.real_path());
+  if (source.has_index()) prefer(*source.mutable_index(), file.real_index_path());
   extent.set_end(file.source().size());
   return extent;
 }

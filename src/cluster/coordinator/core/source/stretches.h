@@ -5,7 +5,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -41,10 +43,21 @@ struct SourcePlan {
 // `blocks` are places in the document, and ascend. It is pure.
 SourcePlan PlanStretches(const PackedDataset& dataset, std::span<const uint32_t> blocks);
 
-// Without the roots.
-pb::RereadUnit RequestFor(const PackedDataset& dataset, const SourceStretch& stretch);
+// How each part that has records was read, by the number of its first. A dataset's own format
+// joins theirs, and may not fit any one's files.
+using PartFormats = std::map<uint64_t, pb::Format>;
 
-// Of a file that has a source: the whole of it, as it was listed.
+// `as_loaded` is from the parts' records, and may be empty for a document of one part.
+PartFormats PresentFormats(const pb::Dataset& rest, PartFormats as_loaded);
+
+// Without the roots. `formats` are the present ones.
+pb::RereadUnit RequestFor(const PackedDataset& dataset, const PartFormats& formats,
+                          const SourceStretch& stretch);
+
+// Of a file that has a source: the path by which it was loaded.
+const std::string& SourcePathOf(const pb::DatasetFile& file);
+
+// The whole of that file, as workers are asked for it. See cluster/worker/load/source_files.h.
 pb::Extent WholeSourceOf(const pb::DatasetFile& file);
 
 }  // namespace eshuf

@@ -27,7 +27,7 @@ std::string Requests(const std::vector<uint32_t>& blocks) {
   const PackedDataset dataset = Example();
   std::string text;
   for (const SourceStretch& stretch : PlanStretches(dataset, blocks).stretches) {
-    const pb::RereadUnit request = RequestFor(dataset, stretch);
+    const pb::RereadUnit request = RequestFor(dataset, PresentFormats(dataset.rest(), {}), stretch);
     for (const pb::Extent& extent : request.unit().extents()) {
       text += fmt::format("{}[{},{}) ", extent.file().path(), extent.begin(), extent.end());
     }

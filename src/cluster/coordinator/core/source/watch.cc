@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/coordinator/core/source/reread.h"
 #include "cluster/coordinator/core/source/stretches.h"
+#include "cluster/coordinator/core/withdrawn_roots.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -40,7 +40,7 @@ Task<> SourceWatch::Check(CoordinatorContext& coordinator, const pb::DatasetReco
                           Watched& watched) {
   if (coordinator.host.Now() < watched.due) co_return;
   const auto document = co_await coordinator.documents.Dataset(dataset.contents().document());
-  const pb::SignedRoots roots = co_await PresentRoots(coordinator, dataset);
+  const pb::SignedRoots roots = co_await PresentRoots(coordinator, dataset.team());
   const auto& files = document->rest().files();
   const int end = std::min(watched.next_file + kFilesInALook, files.size());
   std::vector<pb::CheckFiles> requests;
@@ -78,7 +78,10 @@ Task<size_t> SourceWatch::Look(CoordinatorContext& coordinator) {
   gone_.clear();
   for (const StoredDataset& cache : caches) {
     if (const std::optional<std::string>& cause = watched(cache)->cause) {
-      gone_.push_back({.team = cache->team(), .dataset = cache->name(), .cause = *cause});
+      gone_.push_back({.team = cache->team(),
+                       .dataset = cache->name(),
+                       .cause = *cause,
+                       .record = cache.record});
     }
   }
   co_return gone_.size();

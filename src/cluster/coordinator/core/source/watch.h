@@ -17,6 +17,7 @@ struct GoneSource {
   std::string team;
   std::string dataset;
   std::string cause;  // It names a file.
+  pb::DatasetRecord record;
 };
 
 // Each look has workers ask for the sizes and versions of some of each cache's files, and the next

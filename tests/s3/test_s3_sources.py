@@ -1,0 +1,148 @@
+"""Workers that read a dataset's objects while the store or the team's roots change."""
+
+import itertools
+import threading
+
+import pytest
+from s3_objects import lines
+from test_last_copy import empty, shuffle_and_check
+
+import reference
+from harness import Team, wait_until, write_records
+
+
+def team_of(cluster, name, *roots):
+    flags = [f"--root={root}" for root in roots]
+    return Team(cluster, name, cluster.json("team", "add", name, *flags)["token"])
+
+
+def put_objects(bucket, count, records_in_each=1500):
+    """Each is a block of its own."""
+    records = [lines(records_in_each, f"o{number}") for number in range(count)]
+    for number, some in enumerate(records):
+        bucket.put(f"in/{number:03}.txt", b"".join(some))
+    return list(itertools.chain(*records))
+
+
+def is_read(request):
+    return request.command == "GET" and request.path.endswith(".txt")
+
+
+def straight_to(bucket, user):
+    """An environment in which the client goes round the proxy, which then sees only workers."""
+    return user.environment | {"AWS_ENDPOINT_URL": f"http://{bucket.server.address}"}
+
+
+def throttled(proxy):
+    return sum(fault == "throttle" for _, _, fault in proxy.requests)
+
+
+def test_a_withdrawn_root_ends_a_repair(s3_cluster, proxy, bucket):
+    records = put_objects(bucket, 6)
+    team = team_of(s3_cluster, "t", bucket.url("in"))
+    team.run("dataset", "add", "data", bucket.url("in/"), "--cache")
+    proxy.meddle = lambda request: "throttle" if is_read(request) else None
+    empty(s3_cluster, s3_cluster.workers)
+    job = team.json("submit", "data", "--seed=1")["job"]
+    wait_until(lambda: throttled(proxy), "the workers read the source")
+
+    s3_cluster.run("team", "set", "t", "--no-roots")
+    assert "not under the roots" in team.fail("wait", job)
+    proxy.meddle = lambda request: None
+    s3_cluster.run("team", "set", "t", "--root", bucket.url("in"))
+    shuffle_and_check(team, 2, records=records)
+
+
+@pytest.mark.parametrize("withdrawn", ["its own", "another"])
+def test_a_withdrawn_root_ends_the_load_of_one_long_object(s3_cluster, proxy, bucket, withdrawn):
+    records = put_objects(bucket, 1)
+    team = team_of(s3_cluster, "t", bucket.url("in"), bucket.url("other"))
+    proxy.meddle = lambda request: "throttle"
+    command = ("dataset", "add", "data", bucket.url("in/"), "--cache")
+    with team.start(*command, env=straight_to(bucket, team)) as load:
+        try:
+            wait_until(lambda: throttled(proxy), "a worker reads the object")
+            kept = bucket.url("in" if withdrawn == "another" else "other")
+            s3_cluster.run("team", "set", "t", "--root", kept)
+            if withdrawn == "another":
+                before = throttled(proxy)
+                wait_until(lambda: throttled(proxy) > before + 8, "it goes on")
+                proxy.meddle = lambda request: None
+            wait_until(lambda: load.poll() is not None, "the load ends")
+        finally:
+            load.kill()
+        said = load.stderr.read().decode()
+    if withdrawn == "another":
+        shuffle_and_check(team, 1, records=records)
+    else:
+        assert "not under the roots" in said
+        assert team.datasets() == []
+
+
+def test_a_load_is_not_confirmed_once_its_root_is_withdrawn(s3_cluster, proxy, bucket):
+    """Its only unit ends before the worker has heard of that."""
+    put_objects(bucket, 1, 10)
+    team = team_of(s3_cluster, "t", bucket.url("in"))
+    withdrawn = threading.Event()
+
+    def withdraw(request):
+        if not withdrawn.is_set():
+            s3_cluster.run("team", "set", "t", "--no-roots")
+            withdrawn.set()
+
+    proxy.meddle = withdraw
+    command = ("dataset", "add", "data", bucket.url("in/"), "--cache")
+    assert "not under the roots" in team.fail(*command, env=straight_to(bucket, team))
+    assert team.datasets() == []
+
+
+@pytest.mark.parametrize("fault", ["expire", "deny", "want a checksum"])
+def test_a_job_waits_while_the_store_refuses(s3_cluster, proxy, bucket, fault):
+    records = put_objects(bucket, 3)
+    s3_cluster.run("dataset", "add", "data", bucket.url("in/"), "--cache")
+    old = s3_cluster.shuffle("data", "--seed=1")
+    proxy.meddle = lambda request: fault
+    empty(s3_cluster, s3_cluster.workers)
+    job = s3_cluster.json("submit", "data", "--seed=2")["job"]
+
+    def names_the_object():
+        status = s3_cluster.json("status", job)
+        assert status["state"] != "failed", status
+        return bucket.url("in/") in (status.get("waiting_for") or "")
+
+    with s3_cluster.start("cat", old, "--patience=600") as reader:
+        try:
+            wait_until(names_the_object, "the job says what it waits for")
+            proxy.meddle = lambda request: None
+            same = reader.stdout.read() == b"".join(reference.shuffle(records, 1))
+        finally:
+            reader.kill()
+        assert same, reader.stderr.read()
+    s3_cluster.run("wait", job)
+
+
+def test_a_deleted_object_fails_a_job(s3_cluster, bucket):
+    put_objects(bucket, 1)
+    s3_cluster.run("dataset", "add", "data", bucket.url("in/"), "--cache")
+    bucket.server.call("DELETE", f"/{bucket.name}/in/000.txt")
+    empty(s3_cluster, s3_cluster.workers)
+    assert "000.txt: no such file" in s3_cluster.fail("submit", "data", "--seed=1", "--wait")
+
+
+def test_a_throttled_store_holds_up_no_other_team(s3_cluster, proxy, bucket, tmp_path):
+    records = put_objects(bucket, 6, 8000)
+    slow, other = team_of(s3_cluster, "slow", bucket.url("in")), team_of(s3_cluster, "t", tmp_path)
+    proxy.meddle = lambda request: "throttle"
+    command = ("dataset", "add", "data", bucket.url("in/"))
+    with slow.start(*command, env=straight_to(bucket, slow)) as load:
+        try:
+            wait_until(
+                lambda: len({path for _, path, _ in proxy.requests}) >= 3, "all workers wait"
+            )
+            file = write_records(tmp_path / "a.txt", lines(10))
+            other.run("dataset", "add", "data", file, "--cache")
+            assert load.poll() is None
+        finally:
+            proxy.meddle = lambda request: None
+        assert load.wait() == 0, load.stderr.read()
+    shuffle_and_check(slow, 1, records=records)
