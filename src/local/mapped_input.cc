@@ -22,13 +22,17 @@ constexpr uint64_t kFilesMax = 16384;  // The kernel allows a process four times
 constexpr uint64_t kFileStep = 64 * kKiB;  // Whole pages, of any size in use.
 
 // All that a signal handler may know.
-std::atomic<const Pages*> guarded;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+// NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
+std::atomic<const Pages*> guarded;
+std::atomic<const char*> unreadable;  // A byte that was replaced with zeros, or null.
+// NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
-// Touching a page that its file no longer has would end the process without a word.
+// Touching a page that is cut off, or cannot be read, would end the process without a word.
 // The kernel swaps the page in one step. Its wrapper mmap need not be safe in a signal handler.
 void FillWithZeros(int number, siginfo_t* info, void* /*context*/) {
   const std::span<char> all = guarded.load()->bytes();
   const auto offset = static_cast<uint64_t>(static_cast<char*>(info->si_addr) - all.data());
+  unreadable = static_cast<const char*>(info->si_addr);
   if (offset >= all.size() ||
       syscall(SYS_mmap, &all[offset / kFileStep * kFileStep], kFileStep, PROT_READ,
               MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0L) == -1) {
@@ -67,6 +71,7 @@ MappedInput::MappedInput(const Inputs& inputs, uint64_t total_bytes)
     by_path_[file.path()] = {.file = &file, .bytes = {place, file.size()}};
   }
   CHECK(guarded.exchange(&pages_) == nullptr);
+  unreadable = nullptr;
   struct sigaction action{};
   action.sa_sigaction = FillWithZeros;
   action.sa_flags = SA_SIGINFO;
@@ -91,9 +96,15 @@ std::optional<std::string_view> MappedInput::Find(const pb::Extent& extent,
   return mapped == bytes ? std::optional(mapped) : std::nullopt;
 }
 
-void MappedInput::CheckUnchanged() const {
-  for (const auto& [path, mapping] : by_path_)
+void MappedInput::CheckIntact() const {
+  for (const auto& [path, mapping] : by_path_) {
     StorageFor(path).Open(*mapping.file)->CheckUnchanged();
+    if (unreadable == nullptr) continue;
+    const auto offset = static_cast<uint64_t>(unreadable - mapping.bytes.data());
+    if (offset < mapping.bytes.size()) {
+      throw SystemError(EIO, fmt::format("{}: at byte {}", path, offset));
+    }
+  }
 }
 
 }  // namespace eshuf

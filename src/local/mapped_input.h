@@ -16,7 +16,7 @@
 namespace eshuf {
 
 // A process may have one at a time. Its bytes follow the files, and are zeros where those are cut
-// short, so nothing made from them counts until CheckUnchanged has passed.
+// short or cannot be read, so nothing made from them counts until CheckIntact has passed.
 class MappedInput {
  public:
   // Leaves out files that are small, in S3, or on a file system that maps nothing.
@@ -31,8 +31,8 @@ class MappedInput {
   [[nodiscard]] std::optional<std::string_view> Find(const pb::Extent& extent,
                                                      std::string_view bytes) const;
 
-  // Throws unless each mapped file is still the version that was listed.
-  void CheckUnchanged() const;
+  // Throws unless each mapped file is still the version that was listed, and no read has failed.
+  void CheckIntact() const;
 
   [[nodiscard]] const Pages& pages() const { return pages_; }
 

@@ -15,6 +15,7 @@
 #include "records/files/storage.h"
 #include "records/format/file_names.h"
 #include "records/format/manifest.h"
+#include "records/format/megatron_index.h"
 #include "records/format/text/csv_header.h"
 #include "records/input/input.h"
 #include "records/input/key_ledger.h"
@@ -142,6 +143,8 @@ pb::OutputPlan PlanOutput(const LocalShuffleOptions& options, const pb::Format& 
   plan.set_records(input.records);
   plan.set_record_bytes(input.bytes);
   plan.set_shards(options.shards.value_or(DefaultShardCount(input.records, input.bytes)));
+  if (!options.mix.recipe)
+    RequireRecordsForShards(plan.format().name(), input.records, plan.shards());
   FitShardNames(*plan.mutable_format(), plan.shards());
   plan.set_zstd(options.zstd);
   return plan;
@@ -187,7 +190,7 @@ LocalShuffleResult ShuffleLocally(const LocalShuffleOptions& options) {
   folder.written.resize(folder.plan.shards());
   const Digest output = WriteShards(*input.runs, folder, options.progress);
   if (input.mapped) {
-    input.mapped->CheckUnchanged();
+    input.mapped->CheckIntact();
     ReleaseInParallel(input.mapped->pages().bytes(), budget.threads());
   }
   if (output != input.digest) {

@@ -219,6 +219,31 @@ TEST(Exchange, SeveralThreadsSortTogetherAndLoseNothingThatIsLeftOver) {
   }
 }
 
+// As a mapped file's bytes do, when a page is evicted and cannot be read again.
+TEST(Exchange, DigestsWhatItPassesOnOfARecordThatChangesMeanwhile) {
+  std::string record(3 * kChunkBytes, 'a');
+  const std::vector<uint32_t> sizes(1, record.size());
+  const ExchangePlan plan{.job_key = MakeJobKey("42", 0), .records = 1, .cells = 1};
+  const NumberedBlock block{.first_number = 0, .bytes = record, .sizes = sizes};
+  const Pages scratch(PartitionScratchBytes(1, plan.cells) + OrderScratchBytes(1));
+  StringFile file;
+  const auto marks = WriteRun(plan, {&block, 1}, scratch.bytes(), file, 0, {.by_reference = true});
+  std::string run(marks.back().offset + RecordLabels::kBytesMax, '\0');
+  const std::span<char> piece = std::span(run).first(marks.back().offset);
+  file.Read(marks.size_bytes(), piece);
+
+  std::string output;
+  const Ordered ordered = Order(plan, {.begin = 0, .end = 1}, {.by_reference = {View(piece)}},
+                                scratch.bytes(), [&](std::string_view chunk) {
+                                  record.back() = '\0';
+                                  output += chunk;
+                                });
+  Digest passed_on;
+  passed_on.Add(0, output);
+  EXPECT_EQ(output.back(), '\0');
+  EXPECT_EQ(ordered.digest, passed_on);
+}
+
 TEST(Exchange, RefusesRepeatedAndStrayRecords) {
   const std::vector<std::string> records(100, "record");
   const ExchangePlan plan{.job_key = MakeJobKey("42", 0), .records = 100, .cells = 2};

@@ -119,6 +119,11 @@ class SortedRange::Orderer {
       begun = i + 1;
       if (spot.in_file()) {
         CopySpilled(spot.offset() + labels_.BytesFor(row.size), row, digest, out);
+      } else if (spot.is_reference()) {
+        const std::string_view record(RecordAt(spot, row), row.size);
+        CopyThenHash(row, digest, out, [&](uint64_t done, std::span<char> part) {
+          CopyRecord(part.data(), record.substr(done, part.size()));
+        });
       } else {
         const std::string_view record(RecordAt(spot, row), row.size);
         digest.Add(row.number, record);
@@ -182,13 +187,27 @@ class SortedRange::Orderer {
       out.Append(record);
       return;
     }
+    CopyThenHash(row, digest, out, [&](uint64_t done, std::span<char> part) {
+      pieces_->spill_file->Read(offset + done, part);
+    });
+  }
+
+  // A file, mapped or not, may give other bytes at each read. So the record is read once, by
+  // fill(offset, part), and the digest is that of the copy which is passed on.
+  static void CopyThenHash(RecordRow row, Digest& digest, ChunkWriter& out, const auto& fill) {
+    if (row.size <= kChunkBytes) {
+      const std::span<char> copy(out.Room(row.size), row.size);
+      fill(0, copy);
+      digest.Add(row.number, View(copy));
+      return out.Advance(row.size);
+    }
     XXH3_state_t hash;
     XXH3_INITSTATE(&hash);
     XXH3_64bits_reset(&hash);
     for (uint64_t done = 0; done < row.size;) {
       const size_t size = std::min<uint64_t>(row.size - done, kChunkBytes);
       const std::span<char> part(out.Room(size), size);
-      pieces_->spill_file->Read(offset + done, part);
+      fill(done, part);
       XXH3_64bits_update(&hash, part.data(), size);
       out.Advance(size);
       done += size;

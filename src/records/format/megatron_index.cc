@@ -42,6 +42,14 @@ MegatronType MegatronType::OfFormat(std::string_view name) {
               name);
 }
 
+void RequireRecordsForShards(std::string_view format_name, uint64_t records, uint64_t shards) {
+  const uint64_t most = std::max<uint64_t>(records, 1);
+  if (!IsMegatron(format_name) || shards <= most) return;
+  throw Error(ErrorKind::kInvalid,
+              "Megatron cannot open an empty shard, so {} documents make at most {} shards",
+              records, most);
+}
+
 std::string MegatronIndexPath(std::string_view data_path) {
   const std::string name = DecodedName(data_path);
   if (!name.ends_with(".bin")) return "";
@@ -94,6 +102,11 @@ MegatronIndex::MegatronIndex(const pb::InputFile& file, RangeReader read)
   if (possible && sequences > 0 && firsts_.end() + sequences == file.size()) {
     throw Refusal(path_, firsts_.end(),
                   "the index is multimodal, and a shuffle would lose its sequences' modes");
+  }
+  if (kHeaderBytes - sizeof firsts + (sequences * kSequenceBytes) == file.size()) {
+    throw Refusal(path_, kCountsOffset,
+                  "this is fairseq's index, which lists no documents. Use --format "
+                  "tokens:TYPE:EOS, where fairseq's EOS is 2");
   }
   if (!possible || firsts == 0 || firsts_.end() != file.size()) {
     throw Refusal(path_, kCountsOffset,

@@ -28,6 +28,9 @@ struct MegatronType {
 
 inline bool IsMegatron(std::string_view format_name) { return format_name.starts_with("megatron"); }
 
+// Throws kInvalid if some of Megatron's shards would be empty, since it cannot open those.
+void RequireRecordsForShards(std::string_view format_name, uint64_t records, uint64_t shards);
+
 // "a.idx" for "a.bin" and "a.bin.zst". Empty for a path of another form.
 std::string MegatronIndexPath(std::string_view data_path);
 
