@@ -5,6 +5,7 @@ import datetime
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from nodes import make_certificate
+from s3_server import Proxy
 
 from harness import wait_until
 
@@ -38,3 +39,31 @@ def test_health_names_a_certificate_that_is_not_yet_valid(make_nodes, tmp_path):
     nodes.await_workers(2)
     wait_until(lambda: b"not yet valid" in nodes.attempt("health").stdout, "health says so")
     assert nodes.attempt("health").returncode != 0
+
+
+def test_a_command_outlasts_an_outage_beside_a_certificate_that_it_does_not_trust(
+    make_nodes, tmp_path
+):
+    nodes = make_nodes(named=1)
+    certificate, key = make_certificate(tmp_path, nodes.host(0))
+    nodes.launch(0, "--tls-cert", certificate, "--tls-key", key)
+    url = f"https://{nodes.host(0)}:7400"
+    nodes.environment |= {"ESHUF_URL": url, "SSL_CERT_FILE": str(certificate)}
+    nodes.await_workers(1)
+    (tmp_path / "other").mkdir()
+    with Proxy(upstream=None) as untrusted:
+        untrusted.use_tls(tmp_path / "other")
+        callers = []
+        untrusted.verify_request = lambda _, address: callers.append(address) or True
+        alone = nodes.environment | {"ESHUF_URL": untrusted.url}
+        assert "not trusted" in nodes.fail("jobs", env=alone)
+
+        (coordinator,) = nodes.processes(0, "coordinators")
+        coordinator.pause()
+        callers.clear()
+        both = nodes.environment | {"ESHUF_URL": f"{untrusted.url},{url}"}
+        with nodes.start("jobs", env=both) as command:
+            wait_until(lambda: len(callers) > 1, "it was greeted, and then asked")
+            coordinator.resume()
+            assert command.wait() == 0, command.stderr.read()
+        untrusted.shutdown()
