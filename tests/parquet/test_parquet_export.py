@@ -47,6 +47,20 @@ def test_a_finished_export_of_0_2_0_is_known_by_its_shards(cluster, name, tmp_pa
     assert {path.name: path.read_bytes() for path in out.iterdir()} == whole
 
 
+def test_an_export_without_its_card_is_mended_though_all_shards_are_damaged(
+    cluster, name, tmp_path
+):
+    job = add_job(cluster, name, tmp_path / "a.parquet", pa.table({"n": range(9_000)}))
+    out = tmp_path / "out"
+    cluster.run("export", job, out)
+    whole = {path.name: path.read_bytes() for path in out.iterdir()}
+    (out / ".huggingface.yaml").unlink()
+    for shard in out.glob("shard-*"):
+        flip_a_bit(shard, shard.stat().st_size // 2)
+    cluster.run("export", job, out)
+    assert {path.name: path.read_bytes() for path in out.iterdir()} == whole
+
+
 @pytest.mark.parametrize("with_shard", [True, False])
 def test_an_unfinished_export_of_0_2_0_can_be_finished(cluster, name, tmp_path, with_shard):
     tables = {unit: pa.table({"n": range(9)}, metadata={"unit": unit}) for unit in ("m", "s")}

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from s3_objects import hidden_names, is_put, lines
 from s3_server import KEYS, hold
+from token_files import documents, write_megatron
 
 import reference
 from harness import assert_output, logged, wait_until, write_records
@@ -190,6 +191,40 @@ def test_a_late_upload_never_becomes_part_of_the_next_export(
     out = bucket.download("out/", tmp_path / "out")
     for path in (tmp_path / "got").iterdir():
         assert (out / path.name).read_bytes() == path.read_bytes(), path.name
+
+
+def test_a_late_megatron_index_replaces_none(s3_cluster, proxy, bucket, tmp_path):
+    s3_cluster.run("dataset", "add", "data", write_megatron(tmp_path / "a", documents(200)))
+    wrong, right = (s3_cluster.shuffle("data", "--seed", seed) for seed in "12")
+    s3_cluster.run("get", right, "-o", tmp_path / "got")
+    replaced = threading.Event()
+
+    def empty_the_folder_and_put_another_output_there(request):
+        if is_put(request, "shard-00000.idx") and not replaced.is_set():
+            replaced.set()
+            for key in bucket.list_keys():
+                bucket.server.call("DELETE", f"/{bucket.name}/{key}")
+            for path in (tmp_path / "got").iterdir():
+                bucket.put(f"out/{path.name}", path.read_bytes())
+
+    proxy.meddle = empty_the_folder_and_put_another_output_there
+    assert "another manifest" in s3_cluster.fail("export", wrong, bucket.url("out"))
+    s3_cluster.run("verify", bucket.url("out"))
+
+
+def test_an_export_mends_a_late_megatron_index(s3_cluster, proxy, bucket, tmp_path):
+    path = write_megatron(tmp_path / "a", documents(200))
+    s3_cluster.run("dataset", "add", "data", path)
+    late = [path.with_suffix(".idx").read_bytes()]
+
+    def let_it_come_first(request):
+        if is_put(request, "shard-00000.idx") and late:
+            bucket.put("out/shard-00000.idx", late.pop())
+
+    proxy.meddle = let_it_come_first
+    s3_cluster.run("export", s3_cluster.shuffle("data", "--seed=1"), bucket.url("out"))
+    assert not late
+    s3_cluster.run("verify", bucket.url("out"))
 
 
 def test_an_export_to_a_path_that_lists_nothing_writes_nothing(s3_cluster, bucket, tmp_path):

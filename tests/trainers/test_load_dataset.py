@@ -63,6 +63,36 @@ def test_records_without_types_are_read_only_with_the_callers(
         assert [list(record.values()) for record in loaded["train"]] == expected
 
 
+def test_the_card_advises_nothing_that_changes_values(eshuf, tmp_path):
+    """Even with `features`, datasets first takes this text for a time, and then prints that."""
+    path = write_records(tmp_path / "a.jsonl", [b'{"day": "2020-01-05"}\n'])
+    eshuf.run("shuffle", path, "-o", tmp_path / "out")
+    assert "features" not in (tmp_path / "out" / ".huggingface.yaml").read_text()
+
+
+@pytest.mark.parametrize("lone_cr", [True, False])
+def test_no_line_is_cut_at_a_lone_cr(cluster, name, datasets, tmp_path, lone_cr):
+    lines = [b"%d\r\n" % n for n in NUMBERS] + [b"one\rtwo\n"] * lone_cr
+    path = write_records(tmp_path / "a.txt", lines)
+    folders = [tmp_path / way for way in ("shuffled", "got", "exported", "mended")]
+    cluster.run("shuffle", path, "-o", folders[0], "--seed=1", "--shards=3")
+    cluster.run("dataset", "add", name, path)
+    job = cluster.shuffle(name, "--seed=1", "--shards=3")
+    cluster.run("get", job, "-o", folders[1])
+    for folder in folders[2:]:
+        cluster.run("export", job, folder)
+    (folders[3] / ".huggingface.yaml").unlink()
+    cluster.run("export", job, folders[3])
+    contents = [{file.name: file.read_bytes() for file in each.iterdir()} for each in folders]
+    assert contents == contents[:1] * 4
+    if lone_cr:
+        with pytest.raises(FileNotFoundError, match="at a CR"):
+            datasets.load_dataset(str(folders[0]), cache_dir=tmp_path / "cache")
+    else:
+        loaded = datasets.load_dataset(str(folders[0]), cache_dir=tmp_path / "cache")
+        assert len(loaded["train"]) == len(lines)
+
+
 def test_folders_of_one_name_are_different_datasets(eshuf, datasets, tmp_path):
     path = write_records(tmp_path / "a.txt", [b"%d\n" % n for n in NUMBERS])
     for seed in "12":

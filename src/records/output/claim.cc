@@ -14,6 +14,10 @@ std::string NotePath(const Claim& claim, uint64_t shard, int version) {
                   version == 0 ? std::to_string(shard) : fmt::format("{}.{}", shard, version));
 }
 
+std::string LoneCrPath(const std::string& folder) {
+  return JoinPath(JoinPath(folder, kNotesName), "lone-cr");
+}
+
 }  // namespace
 
 std::string Claim::NotesFolder() const { return JoinPath(folder, kNotesName); }
@@ -66,8 +70,18 @@ void Claim::RemoveNotes(uint64_t shard) const {
 
 bool Claim::CommitShard(const pb::WrittenShard& shard, FileWriter& file) const {
   Require();
+  if (shard.lone_cr()) NoteLoneCr(folder);
   WriteNote(shard);
   return file.CommitUnlessTaken();
+}
+
+void NoteLoneCr(const std::string& folder) {
+  StorageFor(folder).MakeFolder(JoinPath(folder, kNotesName));
+  if (!IsLoneCrNoted(folder)) WriteFile(LoneCrPath(folder), "");
+}
+
+bool IsLoneCrNoted(const std::string& folder) {
+  return StorageFor(folder).Stat(LoneCrPath(folder)).has_value();
 }
 
 }  // namespace eshuf

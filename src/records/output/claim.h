@@ -38,4 +38,8 @@ struct Claim {
   std::string name;
 };
 
+// Whoever writes or checks a shard with a lone CR tells the card's writer so.
+void NoteLoneCr(const std::string& folder);
+bool IsLoneCrNoted(const std::string& folder);
+
 }  // namespace eshuf

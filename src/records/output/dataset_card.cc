@@ -16,10 +16,12 @@
 namespace eshuf {
 namespace {
 
-// No file has this name, so `datasets` fails, and shows it. It would not show a pattern.
+// No file has these names, so `datasets` fails, and shows them. It would not show a pattern.
 constexpr std::string_view kRefusal =
     " \"datasets would guess the types of these records, and may change their values - use "
-    "eshuf.open_folder, or give both features and data_files\"\n";
+    "eshuf.open_folder\"\n";
+constexpr std::string_view kLoneCrRefusal =
+    " \"datasets would cut some of these records at a CR - use eshuf.open_folder\"\n";
 
 bool NeedsNoGuess(const pb::Format& format) {
   return IsParquet(format) || format.extension() == "txt";
@@ -57,11 +59,12 @@ std::string OutputId(const pb::Format& format, const Manifest& manifest) {
 }
 
 // `datasets` names its cache by this text and the folder's last name, and never looks at the files.
-std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest) {
+std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest, bool lone_cr) {
+  std::string files(lone_cr ? kLoneCrRefusal : kRefusal);
+  if (NeedsNoGuess(format) && !lone_cr) files = DataFiles(manifest);
   std::string yaml = fmt::format(
       "configs:\n- config_name: default\n  description: \"eshuf output {}\"\n  data_files:{}",
-      OutputId(format, manifest),
-      NeedsNoGuess(format) ? DataFiles(manifest) : std::string(kRefusal));
+      OutputId(format, manifest), files);
   const std::optional<Dialect> table = DialectOf(format);
   if (!table) return yaml + StartsComment(manifest);
 
@@ -78,6 +81,15 @@ std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest) 
   // this value, so the caller must choose.
   if (dialect.quotes == Quotes::kBackslash) yaml += "  escapechar: \"use eshuf.open_folder\"\n";
   return yaml + StartsComment(manifest);
+}
+
+void LoneCrFinder::Add(std::string_view bytes) {
+  while (seeks_ && !found_ && !bytes.empty()) {
+    found_ = after_cr_ && bytes.front() != '\n';
+    const size_t cr = bytes.find('\r');
+    after_cr_ = cr != std::string::npos;
+    bytes.remove_prefix(after_cr_ ? cr + 1 : bytes.size());
+  }
 }
 
 }  // namespace eshuf

@@ -13,7 +13,6 @@ namespace {
 constexpr size_t kLengthsHeldMax = 64 * kKiB;
 constexpr size_t kEntriesPerWrite = 8 * kKiB;
 
-// All attempts at a shard write the same index, so it may replace another's.
 class ShardWithIndex final : public FileWriter {
  public:
   ShardWithIndex(std::unique_ptr<FileWriter> shard, std::unique_ptr<FileWriter> index)
@@ -26,9 +25,11 @@ class ShardWithIndex final : public FileWriter {
     shard_->Commit();
   }
 
+  // An index that is there may be that of an attempt which was killed, or of another output. So
+  // the shard is still committed, and the result of false has the two checked.
   bool CommitUnlessTaken() override {
-    index_->Commit();
-    return shard_->CommitUnlessTaken();
+    const bool own_index = index_->CommitUnlessTaken();
+    return shard_->CommitUnlessTaken() && own_index;
   }
 
  private:

@@ -5,6 +5,7 @@
 #include "records/format/megatron_index.h"
 #include "records/input/megatron_files.h"
 #include "records/order/digest.h"
+#include "records/output/claim.h"
 #include "records/output/shard_index.h"
 #include "runtime/base/checksum.h"
 
@@ -56,7 +57,9 @@ uint64_t StampOfShard(const std::string& folder, const pb::OutputPlan& plan, uin
 void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
                   uint64_t stamp) {
   if (StampOfShard(folder, plan, shard) != stamp) return;
-  StorageFor(folder).Remove(JoinPath(folder, StoredShardName(plan, shard)));
+  const std::string path = JoinPath(folder, StoredShardName(plan, shard));
+  StorageFor(folder).Remove(path);
+  if (IsMegatron(plan.format().name())) StorageFor(folder).Remove(MegatronIndexPath(path));
 }
 
 bool FramesBeginAt(const pb::InputFile& file, std::string_view offsets) {
@@ -75,11 +78,13 @@ bool FramesBeginAt(const pb::InputFile& file, std::string_view offsets) {
 ShardCheck::ShardCheck(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
                        uint64_t bytes, uint32_t crc32, uint64_t index_offset,
                        const std::optional<pb::WrittenShard>& note)
-    : file_(FileAt(JoinPath(folder, StoredShardName(plan, shard)))),
+    : folder_(folder),
+      file_(FileAt(JoinPath(folder, StoredShardName(plan, shard)))),
       source_(file_, {.decoder_bytes_max = kShardFrameBytes},
               plan.zstd() ? Compression::kZstd : Compression::kNone, 0),
       expected_bytes_(bytes),
-      expected_crc_(crc32) {
+      expected_crc_(crc32),
+      lone_cr_(plan.format()) {
   const ShardEntry entry{.records = ShardRecords(plan, shard), .bytes = bytes};
   if (!note) {
     const uint64_t marks_bytes = MarksBytes(plan, entry);
@@ -132,6 +137,8 @@ size_t ShardCheck::Step(std::span<char> buffer) {
       (buffer.empty() && (bytes_ != expected_bytes_ || crc_ != expected_crc_))) {
     throw Error(ErrorKind::kCorrupt, "{} differs from the manifest", file_.path());
   }
+  lone_cr_.Add(View(buffer));
+  if (buffer.empty() && lone_cr_.found()) NoteLoneCr(folder_);
   return buffer.size();
 }
 

@@ -10,6 +10,7 @@
 #include "records/format/format.pb.h"
 #include "records/format/manifest.h"
 #include "records/input/source.h"
+#include "records/output/dataset_card.h"
 
 namespace eshuf {
 
@@ -17,7 +18,7 @@ namespace eshuf {
 // such file.
 uint64_t StampOfShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard);
 
-// Removes a damaged shard's file, so that SharedOutput::Look finds it missing. A file with another
+// Removes a damaged shard's files, so that SharedOutput::Look finds it missing. A file with another
 // stamp stays, since another attempt may have repaired it.
 void DiscardShard(const std::string& folder, const pb::OutputPlan& plan, uint64_t shard,
                   uint64_t stamp);
@@ -39,17 +40,19 @@ class ShardCheck {
              uint32_t crc32, uint64_t index_offset, const std::optional<pb::WrittenShard>& note);
 
   // Reads on, and returns how many bytes it has decoded: 0 once the file has proved whole.
-  // Throws kCorrupt if it is not.
+  // Throws kCorrupt if it is not. A lone CR in a whole file is noted, for the card.
   size_t Step(std::span<char> buffer);
 
  private:
   void Sum(std::string_view bytes);
   [[nodiscard]] Error WrongIndex() const;
 
+  std::string folder_;
   pb::InputFile file_;
   Source source_;
   uint64_t expected_bytes_;
   uint32_t expected_crc_;
+  LoneCrFinder lone_cr_;
   uint64_t bytes_ = 0;
   uint32_t crc_ = 0;
   std::string marks_;

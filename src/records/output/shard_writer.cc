@@ -27,6 +27,7 @@ class ShardWriter::State {
         header_(ShardHeader(plan.format(), records_)),
         trailer_(ShardTrailer(plan.format())),
         summer_(plan, header_),
+        lone_cr_(plan.format()),
         file_(StorageFor(folder).Create(JoinPath(folder, StoredShardName(plan, shard)))) {
     file_->ExpectSize(plan.record_bytes() / plan.shards());
     if (IsParquet(plan.format())) {
@@ -44,6 +45,7 @@ class ShardWriter::State {
 
   void Append(std::string_view bytes, std::span<const uint32_t> sizes) {
     summer_.Add(bytes, sizes);
+    lone_cr_.Add(bytes);
     if (parquet_) return parquet_->Append(bytes, sizes);
     if (megatron_) megatron_->Add(sizes);
     Write(bytes);
@@ -56,6 +58,7 @@ class ShardWriter::State {
     if (!parquet_) Write(trailer_);
     pb::WrittenShard written = summer_.Finish(trailer_);
     written.set_shard(shard_);
+    written.set_lone_cr(lone_cr_.found());
     written.set_stored_bytes(written.bytes());
     if (frames_) {
       const std::vector<uint64_t> offsets = frames_->Finish();
@@ -85,6 +88,7 @@ class ShardWriter::State {
   std::string header_;
   std::string trailer_;
   ShardSummer summer_;
+  LoneCrFinder lone_cr_;
   std::unique_ptr<FileWriter> file_;
   std::optional<FrameWriter> frames_;
   std::unique_ptr<ParquetWriter> parquet_;
@@ -125,6 +129,7 @@ Descriptions WriteIndex(FileWriter& index, const std::string& folder, const pb::
   manifest.shards.reserve(plan.shards());
   index.ExpectSize(plan.record_bytes() / kRecordBytesPerIndexByte);
   index.Append(IndexHeader(plan));
+  bool lone_cr = false;
   for (uint64_t shard = 0; shard < plan.shards(); ++shard) {
     const pb::WrittenShard part = written(shard);
     const ShardEntry& entry = manifest.shards.emplace_back(EntryOf(plan, part));
@@ -135,8 +140,10 @@ Descriptions WriteIndex(FileWriter& index, const std::string& folder, const pb::
       throw Error(ErrorKind::kCorrupt, "{}: the notes on shard {} do not fit it", folder, shard);
     }
     index.Append(part.index());
+    lone_cr = lone_cr || part.lone_cr();
   }
-  return {.card = DatasetCardYaml(plan.format(), manifest), .manifest = ManifestJson(manifest)};
+  return {.card = DatasetCardYaml(plan.format(), manifest, lone_cr),
+          .manifest = ManifestJson(manifest)};
 }
 
 }  // namespace eshuf

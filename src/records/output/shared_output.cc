@@ -248,6 +248,8 @@ std::vector<uint64_t> SharedOutput::Look() {
     stamps[shard] = StampOfShard(folder(), plan_, shard);
   });
   RequireOurs();  // So a file that still has its stamp is no other output's, and may be removed.
+  // Once damaged shards are gone, only the card may be left to tell the schema.
+  if (IsParquet(plan_.format()) && IsFinished()) PublishCard();
   const std::vector<Known> known = Survey();
   for (uint64_t shard = 0; shard < plan_.shards(); ++shard) {
     // Its writer's note will tell whether the file can stay.
@@ -312,8 +314,14 @@ void SharedOutput::PublishText(std::string_view name, std::string_view text) con
   if (!Has(name, text)) Publish(name, [&](FileWriter& file) { file.Append(text); });
 }
 
-// Returns the card.
-std::string SharedOutput::PublishIndexFromNotes() const {
+// Notes go only after the card has taken them in, so they are read first.
+void SharedOutput::PublishCard() const {
+  const bool lone_cr = IsLoneCrNoted(folder()) ||
+                       Has(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, true));
+  PublishText(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_, lone_cr));
+}
+
+void SharedOutput::PublishIndexFromNotes() const {
   std::vector<std::optional<pb::WrittenShard>> ahead(ShardsAtOnce(folder()));
   const WrittenShardSource noted = [&](uint64_t shard) {
     if (shard % ahead.size() == 0) {
@@ -323,10 +331,7 @@ std::string SharedOutput::PublishIndexFromNotes() const {
     if (auto& written = ahead[shard % ahead.size()]) return *std::move(written);
     throw NotWritten(folder(), shard);
   };
-  std::string card;
-  Publish(kIndexName,
-          [&](FileWriter& file) { card = WriteIndex(file, folder(), plan_, noted).card; });
-  return card;
+  Publish(kIndexName, [&](FileWriter& file) { WriteIndex(file, folder(), plan_, noted); });
 }
 
 // For a finished folder. It writes the index again if a repair has given a shard other bytes.
@@ -338,7 +343,7 @@ void SharedOutput::FitIndexToShards() const {
   RecallShards(folder(), plan_, manifest_, [&](const pb::WrittenShard& written) {
     if (known[written.shard()] == Known::kByIndex) claim_.WriteNote(written);
   });
-  static_cast<void>(PublishIndexFromNotes());
+  PublishIndexFromNotes();
 }
 
 void SharedOutput::Finish() const {
@@ -346,7 +351,8 @@ void SharedOutput::Finish() const {
   bool was_finished = IsFinished();
   try {
     if (!was_finished) {
-      PublishText(kDatasetCardName, PublishIndexFromNotes());
+      PublishIndexFromNotes();
+      PublishCard();
       PublishText(kManifestName, ManifestJson(manifest_));
     }
   } catch (const Error&) {
@@ -356,7 +362,7 @@ void SharedOutput::Finish() const {
   Storage& storage = StorageFor(folder());
   if (was_finished) {
     FitIndexToShards();
-    PublishText(kDatasetCardName, DatasetCardYaml(plan_.format(), manifest_));
+    PublishCard();
   }
   static_cast<void>(RemoveUnfinishedFiles());
   if (IsS3Url(folder())) AbortUnfinishedUploads(folder(), manifest_);

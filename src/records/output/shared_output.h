@@ -69,7 +69,8 @@ class SharedOutput {
   [[nodiscard]] std::vector<Known> Survey() const;
   void Publish(std::string_view name, const std::function<void(FileWriter&)>& fill) const;
   void PublishText(std::string_view name, std::string_view text) const;
-  [[nodiscard]] std::string PublishIndexFromNotes() const;
+  void PublishCard() const;
+  void PublishIndexFromNotes() const;
   void FitIndexToShards() const;
   [[nodiscard]] bool RemoveUnfinishedFiles() const;
 
