@@ -1,6 +1,7 @@
 """Documents of tokens as input. Most cases run on one machine and through a cluster."""
 
 import gzip
+import itertools
 import shutil
 import struct
 import subprocess
@@ -48,11 +49,13 @@ def files_in(folder):
 def test_streams_arrays_and_compressed_files_give_their_documents(route, dtype, eos):
     parts = [documents(n, n, dtype, eos, 200_000) for n in (25_000, 3000, 300, 301, 302)]
     streams = [b"".join(part) for part in parts]
+    bounds = np.cumsum([0, *map(len, parts[2])]) // np.dtype(dtype).itemsize
+    listed = b"".join(b"%d,%d,id,source,1\n" % pair for pair in itertools.pairwise(bounds))
     files = {
         "0.bin": streams[0],
         "1.npy": npy(streams[1], dtype),
         "2.npy": streams[2],  # OLMo's have no header, and a list beside them.
-        "2.csv.gz": gzip.compress(b"0,12,id,source,1\n"),
+        "2.csv.gz": gzip.compress(listed),
         "3.bin.gz": gzip.compress(streams[3]),
         "4.npy.zst": zstd(npy(streams[4], dtype)),
         "5.bin": b"",
@@ -313,8 +316,8 @@ def test_another_epochs_index_tears_no_document(cluster, name, tmp_path):
 
 def test_what_lies_beside_a_stream_is_no_document_and_is_believed(route):
     ends = np.cumsum([51] * 40).astype("<u8").tobytes()
-    files = {"0.ds": (b"\1\1" * 50 + bytes(2)) * 40, "0.ds.index": ends}
-    assert "0.ds.index is an index" in route.refusal(files, "--format=tokens:uint16:0")
+    files = {"0.ds": (b"\1\1" * 50 + bytes(2)) * 40, "0.ds.index": ends, "1.ds.index": ends}
+    assert "1.ds.index is an index" in route.refusal(files, "--format=tokens:uint16:0")
     shutil.rmtree(route.input)
     files = {"a.bin": STREAM[:20_000], "a.idx": INDEX}
     assert "its index lists" in route.refusal(files, f"--format={FORMAT}:drop-remainder")

@@ -4,6 +4,7 @@
 
 #include "records/format/megatron_index.h"
 #include "records/format/record_format.h"
+#include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
@@ -82,6 +83,8 @@ class MegatronFormat final : public RecordFormat {
   explicit MegatronFormat(MegatronType type) : type_(type) {}
 
   [[nodiscard]] uint64_t token_bytes() const override { return type_.bytes; }
+  // Sequences may be padded with zeros.
+  [[nodiscard]] size_t hole_bytes() const override { return 512 * kKiB; }
   [[nodiscard]] std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const override {
     return std::make_unique<MegatronCutter>(file, type_);
   }

@@ -19,6 +19,10 @@
 
 namespace eshuf {
 
+inline constexpr std::string_view kHole =
+    "a stretch of zeros begins here, as an unfinished download or a crash leaves it. Fetch or "
+    "write the file again";
+
 // What a file holds before its first record.
 struct Preamble {
   size_t bytes = 0;
@@ -31,7 +35,7 @@ using RangeReader = std::function<void(uint64_t, std::span<char>)>;
 // Finds the records of one file, or of a part of one that begins with a record.
 class Cutter {
  public:
-  explicit Cutter(const pb::InputFile& file) : path_(GivenPath(file)) {}
+  explicit Cutter(const pb::InputFile& file) : path_(GivenPath(file)), accepted_(file.accepted()) {}
   virtual ~Cutter() = default;
 
   // The file is an input that is being loaded, so what would be misread is refused. Records that
@@ -42,6 +46,8 @@ class Cutter {
     guessed_ = guessed;
   }
   [[nodiscard]] bool guessed() const { return guessed_; }
+  // A source that is read again must give what an earlier release took from it, damaged or not.
+  [[nodiscard]] bool seeks_damage() const { return reads_input_ && !accepted_; }
 
   // Comes first, for a file that has an index.
   virtual void OpenIndex(const pb::InputFile& /*index*/, const RangeReader& /*read*/) {}
@@ -51,8 +57,8 @@ class Cutter {
     return Preamble{};
   }
 
-  // Before CheckGuess, if the LF that ends its sample is not the file's own.
-  void NoteSampleGotLf() { sample_got_lf_ = true; }
+  // The file lacks its last LF, and the one that it was given ends at this offset.
+  void NoteGivenLf(uint64_t end) { given_lf_end_ = end; }
 
   // Refuses a file whose first records put the guess in doubt. `below` may end anywhere.
   virtual void CheckGuess(std::string_view /*header*/, std::string_view /*below*/) const {}
@@ -85,12 +91,13 @@ class Cutter {
   }
 
   [[nodiscard]] bool reads_input() const { return reads_input_; }
-  [[nodiscard]] bool sample_got_lf() const { return sample_got_lf_; }
+  [[nodiscard]] uint64_t given_lf_end() const { return given_lf_end_; }
   Skipped& mutable_skipped() { return skipped_; }
 
  private:
   std::string path_;
-  bool sample_got_lf_ = false;
+  bool accepted_;
+  uint64_t given_lf_end_ = Window::kNoStop;
   Skipped skipped_;
   bool reads_input_ = false;
   bool guessed_ = false;
@@ -108,6 +115,8 @@ class RecordFormat {
   [[nodiscard]] virtual uint64_t token_bytes() const { return 0; }
   // Not 0 if all records have this size.
   [[nodiscard]] virtual uint64_t row_bytes() const { return 0; }
+  // So many zeros in a row are a part of the file that was never written. 0 if they may be data.
+  [[nodiscard]] virtual size_t hole_bytes() const { return is_text() ? 512 : 0; }
   [[nodiscard]] virtual bool has_header() const { return false; }
 
   [[nodiscard]] virtual std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const = 0;

@@ -18,6 +18,8 @@ namespace {
 // No vocabulary is larger, so ids above it are two tokens of 16 bits.
 constexpr uint32_t kIdsLikely = 1 << 20;
 constexpr size_t kSampleIdsMin = 64;
+// So many documents in a row of at most one token and an EOS are the halves of wider tokens.
+constexpr size_t kStubsMax = 2048;
 
 template <typename Id>
 size_t EndOfId(std::string_view tokens, Id id) {
@@ -98,6 +100,7 @@ class TokensCutter final : public Cutter {
     while (window.wants_record()) {
       const size_t end = EndOfToken(window.pending(), tokens_.EosBytes());
       if (end == 0) break;
+      if (tokens_.eos == 0 && seeks_damage()) CountStub(end, window.offset());
       window.TakeRecord(end);
     }
     const bool unended = window.at_end() && window.wants_record() && !window.pending().empty();
@@ -125,6 +128,13 @@ class TokensCutter final : public Cutter {
   [[noreturn]] void RefuseType(std::string_view header, uint64_t token_bytes) const {
     Refuse(0, "its {} header announces tokens of {} bytes. Use --format {}", header, token_bytes,
            Tokens{.bytes = token_bytes, .eos = tokens_.eos}.Name());
+  }
+
+  void CountStub(size_t record_bytes, uint64_t offset) {
+    stubs_ = record_bytes <= 2 * tokens_.bytes ? stubs_ + 1 : 0;
+    if (stubs_ < kStubsMax) return;
+    Refuse(offset, "{} is not its format. Every other token here is 0, so its tokens look like {}",
+           tokens_.Name(), tokens_.bytes == 2 ? "uint32" : "int64");
   }
 
   bool ReadNpyHeader(std::string_view head, bool at_end) {
@@ -201,6 +211,7 @@ class TokensCutter final : public Cutter {
   std::string hint_;
   bool doubts_type_ = false;
   bool from_start_ = false;
+  size_t stubs_ = 0;  // In a row.
   uint64_t header_bytes_ = 0;
   std::optional<LlmcHeader> llmc_;
   std::optional<uint64_t> npy_tokens_;
@@ -212,6 +223,7 @@ class TokensFormat final : public RecordFormat {
 
   [[nodiscard]] std::string_view terminator() const override { return tokens_.EosBytes(); }
   [[nodiscard]] uint64_t token_bytes() const override { return tokens_.bytes; }
+  [[nodiscard]] size_t hole_bytes() const override { return 4 * kKiB; }
   [[nodiscard]] std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const override {
     return std::make_unique<TokensCutter>(file, tokens_);
   }

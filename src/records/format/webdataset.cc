@@ -20,6 +20,8 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kNewKeyBytes = 32;
+// tar pads an archive to 20 blocks, and for tapes to some hundreds.
+constexpr uint64_t kClosingBytesMax = 514 * kTarBlockBytes;
 
 // WebDataset takes a first component like `__this__` for notes about the archive.
 bool IsMetadata(std::string_view name) {
@@ -125,6 +127,10 @@ class SampleCutter final : public Cutter {
     const std::optional<TarMember> member = NextMember(window);
     if (!member) return false;
     ended_ = member->kind == TarMember::Kind::kEnd;
+    closing_bytes_ = ended_ ? closing_bytes_ + member->bytes() : 0;
+    if (closing_bytes_ > kClosingBytesMax && seeks_damage()) {
+      Refuse(window.offset() + member->bytes() - closing_bytes_, "{}", kHole);
+    }
     const auto key =
         member->kind == TarMember::Kind::kFile ? SampleKeyOf(member->name) : std::nullopt;
     if (reads_input()) CheckLinks(*member, window.offset());
@@ -250,6 +256,7 @@ class SampleCutter final : public Cutter {
   bool has_other_ = false;
   uint64_t skip_bytes_ = 0;
   bool ended_ = false;
+  uint64_t closing_bytes_ = 0;  // The zeros since the last member.
 };
 
 class WebdatasetFormat final : public RecordFormat {

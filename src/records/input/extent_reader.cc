@@ -35,6 +35,11 @@ ExtentReader::ExtentReader(const pb::Format& format, const pb::Extent& extent,
     index_ = StorageFor(index.path()).Open(index);
     cutter_->OpenIndex(index, RangesOf(index, *index_));
   }
+  if (cutter_->seeks_damage()) {
+    const size_t hole_bytes = record_format_->hole_bytes();
+    if (hole_bytes > 0 && !TakesAnyBytes()) holes_.emplace(hole_bytes);
+    if (extent.file().has_list()) list_.emplace(extent.file(), format);
+  }
   uint64_t offset = compression == Compression::kNone ? extent.begin() : 0;
   if (planned && offset == 0) {
     source_.emplace(extent.file(), limits);
@@ -47,6 +52,10 @@ ExtentReader::ExtentReader(const pb::Format& format, const pb::Extent& extent,
   if (!planned) end_offset_ = extent.end();
   const bool stops_early = planned && extent.end() < extent.file().size();
   window.BeginExtent(offset, stops_early ? extent.end() : Window::kNoStop);
+}
+
+bool ExtentReader::TakesAnyBytes() const {
+  return format_->name() == "lines" && !format_->guessed();
 }
 
 uint64_t ExtentReader::file_bytes_read() const {
@@ -74,16 +83,16 @@ std::string ExtentReader::ReadFileStart() {
   const size_t sample_bytes = sampled ? kSampleBytes : kMagicBytes;
   while (window_->pending().size() < sample_bytes && !window_->at_end()) CHECK(ReadMore());
   if (record_format_->is_text() && !shard) {
-    const bool any_bytes = format_->name() == "lines" && !format_->guessed();
     const auto cause = WhyNotText(window_->pending().substr(0, sample_bytes), format_->guessed());
-    if (cause && !any_bytes) throw Refusal(extent_.file().path(), 0, "{}{}", *cause, kOrAsLines);
+    if (cause && !TakesAnyBytes()) {
+      throw Refusal(extent_.file().path(), 0, "{}{}", *cause, kOrAsLines);
+    }
     if (window_->pending().starts_with(kByteOrderMark)) window_->Drop(kByteOrderMark.size());
   }
   while (true) {
-    if (EndLastLine() && window_->offset() + window_->pending().size() <= sample_bytes) {
-      cutter_->NoteSampleGotLf();
-    }
+    EndLastLine();
     if (auto preamble = cutter_->ReadPreamble(window_->pending(), window_->at_end())) {
+      preamble_bytes_ = preamble->bytes;
       window_->Drop(preamble->bytes);
       // Only the bytes that every reader has seen count, so that all decide alike.
       const size_t below_bytes = sample_bytes - std::min(window_->offset(), sample_bytes);
@@ -144,7 +153,7 @@ void ExtentReader::CheckUnchanged() {
 
 void ExtentReader::CutRecords() {
   while (true) {
-    cutter_->Cut(*window_);
+    Cut();
     CheckSize(window_->largest_bytes(), window_->largest_offset());
     const size_t undecided = window_->open_bytes() + window_->pending().size();
     if (window_->at_end() && undecided == 0) break;
@@ -162,7 +171,27 @@ void ExtentReader::CutRecords() {
     if (!ReadMore()) return;
   }
   if (bounds_ == Bounds::kPlanned && extent_.begin() == 0) cutter_->CheckLength(window_->offset());
+  if (list_) list_->CompareEnd(window_->offset() - preamble_bytes_);
   done_ = true;
+}
+
+void ExtentReader::Cut() {
+  CheckWritten();
+  const uint64_t offset = window_->offset();
+  const size_t records = window_->sizes().size();
+  cutter_->Cut(*window_);
+  if (list_) list_->Compare(offset - preamble_bytes_, window_->sizes().subspan(records));
+}
+
+// A crash while a line is appended leaves only as many zeros as that line had bytes.
+void ExtentReader::CheckWritten() const {
+  if (!holes_) return;
+  const bool text = record_format_->is_text();
+  const std::optional<uint64_t> hole = holes_->hole(/*short_at_end=*/text && window_->at_end());
+  if (!hole) return;
+  throw Refusal(
+      GivenPath(extent_.file()), *hole, "{}{}", kHole,
+      text ? kOrAsLines : ". For rows that are padded with zeros, use --format fixed:BYTES");
 }
 
 void ExtentReader::CheckWholeFile() const {
@@ -187,6 +216,7 @@ bool ExtentReader::ReadMore() {
       {std::min(window_->bytes_wanted() + kReadStepBytesMin, kReadStepBytes), pending / 2});
   room = room.first(std::min({room.size(), step, left}));
   const size_t count = source_->Read(room);
+  if (holes_) holes_->Add(View(room.first(count)), window_->offset() + pending);
   window_->Filled(count, count < room.size() || count == left);
   return true;
 }
@@ -199,6 +229,7 @@ bool ExtentReader::EndLastLine() {
   if (room.empty()) return false;  // Only where a file read again is not what it was.
   room[0] = '\n';
   window_->Filled(1, true);
+  cutter_->NoteGivenLf(window_->offset() + window_->pending().size());
   return true;
 }
 

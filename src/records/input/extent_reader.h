@@ -8,6 +8,8 @@
 
 #include "records/format/record_format.h"
 #include "records/format/window.h"
+#include "records/input/document_list.h"
+#include "records/input/hole_finder.h"
 #include "records/input/input.h"
 #include "records/input/source.h"
 #include "runtime/base/bytes.h"
@@ -49,7 +51,10 @@ class ExtentReader {
   [[nodiscard]] uint64_t file_bytes_read() const;
 
  private:
+  [[nodiscard]] bool TakesAnyBytes() const;
   void CutRecords();
+  void Cut();
+  void CheckWritten() const;
   void CheckWholeFile() const;
   void CheckHeader(const std::string& header) const;
   std::string ReadFileStart();
@@ -69,6 +74,9 @@ class ExtentReader {
   std::optional<Source> source_;
   std::unique_ptr<FileReader> index_;  // Or null.
   std::unique_ptr<Cutter> cutter_;
+  std::optional<HoleFinder> holes_;
+  std::optional<DocumentList> list_;
+  uint64_t preamble_bytes_ = 0;
   uint64_t end_offset_ = Window::kNoStop;  // No byte is read from here on.
   bool started_ = false;
   bool done_ = false;

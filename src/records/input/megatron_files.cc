@@ -1,6 +1,8 @@
 #include "records/input/megatron_files.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
+#include <filesystem>
 #include <set>
 
 #include "records/files/in_parallel.h"
@@ -8,15 +10,12 @@
 #include "records/format/format_names.h"
 #include "records/format/megatron_index.h"
 #include "records/format/tokens.h"
+#include "records/input/document_list.h"
 #include "records/input/token_files.h"
+#include "records/s3/location.h"
 
 namespace eshuf {
 namespace {
-
-MegatronType TypeIn(const pb::InputFile& index) {
-  const std::unique_ptr<FileReader> reader = StorageFor(index.path()).Open(index);
-  return MegatronIndex(index, RangesOf(index, *reader)).type();
-}
 
 void ForEachFile(Inputs& inputs, const std::function<void(pb::InputFile&)>& visit) {
   InParallel(inputs.files.size(), RequestsAtOnce(inputs.files.back().path()),
@@ -33,48 +32,43 @@ std::optional<pb::InputFile> Look(const std::string& path) {
   }
 }
 
-void FindIndex(pb::InputFile& file) {
-  const std::string path = MegatronIndexPath(file.path());
+void FindIndex(bool by_eos, pb::InputFile& file) {
+  const std::string path = by_eos ? DocumentListPath(file.path()) : MegatronIndexPath(file.path());
   if (path.empty()) return;
   if (auto index = Look(path)) *file.mutable_index() = *std::move(index);
 }
 
-size_t Remove(const std::set<std::string>& paths, Inputs& inputs) {
-  return std::erase_if(inputs.files,
-                       [&](const pb::InputFile& file) { return paths.contains(file.path()); });
-}
-
-// Dolma, which tokenises for OLMo, lists the documents of N.npy in N.csv.gz.
-void LeaveOutDolmaLists(Inputs& inputs) {
-  std::set<std::string> lists;
-  for (const pb::InputFile& file : inputs.files) {
-    const std::string& path = file.path();
-    if (path.ends_with(".npy")) lists.insert(path.substr(0, path.rfind('.')) + ".csv.gz");
+// False if Megatron's index cannot be read. Cutting at each EOS is the way to go on without it.
+bool FitsMegatronIndex(const pb::InputFile& file, const pb::Format& format) {
+  std::optional<MegatronIndexFile> opened;
+  try {
+    opened.emplace(file.index());
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kInvalid) throw;
+    return false;
   }
-  inputs.files_left_out += Remove(lists, inputs);
+  const MegatronIndex& index = opened->index;
+  if (index.type().bytes != TokenBytesOf(format)) {
+    throw Refusal(file.path(), 0, "its index says that its tokens are {}, but the format is {}",
+                  index.type().name, format.name());
+  }
+  if (index.data_bytes() != file.size() && CanReread(file)) {
+    throw Refusal(
+        file.path(), 0,
+        "it has {} bytes, but its index lists {}. If the index is the wrong one, remove it",
+        file.size(), index.data_bytes());
+  }
+  return true;
 }
 
-// Megatron's files are then cut at each EOS. That is also the way to go on without a sound index.
-void ForgetIndexes(std::string_view format_name, Inputs& inputs) {
-  const uint64_t token_bytes = TokenBytesOf(ParseFormatName(format_name));
+// The files are cut at each EOS, so their indexes serve only for comparing.
+void TurnIndexesIntoLists(const pb::Format& format, bool ignored, Inputs& inputs) {
   ForEachFile(inputs, [&](pb::InputFile& file) {
     if (!file.has_index()) return;
-    const std::unique_ptr<FileReader> reader = StorageFor(file.index().path()).Open(file.index());
-    std::optional<MegatronIndex> index;
-    try {
-      index.emplace(file.index(), RangesOf(file.index(), *reader));
-    } catch (const Error& error) {
-      if (error.kind() != ErrorKind::kInvalid) throw;
-    }
-    if (index && index->type().bytes != token_bytes) {
-      throw Refusal(file.path(), 0, "its index says that its tokens are {}, but the format is {}",
-                    index->type().name, format_name);
-    }
-    if (index && index->data_bytes() != file.size() && CanReread(file)) {
-      throw Refusal(
-          file.path(), 0,
-          "it has {} bytes, but its index lists {}. If the index is the wrong one, remove it",
-          file.size(), index->data_bytes());
+    const std::string& path = file.index().path();
+    if (!ignored && (!path.ends_with(".idx") || FitsMegatronIndex(file, format))) {
+      *file.mutable_list() = file.index();
+      if (!IsS3Url(path)) file.mutable_list()->set_path(std::filesystem::absolute(path));
     }
     file.clear_index();
   });
@@ -112,18 +106,23 @@ Listing ListWithMegatronPrefix(const std::string& path, uint64_t bytes_max,
 std::string PairTokenFiles(std::string_view format_name, Inputs& inputs) {
   const bool by_eos = format_name.starts_with("tokens");
   if (!format_name.empty() && !by_eos && !IsMegatron(format_name)) return std::string(format_name);
-  ForEachFile(inputs, FindIndex);
+  ForEachFile(inputs, std::bind_front(FindIndex, by_eos));
   std::set<std::string> indexes;
   for (const pb::InputFile& file : inputs.files) {
     if (file.has_index()) indexes.insert(file.index().path());
   }
-  Remove(indexes, inputs);
+  std::erase_if(inputs.files, [&](const pb::InputFile& file) {
+    const bool is_index = indexes.contains(file.path());
+    if (is_index && !file.path().ends_with(".idx")) ++inputs.files_left_out;
+    return is_index;
+  });
   if (by_eos) {
-    LeaveOutDolmaLists(inputs);
-    ForgetIndexes(format_name, inputs);
+    const std::string name = boost::erase_first_copy(std::string(format_name), kIgnoreIndex);
+    TurnIndexesIntoLists(ParseFormatName(name), /*ignored=*/name != format_name, inputs);
     CheckNamesOfTokenFiles(inputs.files);
+    return name;
   }
-  if (by_eos || (format_name.empty() && indexes.empty())) return std::string(format_name);
+  if (format_name.empty() && indexes.empty()) return "";
 
   const auto bare = std::ranges::find(inputs.files, false, &pb::InputFile::has_index);
   if (bare != inputs.files.end()) {
@@ -133,7 +132,7 @@ std::string PairTokenFiles(std::string_view format_name, Inputs& inputs) {
                 bare->path());
   }
   if (format_name.empty() || format_name == "megatron") {
-    return TypeIn(inputs.files.front().index()).FormatName();
+    return MegatronIndexFile(inputs.files.front().index()).index.type().FormatName();
   }
   return std::string(format_name);
 }
@@ -143,6 +142,7 @@ std::vector<pb::InputFile*> FilesAndIndexes(pb::InputUnit& unit) {
   for (pb::Extent& extent : *unit.mutable_extents()) {
     files.push_back(extent.mutable_file());
     if (extent.file().has_index()) files.push_back(extent.mutable_file()->mutable_index());
+    if (extent.file().has_list()) files.push_back(extent.mutable_file()->mutable_list());
   }
   return files;
 }

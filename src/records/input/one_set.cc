@@ -10,6 +10,7 @@
 #include "records/files/posix_files.h"
 #include "records/format/file_names.h"
 #include "records/format/set_names.h"
+#include "records/input/megatron_sets.h"
 #include "records/input/own_output.h"
 #include "records/input/splits.h"
 #include "records/s3/location.h"
@@ -19,12 +20,6 @@ namespace eshuf {
 namespace {
 
 using Files = std::span<const pb::InputFile* const>;
-
-// The same for `d/a` and `./d/a`.
-std::string FullPath(std::string_view path) {
-  if (IsS3Url(path)) return std::string(path);
-  return std::filesystem::absolute(path.empty() ? "." : path).lexically_normal();
-}
 
 [[noreturn]] void Refuse(std::string_view sets) {
   throw Error(ErrorKind::kInvalid,
@@ -136,7 +131,16 @@ void CheckCompanions(Files files) {
   }
 }
 
+void CheckMegatronSets(Files files) {
+  if (const std::optional<std::string> sets = FindMegatronSets(files)) Refuse(*sets);
+}
+
 }  // namespace
+
+std::string FullPath(std::string_view path) {
+  if (IsS3Url(path)) return std::string(path);
+  return std::filesystem::absolute(path.empty() ? "." : path).lexically_normal();
+}
 
 void RequireSets(Sets allowed, std::span<const std::string> paths,
                  std::span<const pb::InputFile> files) {
@@ -149,8 +153,8 @@ void RequireSets(Sets allowed, std::span<const std::string> paths,
   std::map<size_t, std::vector<const pb::InputFile*>> sets;
   for (const pb::InputFile& file : files) sets[set_of_input[file.source()]].push_back(&file);
   for (const auto& [number, set] : sets) {
-    for (const auto check :
-         {CheckSplits, CheckCopies, CheckLinks, CheckOutputs, CheckSeries, CheckCompanions}) {
+    for (const auto check : {CheckSplits, CheckCopies, CheckLinks, CheckOutputs, CheckSeries,
+                             CheckCompanions, CheckMegatronSets}) {
       check(set);
     }
   }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "records/format/format.pb.h"
 
@@ -15,6 +16,9 @@ enum class Sets : uint8_t {
   kOneForEachInput,  // The sources of a mixture, which have a weight or a repeat each.
   kSeveral,          // --several-sets.
 };
+
+// The same for `d/a` and `./d/a`.
+std::string FullPath(std::string_view path);
 
 // Throws kInvalid, naming two sets, if `files` have more than `allowed`. Each file's source is its
 // place in `paths`. An input that is given again, in the same spelling, is a repeat and no second

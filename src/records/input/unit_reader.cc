@@ -81,6 +81,7 @@ class BatchReader final : public UnitReader {
           {.extent = MakeExtent(extent.file(), window_.first_offset(), window_.last_offset()),
            .records = records,
            .originals = reader_->cutter().TakeOriginals()});
+      origins.back().extent.mutable_file()->clear_list();
       origins_bytes_ += origins.back().extent.ByteSizeLong();
       if (!reader_->compressed() && !extent.file().stream()) {
         // The file lacks an LF that its last record was given.

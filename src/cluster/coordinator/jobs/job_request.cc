@@ -17,6 +17,7 @@
 #include "cluster/coordinator/jobs/recipes.h"
 #include "cluster/coordinator/jobs/stored_lists.h"
 #include "cluster/protocol/ids.h"
+#include "records/format/megatron_index.h"
 #include "records/format/tokens.h"
 #include "records/input/holdout.h"
 #include "records/input/input.h"
@@ -231,6 +232,7 @@ JobRequest Completed(Draft draft) {
     job.set_input_bytes(job.input_bytes() + stored.bytes());
     job.set_coded_bytes(job.coded_bytes() + LikelyAmount(mix, index, stored).bytes());
   }
+  if (!draft.mix.recipe) RequireRecordsForShards(format.name(), job.records(), job.shards());
   if (job.shards() == 0) {
     job.set_shards(DefaultShardCount(job.records(), job.bytes()));
     job.set_default_shards(job.has_mix());

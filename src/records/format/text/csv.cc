@@ -29,7 +29,10 @@ class CsvCutter final : public SiftingCutter {
         quoting_(SeparatorsOf(format.header(), dialect), dialect.quotes),
         header_(format.header(), dialect),
         escapes_(format.header().substr(SeparatorLineBytes(format.header())),
-                 SeparatorsOf(format.header(), dialect), dialect.quotes) {}
+                 SeparatorsOf(format.header(), dialect), dialect.quotes),
+        widths_(SeparatorsOf(format.header(), dialect), dialect.quotes) {
+    widths_.Add(format.header().substr(SeparatorLineBytes(format.header())));
+  }
 
   std::optional<Preamble> ReadPreamble(std::string_view head, bool at_end) override {
     if (!dialect_.header) return Preamble{};
@@ -114,6 +117,7 @@ class CsvCutter final : public SiftingCutter {
           if (loose_quotes_ > 0) EndLooseQuotes(text, at + place);
           const size_t begin = std::exchange(row_begin, at + place + 1);
           if (check_escapes) CheckEscapes(text, begin, row_begin);
+          if (seeks_damage()) CheckEnd(text, begin, row_begin);
           places[rows++] = place;
         } else if (at + place + 1 < text.bytes.size() && text.bytes[at + place + 1] != '\n') {
           CheckCarriageReturn(text, at + place);
@@ -244,6 +248,20 @@ class CsvCutter final : public SiftingCutter {
            dialect_.With(Quotes::kNone).Name());
   }
 
+  void CheckEnd(Text text, size_t begin, size_t end) {
+    const std::string_view row = text.bytes.substr(begin, end - begin);
+    if (header_.IsGluedTo(row)) {
+      Refuse(text.offset + begin,
+             "this row goes on with the header, so a file without a last line end was joined to "
+             "the next here. Give the files one by one, or put an LF before that header");
+    }
+    if (text.offset + end != given_lf_end()) {
+      if (widths_.wants_rows()) widths_.Add(row);
+    } else if (widths_.IsStump(row)) {
+      Refuse(text.offset + begin, "{}", kStump);
+    }
+  }
+
   [[noreturn]] void RefuseQuoting(uint64_t offset, std::string_view cause) const {
     const bool doubled = dialect_.quotes == Quotes::kDoubled;
     Refuse(offset, "{}. If quotes are {}, use --format {}. If they are plain text, use --format {}",
@@ -296,6 +314,7 @@ class CsvCutter final : public SiftingCutter {
   RepeatedHeader header_;
   QuotedReading as_quoted_;  // Only if the quoting is not stated.
   EscapedBreaks escapes_;
+  RowWidths widths_;
   uint64_t backslash_offset_ = Window::kNoStop;  // Of the first closing quote after a backslash.
   // After the first line that ends within what may be a quoted field.
   uint64_t after_first_open_ = Window::kNoStop;

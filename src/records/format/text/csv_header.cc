@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "records/format/format_names.h"
@@ -88,6 +89,7 @@ std::string_view WithoutMark(std::string_view row) {
 
 RepeatedHeader::RepeatedHeader(std::string_view header, const Dialect& dialect)
     : dialect_(dialect),
+      separators_(SeparatorsOf(header, dialect)),
       separator_line_(IdentityOf(header.substr(0, SeparatorLineBytes(header)), dialect)),
       names_(IdentityOf(header.substr(SeparatorLineBytes(header)), dialect)),
       unlike_data_(IsUnlikeData(names_, SeparatorsOf(header, dialect))) {}
@@ -116,6 +118,29 @@ bool RepeatedHeader::BeginsLikeNames(std::string_view row) const {
     ++at;
   }
   return true;
+}
+
+// Likewise.
+bool RepeatedHeader::EndsLikeNames(std::string_view row) const {
+  const std::string& first_line = separator_line_.empty() ? names_ : separator_line_;
+  row.remove_suffix(row.ends_with("\r\n") ? 2 : 1);
+  for (const char byte : std::views::reverse(first_line)) {
+    if (byte == '"') continue;
+    while (row.ends_with('"')) row.remove_suffix(1);
+    if (!row.ends_with(byte)) return false;
+    row.remove_suffix(1);
+  }
+  return !first_line.empty();
+}
+
+// The text of a single column may well end with its name.
+bool RepeatedHeader::FollowsFields(std::string_view row) const {
+  if (Matches(row)) return false;
+  const auto fields = [&](std::string_view text) {
+    return FirstRow(text, separators_, dialect_.quotes).fields.size();
+  };
+  return !separator_line_.empty() || fields(row) > fields(names_ + '\n') ||
+         row.find(kByteOrderMark, 1) != std::string::npos;
 }
 
 std::vector<std::string> HeaderNotes(const pb::Format& format,

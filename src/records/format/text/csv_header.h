@@ -38,6 +38,10 @@ class RepeatedHeader {
   // The row is the header or its `sep=;` line, after a byte order mark or not.
   [[nodiscard]] bool Matches(std::string_view row) const;
   [[nodiscard]] bool IsSeparatorLine(std::string_view row) const;
+  // The row goes on with the header, as when the file before it lacked its last line end.
+  [[nodiscard]] bool IsGluedTo(std::string_view row) const {
+    return EndsLikeNames(row) && FollowsFields(row);
+  }
   // A row that begins with none of these is no header.
   [[nodiscard]] std::string FirstBytes() const;
   [[nodiscard]] const std::string& names() const { return names_; }
@@ -46,8 +50,11 @@ class RepeatedHeader {
 
  private:
   [[nodiscard]] bool BeginsLikeNames(std::string_view row) const;
+  [[nodiscard]] bool EndsLikeNames(std::string_view row) const;
+  [[nodiscard]] bool FollowsFields(std::string_view row) const;
 
   Dialect dialect_;
+  std::string separators_;
   std::string separator_line_;
   std::string names_;
   bool unlike_data_;

@@ -17,6 +17,7 @@ namespace {
 constexpr std::string_view kOpening = "{[\"";
 constexpr std::string_view kClosing = "}]\"";
 constexpr std::string_view kMarkup = "#/`<";  // What comments, code fences and HTML begin with.
+constexpr std::string_view kUnwrittenLine("\0\0\0\0\0\0\0\0", 8);  // As short as `{"a":1}`.
 constexpr std::array kWords =
     std::to_array<std::string_view>({"true", "false", "null", "NaN", "Infinity", "-Infinity"});
 
@@ -180,6 +181,9 @@ class JsonlCutter final : public SiftingCutter {
     if (!reads_input()) return;
     const std::string_view value = Trimmed(line);
     if (value.empty()) return;
+    if (value.starts_with(kUnwrittenLine) && seeks_damage()) {
+      Refuse(offset, "{}{}", kHole, kOrAsLines);
+    }
     if (kMarkup.find(value.front()) != std::string::npos) RefuseAsNoJson(value, offset);
     const size_t kind = kOpening.find(value.front());
     if (kind == std::string::npos) return;

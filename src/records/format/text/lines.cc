@@ -70,6 +70,7 @@ class LinesCutter final : public Cutter {
                kEscapedBreak, kOrAsLines);
       text = text.substr(0, std::min(lines.bytes, unescaped.bytes));
       FollowQuotes(text, window.offset());
+      if (seeks_damage()) CheckLastRow(text, window.offset());
     }
     ByteFinder finder;
     ForEachChunk(window, text, [&](size_t at, uint64_t chunk_offset) {
@@ -95,6 +96,19 @@ class LinesCutter final : public Cutter {
   }
 
  private:
+  void CheckLastRow(std::string_view text, uint64_t offset) {
+    const bool unended = !text.empty() && offset + text.size() == given_lf_end();
+    const size_t last = text.rfind('\n', text.size() - (unended ? 2 : 1)) + 1;
+    for (size_t begin = 0; begin < last && widths_.wants_rows();) {
+      const size_t size = text.find('\n', begin) + 1 - begin;
+      widths_.Add(text.substr(begin, size));
+      begin += size;
+    }
+    if (unended && widths_.IsStump(text.substr(last))) {
+      Refuse(offset + last, "{}{}", kStump, kOrAsLines);
+    }
+  }
+
   void FollowQuotes(std::string_view text, uint64_t offset) {
     for (size_t at = text.find('"'); at != std::string::npos && as_quoted_.quotes();
          at = text.find('"', at)) {
@@ -125,13 +139,14 @@ class LinesCutter final : public Cutter {
   [[nodiscard]] size_t ToleratedEnds(std::string_view sample) const {
     if (!sample.ends_with('\n')) return 0;
     sample.remove_suffix(1);
-    return sample_got_lf() && EndsWithForeignLineEnd(sample) ? 0 : kStrayEnds;
+    return given_lf_end() <= kSampleBytes && EndsWithForeignLineEnd(sample) ? 0 : kStrayEnds;
   }
 
   std::string extension_;
   bool tsv_;
   bool follows_part_;
   QuotedReading as_quoted_;
+  RowWidths widths_{"\t", Quotes::kNone};
 };
 
 class LinesFormat final : public RecordFormat {

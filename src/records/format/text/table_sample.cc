@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <set>
 
+#include "records/format/text/csv_header.h"
 #include "records/format/text/quoting.h"
 #include "runtime/base/bytes.h"
 
@@ -81,6 +82,7 @@ size_t Width(std::span<const std::string_view> fields) {
 
 TableSample::TableSample(std::string_view text, std::string_view separators, Quotes quotes) {
   while (rows_.size() < kRowsMax) {
+    text = WithoutMark(text);  // Files may have been joined.
     Row row = FirstRow(text, separators, quotes);
     if (!row.whole()) break;
     text.remove_prefix(row.size);

@@ -5,6 +5,7 @@
 
 #include "records/format/text/quoting.h"
 #include "records/format/text/text_checks.h"
+#include "records/format/text/text_records.h"
 
 namespace eshuf {
 namespace {
@@ -108,6 +109,22 @@ bool EscapedBreaks::Judge(std::string_view row, uint64_t offset, bool escapes) {
   }
   if (escapes) after_escape_ = offset + row.size();
   return narrowest_in_doubt_ < width_;
+}
+
+void RowWidths::Add(std::string_view row) {
+  if (row.find_first_not_of(kBlanks) == std::string::npos) return;
+  ++rows_;
+  narrowest_ = std::min(narrowest_, Of(row));
+}
+
+size_t RowWidths::Of(std::string_view row) const {
+  return FirstRow(row, separators_, quotes_).fields.size();
+}
+
+// DOS ends a file with Ctrl-Z.
+bool RowWidths::IsStump(std::string_view row) const {
+  return rows_ > 0 && row.find_first_not_of(std::string(kBlanks) + '\x1a') != std::string::npos &&
+         Of(row) < narrowest_;
 }
 
 }  // namespace eshuf

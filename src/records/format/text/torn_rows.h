@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "records/format/text/dialect.h"
 
@@ -13,6 +14,10 @@ namespace eshuf {
 inline constexpr std::string_view kEscapedBreak =
     "a backslash seems to escape a line break within a row here, as databases write it. Export the "
     "table with quoted fields, or with \\n for line breaks";
+
+inline constexpr std::string_view kStump =
+    "the file seems to be cut short: its last row has fewer fields than the others, and no line "
+    "end. If that row is whole, end it with LF";
 
 ptrdiff_t TabsIn(std::string_view line);
 
@@ -62,6 +67,28 @@ class EscapedBreaks {
   size_t width_;  // Of the header, or else of the first row that is not in doubt. 0 until then.
   size_t narrowest_in_doubt_ = SIZE_MAX;
   uint64_t after_escape_ = UINT64_MAX;
+};
+
+// Learns from a table's first rows how many fields a row has at least.
+class RowWidths {
+ public:
+  RowWidths(std::string separators, Quotes quotes)
+      : separators_(std::move(separators)), quotes_(quotes) {}
+
+  [[nodiscard]] bool wants_rows() const { return rows_ < kRowsMax; }
+  void Add(std::string_view row);
+
+  [[nodiscard]] size_t Of(std::string_view row) const;
+  // Whether the row has fewer fields than all that were added.
+  [[nodiscard]] bool IsStump(std::string_view row) const;
+
+ private:
+  static constexpr size_t kRowsMax = 32;
+
+  std::string separators_;
+  Quotes quotes_;
+  size_t rows_ = 0;
+  size_t narrowest_ = SIZE_MAX;
 };
 
 }  // namespace eshuf
