@@ -374,6 +374,24 @@ def test_a_table_with_a_log_is_refused_until_its_files_are_named(
     assert read(shuffle(live, flags=["--format=parquet"])).to_pylist() == [{"n": 2, "day": "1"}]
 
 
+@pytest.mark.parametrize(
+    ("log", "data", "kind"),
+    [
+        ("t/_delta_log/0.json", "t/Qx", "Delta"),
+        ("source=web/_delta_log/0.json", "source=web", "Delta"),
+        ("t/.hoodie/hoodie.properties", "t/europe/paris", "Hudi"),
+        ("t/metadata/v1.metadata.json", "t/data/0a1b", "Iceberg"),
+    ],
+)
+def test_a_tables_log_is_found_anywhere_above_the_input(eshuf, tmp_path, log, data, kind):
+    file = write(tmp_path / data / "a.parquet", {"n": [1]})
+    (tmp_path / log).parent.mkdir()
+    (tmp_path / log).write_text("{}")
+    for given in file, file.parent, ".":
+        message = eshuf.fail("shuffle", given, "-o", tmp_path / "out", cwd=file.parent)
+        assert f"{kind} table" in message
+
+
 def test_other_data_among_parquet_and_a_pipe_are_refused(refusal, tmp_path):
     source = write(tmp_path / "in/a.parquet", {"n": [1]})
     (tmp_path / "in/b.jsonl").write_text("{}\n")

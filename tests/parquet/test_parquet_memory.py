@@ -4,7 +4,8 @@ import random
 import re
 
 import pytest
-from tables import SEED, needs_arrow, pa, read, shards_in, shuffled, write
+from open_bugs import open_bug, the_bug
+from tables import SEED, needs_arrow, pa, pq, read, shards_in, shuffled, write
 
 pytestmark = needs_arrow
 
@@ -30,3 +31,40 @@ def test_the_memory_that_a_refusal_names_is_enough(eshuf, tmp_path, make):
     eshuf.run(*command, "--shards=2", f"--memory={megabytes}MB", under=["time", "-f%M", "-o", peak])
     assert 1024 * int(peak.read_text()) <= megabytes * 1e6
     assert read(shards_in(tmp_path / "out")) == shuffled(table)
+
+
+def peak_of_shuffle(eshuf, source):
+    """In bytes, under a --memory of 250 MB. The command may refuse the file for that."""
+    peak, flags = source.with_name("peak"), ["-o", source.with_name("out"), "--memory=250MB"]
+    result = eshuf.attempt("shuffle", source, *flags, under=["time", "-qf%M", "-o", peak])
+    assert result.returncode == 0 or "--memory" in result.stderr
+    return 1024 * int(peak.read_text())
+
+
+def write_often(path, table, times):
+    with pq.ParquetWriter(path, table.schema) as writer:
+        for _ in range(times):
+            writer.write_table(table)
+    return path
+
+
+def test_a_large_categorical_is_not_copied(eshuf, tmp_path):
+    prompts = pa.array([f"{n:06}" * 500 for n in range(40_000)]).dictionary_encode()
+    assert peak_of_shuffle(eshuf, write(tmp_path / "a.parquet", {"prompt": prompts})) <= 250e6
+
+
+@open_bug("row groups are cut by their encoded size, in which nulls take next to nothing")
+def test_lists_that_are_padded_with_nulls_stay_within_the_memory(eshuf, tmp_path):
+    table = pa.table({"word_ids": [[*range(12), *[None] * 4084]] * 500})
+    peak = peak_of_shuffle(eshuf, write_often(tmp_path / "a.parquet", table, 40))
+    with the_bug():
+        assert peak <= 250e6
+
+
+@open_bug("row groups are cut by their encoded size, in which nulls take next to nothing")
+def test_a_row_group_of_null_structs_is_small_enough_to_read_ahead(shuffle, tmp_path):
+    signals = pa.nulls(100_000, pa.struct({f"f{n}": pa.float64() for n in range(50)}))
+    table = pa.table({"id": range(len(signals)), "signals": signals})
+    (shard,) = shuffle(write_often(tmp_path / "a.parquet", table, 3))
+    with the_bug():  # A reader holds five, within 400 MB.
+        assert pq.ParquetFile(shard).read_row_group(0).nbytes <= 80e6

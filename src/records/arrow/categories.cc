@@ -31,6 +31,8 @@ pb::ParquetField DictionaryOf(ParquetFile& file, int group, int leaf) {
   pb::ParquetField found;
   if (!first || first->type() != parquet::PageType::DICTIONARY_PAGE) return found;
   const int count = static_cast<const parquet::DictionaryPage&>(*first).num_values();
+  // A value's size takes four bytes here, and at least two in a header.
+  if (std::cmp_greater(first->size(), 2 * kCategoriesBytesMax)) return found;
   if (std::cmp_greater(count, kCategoriesBytesMax)) return found;
   const auto decoder = parquet::MakeTypedDecoder<parquet::ByteArrayType>(parquet::Encoding::PLAIN);
   decoder->SetData(count, first->data(), first->size());

@@ -4,6 +4,11 @@
 #include "runtime/base/error.h"
 
 namespace eshuf {
+namespace {
+
+constexpr std::string_view kDaskRowNumbers = "__null_dask_index__";
+
+}  // namespace
 
 void RequireContentOnly(const pb::Format& format) {
   if (format.new_keys()) {
@@ -18,11 +23,14 @@ void RequireContentOnly(const pb::Format& format) {
     throw Error(ErrorKind::kInvalid,
                 "to hold out Parquet rows of eshuf 0.2.0 by content, add their dataset again");
   }
-  if (FindChild(ParseParquetHeader(format.header()).row(), kPandasRowNumbers) != nullptr) {
-    throw Error(ErrorKind::kInvalid,
-                "pandas has stored the rows' numbers as the column `{}`, so a holdout by content "
-                "would go by position. Write the files with `index=False`, or name the index",
-                kPandasRowNumbers);
+  const pb::ParquetSchema schema = ParseParquetHeader(format.header());
+  for (const std::string_view name : {kPandasRowNumbers, kDaskRowNumbers}) {
+    if (FindChild(schema.row(), name) == nullptr) continue;
+    throw Error(
+        ErrorKind::kInvalid,
+        "pandas or Dask has stored the rows' numbers as the column `{}`, so a holdout by content "
+        "would go by position. Write the files with `index=False`, or name the index",
+        name);
   }
 }
 

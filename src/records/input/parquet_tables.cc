@@ -150,35 +150,40 @@ std::vector<std::string> FolderKeys(std::string_view path, const Roots& roots) {
 
 // The name of the table format that keeps its log in or beside the folder, if any does.
 std::optional<std::string_view> TableFormatOf(std::string_view folder) {
-  const auto names_in = [](const std::string& path) {
-    return StorageFor(path).Names(path.empty() ? "." : path);
+  const auto names_in = [](std::string_view above, std::string_view name) {
+    return NamesIfAllowed(JoinPath(above, name)).value_or(std::set<std::string>());
   };
-  for (const std::string& name : names_in(std::string(folder))) {
-    if (name == "_delta_log") return "a Delta";
-    if (name == ".hoodie") return "a Hudi";
-  }
+  if (!names_in(folder, "_delta_log").empty()) return "a Delta";
+  if (!names_in(folder, ".hoodie").empty()) return "a Hudi";
   if (NameOf(folder) != "data") return std::nullopt;
-  for (const std::string& name : names_in(std::string(FolderOf(folder)) + "metadata")) {
+  for (const std::string& name : names_in(FolderOf(folder), "metadata")) {
     if (name.ends_with(".metadata.json")) return "an Iceberg";
   }
   return std::nullopt;
 }
 
+// A table's folders may have any names, so its log may lie anywhere above what was given.
 void RefuseLoggedTables(std::span<const pb::InputFile> files, const Roots& roots, bool settled) {
-  std::set<std::string_view> seen;
+  std::map<std::string, const pb::InputFile*> seen;
   for (const pb::InputFile& file : files) {
     if (settled && roots.IsGiven(file.path())) continue;
-    for (const std::string_view folder : FoldersOf(file.path(), roots)) {
-      if (PartitionOf(folder) || !seen.insert(folder).second) continue;
-      const std::optional<std::string_view> format = TableFormatOf(folder);
-      if (!format) continue;
-      throw Error(ErrorKind::kInvalid,
-                  "{} belongs to {} table, whose files also hold deleted rows and old versions. "
-                  "Write the table out as plain Parquet, or name its live files one by one with "
-                  "--format parquet",
-                  file.path(), *format);
+    const std::string path = FullPath(file.path());
+    std::string_view folder = FolderOf(path);
+    while (!folder.empty() && folder != "s3://" && seen.emplace(folder, &file).second) {
+      folder = FolderOf(folder);
     }
   }
+  const std::vector folders(seen.begin(), seen.end());
+  InParallel(folders.size(), RequestsAtOnce(files.front().path()), [&](size_t number) {
+    const auto& [folder, file] = folders[number];
+    const std::optional<std::string_view> format = TableFormatOf(folder);
+    if (!format) return;
+    throw Error(ErrorKind::kInvalid,
+                "{} belongs to {} table, whose files also hold deleted rows and old versions. "
+                "Write the table out as plain Parquet, or name its live files one by one with "
+                "--format parquet",
+                file->path(), *format);
+  });
 }
 
 // A folder such as `day=1` above a table is a partition after all if another `day=` lies beside it,
