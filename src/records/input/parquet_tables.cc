@@ -140,10 +140,16 @@ std::vector<std::string_view> FoldersOf(std::string_view path, const Roots& root
   return folders;
 }
 
-std::vector<std::string> FolderKeys(std::string_view path, const Roots& roots) {
+// A column that is asked for may also be a partition above the root, as in a recipe's list of
+// files.
+std::vector<std::string> FolderKeys(std::string_view path, const Roots& roots,
+                                    std::span<const std::string> columns) {
   std::vector<std::string> keys;
   for (const std::string_view folder : FoldersOf(path, roots)) {
     if (auto partition = PartitionOf(folder)) keys.push_back(std::move(partition->key));
+  }
+  for (const std::string& column : columns) {
+    if (FindPartition(path, column)) keys.push_back(column);
   }
   return keys;
 }
@@ -236,7 +242,8 @@ pb::ParquetSchema SchemaOfAll(std::span<const pb::InputFile> files, const Roots&
     std::vector<pb::ParquetSchema> schemas(std::min(files.size(), kSchemasAtOnce));
     InParallel(
         schemas.size(), std::min(at_once, RequestsAtOnce(files.front().path())), [&](size_t i) {
-          schemas[i] = ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots), columns);
+          schemas[i] =
+              ReadParquetSchema(files[i], FolderKeys(files[i].path(), roots, columns), columns);
         });
     for (size_t i = 0; i < schemas.size(); ++i) {
       if (joined.no_rows()) first = files[i].path();
