@@ -121,7 +121,7 @@ class Lab:
                 *(str(program), "node", f"--dir={machine.folder}", f"--secret-file={secret}"),
                 f"--coordinators={','.join(host.address for host in self.named)}",
                 *(f"--workers={workers_each * (machine in self.workers)}", "--memory=64MB"),
-                *("--plain-http", f"--machine={machine.address}"),
+                "--plain-http",
             ]
         token = subprocess.check_output([program, "token", "--secret-file", secret], text=True)
         urls = [f"http://{host.address}:7400" for host in self.named]

@@ -8,14 +8,15 @@
 standing for machines in tests.
 
 **Fix.** A node without `--machine` is one machine with all nodes that have its kernel's boot id, also those that have the flag.
-Nodes are apart under one kernel only if each has its own address and its own `--machine`. The project's imitated machines now
-pass that flag.
+If all workers in the register have one kernel, only nodes in one network namespace are joined. The first worker that is back from
+a reboot gives the new boot id to the silent ones of its host.
 
-**Tests.** `test_nodes_of_one_host_are_one_machine_whatever_their_addresses`.
+**Tests.** `Sites.AKernelIsAMachineUnlessItIsTheOnlyOne`, `WorkerList.ARebootedHostIsNotTakenForASecondOne` and
+`test_nodes_of_one_host_are_one_machine_whatever_their_addresses`.
 
-**Cost.** Containers that stand for machines, and machines restored from one snapshot of memory, need `--machine`. Until they have
-it `health` fails if too few machines are left, and no copy is deleted then. Heartbeats, the register and `settings.json` have one
-more field each.
+**Cost.** Machines cloned from one snapshot of memory need `--machine` if the cluster has others too. Heartbeats and the register
+have three more fields, and `settings.json` one.
 
-**What else was tried or weighed.** Joining by network namespace would need no flag in tests, but would leave a container for each
-disk unsafe. If only nodes without the flag sent the mark, one node with it would be a machine apart.
+**What else was tried or weighed.** My first fix joined by the boot id always. That took a cluster of containers on one host from
+three copies to one, and gained nothing against the loss of the host. Joining by network namespace alone would leave a container
+for each disk unsafe.

@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ip/udp.hpp>
+#include <filesystem>
 
 #include "app/launch/settings.h"
 #include "cluster/protocol/limits.h"
@@ -17,6 +18,10 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::udp;
+
+bool IsOnLoopback(const Settings& settings) {
+  return IsLoopback(settings.advertised_host) || IsLoopback(settings.listen_host);
+}
 
 std::string BootId() { return ReadSmallFile("/proc/sys/kernel/random/boot_id"); }
 
@@ -41,15 +46,20 @@ bool IsOwnNameAtLoopback(const std::string& host) {
 }
 
 uint64_t KernelMark(const Settings& settings) {
-  const bool plays = IsLoopback(settings.advertised_host) || IsLoopback(settings.listen_host);
-  return plays ? 0 : MarkOf(BootId());
+  return IsOnLoopback(settings) || BootId().empty() ? 0 : MarkOf(BootId());
+}
+
+uint64_t NetworkMark(const Settings& settings) {
+  if (KernelMark(settings) == 0) return 0;
+  std::error_code no_namespaces;
+  return MarkOf(BootId() +
+                std::filesystem::read_symlink("/proc/self/ns/net", no_namespaces).string());
 }
 
 // The addresses that a machine finds for its own name may be private to it, as in a container. So
 // they join only workers under one running kernel.
 std::vector<uint64_t> HostMarks(const Settings& settings) {
-  const uint64_t kernel = KernelMark(settings);
-  if (kernel == 0) return {};
+  if (IsOnLoopback(settings)) return {};
   const std::string& advertised = settings.advertised_host;
   std::vector<uint64_t> marks{MarkOf(advertised)};
   for (const std::string& address : Resolve(advertised)) {
@@ -59,7 +69,6 @@ std::vector<uint64_t> HostMarks(const Settings& settings) {
     const std::string name = SplitAddress(coordinator).host;
     if (name != advertised && IsOwnNameAtLoopback(name)) marks.push_back(MarkOf(name));
   }
-  if (!settings.machine_is_given && !BootId().empty()) marks.push_back(kernel);
   return marks;
 }
 

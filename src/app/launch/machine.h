@@ -25,8 +25,11 @@ bool IsOwnNameAtLoopback(const std::string& host);
 // being machines.
 uint64_t KernelMark(const Settings& settings);
 
-// What the workers of a host have in common: the names by which others reach it, their addresses,
-// and the kernel's mark unless the node was told which machine it is. There are none on loopback.
+// The same for all of those in one network namespace.
+uint64_t NetworkMark(const Settings& settings);
+
+// What the workers of a host have in common, however their nodes are named: the names by which
+// others reach it, and their addresses. There are none on loopback.
 std::vector<uint64_t> HostMarks(const Settings& settings);
 
 // The numeric addresses of `host`; none if it has none just now.

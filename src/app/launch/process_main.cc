@@ -126,6 +126,7 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
   bool published = false;
   double unmapped_at_cpu_seconds = 0;
   const uint64_t kernel_mark = KernelMark(settings);
+  const uint64_t network_mark = NetworkMark(settings);
   const auto report = [&](pb::Heartbeat& heartbeat) {
     // By its first heartbeat, the worker has opened its folder and serves.
     const bool first = !std::exchange(published, true);
@@ -140,6 +141,8 @@ void RunWorkerProcess(Process& process, const LaunchFolder& folder) {
     }
     heartbeat.set_version(ESHUF_VERSION);
     heartbeat.set_kernel_mark(kernel_mark);
+    heartbeat.set_network_mark(network_mark);
+    heartbeat.set_machine_is_given(settings.machine_is_given);
     if (first_name != process.name) heartbeat.set_first_name(first_name);
     heartbeat.set_certificate_begins(certificate.begins);
     heartbeat.set_certificate_expires(certificate.expires);

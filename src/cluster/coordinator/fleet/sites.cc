@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
 #include <unordered_map>
+#include <unordered_set>
 
 namespace eshuf {
 namespace {
@@ -12,6 +13,23 @@ namespace {
 bool AreTogether(const Site& first, const Site& second) {
   return first.machine == second.machine ||
          std::ranges::find_first_of(first.host_marks, second.host_marks) != first.host_marks.end();
+}
+
+void JoinUnderKernels(std::span<const Site* const> sites,
+                      boost::disjoint_sets_with_storage<>& machines) {
+  std::unordered_set<uint64_t> kernels;
+  for (const Site* const site : sites) kernels.insert(site->kernel_mark);
+  kernels.erase(0);
+  const auto mark = kernels.size() > 1 ? &Site::kernel_mark : &Site::network_mark;
+  std::unordered_map<uint64_t, size_t> unnamed;
+  for (size_t index = 0; index < sites.size(); ++index) {
+    if (!sites[index]->machine_is_given) unnamed.emplace(sites[index]->*mark, index);
+  }
+  unnamed.erase(0);
+  for (size_t index = 0; index < sites.size(); ++index) {
+    const auto found = unnamed.find(sites[index]->*mark);
+    if (found != unnamed.end()) machines.union_set(index, found->second);
+  }
 }
 
 void KeepFirst(std::string_view& first, std::string_view name) {
@@ -31,11 +49,7 @@ std::vector<MachineAndRack> GroupIntoMachines(std::span<const Site* const> sites
     join(by_name, sites[index]->machine);
     for (const uint64_t mark : sites[index]->host_marks) join(by_mark, mark);
   }
-  for (size_t index = 0; index < sites.size(); ++index) {
-    const auto unnamed = by_mark.find(sites[index]->kernel_mark);
-    if (sites[index]->kernel_mark != 0 && unnamed != by_mark.end())
-      machines.union_set(index, unnamed->second);
-  }
+  JoinUnderKernels(sites, machines);
   std::vector<MachineAndRack> places(sites.size());
   for (size_t index = 0; index < sites.size(); ++index) {
     MachineAndRack& place = places[machines.find_set(index)];

@@ -1,5 +1,9 @@
 // Which workers fail together. Workers are on one machine if they give the same machine name or are
 // on one host, so that no choice of names can put two copies of a blob on one host.
+//
+// A worker whose machine was not given is also on one with all others under its kernel. But if the
+// whole cluster has one kernel, no placing of copies outlasts that host. Each network namespace
+// then stands for a machine, as it does for containers, or for machines cloned from one snapshot.
 #pragma once
 
 #include <cstdint>
@@ -15,14 +19,18 @@ struct Site {
   std::string machine;
   std::string rack = {};                  // Empty if none was named.
   std::vector<uint64_t> host_marks = {};  // Workers that share one are on one host.
-  uint64_t kernel_mark = 0;  // It is also on one host with those that have this among theirs.
+  uint64_t kernel_mark = 0;               // 0 if it is unknown, as is the next.
+  uint64_t network_mark = 0;              // Of its network namespace under that kernel.
+  bool machine_is_given = false;          // By the operator.
 
   // Of a heartbeat, or of an entry of the register.
   static Site Of(const auto& message) {
     return {.machine = message.machine(),
             .rack = message.rack(),
             .host_marks = {message.host_marks().begin(), message.host_marks().end()},
-            .kernel_mark = message.kernel_mark()};
+            .kernel_mark = message.kernel_mark(),
+            .network_mark = message.network_mark(),
+            .machine_is_given = message.machine_is_given()};
   }
 
   void WriteTo(auto& message) const {
@@ -30,6 +38,8 @@ struct Site {
     message.set_rack(rack);
     message.mutable_host_marks()->Assign(host_marks.begin(), host_marks.end());
     message.set_kernel_mark(kernel_mark);
+    message.set_network_mark(network_mark);
+    message.set_machine_is_given(machine_is_given);
   }
 
   bool operator==(const Site&) const = default;

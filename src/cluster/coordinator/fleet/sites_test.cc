@@ -37,6 +37,17 @@ TEST(Sites, AMachineReachesAsFarAsNamesAndHostsLead) {
             "a/ a/ a/ a/ d/");
 }
 
+TEST(Sites, AKernelIsAMachineUnlessItIsTheOnlyOne) {
+  std::vector<Site> sites{{"a", "", {}, 1, 11}, {"b", "", {}, 1, 11}, {"c", "", {}, 1, 12}};
+  EXPECT_EQ(Grouped(sites), "a/ a/ c/");
+  sites.push_back({"d", "", {}, 2, 21});
+  EXPECT_EQ(Grouped(sites), "a/ a/ a/ d/");
+  sites[0].machine_is_given = sites[1].machine_is_given = true;
+  EXPECT_EQ(Grouped(sites), "a/ a/ a/ d/");
+  sites[2].machine_is_given = true;
+  EXPECT_EQ(Grouped(sites), "a/ b/ c/ d/");
+}
+
 TEST(Sites, AMachineIsInOneRack) {
   EXPECT_EQ(Grouped({{"a", "", {1}}, {"b", "r2", {1}}, {"b", "r1"}, {"c", "r2"}}),
             "a/r1 a/r1 a/r1 c/r2");

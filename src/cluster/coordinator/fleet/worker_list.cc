@@ -22,6 +22,17 @@ bool IsLive(const Members& members, WorkerId id) {
   return member != nullptr && member->live;
 }
 
+// The first worker that is back from a reboot speaks for the rest, which would seem to be on
+// another host.
+void NoteReboot(auto& entries, uint64_t old_kernel, uint64_t new_kernel) {
+  const auto all = std::views::values(entries);
+  if (old_kernel == 0 || std::ranges::count(all, new_kernel, &WorkerList::Entry::kernel_mark) > 0)
+    return;
+  for (WorkerList::Entry& entry : all) {
+    if (entry.kernel_mark() == old_kernel) entry.set_kernel_mark(new_kernel);
+  }
+}
+
 void Describe(const Member& member, WorkerList::Entry& entry) {
   entry.set_id(member.id());
   entry.set_name(member.name());
@@ -63,6 +74,7 @@ bool WorkerList::EnrolOne(const Member& member, std::vector<WorkerId>& silent,
   const bool has_moved = entry.name() != member.name() || origin != member.site;
   NoteReplaceable(member, is_known, silent, members);
   if (!has_moved) return displaces;
+  NoteReboot(entries_, origin.kernel_mark, member.site.kernel_mark);
   Describe(member, entry);
   std::erase(struck_off_, uint64_t{member.id()});
   for (const WorkerId id : std::exchange(silent, {})) {

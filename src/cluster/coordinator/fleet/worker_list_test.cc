@@ -109,5 +109,24 @@ TEST_F(WorkerListTest, ACoordinatorThatHasJustStartedDropsNobody) {
   EXPECT_EQ(Listed(), "1:a@a 3:b@b");
 }
 
+TEST(WorkerList, ARebootedHostIsNotTakenForASecondOne) {
+  pb::Register stored;
+  for (const uint64_t id : {1, 2}) {
+    pb::Register::Worker& entry = *stored.add_workers();
+    entry.set_id(id);
+    entry.set_name(std::to_string(id));
+    Site{.machine = entry.name(), .kernel_mark = 7}.WriteTo(entry);
+  }
+  Members members;
+  Member& back = members[WorkerId(1)];
+  back.live = true;
+  back.heartbeat.mutable_peer()->set_id(1);
+  back.heartbeat.set_name("1");
+  back.site = {.machine = "1", .kernel_mark = 8};
+  WorkerList list(stored);
+  list.Merge(members);
+  EXPECT_EQ(list.entries().at(WorkerId(2)).kernel_mark(), 8);
+}
+
 }  // namespace
 }  // namespace eshuf
