@@ -23,14 +23,16 @@ case $* in
 *--plain-http*) scheme=http ;;
 *) echo "give --tls-cert and --tls-key, or --plain-http" >&2 && exit 2 ;;
 esac
-urls=$(printf "$scheme://%s:7400," "${named[@]}")
+port=7400
+if [[ " $* " =~ .*\ --port[\ =]([^ ]+) ]]; then port=${BASH_REMATCH[1]}; fi
+urls=$(printf "$scheme://%s:$port," "${named[@]}")
 echo "export ESHUF_URL=${urls%,}"
 echo "export ESHUF_TOKEN=\$(eshuf token --secret-file ${secret_file@Q})"
 
 # Each allocation gets a new folder, also that of a requeued job: other hosts are another cluster.
-# Slurm kills 30 s after SIGTERM, and a node that it has taken away does not come back.
+# A node drains for as long as Slurm lets it after SIGTERM, and one that is taken away stays away.
 exec srun --ntasks-per-node=1 --cpus-per-task="$SLURM_CPUS_ON_NODE" --no-kill \
   --kill-on-bad-exit=0 --wait=0 \
   eshuf node --coordinators "$(IFS=,; echo "${named[*]}")" \
   --dir "$local_dir/eshuf-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}" --secret-file "$secret_file" \
-  --drain-on-term 20 --forget-after 5m "$@"
+  --drain-on-term 840 --forget-after 5m "$@"

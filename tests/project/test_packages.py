@@ -122,5 +122,8 @@ def test_the_slurm_script_gives_a_requeued_job_a_new_folder_and_flags_their_defa
         return dict(itertools.pairwise(words))
 
     assert node()["--dir"] != node(SLURM_RESTART_COUNT="1")["--dir"]
-    assert (node()["--drain-on-term"], node()["--forget-after"]) == ("20", "5m")
+    assert (node()["--drain-on-term"], node()["--forget-after"]) == ("840", "5m")
     assert node("--forget-after", "2h")["--forget-after"] == "2h"  # The last one counts.
+    assert "export ESHUF_URL=http://a:7400" in node()
+    for flags in ["--port", "8400"], ["--port=8400"]:
+        assert "export ESHUF_URL=http://a:8400" in node(*flags, "--workers=2")
