@@ -349,6 +349,42 @@ TEST(Rebuilds, AreTriedAgainUntilAFileInPlaceIsBack) {
   EXPECT_EQ(Play(1, {}, PutAFileBack).violation, "");
 }
 
+Task<> Flap(Server& worker, Host& clock) {
+  while (true) {
+    ++worker.process.pauses;
+    co_await clock.Sleep(10s);
+    --worker.process.pauses;
+    co_await clock.Sleep(1ms);
+  }
+}
+
+Task<> BeHeardNowAndThen(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  TaskGroup flapping(cluster.client);
+  flapping.Spawn(Flap(WorkerOn(cluster, 0), cluster.client));
+  co_await cluster.client.Sleep(1min);
+  cluster.machines[0].present = false;
+  EXPECT_EQ(FewestCopies(cluster), 3);
+  co_await SetDraining(cluster, cluster.machines[0], true);
+  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[0], 90s));
+}
+
+TEST(Flapping, AWorkerThatIsOnlyHeardNowAndThenIsHealedAndDrained) {
+  PlaySeeds({.machines = 6}, BeHeardNowAndThen);
+}
+
+Task<> LeaveBesideMaintenance(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  co_await GoAwayInMaintenance(cluster, api, 0);
+  co_await LeaveForGood(cluster, 1);
+  co_await cluster.client.Sleep(2min);
+  EXPECT_THAT(co_await Problems(cluster), testing::Not(HasSubstr("m1w0")));
+}
+
+TEST(Forgetting, GoesOnWhileAnotherIsAwayInMaintenance) {
+  PlaySeeds({.machines = 7}, LeaveBesideMaintenance);
+}
+
 Task<> ComeBackAfterAnHour(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 100'000, 20);
   WorkerOn(cluster, 0).Halt(false);

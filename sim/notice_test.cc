@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/records.h"
@@ -89,6 +90,27 @@ TEST(Notice, AThirdOfTheMachinesLeaveBesideJobsAndNoBlockIsLost) {
 // More than the healer looks at at once.
 TEST(Notice, NoDatasetsLastCopiesWaitForTheFurtherCopiesOfOthers) {
   EXPECT_EQ(Play(2, SlowLinks(), std::bind_front(GiveNotice, 100)).violation, "");
+}
+
+// Without the slow link, a leaving machine needs 2 s for all that it holds.
+Task<> LeaveBesideASlowReceiver(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 1'000'000, 100);
+  const Places blocks = PlacesOf(cluster, kBlocks);
+  cluster.machines[6].hardware->link_in.slowness = 1000;
+  for (const std::vector<size_t>& leaving : {std::vector<size_t>{0, 1, 2, 3}, {4, 5}}) {
+    for (const size_t machine : leaving)
+      co_await SetDraining(cluster, cluster.machines[machine], true);
+    co_await cluster.client.Sleep(20s);
+    for (const size_t machine : leaving) Destroy(cluster.machines[machine]);
+    EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks.size());
+  }
+}
+
+TEST(Notice, NoLastCopyWaitsForASlowReceiver) {
+  ClusterPlan plan = SlowLinks();
+  plan.machines = 8;
+  for (const uint64_t seed : {1, 2, 3})
+    EXPECT_EQ(Play(seed, plan, LeaveBesideASlowReceiver).violation, "");
 }
 
 Task<> DrainBesideANotice(Cluster& cluster, ApiClient& api) {

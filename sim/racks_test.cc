@@ -244,8 +244,7 @@ TEST(Sets, StayFewThroughLossesAndDrainsWithoutAMove) {
 
 // New names give the machines other sets, which leaves the blocks as if they were placed by chance.
 // Healing then adds more sets than are allowed, since each stays when a machine goes.
-Task<> RenameMachines(Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", 3'000'000, 3000);
+Task<> ScatterBlocks(Cluster& cluster) {
   for (Machine& machine : cluster.machines | std::views::take(kMachines)) {
     Stop(machine);
     machine.name = "new-" + machine.workers.front().process.name();
@@ -259,6 +258,11 @@ Task<> RenameMachines(Cluster& cluster, ApiClient& api) {
   co_await cluster.client.Sleep(200s);
   for (Machine& machine : cluster.machines | std::views::drop(2) | std::views::take(8))
     Destroy(machine);
+}
+
+Task<> RenameMachines(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 3'000'000, 3000);
+  co_await ScatterBlocks(cluster);
   EXPECT_LE(CountSets(cluster), kSetsForEachMachineMax * (kMachines - 10));
   EXPECT_GT(cluster.world.outcome().counts.count("evened_out"), 0);
   co_await TimeJob(api, "data", "1");
@@ -266,6 +270,34 @@ Task<> RenameMachines(Cluster& cluster, ApiClient& api) {
 
 TEST(Sets, ThatHaveBecomeTooManyAreMadeFewAgain) {
   EXPECT_EQ(Play(1, {.machines = kMachines}, RenameMachines).violation, "");
+}
+
+Task<> KeepRunningLargeJobs(ApiClient& api) {
+  for (int seed = 0;; co_await api.host().Sleep(25s)) {
+    const nlohmann::json request{{"datasets", {"data"}},
+                                 {"seed", ++seed},
+                                 {"repeat", nlohmann::json::array({3})},
+                                 {"expire_after_seconds", 1}};
+    co_await api.Post("/v1/jobs", request);
+  }
+}
+
+Task<> RenameMachinesBesideJobs(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 3'000'000, 3000);
+  TaskGroup jobs(cluster.client);
+  jobs.Spawn(KeepRunningLargeJobs(api));
+  co_await ScatterBlocks(cluster);
+  const Places before = PlacesOf(cluster, kBlocks);
+  EXPECT_GT(CountSets(cluster), kSetsForEachMachineMax * (kMachines - 10));
+  co_await Race(cluster.client, jobs.Join(), cluster.client.Sleep(3min));
+  const auto has_moved = [&](const auto& block) { return before.at(block.first) != block.second; };
+  EXPECT_GT(std::ranges::count_if(PlacesOf(cluster, kBlocks), has_moved), before.size() / 10);
+}
+
+TEST(Sets, AreRegroupedWhileLargeJobsKeepRunning) {
+  const ClusterPlan plan{
+      .machines = kMachines, .worker_memory_bytes = 23'000'000, .compute = {.offload = 5ms}};
+  EXPECT_EQ(Play(1, plan, RenameMachinesBesideJobs).violation, "");
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ Task<> IgnoreFailure(Task<> task) { (void)co_await Try(std::move(task)); }
 }  // namespace
 
 Task<> Leftovers::Find(UploadSession& session) {
+  workers_.clear();
   const auto workers = session.grant().workers();
   co_await ForEach(session.host(), workers.size(), kAskedAtOnce, [&](size_t index) {
     return IgnoreFailure(Ask(session, workers[static_cast<int>(index)].address().peer()));

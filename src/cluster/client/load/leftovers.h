@@ -1,5 +1,6 @@
-// What a killed load of the same part has left with the workers. Blocks are named after their place
-// and their bytes, so the same input gives the same names.
+// What a killed load of the same part has left with the workers, or the healer has saved from one
+// that left. Blocks are named after their place and their bytes, so the same input gives the same
+// names.
 #pragma once
 
 #include <functional>

@@ -28,11 +28,12 @@ static_assert(2 * kDrainsPeriod < kDrainNewsAgeMax);  // Or jobs would often wai
 constexpr Duration kForgettingPeriod = 5s;
 
 // Missing spares do not count: a busy cluster always lacks some, and no silent worker has them.
+// Nor do copies that are away while others are live, as they may be for a whole maintenance.
 bool NothingIsMissing(const nlohmann::json& report) {
   const auto is_zero = [&](const char* field) { return report.value(field, uint64_t{1}) == 0; };
   return report.at("current") == true && report.at("troubled").empty() &&
          std::ranges::all_of(
-             std::array{"to_check", "blobs_lost", "copies_away", "dataset_copies_missing"},
+             std::array{"to_check", "blobs_lost", kBytesOutOfReach, "dataset_copies_missing"},
              is_zero);
 }
 

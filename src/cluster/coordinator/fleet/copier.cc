@@ -32,6 +32,14 @@ constexpr uint64_t kMemoryForEachCopy = 16'000'000;
 Duration AmpleTimeFor(Cargo cargo) { return 500ms + (1s * cargo.bytes / kMiB); }
 constexpr double kDawdlingFactor = 8;
 
+// A notice may last only seconds, so the healer's copies are given less.
+constexpr Duration kOutrunAfter = 1s;
+constexpr double kOutrunFactor = 4;
+constexpr Duration kSlowReceiverRest = 20s;
+
+constexpr Duration kDrainIsNew = 1min;
+constexpr Duration kDrainWaits = 3s;  // For the copies of an outdated plan.
+
 size_t SendsAtOnce(const Member& worker, Urgency urgency) {
   const uint64_t most =
       urgency <= Urgency::kDataset ? kUrgentCopiesForEachLink : kCopiesForEachLink;
@@ -46,13 +54,16 @@ Task<> Order(RpcClient& rpc, pb::Peer worker, const pb::CopyBlob& request) {
 
 }  // namespace
 
-Task<> CopyBatch::Run(Task<> copies) { return Race(*host_, std::move(copies), Watch()); }
-
-Task<> CopyBatch::Watch() {
+Task<> CopyBatch::Watch(const Roster& roster) {
   do {
     co_await host_->Sleep(kWatchPause);
     called_off_ |= is_outdated_();
-  } while (!called_off_ || under_way_ > 0);
+  } while (!called_off_);
+  const Instant since = host_->Now();
+  const auto holds_up_a_drain = [&] {
+    return roster.last_drain_began() > since - kDrainIsNew && host_->Now() > since + kDrainWaits;
+  };
+  while (under_way_ > 0 && !holds_up_a_drain()) co_await host_->Sleep(kWatchPause);
 }
 
 class Copier::Passage {
@@ -101,7 +112,8 @@ Task<> Copier::Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)>
       std::min(2 * kUrgentCopiesForEachLink * (fleet_.roster.members().size() + 1), kWidthMax);
   const size_t stride = SpreadingStride(count);
   const auto spread = [&](size_t turn) { return Paced(step(turn * stride % count)); };
-  co_await batch.Run(ForEach(fleet_.host, count, width, spread));
+  co_await Race(fleet_.host, ForEach(fleet_.host, count, width, spread),
+                batch.Watch(fleet_.roster));
 }
 
 void Copier::SetLargeJobsRunning(bool running) {
@@ -141,7 +153,8 @@ const Member* Copier::ChooseDestination(Cargo cargo, std::span<const WorkerId> a
   };
   const auto bid = [&](const Member& worker) -> std::optional<Bid> {
     if (tried.contains(worker.id()) || !HasRoom(worker, cargo, urgency)) return std::nullopt;
-    return Bid{.is_late = worker.late != Late::kNothing || has_enough(worker.id()),
+    return Bid{.is_late = worker.late != Late::kNothing || has_enough(worker.id()) ||
+                          fleet_.host.Now() < receiving_[worker.id()].slow_until,
                .load = static_cast<int64_t>(receiving_[worker.id()].load),
                .turn = static_cast<uint64_t>(10 * roster.disks().Fullness(worker.id()))};
   };
@@ -166,6 +179,24 @@ Task<> Copier::ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience)
       throw Error(ErrorKind::kUnavailable, "a copy takes too long");
     }
   }
+}
+
+// Another receiver is no help if the source is slow. So a copy is compared with those from the same
+// source, and only a first try with all if there are none.
+Task<> Copier::ThrowIfOutrun(Cargo cargo, WorkerId source, WorkerId destination, int patience,
+                             CopyBatch& batch) {
+  Host& host = fleet_.host;
+  const Instant began = host.Now();
+  const auto is_outrun = [&] {
+    CopyBatch::Times others = batch.times_by_source_[source];
+    if (others.allowed == 0s && patience == 1) others = batch.times_;
+    return Seconds(host.Now() - began) * Seconds(others.allowed) >
+           patience * kOutrunFactor * Seconds(AmpleTimeFor(cargo)) * Seconds(others.taken);
+  };
+  co_await host.Sleep(patience * kOutrunAfter);
+  while (!is_outrun()) co_await host.Sleep(kWatchPause);
+  receiving_[destination].slow_until = host.Now() + kSlowReceiverRest;
+  throw Error(ErrorKind::kUnavailable, "a copy takes too long");
 }
 
 Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency urgency,
@@ -203,16 +234,20 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   // Twice as many, so that a source is seldom idle for want of a destination.
   receiving_[destination->id()].limit = 2 * SendsAtOnce(*destination, urgency);
   Passage in(receiving_[destination->id()]);
+  const Instant slow_until = receiving_[destination->id()].slow_until;
   co_await in.Enter(urgency);
+  if (patience > 0 && receiving_[destination->id()].slow_until != slow_until) co_return false;
   if (!destination->live || !HasRoom(*destination, cargo, urgency)) co_return false;
   if (batch != nullptr && batch->called_off()) co_return false;
 
   roster.disks().Charge(destination->id(), cargo.bytes);
   if (batch != nullptr) ++batch->under_way_;
   const Instant began = fleet_.host.Now();
-  const Result<> copied =
-      co_await Try(Race(fleet_.host, Order(fleet_.rpc, destination->peer(), request),
-                        ThrowIfItDawdles(cargo, destination->id(), patience)));
+  Task<> watch = patience == 0 || urgency == Urgency::kCommit
+                     ? ThrowIfItDawdles(cargo, destination->id(), patience)
+                     : ThrowIfOutrun(cargo, sources.front(), destination->id(), patience, *batch);
+  const Result<> copied = co_await Try(
+      Race(fleet_.host, Order(fleet_.rpc, destination->peer(), request), std::move(watch)));
   if (batch != nullptr) --batch->under_way_;
   if (copied.Is(ErrorKind::kExhausted)) roster.disks().NoteFull(destination->id());
   if (copied.Is(ErrorKind::kUnavailable)) roster.Doubt(destination->id());
@@ -220,6 +255,12 @@ Task<bool> Copier::Transfer(Cargo cargo, std::vector<WorkerId> sources, Urgency 
   bytes_copied_ += cargo.bytes;
   time_taken_ += fleet_.host.Now() - began;
   time_allowed_ += AmpleTimeFor(cargo);
+  if (batch == nullptr) co_return true;
+  for (CopyBatch::Times* const times :
+       {&batch->times_, &batch->times_by_source_[sources.front()]}) {
+    times->taken += fleet_.host.Now() - began;
+    times->allowed += AmpleTimeFor(cargo);
+  }
   co_return true;
 }
 
@@ -235,7 +276,9 @@ Task<std::optional<WorkerId>> Copier::Copy(Cargo cargo, std::vector<WorkerId> so
     // The last that could take it is given all the time that it needs.
     const bool has_rivals =
         tried.size() + 1 < kTriesMax && tried.size() + apart.size() + 1 < machines;
-    const int patience = urgency == Urgency::kCommit && has_rivals ? 1 << tried.size() : 0;
+    const bool hurries =
+        urgency == Urgency::kCommit || (urgency <= Urgency::kDataset && batch != nullptr);
+    const int patience = hurries && has_rivals ? 1 << tried.size() : 0;
     if (co_await Transfer(cargo, sources, urgency, choose, batch, patience, !tried.empty()))
       co_return destination->id();
     if (destination == nullptr) break;

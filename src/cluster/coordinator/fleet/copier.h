@@ -21,9 +21,10 @@
 
 namespace eshuf {
 
-// Copies are made in this order. Those from kDataset on only trickle while a large job runs.
+// Copies are made in this order. Those from kDataset on only trickle while a large job runs. Up to
+// kDataset, a worker that dawdles is given up for another.
 enum class Urgency : uint8_t {
-  kCommit,        // A job waits for it, so a worker that dawdles is given up for another.
+  kCommit,        // A job waits for it.
   kLeavingBlock,  // Only draining workers have it. It may use the disks' reserve, as may the next.
   kLastCopy,      // Of a block.
   kLeavingSegment,  // Only draining workers have it.
@@ -40,21 +41,25 @@ class CopyBatch {
   CopyBatch(Host& host, std::function<bool()> is_outdated)
       : host_(&host), is_outdated_(std::move(is_outdated)) {}
 
-  // Runs the task that asks for the copies. Once the plan is outdated, no more of them begin, and
-  // the task is cancelled when those under way have ended.
-  Task<> Run(Task<> copies);
-
   [[nodiscard]] bool called_off() const { return called_off_; }
 
  private:
   friend class Copier;
 
-  Task<> Watch();
+  // Of the copies that have been made.
+  struct Times {
+    Duration taken{};
+    Duration allowed{};
+  };
+
+  Task<> Watch(const Roster& roster);
 
   Host* host_;
   std::function<bool()> is_outdated_;
   bool called_off_ = false;
   size_t under_way_ = 0;
+  Times times_;
+  std::unordered_map<WorkerId, Times> times_by_source_;
 };
 
 // Several copies at once fill a link better than one, since each also waits for two disks.
@@ -87,6 +92,8 @@ class Copier {
 
   // Runs the steps that ask for a batch's copies, enough at once to keep all links busy. They are
   // taken from all over their list, since neighbours in a document often have the same holder.
+  // Once the plan is outdated no more begin, and it returns when those under way have ended. A new
+  // drain waits only briefly for them.
   Task<> Run(CopyBatch& batch, size_t count, std::function<Task<>(size_t)> step);
 
   void SetLargeJobsRunning(bool running);
@@ -102,8 +109,9 @@ class Copier {
   struct Gate {
     size_t limit = SIZE_MAX;
     size_t running = 0;
-    size_t load = 0;           // Running or waiting.
-    uint64_t bytes_given = 0;  // To a receiver, so far.
+    size_t load = 0;                      // Running or waiting.
+    uint64_t bytes_given = 0;             // To a receiver, so far.
+    Instant slow_until = Instant::min();  // Of a receiver that has dawdled.
     TurnLine line;
   };
   class Passage;
@@ -121,6 +129,8 @@ class Copier {
                       std::function<const Member*()> choose, CopyBatch* batch, int patience = 0,
                       bool is_retry = false);
   Task<> ThrowIfItDawdles(Cargo cargo, WorkerId destination, int patience);
+  Task<> ThrowIfOutrun(Cargo cargo, WorkerId source, WorkerId destination, int patience,
+                       CopyBatch& batch);
 
   Fleet fleet_;
   Takers takers_{fleet_.roster};

@@ -46,7 +46,7 @@ Copies CountCopies(std::span<const CopyHolder> holders, CopyCounts counts) {
   // A drain ends only once all copies are live, so it would wait for the maintenance to end.
   const bool moves = !copies.other.empty() || std::ranges::any_of(holders, &CopyHolder::drains);
   const auto is_awaited = [&](const CopyHolder& holder) {
-    if (holder.state == CopyHolder::kRestarting) return true;
+    if (holder.state == CopyHolder::kRestarting) return !holder.drains || !copies.readable();
     if (holder.excuse == CopyHolder::kJobsRun) return copies.good.size() >= kLiveCopiesMin;
     if (holder.excuse == CopyHolder::kNone || copies.good.empty() || moves) return false;
     return copies.good.size() >= kLiveCopiesMin ||

@@ -40,6 +40,8 @@ struct Member : Condition {
   Instant steady_since;               // It has been live, and in the same state, from then on.
   bool was_shaken = false;            // Its state has been seen to change.
   std::optional<Instant> mute_since;  // It has not said which blobs it has, though it was asked.
+  std::optional<Instant>
+      missed_since;  // It has been heard again, but has yet to answer or to stay.
   std::optional<Doubted> doubted;
 
   [[nodiscard]] WorkerId id() const { return WorkerId(heartbeat.peer().id()); }

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/protocol/notice_timing.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/worker_state.h"
@@ -80,6 +81,10 @@ void Roster::Note(const pb::Heartbeat& heartbeat, Member& member) {
       member.heartbeat.has_peer() && StateOf(member.heartbeat) != StateOf(heartbeat);
   member.was_shaken |= is_shaken;
   if (is_shaken || !member.live) member.steady_since = now;
+  if (now - member.steady_since > kHealingGrace) member.missed_since.reset();
+  if (!member.live && member.heartbeat.has_peer() && !member.missed_since) {
+    member.missed_since = member.mute_since.value_or(member.heard);
+  }
   if (!member.live) member.mute_since.reset();
   pb::Heartbeat earlier = std::exchange(member.heartbeat, heartbeat);
   member.heartbeat.set_machine(std::move(*earlier.mutable_machine()));
@@ -174,6 +179,7 @@ void Roster::Review(Member& member, const Observed& observed) {
     ++late_changes_;
   late_.erase(member.id());
   if (member.late != Late::kNothing) late_.insert(member.id());
+  if (member.drains() && !was.drains()) last_drain_began_ = host_->Now();
   if (was.disk != member.disk) headcount_.reset();
   if (StandingOf(was) != StandingOf(member)) Changed();
 }
@@ -316,13 +322,16 @@ Duration Roster::Silence(WorkerId id) const {
   const Instant now = host_->Now();
   if (member == nullptr) return now - started_;
   if (member->replaced) return Duration::max();
-  return now - (member->live ? member->mute_since.value_or(now) : member->heard);
+  if (member->live && !member->mute_since) return 0s;
+  return now - member->missed_since.value_or(member->live ? member->mute_since.value_or(now)
+                                                          : member->heard);
 }
 
 void Roster::NoteAnswer(WorkerId id, bool answered) {
   Member& member = members_.at(id);
   member.mute_since =
       answered ? std::nullopt : std::optional(member.mute_since.value_or(host_->Now() - 1us));
+  if (answered) member.missed_since.reset();
   if (!answered) Doubt(id);
   Review(member);
 }

@@ -66,6 +66,7 @@ class Roster {
 
   // For how long it has not been heard, or has not said what it holds: 0 for one that is well, and
   // for ever for one that was replaced. An unknown one is silent since this coordinator's start.
+  // Heartbeats that come and go, with no answer in between, do not start it anew.
   [[nodiscard]] Duration Silence(WorkerId id) const;
   void NoteAnswer(WorkerId id, bool answered);
 
@@ -126,6 +127,7 @@ class Roster {
   // or by its name if a release before 0.3.0 drained it.
   void SetDraining(const std::set<std::string>& workers);
   [[nodiscard]] const std::set<std::string>& drains_by_name() const { return draining_names_; }
+  [[nodiscard]] Instant last_drain_began() const { return last_drain_began_; }  // Or notice.
   void NoteDrainsRead(Instant began);
   Task<> DrainsKnown();  // See kDrainNewsAgeMax.
 
@@ -191,6 +193,7 @@ class Roster {
   std::set<WorkerId> draining_;
   std::set<std::string> draining_names_;
   std::map<WorkerId, int64_t> maintained_until_;
+  Instant last_drain_began_ = Instant::min();
   Instant drains_read_ = Instant::min();
   Signal drains_read_again_;
   Disks disks_;

@@ -22,7 +22,8 @@ Task<> DrainWatch::Update() {
   std::erase_if(states_, [&](const auto& state) { return !drains.contains(state.first); });
   for (const auto& [id, drain] : drains) {
     if (states_[id].revision != drain.revision)
-      states_[id] = {.revision = drain.revision, .waits_for = kCopying};
+      states_[id] = {
+          .revision = drain.revision, .began = coordinator_->host.Now(), .waits_for = kCopying};
   }
   if (states_.empty()) co_return;
   const std::optional<Situation> situation =
@@ -33,6 +34,7 @@ Task<> DrainWatch::Update() {
   if (std::ranges::all_of(std::views::values(states_), is_over)) co_return;
   co_await coordinator_->host.Sleep(kDrainNewsAgeMax);
   co_await coordinator_->fleet.roster.DrainsKnown();
+  const Instant checked_from = coordinator_->host.Now();
   // A join copies the holders of parts, drained or not, so the parts must be clear before it
   // begins.
   const Dependence before = co_await check_();
@@ -56,10 +58,20 @@ Task<> DrainWatch::Update() {
     }
     if (is_notice && writers_need_leavers) continue;
     Writers older = state.older_writers.value_or(writers);
-    std::erase_if(older, [&](const auto& writer) { return !writers.contains(writer.first); });
+    // A load may outlast any notice, so its blocks are copied like others. See unlisted.h.
+    const bool loads_are_saved = is_notice && checked_from > state.began + kLoadsHearOfDrains;
+    std::erase_if(older, [&](const auto& writer) {
+      return !writers.contains(writer.first) ||
+             (loads_are_saved && writer.first.starts_with(keys::kLoads));
+    });
     if (!older.empty()) state.waits_for = older.begin()->second + " to end";
     state.older_writers = std::move(older);
   }
+}
+
+bool DrainWatch::AnyWaits() const {
+  return std::ranges::any_of(states_,
+                             [](const auto& one) { return !one.second.waits_for.empty(); });
 }
 
 Task<Writers> DrainWatch::ListWriters() {

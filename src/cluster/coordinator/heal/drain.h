@@ -9,9 +9,14 @@
 #include "cluster/coordinator/core/context.h"
 #include "cluster/coordinator/heal/loss_watch.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/protocol/load_timing.h"
 #include "runtime/base/task.h"
 
 namespace eshuf {
+
+// A load may send blocks to a draining worker for so long, until it renews its grant.
+inline constexpr Duration kLoadsHearOfDrains =
+    (kUploadIdleMax / kRenewalsInAGrant) + (2 * kRenewalPatience);
 
 class DrainWatch {
  public:
@@ -24,6 +29,7 @@ class DrainWatch {
   Task<> Update();
 
   [[nodiscard]] const DrainStates& states() const { return states_; }
+  [[nodiscard]] bool AnyWaits() const;
 
  private:
   Task<Writers> ListWriters();

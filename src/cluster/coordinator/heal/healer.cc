@@ -107,10 +107,6 @@ std::vector<OwnerId> SourcesOf(const Sight& sight) {
   return datasets;
 }
 
-std::function<bool()> WatchFleet(const Healer& healer) {
-  return [&healer, changes = healer.fleet_changes] { return healer.fleet_changes != changes; };
-}
-
 // A holding whose document is lost has lost all that it lists.
 Task<> CountLostDocuments(CoordinatorContext& coordinator, Holding holding, Finding& finding) {
   const Inventory records = co_await ReadRecords(coordinator, holding);
@@ -122,7 +118,7 @@ Task<> CountLostDocuments(CoordinatorContext& coordinator, Holding holding, Find
 
 // Each pass surveys the whole dataset again, which would take the coordinator's time from jobs.
 bool MustRegroup(const Healer& healer, const Finding& finding, const HealingPlan& plan) {
-  return plan.has_too_many_sets && healer.is_quiet && plan.left.none() &&
+  return plan.has_too_many_sets && healer.may_regroup && plan.left.none() &&
          finding.regrouped_in != healer.fleet_changes;
 }
 
@@ -164,7 +160,7 @@ void BeginReread(Healer& healer, Finding& finding, Sight sight) {
 
 Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   Host& host = healer.coordinator.host;
-  const std::function<bool()> fleet_has_changed = WatchFleet(healer);
+  const std::function<bool()> fleet_has_changed = healer.WatchFleet();
   finding.put_off.reset();
   HealingPlan plan;
   Result<Sight> seen = co_await Try(SeeAndPlan(healer, holding, plan));
@@ -252,7 +248,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
     finding.tidy_fingerprint = co_await Delete(coordinator, holding, std::move(workers));
     co_return;
   }
-  const std::function<bool()> fleet_has_changed = WatchFleet(healer);
+  const std::function<bool()> fleet_has_changed = healer.WatchFleet();
   HealingPlan plan;
   const Sight sight = co_await SeeAndPlan(healer, holding, plan);
   if (sight.inventory.cached) moves = Moves::kNone;  // A file's blocks stay together.
@@ -269,6 +265,7 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
     if (regroups && moves == Moves::kNone) (void)Weigh(healer);
     moved =
         co_await Rearrange(coordinator, healer.copier, sight, healer.balance, std::move(wanted));
+    if (regroups) healer.regrouped_at = coordinator.host.Now();
     if (regroups && moved == 0 && !fleet_has_changed()) finding.regrouped_in = healer.fleet_changes;
     healer.copies_moved += moved;
     if (moved > 0) coordinator.host.Log("evened_out", "{}: {}", IdText(holding.owner), moved);
@@ -299,6 +296,10 @@ void BeginPass(Healer& healer, Moves moves) {
 }
 
 }  // namespace
+
+std::function<bool()> Healer::WatchFleet() const {
+  return [this, changes = fleet_changes] { return fleet_changes != changes; };
+}
 
 // A segment needs its room on one disk, perhaps beside its runs. Only on disks that are too
 // small for their workers' memory can the free space be enough, and yet too scattered.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <set>
 
 #include "cluster/coordinator/core/context.h"
@@ -33,6 +34,9 @@ struct Healer {
   // Gives each worker its fair share, in passes until one moves nothing.
   Task<> EvenOut();
 
+  // Tells whether the workers have changed since this call.
+  [[nodiscard]] std::function<bool()> WatchFleet() const;
+
   CoordinatorContext& coordinator;
   Rebuilder& rebuilder;
   Agenda agenda;
@@ -43,9 +47,10 @@ struct Healer {
   std::set<Holding> rereading;
   Retry gathering;
   bool jobs_running = false;
-  bool is_quiet = false;       // No large job has run for a while.
-  uint64_t fleet_changes = 0;  // That the agenda has been told of.
-  uint64_t copies_moved = 0;   // To even out the workers.
+  bool may_regroup = false;
+  Instant regrouped_at = coordinator.host.Now();  // When the last pass ended.
+  uint64_t fleet_changes = 0;                     // That the agenda has been told of.
+  uint64_t copies_moved = 0;                      // To even out the workers.
   TaskGroup rereads{coordinator.host};
 };
 

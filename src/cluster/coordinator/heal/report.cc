@@ -76,6 +76,7 @@ Task<> ReportWriter::Write(const HealingReport& report) {
       {"bytes_copied", report.bytes_copied},
       {"copies_away", report.left.copies_away},
       {"blobs_lost", report.left.blobs_lost},
+      {kBytesOutOfReach, report.left.bytes_lost},
       {"blobs_sharing_racks", report.left.blobs_sharing_racks},
       {"troubled", report.troubled},
       {"damaged", report.damaged},

@@ -17,6 +17,9 @@ namespace eshuf {
 
 inline constexpr const char* kHealerKey = "healing/healer";
 
+// A field of the report that the API leaves out. See Shortfall::bytes_lost.
+inline constexpr const char* kBytesOutOfReach = "bytes_out_of_reach";
+
 // What the healer's findings rest on: those made in one situation say nothing about another. It is
 // a hash of the healer's claim, of the restores, and of each live worker's disk, run and count of
 // damaged copies, and so the same on all coordinators that hear the same workers.
@@ -44,6 +47,7 @@ using Writers = std::map<std::string, std::string>;
 
 struct DrainState {
   int64_t revision = 0;
+  Instant began;
   std::optional<Situation> situation;  // In which the next was found.
   std::string waits_for;               // Empty once the worker can be stopped.
 

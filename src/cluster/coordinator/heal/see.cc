@@ -60,7 +60,9 @@ Task<> Stock::Ask(Fleet fleet, const Member& worker) {
       request.set_after_owner(page.owners(index));
       if (page.name_sums(index) == 0) continue;
       Owner& owner = owners_[OwnerId(page.owners(index))];
-      owner.fingerprint += FingerprintOf(worker, page.name_sums(index));
+      const uint64_t part = FingerprintOf(worker, page.name_sums(index));
+      owner.fingerprint += part;
+      if (worker.drains()) owner.draining_part += part;
       owner.workers.push_back(worker.id());
     }
     if (!page.more()) co_return;

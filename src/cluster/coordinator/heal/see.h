@@ -19,7 +19,8 @@ namespace eshuf {
 class Stock {
  public:
   struct Owner {
-    uint64_t fingerprint = 0;  // As a Survey's.
+    uint64_t fingerprint = 0;    // As a Survey's.
+    uint64_t draining_part = 0;  // Of that.
     std::vector<WorkerId> workers;
   };
 

@@ -18,6 +18,7 @@
 #include "cluster/coordinator/heal/healer.h"
 #include "cluster/coordinator/heal/relief.h"
 #include "cluster/coordinator/heal/report.h"
+#include "cluster/coordinator/heal/unlisted.h"
 #include "cluster/coordinator/jobs/admission.h"
 #include "cluster/protocol/ids.h"
 #include "runtime/base/bytes.h"
@@ -38,6 +39,7 @@ constexpr std::array<size_t, kLanes> kLooksAtOnce = {64, 4, 8, 8};
 constexpr size_t kRebuildsAskedMax = 256;
 constexpr Duration kLopsidedPause = 30s;
 constexpr Duration kQuietAfter = 30s;
+constexpr Duration kRegroupingPause = 5min;  // Between its passes, while large jobs keep running.
 constexpr size_t kTroubledShownMax = 1000;
 
 // A copy may have been lost, or there may be a new place for one, whenever this changes.
@@ -73,6 +75,7 @@ class Rounds {
     tasks.Spawn(Repeat(kTick, [this] { return FollowFleet(); }));
     tasks.Spawn(Repeat(kTick, [this] { return FollowSituation(); }));
     tasks.Spawn(Repeat(kTick, [this] { return drains_.Update(); }));
+    tasks.Spawn(Repeat(kTick, [this] { return RescueUnlisted(); }));
     tasks.Spawn(Repeat(kTick, [this] { return Review(); }));
     tasks.Spawn(Repeat(kTick, [this] { return EvenOut(); }));
     for (size_t lane = 0; lane < kLanes; ++lane) {
@@ -117,8 +120,11 @@ class Rounds {
   void NoteLargeJobs(bool running) {
     healer_.copier.SetLargeJobsRunning(running);
     if (running) quiet_from_ = host_->Now() + kQuietAfter;
-    const bool was_quiet = std::exchange(healer_.is_quiet, host_->Now() >= quiet_from_);
-    if (was_quiet || !healer_.is_quiet) return;
+    const bool is_overdue =
+        host_->Now() > healer_.regrouped_at + kRegroupingPause && !drains_.AnyWaits();
+    const bool might =
+        std::exchange(healer_.may_regroup, host_->Now() >= quiet_from_ || is_overdue);
+    if (might || !healer_.may_regroup) return;
     for (const auto& [holding, finding] : agenda_->all()) {
       if (finding.has_too_many_sets) agenda_->AskForLook(holding);
     }
@@ -211,7 +217,9 @@ class Rounds {
   }
 
   Task<> FollowFleet() {
-    const Duration pause = kStockPause + (kStockPauseForEachOwner * healer_.stock.owners().size());
+    const bool blocks_arrive = host_->Now() - kLoadsHearOfDrains < roster_->last_drain_began();
+    const Duration pause = (blocks_arrive ? kTick : kStockPause) +
+                           (kStockPauseForEachOwner * healer_.stock.owners().size());
     if (StateOfFleet() != state_ || host_->Now() > healer_.stock.begun() + pause) {
       co_await TakeStock();
     }
@@ -261,12 +269,15 @@ class Rounds {
     checked_in_ = situation;
   }
 
+  Task<> RescueUnlisted() { co_await unlisted_.Run(); }
+
   // What is missing may be on any worker that does not answer. And of an owner whose list cannot
   // be read or changed, any blob may be needed.
   Task<Dependence> CheckAll() {
     co_await Refresh();
     Shortfall left;
     std::set<WorkerId>& needed = left.needed.workers;
+    needed = co_await unlisted_.Run();
     for (const auto& [holding, finding] : agenda_->all()) {
       left.Add(finding.left);
       if (!finding.failing) continue;
@@ -357,6 +368,7 @@ class Rounds {
   const Board* board_;
   Healer healer_;
   Agenda* agenda_;
+  UnlistedRescue unlisted_{healer_};
   DrainWatch drains_;
   ReportWriter reports_;
   Semaphore listing_{1};
@@ -373,7 +385,9 @@ class Rounds {
 };
 
 Task<HttpResponse> GetReport(CoordinatorContext& coordinator, const ApiCall& /*call*/) {
-  co_return JsonResponse(co_await ReadReport(coordinator.catalog.meta, coordinator.fleet.roster));
+  nlohmann::json report = co_await ReadReport(coordinator.catalog.meta, coordinator.fleet.roster);
+  report.erase(kBytesOutOfReach);
+  co_return JsonResponse(report);
 }
 
 }  // namespace
