@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
 
@@ -90,6 +91,25 @@ TEST(Overload, StallsThatCountAsSilenceMakeFewExtraPullsAndNoCopies) {
 
 TEST(Overload, AWorkerThatNeverComesBackIsStillDoneWithout) {
   EXPECT_TRUE(EventsOf(1, {.longest_stall = 1s, .one_freezes = true}).contains("runs_given_up"));
+}
+
+Task<> CutOnDisksThatSeek(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 12'000'000, 30);
+  for (Server* worker : cluster.Workers()) worker->disk.microseconds_per_call = 20'000;
+  const nlohmann::json request{{"datasets", {"data"}}, {"seed", "1"}, {"shards", 4000}};
+  const std::string job = (co_await api.Post("/v1/jobs", request)).at("job");
+  std::string state;
+  for (int second = 0; second < 600 && state != "committed"; ++second) {
+    co_await api.host().Sleep(1s);
+    state = (co_await api.Get("/v1/jobs/" + job)).at("state");
+  }
+  EXPECT_EQ(state, "committed");
+}
+
+TEST(Overload, FindingWhereManyShardsEndFailsNoWorker) {
+  const Outcome outcome = Play(1, {.machines = 3}, CutOnDisksThatSeek);
+  EXPECT_EQ(outcome.violation, "");
+  EXPECT_FALSE(outcome.counts.contains("worker_failed"));
 }
 
 }  // namespace

@@ -288,7 +288,8 @@ Task<SegmentSlice> FindBytes(const pb::Segment& segment, uint64_t offset, uint64
 }
 
 std::vector<SegmentCut> CutSegment(BlobStore& store, const pb::Segment& segment,
-                                   std::span<const uint64_t> records) {
+                                   std::span<const uint64_t> records,
+                                   const std::function<void()>& on_step) {
   BlobReader blob(store, segment.blob());
   Windows windows(blob, segment.blob().size());
   const BlobRangeReader read = std::bind_front(&Windows::Read, &windows);
@@ -296,6 +297,7 @@ std::vector<SegmentCut> CutSegment(BlobStore& store, const pb::Segment& segment,
   SegmentCut cut;
   uint64_t at = 0;  // The record that begins at `cut`.
   for (const uint64_t record : records) {
+    on_step();
     if (!IsCoded(segment)) {
       const uint64_t offset = RunNow(FindRecords(segment, record, 0, read)).offset;
       cuts.push_back({.offset = offset, .crc = blob.PrefixCrc(offset)});
@@ -310,6 +312,7 @@ std::vector<SegmentCut> CutSegment(BlobStore& store, const pb::Segment& segment,
     for (const SegmentRow& row : RunNow(FindRecords(segment, at, record - at, read)).rows) {
       cut = {.offset = cut.offset + row.size,
              .crc = CombineCrc32(cut.crc, windows.CrcOf(row), row.size)};
+      on_step();
     }
     at = record;
     cuts.push_back(cut);

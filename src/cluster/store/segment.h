@@ -75,8 +75,10 @@ struct SegmentCut {
   uint32_t crc = 0;  // Of all before the offset.
 };
 
-// Where each of the records begins, which ascend. Nothing is decoded. Blocks.
-std::vector<SegmentCut> CutSegment(BlobStore& store, const pb::Segment& segment,
-                                   std::span<const uint64_t> records);
+// Where each of the records begins, which ascend. Nothing is decoded. Blocks, and calls `on_step`
+// after every few reads.
+std::vector<SegmentCut> CutSegment(
+    BlobStore& store, const pb::Segment& segment, std::span<const uint64_t> records,
+    const std::function<void()>& on_step = [] {});
 
 }  // namespace eshuf

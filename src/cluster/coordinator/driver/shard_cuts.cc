@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <memory>
 #include <ranges>
 #include <utility>
 
 #include "cluster/coordinator/fleet/steps.h"
 #include "cluster/protocol/coding.h"
 #include "cluster/protocol/exchange.pb.h"
+#include "cluster/protocol/timing.h"
 #include "cluster/store/failover.h"
 #include "records/order/shards.h"
 #include "runtime/base/checksum.h"
@@ -16,8 +18,9 @@
 namespace eshuf {
 namespace {
 
-// Each takes a few reads of the disk, and only an answer shows that the holder gets on.
+// Each takes a few reads of the disk. More calls would only keep the holder's threads from others.
 constexpr size_t kCutsPerCall = 16;
+constexpr size_t kCallsForEachHolder = 4;
 
 constexpr size_t kErrandsAtOnceMin = 256;
 constexpr size_t kErrandsAtOnceMax = 2048;  // To begin more would hold up the event loop.
@@ -38,7 +41,8 @@ struct Cuts {
 struct Errand {
   std::vector<Cuts*> segments;
   size_t cuts = 0;
-  size_t earlier = 0;  // Errands to those holders.
+  size_t earlier = 0;                // Errands to those holders.
+  std::shared_ptr<Semaphore> turns;  // Of all errands to them.
 };
 
 Task<> AskHolder(Fleet fleet, const Errand& errand, pb::Peer holder, Duration timeout) {
@@ -60,11 +64,26 @@ Task<> AskHolder(Fleet fleet, const Errand& errand, pb::Peer holder, Duration ti
   }
 }
 
-Task<> FindCuts(Fleet fleet, const Errand& errand, Duration patience, const HolderFailed& failed) {
+Task<> ThrowOnceUnwell(Fleet fleet, WorkerId holder, Duration patience) {
+  co_await fleet.host.Sleep(patience);
+  fleet.roster.Doubt(holder);
+  const Member& member = *fleet.roster.Find(holder);
+  while ((member.live || member.stalls) && !member.disk_fails()) {
+    co_await fleet.host.Sleep(kPauseBeforeRetry);
+  }
+  throw Error(ErrorKind::kUnavailable, "{} is silent, or its disk fails", member.name());
+}
+
+Task<> FindCuts(Fleet fleet, const Errand& errand, CutPatience patience,
+                const HolderFailed& failed) {
+  const Semaphore::Permit turn = co_await errand.turns->Acquire();
   const pb::Blob& first = errand.segments.front()->segment->blob();
   Failover failover(first.name(), fleet.roster.Holders(first),
-                    {.stall = patience / 2, .silence = patience});
-  const auto ask = std::bind_front(AskHolder, fleet, std::cref(errand));
+                    {.stall = patience.if_well / 4, .silence = patience.if_well});
+  const auto ask = [&](const pb::Peer& holder, Duration timeout) {
+    return Race(fleet.host, AskHolder(fleet, errand, holder, timeout),
+                ThrowOnceUnwell(fleet, WorkerId(holder.id()), patience.if_unwell));
+  };
   if ((co_await Try(failover.Run(ask))).ok()) co_return;
   for (const Cuts* cuts : errand.segments) {
     for (const WorkerId holder : HoldersOf(first)) failed(*cuts->segment, holder);
@@ -81,7 +100,9 @@ std::vector<Errand> PlanErrands(std::span<Cuts> all) {
     const auto [entry, is_first] = latest.try_emplace({holders.begin(), holders.end()});
     size_t& index = entry->second;
     if (is_first || errands[index].cuts + cuts.records.size() > kCutsPerCall) {
-      errands.push_back({.earlier = is_first ? 0 : errands[index].earlier + 1});
+      errands.push_back(
+          is_first ? Errand{.turns = std::make_shared<Semaphore>(kCallsForEachHolder)}
+                   : Errand{.earlier = errands[index].earlier + 1, .turns = errands[index].turns});
       index = errands.size() - 1;
     }
     errands[index].segments.push_back(&cuts);
@@ -134,7 +155,7 @@ std::vector<pb::Shard> JoinSlices(std::span<const pb::Segment> segments, std::sp
 
 Task<std::optional<std::vector<pb::Shard>>> CutShards(Fleet fleet,
                                                       std::span<const pb::Segment> segments,
-                                                      uint64_t shards, Duration patience,
+                                                      uint64_t shards, CutPatience patience,
                                                       HolderFailed failed) {
   std::vector<Cuts> cuts;
   std::vector<Errand> errands;

@@ -16,11 +16,16 @@ namespace eshuf {
 
 using HolderFailed = std::function<void(const pb::Segment&, WorkerId holder)>;
 
-// No value if some segment's holders all failed, or were silent for `patience`. `failed` hears of
-// each that did.
+struct CutPatience {
+  Duration if_well;    // For so long a holder may get no further.
+  Duration if_unwell;  // So long a call may take if its holder is silent, or has a failing disk.
+};
+
+// No value if some segment's holders all failed, or outlasted the patience. `failed` hears of each
+// that did.
 Task<std::optional<std::vector<pb::Shard>>> CutShards(Fleet fleet,
                                                       std::span<const pb::Segment> segments,
-                                                      uint64_t shards, Duration patience,
+                                                      uint64_t shards, CutPatience patience,
                                                       HolderFailed failed);
 
 }  // namespace eshuf

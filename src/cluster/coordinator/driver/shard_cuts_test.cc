@@ -66,7 +66,8 @@ class ShardCuts : public testing::Test {
     const auto failed = [this](const pb::Segment& segment, WorkerId holder) {
       failures_.emplace_back(segment.blob().name(), holder);
     };
-    return cluster_.host->Run(CutShards(cluster_.fleet(), segments_, shards, 2s, failed));
+    return cluster_.host->Run(
+        CutShards(cluster_.fleet(), segments_, shards, {.if_well = 2s, .if_unwell = 2s}, failed));
   }
 
   void ExpectSlicesOfAllRecords(uint64_t count) {

@@ -68,7 +68,9 @@ class Shuffler {
 
   // Makes whatever segments are missing.
   Task<> Exchange() {
+    const Instant began = fleet_.host.Now();
     Result<std::vector<pb::Segment>> made = co_await Try(driver_.Run(*progress_));
+    exchange_time_ += fleet_.host.Now() - began;
     // After a conflict the tasks are another driver's.
     if (!made.ok() && !made.Is(ErrorKind::kConflict)) driver_.Release();
     segments_ = std::move(made.value());
@@ -121,8 +123,12 @@ class Shuffler {
       cut_patience_ = std::min(2 * patience, kCutPatienceMax);  // The next may be no quicker.
       driver_.DropHolder(CellsOf(segment), holder);
     };
-    shards_ =
-        co_await CutShards(fleet_, segments_, count, cut_patience_ + fleet_.roster.slack(), failed);
+    // To make a holder's segments again takes another reading of the input, so that is worth
+    // waiting.
+    const Duration least = cut_patience_ + fleet_.roster.slack();
+    const CutPatience patience{.if_well = (2 * least) + std::min(exchange_time_, kCutPatienceMax),
+                               .if_unwell = least};
+    shards_ = co_await CutShards(fleet_, segments_, count, patience, failed);
   }
 
   HolderFailed dropper() {
@@ -140,6 +146,7 @@ class Shuffler {
   std::vector<pb::Segment> segments_;
   std::optional<std::vector<pb::Shard>> shards_;
   Duration cut_patience_ = 2s;
+  Duration exchange_time_{};
 };
 
 // Makes the runs only for their reports. Workers keep what they are first told of an exchange, so

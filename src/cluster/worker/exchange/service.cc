@@ -140,10 +140,6 @@ class ExchangeService {
     sent.ThrowIfFailed();
   }
 
-  Task<pb::CutsOfSegments> Cut(const pb::CutSegments& request) {
-    return FindCuts(*worker_, request);
-  }
-
   Task<pb::Empty> Touch(const pb::TouchFiles& request) {
     const Semaphore::Permit turn =
         co_await Within(worker_->host, kTaskCallPatience, "other files", touching_.Acquire());
@@ -368,8 +364,9 @@ Task<> ServeExchange(WorkerContext& worker) {
   worker.server.Handle(service, &ExchangeService::Drop);
   worker.server.Handle(service, &ExchangeService::Survey);
   worker.server.Handle(service, &ExchangeService::Pull);
-  worker.server.Handle(service, &ExchangeService::Cut);
   worker.server.Handle(service, &ExchangeService::Touch);
+  SegmentCutter cutter(worker);
+  worker.server.Handle(cutter, &SegmentCutter::Cut);
   co_await service.DropForgotten();
 }
 

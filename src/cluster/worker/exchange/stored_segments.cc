@@ -3,6 +3,7 @@
 #include <span>
 
 #include "cluster/protocol/ids.h"
+#include "cluster/protocol/timing.h"
 #include "cluster/store/segment.h"
 #include "runtime/base/task_group.h"
 
@@ -11,10 +12,10 @@ namespace {
 
 // A failure must not cancel the others, since that would wait for the disk.
 Task<> FindCutsOfOne(WorkerContext& worker, const pb::CutSegment& request, pb::SegmentCuts& cuts,
-                     std::optional<Error>& failure) {
+                     std::function<void()> on_step, std::optional<Error>& failure) {
   const std::span records(request.records().data(), request.records().size());
   const Result<> found = co_await Try(worker.host.Offload([&] {
-    for (const SegmentCut& cut : CutSegment(worker.blobs, request.segment(), records)) {
+    for (const SegmentCut& cut : CutSegment(worker.blobs, request.segment(), records, on_step)) {
       cuts.add_offsets(cut.offset);
       cuts.add_crcs(cut.crc);
     }
@@ -39,16 +40,24 @@ void ListSegments(BlobStore& store, const pb::SurveyJob& request, pb::JobSurvey&
   if (!survey.segments().empty()) store.SyncNames(OwnerId(request.job()));
 }
 
-Task<pb::CutsOfSegments> FindCuts(WorkerContext& worker, const pb::CutSegments& request) {
+Task<> SegmentCutter::Cut(const pb::CutSegments& request, Caller caller) {
+  caller.Require(pb::Claims::CLUSTER, 0);
   pb::CutsOfSegments reply;
   std::optional<Error> failure;
-  co_await ForEach(worker.host, request.segments_size(), request.segments_size(),
-                   [&](size_t index) {
-                     return FindCutsOfOne(worker, request.segments(static_cast<int>(index)),
-                                          *reply.add_segments(), failure);
-                   });
+  const auto on_step = [steps = steps_] { ++*steps; };
+  TaskGroup cutting(worker_->host);
+  for (const pb::CutSegment& one : request.segments()) {
+    cutting.Spawn(FindCutsOfOne(*worker_, one, *reply.add_segments(), on_step, failure));
+  }
+  while (cutting.running() > 0) {
+    const uint64_t before = *steps_;
+    co_await WaitAtMost(worker_->host, cutting.Join(), kLateMargin);
+    if (failure || cutting.running() == 0 || *steps_ == before) continue;
+    const Result<> sent = co_await Try(caller.channel.SendSignOfLife());
+    if (!sent.ok()) failure = sent.error();
+  }
   if (failure) throw Error(*failure);
-  co_return reply;
+  co_await caller.channel.Send(reply);
 }
 
 }  // namespace eshuf
