@@ -70,6 +70,42 @@ TEST(FullDisks, RoomIsGatheredForALostSegmentThatFitsOnNoDisk) {
   }
 }
 
+// The epoch has 21 MB, which is more than any one disk.
+TEST(FullDisks, OneBlockIsRepeatedBeyondTheSizeOfADisk) {
+  const auto make_scenario = [](uint64_t seed) {
+    Scenario scenario = JobsOnDisks(seed, 1, std::vector<uint64_t>(8, 16'000'000));
+    scenario.datasets = {{.seed = seed, .records = 30, .record_bytes_max = 2000, .blocks = 1}};
+    scenario.jobs.front().repeats = {700'000};
+    return scenario;
+  };
+  EXPECT_EQ(ExpectAllToCommit(2, "job_gives_way", make_scenario), 0);
+}
+
+// Each epoch, sequel and rebuilt segment is compared with the definition of the order.
+TEST(FullDisks, SharingOutABlocksAppearancesChangesNoByte) {
+  const auto make_scenario = [](uint64_t seed) {
+    Scenario scenario = JobsOnDisks(seed, 1, std::vector<uint64_t>(5, 100'000'000));
+    scenario.datasets = {{.seed = seed, .records = 100, .record_bytes_max = 500, .blocks = 2},
+                         {.seed = ~seed, .records = 50, .record_bytes_max = 500, .blocks = 1}};
+    scenario.jobs = {{.datasets = {0, 1},
+                      .seed = "1",
+                      .epoch = seed % 3,
+                      .spare = false,
+                      .repeats = {48'500, 70'000},
+                      .holdout = seed % 3 == 0 ? 0U : 200U,
+                      .holdout_by_content = seed % 3 == 1,
+                      .excluded = seed % 2 * 100}};
+    if (seed > 6) {
+      scenario.jobs.front().consumed = {2300, 700};
+      scenario.jobs.front().stopped_at = 400;
+      scenario.jobs.front().sequel_repeats = {60'250, 50'000};
+    }
+    scenario.faults = {FaultNamed("machine_destroyed", Moment::kCommitApplied, seed)};
+    return scenario;
+  };
+  EXPECT_GT(ExpectAllToCommit(12, "rebuild_done", make_scenario), 0);
+}
+
 // The six machines that are left hold the dataset, 31 epochs and little more. The runs of all jobs
 // at once would take half as much again.
 TEST(FullDisks, ABurstOfJobsAfterTwoMachinesAreLost) {

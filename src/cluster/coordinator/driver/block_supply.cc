@@ -181,10 +181,12 @@ std::string BlockSupply::Explain(uint32_t slot, BlockState state,
 Task<> BlockSupply::Search(std::vector<uint32_t> slots) {
   const std::vector<uint32_t> readable = co_await slots_->Rediscover(fleet_, slots);
   std::map<uint32_t, std::vector<uint32_t>> missing;  // By dataset.
+  std::vector<bool> is_missing(slots_->size());
   for (auto next = readable.begin(); const uint32_t slot : slots) {
     if (next != readable.end() && *next == slot) {
       doubted_.erase(*next++);
-    } else {
+    } else if (const uint32_t block = slots_->FirstOfItsBlock(slot); !is_missing[block]) {
+      is_missing[block] = true;
       missing[slots_->dataset(slot)].push_back(slots_->index(slot));
     }
   }

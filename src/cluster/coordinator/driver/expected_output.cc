@@ -21,10 +21,10 @@ void ExpectedOutput::AddSource(const pb::Mixture& mix, const Digest& stored,
   source.decoded_bytes = AppearancesMax(repeat) * decoded_bytes;
 }
 
-void ExpectedOutput::AddBlock(size_t source, const pb::Appearances& appearances) {
-  sources_[source].digest.Merge(FromMessage(appearances.digest()));
+void ExpectedOutput::AddSlot(size_t source, const pb::Appearances& appearances, uint64_t shift) {
+  sources_[source].digest.Merge(FromMessage(appearances.digest()), shift);
   sources_[source].decoded_bytes += appearances.decoded_bytes();
-  sources_[source].exclusions_unreported -= appearances.excluded();
+  if (shift == 0) sources_[source].exclusions_unreported -= appearances.excluded();
 }
 
 std::vector<pb::Amount> ExpectedOutput::Amounts() const {

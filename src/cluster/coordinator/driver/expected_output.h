@@ -20,8 +20,9 @@ class ExpectedOutput {
   // Adds the next source. Both sizes are of all of it, and its digest is numbered from 0.
   void AddSource(const pb::Mixture& mix, const Digest& stored, uint64_t decoded_bytes);
 
-  // Once for each block of each source that is not taken whole.
-  void AddBlock(size_t source, const pb::Appearances& appearances);
+  // Once for each slot of each source that is not taken whole. Its records' numbers are `shift`
+  // above those of the block's first slot.
+  void AddSlot(size_t source, const pb::Appearances& appearances, uint64_t shift);
 
   // What the epoch has of each source.
   [[nodiscard]] std::vector<pb::Amount> Amounts() const;

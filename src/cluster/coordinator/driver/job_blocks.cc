@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/job_blocks.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "cluster/coordinator/fleet/seek_each.h"
@@ -12,13 +13,21 @@
 #include "records/order/mixture.h"
 
 namespace eshuf {
+namespace {
+
+// Each slot reads its block anew. With so many of a full block, it has a third of a worker's
+// memory.
+constexpr uint64_t kSlotAppearancesMin = 16;
+
+}  // namespace
 
 Task<JobBlocks> JobBlocks::Of(Host& host,
                               std::vector<std::shared_ptr<const PackedDataset>> datasets,
-                              pb::Mixture mix, const NumberSets& long_lists) {
+                              pb::Mixture mix, const NumberSets& long_lists, uint32_t cells) {
   CHECK(datasets.size() <= UINT16_MAX);
   JobBlocks blocks(std::move(datasets), std::move(mix));
   blocks.excluded_ = ExcludedOf(blocks.mix_, long_lists);
+  blocks.ShareOutAppearances(cells);
   const HomePlaces places = co_await blocks.FindHomes(host);
   for (uint32_t dataset = 0; dataset < blocks.datasets_.size(); ++dataset) {
     co_await blocks.AddDataset(host, dataset, places);
@@ -31,12 +40,56 @@ Task<JobBlocks> JobBlocks::Of(Host& host,
   co_return blocks;
 }
 
+// A slot may be as large as a cell. The sizes are decoded ones, since recoding changes the others.
+void JobBlocks::ShareOutAppearances(uint32_t cells) {
+  std::vector<double> bytes;
+  bytes.reserve(datasets_.size());
+  for (const auto& dataset : datasets_) {
+    bytes.push_back(MeanAppearances(mix_, NetRepeatOf(mix_, bytes.size())) *
+                    static_cast<double>(dataset->decoded_digest().bytes));
+  }
+  const double cell_bytes = std::accumulate(bytes.begin(), bytes.end(), 1.0) / cells;
+  for (size_t dataset = 0; dataset < datasets_.size(); ++dataset) {
+    const auto cells_filled = static_cast<uint64_t>(bytes[dataset] / cell_bytes);
+    const uint64_t slots = 1 + (cells_filled / std::max<uint64_t>(datasets_[dataset]->size(), 1));
+    slot_appearances_.push_back(
+        std::max(DivideUp(AppearancesMax(RepeatOf(mix_, dataset)), slots), kSlotAppearancesMin));
+  }
+}
+
+uint64_t JobBlocks::SlotsForEachBlock(uint32_t dataset) const {
+  const uint64_t appearances = std::max<uint64_t>(AppearancesMax(RepeatOf(mix_, dataset)), 1);
+  return DivideUp(appearances, slot_appearances_[dataset]);
+}
+
+uint32_t JobBlocks::FirstOfItsBlock(uint32_t slot) const {
+  const uint32_t source = dataset(slot);
+  const uint64_t numbers = slot_appearances_[source] * datasets_[source]->stored_digest().records;
+  return slot -
+         ((slots_[slot].first_number - first_numbers_[source]) / std::max<uint64_t>(numbers, 1));
+}
+
+uint64_t JobBlocks::AppearancesBefore(uint32_t slot) const {
+  return (slot - FirstOfItsBlock(slot)) * slot_appearances_[dataset(slot)];
+}
+
+uint64_t JobBlocks::RepeatAfter(uint32_t dataset, uint64_t appearances) const {
+  return std::min(RepeatOf(mix_, dataset) - (appearances * kBillion),
+                  slot_appearances_[dataset] * kBillion);
+}
+
+uint64_t JobBlocks::first_number(uint32_t slot) const {
+  const uint64_t records = datasets_[dataset(slot)]->stored_digest().records;
+  return slots_[slot].first_number - (AppearancesBefore(slot) * records);
+}
+
 // Makes room for the slots. Those of each home are empty as yet.
 Task<JobBlocks::HomePlaces> JobBlocks::FindHomes(Host& host) {
   boost::unordered_flat_map<uint64_t, uint32_t> counts;
-  for (const auto& dataset : datasets_) {
+  for (uint32_t place = 0; const auto& dataset : datasets_) {
+    const uint64_t each = SlotsForEachBlock(place++);
     co_await OffloadInSteps(host, dataset->size(), [&](size_t begin, size_t end) {
-      for (size_t index = begin; index < end; ++index) ++counts[dataset->home(index)];
+      for (size_t index = begin; index < end; ++index) counts[dataset->home(index)] += each;
     });
   }
   HomePlaces places;
@@ -61,17 +114,21 @@ Task<> JobBlocks::AddDataset(Host& host, uint32_t dataset, const HomePlaces& pla
   };
   format_bytes_.push_back(blocks.rest().format().ByteSizeLong());
   uint64_t number = first_numbers_.back();
-  const auto slot_of = [&](uint32_t index) {
-    const BlockFigures block = blocks.facts(index);
+  const Digest& digest = blocks.stored_digest();
+  const uint64_t slots_each = SlotsForEachBlock(dataset);
+  const auto slot_of = [&](uint32_t index, const BlockFigures& block, uint64_t before) {
+    const uint64_t own_repeat = RepeatAfter(dataset, before);
+    const double times = slots_each == 1 ? appearances
+                                         : appearances * static_cast<double>(own_repeat) /
+                                               static_cast<double>(repeat);
     const uint64_t records = block.stored.records;
     const uint64_t partition_bytes = block.in_place
                                          ? PartitionBytesFor(blocks.item(index))
                                          : PartitionBytesFor(records, block.stored.bytes);
     return Slot{
-        .first_number = std::exchange(number, number + records),
-        .bytes =
-            estimate(static_cast<uint64_t>(appearances * static_cast<double>(block.blob_bytes))),
-        .partition_bytes = estimate(partition_bytes + PartitionBytesForRepeat(records, repeat)),
+        .first_number = number + (before * digest.records),
+        .bytes = estimate(static_cast<uint64_t>(times * static_cast<double>(block.blob_bytes))),
+        .partition_bytes = estimate(partition_bytes + PartitionBytesForRepeat(records, own_repeat)),
         .index = index,
         .dataset = static_cast<uint16_t>(dataset),
         .in_place = block.in_place};
@@ -79,10 +136,14 @@ Task<> JobBlocks::AddDataset(Host& host, uint32_t dataset, const HomePlaces& pla
   co_await OffloadInSteps(host, blocks.size(), [&](size_t begin, size_t end) {
     for (size_t index = begin; index < end; ++index) {
       const BlockPlace place = blocks.place(index);
-      AddSlot(slot_of(index), place.holders, homes_[places.at(place.home)]);
+      const BlockFigures block = blocks.facts(index);
+      for (uint64_t part = 0; part < slots_each; ++part) {
+        AddSlot(slot_of(index, block, part * slot_appearances_[dataset]), place.holders,
+                homes_[places.at(place.home)]);
+      }
+      number += block.stored.records;
     }
   });
-  const Digest& digest = blocks.stored_digest();
   first_numbers_.push_back(first_numbers_.back() + (AppearancesMax(repeat) * digest.records));
   expected_.AddSource(mix_, digest, blocks.decoded_digest().bytes);
   const pb::Amount likely = LikelyAmount(mix_, dataset, AmountOf(digest.records, digest.bytes));
@@ -128,14 +189,16 @@ void JobBlocks::AskForWitnesses() {
   if (mix_.sources().empty()) return;
   for (size_t dataset = 0; dataset < datasets_.size(); ++dataset) {
     witnessed_[dataset] = !IsTakenWhole(mix_, dataset);
-    if (witnessed_[dataset]) reports_missing_ += datasets_[dataset]->size();
+    if (witnessed_[dataset])
+      reports_missing_ += datasets_[dataset]->size() * SlotsForEachBlock(dataset);
   }
 }
 
 void JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
   if (witnessed()) return;
   int next = 0;
-  for (Slot& slot : std::span(slots_).subspan(range.begin, range.size())) {
+  for (uint32_t place = range.begin; place < range.end; ++place) {
+    Slot& slot = slots_[place];
     if (!witnessed_[slot.dataset]) continue;
     if (next == status.appearances_size()) {
       throw Error(ErrorKind::kInvalid, "a worker's eshuf is too old for mixtures");
@@ -144,12 +207,12 @@ void JobBlocks::NoteAppearances(SlotRange range, const pb::TaskStatus& status) {
     if (slot.reported) continue;
     slot.reported = true;
     --reports_missing_;
-    expected_.AddBlock(slot.dataset, appearances);
+    expected_.AddSlot(slot.dataset, appearances, slot.first_number - first_number(place));
   }
 }
 
 JobBlocks::Holders JobBlocks::holders(uint32_t slot) const {
-  if (const auto found = rediscovered_.find(slot); found != rediscovered_.end()) {
+  if (const auto found = rediscovered_.find(FirstOfItsBlock(slot)); found != rediscovered_.end()) {
     return found->second;
   }
   return datasets_[dataset(slot)]->place(index(slot)).holders;
@@ -172,13 +235,16 @@ pb::AwaitedInput JobBlocks::Awaited(uint32_t slot, const std::string& what) cons
   return awaited;
 }
 
+// To a worker, the later appearances of a block are those of an epoch that starts so much later.
 void JobBlocks::DescribeMixed(uint32_t slot, pb::BlockSource& source) const {
   const uint32_t dataset = slots_[slot].dataset;
   pb::MixedBlock& mixed = *source.mutable_mixed();
-  mixed.set_repeat(RepeatOf(mix_, dataset));
+  const uint64_t before = AppearancesBefore(slot);
+  mixed.set_repeat(RepeatAfter(dataset, before));
   mixed.set_source_records(mix_.sources(static_cast<int>(dataset)).records());
   mixed.set_first_index(first_number(slot) - first_numbers_[dataset]);
-  if (HasStarts(mix_)) mixed.set_start(mix_.sources(static_cast<int>(dataset)).start());
+  if (HasStarts(mix_))
+    mixed.set_start(mix_.sources(static_cast<int>(dataset)).start() + (before * kBillion));
   mixed.set_excluded(excluded_[dataset].PackedAround(
       mixed.first_index(), mixed.first_index() + source.block().digest().records()));
   *mixed.mutable_stops() = mix_.sources(static_cast<int>(dataset)).stops();
@@ -197,7 +263,7 @@ std::string JobBlocks::Describe(const Roster& roster, SlotRange range, WorkerId 
     const PackedDataset& blocks = *datasets_[dataset(slot)];
     blocks.Read(index(slot), *described_.mutable_block());
     described_.mutable_block()->mutable_blob()->clear_holders();
-    described_.set_first_number(first_number(slot));
+    described_.set_first_number(slots_[slot].first_number);
     if (!mix_.sources().empty()) DescribeMixed(slot, described_);
     described_.clear_format();
     if (in_place(slot)) *described_.mutable_format() = blocks.rest().format();
@@ -218,10 +284,13 @@ pb::Blob JobBlocks::BlobOf(uint32_t slot) const {
 
 Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, const std::vector<uint32_t>& slots) {
   std::map<uint32_t, std::vector<uint32_t>> by_dataset;
-  for (const uint32_t slot : slots) {
-    if (!in_place(slot)) by_dataset[dataset(slot)].push_back(slot);
-  }
   std::vector<bool> is_missing(size());
+  for (const uint32_t slot : slots) {
+    const uint32_t first = FirstOfItsBlock(slot);
+    if (in_place(first) || is_missing[first]) continue;
+    is_missing[first] = true;
+    by_dataset[dataset(first)].push_back(first);
+  }
   std::vector<std::pair<uint32_t, Holders>> moved;
   for (const auto& [dataset, sought] : by_dataset) {
     const auto note = [&](size_t number, const Copies& copies) {
@@ -243,7 +312,7 @@ Task<std::vector<uint32_t>> JobBlocks::Rediscover(Fleet fleet, const std::vector
     rediscovered_[slot] = std::move(known);
   }
   std::vector<uint32_t> readable = slots;
-  std::erase_if(readable, [&](uint32_t slot) -> bool { return is_missing[slot]; });
+  std::erase_if(readable, [&](uint32_t slot) -> bool { return is_missing[FirstOfItsBlock(slot)]; });
   co_return readable;
 }
 

@@ -1,6 +1,9 @@
 // A job's blocks in their fixed order, and who holds them.
 // The order groups blocks by their home, so that a worker's blocks are a few ranges of slots, and
 // it depends only on what never changes in a dataset, so that every driver finds the same.
+//
+// A run cannot be smaller than a slot, and must fit on one disk. So a block that is repeated often
+// has several slots in a row, each for some of its appearances.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -35,9 +38,9 @@ class JobBlocks {
     bool holds_all = true;  // As last known.
   };
 
-  // A `mix` without sources takes each dataset once.
+  // A `mix` without sources takes each dataset once. The slots also depend on the job's `cells`.
   static Task<JobBlocks> Of(Host& host, std::vector<std::shared_ptr<const PackedDataset>> datasets,
-                            pb::Mixture mix, const NumberSets& long_lists);
+                            pb::Mixture mix, const NumberSets& long_lists, uint32_t cells);
 
   [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(slots_.size()); }
   [[nodiscard]] const std::vector<Home>& homes() const { return homes_; }
@@ -66,8 +69,9 @@ class JobBlocks {
   [[nodiscard]] uint32_t dataset(uint32_t slot) const { return slots_[slot].dataset; }
   [[nodiscard]] uint32_t index(uint32_t slot) const { return slots_[slot].index; }
   [[nodiscard]] WorkerId home(uint32_t slot) const { return HomeOf(slot).worker; }
-  [[nodiscard]] uint64_t first_number(uint32_t slot) const { return slots_[slot].first_number; }
-  [[nodiscard]] Holders holders(uint32_t slot) const;  // As last known.
+  [[nodiscard]] uint64_t first_number(uint32_t slot) const;  // In the block's first appearance.
+  [[nodiscard]] Holders holders(uint32_t slot) const;        // As last known.
+  [[nodiscard]] uint32_t FirstOfItsBlock(uint32_t slot) const;
 
   // The path of the file from which the block's first record came.
   [[nodiscard]] std::string FileOf(uint32_t slot) const;
@@ -96,7 +100,7 @@ class JobBlocks {
  private:
   // What planning reads of every block, several times. A job can have tens of millions.
   struct Slot {
-    uint64_t first_number;
+    uint64_t first_number;  // In the first of its own appearances.
     uint32_t bytes;
     uint32_t partition_bytes;  // The memory that it takes in a partition task.
     uint32_t index;            // In its dataset.
@@ -110,6 +114,10 @@ class JobBlocks {
   JobBlocks(std::vector<std::shared_ptr<const PackedDataset>> datasets, pb::Mixture mix)
       : datasets_(std::move(datasets)), mix_(std::move(mix)), witnessed_(datasets_.size()) {}
 
+  void ShareOutAppearances(uint32_t cells);
+  [[nodiscard]] uint64_t SlotsForEachBlock(uint32_t dataset) const;
+  [[nodiscard]] uint64_t AppearancesBefore(uint32_t slot) const;  // In the block's earlier slots.
+  [[nodiscard]] uint64_t RepeatAfter(uint32_t dataset, uint64_t appearances) const;  // Of a slot.
   Task<HomePlaces> FindHomes(Host& host);
   Task<> AddDataset(Host& host, uint32_t dataset, const HomePlaces& places);
   void AddSlot(const Slot& slot, const Holders& holders, Home& home);
@@ -118,7 +126,8 @@ class JobBlocks {
   void DescribeMixed(uint32_t slot, pb::BlockSource& source) const;
 
   std::vector<std::shared_ptr<const PackedDataset>> datasets_;
-  std::vector<uint64_t> format_bytes_;  // By dataset.
+  std::vector<uint64_t> format_bytes_;      // By dataset.
+  std::vector<uint64_t> slot_appearances_;  // By dataset: the most that one slot has.
   std::vector<Slot> slots_;
   std::vector<Home> homes_;
   pb::Mixture mix_;

@@ -13,7 +13,8 @@
 namespace eshuf {
 
 Task<Plan> MakePlan(Fleet fleet, const ShuffleSpec& spec, ShuffleProgress& progress) {
-  JobBlocks slots = co_await JobBlocks::Of(fleet.host, spec.datasets, spec.mix, spec.long_lists);
+  JobBlocks slots =
+      co_await JobBlocks::Of(fleet.host, spec.datasets, spec.mix, spec.long_lists, spec.cells);
   while (fleet.roster.Usable().empty()) {
     progress.waiting_for = "a live worker";
     co_await fleet.roster.changed().Wait();

@@ -34,7 +34,7 @@ JobBlocks BlocksOn(TestFleet& cluster, uint32_t copies) {
     block.set_home(block.blob().holders(0));
   }
   const auto packed = std::make_shared<const PackedDataset>(std::move(dataset));
-  return cluster.host->Run(JobBlocks::Of(*cluster.host, {packed}, {}, {}));
+  return cluster.host->Run(JobBlocks::Of(*cluster.host, {packed}, {}, {}, 1));
 }
 
 pb::ExchangeJob Job() {
