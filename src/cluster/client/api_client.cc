@@ -30,6 +30,12 @@ bool IsWorthRepeating(const HttpResponse& response) {
          (response.status == 429 && response.headers.contains("ratelimit-limit"));
 }
 
+// One coordinator's certificate says nothing about the others'. `distrusted` counts such in a row.
+bool IsPassedOver(const Result<HttpResponse>& answer, size_t addresses, size_t& distrusted) {
+  distrusted = answer.Is(ErrorKind::kDenied) ? distrusted + 1 : 0;
+  return answer.Is(ErrorKind::kUnavailable) || (distrusted > 0 && distrusted < addresses);
+}
+
 }  // namespace
 
 ApiClient::ApiClient(Host& host, ApiOptions options)
@@ -100,7 +106,7 @@ Task<HttpResponse> ApiClient::Repeat(HttpRequest request, Duration patience, Pat
   const Instant began = host_->Now();
   Backoff pauses(25ms, 1s);
   bool timed_out = false;
-  size_t distrusted = 0;  // Addresses in a row.
+  size_t distrusted = 0;
   bool told = reader != nullptr || !options_.on_delay;
   const uint64_t id = request.method == "GET" ? 0 : host_->Random();
   for (size_t tries = 1;; ++tries) {
@@ -110,10 +116,7 @@ Task<HttpResponse> ApiClient::Repeat(HttpRequest request, Duration patience, Pat
     const size_t asked = favourite_;
     const Instant sent = host_->Now();
     Result<HttpResponse> answer = co_await Try(http_.Send(options_.urls[asked], request, patience));
-    // One coordinator's certificate says nothing about the others'.
-    distrusted = answer.Is(ErrorKind::kDenied) ? distrusted + 1 : 0;
-    const bool passed_over =
-        answer.Is(ErrorKind::kUnavailable) || (distrusted > 0 && distrusted < options_.urls.size());
+    const bool passed_over = IsPassedOver(answer, options_.urls.size(), distrusted);
     if (!passed_over && Accept(answer.value(), asked, reader)) co_return std::move(answer.value());
     const Error failure = answer.ok() ? ErrorOf(answer.value()) : answer.error();
     timed_out = timed_out || host_->Now() - sent >= patience;
