@@ -13,3 +13,9 @@ replacing Fabric's class would help. The manual's recipe now leaves the wrapper 
 need. The loader's state is right either way.
 
 **Test.** `test_fabrics_wrapper_ends_any_loaders_loop_at_an_error`.
+
+## Later
+
+A review (by a model) counted this as a bug. The next loop over any loader now raises an error, unless a state was loaded in between. Its test is
+`test_a_loop_that_fabrics_wrapper_ended_at_an_error_is_reported_by_the_next`. A program's last loop still ends short, which
+`tests/open/test_open_loaders.py` shows.

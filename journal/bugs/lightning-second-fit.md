@@ -12,3 +12,9 @@ break programs that work. With `ckpt_path` it is a resume, and right.
 
 **Test.** `test_a_second_fit_leaves_out_the_rest_of_an_epoch_with_any_loader`.
 `test_lightning_saves_the_place_of_its_latest_fit` tests the safe way.
+
+## Later
+
+A review (by a model) counted this as a bug. A second `fit` now resumes from the callback's place in memory. If it was given other data and
+reloads no loaders, it begins the next epoch as before. If it reloads and gets another epoch, it raises an error, since a `train_dataloader`
+that takes the next of a series would lose the rest. The tests are those named `test_a_second_fit_*`.

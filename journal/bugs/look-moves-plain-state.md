@@ -16,3 +16,10 @@ earlier look's iterator is kept. To go back to the older loop would mend the fir
 and asked for the count of six.
 
 **Cost.** The error comes after the save, so that checkpoint has the look's position.
+
+## Later
+
+A review (by a model) counted this as a bug, and found that a look after `load_state_dict` made the loop repeat the epoch. The two cases above
+do differ: a look has given one batch. So a look that has ended hands the place back, and while one is kept, the save itself is refused. A
+loaded state lasts until a loop's second batch. Where a look could also be a pass of one step, the next loop is refused, which such a
+program avoids by numbering its passes. The tests are those named `test_a_look_*`, and `tests/trainers/test_combinations.py`.

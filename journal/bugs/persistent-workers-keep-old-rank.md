@@ -15,3 +15,9 @@ from the start, and under Slurm or MPI the first loop is refused.
 
 **Test.** `test_the_persistent_workers_of_an_epoch_loader_follow_a_new_rank`.
 `test_plain_persistent_workers_see_no_later_process_group_with_any_dataset` shows that the rest is PyTorch's way.
+
+## Later
+
+A review (by a model) counted this as a bug. That no code of eshuf runs in the rank's process was a choice: a thread there now answers the
+workers before each loop, and one whose rank has changed raises an error. That costs a thread and a local socket. The test is
+`test_other_persistent_workers_refuse_to_read_for_an_old_rank`.

@@ -32,3 +32,9 @@ a save at each epoch's end, and the second those of that loop with an evaluation
 state from after a loop would close that with less code, but it would stop the common program at its resume to protect a rare one. Its test is in `tests/open/`, and is expected to fail.
 
 **Tests.** Those from `test_numbered_passes_resume_with_the_next_one` on, in `tests/trainers/test_resume_matrix.py`.
+
+## Later
+
+A second pass by a new loader is now refused at its second batch, unless it runs under `torch.no_grad()` or has a number. An `EpochLoader` also
+refuses an unnumbered second pass outside `epochs`, where only the resume did. A run that dies between its first save and its second pass is still
+open. Both of its runs make exactly the calls of the manual's loop, which must get the empty pass, so no loader can serve both.

@@ -1,4 +1,4 @@
-"""Has the ranks that divide a dataset compare what they read. See docs/internals/trainers.md.
+"""Has the ranks that divide a dataset compare their loops. See docs/internals/trainers.md.
 
 The process group's store keeps what the first rank said, so no rank waits for another.
 """
@@ -6,19 +6,35 @@ The process group's store keeps what the first rank said, so no rank waits for a
 import contextlib
 import hashlib
 import os
+import threading
+import time
 import weakref
-from collections import Counter
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from eshuf.world import process_group, store_of_ranks
 
 
 class Claim(NamedTuple):
-    """The n-th different `answer` to a `question` must be the same for all ranks that give one."""
+    """What a loop reads."""
 
-    question: str
-    answer: str
+    answer: str  # All ranks must give the same.
     words: str  # For an error's message.
+    start: int
+
+
+@dataclass
+class Turn:
+    """How many loops a rank has begun. A loop that resumes the one before it counts apart, since
+    a rank may do that alone after a failed read."""
+
+    passes: int = 0
+    resumes: int | None = 0  # In that pass. Unknown, if other ranks may have made fewer.
+    answer: str = ""
+    has_failed: bool = False  # The latest read.
+    unproved: int = 0  # Loops since, which may have been looks.
 
 
 class _Membership:
@@ -26,64 +42,87 @@ class _Membership:
 
     def __init__(self, group: Any) -> None:  # noqa: ANN401
         self.group, self.process = weakref.ref(group), os.getpid()
-        self.faults: dict[tuple[str, str], str | None] = {}  # Of each question and answer.
-        self._prefix: str | None = None
-        self._answers = Counter[str]()
+        self.turns = defaultdict[str, Turn](Turn)
+        self._rank, self._rounds = group.rank(), f"eshuf/{group.size()}/round"
+        self._round: str | None = None
+        self._joining = threading.Lock()
 
-    def compare(self, claim: Claim) -> str | None:
-        """Says how another rank differs, if one does."""
-        group: Any = self.group()
-        store = store_of_ranks()
-        self._prefix = self._prefix or _join(store, group.rank(), group.size())
-        self._answers[claim.question] += 1
-        question = hashlib.sha256(claim.question.encode()).hexdigest()
-        key = f"{self._prefix}/{question}/{self._answers[claim.question]}"
-        own = f"rank {group.rank()} {claim.words}"
-        first = store.compare_set(key, "", f"{claim.answer}\n{own}").decode()
-        answer, _, theirs = first.partition("\n")
-        return None if answer == claim.answer else f"{theirs}, and {own}"
+    def compare(self, question: str, answer: str, words: str) -> None:
+        own, first = f"rank {self._rank} {words}", answer
+        with contextlib.suppress(RuntimeError):  # The store ends with rank 0, which may be done.
+            store = store_of_ranks()
+            key = f"{self._join(store)}/{hashlib.sha256(question.encode()).hexdigest()}"
+            first = store.compare_set(key, "", f"{answer}\n{own}").decode()
+        theirs, _, their_words = first.partition("\n")
+        if theirs != answer:
+            raise ValueError(
+                f"{their_words}, and {own}. That would lose and repeat records: have all ranks "
+                "make the same loops in the same order, with the same datasets, seed, epoch, batch "
+                "size, tail and state, and give each its own rank. If they do not divide one "
+                "dataset, give each the `group` that does, or rank=0 and ranks=1"
+            )
+
+    def _join(self, store: Any) -> str:  # noqa: ANN401
+        """A prefix for this run's keys. torchrun keeps its store when it restarts the ranks, so
+        each run has a round, which is named by the time when it began. A rank begins another if
+        it finds its number taken, or the round older than its process. The others follow."""
+        with self._joining:
+            found = store.compare_set(self._rounds, "", str(time.time())).decode()
+            while found != self._round:
+                is_old = self._round is None and float(found) < _restarted_at()
+                if is_old or store.add(f"{self._rounds}/{found}/rank/{self._rank}", 1) > 1:
+                    found = store.compare_set(self._rounds, found, str(time.time())).decode()
+                else:
+                    self._round = found
+        return f"{self._rounds}/{found}"
 
 
-def _join(store: Any, rank: int, ranks: int) -> str:  # noqa: ANN401
-    """A prefix for this run's keys. torchrun keeps its store when it restarts the ranks, so a rank
-    that finds its number taken begins a new round."""
-    key = f"eshuf/{ranks}/round"
-    store.compare_set(key, "", "0")
-    number = store.add(key, 0)
-    while store.add(f"{key}/{number}/rank/{rank}", 1) > 1:
-        number = int(store.compare_set(key, str(number), str(number + 1)))
-    return f"{key}/{number}"
+def _restarted_at() -> float:
+    """When torchrun started this process, which was after it had ended all of the last run."""
+    status = Path("/proc/self/stat")
+    if "TORCHELASTIC_RUN_ID" not in os.environ or not status.exists():
+        return 0
+    ticks = int(status.read_text().rpartition(")")[2].split()[19])  # Since the machine's start.
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
 
 
 _membership: _Membership | None = None
 
 
-def agree(claim: Claim) -> None:
-    """Raises ValueError if another rank has claimed otherwise."""
+def agree(question: str, answer: str, words: str) -> None:
+    """Raises ValueError if another rank has answered otherwise."""
+    if membership := _current():
+        membership.compare(question, answer, words)
+
+
+def agree_on_loop(loops: str, claim: Claim) -> None:
+    """Raises ValueError if another rank's next loop among these `loops` was another."""
     if (membership := _current()) is None:
         return
-    faults = membership.faults
-    # A fork shares its parent's connection to the store.
-    if claim[:2] not in faults and membership.process == os.getpid():
-        faults[claim[:2]] = None
-        # The store ends with rank 0, which may have finished. MPI's groups have none.
-        with contextlib.suppress(RuntimeError):
-            faults[claim[:2]] = membership.compare(claim)
-    if fault := faults.get(claim[:2]):
-        raise ValueError(
-            f"{fault}. That would lose and repeat records: give all ranks the same datasets, seed, "
-            "epoch, batch size and state, and each its own rank. If they do not divide one "
-            "dataset, give each the `group` that does, or rank=0 and ranks=1"
-        )
+    turn = membership.turns[loops]
+    after = Turn(turn.passes + 1, 0, claim.answer)
+    if claim.start and claim.answer == turn.answer:
+        resumes = None if turn.has_failed or turn.resumes is None else turn.resumes + 1
+        after = Turn(turn.passes, resumes, claim.answer)
+    membership.turns[loops] = after
+    if None not in (turn.resumes, after.resumes):
+        question = f"{loops} {turn.passes} {turn.resumes}"
+        agree(question, claim.answer, claim.words)
+        agree(f"{question} start", str(claim.start), f"begins after {claim.start} records")
+
+
+def turn_of(loops: str) -> Turn:
+    return membership.turns[loops] if (membership := _current()) else Turn()
 
 
 def _current() -> _Membership | None:
+    """None in a fork too, which shares its parent's connection to the store."""
     global _membership
     if (group := process_group()) is None:
         return None
     if _membership is None or _membership.group() is not group:
         _membership = _Membership(group)
-    return _membership
+    return _membership if _membership.process == os.getpid() else None
 
 
 os.register_at_fork(before=_current)  # So that a fork knows that the group is not its own.

@@ -1,23 +1,17 @@
 """One rank's batches of an epoch. They depend on nothing but positions, so any can come first."""
 
 from collections.abc import Iterator, Mapping
-from typing import Any, Literal, NotRequired, TypedDict, get_args
+from dataclasses import replace
+from typing import Any, Literal, get_args
 
-from eshuf.agreement import Claim, agree
-from eshuf.match import Match
+from eshuf.comparison import Comparison
 from eshuf.never_short import NeverShort
+from eshuf.place import Place, State
 from eshuf.runs import Runs
 from eshuf.samples import Batch, Samples
-from eshuf.world import Place, members_of, place_in_environment, place_in_process_group
+from eshuf.world import Rank, lacks_store, members_of, place_in_environment, place_in_process_group
 
 Tail = Literal["drop", "pad", "short"]
-
-
-class State(TypedDict):
-    manifest: str  # Its SHA-256.
-    order: NotRequired[str]  # The epoch's, which also fits other numbers of shards.
-    consumed: int  # Records, by all ranks together.
-    match: NotRequired[Match]
 
 
 class Batches:
@@ -51,40 +45,18 @@ class Batches:
             if rank is not None:
                 raise ValueError("give a group or rank and ranks, not both")
             rank, ranks = group.rank(), group.size()
-        self._members = None if group is None else members_of(group)
+        self.members = None if group is None else members_of(group)
         self.epoch, self.global_batch_size, self.tail = epoch, global_batch_size, tail
-        self._given = None if rank is None or ranks is None else Place(rank, ranks)
-        self._inherited: Place | None = None
-        self._checked(self._given or Place(0, 1))
+        self._given = None if rank is None or ranks is None else Rank(rank, ranks)
+        self._inherited: Rank | None = None
+        self._checked(self._given or Rank(0, 1))
         _ = epoch.order  # It may take a request, which `state` must not wait for.
 
     def __getstate__(self) -> dict[str, Any]:
         """A spawned loader worker is in no process group, so it is told its parent's place."""
         return self.__dict__ | {"_inherited": place_in_process_group() or self._inherited}
 
-    def compare_at(self, start: int, number: int, *, with_start: bool = True) -> None:
-        """Raises ValueError if other ranks read otherwise. Call it before a loop from `start` gives
-        the batch with this number, or ends. One rank may take a first batch alone."""
-        begins = number == 1 or number == self.count(start) == 0
-        if not begins or self.place().ranks == 1:
-            return
-        self.compare_epoch("loop")
-        if with_start:
-            question = f"start {self.epoch.order} {self._members}"
-            agree(Claim(question, str(start), f"begins after {start} records"))
-
-    def compare_epoch(self, occasion: str) -> None:
-        if (group := place_in_process_group()) is None or self.place().ranks == 1:
-            return
-        size, (rank, ranks), members = self.global_batch_size, self.place(), self._members
-        for dataset, order, words in self.epoch.claims():
-            question = f"{occasion} {dataset} {members}"
-            agree(Claim(question, f"{order} {size}", f"has {words} in batches of {size}"))
-        if members is None and ranks == group.ranks:  # Each process has a slice of its own.
-            question = f"slice {rank} {self.epoch.order}"
-            agree(Claim(question, str(group.rank), f"reads the slices of rank {rank}"))
-
-    def place(self) -> Place:
+    def rank(self) -> Rank:
         in_group = place_in_process_group() or self._inherited
         place = self._checked(self._given or in_group or place_in_environment())
         if place.ranks > 1 and not in_group and self.epoch.is_own_match:
@@ -93,9 +65,14 @@ class Batches:
                 "they cannot compare: initialize torch.distributed before the loop, or give all "
                 "ranks one list of names, or one `match`"
             )
+        if place.ranks > 1 and (self.members or not self._given) and lacks_store():
+            raise ValueError(
+                "MPI's process group has no store, so its ranks cannot compare what they read: use "
+                "gloo or NCCL, or give rank and ranks, and the same epoch and state, to each"
+            )
         return place
 
-    def _checked(self, place: Place) -> Place:
+    def _checked(self, place: Rank) -> Rank:
         if not 0 <= place.rank < place.ranks:
             raise ValueError(f"there is no rank {place.rank} among {place.ranks}")
         if self.global_batch_size < place.ranks:
@@ -109,45 +86,52 @@ class Batches:
         full, rest = divmod(max(0, len(self.epoch) - consumed), self.global_batch_size)
         return full + (rest > 0 and self.tail != "drop")
 
+    def named(self, place: Place) -> Place:
+        """The same place in this epoch."""
+        own = self.epoch
+        return replace(
+            place, manifest=own.digest, order=own.order, epoch=own.number, match=own.match
+        )
+
     def state(self, consumed: int) -> State:
-        epoch, consumed = self.epoch, min(consumed, len(self.epoch))
-        state: State = {"manifest": epoch.digest, "order": epoch.order, "consumed": consumed}
-        if match := epoch.match:
-            state["match"] = match
-        return state
+        return self.named(Place(consumed=min(consumed, len(self.epoch)))).saved()
 
     def consumed_in(self, state: Mapping[str, Any]) -> int:
         """Raises ValueError unless the state is of this epoch."""
-        if state.get("manifest") != self.epoch.digest and state.get("order") != self.epoch.order:
-            rematched = self.epoch.match and state.get("match") not in (None, self.epoch.match)
+        self.check(place := Place.read(state))
+        return place.consumed
+
+    def has(self, place: Place) -> bool:
+        return place.manifest == self.epoch.digest or place.order == self.epoch.order
+
+    def check(self, place: Place) -> None:
+        if not self.has(place):
+            rematched = self.epoch.match and place.match not in (None, self.epoch.match)
+            advice = ". If a pattern has matched anew, give `epochs` the `match`"
             raise ValueError(
-                f"the state is of the manifest {state.get('manifest')}, not of this epoch's, "
+                f"the state is of the manifest {place.manifest}, not of this epoch's, "
                 f"{self.epoch.digest}: the data, seed, epoch or sequences differ"
-                + (
-                    ". If a pattern has matched anew, give `epochs` the `match`"
-                    if rematched
-                    else ""
-                )
+                + (advice if rematched else "")
             )
-        if not 0 <= state["consumed"] <= len(self.epoch):
-            raise ValueError(f"{state['consumed']} is no position in {len(self.epoch)} records")
-        return int(state["consumed"])
+        if not 0 <= place.consumed <= len(self.epoch):
+            raise ValueError(f"{place.consumed} is no position in {len(self.epoch)} records")
 
     def read(self, consumed: int = 0, every: int = 1) -> Iterator[Batch]:
         """This rank's slice of the global batch at `consumed`, and of every `every`-th after it."""
-        batches = self.read_alone(consumed, every)
-        # A program may read again from where an error stopped it, so its start is its own.
         return NeverShort(
-            self.compared(batches, consumed, with_start=False) if every == 1 else batches
+            self.compared(consumed) if every == 1 else self.read_alone(consumed, every)
         )
 
-    def compared(
-        self, batches: Iterator[Batch], start: int, *, with_start: bool
-    ) -> Iterator[Batch]:
-        self.compare_at(start, 0, with_start=with_start)
-        for number, batch in enumerate(batches, 1):
-            yield batch
-            self.compare_at(start, number, with_start=with_start)
+    def compared(self, start: int) -> Iterator[Batch]:
+        comparison = Comparison(self, start)
+        comparison.before_batch(0)
+        try:
+            for number, batch in enumerate(self.read_alone(start), 1):
+                yield batch
+                comparison.before_batch(number)
+        except Exception:
+            comparison.after_failure()
+            raise
 
     def read_alone(self, consumed: int, every: int = 1) -> Iterator[Batch]:
         """As `read`, without comparing with the other ranks."""
@@ -162,7 +146,7 @@ class Batches:
             yield self._read_tail(tail_start)
 
     def _slice_of(self, size: int) -> tuple[int, int]:
-        rank, ranks = self.place()
+        rank, ranks = self.rank()
         return size * rank // ranks, size * (rank + 1) // ranks
 
     def _read_tail(self, start: int) -> Batch:

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from eshuf.match import Match
+from eshuf.place import Place
 from eshuf.position import Position
 
 if TYPE_CHECKING:
@@ -16,7 +17,7 @@ Loader = TypeVar("Loader", bound="EpochLoader")
 
 
 def _progress(position: Position) -> object:
-    return position.loops, position.consumed
+    return position.loops, position.place().consumed
 
 
 class Bookmark:
@@ -31,13 +32,18 @@ class Bookmark:
 
     @property
     def epoch(self) -> int:
-        """The epoch to begin with: its number, or that which its loader's `set_epoch` was given."""
-        return int(self._state().get("epoch", 0))
+        """The number of the epoch to begin with."""
+        return int(self._state()["epoch"])
+
+    @property
+    def pass_number(self) -> int:
+        """The number that the loader's `set_epoch` was last given, or 0."""
+        return self._place().pass_number or 0
 
     @property
     def match(self) -> Match | None:
         """What the run's patterns stood for, for `Client.epochs`."""
-        return self._state().get("match")
+        return self._place().match
 
     def follow(self, loader: Loader) -> Loader:
         """Makes this the loader that trains, and returns it. It gets a loaded state, which must be
@@ -46,6 +52,10 @@ class Bookmark:
             if self._loader is not None:
                 self._loader._position.unload()
             self._give(saved, loader)
+        elif self._loader is not None and self._loader is not loader:
+            looked_from = self._loader._position.loaded
+            if looked_from and loader.dataset.batches.has(looked_from):
+                loader._position.take_over(self._loader._position)
         if self._loader is not None:
             self._left[self._loader._position] = _progress(self._loader._position)
         self._left.pop(loader._position, None)
@@ -61,14 +71,15 @@ class Bookmark:
                 "`follow` just before each training loop, and for no other loader"
             )
         if self._loader is not None:
-            self._loader.state_dict()  # Which tells its other loops that they were passed over.
+            self._loader.state_dict()  # Which refuses loops that a resume could not repeat.
         return {"bookmark": json.dumps(self._state())}
 
     def load_state_dict(self, state: Mapping[str, str]) -> None:
         self._saved = json.loads(state["bookmark"])
         if self._loader is not None:
             position = self._loader._position
-            position.loads, self._loops = position.loads + 1, position.loops
+            position.end_loops()
+            self._loops = position.loops
             position.refusal = (
                 "the Bookmark has loaded a state that is not of this loader's epoch: begin at "
                 "bookmark.epoch, and have it follow that epoch's loader"
@@ -94,5 +105,9 @@ class Bookmark:
             return saved
         if self._loader is None:
             return {"epoch": 0}
-        state = self._loader._position.state()
-        return state | {"epoch": state.get("pass", self._loader.dataset.batches.epoch.number)}
+        place = self._loader._position.place()
+        return {**place.saved(), "epoch": place.epoch}
+
+    def _place(self) -> Place:
+        state = self._state()
+        return Place.read(state) if "manifest" in state else Place()

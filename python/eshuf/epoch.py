@@ -12,12 +12,12 @@ from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
-from eshuf.agreement import Claim
 from eshuf.errors import CorruptError, RefusedError
 from eshuf.formats import Format, has_header, header_for, make_format, trailer_bytes
 from eshuf.lookup import Lookup
 from eshuf.match import Match
 from eshuf.never_short import NeverShort
+from eshuf.place import Place
 from eshuf.records_crc import records_crc
 from eshuf.runs import Runs
 from eshuf.samples import Batch
@@ -86,12 +86,10 @@ class Epoch(ABC):
             self._listed = shards_in(fields)
             self._records: int = fields["records"]
             mix = fields.get("mix", {})
-            self._source_records = [each["records"] for each in mix.get("sources", [fields])]
             self._numbers_of_sources: list[int] = [
                 math.ceil(each.get("span", each["repeat"])) * each["records"]
                 for each in mix.get("sources", ())
             ]
-            self._side = mix.get("holdout") or None, mix.get("only_holdout", False)
         except (ValueError, KeyError, TypeError) as error:
             raise CorruptError(f"{place}: its manifest is not eshuf's: {error!r}") from error
         if sum(shard.records for shard in self._listed) != self._records:
@@ -125,19 +123,20 @@ class Epoch(ABC):
         """What the patterns stood for, as `Client.epochs` takes it. None if there were none."""
         return self._origin.match if self._origin else None
 
-    def take_match_of(self, state: Mapping[str, Any]) -> None:
-        """If the state is of this same request, and its patterns then matched other datasets, this
+    def take_match_of(self, place: Place) -> None:
+        """If the place is of this same request, and its patterns then matched other datasets, this
         becomes the epoch of those, and so do the run's later epochs."""
-        saved, own = state.get("match"), self._origin
+        saved, own = place.match, self._origin
         if own and saved and saved != own.match and saved["request"] == own.match["request"]:
             self.__dict__ = own.reopen(saved).__dict__ | {"is_in_series": self.is_in_series}
 
-    def claims(self) -> list[Claim]:
-        """That this is the epoch of a dataset, under each name that other ranks may know it by."""
-        sources = self._origin.patterns if self._origin else self._source_records
-        words = f"epoch {self.number} of the seed {self.seed!r} ({len(self)} records)"
-        names = repr([self.format, sources, self._side]), self._place
-        return [Claim(name, self.order, words) for name in names]
+    def describe(self) -> str:
+        return f"epoch {self.number} of the seed {self.seed!r} ({len(self)} records)"
+
+    @property
+    def root(self) -> object:
+        """The epoch itself, also for the samples that are made from it."""
+        return self
 
     @property
     def is_own_match(self) -> bool:

@@ -3,54 +3,69 @@
 See docs/internals/trainers.md.
 """
 
-import importlib
-import importlib.util
+import sys
 from dataclasses import asdict, replace
-from fractions import Fraction
 from typing import Any
 
 from eshuf import under_lightning
 from eshuf.lightning_checkpoint import (
-    Place,
+    Progress,
     Saved,
     counted_to,
+    epoch_of_loaders,
+    has_loader_ahead,
     place_without_callback,
     start_of_resume,
 )
-from eshuf.position import Position
-from eshuf.torch import EpochLoader
+from eshuf.lightning_loaders import (
+    OUT_OF_STEP,
+    PACKAGES,
+    after_batch,
+    begin_epoch,
+    enter_epoch,
+    followed,
+    follows_all,
+    has_other_data,
+    release,
+    with_stateful,
+)
+from eshuf.under_lightning import NOT_FOLLOWED
 
-# Lightning comes under two names, and each takes only its own callbacks.
-_PACKAGES = [
-    importlib.import_module(name)
-    for name in ("lightning.pytorch", "pytorch_lightning")
-    if importlib.util.find_spec(name.partition(".")[0])
-] or [importlib.import_module("lightning.pytorch")]
-_Callback: Any = type("Callback", tuple(package.Callback for package in _PACKAGES), {})
+_Callback: Any = type("Callback", tuple(package.Callback for package in PACKAGES), {})
 
 _KEY = "eshuf"
 _RESTORED_LATE = (_KEY, "loops", "epoch", "global_step", "optimizer_states", "lr_schedulers")
-_OUT_OF_STEP = (
-    "Lightning does not take one batch of each EpochLoader for each of its own, as beside a loader "
-    "without a length, so it cannot resume within an epoch: resume from an epoch's end"
-)
 
 
 class EpochCallback(_Callback):  # type: ignore[misc]
     """Keeps the place of the training `EpochLoader`s in each checkpoint."""
 
     def __init__(self) -> None:
-        self._taken = Place(0, 0, 0)  # After the last batch.
-        self._trained: Place | None = None  # After the last one that the weights have in them.
+        self._taken = Progress(0, 0, 0)  # After the last batch.
+        self._trained: Progress | None = None  # After the last one that the weights have in them.
         self._loaded: Saved = {}  # Of a checkpoint, until training goes on from it.
-        self._training = self._resumed_within = False
+        self._training = self._resumed_within = self._is_set_up = self._goes_on = False
+        self._first_epoch = 0
+        self._before_step: tuple[int, int] | None = None  # Lightning's step, and `_changes`.
 
     def setup(self, trainer: Any, pl_module: Any, stage: str) -> None:
-        if stage == "fit":
-            self._loaded = {}
-            under_lightning.callbacks[self] = []
-            if _processed(trainer) == 0:  # It may have served another trainer.
-                self._trained = None
+        if stage != "fit":
+            return
+        self._loaded, self._is_set_up, self._goes_on = {}, False, False
+        self._before_step = None
+        under_lightning.callbacks[self] = []
+        if _processed(trainer) == 0:  # It may have served another trainer.
+            self._trained = None
+        elif self._trained and (self._trained.states or self._trained.stateful):
+            # A second `fit` finishes an epoch that was cut short, unless it reads a checkpoint.
+            loop = trainer.fit_loop.state_dict()
+            if start_of_resume(self._trained, loop).within:
+                own = {_KEY: asdict(self._trained), "global_step": trainer.global_step}
+                self.on_load_checkpoint(trainer, pl_module, own | {"loops": {"fit_loop": loop}})
+                self._goes_on = True
+
+    def on_fit_start(self, trainer: Any, pl_module: Any) -> None:
+        self._is_set_up = True
 
     def teardown(self, trainer: Any, pl_module: Any, stage: str) -> None:
         self._loaded = {}
@@ -58,7 +73,7 @@ class EpochCallback(_Callback):  # type: ignore[misc]
 
     def on_exception(self, trainer: Any, *_: Any) -> None:
         self._follow(trainer)
-        for position in _positions(trainer):  # Lightning may not have measured them yet.
+        for position in followed(trainer):  # Lightning may not have measured them yet.
             position.kept_by_trainer = True
         self._leave()
 
@@ -68,24 +83,50 @@ class EpochCallback(_Callback):  # type: ignore[misc]
 
     def on_save_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: Saved) -> None:
         self._follow(trainer)
+        if fault := self._fault_of_saving(trainer):
+            error = sys.exception() if trainer.interrupted else None
+            error = error or RuntimeError("this checkpoint could not be resumed")
+            error.add_note(f"eshuf saves no checkpoint here, since {fault}.")
+            raise error
         if self._loaded:  # As after an error, or for a finder, which then restores what it saved.
             checkpoint.update(self._loaded)
         elif self._trained:
             # Only an EpochLoader can be told that it has no batch left.
-            validating = trainer.validating and len(_loaders(trainer)) == len(_positions(trainer))
+            validating = trainer.validating and follows_all(trainer)
             checkpoint[_KEY] = asdict(replace(self._trained, validating=validating))
+
+    def _fault_of_saving(self, trainer: Any) -> str | None:
+        has_place = self._loaded or (self._trained and _processed(trainer))
+        if trainer.interrupted and not self._is_set_up and not has_place:
+            return "Lightning has not read the one that it may have been given"
+        if self._before_step and self._before_step[0] == trainer.global_step:
+            changed = self._before_step[1] != _changes(trainer.lightning_module)
+            if changed or trainer.interrupted:
+                return "nothing says how far the optimizer's step has come"
+        return None
+
+    def on_before_optimizer_step(self, trainer: Any, pl_module: Any, optimizer: Any) -> None:
+        if pl_module.automatic_optimization:
+            self._before_step = trainer.global_step, _changes(pl_module)
 
     def on_load_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: Saved) -> None:
         if trainer.state.fn != "fit" or self._training:
             return
         loop, step = checkpoint["loops"]["fit_loop"], checkpoint["global_step"]
         if _KEY in checkpoint:
-            place = Place(**checkpoint[_KEY])
+            place = Progress(**checkpoint[_KEY])
+            if has_loader_ahead(place, loop):
+                raise RuntimeError(
+                    "eshuf 0.4.0 saved a stateful loader here that was ahead of the weights, and "
+                    "would lose batches: resume from a checkpoint just after an optimizer step"
+                )
         else:
             place = place_without_callback(loop, step, automatic=pl_module.automatic_optimization)
         place = self._trained = replace(start_of_resume(place, loop), step=step)
         is_done = 0 <= trainer.max_steps <= step or 0 <= trainer.max_epochs <= place.epoch
-        loop = checkpoint["loops"]["fit_loop"] = counted_to(place, loop, is_done=is_done)
+        epoch = epoch_of_loaders(place, trainer.reload_dataloaders_every_n_epochs, is_done=is_done)
+        loop = checkpoint["loops"]["fit_loop"] = counted_to(place, loop, epoch)
+        self._goes_on = False
         checkpoint[_KEY] = asdict(place)
         self._loaded = {key: checkpoint[key] for key in _RESTORED_LATE if key in checkpoint}
         under_lightning.callbacks[self] = place.states
@@ -94,37 +135,58 @@ class EpochCallback(_Callback):  # type: ignore[misc]
 
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
         if self._loaded:
-            self._resume(trainer, Place(**self._loaded[_KEY]))
+            self._resume(trainer, Progress(**self._loaded[_KEY]))
         else:
+            self._first_epoch = trainer.current_epoch
             self.on_train_epoch_start(trainer, pl_module)
         self._loaded, self._training = {}, True
         under_lightning.callbacks[self] = []
 
-    def _resume(self, trainer: Any, place: Place) -> None:
-        if (trainer.current_epoch, trainer.global_step) != (place.epoch, place.step):
+    def _resume(self, trainer: Any, place: Progress) -> None:
+        epochs = trainer.fit_loop.epoch_progress.current
+        if (epochs.processed, trainer.global_step) != (place.epoch, place.step):
             raise RuntimeError(
                 f"Lightning has not restored epoch {place.epoch} and step {place.step}"
             )
-        self._resumed_within = place.within
-        if self._resumed_within:
-            place = _enter_epoch(trainer, place)
+        epochs.completed = place.epoch  # The loaders may have been made as in an earlier one.
+        self._first_epoch, self._resumed_within = place.first_epoch, place.within
+        if place.within:
+            if self._goes_on and has_other_data(trainer, place):
+                place = Progress(place.epoch + 1, 0, place.total, [], place.step)
+                self._resumed_within = False
+            else:
+                place = enter_epoch(trainer, place)
             # Only now is it known how many batches the epoch has.
-            loop = counted_to(place, self._loaded["loops"]["fit_loop"]) | {"state_dict": {}}
+            loop = counted_to(place, self._loaded["loops"]["fit_loop"], place.epoch)
+            loop["state_dict"] = {}
             trainer.fit_loop.load_state_dict(loop)
             trainer.fit_loop.reset()
         trainer.fit_loop.epoch_loop.restarting = self._resumed_within
         self._taken = self._trained = place
 
     def on_train_epoch_start(self, trainer: Any, pl_module: Any) -> None:
-        states = [_state(each, each.start()) for each in _positions(trainer)]
-        place = Place(trainer.current_epoch, 0, _processed(trainer), states, trainer.global_step)
-        self._taken = self._trained = place
+        states = begin_epoch(trainer)
+        place = Progress(trainer.current_epoch, 0, _processed(trainer), states, trainer.global_step)
+        self._taken = self._trained = replace(place, first_epoch=self._first_epoch)
         self._resumed_within = False
+
+    def on_train_batch_start(self, trainer: Any, pl_module: Any, batch: Any, *_: Any) -> None:
+        """A `training_step` that takes an iterator has no batch yet."""
+        if self._training and self._taken.batch == 0 and batch is not None:
+            self._check_in_step(trainer, after_batch(trainer, self._taken))
 
     def on_train_batch_end(self, trainer: Any, *_: Any) -> None:
         self._follow(trainer)
-        if self._resumed_within and not self._taken.exact:
-            raise RuntimeError(_OUT_OF_STEP)
+        self._before_step = None
+        release(trainer)
+        self._check_in_step(trainer, self._taken)
+
+    def _check_in_step(self, trainer: Any, place: Progress) -> None:
+        """Beside a loader without a length, Lightning reads ahead, and resumes between epochs."""
+        if not place.exact and trainer.num_training_batches != float("inf"):
+            raise RuntimeError(NOT_FOLLOWED)
+        if not place.exact and self._resumed_within:
+            raise RuntimeError(OUT_OF_STEP)
 
     def _follow(self, trainer: Any) -> None:
         """A batch is trained on once the optimizer has stepped, since no checkpoint holds
@@ -134,71 +196,15 @@ class EpochCallback(_Callback):  # type: ignore[misc]
         automatic = trainer.lightning_module.automatic_optimization
         stepped = automatic and trainer.global_step > self._taken.step
         if stepped or _processed(trainer) > self._taken.total:
-            taken = _after_batch(trainer, self._taken)
-            trained = taken if stepped or not automatic else self._trained
+            taken = after_batch(trainer, self._taken)
+            trained = with_stateful(trainer, taken) if stepped or not automatic else self._trained
             self._taken, self._trained = taken, trained  # At once, since Ctrl-C may save them.
 
 
-def _loaders(trainer: Any) -> list[object]:
-    return list(_PACKAGES[0].utilities.CombinedLoader(trainer.train_dataloader).flattened)
-
-
-def _positions(trainer: Any) -> list[Position]:
-    return [each._position for each in _loaders(trainer) if isinstance(each, EpochLoader)]
+def _changes(module: Any) -> int:
+    """It grows with each write to a weight."""
+    return sum(each._version for each in module.parameters())
 
 
 def _processed(trainer: Any) -> int:
     return int(trainer.fit_loop.epoch_loop.batch_progress.total.processed)
-
-
-def _state(position: Position, consumed: int) -> Saved:
-    return {**position.batches.state(consumed), "size": position.batches.global_batch_size}
-
-
-def _after_batch(trainer: Any, before: Place) -> Place:
-    """A loader that had no batch left has begun again, or gives no more."""
-    states, exact = [], before.exact
-    for position, state in zip(_positions(trainer), before.states, strict=True):
-        has_ended = position.batches.count(state["consumed"]) == 0
-        after = _state(position, state["size"] + (0 if has_ended else state["consumed"]))
-        is_there = any(loop.consumed == after["consumed"] for loop in position.open_loops)
-        states.append(after if is_there else state)
-        exact &= is_there or has_ended
-    last = bool(trainer.is_last_batch)
-    counts = before.epoch, before.batch + 1, before.total + 1
-    return Place(*counts, states, trainer.global_step, last, exact=exact)
-
-
-def _enter_epoch(trainer: Any, place: Place) -> Place:
-    """Sets the loaders to the place, and counts its batches in their present size."""
-    positions, batches = _positions(trainer), trainer.num_training_batches
-    if not positions:
-        return replace(place, states=[])
-    if not place.exact or not all(each.unbegun for each in positions):
-        raise RuntimeError(_OUT_OF_STEP)
-    states = place.states or [each.state() for each in positions if each.loaded]
-    if len(states) != len(positions):
-        raise RuntimeError(
-            "this checkpoint is from within an epoch, and does not have a state for each "
-            "EpochLoader. Resume from an earlier one, or give this epoch's loader the state "
-            '{"manifest": epoch.digest, "consumed": records trained on}'
-        )
-    starts = {x: x.batches.consumed_in(state) for x, state in zip(positions, states, strict=True)}
-    sizes = [each.batches.global_batch_size for each in positions]
-    factors = {Fraction(x, state.get("size", x)) for x, state in zip(sizes, states, strict=True)}
-    has_others = len(positions) < len(_loaders(trainer))
-    if len(factors | {1} if has_others else factors) > 1:
-        raise RuntimeError(
-            "the training loaders would no longer keep in step: to resume within an epoch, keep "
-            "their batch sizes, or change all by the same factor if all are EpochLoaders"
-        )
-    batch = place.batch
-    if not has_others:  # The epoch ends with one of them, or at a limit.
-        leader = max(positions, key=lambda x: (x.batches.count() == batches, x.batches.count()))
-        batch = leader.batches.count() - leader.batches.count(starts[leader])
-    if last := place.last or batch >= batches:
-        batch, starts = batches, {each: len(each.batches.epoch) for each in positions}
-    for position, start in starts.items():
-        position.resume_unbegun(start)
-    states = [_state(*each) for each in starts.items()]
-    return replace(place, batch=batch, last=last, states=states)

@@ -12,7 +12,7 @@ _BATCHES = "epoch_loop.batch_progress"
 
 
 @dataclass(frozen=True)
-class Place:
+class Progress:
     """Between two batches."""
 
     epoch: int
@@ -23,6 +23,9 @@ class Place:
     last: bool = False  # No batch of the epoch is left,
     validating: bool = False  # but its validation may be.
     exact: bool = True  # Lightning has taken one batch of each loader for each of its own.
+    # If a loader keeps its own place: the `state` and `length` of each that Lightning saves.
+    stateful: list[Saved] | None = None
+    first_epoch: int = 0  # Of the `fit` that the run began with, from which reloads are counted.
 
     @property
     def within(self) -> bool:
@@ -30,17 +33,32 @@ class Place:
         return self.batch > 0 or any(state["consumed"] for state in self.states)
 
 
-def start_of_resume(place: Place, loop: Saved) -> Place:
+def start_of_resume(place: Progress, loop: Saved) -> Progress:
     """Lightning also counts an epoch that was cut short as processed."""
     processed = loop["epoch_progress"]["current"]["processed"] > place.epoch
     if (processed and loop[_BATCHES]["is_last_batch"]) or (place.last and not place.validating):
         states = [state | {"consumed": 0} for state in place.states]  # For their `match`.
-        return Place(place.epoch + 1, 0, place.total, states, place.step)
+        after = Progress(place.epoch + 1, 0, place.total, states, place.step)
+        return replace(after, first_epoch=place.first_epoch)
     return place
 
 
-def counted_to(place: Place, loop: Saved, *, is_done: bool = False) -> Saved:
-    """Lightning asks for a loader before it finds that a run `is_done`. That is the last one."""
+def has_loader_ahead(place: Progress, loop: Saved) -> bool:
+    """0.4.0 went back to the last optimizer step only with its own loaders."""
+    has_others = len(loop["state_dict"].get("combined_loader", ())) > len(place.states)
+    went_back = loop[_BATCHES]["total"]["ready"] > place.total
+    return place.within and place.stateful is None and has_others and went_back
+
+
+def epoch_of_loaders(place: Progress, reloads_every: int, *, is_done: bool) -> int:
+    """The epoch in which an unbroken run made the loaders that it has at this place. Lightning asks
+    for loaders before it finds that a run `is_done`. Those are the last ones."""
+    epoch = max(0, place.epoch - (is_done and not place.within))
+    return max(0, epoch - (epoch - place.first_epoch) % max(1, reloads_every))
+
+
+def counted_to(place: Progress, loop: Saved, current_epoch: int) -> Saved:
+    """`current_epoch` is what the program will read."""
     within, batches = place.within, loop[_BATCHES]
     # Lightning ends a batch that was saved in `on_train_batch_end` itself, within an epoch.
     unended = batches["current"]["processed"] > batches["current"]["completed"]
@@ -52,14 +70,16 @@ def counted_to(place: Place, loop: Saved, *, is_done: bool = False) -> Saved:
     def of_batches(count: int) -> dict[str, int]:
         return counts(count, count, count - (unended and within))
 
-    completed = max(0, place.epoch - (is_done and not within))
-    epochs = counts(place.epoch + within, place.epoch, completed)
+    epochs = counts(place.epoch + within, place.epoch, place.epoch)
+    loaders = loop["state_dict"] if within else {}
+    if within and place.stateful is not None:
+        loaders = {"combined_loader": [each["state"] for each in place.stateful]}
     own = loop["epoch_loop.state_dict"]
     logged = own.get("_batches_that_stepped", 0) + (unended and not within)
     return loop | {
-        "epoch_progress": {"total": epochs, "current": epochs},
+        "epoch_progress": {"total": epochs, "current": epochs | {"completed": current_epoch}},
         "epoch_loop.state_dict": own | {"_batches_that_stepped": logged},
-        "state_dict": loop["state_dict"] if within else {},  # It has the loaders' states.
+        "state_dict": loaders,
         _BATCHES: {
             "total": of_batches(place.total),
             "current": of_batches(place.batch),
@@ -68,7 +88,7 @@ def counted_to(place: Place, loop: Saved, *, is_done: bool = False) -> Saved:
     }
 
 
-def place_without_callback(loop: Saved, step: int, *, automatic: bool) -> Place:
+def place_without_callback(loop: Saved, step: int, *, automatic: bool) -> Progress:
     """Before the callback existed, a loader's state had its epoch as `loop`. It also had the
     `step` and `batch` at which the first batch since an optimizer step was taken, and as `before`
     the place of that batch. With manual optimization, `step` counted batches."""
@@ -78,9 +98,9 @@ def place_without_callback(loop: Saved, step: int, *, automatic: bool) -> Place:
     own = states[0] if states else {}
     begun = own.get("consumed", current["ready"]) and epochs["started"] == epochs["ready"]
     if not begun:
-        return Place(epochs["processed"], 0, total, states, step)
+        return Progress(epochs["processed"], 0, total, states, step)
     epoch = own.get("loop", epochs["started"] - 1)
-    place = Place(epoch, max(1, current["processed"]), total, states, step)
+    place = Progress(epoch, max(1, current["processed"]), total, states, step)
     if own.get("step") == (step if automatic else total):
         untrained = [each | {"consumed": each["before"]} for each in states]
         total -= max(0, current["processed"] - own["batch"])

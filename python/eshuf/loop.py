@@ -10,8 +10,10 @@ import torch
 from torch._utils import ExceptionWrapper
 from torch.utils.data import DataLoader, Dataset, get_worker_info
 
+from eshuf import under_fabric
 from eshuf.batches import Batches
-from eshuf.position import Cursor, Position
+from eshuf.comparison import Comparison
+from eshuf.position import Position
 from eshuf.samples import Batch
 from eshuf.under_accelerate import LoopEnd
 
@@ -92,7 +94,7 @@ class Workers:
 
     def read(self, loader: DataLoader[Any], batches: Batches, start: int) -> Iterator[Any]:
         # Frameworks change the loader's options after it was made.
-        wanted = batches.epoch.digest, batches.place()
+        wanted = batches.epoch.digest, batches.rank()
         inner = self._kept if self._made_for == wanted else None
         if inner is None:
             inner = DataLoader(
@@ -122,21 +124,19 @@ class Loop(Iterator[Any]):
         self._loader, self._position, self._workers = loader, position, workers
         self._next: int | None = None
         self._source: Iterator[Any] | None = None
-        self._start = self._lent = self._loads = 0
-        self._cursor, self._end, self._ended = Cursor(), LoopEnd(), False
-        position.unbegun.add(self._cursor)
+        self._start = self._lent = 0
+        self._cursor, self._end, self._ended = position.new_cursor(), LoopEnd(), False
         self._open = ExitStack()
         weakref.finalize(self, self._open.close)
 
     def __next__(self) -> Any:  # noqa: ANN401
         position = self._position
         start = self._next = self._begin() if self._next is None else self._next
-        if self._loads != position.loads and not self._ended:
-            raise RuntimeError("a state was loaded during this loop: begin a new loop")
-        position.report_bypass(self._cursor)
-        number = (start - self._start) // position.batches.global_batch_size
-        position.batches.compare_at(self._start, number)
-        if self._ended or position.batches.count(start) == 0:
+        if self._ended:
+            raise StopIteration
+        position.before_batch(self._cursor)
+        self._comparison.before_batch((start - self._start) // position.batches.global_batch_size)
+        if position.batches.count(start) == 0:
             self._source, self._ended = None, True
             self._open.close()
             raise StopIteration
@@ -147,15 +147,21 @@ class Loop(Iterator[Any]):
                 batch.reraise()
         except StopIteration as error:
             raise RuntimeError(f"StopIteration was raised for the batch at {start}") from error
+        except Exception as error:
+            position.after_failure(self._cursor)
+            self._comparison.after_failure()
+            under_fabric.note_error(error)
+            raise
         position.pass_batch(self._cursor, start)
         self._end.note_batch(position.batches, start)
         return batch
 
     def _begin(self) -> int:
-        self._position.batches.place()
+        under_fabric.before_loop()
+        self._position.batches.rank()
         self._start = self._open.enter_context(self._position.in_loop(self._cursor))
         self._open.enter_context(self._end.announced())
-        self._loads = self._position.loads
+        self._comparison = Comparison(self._position.batches, self._start)
         return self._start
 
     def _read(self, start: int) -> Any:  # noqa: ANN401

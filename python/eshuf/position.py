@@ -1,12 +1,18 @@
-"""How far the loops over an `EpochLoader`, or over a bare `EpochDataset`, have come."""
+"""Moves a `Place` through the loops over an `EpochLoader`, or over a bare `EpochDataset`."""
 
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass, replace
 from typing import Any
 
-from eshuf.batches import Batches
+import torch
 
+from eshuf.batches import Batches
+from eshuf.place import Place
+
+_NUMBER_THE_PASSES = "call an EpochLoader's set_epoch with a higher number before each pass"
+_OWN_LOADER = "look at batches with a dataset and loader of their own"
 _BETWEEN_PASSES = (
     "the loaded state is from after a loop's end, so it is unclear whether this loop is the empty "
     "rest of that pass or a new one: begin with the next pass and load no state. Passes that are "
@@ -14,33 +20,51 @@ _BETWEEN_PASSES = (
 )
 _SECOND_PASS = (
     "the state was saved after the last loop's end, and a resume from it would leave this loop "
-    "out: call an EpochLoader's set_epoch with a new number before each pass, and evaluate with "
-    "another dataset and loader"
+    f"out: {_NUMBER_THE_PASSES}, and evaluate with another loader, under torch.no_grad()"
+)
+_AFTER_ONE_BATCH = (
+    "the last loop took at most one batch from the loaded state, so it is unclear if this one "
+    f"resumes there or is a new pass: {_OWN_LOADER}, or {_NUMBER_THE_PASSES}"
+)
+_SAVED_A_LOOK = (
+    "the state was saved after a loop of one batch, and a resume from it would skip a batch of "
+    f"this loop: {_OWN_LOADER}, or {_NUMBER_THE_PASSES}"
+)
+_TWO_LOOPS = (
+    "a loop is open, and the state would be that of another loop, from which it would resume in "
+    f"the wrong place: {_OWN_LOADER}"
 )
 
+# The epochs of a series whose only pass has been saved as ended, by any loader.
+_done = weakref.WeakSet[object]()
 
+
+@dataclass(eq=False)
 class Cursor:
-    """The place of one loop."""
+    """One loop. One that has given a single batch may be just a look at the data."""
 
     consumed: int | None = None  # Until it begins, unless a trainer has said where.
+    given: int = 0  # Batches.
+    pass_number: int | None = None
+    is_saved: bool = False
+    fault: str | None = None  # Why it may not go on.
 
 
 class Position:
     def __init__(self, batches: Batches) -> None:
         self.batches = batches
-        self.consumed = 0
-        self.loads = self.loops = 0  # So far.
-        self.kept_by_trainer = False  # Then no resume depends on `state`.
+        self.loops = 0  # Begun so far.
+        self.kept_by_trainer = False  # Then no resume depends on `save`.
+        self.held: int | None = None  # Where a trainer wants the loops that are yet to be made.
         self.refusal: str | None = None  # Why no loop may begin before a state is loaded.
         self.unbegun = weakref.WeakSet[Cursor]()
         self.open_loops: set[Cursor] = set()
-        self._bypassed: set[Cursor] = set()  # They were open at the saving of another's state.
-        self._described: Cursor | None = None  # The loop that `consumed` is of.
-        self._loaded: dict[str, Any] | None = None  # The state that the next loop begins with.
-        self._pass: int | None = None  # The program's number for the latest or the coming loop.
+        self._place = Place()  # Without the epoch, which a saved match may replace.
+        self._latest: Cursor | None = None  # The loop that `_place` is of.
+        self._loaded: Place | None = None  # Until a loop from there has gone past its first batch.
+        self._tried = False  # A loop has begun at `_loaded`.
         self._pass_is_coming = False
-        self._reused = False  # A loop has followed a whole one.
-        self._end_is_saved = False  # In a state that makes a loop in this pass empty.
+        self._needs_number: str | None = None  # Why no other loop may begin in this pass.
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy has none of the loops."""
@@ -50,123 +74,203 @@ class Position:
         self.__dict__ = state | {"unbegun": weakref.WeakSet()}
 
     @property
-    def loaded(self) -> bool:
-        """Whether the next loop goes on from a loaded state. A later pass does not."""
-        saved = self._loaded
-        if saved is None or self._pass is None:
-            return saved is not None
-        return bool(self._pass <= saved.get("pass", self._pass))
+    def loaded(self) -> Place | None:
+        """The place that the next loop goes on from. A later pass does not."""
+        return self._loaded if self._passes_to_loaded() >= 0 else None
+
+    def _passes_to_loaded(self) -> int:
+        saved, own = self._loaded.pass_number if self._loaded else None, self._place.pass_number
+        return 0 if saved is None or own is None else saved - own
 
     def start(self) -> int:
-        """Of the next loop."""
-        return self.consumed if self.loaded else 0
+        """Of the next loop. A pass before the loaded one has nothing left."""
+        if self._passes_to_loaded() > 0:
+            return len(self.batches.epoch)
+        return self.loaded.consumed if self.loaded else 0
 
-    @contextmanager
-    def in_loop(self, cursor: Cursor) -> Iterator[int]:
-        """Begins a loop, and gives its start. That uses a loaded state up."""
-        if cursor.consumed is None:
-            self._check_pass()
-            self.rewind()
-            cursor.consumed = self.consumed
-        self.unbegun.discard(cursor)
-        self._loaded, self._described, self._pass_is_coming = None, cursor, False
-        self.open_loops.add(cursor)
-        self.loops += 1
-        try:
-            yield cursor.consumed
-        finally:
-            self.open_loops.remove(cursor)
-            self._bypassed.discard(cursor)
+    def place(self) -> Place:
+        if self.loaded and self._latest is None:
+            return self.batches.named(self.loaded)
+        return self.batches.named(replace(self._place, ended=self._has_ended()))
 
-    def _check_pass(self) -> None:
-        """A state from after a loop gives an empty one. That is right only if the program is
-        still in that pass, and has not counted it as done. An epoch's number can stand for that
-        of the pass, as long as the epoch has only one. A resume cannot tell that, so the run that
-        saves must not begin a second."""
-        if self.refusal:
-            raise RuntimeError(self.refusal)
-        if self._end_is_saved:
-            raise RuntimeError(_SECOND_PASS)
-        saved = self._loaded or {}
-        if saved.get("ended") and not ("pass" in saved and self._pass_is_coming):
-            self.refusal = _BETWEEN_PASSES  # For the loop after the empty one.
-            if not self._is_numbered_by_epoch():
-                raise RuntimeError(self.refusal)
+    def save(self) -> Place:
+        """The place for a checkpoint. From now on, a loop is refused if a resume from that
+        checkpoint could not repeat it."""
+        if self.kept_by_trainer:
+            self._pass_over_look()
+        place, latest = self.place(), self._latest
+        if self.kept_by_trainer or latest is None:
+            return place
+        trains = latest.given > 1 and latest in self.open_loops
+        rivals = [each for each in self._other_loops() if each.consumed != place.consumed]
+        if not trains and any(each.given > 1 for each in rivals):
+            raise RuntimeError(_TWO_LOOPS)
+        for each in rivals:
+            each.fault = _TWO_LOOPS
+        if place.ended:
+            self._needs_number = _SECOND_PASS
+            if self._is_numbered_by_epoch():
+                _done.add(self.batches.epoch.root)
+        elif latest.given == 1 and not self.open_loops:
+            self._needs_number = _SAVED_A_LOOK
+        latest.is_saved = True
+        return place
 
-    def _is_numbered_by_epoch(self) -> bool:
-        return self.batches.epoch.is_in_series and self._pass is None and not self._reused
+    def load(self, place: Place) -> None:
+        """Raises ValueError unless it is in this epoch."""
+        self.batches.check(place)
+        self.end_loops()
+        number = self._place.pass_number if self._pass_is_coming else place.pass_number
+        own = Place(pass_number=number, reused=place.reused, looked=place.looked)
+        self._loaded, self._place, self._latest = place, own, None
+        self.refusal, self._needs_number, self._tried = None, None, False
+        _done.discard(self.batches.epoch.root)
 
-    def _is_finished(self) -> bool:
-        return self.consumed > 0 and self.batches.count(self.consumed) == 0
+    def end_loops(self) -> None:
+        for each in self.open_loops:
+            each.fault = "a state was loaded during this loop: begin a new loop"
 
-    def _has_ended(self) -> bool:
-        return not self._loaded and self._is_finished() and self._described not in self.open_loops
-
-    def rewind(self) -> None:
-        """To where the next loop will begin."""
-        if not self.loaded:
-            self._reused |= self._is_finished()
-            self.consumed = 0
-
-    def before_loop(self, _number: int) -> None:
-        """Frameworks call it as their sampler's `set_epoch`. Fabric counts from 0 in each run, so
-        the number means nothing."""
-        self.rewind()
+    def take_over(self, other: "Position") -> None:
+        """Moves a loaded place here."""
+        if place := other.loaded:
+            self.load(place)
+            self._tried = other._tried
+            other.unload()
 
     def unload(self) -> None:
-        self._loaded, self._end_is_saved = None, False
+        self._loaded, self._needs_number = None, None
         self.rewind()
 
-    def resume_unbegun(self, consumed: int) -> None:
-        """Gives a start to the iterators that a trainer has made, which no look can take away."""
-        self._loaded, self.refusal, self.consumed = None, None, consumed
+    def rewind(self, _number: int = 0) -> None:
+        """To where the next loop will begin. Frameworks call it as their sampler's `set_epoch`.
+        Fabric counts from 0 in each run, so their number means nothing."""
+        self._enter_pass(self._place.pass_number)
+
+    def set_pass(self, number: int) -> None:
+        before = self._place.pass_number
+        if before is None or number > before:
+            self._needs_number = None
+        if number != before:
+            self._enter_pass(number)
+        self._pass_is_coming = True
+
+    def _enter_pass(self, number: int | None) -> None:
+        reused = self._place.reused or self._has_ended()
+        place = replace(self._place, pass_number=number, consumed=0, reused=reused)
+        self._place, self._latest = place, None  # At once, since a signal's handler may save them.
+
+    def resume_for_trainer(self, consumed: int) -> None:
+        """Gives a start, which no look can take away, to the iterators that a trainer has made. A
+        generator makes its iterator only for the first batch, so then the start is `held`."""
+        self._loaded, self.refusal = None, None
+        self.held = None if self.unbegun else consumed
         for cursor in self.unbegun:
             cursor.consumed = consumed
 
+    def new_cursor(self) -> Cursor:
+        self.unbegun.add(cursor := Cursor())
+        return cursor
+
+    @contextmanager
+    def in_loop(self, cursor: Cursor) -> Iterator[int]:
+        """Begins a loop, and gives its start."""
+        start = cursor.consumed = self._begin() if cursor.consumed is None else cursor.consumed
+        cursor.pass_number = self._place.pass_number
+        self.unbegun.discard(cursor)
+        self.open_loops.add(cursor)
+        self._pass_is_coming = False
+        if self._passes_to_loaded() <= 0:
+            self._describe(cursor)
+            self._loaded = self.loaded and replace(self.loaded, pass_number=cursor.pass_number)
+            self._tried = True
+            self.loops += 1
+        try:
+            yield start
+        finally:
+            self.open_loops.remove(cursor)
+            if not cursor.fault and cursor.pass_number == self._place.pass_number:
+                self._after_loop(cursor)
+
+    def _after_loop(self, cursor: Cursor) -> None:
+        if cursor.given == 1 and self.batches.count(cursor.consumed or 0) and not self.open_loops:
+            self._place = replace(self._place, looked=True)
+            self._needs_number = _SAVED_A_LOOK if cursor.is_saved else self._needs_number
+        if cursor is self._latest:
+            self._pass_over_look()
+        elif (
+            self._latest
+            and self._latest in self.open_loops
+            and self._latest.given < 2 <= cursor.given
+        ):
+            self._describe(cursor)
+
+    def _pass_over_look(self) -> None:
+        if self._latest and self._latest.given < 2 and (others := self._other_loops()):
+            self._describe(max(others, key=lambda each: (each.given, each.consumed)))
+
+    def _begin(self) -> int:
+        if (held := self.held) is not None:
+            self.held = held if self.batches.count(held) else None  # It may cycle.
+            return held
+        if fault := self.refusal or (not self.kept_by_trainer and self._doubt()):
+            raise RuntimeError(fault)
+        self.rewind()
+        return self.start()
+
+    def _doubt(self) -> str | None:
+        """Why it is unclear which pass the next loop is, for this run or for a resume. An epoch's
+        number can stand for that of the pass, as long as the epoch has only one."""
+        number, by_epoch = self._place.pass_number, self._is_numbered_by_epoch()
+        if self._needs_number:
+            return self._needs_number
+        if (saved := self.loaded) is None or self._passes_to_loaded() > 0:
+            return None
+        left = self.batches.count(saved.consumed)
+        is_clear = (number is not None and left > 0) or (by_epoch and left > 1)
+        if self._tried and saved.consumed and not is_clear and not self.open_loops:
+            return _AFTER_ONE_BATCH
+        if saved.ended and not (saved.pass_number is not None and self._pass_is_coming):
+            self.refusal = _BETWEEN_PASSES  # For the loop after the empty one.
+            return None if by_epoch else _BETWEEN_PASSES
+        # From a checkpoint of 0.4.0, torch.distributed.checkpoint loads no pass and no end.
+        lacks_pass = number and saved.order and saved.epoch is None and saved.pass_number is None
+        return _BETWEEN_PASSES if lacks_pass and not left else None
+
+    def _is_numbered_by_epoch(self) -> bool:
+        own = self._place
+        return self.batches.epoch.is_in_series and own.pass_number is None and not own.reused
+
+    def _has_ended(self) -> bool:
+        consumed = self._place.consumed
+        return consumed > 0 == self.batches.count(consumed) and self._latest not in self.open_loops
+
+    def _other_loops(self) -> list[Cursor]:
+        """The open ones of this pass, beside the latest."""
+        others = self.open_loops - {self._latest}
+        return [x for x in others if not x.fault and x.pass_number == self._place.pass_number]
+
+    def _describe(self, cursor: Cursor) -> None:
+        self._place, self._latest = replace(self._place, consumed=cursor.consumed or 0), cursor
+
+    def before_batch(self, cursor: Cursor) -> None:
+        """The loop is asked for a batch, which it may not have."""
+        if cursor.fault:
+            raise RuntimeError(cursor.fault)
+        is_second = cursor.given == 1 and self.batches.epoch.root in _done
+        if is_second and self._is_numbered_by_epoch() and torch.is_grad_enabled():
+            raise RuntimeError(_SECOND_PASS)
+        # An empty loop is the rest of a pass, unless the program has numbers, or takes looks.
+        is_rest = not self.batches.count(cursor.consumed or 0) and not (
+            self._place.looked or self._place.pass_number is not None
+        )
+        if (cursor.given or is_rest or self.kept_by_trainer) and self._passes_to_loaded() <= 0:
+            self._loaded = None
+
+    def after_failure(self, cursor: Cursor) -> None:
+        """A loop that has given nothing leaves a loaded place to the next."""
+        self._tried &= cursor.given > 0
+
     def pass_batch(self, cursor: Cursor, start: int) -> None:
-        end = min(start + self.batches.global_batch_size, len(self.batches.epoch))
-        self.consumed, cursor.consumed, self._described = end, end, cursor
-
-    def set_pass(self, number: int) -> None:
-        self._end_is_saved &= number == self._pass
-        if number != self._pass and self._loaded is None:
-            reused = self._reused or self._is_finished()
-            # In one statement, since a signal's handler may save the state.
-            self.consumed, self._pass, self._reused = 0, number, reused
-        self._pass, self._pass_is_coming = number, True
-
-    def note_saving(self) -> None:
-        if not self.kept_by_trainer:
-            self._bypassed |= self.open_loops - {self._described}
-            is_numbered = self._pass is not None or self._is_numbered_by_epoch()
-            self._end_is_saved |= is_numbered and self._has_ended()
-
-    def report_bypass(self, cursor: Cursor) -> None:
-        if cursor in self._bypassed:
-            self._bypassed.remove(cursor)
-            raise RuntimeError(
-                "during this loop, the state of another loop was saved, from which this one would "
-                "resume in the wrong place: look at batches with a dataset and loader of their own"
-            )
-
-    def state(self) -> dict[str, Any]:
-        if self._loaded and self.loaded:
-            return self._loaded | self.batches.state(self.consumed)
-        state = dict(self.batches.state(0 if self._loaded else self.consumed))
-        if self._pass is not None:
-            state["pass"] = self._pass
-        if self._reused:
-            state["reused"] = True
-        if self._has_ended():
-            state["ended"] = True
-        return state
-
-    def load(self, state: Mapping[str, Any]) -> None:
-        self.consumed = self.batches.consumed_in(state)
-        self._loaded = {name: state[name] for name in ("pass", "reused", "ended") if name in state}
-        self._loaded["consumed"] = self.consumed
-        self._reused, self.refusal = state.get("reused", False), None
-        self._end_is_saved = False
-        if not self._pass_is_coming:
-            self._pass = state.get("pass")
-        self.loads += 1
+        cursor.consumed = min(start + self.batches.global_batch_size, len(self.batches.epoch))
+        cursor.given += 1
+        self._describe(cursor)

@@ -1,11 +1,11 @@
 """What `Batches` divides among ranks: an epoch, or another way to look at one."""
 
 from abc import abstractmethod
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, Protocol, TypeAlias
 
-from eshuf.agreement import Claim
 from eshuf.match import Match
+from eshuf.place import Place
 from eshuf.runs import Runs
 
 # A list of `bytes`, but for Parquet a `pyarrow.Table`, and for sequences a `TokenBatch`.
@@ -27,8 +27,10 @@ class Samples(Protocol):
     def is_own_match(self) -> bool: ...
     @property
     def is_in_series(self) -> bool: ...
-    def take_match_of(self, state: Mapping[str, Any]) -> None: ...
-    def claims(self) -> list[Claim]: ...
+    @property
+    def root(self) -> object: ...
+    def take_match_of(self, place: Place) -> None: ...
+    def describe(self) -> str: ...
     def __len__(self) -> int: ...
     def read_batches(self, runs: Runs, size: int) -> Iterator[Batch]: ...
     def join(self, batches: Sequence[Batch]) -> Batch: ...
@@ -64,11 +66,15 @@ class Derived(Samples):
     def is_in_series(self) -> bool:
         return self._base.is_in_series
 
-    def take_match_of(self, state: Mapping[str, Any]) -> None:
-        self._base.take_match_of(state)
+    @property
+    def root(self) -> object:
+        return self._base.root
 
-    def claims(self) -> list[Claim]:
-        return self._base.claims()
+    def take_match_of(self, place: Place) -> None:
+        self._base.take_match_of(place)
+
+    def describe(self) -> str:
+        return self._base.describe()
 
     def __len__(self) -> int:
         return len(self._base)

@@ -8,7 +8,6 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from eshuf.agreement import Claim
 from eshuf.epoch import Epoch
 from eshuf.lookup import Lookup
 from eshuf.runs import Runs
@@ -92,11 +91,8 @@ class Sequences(Derived):
     def order(self) -> str:
         return f"{self.epoch.order} in sequences of {self.length}{self._after}"
 
-    def claims(self) -> list[Claim]:
-        return [
-            Claim(name, self.order, f"{words} in sequences of {self.length}")
-            for name, _, words in self.epoch.claims()
-        ]
+    def describe(self) -> str:
+        return f"{self.epoch.describe()} in sequences of {self.length}"
 
     def __len__(self) -> int:
         return max(0, self.tokens - 1) // self.length

@@ -1,15 +1,39 @@
-"""Lets Accelerate see the last batch of an `EpochLoader`'s loop."""
+"""What loaders and datasets know of Accelerate, which they must not import."""
 
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Any
 
 from eshuf.batches import Batches
+from eshuf.callers import caller
 
 
 def runs() -> bool:
     state = sys.modules.get("accelerate.state")
     return bool(state and state.is_initialized())
+
+
+def divides() -> bool:
+    """Whether `prepare` shares a loader's batches out among several processes."""
+    return runs() and sys.modules["accelerate.state"].PartialState().num_processes > 1
+
+
+def prepared_loader() -> Any:  # noqa: ANN401
+    """The result of `prepare` that is calling, or None. It reads one batch ahead."""
+    found = (caller(kind, "accelerate") for kind in ("DataLoaderShard", "DataLoaderDispatcher"))
+    return next((each for each in found if each is not None), None)
+
+
+def fault_of_state() -> RuntimeError | None:
+    """If a prepared loader on several processes is calling. It saves a dataset's state from
+    several batches ahead, or from a process that does not read."""
+    if not divides() or caller("DataLoaderAdapter", "accelerate") is None:
+        return None
+    return RuntimeError(
+        "on several ranks, Accelerate's use_stateful_dataloader would lose batches at a resume: "
+        "use an EpochLoader and a Bookmark"
+    )
 
 
 class LoopEnd:

@@ -1,34 +1,77 @@
-"""What an `EpochLoader` knows of `eshuf.lightning`, which it must not import."""
+"""What loaders and datasets know of `eshuf.lightning`, which they must not import."""
 
 import weakref
-from collections.abc import Sequence
+from collections.abc import Sequence, Sized
 from typing import Any
 
-from eshuf.misuse import is_lightning_at
+from torch.utils.data import DataLoader
+
+from eshuf.callers import caller, is_called_from
+from eshuf.place import Place
 from eshuf.position import Position
 
+_PACKAGES = "lightning.pytorch", "pytorch_lightning"
 _NO_CALLBACK = (
     "Lightning alone would resume an EpochLoader in the wrong place: add "
     "eshuf.lightning.EpochCallback() to the Trainer's callbacks"
+)
+NOT_FOLLOWED = (
+    "under Lightning, this training loader could not be resumed: return an EpochLoader from "
+    "train_dataloader, and change its batches in collate_fn or on_before_batch_transfer. A "
+    "subclass or wrapper must keep its length, and must not skip batches or read ahead"
 )
 
 # Each `EpochCallback` of a running `fit`, with the loaders' states in the checkpoint that it read.
 callbacks = weakref.WeakKeyDictionary[object, Sequence[dict[str, Any]]]()
 
 
+def position_of(loader: Any) -> Position | None:  # noqa: ANN401
+    """The one that the callback keeps for a training loader: that of an `EpochLoader`, of an
+    `EpochDataset` that a plain loader reads without workers, or of either in a thin wrapper."""
+    if isinstance(own := getattr(loader, "_position", None), Position):
+        return own
+    if isinstance(loader, DataLoader) and (loader.num_workers or hasattr(loader, "state_dict")):
+        return None
+    parts = [each for each in getattr(loader, "__dict__", {}).values() if isinstance(each, Sized)]
+    inner = {x for each in parts if isinstance(x := getattr(each, "_position", None), Position)}
+    if len(inner) != 1 or not isinstance(loader, Sized):
+        return None
+    [position] = inner
+    return position if len(loader) == position.batches.count() else None
+
+
+def keeps_its_own(loader: object) -> bool:
+    """Whether a resume goes by the state that Lightning saves of this training loader."""
+    is_stateful = hasattr(loader, "state_dict") and hasattr(loader, "load_state_dict")
+    return is_stateful and position_of(loader) is None
+
+
 def before_measuring(position: Position) -> None:
     """Lightning asks once for a loader's length, which depends on what its patterns match."""
-    if callbacks:
-        position.kept_by_trainer = True
-    elif is_lightning_at("setup_data"):
-        position.kept_by_trainer = False
-        raise RuntimeError(_NO_CALLBACK)
     for states in callbacks.values():
+        position.kept_by_trainer = True
         for state in states:
-            position.batches.epoch.take_match_of(state)
+            position.batches.epoch.take_match_of(Place.read(state))
+
+
+def fault_of_reader(position: Position | None) -> RuntimeError | None:
+    """If Lightning begins a training loop whose place nobody keeps. A worker has no `position`."""
+    combined = caller("CombinedLoader", *_PACKAGES)
+    if combined is None or not getattr(caller("Trainer", *_PACKAGES), "training", False):
+        return None
+    if position:
+        position.kept_by_trainer = bool(callbacks)
+    if not callbacks:
+        return RuntimeError(_NO_CALLBACK)
+    if position and position in map(position_of, combined.flattened):
+        return None
+    if is_called_from("torchdata") and any(map(keeps_its_own, combined.flattened)):
+        return None
+    return RuntimeError(NOT_FOLLOWED)
 
 
 def before_saving(position: Position) -> None:
     """So that a checkpoint of the error above does not replace a good one."""
-    if not position.kept_by_trainer and not callbacks and is_lightning_at("on_save_checkpoint"):
-        raise RuntimeError(_NO_CALLBACK)
+    if position.kept_by_trainer or callbacks or caller("CombinedLoader", *_PACKAGES) is None:
+        return
+    raise RuntimeError(_NO_CALLBACK)

@@ -20,7 +20,7 @@ _VALUES_WHEN_ALONE = {
 }
 
 
-class Place(NamedTuple):
+class Rank(NamedTuple):
     rank: int
     ranks: int
 
@@ -31,9 +31,9 @@ def process_group() -> Any:  # noqa: ANN401
     return groups and groups.WORLD
 
 
-def place_in_process_group() -> Place | None:
+def place_in_process_group() -> Rank | None:
     group = process_group()
-    return None if group is None else Place(group.rank(), group.size())
+    return None if group is None else Rank(group.rank(), group.size())
 
 
 def store_of_ranks() -> Any:  # noqa: ANN401
@@ -41,18 +41,23 @@ def store_of_ranks() -> Any:  # noqa: ANN401
     return sys.modules["torch.distributed"].distributed_c10d._get_default_store()
 
 
+def lacks_store() -> bool:
+    """Whether a process group runs whose ranks cannot compare."""
+    return process_group() is not None and sys.modules["torch.distributed"].get_backend() == "mpi"
+
+
 def members_of(group: object) -> list[int]:
     """Their ranks among all."""
     return list(sys.modules["torch.distributed"].get_process_group_ranks(group))
 
 
-def place_in_environment() -> Place:
+def place_in_environment() -> Rank:
     """Raises RuntimeError if there are other processes, and RANK and WORLD_SIZE do not count them.
 
     A launcher's own numbers are not used, since its tasks need not be the data-parallel ranks.
     """
     if "RANK" in os.environ and "WORLD_SIZE" in os.environ:
-        return Place(int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"]))
+        return Rank(int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"]))
     for name, alone in _VALUES_WHEN_ALONE.items():
         value = os.environ.get(name, "")
         if value.isdecimal() and int(value) > alone:
@@ -60,4 +65,4 @@ def place_in_environment() -> Place:
                 f"{name}={value} shows that this process is one of several, and its rank is not "
                 "known: initialize torch.distributed before the loop, or give rank and ranks"
             )
-    return Place(0, 1)
+    return Rank(0, 1)

@@ -1,15 +1,19 @@
 """Open bugs of the loaders for PyTorch."""
 
+import contextlib
+import itertools
+import json
+
 import pytest
 from open_bugs import open_bug, the_bug
 
-from eshuf import Client
+from eshuf import Client, open_folder
+from harness import write_records
 
 
 @open_bug("it makes the calls of the manual's loop, which resumes in an epoch that it has finished")
-@pytest.mark.parametrize("then", ["ends", "makes another loader"])
-def test_a_second_pass_over_one_epoch_of_a_series_is_not_empty_after_a_resume(cluster, name, then):
-    """A run that went on with the same loader would be refused."""
+def test_a_second_pass_over_one_epoch_of_a_series_is_not_empty_after_a_resume(cluster, name):
+    """The run ends right after its save. One that went on to its second pass would be refused."""
     pytest.importorskip("torch")
     from eshuf.torch import EpochDataset, EpochLoader
 
@@ -22,10 +26,57 @@ def test_a_second_pass_over_one_epoch_of_a_series_is_not_empty_after_a_resume(cl
         loader = loader_of(epoch)
         assert len([*loader]) == 2
         state = loader.state_dict()
-        if then == "makes another loader":
-            next(iter(loader_of(epoch)))
     for epoch in client.epochs(name, [0], seed=1):
         loader = loader_of(epoch)
         loader.load_state_dict(state)
         with the_bug():
             assert len([*loader]) == 2
+
+
+@pytest.fixture
+def dataset(eshuf, tmp_path):
+    """Of ten batches."""
+    pytest.importorskip("torch")
+    from eshuf.torch import EpochDataset
+
+    source = write_records(tmp_path / "in.txt", [b"%d\n" % number for number in range(10)])
+    eshuf.run("shuffle", source, "-o", tmp_path / "epoch", "--seed=1")
+    return EpochDataset(open_folder(tmp_path / "epoch"), 1, tail="drop")
+
+
+@open_bug("torchdata saves the loader's latest iterator, and runs no code of eshuf as it does")
+@pytest.mark.filterwarnings("ignore")
+def test_a_look_within_the_loop_of_a_stateful_loaders_workers_leaves_its_state(dataset):
+    stateful = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
+    first, second = (stateful(dataset, None, num_workers=1) for _ in range(2))
+    assert len([*itertools.islice(_loop := iter(first), 4)]) == 4
+    with contextlib.suppress(RuntimeError):
+        next(iter(first))
+        second.load_state_dict(first.state_dict())
+        with the_bug():
+            assert len([*second]) == 6
+
+
+@open_bug("the wrapper is a generator, and after its error no code of eshuf runs in that loop")
+def test_fabrics_wrapper_does_not_end_a_programs_last_loop_at_an_error(dataset):
+    from eshuf.torch import EpochLoader
+
+    fabric, calls = pytest.importorskip("lightning").Fabric(accelerator="cpu"), itertools.count()
+    loader = EpochLoader(dataset, lambda _: 1 / next(calls))
+    loop = iter(fabric.setup_dataloaders(loader))
+    with pytest.raises(ZeroDivisionError):
+        next(loop)
+    rest = [*loop]
+    loader.load_state_dict(dataset.batches.state(0))  # Or a later test's loop would report it.
+    with the_bug():
+        assert len(rest) == 9
+
+
+@open_bug("that release saved the number of the pass in the place of the epoch's")
+def test_a_bookmark_of_0_4_0_with_a_numbered_pass_names_its_epoch(dataset):
+    from eshuf.torch import Bookmark
+
+    old = {"manifest": dataset.batches.epoch.digest, "consumed": 3, "pass": 1, "epoch": 1}
+    (bookmark := Bookmark()).load_state_dict({"bookmark": json.dumps(old)})
+    with the_bug():
+        assert bookmark.epoch == 0

@@ -23,8 +23,8 @@ READERS = {
 }
 
 
-def dataset_of(folder, size=10, **options):
-    return EpochDataset(eshuf.open_folder(folder), size, tail="short", **options)
+def dataset_of(folder, size=10, tail="short", **options):
+    return EpochDataset(eshuf.open_folder(folder), size, tail=tail, **options)
 
 
 def read(dataset, reader="EpochLoader"):
@@ -65,7 +65,7 @@ def pairs(join, rank, folders, by_group):
 def alone_first(join, rank, look, own, shared):
     join()
     if rank == 0:
-        list(itertools.islice(EpochLoader(dataset_of(look)), 2))
+        next(iter(EpochLoader(dataset_of(look))))
         kept = EpochLoader(dataset_of(own))
         next(iter(kept))
         read(dataset_of(own, rank=0, ranks=1))
@@ -83,6 +83,50 @@ def own_options(join, rank, folder, options, reader):
 
     join()
     return in_turn(train)
+
+
+def after_a_loop(join, rank, folders, consumed, reader):
+    """All read the first folder, and then each its own, with the same dataset if it can."""
+
+    def train():
+        if consumed[rank]:
+            second.load_state_dict(second.batches.state(consumed[rank]))
+        return read(second, reader)
+
+    join()
+    read(first := dataset_of(folders[0]), reader)
+    second = first if folders[1 + rank] == folders[0] else dataset_of(folders[1 + rank])
+    return in_turn(train)
+
+
+def own_stateful_states(join, rank, folder, steps):
+    from torchdata.stateful_dataloader import StatefulDataLoader
+
+    join()
+    first, second = (StatefulDataLoader(dataset_of(folder), None, num_workers=2) for _ in range(2))
+    second.load_state_dict([first.state_dict() for _ in first][steps[rank]])
+    return in_turn(lambda: len(next(iter(second))))
+
+
+def unequal_and_sound(join, rank, folders, reader):
+    """Rank 0 looks at a batch alone, and reads on after an error. All read two loaders at once."""
+    join()
+    seen, loaders = [], [READERS[reader](dataset_of(folder)) for folder in folders]
+    if rank == 0:
+        next(iter(loaders[0]))
+    batches = dataset_of(folders[0]).batches
+    whole = batches.read_alone
+    if rank == 0:
+        batches.read_alone = lambda start: (x for n, x in enumerate(whole(start)) if 1 / (3 - n))
+    try:
+        for batch in batches.read():
+            seen += batch
+    except ZeroDivisionError:
+        batches.read_alone = whole
+        seen += itertools.chain(*batches.read(30))
+    for _ in range(2):
+        seen += itertools.chain(*(a + b for a, b in zip(*loaders, strict=True)))
+    return [*map(int, seen)]
 
 
 def own_host(join, rank, hosts, reader):

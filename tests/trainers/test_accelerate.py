@@ -16,7 +16,7 @@ from training import (
     torch,
 )
 
-from eshuf.torch import Bookmark
+from eshuf.torch import Bookmark, EpochDataset
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -135,6 +135,7 @@ def test_one_state_goes_to_one_loader(epochs, tmp_path):
 @pytest.mark.parametrize("done", [1, 3])
 def test_no_loop_outlasts_load_state(epochs, tmp_path, later, done):
     framework, loader = saved_after_one_batch(epochs[0], tmp_path)
+    loader.set_epoch(1)
     take(loop := iter(framework.make(epochs[1]) if later else loader), done)
     framework.restore()
     with pytest.raises(RuntimeError, match="begin a new loop"):
@@ -219,6 +220,36 @@ def test_a_dataset_gives_its_state_after_a_prepared_loop_over_a_part_of_it(epoch
     prepared = accelerate.Accelerator(cpu=True).prepare(loader)
     assert sum(1 for _ in prepared) == 3
     assert dataset.state_dict()["consumed"] == 30
+
+
+def prepare_as_a_rank(epochs, _):
+    def first_batch(workers, place, **options):
+        settings = accelerate.DataLoaderConfiguration(**options)
+        accelerator = accelerate.Accelerator(cpu=True, dataloader_config=settings)
+        dataset = EpochDataset(epochs[0], SIZE, tail="drop", **place)
+        loader = torch.utils.data.DataLoader(dataset, None, collate_fn=numbers, num_workers=workers)
+        return next(iter(accelerator.prepare(loader)))
+
+    for workers in 0, 1:
+        with pytest.raises(RuntimeError, match="use_stateful_dataloader would lose batches"):
+            first_batch(workers, {"rank": 0, "ranks": 1}, use_stateful_dataloader=True)
+    assert len(first_batch(0, {"rank": 0, "ranks": 1})) == SIZE
+    with pytest.raises(RuntimeError, match="would shard these batches a second time"):
+        first_batch(0, {"rank": torch.distributed.get_rank(), "ranks": 2})
+
+
+def test_two_ranks_refuse_prepared_loaders_that_would_lose_batches(folders, tmp_path):
+    on_two_ranks(prepare_as_a_rank, folders, tmp_path)
+
+
+def test_a_bookmark_keeps_the_epoch_and_the_pass_apart(epochs):
+    saved, loaded, loader = Bookmark(), Bookmark(), loader_of(epochs[1])
+    loader.set_epoch(3)
+    take(saved.follow(loader), 2)
+    loaded.load_state_dict(saved.state_dict())
+    assert (loaded.epoch, loaded.pass_number) == (1, 3)
+    loader = loaded.follow(loader_of(epochs[1]))
+    assert [loader.set_epoch(number) or take(loader) for number in (2, 3, 4)] == [0, 1, 3]
 
 
 def go_back_as_a_rank(epochs, to):

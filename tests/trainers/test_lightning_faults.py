@@ -5,7 +5,18 @@ import itertools
 from functools import partial
 
 import pytest
-from training import COUNT, EPOCHS, devices, lightning, loader_of, on_two_ranks, ranks, torch
+from training import (
+    COUNT,
+    EPOCHS,
+    StatefulDataLoader,
+    devices,
+    lightning,
+    loader_of,
+    numbers,
+    on_two_ranks,
+    ranks,
+    torch,
+)
 
 import eshuf
 from eshuf.lightning import EpochCallback
@@ -143,17 +154,55 @@ def plain(_):
     return torch.utils.data.DataLoader(range(COUNT), BATCH)
 
 
-def test_a_second_fit_leaves_out_the_rest_of_an_epoch_with_any_loader(tmp_path, make):
-    def go_on(trainer):
-        trainer.fit_loop.epoch_loop.max_steps = -1
-        trainer.callbacks = [each for each in trainer.callbacks if isinstance(each, EpochCallback)]
-        trainer.fit(trainer.lightning_module)
-        trained.append(trainer.lightning_module.counts.sum(dim=1).tolist())
+def second_fit(trainer, make=None):
+    trainer.fit_loop.epoch_loop.max_steps, trainer.should_stop = -1, False
+    trainer.callbacks = [each for each in trainer.callbacks if isinstance(each, EpochCallback)]
+    model = trainer.lightning_module
+    model.make, model.faults = make or model.make, {}
+    trainer.fit(model)
 
-    trained = []
-    fit(tmp_path / "plain", plain, then=go_on, callback=False, max_steps=7)
-    fit(tmp_path / "ours", make, then=go_on, max_steps=7)
-    assert trained == [[COUNT, 2 * BATCH, COUNT]] * 2
+
+@pytest.mark.parametrize(
+    "options",
+    [{"max_steps": 7}, {"max_steps": 5}, {"faults": {(1, 3): stop}, "accumulate_grad_batches": 3}],
+)
+def test_a_second_fit_finishes_an_epoch_that_was_cut_short(tmp_path, make, options):
+    assert fit(tmp_path, make, then=second_fit, **options) == {1}
+
+
+def test_a_second_fit_does_not_leave_an_epoch_for_the_next_of_a_series(tmp_path, make):
+    with pytest.raises(ValueError, match="not of this epoch"):
+        fit(tmp_path, make, then=partial(second_fit, make=lambda _: make(2)), max_steps=7)
+
+
+def test_a_second_fit_that_is_given_another_loader_begins_the_next_epoch(make):
+    trainer = lightning.Trainer(
+        **devices(), barebones=True, callbacks=[EpochCallback()], max_steps=2, max_epochs=EPOCHS
+    )
+    trainer.fit(model := Counter(lambda _: make(0), {}))
+    second_fit(trainer, lambda _: make(1))
+    assert model.counts.sum(dim=1).tolist() == [2 * BATCH, COUNT, COUNT]
+
+
+def test_an_error_in_setup_does_not_replace_the_checkpoint(tmp_path, make, monkeypatch):
+    fit(tmp_path, make, {(1, 2): stop})
+    with monkeypatch.context() as broken:
+        broken.setattr(Counter, "setup", lambda *_, **__: fail())
+        fit(tmp_path, make)
+    assert torch.load(tmp_path / "last.ckpt")["global_step"] == 8
+
+
+def test_no_checkpoint_is_saved_within_an_optimizers_step(tmp_path, make, monkeypatch):
+    def step_and_fail(*arguments):
+        step(*arguments)
+        fail()
+
+    fit(tmp_path, make, {(1, 2): stop})
+    step = Counter.optimizer_step
+    with monkeypatch.context() as broken:
+        broken.setattr(Counter, "optimizer_step", step_and_fail)
+        fit(tmp_path, make)
+    assert fit(tmp_path, make) == {1}
 
 
 @pytest.mark.parametrize("faults", [{(1, 2): stop}, {(1, 3): fail}], ids=["stop", "error"])
@@ -308,6 +357,30 @@ def test_lightning_refuses_another_batch_size_for_one_of_two_loaders(tmp_path, m
     with pytest.raises(RuntimeError, match="by the same factor"):
         fit(tmp_path, partial(both, 2 * BATCH))
     assert fit(tmp_path, partial(both, BATCH // 2)) == {1}
+
+
+def test_lightning_refuses_another_batch_size_for_a_stateful_loader(tmp_path, epochs):
+    def stateful(size, number):
+        dataset = loader_of(epochs[number], size).dataset
+        return StatefulDataLoader(dataset, batch_size=None, collate_fn=numbers)
+
+    fit(tmp_path, partial(stateful, BATCH), {(0, 2): stop})
+    with pytest.raises(RuntimeError, match="keep their batch sizes"):
+        fit(tmp_path, partial(stateful, 25))
+    assert fit(tmp_path, partial(stateful, BATCH)) == {1}
+
+
+def test_a_checkpoint_of_0_4_0_with_a_stateful_loader_ahead_is_refused(tmp_path, make):
+    def stateful(number):
+        return StatefulDataLoader(make(number).dataset, batch_size=None, collate_fn=numbers)
+
+    fit(tmp_path, stateful, {(0, 2): stop}, accumulate_grad_batches=2)
+    saved = torch.load(tmp_path / "last.ckpt")
+    del saved["eshuf"]["stateful"]
+    torch.save(saved, tmp_path / "last.ckpt")
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="ahead of the weights"):
+            fit(tmp_path, stateful, accumulate_grad_batches=2)
 
 
 def test_lightning_predicts_on_each_record_once(epochs, monkeypatch):

@@ -7,6 +7,7 @@ import os
 import random
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from plain_epochs import plain_batches, shuffled_folder
@@ -15,6 +16,7 @@ import made_up
 import reference
 from eshuf import UnavailableError, open_folder
 from eshuf.folder_epoch import FolderEpoch
+from eshuf.place import Place
 
 pytest.importorskip("torchdata")
 
@@ -66,7 +68,9 @@ class Ranks:
             )
             for r in range(ranks)
         ]
-        self.consumed, self.loaded, self.loops = 0, False, []
+        self.consumed, self.loaded, self.loops = 0, None, []
+        self.looked = False  # A loop has taken just one batch from the loaded position.
+        self.takes_looks = False
         self.described = None  # The loop whose position the state has.
 
     def load(self, state, consumed):
@@ -74,44 +78,72 @@ class Ranks:
         state = {name: state[name] for name in ("manifest", "consumed")}
         for loader in self.loaders:
             loader.load_state_dict(state)
-        self.consumed, self.loaded, self.loops = consumed, True, []
+        self.consumed, self.loaded, self.looked = consumed, consumed, False
+        self.loops, self.described, self.takes_looks = [], None, False
 
     def set_epoch(self, number):
         for loader in self.loaders:
             loader.sampler.set_epoch(number)
-        self.consumed *= self.loaded
+        self.consumed, self.described = self.loaded or 0, None
 
     def start(self, count):
-        self.consumed, self.loaded = self.consumed * self.loaded, False
-        self.loops.append([[iter(loader) for loader in self.loaders], self.consumed, "open"])
-        self.described = self.loops[-1]
-        self.advance(self.loops[-1], count)
+        if self.loaded and self.looked and all(each.ended for each in self.loops):
+            for loader in self.loaders:
+                with pytest.raises(RuntimeError, match="one batch from the loaded state"):
+                    next(iter(loader))
+            return
+        self.consumed = self.loaded or 0
+        iterators = [iter(loader) for loader in self.loaders]
+        self.described = SimpleNamespace(iterators=iterators, given=0, ended=False)
+        self.described.next = self.described.consumed = self.consumed
+        self.loops.append(self.described)
+        self.advance(self.described, count)
 
     def advance(self, loop, count):
-        iterators, start, condition = loop
-        if condition == "bypassed":
-            loop[2] = "open"
-            for each in iterators:
-                with pytest.raises(RuntimeError, match="of another loop"):
-                    next(each)
+        start = loop.next
         left = plain_batches(ORDER, self.size, self.tail, start) if start < len(ORDER) else []
         for expected in left[:count]:
-            loop[1] += self.size
+            loop.next += self.size
+            self.loaded = None if loop.given else self.loaded
             if self.refuses and BAD in expected:
                 with pytest.raises(OSError, match="a bad record"):
-                    next(iterators[0])
+                    next(loop.iterators[0])
             else:
-                assert next(steps(iterators)) == expected
-                self.consumed, self.described = min(loop[1], len(ORDER)), loop
+                assert next(steps(loop.iterators)) == expected
+                self.consumed = loop.consumed = min(loop.next, len(ORDER))
+                self.described, self.looked, loop.given = loop, True, loop.given + 1
         if count > len(left):
-            assert [list(each) for each in iterators] == [[]] * len(iterators)
-            loop[2] = "ended"
+            assert [list(each) for each in loop.iterators] == [[]] * len(loop.iterators)
+            if not loop.ended:
+                self.loaded = self.loaded if self.takes_looks and not loop.given else None
+                self.looked = True
+            self.end(loop)
+        if self.described is None:
+            self.consumed = self.loaded or 0
+
+    def end(self, loop):
+        """After a look, the position is again that of the loop that has come furthest."""
+        if loop.ended:
+            return
+        loop.ended, latest = True, self.described
+        others = [each for each in self.loops if not each.ended]
+        if loop.given == 1 and loop.consumed < len(ORDER) and not others:
+            self.takes_looks |= bool(plain_batches(ORDER, self.size, self.tail, loop.consumed))
+        if latest is loop and loop.given < 2 and others:
+            self.described = max(others, key=lambda each: (each.given, each.consumed))
+        elif latest and not latest.ended and latest.given < 2 <= loop.given:
+            self.described = loop
+        self.consumed = self.described.consumed if self.described else self.consumed
+
+    def leave(self):
+        self.end(loop := self.loops.pop())
+        loop.iterators.clear()
+        if self.refuses:
+            gc.collect()  # An error's traceback holds its loop.
 
     def states(self):
-        for loop in self.loops:
-            if loop is not self.described and loop[2] == "open":
-                loop[2] = "bypassed"
-        return [loader.state_dict() for loader in self.loaders]
+        """Without saving them, which would bind the later loops."""
+        return [loader._position.place().saved() for loader in self.loaders]
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -127,7 +159,7 @@ def test_any_sequence_of_calls_follows_the_model(epoch, seed):
             case "go on" if ranks.loops:
                 ranks.advance(dice.choice(ranks.loops), count)
             case "break" if ranks.loops:
-                ranks.loops.pop()
+                ranks.leave()
             case "unused":
                 iter(ranks.loaders[0])
             case "load":
@@ -159,6 +191,26 @@ def test_a_state_of_0_2_0_loads(epoch):
     loader.load_state_dict({"manifest": epoch.digest, "consumed": 2 * SIZE, "loop": 3})
     loader.sampler.set_epoch(0)
     assert list(loader) == EXPECTED[2:]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_distributed_checkpoint_of_0_4_0_loads_unless_it_hides_an_end(epoch, tmp_path):
+    def resumed(done, number, **more):
+        old = {"manifest": epoch.digest, "order": epoch.order, "consumed": done * SIZE, "pass": 1}
+        checkpoint.save({"data": old | more}, checkpoint_id=tmp_path / str(done))
+        loader = EpochLoader(dataset_of(epoch))
+        checkpoint.load({"data": loader}, checkpoint_id=tmp_path / str(done))
+        loader.set_epoch(number)
+        return loader, old | more
+
+    from torch.distributed import checkpoint
+
+    assert list(resumed(3, 1)[0]) == EXPECTED[3:]
+    loader, whole = resumed(len(EXPECTED), 2, ended=True)
+    with pytest.raises(RuntimeError, match="from after a loop's end"):
+        list(loader)
+    loader.load_state_dict(whole)
+    assert list(loader) == EXPECTED
 
 
 def test_a_loop_does_not_outlast_a_load(epoch):
@@ -278,15 +330,50 @@ def test_workers_see_a_state_after_a_change_of_the_sharing_strategy(epoch, shari
         list(kept)
 
 
-def test_a_state_that_describes_a_look_within_a_loop_is_reported(epoch):
+@pytest.mark.parametrize("kind", [EpochLoader, plain])
+def test_a_look_within_a_loop_does_not_move_its_state(epoch, kind):
+    loader = kind(dataset_of(epoch))
+    owner, loop = loader if kind is EpochLoader else loader.dataset, iter(loader)
+    assert [next(loop), next(loop), next(iter(loader))] == [*EXPECTED[:2], EXPECTED[0]]
+    assert (owner.state_dict()["consumed"], next(loop)) == (2 * SIZE, EXPECTED[2])
+    next(kept := iter(loader))
+    with pytest.raises(RuntimeError, match="of another loop"):
+        owner.state_dict()
+    assert (next(loop), owner.state_dict()["consumed"]) == (EXPECTED[3], 4 * SIZE)
+    with pytest.raises(RuntimeError, match="of another loop"):
+        next(kept)
+
+
+def test_a_loop_is_refused_after_the_state_of_a_look_was_saved(epoch):
     loader = EpochLoader(dataset_of(epoch))
-    loop = iter(loader)
-    assert [next(loop), next(iter(loader)), next(loop)] == [EXPECTED[0], *EXPECTED[:2]]
-    assert (loader.state_dict()["consumed"], next(loop)) == (2 * SIZE, EXPECTED[2])
     next(iter(loader))
     loader.state_dict()
-    with pytest.raises(RuntimeError, match="of another loop"):
-        next(loop)
+    with pytest.raises(RuntimeError, match="would skip a batch"):
+        next(iter(loader))
+
+
+@pytest.mark.parametrize("numbered_by", ["set_epoch", "series"])
+def test_a_look_leaves_a_loaded_state_to_the_loop_of_its_pass(epoch, monkeypatch, numbered_by):
+    monkeypatch.setattr(epoch, "is_in_series", numbered_by == "series")
+    loader = EpochLoader(dataset_of(epoch))
+    loader.load_state_dict({"manifest": epoch.digest, "consumed": 4 * SIZE})
+    if numbered_by == "set_epoch":
+        loader.set_epoch(3)
+    assert [next(iter(loader)), *loader] == [EXPECTED[4], *EXPECTED[4:]]
+
+
+@pytest.mark.parametrize(
+    ("kind", "workers", "persistent"),
+    [(EpochLoader, 0, False), (stateful, 0, False), (stateful, 2, False), (stateful, 2, True)],
+)
+@pytest.mark.usefixtures("failed_loaders")
+def test_a_look_at_a_loaded_state_never_makes_a_loop_repeat(epoch, kind, workers, persistent):
+    options = {"num_workers": workers, "persistent_workers": persistent}
+    first, second = (kind(dataset_of(epoch), **options) for _ in range(2))
+    second.load_state_dict([first.state_dict() for _ in first][3])
+    assert next(iter(second)) == EXPECTED[4]
+    with pytest.raises(RuntimeError, match="one batch from the loaded state"):
+        next(iter(second))
 
 
 def test_the_persistent_workers_of_an_epoch_loader_follow_a_new_rank(epoch, monkeypatch):
@@ -297,20 +384,28 @@ def test_the_persistent_workers_of_an_epoch_loader_follow_a_new_rank(epoch, monk
     assert list(loader) == [batch[SIZE // 2 :] for batch in EXPECTED]
 
 
-def test_plain_persistent_workers_see_no_later_process_group_with_any_dataset(monkeypatch):
-    class Asking(torch.utils.data.IterableDataset):
-        def __iter__(self):
-            yield torch.distributed.is_initialized()
+@pytest.mark.parametrize(("kind", "start"), [(plain, "fork"), (plain, "spawn"), (stateful, "fork")])
+@pytest.mark.usefixtures("failed_loaders")
+def test_other_persistent_workers_refuse_to_read_for_an_old_rank(epoch, monkeypatch, kind, start):
+    options = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": start}
+    loader = kind(dataset_of(epoch), **options)
+    next(iter(loader))
+    monkeypatch.setenv("RANK", "1")
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    with pytest.raises(RuntimeError, match="has since become rank 1 of 2"):
+        next(iter(loader))
 
-    kept, fresh = (plain(Asking(), num_workers=1, persistent_workers=x) for x in (True, False))
-    assert [*kept, *fresh] == [False, False]
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    store = torch.distributed.HashStore()
-    torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
-    try:
-        assert [*kept, *fresh] == [False, True]
-    finally:
-        torch.distributed.destroy_process_group()
+
+@pytest.mark.usefixtures("failed_loaders")
+def test_a_generator_that_only_one_of_the_workers_would_read_is_refused(epoch):
+    def rows():
+        for batch in dataset_of(epoch):
+            yield {"batch": batch}
+
+    generated = pytest.importorskip("datasets").IterableDataset.from_generator(rows)
+    assert [row["batch"] for row in plain(generated, num_workers=1)] == EXPECTED
+    with pytest.raises(RuntimeError, match="only its own turns"):
+        next(iter(plain(generated, num_workers=2)))
 
 
 def test_plain_persistent_workers_keep_a_given_rank(epoch, monkeypatch):
@@ -322,20 +417,6 @@ def test_plain_persistent_workers_keep_a_given_rank(epoch, monkeypatch):
     assert list(loader) == [batch[SIZE // 2 :] for batch in EXPECTED]
 
 
-def test_a_plain_loop_goes_on_after_a_look_but_not_after_its_state(epoch):
-    loader = plain(dataset_of(epoch))
-    next(kept := iter(loader))
-    loop = iter(loader)
-    assert [next(loop), next(iter(loader)), next(loop)] == [EXPECTED[0], *EXPECTED[:2]]
-    assert (loader.dataset.state_dict()["consumed"], next(loop)) == (2 * SIZE, EXPECTED[2])
-    next(iter(loader))
-    loader.dataset.state_dict()
-    for each in loop, loop, kept:
-        with pytest.raises(RuntimeError, match="of another loop"):
-            next(each)
-    assert list(loader) == EXPECTED
-
-
 def test_a_loop_without_workers_begins_at_its_first_batch(epoch):
     loader = plain(dataset_of(epoch))
     first, second = iter(loader), iter(loader)
@@ -345,8 +426,8 @@ def test_a_loop_without_workers_begins_at_its_first_batch(epoch):
 
 def test_a_signal_never_finds_a_pass_with_anothers_position(epoch):
     def note(*_):
-        state = loader.state_dict()
-        seen.add((state["pass"], state["consumed"]))
+        place = Place.read(loader.state_dict())
+        seen.add((place.pass_number, place.consumed))
         return note
 
     loader, seen, tracer = EpochLoader(dataset_of(epoch)), set(), sys.gettrace()

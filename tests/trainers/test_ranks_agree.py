@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -99,6 +100,7 @@ def test_datasets_from_before_the_group_are_compared_when_they_are_read(store, k
         ([{"consumed": 30}, {}], "EpochLoader", "after 30 records, and rank 1 begins after 0"),
         ([{}, {"consumed": 100}], "no workers", "after 0 records, and rank 1 begins after 100"),
         ([{}, {"size": 12}], "EpochLoader", "in batches of 12"),
+        ([{}, {"tail": "drop"}], "EpochLoader", "tail='drop'"),
         ([{"rank": 0, "ranks": 2}] * 2, "forked workers", "rank 1 reads the slices of rank 0"),
     ],
 )
@@ -119,10 +121,53 @@ def test_hosts_whose_copies_at_one_path_differ_in_size_are_refused(store, kinds,
     assert "(30 records)" in run(store, "own_host", hosts=tmp_path, reader=reader)[1]
 
 
-def test_ranks_may_read_two_datasets_in_different_turns(store, kinds):
-    both = [kinds["first"], kinds["validation"]]
-    (first, second), (third, fourth) = run(store, "own_folders", folders=[both, both[::-1]])
-    assert (together([first, fourth]), together([second, third])) == (ALL, ALL[:30])
+@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers"])
+def test_ranks_with_different_copies_at_different_paths_are_refused(store, kinds, reader):
+    own = [kinds["first"], kinds["validation"]]
+    assert "(30 records)" in run(store, "made_before_the_group", folders=own, reader=reader)[1]
+
+
+@pytest.mark.parametrize(
+    ("second", "consumed", "reader", "cause"),
+    [
+        ("first", 50, "EpochLoader", "after 50 records, and rank 1 begins after 0"),
+        ("next", 0, "EpochLoader", "rank 1 has epoch 0"),
+        ("next", 0, "forked workers", "rank 1 has epoch 0"),
+    ],
+)
+def test_ranks_compare_every_loop(store, kinds, second, consumed, reader, cause):
+    own = [kinds["first"], kinds[second], kinds["first"]]
+    assert (
+        cause in run(store, "after_a_loop", folders=own, consumed=[consumed, 0], reader=reader)[1]
+    )
+
+
+def test_the_workers_of_stateful_loaders_compare_their_starts(store, kinds):
+    pytest.importorskip("torchdata")
+    first, second = run(store, "own_stateful_states", folder=kinds["first"], steps=[4, 5])
+    assert (first, "would lose and repeat records" in second) == (5, True)
+
+
+@pytest.mark.parametrize("reader", ["EpochLoader", "forked workers"])
+def test_a_look_or_a_second_try_on_one_rank_is_no_difference(store, kinds, reader):
+    own = [kinds["first"], kinds["next"]]
+    assert together(run(store, "unequal_and_sound", folders=own, reader=reader)) == sorted(ALL * 5)
+
+
+def test_ranks_that_cannot_compare_under_mpi_must_be_named(kinds, monkeypatch):
+    monkeypatch.setattr("eshuf.world.process_group", lambda: Mock(rank=lambda: 0, size=lambda: 2))
+    monkeypatch.setattr(dist, "get_backend", lambda: "mpi")
+    epoch = open_folder(kinds["first"])
+    with pytest.raises(ValueError, match="has no store"):
+        next(Batches(epoch, 10, tail="short").read())
+    assert len(together(Batches(epoch, 10, tail="short", rank=0, ranks=2).read())) == 50
+
+
+def test_a_rank_that_died_before_it_compared_meets_no_stale_claim(store, kinds):
+    restarted = os.environ | {"TORCHELASTIC_RUN_ID": "run"}
+    run(store, "own_folders", 2, restarted, folders=[[], [kinds["first"]]])
+    read = run(store, "own_folders", 2, restarted, folders=[[kinds["next"]]] * 2)
+    assert together(each for [each] in read) == ALL
 
 
 def test_ranks_that_match_a_pattern_at_different_times_are_refused(store, cluster, name):

@@ -12,6 +12,7 @@ from training import (
     Stateful,
     devices,
     lightning,
+    loader_of,
     numbers,
     on_two_ranks,
     order,
@@ -160,13 +161,24 @@ def loop_after_an_error(loader):
     return [(0, x) for batch in loop for x in batch.tolist()]
 
 
-def test_fabrics_wrapper_ends_any_loaders_loop_at_an_error(epochs):
-    fabric = lightning.Fabric(**devices())
-    ours = EpochLoader(EpochDataset(epochs[0], SIZE, tail="short"), refuse_first)
-    plain = torch.utils.data.DataLoader([*epochs[0]], SIZE, collate_fn=refuse_first)
-    for loader in ours, plain:
-        assert loop_after_an_error(loader) == order()[SIZE:COUNT]
-        assert loop_after_an_error(fabric.setup_dataloaders(loader)) == []
+def test_a_loop_that_fabrics_wrapper_ended_at_an_error_is_reported_by_the_next(epochs):
+    loader = EpochLoader(EpochDataset(epochs[0], SIZE, tail="short"), refuse_first)
+    assert loop_after_an_error(loader) == order()[SIZE:COUNT]
+    assert len([*loader_of(epochs[1])]) == 3
+    loop_after_an_error(lightning.Fabric(**devices()).setup_dataloaders(loader))
+    with pytest.raises(RuntimeError, match="left out the rest of the last loop"):
+        next(iter(loader_of(epochs[1])))
+
+
+def test_a_second_pass_by_another_loader_is_refused_and_an_evaluation_is_not(series):
+    loader = loader_of(epoch := next(series))
+    list(loader)
+    loader.state_dict()
+    next(iter(loader_of(epoch)))
+    with torch.no_grad():
+        assert len([*loader_of(epoch)]) == 3
+    with pytest.raises(RuntimeError, match="would leave this loop out"):
+        list(loader_of(epoch))
 
 
 def test_a_dataset_whose_iter_would_be_bypassed_is_refused(epochs):

@@ -1,0 +1,155 @@
+"""Reads and sets the places of the loaders that a Lightning trainer trains on."""
+
+import copy
+import importlib
+import importlib.util
+from dataclasses import replace
+from fractions import Fraction
+from typing import Any
+
+from eshuf.lightning_checkpoint import (
+    Progress,
+    Saved,
+)
+from eshuf.place import Place
+from eshuf.position import Position
+from eshuf.torch import EpochDataset
+from eshuf.under_lightning import NOT_FOLLOWED, keeps_its_own, position_of
+
+# Lightning comes under two names, and each takes only its own callbacks.
+PACKAGES = [
+    importlib.import_module(name)
+    for name in ("lightning.pytorch", "pytorch_lightning")
+    if importlib.util.find_spec(name.partition(".")[0])
+] or [importlib.import_module("lightning.pytorch")]
+
+OUT_OF_STEP = (
+    "Lightning does not take one batch of each EpochLoader for each of its own, as beside a loader "
+    "without a length, so it cannot resume within an epoch: resume from an epoch's end"
+)
+_OTHER_SIZES = (
+    "the training loaders would no longer keep in step: to resume within an epoch, keep their "
+    "batch sizes, or change all by the same factor if all are EpochLoaders"
+)
+
+
+def _loaders(trainer: Any) -> list[object]:
+    return list(PACKAGES[0].utilities.CombinedLoader(trainer.train_dataloader).flattened)
+
+
+def followed(trainer: Any) -> list[Position]:
+    return [*filter(None, map(position_of, _loaders(trainer)))]
+
+
+def follows_all(trainer: Any) -> bool:
+    return all(map(position_of, _loaders(trainer)))
+
+
+def release(trainer: Any) -> None:
+    for position in followed(trainer):
+        position.held = None
+
+
+def _stateful(trainer: Any) -> list[Any]:
+    """The loaders whose states Lightning saves and loads."""
+    return [
+        x for x in _loaders(trainer) if hasattr(x, "state_dict") and hasattr(x, "load_state_dict")
+    ]
+
+
+def _length(loader: Any) -> int | None:
+    try:
+        return len(loader)
+    except (TypeError, NotImplementedError):
+        return None
+
+
+def _state(position: Position, consumed: int) -> Saved:
+    return {**position.batches.state(consumed), "size": position.batches.global_batch_size}
+
+
+def begin_epoch(trainer: Any) -> list[Saved]:
+    """The states at its beginning."""
+    for loader in _loaders(trainer):
+        reads_epoch = isinstance(getattr(loader, "dataset", None), EpochDataset)
+        if reads_epoch and not position_of(loader) and not keeps_its_own(loader):
+            raise RuntimeError(NOT_FOLLOWED)
+    release(trainer)
+    return [_state(each, each.start()) for each in followed(trainer)]
+
+
+def after_batch(trainer: Any, before: Progress) -> Progress:
+    """A loader that had no batch left has begun again, or gives no more."""
+    states, exact = [], before.exact
+    for position, state in zip(followed(trainer), before.states, strict=True):
+        has_ended = position.batches.count(state["consumed"]) == 0
+        after = _state(position, state["size"] + (0 if has_ended else state["consumed"]))
+        is_there = any(loop.consumed == after["consumed"] for loop in position.open_loops)
+        states.append(after if is_there else state)
+        exact &= is_there or has_ended
+    last = bool(trainer.is_last_batch)
+    counts = before.epoch, before.batch + 1, before.total + 1
+    return Progress(*counts, states, trainer.global_step, last, exact=exact)
+
+
+def with_stateful(trainer: Any, place: Progress) -> Progress:
+    """Lightning would save such loaders later, when they may have given more batches."""
+    if not any(map(keeps_its_own, _loaders(trainer))):
+        return replace(place, stateful=[])
+    own: dict[object, Saved] = dict(zip(followed(trainer), place.states, strict=True))
+    stateful = [
+        {"state": own.get(position_of(x)) or copy.deepcopy(x.state_dict()), "length": _length(x)}
+        for x in _stateful(trainer)
+    ]
+    return replace(place, stateful=stateful)
+
+
+def has_other_data(trainer: Any, place: Progress) -> bool:
+    """Whether a second `fit` was given new loaders, which do not depend on the epoch's number."""
+    places = [*map(Place.read, place.states)]
+    fits = any(each.batches.has(x) for each in followed(trainer) for x in places)
+    return bool(places) and not fits and not trainer.reload_dataloaders_every_n_epochs
+
+
+def _resume_stateful(trainer: Any, place: Progress) -> None:
+    """Lightning has loaded their states."""
+    for loader, saved in zip(_stateful(trainer), place.stateful or (), strict=False):
+        if _length(loader) != saved["length"]:
+            raise RuntimeError(_OTHER_SIZES)
+    for loader in filter(keeps_its_own, _loaders(trainer)):
+        dataset = getattr(loader, "dataset", None)
+        if isinstance(dataset, EpochDataset) and dataset._position.unbegun:
+            dataset._position.resume_for_trainer(dataset._position.start())
+
+
+def enter_epoch(trainer: Any, place: Progress) -> Progress:
+    """Sets the loaders to the place, and counts its batches in their present size."""
+    positions, batches = followed(trainer), trainer.num_training_batches
+    _resume_stateful(trainer, place)
+    if not positions:
+        return replace(place, states=[])
+    if not place.exact or batches == float("inf"):
+        raise RuntimeError(OUT_OF_STEP)
+    states = place.states or [{**each.place().saved()} for each in positions if each.loaded]
+    if len(states) != len(positions):
+        raise RuntimeError(
+            "this checkpoint is from within an epoch, and does not have a state for each "
+            "EpochLoader. Resume from an earlier one, or give this epoch's loader the state "
+            '{"manifest": epoch.digest, "consumed": records trained on}'
+        )
+    starts = {x: x.batches.consumed_in(state) for x, state in zip(positions, states, strict=True)}
+    sizes = [each.batches.global_batch_size for each in positions]
+    factors = {Fraction(x, state.get("size", x)) for x, state in zip(sizes, states, strict=True)}
+    has_others = len(positions) < len(_loaders(trainer))
+    if len(factors | {1} if has_others else factors) > 1:
+        raise RuntimeError(_OTHER_SIZES)
+    batch = place.batch
+    if not has_others:  # The epoch ends with one of them, or at a limit.
+        leader = max(positions, key=lambda x: (x.batches.count() == batches, x.batches.count()))
+        batch = leader.batches.count() - leader.batches.count(starts[leader])
+    if last := place.last or batch >= batches:
+        batch, starts = batches, {each: len(each.batches.epoch) for each in positions}
+    for position, start in starts.items():
+        position.resume_for_trainer(start)
+    states = [_state(*each) for each in starts.items()]
+    return replace(place, batch=batch, last=last, states=states)
