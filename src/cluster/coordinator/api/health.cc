@@ -302,6 +302,17 @@ class Look {
   std::map<std::string, uint64_t> versions_;  // How many processes run each.
 };
 
+// A removed dataset may outlast its team, and a later team of that name has no job of it.
+Task<bool> ItsTeamUses(Catalog& catalog, const pb::DatasetRecord& dataset) {
+  for (const auto& [key, job] : *co_await catalog.all_jobs.Read()) {
+    if (job->team() == dataset.team() &&
+        std::ranges::count(job->datasets(), dataset.id(), &pb::JobRecord::Input::id) > 0) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 constexpr Metric kHealthy{"eshuf_healthy", "", "1 while `eshuf health` finds no problem."};
 constexpr Metric kQuorum{"eshuf_metadata_quorum", "", "1 while etcd has a quorum."};
 constexpr Metric kFull{"eshuf_metadata_full", "", "1 while etcd is out of space."};
@@ -344,8 +355,11 @@ Task<json> HealthCheck::For(const Principal& caller) {
   std::erase_if(health["teams"].get_ref<json::array_t&>(), [&](const json& team) {
     return !caller.admin && team["name"] != caller.team.name();
   });
-  for (const GoneSource& gone : sources_.gone()) {
+  for (const GoneSource& gone : std::vector(sources_.gone())) {
     if (health["healthy"] == true || (!caller.admin && gone.team != caller.team.name())) continue;
+    if (!caller.admin && gone.record.state() == pb::DatasetRecord::REMOVED) {
+      if (!co_await ItsTeamUses(coordinator_->catalog, gone.record)) continue;
+    }
     health["problems"].push_back(fmt::format("dataset {}/{} rests on a source that is gone: {}",
                                              gone.team, gone.dataset, gone.cause));
   }
