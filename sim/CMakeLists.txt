@@ -11,12 +11,8 @@ target_link_libraries(eshuf_simulation PUBLIC eshuf_fakes)
 add_executable(simulate EXCLUDE_FROM_ALL main.cc mass_loss.cc sweep.cc)
 target_link_libraries(simulate PRIVATE eshuf_simulation)
 
-add_executable(scenario_test EXCLUDE_FROM_ALL access_test.cc ailing_workers_test.cc beds.cc
-  coming_and_going_test.cc damaged_test.cc expiry_test.cc fake_network_test.cc
-  full_disks_test.cc healing_test.cc jobs_end_test.cc late_rebuild_test.cc lateness_test.cc loading_test.cc
-  leftovers_test.cc losses_test.cc many_blocks_test.cc notice_test.cc overload_test.cc racks_test.cc
-  reading_test.cc relay_test.cc scenario_test.cc script.cc sources_test.cc spill_test.cc
-  wave_pace_test.cc waves_test.cc)
+file(GLOB eshuf_scenarios CONFIGURE_DEPENDS *_test.cc)
+add_executable(scenario_test EXCLUDE_FROM_ALL beds.cc departures.cc script.cc ${eshuf_scenarios})
 target_link_libraries(scenario_test PRIVATE eshuf_simulation GTest::gmock_main)
 
 add_executable(full_job EXCLUDE_FROM_ALL full_job.cc meter.cc stand_in.cc stand_in_blobs.cc

@@ -117,8 +117,10 @@ Cluster::~Cluster() {
 
 Task<> Cluster::Coordinate(Server& server, Listener& rpc, Listener& http) {
   FakeEtcdClient meta(etcd, server.process);
-  CoordinatorOptions options{
-      .name = server.process.name(), .secret = std::string(kSecret), .copies = plan.copies};
+  CoordinatorOptions options{.name = server.process.name(),
+                             .machine = server.process.name(),
+                             .secret = std::string(kSecret),
+                             .copies = plan.copies};
   for (const Server& each : coordinators) options.all_addresses.push_back(each.Address(kRpcPort));
   co_await RunCoordinator(server.process, meta, server.disk, rpc, http, std::move(options));
 }

@@ -12,7 +12,9 @@
 #include <utility>
 
 #include "cluster/client/load/upload.h"
+#include "cluster/protocol/notice_timing.h"
 #include "sim/beds.h"
+#include "sim/departures.h"
 #include "sim/operations.h"
 #include "sim/script.h"
 #include "sim/source_files.h"
@@ -24,44 +26,6 @@ using testing::HasSubstr;
 
 void PlaySeeds(const ClusterPlan& plan, const Script& script) {
   for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(Play(seed, plan, script).violation, "") << seed;
-}
-
-Server& WorkerOn(Cluster& cluster, size_t machine) {
-  return cluster.machines[machine].workers.front();
-}
-
-void Destroy(Cluster& cluster, size_t machine) {
-  WorkerOn(cluster, machine).Halt(true);
-  cluster.machines[machine].present = false;
-}
-
-// Of every coordinator, which must agree.
-Task<std::string> Problems(Cluster& cluster) {
-  std::set<std::string> answers;
-  for (const std::string& url : cluster.Api().urls) {
-    ApiClient one(cluster.client, {.urls = {url}, .token = cluster.Api().token});
-    answers.insert((co_await one.Get("/v1/health")).at("problems").dump());
-  }
-  EXPECT_EQ(answers.size(), 1);
-  co_return *answers.begin();
-}
-
-size_t FewestCopies(const Cluster& cluster) {
-  size_t fewest = SIZE_MAX;
-  for (const auto& [path, machines] : PlacesOf(cluster, kBlocks)) {
-    fewest = std::min(fewest, machines.size());
-  }
-  return fewest;
-}
-
-// As `node --drain-on-term` does, but for the stop. It must end by itself within `limit`.
-Task<> Leave(Cluster& cluster, size_t machine, Duration limit) {
-  return Within(cluster.client, limit, "the drain", GiveNotice(cluster, cluster.machines[machine]));
-}
-
-Task<> LeaveForGood(Cluster& cluster, size_t machine) {
-  co_await Leave(cluster, machine, 2min);
-  Destroy(cluster, machine);
 }
 
 Task<> KeepSubmitting(ApiClient& api, int& committed) {
@@ -164,19 +128,49 @@ Task<> GiveNoticeAndStay(Cluster& cluster, ApiClient& api) {
 TEST(Notice, LapsesUnlessItIsRepeated) { PlaySeeds({.machines = 3}, GiveNoticeAndStay); }
 
 Task<> StopEverything(Cluster& cluster, ApiClient& api) {
+  for (size_t machine = 0; const Server& coordinator : cluster.coordinators) {
+    cluster.machines[machine].name = coordinator.process.name();
+    WorkerOn(cluster, machine).Halt(false);
+    WorkerOn(cluster, machine++).Resume(false);
+  }
+  co_await cluster.client.Sleep(10s);
   co_await AddDataset(api, "data", 100'000, 10);
   const auto leave = [&cluster](size_t machine) { return Leave(cluster, machine, 3s); };
   co_await ForEach(cluster.client, cluster.plan.machines, cluster.plan.machines, leave);
   for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
-  co_await Leave(cluster, 0, 20s);
+  co_await Leave(cluster, 0, kNoticeSilenceMax + 5s);
 }
 
 TEST(Notice, WaitsForNothingWhenTheWholeClusterStops) { PlaySeeds({}, StopEverything); }
 
-Task<> Maintain(ApiClient& api, std::string worker, Duration length) {
-  HttpRequest request{.method = "PUT", .path = "/v1/workers/" + worker + "/maintenance"};
-  request.body = nlohmann::json{{"seconds", length / 1s}}.dump();
-  co_await api.SendForJson(std::move(request));
+// `halted` are back long before the notice runs out.
+Task<> LeaveDuringAFault(Cluster& cluster, std::vector<Server*> halted, size_t leaving) {
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  for (Server* const server : halted) server->Halt(false);
+  TaskGroup notices(cluster.client);
+  for (size_t machine = 0; machine < leaving; ++machine)
+    notices.Spawn(BeTakenAway(cluster, machine, 100s));
+  co_await cluster.client.Sleep(1min);
+  for (Server* const server : halted) server->Resume(false);
+  cluster.machines.back().present = true;
+  cluster.machines.back().workers.front().Resume(false);
+  co_await notices.Join();
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+}
+
+Task<> LeaveWithout(std::string_view absent, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  std::vector<Server*> halted;
+  if (absent == "coordinator") halted = {&cluster.coordinators.front()};
+  if (absent == "worker") halted = {&WorkerOn(cluster, 4)};
+  co_await LeaveDuringAFault(cluster, halted, halted.empty() ? 5 : 4);
+}
+
+TEST(Notice, OutlastsABriefFaultAndWaitsForNewMachines) {
+  for (const std::string_view absent : {"coordinator", "worker", "successor"}) {
+    SCOPED_TRACE(absent);
+    PlaySeeds({.coordinators = 1}, std::bind_front(LeaveWithout, absent));
+  }
 }
 
 Task<> StayAwayTooLong(Cluster& cluster, ApiClient& api) {
@@ -186,10 +180,7 @@ Task<> StayAwayTooLong(Cluster& cluster, ApiClient& api) {
   co_await Maintain(api, "m0w0", 5min);
   co_await Leave(cluster, 0, 1s);
   WorkerOn(cluster, 0).Halt(false);
-  for (Server& coordinator : cluster.coordinators) {
-    coordinator.Halt(false);
-    coordinator.Resume(false);
-  }
+  RestartCoordinators(cluster);
   co_await cluster.client.Sleep(4min);
   EXPECT_EQ(PlacesOf(cluster, kBlocks), before);
   EXPECT_THAT(co_await Problems(cluster), HasSubstr("m0w0 (in maintenance)"));
@@ -213,19 +204,6 @@ Task<> DrainBesideMaintenance(Cluster& cluster, ApiClient& api) {
 
 TEST(Maintenance, HoldsUpNoDrainOfAnotherMachine) { PlaySeeds({}, DrainBesideMaintenance); }
 
-void RestartCoordinators(Cluster& cluster) {
-  for (Server& coordinator : cluster.coordinators) {
-    coordinator.Halt(false);
-    coordinator.Resume(false);
-  }
-}
-
-void Wipe(Server& worker) {
-  worker.Halt(false);
-  worker.disk.Replace({});
-  worker.Resume(false);
-}
-
 Task<> ReplaceADiskInMaintenance(bool restart, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 200'000, 40);
   co_await Maintain(api, "m0w0", 24h);
@@ -239,15 +217,6 @@ Task<> ReplaceADiskInMaintenance(bool restart, Cluster& cluster, ApiClient& api)
 TEST(Maintenance, EndsForADiskThatIsReplaced) {
   for (const bool restart : {false, true})
     PlaySeeds({}, std::bind_front(ReplaceADiskInMaintenance, restart));
-}
-
-Task<> GoAwayInMaintenance(Cluster& cluster, ApiClient& api, size_t machine) {
-  co_await Maintain(api, WorkerOn(cluster, machine).process.name(), 24h);
-  Destroy(cluster, machine);
-}
-
-size_t HolderOfFirstBlock(const Cluster& cluster) {
-  return *PlacesOf(cluster, kBlocks).begin()->second.begin();
 }
 
 Task<> LoseOneBesideTwoInMaintenance(Cluster& cluster, ApiClient& api) {
@@ -298,8 +267,7 @@ TEST(Notice, DrainsHoweverManyHaveLeftBefore) {
     PlaySeeds({.machines = 16, .coordinators = coordinators}, LeaveOneAfterAnother);
 }
 
-// Whoever has a cache's claim reads for all, so the healer waits as it does for a slow store. The
-// caches are more than it looks at at once.
+// The caches are more than the healer looks at at once.
 Task<> LeaveWhileSourcesHang(Cluster& cluster, ApiClient& api) {
   const Records records({.records = 100, .record_bytes_max = 200});
   const SourceFiles source(records, 1, 1);
@@ -309,9 +277,7 @@ Task<> LeaveWhileSourcesHang(Cluster& cluster, ApiClient& api) {
     co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
   }
   for (const auto& [block, machines] : PlacesOf(cluster, kBlocks)) {
-    const std::string owner = std::filesystem::path(block).parent_path().filename();
-    MetaTransaction claim{.puts = {{.key = "healing/source/" + owner}}};
-    co_await cluster.etcd.store.Commit(std::move(claim));
+    co_await HangSourceOf(cluster, block);
   }
   for (size_t machine = 0; machine < cluster.plan.machines; ++machine)
     Wipe(WorkerOn(cluster, machine));

@@ -11,8 +11,9 @@ inline constexpr Duration kNoticePatience = 3s;
 // A coordinator follows the drain for this long after a notice.
 inline constexpr Duration kNoticeRepeatedWithin = 10s;
 
-// The node stops if no coordinator has answered for longer than one takes to restart.
-inline constexpr Duration kNoticeSilenceMax = 15s;
+// Coordinators and workers that have been silent for this long are taken to have been stopped. That
+// outlasts a reboot, and the notice of a spot machine.
+inline constexpr Duration kNoticeSilenceMax = 3min;
 
 // Neither side gives up for one lost notice.
 static_assert(2 * (kNoticePatience + kHeartbeatInterval) < kNoticeRepeatedWithin);

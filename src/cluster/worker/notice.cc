@@ -12,6 +12,9 @@
 namespace eshuf {
 namespace {
 
+// So that the other nodes hear that the cluster stops before the coordinators do stop.
+constexpr int kRoundsInVain = 4;
+
 using Replies = std::vector<std::optional<pb::NoticeReply>>;
 
 Task<> Tell(RpcClient& rpc, std::string address, const pb::Notice& notice,
@@ -30,6 +33,7 @@ Task<> GiveNotice(RpcClient& rpc, std::vector<std::string> coordinators,
   pb::Notice notice;
   notice.mutable_workers()->Assign(workers.begin(), workers.end());
   std::string shown;
+  int rounds_in_vain = 0;
   for (Instant answered = host.Now(); host.Now() - answered < kNoticeSilenceMax;
        co_await host.Sleep(kHeartbeatInterval)) {
     Replies replies(coordinators.size());
@@ -37,14 +41,16 @@ Task<> GiveNotice(RpcClient& rpc, std::vector<std::string> coordinators,
       return Tell(rpc, coordinators[index], notice, replies[index]);
     });
     std::erase(replies, std::nullopt);
-    if (replies.empty()) continue;
+    if (replies.empty() && rounds_in_vain == 0) continue;
     answered = host.Now();
     // A coordinator that is cut off also hears nobody, so all must agree.
     std::erase_if(replies, [](const auto& reply) { return reply->in_vain(); });
     if (replies.empty()) {
-      host.Log("drain_given_up", "no other worker takes data");
+      if (++rounds_in_vain < kRoundsInVain) continue;
+      host.Log("drain_given_up", "the whole cluster is stopping");
       co_return;
     }
+    rounds_in_vain = 0;
     if (std::ranges::any_of(replies, [](const auto& one) { return one->waits_for().empty(); })) {
       host.Log("node_drained", "its workers can be stopped");
       co_return;

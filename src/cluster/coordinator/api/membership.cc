@@ -83,8 +83,20 @@ class Membership {
       if (!wait.empty()) reply.set_waits_for(wait);
     }
     if (!unheard.empty()) reply.set_waits_for(fmt::format("{} to answer", *unheard.begin()));
-    reply.set_in_vain(roster_->MachinesUsable() == 0);
+    reply.set_in_vain(ClusterStops());
     co_return reply;
+  }
+
+  // Otherwise a silent worker may come back, or a new one join, and take the data.
+  [[nodiscard]] bool ClusterStops() const {
+    if (roster_->MachinesUsable() > 0) return false;
+    bool stops_here = false;
+    for (const auto& [name, worker] : roster_->ByName()) {
+      const bool may_return = roster_->Silence(worker->id()) < kNoticeSilenceMax;
+      if (may_return && !worker->gave_notice && !worker->drains()) return false;
+      stops_here |= worker->gave_notice && worker->site.machine == coordinator_->options.machine;
+    }
+    return stops_here;
   }
 
   // Once for all the nodes that ask, since a third of the cluster may.
