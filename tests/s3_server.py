@@ -176,6 +176,8 @@ class _Relay(http.server.BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
     REFUSALS = {  # noqa: RUF012
         "throttle": (503, "SlowDown"),
+        "throttle keys": (400, "KMS.ThrottlingException"),
+        "conflict": (409, "ConditionalRequestConflict"),
         "move to eu-west-1": (301, "PermanentRedirect"),
         "not implemented": (501, "NotImplemented"),
         "expire": (400, "ExpiredToken"),
@@ -209,7 +211,7 @@ class _Relay(http.server.BaseHTTPRequestHandler):
             status, headers, answer = _exchange(
                 self.server.upstream, self.command, self.path, body, dict(self.headers)
             )
-        self.close_connection = fault in ("lose the answer", "cut the answer")
+        self.close_connection = fault in ("lose the answer", "cut the answer", "damage TLS")
         if fault == "lose the answer":
             return
         headers = {name.lower(): value for name, value in headers}
@@ -221,7 +223,9 @@ class _Relay(http.server.BaseHTTPRequestHandler):
             if name not in ("transfer-encoding", "connection") and value is not None:
                 self.send_header(name, value)
         self.end_headers()
-        if self.command != "HEAD":
+        if fault == "damage TLS":
+            os.write(self.connection.fileno(), b"\x17\x03\x03\x01\x00" + bytes(256))
+        elif self.command != "HEAD":
             self.wfile.write(answer[: len(answer) // 2] if fault == "cut the answer" else answer)
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay  # noqa: N815

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,6 +11,8 @@ from typing import Any, BinaryIO, ClassVar, Protocol
 
 from eshuf.api import Patience
 from eshuf.errors import RefusedError
+
+_PASSING_CODES = re.compile("RequestTimeout|Throttl|TooManyRequests|SlowDown|RequestLimitExceeded")
 
 
 class Store(Protocol):
@@ -77,6 +80,7 @@ class S3Store:
         return read_across_gaps(functools.partial(self.read, name), ranges, self.gap_bytes)
 
     def _read(self, name: str, begin: int, end: int | None) -> bytes:
+        import urllib3
         from botocore import exceptions
 
         request = {"Bucket": self.bucket, "Key": self.prefix + name}
@@ -91,12 +95,14 @@ class S3Store:
                 exceptions.HTTPClientError,
                 exceptions.IncompleteReadError,
                 exceptions.ConnectionError,
+                exceptions.FlexibleChecksumError,
+                urllib3.exceptions.HTTPError,  # botocore lets some through while a body is read.
             ) as error:
                 failure: Exception = error
             except exceptions.ClientError as error:
                 status = error.response["ResponseMetadata"]["HTTPStatusCode"]
-                timed_out = error.response["Error"].get("Code") == "RequestTimeout"
-                if status < 500 and status not in (408, 429) and not timed_out:
+                passes = _PASSING_CODES.search(error.response["Error"].get("Code") or "")
+                if status < 500 and status not in (408, 429) and not passes:
                     raise RefusedError(f"{place}: {error}") from error
                 failure = error
         raise patience.give_up(f"{place}: {failure}") from failure

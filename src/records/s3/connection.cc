@@ -52,6 +52,7 @@ struct Shared {
   std::atomic<bool> ever_answered = false;
   std::atomic<bool> told_of_throttling = false;
   KeyCache keys{RunCredentialProcess};
+  KeyRotation rotation;
 
   std::condition_variable writes_changed;
   size_t writes_under_way = 0;
@@ -113,8 +114,20 @@ Error FailureOf(const HttpResponse& response, std::string_view hint) {
 }
 
 // The refusal of a HEAD has no body, and so no code.
+std::string CodeOf(const HttpResponse& response) {
+  return TextAt(XmlAnswer::Parse(response.body).root, "Code");
+}
+
+// Key services and some gateways say so with the status 400 or 403.
+bool IsThrottling(const HttpResponse& response) {
+  const std::string code = CodeOf(response);
+  return response.status == 503 || response.status == 429 ||
+         code.find("Throttl") != std::string::npos || code.starts_with("TooManyRequests") ||
+         code == "SlowDown" || code == "RequestLimitExceeded";
+}
+
 bool MayMeanExpiredKeys(const HttpResponse& response) {
-  const std::string code = TextAt(XmlAnswer::Parse(response.body).root, "Code");
+  const std::string code = CodeOf(response);
   return code == "ExpiredToken" || code == "InvalidAccessKeyId" ||
          (code.empty() && response.status == 400);
 }
@@ -238,7 +251,10 @@ Task<HttpDownload> S3Connection::Open(const S3Request& request) {
     answered_ = false;
     HttpDownload download = co_await Ask(request, settings, credentials, region);
     TheShared().ever_answered = answered_ = true;
-    if (download.head().status < 300) co_return download;
+    const int status = download.head().status;
+    const bool keys_in_doubt = status == 400 || status == 401 || status == 403;
+    if (status < 300 || status == 404) TheShared().rotation.NoteAccepted(credentials);
+    if (status < 300) co_return download;
 
     const HttpResponse refusal = co_await download.ReadRest();
     if (const std::string told = RegionIn(refusal); !told.empty() && told != region) {
@@ -246,12 +262,21 @@ Task<HttpDownload> S3Connection::Open(const S3Request& request) {
       if (redirects < kRedirectsMax) continue;
       throw Error(ErrorKind::kUnavailable, "the bucket is in the region {}", told);
     }
-    // The refusal of a HEAD has no code to tell throttling by.
-    if (refusal.status == 503 || refusal.status == 429) throw Throttled(FailureOf(refusal, ""));
+    const Error passing(ErrorKind::kUnavailable, "{}", FailureOf(refusal, "").what());
+    if (IsThrottling(refusal)) throw Throttled(passing);
+    if (keys_in_doubt && settings.credential_process.empty() &&
+        TheShared().rotation.MayBeUnderWay(credentials, host_->UnixSeconds())) {
+      throw Error(passing);
+    }
+    // S3 completes no upload that has once met another writer, so it is as good as gone.
+    if (request.method == "POST" && request.query.contains("uploadId") &&
+        CodeOf(refusal) == "ConditionalRequestConflict") {
+      throw Error(ErrorKind::kNotFound, "{}", FailureOf(refusal, "").what());
+    }
     if (MayMeanExpiredKeys(refusal)) {
       keys.NoteRefused(credentials);
       if (keys.KeysFor(ReadS3Settings(), host_->UnixSeconds()) != credentials) {
-        throw Error(ErrorKind::kUnavailable, "{}", FailureOf(refusal, "").what());
+        throw Error(passing);
       }
     }
     throw FailureOf(refusal, settings.signs() ? ""

@@ -10,6 +10,8 @@ namespace {
 // that fails, or gives the same keys again, is asked ever more often as the end nears.
 constexpr int64_t kMarginSeconds = 15L * 60;
 
+constexpr int64_t kRotationStepSeconds = 30;
+
 constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
 
 }  // namespace
@@ -43,6 +45,18 @@ void KeyCache::NoteRefused(const S3Credentials& credentials) {
   if (!keys_ || keys_->credentials != credentials) return;
   keys_.reset();
   renew_at_ = 0;
+}
+
+void KeyRotation::NoteAccepted(const S3Credentials& credentials) {
+  const std::scoped_lock lock(mutex_);
+  accepted_ = credentials;
+}
+
+bool KeyRotation::MayBeUnderWay(const S3Credentials& refused, int64_t now) {
+  const std::scoped_lock lock(mutex_);
+  if (!accepted_ || accepted_ == refused) return false;
+  if (std::exchange(refused_, refused) != refused) refused_since_ = now;
+  return now - refused_since_ < kRotationStepSeconds;
 }
 
 }  // namespace eshuf

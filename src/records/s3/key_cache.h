@@ -1,4 +1,5 @@
-// Keeps the keys of a credential_process, and renews them before they expire.
+// Follows keys that change: those of a credential_process, which it renews before they expire, and
+// those in a file.
 #pragma once
 
 #include <cstdint>
@@ -37,6 +38,22 @@ class KeyCache {
   std::optional<IssuedKeys> keys_;
   std::optional<Error> failure_;  // Of the last run.
   int64_t renew_at_ = 0;
+};
+
+// Keys in a file are often changed one value at a time, and fit together only after the last.
+// Any thread may call.
+class KeyRotation {
+ public:
+  void NoteAccepted(const S3Credentials& credentials);
+
+  // Whether the refused keys have only lately taken the place of some that were accepted.
+  bool MayBeUnderWay(const S3Credentials& refused, int64_t now);
+
+ private:
+  std::mutex mutex_;
+  std::optional<S3Credentials> accepted_;
+  std::optional<S3Credentials> refused_;
+  int64_t refused_since_ = 0;
 };
 
 }  // namespace eshuf

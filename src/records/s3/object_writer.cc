@@ -4,6 +4,7 @@
 #include <chrono>
 #include <utility>
 
+#include "records/s3/objects.h"
 #include "records/s3/xml.h"
 #include "runtime/base/base64.h"
 #include "runtime/base/crypto.h"
@@ -12,6 +13,10 @@ namespace eshuf {
 namespace {
 
 constexpr std::string_view kMarkHeader = "x-amz-meta-eshuf-upload";
+
+Error Taken(const S3Location& location) {
+  return {ErrorKind::kConflict, "{}: another writer has made it", location.Url()};
+}
 
 }  // namespace
 
@@ -61,15 +66,20 @@ HttpResponse ObjectWriter::Deliver(S3Request request) {
   const S3Connection::Lease s3 = S3Connection::Borrow();
   const bool makes_object =
       request.method == "PUT" ? request.query.empty() : request.query.contains("uploadId");
-  if (makes_object && unless_taken_) {
+  // Some stores refuse the condition, and not all say so. It is left out only if the key is free,
+  // and the refusal has outlasted the request that showed this.
+  for (int refusals = 0; makes_object && unless_taken_ && refusals < 2;) {
     S3Request conditional = request;
     conditional.headers["if-none-match"] = "*";
     try {
       return s3->Run(s3->Send(std::move(conditional)));
     } catch (const Error& error) {
-      // Some stores answer the header with 501. Any other cause shows again without it.
       if (error.kind() != ErrorKind::kInvalid) throw;
+      const bool says_so =
+          std::string_view(error.what()).find(": NotImplemented:") != std::string::npos;
+      refusals += says_so ? 2 : 1;
     }
+    if (FindObject(location_)) throw Taken(location_);
   }
   return s3->Run(s3->Send(std::move(request)));
 }
@@ -185,9 +195,10 @@ void ObjectWriter::Complete() {
     // The upload is gone also if an attempt completed it, and the answer was lost.
     if (error.kind() != ErrorKind::kNotFound) throw;
   }
-  if (HeaderOf(Send("HEAD", {}, {}, "").headers, kMarkHeader) != mark_) {
-    throw Error(ErrorKind::kUnavailable, "{}: the upload was not completed", location_.Url());
-  }
+  const bool exists = FindObject(location_).has_value();
+  if (exists && HeaderOf(Send("HEAD", {}, {}, "").headers, kMarkHeader) == mark_) return;
+  if (exists && unless_taken_) throw Taken(location_);
+  throw Error(ErrorKind::kUnavailable, "{}: the upload was not completed", location_.Url());
 }
 
 }  // namespace eshuf

@@ -48,7 +48,7 @@ class ObjectWriter {
   void Commit();
 
   // False if the key is taken, perhaps by this very call if an answer was lost. A store without
-  // conditional writes replaces the object.
+  // conditional writes replaces an object that appears during the call.
   bool CommitUnlessTaken();
 
  private:

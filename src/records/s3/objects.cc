@@ -40,12 +40,16 @@ S3Request ListingOf(const S3Location& prefix, bool one_level) {
   return request;
 }
 
+S3Request FirstKeyOf(const S3Location& prefix) {
+  S3Request request = ListingOf(prefix, /*one_level=*/false);
+  request.query["max-keys"] = "1";
+  return request;
+}
+
 // A key comes before all others that begin with it. The `refusal` of a HEAD has no body, so only
 // that of the listing can give a reason.
 bool IsMissingFromListing(S3Connection& s3, const S3Location& location, const Error& refusal) {
-  S3Request request = ListingOf(location, /*one_level=*/false);
-  request.query["max-keys"] = "1";
-  Result<HttpResponse> response = s3.Run(Try(s3.Send(std::move(request))));
+  Result<HttpResponse> response = s3.Run(Try(s3.Send(FirstKeyOf(location))));
   if (response.Is(ErrorKind::kDenied)) {
     throw Error(ErrorKind::kDenied, "{}; listing it failed too: {}", refusal.what(),
                 response.error().what());
@@ -105,6 +109,10 @@ std::optional<S3Object> FindObject(const S3Location& location) {
   const S3Connection::Lease s3 = S3Connection::Borrow();
   S3Request request{.method = "HEAD", .location = location};
   Result<HttpResponse> response = s3->Run(Try(s3->Send(request)));
+  // Such a refusal may be throttling. That of a listing says so, and is then waited out.
+  if (response.Is(ErrorKind::kInvalid) && s3->Run(Try(s3->Send(FirstKeyOf(location)))).ok()) {
+    response = s3->Run(Try(s3->Send(request)));
+  }
   if (response.ok() && HeaderOf(response.value().headers, "content-length").empty()) {
     request.accepts_gzip = true;
     response = s3->Run(Try(s3->Send(request)));

@@ -9,14 +9,18 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <cctype>
+#include <chrono>
 #include <cstdlib>
 #include <fstream>
 #include <initializer_list>
 #include <map>
+#include <mutex>
 #include <string_view>
+#include <thread>
 
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
+#include "runtime/base/task.h"
 
 namespace eshuf {
 namespace {
@@ -226,6 +230,36 @@ std::string ProxyVariable(const Environment& environment, const std::string& nam
   return environment(name).value_or(environment(boost::to_upper_copy(name)).value_or(""));
 }
 
+// The AWS CLI empties a file before it writes it again.
+constexpr std::chrono::milliseconds kRewriteTime{200};
+
+struct LastReading {
+  std::mutex mutex;
+  std::optional<Result<S3Settings>> read;
+};
+
+Result<S3Settings> ReadOwnSettings() {
+  const auto environment = [](const std::string& name) -> std::optional<std::string> {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets any.
+    const char* value = std::getenv(name.c_str());
+    if (value == nullptr) return std::nullopt;
+    return value;
+  };
+  try {
+    return Result<S3Settings>(ReadS3Settings(environment));
+  } catch (const Error& error) {
+    return Result<S3Settings>(error);
+  }
+}
+
+// In who asks, and whom.
+bool AreAlike(Result<S3Settings>& one, Result<S3Settings>& other) {
+  if (!one.ok() || !other.ok()) return one.ok() == other.ok();
+  return one.value().credentials == other.value().credentials &&
+         one.value().credential_process == other.value().credential_process &&
+         one.value().endpoint == other.value().endpoint;
+}
+
 }  // namespace
 
 S3Settings ReadS3Settings(const Environment& environment) {
@@ -260,12 +294,16 @@ S3Settings ReadS3Settings(const Environment& environment) {
 }
 
 S3Settings ReadS3Settings() {
-  return ReadS3Settings([](const std::string& name) -> std::optional<std::string> {
-    // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets any.
-    const char* value = std::getenv(name.c_str());
-    if (value == nullptr) return std::nullopt;
-    return value;
-  });
+  static auto& last = *new LastReading;  // Other threads may be using it when the process ends.
+  Result<S3Settings> read = ReadOwnSettings();
+  const std::scoped_lock lock(last.mutex);
+  while (last.read && !AreAlike(*last.read, read)) {
+    last.read = read;
+    std::this_thread::sleep_for(kRewriteTime);
+    read = ReadOwnSettings();
+  }
+  if (!last.read) last.read = read;
+  return std::move(read.value());
 }
 
 }  // namespace eshuf

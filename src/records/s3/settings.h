@@ -23,6 +23,8 @@ struct S3Endpoint {
   AddressingStyle style = AddressingStyle::kAuto;
   bool fips = false;  // This and the next choose among Amazon's own.
   bool dual_stack = false;
+
+  bool operator==(const S3Endpoint&) const = default;
 };
 
 // The values of http_proxy, https_proxy and no_proxy.
@@ -54,6 +56,9 @@ using Environment = std::function<std::optional<std::string>(const std::string& 
 // Throws kInvalid for half a key pair, a section that is missing, or a malformed value, and kDenied
 // for a role.
 S3Settings ReadS3Settings(const Environment& environment);
-S3Settings ReadS3Settings();  // From this process's environment.
+
+// From this process's environment. A file may be half written, so after a change it blocks until
+// two readings agree.
+S3Settings ReadS3Settings();
 
 }  // namespace eshuf
