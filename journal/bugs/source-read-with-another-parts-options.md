@@ -12,7 +12,7 @@ columns of all parts.
 0.4.0 are mended too. A load that moves a cache notes its format in the document. Release 0.4.0 did not, so a worker
 that is refused a file of rows or tokens tries once more without the remainder. The digests prove the result either way.
 
-**Test.** `test_a_remainder_is_dropped_again`.
+**Test.** `test_a_remainder_is_dropped_again`, and the seeded property in `tests/s3/test_any_source_comes_back.py`.
 
 **Cost.** Each pass over a dataset of several parts lists their records.
 

@@ -17,6 +17,7 @@ from test_last_copy import (
 from token_files import FORMAT, documents
 
 from harness import Team, logged, wait_until, write_records
+from stored_cluster import FOLDER, TEXT
 
 FEW = RECORDS[:1000]
 ROWS = [b"%15d\n" % number for number in range(2000)]
@@ -145,3 +146,20 @@ def test_lost_keys_come_back(start_cluster, tmp_path, flags):
     empty(cluster, cluster.workers)
     assert team.json("submit", "a", "b", "--seed=1", "--wait")["records"] == 3
     assert "`y`" in team.fail("submit", "a", "c", "--seed=1", "--wait")
+
+
+@pytest.mark.parametrize("stored", [FOLDER / "0.2.0.tar.xz"], indirect=True)
+def test_a_repeated_load_repairs_a_dataset_of_0_2_0(stored, tmp_path):
+    stored.up()
+    (owner,) = [x["id"] for x in stored.json("dataset", "list")["datasets"] if x["name"] == "text"]
+    stored.down()
+    copies = list(stored.folder.glob(f"worker-*/blobs/{owner}/block-[0-9]*"))
+    for path in copies:
+        if path.name == min(names(copies)):
+            path.unlink()
+    stored.up()
+    other = write_records(tmp_path / "other.txt", [TEXT[1], TEXT[0], *TEXT[2:]])
+    assert "different records" in stored.fail("dataset", "add", "text", other)
+    file = write_records(tmp_path / "text.txt", TEXT)
+    assert stored.json("dataset", "add", "text", file)["blocks_repaired"] == 1
+    assert_epoch(stored, stored.shuffle("text", "--seed=1"), 1, TEXT)

@@ -2,10 +2,11 @@
 
 import itertools
 import threading
+import time
 
 import pytest
 from s3_objects import lines
-from test_last_copy import empty, shuffle_and_check
+from test_last_copy import empty, problems, shuffle_and_check, wait_until_healthy
 
 import reference
 from harness import Team, wait_until, write_records
@@ -146,3 +147,12 @@ def test_a_throttled_store_holds_up_no_other_team(s3_cluster, proxy, bucket, tmp
             proxy.meddle = lambda request: None
         assert load.wait() == 0, load.stderr.read()
     shuffle_and_check(slow, 1, records=records)
+
+
+def test_health_finds_a_deleted_object_in_a_distant_store(s3_cluster, proxy, bucket):
+    put_objects(bucket, 256, 1)
+    s3_cluster.run("dataset", "add", "data", bucket.url("in/"), "--cache")
+    wait_until_healthy(s3_cluster)
+    proxy.amend = lambda request, *answer: time.sleep(0.25) or answer
+    bucket.server.call("DELETE", f"/{bucket.name}/in/255.txt")
+    wait_until(lambda: "255.txt: no such file" in problems(s3_cluster), "health names the object")

@@ -67,7 +67,10 @@ pb::Block BlockRemaker::Remake(const pb::LostBlock& lost, const ByteSink& sink) 
   }
   pb::Block made = block;
   made.mutable_blob()->clear_holders();
+  sequence_ = found.sequence();
   if (same_bytes) return made;
+  // The same coded records in another order. Blocks of 0.2.0 have no sequence that would tell.
+  if (built.digest().sum() == block.digest().sum()) throw Changed(from_path);
   *made.mutable_digest() = built.digest();
   made.mutable_blob()->set_size(built.blob().size());
   made.mutable_blob()->set_crc(built.blob().crc());

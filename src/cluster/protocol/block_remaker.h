@@ -44,6 +44,9 @@ class BlockRemaker {
   // coded, the blob may differ from the lost one, and then has another name.
   pb::Block Remake(const pb::LostBlock& lost, const ByteSink& sink);
 
+  // The SequenceHash of the records of the last block that was made.
+  [[nodiscard]] uint64_t sequence() const { return sequence_; }
+
  private:
   void RequireRecord();
   std::string_view TakeRecord();
@@ -55,6 +58,7 @@ class BlockRemaker {
   size_t origin_ = 0;                 // Of its next record.
   std::string path_;                  // Of the file that was last read.
   uint64_t records_taken_ = 0;
+  uint64_t sequence_ = 0;
 };
 
 }  // namespace eshuf

@@ -45,6 +45,9 @@ inline constexpr Duration kRereadStepPatience = 5s;
 inline constexpr Duration kRootsRenewalPeriod = 500ms;
 inline constexpr Duration kRootsUnconfirmedMax = kUploadIdleMax;
 
+// How long a coordinator waits for a worker to check some files.
+constexpr Duration CheckPatience(bool is_awaited) { return is_awaited ? 6s : 60s; }
+
 static_assert(4 * kUnitStepInterval < kUnitStepPatience &&
               kUnitStepPatience <= kRereadStepPatience);
 

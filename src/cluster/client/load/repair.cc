@@ -171,6 +171,7 @@ Task<> PartRepair::Remake(Reader& reader, std::span<const pb::LostBlock> blocks,
     });
     co_await part_->sender.Store(loaded, BlobBytes(bytes));
     *remade_.add_blocks() = std::move(loaded);
+    sequences_[lost.block().blob().name()] = remaker.sequence();
     ++blocks_sent_;
   }
 }

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "cluster/client/load/units.h"
@@ -25,6 +27,9 @@ class PartRepair {
   // it has sent.
   Task<size_t> Finish(google::protobuf::RepeatedPtrField<pb::DatasetFile> files);
 
+  // The SequenceHash of each block that has been made again, by the lost one's name.
+  [[nodiscard]] const std::map<std::string, uint64_t>& sequences() const { return sequences_; }
+
  private:
   class Reader;
 
@@ -39,6 +44,7 @@ class PartRepair {
   BatchSource* source_;
   pb::BlockList remade_;  // Sent, and not yet recorded.
   size_t blocks_sent_ = 0;
+  std::map<std::string, uint64_t> sequences_;
 };
 
 }  // namespace eshuf

@@ -19,11 +19,11 @@ constexpr size_t kBlocksAtOnce = 8;
 
 class StoredPart {
  public:
-  explicit StoredPart(UploadSession& session) : session_(&session) {}
+  StoredPart(UploadSession& session, const std::map<std::string, uint64_t>& known)
+      : session_(&session), known_(&known) {}
 
-  Task<uint64_t> ReadSequence(const pb::SealReply& arrived) {
+  Task<uint64_t> ReadSequence(const pb::SealReply& arrived, const std::string& document) {
     pb::Dataset dataset;
-    const std::string document = co_await DownloadPatiently(*session_, arrived.document());
     if (!dataset.ParseFromString(document)) {
       throw Error(ErrorKind::kCorrupt, "{} lists no blocks", arrived.document().name());
     }
@@ -42,15 +42,20 @@ class StoredPart {
                      std::bind_front(&StoredPart::ReadBlock, this));
     SequenceHash whole;
     for (size_t index = 0; index < blocks_.size(); ++index) {
-      whole.Append(sequences_[index].value(), blocks_[index]->digest().records());
+      whole.Append(sequences_[index], blocks_[index]->digest().records());
     }
     co_return whole.value();
   }
 
  private:
   Task<> ReadBlock(size_t index) {
+    if (const auto known = known_->find(blocks_[index]->blob().name()); known != known_->end()) {
+      sequences_[index] = known->second;
+      co_return;
+    }
     const std::string bytes = co_await DownloadPatiently(*session_, blocks_[index]->blob());
-    co_await session_->host().Offload([&] { sequences_[index] = Hash(*blocks_[index], bytes); });
+    co_await session_->host().Offload(
+        [&] { sequences_[index] = Hash(*blocks_[index], bytes).value(); });
   }
 
   [[nodiscard]] SequenceHash Hash(const pb::Block& block, std::string_view bytes) const {
@@ -70,16 +75,19 @@ class StoredPart {
   }
 
   UploadSession* session_;
+  const std::map<std::string, uint64_t>* known_;
   std::map<uint64_t, Decompressor> decompressors_;  // By the id of their dictionary.
   std::vector<const pb::Block*> blocks_;
-  std::vector<SequenceHash> sequences_;  // Of each of those.
+  std::vector<uint64_t> sequences_;  // Of each of those.
 };
 
 }  // namespace
 
-Task<uint64_t> ReadStoredSequence(UploadSession& session, const pb::SealReply& arrived) {
-  StoredPart part(session);
-  co_return co_await part.ReadSequence(arrived);
+Task<uint64_t> ReadStoredSequence(UploadSession& session, const pb::SealReply& arrived,
+                                  const std::string& document,
+                                  const std::map<std::string, uint64_t>& known) {
+  StoredPart part(session, known);
+  co_return co_await part.ReadSequence(arrived, document);
 }
 
 }  // namespace eshuf

@@ -103,7 +103,11 @@ class Upload {
     *result_.summary.mutable_digest() = DigestOf(WholeList());
     pb::Digest& stored = *reply.mutable_summary()->mutable_digest();
     if (reply.has_document() && FromMessage(stored) == FromMessage(result_.summary.digest())) {
-      const uint64_t sequence = co_await ReadStoredSequence(*session_, reply);
+      // Lost blocks cannot be read back, but each is compared as it is made again.
+      const std::string document = co_await DownloadPatiently(*session_, reply.document());
+      if (session_->repairing()) co_await repair.Finish({});
+      const uint64_t sequence =
+          co_await ReadStoredSequence(*session_, reply, document, repair.sequences());
       stored.set_sequence(sequence);
     }
     RequireSamePart(session_->request(), reply.summary(), result_.summary);
@@ -180,8 +184,24 @@ class Upload {
     return has_source ? unit->beyond_workers : "";
   }
 
+  [[nodiscard]] bool AnyHolderHasLeft() const {
+    const auto has_lost_one = [this](const pb::LoadedBlock& loaded) {
+      const auto has_left = [this](WorkerId holder) {
+        return !session_->placer().IsOffered(holder);
+      };
+      return !loaded.block().has_in_place() &&
+             std::ranges::any_of(HoldersOf(loaded.block().blob()), has_left);
+    };
+    const auto is_hit = [&](const LoadedUnit& unit) {
+      return std::ranges::any_of(unit.list.blocks(), has_lost_one);
+    };
+    return std::ranges::any_of(part_->units, is_hit) ||
+           (part_->keys && std::ranges::any_of(part_->keys->stored(), has_lost_one));
+  }
+
   // Workers may have died, or come back with less, since they gave their receipts.
   Task<> ReplaceLostCopies() {
+    if (AnyHolderHasLeft()) co_await part_->leftovers.Find(*session_);
     std::set<size_t> to_read_again;
     co_await ForEach(session_->host(), part_->units.size(), kRepairsAtOnce,
                      [&](size_t unit) { return MendUnit(unit, to_read_again); });

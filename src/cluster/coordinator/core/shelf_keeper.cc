@@ -47,13 +47,17 @@ class ShelfKeeper {
     co_await shelves_->UseStore(list);
     const std::map<OwnerId, Wanted> wanted = co_await ListWanted();
     std::map<Stray, Instant> strays;
+    bool is_full = false;
     for (const auto& [owner, of_owner] : wanted) {
       std::set<std::string> others = std::move(held[owner]);
       held.erase(owner);
-      if (!(co_await Try(Complete(of_owner, others))).ok()) continue;
+      const Result<> completed = co_await Try(Complete(of_owner, others));
+      is_full |= completed.Is(ErrorKind::kExhausted);
+      if (!completed.ok()) continue;
       for (const std::string& name : others) co_await Expire({owner, name}, strays);
     }
     strays_ = std::move(strays);
+    shelves_->set_full(is_full);
     std::erase_if(keys_, [&](const auto& kept) { return !wanted.contains(kept.first); });
     if (!held.empty()) co_await RemoveFinished(std::move(held));
     co_return wanted.size();

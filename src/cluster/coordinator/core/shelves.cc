@@ -60,7 +60,7 @@ Shelves::Shelves(Fleet fleet, Disk& disk, RpcServer& server, const CoordinatorOp
   server.Handle(*this, &Shelves::Read);
 }
 
-Task<size_t> Shelves::Keep(pb::Blob blob, bool vital) {
+Task<> Shelves::Keep(pb::Blob blob, bool vital) {
   Keeping keeping;
   *keeping.request.mutable_blob() = std::move(blob);
   TaskGroup asking(fleet_.host);
@@ -69,7 +69,7 @@ Task<size_t> Shelves::Keep(pb::Blob blob, bool vital) {
     co_await keeping.answered.Wait();
   }
   const size_t needed = ShelvesForVital(peers_.size());
-  if (keeping.kept >= needed || !vital) co_return keeping.kept;
+  if (keeping.kept >= needed || !vital) co_return;
   throw Error(ErrorKind::kUnavailable, "{} of the metadata hosts must store {}, and {} could: {}",
               needed, keeping.request.blob().name(), keeping.kept, keeping.failure);
 }
@@ -138,6 +138,8 @@ Task<> Shelves::Fetch(pb::Blob blob) {
   const Semaphore::Permit turn = co_await fetching_.Acquire();
   const auto confirm = [&](BlobStore& store) { store.Confirm(blob); };
   if ((co_await Try(UseStore(confirm))).ok()) co_return;
+  const auto check_room = [&](BlobStore& /*store*/) { RequireRoom(disk_->Space(), blob.size()); };
+  co_await UseStore(check_room);
   co_await Find(blob, std::bind_front(&Shelves::Shelve, this, std::cref(blob)), kShelfPatience);
 }
 

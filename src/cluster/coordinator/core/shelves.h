@@ -26,10 +26,10 @@ class Shelves {
  public:
   Shelves(Fleet fleet, Disk& disk, RpcServer& server, const CoordinatorOptions& options);
 
-  // Has all coordinators fetch the blob. Returns how many have synced it, once most have or no more
-  // can just now. If it is `vital`, this throws kUnavailable unless so many have that one is left
-  // after the loss of any minority of the metadata hosts.
-  Task<size_t> Keep(pb::Blob blob, bool vital);
+  // Has all coordinators fetch the blob. Returns once most have synced it, or no more of them can
+  // just now. If it is `vital`, this throws kUnavailable unless so many have that one is left after
+  // the loss of any minority of the metadata hosts.
+  Task<> Keep(pb::Blob blob, bool vital);
 
   struct Listing {
     std::map<std::string, pb::Blob> documents;  // By name. They have no holders.
@@ -49,6 +49,10 @@ class Shelves {
   Task<> Fetch(pb::Blob blob);  // Unless it is here and whole.
   Task<> UseStore(std::function<void(BlobStore&)> use);
 
+  // Whether it lacks something for want of room, as its keeper last found.
+  [[nodiscard]] bool is_full() const { return is_full_; }
+  void set_full(bool is_full) { is_full_ = is_full; }
+
  private:
   Task<> Find(const pb::Blob& blob, BlobRead read, Duration for_others);
   Task<bool> Take(const BlobRead& read, Duration for_others);
@@ -66,6 +70,7 @@ class Shelves {
   Semaphore disk_turn_{1};  // So a disk that hangs takes one thread.
   Semaphore fetching_{4};
   size_t requests_ = 0;
+  bool is_full_ = false;
 };
 
 }  // namespace eshuf

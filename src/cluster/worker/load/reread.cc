@@ -8,6 +8,7 @@
 #include "cluster/protocol/load_blocks.h"
 #include "cluster/worker/load/input_access.h"
 #include "cluster/worker/load/reading_room.h"
+#include "cluster/worker/load/room.h"
 #include "cluster/worker/load/source_files.h"
 #include "cluster/worker/load/steps.h"
 #include "records/format/file_names.h"
@@ -83,6 +84,7 @@ class UnitReread {
       is_next = remaker_->Approach(lost);
     });
     if (!is_next) return false;
+    if (request_->leaves_reserve()) RequireRoomToLoad(*worker_, stored.blob().size());
     BlobWriter writer(worker_->blobs, OwnerId(stored.blob().owner()), stored.blob().name());
     Reading([&] { stored = remaker_->Remake(lost, std::bind_front(&Write, std::ref(writer))); });
     writer.Rename(stored.blob().name());
@@ -120,7 +122,7 @@ class UnitReread {
 // Few checks run at once, so one does not wait for a store that is busy or away.
 void EndLongWait(const std::string& path, Duration held_up) {
   if (held_up < kCheckHeldUpMax) return;
-  throw Error(ErrorKind::kDenied, "{}: its store is busy or away", path);
+  throw Error(ErrorKind::kUnavailable, "{}: its store is busy or away", path);
 }
 
 }  // namespace
@@ -136,13 +138,23 @@ Task<> SourceReads::Reread(const pb::RereadUnit& request, Caller caller) {
 }
 
 Task<pb::Empty> SourceReads::Check(const pb::CheckFiles& request) {
-  const Semaphore::Permit turn = co_await checking_.Acquire();
-  co_await worker_->host.Offload([&] {
+  const Instant asked = worker_->host.Now();
+  Semaphore& turns = request.is_awaited() ? awaited_checks_ : routine_checks_;
+  const Semaphore::Permit turn = co_await turns.Acquire();
+  if (worker_->host.Now() - asked > CheckPatience(request.is_awaited())) {
+    throw Error(ErrorKind::kUnavailable, "too many files are being checked");
+  }
+  const auto check = [&] {
     for (const pb::Extent& extent : request.unit().extents()) {
       const ReadMonitor monitor(std::bind_front(EndLongWait, GivenPath(extent.file())));
       ProbeSource(request.roots(), extent.file());
     }
-  });
+  };
+  const Result<> checked = co_await Try(worker_->host.Offload(check));
+  if (checked.Is(ErrorKind::kUnavailable)) {
+    throw Error(ErrorKind::kExhausted, "{}", checked.error().what());
+  }
+  checked.ThrowIfFailed();
   co_return pb::Empty();
 }
 

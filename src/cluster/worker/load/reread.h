@@ -21,7 +21,9 @@ class SourceReads {
  private:
   WorkerContext* worker_;
   ReadingTurns* turns_;
-  Semaphore checking_{4};
+  // Each check holds a thread while it waits for a store.
+  Semaphore routine_checks_{2};
+  Semaphore awaited_checks_{2};
 };
 
 }  // namespace eshuf

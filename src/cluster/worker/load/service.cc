@@ -67,6 +67,7 @@ class LoadService {
   Task<> Find(const pb::FindLeft& request, Caller caller) {
     caller.Require(pb::Claims::WRITE, request.upload());
     const std::string blocks = fmt::format("{}{}-", kBlockNamePrefix, request.part());
+    const std::string keys = fmt::format("{}keys-{}-", kBlockNamePrefix, request.part());
     const std::string notes = fmt::format("{}{}-", kUnitNotePrefix, request.part());
     Disk::NameSource next;
     for (bool more = true; more;) {
@@ -76,7 +77,8 @@ class LoadService {
         while (page.names_size() < kNamesInAPage) {
           const std::optional<std::string> name = next();
           if (!name) break;
-          if (name->starts_with(blocks) || name->starts_with(notes)) page.add_names(*name);
+          if (name->starts_with(blocks) || name->starts_with(keys) || name->starts_with(notes))
+            page.add_names(*name);
         }
       });
       more = !page.names().empty();

@@ -53,8 +53,10 @@ std::optional<std::string> ProofOfLoss(const pb::SignedRoots& roots, const pb::I
   }
   RequireCredentialsFor(given);
   const std::optional<pb::InputFile> now = StorageFor(path).Stat(path);
-  if (now && IsAsListed(*now, file)) return std::nullopt;
-  return given + (now ? ": changed since it was added" : ": no such file");
+  if (!now) return given + ": no such file";
+  if (!IsAsListed(*now, file)) return given + ": changed since it was added";
+  StorageFor(path).Open(*now);  // That takes more rights.
+  return std::nullopt;
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "cluster/coordinator/api/load/checks.h"
 #include "cluster/coordinator/catalog/answers.h"
 #include "cluster/coordinator/core/shelf_keeper.h"
+#include "cluster/coordinator/core/source/probe.h"
 #include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/fleet/steps.h"
@@ -148,6 +149,8 @@ Task<> Record(CoordinatorContext& coordinator, const pb::TeamRecord& team,
   }
   co_await coordinator.fleet.roster.DrainsKnown();
   co_await RequireRootsOfLoad(coordinator, team.name(), *dataset, summary.cached());
+  if (summary.cached())
+    co_await RequireSeenByAll(coordinator, team.name(), dataset->rest().files());
   pb::PartRecord part;
   part.set_index(load.part);
   part.set_fingerprint(summary.SerializeAsString());

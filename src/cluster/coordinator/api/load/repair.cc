@@ -8,6 +8,7 @@
 #include "cluster/coordinator/api/load/checks.h"
 #include "cluster/coordinator/api/load/mending.h"
 #include "cluster/coordinator/core/holdings/holding.h"
+#include "cluster/coordinator/core/source/probe.h"
 #include "cluster/coordinator/fleet/survey.h"
 
 namespace eshuf {
@@ -90,6 +91,7 @@ Task<HttpResponse> RepairPart(CoordinatorContext& coordinator, const ApiCall& ca
       reply = LossesOf(*document, place, standing);
     });
     if (mended->pieces() == document->pieces()) co_return ProtobufResponse(reply);
+    if (standing.cached) co_await RequireSeenByAll(coordinator, upload->team(), list.files());
     co_await PublishDocument(coordinator, HoldingOf(upload), DocumentOf(upload, *part),
                              std::move(mended));
   }

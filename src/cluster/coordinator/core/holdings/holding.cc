@@ -61,10 +61,7 @@ uint32_t CopiesForReaders(const Roster& roster, Holding holding, const pb::Blob&
 Task<bool> ShelveAndSwap(CoordinatorContext& coordinator, Holding holding, const Inventory& records,
                          const Pointer& pointer, pb::Blob saved, bool vital) {
   if (holding.kind != Holding::kEpoch || records.has_source) {
-    const size_t shelves = co_await coordinator.documents.shelves().Keep(saved, vital);
-    if (shelves == 0 && records.cached) {
-      throw Error(ErrorKind::kUnavailable, "no metadata host could store {}", saved.name());
-    }
+    co_await coordinator.documents.shelves().Keep(saved, vital);
   }
   const bool swapped = co_await pointer.swap(saved, {});
   if (swapped && saved.name() != pointer.document.name())

@@ -48,6 +48,7 @@ SourcePass::SourcePass(CoordinatorContext& coordinator, const PackedDataset& doc
 Task<> SourcePass::Run(const BlocksWanted& needed, Scope scope) {
   Roster& roster = fleet_.roster;
   for (const uint32_t block : needed.places) blocks_[block].needed = true;
+  disk_use_ = scope == Scope::kNeeded ? DiskUse::kStore : DiskUse::kWork;
   std::optional<uint64_t> generation;
   size_t width = 0;
   TaskGroup reads(fleet_.host);
@@ -148,24 +149,25 @@ Task<> SourcePass::ReadAndTell(SourceStretch stretch) {
 
 Task<> SourcePass::Read(const SourceStretch& stretch) {
   pb::RereadUnit request = RequestFor(*document_, formats_, stretch);
+  request.set_leaves_reserve(disk_use_ == DiskUse::kStore);
   Tries tries;
   Semaphore::Permit asks_all;
   while (tries.long_ones < kLongTriesMax) {
     // One file that all workers refuse settles the outcome, so the others need not ask them all.
-    if (tries.workers.size() == kLongTriesMax) {
+    if (tries.workers.size() == kLongTriesMax && !asks_all) {
       if (!IsNeeded(stretch)) break;
       asks_all = co_await asking_all_.Acquire();
       if (failure_ && (failure_->kind() == ErrorKind::kInvalid || tries.setback)) break;
     }
-    const Member* const worker = Choose(BytesOfBlocks(request), tries.workers);
+    const Member* const worker = Choose(request, tries.workers);
     if (worker == nullptr) break;
     Reader& reader = readers_[worker->id()];
     ++reader.under_way;
     const Result<> read = co_await Try(Ask(*worker, request));
     --reader.under_way;
-    reader.last_failed = !request.blocks().empty();
-    if (!reader.last_failed) co_return;
-    tries.Note(worker->id(), read.error());
+    reader.last_failed = !read.ok() && !request.blocks().empty();
+    if (request.blocks().empty()) co_return;
+    if (!read.ok()) tries.Note(worker->id(), read.error());
   }
   GiveUp(stretch, tries);
 }
@@ -192,28 +194,46 @@ void SourcePass::GiveUp(const SourceStretch& stretch, const Tries& tries) {
   if (IsNeeded(stretch)) NoteFailure(std::move(failure));
 }
 
-const Member* SourcePass::Choose(uint64_t bytes, const std::set<WorkerId>& tried) {
-  Disks& disks = fleet_.roster.disks();
+int SourcePass::BlocksThatFit(const Member& worker, const pb::RereadUnit& request) const {
+  int count = 0;
+  for (uint64_t bytes = 0; count < request.blocks_size(); ++count) {
+    bytes += request.blocks(count).block().blob().size();
+    if (!fleet_.roster.disks().HasRoom(worker.id(), bytes, disk_use_)) break;
+  }
+  return count;
+}
+
+// If no worker has room for all the blocks, several read the stretch in turn.
+const Member* SourcePass::Choose(const pb::RereadUnit& request, const std::set<WorkerId>& tried) {
+  const auto lacks_room = [this](const Member* worker, uint64_t bytes) {
+    return !fleet_.roster.disks().HasRoom(worker->id(), bytes, disk_use_);
+  };
+  const uint64_t bytes = BytesOfBlocks(request);
   std::vector<const Member*> workers = fleet_.roster.Unstuck();
   std::erase_if(workers, [&](const Member* worker) {
     return tried.contains(worker->id()) || worker->disk_fails() ||
-           !disks.HasRoom(worker->id(), bytes, DiskUse::kWork);
+           lacks_room(worker, request.blocks(0).block().blob().size());
   });
   if (workers.empty()) return nullptr;
   const auto first = static_cast<ptrdiff_t>(fleet_.host.Random() % workers.size());
   std::ranges::rotate(workers, workers.begin() + first);
-  const Member* const best = std::ranges::min(workers, {}, [&](const Member* one) {
+  return std::ranges::min(workers, {}, [&](const Member* one) {
     const Reader& reader = readers_[one->id()];
-    return std::tuple(reader.last_failed, one->reach, one->late, reader.under_way,
-                      reader.bytes_given);
+    return std::tuple(reader.last_failed, one->reach, lacks_room(one, bytes), one->late,
+                      reader.under_way, reader.bytes_given);
   });
-  readers_[best->id()].bytes_given += bytes;
-  disks.Charge(best->id(), bytes);
-  return best;
 }
 
-// Takes each block that is stored off the request, so that the next worker makes only the rest.
-Task<> SourcePass::Ask(const Member& worker, pb::RereadUnit& request) {
+// Takes each block that is stored off what is left, so that the next worker makes only the rest.
+Task<> SourcePass::Ask(const Member& worker, pb::RereadUnit& left) {
+  pb::RereadUnit request = left;
+  // A disk that cannot take all gets half of what it could, so that work on it can go on.
+  if (const int fit = BlocksThatFit(worker, left); fit < left.blocks_size()) {
+    const int taken = std::max(fit / 2, 1);
+    request.mutable_blocks()->DeleteSubrange(taken, left.blocks_size() - taken);
+  }
+  readers_[worker.id()].bytes_given += BytesOfBlocks(request);
+  fleet_.roster.disks().Charge(worker.id(), BytesOfBlocks(request));
   *request.mutable_roots() = co_await roots_.After(fleet_.host.Now() - kRootsRenewalPeriod, team_);
   RpcClient::Call call = co_await fleet_.rpc.Open(worker.peer(), kRereadStepPatience);
   co_await call->Send(request);
@@ -227,6 +247,7 @@ Task<> SourcePass::Ask(const Member& worker, pb::RereadUnit& request) {
       *progressed_ = fleet_.host.Now();
     }
     request.mutable_blocks()->DeleteSubrange(0, step.stored_size());
+    left.mutable_blocks()->DeleteSubrange(0, step.stored_size());
   }
   call.Finish();
   if (!request.blocks().empty()) throw Error(ErrorKind::kUnavailable, "a worker left blocks out");

@@ -26,7 +26,7 @@ namespace eshuf {
 class SourcePass {
  public:
   enum class Scope : uint8_t {
-    kNeeded,
+    kNeeded,  // Nobody waits for them, so they leave the disks their reserve.
     // Also the blocks whose holders do not answer, or stop answering during the pass. A job would
     // ask for those next, and a compressed file would then be read from its start once more.
     kAllOutOfReach,
@@ -71,8 +71,10 @@ class SourcePass {
 
   Task<> ReadAndTell(SourceStretch stretch);
   Task<> Read(const SourceStretch& stretch);
-  const Member* Choose(uint64_t bytes, const std::set<WorkerId>& tried);
-  Task<> Ask(const Member& worker, pb::RereadUnit& request);
+  // How many of the request's first blocks the worker has room for.
+  [[nodiscard]] int BlocksThatFit(const Member& worker, const pb::RereadUnit& request) const;
+  const Member* Choose(const pb::RereadUnit& request, const std::set<WorkerId>& tried);
+  Task<> Ask(const Member& worker, pb::RereadUnit& left);
   void GiveUp(const SourceStretch& stretch, const Tries& tries);
   void NoteFailure(Error failure);
 
@@ -83,6 +85,7 @@ class SourcePass {
   std::string team_;
   RecentRoots roots_;
 
+  DiskUse disk_use_ = DiskUse::kWork;
   std::vector<Marks> blocks_;
   std::optional<std::unordered_set<WorkerId>> answering_;
   std::deque<SourceStretch> queue_;

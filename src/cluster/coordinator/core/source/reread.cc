@@ -161,7 +161,9 @@ Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
     co_await Reread(coordinator, holding, *document, wanted, SourcePass::Scope::kNeeded);
   }
   if (keys_lacking && !any) {
-    throw Error(ErrorKind::kUnavailable, "its keys cannot be fetched: {}", keys_lacking->what());
+    const bool are_lost = keys_lacking->kind() == ErrorKind::kNotFound;
+    throw Error(are_lost ? ErrorKind::kInvalid : ErrorKind::kUnavailable,
+                "its keys cannot be fetched: {}", keys_lacking->what());
   }
   co_return any;
 }

@@ -1,88 +1,96 @@
 #include "cluster/coordinator/core/source/watch.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <utility>
 
+#include "cluster/coordinator/core/source/probe.h"
 #include "cluster/coordinator/core/source/stretches.h"
 #include "cluster/coordinator/core/withdrawn_roots.h"
-#include "runtime/base/task_group.h"
 
 namespace eshuf {
 namespace {
 
-constexpr int kFilesInALook = 256;
+constexpr size_t kRequestsInALook = 16;
 constexpr int kFilesInARequest = 16;
-constexpr size_t kDatasetsAtOnce = 8;
 constexpr Duration kLookMax = 3s;
 constexpr Duration kLookLasts = 1s;
 
-// Gives the refusal of two workers, since one machine's mount says little. Throws if one is silent.
-Task<> Ask(Fleet fleet, pb::CheckFiles request, std::optional<std::string>& cause) {
-  const std::vector<const Member*> workers = fleet.roster.Unstuck();
-  if (workers.empty()) throw Error(ErrorKind::kUnavailable, "no worker is live");
-  const uint64_t first = fleet.host.Random() % workers.size();
-  std::string refusal;
-  for (const uint64_t index : {first, first + 1}) {
-    const pb::Peer worker = workers[index % workers.size()]->peer();
-    const auto checked = co_await Try(fleet.rpc.Ask(worker, request, kLookMax));
-    if (checked.ok()) co_return;
-    if (checked.Is(ErrorKind::kUnavailable)) checked.ThrowIfFailed();
-    refusal = checked.error().what();
-  }
-  cause = std::move(refusal);
-}
-
-Task<> IgnoreFailure(Task<> task) { (void)co_await Try(std::move(task)); }
-
 }  // namespace
 
+// Silent workers change nothing of what is known, and a busy store undoes no proof.
+Task<> SourceWatch::Ask(Fleet fleet, pb::CheckFiles request, int first_file, Watched& watched) {
+  const Semaphore::Permit turn = co_await requests_.Acquire();
+  const Result<> probed = co_await Try(ProbeFiles(fleet, request));
+  if (probed.ok() || probed.Is(ErrorKind::kInvalid)) watched.refusals.erase(first_file);
+  if (probed.ok() || probed.Is(ErrorKind::kUnavailable)) co_return;
+  watched.refusals.emplace(first_file, probed.error());
+}
+
+// The files that were refused come first, so that it soon shows when they are back.
 Task<> SourceWatch::Check(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset,
                           Watched& watched) {
-  if (coordinator.host.Now() < watched.due) co_return;
   const auto document = co_await coordinator.documents.Dataset(dataset.contents().document());
   const pb::SignedRoots roots = co_await PresentRoots(coordinator, dataset.team());
   const auto& files = document->rest().files();
-  const int end = std::min(watched.next_file + kFilesInALook, files.size());
-  std::vector<pb::CheckFiles> requests;
-  for (int index = watched.next_file; index < end; ++index) {
-    if (index % kFilesInARequest == 0) *requests.emplace_back().mutable_roots() = roots;
-    *requests.back().mutable_unit()->add_extents() = WholeSourceOf(files[index]);
+  std::set<int> firsts;
+  for (const int first : watched.refusals | std::views::keys) firsts.insert(first);
+  for (; firsts.size() < kRequestsInALook && watched.next_file < files.size();
+       watched.next_file += kFilesInARequest) {
+    firsts.insert(watched.next_file);
   }
-  std::optional<std::string> cause;
-  co_await ForEach(coordinator.host, requests.size(), requests.size(),
-                   [&](size_t index) { return Ask(coordinator.fleet, requests[index], cause); });
-  if (!cause) watched.next_file = end == files.size() ? 0 : end;
-  watched.cause = std::move(cause);
+  if (watched.next_file >= files.size()) watched.next_file = 0;
+  TaskGroup asking(coordinator.host);
+  for (const int first : firsts) {
+    pb::CheckFiles request;
+    *request.mutable_roots() = roots;
+    for (int index = first; index < std::min(first + kFilesInARequest, files.size()); ++index) {
+      *request.mutable_unit()->add_extents() = WholeSourceOf(files[index]);
+    }
+    asking.Spawn(Ask(coordinator.fleet, std::move(request), first, watched));
+  }
+  co_await asking.Join();
+}
+
+Task<> SourceWatch::CheckInTurn(CoordinatorContext& coordinator, pb::DatasetRecord dataset,
+                                Watched& watched) {
+  const Semaphore::Permit turn = co_await datasets_.Acquire();
+  (void)co_await Try(Check(coordinator, dataset, watched));
   watched.due = coordinator.host.Now() + kLookLasts;
+  watched.is_checking = false;
+  one_ended_.NotifyAll();
 }
 
 Task<size_t> SourceWatch::Look(CoordinatorContext& coordinator) {
-  static_assert(kFilesInALook % kFilesInARequest == 0);
   Host& host = coordinator.host;
-  std::vector<StoredDataset> caches;
+  std::map<OwnerId, pb::DatasetRecord> caches;
   for (const auto& [key, dataset] : *co_await coordinator.catalog.all_datasets.Read()) {
-    if (dataset->contents().cached()) caches.push_back(dataset);
+    if (dataset->contents().cached()) caches.emplace(dataset->id(), dataset.record);
   }
-  std::map<OwnerId, Watched> listed;
-  for (const StoredDataset& cache : caches) {
-    listed[OwnerId(cache->id())] = watched_[OwnerId(cache->id())];
+  std::erase_if(watched_, [&](const auto& one) { return !caches.contains(one.first); });
+  for (const auto& [id, cache] : caches) {
+    Watched& watched = watched_[id];
+    if (watched.is_checking || host.Now() < watched.due) continue;
+    watched.is_checking = true;
+    watched.check.emplace(host).Spawn(CheckInTurn(coordinator, cache, watched));
   }
-  watched_ = std::move(listed);
-  const auto watched = [&](const StoredDataset& cache) { return &watched_[OwnerId(cache->id())]; };
-  // Those that the last look had no time for come first.
-  std::ranges::sort(caches, {}, [&](const auto& cache) { return watched(cache)->due; });
-  const auto check = [&](size_t index) {
-    return IgnoreFailure(Check(coordinator, caches[index].record, *watched(caches[index])));
-  };
-  co_await Race(host, ForEach(host, caches.size(), kDatasetsAtOnce, check), host.Sleep(kLookMax));
+  const Instant end = host.Now() + kLookMax;
+  while (host.Now() < end &&
+         std::ranges::any_of(watched_ | std::views::values, &Watched::is_checking)) {
+    co_await WaitAtMost(host, one_ended_, end - host.Now());
+  }
   gone_.clear();
-  for (const StoredDataset& cache : caches) {
-    if (const std::optional<std::string>& cause = watched(cache)->cause) {
-      gone_.push_back({.team = cache->team(),
-                       .dataset = cache->name(),
-                       .cause = *cause,
-                       .record = cache.record});
-    }
+  for (const auto& [id, cache] : caches) {
+    const auto refusals = watched_[id].refusals | std::views::values;
+    if (refusals.empty()) continue;
+    const auto is_proof = [](const Error& one) { return one.kind() == ErrorKind::kInvalid; };
+    const Error worst = std::ranges::max(refusals, {}, is_proof);
+    gone_.push_back({.team = cache.team(),
+                     .dataset = cache.name(),
+                     .cause = worst.what(),
+                     .record = cache,
+                     .is_proved = is_proof(worst)});
   }
   co_return gone_.size();
 }

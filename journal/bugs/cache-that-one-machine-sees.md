@@ -1,0 +1,22 @@
+# A cache of a file that only one machine saw was confirmed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The file lay where only the client and one of three machines saw it. For one name in three `--cache`
+succeeded, and the loss of that machine destroyed the dataset and its epoch. `health` passed in 10 of 12 calls.
+
+**Cause.** Only the worker that read a unit was ever asked, and `health` was content if either of two workers saw a
+file.
+
+**Fix.** Before a part is recorded or a cache is moved, up to 32 machines open a sample of its files. One refusal
+refuses the load, and two machines must have succeeded. The sample prefers files whose paths branch off high, since
+mounts go by folders. `health` wants two machines for each local file.
+
+**Test.** `test_a_cache_is_refused_if_only_one_machine_sees_its_file` and
+`test_health_names_a_cache_that_only_one_machine_still_sees`.
+
+**Cost.** A cache's load waits while only one of several machines is up. The sample has 64 files, or 3 objects, so a
+single hidden file among many folders shows only in `health`.
+
+**What was considered.** Having every machine check every file would take longer than the load, for a million small
+objects.
