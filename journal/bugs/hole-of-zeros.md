@@ -14,7 +14,10 @@ for the end of one archive and the start of the next.
 I first meant to put the check wherever input is read. But a cache reads its source again through the same code, so a cache that 0.4.0 had
 accepted would have become unrecoverable. A file that is read again is marked as accepted, and its digests judge it.
 
+My first limits were wide, so that no sound file would need an option: 257 KiB in tars and 512 KiB in Megatron's files. A new tester (a model) then lost 128
+samples to a torrent's piece of 256 KiB, and found padded tokens that nothing could read. So the limits are now tight, and one option overrules them all.
+
 **Test.** `tests/local/test_damaged_files.py`, and `HoleFinder.FindsTheFirstHoleHoweverTheBytesArrive`.
 
-**Cost.** Text with 512 NULs in a row needs `--format lines`. Tars with a blocking factor above 512 are refused. Holes in `fixed` and `npy` stay
+**Cost.** Text with 512 NULs in a row, tokens that are padded with zeros, and tars with a large blocking factor need `:unchecked`. Holes in `fixed` and `npy` stay
 unseen, because zeros are ordinary data there.

@@ -14,3 +14,4 @@ fields is refused. Asking every row for the header's width would be simpler, but
 **Test.** The tests of tables in `tests/local/test_damaged_files.py`.
 
 **Cost.** One comparison for each row. A cut within the last field cannot be seen, since that is also a sound file without its last LF.
+Nor can a header that is glued to a row of a single column, since a sentence may end with that word.

@@ -6,7 +6,8 @@
 
 **Cause.** The refusal needed an EOS within the first 64 KiB.
 
-**Fix.** With the EOS 0, 2,048 documents in a row of at most one token are refused, anywhere in a file. Refusing whatever looks wider
+**Fix.** With the EOS 0, 2,048 documents nearly in a row that look like pieces of wider tokens are refused, anywhere in a file.
+I first counted only pieces of one token, which a second tester (a model) got past with ids above 65,535. Refusing whatever looks wider
 would be wrong: in a list of numbers every other token is a comma, whose id is 11 for GPT-2, and that looks just like an upper half.
 
 **Test.** `test_wider_tokens_are_refused_wherever_they_begin`.

@@ -44,12 +44,22 @@ def test_a_hole_of_zeros_is_refused_on_every_way_in(cluster, name, tmp_path, fil
         assert "stretch of zeros" in message, command
 
 
-def test_a_hole_is_refused_in_megatrons_files_and_in_tars(shuffler):
-    damaged = {"a.bin": with_hole(b"".join(DOCUMENTS), MIB, MIB), "a.idx": index_of(DOCUMENTS)}
+@pytest.mark.parametrize("size", [16_384, MIB])
+def test_a_hole_is_refused_in_megatrons_files_and_in_tars(shuffler, size):
+    damaged = {"a.bin": with_hole(b"".join(DOCUMENTS), MIB, size), "a.idx": index_of(DOCUMENTS)}
     assert "stretch of zeros" in shuffler.refusal(damaged)
     archive = tar([(f"{n}.txt", b"text") for n in range(3_000)])
-    for size in MIB, len(archive) - MIB:
-        assert "stretch of zeros" in shuffler.refusal({"a.tar": with_hole(archive, MIB, size)})
+    for offset in MIB, len(archive) - size:
+        assert "stretch of zeros" in shuffler.refusal({"a.tar": with_hole(archive, offset, size)})
+
+
+def test_zeros_that_belong_to_a_file_are_taken_unchecked(shuffler):
+    padded = [bytes(8192) + document for document in DOCUMENTS[:5]]
+    records = DOCUMENTS[:500] + padded
+    shuffler.expect({"a.bin": b"".join(records)}, records, f"--format={FORMAT}:unchecked")
+    for_tape = tar([("0.txt", b"text")]).ljust(MIB, b"\0")
+    shuffler.shards({"a.tar": for_tape}, "--format=webdataset:unchecked")
+    assert shuffler.result["records"] == 1
 
 
 def test_an_unwritten_file_holds_no_documents(shuffler):
@@ -102,7 +112,7 @@ def test_a_header_that_is_glued_to_a_row_is_refused(shuffler, second, rows, flag
 
 
 def test_a_row_may_end_as_the_header_does(shuffler):
-    for table in b"text\nsome context\n", b"a,b\nbanana,b\n":
+    for table in b"text\nwell, some context\n", b"a,b\nbanana,b\n":
         shuffler.shards({"a.csv": table}, "--format=csv")
         assert shuffler.result["records"] == 1
 

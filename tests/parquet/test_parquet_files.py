@@ -387,9 +387,21 @@ def test_a_tables_log_is_found_anywhere_above_the_input(eshuf, tmp_path, log, da
     file = write(tmp_path / data / "a.parquet", {"n": [1]})
     (tmp_path / log).parent.mkdir()
     (tmp_path / log).write_text("{}")
-    for given in file, file.parent, ".":
+    (tmp_path / "latest").symlink_to(file.parent)
+    for given in file, file.parent, ".", tmp_path / "latest":
         message = eshuf.fail("shuffle", given, "-o", tmp_path / "out", cwd=file.parent)
         assert f"{kind} table" in message
+
+
+@pytest.mark.parametrize(
+    ("beside", "data"),
+    [("t/_delta_log/0.json", "t/_export"), ("metadata/web.metadata.json", "data/web")],
+)
+def test_plain_parquet_may_lie_near_a_log(shuffle, tmp_path, beside, data):
+    file = write(tmp_path / data / "a.parquet", {"n": [1]})
+    (tmp_path / beside).parent.mkdir()
+    (tmp_path / beside).write_text("{}")
+    assert read(shuffle(file.parent)).to_pylist() == [{"n": 1}]
 
 
 def test_other_data_among_parquet_and_a_pipe_are_refused(refusal, tmp_path):

@@ -60,10 +60,17 @@ def test_a_document_with_an_eos_within_it_is_not_torn(cluster, name, tmp_path, w
     for command in ways_in(name, path, tmp_path / "out"):
         message = cluster.fail(*command, "--format", FORMAT)
         assert f"has {len(chat) // 2} tokens there" in message
-        assert f"{FORMAT}:ignore-index" in message
-    flags = ["--seed=1", "--format", f"{FORMAT}:ignore-index"]
+        assert f"{FORMAT}:unchecked" in message
+    flags = ["--seed=1", "--format", f"{FORMAT}:unchecked"]
     cluster.run("shuffle", path.parent, "-o", tmp_path / "out", *flags)
     assert_output(tmp_path / "out", DOCUMENTS, 1, extension="bin")
+
+
+@each_layout
+def test_compressed_tokens_are_compared_with_their_index(eshuf, tmp_path, write):
+    path = write(tmp_path / "in", [DOCUMENTS[0] + DOCUMENTS[1]])
+    packed = write_records(path.with_name(f"{path.name}.gz"), [gzip.compress(path.read_bytes())])
+    assert "its index" in eshuf.fail("shuffle", packed, "-o", tmp_path / "out", "--format", FORMAT)
 
 
 @each_layout
@@ -74,8 +81,9 @@ def test_a_file_has_as_many_documents_as_its_index(eshuf, tmp_path, write, held)
 
 
 @pytest.mark.parametrize("before", [0, 1_000])
-def test_wider_tokens_are_refused_wherever_they_begin(eshuf, tmp_path, before):
-    book = np.append(np.random.default_rng(1).integers(1, EOS, 17_000), 0).astype("<u4")
+@pytest.mark.parametrize("ids", [EOS, 256_000])
+def test_wider_tokens_are_refused_wherever_they_begin(eshuf, tmp_path, before, ids):
+    book = np.append(np.random.default_rng(1).integers(1, ids, 17_000), 0).astype("<u4")
     path = write_records(tmp_path / "a.bin", [*documents(1_000, eos=0)[:before], book.tobytes()])
     flags = ["-o", tmp_path / "out", "--format=tokens:uint16:0"]
     assert "look like uint32" in eshuf.fail("shuffle", path, *flags)
@@ -129,7 +137,7 @@ def shuffle_command(folder, files):
     return ["shuffle", folder / "in", "-o", folder / "out"]
 
 
-@pytest.mark.parametrize("flags", [[], ["--format", FORMAT]])
+@pytest.mark.parametrize("flags", [[], ["--format", FORMAT], [f"--format={FORMAT}:unchecked"]])
 @pytest.mark.parametrize("kind", SEVERAL_SETS)
 def test_a_second_set_of_megatrons_files_is_refused(eshuf, tmp_path, kind, flags):
     files = SEVERAL_SETS[kind]

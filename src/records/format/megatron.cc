@@ -27,6 +27,7 @@ class MegatronCutter final : public Cutter {
     if (!begun_) Begin(*index_, window);
     window.Drop(std::min(window.pending().size(), start_ - std::min(start_, window.offset())));
     while (window.wants_record() && size_ > 0 && size_ <= window.pending().size()) {
+      if (seeks_damage()) CheckWritten(window.pending().substr(0, size_));
       window.TakeRecord(size_);
       start_ += size_;
       FindNext(*index_, window);
@@ -60,6 +61,13 @@ class MegatronCutter final : public Cutter {
     FindNext(index, window);
   }
 
+  // Sequences may be padded with zeros, but no document is all padding.
+  void CheckWritten(std::string_view document) {
+    const bool is_zeros = document.find_first_not_of('\0') == std::string::npos;
+    zeros_ = is_zeros ? zeros_ + size_ : 0;
+    if (zeros_ >= kKiB) Refuse(start_ + size_ - zeros_, "{}", kHole);
+  }
+
   // A document without tokens is no record.
   void FindNext(MegatronIndex& index, const Window& window) {
     for (size_ = 0; size_ == 0 && next_ < end_;) size_ = index.Measure(next_++, start_);
@@ -76,6 +84,7 @@ class MegatronCutter final : public Cutter {
   uint64_t end_ = 0;
   uint64_t start_ = 0;  // Of the next record. Its size is 0 if there is none.
   uint64_t size_ = 0;
+  uint64_t zeros_ = 0;  // The bytes of the last documents that had no others.
 };
 
 class MegatronFormat final : public RecordFormat {
@@ -83,7 +92,6 @@ class MegatronFormat final : public RecordFormat {
   explicit MegatronFormat(MegatronType type) : type_(type) {}
 
   [[nodiscard]] uint64_t token_bytes() const override { return type_.bytes; }
-  // Sequences may be padded with zeros.
   [[nodiscard]] size_t hole_bytes() const override { return 512 * kKiB; }
   [[nodiscard]] std::unique_ptr<Cutter> MakeCutter(const pb::InputFile& file) const override {
     return std::make_unique<MegatronCutter>(file, type_);

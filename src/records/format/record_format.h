@@ -19,9 +19,12 @@
 
 namespace eshuf {
 
+// Ends any format's name, for files that are to be taken although they look damaged.
+inline constexpr std::string_view kUnchecked = ":unchecked";
+
 inline constexpr std::string_view kHole =
     "a stretch of zeros begins here, as an unfinished download or a crash leaves it. Fetch or "
-    "write the file again";
+    "write the file again. If the zeros belong there, add :unchecked to its --format";
 
 // What a file holds before its first record.
 struct Preamble {
@@ -46,7 +49,7 @@ class Cutter {
     guessed_ = guessed;
   }
   [[nodiscard]] bool guessed() const { return guessed_; }
-  // A source that is read again must give what an earlier release took from it, damaged or not.
+  // Not in a source that is read again, which must give what was once taken from it.
   [[nodiscard]] bool seeks_damage() const { return reads_input_ && !accepted_; }
 
   // Comes first, for a file that has an index.

@@ -18,8 +18,7 @@ namespace {
 // No vocabulary is larger, so ids above it are two tokens of 16 bits.
 constexpr uint32_t kIdsLikely = 1 << 20;
 constexpr size_t kSampleIdsMin = 64;
-// So many documents in a row of at most one token and an EOS are the halves of wider tokens.
-constexpr size_t kStubsMax = 2048;
+constexpr size_t kPiecesMax = 2048;  // Nearly in a row. See IsPieceOfWiderTokens.
 
 template <typename Id>
 size_t EndOfId(std::string_view tokens, Id id) {
@@ -69,6 +68,18 @@ bool SeemsInt64(std::string_view sample) {
   return ids >= kSampleIdsMin && bits > 0 && bits < kIdsLikely;
 }
 
+// With the EOS 0, wider tokens are cut after each one whose upper half is 0. So a piece has only
+// ids above 65,535 before its last.
+bool IsPieceOfWiderTokens(std::string_view record, uint64_t token_bytes) {
+  if (record.size() <= 2 * token_bytes) return true;
+  if (token_bytes != sizeof(uint16_t) || record.size() % sizeof(uint32_t) != 0) return false;
+  uint32_t bits = 0;
+  for (size_t at = 0; at < record.size() && bits < kIdsLikely; at += sizeof bits) {
+    bits |= LoadAs<uint32_t>(&record[at]);
+  }
+  return bits<kIdsLikely&& static_cast<uint16_t>(bits)> UINT8_MAX;
+}
+
 class TokensCutter final : public Cutter {
  public:
   TokensCutter(const pb::InputFile& file, Tokens tokens)
@@ -100,7 +111,9 @@ class TokensCutter final : public Cutter {
     while (window.wants_record()) {
       const size_t end = EndOfToken(window.pending(), tokens_.EosBytes());
       if (end == 0) break;
-      if (tokens_.eos == 0 && seeks_damage()) CountStub(end, window.offset());
+      if (tokens_.eos == 0 && seeks_damage()) {
+        CountPiece(window.pending().substr(0, end), window.offset());
+      }
       window.TakeRecord(end);
     }
     const bool unended = window.at_end() && window.wants_record() && !window.pending().empty();
@@ -130,11 +143,12 @@ class TokensCutter final : public Cutter {
            Tokens{.bytes = token_bytes, .eos = tokens_.eos}.Name());
   }
 
-  void CountStub(size_t record_bytes, uint64_t offset) {
-    stubs_ = record_bytes <= 2 * tokens_.bytes ? stubs_ + 1 : 0;
-    if (stubs_ < kStubsMax) return;
-    Refuse(offset, "{} is not its format. Every other token here is 0, so its tokens look like {}",
-           tokens_.Name(), tokens_.bytes == 2 ? "uint32" : "int64");
+  void CountPiece(std::string_view record, uint64_t offset) {
+    pieces_ = IsPieceOfWiderTokens(record, tokens_.bytes) ? pieces_ + 1
+                                                          : pieces_ - std::min<size_t>(pieces_, 16);
+    if (pieces_ < kPiecesMax) return;
+    Refuse(offset, "{} is not its format. Its tokens look like {} here", tokens_.Name(),
+           tokens_.bytes == 2 ? "uint32" : "int64");
   }
 
   bool ReadNpyHeader(std::string_view head, bool at_end) {
@@ -211,7 +225,7 @@ class TokensCutter final : public Cutter {
   std::string hint_;
   bool doubts_type_ = false;
   bool from_start_ = false;
-  size_t stubs_ = 0;  // In a row.
+  size_t pieces_ = 0;
   uint64_t header_bytes_ = 0;
   std::optional<LlmcHeader> llmc_;
   std::optional<uint64_t> npy_tokens_;

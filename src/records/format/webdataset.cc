@@ -20,8 +20,9 @@ namespace eshuf {
 namespace {
 
 constexpr size_t kNewKeyBytes = 32;
-// tar pads an archive to 20 blocks, and for tapes to some hundreds.
-constexpr uint64_t kClosingBytesMax = 514 * kTarBlockBytes;
+// An archive ends with two blocks of zeros. Most writers then pad it to a multiple of 10 or 20.
+constexpr uint64_t kClosingBytes = 2 * kTarBlockBytes;
+constexpr uint64_t kPaddedToBytes = 10 * kTarBlockBytes;
 
 // WebDataset takes a first component like `__this__` for notes about the archive.
 bool IsMetadata(std::string_view name) {
@@ -101,6 +102,7 @@ class SampleCutter final : public Cutter {
 
   void CheckLength(uint64_t file_bytes) const override {
     if (!ended_) Refuse(file_bytes, "the tar is cut short: it lacks its closing blocks of zeros");
+    CheckZerosBefore(file_bytes);
   }
 
  private:
@@ -127,10 +129,7 @@ class SampleCutter final : public Cutter {
     const std::optional<TarMember> member = NextMember(window);
     if (!member) return false;
     ended_ = member->kind == TarMember::Kind::kEnd;
-    closing_bytes_ = ended_ ? closing_bytes_ + member->bytes() : 0;
-    if (closing_bytes_ > kClosingBytesMax && seeks_damage()) {
-      Refuse(window.offset() + member->bytes() - closing_bytes_, "{}", kHole);
-    }
+    CountZeros(*member, window.offset());
     const auto key =
         member->kind == TarMember::Kind::kFile ? SampleKeyOf(member->name) : std::nullopt;
     if (reads_input()) CheckLinks(*member, window.offset());
@@ -159,6 +158,24 @@ class SampleCutter final : public Cutter {
     suffixes_.push_back(std::move(suffix));
     Keep(window, *member);
     return true;
+  }
+
+  void CountZeros(const TarMember& member, uint64_t offset) {
+    if (ended_) {
+      zeros_ += member.bytes();
+    } else if (zeros_ > 0) {
+      CheckZerosBefore(offset);
+      zeros_ = 0;
+      archive_offset_ = offset;
+    }
+  }
+
+  void CheckZerosBefore(uint64_t offset) const {
+    const bool is_padding = (offset - archive_offset_) % kPaddedToBytes == 0 &&
+                            zeros_ <= kClosingBytes + (2 * kPaddedToBytes);
+    if (zeros_ > kClosingBytes && !is_padding && seeks_damage()) {
+      Refuse(offset - zeros_, "{}", kHole);
+    }
   }
 
   // A tar holds the second of two equal files as a link, which readers skip.
@@ -256,7 +273,8 @@ class SampleCutter final : public Cutter {
   bool has_other_ = false;
   uint64_t skip_bytes_ = 0;
   bool ended_ = false;
-  uint64_t closing_bytes_ = 0;  // The zeros since the last member.
+  uint64_t zeros_ = 0;  // Since the last member.
+  uint64_t archive_offset_ = 0;
 };
 
 class WebdatasetFormat final : public RecordFormat {

@@ -84,7 +84,7 @@ class DolmaEnds {
     while (const std::optional<std::string> line = StartOfNextLine()) {
       if (!line->starts_with(start)) continue;
       const std::string_view rest = std::string_view(*line).substr(start.size());
-      if (const auto end = ParseWholeNumber<uint64_t>(rest.substr(0, rest.find(',')))) {
+      if (const auto end = ParseWholeNumber<uint64_t>(rest.substr(0, rest.find_first_of(",\r")))) {
         return end_ = *end;
       }
     }
@@ -120,6 +120,7 @@ auto EndsIn(const pb::InputFile& list, uint64_t token) {
 }  // namespace
 
 std::string DocumentListPath(std::string_view data_path) {
+  data_path = data_path.substr(0, FolderOf(data_path).size() + DecodedName(data_path).size());
   if (data_path.ends_with(".ds")) return fmt::format("{}.index", data_path);
   if (!data_path.ends_with(".npy")) return MegatronIndexPath(data_path);
   return fmt::format("{}.csv.gz", data_path.substr(0, data_path.rfind('.')));
@@ -173,7 +174,7 @@ void DocumentList::Refuse(uint64_t offset, std::string_view cause) const {
                 "use --format {}{}",
                 list, cause,
                 list.ends_with(".idx") ? "Without --format, the index says where to cut. " : "",
-                format_name_, kIgnoreIndex);
+                format_name_, kUnchecked);
 }
 
 }  // namespace eshuf

@@ -15,9 +15,6 @@
 
 namespace eshuf {
 
-// Ends a format's name, as in `tokens:uint16:0:ignore-index`.
-inline constexpr std::string_view kIgnoreIndex = ":ignore-index";
-
 // Where the list of this file of tokens would be. Empty if its name is none of those tools'.
 std::string DocumentListPath(std::string_view data_path);
 

@@ -186,12 +186,9 @@ void ExtentReader::Cut() {
 // A crash while a line is appended leaves only as many zeros as that line had bytes.
 void ExtentReader::CheckWritten() const {
   if (!holes_) return;
-  const bool text = record_format_->is_text();
-  const std::optional<uint64_t> hole = holes_->hole(/*short_at_end=*/text && window_->at_end());
-  if (!hole) return;
-  throw Refusal(
-      GivenPath(extent_.file()), *hole, "{}{}", kHole,
-      text ? kOrAsLines : ". For rows that are padded with zeros, use --format fixed:BYTES");
+  const std::optional<uint64_t> hole =
+      holes_->hole(/*short_at_end=*/record_format_->is_text() && window_->at_end());
+  if (hole) throw Refusal(GivenPath(extent_.file()), *hole, "{}", kHole);
 }
 
 void ExtentReader::CheckWholeFile() const {

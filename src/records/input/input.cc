@@ -192,6 +192,10 @@ Inputs ListSources(std::span<const std::string> paths, std::string_view format_n
                     : ": metadata, and names that begin with . or _ are left out");
   }
   LeaveOutDescriptions(inputs);
+  if (format_name.ends_with(kUnchecked)) {
+    format_name.remove_suffix(kUnchecked.size());
+    for (pb::InputFile& file : inputs.files) file.set_accepted(true);
+  }
   const std::string named = PairTokenFiles(format_name, inputs);
   format_name = named;
   CheckStreamsDiffer(inputs.files);

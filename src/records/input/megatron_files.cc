@@ -1,7 +1,6 @@
 #include "records/input/megatron_files.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/erase.hpp>
 #include <filesystem>
 #include <set>
 
@@ -62,11 +61,11 @@ bool FitsMegatronIndex(const pb::InputFile& file, const pb::Format& format) {
 }
 
 // The files are cut at each EOS, so their indexes serve only for comparing.
-void TurnIndexesIntoLists(const pb::Format& format, bool ignored, Inputs& inputs) {
+void TurnIndexesIntoLists(const pb::Format& format, Inputs& inputs) {
   ForEachFile(inputs, [&](pb::InputFile& file) {
     if (!file.has_index()) return;
     const std::string& path = file.index().path();
-    if (!ignored && (!path.ends_with(".idx") || FitsMegatronIndex(file, format))) {
+    if (!path.ends_with(".idx") || FitsMegatronIndex(file, format)) {
       *file.mutable_list() = file.index();
       if (!IsS3Url(path)) file.mutable_list()->set_path(std::filesystem::absolute(path));
     }
@@ -117,10 +116,9 @@ std::string PairTokenFiles(std::string_view format_name, Inputs& inputs) {
     return is_index;
   });
   if (by_eos) {
-    const std::string name = boost::erase_first_copy(std::string(format_name), kIgnoreIndex);
-    TurnIndexesIntoLists(ParseFormatName(name), /*ignored=*/name != format_name, inputs);
+    TurnIndexesIntoLists(ParseFormatName(format_name), inputs);
     CheckNamesOfTokenFiles(inputs.files);
-    return name;
+    return std::string(format_name);
   }
   if (format_name.empty() && indexes.empty()) return "";
 

@@ -35,7 +35,7 @@ struct Outline {
   uint32_t first_crc = 0;  // Of the start of its first document.
 };
 
-void Measure(Outline& outline) {
+void Measure(Outline& outline) try {
   MegatronIndexFile opened(outline.index());
   MegatronIndex& index = opened.index;
   outline.documents = index.documents();
@@ -49,6 +49,9 @@ void Measure(Outline& outline) {
   }
   outline.first_crc =
       Crc32(FirstBytesOf(*outline.file, std::min(kComparedBytes, index.StartOf(1))));
+} catch (const Error& error) {
+  if (error.kind() != ErrorKind::kInvalid) throw;
+  outline.bytes = 0;  // Damage is for the file's reader to judge.
 }
 
 bool BeginsWith(const Outline& whole, const Outline& part) {

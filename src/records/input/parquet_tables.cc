@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <set>
 #include <vector>
@@ -163,20 +164,26 @@ std::optional<std::string_view> TableFormatOf(std::string_view folder) {
   if (!names_in(folder, ".hoodie").empty()) return "a Hudi";
   if (NameOf(folder) != "data") return std::nullopt;
   for (const std::string& name : names_in(FolderOf(folder), "metadata")) {
-    if (name.ends_with(".metadata.json")) return "an Iceberg";
+    const bool numbered = name.find_first_of("0123456789") == (name.starts_with('v') ? 1 : 0);
+    if (numbered && name.ends_with(".metadata.json")) return "an Iceberg";
   }
   return std::nullopt;
 }
 
-// A table's folders may have any names, so its log may lie anywhere above what was given.
+// A table's folders may have any names but hidden ones, so its log may lie far above what was
+// given.
 void RefuseLoggedTables(std::span<const pb::InputFile> files, const Roots& roots, bool settled) {
   std::map<std::string, const pb::InputFile*> seen;
   for (const pb::InputFile& file : files) {
     if (settled && roots.IsGiven(file.path())) continue;
-    const std::string path = FullPath(file.path());
-    std::string_view folder = FolderOf(path);
-    while (!folder.empty() && folder != "s3://" && seen.emplace(folder, &file).second) {
-      folder = FolderOf(folder);
+    std::error_code is_not_local;
+    const std::string real = std::filesystem::canonical(file.path(), is_not_local);
+    for (const std::string& path : {FullPath(file.path()), real}) {
+      std::string_view folder = FolderOf(path);
+      while (!folder.empty() && folder != "s3://" && seen.emplace(folder, &file).second &&
+             (!IsHiddenName(NameOf(folder)) || PartitionOf(folder))) {
+        folder = FolderOf(folder);
+      }
     }
   }
   const std::vector folders(seen.begin(), seen.end());

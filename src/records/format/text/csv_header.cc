@@ -139,7 +139,8 @@ bool RepeatedHeader::FollowsFields(std::string_view row) const {
   const auto fields = [&](std::string_view text) {
     return FirstRow(text, separators_, dialect_.quotes).fields.size();
   };
-  return !separator_line_.empty() || fields(row) > fields(names_ + '\n') ||
+  const size_t columns = fields(names_ + '\n');
+  return !separator_line_.empty() || (columns > 1 && fields(row) > columns) ||
          row.find(kByteOrderMark, 1) != std::string::npos;
 }
 

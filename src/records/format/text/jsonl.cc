@@ -182,7 +182,7 @@ class JsonlCutter final : public SiftingCutter {
     const std::string_view value = Trimmed(line);
     if (value.empty()) return;
     if (value.starts_with(kUnwrittenLine) && seeks_damage()) {
-      Refuse(offset, "{}{}", kHole, kOrAsLines);
+      Refuse(offset, "{}", kHole);
     }
     if (kMarkup.find(value.front()) != std::string::npos) RefuseAsNoJson(value, offset);
     const size_t kind = kOpening.find(value.front());
