@@ -211,7 +211,7 @@ def _call_original(name: uuid.UUID, method: str, *arguments: object, **keywords:
 
 def _present_launch() -> loader_workers.Launch | None:
     """Datasets are compared here, since workers of several loaders would ask in any order."""
-    if not _datasets or (loader := loader_workers.starting_loader()) is None:
+    if (loader := loader_workers.starting_loader()) is None:
         return None
     if isinstance(loader.dataset, EpochDataset):
         loader.dataset._comparison.at_launch(is_wrapped=False)

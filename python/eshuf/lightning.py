@@ -85,6 +85,8 @@ class EpochCallback(_Callback):  # type: ignore[misc]
         self._follow(trainer)
         if fault := self._fault_of_saving(trainer):
             error = sys.exception() if trainer.interrupted else None
+            if error:  # It will cut off `on_exception`.
+                self._leave()
             error = error or RuntimeError("this checkpoint could not be resumed")
             error.add_note(f"eshuf saves no checkpoint here, since {fault}.")
             raise error
@@ -97,7 +99,7 @@ class EpochCallback(_Callback):  # type: ignore[misc]
 
     def _fault_of_saving(self, trainer: Any) -> str | None:
         has_place = self._loaded or (self._trained and _processed(trainer))
-        if trainer.interrupted and not self._is_set_up and not has_place:
+        if trainer.state.fn == "fit" and trainer.interrupted and not (self._is_set_up or has_place):
             return "Lightning has not read the one that it may have been given"
         if self._before_step and self._before_step[0] == trainer.global_step:
             changed = self._before_step[1] != _changes(trainer.lightning_module)
@@ -203,7 +205,7 @@ class EpochCallback(_Callback):  # type: ignore[misc]
 
 def _changes(module: Any) -> int:
     """It grows with each write to a weight."""
-    return sum(each._version for each in module.parameters())
+    return sum(each._version for each in module.parameters() if not each.is_inference())
 
 
 def _processed(trainer: Any) -> int:

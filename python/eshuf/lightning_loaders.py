@@ -3,9 +3,13 @@
 import copy
 import importlib
 import importlib.util
+import itertools
+from collections.abc import Iterable
 from dataclasses import replace
 from fractions import Fraction
 from typing import Any
+
+from torch.utils.data import DataLoader
 
 from eshuf.lightning_checkpoint import (
     Progress,
@@ -68,11 +72,20 @@ def _state(position: Position, consumed: int) -> Saved:
     return {**position.batches.state(consumed), "size": position.batches.global_batch_size}
 
 
+def _holds_dataset(loader: Any, depth: int = 4) -> bool:
+    """Nothing else would show one that is read by a thread, or by workers from before the `fit`."""
+    if isinstance(loader, EpochDataset) or depth == 0:
+        return isinstance(loader, EpochDataset)
+    is_list = isinstance(loader, list | tuple)
+    parts = itertools.islice(loader if is_list else getattr(loader, "__dict__", {}).values(), 32)
+    return any(_holds_dataset(each, depth - 1) for each in parts if isinstance(each, Iterable))
+
+
 def begin_epoch(trainer: Any) -> list[Saved]:
     """The states at its beginning."""
     for loader in _loaders(trainer):
-        reads_epoch = isinstance(getattr(loader, "dataset", None), EpochDataset)
-        if reads_epoch and not position_of(loader) and not keeps_its_own(loader):
+        is_stateful = isinstance(loader, DataLoader) and keeps_its_own(loader)
+        if not position_of(loader) and not is_stateful and _holds_dataset(loader):
             raise RuntimeError(NOT_FOLLOWED)
     release(trainer)
     return [_state(each, each.start()) for each in followed(trainer)]
@@ -84,7 +97,7 @@ def after_batch(trainer: Any, before: Progress) -> Progress:
     for position, state in zip(followed(trainer), before.states, strict=True):
         has_ended = position.batches.count(state["consumed"]) == 0
         after = _state(position, state["size"] + (0 if has_ended else state["consumed"]))
-        is_there = any(loop.consumed == after["consumed"] for loop in position.open_loops)
+        is_there = any(loop.consumed == after["consumed"] for loop in [*position.open_loops])
         states.append(after if is_there else state)
         exact &= is_there or has_ended
     last = bool(trainer.is_last_batch)

@@ -5,8 +5,11 @@ compare with the other ranks. So a thread there answers the workers.
 """
 
 import contextlib
+import hmac  # noqa: F401  A fork would hang if the answering thread were importing it.
 import os
+import sys
 import threading
+import uuid
 import weakref
 from collections.abc import Callable, Iterator, Mapping
 from functools import cache
@@ -100,7 +103,10 @@ def _consumed_in(state: object, batches: Batches) -> Iterator[int]:
 
 @cache
 def _address(_process: int) -> Any:  # noqa: ANN401
-    listener = Listener(backlog=128, authkey=current_process().authkey)
+    # On Linux it needs no file, which a long TMPDIR would rule out, or a cleaner delete.
+    address = f"\0eshuf-{uuid.uuid4()}" if sys.platform == "linux" else None
+    listener = Listener(address, backlog=128, authkey=current_process().authkey)
+    os.register_at_fork(after_in_child=listener.close)  # Or a dead rank's workers would wait on it.
     threading.Thread(target=_answer, args=(listener,), daemon=True).start()
     return listener.address
 

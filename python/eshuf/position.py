@@ -127,7 +127,7 @@ class Position:
         _done.discard(self.batches.epoch.root)
 
     def end_loops(self) -> None:
-        for each in self.open_loops:
+        for each in [*self.open_loops]:
             each.fault = "a state was loaded during this loop: begin a new loop"
 
     def take_over(self, other: "Position") -> None:

@@ -39,3 +39,18 @@ def _without_accelerate():
     if state := sys.modules.get("accelerate.state"):
         state.AcceleratorState._reset_state(reset_partial_state=True)
         state.GradientState._reset_state()
+
+
+@pytest.fixture(autouse=True)
+def _without_lightnings_patches():
+    """After an error in `train_dataloader` they stay, and keep old iterators alive."""
+    data = sys.modules.get("torch.utils.data")
+    kinds = [data.DataLoader, *data.DataLoader.__subclasses__()] if data else []
+    before = {kind: dict(vars(kind)) for kind in kinds}
+    yield
+    for kind, members in before.items():
+        for method in "__init__", "__setattr__", "__delattr__":
+            for added in {method, f"__old{method}"} & (vars(kind).keys() - members.keys()):
+                delattr(kind, added)
+            if method in members:
+                setattr(kind, method, members[method])

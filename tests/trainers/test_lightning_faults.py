@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
@@ -381,6 +382,28 @@ def test_a_checkpoint_of_0_4_0_with_a_stateful_loader_ahead_is_refused(tmp_path,
     for _ in range(2):
         with pytest.raises(RuntimeError, match="ahead of the weights"):
             fit(tmp_path, stateful, accumulate_grad_batches=2)
+
+
+@pytest.mark.parametrize("kind", ["generator", "chain", "thread"])
+def test_lightning_refuses_a_hidden_loader_before_its_first_batch(tmp_path, make, kind):
+    class ByThread:
+        def __init__(self, number):
+            self.loaders = [make(number)]
+
+        def __iter__(self):
+            with ThreadPoolExecutor() as pool:
+                return iter(pool.submit(list, self.loaders[0]).result())
+
+    def generator(number):
+        yield from make(number)
+
+    def chain(number):
+        chained = torch.utils.data.ChainDataset([make(number).dataset])
+        return torch.utils.data.DataLoader(chained, None, collate_fn=numbers)
+
+    hidden = {"generator": generator, "chain": chain, "thread": ByThread}[kind]
+    with pytest.raises(RuntimeError, match="could not be resumed"):
+        fit(tmp_path, hidden, {(0, 0): fail})
 
 
 def test_lightning_predicts_on_each_record_once(epochs, monkeypatch):
