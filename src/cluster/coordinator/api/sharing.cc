@@ -7,9 +7,15 @@
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/coordinator/cleanup/withdrawn_jobs.h"
 
 namespace eshuf {
 namespace {
+
+Task<> SettleUnsharing(CoordinatorContext& coordinator) {
+  co_await FailWithdrawnJobs(coordinator);
+  co_await ExchangeRevocations(coordinator);
+}
 
 // `table` is the catalog's datasets or jobs.
 template <auto kEventOf, typename Table>
@@ -18,7 +24,7 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
   const std::string& team = call.arguments[1];
   const bool share = call.request.method == "PUT";
   if (auto earlier = co_await EarlierAnswer(coordinator.catalog.meta, call)) {
-    if (!share) co_await ExchangeRevocations(coordinator);
+    if (!share) co_await SettleUnsharing(coordinator);
     co_return JsonResponse(*earlier);
   }
   for (;;) {
@@ -38,7 +44,7 @@ Task<HttpResponse> SetSharing(Table& table, CoordinatorContext& coordinator, con
     const Event event =
         kEventOf(call.actor(), thing.record, share ? "shared" : "unshared", "with " + team);
     if (!co_await table.Replace(thing, coordinator.catalog.events.Note(event, ended))) continue;
-    if (!share) co_await ExchangeRevocations(coordinator);
+    if (!share) co_await SettleUnsharing(coordinator);
     co_return JsonResponse(answer);
   }
 }

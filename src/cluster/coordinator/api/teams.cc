@@ -10,6 +10,7 @@
 #include "cluster/coordinator/catalog/quota.h"
 #include "cluster/coordinator/catalog/tokens.h"
 #include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/coordinator/cleanup/withdrawn_jobs.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/protocol/roots.h"
 
@@ -144,6 +145,7 @@ Task<HttpResponse> Add(CoordinatorContext& coordinator, const ApiCall& call) {
 // Returns once no coordinator accepts what was revoked, and no restore can bring it back.
 Task<> SettleRevocations(CoordinatorContext& coordinator) {
   const Instant forgotten = coordinator.host.Now() + kTrustFor;
+  co_await FailWithdrawnJobs(coordinator);
   const Result<> recorded = co_await Try(ExchangeRevocations(coordinator));
   co_await coordinator.host.Sleep(forgotten - coordinator.host.Now());
   recorded.ThrowIfFailed();

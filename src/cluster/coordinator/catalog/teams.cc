@@ -54,8 +54,6 @@ bool MayHaveMade(const std::string& hash, const pb::TokenRecord& maker,
   return token.read_only() && maker.maker().empty() && !maker.read_only();
 }
 
-bool IsRevoked(const MetaEntry& token) { return Decode<pb::TokenRecord>(token)->team().empty(); }
-
 // Is revoked when a token is kept past its maker, so that a restore knows.
 std::string HashOfBond(std::string_view hash) {
   return HashOfToken(fmt::format("maker-of:{}", hash));
@@ -79,6 +77,12 @@ MetaTransaction::Put TokenEntry(std::string_view hash, const pb::TokenRecord& to
 }
 
 MetaTransaction::Put Revocation(std::string_view hash) { return TokenEntry(hash, {}); }
+
+bool IsRevoked(const MetaEntry& token) { return Decode<pb::TokenRecord>(token)->team().empty(); }
+
+std::string HashOfKeptJobs(std::string_view token_id) {
+  return HashOfToken(fmt::format("jobs-of:{}", token_id));
+}
 
 Task<StoredTeam> Teams::Get(std::string name) {
   CheckName("team", name);
@@ -214,6 +218,7 @@ Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token
   const MetaTransaction fence{.conditions = note.conditions};
   co_await MarkRevoked(std::move(without_maker), fence);
   note.puts.push_back(Revocation(revoked->first));
+  if (keep_made) note.puts.push_back(Revocation(HashOfKeptJobs(token_id)));
   co_await meta_->Commit(std::move(note));
   co_await MarkRevoked(std::move(ended));
   co_return made;

@@ -22,6 +22,10 @@ MetaTransaction::Put TokenEntry(std::string_view hash, const pb::TokenRecord& to
 // A revoked token keeps a record, without a team, so that a restore does not add it again. So does
 // a grant that has ended: see grants.h.
 MetaTransaction::Put Revocation(std::string_view hash);
+bool IsRevoked(const MetaEntry& token);
+
+// Is revoked together with a token whose unfinished jobs are to go on.
+std::string HashOfKeptJobs(std::string_view token_id);
 
 // For an entry of a backup: a token that has since been kept past its maker stays so.
 void PartFromMakerIfKept(MetaTransaction::Put& entry, const std::set<std::string>& revoked);

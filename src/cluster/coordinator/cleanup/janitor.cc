@@ -11,6 +11,7 @@
 #include "cluster/coordinator/cleanup/chores.h"
 #include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/uploads.h"
+#include "cluster/coordinator/cleanup/withdrawn_jobs.h"
 #include "cluster/coordinator/core/who_answers.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/load_timing.h"
@@ -62,6 +63,7 @@ class Janitor {
     chores.Spawn(Every(kChorePeriod, &Janitor::RemoveExpired));
     chores.Spawn(Every(kChorePeriod, &Janitor::TrimSeries));
     chores.Spawn(Every(kChorePeriod, &Janitor::RepeatDrainsOfLateWorkers));
+    chores.Spawn(Every(kChorePeriod, &Janitor::FollowWithdrawals));
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::AbandonIdleUploads));
     chores.Spawn(Every(kUploadIdleMax / 10, &Janitor::ExpireIdleLoads));
     chores.Spawn(Every(kRemovalsToldEvery, &Janitor::TellOfRemovals));
@@ -189,6 +191,15 @@ class Janitor {
     }
   }
 
+  // For a withdrawal whose coordinator died, and for the jobs that a restore has brought back.
+  Task<> FollowWithdrawals() {
+    const size_t known = catalog_->teams.table().revoked().size();
+    if (known == withdrawals_followed_) co_return;
+    if (co_await catalog_->meta.Get(keys::Of(keys::kRestoring))) co_return;
+    co_await FailWithdrawnJobs(*coordinator_);
+    withdrawals_followed_ = known;
+  }
+
   Task<> TellOfRemovals() { return removed_jobs_.CatchUp(*coordinator_); }
   Task<> TrimEvents() { return catalog_->events.Trim(); }
   Task<> TrimAttempts() { return catalog_->attempts.Trim(); }
@@ -206,6 +217,7 @@ class Janitor {
   const Presence* presence_;
   int64_t trimmed_to_ = 0;
   int64_t compact_next_ = 0;
+  size_t withdrawals_followed_ = 0;
   IdleWatch uploads_;
   IdleWatch loads_;
   RemovedJobs removed_jobs_;

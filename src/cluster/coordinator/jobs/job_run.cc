@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "cluster/coordinator/catalog/job_rights.h"
 #include "cluster/coordinator/catalog/lists.h"
 #include "cluster/coordinator/core/holdings/search.h"
 #include "cluster/coordinator/core/source/reread.h"
@@ -47,9 +48,20 @@ Task<> LoadInput(CoordinatorContext& coordinator, const Record::Input& input,
 
 Task<ShuffleSpec> CheckedSpecOf(CoordinatorContext& coordinator, const Record& job,
                                 JobStart start) {
+  co_await RequireRights(coordinator.catalog.meta, job);
   ShuffleSpec spec = co_await SpecOf(coordinator, job, std::move(start));
   co_await RequireDistinctKeys(coordinator.fleet, spec.datasets);
   co_return spec;
+}
+
+Task<> RequireRootsOfAll(CoordinatorContext& coordinator, const Record& job,
+                         const ShuffleSpec& spec) {
+  for (int index = 0; const auto& document : spec.datasets) {
+    const OwnerId id(job.datasets(index++).id());
+    if (!document->any_in_place()) continue;
+    const StoredDataset dataset = co_await coordinator.catalog.datasets.Get(id);
+    co_await RequireRoots(coordinator, dataset.record, *document);
+  }
 }
 
 // Throws kExhausted if the machines that are heard would do, but for their full disks.
@@ -256,6 +268,8 @@ class JobDriver {
     const bool has_source = std::ranges::any_of(
         spec.datasets, [](const auto& dataset) { return HasSource(dataset->rest()); });
     if (has_source) co_await coordinator_->documents.shelves().Keep(document, /*vital=*/false);
+    const auto check_roots = [&] { return RequireRootsOfAll(*coordinator_, job_, spec); };
+    co_await Persist<void>(check_roots, Duration::max());
     const auto point = [&](Record& job) {
       job.set_has_source(has_source);
       *job.mutable_document() = document;
@@ -277,6 +291,16 @@ class JobDriver {
     co_await Store(end);
   }
 
+  // A commit throws kDenied if a right that the job needs has been withdrawn.
+  Task<std::optional<StoredJob>> Update(StoredJob changed) {
+    Catalog& catalog = coordinator_->catalog;
+    MetaTransaction rights;
+    if (changed->state() == Record::COMMITTED) {
+      rights.conditions = co_await RequireRights(catalog.meta, job_);
+    }
+    co_return co_await catalog.jobs.Update(std::move(changed), std::move(rights));
+  }
+
   // Changes the job unless it is no longer this coordinator's to change. A write without an answer
   // may have been applied. Writing again at the same revision is safe, and if that is refused, the
   // record says what happened.
@@ -286,7 +310,8 @@ class JobDriver {
            stored_->record.driver() == presence_->self()) {
       StoredJob changed = *stored_;
       change(changed.record);
-      auto updated = co_await Try(jobs.Update(std::move(changed)));
+      auto updated = co_await Try(Update(std::move(changed)));
+      if (updated.Is(ErrorKind::kDenied)) throw Error(updated.error());
       if (updated.ok() && updated.value()) {
         stored_ = updated.value();
         co_return;

@@ -1,0 +1,22 @@
+// The token and the shares that a job was submitted with. It needs them until it has committed.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "cluster/coordinator/catalog/catalog.pb.h"
+#include "cluster/coordinator/meta/meta_store.h"
+#include "cluster/protocol/ids.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Those of the job's datasets that belong to other teams.
+std::set<OwnerId> BorrowedDatasets(const pb::JobRecord& job);
+
+// Throws kDenied if the job's token has been revoked, or a dataset unshared with its team. A
+// transaction with the conditions that it returns fails if that happens later.
+Task<std::vector<MetaTransaction::Condition>> RequireRights(MetaStore& meta,
+                                                            const pb::JobRecord& job);
+
+}  // namespace eshuf

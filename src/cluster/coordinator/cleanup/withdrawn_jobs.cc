@@ -1,0 +1,80 @@
+#include "cluster/coordinator/cleanup/withdrawn_jobs.h"
+
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "cluster/coordinator/catalog/job_rights.h"
+#include "cluster/coordinator/core/withdrawn_roots.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kJobsAtOnce = 32;
+constexpr Duration kDocumentsPatience = 2s;
+
+class Review {
+ public:
+  explicit Review(CoordinatorContext& coordinator)
+      : coordinator_(&coordinator), documents_due_(coordinator.host.Now() + kDocumentsPatience) {}
+
+  Task<> FailIfWithdrawn(const pb::JobRecord& brief) {
+    Jobs& jobs = coordinator_->catalog.jobs;
+    while (true) {
+      std::optional<StoredJob> job = co_await jobs.Get(brief.team(), JobId(brief.id()));
+      if (!job || !IsActive(job->record)) co_return;
+      const Result<> checked = co_await Try(Check(job->record));
+      if (checked.ok() || checked.Is(ErrorKind::kNotFound)) co_return;
+      if (!checked.Is(ErrorKind::kDenied)) throw Error(checked.error());
+      job->record.set_state(pb::JobRecord::FAILED);
+      job->record.set_error(checked.error().what());
+      job->record.set_ended(coordinator_->clock().UnixSeconds());  // The janitor sets its expiry.
+      job->record.clear_awaited();
+      if (co_await jobs.Replace(*std::move(job))) co_return;
+    }
+  }
+
+ private:
+  Task<> Check(const pb::JobRecord& job) {
+    co_await RequireRights(coordinator_->catalog.meta, job);
+    if (job.team() == kAdminTeam && BorrowedDatasets(job).empty()) co_return;
+    const Semaphore::Permit turn = co_await checking_roots_.Acquire();
+    for (const pb::JobRecord::Input& input : job.datasets()) {
+      const OwnerId id(input.id());
+      const Duration left = documents_due_ - coordinator_->host.Now();
+      // A job whose files cannot be listed in time is left to its driver, which needs them too.
+      if (!roots_.contains(id) && left > 0s) {
+        Result<> checked =
+            co_await Try(Within(coordinator_->host, left, "a dataset's index", CheckRoots(id)));
+        roots_.emplace(id, std::move(checked));
+      }
+      if (roots_.contains(id) && roots_.at(id).Is(ErrorKind::kDenied)) {
+        throw Error(roots_.at(id).error());
+      }
+    }
+  }
+
+  Task<> CheckRoots(OwnerId id) {
+    const StoredDataset dataset = co_await coordinator_->catalog.datasets.Get(id);
+    if (!dataset->contents().in_place()) co_return;
+    const auto document = co_await coordinator_->documents.Dataset(dataset->contents().document());
+    co_await RequireRoots(*coordinator_, dataset.record, *document);
+  }
+
+  CoordinatorContext* coordinator_;
+  Instant documents_due_;
+  Semaphore checking_roots_{1};
+  std::map<OwnerId, Result<>> roots_;  // By dataset.
+};
+
+}  // namespace
+
+Task<> FailWithdrawnJobs(CoordinatorContext& coordinator) {
+  const std::vector<StoredJob> active =
+      co_await ListRecords<pb::JobRecord>(coordinator.catalog.meta, keys::Of(keys::kActive));
+  Review review(coordinator);
+  co_await ForEach(coordinator.host, active.size(), kJobsAtOnce,
+                   [&](size_t i) { return review.FailIfWithdrawn(active[i].record); });
+}
+
+}  // namespace eshuf
