@@ -73,6 +73,17 @@ Task<> FindAndRead(const pb::Segment& segment, const SegmentSource& source,
   }
 }
 
+Task<RpcClient::Call> OpenDecoded(RpcClient& rpc, pb::Peer holder, JobId job, uint64_t byte,
+                                  uint32_t size, Duration patience) {
+  pb::ReadDecoded request;
+  request.set_job(job);
+  request.set_byte(byte);
+  request.set_size(size);
+  RpcClient::Call call = co_await rpc.Open(std::move(holder), patience);
+  co_await call->Send(request);
+  co_return call;
+}
+
 bool SameLiveHolders(const PlacedSegment& a, const PlacedSegment& b) {
   const auto same = [](const pb::Peer& x, const pb::Peer& y) {
     return x.id() == y.id() && x.address() == y.address();
@@ -272,8 +283,10 @@ size_t EpochReader::RoomIn(std::span<char> buffer, const pb::Segment& segment) {
 Task<> EpochReader::ReadBytes(PlacedSegment& placed, uint64_t offset, size_t size,
                               std::span<char> buffer, TableCache& tables) {
   if (!IsCoded(placed.segment)) co_return co_await ReadBlob(placed, offset, buffer.first(size));
-  co_await OutlastRecoding(placed,
-                           [&] { return ReadCodedBytes(placed, offset, size, buffer, tables); });
+  co_await OutlastRecoding(placed, [&] {
+    return holders_decode() ? ReadDecoded(placed, offset, buffer.first(size))
+                            : ReadCodedBytes(placed, offset, size, buffer, tables);
+  });
 }
 
 Task<> EpochReader::ReadCodedBytes(PlacedSegment& placed, uint64_t offset, size_t size,
@@ -364,6 +377,11 @@ BlobRangeReader EpochReader::BlobOf(PlacedSegment& placed) {
 
 BlobRangeReader EpochReader::TableOf(PlacedSegment& placed, TableCache& tables) {
   return std::bind_front(&TableCache::Read, &tables, BlobOf(placed), placed.segment.blob().name());
+}
+
+Task<> EpochReader::ReadDecoded(PlacedSegment& placed, uint64_t offset, std::span<char> into) {
+  Rest rest{.offset = placed.first_byte + offset, .into = into, .decoded = true};
+  co_await Persist(placed, [&] { return ReadFromAny(placed, rest); });
 }
 
 Task<> EpochReader::ReadBlob(PlacedSegment& placed, uint64_t offset, std::span<char> into) {
@@ -462,8 +480,10 @@ Task<> EpochReader::ReadFrom(const pb::Peer& holder, const pb::Blob& blob, Rest&
 Task<> EpochReader::Receive(RpcClient& rpc, const pb::Peer& holder, const pb::Blob& blob,
                             Rest& rest, Duration timeout) {
   if (rest.into.empty()) co_return;
-  RpcClient::Call call =
-      co_await OpenRemoteBlob(rpc, holder, blob, rest.offset, rest.into.size(), timeout);
+  Task<RpcClient::Call> opening =
+      rest.decoded ? OpenDecoded(rpc, holder, options_.job, rest.offset, rest.into.size(), timeout)
+                   : OpenRemoteBlob(rpc, holder, blob, rest.offset, rest.into.size(), timeout);
+  RpcClient::Call call = co_await std::move(opening);
   while (!rest.into.empty()) {
     const size_t count = (co_await call->ReceiveFrame(rest.into)).size();
     rest.offset += count;

@@ -67,6 +67,10 @@ struct EpochReaderOptions {
 
   // Gives the epoch's codebook. It is asked for each read of coded records.
   std::function<Task<std::shared_ptr<const Codebook>>()> codebook;
+
+  // For a reader without one. ReadBytes then has the holders decode, and ReadRecords is of no use
+  // for coded segments.
+  bool holders_decode = false;
 };
 
 // Many tasks may use one reader at once. Every byte has been checked. A call throws kUnavailable
@@ -123,6 +127,7 @@ class EpochReader {
   Task<> ReportPlace(pb::LocateSegments place);
 
   [[nodiscard]] Host& host() const { return rpc_->host(); }
+  [[nodiscard]] bool holders_decode() const { return options_.holders_decode; }
   Patience& patience() { return patience_; }
 
  private:
@@ -130,6 +135,7 @@ class EpochReader {
   struct Rest {
     uint64_t offset;
     std::span<char> into;
+    bool decoded = false;  // The offset counts the epoch's record bytes, and not a blob's.
     bool tried = false;
   };
 
@@ -146,6 +152,7 @@ class EpochReader {
                         TableCache& tables);
   BlobRangeReader BlobOf(PlacedSegment& placed);
   BlobRangeReader TableOf(PlacedSegment& placed, TableCache& tables);
+  Task<> ReadDecoded(PlacedSegment& placed, uint64_t offset, std::span<char> into);
   Task<> ReadBlob(PlacedSegment& placed, uint64_t offset, std::span<char> into);
   Task<> Decode(Decoding& decoding, size_t bytes, std::function<void()> pass);
   Task<> FetchCodebook(std::shared_ptr<const Codebook>& codebook);

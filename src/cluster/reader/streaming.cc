@@ -84,6 +84,9 @@ class Pipeline {
     std::vector<uint32_t> sizes(count);
     std::ranges::transform(slice.rows, sizes.begin(), &SegmentRow::size);
     const StepReader read = [&](uint64_t skip, size_t size) {
+      if (reader_->holders_decode()) {
+        return reader_->ReadBytes(placed, slice.offset + skip, size, buffer, tables_);
+      }
       return reader_->OutlastRecoding(placed, [&, skip, size, again = false]() mutable {
         return ReadRecords(placed, begin, slice.rows, std::exchange(again, true), skip, size,
                            buffer);

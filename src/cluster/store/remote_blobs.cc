@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/protocol/blobs.pb.h"
+#include "cluster/store/segment.h"
 #include "records/order/digest.h"
 #include "runtime/base/bytes.h"
 
@@ -48,6 +49,13 @@ uint64_t MarkOfRecords(const pb::Segment& segment) {
   const std::array<uint64_t, 3> facts{segment.digest().records(), segment.decoded_bytes(),
                                       segment.records_crc()};
   return XXH3_64bits(facts.data(), sizeof facts);
+}
+
+void RequireReadable(const Caller& caller, const pb::Blob& blob) {
+  caller.Require(pb::Claims::READ, blob.owner());
+  if (caller.claims.bearer().job() != 0 && !blob.name().starts_with(kSegmentNamePrefix)) {
+    throw Error(ErrorKind::kDenied, "the pass of an epoch opens only its segments");
+  }
 }
 
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,

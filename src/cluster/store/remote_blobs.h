@@ -31,6 +31,10 @@ uint64_t MarkOf(const pb::Blob& blob);
 // Of a segment's decoded records, which are the same however they are coded.
 uint64_t MarkOfRecords(const pb::Segment& segment);
 
+// Throws kDenied unless the caller may read the blob. The pass of an epoch opens only its segments,
+// since its document may hold dictionaries, which quote records from outside the epoch.
+void RequireReadable(const Caller& caller, const pb::Blob& blob);
+
 // One call for bytes [offset, offset + size) of a blob, which then come as frames.
 Task<RpcClient::Call> OpenRemoteBlob(RpcClient& rpc, pb::Peer worker, const pb::Blob& blob,
                                      uint64_t offset, uint64_t size, Duration patience,

@@ -84,7 +84,8 @@ JobReader::JobReader(ApiClient& api, std::string job, JobReaderOptions options, 
                .patience = options_.patience,
                .own_hosts = own_hosts,
                .bulk = &bulk_,
-               .codebook = std::bind_front(&JobReader::OpenCodebook, this)}) {
+               .codebook = std::bind_front(&JobReader::OpenCodebook, this),
+               .holders_decode = plan.holders_decode()}) {
   if (!own_hosts.empty()) bulk_.set_address(JoinAddress({.host = *own_hosts.begin()}));
   reader_.SetPage(PageOf(std::move(plan)));
 }

@@ -122,7 +122,7 @@ class BlobService {
   }
 
   Task<> Read(const pb::ReadBlob& request, Caller caller) {
-    caller.Require(pb::Claims::READ, request.blob().owner());
+    RequireReadable(caller, request.blob());
     // A client that stops reading must not hold up the cluster's own traffic.
     const bool is_peer = caller.claims.scope() == pb::Claims::CLUSTER;
     MemoryPool& pool = is_peer ? worker_->transfers : worker_->readers;

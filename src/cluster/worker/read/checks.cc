@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/store/remote_blobs.h"
 #include "cluster/worker/read/service.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/task_group.h"
@@ -112,7 +113,7 @@ class CheckService {
   explicit CheckService(EpochAccess& epochs) : epochs_(&epochs), worker_(&epochs.worker()) {}
 
   Task<> CheckStored(const pb::CheckBlob& request, Caller caller) {
-    caller.Require(pb::Claims::READ, request.blob().owner());
+    RequireReadable(caller, request.blob());
     const auto read = [&](uint64_t offset, uint64_t size, std::span<char> buffer,
                           const auto& take) {
       return worker_->host.Offload([&, offset, bytes = buffer.first(size)] {

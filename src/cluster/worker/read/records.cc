@@ -190,6 +190,13 @@ Task<MemoryPool::Grant> TakeShowingLife(WorkerContext& worker, size_t bytes, Cha
   throw Error(ErrorKind::kUnavailable, "this worker has too many readers");
 }
 
+Task<> SendPiece(Channel& channel, std::span<char> rest) {
+  for (size_t size = 0; !rest.empty(); rest = rest.subspan(size)) {
+    size = std::min(rest.size(), kFrameBytes);
+    co_await channel.SendFrame(rest.first(size));
+  }
+}
+
 template <typename Strided>
 Task<> SendInFrames(WorkerContext& worker, StridedBody<Strided> body, Channel& channel) {
   co_await body.Prepare();
@@ -202,11 +209,8 @@ Task<> SendInFrames(WorkerContext& worker, StridedBody<Strided> body, Channel& c
     head.set_body_bytes(body.bytes());
     if (sent == 0) co_await channel.Send(head);
     sent += piece.size();
-    std::span<char> rest = grant.bytes().subspan(piece.data() - grant.bytes().data(), piece.size());
-    for (size_t size = 0; !rest.empty(); rest = rest.subspan(size)) {
-      size = std::min(rest.size(), kFrameBytes);
-      co_await channel.SendFrame(rest.first(size));
-    }
+    co_await SendPiece(channel,
+                       grant.bytes().subspan(piece.data() - grant.bytes().data(), piece.size()));
   } while (sent < body.bytes());
 }
 
@@ -250,6 +254,7 @@ std::pair<uint64_t, uint64_t> BoundsOf(const PlacedSegment& placed, uint64_t tok
 RecordService::RecordService(EpochAccess& epochs)
     : epochs_(&epochs), leases_(epochs), cache_(epochs.worker()), relay_(epochs) {
   epochs.worker().server.Handle(*this, &RecordService::SendToRelay);
+  epochs.worker().server.Handle(*this, &RecordService::SendDecoded);
 }
 
 RecordService::Segment RecordService::Known(JobId job, uint64_t token_bytes,
@@ -321,6 +326,37 @@ Task<> RecordService::SendAsRelay(JobId job, uint64_t token_bytes, const HttpReq
       {token_bytes == 0 ? "eshuf-records" : "eshuf-tokens", std::to_string(wanted.count())}};
   Unsent unsent = co_await BeginAnswer(worker, body, std::move(headers), request, reply);
   co_await FinishAnswer(worker, body, std::move(unsent), request, reply);
+}
+
+Task<> RecordService::SendDecoded(const pb::ReadDecoded& request, Caller caller) {
+  caller.Require(pb::Claims::READ, request.job());
+  const JobId job(request.job());
+  WorkerContext& worker = epochs_->worker();
+  const Segment known = co_await SegmentAt(job, 1, request.byte());
+  PlacedSegment placed = *known;
+  uint64_t offset = request.byte() - placed.first_byte;
+  const uint64_t end = offset + request.size();
+  if (end > DecodedBytesOf(placed.segment)) {
+    known_.clear();
+    throw Error(ErrorKind::kInvalid, "those bytes do not lie in one segment");
+  }
+  EpochReader reader = epochs_->Reader(job);
+  TableCache tables;
+  const size_t buffer_bytes =
+      std::clamp(worker.readers.capacity() / 16, PieceMeans::kMemoryBytesAmple, kMiB);
+  caller.channel.set_patience(kFrameHoldPatience);
+  while (offset < end) {
+    const MemoryPool::Grant grant = co_await TakeShowingLife(worker, buffer_bytes, caller.channel);
+    const size_t size = std::min(end - offset, EpochReader::RoomIn(grant.bytes(), placed.segment));
+    const Result<> read =
+        co_await Try(reader.ReadBytes(placed, offset, size, grant.bytes(), tables));
+    const bool is_outdated = placed.segment.blob().name() != known->segment.blob().name() ||
+                             std::ranges::count(known->live, worker.id, &pb::Peer::id) == 0;
+    if (!read.ok() || is_outdated) known_.clear();
+    read.ThrowIfFailed();
+    co_await SendPiece(caller.channel, grant.bytes().first(size));
+    offset += size;
+  }
 }
 
 Task<> RecordService::SendToRelay(const pb::ReadSelection& request, Caller caller) {

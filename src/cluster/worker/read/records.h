@@ -33,6 +33,7 @@ class RecordService {
   using Segment = std::shared_ptr<const PlacedSegment>;
 
   Task<> SendAsRelay(JobId job, uint64_t token_bytes, const HttpRequest& request, HttpReply& reply);
+  Task<> SendDecoded(const pb::ReadDecoded& request, Caller caller);
   Task<> SendToRelay(const pb::ReadSelection& request, Caller caller);
 
   Task<std::vector<Stretch>> Locate(JobId job, uint64_t token_bytes,

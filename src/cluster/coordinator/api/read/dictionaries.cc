@@ -1,5 +1,8 @@
 #include "cluster/coordinator/api/read/dictionaries.h"
 
+#include <algorithm>
+
+#include "cluster/coordinator/catalog/job_rights.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 
@@ -28,6 +31,17 @@ pb::CodebookIndex CodebookIndexOf(const CommittedEpoch& epoch) {
     add(epoch.job.datasets(static_cast<int>(place.source())).id(), place.index(), place.size());
   }
   return index;
+}
+
+bool MayHaveDictionaries(const Principal& reader, const pb::JobRecord& job) {
+  return reader.admin || (reader.Owns(job) && BorrowedDatasets(job).empty());
+}
+
+std::string WithoutDictionaries(const PackedEpoch& epoch) {
+  const auto segments = [&](const PackedEpoch::Sink& sink) {
+    std::ranges::for_each(epoch.items(), sink);
+  };
+  return PackedEpoch(epoch.rest(), {}, segments).bytes();
 }
 
 Task<pb::DictionaryPage> Dictionaries::Page(const CommittedEpoch& epoch, uint64_t begin,

@@ -15,6 +15,13 @@ namespace eshuf {
 
 pb::CodebookIndex CodebookIndexOf(const CommittedEpoch& epoch);
 
+// A dictionary quotes what was loaded, also records that the epoch leaves out, and those of a load
+// that was given up. So only the administrator and the team that loaded all the datasets get one.
+bool MayHaveDictionaries(const Principal& reader, const pb::JobRecord& job);
+
+// The serialized epoch, without the dictionaries that are embedded in it.
+std::string WithoutDictionaries(const PackedEpoch& epoch);
+
 class Dictionaries {
  public:
   explicit Dictionaries(CoordinatorContext& coordinator) : coordinator_(&coordinator) {}

@@ -90,7 +90,12 @@ class Places {
       *plan.mutable_input() = ToMessage(co_await InputDigest(epoch.job));
     }
     plan.set_job(job);
+    plan.set_holders_decode(!MayHaveDictionaries(call.caller, epoch.job));
     if (call.request.query.contains("dictionaries_from")) {
+      if (plan.holders_decode()) {
+        throw Error(ErrorKind::kDenied,
+                    "only the team that loaded a dataset gets its dictionaries");
+      }
       const uint64_t first = QueryNumber(call.request, "dictionaries_from", 0);
       *plan.mutable_dictionaries() = co_await dictionaries_.Page(epoch, first, UINT64_MAX);
     } else if (call.request.query.contains("failed_at")) {
@@ -111,7 +116,12 @@ class Places {
     *plan.mutable_pass() = MakePass(reads_->coordinator.options.secret, claims);
     HttpResponse response{.headers = {{"content-type", "application/x-protobuf"}},
                           .body = plan.SerializeAsString()};
-    if (plan.has_holders()) {
+    if (plan.has_holders() && plan.holders_decode() && !epoch.document->dictionaries().empty()) {
+      co_await reads_->coordinator.host.Offload([&] {
+        AppendField(response.body, pb::ReadPlan::kEpochFieldNumber,
+                    WithoutDictionaries(*epoch.document));
+      });
+    } else if (plan.has_holders()) {
       response.shared_body = epoch.document->bytes();
       response.shared_owner = epoch.document;
       response.body += FieldHead(pb::ReadPlan::kEpochFieldNumber, response.shared_body.size());
