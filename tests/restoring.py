@@ -11,9 +11,15 @@ def lose_metadata(cluster):
 
 
 def lose_metadata_while_the_last_worker_is_off(cluster):
-    cluster.workers[-1].pause()
+    lose_metadata_while_off(cluster, cluster.workers[-1:])
+
+
+def lose_metadata_while_off(cluster, workers):
+    for worker in workers:
+        worker.pause()
     for coordinator in cluster.coordinators:
-        coordinator.kill()
+        if coordinator.alive():
+            coordinator.kill()
     for member in cluster.etcd:
         member.kill()
     for member in cluster.etcd:

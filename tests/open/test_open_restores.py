@@ -2,7 +2,7 @@
 
 from open_bugs import open_bug, the_bug
 from released import add_team_of_0_2_0
-from restoring import drained, lose_metadata
+from restoring import lose_metadata
 
 from harness import wait_until
 
@@ -26,22 +26,3 @@ def test_a_backup_from_before_the_upgrade_keeps_a_linked_root(start_cluster, tmp
     cluster.run("restore", tmp_path / "before.json")
     with the_bug():
         assert roots() != []
-
-
-@open_bug("only the workers know how to number a drain while the metadata is lost")
-def test_a_restore_keeps_a_drain_that_was_given_while_no_worker_answered(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1, coordinators=1)
-    cluster.run("backup", tmp_path / "backup.json")
-    for command in "drain", "undrain":
-        cluster.run(command, "worker-0")
-    wait_until(lambda: cluster.workers[0].marks() == 2, "the worker knows")
-    lose_metadata(cluster)
-    cluster.workers[0].pause()
-    try:
-        cluster.run("drain", "worker-0")
-    finally:
-        cluster.workers[0].resume()
-    cluster.run("restore", tmp_path / "backup.json")
-    with the_bug():
-        assert cluster.workers[0].marks() == 3
-    wait_until(lambda: drained(cluster), "it is shown as drained")

@@ -8,15 +8,14 @@
 
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/finished_owners.pb.h"
+#include "cluster/store/checked_file.h"
 #include "cluster/worker/services.h"
 #include "runtime/base/bytes.h"
-#include "runtime/base/checksum.h"
 
 namespace eshuf {
 namespace {
 
 constexpr const char* kFile = "finished";
-constexpr const char* kDraft = "finished.new";
 constexpr Duration kDiskPatience = 2s;
 
 struct IdRange {
@@ -39,16 +38,11 @@ std::vector<IdRange> Joined(std::vector<IdRange> ranges) {
 
 // A damaged file counts as empty, since jobs are removed on its word.
 std::vector<IdRange> Load(Disk& disk) {
-  if (std::ranges::count(disk.List(""), kFile) == 0) return {};
-  const std::unique_ptr<File> file = disk.Open(kFile);
-  std::string bytes(file->Size(), '\0');
-  file->Read(0, bytes);
-  if (bytes.size() % sizeof(IdRange) != sizeof(uint32_t)) return {};
-  const std::string_view body(bytes.data(), bytes.size() - sizeof(uint32_t));
-  if (Crc32(body) != LoadAs<uint32_t>(&bytes[body.size()])) return {};
+  const std::string body = LoadCheckedFile(disk, kFile).value_or("");
+  if (body.size() % sizeof(IdRange) != 0) return {};
   std::vector<IdRange> ranges;
   for (size_t at = 0; at < body.size(); at += sizeof(IdRange)) {
-    ranges.push_back(LoadAs<IdRange>(&bytes[at]));
+    ranges.push_back(LoadAs<IdRange>(&body[at]));
   }
   return ranges;
 }
@@ -56,12 +50,7 @@ std::vector<IdRange> Load(Disk& disk) {
 void Save(Disk& disk, const std::vector<IdRange>& ranges) {
   std::string bytes;
   for (const IdRange& range : ranges) AppendAs(bytes, range);
-  AppendAs(bytes, Crc32(bytes));
-  const std::unique_ptr<File> draft = disk.Create(kDraft);
-  draft->Write(0, bytes);
-  draft->Sync();
-  disk.Rename(kDraft, kFile);
-  disk.SyncFolder("");
+  SaveCheckedFile(disk, kFile, std::move(bytes));
 }
 
 class FinishedOwners {

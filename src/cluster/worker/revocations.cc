@@ -8,6 +8,7 @@
 #include <iterator>
 
 #include "cluster/protocol/revocations.pb.h"
+#include "cluster/store/witness_file.h"
 #include "cluster/worker/services.h"
 
 namespace eshuf {
@@ -110,6 +111,8 @@ class Revocations {
 
 Task<> ServeRevocations(WorkerContext& worker) {
   Revocations revocations(worker);
+  WitnessFile witnesses(worker.host, worker.disk);
+  worker.server.Handle(witnesses, &WitnessFile::Exchange);
   worker.server.Handle(revocations, &Revocations::Exchange);
   worker.server.Handle(revocations, &Revocations::Sum);
   co_await Forever();

@@ -15,6 +15,7 @@
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/removed_jobs.h"
 #include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/coordinator/cleanup/witness_list.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/fleet/register.h"
 #include "cluster/coordinator/heal/loss_watch.h"
@@ -118,8 +119,9 @@ Task<> LeaveOutRevoked(CoordinatorContext& coordinator, const FormerCluster& cou
   };
   if (std::ranges::none_of(step.entries, gives_access)) co_return;
   if (!gathered || coordinator.host.Now() - *gathered > kRevokedLasts) {
-    const FormerCluster former =
+    FormerCluster former =
         co_await ReadFormerCluster(coordinator.catalog.meta, step.entries, counted);
+    former.provisional = true;
     co_await GatherRevocations(coordinator, former);
     gathered = coordinator.host.Now();
   }
@@ -130,7 +132,6 @@ Task<> LeaveOutRevoked(CoordinatorContext& coordinator, const FormerCluster& cou
   });
   for (MetaTransaction::Put& entry : step.entries) {
     ApplyRevocations(entry.key, entry.value, revoked);
-    PartFromMakerIfKept(entry, revoked);
   }
 }
 
@@ -176,7 +177,9 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     // A worker may have come since the earlier steps, and told of entries that were not yet there.
     co_await catalog.teams.table().Refresh();
     co_await ApplyRevocations(catalog.unfenced, catalog.teams.table().revoked());
+    co_await catalog.teams.PartKeptTokensFromMakers();
     co_await RegisterAbsentWorkers(coordinator, former.workers);
+    if (counted.machines == 0 || counted.recounted) former.machines = former.workers.workers_size();
     co_await NoteBackup(catalog.unfenced, former);  // It may be restored again.
     RestoreStep end{.backup = backup,
                     .first = false,
@@ -184,6 +187,8 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     end.note.puts.push_back(
         {keys::Of(keys::kRestoreTime), std::to_string(coordinator.host.UnixSeconds())});
     taken = co_await Restore(catalog.unfenced, std::move(end));
+    // So that each worker soon has what only the others knew.
+    (void)co_await Try(ExchangeRevocations(coordinator));
     co_await coordinator.host.Sleep(kTrustFor);  // Until no coordinator remembers a refusal.
   }
   co_return JsonResponse(

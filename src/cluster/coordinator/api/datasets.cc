@@ -95,7 +95,7 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
   if (auto earlier = co_await EarlierAnswer(catalog.meta, call)) {
     const OwnerId id(StoredId(earlier->at("id").get<std::string>()));
     earlier->update(co_await DescribeHolders(catalog, call.caller, id));
-    (void)co_await Try(ExchangeRevocations(coordinator));
+    co_await ExchangeRevocations(coordinator, "the dataset is removed");
     co_return JsonResponse(*earlier);
   }
   for (;;) {
@@ -109,7 +109,7 @@ Task<HttpResponse> Remove(CoordinatorContext& coordinator, const ApiCall& call) 
     // The holders are not stored, since they may be too many for one transaction.
     const MetaTransaction note = WithAnswer(call, answer, catalog.events.Note(event));
     if (!co_await catalog.datasets.Remove(dataset, note)) continue;
-    (void)co_await Try(ExchangeRevocations(coordinator));
+    co_await ExchangeRevocations(coordinator, "the dataset is removed");
     answer.update(holders);
     co_return JsonResponse(answer);
   }

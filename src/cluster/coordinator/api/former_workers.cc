@@ -10,6 +10,7 @@
 #include "cluster/coordinator/api/backup_timing.h"
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
+#include "cluster/coordinator/cleanup/witness_list.h"
 #include "cluster/coordinator/fleet/register.h"
 #include "runtime/base/task_group.h"
 
@@ -57,6 +58,8 @@ Task<> NoteWorkersOfBackup(CoordinatorContext& coordinator, uint32_t machines) {
   backup.workers = co_await PresentWorkers(coordinator);
   MetaStore& meta = coordinator.catalog.meta;
   const Result<> noted = co_await Try(NoteBackup(meta, backup));
+  WitnessHerald herald;
+  (void)co_await Try(herald.CatchUp(coordinator));
   if (noted.ok()) co_return;
   if (std::ranges::none_of(co_await meta.Members(), &MetaMember::full)) throw Error(noted.error());
 }
@@ -80,7 +83,7 @@ Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta) {
 
 Task<> UpdateDrains(CoordinatorContext& coordinator, const FormerCluster& former) {
   if (former.machines == 0) co_return;
-  co_await GatherRevocations(coordinator, former);
+  co_await RenumberEarlyDrains(coordinator.catalog.unfenced);
   std::vector<DrainSubject> workers;
   const Roster& roster = coordinator.fleet.roster;
   for (const auto& [id, member] : roster.members()) {

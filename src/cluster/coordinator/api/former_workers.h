@@ -24,6 +24,7 @@ Task<FormerCluster> ReadFormerCluster(MetaStore& meta, const BackupEntries& entr
 Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta);
 
 // Repeats the drains and undrains since the backup. A drained worker may be stopped at any time.
+// The revocations must have been gathered.
 Task<> UpdateDrains(CoordinatorContext& coordinator, const FormerCluster& former);
 
 // Returns once every coordinator has had time to learn of them.

@@ -8,6 +8,7 @@
 #include "cluster/coordinator/catalog/drain_marks.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/coordinator/cleanup/witness_list.h"
 #include "cluster/coordinator/core/fields.h"
 #include "cluster/coordinator/heal/report.h"
 
@@ -74,13 +75,18 @@ Task<HttpResponse> List(CoordinatorContext& coordinator, const ApiCall& call) {
   co_return JsonResponse({{"workers", workers}, {"slowest", slowest}});
 }
 
+Task<> ConfirmDrain(CoordinatorContext& coordinator, Presence& presence, std::string worker) {
+  co_await presence.HaveAllLook();
+  co_await RecordDespiteSilence(coordinator, co_await DrainMarks(coordinator.catalog.meta, worker));
+}
+
 Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presence,
                                const ApiCall& call) {
   const std::string& name = call.arguments[0];
   const bool drain = call.request.method == "PUT";
   MetaStore& meta = coordinator.catalog.meta;
   if (auto earlier = co_await EarlierAnswer(meta, call)) {
-    co_await presence.HaveAllLook();
+    co_await ConfirmDrain(coordinator, presence, earlier->at("id"));
     co_return JsonResponse(*earlier);
   }
   co_await coordinator.fleet.roster.Settled();
@@ -94,15 +100,19 @@ Task<HttpResponse> SetDraining(CoordinatorContext& coordinator, Presence& presen
   if (id.empty()) throw Error(ErrorKind::kNotFound, "no worker named {}", name);
   const std::string& old_name = workers.contains(name) ? workers.at(name)->FirstName() : name;
   MetaTransaction change = DrainChange({id, name, old_name}, drain);
-  // After a loss of the metadata, only the workers have the earlier marks.
-  (void)co_await Try(ExchangeRevocations(coordinator));
+  if (co_await IsInUse(meta)) {
+    change.deletes.push_back(EarlyDrain(id, drain).key);
+  } else {
+    // After a loss of the metadata, only the workers have the earlier marks.
+    (void)co_await Try(ExchangeRevocations(coordinator));
+    change.puts.push_back(EarlyDrain(id, drain));
+  }
   co_await AddDrainMark(meta, id, drain, change);
   const nlohmann::json answer{{"name", name}, {"id", id}, {"draining", drain}};
   change = WithAnswer(call, answer, std::move(change));
   const Event event = ClusterEvent(call.actor(), drain ? "drain" : "undrain", name);
   co_await meta.Commit(coordinator.catalog.events.Note(event, std::move(change)));
-  co_await presence.HaveAllLook();
-  (void)co_await Try(ExchangeRevocations(coordinator));
+  co_await ConfirmDrain(coordinator, presence, id);
   co_return JsonResponse(answer);
 }
 

@@ -39,6 +39,29 @@ Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransac
   if (drain == (next % 2 == 0)) change.puts.push_back(Revocation(Mark(worker, next)));
 }
 
+Task<std::set<std::string>> DrainMarks(MetaStore& meta, std::string worker) {
+  std::set<std::string> marks;
+  for (uint64_t left = co_await CountMarks(meta, worker); left > 0;) {
+    marks.insert(Mark(worker, --left));
+  }
+  co_return marks;
+}
+
+MetaTransaction::Put EarlyDrain(const std::string& worker, bool drain) {
+  return {keys::Of(keys::kEarlyDrains, worker), drain ? "drain" : ""};
+}
+
+Task<> RenumberEarlyDrains(MetaStore& meta) {
+  for (const MetaEntry& early : (co_await meta.List(keys::Of(keys::kEarlyDrains), 0)).entries) {
+    const std::string worker = early.key.substr(keys::kEarlyDrains.size());
+    for (bool done = false; !done;) {
+      MetaTransaction change{.deletes = {early.key}};
+      co_await AddDrainMark(meta, worker, !early.value.empty(), change);
+      done = (co_await meta.Commit(std::move(change))).has_value();
+    }
+  }
+}
+
 Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker) {
   const uint64_t next = co_await CountMarks(meta, worker.id);
   if (next == 0) co_return;

@@ -2,6 +2,7 @@
 // revocation of a hash, since the workers keep those for a restore.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "cluster/coordinator/meta/meta_store.h"
@@ -20,6 +21,14 @@ MetaTransaction DrainChange(const DrainSubject& worker, bool drain);
 
 // Adds the mark to the transaction that drains or undrains the worker with this id.
 Task<> AddDrainMark(MetaStore& meta, std::string worker, bool drain, MetaTransaction& change);
+
+// All that the worker has.
+Task<std::set<std::string>> DrainMarks(MetaStore& meta, std::string worker);
+
+// Empty metadata may lack earlier marks, and so misnumber this one. With this entry, a restore
+// numbers it again, by RenumberEarlyDrains, once it has the workers' marks.
+MetaTransaction::Put EarlyDrain(const std::string& worker, bool drain);
+Task<> RenumberEarlyDrains(MetaStore& meta);
 
 // Repeats what the last of the worker's marks stands for, if it has any.
 Task<> FollowDrainMarks(MetaStore& meta, DrainSubject worker);

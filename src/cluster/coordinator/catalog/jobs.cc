@@ -10,6 +10,8 @@
 #include "cluster/coordinator/catalog/job_slots.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/record_table.h"
+#include "cluster/coordinator/catalog/teams.h"
+#include "cluster/coordinator/catalog/tokens.h"
 #include "records/order/mix_json.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/crypto.h"
@@ -137,6 +139,8 @@ std::string_view StateName(const Record& job) {
   const bool waits_again = job.state() == Record::QUEUED && job.gave_way() > 0;
   return kNames.at(waits_again ? Record::RUNNING : job.state());
 }
+
+std::string HashOfEnd(JobId job) { return HashOfToken("end-of:" + IdText(job)); }
 
 Event JobEvent(Actor by, const Record& job, std::string_view verb, std::string_view why) {
   std::string detail = why.empty() ? "" : fmt::format("{}; ", why);
@@ -274,6 +278,10 @@ Task<bool> Jobs::Remove(StoredJob job, Actor by, std::string why) {
       .deletes = {keys::Of(keys::kJobTeams, job->id()), keys::Of(keys::kActive, job->id()),
                   keys::Of(keys::kExpiries, job->id())}};
   transaction.puts = SetGrants(job.record, {}, 0).puts;
+  // One that has expired would do so again.
+  if (IsAborted(job.record) && why.empty()) {
+    transaction.puts.push_back(Revocation(HashOfEnd(JobId(job->id()))));
+  }
   AddDeletion(RecordKey(job.record), job->id(), transaction);
   if (!IsAborted(job.record)) AddEndOfRequest(job.record, transaction);
   if (!IsAborted(job.record) || job->keeps_blobs()) AddLettingGo(job.record, transaction);
@@ -283,7 +291,7 @@ Task<bool> Jobs::Remove(StoredJob job, Actor by, std::string why) {
   co_return (co_await meta_->Commit(std::move(transaction))).has_value();
 }
 
-Task<> Jobs::TrimSeries(std::string prefix) {
+Task<> Jobs::TrimSeries(std::string prefix, std::function<Task<>(JobId)> announce) {
   std::vector<StoredJob> committed;
   for (const MetaEntry& entry : (co_await meta_->List(prefix, 0)).entries) {
     std::optional<StoredJob> job = co_await Get(JobId(StoredId(entry.key)));
@@ -299,8 +307,9 @@ Task<> Jobs::TrimSeries(std::string prefix) {
     }
   }
   for (const StoredJob& job : committed) {
-    if (IsSucceeded(job.record, committed) &&
-        !co_await Remove(job, Actor(), "beyond --keep-last")) {
+    if (!IsSucceeded(job.record, committed)) continue;
+    if (announce) co_await announce(JobId(job->id()));
+    if (!co_await Remove(job, Actor(), "beyond --keep-last")) {
       throw Error(ErrorKind::kConflict, "job {} changed as it was to be removed",
                   IdText(job->id()));
     }

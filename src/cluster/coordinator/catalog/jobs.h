@@ -44,6 +44,10 @@ std::string_view StateName(const pb::JobRecord& job);
 // The job without its datasets and seed, as the board has it.
 pb::JobRecord InBrief(pb::JobRecord job);
 
+// Is revoked where a backup may hold the job, and its finished id would not tell a restore of its
+// end.
+std::string HashOfEnd(JobId job);
+
 // For the audit trail. `verb` is such as "removed".
 Event JobEvent(Actor by, const pb::JobRecord& job, std::string_view verb,
                std::string_view why = {});
@@ -92,7 +96,8 @@ class Jobs {
 
   // Removes the epochs that keep_last has made too old, among those whose keys are under `prefix`,
   // which is "catalog/series/HASH/". Moves the keys that an earlier release put elsewhere.
-  Task<> TrimSeries(std::string prefix);
+  // `announce` is awaited before each removal.
+  Task<> TrimSeries(std::string prefix, std::function<Task<>(JobId)> announce = {});
 
  private:
   MetaStore* meta_;

@@ -61,6 +61,8 @@ inline constexpr std::string_view kPieces = "restore/piece/";  // KEY/INDEX: par
 inline constexpr std::string_view kBackups = "backup/";        // RANDOM, while a long one is taken
 inline constexpr std::string_view kDeleted = "deleted/";       // SLOT: the key of a deleted record
 inline constexpr std::string_view kAttempts = "attempt/";      // TEAM/REQUEST: its latest attempt
+inline constexpr std::string_view kEarlyDrains = "restore/drain/";  // WORKER: see drain_marks.h
+inline constexpr std::string_view kWitnesses = "fleet/witnesses";   // See witness_list.h
 inline constexpr std::string_view kBackedUpWorkers = "fleet/backed-up";  // See witnesses.h
 
 inline std::string Of(std::string_view prefix, std::string_view name = "") {

@@ -59,17 +59,26 @@ std::string HashOfBond(std::string_view hash) {
   return HashOfToken(fmt::format("maker-of:{}", hash));
 }
 
+Task<> PartFromMaker(MetaStore& meta, const std::string& hash, const MetaTransaction& fence) {
+  const std::string key = keys::Of(keys::kTokens, hash);
+  auto kept = co_await ReadRecord<pb::TokenRecord>(meta, key);
+  if (!kept) co_return;
+  kept->record.set_maker(std::string(kAdminTeam));
+  MetaTransaction keep{.conditions = fence.conditions,
+                       .puts = {{key, Encode(kept->record)}, Revocation(HashOfBond(hash))}};
+  keep.conditions.push_back({key, kept->revision});
+  co_await meta.Commit(std::move(keep));
+}
+
 }  // namespace
 
-void PartFromMakerIfKept(MetaTransaction::Put& entry, const std::set<std::string>& revoked) {
-  pb::TokenRecord token;
-  if (!entry.key.starts_with(keys::kTokens) ||
-      !revoked.contains(HashOfBond(entry.key.substr(keys::kTokens.size()))) ||
-      !token.ParseFromString(entry.value)) {
-    return;
+Task<> Teams::PartKeptTokensFromMakers() {
+  const TokenTable::Tokens tokens = table_.Unrevoked();
+  for (const auto& [hash, token] : tokens) {
+    if (!EndsWithMaker(token) || !table_.revoked().contains(HashOfBond(hash))) continue;
+    const MetaTransaction unfenced;
+    co_await PartFromMaker(*meta_, hash, unfenced);
   }
-  token.set_maker(std::string(kAdminTeam));
-  entry.value = token.SerializeAsString();
 }
 
 MetaTransaction::Put TokenEntry(std::string_view hash, const pb::TokenRecord& token) {
@@ -204,15 +213,10 @@ Task<std::vector<std::string>> Teams::Revoke(std::string team, std::string token
   std::vector<std::string> without_maker;  // These do not end with it, so they go first.
   for (const auto& [hash, token] : tokens) {
     if (!MayHaveMade(revoked->first, revoked->second, token)) continue;
-    const std::string key = keys::Of(keys::kTokens, hash);
     if (!keep_made) {
       (token.maker().empty() ? without_maker : ended).push_back(hash);
-    } else if (auto kept = co_await ReadRecord<pb::TokenRecord>(*meta_, key)) {
-      kept->record.set_maker(std::string(kAdminTeam));
-      MetaTransaction keep{.conditions = note.conditions,
-                           .puts = {{key, Encode(kept->record)}, Revocation(HashOfBond(hash))}};
-      keep.conditions.push_back({key, kept->revision});
-      co_await meta_->Commit(std::move(keep));
+    } else {
+      co_await PartFromMaker(*meta_, hash, note);
     }
   }
   const MetaTransaction fence{.conditions = note.conditions};

@@ -27,9 +27,6 @@ bool IsRevoked(const MetaEntry& token);
 // Is revoked together with a token whose unfinished jobs are to go on.
 std::string HashOfKeptJobs(std::string_view token_id);
 
-// For an entry of a backup: a token that has since been kept past its maker stays so.
-void PartFromMakerIfKept(MetaTransaction::Put& entry, const std::set<std::string>& revoked);
-
 class Teams {
  public:
   explicit Teams(MetaStore& meta) : meta_(&meta), table_(meta) {}
@@ -66,6 +63,9 @@ class Teams {
                                         NoteFor note_for = {});
 
   Task<> MarkRevoked(std::vector<std::string> hashes, MetaTransaction fence = {});
+
+  // For a restore, once the table is fresh: a token that was kept past its maker stays so.
+  Task<> PartKeptTokensFromMakers();
 
   TokenTable& table() { return table_; }
 

@@ -119,8 +119,10 @@ class Janitor {
   }
 
   Task<> RemoveJob(JobId id) {
-    if (const auto job = co_await catalog_->jobs.Get(id))
-      co_await catalog_->jobs.Remove(*job, Actor(), "expired");
+    const std::optional<StoredJob> job = co_await catalog_->jobs.Get(id);
+    if (!job) co_return;
+    if (!IsAborted(job->record)) co_await RecordEnd(*coordinator_, id);
+    co_await catalog_->jobs.Remove(*job, Actor(), "expired");
   }
 
   // A commit writes the job's entry in its series again.
@@ -130,7 +132,8 @@ class Janitor {
     for (const MetaEntry& entry : changed.entries) {
       series.insert(entry.key.substr(0, entry.key.rfind('/') + 1));
     }
-    for (const std::string& prefix : series) co_await catalog_->jobs.TrimSeries(prefix);
+    const auto announce = std::bind_front(RecordEnd, std::ref(*coordinator_));
+    for (const std::string& prefix : series) co_await catalog_->jobs.TrimSeries(prefix, announce);
     trimmed_to_ = changed.revision;
   }
 

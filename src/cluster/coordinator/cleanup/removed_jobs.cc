@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/coordinator/cleanup/revocations.h"
+#include "cluster/coordinator/cleanup/witness_list.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/finished_owners.pb.h"
 #include "runtime/base/task_group.h"
@@ -21,6 +23,7 @@ constexpr size_t kRemovedInARound = 500;  // So that a step of a restore ends in
 constexpr size_t kIdsInAMessage = 8192;
 constexpr Duration kPatience = 2s;
 constexpr Duration kRemovalPatience = 1s;
+constexpr Duration kSlowRemovalPatience = 4s;
 
 static_assert(kIdsInAMessage % 2 == 0);  // No range is cut in two.
 
@@ -79,12 +82,19 @@ Task<> ExchangeWithAll(const Fleet& fleet, const std::vector<Contact>& workers,
                    [&](size_t i) { return ExchangeWith(fleet.rpc, workers[i], exchange); });
 }
 
+bool IsMarkedAsEnded(Catalog& catalog, JobId job) {
+  return catalog.teams.table().revoked().contains(HashOfEnd(job));
+}
+
 // An owner finishes for good, so only metadata that went back in time has a finished one as live. A
 // job that was cancelled since the census is no longer live, and keeps its record.
-Task<> RemoveAgain(Jobs& jobs, MetaStore& meta, JobId id, size_t& removed) {
+Task<> RemoveAgain(Jobs& jobs, Catalog& catalog, JobId id, size_t& removed) {
   while (removed < kRemovedInARound) {
     const std::optional<StoredJob> job = co_await jobs.Get(id);
-    if (!job || !co_await meta.Get(keys::Of(keys::kLive, id))) co_return;
+    if (!job) co_return;
+    if (!IsMarkedAsEnded(catalog, id) && !co_await catalog.meta.Get(keys::Of(keys::kLive, id))) {
+      co_return;
+    }
     if (!co_await jobs.Remove(*job, Actor(), "it had ended after the backup")) continue;
     ++removed;
     co_return;
@@ -97,8 +107,9 @@ Task<bool> RemoveSome(CoordinatorContext& coordinator, MetaStore& meta, const Re
   std::vector<uint64_t> ids;
   for (const auto& [id, witnesses] : revived) ids.push_back(id);
   size_t removed = 0;
-  co_await ForEach(coordinator.host, ids.size(), kRemovedAtOnce,
-                   [&](size_t i) { return RemoveAgain(jobs, meta, JobId(ids[i]), removed); });
+  co_await ForEach(coordinator.host, ids.size(), kRemovedAtOnce, [&](size_t i) {
+    return RemoveAgain(jobs, coordinator.catalog, JobId(ids[i]), removed);
+  });
   co_return removed < kRemovedInARound;
 }
 
@@ -120,17 +131,34 @@ Task<> DropDoubtful(CoordinatorContext& coordinator, Exchange& exchange) {
   }
 }
 
-Task<> Tell(const Fleet& fleet, JobId job) {
-  Exchange exchange{.finished_bounds = {job, job + 1}};
+Task<> Tell(const Fleet& fleet, Exchange& exchange) {
   const std::vector<Contact> workers = co_await LiveWorkers(fleet.roster);
   co_await ExchangeWithAll(fleet, workers, exchange);
 }
 
 }  // namespace
 
+Task<> RecordEnd(CoordinatorContext& coordinator, JobId job) {
+  // One slow worker holds up no removal for long, but all of them may be slow.
+  for (const Duration patience : {kRemovalPatience, kSlowRemovalPatience}) {
+    Exchange exchange{.finished_bounds = {job, job + 1}};
+    const Result<> told = co_await Try(
+        Within(coordinator.host, patience, "the workers", Tell(coordinator.fleet, exchange)));
+    const Result<> lasts = co_await Try(RequireWitnesses(coordinator, exchange.answered));
+    if (lasts.ok()) co_return;
+    if (told.ok() || patience == kSlowRemovalPatience) throw Error(lasts.error());
+  }
+}
+
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job) {
-  (void)co_await Try(
-      Within(coordinator.host, kRemovalPatience, "the workers", Tell(coordinator.fleet, job)));
+  const std::set hashes{HashOfEnd(job)};
+  const bool recorded = (co_await Try(RecordEnd(coordinator, job))).ok();
+  if (!recorded) {
+    co_await coordinator.catalog.teams.MarkRevoked({hashes.begin(), hashes.end()});
+    co_await EntrustToCoordinators(coordinator, hashes);
+  } else if (co_await coordinator.catalog.meta.Get(keys::Of(keys::kTokens, HashOfEnd(job)))) {
+    co_await RecordDespiteSilence(coordinator, hashes);
+  }
 }
 
 Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former) {
@@ -142,8 +170,14 @@ Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluste
   const std::vector<Contact> workers = co_await LiveWorkers(coordinator.fleet.roster);
   co_await ExchangeWithAll(coordinator.fleet, workers, exchange);
   if (!co_await RemoveSome(coordinator, catalog.unfenced, exchange.revived)) co_return false;
-  RequireMostMachines(coordinator.fleet.roster, exchange.answered, former);
-  co_return true;
+  co_await HearWitnesses(coordinator, exchange.answered, former);
+  co_await GatherRevocations(coordinator, former);
+  Revived marked;
+  for (const MetaEntry& entry :
+       (co_await catalog.meta.List(keys::Of(keys::kJobTeams), 0)).entries) {
+    if (IsMarkedAsEnded(catalog, JobId(StoredId(entry.key)))) marked[StoredId(entry.key)] = {};
+  }
+  co_return co_await RemoveSome(coordinator, catalog.unfenced, marked);
 }
 
 Task<> RemovedJobs::CatchUp(CoordinatorContext& coordinator) {

@@ -13,11 +13,15 @@
 
 namespace eshuf {
 
-// Tells the live workers at once. Those that fail or are slow are left to RemovedJobs.
+// Tells the live workers at once, and throws as RequireWitnesses does. An epoch that is removed
+// unasked has no caller who could wait for this, so there it comes before the removal.
+Task<> RecordEnd(CoordinatorContext& coordinator, JobId job);
+
+// The same for a job that a user has cancelled or removed. See RecordDespiteSilence.
 Task<> TellOfRemoval(CoordinatorContext& coordinator, JobId job);
 
 // For a restore that has put back all its entries. False if it has removed hundreds, and must be
-// called again for the rest. Throws as RequireMostMachines does.
+// called again for the rest. Throws as HearWitnesses does.
 Task<bool> RemoveRevivedJobs(CoordinatorContext& coordinator, const FormerCluster& former);
 
 class RemovedJobs {

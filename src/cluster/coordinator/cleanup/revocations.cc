@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <set>
 #include <string>
 #include <utility>
@@ -11,8 +12,10 @@
 #include "cluster/coordinator/catalog/grants.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/cleanup/chores.h"
+#include "cluster/coordinator/cleanup/witness_list.h"
 #include "cluster/protocol/revocations.h"
 #include "cluster/protocol/revocations.pb.h"
+#include "cluster/store/witness_file.h"
 
 namespace eshuf {
 namespace {
@@ -20,9 +23,15 @@ namespace {
 constexpr size_t kAskedAtOnce = 128;
 constexpr Duration kPatience = 2s;
 constexpr Duration kPeriod = 5s;
+constexpr Duration kListPeriod = 1s;
 
 // For each worker, its incarnation and the sum of a list that it has all of.
 using Told = std::map<WorkerId, std::pair<uint64_t, uint64_t>>;
+
+std::set<WorkerId> WorkersIn(const Told& told) {
+  const auto ids = std::views::keys(told);
+  return {ids.begin(), ids.end()};
+}
 
 // The hashes past `after`, up to `last`.
 struct HashRange {
@@ -79,6 +88,16 @@ Task<> Tell(CoordinatorContext& coordinator, const Member& worker, std::set<std:
   told[worker.id()] = state;
 }
 
+Task<> Learn(CoordinatorContext& coordinator, std::set<std::string> news) {
+  if (news.empty()) co_return;
+  Teams& teams = coordinator.catalog.teams;
+  co_await teams.table().Refresh();  // Another coordinator may just have told the workers.
+  std::erase_if(news, [&](const auto& hash) { return teams.table().revoked().contains(hash); });
+  // First, since they are news only once.
+  if (!news.empty()) co_await ApplyRevocations(coordinator.catalog.unfenced, news);
+  co_await teams.MarkRevoked({news.begin(), news.end()});
+}
+
 // Of the list as the TokenTable has it.
 Task<> Exchange(CoordinatorContext& coordinator, Told& told) {
   co_await coordinator.fleet.roster.Settled();
@@ -89,13 +108,7 @@ Task<> Exchange(CoordinatorContext& coordinator, Told& told) {
   std::set<std::string> news;
   co_await ForEach(coordinator.host, live.size(), kAskedAtOnce,
                    [&](size_t i) { return Tell(coordinator, *live[i], news, told); });
-  if (news.empty()) co_return;
-  Teams& teams = coordinator.catalog.teams;
-  co_await teams.table().Refresh();  // Another coordinator may just have told the workers.
-  std::erase_if(news, [&](const auto& hash) { return teams.table().revoked().contains(hash); });
-  // First, since they are news only once.
-  if (!news.empty()) co_await ApplyRevocations(coordinator.catalog.unfenced, news);
-  co_await teams.MarkRevoked({news.begin(), news.end()});
+  co_await Learn(coordinator, std::move(news));
 }
 
 // Nobody counts as told until the news are stored.
@@ -105,66 +118,25 @@ Task<> CatchUp(CoordinatorContext& coordinator, Told& told) {
   Told now = table.empty() ? Told() : told;
   if (!table.empty()) co_await Exchange(coordinator, now);
   told = std::move(now);
-}
-
-Task<MetaEntry> ReadBackups(MetaStore& meta) {
-  const MetaEntry none{.key = keys::Of(keys::kBackedUpWorkers)};
-  co_return (co_await meta.Get(none.key)).value_or(none);
-}
-
-pb::BackedUpWorkers BackupsIn(const MetaEntry& entry) {
-  pb::BackedUpWorkers backups;
-  if (!backups.ParseFromString(entry.value))
-    throw Error(ErrorKind::kCorrupt, "{} in the metadata is damaged", entry.key);
-  return backups;
+  const std::set<std::string> entrusted = co_await ReadEntrusted(coordinator.catalog.meta);
+  if (!entrusted.empty() && (co_await Try(ExchangeRevocations(coordinator))).ok()) {
+    co_await DropEntrusted(coordinator.catalog.meta, entrusted);
+  }
 }
 
 }  // namespace
 
-Task<> ExchangeRevocations(CoordinatorContext& coordinator) {
+Task<> ExchangeRevocations(CoordinatorContext& coordinator, std::string_view done) {
   co_await coordinator.catalog.teams.table().Refresh();
   Told told;
   (void)co_await Try(Within(coordinator.host, kPeriod, "the workers", Exchange(coordinator, told)));
-  const pb::BackedUpWorkers backups = BackupsIn(co_await ReadBackups(coordinator.catalog.meta));
-  const Roster& roster = coordinator.fleet.roster;
-  std::set<std::string> recorded;
-  for (const auto& [id, member] : roster.members()) {
-    if (told.contains(id) && member.duty != Duty::kDrained) recorded.insert(member.machine());
-  }
-  if (2 * recorded.size() < roster.MachinesInAll()) {
-    throw Error(ErrorKind::kUnavailable,
-                "the access has ended, but a restore could bring it back until half of the "
-                "machines have recorded that, and only {} have. The others do when they are back; "
-                "drain any that are gone for good",
-                recorded.size());
-  }
-  MachineOfWorker present;
-  for (const auto& [name, member] : roster.ByName()) {
-    if (member->duty != Duty::kDrained) present.emplace(member->id(), member->machine());
-  }
-  RequireWitnessOfEachBackup(backups, present, recorded);
+  const Result<> lasts = co_await Try(RequireWitnesses(coordinator, WorkersIn(told)));
+  if (!lasts.ok()) throw Error(lasts.error().kind(), "{}, but {}", done, lasts.error().what());
 }
 
-Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup) {
-  while (true) {
-    const MetaEntry stored = co_await ReadBackups(meta);
-    const std::string value = WithBackup(BackupsIn(stored), backup).SerializeAsString();
-    if (value == stored.value) co_return;
-    MetaTransaction update{.conditions = {{stored.key, stored.revision}},
-                           .puts = {{stored.key, value}}};
-    if (co_await meta.Commit(std::move(update))) co_return;
-  }
-}
-
-void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
-                         FormerCluster former) {
-  MachineOfWorker workers;
-  for (const auto& [id, member] : roster.members()) {
-    if (answered.contains(id)) workers.emplace(id, member.machine());
-  }
-  if (former.workers.workers().empty())
-    former.machines = std::max<uint64_t>(former.machines, roster.Machines());
-  RequireMostMachines(workers, former);
+Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes) {
+  if ((co_await Try(ExchangeRevocations(coordinator))).ok()) co_return;
+  co_await EntrustToCoordinators(coordinator, std::move(hashes));
 }
 
 Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& former) {
@@ -172,16 +144,21 @@ Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& f
   co_await table.Refresh();
   Told told;
   co_await Exchange(coordinator, told);
-  std::set<WorkerId> answered;
-  for (const auto& [id, state] : told) answered.insert(id);
-  RequireMostMachines(coordinator.fleet.roster, answered, former);
+  const std::set<WorkerId> answered = WorkersIn(told);
+  co_await Learn(coordinator, co_await HearWitnesses(coordinator, answered, former));
   co_await table.Refresh();
 }
 
 Task<> KeepExchangingRevocations(CoordinatorContext& coordinator) {
+  Host& host = coordinator.host;
+  WitnessFile witnesses(host, coordinator.disk);
+  coordinator.server.Handle(witnesses, &WitnessFile::Exchange);
   Told told;
-  co_await Repeat(coordinator.host, "revocations_unshared", kPeriod,
-                  [&] { return CatchUp(coordinator, told); });
+  WitnessHerald herald;
+  const auto tell_revocations = [&] { return CatchUp(coordinator, told); };
+  const auto tell_witnesses = [&] { return herald.CatchUp(coordinator); };
+  co_await Race(host, Repeat(host, "revocations_unshared", kPeriod, tell_revocations),
+                Repeat(host, "revocations_unshared", kListPeriod, tell_witnesses));
 }
 
 }  // namespace eshuf

@@ -10,22 +10,21 @@
 
 namespace eshuf {
 
-// With all live workers, for a few seconds at most. Throws kUnavailable unless half of the machines
-// then have the whole list, and also half of those of each backup. See witnesses.h.
-Task<> ExchangeRevocations(CoordinatorContext& coordinator);
+// With all live workers, for a few seconds at most. Throws kUnavailable unless RequireWitnesses is
+// content with those that then have the whole list. `done` tells the caller what holds anyway.
+Task<> ExchangeRevocations(CoordinatorContext& coordinator,
+                           std::string_view done = "the access has ended");
 
-// Has later withdrawals wait for the machines of this backup.
-Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup);
-
-// The one of witnesses.h, for workers of the roster.
-void RequireMostMachines(const Roster& roster, const std::set<WorkerId>& answered,
-                         FormerCluster former);
+// For what may be the way out of the loss of most machines. If those cannot record these
+// revocations, the coordinators do.
+Task<> RecordDespiteSilence(CoordinatorContext& coordinator, std::set<std::string> hashes);
 
 // As ExchangeRevocations, however long it takes. Afterwards the catalog's TokenTable has all that
-// the workers know. Throws as RequireMostMachines does.
+// the workers know. Throws as HearWitnesses does.
 Task<> GatherRevocations(CoordinatorContext& coordinator, const FormerCluster& former);
 
-// The same with each worker that starts, or has missed one, until cancelled.
+// The same with each worker that starts, or has missed one, until cancelled. It also keeps the
+// lists of witness_list.h.
 Task<> KeepExchangingRevocations(CoordinatorContext& coordinator);
 
 }  // namespace eshuf

@@ -6,7 +6,6 @@
 #include "runtime/base/error.h"
 
 namespace eshuf {
-namespace {
 
 MachineOfWorker Listed(const pb::Register& workers) {
   MachineOfWorker listed;
@@ -18,8 +17,6 @@ std::set<std::string> MachinesOf(const MachineOfWorker& workers) {
   const auto machines = std::views::values(workers);
   return {machines.begin(), machines.end()};
 }
-
-}  // namespace
 
 void RequireMostMachines(const MachineOfWorker& answered, const FormerCluster& former) {
   const MachineOfWorker listed = Listed(former.workers);
@@ -40,10 +37,12 @@ void RequireMostMachines(const MachineOfWorker& answered, const FormerCluster& f
       --unnamed;
     }
   }
-  if (2 * witnesses.size() > needed || (needed == 0 && !answered.empty())) return;
+  // The emptied ones may have been all but one of those that knew.
+  const bool all = witnesses.size() >= needed && !answered.empty();
+  if (all || (!former.needs_all && 2 * witnesses.size() > former.machines)) return;
   throw Error(
       ErrorKind::kUnavailable,
-      "most machines that have kept their disks must answer, since they know which tokens, "
+      "more machines that have kept their disks must answer, since they know which tokens, "
       "shares, roots and jobs ended after the backup, and only {} of {} do; start them, and "
       "restore it again. If machines have left the cluster since, give the number that it has now "
       "with --machines",
@@ -61,8 +60,9 @@ void RequireWitnessOfEachBackup(const pb::BackedUpWorkers& backups, const Machin
     }
     if (2 * unaware.size() <= cohort.machines()) continue;
     throw Error(ErrorKind::kUnavailable,
-                "the access has ended, but a restore could bring it back until half of the "
-                "machines that the cluster had at its backup have recorded that, and {} of {} have "
+                "a restore could bring it back until half of the "
+                "machines that the cluster had at its backup, or before it changed, have recorded "
+                "that, and {} of {} have "
                 "not, such as {}. They do when they are back; drain any that are gone for good",
                 unaware.size(), cohort.machines(), *unaware.begin());
   }

@@ -15,15 +15,20 @@ namespace eshuf {
 
 using MachineOfWorker = std::map<WorkerId, std::string>;
 
+MachineOfWorker Listed(const pb::Register& workers);
+std::set<std::string> MachinesOf(const MachineOfWorker& workers);
+
 // What a backup says of the cluster before its metadata was lost. One of 0.2.0 says nothing.
 struct FormerCluster {
   uint64_t machines = 0;
-  bool recounted = false;  // `machines` is the operator's count, with any that joined later.
+  bool recounted = false;    // `machines` is the operator's count, with any that joined later.
+  bool needs_all = false;    // No coordinator can say what only a few machines have recorded.
+  bool provisional = false;  // The catalog stays shut, and a later step hears the rest.
   pb::Register workers;
 };
 
 // The rule of restores: throws kUnavailable unless these workers are on most of the former
-// machines. One that has come back with an empty disk counts neither way.
+// machines. One that has come back with an empty disk is no witness, but is not waited for.
 void RequireMostMachines(const MachineOfWorker& answered, const FormerCluster& former);
 
 // The rule of withdrawals: throws kUnavailable if the machines that have not recorded one could

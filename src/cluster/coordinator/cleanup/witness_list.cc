@@ -1,0 +1,303 @@
+#include "cluster/coordinator/cleanup/witness_list.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "cluster/protocol/revocations.h"
+#include "cluster/protocol/revocations.pb.h"
+
+namespace eshuf {
+namespace {
+
+constexpr size_t kAskedAtOnce = 128;
+constexpr Duration kPatience = 2s;
+
+// Its revision is 0 if it is missing.
+template <typename Message>
+Task<Stored<Message>> Read(MetaStore& meta, std::string_view key) {
+  const MetaEntry entry = (co_await meta.Get(keys::Of(key))).value_or(MetaEntry());
+  Stored<Message> stored{.revision = entry.revision};
+  if (!stored.record.ParseFromString(entry.value)) {
+    throw Error(ErrorKind::kCorrupt, "{} in the metadata is damaged", key);
+  }
+  co_return stored;
+}
+
+template <typename Message>
+Task<Message> Change(MetaStore& meta, std::string_view key, std::function<void(Message&)> change) {
+  while (true) {
+    Stored<Message> stored = co_await Read<Message>(meta, key);
+    const std::string before = stored->SerializeAsString();
+    change(stored.record);
+    MetaTransaction update{.conditions = {{keys::Of(key), stored.revision}},
+                           .puts = {{keys::Of(key), stored->SerializeAsString()}}};
+    if (update.puts.front().value == before) co_return stored.record;
+    if (co_await meta.Commit(std::move(update))) co_return stored.record;
+  }
+}
+
+Task<pb::Register> Present(Roster& roster) {
+  co_await roster.Settled();
+  co_await roster.DrainsKnown();
+  if (roster.Machines() == kEverSoMany) {
+    throw Error(ErrorKind::kUnavailable, "the register of workers has not been read yet");
+  }
+  pb::Register present;
+  for (const auto& [name, member] : roster.ByName()) {
+    if (member->duty == Duty::kDrained) continue;
+    pb::Register::Worker& worker = *present.add_workers();
+    worker.set_id(member->id());
+    worker.set_machine(member->machine());
+  }
+  co_return present;
+}
+
+bool AreSame(const pb::Register& one, const pb::Register& other) {
+  return one.SerializeAsString() == other.SerializeAsString();
+}
+
+FormerCluster ClusterOf(const pb::Register& workers) {
+  return {.machines = MachinesOf(Listed(workers)).size(), .workers = workers};
+}
+
+// A live process that keeps the list.
+struct Keeper {
+  uint64_t incarnation = 0;
+  pb::Peer peer;
+  std::string machine;  // Of a worker.
+  std::optional<pb::KeptWitnesses> answer;
+
+  [[nodiscard]] WorkerId worker() const { return WorkerId(peer.id()); }
+  [[nodiscard]] bool is_coordinator() const { return peer.id() == 0; }
+};
+
+Task<std::vector<Keeper>> LiveKeepers(CoordinatorContext& coordinator) {
+  // A coordinator that has just restarted is listed twice, or not yet.
+  std::map<std::string, uint64_t> runs{{coordinator.options.address, 0}};
+  for (const auto& listed : co_await ListRecords<pb::CoordinatorRecord>(
+           coordinator.catalog.meta, keys::Of(keys::kCoordinators))) {
+    runs[listed->address()] += listed->incarnation();
+  }
+  std::vector<Keeper> keepers;
+  for (const auto& [address, run] : runs) {
+    keepers.emplace_back().peer.set_address(address);
+    keepers.back().incarnation = run;
+  }
+  for (const auto& [id, member] : coordinator.fleet.roster.members()) {
+    if (!member.live) continue;
+    keepers.push_back({.incarnation = member.heartbeat.incarnation(),
+                       .peer = member.peer(),
+                       .machine = member.machine()});
+  }
+  co_return keepers;
+}
+
+Task<> Ask(RpcClient& rpc, const pb::KeptWitnesses& request, Keeper& keeper) {
+  auto answer = co_await Try(rpc.Ask<pb::KeptWitnesses>(keeper.peer, request, kPatience));
+  if (answer.ok()) keeper.answer = std::move(answer.value());
+}
+
+// Tells them the list, if there is one.
+Task<> AskAll(CoordinatorContext& coordinator, std::vector<Keeper>& keepers,
+              const pb::Witnesses* list) {
+  const Fleet& fleet = coordinator.fleet;
+  pb::KeptWitnesses request;
+  if (list != nullptr && !keepers.empty()) {
+    *request.mutable_witnesses() = *list;
+    const auto backups = co_await coordinator.catalog.meta.Get(keys::Of(keys::kBackedUpWorkers));
+    if (backups) request.mutable_witnesses()->set_backups(backups->value);
+  }
+  const auto ask = [&](size_t i) { return Ask(fleet.rpc, request, keepers[i]); };
+  (void)co_await Try(Within(fleet.host, 2 * kPatience, "the disks",
+                            ForEach(fleet.host, keepers.size(), kAskedAtOnce, ask)));
+}
+
+// Applies the rule, and then stores `present` as the list that has been recorded.
+Task<> Settle(MetaStore& meta, const pb::Register& last, const pb::Register& present,
+              const std::set<WorkerId>& recorded) {
+  const MachineOfWorker workers = Listed(present);
+  std::set<std::string> machines;
+  for (const auto& [id, machine] : workers) {
+    if (recorded.contains(id)) machines.insert(machine);
+  }
+  if (2 * machines.size() < MachinesOf(workers).size()) {
+    throw Error(ErrorKind::kUnavailable,
+                "a restore could bring it back until half of the machines have recorded that, and "
+                "only {} have. The others do when they are back; drain any that are gone for good",
+                machines.size());
+  }
+  const auto backups = co_await Read<pb::BackedUpWorkers>(meta, keys::kBackedUpWorkers);
+  RequireWitnessOfEachBackup(backups.record, workers, machines);
+  if (AreSame(last, present)) co_return;
+  RequireWitnessOfEachBackup(WithBackup({}, ClusterOf(last)), workers, machines);
+  const auto replace = [&](pb::Witnesses& list) { *list.mutable_present() = present; };
+  // If etcd is full, the last list only goes on counting.
+  (void)co_await Try(Change<pb::Witnesses>(meta, keys::kWitnesses, replace));
+}
+
+// False if nothing was confirmed without one of these workers, for the sake of some backup.
+bool OthersCouldConfirm(const pb::Witnesses& list, const MachineOfWorker& heard) {
+  pb::BackedUpWorkers backups;
+  if (!backups.ParseFromString(list.backups())) return true;
+  const MachineOfWorker present = Listed(list.present());
+  std::set<std::string> others = MachinesOf(present);
+  for (const auto& [id, machine] : present) {
+    if (heard.contains(id)) others.erase(machine);
+  }
+  try {
+    RequireWitnessOfEachBackup(backups, present, others);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+Task<bool> IsInUse(MetaStore& meta) {
+  for (const std::string_view prefix :
+       {keys::kWitnesses, keys::kOwners, keys::kTeams, keys::kBackedUpWorkers}) {
+    if (!(co_await meta.ListFirst(keys::Of(prefix), 1)).empty()) co_return true;
+  }
+  co_return false;
+}
+
+Task<> NoteBackup(MetaStore& meta, const FormerCluster& backup) {
+  const auto add = [&](pb::BackedUpWorkers& backups) { backups = WithBackup(backups, backup); };
+  co_await Change<pb::BackedUpWorkers>(meta, keys::kBackedUpWorkers, add);
+}
+
+Task<> RequireWitnesses(CoordinatorContext& coordinator, std::set<WorkerId> recorded) {
+  MetaStore& meta = coordinator.catalog.meta;
+  const pb::Register present = co_await Present(coordinator.fleet.roster);
+  pb::Witnesses list = (co_await Read<pb::Witnesses>(meta, keys::kWitnesses)).record;
+  pb::Register last = std::exchange(*list.mutable_present(), present);
+  // Metadata that was lost must not replace the lists that its restore needs.
+  if (!AreSame(last, present) && !co_await IsInUse(meta)) last = present;
+  if (!AreSame(last, present)) {
+    std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
+    std::erase_if(keepers, [&](const Keeper& keeper) {
+      return !keeper.is_coordinator() && !recorded.contains(keeper.worker());
+    });
+    co_await AskAll(coordinator, keepers, &list);
+    for (const Keeper& keeper : keepers) {
+      if (!keeper.answer) recorded.erase(keeper.worker());
+    }
+  }
+  co_await Settle(meta, last, present, recorded);
+  if (recorded.empty() && !coordinator.fleet.roster.ByName().empty()) {
+    throw Error(ErrorKind::kUnavailable,
+                "a restore could bring it back until a worker has recorded that, and none answers");
+  }
+}
+
+Task<> EntrustToCoordinators(CoordinatorContext& coordinator, std::set<std::string> hashes) {
+  MetaStore& meta = coordinator.catalog.meta;
+  if (!co_await IsInUse(meta)) {
+    throw Error(ErrorKind::kUnavailable, "too few machines answer to record that for a restore");
+  }
+  const auto add = [&](pb::Witnesses& list) {
+    hashes.merge(SplitTokenHashes(list.hashes()));
+    list.set_hashes(fmt::to_string(fmt::join(hashes, "")));
+  };
+  pb::Witnesses list = co_await Change<pb::Witnesses>(meta, keys::kWitnesses, add);
+  *list.mutable_present() = co_await Present(coordinator.fleet.roster);
+  std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
+  std::erase_if(keepers, std::not_fn(&Keeper::is_coordinator));
+  co_await AskAll(coordinator, keepers, &list);
+  const size_t all = keepers.size();
+  if (2 * std::erase_if(keepers, [](const Keeper& keeper) { return !keeper.answer; }) > all) {
+    throw Error(ErrorKind::kUnavailable,
+                "that has taken effect, but a restore could undo it until half of the machines, or "
+                "half of the coordinators, have recorded it");
+  }
+}
+
+Task<std::set<std::string>> ReadEntrusted(MetaStore& meta) {
+  co_return SplitTokenHashes((co_await Read<pb::Witnesses>(meta, keys::kWitnesses))->hashes());
+}
+
+Task<> DropEntrusted(MetaStore& meta, const std::set<std::string>& hashes) {
+  const auto drop = [&](pb::Witnesses& list) {
+    if (SplitTokenHashes(list.hashes()) == hashes) list.clear_hashes();
+  };
+  co_await Change<pb::Witnesses>(meta, keys::kWitnesses, drop);
+}
+
+Task<std::set<std::string>> HearWitnesses(CoordinatorContext& coordinator,
+                                          const std::set<WorkerId>& answered,
+                                          FormerCluster former) {
+  std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
+  co_await AskAll(coordinator, keepers, nullptr);
+  MachineOfWorker heard;
+  MachineOfWorker staying;  // Without those that know themselves to be drained.
+  std::map<std::string, pb::Witnesses> lists;
+  std::set<std::string> hashes;
+  int coordinators_ahead = 0;  // Those that have a list, less the others.
+  for (const Keeper& keeper : keepers) {
+    const pb::KeptWitnesses kept = keeper.answer.value_or(pb::KeptWitnesses());
+    const pb::Register& listed = kept.witnesses().present();
+    if (!listed.workers().empty()) lists.emplace(kept.SerializeAsString(), kept.witnesses());
+    hashes.merge(SplitTokenHashes(kept.witnesses().hashes()));
+    if (keeper.is_coordinator()) coordinators_ahead += kept.has_witnesses() ? 1 : -1;
+    if (!keeper.answer || !answered.contains(keeper.worker())) continue;
+    heard.emplace(keeper.worker(), keeper.machine);
+    if (listed.workers().empty() || Listed(listed).contains(keeper.worker())) {
+      staying.emplace(keeper.worker(), keeper.machine);
+    }
+  }
+  // Up to 0.4.0 nobody kept a list, and nothing was entrusted to coordinators.
+  former.needs_all = !lists.empty() && coordinators_ahead <= 0 && !former.recounted;
+  FormerCluster backup = former;
+  if (backup.workers.workers().empty()) {
+    backup.machines = std::max<uint64_t>(backup.machines, coordinator.fleet.roster.Machines());
+  } else if (former.recounted) {
+    for (const auto& [bytes, list] : lists) backup.workers.MergeFrom(list.present());
+  }
+  RequireMostMachines(heard, backup);
+  if (former.provisional) co_return hashes;
+  for (const auto& [bytes, list] : lists) {
+    if (!OthersCouldConfirm(list, heard)) continue;
+    const pb::Register& listed = list.present();
+    former.workers = listed;
+    if (!former.recounted) former.machines = ClusterOf(listed).machines;
+    MachineOfWorker counted = staying;
+    for (const auto& [id, machine] : Listed(listed)) {
+      if (heard.contains(id)) counted[id] = machine;
+    }
+    RequireMostMachines(counted, former);
+  }
+  co_return hashes;
+}
+
+Task<> WitnessHerald::CatchUp(CoordinatorContext& coordinator) {
+  MetaStore& meta = coordinator.catalog.meta;
+  Stored<pb::Witnesses> list = co_await Read<pb::Witnesses>(meta, keys::kWitnesses);
+  if (list.revision == 0) {
+    if (!co_await IsInUse(meta) || co_await meta.Get(keys::Of(keys::kRestoring))) co_return;
+  }
+  std::vector<Keeper> keepers = co_await LiveKeepers(coordinator);
+  const pb::Register present = co_await Present(coordinator.fleet.roster);
+  const pb::Register last = std::exchange(*list.record.mutable_present(), present);
+  if (const std::string bytes = list->SerializeAsString(); std::exchange(list_, bytes) != bytes) {
+    told_.clear();
+  }
+  std::vector<Keeper> behind = keepers;
+  std::erase_if(behind, [&](const Keeper& keeper) { return told_.contains(keeper.incarnation); });
+  co_await AskAll(coordinator, behind, &list.record);
+  for (const Keeper& keeper : behind) {
+    if (keeper.answer) told_.insert(keeper.incarnation);
+  }
+  if (AreSame(last, present)) co_return;
+  std::set<WorkerId> recorded;
+  for (const Keeper& keeper : keepers) {
+    if (told_.contains(keeper.incarnation)) recorded.insert(keeper.worker());
+  }
+  (void)co_await Try(Settle(meta, last, present, recorded));
+}
+
+}  // namespace eshuf

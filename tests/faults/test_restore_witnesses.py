@@ -1,0 +1,145 @@
+"""What was confirmed as ended stays ended, whichever machines a restore hears."""
+
+import pytest
+from restoring import drained, lose_metadata, lose_metadata_while_off
+
+from harness import add_team, wait_until
+
+
+def start(start_cluster, tmp_path, workers):
+    cluster = start_cluster(workers=workers, coordinators=1)
+    team = add_team(cluster, "a")
+    team.run("dataset", "add", "text", "-", input=b"one\n")
+    job = team.shuffle("text")
+    cluster.run("backup", tmp_path / "backup")
+    return cluster, team, job
+
+
+def grow(cluster, workers):
+    cluster.flags = [f"--workers={workers}"]
+    cluster.up()
+
+
+def assert_restore_waits_for(cluster, workers, *arguments):
+    with cluster.start("restore", *arguments) as restore:
+        assert b"must answer" in restore.stderr.readline()
+        for worker in workers:
+            worker.resume()
+        restore.communicate()
+    assert restore.returncode == 0
+
+
+def kill(workers):
+    for worker in workers:
+        worker.kill()
+
+
+@pytest.mark.parametrize("coordinator_remembers", [True, False])
+def test_a_removal_and_a_drain_that_one_worker_heard_of(
+    start_cluster, tmp_path, coordinator_remembers
+):
+    cluster, team, job = start(start_cluster, tmp_path, 4)
+    kill(cluster.workers[1:])
+    team.run("rm", job)
+    assert team.request("DELETE", "/v1/datasets/text").status == 503
+    cluster.run("drain", "worker-3")
+    if not coordinator_remembers:
+        cluster.coordinators[0].wipe()
+    lose_metadata_while_off(cluster, cluster.workers[:1])
+    if coordinator_remembers:
+        cluster.run("restore", tmp_path / "backup")
+    else:
+        assert_restore_waits_for(cluster, cluster.workers[:1], tmp_path / "backup")
+    assert team.request("GET", f"/v1/jobs/{job}").status == 404
+    wait_until(lambda: drained(cluster) == ["worker-3"], "it is shown as drained")
+
+
+def test_a_backup_from_before_growth_and_an_earlier_restore(start_cluster, tmp_path):
+    cluster, team, job = start(start_cluster, tmp_path, 1)
+    grow(cluster, 2)
+    cluster.run("backup", tmp_path / "later")
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "later")
+    cluster.workers[0].kill()
+    team.run("rm", job)
+    cluster.run("team", "revoke", "a", team.token)
+    cluster.coordinators[0].wipe()
+    lose_metadata_while_off(cluster, cluster.workers[1:])
+    assert_restore_waits_for(cluster, cluster.workers[1:], tmp_path / "backup")
+    assert team.request("GET", "/v1/jobs").status == 401
+    assert cluster.json("jobs")["jobs"] == []
+
+
+@pytest.mark.parametrize("flags", [[], ["--machines=1"]])
+def test_a_drained_machine_is_no_witness(start_cluster, tmp_path, flags):
+    cluster, team, _ = start(start_cluster, tmp_path, 1)
+    grow(cluster, 2)
+    cluster.run("drain", "worker-0", "--wait")
+    cluster.workers[0].kill()
+    cluster.run("team", "revoke", "a", team.token)
+    lose_metadata_while_off(cluster, cluster.workers[1:])
+    assert_restore_waits_for(cluster, cluster.workers[1:], tmp_path / "backup", *flags)
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_machines_that_were_given_up_are_no_witnesses(start_cluster, tmp_path):
+    cluster, team, _ = start(start_cluster, tmp_path, 3)
+    kill(cluster.workers[1:])
+    for worker in cluster.workers[1:]:
+        cluster.run("drain", worker.name)
+    cluster.run("team", "revoke", "a", team.token)
+    lose_metadata_while_off(cluster, cluster.workers[:1])
+    assert_restore_waits_for(cluster, cluster.workers[:1], tmp_path / "backup")
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_a_restore_waits_for_the_last_witness_that_kept_its_disk(start_cluster, tmp_path):
+    cluster, team, _ = start(start_cluster, tmp_path, 5)
+    kill(cluster.workers[3:])
+    cluster.run("team", "revoke", "a", team.token)
+    for worker in cluster.workers[:2]:
+        worker.wipe()
+    lose_metadata_while_off(cluster, [cluster.workers[2]])
+    assert_restore_waits_for(cluster, [cluster.workers[2]], tmp_path / "backup")
+    assert team.request("GET", "/v1/jobs").status == 401
+
+
+def test_a_drain_that_was_given_while_no_worker_answered(start_cluster, tmp_path):
+    cluster, _, _ = start(start_cluster, tmp_path, 1)
+    for command in "drain", "undrain":
+        cluster.run(command, "worker-0")
+    lose_metadata(cluster)
+    cluster.workers[0].pause()
+    assert cluster.request("PUT", "/v1/workers/worker-0/drain").status == 503
+    cluster.workers[0].resume()
+    cluster.run("restore", tmp_path / "backup")
+    wait_until(lambda: cluster.workers[0].marks() == 3, "the worker knows")
+    wait_until(lambda: drained(cluster), "it is shown as drained")
+
+
+def test_a_job_that_was_cancelled_before_the_backup_stays_removed(start_cluster, tmp_path):
+    cluster, team, job = start(start_cluster, tmp_path, 1)
+    cluster.run("drain", "worker-0")  # So that the jobs stay queued.
+    kept, removed = (team.json("submit", "text", "--seed", seed)["job"] for seed in (2, 3))
+    for each in kept, removed:
+        team.run("cancel", each)
+    cluster.run("backup", tmp_path / "backup")
+    team.run("rm", removed)
+    lose_metadata(cluster)
+    cluster.run("restore", tmp_path / "backup")
+    assert {each["job"] for each in team.json("jobs")["jobs"]} == {job, kept}
+
+
+def test_a_job_from_a_backup_does_not_run_on_a_share_that_has_ended(start_cluster, tmp_path):
+    cluster, team, _ = start(start_cluster, tmp_path, 1)
+    other = add_team(cluster, "b")
+    team.run("share", "dataset", "text", "b")
+    cluster.run("drain", "worker-0")
+    job = other.json("submit", "a/text", "--seed=1")["job"]
+    cluster.run("backup", tmp_path / "backup")
+    team.run("unshare", "dataset", "text", "b")
+    cluster.run("undrain", "worker-0")
+    lose_metadata_while_off(cluster, [])
+    cluster.run("restore", tmp_path / "backup")
+    refusal = other.fail("wait", job)
+    assert "unshared" in refusal or "no job" in refusal
