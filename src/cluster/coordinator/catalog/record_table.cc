@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/coordinator/catalog/keys.h"
+#include "runtime/base/bytes.h"
 
 namespace eshuf {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 // So many of the newest records are fetched each time. A store that still has one of them at its
 // revision has not been emptied, nor gone back to before it.
 constexpr size_t kWitnesses = 128;
+constexpr size_t kWitnessBytes = kMiB;  // At first there are fewer, if they are wide.
 
 constexpr uint64_t kDeletionHints = 1024;
 
@@ -33,19 +35,29 @@ void RecordTable<Record>::Add(const MetaListing& listing) {
 // False unless the changes account for every record that the store has.
 template <typename Record>
 Task<bool> RecordTable<Record>::CatchUp() {
-  if (revision_ == 0 || records_.size() <= kWitnesses) co_return false;
-  std::vector<int64_t> revisions;
-  revisions.reserve(records_.size());
-  for (const auto& [key, record] : records_) revisions.push_back(record.revision);
-  std::ranges::nth_element(revisions, revisions.begin() + kWitnesses, std::greater());
-  const int64_t settled = revisions[kWitnesses];
-  const MetaListing changed = co_await meta_->List(prefix_, settled);
-  const MetaListing hints = co_await meta_->List(keys::Of(keys::kDeleted), revision_);
+  if (revision_ == 0) co_return false;
+  std::vector<const Stored<Record>*> newest;
+  newest.reserve(records_.size());
+  for (const auto& [key, record] : records_) newest.push_back(&record);
+  std::ranges::partial_sort(newest, newest.begin() + std::min(kWitnesses + 1, newest.size()),
+                            std::greater(), &Stored<Record>::revision);
   const auto is_witness = [&](const MetaEntry& entry) {
     const auto known = records_.find(entry.key);
     return known != records_.end() && known->second.revision == entry.revision;
   };
-  if (std::ranges::none_of(changed.entries, is_witness)) co_return false;
+  int64_t settled = 0;
+  MetaListing changed;
+  for (size_t count = 0, bytes = 0; std::ranges::none_of(changed.entries, is_witness);) {
+    if (count == kWitnesses) co_return false;
+    const size_t bytes_max = std::max(kWitnessBytes, 4 * bytes);
+    while (count < std::min(kWitnesses, newest.size()) && bytes < bytes_max) {
+      bytes += newest[count++]->record.ByteSizeLong();
+    }
+    if (count == newest.size()) co_return false;
+    settled = newest[count]->revision;
+    changed = co_await meta_->List(prefix_, settled);
+  }
+  const MetaListing hints = co_await meta_->List(keys::Of(keys::kDeleted), revision_);
   revision_ = 0;  // In case a record is damaged.
   std::erase_if(records_, [&](const auto& one) { return one.second.revision > settled; });
   for (const MetaEntry& hint : hints.entries) {

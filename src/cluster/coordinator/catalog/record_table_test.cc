@@ -24,8 +24,9 @@ class RecordTableTest : public testing::Test {
 
   static std::string KeyOf(uint64_t id) { return keys::Of(keys::kJobs, "team", id); }
 
-  void Put(uint64_t id) {
+  void Put(uint64_t id, size_t bytes = 0) {
     pb::JobRecord job;
+    job.set_seed(std::string(bytes, 'x'));
     job.set_epoch(++writes_);
     host_->Run(store_.Commit({.puts = {{KeyOf(id), Encode(job)}}}));
   }
@@ -62,6 +63,14 @@ TEST_F(RecordTableTest, FetchesLittleMoreThanWhatHasChanged) {
     Delete(round);
     EXPECT_LT(ExpectSameAsStore(), 140);
   }
+}
+
+TEST_F(RecordTableTest, FetchesFewWideRecordsAgain) {
+  for (uint64_t id = 0; id < 50; ++id) Put(id, 400'000);
+  ExpectSameAsStore();
+  EXPECT_LE(ExpectSameAsStore(), 3);
+  for (uint64_t id = 46; id < 50; ++id) Delete(id);
+  EXPECT_LT(ExpectSameAsStore(), 20);
 }
 
 TEST_F(RecordTableTest, FollowsChangesWithAndWithoutHints) {
