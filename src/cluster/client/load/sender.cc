@@ -135,8 +135,8 @@ Task<> BlockSender::Finish(pb::LoadedBlock& loaded, BlobBytes bytes, Setbacks& s
 
 Task<bool> BlockSender::Replicate(pb::LoadedBlock& loaded) {
   const pb::Blob& blob = loaded.block().blob();
-  if (blob.holders().empty()) co_return false;
   co_await AdoptLeftovers(loaded);
+  if (blob.holders().empty()) co_return false;
   Setbacks setbacks(*session_);
   while (LacksCopies(blob) && !setbacks.any()) co_await TryNextWorker(loaded, {}, setbacks);
   if (!LacksCopies(blob)) co_return true;
