@@ -61,6 +61,7 @@ def test_a_stored_backup_restores_whole(stored, tmp_path):
     subprocess.run(["rm", "-r", *stored.folder.glob("etcd-*")], check=True)
     stored.up()
     stored.run("restore", tmp_path / "backup.json")
+    stored.names["maintenance"] = 0  # A restore ends it.
     assert_whole(stored, tmp_path)
     assert_same_etags(stored)
 

@@ -156,6 +156,9 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     step.entries.push_back(std::move(put));
   }
   const size_t count = step.entries.size();
+  // It may have been ended since, and would keep its worker from draining at a notice.
+  std::erase_if(step.entries,
+                [](const auto& one) { return one.key.starts_with(keys::kMaintenance); });
   const FormerCluster counted{.machines = NumberField(body, "machines", 0, UINT32_MAX).value_or(0),
                               .recounted = body.value("recounted", false)};
   co_await LeaveOutRevoked(coordinator, counted, gathered, step);
@@ -178,7 +181,7 @@ Task<HttpResponse> TakeRestoreStep(CoordinatorContext& coordinator,
     co_await catalog.teams.table().Refresh();
     co_await ApplyRevocations(catalog.unfenced, catalog.teams.table().revoked());
     co_await catalog.teams.PartKeptTokensFromMakers();
-    co_await RegisterAbsentWorkers(coordinator, former.workers);
+    co_await RegisterAbsentWorkers(coordinator, former);
     if (counted.machines == 0 || counted.recounted) former.machines = former.workers.workers_size();
     co_await NoteBackup(catalog.unfenced, former);  // It may be restored again.
     RestoreStep end{.backup = backup,

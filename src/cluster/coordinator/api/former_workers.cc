@@ -33,6 +33,21 @@ void AddMissing(const pb::Register& former, pb::Register& listed) {
   }
 }
 
+// Which of the absent machines have left is not known. One that is left out counts once it is
+// heard.
+pb::Register WithinCount(const Roster& roster, const FormerCluster& cluster) {
+  if (!cluster.recounted) return cluster.workers;
+  std::set<std::string> machines;
+  for (const auto& [name, member] : roster.ByName()) machines.insert(member->site.machine);
+  uint64_t count = roster.MachinesInAll();
+  pb::Register kept;
+  for (const pb::Register::Worker& worker : cluster.workers.workers()) {
+    if (count < cluster.machines && machines.insert(worker.machine()).second) ++count;
+    if (machines.contains(worker.machine())) *kept.add_workers() = worker;
+  }
+  return kept;
+}
+
 // With the workers that have only just been heard.
 Task<pb::Register> PresentWorkers(CoordinatorContext& coordinator) {
   const std::optional<MetaEntry> entry = co_await coordinator.catalog.meta.Get(kRegisterKey);
@@ -98,9 +113,10 @@ Task<> UpdateDrains(CoordinatorContext& coordinator, const FormerCluster& former
   });
 }
 
-Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former) {
+Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const FormerCluster& cluster) {
   MetaStore& meta = coordinator.catalog.unfenced;
   const Roster& roster = coordinator.fleet.roster;
+  const pb::Register former = WithinCount(roster, cluster);
   const auto is_back = [&](const pb::Register::Worker& worker) {
     return roster.IsLive(WorkerId(worker.id()));
   };

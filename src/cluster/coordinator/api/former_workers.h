@@ -28,6 +28,7 @@ Task<uint64_t> MachinesThatDatasetsShow(MetaStore& meta);
 Task<> UpdateDrains(CoordinatorContext& coordinator, const FormerCluster& former);
 
 // Returns once every coordinator has had time to learn of them.
-Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const pb::Register& former);
+// Machines beyond the operator's count are taken to have left.
+Task<> RegisterAbsentWorkers(CoordinatorContext& coordinator, const FormerCluster& cluster);
 
 }  // namespace eshuf
