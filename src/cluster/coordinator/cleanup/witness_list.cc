@@ -250,8 +250,10 @@ Task<std::set<std::string>> HearWitnesses(CoordinatorContext& coordinator,
       staying.emplace(keeper.worker(), keeper.machine);
     }
   }
-  // Up to 0.4.0 nobody kept a list, and nothing was entrusted to coordinators.
-  former.needs_all = !lists.empty() && coordinators_ahead <= 0 && !former.recounted;
+  // A backup of 0.3.0 or earlier left no note, and is restored by the rule of its time.
+  const bool is_noted =
+      std::ranges::any_of(lists, [](const auto& each) { return !each.second.backups().empty(); });
+  former.needs_all = is_noted && coordinators_ahead <= 0 && !former.recounted;
   FormerCluster backup = former;
   if (backup.workers.workers().empty()) {
     backup.machines = std::max<uint64_t>(backup.machines, coordinator.fleet.roster.Machines());
