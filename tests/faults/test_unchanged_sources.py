@@ -1,5 +1,6 @@
 """A source that has not changed brings its data back, however it was loaded."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -8,15 +9,16 @@ from restoring import lose_metadata
 from test_last_copy import (
     RECORDS,
     assert_epoch,
+    blocks,
     empty,
     fullest,
     names,
     shuffle_and_check,
     wait_until_healthy,
 )
-from token_files import FORMAT, documents
+from token_files import FORMAT, documents, index_of
 
-from harness import Team, logged, wait_until, write_records
+from harness import Team, flip_a_bit, logged, wait_until, write_records
 from stored_cluster import FOLDER, TEXT
 
 FEW = RECORDS[:1000]
@@ -163,3 +165,52 @@ def test_a_repeated_load_repairs_a_dataset_of_0_2_0(stored, tmp_path):
     file = write_records(tmp_path / "text.txt", TEXT)
     assert stored.json("dataset", "add", "text", file)["blocks_repaired"] == 1
     assert_epoch(stored, stored.shuffle("text", "--seed=1"), 1, TEXT)
+
+
+def test_a_repeated_load_judges_its_files_only_by_their_records(start_cluster, tmp_path):
+    """As for files that an earlier release took, a first load would refuse them."""
+    cluster = start_cluster()
+    records = documents(100)
+    add = ("dataset", "add", "--cache", "--format", FORMAT)
+    cluster.run(*add, "data", write_records(tmp_path / "old" / "a.bin", records))
+    (tmp_path / "old").rename(moved := tmp_path / "new")
+    write_records(moved / "a.idx", [index_of([records[0] + records[1], *records[2:]])])
+    assert "a.idx" in cluster.fail(*add, "other", moved)
+    assert cluster.json(*add, "data", moved)["repeated"]
+    empty(cluster, cluster.workers)
+    shuffle_and_check(cluster, 1, records=records)
+
+
+def test_a_repeated_load_waits_for_missing_copies(start_cluster, tmp_path):
+    cluster = start_cluster()
+    add = ("dataset", "add", "data", write_records(tmp_path / "a.txt", FEW))
+    cluster.run(*add)
+    silences = logged(cluster.folder, "worker_silent")
+    for worker in cluster.workers[:2]:
+        worker.wipe()
+    wait_until(lambda: logged(cluster.folder, "worker_silent") >= silences + 4, "both notice")
+    with cluster.start(*add) as load:
+        try:
+            assert load.stderr.readline(), "it has not waited"
+            cluster.up()
+            assert load.wait() == 0, load.stderr.read()
+        finally:
+            load.kill()
+    assert len(blocks(cluster.workers)) == 3
+
+
+def test_a_damaged_document_on_a_shelf_is_replaced(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.run("dataset", "add", "data", write_records(tmp_path / "a.txt", FEW), "--cache")
+    coordinator = cluster.coordinators[0]
+    (path,) = wait_until(lambda: list(coordinator.dir.glob("blobs/*/d-*")), "it is shelved")
+    right = path.read_bytes()
+    coordinator.kill()
+    flip_a_bit(path)
+    cluster.up()
+
+    def is_whole():
+        with contextlib.suppress(FileNotFoundError):
+            return path.read_bytes() == right
+
+    wait_until(is_whole, "the document is whole again")

@@ -9,7 +9,7 @@ from s3_objects import lines
 from test_last_copy import empty, problems, shuffle_and_check, wait_until_healthy
 
 import reference
-from harness import Team, wait_until, write_records
+from harness import Team, logged, wait_until, write_records
 
 
 def team_of(cluster, name, *roots):
@@ -104,12 +104,14 @@ def test_a_job_waits_while_the_store_refuses(s3_cluster, proxy, bucket, fault):
     old = s3_cluster.shuffle("data", "--seed=1")
     proxy.meddle = lambda request: fault
     empty(s3_cluster, s3_cluster.workers)
+    wait_until(lambda: logged(s3_cluster.folder, "repair_failed"), "no holder is awaited")
     job = s3_cluster.json("submit", "data", "--seed=2")["job"]
 
     def names_the_object():
         status = s3_cluster.json("status", job)
         assert status["state"] != "failed", status
-        return bucket.url("in/") in (status.get("waiting_for") or "")
+        has_waited = logged(s3_cluster.folder, "job_stands_aside")
+        return has_waited and bucket.url("in/") in (status.get("waiting_for") or "")
 
     with s3_cluster.start("cat", old, "--patience=600") as reader:
         try:

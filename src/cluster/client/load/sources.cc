@@ -40,6 +40,7 @@ void SetSource(const Inputs& inputs, const pb::InputFile& input, const std::stri
                pb::DatasetFile& file) {
   *file.mutable_source() = input;
   file.mutable_source()->clear_list();
+  file.mutable_source()->clear_accepted();
   file.mutable_source()->set_path(path == file.path() ? "" : path);
   file.set_real_path(RealPathOf(inputs, input));
   if (!input.has_index()) return;

@@ -62,7 +62,7 @@ Identities IdentitiesOf(const Inputs& inputs) {
 
 class Upload {
  public:
-  Upload(PartLoad& part, UnitLoader& loader, const Inputs* inputs = nullptr, uint64_t in_place = 0)
+  Upload(PartLoad& part, UnitLoader& loader, Inputs* inputs = nullptr, uint64_t in_place = 0)
       : part_(&part), session_(&part.session), loader_(&loader), inputs_(inputs) {
     if (inputs != nullptr && session_->request().parts() > 1) identities_ = IdentitiesOf(*inputs);
     *result_.summary.mutable_format() = part.format;
@@ -89,6 +89,13 @@ class Upload {
   Task<> LoadAndSeal() {
     pb::SealReply reply = session_->grant().arrived();
     if (session_->grant().resumes()) co_await part_->leftovers.Find(*session_);
+    if (!session_->sending() && inputs_ != nullptr) {
+      // The digests judge them, and an earlier release may have taken what this one would refuse.
+      for (pb::InputFile& file : inputs_->files) {
+        file.set_accepted(true);
+        file.clear_list();
+      }
+    }
     part_->units.resize(co_await loader_->Plan());
     PartRepair repair(*part_, loader_->source());
     if (session_->repairing() && !loader_->source().repeatable()) {
@@ -252,7 +259,7 @@ class Upload {
   PartLoad* part_;
   UploadSession* session_;
   UnitLoader* loader_;
-  const Inputs* inputs_;  // If the records come from files.
+  Inputs* inputs_;  // If the records come from files.
   Identities identities_;
   std::map<std::string, pb::Blob> doubted_;  // As in the last SealReply. So is the next.
   std::set<std::string> lost_;
@@ -268,7 +275,7 @@ Task<AddResult> AddFromSource(ApiClient& api, AddOptions options, BatchSource& s
   co_return co_await upload.Run(options);
 }
 
-Task<AddResult> AddFiles(ApiClient& api, AddOptions options, const Inputs& inputs, bool in_place) {
+Task<AddResult> AddFiles(ApiClient& api, AddOptions options, Inputs inputs, bool in_place) {
   if (options.cache) RequireCacheable(inputs);
   PartLoad part(api, RequestFor(options), inputs.format, options);
   if (in_place) part.dictionary.ChooseNone();

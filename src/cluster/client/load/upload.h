@@ -71,6 +71,6 @@ Task<AddResult> AddFromSource(ApiClient& api, AddOptions options, BatchSource& s
 // The workers read the objects in S3 that they may and can, and this process reads the rest.
 // With `in_place`, the workers read all the files, whose paths must be absolute, and store nothing.
 // They also read all of a cache.
-Task<AddResult> AddFiles(ApiClient& api, AddOptions options, const Inputs& inputs, bool in_place);
+Task<AddResult> AddFiles(ApiClient& api, AddOptions options, Inputs inputs, bool in_place);
 
 }  // namespace eshuf

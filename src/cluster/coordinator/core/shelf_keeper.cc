@@ -20,6 +20,9 @@ constexpr Duration kPauseForEachOwner = 5ms;
 // their document. One that goes too soon is only fetched again.
 constexpr Duration kStrayLasts = 30s;
 
+// Nothing else reads a shelf until the workers have lost what it holds.
+constexpr Duration kScrubPeriod = 6h;
+
 using Names = std::map<OwnerId, std::set<std::string>>;
 
 Names NamesIn(BlobStore& store) {
@@ -48,10 +51,12 @@ class ShelfKeeper {
     const std::map<OwnerId, Wanted> wanted = co_await ListWanted();
     std::map<Stray, Instant> strays;
     bool is_full = false;
+    const bool scrubs = coordinator_->host.Now() >= next_scrub_;
+    if (scrubs) next_scrub_ = coordinator_->host.Now() + kScrubPeriod;
     for (const auto& [owner, of_owner] : wanted) {
       std::set<std::string> others = std::move(held[owner]);
       held.erase(owner);
-      const Result<> completed = co_await Try(Complete(of_owner, others));
+      const Result<> completed = co_await Try(Complete(of_owner, others, scrubs));
       is_full |= completed.Is(ErrorKind::kExhausted);
       if (!completed.ok()) continue;
       for (const std::string& name : others) co_await Expire({owner, name}, strays);
@@ -106,15 +111,16 @@ class ShelfKeeper {
     co_return wanted;
   }
 
-  // Fetches what the shelf lacks, and leaves in `held` only what is not wanted.
-  Task<> Complete(const Wanted& wanted, std::set<std::string>& held) {
+  // Fetches what the shelf lacks, or finds damaged if it `scrubs`. Leaves in `held` only what is
+  // not wanted.
+  Task<> Complete(const Wanted& wanted, std::set<std::string>& held, bool scrubs) {
     std::vector<pb::Blob> blobs = wanted.documents;
     if (wanted.with_keys) {
       const Keys& keys = *co_await KeysOf(wanted.documents);
       blobs.insert(blobs.end(), keys.blobs.begin(), keys.blobs.end());
     }
     for (const pb::Blob& blob : blobs) {
-      if (held.insert(blob.name()).second) co_await shelves_->Fetch(blob);
+      if (held.insert(blob.name()).second || scrubs) co_await shelves_->Fetch(blob);
     }
     for (const pb::Blob& blob : blobs) held.erase(blob.name());
   }
@@ -156,6 +162,7 @@ class ShelfKeeper {
   CoordinatorContext* coordinator_;
   Catalog* catalog_;
   Shelves* shelves_;
+  Instant next_scrub_ = Instant::min();
   std::map<Stray, Instant> strays_;  // Since when each has been seen.
   std::map<OwnerId, Keys> keys_;
 };

@@ -70,7 +70,7 @@ Task<> NoteWindow(Task<> read, uint64_t& window_bytes) {
 
 Task<> WithRoomToRead(WorkerContext& worker, const pb::Format& format, WorkerMemory smallest,
                       std::function<Task<>(UnitOpener)> read, size_t batch_bytes_max) {
-  if (IsParquet(format) && worker.memory.total_bytes < kParquetWorkerBytesMin) {
+  if (IsParquet(format) && smallest.total_bytes < kParquetWorkerBytesMin) {
     throw Error(ErrorKind::kNotFound, "workers read Parquet only with a --memory of {} or more",
                 FormatSize(kParquetWorkerBytesMin));
   }

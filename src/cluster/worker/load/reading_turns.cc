@@ -18,6 +18,7 @@ constexpr Duration kHeldUpMin = 1s;
 
 // Each turn begins the store's own patience anew, so the turns need a limit of their own.
 constexpr Duration kGivingWayMax = 15min;
+constexpr Duration kGoodTurn = 1min;  // Reading for so long begins that limit anew.
 
 Task<pb::SignedRoots> AskForRoots(CoordinatorLink& coordinators, std::string team) {
   pb::AskRoots request;
@@ -109,6 +110,7 @@ Task<> UnitReading::GiveWayIfHeldUp() {
     co_await host_->Sleep(kHeldUpMin / 4);
   }
   interrupted_ = true;
+  if (host_->Now() - begun - held_up_.load() > kGoodTurn) first_gave_way_.reset();
   first_gave_way_ = first_gave_way_.value_or(host_->Now());
   if (host_->Now() - *first_gave_way_ < kGivingWayMax) co_return;
   ended_ = Error(ErrorKind::kUnavailable, "{}: its store has been busy or away for {:.0f} s", path_,

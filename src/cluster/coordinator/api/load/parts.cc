@@ -189,6 +189,18 @@ Task<std::shared_ptr<const PackedDataset>> FetchWhole(CoordinatorContext& coordi
   co_return whole;
 }
 
+// Whoever repeats a load may delete the files once it returns.
+Task<> RequireStillWhole(CoordinatorContext& coordinator, const pb::DatasetRecord& dataset) {
+  if (dataset.contents().cached() || dataset.contents().in_place()) co_return;
+  co_await coordinator.fleet.roster.Settled();
+  const pb::Blob& document = dataset.contents().document();
+  BlobList blobs(co_await OrUnavailable(coordinator.documents.Dataset(document)));
+  blobs.Append(BlobList(document));
+  const WorkerTest has_shown = HasShown(coordinator.fleet.roster, document);
+  co_await RequireAllCopies(coordinator.fleet, std::move(blobs), has_shown,
+                            CopiesOfBlocks(coordinator, /*cached=*/false), dataset.name());
+}
+
 }  // namespace
 
 Task<HttpResponse> SealPart(CoordinatorContext& coordinator, const ApiCall& call) {
@@ -220,7 +232,11 @@ Task<HttpResponse> JoinParts(CoordinatorContext& coordinator, const ApiCall& cal
   Semaphore::Permit turn;
   if (request.upload().parts() > 1) turn = co_await coordinator.joining.Acquire();
   const StoredDataset upload = co_await FindUpload(coordinator, call.caller, request.upload());
-  if (upload->state() == pb::DatasetRecord::READY) co_return ProtobufResponse(pb::JoinReply());
+  if (upload->state() == pb::DatasetRecord::READY) {
+    turn.reset();
+    co_await RequireStillWhole(coordinator, upload.record);
+    co_return ProtobufResponse(pb::JoinReply());
+  }
   // Clients repeat what waits for long, and a void attempt would learn that only after all the
   // work.
   if (const auto* attempt = AttemptIn(call.caller.fence); attempt && upload->parts() > 1)
