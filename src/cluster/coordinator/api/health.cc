@@ -241,6 +241,10 @@ class Look {
     if (const size_t gone = co_await sources_->Look(*coordinator_); gone > 0) {
       Problem("caches that cannot be read from their source again: {}", gone);
     }
+    if (coordinator_->documents.shelves().is_full()) {
+      Problem("the disk of the coordinator at {} is too full for the lists of datasets' blocks",
+              coordinator_->options.address);
+    }
   }
 
   // After a harmless change, such as a cluster's start, the healer soon has a current report.
@@ -360,8 +364,9 @@ Task<json> HealthCheck::For(const Principal& caller) {
     if (!caller.admin && gone.record.state() == pb::DatasetRecord::REMOVED) {
       if (!co_await ItsTeamUses(coordinator_->catalog, gone.record)) continue;
     }
-    health["problems"].push_back(fmt::format("dataset {}/{} rests on a source that is gone: {}",
-                                             gone.team, gone.dataset, gone.cause));
+    health["problems"].push_back(
+        fmt::format("dataset {}/{} rests on a source that {}: {}", gone.team, gone.dataset,
+                    gone.is_proved ? "is gone" : "the workers cannot read just now", gone.cause));
   }
   co_return health;
 }

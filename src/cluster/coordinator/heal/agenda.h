@@ -57,7 +57,7 @@ class Finding {
   }
   // From when a blob is lost until all have been found. To a new healer, lost ones are only away.
   [[nodiscard]] bool IsDamaged(bool was_so) const {
-    return (left.blobs_lost > 0 && (!source_will_do || reread_has_failed)) ||
+    return (left.blobs_lost > 0 && (!source_will_do || source_is_gone)) ||
            (was_so && (!checked || failing || left.bytes_lost > 0));
   }
 
@@ -86,6 +86,7 @@ class Finding {
   bool rebuild_has_failed = false;
   Retry reread;  // From its source.
   bool reread_has_failed = false;
+  bool source_is_gone = false;  // As the last pass proved. A lack of room or rights proves nothing.
 
   Retry tidy;
   std::vector<WorkerId> only_strays_on;      // If it has no other leftovers.

@@ -142,6 +142,7 @@ Task<> Reread(Healer& healer, Sight sight) {
   healer.rereading.erase(holding);
   Finding* const finding = healer.agenda.Find(holding);
   if (finding == nullptr) co_return;
+  finding->source_is_gone = has_failed && read.Is(ErrorKind::kInvalid);
   if (!std::exchange(finding->reread_has_failed, has_failed) && has_failed) {
     host.Log("repair_failed", "{}: {}", IdText(holding.owner), read.error().what());
   }
@@ -184,7 +185,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   finding.sources = plan.left.blobs_lost > 0 ? SourcesOf(sight) : std::vector<OwnerId>();
   if (plan.left.blobs_lost == 0) {
     finding.rebuild = finding.reread = {};
-    finding.reread_has_failed = false;
+    finding.reread_has_failed = finding.source_is_gone = false;
   }
   if (holding.kind != Holding::kUpload && !sight.inventory.pointers.empty()) {
     finding.revision = sight.inventory.pointers.front().revision;
