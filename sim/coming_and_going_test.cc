@@ -238,12 +238,15 @@ TEST(Maintenance, LeavesNoBlockWithOneLiveCopy) {
 
 Task<> DrainTheDeadBesideMaintenance(bool restart, Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 200'000, 40);
-  co_await GoAwayInMaintenance(cluster, api, HolderOfFirstBlock(cluster));
+  const size_t away = HolderOfFirstBlock(cluster);
+  co_await GoAwayInMaintenance(cluster, api, away);
   const size_t dead = HolderOfFirstBlock(cluster);
   Destroy(cluster, dead);
   if (restart) RestartCoordinators(cluster);
-  co_await SetDraining(cluster, cluster.machines[dead], true);
-  EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[dead], 90s));
+  for (const size_t machine : {dead, away}) {
+    co_await SetDraining(cluster, cluster.machines[machine], true);
+    EXPECT_TRUE(co_await AwaitDrained(cluster, cluster.client, cluster.machines[machine], 90s));
+  }
 }
 
 TEST(Maintenance, HoldsUpNoDrainOfADeadMachine) {

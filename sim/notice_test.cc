@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/client/load/upload.h"
 #include "cluster/coordinator/catalog/keys.h"
 #include "cluster/coordinator/catalog/records.h"
 #include "runtime/base/bytes.h"
@@ -16,6 +17,7 @@
 #include "sim/cluster.h"
 #include "sim/operations.h"
 #include "sim/script.h"
+#include "sim/source_files.h"
 
 namespace eshuf::sim {
 namespace {
@@ -94,9 +96,9 @@ TEST(Notice, NoDatasetsLastCopiesWaitForTheFurtherCopiesOfOthers) {
 
 // Without the slow link, a leaving machine needs 2 s for all that it holds.
 Task<> LeaveBesideASlowReceiver(Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", 1'000'000, 100);
+  co_await AddDataset(api, "data", 30'000'000, 100);
   const Places blocks = PlacesOf(cluster, kBlocks);
-  cluster.machines[6].hardware->link_in.slowness = 1000;
+  cluster.machines[6].hardware->link_in.slowness = 500;
   for (const std::vector<size_t>& leaving : {std::vector<size_t>{0, 1, 2, 3}, {4, 5}}) {
     for (const size_t machine : leaving)
       co_await SetDraining(cluster, cluster.machines[machine], true);
@@ -109,8 +111,42 @@ Task<> LeaveBesideASlowReceiver(Cluster& cluster, ApiClient& api) {
 TEST(Notice, NoLastCopyWaitsForASlowReceiver) {
   ClusterPlan plan = SlowLinks();
   plan.machines = 8;
+  plan.worker_memory_bytes = 64'000'000;
+  plan.hardware->link_bytes_per_second = 6'000'000;
   for (const uint64_t seed : {1, 2, 3})
     EXPECT_EQ(Play(seed, plan, LeaveBesideASlowReceiver).violation, "");
+}
+
+// The caches are more than the healer looks at at once, and take far longer to move than it has.
+Task<> LeaveWithCaches(Cluster& cluster, ApiClient& api) {
+  const Records records = IncompressibleRecords(400'000);
+  const SourceFiles source(records, 1, 1);
+  const Inputs inputs = ListInputs(source.parts().front(), "lines");
+  for (size_t machine = 3; machine < 6; ++machine)
+    co_await SetDraining(cluster, cluster.machines[machine], true);
+  co_await cluster.client.Sleep(3s);
+  for (int cache = 0; cache < 70; ++cache) {
+    AddOptions options{.dataset = std::to_string(cache), .cache = true};
+    co_await AddFiles(api, std::move(options), inputs, /*in_place=*/false);
+  }
+  const Places cached = PlacesOf(cluster, kBlocks);
+  co_await AddDataset(api, "data", 500'000, 20);
+  const auto count_own = [&] {
+    return std::ranges::count_if(PlacesOf(cluster, kBlocks),
+                                 [&](const auto& block) { return !cached.contains(block.first); });
+  };
+  const auto blocks = count_own();
+  for (size_t machine = 0; machine < 6; ++machine)
+    co_await SetDraining(cluster, cluster.machines[machine], machine < 3);
+  co_await cluster.client.Sleep(25s);
+  for (size_t machine = 0; machine < 3; ++machine) Destroy(cluster.machines[machine]);
+  EXPECT_EQ(count_own(), blocks);
+}
+
+TEST(Notice, SavesWhatHasNoSourceBeforeCaches) {
+  ClusterPlan plan = SlowLinks();
+  plan.machines = 6;
+  EXPECT_EQ(Play(1, plan, LeaveWithCaches).violation, "");
 }
 
 Task<> DrainBesideANotice(Cluster& cluster, ApiClient& api) {

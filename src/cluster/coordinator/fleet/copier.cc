@@ -128,14 +128,18 @@ void Copier::SetLargeJobsRunning(bool running) {
 bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
   if (worker.disk_fails()) return false;
   const Disks& disks = fleet_.roster.disks();
-  if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kLastCopy ||
-      urgency == Urgency::kMakingRoom) {
+  if (urgency == Urgency::kLeavingBlock || urgency == Urgency::kMakingRoom) {
     return disks.HasRoom(worker.id(), cargo.bytes, DiskUse::kWork);
   }
   // A segment is not spread over machines, and can be half as large as a worker's memory.
   const uint64_t for_rebuilds =
       std::max(kRebuildWrites * bytes_lost_ / std::max(fleet_.roster.Machines(), 1U),
                std::min(bytes_lost_, worker.heartbeat.memory_bytes() / 2));
+  if (urgency == Urgency::kLastCopy) {
+    const Disks::Disk& disk = disks.Of(worker.id());
+    const uint64_t kept = std::min(for_rebuilds, disk.reserve_bytes + disk.kept_bytes);
+    return disks.HasRoom(worker.id(), cargo.bytes + kept, DiskUse::kWork);
+  }
   return disks.HasRoom(worker.id(), cargo.bytes + for_rebuilds, DiskUse::kStore);
 }
 

@@ -24,10 +24,11 @@ namespace eshuf {
 // Copies are made in this order. Those from kDataset on only trickle while a large job runs. Up to
 // kDataset, a worker that dawdles is given up for another.
 enum class Urgency : uint8_t {
-  kCommit,        // A job waits for it.
-  kLeavingBlock,  // Only draining workers have it. It may use the disks' reserve, as may the next.
-  kLastCopy,      // Of a block.
+  kCommit,          // A job waits for it.
+  kLeavingBlock,    // Only draining workers have it. It may use the disks' reserve.
+  kLastCopy,        // Of a block. It may use what lost segments do not need of the reserve.
   kLeavingSegment,  // Only draining workers have it.
+  kLeavingCache,    // The same of a block whose source is its durable copy.
   kMakingRoom,      // For a lost segment that fits on no disk. It may use the reserve too.
   kDataset,
   kSmallEpoch,

@@ -93,7 +93,7 @@ CopyHolder Survey::HolderOf(WorkerId id, bool has_it) const {
   if (worker.silence <= grace_) holder.state = CopyHolder::kRestarting;
   if (scope_.beside_jobs && worker.silence <= kHealingGraceBesideJobs)
     holder.excuse = CopyHolder::kJobsRun;
-  if (worker.is_maintained) holder.excuse = CopyHolder::kMaintained;
+  if (worker.is_maintained && scope_.awaits_maintenance) holder.excuse = CopyHolder::kMaintained;
   return holder;
 }
 

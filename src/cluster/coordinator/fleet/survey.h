@@ -32,6 +32,7 @@ struct SurveyScope {
   uint64_t permit = 0;           // To delete. The survey leaves it valid.
   size_t strays_named_max = 0;   // About. Unreadable ones and documents are always named.
   bool beside_jobs = false;      // See kHealingGraceBesideJobs.
+  bool awaits_maintenance = true;
   bool draining_count = false;
   CopyCounts counts;  // See CountCopies. So is the next.
   CopyCounts document_counts;

@@ -190,7 +190,7 @@ Task<> Heal(Healer& healer, Holding holding, Finding& finding) {
   if (holding.kind != Holding::kUpload && !sight.inventory.pointers.empty()) {
     finding.revision = sight.inventory.pointers.front().revision;
   }
-  Urgency urgency = Urgency::kDataset;
+  Urgency urgency = sight.inventory.cached ? Urgency::kLeavingCache : Urgency::kDataset;
   if (holding.kind == Holding::kEpoch) {
     urgency = finding.listed.lane == Lane::kSmall ? Urgency::kSmallEpoch : Urgency::kLargeEpoch;
     healer.copier.RaiseBytesLost(plan.left.bytes_lost);
@@ -252,7 +252,8 @@ Task<> RearrangeAndDelete(Healer& healer, Holding holding, Finding& finding) {
   const std::function<bool()> fleet_has_changed = healer.WatchFleet();
   HealingPlan plan;
   const Sight sight = co_await SeeAndPlan(healer, holding, plan);
-  if (sight.inventory.cached) moves = Moves::kNone;  // A file's blocks stay together.
+  // A file's blocks stay together while there is room, so that a loss has few files read again.
+  if (sight.inventory.cached && !healer.balance.IsLopsided()) moves = Moves::kNone;
   // An epoch may have been given more copies on purpose, since it could not be rebuilt. But on full
   // disks, those copies may be what keeps its dataset from getting its own back.
   const bool leans = plan.has_surplus_copies && !LacksRoomForBlocks(coordinator) &&

@@ -43,6 +43,7 @@ std::vector<WorkerId> ToList(const pb::Blob& blob, const Copies& copies, CopyCou
 
 // Of the next copy of a blob with so many good ones.
 Urgency UrgencyOf(size_t good, Urgency ordinary) {
+  if (ordinary == Urgency::kLeavingCache) return ordinary;
   if (ordinary != Urgency::kDataset) return good == 0 ? Urgency::kLeavingSegment : ordinary;
   if (good == 0) return Urgency::kLeavingBlock;
   return good == 1 ? Urgency::kLastCopy : ordinary;
@@ -183,7 +184,11 @@ class Mender {
 
 Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& sight,
                   const HealingPlan& plan, Urgency urgency, Rivals rivals, Shortfall& left) {
-  CopyBatch batch(coordinator.host, rivals.fleet_has_changed);
+  Urgency present = Urgency::kCommit;
+  CopyBatch batch(coordinator.host, [&] {
+    return rivals.fleet_has_changed() ||
+           rivals.wait_before(std::min(present, Urgency::kLeavingCache));
+  });
   Mender mender(coordinator, copier, sight, urgency, batch, left);
   const bool can_save =
       coordinator.fleet.roster.MachinesWritable() >= sight.document_counts.possible;
@@ -198,9 +203,9 @@ Task<Mended> Mend(CoordinatorContext& coordinator, Copier& copier, const Sight& 
       mended.put_off = UrgencyOf(level, urgency);
       break;
     }
+    present = UrgencyOf(level, urgency);
     co_await mender.Raise(level);
-    if (mender.round_is_full()) mended.put_off = UrgencyOf(level, urgency);
-    if (batch.called_off()) mended.put_off = UrgencyOf(0, urgency);
+    if (mender.round_is_full() || batch.called_off()) mended.put_off = present;
   }
   HolderChanges changes = co_await mender.Changes();
   for (const std::string& document : plan.to_save) {

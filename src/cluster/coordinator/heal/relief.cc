@@ -15,7 +15,9 @@ constexpr const char* kOfferKey = "healing/offer";
 
 // `offered` is what it has last written. Returns whether that offer has been taken.
 Task<bool> KeepOffering(MetaStore& meta, const Roster& roster, std::optional<uint32_t>& offered) {
-  const auto heard = roster.HearsMost() ? std::nullopt : std::optional(roster.MachinesHeard());
+  const auto heard = roster.MachinesHeard() >= roster.Machines()
+                         ? std::nullopt
+                         : std::optional(roster.MachinesHeard());
   if (offered && heard) {
     if (!co_await meta.Get(kOfferKey)) co_return true;
   }
@@ -40,9 +42,14 @@ Task<> UntilRelieved(Host& host, MetaStore& meta, const Roster& roster) {
   }
 }
 
-Task<> RelieveHealer(MetaStore& meta, const Roster& roster) {
+Task<> RelieveHealer(Host& host, MetaStore& meta, const Roster& roster) {
   const std::optional<MetaEntry> offer = co_await meta.Get(kOfferKey);
-  if (!offer || roster.MachinesHeard() <= ParseWholeNumber(offer->value).value_or(0)) co_return;
+  if (!offer) co_return;
+  const uint64_t heard = ParseWholeNumber(offer->value).value_or(0);
+  // A new healer must look at everything, which a worker that has just come or gone is not worth.
+  if (roster.MachinesHeard() > heard && 2 * heard >= roster.Machines())
+    co_await host.Sleep(kClaimPause);
+  if (roster.MachinesHeard() <= heard) co_return;
   MetaTransaction take{.conditions = {{kOfferKey, offer->revision}}, .deletes = {kOfferKey}};
   co_await meta.Commit(std::move(take));
 }

@@ -1,4 +1,4 @@
-// A healer that hears few workers may be cut off from them, or they may be gone. It cannot tell
+// A healer that misses some machines may be cut off from them, or they may be gone. It cannot tell
 // which, so it goes on healing, and offers its place to any coordinator that hears more.
 #pragma once
 
@@ -11,7 +11,8 @@ namespace eshuf {
 // For the healer. Returns once another has taken its offer.
 Task<> UntilRelieved(Host& host, MetaStore& meta, const Roster& roster);
 
-// For the others. Takes the offer if there is one, and this coordinator hears more machines.
-Task<> RelieveHealer(MetaStore& meta, const Roster& roster);
+// For the others. Takes the offer if there is one, and this coordinator keeps hearing more
+// machines.
+Task<> RelieveHealer(Host& host, MetaStore& meta, const Roster& roster);
 
 }  // namespace eshuf

@@ -89,6 +89,11 @@ Task<Sight> See(CoordinatorContext& coordinator, Holding holding, SurveyScope sc
   co_await roster.Settled();
   NoteMachines(roster, sight);
   scope.owner = holding.owner;
+  if (holding.kind == Holding::kUpload && !roster.maintenance().empty()) {
+    // Its parts are joined only with all their copies.
+    const StoredDataset upload = co_await coordinator.catalog.datasets.Get(holding.owner);
+    scope.awaits_maintenance = sight.inventory.pointers.size() < upload->parts();
+  }
   scope.counts = sight.counts;
   scope.document_counts = sight.document_counts;
   sight.survey =

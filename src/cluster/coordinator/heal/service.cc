@@ -399,7 +399,8 @@ Task<> ServeHealing(CoordinatorContext& coordinator, const Board& board, Rebuild
     Result<bool> healed = co_await Try(
         WhileClaiming(coordinator.host, coordinator.catalog.meta, kHealerKey, rounds.Run()));
     coordinator.fleet.roster.set_room_kept(std::nullopt);
-    (void)co_await Try(RelieveHealer(coordinator.catalog.meta, coordinator.fleet.roster));
+    (void)co_await Try(
+        RelieveHealer(coordinator.host, coordinator.catalog.meta, coordinator.fleet.roster));
     co_await coordinator.host.Sleep(kClaimPause * (healed.ok() && healed.value() ? 3 : 1));
   }
 }
