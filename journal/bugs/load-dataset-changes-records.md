@@ -7,9 +7,9 @@ record with a lone CR became two.
 
 **Cause.** `datasets` guesses first and casts afterwards, and it opens text with universal newlines. No setting of the card changes either.
 
-**Fix.** The manual and the card advise only `open_folder`. Writers look for a lone CR, and the card then makes `load_dataset` raise. An
+**Fix.** For JSON the manual and the card advise only `open_folder`. Writers look for a lone CR, and the card then makes `load_dataset` raise. An
 export's card is written by a coordinator that sees no records, so whoever writes or checks such a shard leaves a note.
 
 **Test.** `test_no_line_is_cut_at_a_lone_cr` and `test_the_card_advises_nothing_that_changes_values`.
 
-**Cost.** One `memchr` over each `.txt` shard. The card's text has changed for formats other than Parquet and `.txt`.
+**Cost.** One `memchr` over each `.txt` shard. The card of JSON lines has changed. I first changed that of all formats, and the test of stored folders caught it.

@@ -19,7 +19,7 @@ namespace {
 // No file has these names, so `datasets` fails, and shows them. It would not show a pattern.
 constexpr std::string_view kRefusal =
     " \"datasets would guess the types of these records, and may change their values - use "
-    "eshuf.open_folder\"\n";
+    "eshuf.open_folder{}\"\n";
 constexpr std::string_view kLoneCrRefusal =
     " \"datasets would cut some of these records at a CR - use eshuf.open_folder\"\n";
 
@@ -60,8 +60,10 @@ std::string OutputId(const pb::Format& format, const Manifest& manifest) {
 
 // `datasets` names its cache by this text and the folder's last name, and never looks at the files.
 std::string DatasetCardYaml(const pb::Format& format, const Manifest& manifest, bool lone_cr) {
-  std::string files(lone_cr ? kLoneCrRefusal : kRefusal);
-  if (NeedsNoGuess(format) && !lone_cr) files = DataFiles(manifest);
+  // In JSON it guesses even if it is given the types.
+  std::string files = fmt::format(
+      kRefusal, format.name() == "jsonl" ? "" : ", or give both features and data_files");
+  if (NeedsNoGuess(format)) files = lone_cr ? std::string(kLoneCrRefusal) : DataFiles(manifest);
   std::string yaml = fmt::format(
       "configs:\n- config_name: default\n  description: \"eshuf output {}\"\n  data_files:{}",
       OutputId(format, manifest), files);
