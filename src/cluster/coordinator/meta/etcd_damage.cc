@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/meta/etcd_pages.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -45,14 +46,14 @@ Task<> FindThoseThatStandStill(EtcdGateway& etcd) {
 // Returns for how long to rest afterwards.
 Task<Duration> CompareMembers(EtcdGateway& etcd) {
   Duration rest{};
-  for (KeyRange range = KeyRange::Under("");;) {
+  for (EtcdPages pages(etcd, KeyRange::Under("")); pages.more();) {
     const int64_t now = (co_await etcd.ReadKeys({.begin = "any"})).revision;
-    const MetaPage page = co_await etcd.ReadWideKeys(range, now, true);
+    const MetaPage page = co_await pages.Next(now, true);
     for (const MetaEntry& entry : page.entries) {
       rest += kRestForEachKey + (kRestForEachByte * std::ssize(entry.value));
     }
-    if (!range.TurnPage(page)) co_return std::max(kComparisonPeriod, rest);
   }
+  co_return std::max(kComparisonPeriod, rest);
 }
 
 Task<> KeepComparing(Host& host, EtcdGateway& etcd) {

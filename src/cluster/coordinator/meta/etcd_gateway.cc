@@ -6,7 +6,6 @@
 
 #include "cluster/coordinator/meta/etcd_timing.h"
 #include "runtime/base/base64.h"
-#include "runtime/base/bytes.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -16,14 +15,6 @@ using nlohmann::json;
 
 constexpr Duration kTrustedFor = 200ms;
 constexpr Duration kReturnPeriod = 5s;
-
-// etcd walks the rest of a range for each page, so pages of small entries grow.
-constexpr size_t kPageEntriesMax = 16'000;
-constexpr size_t kSmallPageBytes = kMiB;
-
-// An entry may have 1 MiB, as that of a wide table's part does.
-constexpr size_t kPageEntriesMin = 8;
-constexpr size_t kLargePageBytes = 8 * kMiB;
 
 // A write that etcd refuses for lack of space may have been applied all the same.
 ErrorKind KindOfGrpcCode(int code) {
@@ -84,16 +75,6 @@ KeyRange KeyRange::Under(std::string prefix) {
   return range;
 }
 
-bool KeyRange::TurnPage(const MetaPage& page) {
-  if (!page.more) return false;
-  begin = page.entries.back().key + '\0';
-  size_t bytes = 0;
-  for (const MetaEntry& entry : page.entries) bytes += entry.key.size() + entry.value.size();
-  if (bytes < kSmallPageBytes) limit = std::min(2 * limit, kPageEntriesMax);
-  if (bytes > kLargePageBytes) limit = std::max(limit * kLargePageBytes / bytes, kPageEntriesMin);
-  return true;
-}
-
 struct EtcdGateway::Reading {
   std::string method;
   json request;
@@ -145,15 +126,6 @@ Task<MetaPage> EtcdGateway::ReadKeys(KeyRange range, int64_t revision, bool ever
   favourite_trusted_until_ = page.ok() ? host_->Now() + kTrustedFor : Instant();
   if (page.ok() && !everyone) NoteLatency(began);
   co_return std::move(page.value());
-}
-
-Task<MetaPage> EtcdGateway::ReadWideKeys(KeyRange& range, int64_t revision, bool everyone) {
-  Result<MetaPage> page = co_await Try(ReadKeys(range, revision, everyone));
-  if (!page.Is(ErrorKind::kUnavailable) || range.limit <= kPageEntriesMin) {
-    co_return std::move(page.value());
-  }
-  range.limit = kPageEntriesMin;
-  co_return co_await ReadKeys(range, revision, everyone);
 }
 
 Task<std::vector<MetaPage>> EtcdGateway::ReadKeyAtEach(std::string key) {

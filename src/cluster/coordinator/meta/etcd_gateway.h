@@ -17,16 +17,13 @@
 
 namespace eshuf {
 
-// The keys from `begin` up to `end`, a page at a time. Without an `end`, only `begin`.
+// The keys from `begin` up to `end`. Without an `end`, only `begin`.
 struct KeyRange {
   static KeyRange Under(std::string prefix);
 
-  // Moves past `page`. False if that was the last.
-  bool TurnPage(const MetaPage& page);
-
   std::string begin;
   std::string end;
-  size_t limit = 2000;
+  size_t limit = INT64_MAX;  // EtcdPages reads ranges that may be large.
   int64_t changed_after = 0;
   std::set<std::string> each;  // If any, these keys in place of all the above, in one page.
 };
@@ -53,10 +50,6 @@ class EtcdGateway {
 
   // As MajorityReads::Run. Unlike Read, it never answers with old or damaged data.
   Task<MetaPage> ReadKeys(KeyRange range, int64_t revision = 0, bool everyone = false);
-
-  // The same for a range whose values may be so wide that a usual page takes too long. After a
-  // failure it tries a few entries, and leaves `range` with that limit.
-  Task<MetaPage> ReadWideKeys(KeyRange& range, int64_t revision, bool everyone = false);
 
   // What each member that is up says of a key by itself.
   Task<std::vector<MetaPage>> ReadKeyAtEach(std::string key);

@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/meta/etcd_damage.h"
 #include "cluster/coordinator/meta/etcd_meta_store.h"
+#include "runtime/base/base64.h"
 #include "runtime/io/rank.h"
 #include "runtime/io/real_host.h"
 #include "runtime/net/http_server.h"
@@ -100,6 +101,48 @@ TEST(EtcdPages, AListingOfAllAndTheMembersComparisonGetPastWideValues) {
   std::vector<KeySpan> all = {{"catalog/", "catalog0"}};
   EXPECT_EQ(host->Run(meta.ListSpans(all, 0, SIZE_MAX)).entries.size(), 1);
   EXPECT_TRUE(host->Run(EtcdMembersAgree(gateway)));
+}
+
+// A member with 20 small entries and then 80 wide ones, which notes its largest answer.
+struct WideMember {
+  static constexpr size_t kEntries = 100;
+  static constexpr size_t kWideBytes = 200'000;
+
+  Task<> Answer(const HttpRequest& request, HttpReply& reply) {
+    const nlohmann::json asked = nlohmann::json::parse(request.body);
+    nlohmann::json answer{{"header", {{"revision", "7"}}}, {"kvs", nlohmann::json::array()}};
+    size_t bytes = 0;
+    for (size_t index = 0; index < kEntries; ++index) {
+      const std::string key = fmt::format("catalog/job/{:03}", index);
+      if (key < FromBase64(asked.value("key", ""))) continue;
+      answer["more"] = answer["kvs"].size() == asked.at("limit");
+      if (answer["more"] == true) break;
+      const std::string value(index < 20 ? 10 : kWideBytes, 'x');
+      answer["kvs"].push_back({{"key", Base64(key)}, {"value", Base64(value)}});
+      bytes += value.size();
+    }
+    largest_bytes = std::max(largest_bytes, bytes);
+    co_await reply.Send(JsonResponse(answer));
+  }
+
+  size_t largest_bytes = 0;
+};
+
+TEST(EtcdPages, NoListingAsksForManyWideValuesAtOnce) {
+  const std::unique_ptr<RealHost> host = RealHost::Make();
+  const std::unique_ptr<Listener> listener = host->network().Listen("127.0.0.1:0");
+  HttpClient http(*host);
+  EtcdGateway gateway(*host, http, {"http://" + listener->address()});
+  WideMember member;
+  TaskGroup serving(*host);
+  serving.Spawn(ServeHttp(*host, *listener, std::bind_front(&WideMember::Answer, &member), {}));
+  EtcdMetaStore meta(gateway);
+  for (const int64_t changed_after : {0, 0, 1}) {
+    const MetaListing listing = host->Run(meta.List("catalog/job/", changed_after));
+    EXPECT_EQ(listing.entries.size(), WideMember::kEntries);
+  }
+  EXPECT_EQ(host->Run(meta.ListFirst("catalog/job/", 77)).size(), 77);
+  EXPECT_LE(member.largest_bytes, 2'100'000);
 }
 
 }  // namespace

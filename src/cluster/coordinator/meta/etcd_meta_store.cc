@@ -18,9 +18,6 @@ using nlohmann::json;
 // this key, where a majority can be asked for it.
 constexpr std::string_view kReceiptKey("\0", 1);
 
-// Its entries may have 1 MiB each. Pages grow from there if they do not.
-constexpr size_t kFirstOfASpan = 16;
-
 constexpr size_t kKeysInACall = 64;
 
 json PutOf(std::string_view key, std::string_view value, int64_t lease = 0) {
@@ -90,16 +87,19 @@ Task<MetaGlimpse> EtcdMetaStore::Glimpse(std::string prefix) {
 }
 
 Task<MetaListing> EtcdMetaStore::List(std::string prefix, int64_t changed_after) {
-  KeyRange range = KeyRange::Under(std::move(prefix));
+  KeyRange range = KeyRange::Under(prefix);
   range.changed_after = changed_after;
   MetaListing listing;
-  for (bool more = true; more;) {
-    MetaPage page = co_await etcd_->ReadKeys(range, listing.revision);
+  for (EtcdPages pages(*etcd_, std::move(range), sizes_.WidestUnder(prefix)); pages.more();) {
+    Result<MetaPage> read = co_await Try(pages.Next(listing.revision));
+    if (!read.ok()) sizes_.NoteFailure(prefix);
+    MetaPage& page = read.value();
+    sizes_.Note(prefix, page);
     if (listing.revision == 0) listing.count = page.count;
     listing.revision = page.revision;
-    more = range.TurnPage(page);
     std::ranges::move(page.entries, std::back_inserter(listing.entries));
   }
+  if (changed_after == 0) sizes_.NoteWholeListing(prefix);
   co_return listing;
 }
 
@@ -107,19 +107,24 @@ Task<std::vector<MetaEntry>> EtcdMetaStore::ListFirst(std::string prefix, size_t
   if (limit == 0) co_return std::vector<MetaEntry>();  // To etcd, that is no limit.
   KeyRange range = KeyRange::Under(std::move(prefix));
   range.limit = limit;
-  co_return (co_await etcd_->ReadKeys(range)).entries;
+  MetaListing listing;
+  for (EtcdPages pages(*etcd_, std::move(range)); pages.more();) {
+    MetaPage page = co_await pages.Next(listing.revision);
+    listing.revision = page.revision;
+    std::ranges::move(page.entries, std::back_inserter(listing.entries));
+  }
+  co_return std::move(listing.entries);
 }
 
 Task<MetaListing> EtcdMetaStore::ListSpans(std::vector<KeySpan>& spans, int64_t revision,
                                            size_t bytes) {
   MetaListing listing{.revision = revision};
   for (size_t listed_bytes = 0; !spans.empty(); spans.erase(spans.begin())) {
-    KeyRange range{.begin = spans.front().begin, .end = spans.front().end, .limit = kFirstOfASpan};
-    for (bool more = true; more; spans.front().begin = range.begin) {
+    EtcdPages pages(*etcd_, {.begin = spans.front().begin, .end = spans.front().end});
+    for (; pages.more(); spans.front().begin = pages.next_key()) {
       if (listed_bytes >= bytes) co_return listing;
-      MetaPage page = co_await etcd_->ReadWideKeys(range, listing.revision);
+      MetaPage page = co_await pages.Next(listing.revision);
       listing.revision = page.revision;
-      more = range.TurnPage(page);
       for (MetaEntry& entry : page.entries) {
         listed_bytes += entry.key.size() + entry.value.size();
         listing.entries.push_back(std::move(entry));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/coordinator/meta/etcd_gateway.h"
+#include "cluster/coordinator/meta/etcd_pages.h"
 #include "cluster/coordinator/meta/meta_store.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
@@ -40,6 +41,7 @@ class EtcdMetaStore final : public MetaStore {
   Task<std::optional<MetaEntry>> GetWithOthers(std::string key);
 
   EtcdGateway* etcd_;
+  EntrySizes sizes_;
 
   // A call costs etcd as much as twenty more keys in it do. So background work, which reads a
   // record for each dataset and epoch, has one call at a time, for all the keys that wait.
