@@ -125,7 +125,8 @@ def _without_files(recipe: Recipe) -> Fields:
     """They may be too many for a request."""
     if isinstance(recipe, str | os.PathLike):
         return _without_files(dict(json.loads(Path(recipe).read_bytes())))
-    return {**recipe, "sources": [{**each, "files": []} for each in recipe.get("sources", ())]}
+    sources = [{**each, "files": []} for each in recipe.get("sources", ())]
+    return {**recipe, "sources": sources, "skip_headers": []}
 
 
 def post_job(api: Api, fields: Fields) -> Fields:

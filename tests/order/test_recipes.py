@@ -126,3 +126,28 @@ def test_a_long_list_is_given_beside_it(cluster, name, tmp_path):
         error = cluster.fail("submit", "--recipe", tmp_path / "recipe.json", *flags)
         assert f"20000 records of {name}" in error
     assert remade(cluster, tmp_path, "--exclude", even) == files
+
+
+def test_each_table_is_read_as_it_was(cluster, name, tmp_path):
+    for kind in "keep", "skip":
+        path = write_records(tmp_path / f"{kind}.csv", [f"id,n\n{kind},1\nid,n\ny,2\n".encode()])
+        cluster.run("dataset", "add", name + kind, path, f"--format=csv:{kind}-headers")
+    files = save(cluster, cluster.shuffle(name + "keep", name + "skip", "--seed=1"), tmp_path)
+    assert remade(cluster, tmp_path) == files
+    moved = [(tmp_path / f"{x}.csv").rename(tmp_path / f"{x}-moved.csv") for x in ("keep", "skip")]
+    cluster.run("shuffle", "--recipe", tmp_path / "recipe.json", *moved, "-o", tmp_path / "moved")
+    assert files_in(tmp_path / "moved") == files
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        (b"", "is empty"),
+        (b'{"eshuf_recipe": "1"}', "`eshuf_recipe` is not a count"),
+        (b'{"eshuf_recipe": 1,\n"seed": ', "line 2"),
+        (b'{"eshuf_recipe": 1, "seed": "caf\xe9"}', "ill-formed UTF-8"),
+        ('\ufeff{"eshuf_recipe": 2}'.encode("utf-16-be"), "needs a newer eshuf"),
+    ],
+)
+def test_a_broken_recipe_is_refused_with_the_cause(eshuf, tmp_path, text, cause):
+    assert cause in eshuf.fail("shuffle", "--recipe=-", "-o", tmp_path / "out", input=text)

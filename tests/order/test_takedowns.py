@@ -128,6 +128,8 @@ def test_lists_as_windows_saves_them(lab):
     lab.add(web=WEB)
     path = write_records(lab.folder / "list", ["\ufeffweb:3\r\n\ufeffweb:17\r\n".encode()])
     assert len(lab.client.submit("web", seed=1, exclude=path).wait()) == 38
+    write_records(path, [b"web:3\rweb:17\r"])
+    assert len(lab.make(["web"], "--exclude", path)[1].splitlines()) == 38
     write_records(path, [b"web:3\n", "web:17\r\n".encode("utf-16-le")])
     assert all("UTF-16" in error for error in lab.refusals("web", "--exclude", path))
     with pytest.raises(ValueError, match="UTF-16"):

@@ -21,6 +21,20 @@ namespace {
 constexpr size_t kChunkBytes = 64 * kKiB;  // No line of a list is longer.
 constexpr size_t kHeadBytes = 4 * kKiB;
 
+bool IsUtf16(std::string_view mark) { return mark == "\xff\xfe" || mark == "\xfe\xff"; }
+
+std::u16string Utf16Units(std::string_view bytes, std::string_view mark) {
+  if (bytes.size() % 2 != 0) {
+    throw Error(ErrorKind::kInvalid, "the file begins as UTF-16, but does not end so");
+  }
+  std::u16string wide(bytes.size() / 2, u' ');
+  std::memcpy(wide.data(), bytes.data(), bytes.size());
+  if (mark == "\xfe\xff") {
+    for (char16_t& unit : wide) boost::endian::endian_reverse_inplace(unit);
+  }
+  return wide;
+}
+
 // Cuts a file into lines of UTF-8. With a byte order mark it may be UTF-16, as PowerShell writes
 // it.
 class Lines {
@@ -30,12 +44,13 @@ class Lines {
   // All pieces but the last have an even size.
   void Add(std::string_view bytes, bool is_last) {
     if (mark_.empty()) mark_ = bytes.substr(0, 2);
-    text_ += mark_ == "\xff\xfe" || mark_ == "\xfe\xff" ? FromUtf16(bytes) : std::string(bytes);
+    text_ += IsUtf16(mark_) ? FromUtf16(bytes) : std::string(bytes);
     if (is_last) text_ += '\n';
     std::string_view rest = text_;
-    for (size_t end = 0; (end = rest.find('\n')) != std::string_view::npos;) {
+    for (size_t end = 0; (end = rest.find_first_of("\r\n")) != std::string_view::npos;) {
+      if (rest.substr(end) == "\r") break;  // Its LF may be in the next piece.
       take_(rest.substr(0, end));
-      rest.remove_prefix(end + 1);
+      rest.remove_prefix(end + (rest.substr(end).starts_with("\r\n") ? 2 : 1));
     }
     if (rest.size() > kChunkBytes) throw Error(ErrorKind::kInvalid, "the line is far too long");
     text_.erase(0, text_.size() - rest.size());
@@ -43,14 +58,7 @@ class Lines {
 
  private:
   std::string FromUtf16(std::string_view bytes) {
-    if (bytes.size() % 2 != 0) {
-      throw Error(ErrorKind::kInvalid, "the file begins as UTF-16, but does not end so");
-    }
-    std::u16string wide(bytes.size() / 2, u' ');
-    std::memcpy(wide.data(), bytes.data(), bytes.size());
-    if (mark_ == "\xfe\xff") {
-      for (char16_t& unit : wide) boost::endian::endian_reverse_inplace(unit);
-    }
+    std::u16string wide = Utf16Units(bytes, mark_);
     wide.insert(0, std::exchange(half_pair_, {}));
     if (!wide.empty() && (wide.back() & 0xfc00) == 0xd800) {
       half_pair_ = wide.back();
@@ -100,6 +108,11 @@ std::optional<std::string> LineThatExcludes(const pb::InputFile& file,
 }
 
 }  // namespace
+
+std::string AsUtf8(const std::string& file) {
+  const std::string mark = file.substr(0, 2);
+  return IsUtf16(mark) ? boost::locale::conv::utf_to_utf<char>(Utf16Units(file, mark)) : file;
+}
 
 NumberSets ReadExclusions(std::span<const std::string> paths) {
   ExclusionReader reader;

@@ -9,6 +9,9 @@
 
 namespace eshuf {
 
+// A file's text, which is UTF-16 if it has that byte order mark.
+std::string AsUtf8(const std::string& file);
+
 // By the sources' names. A path may be a folder or a glob.
 NumberSets ReadExclusions(std::span<const std::string> paths);
 

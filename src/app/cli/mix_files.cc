@@ -4,7 +4,6 @@
 
 #include <cerrno>
 #include <cstdlib>
-#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -27,12 +26,15 @@ namespace {
 
 using Json = nlohmann::json;
 
-// PowerShell's `>` writes UTF-16.
 Json ParseText(const std::string& text) {
-  if (!text.starts_with("\xff\xfe")) return Json::parse(text, nullptr, false);
-  std::u16string wide(text.size() / 2, u' ');
-  std::memcpy(wide.data(), text.data(), 2 * wide.size());
-  return Json::parse(wide, nullptr, false);
+  if (text.empty()) throw Error(ErrorKind::kInvalid, "not a recipe: the file is empty");
+  try {
+    return Json::parse(AsUtf8(text));
+  } catch (const Json::exception& error) {
+    const std::string_view cause = error.what();
+    throw Error(ErrorKind::kInvalid, "not a recipe, which is JSON in UTF-8:{:.300}",
+                cause.substr(cause.find(']') + 1));
+  }
 }
 
 Recipe ReadRecipe(const std::string& path) {
@@ -194,6 +196,7 @@ Json FieldsOf(const MixFiles& files) {
   if (files.recipe.empty()) return fields;
   Recipe recipe = ReadRecipe(files.recipe);
   recipe.files.clear();  // They may be too many for a request.
+  recipe.skip_headers.clear();
   fields["recipe"] = RecipeJson(recipe);
   return fields;
 }

@@ -1,5 +1,6 @@
 #include "records/input/recipe_inputs.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 #include <vector>
@@ -38,6 +39,26 @@ Inputs ListOwnFiles(const Recipe& recipe, std::string_view format_name,
   return inputs;
 }
 
+// Where the files have moved, a source's are told apart by their order.
+void SkipHeaders(const Recipe& recipe, Inputs& inputs) {
+  std::vector<size_t> seen(recipe.files.size());
+  for (pb::InputFile& file : inputs.files) {
+    if (file.source() >= seen.size() || recipe.files[file.source()].empty()) continue;
+    const std::vector<std::string>& listed = recipe.files[file.source()];
+    const std::string& path = listed[std::min(seen[file.source()]++, listed.size() - 1)];
+    if (recipe.skip_headers.contains(path)) file.set_header_rows(pb::InputFile::SKIPPED);
+  }
+}
+
+std::string TypesOf(const pb::ParquetField& field) {
+  std::string text;
+  for (const std::string* part : {&field.name(), &field.type(), &field.meaning()}) {
+    text += fmt::format("{}:{}", part->size(), *part);
+  }
+  for (const pb::ParquetField& child : field.children()) text += '(' + TypesOf(child) + ')';
+  return text;
+}
+
 }  // namespace
 
 // The header of Parquet holds files that Arrow has written, and so depends on Arrow's version.
@@ -51,6 +72,7 @@ void NoteFormat(const pb::Format& format, pb::InputFile::HeaderRows header_rows,
   std::string header = format.header();
   if (IsParquet(format)) {
     const pb::ParquetSchema schema = ParseParquetHeader(std::exchange(header, ""));
+    if (!schema.old_rows()) recipe.types = Hex(Sha256(TypesOf(schema.row())));
     for (const pb::ParquetField& column : schema.row().children()) {
       recipe.columns.push_back(column.name());
       header += fmt::format("{} {}\n", column.name(), column.type());
@@ -71,6 +93,12 @@ void RequireFormat(const pb::Format& format, const Recipe& recipe) {
     throw Error(ErrorKind::kInvalid, "source {} differs from the recipe: it has another header",
                 first);
   }
+  if (!recipe.types.empty() && found.types != recipe.types) {
+    throw Error(
+        ErrorKind::kInvalid,
+        "source {} differs from the recipe: a column has other fields, types or class names",
+        first);
+  }
 }
 
 // The digests tell whether these are the right files, so nothing need be guessed from their names.
@@ -81,6 +109,7 @@ Inputs ListForRecipe(const Recipe& recipe, std::span<const std::string> paths,
   if (format_name.empty()) format_name = recipe.read_as;
   Inputs inputs = paths.empty() ? ListOwnFiles(recipe, format_name, options)
                                 : ListSources(paths, format_name, options);
+  SkipHeaders(recipe, inputs);
   if (HasKeys(inputs.format)) CountNamesakesWithinSources(inputs);
   return inputs;
 }

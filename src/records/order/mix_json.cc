@@ -19,6 +19,8 @@ using Json = nlohmann::json;
 
 // A double keeps the 15 digits that these may have.
 uint64_t BillionthsAt(const Json& object, const char* field) {
+  if (!object.at(field).is_number())
+    throw Error(ErrorKind::kInvalid, "`{}` is not a number", field);
   return ParseBillionths(fmt::to_string(object.at(field).get<double>()),
                          fmt::format("`{}`", field));
 }

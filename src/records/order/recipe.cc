@@ -17,7 +17,7 @@ using Texts = std::vector<std::string>;
 constexpr uint64_t kRecipeVersion = 1;
 
 Recipe ParseFields(const Json& json) {
-  if (json.at("eshuf_recipe") != kRecipeVersion) {
+  if (CountAt(json, "eshuf_recipe") != kRecipeVersion) {
     throw Error(ErrorKind::kInvalid, "its version needs a newer eshuf");
   }
   Recipe recipe{.seed = json.at("seed"),
@@ -25,8 +25,10 @@ Recipe ParseFields(const Json& json) {
                 .mix = ParseMix(json.at("mix")),
                 .format = json.at("format"),
                 .header = json.value("header", ""),
+                .types = json.value("types", ""),
                 .read_as = json.value("read_as", json.at("format")),
-                .columns = json.value("columns", Texts())};
+                .columns = json.value("columns", Texts()),
+                .skip_headers = json.value("skip_headers", std::set<std::string>())};
   MakeJobKey(recipe.seed, recipe.epoch);  // Checks the seed.
   if (json.contains("shards")) recipe.shards = CountAt(json, "shards");
   if (recipe.shards == 0 || recipe.shards > kShardsMax) {
@@ -60,6 +62,8 @@ Json RecipeJson(const Recipe& recipe) {
                {"mix", Json::parse(MixJson(recipe.mix))}};
   if (recipe.shards) json["shards"] = *recipe.shards;
   if (!recipe.header.empty()) json["header"] = recipe.header;
+  if (!recipe.types.empty()) json["types"] = recipe.types;
+  if (!recipe.skip_headers.empty()) json["skip_headers"] = recipe.skip_headers;
   if (recipe.read_as != recipe.format) json["read_as"] = recipe.read_as;
   if (!recipe.columns.empty()) json["columns"] = recipe.columns;
   for (size_t index = 0; const pb::Mixture::Source& source : recipe.mix.sources()) {

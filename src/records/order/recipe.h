@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,11 +19,13 @@ struct Recipe {
   pb::Mixture mix;                 // It has every source, with its name and fingerprint.
   std::string format;              // As in the manifest.
   std::string header;              // Its hash, if the format has one.
+  std::string types{};  // Of Parquet: a hash of all that gives a row's bytes their meaning.
 
   // The rest only says how to read the sources again.
   std::vector<std::vector<std::string>> files{};  // Of each source.
   std::string read_as{};                          // A value of --format.
   std::vector<std::string> columns{};
+  std::set<std::string> skip_headers{};  // Files that are read so, though `read_as` keeps headers.
 };
 
 nlohmann::json RecipeJson(const Recipe& recipe);

@@ -60,13 +60,19 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
     format = recipe.files.empty() ? own : JoinFormats(format, own);
     if (own.drop_remainder()) format.set_drop_remainder(true);
     std::vector<std::string>& paths = recipe.files.emplace_back();
+    pb::InputFile::HeaderRows of_part = pb::InputFile::UNSTATED;
     for (std::filesystem::path folder; const pb::DatasetFile& file : document->rest().files()) {
       if (!file.working_folder().empty()) folder = file.working_folder();
       const std::string& path = file.source().path().empty() ? file.path() : file.source().path();
       paths.push_back(path == "-" || IsS3Url(path) ? path : (folder / path).string());
-      header_rows = std::max(header_rows, file.header_rows());
+      if (!file.working_folder().empty() || file.header_rows() != pb::InputFile::UNSTATED) {
+        of_part = file.header_rows();
+      }
+      if (of_part == pb::InputFile::SKIPPED) recipe.skip_headers.insert(paths.back());
+      header_rows = std::max(header_rows, of_part);
     }
   }
+  if (header_rows != pb::InputFile::KEPT) recipe.skip_headers.clear();
   NoteFormat(format, header_rows, recipe);
   co_return recipe;
 }
