@@ -14,5 +14,5 @@ without a word.
 
 **Test.** `test_exclusions_hold_under_a_second_name` in `tests/order/test_takedowns.py`.
 
-**Cost.** Two copies of a dataset can no longer have different lists, also in a recipe. With `--exclude` and several inputs,
+**Cost.** Two copies of a dataset can no longer have different lists, except in a recipe. With `--exclude` and several inputs,
 `shuffle` also hashes the records that it leaves out. Sources that only overlap are not noticed.

@@ -63,6 +63,19 @@ def amounts(values: Iterable[Any], name: str) -> Any:  # noqa: ANN401
     return [_plain(each) for each in values] if is_list else values
 
 
+def _mask_error(name: str) -> ValueError:
+    return ValueError(
+        f"{name} looks like a mask. Give the records' numbers, as numpy.flatnonzero(mask) does"
+    )
+
+
+def without_mask(values: Iterable[int], name: str) -> list[int]:
+    numbers = list(_plain(values))
+    if bool in map(type, numbers):
+        raise _mask_error(name)
+    return numbers
+
+
 def record_numbers(values: Iterable[int], name: str) -> list[int]:
     """Refuses a mask, which would pass for the numbers 0 and 1."""
     values = _plain(values)
@@ -71,9 +84,7 @@ def record_numbers(values: Iterable[int], name: str) -> list[int]:
     numbers = [x if type(x) is int else _plain(x) for x in values]
     kinds = set(map(type, numbers))
     if bool in kinds or (len(numbers) > 2 and all(x in (0, 1) for x in numbers)):
-        raise ValueError(
-            f"{name} looks like a mask. Give the records' numbers, as numpy.flatnonzero(mask) does"
-        )
+        raise _mask_error(name)
     return numbers if kinds <= {int} else [whole_number(_only(x), name) for x in numbers]
 
 

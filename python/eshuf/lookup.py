@@ -10,6 +10,7 @@ from functools import partial
 from itertools import chain, islice, pairwise
 from typing import Any, TypeAlias
 
+from eshuf.arguments import without_mask
 from eshuf.prefetch import prefetched
 from eshuf.runs import Runs
 
@@ -152,6 +153,8 @@ class Lookup:
         return pickle.loads(item) if self._mutable else item
 
     def many(self, indexes: Iterable[int]) -> list[Any]:
+        if not isinstance(indexes, range):
+            indexes = without_mask(indexes, "positions")
         try:
             positions: list[int] = [*map(self._all.__getitem__, indexes)]
         except IndexError:

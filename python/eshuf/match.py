@@ -10,9 +10,9 @@ from eshuf.world import place_in_process_group, store_of_ranks
 
 Fields: TypeAlias = dict[str, Any]
 
-# A hash of the `request`, its datasets' `digests` by their names, and the `fields` that replace its
-# patterns and amounts. With `mixture`, it has the names for each of the `patterns` in place of
-# those fields. It is plain JSON.
+# A hash of the `request`, one of its `run` that leaves out exclusions, its datasets' `digests` by
+# their names, and the `fields` that replace its patterns and amounts. With `mixture`, it has the
+# names for each of the `patterns` in place of those fields. It is plain JSON.
 Match: TypeAlias = dict[str, Any]
 
 _AMOUNTS = {"weights", "size", "records", "max_repeat"}  # These come down to repeats.
@@ -63,12 +63,21 @@ def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match | None
         found["consumed"] = [source["start"] for source in preview["sources"]]
     if fields.get("after") and not fields.get("repeat") and not fields.get("weights"):
         del found["repeat"]  # It takes the rest of that job.
-    key = request_key(fields)
-    return dict(agreed(key, {"request": key, "fields": found, "digests": digests_in(preview)}))
+    match = _keys_of(fields) | {"fields": found, "digests": digests_in(preview)}
+    return dict(agreed(match["request"], match))
 
 
-def require_own(match: Match, *keys: str) -> None:
-    if match["request"] not in keys:
+def _keys_of(fields: Fields) -> Match:
+    return {"request": request_key(fields), "run": request_key(fields | {"exclude": None})}
+
+
+def _are_of_one_run(one: Match, other: Match) -> bool:
+    """A resumed run may exclude more records. Matches of 0.4.0 have only their `request`."""
+    return any(key in one and one[key] == other.get(key) for key in ("request", "run"))
+
+
+def require_own(match: Match, *own: Match) -> None:
+    if not any(_are_of_one_run(match, each) for each in own):
         raise ValueError("the match is that of a run with other datasets, amounts or seed")
 
 
@@ -76,5 +85,6 @@ def pinned(fields: Fields, match: Match | None) -> Fields:
     """A request for the same job, which stays so if a pattern comes to match more."""
     if match is None:
         return fields
-    require_own(match, request_key(fields), request_key(fields, _KEEPING))  # As 0.3.0 saved it.
+    earlier = {"request": request_key(fields, _KEEPING)}  # As 0.3.0 saved it.
+    require_own(match, _keys_of(fields), earlier)
     return {name: fields[name] for name in fields.keys() - _AMOUNTS} | dict(match["fields"])

@@ -72,7 +72,7 @@ class PhasedSeries(Series):
             self.pin(match)
 
     def pin(self, match: Match) -> None:
-        require_own(match, self._key)
+        require_own(match, {"request": self._key})
         self._given, self._plans = match["patterns"], []
         self._digests = dict(match["digests"])
 

@@ -46,7 +46,7 @@ void Mixer::Settle() {
   mix_ = ResolveMixture(request_, sizes_, epoch_);
   const NumberSets long_lists = AddExclusions(request_, sizes_, mix_);
   excluded_ = ExcludedOf(mix_, long_lists);
-  if (std::ranges::all_of(sources_, &Source::counted)) CheckExclusions(excluded_, sizes_);
+  if (std::ranges::all_of(sources_, &Source::counted)) CheckExclusions(request_, excluded_, sizes_);
   Number();
 }
 
@@ -124,7 +124,7 @@ Digest Mixer::Finish() {
     mix_.mutable_sources(static_cast<int>(index))->set_records(source.read.records);
   }
   CheckMixture(mix_);
-  CheckExclusions(excluded_, sizes_);
+  CheckExclusions(request_, excluded_, sizes_);
   Number();
   const std::vector<uint64_t> firsts = FirstNumbers(mix_);
   Digest digest;

@@ -74,7 +74,11 @@ def test_exclusions_hold_under_a_second_name(lab):
         errors = lab.refusals("web", "copy", "--exclude", listed, *flags)
         assert all("web and copy have the same records" in error for error in errors)
     both = lab.listing([("web", 3), ("copy", 3)])
-    assert WEB[3] not in lab.make(["web", "copy"], "--exclude", both)[1]
+    job, output = lab.make(["web", "copy"], "--exclude", both)
+    assert WEB[3] not in output
+    recipe = lab.client.job(job).recipe()
+    del recipe["mix"]["sources"][1]["excluded"]  # As 0.4.0 could make it.
+    assert len(lab.client.submit(recipe=recipe).wait()) == 79
 
 
 def test_no_number_of_an_epoch_comes_twice(lab):
@@ -162,6 +166,8 @@ def test_arguments_that_would_be_misread_are_refused(lab):
     with pytest.raises(ValueError, match="a set's order"):
         next(lab.client.epochs("web", [0], seed=1, mixture=[{"datasets": {"web", "code"}}]))
     job = lab.client.submit("web", seed=1, exclude={"web": range(31, 40)})
+    with pytest.raises(ValueError, match="mask"):
+        job.wait().__getitems__(mask)
     for numbers in np.flatnonzero(mask), torch.tensor(mask).nonzero():
         options = {"seed": np.int64(1), "epoch": np.int64(0), "repeat": np.ones(1)}
         assert lab.client.submit("web", exclude={"web": numbers}, **options).name == job.name
@@ -199,8 +205,8 @@ def test_a_run_of_phases_matches_each_pattern_once(lab):
     with pytest.raises(ValueError, match="patterns of epoch 1"):
         next(run(2, whole[0].match))
     with pytest.raises(ValueError, match="without a process group"):
-        eshuf.Batches(whole[0], 2, tail="drop", rank=0, ranks=2).place()
-    assert eshuf.Batches(next(run(0, whole[0].match)), 2, tail="drop", rank=0, ranks=2).place()
+        eshuf.Batches(whole[0], 2, tail="drop", rank=0, ranks=2).rank()
+    assert eshuf.Batches(next(run(0, whole[0].match)), 2, tail="drop", rank=0, ranks=2).rank()
 
 
 @pytest.mark.parametrize(("datasets", "options"), [("w*", {}), ("web", {"mixture": [{}, {}]})])
@@ -213,6 +219,14 @@ def test_a_resumed_run_refuses_a_dataset_with_other_records(lab, datasets, optio
     reload(lab, web=[b"first\n", *WEB])
     with pytest.raises(eshuf.RefusedError, match="web was replaced"):
         next(lab.client.epochs(datasets, [1], match=match, **options))
+
+
+def test_a_resumed_run_may_exclude_more_and_keeps_its_match(lab):
+    lab.add(web=WEB)
+    match = next(lab.client.epochs("w*", [0], seed=1)).match
+    lab.add(web2=CODE)
+    resumed = next(lab.client.epochs("w*", [1], seed=1, match=match, exclude=["web:0"]))
+    assert sorted(resumed) == sorted(WEB[1:])
 
 
 def test_a_resumed_run_of_phases_removes_its_own_earlier_epochs(lab):

@@ -132,3 +132,12 @@ def test_a_state_brings_its_datasets_back_in_other_shards(cluster, name, grow, t
     grow()
     run(Plain(tmp_path), Run(cluster, name, shards=5), (0, SIZE), None, seen)
     assert seen == order()
+
+
+@pytest.mark.parametrize("framework", [Plain, Accelerate])
+def test_a_state_brings_back_the_datasets_of_a_mixture(cluster, name, grow, tmp_path, framework):
+    seen = []
+    for first, stop in itertools.pairwise([None, (0, SIZE), (1, "start"), (1, "after"), None]):
+        run(framework(tmp_path), Run(cluster, name, mixture=lambda _: {}), first, stop, seen)
+        grow()
+    assert seen == order()

@@ -332,12 +332,13 @@ NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> s
   return SetExcluded(excluded, mix);
 }
 
-void CheckExclusions(std::span<const NumberSet> excluded, std::span<const MixSource> sources) {
+void CheckExclusions(const MixRequest& request, std::span<const NumberSet> excluded,
+                     std::span<const MixSource> sources) {
   std::map<uint64_t, size_t> firsts;  // By fingerprint.
   for (size_t index = 0; const MixSource& source : sources) {
     const size_t first = firsts.emplace(source.fingerprint, index).first->second;
     const NumberSet& set = excluded[index++];
-    if (source.fingerprint != 0 && set.packed() != excluded[first].packed()) {
+    if (!request.recipe && source.fingerprint != 0 && set.packed() != excluded[first].packed()) {
       throw Error(ErrorKind::kInvalid,
                   "{} and {} have the same records, so one that is excluded from only one of them "
                   "would stay in. Exclude it under both names",

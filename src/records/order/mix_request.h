@@ -60,8 +60,9 @@ NumberSets AddExclusions(const MixRequest& request, std::span<const MixSource> s
                          pb::Mixture& mix);
 
 // Throws if one of a source's `excluded` is not among its records, or would stay in through another
-// source with the same fingerprint.
-void CheckExclusions(std::span<const NumberSet> excluded, std::span<const MixSource> sources);
+// source with the same fingerprint. Only a recipe may have that, since its epoch never changes.
+void CheckExclusions(const MixRequest& request, std::span<const NumberSet> excluded,
+                     std::span<const MixSource> sources);
 
 // Reads a count such as "10B tokens", or a size as ParseSize does. It refuses "10B" alone, by
 // which people mean billions.

@@ -219,7 +219,7 @@ JobRequest Completed(Draft draft) {
   pb::Mixture mix = ResolveMixture(draft.mix, draft.sources, job.epoch());
   if (draft.mix.recipe) RequireFormat(format, *draft.mix.recipe);
   NumberSets long_lists = AddExclusions(draft.mix, draft.sources, mix);
-  CheckExclusions(ExcludedOf(mix, long_lists), draft.sources);
+  CheckExclusions(draft.mix, ExcludedOf(mix, long_lists), draft.sources);
   if (IsWorthKeeping(mix)) *job.mutable_mix() = mix;
   for (size_t index = 0; index < draft.inputs.size(); ++index) {
     const pb::Amount stored = AmountOf(0, BytesAsStored(draft.inputs[index]->contents()));
