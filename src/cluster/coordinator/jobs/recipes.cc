@@ -53,26 +53,37 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
   std::vector<StoredDataset> datasets;
   Recipe recipe = co_await OutlineOf(coordinator, job, datasets);
   pb::Format format;
+  bool drops_remainder = false;
   pb::InputFile::HeaderRows header_rows = pb::InputFile::UNSTATED;
   for (const StoredDataset& dataset : datasets) {
     const auto document = co_await OrUnavailable(FindDocument(coordinator, dataset));
     const pb::Format& own = document->rest().format();
     format = recipe.files.empty() ? own : JoinFormats(format, own);
-    if (own.drop_remainder()) format.set_drop_remainder(true);
+    drops_remainder |= own.drop_remainder();
+    if (dataset->parts() > 1) {
+      const auto parts = co_await coordinator.catalog.datasets.Parts(OwnerId(dataset->id()));
+      for (const pb::PartRecord& part : parts) {
+        drops_remainder |= part.contents().format().drop_remainder();
+      }
+    }
     std::vector<std::string>& paths = recipe.files.emplace_back();
     pb::InputFile::HeaderRows of_part = pb::InputFile::UNSTATED;
     for (std::filesystem::path folder; const pb::DatasetFile& file : document->rest().files()) {
       if (!file.working_folder().empty()) folder = file.working_folder();
       const std::string& path = file.source().path().empty() ? file.path() : file.source().path();
+      paths.insert(paths.end(), file.empty_before().begin(), file.empty_before().end());
       paths.push_back(path == "-" || IsS3Url(path) ? path : (folder / path).string());
       if (!file.working_folder().empty() || file.header_rows() != pb::InputFile::UNSTATED) {
         of_part = file.header_rows();
       }
       if (of_part == pb::InputFile::SKIPPED) recipe.skip_headers.insert(paths.back());
       header_rows = std::max(header_rows, of_part);
+      paths.insert(paths.end(), file.empty_after().begin(), file.empty_after().end());
+      drops_remainder |= file.read_as().drop_remainder();
     }
   }
   if (header_rows != pb::InputFile::KEPT) recipe.skip_headers.clear();
+  format.set_drop_remainder(drops_remainder);
   NoteFormat(format, header_rows, recipe);
   co_return recipe;
 }
