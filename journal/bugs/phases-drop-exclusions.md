@@ -17,3 +17,7 @@ since it may still come.
 
 **What was not done.** The package still adds up the starts itself. Asking with `after` would list resting sources in the
 manifests, and checkpoints of 0.4.0 would then be refused.
+
+**Second fix,** after another independent tester (a model) tried the first. Letting a function's run name any dataset left a
+misnamed record in, and so did comparing names without their teams. The function is now asked ahead, for up to 10,000 epochs,
+but only where the name would otherwise be refused. The cluster resolves each name.

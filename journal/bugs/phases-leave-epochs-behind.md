@@ -13,3 +13,7 @@ datasets, starts, repeats and holdout.
 **Test.** `test_a_resumed_run_of_phases_removes_its_own_earlier_epochs` in `tests/order/test_takedowns.py`.
 
 **Cost.** One listing of jobs for each process.
+
+**Second fix,** after another independent tester (a model) tried the first. The first fix removed the epoch of another run
+that differed only in its exclusions and `keep_last`. Those must now be equal too. So a run that is resumed with more
+exclusions leaves its earlier epochs, as it does without `mixture`.

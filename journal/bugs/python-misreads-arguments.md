@@ -14,3 +14,7 @@ would have changed the order of a resumed run.
 **Test.** `test_arguments_that_would_be_misread_are_refused` in `tests/order/test_takedowns.py`.
 
 **Cost.** A program whose seed is neither a string nor an integer must give `str(seed)`.
+
+**Second fix,** after another independent tester (a model) tried the first. Accepting arrays as weights let a pandas Series
+pass without its labels, which 0.4.0 had refused. It is refused again. An empty file or generator that has not been read is
+accepted.

@@ -14,3 +14,6 @@ in the path.
 **Test.** `test_each_table_is_read_as_it_was` and `test_a_partition_above_a_plain_folder`.
 
 **Cost.** None.
+
+**Second fix,** after another independent tester (a model) tried the first. A recipe also forgot `:ignore-index`. Since
+digests judge the files, recipes and audits no longer look for signs of damage in them.

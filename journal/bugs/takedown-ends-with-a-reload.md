@@ -21,3 +21,8 @@ bytes in every file, and one knows paths where the others know datasets. A folde
 must all be given again and are audited. Refusing every new source beside a resting one with exclusions would have needed no
 names at all, but would have refused sound runs. Names are no part of a job's identity, so if two histories lead to the same
 job, it keeps the names of the first.
+
+**Second fix,** after another independent tester (a model) tried the first. A changed file at another path still passed as
+new. An input now also stands for a dataset by its name, or by the name of a file that is missing from this machine. A
+nameless resting source that was partly used is guarded like one with exclusions. `epochs` has a `match` whenever it has
+exclusions, repeats or weights, so a resumed run notices a changed dataset without a pattern too.

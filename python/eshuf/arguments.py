@@ -58,7 +58,10 @@ def dataset_names(datasets: str | Iterable[str]) -> list[str]:
 
 def amounts(values: Iterable[Any], name: str) -> Any:  # noqa: ANN401
     """One for each source. The cluster checks the rest."""
-    values = _plain(in_order(values, name))
+    labels = list(getattr(in_order(values, name), "keys", list)())
+    if labels != list(range(len(labels))):
+        raise ValueError(f"{name} must be a list in the datasets' order: labels would be ignored")
+    values = _plain(values)
     is_list = isinstance(values, Iterable) and not isinstance(values, str | bytes)
     return [_plain(each) for each in values] if is_list else values
 

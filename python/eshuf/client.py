@@ -16,7 +16,7 @@ from eshuf.arguments import in_order, seed_text, whole_number
 from eshuf.cluster_epoch import ClusterEpoch, Reshuffle, Summary
 from eshuf.epoch import Epoch, Origin, holds_parquet, holds_tokens
 from eshuf.errors import EshufError, NotFoundError, QuotaError, RefusedError
-from eshuf.match import Fields, Match, find_match, pinned, require_same_records
+from eshuf.match import Fields, Match, find_match, has_pattern, pinned, require_same_records
 from eshuf.phases import Mixtures, PhasedSeries
 from eshuf.prefetch import start
 from eshuf.series import Series
@@ -157,7 +157,7 @@ class Client:
         return self._submit(fields, None)
 
     def _submit(self, fields: Fields, given: Match | None) -> Job:
-        match = given or find_match(fields, self._post_job)
+        match = given or (find_match(fields, self._post_job) if has_pattern(fields) else None)
         if given:
             preview = self._post_job(pinned(fields, given) | {"dry_run": True})
             require_same_records(given.get("digests", {}), preview)

@@ -53,10 +53,11 @@ def agreed(key: str, found: Any) -> Any:  # noqa: ANN401
     return json.loads(store_of_ranks().compare_set(f"eshuf/{key}", "", json.dumps(found)))
 
 
-def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match | None:
-    """None without a pattern."""
-    if not any(map(is_pattern, fields["datasets"])):
-        return None
+def has_pattern(fields: Fields) -> bool:
+    return any(map(is_pattern, fields["datasets"]))
+
+
+def find_match(fields: Fields, post: Callable[[Fields], Fields]) -> Match:
     preview = post(fields | {"dry_run": True})
     found = {"datasets": preview["datasets"], "repeat": [s["repeat"] for s in preview["sources"]]}
     if fields.get("consumed"):

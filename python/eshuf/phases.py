@@ -1,16 +1,18 @@
 """The requests of a run in which each epoch has a mixture of its own."""
 
 import contextlib
-from collections.abc import Callable, Mapping, Sequence
+import json
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from decimal import Decimal
-from fnmatch import fnmatchcase
 from typing import NamedTuple, TypeAlias, TypedDict
 
 from eshuf.api import Api
 from eshuf.errors import NotFoundError, RefusedError
 from eshuf.match import Fields, Match, agreed, digests_in, is_pattern, request_key, require_own
 from eshuf.series import Series, mixture_of
-from eshuf.submitting import as_json, union
+from eshuf.submitting import as_json, is_listed_as, union
+
+_FORESEEN_MAX = 10_000  # Epochs, for a function that has no last one.
 
 
 class Mixture(TypedDict, total=False):
@@ -54,6 +56,7 @@ class PhasedSeries(Series):
         self._given: dict[str, list[str]] = {}  # By pattern. So is the next.
         self._found: dict[str, list[str]] = {}
         self._jobs: dict[str, int] = {}  # With their epochs' numbers.
+        self._awaited: set[str] = set()  # Excluded names that a later epoch has.
         self._knows_earlier_jobs = False
         self._must_have_matched = match is not None
         super().__init__(api, post, fields | {"exclude": None}, match)
@@ -100,14 +103,27 @@ class PhasedSeries(Series):
 
     def _is_own(self, job: Fields, number: int) -> bool:
         """Whether the job is one of this run's epochs before `number`."""
-        if job["epoch"] >= number or "keep_last" not in job:
+        if job["epoch"] >= number or job.get("keep_last") != self._fields["keep_last"]:
             return False
         plan = self._plan_of(job["epoch"])
         if job["dataset_ids"] != plan.preview["dataset_ids"] or not (status := self._status(job)):
             return False
         starts = [source["start"] for source in status["sources"]]
         wanted = [float(start) for start in plan.fields["consumed"]]
-        return (starts, mixture_of(status)) == (wanted, mixture_of(plan.preview))
+        is_alike = (starts, mixture_of(status)) == (wanted, mixture_of(plan.preview))
+        return is_alike and self._omits_the_same(job, plan)
+
+    def _omits_the_same(self, job: Fields, plan: _Plan) -> bool:
+        try:
+            mix = json.loads(self._api.call(f"/v1/jobs/{job['job']}/recipe"))["mix"]
+        except RefusedError:  # It has failed, or is gone.
+            return False
+        excluded = self._excluded_from(plan)
+        return "resting" not in mix and all(
+            "stops" not in source
+            and is_listed_as(excluded.get(name, []), source.get("excluded", []))
+            for name, source in zip(plan.preview["datasets"], mix["sources"], strict=True)
+        )
 
     def _fields_for(self, number: int) -> Fields:
         plan = self._plan_of(number)
@@ -148,8 +164,7 @@ class PhasedSeries(Series):
     def _phase(self, number: int) -> Fields:
         if number == len(self._phases):
             try:
-                mixtures = self._mixtures
-                mixture = mixtures(number) if callable(mixtures) else mixtures[number]
+                mixture = self._mixture_of(number)
             except LookupError as error:
                 raise ValueError(
                     f"`mixture` has none for epoch {number}. It needs one for each epoch from 0 "
@@ -184,17 +199,31 @@ class PhasedSeries(Series):
         return {name: union(*by_digest[digest]) for name, digest in digests if digest in by_digest}
 
     def _may_come(self, name: str) -> bool:
-        """Whether a later epoch may have this dataset. A function's cannot be foreseen."""
-        named, exists = list(self.names), name in self._digests
-        if callable(self._mixtures):
-            named.append("*")
-        else:
-            mixtures = self._mixtures
-            for mixture in mixtures.values() if isinstance(mixtures, Mapping) else mixtures:
-                named += _checked(mixture).get("datasets", ())
-        if not exists:
-            return name in named and not is_pattern(name)
-        return any(fnmatchcase(name.rpartition("/")[2], each.rpartition("/")[2]) for each in named)
+        """Whether `datasets` or any epoch has this dataset's records, or else its very name."""
+        if name not in self._awaited and any(self._has(each, name) for each in self._all_names()):
+            self._awaited.add(name)
+        return name in self._awaited
+
+    def _has(self, named: str, name: str) -> bool:
+        if name not in self._digests:
+            return named == name and not is_pattern(name)
+        request = _preview_of(named) | {"matches": self._found | self._given}
+        with contextlib.suppress(NotFoundError):
+            return self._digests[name] in self._post(request)["dataset_digests"]
+        return False
+
+    def _all_names(self) -> Iterator[str]:
+        yield from (seen := set(self.names))
+        for number in range(_FORESEEN_MAX):
+            try:
+                names = set(_checked(self._mixture_of(number)).get("datasets", ()))
+            except LookupError:
+                return
+            yield from names - seen
+            seen |= names
+
+    def _mixture_of(self, number: int) -> Mixture:
+        return self._mixtures(number) if callable(self._mixtures) else self._mixtures[number]
 
 
 def _preview_of(name: str) -> Fields:

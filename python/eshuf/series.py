@@ -5,7 +5,15 @@ from collections.abc import Callable
 
 from eshuf.api import Api
 from eshuf.errors import NotFoundError, RefusedError
-from eshuf.match import Fields, Match, digests_in, find_match, pinned, require_same_records
+from eshuf.match import (
+    Fields,
+    Match,
+    digests_in,
+    find_match,
+    has_pattern,
+    pinned,
+    require_same_records,
+)
 
 _LISTED_MAX = 1_000_000
 
@@ -36,9 +44,11 @@ class Series:
     def _begin(self, match: Match | None) -> None:
         self._fields = self._request
         self._match: Match | None = None
-        if found := match or find_match(self._request, self._post_checked):
-            self.pin(found)
-        self._is_new_match = not match
+        # These choose records by their places, so a resumed run must notice a changed dataset.
+        counts_places = any(self._request.get(name) for name in ("exclude", "repeat", "weights"))
+        if match or counts_places or has_pattern(self._request):
+            self.pin(match or find_match(self._request, self._post_checked))
+        self._is_new_match = not match and has_pattern(self._request)
 
     def pin(self, match: Match) -> None:
         self._fields, self._match = pinned(self._request, match), match

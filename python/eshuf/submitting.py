@@ -3,6 +3,7 @@
 import codecs
 import contextlib
 import hashlib
+import inspect
 import io
 import itertools
 import json
@@ -107,12 +108,29 @@ def union(*lists: list[int]) -> list[int]:
     return lists[0] if len(lists) == 1 else _ascending(itertools.chain(*lists))
 
 
+def is_listed_as(numbers: list[int], listed: list[int] | Fields) -> bool:
+    """Compares a list of `as_json` with the `excluded` of a manifest or a recipe."""
+    return (
+        listed["sha256"] == _Numbers(numbers).sha256
+        if isinstance(listed, dict)
+        else listed == numbers
+    )
+
+
 def _ascending(numbers: Iterable[int]) -> _Numbers:
     return _Numbers(x for x, _ in itertools.groupby(sorted(numbers)))
 
 
+def _is_unread(values: Iterator[Any]) -> bool:
+    if inspect.isgenerator(values):
+        return inspect.getgeneratorstate(values) == inspect.GEN_CREATED
+    with contextlib.suppress(OSError):
+        return isinstance(values, io.IOBase) and values.tell() == 0
+    return False
+
+
 def _unless_spent(values: Iterable[Any]) -> Iterable[Any]:
-    if not isinstance(values, Iterator):
+    if not isinstance(values, Iterator) or _is_unread(values):
         return values
     if first := list(itertools.islice(values, 1)):
         return itertools.chain(first, values)

@@ -151,3 +151,12 @@ def test_each_table_is_read_as_it_was(cluster, name, tmp_path):
 )
 def test_a_broken_recipe_is_refused_with_the_cause(eshuf, tmp_path, text, cause):
     assert cause in eshuf.fail("shuffle", "--recipe=-", "-o", tmp_path / "out", input=text)
+
+
+def test_a_recipe_reads_files_against_their_index_as_the_load_did(cluster, name, tmp_path):
+    chats = [2 * each for each in token_files.documents(50)]
+    path = token_files.write_megatron(tmp_path / "a", chats)
+    cluster.run("dataset", "add", name, path, f"--format=tokens:uint16:{token_files.EOS}:unchecked")
+    files = save(cluster, cluster.shuffle(name, "--seed=1"), tmp_path)
+    assert remade(cluster, tmp_path) == files
+    cluster.run("audit", tmp_path / "first", "--input", path)

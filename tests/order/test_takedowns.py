@@ -53,14 +53,28 @@ def test_a_source_that_was_loaded_again_is_refused(lab, between):
     assert WEB[3] not in lab.make(["web"], *flags[1:])[1]
 
 
-def test_a_folder_that_cannot_tell_a_new_source_from_a_changed_one_is_refused(lab):
+def test_a_changed_file_is_refused_at_another_path(lab):
+    lab.run("dataset", "add", "web", write_records(lab.folder / "crawl.txt", WEB))
+    job = lab.client.submit("web", seed=1, exclude=["web:3"]).name
+    (lab.folder / "crawl.txt").unlink()
+    (lab.folder / "moved").mkdir()
+    for name in "web.txt", "crawl.txt":
+        path = write_records(lab.folder / "moved" / name, [*WEB, b"one more\n"])
+        error = lab.team.fail("shuffle", path, "-o", lab.folder / "x", "--seed=1", *after(job, 1))
+        assert "has other records" in error
+
+
+@pytest.mark.parametrize(("excluded", "repeat"), [([("web", 3)], 1), ([], 0.5)])
+def test_a_folder_that_cannot_tell_a_new_source_from_a_changed_one_is_refused(
+    lab, excluded, repeat
+):
     lab.add(web=WEB, code=CODE, new=lines(range(5)))
-    job = lab.make(["web"], "--exclude", lab.listing([("web", 3)]))[0]
+    job = lab.make(["web"], "--exclude", lab.listing(excluded), f"--repeat={repeat}")[0]
     lab.make(["code"], *after(job, 1))
     flags = ["-o", "out", f"--seed={SEED}", *after(lab.out, 2)]
     assert "but not its name" in lab.team.fail("shuffle", "code", "new", *flags, cwd=lab.folder)
     lab.run("shuffle", "code", "new", "web", *flags)
-    assert WEB[3] not in list(eshuf.open_folder(lab.folder / "out"))
+    assert (WEB[3] in list(eshuf.open_folder(lab.folder / "out"))) == (not excluded)
 
 
 def test_exclusions_hold_under_a_second_name(lab):
@@ -109,6 +123,8 @@ def test_a_folder_keeps_its_starts_or_is_refused(lab):
         ("--exclude lists/a.txt misspelt.gz web", "misspelt.gz looks like a list"),
         ("web titled --exclude lists/a.txt", "titled is among the inputs"),
         ("web --exclude lists/*.txt", "passed over for their names"),
+        ("web misspelt.gz --exclude ./misspelt.gz", "misspelt.gz is among the inputs"),
+        ("web old.gz --exclude lists/a.txt", "old.gz is among the inputs"),
         ("web --exclude lists", "passed over for their names"),
         ("all --exclude all/gone.txt", "all/gone.txt is among the inputs"),
     ],
@@ -116,10 +132,22 @@ def test_a_folder_keeps_its_starts_or_is_refused(lab):
 def test_no_list_is_passed_over_or_taken_for_data(eshuf, tmp_path, arguments, cause):
     files = {"web/a.txt": b"".join(WEB), "lists/a.txt": b"web:3\n", "lists/_b.txt": b"web:17\n"}
     files |= {"all/a.txt": b"".join(WEB), "all/gone.txt": b"all:3", "titled": b"Gone\nweb:5\n"}
+    files["old.gz"] = gzip.compress(b"web:1\n")
     for name, content in (files | {"misspelt.gz": gzip.compress(b"wbe:1\n")}).items():
         (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).write_bytes(content)
     assert cause in eshuf.fail("shuffle", "-o", "out", *arguments.split(), cwd=tmp_path)
+
+
+def test_empty_lists_and_hidden_files_exclude_nothing(lab):
+    lab.add(web=WEB)
+    (lab.folder / "lists").mkdir()
+    write_records(lab.folder / "lists/a.txt", [b"web:3"])
+    with write_records(lab.folder / "lists/.gitkeep", []).open() as empty:
+        for exclude in empty, (line for line in ""):
+            assert len(lab.client.submit("web", seed=1, exclude=exclude).wait()) == 40
+    for lists in "lists", "lists/*":
+        assert len(lab.make(["web"], "--exclude", lists)[1].splitlines()) == 39
 
 
 def test_lists_as_windows_saves_them(lab):
@@ -141,6 +169,7 @@ def test_lists_as_windows_saves_them(lab):
 
 
 def test_arguments_that_would_be_misread_are_refused(lab):
+    import pandas as pd
     import torch
 
     lab.add(web=WEB, code=CODE)
@@ -156,6 +185,7 @@ def test_arguments_that_would_be_misread_are_refused(lab):
         ({"datasets": {"web": 0.9, "code": 0.1}}, "weights="),
         ({"datasets": {"web", "code"}}, "a set's order"),
         ({"weights": {1}}, "a set's order"),
+        ({"weights": pd.Series({"web": 1})}, "labels"),
         ({"epoch": True}, "whole number"),
         *(({"seed": each}, "a seed is") for each in (torch.tensor(1), 1.0, b"1", object())),
     ]:
@@ -187,8 +217,9 @@ def test_exclusions_hold_in_every_phase(lab):
         for line in "w*:0", "wbe:0":
             with pytest.raises(eshuf.RefusedError, match="none of the run's datasets"):
                 run(mixture, line)
-    with pytest.raises(eshuf.RefusedError, match="none of the run's datasets"):
-        run([{}] * 3, "code:0")
+    for mixture in [{}] * 3, lambda _: {}, [{}, {}, {"datasets": "others/code"}]:
+        with pytest.raises(eshuf.RefusedError, match="none of the run's datasets"):
+            run(mixture, "code:0")
 
 
 def test_a_run_of_phases_matches_each_pattern_once(lab):
@@ -209,7 +240,9 @@ def test_a_run_of_phases_matches_each_pattern_once(lab):
     assert eshuf.Batches(next(run(0, whole[0].match)), 2, tail="drop", rank=0, ranks=2).rank()
 
 
-@pytest.mark.parametrize(("datasets", "options"), [("w*", {}), ("web", {"mixture": [{}, {}]})])
+@pytest.mark.parametrize(
+    ("datasets", "options"), [("w*", {}), ("web", {}), ("web", {"mixture": [{}, {}]})]
+)
 def test_a_resumed_run_refuses_a_dataset_with_other_records(lab, datasets, options):
     lab.add(web=WEB)
     options = options | {"seed": 1, "exclude": ["web:3"]}
@@ -232,12 +265,14 @@ def test_a_resumed_run_may_exclude_more_and_keeps_its_match(lab):
 def test_a_resumed_run_of_phases_removes_its_own_earlier_epochs(lab):
     lab.add(web=WEB)
     options = {"seed": 1, "keep_last": 2}
-    other = lab.client.submit("web", repeat=[0.1], consumed=[0.5], **options)
+    changes = {"consumed": [0.5]}, {"exclude": ["web:1"]}, {"keep_last": 5}
+    others = [lab.client.submit("web", repeat=[0.1], **options | each) for each in changes]
     phases = [{"repeat": [0.1 * 2**n]} for n in range(4)]
     for number in range(4):
         next(lab.client.epochs("web", [number], mixture=phases, **options))
-    assert sorted(job["epoch"] for job in lab.team.json("jobs")["jobs"]) == [0, 2, 3]
-    other.wait()
+    assert sorted(job["epoch"] for job in lab.team.json("jobs")["jobs"]) == [0, 0, 0, 2, 3]
+    for other in others:
+        other.wait()
 
 
 @pytest.mark.parametrize("seed", range(8))

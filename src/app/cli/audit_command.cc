@@ -20,6 +20,7 @@
 #include "cluster/protocol/digests.h"
 #include "records/format/format_names.h"
 #include "records/format/parquet_header.h"
+#include "records/input/recipe_inputs.h"
 #include "records/order/exclusions.h"
 #include "records/output/output_reader.h"
 #include "records/output/parquet_shards.h"
@@ -155,6 +156,7 @@ void AuditAgainstInputs(const AuditArguments& arguments, const Manifest& manifes
   Inputs inputs =
       ListSources(arguments.inputs, arguments.format.empty() ? manifest.format : arguments.format,
                   {.sets = Sets::kSeveral, .columns = arguments.columns});
+  AcceptAsTheyAre(inputs);
   if (IsParquet(format)) inputs.format = format;  // For the version of its rows.
   // The inputs may have been loaded together, or each as a dataset or a part.
   if (inputs.namesakes_apart && !Explains(arguments, inputs, manifest, output)) {

@@ -1,9 +1,12 @@
 #include "app/cli/exclusion_files.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <cstring>
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <set>
@@ -91,6 +94,22 @@ void ReadList(const pb::InputFile& file, ExclusionReader& reader) {
   source.CheckUnchanged();
 }
 
+// Such as a .gitkeep, in the folder or among the matches of the glob.
+uint64_t EmptyHiddenFiles(const std::string& path) {
+  const size_t last = path.rfind('/') + 1;
+  const bool is_glob = path.find_first_of("*?[", last) != std::string::npos;
+  const std::string folder = is_glob ? path.substr(0, last) : JoinPath(path, "");
+  Storage& storage = StorageFor(path);
+  return std::ranges::count_if(
+      storage.Names(folder.empty() ? "." : folder), [&](const std::string& name) {
+        if (!IsHiddenName(name)) return false;
+        if (is_glob && (path[last] == name[0] || fnmatch(&path[last], name.c_str(), 0) != 0))
+          return false;
+        const std::optional<pb::InputFile> file = storage.Stat(folder + name);
+        return file && !file->stream() && file->size() == 0;
+      });
+}
+
 // The first line near the file's start that names a record of one of the sources.
 std::optional<std::string> LineThatExcludes(const pb::InputFile& file,
                                             const std::set<std::string_view>& sources) {
@@ -100,7 +119,7 @@ std::optional<std::string> LineThatExcludes(const pb::InputFile& file,
     if (found || !record || !sources.contains(record->source)) return;
     found = fmt::format("{}:{}", record->source, record->number);
   });
-  std::string head = ReadRange(file, 0, kHeadBytes);
+  std::string head = FirstBytesOf(file, kHeadBytes);
   const bool is_all = head.size() < kHeadBytes;
   head.append(head.size() % 2, '\n');
   lines.Add(head, is_all);
@@ -114,17 +133,33 @@ std::string AsUtf8(const std::string& file) {
   return IsUtf16(mark) ? boost::locale::conv::utf_to_utf<char>(Utf16Units(file, mark)) : file;
 }
 
-NumberSets ReadExclusions(std::span<const std::string> paths) {
+std::string RealPathOf(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path found = std::filesystem::canonical(path, error);
+  return error ? path : found.string();
+}
+
+NumberSets ReadExclusions(std::span<const std::string> paths, const Inputs& inputs) {
   ExclusionReader reader;
   for (const std::string& path : paths) {
     const Inputs lists = ListInputs({&path, 1}, "lines", {.sets = Sets::kSeveral});
-    if (lists.files_left_out > 0) {
+    if (lists.files_left_out > 0 && lists.files_left_out > EmptyHiddenFiles(path)) {
       throw Error(ErrorKind::kInvalid,
                   "{} has {} file(s) that would be passed over for their names, such as those that "
                   "begin with . or _. Give each list its own --exclude",
                   path, lists.files_left_out);
     }
-    for (const pb::InputFile& file : lists.files) ReadList(file, reader);
+    for (const pb::InputFile& file : lists.files) {
+      const auto is_it = [&](const pb::InputFile& input) {
+        return input.size() == file.size() && RealPathOf(input.path()) == RealPathOf(file.path());
+      };
+      if (std::ranges::any_of(inputs.files, is_it)) {
+        throw Error(ErrorKind::kInvalid,
+                    "{} is among the inputs, but lists records to exclude. Keep it outside them",
+                    file.path());
+      }
+      ReadList(file, reader);
+    }
   }
   return reader.Finish();
 }

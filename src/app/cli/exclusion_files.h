@@ -12,8 +12,11 @@ namespace eshuf {
 // A file's text, which is UTF-16 if it has that byte order mark.
 std::string AsUtf8(const std::string& file);
 
-// By the sources' names. A path may be a folder or a glob.
-NumberSets ReadExclusions(std::span<const std::string> paths);
+// By the sources' names. A path may be a folder or a glob. No list may be among `inputs`.
+NumberSets ReadExclusions(std::span<const std::string> paths, const Inputs& inputs = {});
+
+// Where the links of a local path lead. Any other path stays as it is.
+std::string RealPathOf(const std::string& path);
 
 // Throws if the input reads as a list. This is for those that directly follow `--exclude FILE`,
 // where a shell puts the rest of a glob.

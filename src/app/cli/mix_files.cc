@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <utility>
 
 #include "app/audit/earlier_folder.h"
@@ -60,30 +61,40 @@ Recipe ReadRecipeOnce(const std::string& path) {
 }
 
 // A job knows its sources as datasets, and here they are paths. An input stands for a dataset whose
-// files it has. The files of a resting one are not known, so there `data/web.txt` stands for `web`.
+// files it has. The other datasets may have moved, so there `data/web.txt` stands for `web`, and
+// for one whose own `web.txt` is not on this machine.
 void AddInputsAsNames(std::span<const std::string> names, const Inputs& inputs, Recipe& recipe) {
-  namespace fs = std::filesystem;
-  const auto real = [](const std::string& path) {
-    std::error_code error;
-    const fs::path found = fs::canonical(path, error);
-    return error ? path : found.string();
-  };
-  std::map<std::string, uint64_t> by_file;
-  for (int index = 0; const std::vector<std::string>& files : recipe.files) {
-    const uint64_t fingerprint = recipe.mix.sources(index++).fingerprint();
-    for (const std::string& file : files) by_file[real(file)] = fingerprint;
+  const auto last_of = [](const std::string& path) { return path.substr(path.rfind('/') + 1); };
+  using Fingerprints = std::map<std::string, uint64_t>;
+  Fingerprints by_path;
+  Fingerprints by_file_name;
+  Fingerprints by_name;
+  for (const auto& each : recipe.mix.earlier_names())
+    by_name[last_of(each.name())] = each.fingerprint();
+  for (size_t index = 0; const pb::Mixture::Source& source : recipe.mix.sources()) {
+    by_name[last_of(source.name())] = source.fingerprint();
+    for (const std::string& file : recipe.files[index++]) {
+      by_path[RealPathOf(file)] = source.fingerprint();
+      if (std::error_code error; !std::filesystem::exists(file, error))
+        by_file_name[last_of(file)] = source.fingerprint();
+    }
   }
-  std::map<std::string, uint64_t> by_name;
-  for (const auto& each : recipe.mix.earlier_names()) by_name[each.name()] = each.fingerprint();
-  std::map<std::string, uint64_t> found;
-  for (const std::string& name : names) {
-    const std::string last = fs::path(real(name)).filename();
-    const auto known = by_name.find(last.substr(0, last.find('.')));
-    if (known != by_name.end()) found[name] = known->second;
-  }
+  Fingerprints found;
+  std::set<uint64_t> unmoved;
   for (const pb::InputFile& file : inputs.files) {
-    const auto known = by_file.find(real(file.path()));
-    if (known != by_file.end() && !file.stream()) found[names[file.source()]] = known->second;
+    const auto known = by_path.find(RealPathOf(file.path()));
+    if (known == by_path.end() || file.stream()) continue;
+    unmoved.insert(found[names[file.source()]] = known->second);
+  }
+  const auto guess = [&](const std::string& name, const Fingerprints& all, const std::string& key) {
+    const auto known = all.find(key);
+    if (known != all.end() && !unmoved.contains(known->second)) found.emplace(name, known->second);
+  };
+  for (const pb::InputFile& file : inputs.files)
+    guess(names[file.source()], by_file_name, last_of(file.path()));
+  for (const std::string& name : names) {
+    const std::string last = last_of(RealPathOf(name.substr(0, name.find_last_not_of('/') + 1)));
+    guess(name, by_name, last.substr(0, last.find('.')));
   }
   for (const auto& [name, fingerprint] : found) {
     pb::Mixture::EarlierName& earlier = *recipe.mix.add_earlier_names();
@@ -173,7 +184,7 @@ void ReadMixFiles(const MixFiles& files, LocalShuffleOptions& options) {
   options.on_listed = [&files, &options, excluded, earlier,
                        next = options.on_listed](const Inputs& inputs) {
     if (excluded) {
-      *excluded = ReadExclusions(files.exclude);
+      *excluded = ReadExclusions(files.exclude, inputs);
       for (const std::string& input : files.inputs_after_lists) RefuseIfList(input);
       RefuseListsAmong(inputs, options.inputs);
     }

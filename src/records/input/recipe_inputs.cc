@@ -110,8 +110,16 @@ Inputs ListForRecipe(const Recipe& recipe, std::span<const std::string> paths,
   Inputs inputs = paths.empty() ? ListOwnFiles(recipe, format_name, options)
                                 : ListSources(paths, format_name, options);
   SkipHeaders(recipe, inputs);
+  AcceptAsTheyAre(inputs);
   if (HasKeys(inputs.format)) CountNamesakesWithinSources(inputs);
   return inputs;
+}
+
+void AcceptAsTheyAre(Inputs& inputs) {
+  for (pb::InputFile& file : inputs.files) {
+    file.set_accepted(true);
+    file.clear_list();
+  }
 }
 
 }  // namespace eshuf

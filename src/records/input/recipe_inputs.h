@@ -21,4 +21,7 @@ void RequireFormat(const pb::Format& format, const Recipe& recipe);
 Inputs ListForRecipe(const Recipe& recipe, std::span<const std::string> paths,
                      std::string_view format_name, ListingOptions options);
 
+// For files that digests will judge: no sign of damage is looked for in them.
+void AcceptAsTheyAre(Inputs& inputs);
+
 }  // namespace eshuf

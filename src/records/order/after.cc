@@ -132,7 +132,8 @@ void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
   for (const Source& source : mix.sources()) named.insert(source.fingerprint());
   // Folders, and jobs of 0.4.0, do not name their resting sources.
   const auto nameless = std::ranges::find_if(before.resting(), [&](const Source& source) {
-    return source.has_excluded() && !named.contains(source.fingerprint());
+    const bool has_history = OmitsAny(source) || source.start() % kBillion != 0;
+    return has_history && !named.contains(source.fingerprint());
   });
   for (const Source& source : mix.sources()) {
     if (known.contains(source.fingerprint())) continue;
@@ -145,7 +146,8 @@ void RefuseChangedSources(const EarlierEpoch& earlier, const pb::Mixture& mix) {
     }
     if (nameless == before.resting().end()) continue;
     throw Error(ErrorKind::kInvalid,
-                "{} keeps exclusions for an earlier source of {} records, but not its name, so {} "
+                "{} knows what was used or excluded of an earlier source of {} records, but "
+                "not its name, so {} "
                 "may be that source with other records. Name the earlier source too, with a "
                 "repeat as small as you like, or go on after a job that knows its name",
                 earlier.job, nameless->records(), source.name());
