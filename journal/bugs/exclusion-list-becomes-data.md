@@ -13,8 +13,8 @@ out. Refusing every input after the option was simpler, but `--exclude list web`
 
 **Test.** `test_no_list_is_passed_over_or_taken_for_data` in `tests/order/test_takedowns.py`.
 
-**Cost.** With `--exclude`, each local input file is opened once more. A folder of lists may hold no hidden file.
+**Cost.** With `--exclude`, each input file is opened once more. A folder of lists may hold no hidden file.
 
 **Second fix,** after another independent tester (a model) tried the first. A list in S3, or a compressed one, still became
-data. The lists' own paths are now compared with the inputs', and a local input's start is decompressed. Empty hidden files,
-such as `.gitkeep`, are allowed. Objects in S3 that no `--exclude` names are not looked into.
+data. The lists' own paths are now compared with the inputs', and every input's start is read and decompressed. Empty hidden
+files, such as `.gitkeep`, are allowed.

@@ -14,6 +14,14 @@ def files_in(folder):
     return {path.name: path.read_bytes() for path in folder.iterdir()}
 
 
+def save(cluster, job, folder):
+    """Leaves the job's recipe in the folder, removes the job, and returns its files."""
+    (folder / "recipe.json").write_bytes(cluster.run("recipe", job))
+    cluster.run("get", job, "-o", folder / "first")
+    cluster.run("rm", job)
+    return files_in(folder / "first")
+
+
 class Lab:
     """A team whose datasets are named like their files, so that one list serves both commands."""
 

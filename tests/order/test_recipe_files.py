@@ -2,7 +2,7 @@
 
 import pytest
 from format_files import tar
-from test_recipes import files_in, save
+from run_lab import files_in, save
 
 from harness import write_records
 

@@ -6,22 +6,11 @@ import numpy as np
 import pytest
 import token_files
 from format_files import npy, tar, zstd
+from run_lab import files_in, save
 
 import eshuf
 import made_up
 from harness import write_records
-
-
-def files_in(folder):
-    return {path.name: path.read_bytes() for path in folder.iterdir()}
-
-
-def save(cluster, job, folder):
-    """Leaves the job's recipe in the folder, removes the job, and returns its files."""
-    (folder / "recipe.json").write_bytes(cluster.run("recipe", job))
-    cluster.run("get", job, "-o", folder / "first")
-    cluster.run("rm", job)
-    return files_in(folder / "first")
 
 
 def remade(cluster, folder, *flags):

@@ -12,10 +12,10 @@
 #include <set>
 #include <string_view>
 
+#include "records/files/in_parallel.h"
 #include "records/files/storage.h"
 #include "records/input/source.h"
 #include "records/order/exclusions.h"
-#include "records/s3/location.h"
 #include "runtime/base/bytes.h"
 
 namespace eshuf {
@@ -23,6 +23,7 @@ namespace {
 
 constexpr size_t kChunkBytes = 64 * kKiB;  // No line of a list is longer.
 constexpr size_t kHeadBytes = 4 * kKiB;
+constexpr size_t kDecodersMax = 8;
 
 bool IsUtf16(std::string_view mark) { return mark == "\xff\xfe" || mark == "\xfe\xff"; }
 
@@ -180,15 +181,17 @@ void RefuseIfList(const std::string& input) {
 
 void RefuseListsAmong(const Inputs& inputs, std::span<const std::string> sources) {
   const std::set<std::string_view> names(sources.begin(), sources.end());
-  for (const pb::InputFile& file : inputs.files) {
-    if (file.stream() || IsS3Url(file.path())) continue;
+  const size_t threads = std::min(kDecodersMax, RequestsAtOnce(inputs.files.front().path()));
+  InParallel(inputs.files.size(), threads, [&](size_t index) {
+    const pb::InputFile& file = inputs.files[index];
+    if (file.stream()) return;
     if (const std::optional<std::string> line = LineThatExcludes(file, names)) {
       throw Error(ErrorKind::kInvalid,
                   "{} is among the inputs, but lists records to exclude, such as {}. Keep lists "
                   "outside the inputs, and give each its own --exclude",
                   file.path(), *line);
     }
-  }
+  });
 }
 
 }  // namespace eshuf

@@ -22,7 +22,7 @@ std::string RealPathOf(const std::string& path);
 // where a shell puts the rest of a glob.
 void RefuseIfList(const std::string& input);
 
-// Throws if a local input file begins like a list of the records of `sources`. As data, it would
+// Throws if an input file begins like a list of the records of `sources`. As data, it would
 // exclude nothing and shift the numbers of the records after it.
 void RefuseListsAmong(const Inputs& inputs, std::span<const std::string> sources);
 
