@@ -5,7 +5,6 @@ import random
 
 import pytest
 from small_disks import cluster_on_small_disks  # noqa: F401
-from test_missing_mounts import restart_without
 
 import made_up
 import reference
@@ -22,6 +21,12 @@ def empty(cluster, workers):
     for worker in workers:
         worker.kill()
         cluster.shell(f"rm -rf {worker.dir}/*")
+
+
+def hide_from_all_but_one(cluster, folder):
+    for worker in cluster.workers[1:]:
+        worker.kill()
+    cluster.up_without(folder)
 
 
 def fill(cluster, process, megabytes_left):
@@ -43,7 +48,7 @@ def test_a_cache_is_refused_if_only_one_machine_sees_its_file(cluster, tmp_path,
     cluster.add_workers(3, megabytes=100)
     hidden = write_records(tmp_path / "mount" / "a.txt", RECORDS)
     shared = write_records(tmp_path / "a.txt", RECORDS)
-    restart_without(cluster, cluster.workers[1:], hidden.parent)
+    hide_from_all_but_one(cluster, hidden.parent)
     for name in "abcdefghijkl":
         if load == "repeated":
             cluster.run("dataset", "add", name, shared, "--cache")
@@ -54,7 +59,7 @@ def test_health_names_a_cache_that_only_one_machine_still_sees(cluster, tmp_path
     cluster.add_workers(2, megabytes=100)
     file = write_records(tmp_path / "mount" / "a.txt", RECORDS)
     cluster.run("dataset", "add", "data", file, "--cache")
-    restart_without(cluster, cluster.workers[1:], file.parent)
+    hide_from_all_but_one(cluster, file.parent)
     wait_until(lambda: bytes(file) in cluster.attempt("health").stdout, "health names the file")
 
 
@@ -89,6 +94,7 @@ def test_the_healer_leaves_the_reserve_when_it_reads_a_cache_again(cluster, tmp_
     wait_until(all_were_tried, "the healer has seen to all")
     assert sum(block_count(cluster, worker) for worker in cluster.workers) > 0
     assert min(map(cluster.free_bytes, cluster.workers)) > 4_000_000
+    assert b"damaged" not in cluster.run("dataset", "list")
 
 
 def with_small_shelves(cluster):
@@ -104,6 +110,9 @@ def test_full_shelves_do_not_keep_a_cache_from_being_read_again(cluster, tmp_pat
     job = cluster.shuffle("data", "--seed=1", "--no-spare")
     for coordinator in cluster.coordinators:
         fill(cluster, coordinator, 0.5)
+    cluster.run("dataset", "add", "other", tmp_path / "a.txt")
+    wait_until(lambda: b"too full for the lists" in cluster.attempt("health").stdout, "it shows")
+    cluster.run("dataset", "rm", "other")
     for _ in range(2):  # The second time, the shelves have only documents that were replaced.
         empty(cluster, cluster.workers)
         cluster.up()

@@ -10,12 +10,21 @@ import tarfile
 from pathlib import Path
 
 import pytest
+from last_copies import (
+    RECORDS,
+    assert_epoch,
+    blocks,
+    empty,
+    fullest,
+    names,
+    problems,
+    shuffle_and_check,
+    state,
+    wait_until_healthy,
+)
 
 import made_up
-import reference
 from harness import Team, flip_a_bit, logged, wait_until, write_records
-
-RECORDS = made_up.prose(120_000)  # 30 MB, in about 25 blocks that are compressed.
 
 
 @pytest.fixture
@@ -39,48 +48,6 @@ def other_zstd(tmp_path_factory):
     subprocess.run(["clang-19", "-shared", "-fPIC", code, "-o", library], check=True)
     asan = "verify_asan_link_order=0:" + os.environ.get("ASAN_OPTIONS", "")
     return {"LD_PRELOAD": library, "ASAN_OPTIONS": asan}
-
-
-def blocks(workers):
-    return [path for worker in workers for path in worker.dir.glob("blobs/*/block-[0-9]*")]
-
-
-def names(paths):
-    return {path.name for path in paths}
-
-
-def empty(cluster, workers):
-    for worker in workers:
-        worker.wipe()
-    cluster.up()
-
-
-def fullest(cluster, count=1):
-    return sorted(cluster.workers, key=lambda worker: -len(blocks([worker])))[:count]
-
-
-def assert_epoch(user, job, seed, records=RECORDS):
-    same = user.run("cat", job) == b"".join(reference.shuffle(records, seed))
-    assert same
-
-
-def shuffle_and_check(user, seed, *flags, records=RECORDS):
-    job = user.json("submit", "data", "--seed", seed, "--wait", *flags)["job"]
-    assert_epoch(user, job, seed, records)
-    return job
-
-
-def state(cluster):
-    (dataset,) = cluster.json("dataset", "list")["datasets"]
-    return dataset["state"]
-
-
-def problems(cluster):
-    return cluster.attempt("health").stdout.decode()
-
-
-def wait_until_healthy(cluster):
-    wait_until(lambda: cluster.attempt("health").returncode == 0, "the cluster is healthy")
 
 
 def test_a_cache_has_one_copy_and_its_jobs_and_readers_wait_for_no_worker(start_cluster, source):

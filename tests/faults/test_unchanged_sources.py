@@ -5,8 +5,7 @@ import shutil
 
 import pytest
 from format_files import tar, zstd
-from restoring import lose_metadata
-from test_last_copy import (
+from last_copies import (
     RECORDS,
     assert_epoch,
     blocks,
@@ -16,6 +15,7 @@ from test_last_copy import (
     shuffle_and_check,
     wait_until_healthy,
 )
+from restoring import lose_metadata
 from token_files import FORMAT, documents, index_of
 
 from harness import Team, flip_a_bit, logged, wait_until, write_records

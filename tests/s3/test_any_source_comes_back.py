@@ -14,9 +14,9 @@ import numpy as np
 import pytest
 import token_files
 from format_files import npy, tar, tfrecord, zstd
+from last_copies import empty
 from restoring import lose_metadata
 from s3_server import KEYS
-from test_last_copy import empty
 
 import made_up
 from harness import BINARY, Team, write_records

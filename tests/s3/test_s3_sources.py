@@ -5,8 +5,8 @@ import threading
 import time
 
 import pytest
+from last_copies import empty, problems, shuffle_and_check, wait_until_healthy
 from s3_objects import lines
-from test_last_copy import empty, problems, shuffle_and_check, wait_until_healthy
 
 import reference
 from harness import Team, logged, wait_until, write_records

@@ -138,6 +138,34 @@ std::string RegionIn(const HttpResponse& response) {
   return header.empty() ? TextAt(XmlAnswer::Parse(response.body).root, "Region") : header;
 }
 
+[[noreturn]] void ThrowRefusal(const S3Request& request, const HttpResponse& refusal,
+                               const S3Settings& settings, const S3Credentials& credentials,
+                               int64_t now) {
+  KeyCache& keys = TheShared().keys;
+  const bool keys_in_doubt =
+      refusal.status == 400 || refusal.status == 401 || refusal.status == 403;
+  const Error passing(ErrorKind::kUnavailable, "{}", FailureOf(refusal, "").what());
+  if (IsThrottling(refusal)) throw Throttled(passing);
+  if (keys_in_doubt && settings.credential_process.empty() &&
+      TheShared().rotation.MayBeUnderWay(credentials, now)) {
+    throw Error(passing);
+  }
+  // S3 completes no upload that has once met another writer, so it is as good as gone.
+  if (request.method == "POST" && request.query.contains("uploadId") &&
+      CodeOf(refusal) == "ConditionalRequestConflict") {
+    throw Error(ErrorKind::kNotFound, "{}", FailureOf(refusal, "").what());
+  }
+  if (MayMeanExpiredKeys(refusal)) {
+    keys.NoteRefused(credentials);
+    if (keys.KeysFor(ReadS3Settings(), now) != credentials) {
+      throw Error(passing);
+    }
+  }
+  throw FailureOf(refusal, settings.signs() ? ""
+                                            : " (no AWS credentials are set; a role or SSO needs "
+                                              "a credential_process)");
+}
+
 // Throws once that has lasted too long.
 void EndureThrottling(const S3Location& location, const Error& error, Duration lasted) {
   if (lasted > kThrottlingMax) {
@@ -252,7 +280,6 @@ Task<HttpDownload> S3Connection::Open(const S3Request& request) {
     HttpDownload download = co_await Ask(request, settings, credentials, region);
     TheShared().ever_answered = answered_ = true;
     const int status = download.head().status;
-    const bool keys_in_doubt = status == 400 || status == 401 || status == 403;
     if (status < 300 || status == 404) TheShared().rotation.NoteAccepted(credentials);
     if (status < 300) co_return download;
 
@@ -262,26 +289,7 @@ Task<HttpDownload> S3Connection::Open(const S3Request& request) {
       if (redirects < kRedirectsMax) continue;
       throw Error(ErrorKind::kUnavailable, "the bucket is in the region {}", told);
     }
-    const Error passing(ErrorKind::kUnavailable, "{}", FailureOf(refusal, "").what());
-    if (IsThrottling(refusal)) throw Throttled(passing);
-    if (keys_in_doubt && settings.credential_process.empty() &&
-        TheShared().rotation.MayBeUnderWay(credentials, host_->UnixSeconds())) {
-      throw Error(passing);
-    }
-    // S3 completes no upload that has once met another writer, so it is as good as gone.
-    if (request.method == "POST" && request.query.contains("uploadId") &&
-        CodeOf(refusal) == "ConditionalRequestConflict") {
-      throw Error(ErrorKind::kNotFound, "{}", FailureOf(refusal, "").what());
-    }
-    if (MayMeanExpiredKeys(refusal)) {
-      keys.NoteRefused(credentials);
-      if (keys.KeysFor(ReadS3Settings(), host_->UnixSeconds()) != credentials) {
-        throw Error(passing);
-      }
-    }
-    throw FailureOf(refusal, settings.signs() ? ""
-                                              : " (no AWS credentials are set; a role or SSO needs "
-                                                "a credential_process)");
+    ThrowRefusal(request, refusal, settings, credentials, host_->UnixSeconds());
   }
 }
 

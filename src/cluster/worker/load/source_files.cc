@@ -26,7 +26,7 @@ bool IsAsListed(const pb::InputFile& now, const pb::InputFile& listed) {
 std::optional<std::string> AtFormerPlace(const pb::SignedRoots& roots, const pb::InputFile& file) {
   if (file.given_path().empty()) return std::nullopt;
   try {
-    const std::string path = Confined(roots, file.path());
+    std::string path = Confined(roots, file.path());
     const std::optional<pb::InputFile> now = StorageFor(path).Stat(path);
     if (now && IsAsListed(*now, file)) return path;
   } catch (const Error& error) {

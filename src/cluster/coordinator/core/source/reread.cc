@@ -66,6 +66,19 @@ Task<bool> Reread(CoordinatorContext& coordinator, Holding holding, const Packed
 
 bool IsLost(const Copies& copies) { return !copies.readable() && copies.away.empty(); }
 
+Task<std::vector<uint32_t>> LostBlocksOf(Host& host, const PackedDataset& document,
+                                         const Survey& survey) {
+  std::vector<uint32_t> lost;
+  co_await OffloadInSteps(host, document.size(), [&](size_t begin, size_t end) {
+    pb::Block block;
+    for (auto index = static_cast<uint32_t>(begin); index < end; ++index) {
+      document.Read(index, block);
+      if (!block.has_in_place() && IsLost(survey.Of(block.blob()))) lost.push_back(index);
+    }
+  });
+  co_return lost;
+}
+
 Task<> FetchKeys(CoordinatorContext& coordinator, const pb::Blob& keys, HolderChanges& changes) {
   const Fleet& fleet = coordinator.fleet;
   const auto bid = [&](const Member& one) {
@@ -140,14 +153,7 @@ Task<bool> RereadLostBlocks(CoordinatorContext& coordinator, Holding holding,
   std::optional<Error> keys_lacking;  // Blocks are of use without them.
   for (const Pointer& pointer : inventory.pointers) {
     const auto document = co_await OrUnavailable(coordinator.documents.Dataset(pointer.document));
-    std::vector<uint32_t> lost;
-    co_await OffloadInSteps(coordinator.host, document->size(), [&](size_t begin, size_t end) {
-      pb::Block block;
-      for (auto index = static_cast<uint32_t>(begin); index < end; ++index) {
-        document->Read(index, block);
-        if (!block.has_in_place() && IsLost(survey.Of(block.blob()))) lost.push_back(index);
-      }
-    });
+    std::vector<uint32_t> lost = co_await LostBlocksOf(coordinator.host, *document, survey);
     HolderChanges fetched;
     for (const pb::Blob& keys : document->rest().keys()) {
       if (!IsLost(survey.Of(keys))) continue;
