@@ -36,6 +36,26 @@ Task<Recipe> OutlineOf(CoordinatorContext& coordinator, const pb::JobRecord& job
   co_return recipe;
 }
 
+// Returns the highest of the ways in which their header rows were read.
+pb::InputFile::HeaderRows AddFiles(const pb::Dataset& dataset, Recipe& recipe) {
+  pb::InputFile::HeaderRows header_rows = pb::InputFile::UNSTATED;
+  std::vector<std::string>& paths = recipe.files.emplace_back();
+  pb::InputFile::HeaderRows of_part = pb::InputFile::UNSTATED;
+  for (std::filesystem::path folder; const pb::DatasetFile& file : dataset.files()) {
+    if (!file.working_folder().empty()) folder = file.working_folder();
+    const std::string& path = file.source().path().empty() ? file.path() : file.source().path();
+    paths.insert(paths.end(), file.empty_before().begin(), file.empty_before().end());
+    paths.push_back(path == "-" || IsS3Url(path) ? path : (folder / path).string());
+    if (!file.working_folder().empty() || file.header_rows() != pb::InputFile::UNSTATED) {
+      of_part = file.header_rows();
+    }
+    if (of_part == pb::InputFile::SKIPPED) recipe.skip_headers.insert(paths.back());
+    header_rows = std::max(header_rows, of_part);
+    paths.insert(paths.end(), file.empty_after().begin(), file.empty_after().end());
+  }
+  return header_rows;
+}
+
 }  // namespace
 
 Task<uint64_t> FingerprintOf(CoordinatorContext& coordinator, const StoredDataset& dataset) {
@@ -66,21 +86,10 @@ Task<Recipe> RecipeOf(CoordinatorContext& coordinator, const pb::JobRecord& job)
         drops_remainder |= part.contents().format().drop_remainder();
       }
     }
-    std::vector<std::string>& paths = recipe.files.emplace_back();
-    pb::InputFile::HeaderRows of_part = pb::InputFile::UNSTATED;
-    for (std::filesystem::path folder; const pb::DatasetFile& file : document->rest().files()) {
-      if (!file.working_folder().empty()) folder = file.working_folder();
-      const std::string& path = file.source().path().empty() ? file.path() : file.source().path();
-      paths.insert(paths.end(), file.empty_before().begin(), file.empty_before().end());
-      paths.push_back(path == "-" || IsS3Url(path) ? path : (folder / path).string());
-      if (!file.working_folder().empty() || file.header_rows() != pb::InputFile::UNSTATED) {
-        of_part = file.header_rows();
-      }
-      if (of_part == pb::InputFile::SKIPPED) recipe.skip_headers.insert(paths.back());
-      header_rows = std::max(header_rows, of_part);
-      paths.insert(paths.end(), file.empty_after().begin(), file.empty_after().end());
+    for (const pb::DatasetFile& file : document->rest().files()) {
       drops_remainder |= file.read_as().drop_remainder();
     }
+    header_rows = std::max(header_rows, AddFiles(document->rest(), recipe));
   }
   if (header_rows != pb::InputFile::KEPT) recipe.skip_headers.clear();
   format.set_drop_remainder(drops_remainder);
