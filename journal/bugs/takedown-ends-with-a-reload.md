@@ -19,8 +19,8 @@ a source has exclusions, a new source is refused unless the resting one is named
 **What was not done.** The first plan was to store names in folders too. But `shuffle`, `get` and `export` promise the same
 bytes in every file, and one knows paths where the others know datasets. A folder's own sources need no names, since they
 must all be given again and are audited. Refusing every new source beside a resting one with exclusions would have needed no
-names at all, but would have refused sound runs. Names are no part of a job's identity, so if two histories lead to the same
-job, it keeps the names of the first.
+names at all, but would have refused sound runs. The former names of a renamed source are part of a job's identity. Those of
+a resting source are not, so that the same request still finds a job of 0.4.0.
 
 **Second fix,** after another independent tester (a model) tried the first. A changed file at another path still passed as
 new. An input now also stands for a dataset by its name, or by the name of a file that is missing from this machine. A

@@ -1,7 +1,6 @@
 """An exclusion is applied or its request is refused, and a changed run repeats nothing."""
 
 import collections
-import contextlib
 import gzip
 import json
 import random
@@ -9,7 +8,6 @@ import random
 import mix_reference
 import numpy as np
 import pytest
-from open_bugs import open_bug, the_bug
 from run_lab import SEED, Lab, files_in, lines
 
 import eshuf
@@ -55,15 +53,14 @@ def test_a_source_that_was_loaded_again_is_refused(lab, between):
     assert WEB[3] not in lab.make(["web"], *flags[1:])[1]
 
 
-@open_bug("a job that two histories lead to keeps only the names of the first")
 def test_a_former_name_is_known_after_a_job_that_was_there_already(lab):
     lab.add(web=WEB, copy=WEB)
     lab.client.submit("copy", seed=1, epoch=1, exclude=["copy:3"])
     first = lab.client.submit("web", seed=1, exclude=["web:3"])
     second = lab.client.submit("copy", seed=1, epoch=1, after=first)
     reload(lab, web=[*WEB, b"one more\n"])
-    with the_bug(), contextlib.suppress(eshuf.RefusedError):
-        assert WEB[3] not in list(lab.client.submit("web", seed=1, epoch=2, after=second).wait())
+    with pytest.raises(eshuf.RefusedError, match="has other records"):
+        lab.client.submit("web", seed=1, epoch=2, after=second)
 
 
 def test_a_changed_file_is_refused_at_another_path(lab):

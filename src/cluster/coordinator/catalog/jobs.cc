@@ -48,8 +48,14 @@ std::string StartsText(const Record& job) {
     if (source.has_start()) text += fmt::format("/from,{}", source.start());
     if (!source.stops().empty()) text += SourceJson(source);
   }
+  std::set<uint64_t> resting;
   for (const pb::Mixture::Source& source : job.mix().resting()) {
     text += fmt::format("/rests,{}{}", source.fingerprint(), SourceJson(source));
+    resting.insert(source.fingerprint());
+  }
+  // A run that has renamed a source needs a job that knows so. Those of 0.4.0 name no resting one.
+  for (const pb::Mixture::EarlierName& earlier : job.mix().earlier_names()) {
+    if (!resting.contains(earlier.fingerprint())) text += "/was," + earlier.name();
   }
   return text;
 }
