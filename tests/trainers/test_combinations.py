@@ -21,7 +21,7 @@ def test_a_sample_of_combinations_on_one_rank(folders, tmp_path, combination):
 @pytest.mark.parametrize("combination", every(), ids=name)
 def test_every_combination_on_one_rank(folders, tmp_path, combination):
     train([combination], folders, tmp_path)
-    resume([combination], folders, tmp_path)
+    resume([combination], folders, tmp_path, None if combination.workers == "none" else 3)
 
 
 def resume_and_train_as_a_rank(_, to, paths, seed):
