@@ -120,7 +120,7 @@ class Epoch(ABC):
 
     @property
     def match(self) -> Match | None:
-        """What the patterns stood for, as `Client.epochs` takes it. None if there were none."""
+        """The datasets, as `Client.epochs` takes them. None if a resumed run needs none."""
         return self._origin.match if self._origin else None
 
     def take_match_of(self, place: Place) -> None:
