@@ -1,6 +1,7 @@
 """A cluster in which a worker is heard, but cannot be reached."""
 
 import time
+from types import SimpleNamespace
 
 from firewalled import cluster_on_its_own_network  # noqa: F401
 
@@ -37,3 +38,20 @@ def test_a_commit_waits_however_long_a_worker_gets_no_large_packets(cluster):
     cluster.drop_nothing()
     cluster.run("wait", job)
     assert sorted(cluster.run("cat", job).split()) == sorted(records)
+
+
+def health_names_until_mended(cluster, problem):
+    wait_until(lambda: problem in cluster.attempt("health").stdout, "health names the fault")
+    cluster.drop_nothing()
+    wait_until(lambda: cluster.attempt("health").returncode == 0, "health passes again")
+
+
+def test_health_names_a_worker_that_gets_no_large_packets(cluster):
+    cluster.drop_connections_to(cluster.workers[2], only="meta length > 1400")
+    health_names_until_mended(cluster, b"worker-2 (large packets are lost)")
+
+
+def test_health_names_a_worker_whose_download_port_is_blocked(cluster):
+    (url,) = (one["url"] for one in cluster.json("workers")["workers"] if one["name"] == "worker-2")
+    cluster.drop_connections_to(SimpleNamespace(address=url.removeprefix("http://")))
+    health_names_until_mended(cluster, b"worker-2 (its download port takes no connections)")

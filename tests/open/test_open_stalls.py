@@ -1,34 +1,11 @@
-"""Open bugs in which a fault stalls more than it should, or goes unreported."""
+"""Open bugs in which a fault stalls more than it should."""
 
 import os
-from types import SimpleNamespace
 
-from firewalled import cluster_on_its_own_network  # noqa: F401
 from hanging_mount import RECORDS
 from open_bugs import open_bug, the_bug, within
 
 from harness import wait_until, write_records
-
-
-@open_bug("heartbeats and the calls to a doubted worker fit into small packets")
-def test_health_names_a_worker_that_gets_no_large_packets(cluster):
-    def commit_is_refused():
-        return "could store" in cluster.json("status", job).get("waiting_for", "")
-
-    cluster.run("dataset", "add", "data", "-", input=b"\n".join(b"%d" % n for n in range(5000)))
-    cluster.drop_connections_to(cluster.workers[2], only="meta length > 1400")
-    job = cluster.json("submit", "data", "--seed=1", "--shards=1000")["job"]
-    wait_until(commit_is_refused, "the job waits for the worker")
-    with the_bug():
-        assert within(20, lambda: b"worker-2" in cluster.attempt("health").stdout)
-
-
-@open_bug("no coordinator calls the port on which a worker serves downloads")
-def test_health_names_a_worker_whose_download_port_is_blocked(cluster):
-    host, port = cluster.workers[2].address.split(":")
-    cluster.drop_connections_to(SimpleNamespace(address=f"{host}:{int(port) + 1}"))
-    with the_bug():
-        assert within(20, lambda: b"worker-2" in cluster.attempt("health").stdout)
 
 
 @open_bug("a write that hangs keeps its worker's turn for exports for two minutes")

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/protocol/echo.pb.h"
 #include "cluster/protocol/ids.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/worker/context.h"
@@ -153,6 +154,11 @@ pb::Heartbeat Describe(const WorkerContext& worker, const WorkerOptions& options
   return heartbeat;
 }
 
+struct EchoService {
+  // NOLINTNEXTLINE(readability-convert-member-functions-to-static): handlers are methods.
+  Task<pb::Echo> Answer(const pb::Echo& echo) { co_return echo; }
+};
+
 }  // namespace
 
 Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_listener,
@@ -171,6 +177,8 @@ Task<> RunWorker(Host& host, Disk& disk, Listener& rpc_listener, Listener& http_
   CoordinatorLink coordinators(rpc, options.coordinators);
   RpcServer server(host, options.secret, id, [&] { return coordinators.UnixSeconds(); });
   server.set_packer(rpc.packer());
+  EchoService echo;
+  server.Handle(echo, &EchoService::Answer);
   WorkerCounters counters{.disk_space = disk.Space()};
   WorkerContext worker{.host = host,
                        .disk = disk,

@@ -11,6 +11,7 @@
 
 #include "cluster/coordinator/api/services.h"
 #include "cluster/coordinator/catalog/quota.h"
+#include "cluster/coordinator/fleet/paths.h"
 #include "cluster/coordinator/heal/report.h"
 #include "cluster/protocol/control.pb.h"
 #include "cluster/protocol/timing.h"
@@ -50,6 +51,7 @@ class Look {
     TaskGroup steps(coordinator_->host);
     steps.Spawn(Metadata());
     steps.Spawn(Coordinators());
+    steps.Spawn(Paths());
     co_await steps.Join();
     Workers();
     Racks();
@@ -128,6 +130,11 @@ class Look {
     if (!probed.rack().empty()) hosts_by_rack_[probed.rack()].insert(address);
     NoteCertificate(probed.name(), probed);
     ++versions_[probed.version()];
+  }
+
+  Task<> Paths() {
+    ProblemWith("workers behind a fault of the network or a firewall",
+                co_await FindBrokenPaths(coordinator_->fleet));
   }
 
   void NoteCertificate(const std::string& name, const auto& report) {

@@ -1,0 +1,16 @@
+// Finds the faults of the network that let heartbeats and small calls pass.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/fleet/fleet.h"
+#include "runtime/base/task.h"
+
+namespace eshuf {
+
+// Tries large packets and the download port of each live worker that is not being drained. Returns
+// the first that fail, as "NAME (FAULT)". One counts only if it answers small calls meanwhile.
+Task<std::vector<std::string>> FindBrokenPaths(Fleet fleet);
+
+}  // namespace eshuf
