@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/protocol/finished_owners.pb.h"
+#include "cluster/protocol/revocations.pb.h"
 #include "cluster/protocol/run_sources.h"
 #include "cluster/protocol/timing.h"
 #include "cluster/protocol/waves.h"
@@ -32,6 +34,21 @@ pb::Segment SegmentOf(const pb::ExchangeJob& job, CellRange range) {
   return segment;
 }
 
+// Acknowledges what has ended, and keeps nothing, since no stand-in ever serves a restore.
+struct Witness {
+  template <typename Request, typename Reply = Request>
+  Task<Reply> Acknowledge(const Request& /*request*/) {
+    co_return Reply();
+  }
+
+  Task<pb::RevokedTokens> Add(const pb::RevokedTokens& told) {
+    answer.set_last(told.last());
+    co_return answer;
+  }
+
+  pb::RevokedTokens answer;
+};
+
 }  // namespace
 
 StandIn::StandIn(Host& host, StandInCommons& commons, std::string address, std::string coordinator)
@@ -46,12 +63,18 @@ StandIn::StandIn(Host& host, StandInCommons& commons, std::string address, std::
 Task<> StandIn::Serve(std::string address, std::string coordinator) {
   RpcClient rpc(*host_, MakeClusterPass(kSecret));
   CoordinatorLink link(rpc, {std::move(coordinator)});
+  Witness witness;
   RpcServer server(*host_, std::string(kSecret), id_, [&] { return link.UnixSeconds(); });
   server.Handle(*this, &StandIn::Follow);
   server.Handle(*this, &StandIn::Cancel);
   server.Handle(*this, &StandIn::Keep);
   server.Handle(*this, &StandIn::Cut);
   blobs_.ServeOn(server);
+  server.Handle(witness, &Witness::Add);
+  server.Handle(witness, &Witness::Acknowledge<pb::RevokedSums>);
+  server.Handle(witness, &Witness::Acknowledge<pb::KeptWitnesses>);
+  server.Handle(witness, &Witness::Acknowledge<pb::WhichAreFinished>);
+  server.Handle(witness, &Witness::Acknowledge<pb::FinishedOwners, pb::Empty>);
 
   pb::Heartbeat heartbeat;
   heartbeat.mutable_peer()->set_id(id_);
