@@ -14,6 +14,9 @@
 
 namespace eshuf {
 
+// The fraction of its work that an order task reports once it has pulled all slots.
+inline constexpr double kFractionPulled = 0.9;
+
 // Stripes of slots go to the waves in a circle. A worker's blocks are consecutive slots, so each
 // wave has about one stripe of every worker. A run lies within one stripe.
 inline uint32_t WaveOf(const pb::Waves& waves, uint32_t slot) {

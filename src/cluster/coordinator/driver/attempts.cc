@@ -69,7 +69,7 @@ void Attempts::NoteStatus(Attempt& attempt, pb::TaskStatus& status) {
 void Attempts::NoteWaves(Attempt& attempt) {
   const auto lacked = static_cast<uint32_t>(std::ranges::count(attempt.status.lacks_wave(), true));
   const bool is_stuck = !attempt.status.stuck_on().empty() &&
-                        attempt.heard - attempt.gained > kDeadAfter + fleet_.roster.slack();
+                        attempt.heard - attempt.gained > kDeadAfter + crew_->slack();
   if (std::exchange(attempt.follows_waves, lacked > 0 && !is_stuck) && !attempt.follows_waves) {
     (*crew_)[attempt.worker].owes_since[pb::TaskId::ORDER] =
         is_stuck ? attempt.gained : attempt.heard;

@@ -12,6 +12,10 @@ namespace {
 constexpr int kCallFailuresMax = 2;
 constexpr size_t kFieldHeadBytesMax = 8;
 
+// A worker keeps its memory for so much longer for a task that is forgotten, or a peer that is
+// gone.
+constexpr Duration kWorkerSlackMax = 60s;
+
 // While enough waves are ready, a worker gathers its news for so long, for each that gets tasks.
 // So the coordinator of a large cluster makes one call where it would make four.
 constexpr Duration kGatherForEachWorker = 500us;
@@ -156,7 +160,8 @@ Task<> Conversation::Ask(Channel& channel) {
   const std::string_view rest = started.empty() ? shared.view : started.append(shared.view);
   const Duration gather = std::chrono::floor<std::chrono::milliseconds>(TimeToGather());
   request_.set_gather_ms(gather / 1ms);
-  request_.set_slack_ms(setting_->fleet.roster.slack() / 1ms);
+  const Duration slack = std::min(setting_->crew->slack(), kWorkerSlackMax);
+  request_.set_slack_ms(std::max(slack, setting_->fleet.roster.slack()) / 1ms);
   asked_ = host_->Now();
   gathers_until_ = asked_ + gather;
   poke_at_ = Instant::max();

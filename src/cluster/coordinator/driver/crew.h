@@ -52,6 +52,10 @@ class Crew {
   // Whether other jobs use the workers too.
   [[nodiscard]] bool crowded() const { return began_crowded_ || fleet_.scheduler.crowded(); }
 
+  // What all of the job's waits grow by, because most workers stall or are slow.
+  [[nodiscard]] Duration slack() const { return std::max(fleet_.roster.slack(), own_slack_); }
+  void set_own_slack(Duration slack) { own_slack_ = slack; }
+
   [[nodiscard]] bool TookPart(WorkerId worker) const;
 
   // What the job knows of the worker, but for its waits, which Lateness measures.
@@ -134,6 +138,7 @@ class Crew {
   bool in_waves_;          // Order tasks then last as long as the job.
   uint64_t memory_bytes_;  // At first, of the smallest worker when the job was planned.
   JobRoom room_;
+  Duration own_slack_{};
   std::unordered_map<WorkerId, WorkerState> states_;
   std::map<WorkerId, Lateness> late_;
   std::map<WorkerId, Instant> failed_;

@@ -35,6 +35,7 @@ ExchangeDriver::ExchangeDriver(Fleet fleet, Plan& plan, SegmentGoal goal,
                                const std::vector<WorkerSurvey>& surveys)
     : fleet_(fleet),
       job_(plan.job),
+      all_stored_(plan.slots.all_stored()),
       crew_(fleet, JobId(job_.id()), plan.sizing),
       attempts_(fleet, crew_, job_, news_),
       supply_(fleet, crew_, plan.slots, job_.waves(), plan.reread),
@@ -147,7 +148,8 @@ void ExchangeDriver::Review() {
   // Order tasks must not keep other jobs out while a block is out of reach, or its run has no room.
   if ((!waves_ && supply_.longest_wait() > kRestAfterFailure) || runs_.lacks_room())
     segments_.RecallAll();
-  if (waves_) waves_->Review();
+  // One team's slow mount must not keep the turn from others.
+  if (waves_) waves_->Review(all_stored_ ? crew_.slack() : fleet_.roster.slack());
   if (attempts_.size() > 0) last_busy_ = reviewed_;
   const double fraction =
       waves_ ? segments_.fraction() : (0.15 * runs_.fraction()) + (0.85 * segments_.fraction());

@@ -33,6 +33,8 @@ class ExchangeDriver {
   // Returns once the holder of one of those segments has fallen silent.
   Task<> UntilIncomplete();
 
+  [[nodiscard]] Duration slack() const { return crew_.slack(); }
+
   // For a holder that turns out not to give its segment.
   void DropHolder(CellRange range, WorkerId holder);
 
@@ -56,6 +58,7 @@ class ExchangeDriver {
 
   Fleet fleet_;
   pb::ExchangeJob job_;
+  bool all_stored_;
   Signal news_;
   Crew crew_;
   Attempts attempts_;

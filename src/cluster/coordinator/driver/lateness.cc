@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 
 namespace eshuf {
 namespace {
@@ -44,6 +45,12 @@ constexpr double kScoreForWarning = 1;
 // It has a quarter of a lap for that, so that even a short job warns the next.
 constexpr Duration kHiccupMax = 15s;
 
+// Equal workers that share disks and cores with other work differ by about as much.
+constexpr int kSlackForEachStandstill = 2;
+
+// Stragglers are few. If more machines are found late, it is the job's patience that is wrong.
+uint32_t StragglersMax(uint32_t machines) { return std::min(machines / 2, 2 + (machines / 10)); }
+
 // Half of all waiting was in longer waits. Tasks that share a worker end in
 // bunches, so by count most waits are short.
 Duration MedianByTime(const std::deque<Duration>& recent) {
@@ -51,6 +58,20 @@ Duration MedianByTime(const std::deque<Duration>& recent) {
   std::ranges::sort(waits);
   Duration left = std::reduce(waits.begin(), waits.end()) / 2;
   return *std::ranges::find_if(waits, [&left](Duration wait) { return (left -= wait) <= 0s; });
+}
+
+Duration TimeStoring(const Attempt& attempt) {
+  return std::chrono::duration_cast<Duration>(1s * attempt.status.seconds_storing());
+}
+
+std::map<WorkerId, Duration> LongestOnEach(std::span<const Attempt* const> attempts,
+                                           const auto& measure) {
+  std::map<WorkerId, Duration> longest;
+  for (const Attempt* attempt : attempts) {
+    const Duration length = measure(*attempt);
+    if (length > 0s) longest[attempt->worker] = std::max(longest[attempt->worker], length);
+  }
+  return longest;
 }
 
 void Raise(Crew::Verdicts& late, WorkerId worker, Late with) {
@@ -67,6 +88,8 @@ Lateness::Lateness(Fleet fleet, Crew& crew, Duration first_guess, bool keeps_sco
       keeps_score_(keeps_score),
       waves_(waves),
       waves_open_(waves_open),
+      standstills_(first_guess),
+      stores_(first_guess),
       began_(fleet.host.Now()),
       judged_(began_) {}
 
@@ -112,13 +135,18 @@ Crew::Verdicts Lateness::Judge(std::span<const Attempt* const> under_way, bool r
   MeasurePulls(under_way);
   MeasureTasks(under_way, pb::TaskId::PARTITION);
   if (!waits_for_seats || !crew_->crowded()) MeasureTasks(under_way, pb::TaskId::ORDER);
+  MeasureSlack(under_way);
   Crew::Verdicts late = Verdicts();
   SpreadOverMachines(late);
   KeepWithinBudget(late);
   Charge(late);
+  GrowIfMistaken(late);
   for (const auto [worker, with] : late) {
     arrears_.erase(worker);
-    if (with == Late::kSigns || (with == Late::kWaves && crew_->LateWith(worker) < with)) {
+    // A worker on a slow link is silent for a moment again and again, and must still be measured.
+    const bool was_away =
+        with == Late::kSigns && crew_->LateFor(worker) >= crew_->slack() - fleet_.roster.slack();
+    if (was_away || (with == Late::kWaves && crew_->LateWith(worker) < with)) {
       paces_.Forget(worker);
     }
     if (with == Late::kWaves) behind_.insert(worker);
@@ -154,7 +182,7 @@ Duration Lateness::Patience() const {
   const Duration share = (fleet_.host.Now() - began_) / std::max(fleet_.roster.Machines(), 1U);
   return std::min<Duration>(share * (1 + machines_late_.size()),
                             waves_ > 0 ? kWavePatienceMax : kPatienceMax) +
-         fleet_.roster.slack();
+         crew_->slack();
 }
 
 // In waves, the workers that stand in for another have more to do than the rest until the end.
@@ -170,7 +198,7 @@ Duration Lateness::Usual(const std::deque<Duration>& waits, std::vector<Duration
   if (so_far.size() <= third) return earlier;
   std::ranges::nth_element(so_far, so_far.begin() + static_cast<ptrdiff_t>(third), std::greater());
   return std::clamp(spread * so_far[third], earlier,
-                    std::max(earlier, kSlowdownMax * (first_guess_ + fleet_.roster.slack())));
+                    std::max(earlier, kSlowdownMax * (first_guess_ + crew_->slack())));
 }
 
 // By the time since its last result, which does not depend on how many tasks it runs at once.
@@ -248,6 +276,16 @@ void Lateness::MeasurePaces(std::span<const Attempt* const> under_way) {
       paces_.Forget(attempt->worker);
     }
   }
+  // The first task to run out of room is no slower than the others, if its part takes no longer.
+  const Duration usual_store = stores_.Follow(LongestOnEach(under_way, TimeStoring),
+                                              fleet_.host.Now(), crew_->Eligible().size());
+  for (const Attempt* attempt : under_way) {
+    const Duration storing = TimeStoring(*attempt);
+    if (attempt->status.held_up() && storing > kWavePatienceMax &&
+        storing < LateAfter(usual_store)) {
+      paces_.Forget(attempt->worker);
+    }
+  }
   // One that is taken back would otherwise be late again for the time that it has already lost.
   std::erase_if(behind_, [this](WorkerId worker) {
     const bool is_back = crew_->LateWith(worker) < Late::kWaves;
@@ -262,7 +300,46 @@ void Lateness::MeasurePaces(std::span<const Attempt* const> under_way) {
   const PaceNorm norm{
       .lap = lap, .spread = crew_->crowded() ? 1 : Spread(), .waves_open = waves_open_};
   wave_time_ = lap * norm.spread / waves_;
+  if (!paces_.AreKnown()) return;
   for (const auto& [worker, pace] : paces_.SlowerThan(norm)) Observation(worker).pace = pace;
+}
+
+// For how long it has shown no progress, unless it may be waiting for other workers.
+Duration Lateness::StandstillOf(const Attempt& attempt) const {
+  const Instant now = fleet_.host.Now();
+  const Member& member = *fleet_.roster.Find(attempt.worker);
+  if (!member.live) return 0s;  // Silences are the roster's to measure.
+  const Instant owed =
+      std::max((*crew_)[attempt.worker].owes_since.at(attempt.kind), member.steady_since);
+  if (attempt.kind == pb::TaskId::PARTITION)
+    return now - std::max(owed, attempt.started.value_or(now));
+  // In waves, the first tasks get their memory once the job before has stored its last parts.
+  if (!attempt.started) return waves_ > 0 && !attempt.extra ? now - owed : 0s;
+  if (attempt.status.fraction() >= kFractionPulled) return now - std::max(owed, attempt.gained);
+  return attempt.status.held_up() ? std::min(TimeStoring(attempt), now - attempt.gained) : 0s;
+}
+
+void Lateness::MeasureSlack(std::span<const Attempt* const> under_way) {
+  const Duration usual =
+      standstills_.Follow(LongestOnEach(under_way, std::bind_front(&Lateness::StandstillOf, this)),
+                          fleet_.host.Now(), crew_->Eligible().size());
+  const Instant now = fleet_.host.Now();
+  const auto gets_on = [&](const Attempt* one) { return now - one->gained < kLateMargin + usual; };
+  if (std::ranges::any_of(under_way, gets_on)) worked_ += std::min(now - judged_, kStatusWait);
+  crew_->set_own_slack(std::max(grown_, kSlackForEachStandstill * (usual - kWavePatienceMax)));
+}
+
+// Verdicts then come ever more rarely, so the work that they undo cannot keep the job from ending.
+void Lateness::GrowIfMistaken(const Crew::Verdicts& late) {
+  for (const auto [worker, with] : late) {
+    const Member& member = *fleet_.roster.Find(worker);
+    if (with == Late::kSigns || with <= crew_->LateWith(worker) || !crew_->TookPart(worker))
+      continue;
+    machines_blamed_.insert(member.machine());
+    if (machines_blamed_.size() > StragglersMax(fleet_.roster.Machines())) {
+      grown_ = worked_ / 2;
+    }
+  }
 }
 
 // Once a third of a machine's workers in the job are late, the rest would follow one by one, and

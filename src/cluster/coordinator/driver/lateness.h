@@ -13,6 +13,7 @@
 
 #include "cluster/coordinator/driver/attempts.h"
 #include "cluster/coordinator/driver/crew.h"
+#include "cluster/coordinator/driver/standstills.h"
 #include "cluster/coordinator/driver/wave_paces.h"
 #include "cluster/protocol/ids.h"
 
@@ -42,6 +43,9 @@ class Lateness {
   void MeasureTasks(std::span<const Attempt* const> under_way, TaskKind kind);
   void MeasurePulls(std::span<const Attempt* const> under_way);
   void MeasurePaces(std::span<const Attempt* const> under_way);
+  [[nodiscard]] Duration StandstillOf(const Attempt& attempt) const;
+  void MeasureSlack(std::span<const Attempt* const> under_way);
+  void GrowIfMistaken(const Crew::Verdicts& late);
   Crew::Verdicts Verdicts();
   void SpreadOverMachines(Crew::Verdicts& late) const;
   void KeepWithinBudget(Crew::Verdicts& late);
@@ -56,8 +60,13 @@ class Lateness {
   uint32_t waves_open_;
   bool has_stand_ins_ = false;
   WavePaces paces_;
-  std::set<WorkerId> behind_;             // With the waves.
-  Duration wave_time_{};                  // As it would be if nobody held the waves up.
+  Standstills standstills_;
+  Standstills stores_;                     // Of parts, also if the pulls go on meanwhile.
+  std::set<std::string> machines_blamed_;  // Although they were heard.
+  Duration worked_{};          // The time in which the job got on, and so what it has to lose.
+  Duration grown_{};           // Slack, after verdicts that cannot all be right.
+  std::set<WorkerId> behind_;  // With the waves.
+  Duration wave_time_{};       // As it would be if nobody held the waves up.
   std::map<WorkerId, Duration> arrears_;  // With their runs, in waves. Less than none is a lead.
   Instant began_;
   Instant judged_;

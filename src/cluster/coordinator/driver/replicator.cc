@@ -18,7 +18,8 @@ std::string LackOfRoomForCommit(uint32_t copies) {
       copies);
 }
 
-Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, HolderFailed failed) {
+Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, Duration patience,
+                           HolderFailed failed) {
   if (goal.wanted == 1) co_return true;
   const Instant began = fleet_.host.Now();
   const std::set<pb::Segment*> lacking = co_await Reach(segments, goal.needed);
@@ -26,8 +27,10 @@ Task<bool> Replicator::Run(std::span<pb::Segment> segments, CopyGoal goal, Holde
   const auto has_stalled = [&](const Member& holder) {
     return holder.stalls || (holder.steady_since >= began && fleet_.roster.slack() > 0s);
   };
+  if (lacking.size() != std::exchange(lacked_, lacking.size())) moved_ = fleet_.host.Now();
   for (const pb::Segment* segment : lacking) {
-    if (!HasPlaceFor(segment->blob(), goal.needed)) continue;
+    if (!HasPlaceFor(segment->blob(), goal.needed) || fleet_.host.Now() - moved_ < patience)
+      continue;
     for (const WorkerId holder : HoldersOf(segment->blob())) {
       if (!has_stalled(*fleet_.roster.Find(holder))) failed(*segment, holder);
     }

@@ -26,8 +26,10 @@ class Replicator {
 
   // Adds holders to the segments, those of earlier calls too. False if some segment still has too
   // few. Then `failed` has been told of the holders that are to blame, and the exchange must go on.
+  // None is to blame until the calls have got no further for `patience`.
   // Throws kExhausted if the copies do not fit on the disks.
-  Task<bool> Run(std::span<pb::Segment> segments, CopyGoal goal, HolderFailed failed);
+  Task<bool> Run(std::span<pb::Segment> segments, CopyGoal goal, Duration patience,
+                 HolderFailed failed);
 
  private:
   // Returns the segments that still have fewer.
@@ -44,6 +46,8 @@ class Replicator {
   Instant began_ = fleet_.host.Now();
   Copier copier_{fleet_};
   std::optional<Instant> full_since_;
+  size_t lacked_ = 0;                       // Segments, after the last round.
+  Instant moved_;                           // When that number last changed.
   std::map<std::string, pb::Blob> copied_;  // By name.
 };
 

@@ -181,7 +181,7 @@ std::set<AttemptId> SegmentPlanner::Overtaken() const {
 
 // Once those lack none, it is the turn of all others.
 std::vector<uint8_t> SegmentPlanner::WavesNeeded() const {
-  const auto is_new = [now = fleet_.host.Now() - fleet_.roster.slack()](const Attempt& attempt) {
+  const auto is_new = [now = fleet_.host.Now() - crew_->slack()](const Attempt& attempt) {
     return now - attempt.begun < (attempt.extra ? kLateMargin : kStartPatience);
   };
   const std::set<AttemptId> overtaken = Overtaken();

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/driver/shuffle.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <utility>
 
@@ -18,13 +19,21 @@ namespace eshuf {
 namespace {
 
 constexpr Duration kCutPatienceMax = 60s;
+constexpr int kSlacksForCopies = 30;
+constexpr std::array<Duration, 3> kSurveyPatiences{2s, 10s, 60s};
 
-Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, WorkerSurvey& survey) {
-  Result<pb::JobSurvey> found = co_await Try(
-      fleet.rpc.Ask<pb::JobSurvey>(survey.worker->peer(), request, 2s + fleet.roster.slack()));
-  if (found.ok()) survey.found = std::move(found.value());
+Task<> SurveyOne(Fleet fleet, const pb::SurveyJob& request, Duration patience, WorkerSurvey& survey,
+                 std::vector<WorkerSurvey*>& unanswered) {
+  Result<pb::JobSurvey> found = co_await Try(fleet.rpc.Ask<pb::JobSurvey>(
+      survey.worker->peer(), request, patience + fleet.roster.slack()));
+  if (found.ok()) {
+    survey.found = std::move(found.value());
+  } else if (survey.worker->live || survey.worker->stalls) {
+    unanswered.push_back(&survey);
+  }
 }
 
+// What a worker does not show is made again. So if most are slow to answer, all get more time.
 Task<std::vector<WorkerSurvey>> SurveyWorkers(Fleet fleet, const ShuffleSpec& spec) {
   co_await fleet.roster.Settled();
   std::vector<WorkerSurvey> surveys;
@@ -34,8 +43,16 @@ Task<std::vector<WorkerSurvey>> SurveyWorkers(Fleet fleet, const ShuffleSpec& sp
   pb::SurveyJob request;
   request.set_job(spec.job);
   request.set_cells(spec.cells);
-  co_await ForEach(fleet.host, surveys.size(), surveys.size(),
-                   [&](size_t index) { return SurveyOne(fleet, request, surveys[index]); });
+  std::vector<WorkerSurvey*> unanswered;
+  unanswered.reserve(surveys.size());
+  for (WorkerSurvey& survey : surveys) unanswered.push_back(&survey);
+  for (const Duration patience : kSurveyPatiences) {
+    const std::vector<WorkerSurvey*> asked = std::exchange(unanswered, {});
+    co_await ForEach(fleet.host, asked.size(), asked.size(), [&](size_t index) {
+      return SurveyOne(fleet, request, patience, *asked[index], unanswered);
+    });
+    if (patience == kSurveyPatiences.front() && 2 * unanswered.size() <= surveys.size()) break;
+  }
   co_return surveys;
 }
 
@@ -84,7 +101,9 @@ class Shuffler {
   Task<bool> PrepareCommit() {
     CopyGoal goal;
     if (spec_->copy_goal) goal = co_await spec_->copy_goal(segments_.size());
-    if (!co_await replicator_.Run(segments_, goal, dropper())) co_return false;
+    // Among slow workers, a copy that fails says little of its source.
+    const Duration patience = std::min(exchange_time_, kSlacksForCopies * driver_.slack());
+    if (!co_await replicator_.Run(segments_, goal, patience, dropper())) co_return false;
     shards_.reset();
     co_await Race(fleet_.host, Cut(), driver_.UntilIncomplete());
     co_return shards_.has_value();
@@ -125,7 +144,7 @@ class Shuffler {
     };
     // To make a holder's segments again takes another reading of the input, so that is worth
     // waiting.
-    const Duration least = cut_patience_ + fleet_.roster.slack();
+    const Duration least = cut_patience_ + driver_.slack();
     const CutPatience patience{.if_well = (2 * least) + std::min(exchange_time_, kCutPatienceMax),
                                .if_unwell = least};
     shards_ = co_await CutShards(fleet_, segments_, count, patience, failed);

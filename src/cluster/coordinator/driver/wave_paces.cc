@@ -53,6 +53,9 @@ void WavePaces::Follow(std::span<const Attempt* const> under_way, Instant now, D
   to_forget_.clear();
   const double passed = Seconds(now - std::exchange(followed_, now));
   for (const Attempt* attempt : under_way) {
+    const auto had =
+        static_cast<uint32_t>(attempt->status.lacks_wave_size()) - attempt->waves_lacked;
+    waves_had_ = std::max(waves_had_, had);
     if (attempt->waves_lacked == 0) continue;
     const pb::TaskStatus& status = attempt->status;
     // A task that says nothing is not known to be idle.

@@ -22,6 +22,9 @@ class WavePaces {
   // Call regularly. What is older than `memory` fades.
   void Follow(std::span<const Attempt* const> under_way, Instant now, Duration memory);
 
+  // Whether some task has had two waves. The first pulls end in bunches, and say little.
+  [[nodiscard]] bool AreKnown() const { return waves_had_ >= 2; }
+
   // How long the median worker would be busy with all waves. Those that have ended count too.
   [[nodiscard]] Duration UsualLap() const;
 
@@ -62,6 +65,7 @@ class WavePaces {
   std::map<WorkerId, double> lap_seconds_;  // Of its slowest task.
   std::set<WorkerId> to_forget_;
   Instant followed_;
+  uint32_t waves_had_ = 0;  // By one task, at most.
 };
 
 }  // namespace eshuf

@@ -25,7 +25,7 @@ WaveTurner::WaveTurner(Fleet fleet, const pb::ExchangeJob& job, Attempts& attemp
     line.Join(place_);
   }
   fleet.host.Log("job_in_waves", "job {:016x}: {}", job.id(), job.waves().count());
-  Review();
+  Review(0s);
 }
 
 Duration WaveTurner::Turn() {
@@ -42,7 +42,7 @@ Duration WaveTurner::Turn() {
   return Duration::max();
 }
 
-void WaveTurner::Review() {
+void WaveTurner::Review(Duration slack) {
   const Instant now = fleet_.host.Now();
   WaveLine& line = fleet_.scheduler.wave_line();
   news_followed_.reset();  // Other tasks may be worth waiting for now.
@@ -54,7 +54,7 @@ void WaveTurner::Review() {
   place_.bytes_left =
       static_cast<uint64_t>(static_cast<double>(job_->bytes()) * (1 - segments_->fraction()));
   // It has all its work to lose, so it first waits for as long as that took.
-  const Duration patience = kTaskIdleMax + fleet_.roster.slack() + (moved_ - *since_);
+  const Duration patience = kTaskIdleMax + slack + (moved_ - *since_);
   if (line.IsFirst(place_) && line.contended() && !runs_->complete() && now - moved_ > patience) {
     MakeWay();
   }

@@ -20,8 +20,8 @@ class WaveTurner {
   // Follows the news of what the order tasks lack. Returns how soon it is to be called again.
   Duration Turn();
 
-  // Call regularly.
-  void Review();
+  // Call regularly, with how much longer than usual its runs may take.
+  void Review(Duration slack);
 
   [[nodiscard]] bool has_turn() const { return since_.has_value(); }
 

@@ -17,6 +17,7 @@ namespace {
 
 // A round of a 2 TB disk takes about six days.
 constexpr uint64_t kBytesPerSecond = 4 * kMiB;
+constexpr int kRestForEachRead = 9;  // So it takes at most a tenth of a slow or busy disk.
 constexpr Duration kFirstRoundAfter = 5min;
 constexpr Duration kRoundPause = 6h;
 constexpr Duration kDiskTestPause = 5s;
@@ -36,10 +37,12 @@ size_t Skip(const Disk::NameSource& next, size_t count) {
 Task<> ScrubOne(WorkerContext& worker, OwnerId owner, std::string name) {
   Host& host = worker.host;
   uint64_t bytes = 0;
+  const Instant began = host.Now();
   const Result<> read =
       co_await Try(host.Offload([&] { bytes = worker.blobs.Scrub(owner, name); }));
   if (read.Is(ErrorKind::kCorrupt)) host.Log("scrub_found_damage", "{}", read.error().what());
-  co_await host.Sleep(10ms + (1ms * (bytes * 1000 / kBytesPerSecond)));
+  co_await host.Sleep(std::max<Duration>(10ms + (1ms * (bytes * 1000 / kBytesPerSecond)),
+                                         kRestForEachRead * (host.Now() - began)));
 }
 
 // Two walks of the folder take a part each, since its names may not fit in memory. The second

@@ -123,7 +123,13 @@ void Intake::BeginToStore() {
   if (storing() || failed() || arrived_.empty()) return;
   in_store_ = std::exchange(arrived_, {});
   bytes_stored_ += std::exchange(bytes_arrived_, 0);
+  store_begun_ = task_->worker.host.Now();
   stores_.Spawn(Store());
+}
+
+void Intake::Report(pb::TaskStatus& status) const {
+  status.set_seconds_storing(storing() ? Seconds(task_->worker.host.Now() - store_begun_) : 0);
+  status.set_held_up(held_up_);
 }
 
 Task<> Intake::Store() {

@@ -31,6 +31,9 @@ class Intake {
   [[nodiscard]] uint64_t PullBytesMax() const { return in_parts_ ? room_.size() / 8 : UINT64_MAX; }
   [[nodiscard]] bool failed() const { return failure_ || spill_.failed(); }
 
+  // Says how the storing of a part stands.
+  void Report(pb::TaskStatus& status) const;
+
   // Whether to ask for another piece of about `bytes`, when so many others have been asked for and
   // have not begun to arrive. If not, it makes room.
   bool Admits(uint64_t bytes, size_t others);
@@ -70,6 +73,7 @@ class Intake {
   Spill spill_;
   bool in_parts_;
   uint64_t part_bytes_max_;
+  Instant store_begun_;
   bool held_up_ = false;  // Pulls have had to wait for the part that is being stored.
 
   // What lies in that room.

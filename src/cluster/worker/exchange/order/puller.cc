@@ -5,6 +5,7 @@
 
 #include "cluster/protocol/task_memory.h"
 #include "cluster/protocol/timing.h"
+#include "cluster/protocol/waves.h"
 #include "runtime/base/counted.h"
 
 namespace eshuf {
@@ -275,7 +276,9 @@ void Puller::StartPulls() {
 void Puller::Report() {
   reported_ = host_->Now();
   pb::TaskStatus& status = task_->status;
-  status.set_fraction(0.9 * queue_->slots_received() / std::max(task_->state.job.slots(), 1U));
+  status.set_fraction(kFractionPulled *
+                      (1.0 * queue_->slots_received() / std::max(job_->slots(), 1U)));
+  intake_->Report(status);
   status.clear_stuck_on();
   status.clear_runs_missing();
   for (const Source& source : sources_) {
