@@ -93,6 +93,38 @@ TEST(Overload, AWorkerThatNeverComesBackIsStillDoneWithout) {
   EXPECT_TRUE(EventsOf(1, {.longest_stall = 1s, .one_freezes = true}).contains("runs_given_up"));
 }
 
+Task<> StallMostOfTheTime(Duration stall, Cluster& cluster, Process& worker) {
+  while (true) {
+    co_await cluster.client.Sleep(cluster.world.dice().UpTo(2s));
+    ++worker.pauses;
+    co_await cluster.client.Sleep(cluster.world.dice().Magnitude(stall * 5 / 6, stall));
+    --worker.pauses;
+  }
+}
+
+// Each step between two workers then takes up to two stalls.
+Task<> ShuffleThroughLongStalls(Duration stall, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 15'000'000, 60);
+  TaskGroup faults(cluster.client);
+  for (Server* worker : cluster.Workers()) {
+    faults.Spawn(StallMostOfTheTime(stall, cluster, worker->process));
+  }
+  co_await cluster.client.Sleep(3 * stall);
+  co_await Within(cluster.client, 200 * stall, "the job", TimeJob(api, "data", "1", false));
+}
+
+TEST(Overload, AJobCommitsThroughStallsOfUpToHalfAMinute) {
+  ClusterPlan plan = Plan();
+  plan.machines = 6;
+  plan.coordinators = 3;
+  for (const Duration stall : {8s, 15s, 30s}) {
+    SCOPED_TRACE(Seconds(stall));
+    Outcome outcome = Play(1, plan, std::bind_front(ShuffleThroughLongStalls, stall));
+    EXPECT_EQ(outcome.violation, "");
+    EXPECT_LE(outcome.counts["job_started"], 10);
+  }
+}
+
 Task<> CutOnDisksThatSeek(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 12'000'000, 30);
   for (Server* worker : cluster.Workers()) worker->disk.microseconds_per_call = 20'000;

@@ -2,6 +2,7 @@
 
 #include "cluster/coordinator/fleet/survey.h"
 #include "cluster/coordinator/heal/report.h"
+#include "runtime/io/stream_io.h"
 
 namespace eshuf {
 namespace {
@@ -9,6 +10,14 @@ namespace {
 constexpr Duration kDocumentPatience = 2s;
 constexpr Duration kLackRemembered = 1s;
 constexpr size_t kRememberedMax = 4096;
+
+constexpr Duration kCountPatience = 2s;
+
+Task<size_t> FewestCopies(Fleet fleet, const pb::Blob& document, BlobList segments, uint32_t owed) {
+  const size_t listed = (co_await ListedRedundancyOf(fleet, segments)).good;
+  if (listed < owed) co_return listed;
+  co_return (co_await RedundancyOf(fleet, document, segments)).good;
+}
 
 }  // namespace
 
@@ -32,8 +41,12 @@ Task<bool> CopyCheck::Count(const pb::JobRecord& job) {
                                    coordinator_->documents.Epoch(job.document())));
   if (!epoch.ok()) co_return false;
   const BlobList segments(epoch.value());
-  size_t copies = (co_await ListedRedundancyOf(fleet, segments)).good;
-  if (copies >= owed) copies = (co_await RedundancyOf(fleet, job.document(), segments)).good;
+  // Workers that stall are waited for longer than a client waits for a job's status.
+  const Duration patience = fleet.roster.slack() > kCountPatience ? kCountPatience : kForever;
+  auto counted = co_await Try(Within(fleet.host, patience, "the workers",
+                                     FewestCopies(fleet, job.document(), segments, owed)));
+  if (!counted.ok()) co_return false;
+  const size_t copies = counted.value();
   if (workers_ == workers) found_[key] = {copies, fleet.host.Now()};
   co_return copies >= owed;
 }

@@ -18,7 +18,7 @@ class CopyCheck {
   explicit CopyCheck(CoordinatorContext& coordinator) : coordinator_(&coordinator) {}
 
   // Whether every segment is on as many live machines as the job asked for, or on all of them.
-  // False also while the list of segments cannot be had.
+  // False also while the list of segments cannot be had, or its holders stall.
   Task<bool> HasAllCopies(const pb::JobRecord& job);
 
  private:

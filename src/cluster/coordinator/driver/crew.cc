@@ -80,7 +80,7 @@ std::tuple<Late, double> Crew::Rank(WorkerId worker) const {
 
 const std::vector<const Member*>& Crew::Eligible() {
   if (std::exchange(eligible_generation_, generation()) == generation()) return eligible_;
-  eligible_ = fleet_.roster.Usable();
+  eligible_ = WorkersAtHand(fleet_.roster);
   std::erase_if(eligible_, [this](const Member* one) { return failed_.contains(one->id()); });
   const auto is_small = [this](const Member* one) { return IsTooSmall(*one); };
   all_small_ = std::ranges::all_of(eligible_, is_small);
@@ -127,8 +127,9 @@ bool Crew::TurnToLargerThan(WorkerId worker) {
 
 bool Crew::IsEligible(WorkerId worker) {
   const Member& member = *fleet_.roster.Find(worker);
-  return !Eligible().empty() && member.takes_work() && !failed_.contains(worker) &&
-         (all_small_ || !IsTooSmall(member)) && (all_late_ || !late_.contains(worker));
+  return !Eligible().empty() && (member.takes_work() || seated_.contains(worker)) &&
+         !failed_.contains(worker) && (all_small_ || !IsTooSmall(member)) &&
+         (all_late_ || !late_.contains(worker));
 }
 
 bool Crew::HasLateNeighbour(const Member& worker) const {

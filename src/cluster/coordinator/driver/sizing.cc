@@ -147,6 +147,17 @@ bool IsSmallJob(uint64_t bytes, uint64_t workers, uint64_t work_bytes_each) {
   return bytes <= std::max(kAlwaysSmallBytes, work_bytes / kWorkBytesForEachSmallByte);
 }
 
+std::vector<const Member*> WorkersAtHand(const Roster& roster) {
+  std::vector<const Member*> workers = roster.Usable();
+  if (roster.slack() == 0s) return workers;
+  const size_t usable = workers.size();
+  for (const auto& [id, member] : roster.members()) {
+    if (member.stalls && !member.drains() && !member.replaced) workers.push_back(&member);
+  }
+  if (workers.size() <= 2 * usable) workers.resize(usable);
+  return workers;
+}
+
 std::vector<const Member*> KeepSeated(std::vector<const Member*> workers) {
   std::map<std::string_view, uint64_t> on_host;
   std::erase_if(workers, [&](const Member* worker) {
@@ -158,7 +169,7 @@ std::vector<const Member*> KeepSeated(std::vector<const Member*> workers) {
 
 Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crowded) {
   Setting job{.input_bytes = bytes, .order_bytes = OrderBytes(records, bytes), .crowded = crowded};
-  for (const Member* worker : roster.Usable()) {
+  for (const Member* worker : WorkersAtHand(roster)) {
     ++job.holders;
     const WorkerMemory memory =
         MemoryOfWorker(worker->heartbeat.memory_bytes(), worker->heartbeat.url());
@@ -168,7 +179,7 @@ Sizing SizeJob(const Roster& roster, uint64_t records, uint64_t bytes, bool crow
     job.link_users = std::max<uint64_t>(job.link_users, worker->heartbeat.link_users());
   }
   if (job.holders == 0) throw Error(ErrorKind::kUnavailable, "no worker is live");
-  const std::vector<const Member*> seated = KeepSeated(roster.Usable());
+  const std::vector<const Member*> seated = KeepSeated(WorkersAtHand(roster));
   job.workers = seated.size();
   const uint64_t on_time = std::ranges::count(seated, Late::kNothing, &Member::late);
 

@@ -30,6 +30,10 @@ struct Sizing {
 // pulls from so many sources, that a larger job would pay dearly for the same.
 bool IsSmallJob(uint64_t bytes, uint64_t workers, uint64_t work_bytes_each);
 
+// The usable workers. While more than that only stall, those too, since it is chance which are
+// heard at one moment.
+std::vector<const Member*> WorkersAtHand(const Roster& roster);
+
 // Of a host that has more workers than cores, only one for each core, and the rest just hold data.
 // More tasks at once would only wait for the cores, and each worker that has a task costs every
 // other one a connection, and a pull for each of its tasks.

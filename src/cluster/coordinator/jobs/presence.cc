@@ -84,7 +84,12 @@ Task<> Presence::Register(int64_t& lease) {
   MetaStore& meta = coordinator_->catalog.meta;
   if (lease == 0 || !co_await meta.RenewLease(lease))
     lease = co_await meta.GrantLease(kCoordinatorLease);
-  self_.set_workers(coordinator_->fleet.roster.Usable().size());
+  // Those that only stall count, or jobs would change hands whenever one wakes.
+  const auto is_heard = [](const Member& one) {
+    return (one.live || one.stalls) && !one.drains() && !one.replaced;
+  };
+  self_.set_workers(
+      std::ranges::count_if(coordinator_->fleet.roster.members() | std::views::values, is_heard));
   const auto shown = board_->coordinators().find(self());
   if (shown != board_->coordinators().end() && shown->second->workers() == self_.workers()) {
     co_return;
