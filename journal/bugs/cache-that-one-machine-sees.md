@@ -20,3 +20,9 @@ single hidden file among many folders shows only in `health`.
 
 **What was considered.** Having every machine check every file would take longer than the load, for a million small
 objects.
+
+**Second fix.** Another tester found two faults in that. Seventy files in one folder filled the sample, so that a
+subfolder was missed. And where an open took 120 ms, 64 files never fitted the 6 s that a coordinator waits, so a sound
+load failed. The sample now has one file of each of up to 512 folders, or 16 prefixes, and a worker checks as many as it
+can in 3 s. See `test_a_cache_is_refused_if_only_one_machine_sees_a_subfolder` and
+`test_a_cache_in_a_very_slow_store_is_confirmed`.

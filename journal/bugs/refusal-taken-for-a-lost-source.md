@@ -14,3 +14,7 @@ final. Anything else makes jobs and readers wait, and a job's status names the f
 **Test.** `test_a_job_waits_while_the_store_refuses` and `test_a_deleted_object_fails_a_job`.
 
 **Cost.** A job waits until it is cancelled if the workers have lost their rights for good.
+
+**Second fix.** Another tester found that one worker without keys then outweighed all who had proved an object gone, so
+the job waited for ever. Once all have been asked, the proof of half of them is now final. See
+`test_a_worker_without_keys_does_not_hide_that_an_object_is_gone`.

@@ -55,6 +55,16 @@ def test_a_cache_is_refused_if_only_one_machine_sees_its_file(cluster, tmp_path,
         assert "--cache is refused" in cluster.fail("dataset", "add", name, hidden, "--cache")
 
 
+def test_a_cache_is_refused_if_only_one_machine_sees_a_subfolder(cluster, tmp_path):
+    cluster.add_workers(3, megabytes=100)
+    for number in range(70):
+        write_records(tmp_path / "in" / f"{number}.txt", [b"%d\n" % number])
+    hidden = write_records(tmp_path / "in" / "web" / "a.txt", RECORDS)
+    hide_from_all_but_one(cluster, hidden.parent)
+    for name in "abcdefghijkl":
+        assert "web/a.txt" in cluster.fail("dataset", "add", name, tmp_path / "in", "--cache")
+
+
 def test_health_names_a_cache_that_only_one_machine_still_sees(cluster, tmp_path):
     cluster.add_workers(2, megabytes=100)
     file = write_records(tmp_path / "mount" / "a.txt", RECORDS)

@@ -7,6 +7,7 @@ import time
 import pytest
 from last_copies import empty, problems, shuffle_and_check, wait_until_healthy
 from s3_objects import lines
+from s3_server import KEYS
 
 import reference
 from harness import Team, logged, wait_until, write_records
@@ -158,3 +159,22 @@ def test_health_finds_a_deleted_object_in_a_distant_store(s3_cluster, proxy, buc
     proxy.amend = lambda request, *answer: time.sleep(0.25) or answer
     bucket.server.call("DELETE", f"/{bucket.name}/in/255.txt")
     wait_until(lambda: "255.txt: no such file" in problems(s3_cluster), "health names the object")
+
+
+def test_a_cache_in_a_very_slow_store_is_confirmed(s3_cluster, proxy, bucket):
+    for number in range(4):
+        bucket.put(f"in/{number}/a.txt", b"%d\n" % number)
+    proxy.amend = lambda request, *answer: time.sleep(2.1 * (request.command == "HEAD")) or answer
+    command = ("dataset", "add", "data", bucket.url("in/"), "--cache")
+    s3_cluster.run(*command, env=straight_to(bucket, s3_cluster))
+
+
+def test_a_worker_without_keys_does_not_hide_that_an_object_is_gone(s3_cluster, bucket):
+    put_objects(bucket, 1)
+    s3_cluster.run("dataset", "add", "data", bucket.url("in/"), "--cache")
+    bucket.server.call("DELETE", f"/{bucket.name}/in/000.txt")
+    empty(s3_cluster, s3_cluster.workers[1:])
+    for variable in KEYS:
+        del s3_cluster.environment[variable]
+    empty(s3_cluster, s3_cluster.workers[:1])
+    assert "000.txt: no such file" in s3_cluster.fail("submit", "data", "--seed=1", "--wait")

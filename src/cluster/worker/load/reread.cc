@@ -22,6 +22,7 @@ namespace {
 constexpr size_t kBatchBytes = 256 * kKiB;
 
 constexpr Duration kCheckHeldUpMax = 2s;
+constexpr Duration kAwaitedCheckMax = CheckPatience(/*is_awaited=*/true) / 2;
 
 class UnitReread {
  public:
@@ -144,17 +145,19 @@ Task<pb::Empty> SourceReads::Check(const pb::CheckFiles& request) {
   if (worker_->host.Now() - asked > CheckPatience(request.is_awaited())) {
     throw Error(ErrorKind::kUnavailable, "too many files are being checked");
   }
-  const auto check = [&] {
-    for (const pb::Extent& extent : request.unit().extents()) {
+  const Instant begun = worker_->host.Now();
+  for (const pb::Extent& extent : request.unit().extents()) {
+    if (request.is_awaited() && worker_->host.Now() - begun > kAwaitedCheckMax) break;
+    const auto check = [&] {
       const ReadMonitor monitor(std::bind_front(EndLongWait, GivenPath(extent.file())));
       ProbeSource(request.roots(), extent.file());
+    };
+    const Result<> checked = co_await Try(worker_->host.Offload(check));
+    if (checked.Is(ErrorKind::kUnavailable)) {
+      throw Error(ErrorKind::kExhausted, "{}", checked.error().what());
     }
-  };
-  const Result<> checked = co_await Try(worker_->host.Offload(check));
-  if (checked.Is(ErrorKind::kUnavailable)) {
-    throw Error(ErrorKind::kExhausted, "{}", checked.error().what());
+    checked.ThrowIfFailed();
   }
-  checked.ThrowIfFailed();
   co_return pb::Empty();
 }
 

@@ -8,6 +8,7 @@
 #include "cluster/coordinator/core/withdrawn_roots.h"
 #include "cluster/coordinator/fleet/seek_each.h"
 #include "cluster/protocol/load_timing.h"
+#include "records/s3/location.h"
 #include "runtime/base/task_group.h"
 
 namespace eshuf {
@@ -160,7 +161,10 @@ Task<> SourcePass::Read(const SourceStretch& stretch) {
       if (failure_ && (failure_->kind() == ErrorKind::kInvalid || tries.setback)) break;
     }
     const Member* const worker = Choose(request, tries.workers);
-    if (worker == nullptr) break;
+    if (worker == nullptr) {
+      tries.Weigh(IsS3Url(request.unit().extents(0).file().path()));
+      break;
+    }
     Reader& reader = readers_[worker->id()];
     ++reader.under_way;
     const Result<> read = co_await Try(Ask(*worker, request));
@@ -176,7 +180,15 @@ void SourcePass::Tries::Note(WorkerId worker, const Error& error) {
   workers.insert(worker);
   const bool refused = error.kind() == ErrorKind::kInvalid;
   long_ones += refused || error.kind() == ErrorKind::kDenied ? 0 : 1;
-  (refused || error.kind() == ErrorKind::kConflict ? refusal : setback) = error;
+  const bool is_proof = refused || error.kind() == ErrorKind::kConflict;
+  proofs += is_proof ? 1 : 0;
+  denials += error.kind() == ErrorKind::kDenied ? 1 : 0;
+  (is_proof ? refusal : setback) = error;
+}
+
+void SourcePass::Tries::Weigh(bool is_in_a_store) {
+  const bool all_answered = proofs + denials == workers.size();
+  if (2 * proofs >= workers.size() && (is_in_a_store || all_answered)) setback.reset();
 }
 
 void SourcePass::GiveUp(const SourceStretch& stretch, const Tries& tries) {

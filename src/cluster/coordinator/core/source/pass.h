@@ -56,8 +56,13 @@ class SourcePass {
   // The failed ones of a stretch.
   struct Tries {
     void Note(WorkerId worker, const Error& error);
+    // Once nobody else can be asked. A few workers that lack rights or a route to a store must not
+    // outweigh most others' proof. One that fails to read a mount may be the only one that has it.
+    void Weigh(bool is_in_a_store);
 
     std::set<WorkerId> workers;
+    size_t proofs = 0;
+    size_t denials = 0;
     size_t long_ones = 0;
     std::optional<Error> refusal;
     std::optional<Error> setback;  // Any failure that proves nothing about the source.

@@ -21,8 +21,9 @@ constexpr size_t kMachinesProbedMax = 4;
 
 // A client waits for these.
 constexpr size_t kWitnessesMax = 32;
-constexpr int kFilesShownMax = 64;
-constexpr int kObjectsShownMax = 3;
+constexpr int kFilesShownMax = 512;
+constexpr int kObjectsShownMax = 16;
+constexpr size_t kFilesSpread = 4;
 constexpr Duration kLastWitnessPatience = 1s;
 
 // One worker of each, from a random one on.
@@ -40,16 +41,20 @@ std::vector<pb::Peer> SomeMachines(Fleet fleet, size_t count) {
   return peers;
 }
 
-// Mounts and rights go by folders, so a file comes the sooner the higher its path branches off.
+// Mounts and rights go by folders. So it has one file of each, the sooner the higher its folder
+// branches off, and then a few more.
 pb::InputUnit SampleOf(const google::protobuf::RepeatedPtrField<pb::DatasetFile>& files) {
-  std::map<std::string_view, const pb::DatasetFile*> by_path;
-  for (const pb::DatasetFile& file : files) {
-    by_path.emplace(file.real_path().empty() ? SourcePathOf(file) : file.real_path(), &file);
-  }
+  std::map<std::string_view, const pb::DatasetFile*> by_folder;
   std::multimap<ptrdiff_t, const pb::DatasetFile*> by_depth;
-  for (std::string_view before; const auto& [path, file] : by_path) {
-    const auto branch = std::ranges::mismatch(path, std::exchange(before, path));
-    by_depth.emplace(std::count(path.begin(), branch.in1, '/'), file);
+  const size_t step = DivideUp(files.size(), kFilesSpread);
+  for (size_t left = files.size(); const pb::DatasetFile& file : files) {
+    const std::string_view path = file.real_path().empty() ? SourcePathOf(file) : file.real_path();
+    const bool is_first = by_folder.emplace(path.substr(0, path.rfind('/') + 1), &file).second;
+    if (--left % step == 0 && !is_first) by_depth.emplace(PTRDIFF_MAX, &file);
+  }
+  for (std::string_view before; const auto& [folder, file] : by_folder) {
+    const auto branch = std::ranges::mismatch(folder, std::exchange(before, folder));
+    by_depth.emplace(std::count(folder.begin(), branch.in1, '/'), file);
   }
   pb::InputUnit sample;
   for (int objects = 0; const auto& [depth, file] : by_depth) {
@@ -73,6 +78,7 @@ struct Answers {
   Task<> Ask(Fleet fleet, pb::Peer worker, const pb::CheckFiles& request) {
     const Result<> checked = co_await Try(Race(fleet.host, Check(fleet.rpc, worker, request),
                                                ThrowOnceSilent(fleet, WorkerId(worker.id()))));
+    proofs += checked.Is(ErrorKind::kInvalid) ? 1 : 0;
     if (checked.ok()) {
       ++seen;
     } else if (!failure || Weight(checked.error()) > Weight(*failure)) {
@@ -89,6 +95,7 @@ struct Answers {
   }
 
   size_t seen = 0;
+  size_t proofs = 0;
   std::optional<Error> failure;  // The most telling.
   std::string failed_at;
   Signal came;
@@ -105,8 +112,7 @@ Task<> ProbeFiles(Fleet fleet, const pb::CheckFiles& request) {
   for (const pb::Peer& worker : workers) {
     co_await answers.Ask(fleet, worker, request);
     if (answers.seen == needed) co_return;
-    // A store tells all machines the same.
-    if (needed == 1 && answers.failure && answers.failure->kind() == ErrorKind::kInvalid) break;
+    if (needed == 1 && answers.proofs == 2) break;  // A store tells all machines the same.
   }
   CHECK(answers.failure.has_value());
   throw Error(*answers.failure);
@@ -126,10 +132,8 @@ Task<> RequireSeenByAll(CoordinatorContext& coordinator, std::string team,
   for (const pb::Peer& worker : SomeMachines(fleet, kWitnessesMax)) {
     asking.Spawn(answers.Ask(fleet, worker, request));
   }
-  const Instant enough = fleet.host.Now() + kLastWitnessPatience;
-  while (asking.running() > 0 && (answers.seen < needed || fleet.host.Now() < enough)) {
-    co_await WaitAtMost(fleet.host, answers.came, kLastWitnessPatience);
-  }
+  while (asking.running() > 0 && answers.seen < needed) co_await answers.came.Wait();
+  co_await Race(fleet.host, asking.Join(), fleet.host.Sleep(kLastWitnessPatience));
   const Error failure =
       answers.failure.value_or(Error(ErrorKind::kUnavailable, "no other is live"));
   if (failure.kind() == ErrorKind::kInvalid || failure.kind() == ErrorKind::kDenied) {
