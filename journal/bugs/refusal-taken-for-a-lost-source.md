@@ -18,3 +18,7 @@ final. Anything else makes jobs and readers wait, and a job's status names the f
 **Second fix.** Another tester found that one worker without keys then outweighed all who had proved an object gone, so
 the job waited for ever. Once all have been asked, the proof of half of them is now final. See
 `test_a_worker_without_keys_does_not_hide_that_an_object_is_gone`.
+
+**Still open.** A reader that gives up meanwhile names only the lost holder. Having the coordinator answer it with the
+cause was not enough, since readers drop a coordinator's passing errors. See
+`test_a_reader_names_the_object_that_is_refused`, which is expected to fail.
