@@ -16,6 +16,6 @@ need. The loader's state is right either way.
 
 ## Later
 
-A review (by a model) counted this as a bug. The next loop over any loader now raises an error, unless a state was loaded in between. Its test is
+A review (by a model) counted this as a bug. If the loader was saved, numbered or in a series, the next loop over any loader now raises an error, unless a state was loaded in between. Its test is
 `test_a_loop_that_fabrics_wrapper_ended_at_an_error_is_reported_by_the_next`. A program's last loop still ends short, which
 `tests/open/test_open_loaders.py` shows.

@@ -35,6 +35,6 @@ state from after a loop would close that with less code, but it would stop the c
 
 ## Later
 
-A second pass by a new loader is now refused at its second batch, unless it runs under `torch.no_grad()` or has a number. An `EpochLoader` also
+A second pass by a new loader is now refused when it is saved, which an evaluation never is. An `EpochLoader` also
 refuses an unnumbered second pass outside `epochs`, where only the resume did. A run that dies between its first save and its second pass is still
 open. Both of its runs make exactly the calls of the manual's loop, which must get the empty pass, so no loader can serve both.

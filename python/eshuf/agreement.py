@@ -27,13 +27,14 @@ class Claim(NamedTuple):
 
 @dataclass
 class Turn:
-    """How many loops a rank has begun. A loop that resumes the one before it counts apart, since
+    """How many loops a rank has begun. A loop that resumes an epoch counts apart, since
     a rank may do that alone after a failed read."""
 
     passes: int = 0
     resumes: int | None = 0  # In that pass. Unknown, if other ranks may have made fewer.
     answer: str = ""
     has_failed: bool = False  # The latest read.
+    resumed: bool | None = None  # Whether one of these loops had a state, if there were any.
     unproved: int = 0  # Loops since, which may have been looks.
 
 
@@ -101,7 +102,7 @@ def agree_on_loop(loops: str, claim: Claim) -> None:
         return
     turn = membership.turns[loops]
     after = Turn(turn.passes + 1, 0, claim.answer)
-    if claim.start and claim.answer == turn.answer:
+    if claim.start:
         resumes = None if turn.has_failed or turn.resumes is None else turn.resumes + 1
         after = Turn(turn.passes, resumes, claim.answer)
     membership.turns[loops] = after

@@ -27,12 +27,14 @@ class Bookmark:
     def __init__(self) -> None:
         self._loader: EpochLoader | None = None
         self._saved: dict[str, Any] | None = None  # Loaded, and no loop has gone on from it yet.
+        self._counts_passes = False  # The program takes `epoch` for the number of a pass.
         self._loops = 0  # Those of the loader when it was given that.
         self._left = weakref.WeakKeyDictionary[Position, object]()  # Where earlier loaders were.
 
     @property
     def epoch(self) -> int:
-        """The number of the epoch to begin with."""
+        """The number of the epoch to begin with. If the run's folders do not have the numbers that
+        it counts by, it is that which `set_epoch` was given."""
         return int(self._state()["epoch"])
 
     @property
@@ -48,14 +50,18 @@ class Bookmark:
     def follow(self, loader: Loader) -> Loader:
         """Makes this the loader that trains, and returns it. It gets a loaded state, which must be
         of its epoch."""
+        batches, latest = loader.dataset.batches, self._place()
+        if not batches.epoch.is_in_series:
+            is_next = latest.epoch is not None and not batches.has(latest)
+            has_same_number = batches.epoch.number == (latest.epoch if is_next else self.epoch)
+            self._counts_passes |= has_same_number == is_next
+        loader._position.has_bookmark = True
         if saved := self._waiting():
             if self._loader is not None:
                 self._loader._position.unload()
             self._give(saved, loader)
-        elif self._loader is not None and self._loader is not loader:
-            looked_from = self._loader._position.loaded
-            if looked_from and loader.dataset.batches.has(looked_from):
-                loader._position.take_over(self._loader._position)
+        elif self._loader is not None and self._loader is not loader and batches.has(latest):
+            loader._position.go_on_after(self._loader._position)
         if self._loader is not None:
             self._left[self._loader._position] = _progress(self._loader._position)
         self._left.pop(loader._position, None)
@@ -75,7 +81,8 @@ class Bookmark:
         return {"bookmark": json.dumps(self._state())}
 
     def load_state_dict(self, state: Mapping[str, str]) -> None:
-        self._saved = json.loads(state["bookmark"])
+        self._saved = saved = json.loads(state["bookmark"])
+        self._counts_passes = saved.get("counts_passes", False)
         if self._loader is not None:
             position = self._loader._position
             position.end_loops()
@@ -106,7 +113,9 @@ class Bookmark:
         if self._loader is None:
             return {"epoch": 0}
         place = self._loader._position.place()
-        return {**place.saved(), "epoch": place.epoch}
+        by_pass = self._counts_passes and place.pass_number is not None
+        number = place.pass_number if by_pass else place.epoch
+        return {**place.saved(), "epoch": number, "counts_passes": self._counts_passes}
 
     def _place(self) -> Place:
         state = self._state()

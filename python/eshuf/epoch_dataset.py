@@ -115,7 +115,7 @@ class EpochDataset(IterableDataset[Batch]):
                     self._position.before_batch(cursor)
             except Exception as error:
                 self._position.after_failure(cursor)
-                under_fabric.note_error(error)
+                under_fabric.note_error(self._position, error)
                 raise
 
     def _before_workers_loop(self, rank: Rank, loader_id: int) -> None:
@@ -181,7 +181,7 @@ class _ChecksByRank:
     def __init__(self, dataset: EpochDataset) -> None:
         self._dataset = dataset
 
-    def at_start(self, worker: int, start: int) -> None:
+    def at_start(self, worker: int, start: int | None) -> None:
         own, info = self._dataset, get_worker_info()
         own._check_accelerate()
         if _launch is None:

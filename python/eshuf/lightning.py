@@ -25,7 +25,9 @@ from eshuf.lightning_loaders import (
     enter_epoch,
     followed,
     follows_all,
-    has_other_data,
+    has_same_data,
+    places_of,
+    reads_ahead,
     release,
     with_stateful,
 )
@@ -45,6 +47,7 @@ class EpochCallback(_Callback):  # type: ignore[misc]
         self._trained: Progress | None = None  # After the last one that the weights have in them.
         self._loaded: Saved = {}  # Of a checkpoint, until training goes on from it.
         self._training = self._resumed_within = self._is_set_up = self._goes_on = False
+        self._left: Progress | None = None  # Within an epoch that this `fit` cannot finish.
         self._first_epoch = 0
         self._before_step: tuple[int, int] | None = None  # Lightning's step, and `_changes`.
 
@@ -52,14 +55,19 @@ class EpochCallback(_Callback):  # type: ignore[misc]
         if stage != "fit":
             return
         self._loaded, self._is_set_up, self._goes_on = {}, False, False
-        self._before_step = None
+        self._before_step = self._left = None
         under_lightning.callbacks[self] = []
         if _processed(trainer) == 0:  # It may have served another trainer.
             self._trained = None
-        elif self._trained and (self._trained.states or self._trained.stateful):
+        elif self._trained and places_of(self._trained):
             # A second `fit` finishes an epoch that was cut short, unless it reads a checkpoint.
             loop = trainer.fit_loop.state_dict()
-            if start_of_resume(self._trained, loop).within:
+            if not start_of_resume(self._trained, loop).within:
+                return
+            # Lightning would load such a loader's state before anything shows which data it has.
+            if self._trained.stateful and not trainer.reload_dataloaders_every_n_epochs:
+                self._left = self._trained
+            else:
                 own = {_KEY: asdict(self._trained), "global_step": trainer.global_step}
                 self.on_load_checkpoint(trainer, pl_module, own | {"loops": {"fit_loop": loop}})
                 self._goes_on = True
@@ -138,6 +146,11 @@ class EpochCallback(_Callback):  # type: ignore[misc]
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
         if self._loaded:
             self._resume(trainer, Progress(**self._loaded[_KEY]))
+        elif self._left and has_same_data(trainer, self._left):
+            raise RuntimeError(
+                "this `fit` would leave out the rest of the epoch that the last one cut short: "
+                "give it a `ckpt_path`, or train only on EpochLoaders"
+            )
         else:
             self._first_epoch = trainer.current_epoch
             self.on_train_epoch_start(trainer, pl_module)
@@ -153,7 +166,8 @@ class EpochCallback(_Callback):  # type: ignore[misc]
         epochs.completed = place.epoch  # The loaders may have been made as in an earlier one.
         self._first_epoch, self._resumed_within = place.first_epoch, place.within
         if place.within:
-            if self._goes_on and has_other_data(trainer, place):
+            may_be_new = self._goes_on and not trainer.reload_dataloaders_every_n_epochs
+            if may_be_new and not has_same_data(trainer, place):
                 place = Progress(place.epoch + 1, 0, place.total, [], place.step)
                 self._resumed_within = False
             else:
@@ -175,7 +189,10 @@ class EpochCallback(_Callback):  # type: ignore[misc]
     def on_train_batch_start(self, trainer: Any, pl_module: Any, batch: Any, *_: Any) -> None:
         """A `training_step` that takes an iterator has no batch yet."""
         if self._training and self._taken.batch == 0 and batch is not None:
-            self._check_in_step(trainer, after_batch(trainer, self._taken))
+            place = after_batch(trainer, self._taken)
+            self._check_in_step(
+                trainer, replace(place, exact=place.exact and not reads_ahead(trainer))
+            )
 
     def on_train_batch_end(self, trainer: Any, *_: Any) -> None:
         self._follow(trainer)

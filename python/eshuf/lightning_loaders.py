@@ -15,7 +15,8 @@ from eshuf.lightning_checkpoint import (
     Progress,
     Saved,
 )
-from eshuf.place import Place
+from eshuf.loader_workers import consumed_in
+from eshuf.place import Place, places_in
 from eshuf.position import Position
 from eshuf.torch import EpochDataset
 from eshuf.under_lightning import NOT_FOLLOWED, keeps_its_own, position_of
@@ -102,7 +103,32 @@ def after_batch(trainer: Any, before: Progress) -> Progress:
         exact &= is_there or has_ended
     last = bool(trainer.is_last_batch)
     counts = before.epoch, before.batch + 1, before.total + 1
-    return Progress(*counts, states, trainer.global_step, last, exact=exact)
+    place = Progress(*counts, states, trainer.global_step, last, exact=exact)
+    return replace(place, first_epoch=before.first_epoch)
+
+
+def _snapshot(loader: Any) -> Saved:
+    """torchdata would begin a loader again that has finished before the epoch has."""
+    state: Saved = copy.deepcopy(loader.state_dict())
+    return state | {"_iterator_finished": False} if "_iterator_finished" in state else state
+
+
+def reads_ahead(trainer: Any) -> bool:
+    """Whether a loader that keeps its own place is past an epoch's first batch."""
+    return any(
+        consumed_in(each.state_dict(), each.dataset.batches)
+        > each.dataset.batches.global_batch_size
+        for each in _stateful_of_epochs(trainer)
+    )
+
+
+def _stateful_of_epochs(trainer: Any) -> list[Any]:
+    own = filter(keeps_its_own, _loaders(trainer))
+    return [each for each in own if isinstance(getattr(each, "dataset", None), EpochDataset)]
+
+
+def places_of(place: Progress) -> list[Place]:
+    return [x for state in [*place.states, *(place.stateful or ())] for x in places_in(state)]
 
 
 def with_stateful(trainer: Any, place: Progress) -> Progress:
@@ -111,17 +137,15 @@ def with_stateful(trainer: Any, place: Progress) -> Progress:
         return replace(place, stateful=[])
     own: dict[object, Saved] = dict(zip(followed(trainer), place.states, strict=True))
     stateful = [
-        {"state": own.get(position_of(x)) or copy.deepcopy(x.state_dict()), "length": _length(x)}
+        {"state": own.get(position_of(x)) or _snapshot(x), "length": _length(x)}
         for x in _stateful(trainer)
     ]
     return replace(place, stateful=stateful)
 
 
-def has_other_data(trainer: Any, place: Progress) -> bool:
-    """Whether a second `fit` was given new loaders, which do not depend on the epoch's number."""
-    places = [*map(Place.read, place.states)]
-    fits = any(each.batches.has(x) for each in followed(trainer) for x in places)
-    return bool(places) and not fits and not trainer.reload_dataloaders_every_n_epochs
+def has_same_data(trainer: Any, place: Progress) -> bool:
+    own = [*followed(trainer), *(each.dataset for each in _stateful_of_epochs(trainer))]
+    return any(each.batches.has(x) for each in own for x in places_of(place))
 
 
 def _resume_stateful(trainer: Any, place: Progress) -> None:
@@ -129,10 +153,12 @@ def _resume_stateful(trainer: Any, place: Progress) -> None:
     for loader, saved in zip(_stateful(trainer), place.stateful or (), strict=False):
         if _length(loader) != saved["length"]:
             raise RuntimeError(_OTHER_SIZES)
-    for loader in filter(keeps_its_own, _loaders(trainer)):
-        dataset = getattr(loader, "dataset", None)
-        if isinstance(dataset, EpochDataset) and dataset._position.unbegun:
-            dataset._position.resume_for_trainer(dataset._position.start())
+    is_ahead = trainer.num_training_batches == float("inf")
+    if is_ahead and any(map(_holds_dataset, _loaders(trainer))):
+        raise RuntimeError(OUT_OF_STEP)
+    for position in (each.dataset._position for each in _stateful_of_epochs(trainer)):
+        if position.unbegun:
+            position.resume_for_trainer(position.start())
 
 
 def enter_epoch(trainer: Any, place: Progress) -> Progress:
@@ -141,7 +167,7 @@ def enter_epoch(trainer: Any, place: Progress) -> Progress:
     _resume_stateful(trainer, place)
     if not positions:
         return replace(place, states=[])
-    if not place.exact or batches == float("inf"):
+    if not place.exact:
         raise RuntimeError(OUT_OF_STEP)
     states = place.states or [{**each.place().saved()} for each in positions if each.loaded]
     if len(states) != len(positions):

@@ -11,7 +11,7 @@ import sys
 import threading
 import uuid
 import weakref
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable
 from functools import cache
 from multiprocessing import AuthenticationError, current_process
 from multiprocessing.connection import Client, Listener
@@ -22,7 +22,7 @@ from torch.utils.data import IterableDataset
 from eshuf import under_accelerate, under_lightning
 from eshuf.batches import Batches
 from eshuf.callers import caller
-from eshuf.place import Place
+from eshuf.place import places_in
 
 UNORDERED = "in_order=False would give the ranks different global batches"
 _AFTER_THE_END = (
@@ -81,10 +81,16 @@ def check_last_loop(loader_id: int, batches: Batches) -> None:
     loader = _loaders.get(loader_id)
     if loader is None or loader not in _resumed_from or loader.next_iter_state:
         return
-    if not under_lightning.callbacks and getattr(loader, "_iterator", None) is not None:
+    # With persistent workers, it has forgotten the steps since its last snapshot by now.
+    tells = not loader.persistent_workers or loader.snapshot_every_n_steps == 1
+    if tells and not under_lightning.callbacks and getattr(loader, "_iterator", None) is not None:
         states = _resumed_from[loader], loader.state_dict()
-        start, end = (max(_consumed_in(each, batches), default=0) for each in states)
-        if start and end <= start + batches.global_batch_size and batches.count(end):
+        size = batches.global_batch_size
+        start, end = (
+            consumed_in(x, batches) + size * max(0, x.get("_steps_since_snapshot", 0))
+            for x in states
+        )
+        if start and end <= start + size and batches.count(end):
             raise RuntimeError(
                 "the last loop took at most one batch from the loaded state, and this one would "
                 "repeat the epoch: look at batches with a dataset and loader of their own"
@@ -92,13 +98,9 @@ def check_last_loop(loader_id: int, batches: Batches) -> None:
     del _resumed_from[loader]
 
 
-def _consumed_in(state: object, batches: Batches) -> Iterator[int]:
-    """By each worker whose state lies within a loader's."""
-    if isinstance(state, Mapping):
-        if state.keys() >= {"turns", "consumed"} and batches.has(place := Place.read(state)):
-            yield place.consumed
-        for part in state.values():
-            yield from _consumed_in(part, batches)
+def consumed_in(state: object, batches: Batches) -> int:
+    """As of the latest snapshot in a StatefulDataLoader's state."""
+    return max((each.consumed for each in places_in(state) if batches.has(each)), default=0)
 
 
 @cache

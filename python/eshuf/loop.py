@@ -150,7 +150,7 @@ class Loop(Iterator[Any]):
         except Exception as error:
             position.after_failure(self._cursor)
             self._comparison.after_failure()
-            under_fabric.note_error(error)
+            under_fabric.note_error(position, error)
             raise
         position.pass_batch(self._cursor, start)
         self._end.note_batch(position.batches, start)

@@ -1,7 +1,7 @@
 """A trainer's place in its data, and how it is saved. See docs/internals/trainers.md."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, fields
 from typing import Any, Self, TypedDict
 
@@ -26,6 +26,7 @@ class Place:
     epoch: int | None = None  # Releases up to 0.4.0 did not save it.
     match: Match | None = None
     pass_number: int | None = None  # From `set_epoch`.
+    first_pass: int | None = None  # The lowest such number in this epoch.
     consumed: int = 0
     ended: bool = False  # The loop over this pass was over.
     reused: bool = False  # A whole pass had come before it.
@@ -49,3 +50,12 @@ class Place:
             )
         flat["consumed"] = int(flat["consumed"])
         return cls(**{each.name: flat[each.name] for each in fields(cls) if each.name in flat})
+
+
+def places_in(state: object) -> Iterator[Place]:
+    """Those that lie within the state of another library's loader."""
+    if isinstance(state, Mapping):
+        if state.keys() >= {"manifest", "consumed"}:
+            yield Place.read(state)
+        for part in state.values():
+            yield from places_in(part)

@@ -6,8 +6,6 @@ from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from typing import Any
 
-import torch
-
 from eshuf.batches import Batches
 from eshuf.place import Place
 
@@ -20,7 +18,7 @@ _BETWEEN_PASSES = (
 )
 _SECOND_PASS = (
     "the state was saved after the last loop's end, and a resume from it would leave this loop "
-    f"out: {_NUMBER_THE_PASSES}, and evaluate with another loader, under torch.no_grad()"
+    f"out: {_NUMBER_THE_PASSES}, and evaluate with another dataset and loader"
 )
 _AFTER_ONE_BATCH = (
     "the last loop took at most one batch from the loaded state, so it is unclear if this one "
@@ -47,6 +45,7 @@ class Cursor:
     given: int = 0  # Batches.
     pass_number: int | None = None
     is_saved: bool = False
+    is_second: bool = False  # It began after its epoch was saved as done, so it must not train.
     fault: str | None = None  # Why it may not go on.
 
 
@@ -55,6 +54,8 @@ class Position:
         self.batches = batches
         self.loops = 0  # Begun so far.
         self.kept_by_trainer = False  # Then no resume depends on `save`.
+        self.has_bookmark = False
+        self.is_saved = False
         self.held: int | None = None  # Where a trainer wants the loops that are yet to be made.
         self.refusal: str | None = None  # Why no loop may begin before a state is loaded.
         self.unbegun = weakref.WeakSet[Cursor]()
@@ -79,8 +80,24 @@ class Position:
         return self._loaded if self._passes_to_loaded() >= 0 else None
 
     def _passes_to_loaded(self) -> int:
-        saved, own = self._loaded.pass_number if self._loaded else None, self._place.pass_number
-        return 0 if saved is None or own is None else saved - own
+        """A run that begins at an epoch's number goes through that epoch's earlier passes again.
+        Any other lower number is from a program that counts anew in each run."""
+        loaded, own = self._loaded, self._place.pass_number
+        if loaded is None or loaded.pass_number is None or own is None:
+            return 0
+        by_epoch = self.has_bookmark or self.batches.epoch.is_in_series
+        repeats = by_epoch and loaded.first_pass is not None and loaded.first_pass <= own
+        return loaded.pass_number - own if repeats or own > loaded.pass_number else 0
+
+    def trains(self) -> bool:
+        """As far as the program has shown."""
+        has_number = self._place.pass_number is not None or self.batches.epoch.is_in_series
+        return has_number or self.is_saved
+
+    def go_on_after(self, other: "Position") -> None:
+        """This loader makes the next pass over the same epoch."""
+        self._place = replace(self._place, first_pass=other.place().first_pass)
+        self.take_over(other)
 
     def start(self) -> int:
         """Of the next loop. A pass before the loaded one has nothing left."""
@@ -101,6 +118,8 @@ class Position:
         place, latest = self.place(), self._latest
         if self.kept_by_trainer or latest is None:
             return place
+        if latest.is_second:
+            raise RuntimeError(_SECOND_PASS)
         trains = latest.given > 1 and latest in self.open_loops
         rivals = [each for each in self._other_loops() if each.consumed != place.consumed]
         if not trains and any(each.given > 1 for each in rivals):
@@ -113,7 +132,7 @@ class Position:
                 _done.add(self.batches.epoch.root)
         elif latest.given == 1 and not self.open_loops:
             self._needs_number = _SAVED_A_LOOK
-        latest.is_saved = True
+        latest.is_saved = self.is_saved = True
         return place
 
     def load(self, place: Place) -> None:
@@ -121,7 +140,7 @@ class Position:
         self.batches.check(place)
         self.end_loops()
         number = self._place.pass_number if self._pass_is_coming else place.pass_number
-        own = Place(pass_number=number, reused=place.reused, looked=place.looked)
+        own = replace(place, pass_number=number, consumed=0)
         self._loaded, self._place, self._latest = place, own, None
         self.refusal, self._needs_number, self._tried = None, None, False
         _done.discard(self.batches.epoch.root)
@@ -156,7 +175,10 @@ class Position:
 
     def _enter_pass(self, number: int | None) -> None:
         reused = self._place.reused or self._has_ended()
-        place = replace(self._place, pass_number=number, consumed=0, reused=reused)
+        first = min((x for x in (self._place.first_pass, number) if x is not None), default=None)
+        place = replace(
+            self._place, pass_number=number, first_pass=first, consumed=0, reused=reused
+        )
         self._place, self._latest = place, None  # At once, since a signal's handler may save them.
 
     def resume_for_trainer(self, consumed: int) -> None:
@@ -176,6 +198,7 @@ class Position:
         """Begins a loop, and gives its start."""
         start = cursor.consumed = self._begin() if cursor.consumed is None else cursor.consumed
         cursor.pass_number = self._place.pass_number
+        cursor.is_second = self._is_numbered_by_epoch() and self.batches.epoch.root in _done
         self.unbegun.discard(cursor)
         self.open_loops.add(cursor)
         self._pass_is_coming = False
@@ -256,14 +279,16 @@ class Position:
         """The loop is asked for a batch, which it may not have."""
         if cursor.fault:
             raise RuntimeError(cursor.fault)
-        is_second = cursor.given == 1 and self.batches.epoch.root in _done
-        if is_second and self._is_numbered_by_epoch() and torch.is_grad_enabled():
-            raise RuntimeError(_SECOND_PASS)
-        # An empty loop is the rest of a pass, unless the program has numbers, or takes looks.
-        is_rest = not self.batches.count(cursor.consumed or 0) and not (
-            self._place.looked or self._place.pass_number is not None
-        )
-        if (cursor.given or is_rest or self.kept_by_trainer) and self._passes_to_loaded() <= 0:
+        if cursor.given or self.kept_by_trainer or self._is_whole_rest(cursor):
+            self._use_up()
+
+    def _is_whole_rest(self, cursor: Cursor) -> bool:
+        """A loop at the epoch's end is no look, unless the program has numbers, or takes looks."""
+        may_look = self._place.looked or self._place.pass_number is not None
+        return not may_look and self.batches.count(cursor.consumed or 0) == 0
+
+    def _use_up(self) -> None:
+        if self._passes_to_loaded() <= 0:
             self._loaded = None
 
     def after_failure(self, cursor: Cursor) -> None:
@@ -274,3 +299,5 @@ class Position:
         cursor.consumed = min(start + self.batches.global_batch_size, len(self.batches.epoch))
         cursor.given += 1
         self._describe(cursor)
+        if self._loaded and self._is_whole_rest(cursor) and not self._is_numbered_by_epoch():
+            self._use_up()

@@ -12,9 +12,9 @@ from eshuf.samples import Batch
 
 
 class Checks(Protocol):
-    """Of a worker's loop, which begins after `start` records. Each may raise an error."""
+    """Of a worker's loop, which begins after `start` records, or has no state. Each may raise."""
 
-    def at_start(self, worker: int, start: int) -> None: ...
+    def at_start(self, worker: int, start: int | None) -> None: ...
     def before_batch(self, worker: int, start: int, number: int) -> None: ...
 
 
@@ -50,7 +50,7 @@ class Turns:
                     "Hugging Face's datasets gives each generator to one loader worker, which "
                     "would read only its own turns: use an EpochLoader, or at most one worker"
                 )
-            checks.at_start(self._worker, self._consumed)
+            checks.at_start(self._worker, self._consumed if resumes else None)
         except Exception as error:
             if resumes:
                 raise

@@ -5,12 +5,16 @@ over. The first code of eshuf to run after that is the next loop, over any loade
 """
 
 from eshuf.callers import is_called_from
+from eshuf.position import Position
 
 _errors: list[str] = []
 
 
-def note_error(error: Exception) -> None:
-    if is_called_from("lightning.fabric.wrappers", "lightning_fabric.wrappers"):
+def note_error(position: Position, error: Exception) -> None:
+    """A validation that fails is often left on purpose."""
+    if position.trains() and is_called_from(
+        "lightning.fabric.wrappers", "lightning_fabric.wrappers"
+    ):
         _errors[:] = [repr(error)]
 
 

@@ -80,3 +80,13 @@ def test_a_bookmark_of_0_4_0_with_a_numbered_pass_names_its_epoch(dataset):
     (bookmark := Bookmark()).load_state_dict({"bookmark": json.dumps(old)})
     with the_bug():
         assert bookmark.epoch == 0
+
+
+@open_bug("it makes the calls of a run that resumes with one step left, and then makes a new pass")
+def test_a_look_that_only_the_resume_takes_at_its_last_batch_repeats_nothing(dataset):
+    from eshuf.torch import EpochLoader
+
+    (loader := EpochLoader(dataset)).load_state_dict(dataset.batches.state(9))
+    next(iter(loader))
+    with contextlib.suppress(RuntimeError), the_bug():
+        assert len([*loader]) == 1

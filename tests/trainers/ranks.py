@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import torch.distributed as dist
 from torch.utils.data import DataLoader
@@ -86,7 +87,7 @@ def own_options(join, rank, folder, options, reader):
 
 
 def after_a_loop(join, rank, folders, consumed, reader):
-    """All read the first folder, and then each its own, with the same dataset if it can."""
+    """All read the first folder and any after the third, and then each its own."""
 
     def train():
         if consumed[rank]:
@@ -95,6 +96,8 @@ def after_a_loop(join, rank, folders, consumed, reader):
 
     join()
     read(first := dataset_of(folders[0]), reader)
+    for short in folders[3:]:
+        read(dataset_of(short), reader)
     second = first if folders[1 + rank] == folders[0] else dataset_of(folders[1 + rank])
     return in_turn(train)
 
@@ -114,6 +117,7 @@ def unequal_and_sound(join, rank, folders, reader):
     seen, loaders = [], [READERS[reader](dataset_of(folder)) for folder in folders]
     if rank == 0:
         next(iter(loaders[0]))
+        next(iter(READERS[reader](dataset_of(folders[0]))))
     batches = dataset_of(folders[0]).batches
     whole = batches.read_alone
     if rank == 0:
@@ -121,12 +125,30 @@ def unequal_and_sound(join, rank, folders, reader):
     try:
         for batch in batches.read():
             seen += batch
+            if len(seen) == 10:
+                read(dataset_of(folders[1]))  # A validation.
     except ZeroDivisionError:
         batches.read_alone = whole
         seen += itertools.chain(*batches.read(30))
     for _ in range(2):
         seen += itertools.chain(*(a + b for a, b in zip(*loaders, strict=True)))
     return [*map(int, seen)]
+
+
+def one_stateful_state(join, rank, folder):
+    from torchdata.stateful_dataloader import StatefulDataLoader
+
+    first, second = (StatefulDataLoader(dataset_of(folder), None, num_workers=1) for _ in range(2))
+    if rank == 0:
+        second.load_state_dict([first.state_dict() for _ in first][8])
+    join()
+    return in_turn(lambda: len([*second]))
+
+
+def in_threads(join, rank, folders):
+    join()
+    with ThreadPoolExecutor(1) as pool:
+        return in_turn(lambda: [*pool.map(read, map(dataset_of, folders[rank]))])
 
 
 def own_host(join, rank, hosts, reader):

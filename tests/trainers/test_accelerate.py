@@ -244,12 +244,25 @@ def test_two_ranks_refuse_prepared_loaders_that_would_lose_batches(folders, tmp_
 
 def test_a_bookmark_keeps_the_epoch_and_the_pass_apart(epochs):
     saved, loaded, loader = Bookmark(), Bookmark(), loader_of(epochs[1])
+    saved.follow(loader_of(epochs[0]))
+    saved.follow(loader_of(epochs[1])).set_epoch(2)
     loader.set_epoch(3)
     take(saved.follow(loader), 2)
     loaded.load_state_dict(saved.state_dict())
     assert (loaded.epoch, loaded.pass_number) == (1, 3)
     loader = loaded.follow(loader_of(epochs[1]))
     assert [loader.set_epoch(number) or take(loader) for number in (2, 3, 4)] == [0, 1, 3]
+
+
+@pytest.mark.parametrize("folder", [0, 2])
+def test_a_bookmark_counts_the_passes_over_one_folder(epochs, folder):
+    saved, loaded, loader = Bookmark(), Bookmark(), loader_of(epochs[folder])
+    for number in 0, 1:
+        loader.set_epoch(number)
+        take(saved.follow(loader), 2)
+    loaded.load_state_dict(saved.state_dict())
+    passes, loader = range(loaded.epoch, 3), loader_of(epochs[folder])
+    assert sum(loader.set_epoch(number) or take(loaded.follow(loader)) for number in passes) == 4
 
 
 def go_back_as_a_rank(epochs, to):

@@ -406,6 +406,59 @@ def test_lightning_refuses_a_hidden_loader_before_its_first_batch(tmp_path, make
         fit(tmp_path, hidden, {(0, 0): fail})
 
 
+def stateful_of(loader, kind=StatefulDataLoader, **options):
+    return kind(loader.dataset, batch_size=None, collate_fn=numbers, **options)
+
+
+def test_lightning_refuses_a_stateful_loader_that_is_read_ahead(tmp_path, make):
+    class Ahead(StatefulDataLoader):
+        def __iter__(self):
+            return (batch for batch, _ in itertools.pairwise(super().__iter__()))
+
+    def both(number):
+        return {"other": itertools.islice(range(5), 5), "own": stateful_of(make(number))}
+
+    with pytest.raises(RuntimeError, match="could not be resumed"):
+        fit(tmp_path / "ahead", lambda number: stateful_of(make(number), Ahead), {(0, 0): fail})
+    fit(tmp_path, both, {(0, 1): stop})
+    with pytest.raises(RuntimeError, match="without a length"):
+        fit(tmp_path, both)
+
+
+def test_lightning_resumes_beside_a_stateful_loader_that_has_finished(tmp_path, make, epochs):
+    def both(number):
+        other = stateful_of(loader_of(epochs[0], 50), num_workers=1)
+        loaders = {"other": other, "own": make(number)}
+        return lightning.pytorch.utilities.CombinedLoader(loaders, "max_size")
+
+    fit(tmp_path, both, {(2, 3): stop})
+    assert fit(tmp_path, both) == {1}
+
+
+def bare_trainer(**options):
+    return lightning.Trainer(**devices(), barebones=True, callbacks=[EpochCallback()], **options)
+
+
+@pytest.mark.parametrize("second", [0, 1], ids=["the same data", "other data"])
+def test_a_second_fit_of_a_stateful_loader_skips_nothing_of_its_data(make, second):
+    trainer = bare_trainer(max_steps=2, max_epochs=EPOCHS)
+    trainer.fit(model := Counter(lambda _: stateful_of(make(0)), {}))
+    with contextlib.nullcontext() if second else pytest.raises(RuntimeError, match="ckpt_path"):
+        second_fit(trainer, lambda _: stateful_of(make(second)))
+    assert model.counts.sum(dim=1).tolist() == [2 * BATCH, second * COUNT, second * COUNT]
+
+
+def test_reloads_keep_their_turn_in_the_resume_of_a_second_fit(tmp_path, make):
+    trainer = bare_trainer(max_epochs=1, reload_dataloaders_every_n_epochs=2)
+    trainer.fit(model := Counter(make, {(2, 1): stop}))
+    trainer.fit_loop.max_epochs = EPOCHS
+    trainer.fit(model)
+    trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+    resumed = bare_trainer(max_epochs=EPOCHS, reload_dataloaders_every_n_epochs=2)
+    resumed.fit(model := Counter(make, {}), ckpt_path=path)
+    assert {*model.counts.flatten().tolist()} == {1}
+
+
 def test_lightning_predicts_on_each_record_once(epochs, monkeypatch):
     monkeypatch.setattr(Counter, "predict_step", lambda _, batch: batch)
     trainer = lightning.Trainer(**devices(), barebones=True)

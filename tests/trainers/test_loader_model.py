@@ -112,6 +112,8 @@ class Ranks:
                 assert next(steps(loop.iterators)) == expected
                 self.consumed = loop.consumed = min(loop.next, len(ORDER))
                 self.described, self.looked, loop.given = loop, True, loop.given + 1
+                if expected is left[-1] and not self.takes_looks:
+                    self.loaded = None
         if count > len(left):
             assert [list(each) for each in loop.iterators] == [[]] * len(loop.iterators)
             if not loop.ended:
@@ -374,6 +376,14 @@ def test_a_look_at_a_loaded_state_never_makes_a_loop_repeat(epoch, kind, workers
     assert next(iter(second)) == EXPECTED[4]
     with pytest.raises(RuntimeError, match="one batch from the loaded state"):
         next(iter(second))
+
+
+def test_a_stateful_loader_with_rare_snapshots_goes_on_after_its_resumed_pass(epoch):
+    first, second = (
+        stateful(dataset_of(epoch), num_workers=1, snapshot_every_n_steps=5) for _ in range(2)
+    )
+    second.load_state_dict([first.state_dict() for _ in first][4])
+    assert [list(second), list(second)] == [EXPECTED[5:], EXPECTED]
 
 
 def test_the_persistent_workers_of_an_epoch_loader_follow_a_new_rank(epoch, monkeypatch):

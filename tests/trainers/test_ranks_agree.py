@@ -136,7 +136,7 @@ def test_ranks_with_different_copies_at_different_paths_are_refused(store, kinds
     ],
 )
 def test_ranks_compare_every_loop(store, kinds, second, consumed, reader, cause):
-    own = [kinds["first"], kinds[second], kinds["first"]]
+    own = [kinds["first"], kinds[second], kinds["first"], kinds["validation"]]
     assert (
         cause in run(store, "after_a_loop", folders=own, consumed=[consumed, 0], reader=reader)[1]
     )
@@ -152,6 +152,24 @@ def test_the_workers_of_stateful_loaders_compare_their_starts(store, kinds):
 def test_a_look_or_a_second_try_on_one_rank_is_no_difference(store, kinds, reader):
     own = [kinds["first"], kinds["next"]]
     assert together(run(store, "unequal_and_sound", folders=own, reader=reader)) == sorted(ALL * 5)
+
+
+def test_a_stateful_loader_that_resumes_on_one_rank_only_is_refused(store, kinds):
+    pytest.importorskip("torchdata")
+    assert "rank 1 begins after 0" in run(store, "one_stateful_state", folder=kinds["first"])[1]
+
+
+def test_workers_are_checked_under_a_long_tmpdir(store, kinds, tmp_path):
+    (long := tmp_path / ("x" * 100)).mkdir()
+    arguments = {"folders": [kinds["first"], kinds["next"]], "reader": "forked workers"}
+    read = run(store, "made_before_the_group", 2, os.environ | {"TMPDIR": str(long)}, **arguments)
+    assert "rank 1 has epoch 1" in read[1]
+
+
+def test_threads_may_read_two_datasets_in_different_turns(store, kinds):
+    both = [kinds["first"], kinds["validation"]]
+    (first, second), (third, fourth) = run(store, "in_threads", folders=[both, both[::-1]])
+    assert (together([first, fourth]), together([second, third])) == (ALL, ALL[:30])
 
 
 def test_ranks_that_cannot_compare_under_mpi_must_be_named(kinds, monkeypatch):

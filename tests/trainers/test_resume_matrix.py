@@ -164,7 +164,10 @@ def loop_after_an_error(loader):
 def test_a_loop_that_fabrics_wrapper_ended_at_an_error_is_reported_by_the_next(epochs):
     loader = EpochLoader(EpochDataset(epochs[0], SIZE, tail="short"), refuse_first)
     assert loop_after_an_error(loader) == order()[SIZE:COUNT]
+    with pytest.raises(OSError, match="a bad record"):  # As a validation, which may be left.
+        list(lightning.Fabric(**devices()).setup_dataloaders(loader))
     assert len([*loader_of(epochs[1])]) == 3
+    loader.set_epoch(0)
     loop_after_an_error(lightning.Fabric(**devices()).setup_dataloaders(loader))
     with pytest.raises(RuntimeError, match="left out the rest of the last loop"):
         next(iter(loader_of(epochs[1])))
@@ -175,10 +178,28 @@ def test_a_second_pass_by_another_loader_is_refused_and_an_evaluation_is_not(ser
     list(loader)
     loader.state_dict()
     next(iter(loader_of(epoch)))
-    with torch.no_grad():
-        assert len([*loader_of(epoch)]) == 3
+    assert len([*loader_of(epoch)]) == 3
+    next(iter(second := loader_of(epoch)))
     with pytest.raises(RuntimeError, match="would leave this loop out"):
-        list(loader_of(epoch))
+        second.state_dict()
+
+
+@pytest.mark.parametrize("before", [[1], [0, 1]], ids=["in a series", "over a folder"])
+def test_a_run_that_counts_its_passes_anew_resumes_in_the_first(epochs, before):
+    epochs[0].is_in_series = len(before) == 1
+    first, second = loader_of(epochs[0]), loader_of(epochs[0])
+    for number in before:
+        first.set_epoch(number)
+        states = [first.state_dict() for _ in first]
+    second.load_state_dict(states[0])
+    assert [second.set_epoch(number) or len([*second]) for number in (0, 1)] == [2, 3]
+
+
+def test_a_resumed_loop_that_takes_just_its_last_batch_has_used_its_state(epochs):
+    first, second = loader_of(epochs[0]), loader_of(epochs[0])
+    second.load_state_dict([first.state_dict() for _ in first][1])
+    next(_kept := iter(second))
+    assert len([*second]) == 3
 
 
 def test_a_dataset_whose_iter_would_be_bypassed_is_refused(epochs):
