@@ -318,6 +318,19 @@ TEST(Rebuilds, AreTriedAgainUntilAFileInPlaceIsBack) {
   EXPECT_EQ(Play(1, {}, PutAFileBack).violation, "");
 }
 
+Task<> LeaveCutOff(size_t coordinator, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  const size_t blocks = PlacesOf(cluster, kBlocks).size();
+  WorkerOn(cluster, 0).process.network().Cut(cluster.coordinators[coordinator].process.network());
+  co_await BeTakenAway(cluster, 0, 30s);
+  EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
+}
+
+TEST(Notice, IsServedByACoordinatorThatHearsIt) {
+  for (const size_t coordinator : {0, 1})
+    PlaySeeds({.copies = 1}, std::bind_front(LeaveCutOff, coordinator));
+}
+
 Task<> Flap(Server& worker, Host& clock) {
   while (true) {
     ++worker.process.pauses;

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/client/load/upload.h"
@@ -94,17 +95,19 @@ TEST(Notice, NoDatasetsLastCopiesWaitForTheFurtherCopiesOfOthers) {
   EXPECT_EQ(Play(2, SlowLinks(), std::bind_front(GiveNotice, 100)).violation, "");
 }
 
-// Without the slow link, a leaving machine needs 2 s for all that it holds.
+// Without the slow link, all data moves in 5 s. The second notice finds that link busy.
 Task<> LeaveBesideASlowReceiver(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 30'000'000, 100);
   const Places blocks = PlacesOf(cluster, kBlocks);
   cluster.machines[6].hardware->link_in.slowness = 500;
-  for (const std::vector<size_t>& leaving : {std::vector<size_t>{0, 1, 2, 3}, {4, 5}}) {
+  for (const std::vector<size_t>& leaving : {std::vector<size_t>{0, 1, 2, 3, 4, 5}, {7}}) {
     for (const size_t machine : leaving)
       co_await SetDraining(cluster, cluster.machines[machine], true);
     co_await cluster.client.Sleep(20s);
     for (const size_t machine : leaving) Destroy(cluster.machines[machine]);
     EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks.size());
+    if (!std::exchange(cluster.machines.back().present, true))
+      cluster.machines.back().workers.front().Resume(true);
   }
 }
 

@@ -11,7 +11,9 @@ heard as few.
 hears more machines takes the offer. The new test showed a second fault: taking stock waited 10 s for the machine that had just
 left, and so did the next notice. That question now ends when the worker is missed.
 
-**Tests.** `Notice.DrainsHoweverManyHaveLeftBefore`.
+It makes the offer whenever it misses a machine, since it could not drain one that only others hear.
+
+**Tests.** `Notice.IsServedByACoordinatorThatHearsIt` and `Notice.DrainsHoweverManyHaveLeftBefore`.
 
 **Cost.** Each other coordinator reads one more key every 3 s.
 

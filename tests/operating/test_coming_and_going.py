@@ -116,6 +116,31 @@ def test_nodes_hand_over_their_only_copies_at_sigterm(start_racks):
     wait_until(lambda: not racks.workers()[racks.name(3)]["draining"], "it takes data again")
 
 
+def test_nodes_hand_over_the_blocks_of_a_load_from_a_pipe(start_racks):
+    def blocks():
+        return set(racks.folder.glob("n*/worker-0/blobs/*/block-0*"))
+
+    racks = start_racks(3, "--drain-on-term=3000")
+    records = [os.urandom(500).hex().encode() + b"\n" for _ in range(60_000)]
+    earlier = blocks()
+    with racks.start("dataset", "add", "piped", "-", stdin=subprocess.PIPE) as load:
+        load.stdin.write(b"".join(records))
+        load.stdin.flush()
+        wait_until(lambda: blocks() - earlier, "blocks have arrived")
+        for index in 4, 5, 6:
+            racks.launch(index)
+        racks.await_health(6)
+        for index in 1, 2, 3:
+            racks.nodes[index].terminate()
+        wait_until(lambda: all("node_drained" in racks.log(n) for n in (1, 2, 3)), "they drain")
+        racks.destroy(1, 2, 3)
+        _, said = load.communicate()
+    assert load.returncode == 0, said
+    job = racks.json("submit", "piped", "--seed=1", "--wait")["job"]
+    same = racks.run("cat", job) == b"".join(reference.shuffle(records, "1"))
+    assert same
+
+
 def test_a_drain_that_cannot_end_gives_way_to_its_deadline_and_to_sigint(start_racks):
     racks = start_racks(4, "--drain-on-term=3000")
     racks.destroy(3, 4)

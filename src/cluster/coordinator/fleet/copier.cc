@@ -137,7 +137,8 @@ bool Copier::HasRoom(const Member& worker, Cargo cargo, Urgency urgency) const {
                std::min(bytes_lost_, worker.heartbeat.memory_bytes() / 2));
   if (urgency == Urgency::kLastCopy) {
     const Disks::Disk& disk = disks.Of(worker.id());
-    const uint64_t kept = std::min(for_rebuilds, disk.reserve_bytes + disk.kept_bytes);
+    const uint64_t kept =
+        bytes_lost_ == 0 ? 0 : disk.reserve_bytes + std::min(for_rebuilds, disk.kept_bytes);
     return disks.HasRoom(worker.id(), cargo.bytes + kept, DiskUse::kWork);
   }
   return disks.HasRoom(worker.id(), cargo.bytes + for_rebuilds, DiskUse::kStore);

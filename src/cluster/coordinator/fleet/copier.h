@@ -26,7 +26,7 @@ namespace eshuf {
 enum class Urgency : uint8_t {
   kCommit,          // A job waits for it.
   kLeavingBlock,    // Only draining workers have it. It may use the disks' reserve.
-  kLastCopy,        // Of a block. It may use what lost segments do not need of the reserve.
+  kLastCopy,        // Of a block. It may use the reserve while no segment is lost.
   kLeavingSegment,  // Only draining workers have it.
   kLeavingCache,    // The same of a block whose source is its durable copy.
   kMakingRoom,      // For a lost segment that fits on no disk. It may use the reserve too.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/coordinator/core/source/reread.h"
+#include "cluster/coordinator/fleet/absence_timing.h"
 #include "cluster/coordinator/fleet/room_for_copies.h"
 #include "cluster/coordinator/heal/gate.h"
 #include "cluster/coordinator/heal/mend.h"
@@ -231,9 +232,17 @@ bool LacksRoomForBlocks(const CoordinatorContext& coordinator) {
 std::optional<bool> Weigh(Healer& healer) {
   StoredBytesByWorker stored;
   bool settled = true;
+  // Disks that are filling up cannot wait for a maintenance to end.
+  const auto may_restart = [&roster = healer.coordinator.fleet.roster](const auto& entry) {
+    return !entry.second.live && !roster.IsInMaintenance(entry.first) &&
+           roster.Silence(entry.first) < kRestartMax;
+  };
+  const bool is_urgent =
+      healer.balance.IsLopsided() &&
+      std::ranges::none_of(healer.coordinator.fleet.roster.members(), may_restart);
   for (const auto& [holding, finding] : healer.agenda.all()) {
     for (const auto& [worker, bytes] : finding.stored_bytes) stored[worker] += bytes;
-    settled &= finding.left.copies_away == 0;
+    settled &= finding.left.copies_away == 0 || is_urgent;
     if (holding.kind != Holding::kEpoch) settled &= finding.is_idle();
   }
   const bool uneven = healer.balance.Weigh(stored);
