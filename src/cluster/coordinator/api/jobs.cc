@@ -352,14 +352,10 @@ class JobApi {
     const Principal& caller = call.caller;
     const JobFilter filter(call.request.query);
     std::vector<StoredJob> jobs;
-    if (caller.admin) {
-      for (const auto& [key, job] : *co_await coordinator_->catalog.all_jobs.Read()) {
-        jobs.push_back(job);
-      }
-    } else {
-      jobs = co_await jobs_->List(caller.team.name());
+    for (const auto& [key, job] : *co_await coordinator_->catalog.all_jobs.Read()) {
+      const bool is_shown = caller.admin || job->team() == caller.team.name();
+      if (is_shown && filter.Passes(job.record)) jobs.push_back(job);
     }
-    std::erase_if(jobs, [&](const StoredJob& job) { return !filter.Passes(job.record); });
     const size_t total = jobs.size();
     std::ranges::sort(jobs, std::greater(), [](const StoredJob& job) {
       return std::tuple(IsActive(job.record), job->submitted(), job.revision);
