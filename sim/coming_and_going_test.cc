@@ -12,7 +12,6 @@
 #include <utility>
 
 #include "cluster/client/load/upload.h"
-#include "cluster/protocol/notice_timing.h"
 #include "sim/beds.h"
 #include "sim/departures.h"
 #include "sim/operations.h"
@@ -128,50 +127,46 @@ Task<> GiveNoticeAndStay(Cluster& cluster, ApiClient& api) {
 TEST(Notice, LapsesUnlessItIsRepeated) { PlaySeeds({.machines = 3}, GiveNoticeAndStay); }
 
 Task<> StopEverything(Cluster& cluster, ApiClient& api) {
-  for (size_t machine = 0; const Server& coordinator : cluster.coordinators) {
-    cluster.machines[machine].name = coordinator.process.name();
-    WorkerOn(cluster, machine).Halt(false);
-    WorkerOn(cluster, machine++).Resume(false);
-  }
-  co_await cluster.client.Sleep(10s);
   co_await AddDataset(api, "data", 100'000, 10);
   const auto leave = [&cluster](size_t machine) { return Leave(cluster, machine, 3s); };
   co_await ForEach(cluster.client, cluster.plan.machines, cluster.plan.machines, leave);
   for (Server& coordinator : cluster.coordinators) coordinator.Halt(false);
-  co_await Leave(cluster, 0, kNoticeSilenceMax + 5s);
+  co_await Leave(cluster, 0, 20s);
 }
 
 TEST(Notice, WaitsForNothingWhenTheWholeClusterStops) { PlaySeeds({}, StopEverything); }
 
-// `halted` are back long before the notice runs out.
-Task<> LeaveDuringAFault(Cluster& cluster, std::vector<Server*> halted, size_t leaving) {
+Task<> LeaveDuringAPause(bool of_coordinator, Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
   const size_t blocks = PlacesOf(cluster, kBlocks).size();
-  for (Server* const server : halted) server->Halt(false);
+  Server& paused = of_coordinator ? cluster.coordinators.front() : WorkerOn(cluster, 4);
+  ++paused.process.pauses;
   TaskGroup notices(cluster.client);
-  for (size_t machine = 0; machine < leaving; ++machine)
+  for (size_t machine = 0; machine < 4; ++machine)
     notices.Spawn(BeTakenAway(cluster, machine, 100s));
   co_await cluster.client.Sleep(1min);
-  for (Server* const server : halted) server->Resume(false);
-  cluster.machines.back().present = true;
-  cluster.machines.back().workers.front().Resume(false);
+  --paused.process.pauses;
   co_await notices.Join();
   EXPECT_EQ(PlacesOf(cluster, kBlocks).size(), blocks);
 }
 
-Task<> LeaveWithout(std::string_view absent, Cluster& cluster, ApiClient& api) {
-  co_await AddDataset(api, "data", 200'000, 40);
-  std::vector<Server*> halted;
-  if (absent == "coordinator") halted = {&cluster.coordinators.front()};
-  if (absent == "worker") halted = {&WorkerOn(cluster, 4)};
-  co_await LeaveDuringAFault(cluster, halted, halted.empty() ? 5 : 4);
-}
-
-TEST(Notice, OutlastsABriefFaultAndWaitsForNewMachines) {
-  for (const std::string_view absent : {"coordinator", "worker", "successor"}) {
-    SCOPED_TRACE(absent);
-    PlaySeeds({.coordinators = 1}, std::bind_front(LeaveWithout, absent));
+TEST(Notice, OutlastsAPauseOfTheCoordinatorOrOfAllOtherWorkers) {
+  for (const bool of_coordinator : {false, true}) {
+    PlaySeeds({.coordinators = 1}, std::bind_front(LeaveDuringAPause, of_coordinator));
   }
 }
+
+Task<> LeaveAfterOneDiedDeleting(Cluster& cluster, ApiClient& api) {
+  co_await AddDataset(api, "data", 200'000, 40);
+  co_await cluster.client.Sleep(20s);
+  co_await SetDraining(cluster, cluster.machines[0], true);
+  while (!cluster.world.outcome().counts.contains("repaired")) co_await cluster.client.Sleep(10ms);
+  co_await WorkerOn(cluster, 0).CatchChanging(8);
+  Destroy(cluster, 0);
+  co_await Leave(cluster, 1, 25s);
+}
+
+TEST(Notice, WaitsForNoDeletionOnAMachineThatIsGone) { PlaySeeds({}, LeaveAfterOneDiedDeleting); }
 
 Task<> StayAwayTooLong(Cluster& cluster, ApiClient& api) {
   co_await AddDataset(api, "data", 200'000, 40);

@@ -8,11 +8,16 @@ they stopped with nothing moved, and a dataset was destroyed.
 **Cause.** So that a whole cluster stops quickly, a node gave up as soon as no other worker took data, or after 15 s without a
 coordinator.
 
-**Fix.** A coordinator says that waiting is in vain only if its own machine has given notice, and so have all workers that may
-come back. Silence ends a notice only after three minutes, which no spot machine has.
+**Fix.** A coordinator says that waiting is in vain only if all workers that may come back have given notice. Silence ends a
+notice only after three minutes. The 15 s now apply only while the hosts of all coordinators refuse connections, as they do once
+their nodes are stopped.
 
-**Tests.** `Notice.OutlastsABriefFaultAndWaitsForNewMachines`. `Notice.WaitsForNothingWhenTheWholeClusterStops` had asserted both
-faults, with coordinators that were not stopping. It now puts them on the machines that stop.
+**Tests.** `Notice.OutlastsAPauseOfTheCoordinatorOrOfAllOtherWorkers`.
 
-**Cost.** If the metadata hosts have no workers, or are stopped first, stopping the other nodes takes three minutes. If they stay
-up, the last nodes wait until their time is up. SIGINT and `maintain` avoid both.
+**Cost.** If the metadata hosts are switched off first, stopping the other nodes takes three minutes.
+
+**What else was tried or weighed.** My first fix also waited if all workers had notice and the coordinators stayed, and it eased
+the test of a stopping cluster to fit. A second tester (a model) showed that a cluster with separate metadata hosts then took 3 to
+14 minutes to stop. The test is as it was again. So two cases are still open, since they look like a cluster that stops: all
+workers get notice before any successor is up, or all coordinators are stopped for 15 s during a notice.
+`test_a_notice_waits_for_what_comes_back_in_time` is expected to fail for both.

@@ -15,8 +15,11 @@ inline constexpr Duration kNoticeRepeatedWithin = 10s;
 // outlasts a reboot, and the notice of a spot machine.
 inline constexpr Duration kNoticeSilenceMax = 3min;
 
+// So are coordinators whose hosts refuse all calls for longer than one takes to restart.
+inline constexpr Duration kNoticeRefusalMax = 15s;
+
 // Neither side gives up for one lost notice.
 static_assert(2 * (kNoticePatience + kHeartbeatInterval) < kNoticeRepeatedWithin);
-static_assert(kNoticeRepeatedWithin < kNoticeSilenceMax);
+static_assert(kNoticeRepeatedWithin < kNoticeRefusalMax && kNoticeRefusalMax < kNoticeSilenceMax);
 
 }  // namespace eshuf

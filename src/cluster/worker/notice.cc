@@ -1,6 +1,7 @@
 #include "cluster/worker/notice.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <optional>
 #include <utility>
 
@@ -18,11 +19,13 @@ constexpr int kRoundsInVain = 4;
 using Replies = std::vector<std::optional<pb::NoticeReply>>;
 
 Task<> Tell(RpcClient& rpc, std::string address, const pb::Notice& notice,
-            std::optional<pb::NoticeReply>& reply) {
+            std::optional<pb::NoticeReply>& reply, Instant& not_refused) {
   pb::Peer coordinator;
   coordinator.set_address(std::move(address));
   auto answer = co_await Try(rpc.Ask<pb::NoticeReply>(coordinator, notice, kNoticePatience));
   if (answer.ok()) reply = std::move(answer.value());
+  if (answer.ok() || !boost::icontains(answer.error().what(), "connection refused"))
+    not_refused = rpc.host().Now();
 }
 
 }  // namespace
@@ -34,11 +37,13 @@ Task<> GiveNotice(RpcClient& rpc, std::vector<std::string> coordinators,
   notice.mutable_workers()->Assign(workers.begin(), workers.end());
   std::string shown;
   int rounds_in_vain = 0;
-  for (Instant answered = host.Now(); host.Now() - answered < kNoticeSilenceMax;
+  Instant not_refused = host.Now();
+  for (Instant answered = host.Now();
+       host.Now() - answered < kNoticeSilenceMax && host.Now() - not_refused < kNoticeRefusalMax;
        co_await host.Sleep(kHeartbeatInterval)) {
     Replies replies(coordinators.size());
     co_await ForEach(host, replies.size(), replies.size(), [&](size_t index) {
-      return Tell(rpc, coordinators[index], notice, replies[index]);
+      return Tell(rpc, coordinators[index], notice, replies[index], not_refused);
     });
     std::erase(replies, std::nullopt);
     if (replies.empty() && rounds_in_vain == 0) continue;

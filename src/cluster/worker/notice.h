@@ -10,7 +10,7 @@
 namespace eshuf {
 
 // Returns once the workers can be stopped, or waiting is of no use: when the whole cluster stops,
-// or no coordinator has answered for kNoticeSilenceMax. The caller sets the deadline.
+// or its coordinators have (see notice_timing.h). The caller sets the deadline.
 // `coordinators` are RPC addresses.
 Task<> GiveNotice(RpcClient& rpc, std::vector<std::string> coordinators,
                   std::vector<std::string> workers);

@@ -87,16 +87,14 @@ class Membership {
     co_return reply;
   }
 
-  // Otherwise a silent worker may come back, or a new one join, and take the data.
+  // Otherwise a silent worker may come back, and take the data.
   [[nodiscard]] bool ClusterStops() const {
-    if (roster_->MachinesUsable() > 0) return false;
-    bool stops_here = false;
-    for (const auto& [name, worker] : roster_->ByName()) {
-      const bool may_return = roster_->Silence(worker->id()) < kNoticeSilenceMax;
-      if (may_return && !worker->gave_notice && !worker->drains()) return false;
-      stops_here |= worker->gave_notice && worker->site.machine == coordinator_->options.machine;
-    }
-    return stops_here;
+    const auto stays = [this](const auto& entry) {
+      const Member& worker = *entry.second;
+      return roster_->Silence(worker.id()) < kNoticeSilenceMax && !worker.gave_notice &&
+             !worker.drains();
+    };
+    return roster_->MachinesUsable() == 0 && std::ranges::none_of(roster_->ByName(), stays);
   }
 
   // Once for all the nodes that ask, since a third of the cluster may.
